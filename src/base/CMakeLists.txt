@@ -1,0 +1,1 @@
+meridian_library(base fmt::fmt spdlog::spdlog OpenSSL::Crypto Threads::Threads)

@@ -1,0 +1,169 @@
+#include "base/disk.hpp"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <system_error>
+
+namespace meridian {
+namespace {
+
+namespace fs = std::filesystem;
+
+[[noreturn]] void fail(const fs::path& path, const char* action) {
+  const int cause = errno;
+  const std::string text =
+      fmt::format("{}: can't {}: {}", path.string(), action, std::generic_category().message(cause));
+  if (cause == ENOSPC || cause == EDQUOT) throw DiskFull("{}", text);
+  throw DiskError("{}", text);
+}
+
+class PosixFile final : public File {
+ public:
+  PosixFile(fs::path path, int flags, mode_t mode = 0640)
+      : path_(std::move(path)), descriptor_(::open(path_.c_str(), flags | O_CLOEXEC, mode)) {
+    if (descriptor_ < 0) fail(path_, "open");
+  }
+  PosixFile(const PosixFile&) = delete;
+  PosixFile& operator=(const PosixFile&) = delete;
+  ~PosixFile() override { ::close(descriptor_); }
+
+  std::size_t read_at(std::uint64_t offset, std::span<std::uint8_t> into) override {
+    std::size_t filled = 0;
+    while (filled < into.size()) {
+      const ssize_t count =
+          TEMP_FAILURE_RETRY(::pread(descriptor_, &into[filled], into.size() - filled, offset + filled));
+      if (count < 0) fail(path_, "read");
+      if (count == 0) break;
+      filled += count;
+    }
+    return filled;
+  }
+
+  void write_at(std::uint64_t offset, ByteView bytes) override {
+    while (!bytes.empty()) {
+      const ssize_t count = TEMP_FAILURE_RETRY(::pwrite(descriptor_, bytes.data(), bytes.size(), offset));
+      if (count < 0) fail(path_, "write");
+      bytes = bytes.subspan(count);
+      offset += count;
+    }
+  }
+
+  void sync() override {
+    if (::fdatasync(descriptor_) != 0) fail(path_, "sync");
+  }
+
+  void sync_metadata() {
+    if (::fsync(descriptor_) != 0) fail(path_, "sync");
+  }
+
+  void truncate(std::uint64_t size) override {
+    if (::ftruncate(descriptor_, size) != 0) fail(path_, "truncate");
+  }
+
+  std::uint64_t size() override {
+    struct stat status{};
+    if (::fstat(descriptor_, &status) != 0) fail(path_, "measure");
+    return status.st_size;
+  }
+
+  // Unlike read_at, this works on pipes too.
+  std::string read_to_end() {
+    std::string content;
+    std::array<char, 65536> block{};
+    while (const ssize_t count = TEMP_FAILURE_RETRY(::read(descriptor_, block.data(), block.size()))) {
+      if (count < 0) fail(path_, "read");
+      content.append(block.data(), count);
+    }
+    return content;
+  }
+
+ private:
+  fs::path path_;
+  int descriptor_;
+};
+
+class PosixDisk final : public Disk {
+ public:
+  explicit PosixDisk(const fs::path& folder) : folder_(fs::absolute(folder)) {
+    if (!fs::create_directories(folder_)) return;
+    // A new folder's own name must outlast a power cut too, or its synced files go with it.
+    for (fs::path child = folder_; child.has_relative_path(); child = child.parent_path()) {
+      if (::access(child.parent_path().c_str(), W_OK) == 0) sync_folder(child.parent_path());
+    }
+  }
+
+  std::shared_ptr<File> create(const std::string& name) override {
+    return std::make_shared<PosixFile>(folder_ / name, O_RDWR | O_CREAT | O_TRUNC);
+  }
+
+  std::shared_ptr<File> open(const std::string& name) override {
+    if (::access((folder_ / name).c_str(), F_OK) != 0 && errno == ENOENT) return nullptr;
+    return std::make_shared<PosixFile>(folder_ / name, O_RDWR);
+  }
+
+  std::vector<std::string> list() override {
+    std::vector<std::string> names;
+    std::error_code error;
+    for (const auto& entry : fs::directory_iterator(folder_, error)) names.push_back(entry.path().filename());
+    if (error) throw DiskError("{}: can't list: {}", folder_.string(), error.message());
+    std::sort(names.begin(), names.end());
+    return names;
+  }
+
+  void rename(const std::string& from, const std::string& to) override {
+    if (::rename((folder_ / from).c_str(), (folder_ / to).c_str()) != 0) fail(folder_ / from, "rename");
+  }
+
+  void remove(const std::string& name) override {
+    if (::unlink((folder_ / name).c_str()) != 0 && errno != ENOENT) fail(folder_ / name, "remove");
+  }
+
+  void sync_names() override { sync_folder(folder_); }
+
+  std::uint64_t free_bytes() override {
+    struct statvfs status{};
+    if (::statvfs(folder_.c_str(), &status) != 0) fail(folder_, "measure");
+    return status.f_bavail * status.f_frsize;
+  }
+
+ private:
+  static void sync_folder(const fs::path& folder) {
+    PosixFile(folder, O_RDONLY | O_DIRECTORY).sync_metadata();
+  }
+
+  fs::path folder_;
+};
+
+}  // namespace
+
+std::optional<Bytes> Disk::read_whole(const std::string& name) {
+  const auto file = open(name);
+  if (!file) return std::nullopt;
+  Bytes content(file->size());
+  content.resize(file->read_at(0, content));
+  return content;
+}
+
+void Disk::replace_whole(const std::string& name, ByteView content) {
+  const std::string draft = name + ".draft";
+  const auto file = create(draft);
+  file->write_at(0, content);
+  file->sync();
+  rename(draft, name);
+  sync_names();
+}
+
+std::unique_ptr<Disk> open_disk(const fs::path& folder) { return std::make_unique<PosixDisk>(folder); }
+
+std::string read_file(const fs::path& path) { return PosixFile(path, O_RDONLY).read_to_end(); }
+
+void write_file(const fs::path& path, std::string_view content, bool secret) {
+  PosixFile(path, O_WRONLY | O_CREAT | O_TRUNC, secret ? 0600 : 0644).write_at(0, as_bytes(content));
+}
+
+}  // namespace meridian

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/bytes.hpp"
+#include "base/error.hpp"
+
+namespace meridian {
+
+class DiskError : public Error {
+ public:
+  using Error::Error;
+};
+
+class DiskFull : public DiskError {
+ public:
+  using DiskError::DiskError;
+};
+
+// Every call blocks and may throw DiskError, so a node makes them on a worker. Safe to share between threads.
+class File {
+ public:
+  virtual ~File() = default;
+  // Fills less than `into` only at the end of the file.
+  virtual std::size_t read_at(std::uint64_t offset, std::span<std::uint8_t> into) = 0;
+  virtual void write_at(std::uint64_t offset, ByteView bytes) = 0;
+  // After a failed sync, what was written since the last good one is unknown, even if a later sync succeeds.
+  virtual void sync() = 0;
+  virtual void truncate(std::uint64_t size) = 0;
+  virtual std::uint64_t size() = 0;
+};
+
+// One flat folder of files: a real one, or the seeded simulation's.
+class Disk {
+ public:
+  virtual ~Disk() = default;
+  virtual std::shared_ptr<File> create(const std::string& name) = 0;  // Empties a file that exists.
+  virtual std::shared_ptr<File> open(const std::string& name) = 0;    // Null if there is none.
+  virtual std::vector<std::string> list() = 0;                        // Sorted.
+  virtual void rename(const std::string& from, const std::string& to) = 0;
+  virtual void remove(const std::string& name) = 0;
+  virtual void sync_names() = 0;  // Makes creations, renames and removals durable.
+  virtual std::uint64_t free_bytes() = 0;
+
+  std::optional<Bytes> read_whole(const std::string& name);
+  // Durable on return; a power cut before then leaves the old content or the new.
+  void replace_whole(const std::string& name, ByteView content);
+};
+
+// Creates the folder if need be.
+std::unique_ptr<Disk> open_disk(const std::filesystem::path& folder);
+
+// For users' files. Both throw Error, naming the file and the cause.
+std::string read_file(const std::filesystem::path& path);
+void write_file(const std::filesystem::path& path, std::string_view content, bool secret = false);
+
+}  // namespace meridian

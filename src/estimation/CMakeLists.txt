@@ -1,0 +1,1 @@
+meridian_library(estimation meridian_grid)

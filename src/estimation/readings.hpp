@@ -1,0 +1,47 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/time.hpp"
+#include "estimation/state.hpp"
+#include "grid/model.hpp"
+
+namespace meridian::estimation {
+
+enum class BreakerReading : std::uint8_t { unknown, open, closed };
+
+struct StationReading {
+  // Why none of its channels can be used, or nothing if a frame is here. A signed station's frame is
+  // here only once its signature has been verified.
+  std::optional<Reason> unusable = Reason::no_frame;
+  // The concentrators that delivered this very frame. Only `via` is set for a lone copy; neither is
+  // when paths are left out of account.
+  NodeId via = 0;
+  NodeId also_via = 0;
+};
+
+// An unsigned station's frame that differs from the one in Readings.
+struct RivalCopy {
+  grid::StationIndex station = 0;
+  NodeId via = 0;
+  std::vector<Complex> values_pu;  // One for each of the station's channels; all NaN if it can't be used.
+};
+
+// All that is known of one timestamp, in the order of the model's tables.
+struct Readings {
+  Instant time;
+  std::vector<StationReading> stations;
+  std::vector<Complex> values_pu;  // By channel. NaN where a frame has no value.
+  std::vector<BreakerReading> breakers;
+  std::vector<RivalCopy> rivals;
+  std::vector<Finding> remarks;  // Flags raised on the way in, to be passed on with the state.
+
+  explicit Readings(const grid::Model& model, Instant at = {})
+      : time(at),
+        stations(model.stations.size()),
+        values_pu(model.channels.size(), Complex{no_value, no_value}),
+        breakers(model.breakers.size()) {}
+};
+
+}  // namespace meridian::estimation

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <memory>
+
+#include "estimation/readings.hpp"
+#include "estimation/state.hpp"
+
+namespace meridian::estimation {
+
+struct EstimatorOptions {
+  double model_error = 0.02;  // Share of each branch flow; 0 is textbook WLS.
+  int threads = 1;
+};
+
+// Readings in, a checked state out. No I/O and no clock: its work is bounded by counting rounds.
+// One caller at a time. Construction analyses the model, which is too slow for the estimate's path.
+class StateEstimator {
+ public:
+  StateEstimator(grid::ModelPtr model, EstimatorOptions options);
+  ~StateEstimator();
+
+  // Remembers what it needs to flag sudden changes. Timestamps may have gaps; one that is not later than
+  // all before it (a correction) leaves that memory alone.
+  State estimate(const Readings& readings);
+
+  // Solves with exactly the exclusions and branch states of `findings`, and runs no tests of its own.
+  State recompute(const Readings& readings, const std::vector<Finding>& findings);
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace meridian::estimation

@@ -1,0 +1,1 @@
+meridian_library(grid meridian_base)

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <memory>
+
+#include "base/bytes.hpp"
+#include "base/identity.hpp"
+#include "grid/network.hpp"
+
+namespace meridian::grid {
+
+using StationIndex = std::int32_t;  // Position in Model::stations.
+using ChannelIndex = std::int32_t;  // Position in Model::channels.
+using BreakerIndex = std::int32_t;  // Position in Model::breakers.
+
+enum class Signing : std::uint8_t { none, ed25519, mac };
+
+struct Station {
+  StationId id = 0;
+  std::string name;
+  Signing signing = Signing::none;
+  std::string address;                     // A plain device to dial; empty on the acknowledged link.
+  int rate = 0;                            // Frames a second; 0 for the site's.
+  int paths = 2;                           // It streams to the first `paths` of its concentrators that work.
+  std::vector<std::string> concentrators;  // Node names, best first. No other is heard for this station.
+  ChannelIndex first_channel = 0;          // Its channels are consecutive.
+  std::int32_t channel_count = 0;
+
+  [[nodiscard]] bool is_signed() const { return signing != Signing::none; }
+};
+
+enum class ChannelKind : std::uint8_t { voltage, current };
+
+struct Channel {
+  StationIndex station = 0;
+  std::string name;
+  ChannelKind kind = ChannelKind::voltage;
+  BusIndex bus = 0;
+  BranchIndex branch = -1;  // Currents only: the branch that it flows into from `bus`.
+  End end = End::from;
+  double sigma_pu = 0.001;  // A reading z has variance sigma_pu² + (sigma_rel·|z|)².
+  double sigma_rel = 0.002;
+  Complex correction{1, 0};  // Multiplies what the device sends; applied when a frame is decoded.
+};
+
+// A digital bit that tells whether one end of a branch is closed.
+struct Breaker {
+  StationIndex station = 0;
+  std::string bit_name;  // In the station's configuration frame.
+  BranchIndex branch = 0;
+  End end = End::from;
+  bool closed_when = true;
+};
+
+// The network and what measures it. Immutable once sealed.
+struct Model {
+  Network network;
+  std::vector<Station> stations;  // By increasing id.
+  std::vector<Channel> channels;
+  std::vector<Breaker> breakers;
+  Digest hash{};  // Of everything above.
+
+  // -1 if there is none.
+  [[nodiscard]] StationIndex find_station(StationId id) const { return id < by_id.size() ? by_id[id] : -1; }
+  std::vector<StationIndex> by_id;
+};
+
+using ModelPtr = std::shared_ptr<const Model>;
+
+// Checks the model, and fills in its channel ranges, look-up table and hash. Channels must already be
+// grouped in the order of their stations. Throws Error.
+ModelPtr seal(Model model);
+
+}  // namespace meridian::grid

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/units.hpp"
+
+namespace meridian::grid {
+
+using BusIndex = std::int32_t;     // Position in Network::buses.
+using BranchIndex = std::int32_t;  // Position in Network::branches.
+
+enum class BusType : std::uint8_t { load = 1, generator = 2, reference = 3, isolated = 4 };
+
+struct Bus {
+  std::int32_t number = 0;
+  std::string name;
+  BusType type = BusType::load;
+  double base_kv = 0;  // Line to line; 0 if the case doesn't say.
+  Complex load_pu;
+  Complex shunt_pu;             // Admittance to ground.
+  Complex voltage_pu{1, 0};     // As stored in the case, which need not be a solution.
+  bool zero_injection = false;  // No load and no generator listed, in service or not.
+  std::int32_t area = 1;
+  std::int32_t substation = 0;  // From 0, without gaps.
+  double latitude_deg = no_value;
+  double longitude_deg = no_value;
+};
+
+enum class End : std::uint8_t { from, to };
+
+struct Branch {
+  BusIndex from = 0;
+  BusIndex to = 0;
+  std::string circuit = "1";
+  Complex impedance_pu;    // Never zero.
+  double charging_pu = 0;  // Total susceptance, half at each end.
+  Complex from_shunt_pu;   // At the bus, outside the tap.
+  Complex to_shunt_pu;
+  double tap = 1;  // On the from side.
+  double shift_rad = 0;
+  bool transformer = false;
+  bool in_service = true;
+  double rating_mva = 0;  // 0 if unknown.
+};
+
+// Currents into the branch: I_from = ff·V_from + ft·V_to and I_to = tf·V_from + tt·V_to.
+struct BranchAdmittance {
+  Complex ff, ft, tf, tt;
+};
+
+// As if the branch were in service.
+inline BranchAdmittance admittance_of(const Branch& branch) {
+  const Complex series = 1.0 / branch.impedance_pu;
+  const Complex own = series + Complex{0, branch.charging_pu / 2};
+  const Complex ratio = std::polar(branch.tap, branch.shift_rad);
+  return {own / std::norm(ratio) + branch.from_shunt_pu, -series / std::conj(ratio), -series / ratio,
+          own + branch.to_shunt_pu};
+}
+
+struct Generator {
+  BusIndex bus = 0;
+  Complex power_pu;
+  double power_max_pu = 0;
+  double voltage_setpoint_pu = 1;
+  bool in_service = true;
+};
+
+struct Network {
+  double base_mva = 100;
+  double nominal_hz = 60;
+  std::vector<Bus> buses;
+  std::vector<Branch> branches;
+  std::vector<Generator> generators;
+};
+
+}  // namespace meridian::grid

@@ -1,0 +1,103 @@
+#pragma once
+
+// A node's protocol logic is a Node: a state machine that is told the time and its messages, on one
+// thread, and acts only through its Host. The same Node runs in a process and in the seeded simulation.
+//
+// The first byte of a message is its kind:
+//   0x00-0x0F the link itself      0x10-0x1F site changes      0x20-0x2F station and concentrator
+//   0x30-0x3F frames to estimators 0x40-0x5F stores            0x60-0x7F agreement
+//   0x80-0x8F subscriptions
+
+#include <atomic>
+#include <compare>
+#include <functional>
+#include <nlohmann/json_fwd.hpp>
+
+#include "base/codec.hpp"
+#include "base/disk.hpp"
+#include "site/site.hpp"
+
+namespace meridian::node {
+
+constexpr std::size_t message_bytes_max = 32 << 20;
+constexpr std::size_t station_message_bytes_max = 128 << 10;
+
+// The other end of a link, as its certificate proves. A Node must check the role before it acts.
+struct Peer {
+  Role role{};
+  std::uint32_t id = 0;  // A NodeId, a StationId, or for a user a number unique to the connection.
+
+  auto operator<=>(const Peer&) const = default;
+};
+
+// Runs jobs away from the node's thread.
+class Worker {
+ public:
+  virtual ~Worker() = default;
+  // `work` runs on one of the worker's threads and must not throw; then `done`, if given, runs on the
+  // node's. With one thread, jobs run and finish in order. The caller bounds how many it has outstanding.
+  // Workers are stopped before the Node is destroyed.
+  virtual void submit(std::function<void()> work, std::function<void(Instant now)> done) = 0;
+};
+
+enum class Priority { normal, background };
+
+// A Prometheus series. Any thread may change it.
+using Metric = std::atomic<double>;
+enum class MetricType { counter, gauge };
+
+class Host {
+ public:
+  virtual ~Host() = default;
+
+  [[nodiscard]] virtual NodeId self() const = 0;
+
+  // Links deliver in order until they break, and then lose what was on its way. False, and nothing sent,
+  // if the link is down. A link whose queue passes its limit is broken, so there is never a silent gap.
+  // No Node method is called from inside a Host method.
+  virtual bool send(Peer to, ByteView message) = 0;
+  // Sent but not yet taken by the network. Bulk traffic waits for this to be small.
+  [[nodiscard]] virtual std::size_t queued_bytes(Peer to) const = 0;
+  virtual void disconnect(Peer peer) = 0;
+
+  // Asks for on_wake no later than `time`. Only the earliest request is kept, and a wake uses it up.
+  virtual void wake_by(Instant time) = 0;
+
+  // Lives as long as the host.
+  virtual Worker& make_worker(const std::string& name, int threads, Priority priority) = 0;
+  virtual Disk& disk() = 0;
+  virtual std::uint64_t random() = 0;
+  // The same name and labels give the same series. Look it up once and keep the reference.
+  // Example: metric(counter, "meridian_frames_total", "Frames received", R"(path="live")").
+  virtual Metric& metric(MetricType type, const std::string& name, const std::string& help,
+                         const std::string& labels = "") = 0;
+
+  template <Message M>
+  bool send(Peer to, const M& message) {
+    return send(to, ByteView(encode(message)));
+  }
+};
+
+// `now` is the cluster's time: this machine's clock unless most estimators contradict it. It can step
+// either way, so safety may never rest on it.
+//
+// The host keeps a link to every node that this role talks to, and redials for ever: concentrators to
+// estimators and stores; estimators, stores and gateways to estimators and stores. It drops a link between
+// nodes that has been silent for a second; a Node that must notice sooner sends its own heartbeats.
+class Node {
+ public:
+  virtual ~Node() = default;
+
+  virtual void on_start(Instant now) = 0;
+  virtual void on_link_up(Instant now, Peer peer) = 0;
+  virtual void on_link_down(Instant now, Peer peer) = 0;
+  // The view lasts only for the call. Throwing Malformed drops the link.
+  virtual void on_message(Instant now, Peer from, ByteView message) = 0;
+  virtual void on_wake(Instant now) = 0;
+  // The roster, keys or models have changed.
+  virtual void on_site(Instant now, site::SitePtr site) = 0;
+  // A JSON object for `meridian status` and the console, with at least "ready".
+  [[nodiscard]] virtual nlohmann::json status(Instant now) const = 0;
+};
+
+}  // namespace meridian::node

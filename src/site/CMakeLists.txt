@@ -1,0 +1,1 @@
+meridian_library(site meridian_grid)

@@ -1,0 +1,120 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/identity.hpp"
+#include "base/time.hpp"
+#include "grid/model.hpp"
+
+namespace meridian::site {
+
+struct NodeSpec {
+  NodeId id = 0;
+  std::string name;  // "store-3"
+  Role role{};
+  std::string machine;
+  std::string zone;  // The data centre.
+  std::string host;
+  std::uint16_t link_port = 0;    // Mutual TLS, for nodes, stations, subscribers and tools. Also as UDP.
+  std::uint16_t http_port = 0;    // Metrics; on a gateway also the console and the HTTP interface.
+  std::uint16_t c37118_port = 0;  // Gateways: C37.118 output. Concentrators: plain devices that send unasked.
+  bool draining = false;          // Concentrators: sends its stations elsewhere.
+  bool banned = false;            // Concentrators: no node listens to it.
+};
+
+// Five stores on five machines, most preferred first.
+struct Shard {
+  std::vector<NodeId> stores;
+};
+
+struct StationKey {
+  StationId station = 0;
+  std::uint16_t key_id = 0;
+  Bytes public_key;    // Empty for a MAC key, which is derived from the estimators' secret.
+  Slot from_slot = 0;  // It proves frames stamped from here
+  Slot until_slot = std::numeric_limits<Slot>::max();  // up to but not including here.
+};
+
+struct Settings {
+  SlotRate rate;
+  Duration wait = 80ms;       // W.
+  Duration hop = 2ms;         // Allowance from a concentrator to an estimator.
+  Duration deadline = 250ms;  // P5.
+  double model_error = 0.02;
+  int solver_threads = 0;            // 0: chosen from the machine's cores.
+  Duration retention{0};             // 0: nothing is ever deleted.
+  std::uint64_t disk_cap_bytes = 0;  // For each store. 0: the whole disk.
+  std::uint64_t seed = 1;            // Of the simulated world; no node reads it.
+};
+
+struct ModelVersion {
+  Slot from_slot = 0;
+  grid::ModelPtr model;
+};
+
+// An immutable view of one cluster's configuration, with every change so far applied.
+struct Site {
+  std::filesystem::path folder;
+  bool trial = false;  // All nodes on one machine, on loopback.
+  Settings settings;
+  std::vector<NodeSpec> nodes;
+  std::vector<Shard> shards;         // Their number never changes.
+  std::vector<ModelVersion> models;  // By from_slot; the first starts at 0.
+  std::vector<StationKey> station_keys;
+  std::set<std::string> revoked_serials;
+
+  [[nodiscard]] const NodeSpec* find_node(NodeId id) const {
+    for (const NodeSpec& node : nodes) {
+      if (node.id == id) return &node;
+    }
+    return nullptr;
+  }
+  [[nodiscard]] const NodeSpec* find_node(std::string_view name) const {
+    for (const NodeSpec& node : nodes) {
+      if (node.name == name) return &node;
+    }
+    return nullptr;
+  }
+  [[nodiscard]] std::vector<NodeId> nodes_with(Role role) const {
+    std::vector<NodeId> ids;
+    for (const NodeSpec& node : nodes) {
+      if (node.role == role) ids.push_back(node.id);
+    }
+    return ids;
+  }
+  [[nodiscard]] const grid::ModelPtr& model_at(Slot slot) const {
+    auto version = models.rbegin();
+    while (version->from_slot > slot && std::next(version) != models.rend()) ++version;
+    return version->model;
+  }
+  // Null if this site has never had that model.
+  [[nodiscard]] grid::ModelPtr find_model(const Digest& hash) const {
+    for (const ModelVersion& version : models) {
+      if (version.model->hash == hash) return version.model;
+    }
+    return nullptr;
+  }
+  [[nodiscard]] std::size_t shard_of(StationId station) const { return station % shards.size(); }
+
+  [[nodiscard]] std::filesystem::path data_folder(const NodeSpec& node) const {
+    return folder / "data" / node.name;
+  }
+  // `holder` is a node's name, "station-12", or a user's name.
+  [[nodiscard]] Credential credential_of(const std::string& holder) const {
+    return {folder / "credentials" / "authority.crt", folder / "credentials" / (holder + ".pem")};
+  }
+};
+
+using SitePtr = std::shared_ptr<const Site>;
+
+// Throws Error, naming the file, line and cause.
+SitePtr load_site(const std::filesystem::path& folder);
+
+// The credential that commands use: the one that $MERIDIAN_USER names, or else the site's default user's.
+Credential user_credential(const Site& site);
+
+}  // namespace meridian::site

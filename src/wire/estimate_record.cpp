@@ -1,0 +1,63 @@
+#include "wire/estimate_record.hpp"
+
+#include <cmath>
+
+namespace meridian::wire {
+namespace {
+
+// Floats move a voltage below 2 pu by less than this: 6e-8 in magnitude and 1.4e-7 rad in angle, each
+// times the magnitude.
+constexpr double rounding_error_pu = 5e-7;
+
+std::uint16_t narrow_upward(double value) {
+  constexpr std::uint16_t not_a_number = 0x7FC0;
+  if (std::isnan(value)) return not_a_number;
+  return (std::bit_cast<std::uint32_t>(static_cast<float>(value)) + 0xFFFF) >> 16;
+}
+
+}  // namespace
+
+estimation::BusState BusColumns::at(std::size_t row) const {
+  const double angle_rad = to_radians(angle_deg[row]);
+  const Complex voltage = double{magnitude_pu[row]} * Complex{std::cos(angle_rad), std::sin(angle_rad)};
+  return {status_at(row), (status[row] & dead_bit) != 0, voltage, widen(sigma_pu[row]), widen(bound_pu[row])};
+}
+
+EstimateRecord pack_state(const estimation::State& state) {
+  EstimateRecord record;
+  const std::size_t count = state.buses.size();
+  record.buses = {std::vector<std::uint8_t>(count), std::vector<float>(count), std::vector<float>(count),
+                  std::vector<std::uint16_t>(count), std::vector<std::uint16_t>(count)};
+  for (std::size_t row = 0; row < count; ++row) {
+    const estimation::BusState& bus = state.buses[row];
+    const bool has_value = bus.status != estimation::BusStatus::unobservable;
+    MERIDIAN_CHECK(!has_value || std::isfinite(std::norm(bus.voltage_pu)));
+    ++record.counts.at(static_cast<std::size_t>(bus.status));
+    record.buses.status[row] = static_cast<std::uint8_t>(bus.status) | (bus.dead ? BusColumns::dead_bit : 0);
+    record.buses.magnitude_pu[row] = has_value ? std::sqrt(std::norm(bus.voltage_pu)) : no_value;
+    record.buses.angle_deg[row] = has_value ? to_degrees(std::arg(bus.voltage_pu)) : no_value;
+    record.buses.sigma_pu[row] = narrow_upward(has_value ? bus.sigma_pu : no_value);
+    record.buses.bound_pu[row] = narrow_upward(has_value ? bus.bound_pu + rounding_error_pu : no_value);
+  }
+  record.findings.reserve(state.findings.size());
+  for (const estimation::Finding& finding : state.findings) record.findings.push_back({finding});
+  return record;
+}
+
+EstimateRecord decode_estimate(ByteView bytes) {
+  if (const unsigned format = kind_of(bytes); format != EstimateRecord::current_format) {
+    throw Malformed("an estimate is in format {}, which this release doesn't know", format);
+  }
+  auto record = decode<EstimateRecord>(bytes);
+  const BusColumns& buses = record.buses;
+  for (const std::size_t size :
+       {buses.magnitude_pu.size(), buses.angle_deg.size(), buses.sigma_pu.size(), buses.bound_pu.size()}) {
+    if (size != buses.size()) throw Malformed("an estimate's columns differ in length");
+  }
+  for (std::size_t row = 0; row < buses.size(); ++row) {
+    if (buses.status_at(row) > estimation::BusStatus::unobservable) throw Malformed("unknown bus status");
+  }
+  return record;
+}
+
+}  // namespace meridian::wire

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "base/codec.hpp"
+#include "base/identity.hpp"
+#include "grid/model.hpp"
+
+namespace meridian::wire {
+
+// The first eight bytes of the SHA-256 of a station's configuration frame. It only finds the
+// configuration: a proof covers the whole hash.
+using ConfigTag = std::uint64_t;
+
+// One station's untouched data frame as it travels to estimators and stores. The views point into the
+// buffer that it was read from. Its identity is everything but `delay_ms`.
+struct FrameRecord {
+  StationId station = 0;
+  Slot slot = 0;  // The concentrator's word: whoever uses the frame checks it against the frame's own stamp.
+  ConfigTag config = 0;
+  std::uint16_t delay_ms = 0;  // From the slot's time to its arrival at the concentrator; saturates.
+  ByteView frame;
+  ByteView proof;  // Empty, or at most 255 bytes: a signature or MAC with the id of its key.
+};
+
+inline void append(Bytes& out, const FrameRecord& record) {
+  Writer writer(out);
+  writer(record.station, record.slot, record.config, record.delay_ms,
+         static_cast<std::uint16_t>(record.frame.size()), static_cast<std::uint8_t>(record.proof.size()));
+  writer.raw(record.frame);
+  writer.raw(record.proof);
+}
+
+inline FrameRecord read_frame_record(Reader& reader) {
+  FrameRecord record;
+  std::uint16_t frame_size = 0;
+  std::uint8_t proof_size = 0;
+  reader(record.station, record.slot, record.config, record.delay_ms, frame_size, proof_size);
+  record.frame = reader.raw(frame_size);
+  record.proof = reader.raw(proof_size);
+  return record;
+}
+
+}  // namespace meridian::wire

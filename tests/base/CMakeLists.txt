@@ -1,0 +1,1 @@
+meridian_tests(base meridian_base)
