@@ -1,0 +1,1 @@
+meridian_library(agreement meridian_node meridian_wire)

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "node/node.hpp"
+
+namespace meridian::agreement {
+
+struct Decision {
+  Slot slot = 0;
+  std::uint32_t version = 1;
+  Digest digest{};
+  SharedBytes record;  // An encoded wire::EstimateRecord whose SHA-256 is `digest`.
+};
+
+constexpr bool is_agreement_kind(std::uint8_t kind) { return kind >= 0x60 && kind <= 0x7F; }
+
+// Finds out what the estimators have decided, for a gateway. It counts their votes, and asks for any
+// value or decision of the last few seconds that it missed. Its memory is bounded.
+class Learner {
+ public:
+  // Called at most once for each (slot, version), as soon as it is known: so in no particular order.
+  using OnDecision = std::function<void(Instant now, const Decision&)>;
+
+  Learner(node::Host& host, site::SitePtr site, OnDecision on_decision);
+  ~Learner();
+
+  // Pass on every link event and wake; those that don't concern it are ignored.
+  void on_link_up(Instant now, node::Peer peer);
+  void on_link_down(Instant now, node::Peer peer);
+  void on_wake(Instant now);
+  // For every message of an agreement kind. Throws Malformed, also if it isn't from an estimator.
+  void on_message(Instant now, node::Peer from, ByteView message);
+
+  // Whether, as far as can be heard from here, three estimators are up and able to vote.
+  [[nodiscard]] bool majority_reachable(Instant now) const;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace meridian::agreement

@@ -1,0 +1,1 @@
+meridian_library(estimator meridian_agreement meridian_estimation)
