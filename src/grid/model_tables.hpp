@@ -1,0 +1,36 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "grid/model.hpp"
+#include "tables/csv_reader.hpp"
+
+namespace meridian::grid {
+
+struct TableFiles {
+  std::filesystem::path stations;
+  std::filesystem::path channels;
+  std::filesystem::path breakers;  // Empty if there is no such table.
+};
+
+// Stations come out by increasing id, and each one's channels in the order of their rows. The model is
+// not yet sealed. Throws Error, naming the file, line and cause.
+Model read_model(Network network, const TableFiles& files);
+
+// The same from the tables' contents.
+struct TableTexts {
+  std::string stations;
+  std::string channels;
+  std::string breakers;  // Empty if there is no such table.
+};
+Model parse_model(Network network, const TableTexts& texts);
+
+// Branches are named by bus, to_bus and circuit. Reading these back gives the same model.
+TableTexts format_tables(const Model& model);
+void write_tables(const Model& model, const TableFiles& files);
+
+// Sets substations and coordinates from a table of bus, substation, latitude and longitude.
+void read_places(Network& network, const std::filesystem::path& path);
+
+}  // namespace meridian::grid

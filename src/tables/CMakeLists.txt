@@ -1,0 +1,1 @@
+meridian_library(tables meridian_base)
