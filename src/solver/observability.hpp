@@ -1,0 +1,29 @@
+#pragma once
+
+#include <memory>
+
+#include "solver/rows.hpp"
+
+namespace meridian::solver {
+
+// Decides which buses a set of rows determines, exactly: no threshold and no rounding. One caller at a time.
+class Observability {
+ public:
+  explicit Observability(RowsPtr rows);
+  ~Observability();
+
+  // `present` goes by row, `branch_open` by branch, and the result by bus. It lasts until the next call.
+  const Flags& analyse(FlagsView present, FlagsView branch_open);
+
+  // By row: present, and of use to the observable buses. A row that touches an unobservable bus is of use
+  // only in a combination in which all such buses cancel.
+  [[nodiscard]] const Flags& useful_rows() const;
+  // By bus: unobservable buses such that fixing them lets the useful rows determine all the others.
+  [[nodiscard]] const Flags& free_buses() const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace meridian::solver

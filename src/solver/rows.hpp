@@ -1,0 +1,71 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "grid/model.hpp"
+
+namespace meridian::solver {
+
+using grid::BranchIndex;
+using grid::BusIndex;
+
+// A channel's row is its ChannelIndex. The zero injections follow, in the order of their buses.
+using RowIndex = std::int32_t;
+
+using Flags = std::vector<std::uint8_t>;  // 0 or 1 each.
+using FlagsView = std::span<const std::uint8_t>;
+
+// One summand of a row: coefficient · V[bus], for as long as `branch` is closed.
+struct Term {
+  Complex coefficient;
+  BusIndex bus = 0;
+  BranchIndex branch = -1;  // -1 if it depends on none: a voltage, or a bus's shunt.
+};
+
+// A model's measurement equations, each linear in the bus voltages. Every branch has its terms, in
+// service or not. A voltage has one term. A current has two: its own bus, then the far one. A zero injection
+// has its bus's shunt, then such a pair for each branch. Immutable, so threads may share it.
+class Rows {
+ public:
+  explicit Rows(const grid::Model& model);
+
+  [[nodiscard]] RowIndex size() const { return static_cast<RowIndex>(first_term_.size()) - 1; }
+  [[nodiscard]] RowIndex channel_count() const { return channel_count_; }
+  [[nodiscard]] BusIndex bus_count() const { return static_cast<BusIndex>(zero_injection_rows_.size()); }
+  [[nodiscard]] BranchIndex branch_count() const { return static_cast<BranchIndex>(out_of_service_.size()); }
+
+  [[nodiscard]] std::span<const Term> terms(RowIndex row) const {
+    return {terms_.data() + first_term_[row], terms_.data() + first_term_[row + 1]};
+  }
+  // The same coefficients modulo the prime of modular.hpp, computed from the branch parameters without
+  // rounding.
+  [[nodiscard]] std::span<const std::uint64_t> exact_coefficients(RowIndex row) const {
+    return {exact_.data() + first_term_[row], exact_.data() + first_term_[row + 1]};
+  }
+
+  // Where a channel measures, or the bus of a zero injection.
+  [[nodiscard]] BusIndex bus_of(RowIndex row) const { return terms_[first_term_[row]].bus; }
+  // -1 if the bus has none.
+  [[nodiscard]] RowIndex zero_injection_row(BusIndex bus) const { return zero_injection_rows_[bus]; }
+  // By branch: the `branch_open` of the model as it stands.
+  [[nodiscard]] const Flags& out_of_service() const { return out_of_service_; }
+
+  // What the row would read at these voltages.
+  [[nodiscard]] Complex evaluate(RowIndex row, std::span<const Complex> voltages_pu,
+                                 FlagsView branch_open) const;
+
+ private:
+  RowIndex channel_count_ = 0;
+  std::vector<std::int32_t> first_term_;
+  std::vector<Term> terms_;
+  std::vector<std::uint64_t> exact_;
+  std::vector<RowIndex> zero_injection_rows_;
+  Flags out_of_service_;
+};
+
+using RowsPtr = std::shared_ptr<const Rows>;
+
+}  // namespace meridian::solver

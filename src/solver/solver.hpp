@@ -1,0 +1,89 @@
+#pragma once
+
+#include <limits>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "solver/rows.hpp"
+#include "solver/team.hpp"
+
+namespace meridian::solver {
+
+constexpr double absent = std::numeric_limits<double>::infinity();  // As a variance.
+
+// One timestamp. Variances are mean squares of the complex error.
+struct Problem {
+  std::vector<Complex> values_pu;  // By row; 0 for a zero injection. Not read where the row is absent.
+  std::vector<double> variances;   // By row. Positive, or `absent`; see SolverOptions for 0.
+  Flags branch_open;               // By branch.
+
+  // Every row absent, and the branches as the model has them.
+  explicit Problem(const Rows& rows)
+      : values_pu(rows.size()), variances(rows.size(), absent), branch_open(rows.out_of_service()) {}
+};
+
+struct SolverOptions {
+  // By row: those that this solver may ever use; empty for all. The others count as absent, and are never
+  // read.
+  Flags subset;
+  // Keeps zero injections as constraints, which is slower but right for any variance, 0 included. Otherwise
+  // they are weighted rows, and a variance below zero_injection_variance_min is raised to it.
+  bool exact_zero_injections = false;
+  // Sets of buses among which covariance() must be known, beyond those that share a row. They cost time in
+  // every solve; covariance_block() serves rare questions without them.
+  std::vector<std::vector<BusIndex>> covariance_groups;
+};
+
+constexpr double zero_injection_variance_min = 1e-6;
+
+// A row whose redundancy is below this can't be tested: its residual is rounding error.
+constexpr double redundancy_min = 1e-3;
+
+struct Solution {
+  // By bus.
+  Flags observable;                  // Exactly, however large its variance.
+  std::vector<Complex> voltages_pu;  // NaN if unobservable or in doubt.
+  std::vector<double> variances;     // Infinite if unobservable or in doubt.
+
+  // By row. A row is unused if it is absent, is a current on an open branch, or says nothing of any
+  // observable bus. An unused row has residual 0 and redundancy 0.
+  Flags used;
+  std::vector<Complex> residuals_pu;  // Value minus estimate.
+  std::vector<double>
+      redundancies;  // 1 - leverage, from 0 to 1. Times the row's variance, it is the residual's.
+
+  // Observable buses that double precision could not resolve. The rest were solved without their rows.
+  std::vector<BusIndex> in_doubt;
+};
+
+// Weighted least squares on a fixed pattern. The same problem gives the same bits, whatever the team's size
+// and whatever was solved before. One caller at a time, but the const members may be called from many
+// threads.
+class Solver {
+ public:
+  // Orders and analyses, which is too slow for the estimate's path. `team` must outlive the solver; two
+  // solvers may share one, and run as two of its tasks.
+  Solver(RowsPtr rows, const SolverOptions& options, Team& team);
+  ~Solver();
+
+  // The result, and what the members below say, last until the next call.
+  const Solution& solve(const Problem& problem);
+
+  // E[error_a · conj(error_b)], for buses that share a row of the subset or a covariance group.
+  // Unobservable buses have finite entries, which cancel wherever only used rows are combined.
+  [[nodiscard]] Complex covariance(BusIndex a, BusIndex b) const;
+
+  // The same for any buses, row by row into buses.size()² entries. Costs tens of microseconds a bus.
+  void covariance_block(std::span<const BusIndex> buses, std::span<Complex> block) const;
+
+  // Replaces a vector, by bus, with the covariance matrix times it. For a vector Hᴴ·W·d over used rows, that
+  // is how far the estimate moves when the values move by d.
+  void multiply_by_covariance(std::span<Complex> by_bus) const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace meridian::solver

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <algorithm>
+#include <memory>
+
+namespace meridian::solver {
+
+// Fork and join. The caller works too, and takes every task that no helper has started, so helpers that
+// wake late cost nothing. Helpers sleep between bursts of work.
+//
+// Tasks start in order of their number, on any thread: for repeatable results, each must write only what is
+// its own. A task may itself call run(). Tasks must not throw.
+class Team {
+ public:
+  explicit Team(int threads);  // The caller included: 1 starts none.
+  ~Team();
+
+  [[nodiscard]] int threads() const;
+
+  // Calls task(0) to task(count - 1), and returns when all have finished.
+  template <class Task>
+  void run(int count, const Task& task) {
+    run_erased(count, &task,
+               [](const void* erased, int index) { (*static_cast<const Task*>(erased))(index); });
+  }
+
+  // Calls task(begin, end) for pieces of [0, size), each `grain` long but for the last.
+  template <class Task>
+  void run_ranges(int size, int grain, const Task& task) {
+    run((size + grain - 1) / grain,
+        [&](int piece) { task(piece * grain, std::min(size, (piece + 1) * grain)); });
+  }
+
+ private:
+  void run_erased(int count, const void* task, void (*call)(const void*, int));
+
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace meridian::solver
