@@ -1,1 +1,1 @@
-meridian_library(site meridian_grid)
+meridian_library(site meridian_grid meridian_trust)

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <limits>
 #include <memory>
 #include <set>
 #include <string>
@@ -56,16 +57,19 @@ struct ModelVersion {
   grid::ModelPtr model;
 };
 
+struct Secrets;
+
 // An immutable view of one cluster's configuration, with every change so far applied.
 struct Site {
   std::filesystem::path folder;
   bool trial = false;  // All nodes on one machine, on loopback.
   Settings settings;
   std::vector<NodeSpec> nodes;
-  std::vector<Shard> shards;         // Their number never changes.
-  std::vector<ModelVersion> models;  // By from_slot; the first starts at 0.
-  std::vector<StationKey> station_keys;
+  std::vector<Shard> shards;             // Their number never changes.
+  std::vector<ModelVersion> models;      // By from_slot; the first starts at 0.
+  std::vector<StationKey> station_keys;  // By station, then key id.
   std::set<std::string> revoked_serials;
+  std::shared_ptr<const Secrets> secrets;  // Only in a site that has no folder.
 
   [[nodiscard]] const NodeSpec* find_node(NodeId id) const {
     for (const NodeSpec& node : nodes) {
@@ -86,7 +90,7 @@ struct Site {
     }
     return ids;
   }
-  [[nodiscard]] const grid::ModelPtr& model_at(Slot slot) const {
+  [[nodiscard]] grid::ModelPtr model_at(Slot slot) const {
     auto version = models.rbegin();
     while (version->from_slot > slot && std::next(version) != models.rend()) ++version;
     return version->model;

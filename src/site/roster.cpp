@@ -1,0 +1,86 @@
+#include "site/roster.hpp"
+
+#include <algorithm>
+#include <map>
+
+#include "base/error.hpp"
+
+namespace meridian::site {
+namespace {
+
+int at_least_one_per(std::size_t total, std::size_t each, int least) {
+  return std::max(least, static_cast<int>((total + each - 1) / each));
+}
+
+// One store from each zone in turn, so that neighbours in the ring are in different zones.
+std::vector<const NodeSpec*> ring_of_stores(const std::vector<NodeSpec>& nodes) {
+  std::map<std::string, int> seen_in_zone;
+  std::multimap<int, const NodeSpec*> by_turn;
+  for (const NodeSpec& node : nodes) {
+    if (node.role == Role::store) by_turn.emplace(seen_in_zone[node.zone]++, &node);
+  }
+  std::vector<const NodeSpec*> ring;
+  for (const auto& [turn, store] : by_turn) ring.push_back(store);
+  return ring;
+}
+
+// Walks the ring from `first`, each time taking the next store on a new machine in a least used zone.
+Shard shard_from(const std::vector<const NodeSpec*>& ring, std::size_t first) {
+  Shard shard;
+  std::set<std::string> machines;
+  std::map<std::string, int> in_zone;
+  while (shard.stores.size() < stores_per_shard) {
+    const NodeSpec* best = nullptr;
+    for (std::size_t step = 0; step < ring.size(); ++step) {
+      const NodeSpec* store = ring[(first + step) % ring.size()];
+      if (machines.contains(store->machine)) continue;
+      if (best == nullptr || in_zone[store->zone] < in_zone[best->zone]) best = store;
+    }
+    if (best == nullptr) {
+      throw Error("the stores are on {} machines, and a shard needs {}", machines.size(), stores_per_shard);
+    }
+    shard.stores.push_back(best->id);
+    machines.insert(best->machine);
+    ++in_zone[best->zone];
+  }
+  return shard;
+}
+
+}  // namespace
+
+NodeCounts counts_for(std::size_t buses, std::size_t stations) {
+  return {.concentrators = at_least_one_per(stations, 80, 3),
+          .stores = at_least_one_per(stations, 800, stores_per_shard),
+          .gateways = at_least_one_per(std::min<std::size_t>(buses, 11'000), 3'000, 2) +
+                      static_cast<int>(buses / 20'000)};
+}
+
+std::string node_name(Role role, int number) { return fmt::format("{}-{}", to_string(role), number); }
+
+std::vector<NodeSpec> make_nodes(const NodeCounts& counts) {
+  std::vector<NodeSpec> nodes;
+  for (const auto& [role, count] : {std::pair{Role::estimator, counts.estimators},
+                                    {Role::store, counts.stores},
+                                    {Role::gateway, counts.gateways},
+                                    {Role::concentrator, counts.concentrators}}) {
+    for (int number = 1; number <= count; ++number) {
+      const std::string name = node_name(role, number);
+      nodes.push_back({.id = static_cast<NodeId>(nodes.size() + 1),
+                       .name = name,
+                       .role = role,
+                       .machine = name,
+                       .zone = "main",
+                       .host = "127.0.0.1"});
+    }
+  }
+  return nodes;
+}
+
+std::vector<Shard> make_shards(const std::vector<NodeSpec>& nodes) {
+  const auto ring = ring_of_stores(nodes);
+  std::vector<Shard> shards{shard_from(ring, 0)};
+  for (std::size_t first = 1; first < ring.size(); ++first) shards.push_back(shard_from(ring, first));
+  return shards;
+}
+
+}  // namespace meridian::site

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "site/site.hpp"
+
+namespace meridian::site {
+
+constexpr int estimator_count = 5;
+constexpr int stores_per_shard = 5;
+constexpr int copies = 3;
+
+struct NodeCounts {
+  int concentrators = 3;
+  int stores = stores_per_shard;
+  int estimators = estimator_count;
+  int gateways = 2;
+};
+
+NodeCounts counts_for(std::size_t buses, std::size_t stations);
+
+std::string node_name(Role role, int number);
+
+// Estimators first, with ids from 1, then stores, gateways and concentrators. Each is a machine of its own
+// on loopback, and has no ports yet.
+std::vector<NodeSpec> make_nodes(const NodeCounts& counts);
+
+// Shards in which every store stands equally often at each rank, as far as zones allow: the first three of
+// a shard are in as many zones as there are. Throws Error if the stores aren't on five machines.
+std::vector<Shard> make_shards(const std::vector<NodeSpec>& nodes);
+
+}  // namespace meridian::site

@@ -1,0 +1,1 @@
+meridian_library(trust meridian_base PkgConfig::sodium OpenSSL::Crypto)
