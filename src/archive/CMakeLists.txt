@@ -1,0 +1,1 @@
+meridian_library(archive meridian_node meridian_wire PkgConfig::zstd PkgConfig::xxhash)

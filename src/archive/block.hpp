@@ -1,0 +1,123 @@
+#pragma once
+
+// The archive is a set of items: frames and estimates. It is cut by time into windows and by source into
+// streams, and one stream's items in one window are a block: the unit of storing, comparing and reading.
+
+#include <compare>
+
+#include "wire/frame_record.hpp"
+
+namespace meridian::archive {
+
+using Window = std::int64_t;
+constexpr Slot window_slots = 512;
+constexpr Window window_of(Slot slot) { return slot / window_slots; }
+constexpr Slot first_slot_of(Window window) { return window * window_slots; }
+constexpr Window window_end = Window{1} << 40;  // After every real window.
+
+// A station's id, or for estimates `estimate_streams` plus the slot's place in its window. So the block
+// of an estimate holds the versions of one slot.
+using Stream = std::uint32_t;
+constexpr Stream estimate_streams = 1 << 16;
+constexpr Stream stream_end = estimate_streams + window_slots;
+constexpr bool holds_estimates(Stream stream) { return stream >= estimate_streams; }
+constexpr Stream estimate_stream(Slot slot) { return estimate_streams + slot % window_slots; }
+// For a station, the same as Site::shard_of.
+constexpr std::size_t shard_of(Stream stream, std::size_t shards) {
+  return stream % estimate_streams % shards;
+}
+
+struct BlockKey {
+  Window window = 0;
+  Stream stream = 0;
+  MERIDIAN_FIELDS(window, stream)
+  auto operator<=>(const BlockKey&) const = default;
+};
+
+// Half a SHA-256. An attacker chooses some of the content, so a mere checksum would let it make two
+// different blocks look alike.
+struct Fingerprint {
+  std::uint64_t high = 0;
+  std::uint64_t low = 0;
+  MERIDIAN_FIELDS(high, low)
+  auto operator<=>(const Fingerprint&) const = default;
+};
+Fingerprint fingerprint_of(ByteView bytes);
+
+// Its identity is its slot, tag, body and proof.
+struct Item {
+  Slot slot = 0;
+  std::uint64_t tag = 0;  // A frame's ConfigTag, or an estimate's version.
+  ByteView body;
+  ByteView proof;
+  NodeId via = 0;  // The node that delivered it first.
+  std::uint16_t delay_ms = 0;
+  MERIDIAN_FIELDS(slot, tag, body, proof, via, delay_ms)
+};
+
+struct Configuration {
+  wire::ConfigTag tag = 0;
+  SharedBytes bytes;
+};
+
+// Items in order of identity, each once, with the configurations that their frames need.
+class Block {
+ public:
+  explicit Block(BlockKey key = {}) : key_(key) {}
+
+  [[nodiscard]] BlockKey key() const { return key_; }
+  [[nodiscard]] std::size_t size() const { return entries_.size(); }
+  // The views last until the block changes.
+  [[nodiscard]] Item operator[](std::size_t index) const {
+    const Entry& entry = entries_[index];
+    const std::uint8_t* body = data_.data() + entry.at;
+    return {
+        slot_at(index), entry.tag,     {body, entry.body_size}, {body + entry.body_size, entry.proof_size},
+        entry.via,      entry.delay_ms};
+  }
+  [[nodiscard]] Slot slot_at(std::size_t index) const {
+    return first_slot_of(key_.window) + entries_[index].place;
+  }
+  [[nodiscard]] wire::FrameRecord frame(std::size_t index) const {
+    const Item item = (*this)[index];
+    return {static_cast<StationId>(key_.stream), item.slot, item.tag, item.delay_ms, item.body, item.proof};
+  }
+  // The index of the first item at or after `slot`.
+  [[nodiscard]] std::size_t lower_bound(Slot slot) const;
+  [[nodiscard]] bool contains(const Item& item) const { return locate(item).second; }
+
+  // False if it was here already. Its slot must lie in the window.
+  bool insert(const Item& item);
+  // The number of items that were new.
+  std::size_t merge(const Block& other);
+  void reserve(std::size_t items, std::size_t bytes);
+
+  [[nodiscard]] const std::vector<Configuration>& configurations() const { return configurations_; }
+  [[nodiscard]] const Configuration* find_configuration(wire::ConfigTag tag) const;
+  void add_configuration(const Configuration& configuration);
+
+  [[nodiscard]] std::size_t content_bytes() const { return data_.size(); }
+  // Equal for blocks with the same items, whoever delivered them and when.
+  [[nodiscard]] Fingerprint fingerprint() const;
+
+ private:
+  struct Entry {
+    std::uint64_t tag;
+    std::uint32_t at;  // In data_: the body, then the proof.
+    std::uint32_t body_size;
+    std::uint16_t place;  // In the window.
+    NodeId via;
+    std::uint16_t delay_ms;
+    std::uint8_t proof_size;
+  };
+
+  // Where the item is or belongs, and whether it is there.
+  [[nodiscard]] std::pair<std::size_t, bool> locate(const Item& item) const;
+
+  BlockKey key_;
+  std::vector<Configuration> configurations_;
+  std::vector<Entry> entries_;
+  Bytes data_;
+};
+
+}  // namespace meridian::archive

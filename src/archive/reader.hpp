@@ -1,0 +1,68 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <set>
+
+#include "archive/block.hpp"
+#include "site/site.hpp"
+
+namespace meridian::archive {
+
+// From `from` up to but not including `until`.
+struct SlotRange {
+  Slot from = 0;
+  Slot until = 0;
+
+  [[nodiscard]] bool contains(Slot slot) const { return from <= slot && slot < until; }
+};
+
+inline SlotRange slots_between(SlotRate rate, Instant from, Instant until) {
+  const Instant epoch{};
+  return {rate.at_or_after(std::max(from, epoch)), rate.at_or_after(std::max(until, epoch))};
+}
+
+struct Completeness {
+  std::set<std::string> doubts;  // In words: why something that was saved may be missing from the result.
+
+  [[nodiscard]] bool complete() const { return doubts.empty(); }
+};
+
+// A blocking connection to one store. Both calls throw Error when it breaks or the store stays silent.
+class StoreLink {
+ public:
+  virtual ~StoreLink() = default;
+  virtual void send(ByteView message) = 0;
+  virtual Bytes receive() = 0;
+};
+using Dial = std::function<std::unique_ptr<StoreLink>(const site::NodeSpec& store)>;
+
+// Over TLS, as a user or a gateway.
+Dial dial_with(const Credential& credential);
+
+// Merges what the stores hold. It blocks, and serves one thread at a time. It keeps its connections
+// between reads, so keep it for as long as the site stays the same. A store that fails is a doubt at
+// worst, never an exception. A visitor may throw to stop the read.
+class ArchiveReader {
+ public:
+  ArchiveReader(site::SitePtr site, Dial dial);
+  ~ArchiveReader();
+
+  // One call for each window that has frames, in order of time, with its blocks in order of station.
+  // Blocks are whole, so they can hold slots outside the range. No stations means all of them. Proofs
+  // aren't checked here: archive/query.hpp turns blocks into checked values.
+  using OnBlocks = std::function<void(std::span<const Block> blocks)>;
+  Completeness read_frames(SlotRange range, std::span<const StationId> stations, const OnBlocks& visit);
+
+  // Every version of every estimate, by slot and then version, as an encoded wire::EstimateRecord.
+  using OnEstimate = std::function<void(Slot slot, std::uint32_t version, ByteView estimate)>;
+  Completeness read_estimates(SlotRange range, const OnEstimate& visit);
+
+  [[nodiscard]] const site::Site& site() const;
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace meridian::archive

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "node/node.hpp"
+#include "wire/frame_record.hpp"
+
+namespace meridian::archive {
+
+using Ticket = std::uint64_t;  // The caller's name for one item. It need not be unique.
+
+// These numbers travel: append only.
+enum class Outcome : std::uint8_t {
+  saved,      // Synced on three machines.
+  try_later,  // Stamped in the future, over the station's byte rate, or not this concentrator's station.
+  over_cap,   // Too many different frames for this station and slot. Offering it again won't help.
+  too_old,    // Older than the retention time or the backfill limit. Nor here.
+};
+
+struct Receipt {
+  Ticket ticket = 0;
+  Outcome outcome{};
+};
+
+enum class Urgency : std::uint8_t { live, backfill };
+
+// Whether another estimator has probably saved this estimate. If so, the stores are asked a little
+// later, and only those that lack it are sent it.
+enum class Offer : std::uint8_t { send, ask_first };
+
+// Saves frames or estimates on three stores. It lives inside a Node, which passes on every event; it sends,
+// and asks to be woken, through that node's host.
+//
+// Every accepted item gets exactly one receipt, in no particular order. While fewer than three machines
+// can be written to, items wait, and once the backlog is full `add_` returns false and keeps nothing.
+class Replicator {
+ public:
+  // Called only from on_message. It may add items.
+  using OnReceipts = std::function<void(Instant now, std::span<const Receipt> receipts)>;
+
+  Replicator(node::Host& host, site::SitePtr site, OnReceipts on_receipts);
+  ~Replicator();
+
+  // `configuration` is the frame's configuration, whose tag is `record.config`. It crosses each link once
+  // and is stored beside the frames, so a saved frame can always be decoded. The record is copied.
+  [[nodiscard]] bool add_frame(Instant now, const wire::FrameRecord& record, const SharedBytes& configuration,
+                               Urgency urgency, Ticket ticket);
+  // `estimate` is an encoded wire::EstimateRecord.
+  [[nodiscard]] bool add_estimate(Instant now, Slot slot, std::uint32_t version, const SharedBytes& estimate,
+                                  Offer offer, Ticket ticket);
+
+  // These two ignore peers that aren't stores.
+  void on_link_up(Instant now, node::Peer peer);
+  void on_link_down(Instant now, node::Peer peer);
+  // False if the message isn't a store's answer to a write.
+  bool on_message(Instant now, node::Peer from, ByteView message);
+  // Call it on every wake: it is cheap when nothing is due, and renews its request to be woken.
+  void on_wake(Instant now);
+  void on_site(Instant now, site::SitePtr site);
+
+  [[nodiscard]] bool can_save() const;  // Every shard has three working stores on three machines.
+  [[nodiscard]] std::size_t backlog_bytes() const;
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace meridian::archive

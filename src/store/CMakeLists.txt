@@ -1,0 +1,1 @@
+meridian_library(store meridian_archive nlohmann_json::nlohmann_json)
