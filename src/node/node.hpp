@@ -59,6 +59,13 @@ class Host {
   // Sent but not yet taken by the network. Bulk traffic waits for this to be small.
   [[nodiscard]] virtual std::size_t queued_bytes(Peer to) const = 0;
   virtual void disconnect(Peer peer) = 0;
+  // To a station: as a sealed datagram if it has sent one, so it may be lost or overtaken. A station's own
+  // datagrams come to on_message like any other message.
+  virtual bool send_datagram(Peer to, ByteView message) { return send(to, message); }
+  // Null if the link is down.
+  [[nodiscard]] virtual const Identity* identity_of(Peer /*peer*/) const { return nullptr; }
+  // Tells the host of a new roster and revocations, so that it makes and drops links to match.
+  virtual void adopt_site(site::SitePtr /*site*/) {}
 
   // Asks for on_wake no later than `time`. Only the earliest request is kept, and a wake uses it up.
   virtual void wake_by(Instant time) = 0;

@@ -1,0 +1,1 @@
+meridian_library(client meridian_node meridian_wire)

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "client/record.hpp"
+#include "net/loop.hpp"
+#include "net/tls.hpp"
+#include "site/site.hpp"
+
+namespace meridian::client {
+
+// A live feed that fails over between the site's gateways, and says "skipped" itself when none answers.
+// Handlers run on the loop. If a gateway refuses the filter, Loop::run throws Error.
+class Subscription {
+ public:
+  Subscription(net::Loop& loop, site::SitePtr site, net::TlsPtr tls, Options options, Handlers handlers);
+  ~Subscription();
+
+ private:
+  class Links;
+  std::unique_ptr<Links> links_;
+};
+
+}  // namespace meridian::client

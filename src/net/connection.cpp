@@ -1,0 +1,146 @@
+#include "net/connection.hpp"
+
+#include <netinet/tcp.h>
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include "base/error.hpp"
+
+namespace meridian::net {
+namespace {
+
+// A fresh attempt gets through a healed network sooner than TCP's backed-off retries do.
+constexpr Duration connect_timeout = 1500ms;
+// Long, because thousands of stations may shake hands at once.
+constexpr Duration handshake_timeout = 10s;
+constexpr int listener_niceness = 5;
+
+}  // namespace
+
+// Takes a socket to a Connection. It may be destroyed from its callback.
+class Handshake {
+ public:
+  enum class Side { dialer, listener };
+  using Done = std::function<void(ConnectionPtr, const std::string& failure)>;
+
+  Handshake(Loop& loop, Socket socket, TlsPtr tls, Side side, Done done)
+      : connection_(std::make_shared<Connection>(Connection{std::move(socket)})),
+        tls_(std::move(tls)),
+        side_(side),
+        done_(std::move(done)),
+        readable_(loop, Event::On::readable, connection_->socket.descriptor(), [this] { advance(); }),
+        writable_(loop, Event::On::writable, connection_->socket.descriptor(), [this] { advance(); }),
+        timeout_(loop, [this] { finish("timed out"); }) {
+    connection_->socket.set_option(IPPROTO_TCP, TCP_NODELAY, 1);
+    // A listener spends no TLS state on a connection until it says something.
+    (side == Side::listener && tls_ ? readable_ : writable_).start();
+    timeout_.start_in(side == Side::dialer ? connect_timeout : handshake_timeout);
+  }
+
+ private:
+  void advance() {
+    readable_.stop();
+    writable_.stop();
+    if (!connection_->session) {
+      int failure = 0;
+      socklen_t size = sizeof failure;
+      getsockopt(connection_->socket.descriptor(), SOL_SOCKET, SO_ERROR, &failure, &size);
+      if (failure != 0) return finish(describe_errno(failure));
+      if (!tls_) return finish("");
+      begin_tls();
+    }
+    SSL* session = connection_->session.get();
+    ERR_clear_error();
+    const int outcome = SSL_get_error(session, SSL_do_handshake(session));
+    if (outcome == SSL_ERROR_WANT_READ) return readable_.start();
+    if (outcome == SSL_ERROR_WANT_WRITE) return writable_.start();
+    if (outcome != SSL_ERROR_NONE) return finish(take_tls_error());
+    const auto peer = peer_identity(session);
+    if (!peer) return finish("its certificate has no role");
+    connection_->peer = *peer;
+    finish("");
+  }
+
+  // Without read-ahead OpenSSL reads nothing past the handshake, so a Stream can take over the socket.
+  void begin_tls() {
+    connection_->session = tls_->new_session();
+    SSL* session = connection_->session.get();
+    SSL_set_fd(session, connection_->socket.descriptor());
+    side_ == Side::dialer ? SSL_set_connect_state(session) : SSL_set_accept_state(session);
+    timeout_.start_in(handshake_timeout);
+  }
+
+  void finish(const std::string& failure) {
+    timeout_.stop();
+    readable_.stop();
+    writable_.stop();
+    std::exchange(done_, nullptr)(failure.empty() ? connection_ : nullptr, failure);
+  }
+
+  ConnectionPtr connection_;
+  TlsPtr tls_;
+  Side side_;
+  Done done_;
+  Event readable_, writable_;
+  Timer timeout_;
+};
+
+void dial(Loop& loop, const Address& address, TlsPtr tls, Handshake::Done done) {
+  Loop& helper = loop.helper();
+  helper.post([&loop, &helper, address, tls = std::move(tls), done = std::move(done)] {
+    // Destroyed as the helper's thread ends, which is before its loop goes.
+    thread_local std::list<std::unique_ptr<Handshake>> handshakes;
+    const auto entry = handshakes.emplace(handshakes.end());
+    const auto report = [&loop, entry, done](const ConnectionPtr& connection, const std::string& failure) {
+      const std::string cause = failure;
+      ConnectionPtr result = connection;
+      handshakes.erase(entry);
+      loop.post([done, result = std::move(result), cause] { done(result, cause); });
+    };
+    try {
+      *entry = std::make_unique<Handshake>(helper, Socket::start_connecting(resolve(address)), tls,
+                                           Handshake::Side::dialer, report);
+    } catch (const Error& error) {
+      report(nullptr, error.what());
+    }
+  });
+}
+
+Listener::Listener(Loop& loop, const Address& address, TlsPtr tls,
+                   std::function<void(ConnectionPtr)> accepted)
+    : loop_(loop),
+      tls_(std::move(tls)),
+      accepted_(std::make_shared<std::function<void(ConnectionPtr)>>(std::move(accepted))),
+      socket_(Socket::listen_tcp(address)),
+      thread_("listener", listener_niceness),
+      readable_(thread_.loop(), Event::On::readable, socket_.descriptor(), [this] { accept_one(); }),
+      pause_(thread_.loop(), [this] { readable_.start(); }) {
+  thread_.loop().post([this] { readable_.start(); });
+}
+
+Listener::~Listener() { thread_.join(); }
+
+void Listener::accept_one() {
+  Socket socket(accept4(socket_.descriptor(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  if (socket.descriptor() < 0) {
+    if (errno != EMFILE && errno != ENFILE) return;
+    // The socket stays readable, and would spin.
+    readable_.stop();
+    return pause_.start_in(50ms);
+  }
+  if (handshakes_.size() >= handshakes_max) handshakes_.pop_front();
+  const auto entry = handshakes_.emplace(handshakes_.end());
+  *entry = std::make_unique<Handshake>(thread_.loop(), std::move(socket), tls_, Handshake::Side::listener,
+                                       [this, entry](const ConnectionPtr& connection, const std::string&) {
+                                         handshakes_.erase(entry);
+                                         if (connection) hand_over(connection);
+                                       });
+}
+
+void Listener::hand_over(const ConnectionPtr& connection) {
+  loop_.post([listener = std::weak_ptr(accepted_), connection] {
+    if (const auto accepted = listener.lock()) (*accepted)(connection);
+  });
+}
+
+}  // namespace meridian::net

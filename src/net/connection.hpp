@@ -1,0 +1,53 @@
+#pragma once
+
+#include <list>
+
+#include "net/loop.hpp"
+#include "net/socket.hpp"
+#include "net/tls.hpp"
+
+namespace meridian::net {
+
+// An established TCP connection, past its TLS handshake if it has one, and not yet tied to a loop.
+struct Connection {
+  Socket socket;
+  SslPtr session{nullptr, nullptr};
+  Identity peer;  // Only with TLS.
+};
+
+// Shared only because std::function must be copyable.
+using ConnectionPtr = std::shared_ptr<Connection>;
+
+// Connects on `loop`'s helper thread, and calls back on `loop` with a connection, or null and the cause.
+// Without `tls` the connection is plain.
+void dial(Loop& loop, const Address& address, TlsPtr tls,
+          std::function<void(ConnectionPtr, const std::string& failure)> done);
+
+class Handshake;
+
+// Accepts and shakes hands on a thread of its own, so that strangers cost the loop nothing.
+class Listener {
+ public:
+  static constexpr std::size_t handshakes_max = 1024;  // Beyond that the oldest is dropped.
+
+  // Calls back on `loop`. Throws Error if the address can't be had.
+  Listener(Loop& loop, const Address& address, TlsPtr tls, std::function<void(ConnectionPtr)> accepted);
+  ~Listener();
+
+  [[nodiscard]] std::uint16_t port() const { return socket_.local_port(); }
+
+ private:
+  void accept_one();
+  void hand_over(const ConnectionPtr& connection);
+
+  Loop& loop_;
+  TlsPtr tls_;
+  std::shared_ptr<std::function<void(ConnectionPtr)>> accepted_;
+  Socket socket_;
+  LoopThread thread_;
+  Event readable_;
+  Timer pause_;
+  std::list<std::unique_ptr<Handshake>> handshakes_;
+};
+
+}  // namespace meridian::net

@@ -1,0 +1,105 @@
+#include "net/datagrams.hpp"
+
+#include <sodium.h>
+
+#include "base/codec.hpp"
+
+namespace meridian::net {
+namespace {
+
+constexpr int batch_max = 64;
+constexpr std::size_t header_bytes = 16;
+constexpr std::uint64_t replay_window = 64;
+constexpr std::string_view from_dialer = "EXPERIMENTAL meridian datagrams from dialer";
+constexpr std::string_view from_listener = "EXPERIMENTAL meridian datagrams from listener";
+
+// The header's last 12 bytes hold the counter, so no nonce repeats under one key.
+const std::uint8_t* nonce_of(ByteView datagram) {
+  return &datagram[header_bytes - crypto_aead_chacha20poly1305_IETF_NPUBBYTES];
+}
+
+}  // namespace
+
+DatagramSocket::DatagramSocket(Loop& loop, const Address& address, Handler handler, std::size_t bytes_max)
+    : loop_(loop),
+      socket_(Socket::bind_udp(address)),
+      handler_(std::move(handler)),
+      bytes_max_(bytes_max),
+      readable_(loop, Event::On::readable, socket_.descriptor(), [this] { read(); }) {
+  socket_.set_option(SOL_SOCKET, SO_RCVBUF, 4 << 20);  // The kernel caps it at net.core.rmem_max.
+  readable_.start();
+}
+
+void DatagramSocket::send(ByteView datagram, const Endpoint& to) const {
+  sendto(socket_.descriptor(), datagram.data(), datagram.size(), 0, reinterpret_cast<const sockaddr*>(&to),
+         sizeof to);
+  Stream::bytes_sent.fetch_add(datagram.size(), std::memory_order_relaxed);
+}
+
+void DatagramSocket::read() {
+  Bytes& buffer = loop_.cipher_buffer;
+  buffer.resize(Loop::buffer_bytes);
+  const int batch = std::min<int>(batch_max, buffer.size() / bytes_max_);
+  std::array<mmsghdr, batch_max> headers;
+  std::array<iovec, batch_max> parts;
+  std::array<Endpoint, batch_max> senders;
+  for (int i = 0; i < batch; ++i) {
+    parts[i] = {&buffer[i * bytes_max_], bytes_max_};
+    headers[i] = {
+        {.msg_name = &senders[i], .msg_namelen = sizeof(Endpoint), .msg_iov = &parts[i], .msg_iovlen = 1}};
+  }
+  // A bounded number of batches, so that a flood leaves time for timers and other sockets.
+  for (int round = 0, count = batch; round < 8 && count == batch; ++round) {
+    count = recvmmsg(socket_.descriptor(), headers.data(), batch, 0, nullptr);
+    for (int i = 0; i < count; ++i) {
+      Stream::bytes_received.fetch_add(headers[i].msg_len, std::memory_order_relaxed);
+      if ((headers[i].msg_hdr.msg_flags & MSG_TRUNC) != 0) continue;
+      handler_({&buffer[i * bytes_max_], headers[i].msg_len}, senders[i]);
+    }
+  }
+}
+
+DatagramSeal::DatagramSeal(const Stream& stream, Side side)
+    : sending_key_(stream.export_key(side == Side::dialer ? from_dialer : from_listener)),
+      receiving_key_(stream.export_key(side == Side::dialer ? from_listener : from_dialer)),
+      session_(Reader(stream.export_key("EXPERIMENTAL meridian datagram session")).read<std::uint64_t>()) {
+  MERIDIAN_CHECK(sodium_init() >= 0);
+}
+
+std::optional<std::uint64_t> DatagramSeal::session_of(ByteView datagram) {
+  if (datagram.size() < overhead_bytes) return std::nullopt;
+  return Reader(datagram).read<std::uint64_t>();
+}
+
+ByteView DatagramSeal::seal(ByteView message, Bytes& buffer) {
+  buffer.clear();
+  Writer{buffer}(session_, ++sent_);
+  buffer.resize(message.size() + overhead_bytes);
+  crypto_aead_chacha20poly1305_ietf_encrypt(&buffer[header_bytes], nullptr, message.data(), message.size(),
+                                            nullptr, 0, nullptr, nonce_of(buffer), sending_key_.data());
+  return buffer;
+}
+
+std::optional<ByteView> DatagramSeal::open(ByteView datagram, Bytes& buffer) {
+  if (session_of(datagram) != session_) return std::nullopt;
+  const auto counter = Reader(datagram.subspan(sizeof session_)).read<std::uint64_t>();
+  if (counter <= newest_received_) {
+    const std::uint64_t age = newest_received_ - counter;
+    if (age >= replay_window || (received_bits_ >> age & 1) != 0) return std::nullopt;
+  }
+  buffer.resize(datagram.size());
+  unsigned long long size = 0;
+  if (crypto_aead_chacha20poly1305_ietf_decrypt(buffer.data(), &size, nullptr, &datagram[header_bytes],
+                                                datagram.size() - header_bytes, nullptr, 0,
+                                                nonce_of(datagram), receiving_key_.data()) != 0) {
+    return std::nullopt;
+  }
+  if (counter > newest_received_) {
+    const std::uint64_t step = counter - std::exchange(newest_received_, counter);
+    received_bits_ = step >= replay_window ? 0 : received_bits_ << step;
+  }
+  received_bits_ |= std::uint64_t{1} << (newest_received_ - counter);
+  return ByteView(buffer).first(size);
+}
+
+}  // namespace meridian::net

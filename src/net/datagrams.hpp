@@ -1,0 +1,57 @@
+#pragma once
+
+#include <optional>
+
+#include "net/stream.hpp"
+
+namespace meridian::net {
+
+// A UDP socket on a loop. What the kernel can't queue, in either direction, is lost.
+class DatagramSocket {
+ public:
+  using Handler = std::function<void(ByteView datagram, const Endpoint& from)>;
+
+  // Port 0 takes any. Longer datagrams than `bytes_max` are dropped. It must not be destroyed from its
+  // handler. Throws Error.
+  DatagramSocket(Loop& loop, const Address& address, Handler handler, std::size_t bytes_max = 65535);
+
+  void send(ByteView datagram, const Endpoint& to) const;
+  [[nodiscard]] std::uint16_t port() const { return socket_.local_port(); }
+
+ private:
+  void read();
+
+  Loop& loop_;
+  Socket socket_;
+  Handler handler_;
+  std::size_t bytes_max_;
+  Event readable_;
+};
+
+// Lets the two ends of a TLS stream also exchange datagrams that nobody else can read, forge or replay.
+// A datagram is the session's id (8 bytes), a counter (8), and the message under ChaCha20-Poly1305.
+class DatagramSeal {
+ public:
+  enum class Side { dialer, listener };
+
+  static constexpr std::size_t overhead_bytes = 32;
+  static constexpr std::size_t message_bytes_max = 1400;  // Never fragmented on Ethernet.
+
+  DatagramSeal(const Stream& stream, Side side);
+
+  [[nodiscard]] std::uint64_t session() const { return session_; }
+  static std::optional<std::uint64_t> session_of(ByteView datagram);
+
+  // Both use `buffer` for their result. open() gives nothing for a forgery or a replay.
+  ByteView seal(ByteView message, Bytes& buffer);
+  std::optional<ByteView> open(ByteView datagram, Bytes& buffer);
+
+ private:
+  Digest sending_key_, receiving_key_;
+  std::uint64_t session_;
+  std::uint64_t sent_ = 0;
+  std::uint64_t newest_received_ = 0;
+  std::uint64_t received_bits_ = 1;  // Bit n: the counter newest_received_ - n has been seen.
+};
+
+}  // namespace meridian::net

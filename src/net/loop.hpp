@@ -1,0 +1,112 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "base/bytes.hpp"
+#include "base/time.hpp"
+
+struct event;
+struct event_base;
+
+namespace meridian::net {
+
+class Loop;
+class LoopThread;
+
+// A callback on a loop: a timer, a ready socket or a signal. It may be destroyed from its own callback.
+class Event {
+ public:
+  enum class On { timer, readable, writable, signal };
+
+  Event(Loop& loop, On on, int descriptor, std::function<void()> callback);
+  Event(const Event&) = delete;
+  Event& operator=(const Event&) = delete;
+  ~Event();
+
+  void start();                   // Sockets and signals: fires again and again until stopped.
+  void start_in(Duration delay);  // Timers: fires once, replacing any earlier request.
+  void stop();
+
+ private:
+  std::shared_ptr<std::function<void()>> callback_;
+  event* event_;
+};
+
+class Timer : public Event {
+ public:
+  Timer(Loop& loop, std::function<void()> callback) : Event(loop, On::timer, -1, std::move(callback)) {}
+};
+
+// One thread's event loop. Everything made on a loop belongs to that thread, and must go before the loop
+// does. In each turn ready sockets are served before timers. An exception from a callback leaves run().
+class Loop {
+ public:
+  Loop();
+  ~Loop();
+
+  void run();                             // Until stop().
+  void run_turn();                        // Waits for something to happen, and serves it.
+  void stop();                            // From any thread.
+  void stop_on_signals();                 // SIGINT and SIGTERM; for one loop of a process.
+  void post(std::function<void()> task);  // From any thread.
+
+  // Runs at the end of this turn, which lets several messages share a system call.
+  void defer(std::function<void()> task) { deferred_.push_back(std::move(task)); }
+
+  // run() sleeps this long after each turn, so that one wake-up serves many sockets.
+  std::function<Duration()> nap;
+
+  [[nodiscard]] event_base* base() const { return base_.get(); }
+  // For name look-ups and TLS handshakes, which would stall this loop.
+  Loop& helper();
+  // Scratch space for reads; its content lasts until the callback returns.
+  static constexpr std::size_t buffer_bytes = 256 << 10;
+  Bytes cipher_buffer, plain_buffer;
+
+ private:
+  friend class Event;
+  void run_posted();
+  void run_deferred();
+
+  std::unique_ptr<event_base, void (*)(event_base*)> base_;
+  int doorbell_;
+  std::unique_ptr<Event> doorbell_event_;
+  std::vector<std::unique_ptr<Event>> signal_events_;
+  std::mutex posted_mutex_;
+  std::vector<std::function<void()>> posted_;
+  std::vector<std::function<void()>> deferred_;
+  std::atomic<bool> stopping_ = false;
+  std::exception_ptr failure_;
+  std::unique_ptr<LoopThread> helper_;
+};
+
+// A loop with a thread of its own.
+class LoopThread {
+ public:
+  explicit LoopThread(const std::string& name, int niceness = 0);
+  ~LoopThread() { join(); }
+
+  Loop& loop() { return loop_; }
+  // Stops the thread. What was made on the loop may then be destroyed from the caller's thread.
+  void join();
+
+ private:
+  Loop loop_;
+  std::thread thread_;
+};
+
+// Names the calling thread and adds to its niceness.
+void describe_thread(const std::string& name, int niceness);
+
+// Time that never steps, from an arbitrary start.
+inline Duration steady_clock() {
+  return std::chrono::floor<Duration>(std::chrono::steady_clock::now().time_since_epoch());
+}
+
+}  // namespace meridian::net

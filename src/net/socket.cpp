@@ -1,0 +1,105 @@
+#include "net/socket.hpp"
+
+#include <arpa/inet.h>
+#include <netdb.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+#include <system_error>
+
+#include "base/error.hpp"
+
+namespace meridian::net {
+namespace {
+
+Socket open_socket(int type) {
+  const int descriptor = socket(AF_INET, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+  if (descriptor < 0) throw Error("can't open a socket: {}", describe_errno(errno));
+  return Socket(descriptor);
+}
+
+const sockaddr* generic(const Endpoint& endpoint) { return reinterpret_cast<const sockaddr*>(&endpoint); }
+
+}  // namespace
+
+std::string describe_errno(int number) { return std::generic_category().message(number); }
+
+Endpoint resolve(const Address& address) {
+  const addrinfo hints{.ai_family = AF_INET};
+  addrinfo* found = nullptr;
+  if (const int code = getaddrinfo(address.host.c_str(), nullptr, &hints, &found); code != 0) {
+    throw Error("can't look up {}: {}", address.host, gai_strerror(code));
+  }
+  Endpoint endpoint = *reinterpret_cast<const Endpoint*>(found->ai_addr);
+  freeaddrinfo(found);
+  endpoint.sin_port = htons(address.port);
+  return endpoint;
+}
+
+Address address_of(const Endpoint& endpoint) {
+  std::array<char, INET_ADDRSTRLEN> text{};
+  return {inet_ntop(AF_INET, &endpoint.sin_addr, text.data(), text.size()), ntohs(endpoint.sin_port)};
+}
+
+Address listening_address(const std::string& host, std::uint16_t port) {
+  const bool loopback = host == "localhost" || host.starts_with("127.");
+  return {loopback ? host : "0.0.0.0", port};
+}
+
+Socket::~Socket() {
+  if (descriptor_ >= 0) close(descriptor_);
+}
+
+Socket Socket::listen_tcp(const Address& address) {
+  const Endpoint endpoint = resolve(address);
+  Socket socket = open_socket(SOCK_STREAM);
+  socket.set_option(SOL_SOCKET, SO_REUSEADDR, 1);
+  if (bind(socket.descriptor(), generic(endpoint), sizeof endpoint) != 0 ||
+      listen(socket.descriptor(), SOMAXCONN) != 0) {
+    throw Error("can't listen on {}: {}", address.text(), describe_errno(errno));
+  }
+  return socket;
+}
+
+Socket Socket::start_connecting(const Endpoint& endpoint) {
+  Socket socket = open_socket(SOCK_STREAM);
+  if (connect(socket.descriptor(), generic(endpoint), sizeof endpoint) != 0 && errno != EINPROGRESS) {
+    throw Error("{}", describe_errno(errno));
+  }
+  return socket;
+}
+
+Socket Socket::bind_udp(const Address& address) {
+  const Endpoint endpoint = resolve(address);
+  Socket socket = open_socket(SOCK_DGRAM);
+  const bool multicast = IN_MULTICAST(ntohl(endpoint.sin_addr.s_addr));
+  if (multicast) socket.set_option(SOL_SOCKET, SO_REUSEADDR, 1);
+  const ip_mreq membership{endpoint.sin_addr, {INADDR_ANY}};
+  if (bind(socket.descriptor(), generic(endpoint), sizeof endpoint) != 0 ||
+      (multicast &&
+       setsockopt(socket.descriptor(), IPPROTO_IP, IP_ADD_MEMBERSHIP, &membership, sizeof membership) != 0)) {
+    throw Error("can't receive on {}: {}", address.text(), describe_errno(errno));
+  }
+  return socket;
+}
+
+std::uint16_t Socket::local_port() const {
+  Endpoint endpoint{};
+  socklen_t size = sizeof endpoint;
+  getsockname(descriptor_, reinterpret_cast<sockaddr*>(&endpoint), &size);
+  return ntohs(endpoint.sin_port);
+}
+
+Endpoint Socket::remote() const {
+  Endpoint endpoint{};
+  socklen_t size = sizeof endpoint;
+  getpeername(descriptor_, reinterpret_cast<sockaddr*>(&endpoint), &size);
+  return endpoint;
+}
+
+void Socket::set_option(int level, int name, int value) const {
+  setsockopt(descriptor_, level, name, &value, sizeof value);
+}
+
+}  // namespace meridian::net

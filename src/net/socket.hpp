@@ -1,0 +1,56 @@
+#pragma once
+
+#include <netinet/in.h>
+
+#include <cstdint>
+#include <string>
+#include <utility>
+
+namespace meridian::net {
+
+struct Address {
+  std::string host;  // A name or an IPv4 address.
+  std::uint16_t port = 0;
+
+  [[nodiscard]] std::string text() const { return host + ":" + std::to_string(port); }
+};
+
+using Endpoint = sockaddr_in;
+
+// May block on a name server. Throws Error.
+Endpoint resolve(const Address& address);
+Address address_of(const Endpoint& endpoint);
+
+// Where a server known as `host` listens: there if that is loopback, and otherwise on every interface.
+Address listening_address(const std::string& host, std::uint16_t port);
+
+// Owns a non-blocking descriptor.
+class Socket {
+ public:
+  Socket() = default;
+  explicit Socket(int descriptor) : descriptor_(descriptor) {}
+  Socket(Socket&& other) noexcept : descriptor_(std::exchange(other.descriptor_, -1)) {}
+  Socket& operator=(Socket other) noexcept {
+    std::swap(descriptor_, other.descriptor_);
+    return *this;
+  }
+  ~Socket();
+
+  // All three throw Error.
+  static Socket listen_tcp(const Address& address);
+  static Socket start_connecting(const Endpoint& endpoint);
+  static Socket bind_udp(const Address& address);  // Joins the group if the address is a multicast one.
+
+  [[nodiscard]] int descriptor() const { return descriptor_; }
+  [[nodiscard]] std::uint16_t local_port() const;
+  [[nodiscard]] Endpoint remote() const;
+  int release() { return std::exchange(descriptor_, -1); }
+  void set_option(int level, int name, int value) const;
+
+ private:
+  int descriptor_ = -1;
+};
+
+std::string describe_errno(int number);
+
+}  // namespace meridian::net

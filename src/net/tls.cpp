@@ -1,0 +1,85 @@
+#include "net/tls.hpp"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include "base/error.hpp"
+#include "base/log.hpp"
+
+namespace meridian::net {
+namespace {
+
+std::shared_ptr<SSL_CTX> load_context(const Credential& credential) {
+  std::shared_ptr<SSL_CTX> owner(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  SSL_CTX* context = owner.get();
+  SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
+  SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256");
+  // No resumption: every connection shows its certificate, so that a revocation can't be dodged.
+  SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  if (SSL_CTX_load_verify_file(context, credential.authority_file.c_str()) != 1) {
+    throw Error("{}: can't load the authority's certificate: {}", credential.authority_file,
+                take_tls_error());
+  }
+  if (SSL_CTX_use_certificate_file(context, credential.holder_file.c_str(), SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_use_PrivateKey_file(context, credential.holder_file.c_str(), SSL_FILETYPE_PEM) != 1) {
+    throw Error("{}: can't load the credential: {}", credential.holder_file, take_tls_error());
+  }
+  return owner;
+}
+
+std::filesystem::file_time_type version_of(const Credential& credential) {
+  std::error_code ignored;
+  return std::filesystem::last_write_time(credential.holder_file, ignored);
+}
+
+std::string subject_field(const X509* certificate, int field) {
+  std::array<char, 256> text{};
+  X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), field, text.data(), text.size());
+  return text.data();
+}
+
+}  // namespace
+
+Tls::Tls(Credential credential)
+    : credential_(std::move(credential)),
+      loaded_version_(version_of(credential_)),
+      context_(load_context(credential_)) {}
+
+SslPtr Tls::new_session() const {
+  const std::scoped_lock lock(mutex_);
+  if (const auto version = version_of(credential_); version != loaded_version_) {
+    loaded_version_ = version;
+    try {
+      context_ = load_context(credential_);
+    } catch (const Error& error) {
+      log::warn("{}; going on with the credential loaded before", error.what());
+    }
+  }
+  return {SSL_new(context_.get()), SSL_free};
+}
+
+std::optional<Identity> peer_identity(const SSL* session) {
+  const X509* certificate = SSL_get0_peer_certificate(session);
+  if (certificate == nullptr || SSL_get_verify_result(session) != X509_V_OK) return std::nullopt;
+  const auto role = parse_role(subject_field(certificate, NID_organizationalUnitName));
+  if (!role) return std::nullopt;
+  BIGNUM* number = ASN1_INTEGER_to_BN(X509_get0_serialNumber(certificate), nullptr);
+  char* serial = BN_bn2hex(number);
+  Identity identity{*role, subject_field(certificate, NID_commonName), serial};
+  OPENSSL_free(serial);
+  BN_free(number);
+  return identity;
+}
+
+std::string take_tls_error() {
+  const unsigned long code = ERR_get_error();
+  ERR_clear_error();
+  if (ERR_SYSTEM_ERROR(code)) return std::generic_category().message(ERR_GET_REASON(code));
+  const char* reason = ERR_reason_error_string(code);
+  return code != 0 && reason != nullptr ? reason : "closed by the other end";
+}
+
+}  // namespace meridian::net

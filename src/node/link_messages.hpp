@@ -1,0 +1,43 @@
+#pragma once
+
+// What hosts say to each other; a Node never sees these.
+
+#include "base/codec.hpp"
+
+namespace meridian::node {
+
+constexpr std::uint8_t link_kind_max = 0x0F;
+
+// The first message, each way, on a link between two nodes.
+struct Join {
+  static constexpr std::uint8_t kind = 0x01;
+  static constexpr std::uint32_t current_protocol = 1;
+  std::uint32_t protocol = current_protocol;
+  MERIDIAN_FIELDS(protocol)
+};
+
+struct Ping {
+  static constexpr std::uint8_t kind = 0x02;
+  Duration sent{};  // On the sender's steady clock.
+  MERIDIAN_FIELDS(sent)
+};
+
+struct Pong {
+  static constexpr std::uint8_t kind = 0x03;
+  Duration ping_sent{};
+  Instant machine_clock;
+  MERIDIAN_FIELDS(ping_sent, machine_clock)
+};
+
+struct StatusRequest {
+  static constexpr std::uint8_t kind = 0x04;
+  MERIDIAN_FIELDS()
+};
+
+struct StatusReply {
+  static constexpr std::uint8_t kind = 0x05;
+  std::string json;
+  MERIDIAN_FIELDS(json)
+};
+
+}  // namespace meridian::node

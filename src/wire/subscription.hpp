@@ -1,0 +1,110 @@
+#pragma once
+
+// Between a gateway and a subscriber. docs/subscribing.md is the reference.
+
+#include "wire/estimate_record.hpp"
+
+namespace meridian::wire {
+
+struct Filter {
+  static constexpr std::size_t entries_max = 100'000;
+
+  bool all_buses = true;  // Otherwise the listed buses, and all those of the listed areas.
+  std::vector<std::int32_t> buses;
+  std::vector<std::int32_t> areas;
+  std::uint32_t every = 1;  // Only slots that are a multiple of this.
+  bool findings = true;
+  bool corrections = false;
+  MERIDIAN_FIELDS(all_buses, buses, areas, every, findings, corrections)
+};
+
+// From the gateway, once the link is up.
+struct Welcome {
+  static constexpr std::uint8_t kind = 0x80;
+  static constexpr std::uint32_t current_protocol = 1;
+  std::uint32_t protocol = current_protocol;
+  std::uint32_t frames_per_second = 0;
+  Duration expected_age{};  // An estimate older than this is overdue.
+  Duration deadline{};
+  Instant now;
+  std::vector<std::string> reasons;  // The words for each reason code.
+  MERIDIAN_FIELDS(protocol, frames_per_second, expected_age, deadline, now, reasons)
+};
+
+// Starts the feed, or replaces the one before.
+struct Subscribe {
+  static constexpr std::uint8_t kind = 0x81;
+  Filter filter;
+  Slot from_slot = 0;  // 0: the next one published.
+  MERIDIAN_FIELDS(filter, from_slot)
+};
+
+// Stops the feed and keeps the link, as a standby.
+struct Unsubscribe {
+  static constexpr std::uint8_t kind = 0x82;
+  MERIDIAN_FIELDS()
+};
+
+// Four times a second.
+struct GatewayTime {
+  static constexpr std::uint8_t kind = 0x83;
+  Instant now;
+  MERIDIAN_FIELDS(now)
+};
+
+// The bus of each row in the deliveries that follow.
+struct BusList {
+  static constexpr std::uint8_t kind = 0x84;
+  std::vector<std::int32_t> numbers;
+  MERIDIAN_FIELDS(numbers)
+};
+
+struct NamedFinding {
+  estimation::Subject subject{};
+  estimation::Verdict verdict{};
+  estimation::Reason reason{};
+  StationId station = 0;  // 0 if the subject belongs to none.
+  std::string name;       // Empty for a whole station.
+  MERIDIAN_FIELDS(subject, verdict, reason, station, name)
+};
+
+enum class Mark : std::uint8_t {
+  first,       // The timestamp's one first record.
+  correction,  // A later version.
+  late,        // Version 1, after a skip.
+};
+
+struct Delivery {
+  static constexpr std::uint8_t kind = 0x85;
+  Mark mark = Mark::first;
+  Slot slot = 0;
+  std::uint32_t version = 1;
+  Digest digest{};  // Like the counts, of the whole estimate whatever the filter.
+  std::string estimator;
+  Digest model{};
+  std::array<std::uint32_t, 5> counts{};
+  std::vector<AreaFrequency> frequencies;
+  std::vector<NamedFinding> findings;
+  BusColumns buses;
+  MERIDIAN_FIELDS(mark, slot, version, digest, estimator, model, counts[0], counts[1], counts[2], counts[3],
+                  counts[4], frequencies, findings, buses)
+};
+
+// The first record of each subscribed slot from `slot` up to but not including `until_slot`.
+struct Skip {
+  static constexpr std::uint8_t kind = 0x86;
+  Slot slot = 0;
+  Slot until_slot = 0;
+  std::string by;
+  std::string reason;
+  MERIDIAN_FIELDS(slot, until_slot, by, reason)
+};
+
+// The subscription can't be served, here or at any other gateway.
+struct Refusal {
+  static constexpr std::uint8_t kind = 0x87;
+  std::string reason;
+  MERIDIAN_FIELDS(reason)
+};
+
+}  // namespace meridian::wire
