@@ -1,0 +1,1 @@
+meridian_library(c37118 meridian_base)

@@ -1,0 +1,96 @@
+#pragma once
+
+// CFG-1, CFG-2 and CFG-3: what a stream's data frames hold.
+
+#include <limits>
+#include <string>
+#include <vector>
+
+#include "c37118/frame.hpp"
+
+namespace meridian::c37118 {
+
+// Only CFG-3 tells. The numbers are the standard's.
+enum class Component : std::uint8_t { zero, positive, negative, unknown, phase_a, phase_b, phase_c };
+
+struct PhasorChannel {
+  std::string name;
+  bool is_current = false;
+  double scale = 1;             // Volts or amperes a count. Float data ignores it,
+  double angle_offset_rad = 0;  // and this, which is subtracted.
+  Component component = Component::unknown;
+  std::uint16_t modifications = 0;
+};
+
+struct AnalogChannel {
+  std::string name;
+  std::uint8_t kind = 0;
+  double scale = 1;
+  double offset = 0;
+};
+
+struct DigitalWord {
+  std::array<std::string, 16> names;  // Bit 0 first.
+  std::uint16_t normal_state = 0;
+  std::uint16_t valid_bits = 0xFFFF;
+};
+
+struct Format {
+  bool polar = false;
+  bool float_phasors = true;
+  bool float_analogs = true;
+  bool float_frequency = true;
+};
+
+// One station's part of a stream.
+struct Pmu {
+  std::string name;
+  std::uint16_t id = 0;
+  Format format;
+  std::vector<PhasorChannel> phasors;
+  std::vector<AnalogChannel> analogs;
+  std::vector<DigitalWord> digitals;
+  int nominal_hz = 60;
+  std::uint16_t change_count = 0;
+
+  // CFG-3 only.
+  std::array<std::uint8_t, 16> global_id{};
+  float latitude_deg = std::numeric_limits<float>::infinity();
+  float longitude_deg = std::numeric_limits<float>::infinity();
+  float elevation_m = std::numeric_limits<float>::infinity();
+  char service_class = 'P';
+  std::int32_t window_us = 0;
+  std::int32_t group_delay_us = 0;
+};
+
+struct Configuration {
+  FrameType type = FrameType::cfg2;
+  std::uint16_t stream_id = 0;
+  std::uint32_t time_base = 1'000'000;
+  std::vector<Pmu> pmus;
+  std::int16_t data_rate = 60;  // Frames a second, or if negative, seconds a frame.
+
+  [[nodiscard]] double frames_per_second() const { return data_rate < 0 ? -1.0 / data_rate : data_rate; }
+};
+
+// Throws Error if it doesn't fit one frame, or if a name is longer than the type allows: 16 bytes, or 255 in
+// CFG-3.
+Bytes encode_configuration(const Configuration& configuration, Stamp stamp = {});
+
+// Of one whole frame. Names lose their padding. Throws Malformed.
+Configuration decode_configuration(ByteView frame);
+
+// Also joins a CFG-3 that comes in fragments.
+class ConfigurationReader {
+ public:
+  static constexpr std::size_t joined_bytes_max = 4 << 20;
+
+  // Nothing while fragments are missing. Throws Malformed.
+  std::optional<Configuration> read(ByteView frame);
+
+ private:
+  Bytes joined_;
+  std::uint16_t next_fragment_ = 1;
+};
+
+}  // namespace meridian::c37118

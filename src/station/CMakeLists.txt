@@ -1,0 +1,1 @@
+meridian_library(station meridian_frames)

@@ -1,0 +1,88 @@
+#pragma once
+
+// The station's end of the acknowledged link, as a state machine with no clock or socket of its own.
+
+#include <functional>
+
+#include "frames/station_configuration.hpp"
+#include "site/site.hpp"
+#include "station/spool.hpp"
+
+namespace meridian::station {
+
+// How a Sender reaches concentrators. No Sender method may be called from inside one of these.
+class Links {
+ public:
+  virtual ~Links() = default;
+  // Ends in on_connected or on_disconnected, unless hang_up comes first.
+  virtual void dial(NodeId concentrator) = 0;
+  // Nothing more is heard of that connection, not even on_disconnected.
+  virtual void hang_up(NodeId concentrator) = 0;
+  virtual void send(NodeId concentrator, ByteView message) = 0;
+  // May lose, double or reorder.
+  virtual void send_datagram(NodeId concentrator, ByteView message) { send(concentrator, message); }
+};
+
+struct Route {
+  std::vector<NodeId> concentrators;  // Best first; at most 16 count.
+  int paths = 2;
+
+  bool operator==(const Route&) const = default;
+};
+
+// Leaves out banned and unknown concentrators. Empty if the site's latest model lacks the station.
+Route route_of(const site::Site& site, StationId station);
+
+enum class Outcome : std::uint8_t {
+  acknowledged,  // By as many concentrators as the station has paths.
+  refused,       // As many have answered, and at least one will never save it.
+  dropped,       // The spool overflowed, or lost it.
+};
+
+// Either may be left empty. Neither may call the Sender. `frame` lasts only for the call.
+struct Observer {
+  // One concentrator says that the frame is saved. Once for each, until the frame has its outcome.
+  std::function<void(Instant now, const SpooledFrame& frame, NodeId concentrator)> on_saved;
+  // Exactly once for every frame.
+  std::function<void(Instant now, const SpooledFrame& frame, Outcome outcome)> on_outcome;
+};
+
+struct SenderOptions {
+  bool datagrams = true;   // For live frames and receipts, for as long as they get through.
+  std::uint64_t seed = 0;  // Spreads the redials of many stations.
+};
+
+class Sender {
+ public:
+  static constexpr Duration tick_interval = 50ms;
+
+  // Frames already in the spool are resent.
+  Sender(Route route, Links& links, Spool& spool, Observer observer = {}, SenderOptions options = {});
+  Sender(const Sender&) = delete;
+  Sender& operator=(const Sender&) = delete;
+  ~Sender();
+
+  // Applies to the frames submitted from now on.
+  void set_configuration(const frames::StationConfiguration& configuration);
+  // Sends a new frame at once on every path. It needn't be sound or in order. `proof` may be empty.
+  void submit(Instant now, Slot slot, ByteView frame, ByteView proof);
+  void set_route(Instant now, Route route);
+
+  // Every tick_interval or so. The first dials.
+  void on_tick(Instant now);
+  void on_connected(Instant now, NodeId concentrator);
+  void on_disconnected(Instant now, NodeId concentrator);
+  // Hangs up on a malformed message.
+  void on_message(Instant now, NodeId concentrator, ByteView message);
+
+  // Those that get live frames now.
+  [[nodiscard]] std::vector<NodeId> live_paths() const;
+  // Frames with no outcome yet.
+  [[nodiscard]] std::size_t unsettled() const;
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace meridian::station

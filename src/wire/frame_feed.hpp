@@ -1,0 +1,76 @@
+#pragma once
+
+// Between a concentrator and an estimator. A concentrator may lie in any of these, and is heard only for the
+// stations that list it.
+
+#include "estimation/state.hpp"
+#include "wire/frame_record.hpp"
+
+namespace meridian::wire {
+
+constexpr int feed_turns = 5;
+// A concentrator sends each replica a FeedBatch at least this often, if only an empty one.
+constexpr Duration feed_heartbeat = 50ms;
+// Frames of newly wanted slots are resent this far back.
+constexpr Duration feed_resend_span = 300ms;
+// Later frames only go to the stores.
+constexpr Duration feed_late_max = 10s;
+// Frames stamped further ahead go nowhere.
+constexpr Duration feed_early_max = 500ms;
+// An honest concentrator sends no more different frames for one station and slot than this: two, but many for
+// a station with a MAC, as it can't tell which is genuine.
+constexpr int feed_copies_max = 2;
+constexpr int feed_mac_copies_max = 32;
+// A replica must remember this many of a station's latest configurations from each link.
+constexpr std::size_t feed_configurations_kept = 4;
+
+// Estimator to concentrator, when the link comes up and on every change. Until then it gets no frames.
+struct FeedWanted {
+  static constexpr std::uint8_t kind = 0x30;
+  std::uint8_t turns = 0;  // Bit i: the slots with slot % feed_turns == i.
+  MERIDIAN_FIELDS(turns)
+
+  [[nodiscard]] bool wants(Slot slot) const { return (turns >> slot % feed_turns & 1) != 0; }
+};
+
+// Comes on each link before the first frame that needs it. See frames::parse_configuration.
+struct FeedConfiguration {
+  static constexpr std::uint8_t kind = 0x31;
+  StationId station = 0;
+  ByteView frame;
+  MERIDIAN_FIELDS(station, frame)
+};
+
+struct FeedBatch {
+  static constexpr std::uint8_t kind = 0x32;
+  // For every wanted slot up to this one, the concentrator waits for nothing more: it has sent the frame of
+  // each station that is usually on time, or t + W has passed. A slot can close once all live concentrators
+  // say so. It counts this batch's records. A new FeedWanted is answered at once, and the resent
+  // frames come no later than the first batch with its `turns`.
+  Slot complete_through = 0;
+  std::uint8_t turns =
+      0;             // The FeedWanted that it has acted on: complete_through says nothing of other slots.
+  ByteView records;  // FrameRecords end to end, of any wanted slots, in any order. Repeats can occur.
+  MERIDIAN_FIELDS(complete_through, turns, records)
+};
+
+struct FeedStation {
+  StationId station = 0;
+  bool awaited = false;  // Its frames usually come by t + W, so complete_through waits for them.
+  // Anything but no_frame: it sends, but its frames can't be passed on, for this reason (stamp_far_from_now,
+  // stamp_off_grid, undecodable_frame or unknown_configuration). Name it so, if no other path has its frame.
+  estimation::Reason trouble = estimation::Reason::no_frame;
+  MERIDIAN_FIELDS(station, awaited, trouble)
+
+  bool operator==(const FeedStation&) const = default;
+};
+
+// Every station that now streams to this concentrator. Sent when the link comes up and after changes, and
+// replaces the last.
+struct FeedStations {
+  static constexpr std::uint8_t kind = 0x33;
+  std::vector<FeedStation> stations;
+  MERIDIAN_FIELDS(stations)
+};
+
+}  // namespace meridian::wire

@@ -1,0 +1,77 @@
+#pragma once
+
+// The acknowledged link between a station and a concentrator. LinkFrame and LinkReceipt may travel as
+// datagrams, so either may be lost, doubled or overtaken. docs/acknowledged-link.md describes the exchange.
+
+#include "wire/frame_record.hpp"
+
+namespace meridian::wire {
+
+constexpr std::uint16_t link_version = 1;
+// A concentrator sends a LinkReceipt about this often, whether or not it has news.
+constexpr Duration link_receipt_interval = 50ms;
+// A concentrator remembers this many of the latest LinkConfigurations.
+constexpr std::size_t link_configurations_kept = 4;
+constexpr std::size_t link_ranges_max = 16;  // In each list of a receipt.
+
+// A station numbers its frames. The numbers mean something only within one connection.
+using Sequence = std::uint64_t;
+
+struct SequenceRange {
+  Sequence first = 0;
+  Sequence end = 0;  // One past the last.
+  MERIDIAN_FIELDS(first, end)
+
+  bool operator==(const SequenceRange&) const = default;
+};
+
+// Station to concentrator: the first message. The answer is a LinkReceipt.
+struct LinkHello {
+  static constexpr std::uint8_t kind = 0x20;
+  std::uint16_t version = link_version;
+  MERIDIAN_FIELDS(version)
+};
+
+// Station to concentrator, before the first frame that needs it.
+struct LinkConfiguration {
+  static constexpr std::uint8_t kind = 0x21;
+  ByteView frame;
+  MERIDIAN_FIELDS(frame)
+};
+
+enum class FrameWay : std::uint8_t {
+  live,           // Just measured. Receipts come back on the stream.
+  live_datagram,  // The same, sent as a datagram. Receipts come back as datagrams.
+  resent,
+};
+
+struct LinkFrame {
+  static constexpr std::uint8_t kind = 0x22;
+  Sequence sequence = 0;
+  FrameWay way{};
+  ConfigTag config = 0;
+  ByteView frame;
+  ByteView proof;
+  MERIDIAN_FIELDS(sequence, way, config, frame, proof)
+};
+
+// From best to worst.
+enum class ConcentratorState : std::uint8_t {
+  working,
+  not_saving,      // It reaches too few stores.
+  not_forwarding,  // It reaches too few estimators.
+  draining,
+};
+
+// Concentrator to station. Each receipt repeats the latest ranges, so losing one costs nothing.
+struct LinkReceipt {
+  static constexpr std::uint8_t kind = 0x23;
+  ConcentratorState state{};
+  std::uint16_t resend_credit = 0;     // How many frames the station may resend in answer to this receipt.
+  std::vector<SequenceRange> saved;    // Durable on three machines: the acknowledgement.
+  std::vector<SequenceRange> refused;  // Will never be saved, so resending is useless.
+  std::vector<SequenceRange> held;     // Received, and on their way to the stores.
+  MERIDIAN_FIELDS(state, resend_credit, saved, refused, held)
+};
+
+}  // namespace meridian::wire
