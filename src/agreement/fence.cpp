@@ -1,0 +1,196 @@
+#include "agreement/fence.hpp"
+
+#include "agreement/timing.hpp"
+#include "base/log.hpp"
+
+namespace meridian::agreement {
+namespace {
+
+constexpr Duration renewal_interval = 500ms;
+constexpr Duration retry_interval = 100ms;
+// After a power cut, how long four replicas wait for the fifth, whose disk may know more than theirs.
+constexpr Duration straggler_wait = 2s;
+// The rest of a boot id counts starts. These tell apart two starts that read the same count.
+constexpr int boot_random_bits = 24;
+
+void merge(Life& known, const Life& heard) {
+  check_slot(heard.horizon);
+  known = {std::max(known.boot, heard.boot), std::max(known.horizon, heard.horizon)};
+}
+
+}  // namespace
+
+Fence::Fence(node::Host& host, const Seats& seats, const Peers& peers, const Stopwatch& watch, SlotRate rate)
+    : host_(host),
+      seats_(seats),
+      peers_(peers),
+      watch_(watch),
+      rate_(rate),
+      disk_worker_(host.make_worker("ledger", 1, node::Priority::normal)),
+      file_(host.disk()) {}
+
+void Fence::start() {
+  auto stored = std::make_shared<Ledger>();
+  disk_worker_.submit([this, stored] { *stored = file_.load(); },
+                      [this, stored](Instant) {
+                        // Not taken as durable: it may have been read from a cache that never synced.
+                        ledger_ = *stored;
+                        loaded_ = true;
+                        begin_life();
+                      });
+}
+
+void Fence::begin_life() {
+  const std::uint64_t starts = (ledger_.lives[peers_.self()].boot >> boot_random_bits) + 1;
+  claim_ = {starts << boot_random_bits | host_.random() >> (64 - boot_random_bits), 0};
+  ledger_.lives[peers_.self()].boot = claim_.boot;
+  answers_ = {};
+  three_answered_at_.reset();
+  settled_ = false;
+  floor_ = horizon_ = std::max(floor_, horizon_);
+  send_claims();
+}
+
+void Fence::send_claims() {
+  const std::optional<Instant> time = peers_.majority_time();
+  if (settled_ && time) claim_.horizon = std::max(claim_.horizon, rate_.nearest(*time + horizon_lead));
+  for (Seat seat = 0; seat < replica_count; ++seat) {
+    if (seat != peers_.self()) host_.send(seats_.peer(seat), Claim{claim_});
+  }
+  on_claim(peers_.self(), {claim_});
+  const bool renewing = time && horizon_ > std::max(floor_, rate_.nearest(*time));
+  next_claim_at_ = watch_.steady() + (renewing ? renewal_interval : retry_interval);
+}
+
+void Fence::on_link_up(Seat seat) {
+  if (loaded_) host_.send(seats_.peer(seat), Claim{claim_});
+}
+
+void Fence::on_claim(Seat from, const Claim& claim) {
+  if (!loaded_) return;  // It will ask again.
+  merge(ledger_.lives[from], claim.life);
+  unanswered_[from] = claim.life;
+  save_and_answer();
+}
+
+void Fence::save_and_answer() {
+  bool waiting = false;
+  for (Seat seat = 0; seat < replica_count; ++seat) {
+    if (!unanswered_[seat]) continue;
+    const Life claim = *unanswered_[seat];
+    if (durable_.lives[seat].boot < claim.boot || durable_.lives[seat].horizon < claim.horizon) {
+      waiting = true;
+      continue;
+    }
+    unanswered_[seat].reset();
+    const Witnessed answer{claim, claim_.boot, settled_, ledger_};
+    if (seat != peers_.self()) {
+      host_.send(seats_.peer(seat), answer);
+    } else if (claim.boot == claim_.boot) {
+      answers_[seat] = answer;
+      raise_horizon();
+    }
+  }
+  if (!waiting || saving_) return;
+
+  saving_ = true;
+  auto saved = std::make_shared<bool>(false);
+  disk_worker_.submit([this, saved, ledger = ledger_] { *saved = file_.save(ledger); },
+                      [this, saved, ledger = ledger_, asked = unanswered_](Instant) {
+                        saving_ = false;
+                        if (!*saved) return;  // The next claim tries again.
+                        durable_ = ledger;
+                        // On a slow disk newer claims keep coming: answer the ones that this save covers.
+                        const auto newer = std::exchange(unanswered_, asked);
+                        save_and_answer();
+                        for (Seat seat = 0; seat < replica_count; ++seat) {
+                          if (newer[seat] != asked[seat]) unanswered_[seat] = newer[seat];
+                        }
+                        save_and_answer();
+                      });
+}
+
+void Fence::on_witnessed(Seat from, const Witnessed& answer) {
+  if (!loaded_) return;
+  check_slot(answer.claim.horizon);
+  for (Seat seat = 0; seat < replica_count; ++seat) merge(ledger_.lives[seat], answer.ledger.lives[seat]);
+  if (ledger_.lives[peers_.self()].boot != claim_.boot) {
+    if (settled_) log::warn("another start of this replica has registered since ours: starting over");
+    begin_life();
+    return;
+  }
+  if (answer.claim.boot != claim_.boot) return;
+  answers_[from] = answer;
+  try_to_settle();
+  raise_horizon();
+}
+
+// A witness that has restarted since it answered may have lost the claim with its disk.
+bool Fence::counts(Seat seat) const {
+  return answers_[seat] && answers_[seat]->boot == ledger_.lives[seat].boot;
+}
+
+int Fence::answers() const {
+  int count = 0;
+  for (Seat seat = 0; seat < replica_count; ++seat) count += seat != peers_.self() && counts(seat);
+  return count;
+}
+
+void Fence::declare_dead(std::bitset<replica_count> dead) {
+  if (!settled_) declared_dead_ = dead;
+}
+
+void Fence::try_to_settle() {
+  if (settled_) return;
+  int settled_answers = 0;
+  int unaccounted = 0;
+  for (Seat seat = 0; seat < replica_count; ++seat) {
+    if (seat == peers_.self()) continue;
+    settled_answers += counts(seat) && answers_[seat]->settled;
+    unaccounted += !counts(seat) && !declared_dead_[seat];
+  }
+  const int answered = answers();
+  if (answered >= majority && !three_answered_at_) three_answered_at_ = watch_.steady();
+
+  Slot floor = ledger_.lives[peers_.self()].horizon;
+  if (settled_answers < majority) {
+    // Most replicas are starting together, so there are only disks to go by, and some may be old. The
+    // clock backs them up: no horizon was ever further ahead of the majority's time than its lead.
+    const bool waited = answered >= majority && watch_.since(*three_answered_at_) >= straggler_wait;
+    const std::optional<Instant> time = peers_.majority_time();
+    if (!time || answered < majority - 1 || (unaccounted > 0 && !waited)) return;
+    const bool first_start = answered == replica_count - 1 && floor == 0;
+    if (!first_start) {
+      floor = rate_.nearest(*time + horizon_lead);
+      for (const Life& life : ledger_.lives) floor = std::max(floor, life.horizon);
+    }
+  }
+  floor_ = horizon_ = std::max(floor_, floor);
+  settled_ = true;
+  declared_dead_.reset();
+  answers_ = {};
+  log::info("registered with {} replicas; voting from {}", answered,
+            floor_ == 0 ? "now" : format_time(rate_.time_of(floor_)));
+  send_claims();
+}
+
+void Fence::raise_horizon() {
+  if (!settled_) return;
+  BySeat<Slot> witnessed{};
+  for (Seat seat = 0; seat < replica_count; ++seat) {
+    if (counts(seat) && answers_[seat]->settled) witnessed[seat] = answers_[seat]->claim.horizon;
+  }
+  std::ranges::sort(witnessed, std::greater{});
+  horizon_ = std::max(horizon_, witnessed[majority - 1]);
+}
+
+void Fence::on_wake() {
+  if (!loaded_) return;
+  try_to_settle();
+  if (const std::optional<Instant> time = peers_.majority_time()) {
+    floor_ = std::max(floor_, rate_.nearest(*time - voting_window));
+  }
+  if (watch_.steady() >= next_claim_at_) send_claims();
+}
+
+}  // namespace meridian::agreement

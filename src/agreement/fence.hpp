@@ -1,0 +1,72 @@
+#pragma once
+
+#include <bitset>
+
+#include "agreement/ledger_file.hpp"
+#include "agreement/peers.hpp"
+
+namespace meridian::agreement {
+
+// Votes live in memory, so a replica must never vote on a slot that an earlier life of it could have voted
+// on. The fence gives each life a range of slots, [floor, horizon), that overlaps no other life's:
+//
+// 1. A horizon counts once it is synced on three disks. A start reads three of the other four replicas,
+//    one of which has it, and sets its floor there.
+// 2. That same exchange registers the new life's boot id. From then on those three show it to any older
+//    life, which so can't raise its horizon again; and no answer from a superseded life is counted.
+// 3. The floor never falls, so votes that were forgotten are never cast again.
+//
+// models/agreement.pml checks the three together.
+class Fence {
+ public:
+  Fence(node::Host& host, const Seats& seats, const Peers& peers, const Stopwatch& watch, SlotRate rate);
+
+  void start();
+  void on_link_up(Seat seat);
+  void on_claim(Seat from, const Claim& claim);
+  void on_witnessed(Seat from, const Witnessed& answer);
+  // The operator's word. It holds until this start has settled.
+  void declare_dead(std::bitset<replica_count> dead);
+  void on_wake();
+
+  [[nodiscard]] bool settled() const { return settled_; }
+  [[nodiscard]] Slot floor() const { return floor_; }
+  [[nodiscard]] Slot horizon() const { return horizon_; }
+  [[nodiscard]] bool covers(Slot slot) const { return slot >= floor_ && slot < horizon_; }
+  [[nodiscard]] int answers() const;  // From the others, to this life.
+
+ private:
+  void begin_life();
+  void send_claims();
+  void save_and_answer();
+  [[nodiscard]] bool counts(Seat seat) const;
+  void try_to_settle();
+  void raise_horizon();
+
+  node::Host& host_;
+  const Seats& seats_;
+  const Peers& peers_;
+  const Stopwatch& watch_;
+  SlotRate rate_;
+  node::Worker& disk_worker_;
+  LedgerFile file_;  // Used only on the disk worker.
+
+  // As a witness.
+  bool loaded_ = false;
+  bool saving_ = false;
+  Ledger ledger_;
+  Ledger durable_;
+  BySeat<std::optional<Life>> unanswered_;
+
+  // As a claimant.
+  Life claim_;
+  BySeat<std::optional<Witnessed>> answers_;
+  std::bitset<replica_count> declared_dead_;
+  std::optional<Duration> three_answered_at_;
+  Duration next_claim_at_{};
+  bool settled_ = false;
+  Slot floor_ = 0;
+  Slot horizon_ = 0;
+};
+
+}  // namespace meridian::agreement

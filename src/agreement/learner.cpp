@@ -1,0 +1,185 @@
+#include "agreement/learner.hpp"
+
+#include <deque>
+#include <map>
+#include <ranges>
+#include <set>
+
+#include "agreement/seats.hpp"
+#include "agreement/stopwatch.hpp"
+#include "agreement/tally.hpp"
+#include "agreement/timing.hpp"
+
+namespace meridian::agreement {
+namespace {
+
+// Small votes can overtake the large proposal that they answer.
+constexpr Duration overtaking_allowance = 3ms;
+constexpr Duration fetch_retry = 30ms;
+// A gateway that has just started lacks seconds of values. The newest go first, a few at a time.
+constexpr int fetches_max = 6;
+
+}  // namespace
+
+class Learner::Impl {
+ public:
+  Impl(node::Host& host, const site::Site& site, OnDecision on_decision)
+      : host_(host),
+        seats_(site),
+        watch_(host),
+        window_(site.settings.rate.slots_in(voting_window + 1s)),
+        on_decision_(std::move(on_decision)),
+        fetches_(host.metric(node::MetricType::counter, "meridian_agreement_fetches_total",
+                             "Requests for a decided estimate that did not come from its proposer")) {}
+
+  void on_link_down(node::Peer peer) {
+    if (const std::optional<Seat> seat = seats_.find(peer)) replicas_[*seat] = {};
+  }
+
+  void on_wake(Instant now) {
+    watch_.advance(now);
+    watch_.wake_at(watch_.steady() + Stopwatch::gap_max);
+    for (; !holding_.empty() && watch_.since(holding_.front().first) > value_retention;
+         holding_.pop_front()) {
+      const auto found = instances_.find(holding_.front().second);
+      if (found != instances_.end()) found->second.tally.drop_values();
+      lacking_.erase(holding_.front().second);
+    }
+    fetch_lacking();
+  }
+
+  void on_message(Instant now, node::Peer from, ByteView message) {
+    watch_.advance(now);
+    const Seat seat = seats_.require(from);
+    switch (kind_of(message)) {
+      case Propose::kind: {
+        const auto propose = decode<Propose>(message);
+        return hear(seat, propose.key, propose.round, [&](Tally& tally) {
+          keep_checked(tally, propose.key, propose.digest, propose.record);
+          tally.count(seat, propose.round, propose.digest);
+        });
+      }
+      case Vote::kind: {
+        const auto vote = decode<Vote>(message);
+        return hear(seat, vote.key, vote.round,
+                    [&](Tally& tally) { tally.count(seat, vote.round, vote.digest); });
+      }
+      case Fetched::kind: {
+        const auto fetched = decode<Fetched>(message);
+        hear(seat, fetched.key, 0,
+             [&](Tally& tally) { keep_checked(tally, fetched.key, fetched.digest, fetched.record); });
+        return fetch_lacking();
+      }
+      case Heartbeat::kind: {
+        const auto heartbeat = decode<Heartbeat>(message);
+        replicas_[seat] = {watch_.steady(), heartbeat.health.voting};
+        for (const Outcome& outcome : heartbeat.decided) {
+          hear(seat, outcome.key, 0, [&](Tally& tally) { tally.decide(outcome.digest); });
+        }
+        return;
+      }
+      default:
+        throw Malformed("an estimator sent a message of unknown kind {}", kind_of(message));
+    }
+  }
+
+  [[nodiscard]] bool majority_reachable() const {
+    return std::ranges::count_if(replicas_, [&](const Replica& replica) {
+             return replica.voting && watch_.since(replica.heard_at) <= 2 * silence_max;
+           }) >= majority;
+  }
+
+ private:
+  struct Replica {
+    Duration heard_at{};
+    bool voting = false;
+  };
+
+  struct Instance {
+    Tally tally;
+    bool delivered = false;
+    std::bitset<replica_count> holders;  // Whoever spoke of it most likely has the value.
+    Seat asked = -1;
+    Duration ask_at{};
+  };
+
+  void keep_checked(Tally& tally, Key key, const Digest& digest, ByteView record) {
+    if (!tally.wants(digest)) return;
+    if (sha256(record) != digest) throw Malformed("an estimate doesn't match its digest");
+    tally.keep(copy_value(digest, record));
+    holding_.emplace_back(watch_.steady(), key);
+  }
+
+  template <class Update>
+  void hear(Seat from, Key key, Round round, Update update) {
+    check_key(key, round);
+    // The window follows what replicas speak of, which their horizons cap, and not this machine's clock.
+    floor_ = std::max(floor_, key.slot - window_);
+    instances_.erase(instances_.begin(), instances_.lower_bound({floor_, 0}));
+    lacking_.erase(lacking_.begin(), lacking_.lower_bound({floor_, 0}));
+    if (key.slot < floor_) return;
+
+    Instance& instance = instances_[key];
+    if (instance.delivered) return;
+    instance.holders.set(from);
+    update(instance.tally);
+    if (!instance.tally.decision()) return;
+
+    if (const SharedBytes record = instance.tally.decided_record()) {
+      const Decision decision{key.slot, key.version, *instance.tally.decision(), record};
+      instance.delivered = true;
+      instance.tally = {};
+      lacking_.erase(key);
+      on_decision_(watch_.clock(), decision);
+    } else if (lacking_.insert(key).second) {
+      holding_.emplace_back(watch_.steady(), key);
+      instance.ask_at = watch_.steady() + overtaking_allowance;
+      watch_.wake_at(instance.ask_at);
+    }
+  }
+
+  void fetch_lacking() {
+    for (const Key key : std::views::reverse(lacking_) | std::views::take(fetches_max)) {
+      Instance& instance = instances_.at(key);
+      if (instance.ask_at <= watch_.steady()) {
+        instance.ask_at = watch_.steady() + fetch_retry;
+        // Two at once, since any one of them may be a replica that can't hear us.
+        for (int step = 0, sent = 0; step < replica_count && sent < 2; ++step) {
+          instance.asked = (instance.asked + 1) % replica_count;
+          sent += instance.holders[instance.asked] &&
+                  host_.send(seats_.peer(instance.asked), Fetch{key, *instance.tally.decision()});
+        }
+        fetches_ += 1;
+      }
+      watch_.wake_at(instance.ask_at);
+    }
+  }
+
+  node::Host& host_;
+  Seats seats_;
+  Stopwatch watch_;
+  Slot window_;
+  OnDecision on_decision_;
+  node::Metric& fetches_;
+
+  BySeat<Replica> replicas_;
+  Slot floor_ = 0;
+  std::map<Key, Instance> instances_;
+  std::set<Key> lacking_;                         // Decided, with no value yet.
+  std::deque<std::pair<Duration, Key>> holding_;  // When each began to hold a value, or to lack one.
+};
+
+Learner::Learner(node::Host& host, site::SitePtr site, OnDecision on_decision)  // NOLINT(*-value-param)
+    : impl_(std::make_unique<Impl>(host, *site, std::move(on_decision))) {}
+
+Learner::~Learner() = default;
+
+void Learner::on_link_up(Instant now, node::Peer /*peer*/) { impl_->on_wake(now); }
+void Learner::on_link_down(Instant /*now*/, node::Peer peer) { impl_->on_link_down(peer); }
+void Learner::on_wake(Instant now) { impl_->on_wake(now); }
+void Learner::on_message(Instant now, node::Peer from, ByteView message) {
+  impl_->on_message(now, from, message);
+}
+bool Learner::majority_reachable(Instant /*now*/) const { return impl_->majority_reachable(); }
+
+}  // namespace meridian::agreement

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "agreement/messages.hpp"
+#include "base/disk.hpp"
+
+namespace meridian::agreement {
+
+// The file "ledger": two checksummed copies, a page apart, overwritten in turn. A torn write spoils only
+// the copy being written, and a save takes one sync and changes no metadata. Both calls block.
+class LedgerFile {
+ public:
+  explicit LedgerFile(Disk& disk) : disk_(disk) {}
+
+  // A missing or damaged file reads as empty. That is safe: any disk may be old, so no start relies on one.
+  Ledger load();
+  // True once it is durable.
+  bool save(const Ledger& ledger);
+
+ private:
+  Disk& disk_;
+  std::shared_ptr<File> file_;
+  std::uint64_t sequence_ = 0;  // Of the newest good copy.
+  bool failing_ = false;
+};
+
+}  // namespace meridian::agreement

@@ -1,0 +1,148 @@
+#include "agreement/member.hpp"
+
+#include "agreement/timing.hpp"
+#include "base/log.hpp"
+
+namespace meridian::agreement {
+namespace {
+
+// Wider than a crossing, by which the majority's time lags.
+constexpr Duration clock_tolerance = 50ms;
+// After trouble, time to be sent frames again before taking a turn.
+constexpr Duration recovery_time = 300ms;
+// When a concentrator dies, the replicas' counts differ until all have noticed.
+constexpr Duration hunger_max = 100ms;
+constexpr std::size_t turns_lost_max = 4;
+constexpr Duration bench_span_min = 2s;
+constexpr Duration bench_span_max = 32s;
+
+}  // namespace
+
+Member::Member(node::Host& host, const site::Site& site, Events events)
+    : host_(host),
+      rate_(site.settings.rate),
+      events_(std::move(events)),
+      seats_(site),
+      watch_(host),
+      peers_(seats_.require({Role::estimator, host.self()}), watch_),
+      fence_(host, seats_, peers_, watch_, rate_),
+      voter_(host, seats_, peers_, fence_, watch_, [this](Key key, const Value& value) {
+        decided_.push_back({key, value.digest});
+        events_.on_decided(key, value);
+      }) {}
+
+void Member::advance(Instant now) {
+  if (std::chrono::abs(watch_.advance(now)) <= silence_max) return;
+  // We were frozen, or the clock stepped. The others may have taken over our turns.
+  troubled_at_ = watch_.steady();
+  correct_clock();
+}
+
+void Member::correct_clock() {
+  const std::optional<Instant> time = peers_.majority_time();
+  const Duration error = time ? *time - watch_.clock() : 0us;
+  clock_correction_ = std::chrono::abs(error) > clock_tolerance ? error : 0us;
+}
+
+void Member::on_link_up(node::Peer peer) {
+  const std::optional<Seat> seat = seats_.find(peer);
+  if (!seat && peer.role != Role::gateway) return;
+  Heartbeat greeting = heartbeat();
+  greeting.decided = voter_.recent_outcomes();
+  host_.send(peer, greeting);
+  seat ? fence_.on_link_up(*seat) : voter_.add_gateway(peer);
+}
+
+void Member::on_link_down(node::Peer peer) {
+  if (const std::optional<Seat> seat = seats_.find(peer)) peers_.on_link_down(*seat);
+  voter_.remove_gateway(peer);
+}
+
+void Member::on_message(node::Peer from, ByteView message) {
+  const std::uint8_t kind = kind_of(message);
+  if (kind == Fetch::kind && from.role == Role::gateway) return voter_.on_fetch(from, decode<Fetch>(message));
+  if (kind == DeclareDead::kind) return on_declaration(from, decode<DeclareDead>(message));
+
+  const Seat seat = seats_.require(from);
+  if (seat == peers_.self()) throw Malformed("another process speaks as this estimator");
+  switch (kind) {
+    case Heartbeat::kind:
+      return on_heartbeat(seat, decode<Heartbeat>(message));
+    case Claim::kind:
+      return fence_.on_claim(seat, decode<Claim>(message));
+    case Witnessed::kind:
+      return fence_.on_witnessed(seat, decode<Witnessed>(message));
+    default:
+      return voter_.on_message(seat, message);
+  }
+}
+
+void Member::on_heartbeat(Seat from, const Heartbeat& heartbeat) {
+  peers_.on_heartbeat(from, heartbeat);
+  correct_clock();
+  for (const Outcome& outcome : heartbeat.decided) voter_.learn(outcome);
+  for (const Key key : heartbeat.saved) events_.on_saved_elsewhere(key);
+}
+
+void Member::on_declaration(node::Peer from, const DeclareDead& declaration) {
+  if (from.role != Role::operator_ && from.role != Role::administrator) {
+    throw Malformed("a {} can't declare estimators dead", to_string(from.role));
+  }
+  std::bitset<replica_count> dead;
+  for (const NodeId id : declaration.replicas) dead.set(seats_.require({Role::estimator, id}));
+  if (dead.count() > replica_count - majority) throw Malformed("at most two estimators can be declared dead");
+  if (!fence_.settled()) log::warn("an operator has declared {} replicas dead", dead.count());
+  host_.send(from, DeclarationHeard{!fence_.settled()});
+  fence_.declare_dead(dead);
+}
+
+// One replica at a time: if all are slow, fewer of them would be slower still.
+void Member::note_turn(bool won) {
+  turns_lost_ = (turns_lost_ << 1).set(0, !won);
+  if (turns_lost_.count() < turns_lost_max || peers_.another_is_benched()) return;
+  const bool relapse = watch_.since(benched_until_) < bench_span_max;
+  bench_span_ = relapse ? std::min(2 * bench_span_, bench_span_max) : bench_span_min;
+  benched_until_ = watch_.steady() + bench_span_;
+  turns_lost_.reset();
+  log::warn("backups keep beating this replica: giving up its turns for {} s", to_seconds(bench_span_));
+}
+
+bool Member::recovering_or_fit() const {
+  return peers_.hears_majority() && watch_.steady() >= benched_until_ &&
+         watch_.since(well_fed_at_) <= hunger_max;
+}
+
+void Member::judge_health() {
+  if (!peers_.short_of_concentrators()) well_fed_at_ = watch_.steady();
+  if (!recovering_or_fit()) troubled_at_ = watch_.steady();
+  peers_.set_own_health({.floor = fence_.floor(),
+                         .horizon = fence_.horizon(),
+                         .voting = peers_.hears_majority() && fence_.covers(rate_.nearest(now())),
+                         .fit = watch_.since(troubled_at_) >= recovery_time,
+                         .benched = watch_.steady() < benched_until_,
+                         .concentrators = static_cast<std::uint16_t>(concentrators_)});
+}
+
+Heartbeat Member::heartbeat() const { return {watch_.clock(), watch_.steady(), peers_.echoes(), health()}; }
+
+void Member::on_wake() {
+  if (watch_.steady() >= next_heartbeat_at_) {
+    next_heartbeat_at_ = watch_.steady() + heartbeat_interval;
+    correct_clock();
+    fence_.on_wake();
+    judge_health();
+
+    Heartbeat beat = heartbeat();
+    beat.decided = std::exchange(decided_, {});
+    beat.saved = std::exchange(saved_, {});
+    const Bytes message = encode(beat);
+    for (Seat seat = 0; seat < replica_count; ++seat) {
+      if (seat != peers_.self()) host_.send(seats_.peer(seat), ByteView(message));
+    }
+    for (const node::Peer gateway : voter_.gateways()) host_.send(gateway, ByteView(message));
+  }
+  watch_.wake_at(next_heartbeat_at_);
+  voter_.on_wake();
+}
+
+}  // namespace meridian::agreement

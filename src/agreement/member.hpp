@@ -1,0 +1,73 @@
+#pragma once
+
+#include "agreement/voter.hpp"
+
+namespace meridian::agreement {
+
+// A replica's whole part in agreement: its fence, its votes, its heartbeats, and whether it is fit for its
+// turns. The estimator node feeds it events and offers it values.
+class Member {
+ public:
+  struct Events {
+    Voter::OnDecided on_decided;
+    std::function<void(Key)> on_saved_elsewhere;
+  };
+
+  Member(node::Host& host, const site::Site& site, Events events);
+
+  // Call it first in every event.
+  void advance(Instant now);
+  void start() { fence_.start(); }
+  void on_link_up(node::Peer peer);
+  void on_link_down(node::Peer peer);
+  void on_message(node::Peer from, ByteView message);
+  void on_wake();
+
+  void set_concentrators_heard(int count) { concentrators_ = count; }
+  // For each first version that we were to propose: whether ours was the value decided.
+  void note_turn(bool won);
+  void announce_saved(Key key) { saved_.push_back(key); }
+
+  // The host's time, unless it is far from the majority's.
+  [[nodiscard]] Instant now() const { return watch_.clock() + clock_correction_; }
+  void wake_by(Instant time) const { watch_.wake_at(watch_.steady() + (time - now())); }
+
+  [[nodiscard]] Voter& voter() { return voter_; }
+  [[nodiscard]] const Peers& peers() const { return peers_; }
+  [[nodiscard]] const Fence& fence() const { return fence_; }
+  [[nodiscard]] const Seats& seats() const { return seats_; }
+  [[nodiscard]] const Stopwatch& watch() const { return watch_; }
+  [[nodiscard]] const Health& health() const { return peers_.health(peers_.self()); }
+  // Nothing is wrong now, so it will be fit soon if it isn't yet, and should be gathering frames.
+  [[nodiscard]] bool recovering_or_fit() const;
+
+ private:
+  void on_heartbeat(Seat from, const Heartbeat& heartbeat);
+  void on_declaration(node::Peer from, const DeclareDead& declaration);
+  void correct_clock();
+  void judge_health();
+  [[nodiscard]] Heartbeat heartbeat() const;
+
+  node::Host& host_;
+  SlotRate rate_;
+  Events events_;
+  Seats seats_;
+  Stopwatch watch_;
+  Peers peers_;
+  Fence fence_;
+  Voter voter_;
+
+  Duration clock_correction_{};
+  Duration next_heartbeat_at_{};
+  std::vector<Outcome> decided_;  // For the next heartbeat.
+  std::vector<Key> saved_;
+
+  int concentrators_ = 0;
+  Duration well_fed_at_{};  // It last heard as many concentrators as most.
+  Duration troubled_at_{};
+  std::bitset<8> turns_lost_;  // The latest is bit 0.
+  Duration benched_until_{};
+  Duration bench_span_{};
+};
+
+}  // namespace meridian::agreement

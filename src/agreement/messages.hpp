@@ -1,0 +1,195 @@
+#pragma once
+
+// What estimators say to each other and to gateways.
+
+#include <array>
+#include <compare>
+
+#include "base/codec.hpp"
+#include "base/identity.hpp"
+
+namespace meridian::agreement {
+
+constexpr int replica_count = 5;
+constexpr int majority = 3;
+
+using Seat = int;  // A replica's position among the five, by increasing NodeId.
+template <class T>
+using BySeat = std::array<T, replica_count>;
+
+// Round r of a slot belongs to the replica that sits r places after the slot's own.
+using Round = std::int32_t;
+constexpr Round no_round = -1;
+constexpr Round round_max = 1 << 20;
+
+constexpr std::uint32_t version_max = 32;
+
+// One instance of single-decree Paxos.
+struct Key {
+  Slot slot = 0;
+  std::uint32_t version = 1;
+  MERIDIAN_FIELDS(slot, version)
+
+  auto operator<=>(const Key&) const = default;
+};
+
+constexpr Seat seat_of(Slot slot, Round round = 0) {
+  return static_cast<Seat>((slot + round) % replica_count);
+}
+
+// Leaves room to add and multiply slots and times from a peer without overflow.
+constexpr Slot slot_max = Slot{1} << 42;
+constexpr Duration span_max{Slot{1} << 54};
+
+inline void check_slot(Slot slot) {
+  if (slot < 0 || slot > slot_max) throw Malformed("slot {} is out of range", slot);
+}
+inline void check_key(Key key, Round round = 0) {
+  check_slot(key.slot);
+  if (key.version < 1 || key.version > version_max || round < 0 || round > round_max) {
+    throw Malformed("version {} or round {} is out of range", key.version, round);
+  }
+}
+
+struct Value {
+  Digest digest{};
+  SharedBytes record;  // Null where only the digest is known.
+};
+
+struct Prepare {
+  static constexpr std::uint8_t kind = 0x60;
+  Key key;
+  Round round = 0;
+  MERIDIAN_FIELDS(key, round)
+};
+
+struct Promise {
+  static constexpr std::uint8_t kind = 0x61;
+  Key key;
+  Round round = 0;
+  Round accepted_round = no_round;
+  Digest digest{};
+  ByteView record;
+  MERIDIAN_FIELDS(key, round, accepted_round, digest, record)
+};
+
+// To acceptors and gateways. The proposer has accepted it already, so it is also the proposer's vote.
+struct Propose {
+  static constexpr std::uint8_t kind = 0x62;
+  Key key;
+  Round round = 0;
+  Digest digest{};
+  ByteView record;
+  MERIDIAN_FIELDS(key, round, digest, record)
+};
+
+// To the other replicas and to gateways.
+struct Vote {
+  static constexpr std::uint8_t kind = 0x63;
+  Key key;
+  Round round = 0;
+  Digest digest{};
+  MERIDIAN_FIELDS(key, round, digest)
+};
+
+struct Refuse {
+  static constexpr std::uint8_t kind = 0x64;
+  Key key;
+  Round promised = 0;
+  MERIDIAN_FIELDS(key, promised)
+};
+
+// The answer to a Prepare or Propose that came after the decision.
+struct Outcome {
+  static constexpr std::uint8_t kind = 0x65;
+  Key key;
+  Digest digest{};
+  MERIDIAN_FIELDS(key, digest)
+};
+
+// From a gateway that knows a decision and lacks its value. Ignored by a replica that lacks it too.
+struct Fetch {
+  static constexpr std::uint8_t kind = 0x66;
+  Key key;
+  Digest digest{};
+  MERIDIAN_FIELDS(key, digest)
+};
+
+struct Fetched {
+  static constexpr std::uint8_t kind = 0x67;
+  Key key;
+  Digest digest{};
+  ByteView record;
+  MERIDIAN_FIELDS(key, digest, record)
+};
+
+// How a replica is doing, in its own opinion.
+struct Health {
+  Slot floor = 0;                   // It votes on slots from here
+  Slot horizon = 0;                 // up to but not including here.
+  bool voting = false;              // The present lies in that range, and it hears a majority.
+  bool fit = false;                 // It wants its turns.
+  bool benched = false;             // It has given up its turns for being slow.
+  std::uint16_t concentrators = 0;  // How many it hears.
+  MERIDIAN_FIELDS(floor, horizon, voting, fit, benched, concentrators)
+};
+
+// To the other replicas and to gateways.
+struct Heartbeat {
+  static constexpr std::uint8_t kind = 0x68;
+  Instant clock;
+  Duration stamp{};              // The sender's steady time.
+  std::vector<Duration> echoes;  // By seat: that replica's last stamp, plus how long it was held.
+  Health health;
+  std::vector<Outcome> decided;  // Since the last heartbeat. The sender holds their values.
+  std::vector<Key> saved;        // Since the last heartbeat, it has had these acknowledged by the stores.
+  MERIDIAN_FIELDS(clock, stamp, echoes, health, decided, saved)
+};
+
+// The latest start of a replica, and the highest horizon that any of its starts has claimed.
+struct Life {
+  std::uint64_t boot = 0;
+  Slot horizon = 0;
+  MERIDIAN_FIELDS(boot, horizon)
+
+  bool operator==(const Life&) const = default;
+};
+
+struct Ledger {
+  BySeat<Life> lives;
+  MERIDIAN_FIELDS(lives[0], lives[1], lives[2], lives[3], lives[4])
+
+  bool operator==(const Ledger&) const = default;
+};
+
+// Registers a start (horizon 0), or asks for leave to vote below a horizon.
+struct Claim {
+  static constexpr std::uint8_t kind = 0x69;
+  Life life;
+  MERIDIAN_FIELDS(life)
+};
+
+// The claim is on the sender's disk.
+struct Witnessed {
+  static constexpr std::uint8_t kind = 0x6A;
+  Life claim;
+  std::uint64_t boot = 0;  // The witness's own.
+  bool settled = false;    // The witness has finished its own start, so its ledger has no gaps.
+  Ledger ledger;
+  MERIDIAN_FIELDS(claim, boot, settled, ledger)
+};
+
+// From an operator: these two replicas are dead, so don't wait for them to answer a start.
+struct DeclareDead {
+  static constexpr std::uint8_t kind = 0x6B;
+  std::vector<NodeId> replicas;
+  MERIDIAN_FIELDS(replicas)
+};
+
+struct DeclarationHeard {
+  static constexpr std::uint8_t kind = 0x6C;
+  bool was_waiting = false;
+  MERIDIAN_FIELDS(was_waiting)
+};
+
+}  // namespace meridian::agreement

@@ -1,0 +1,102 @@
+#include "agreement/peers.hpp"
+
+#include "agreement/timing.hpp"
+
+namespace meridian::agreement {
+namespace {
+
+constexpr Duration round_trip_max = 80ms;
+
+template <class T>
+T nth_highest(BySeat<T> values, int n) {
+  std::ranges::sort(values, std::greater{});
+  return values[n - 1];
+}
+
+void check_span(Duration span) {
+  if (span < 0us || span > span_max) throw Malformed("a heartbeat's time is out of range");
+}
+
+}  // namespace
+
+void Peers::on_heartbeat(Seat from, const Heartbeat& heartbeat) {
+  if (heartbeat.echoes.size() != replica_count) throw Malformed("a heartbeat must echo five replicas");
+  const Duration echo = heartbeat.echoes[self_];
+  for (const Duration span : {heartbeat.clock.time_since_epoch(), heartbeat.stamp, echo}) check_span(span);
+  Other& other = others_[from];
+  if (echo != 0us) {
+    other.round_trip += (std::clamp(watch_.since(echo), 0us, round_trip_max) - other.round_trip) / 8;
+  }
+  other.heard_at = watch_.steady();
+  other.clock = heartbeat.clock;
+  other.stamp = heartbeat.stamp;
+  other.health = heartbeat.health;
+}
+
+bool Peers::hears(Seat seat) const {
+  return seat == self_ || watch_.since(others_[seat].heard_at) <= silence_max;
+}
+
+bool Peers::hears_majority() const {
+  int heard = 0;
+  for (Seat seat = 0; seat < replica_count; ++seat) heard += hears(seat);
+  return heard >= majority;
+}
+
+std::vector<Duration> Peers::echoes() const {
+  std::vector<Duration> echoes(replica_count);
+  for (Seat seat = 0; seat < replica_count; ++seat) {
+    const Other& other = others_[seat];
+    if (seat != self_ && hears(seat)) echoes[seat] = other.stamp + watch_.since(other.heard_at);
+  }
+  return echoes;
+}
+
+std::optional<Instant> Peers::majority_time() const {
+  if (!hears_majority()) return std::nullopt;
+  BySeat<Instant> clocks{};
+  for (Seat seat = 0; seat < replica_count; ++seat) {
+    if (hears(seat)) clocks[seat] = others_[seat].clock + watch_.since(others_[seat].heard_at);
+  }
+  clocks[self_] = watch_.clock();
+  return nth_highest(clocks, majority);
+}
+
+Duration Peers::round_trip() const {
+  BySeat<Duration> trips{};
+  for (Seat seat = 0; seat < replica_count; ++seat) trips[seat] = others_[seat].round_trip;
+  return nth_highest(trips, 2);
+}
+
+// Judged against the median, so that a concentrator can't pick the proposer by talking to only one.
+bool Peers::short_of_concentrators() const {
+  BySeat<int> counts{};
+  for (Seat seat = 0; seat < replica_count; ++seat)
+    counts[seat] = hears(seat) ? health(seat).concentrators : 0;
+  return counts[self_] < nth_highest(counts, majority);
+}
+
+bool Peers::another_is_benched() const {
+  for (Seat seat = 0; seat < replica_count; ++seat) {
+    if (seat != self_ && hears(seat) && health(seat).benched) return true;
+  }
+  return false;
+}
+
+int Peers::rank(Slot slot, Seat first, bool as_if_fit) const {
+  const auto can_vote = [&](Seat seat) {
+    return hears(seat) && slot >= health(seat).floor && slot < health(seat).horizon;
+  };
+  int ahead = 0;
+  for (const bool fit : {true, false}) {
+    for (int step = 0; step < replica_count; ++step) {
+      const Seat seat = (first + step) % replica_count;
+      if (!can_vote(seat) || (health(seat).fit || (as_if_fit && seat == self_)) != fit) continue;
+      if (seat == self_) return ahead;
+      ++ahead;
+    }
+  }
+  return replica_count;
+}
+
+}  // namespace meridian::agreement

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "agreement/seats.hpp"
+#include "agreement/stopwatch.hpp"
+
+namespace meridian::agreement {
+
+// One replica's view of the five, from their heartbeats. It only steers speed: replicas whose views differ
+// still agree.
+class Peers {
+ public:
+  Peers(Seat self, const Stopwatch& watch) : self_(self), watch_(watch) {}
+
+  void on_heartbeat(Seat from, const Heartbeat& heartbeat);
+  void on_link_down(Seat seat) { others_[seat].heard_at = {}; }
+  void set_own_health(const Health& health) { others_[self_].health = health; }
+
+  [[nodiscard]] Seat self() const { return self_; }
+  [[nodiscard]] bool hears(Seat seat) const;  // True of itself.
+  [[nodiscard]] bool hears_majority() const;
+  [[nodiscard]] const Health& health(Seat seat) const { return others_[seat].health; }
+  [[nodiscard]] std::vector<Duration> echoes() const;
+
+  // The latest time that three clocks have reached, so no two wild clocks can push it ahead.
+  [[nodiscard]] std::optional<Instant> majority_time() const;
+  // To the second-furthest replica, so that one slow machine doesn't stretch it.
+  [[nodiscard]] Duration round_trip() const;
+  [[nodiscard]] bool short_of_concentrators() const;
+  [[nodiscard]] bool another_is_benched() const;
+
+  // Our place in the line for a slot: 0 for its proposer, 1 for its first backup. The line starts at the
+  // seat `first`, goes round the fit replicas, and then round the others that can vote.
+  [[nodiscard]] int rank(Slot slot, Seat first, bool as_if_fit = false) const;
+
+ private:
+  struct Other {
+    Duration heard_at{};
+    Instant clock;
+    Duration stamp{};
+    Duration round_trip{};
+    Health health;
+  };
+
+  Seat self_;
+  const Stopwatch& watch_;
+  BySeat<Other> others_;
+};
+
+}  // namespace meridian::agreement

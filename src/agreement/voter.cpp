@@ -1,0 +1,294 @@
+#include "agreement/voter.hpp"
+
+#include <ranges>
+
+#include "agreement/timing.hpp"
+
+namespace meridian::agreement {
+namespace {
+
+// What a backup allows for the proposer's solve to take longer than its own. Cutting in needlessly costs
+// one round trip, so this can be tight.
+constexpr Duration solve_spread = 4ms;
+// An acceptor with no value of its own leaves a half-decided instance to its proposers for this long.
+constexpr Duration finish_delay = 40ms;
+constexpr int backoff_doublings_max = 5;
+// Seconds of instances fall due together when a partition heals. The newest go first.
+constexpr int rounds_per_wake_max = 4;
+// Beyond this a peer has stalled. It can do without: acceptors are spare, and gateways fetch.
+constexpr std::size_t queued_bytes_max = 4 << 20;
+
+}  // namespace
+
+Voter::Voter(node::Host& host, const Seats& seats, const Peers& peers, const Fence& fence,
+             const Stopwatch& watch, OnDecided on_decided)
+    : host_(host),
+      seats_(seats),
+      peers_(peers),
+      fence_(fence),
+      watch_(watch),
+      on_decided_(std::move(on_decided)),
+      proposals_(host.metric(node::MetricType::counter, "meridian_agreement_proposals_total",
+                             "Values that this replica proposed")),
+      takeovers_(host.metric(node::MetricType::counter, "meridian_agreement_takeovers_total",
+                             "Rounds that this replica began because no decision came in time")) {}
+
+// Every path to a promise, vote or proposal comes through here.
+Voter::Instance* Voter::open(Key key) { return fence_.covers(key.slot) ? &instances_[key] : nullptr; }
+
+bool Voter::is_decided(Key key) const {
+  const auto found = instances_.find(key);
+  return found != instances_.end() && found->second.tally.decision();
+}
+
+bool Voter::is_proposed(Key key) const {
+  const auto found = instances_.find(key);
+  return found != instances_.end() && (found->second.tally.decision() || found->second.accepted.record);
+}
+
+// The proposer may hear the last frame a crossing later than we do, and its proposal takes another.
+Duration Voter::patience() const { return solve_spread + peers_.round_trip(); }
+
+bool Voter::holds_round(const Instance& instance) {
+  const Round round = instance.attempt.round;
+  return round != no_round && round == instance.promised && round > instance.highest_refusal;
+}
+
+void Voter::prepare(Key key) {
+  Instance* instance = open(key);
+  if (instance && !instance->tally.decision() && instance->promised == no_round) begin_round(key, *instance);
+}
+
+void Voter::offer(Key key, const Value& value, int rank) {
+  Instance* instance = open(key);
+  if (!instance || instance->tally.decision() || instance->candidate.record) return;
+  instance->candidate = value;
+
+  const bool another_leads = instance->promised != no_round && !holds_round(*instance) &&
+                             peers_.hears(seat_of(key.slot, instance->promised));
+  if (holds_round(*instance)) {
+    if (!instance->attempt.proposed) schedule(key, *instance, patience());
+    propose_if_ready(key, *instance);
+  } else if (rank == 0 && !another_leads) {
+    begin_round(key, *instance);
+  } else {
+    schedule(key, *instance, std::max(rank, 1) * patience());
+  }
+}
+
+void Voter::begin_round(Key key, Instance& instance) {
+  Round round = std::max(instance.promised, instance.highest_refusal) + 1;
+  while (seat_of(key.slot, round) != peers_.self()) ++round;
+  instance.promised = round;
+  instance.attempt = {.round = round, .best_round = instance.accepted_round, .best = instance.accepted};
+  if (round == 0) {
+    instance.attempt.promises.set();  // No round is lower, so there is nothing to ask.
+  } else {
+    instance.attempt.promises.set(peers_.self());
+    broadcast(encode(Prepare{key, round}), false);
+  }
+  if (instance.candidate.record || instance.accepted.record) {
+    const Duration backoff = 2 * patience() * (1 << std::min(instance.attempts++, backoff_doublings_max));
+    schedule(key, instance, backoff + Duration(host_.random() % backoff.count()));
+  }
+  propose_if_ready(key, instance);
+}
+
+void Voter::propose_if_ready(Key key, Instance& instance) {
+  Attempt& attempt = instance.attempt;
+  if (attempt.proposed || attempt.promises.count() < majority || attempt.round != instance.promised) return;
+  const Value value = attempt.best.record ? attempt.best : instance.candidate;
+  if (!value.record) return;
+
+  attempt.proposed = true;
+  instance.accepted_round = attempt.round;
+  instance.accepted = value;
+  broadcast(encode(Propose{key, attempt.round, value.digest, *value.record}), true);
+  proposals_ += 1;
+  instance.tally.keep(value);
+  instance.tally.count(peers_.self(), attempt.round, value.digest);
+  schedule(key, instance, std::max(instance.due_at - watch_.steady(), 3 * patience()));
+  conclude(key, instance);
+}
+
+void Voter::schedule(Key key, Instance& instance, Duration delay) {
+  instance.due_at = watch_.steady() + delay;
+  unfinished_.insert(key);
+  watch_.wake_at(instance.due_at);
+}
+
+void Voter::on_message(Seat from, ByteView message) {
+  switch (kind_of(message)) {
+    case Prepare::kind:
+      return on_prepare(from, decode<Prepare>(message));
+    case Promise::kind:
+      return on_promise(from, decode<Promise>(message));
+    case Propose::kind:
+      return on_propose(from, decode<Propose>(message));
+    case Outcome::kind:
+      return learn(decode<Outcome>(message));
+    case Vote::kind: {
+      const auto vote = decode<Vote>(message);
+      check_key(vote.key, vote.round);
+      if (Instance* instance = open(vote.key)) {
+        instance->tally.count(from, vote.round, vote.digest);
+        instance->rival_seen_at = watch_.steady();
+        conclude(vote.key, *instance);
+      }
+      return;
+    }
+    case Refuse::kind: {
+      const auto refuse = decode<Refuse>(message);
+      check_key(refuse.key, refuse.promised);
+      if (Instance* instance = open(refuse.key)) {
+        instance->highest_refusal = std::max(instance->highest_refusal, refuse.promised);
+      }
+      return;
+    }
+    default:
+      throw Malformed("an estimator sent a message of unknown kind {}", kind_of(message));
+  }
+}
+
+bool Voter::turn_away(Seat from, Key key, Round round, const Instance& instance) {
+  if (instance.tally.decision()) {
+    host_.send(seats_.peer(from), Outcome{key, *instance.tally.decision()});
+    return true;
+  }
+  if (round < instance.promised) host_.send(seats_.peer(from), Refuse{key, instance.promised});
+  return round < instance.promised;
+}
+
+void Voter::on_prepare(Seat from, const Prepare& prepare) {
+  check_key(prepare.key, prepare.round);
+  Instance* instance = open(prepare.key);
+  if (!instance || turn_away(from, prepare.key, prepare.round, *instance)) return;
+  instance->promised = prepare.round;
+  instance->rival_seen_at = watch_.steady();
+  const Value& accepted = instance->accepted;
+  host_.send(seats_.peer(from), Promise{prepare.key, prepare.round, instance->accepted_round, accepted.digest,
+                                        accepted.record ? ByteView(*accepted.record) : ByteView()});
+}
+
+void Voter::on_promise(Seat from, const Promise& promise) {
+  check_key(promise.key, promise.round);
+  Instance* instance = open(promise.key);
+  if (!instance || instance->attempt.round != promise.round || instance->attempt.proposed) return;
+  Attempt& attempt = instance->attempt;
+  attempt.promises.set(from);
+  if (promise.accepted_round > attempt.best_round) {
+    attempt.best_round = promise.accepted_round;
+    attempt.best = copy_value(promise.digest, promise.record);
+  }
+  propose_if_ready(promise.key, *instance);
+}
+
+void Voter::on_propose(Seat from, const Propose& propose) {
+  const Key key = propose.key;
+  check_key(key, propose.round);
+  Instance* instance = open(key);
+  if (!instance) return;
+  if (!instance->reported && instance->tally.wants(propose.digest)) {
+    instance->tally.keep(copy_value(propose.digest, propose.record));
+  }
+  // Votes can overtake the proposal. A gateway may have missed some of them, so ours is still cast.
+  const bool overtaken = instance->tally.decision() == propose.digest && !instance->reported &&
+                         propose.round >= instance->promised;
+  if (overtaken || !turn_away(from, key, propose.round, *instance)) {
+    instance->promised = instance->accepted_round = propose.round;
+    instance->accepted = {propose.digest, instance->tally.record_of(propose.digest)};
+    broadcast(encode(Vote{key, propose.round, propose.digest}), true);
+    instance->tally.count(peers_.self(), propose.round, propose.digest);
+    instance->rival_seen_at = watch_.steady();
+    if (unfinished_.insert(key).second) {
+      const int places_after = (peers_.self() - from + replica_count) % replica_count;
+      instance->due_at = watch_.steady() + finish_delay + 2 * places_after * patience();
+    }
+  }
+  instance->tally.count(from, propose.round, propose.digest);
+  conclude(key, *instance);
+}
+
+void Voter::learn(const Outcome& outcome) {
+  check_key(outcome.key);
+  if (Instance* instance = open(outcome.key)) {
+    instance->tally.decide(outcome.digest);
+    conclude(outcome.key, *instance);
+  }
+}
+
+void Voter::conclude(Key key, Instance& instance) {
+  if (!instance.tally.decision()) return;
+  // From here on every Prepare and Propose is answered with the outcome, so the acceptor's state can go.
+  unfinished_.erase(key);
+  if (instance.accepted.record && !instance.reported) instance.tally.keep(instance.accepted);
+  instance.accepted = instance.candidate = {};
+  instance.attempt = {};
+  const SharedBytes record = instance.tally.decided_record();
+  if (!record || std::exchange(instance.reported, true)) return;
+  retained_.emplace_back(watch_.steady(), key);
+  on_decided_(key, {*instance.tally.decision(), record});
+}
+
+void Voter::on_fetch(node::Peer gateway, const Fetch& fetch) {
+  const auto found = instances_.find(fetch.key);
+  if (found == instances_.end() || host_.queued_bytes(gateway) > queued_bytes_max) return;
+  if (const SharedBytes record = found->second.tally.record_of(fetch.digest)) {
+    host_.send(gateway, Fetched{fetch.key, fetch.digest, *record});
+  }
+}
+
+std::vector<Outcome> Voter::recent_outcomes() const {
+  std::vector<Outcome> outcomes;
+  for (const auto& [decided_at, key] : retained_) {
+    const auto found = instances_.find(key);
+    if (found != instances_.end()) outcomes.push_back({key, *found->second.tally.decision()});
+  }
+  return outcomes;
+}
+
+void Voter::broadcast(ByteView message, bool to_gateways) {
+  const auto send = [&](node::Peer peer) {
+    if (host_.queued_bytes(peer) <= queued_bytes_max) host_.send(peer, message);
+  };
+  // A vote is awaited only by gateways. A proposal has further to go by way of the acceptors.
+  const bool gateways_first = kind_of(message) == Vote::kind;
+  if (to_gateways && gateways_first) std::ranges::for_each(gateways_, send);
+  for (int step = 1; step < replica_count; ++step) send(seats_.peer((peers_.self() + step) % replica_count));
+  if (to_gateways && !gateways_first) std::ranges::for_each(gateways_, send);
+}
+
+void Voter::forget_old() {
+  const Key first{fence_.floor(), 0};
+  instances_.erase(instances_.begin(), instances_.lower_bound(first));
+  unfinished_.erase(unfinished_.begin(), unfinished_.lower_bound(first));
+  for (; !retained_.empty() && watch_.since(retained_.front().first) > value_retention;
+       retained_.pop_front()) {
+    const auto found = instances_.find(retained_.front().second);
+    if (found != instances_.end()) found->second.tally.drop_values();
+  }
+}
+
+void Voter::on_wake() {
+  forget_old();
+  if (!peers_.hears_majority()) return;
+  std::vector<Key> due;
+  const Duration rival_allowance = patience();
+  for (const Key key : std::views::reverse(unfinished_)) {
+    const Instance& instance = instances_.at(key);
+    const Duration due_at = std::max(instance.due_at, instance.rival_seen_at + 2 * rival_allowance);
+    if (due_at > watch_.steady()) {
+      watch_.wake_at(due_at);
+    } else if (due.size() < rounds_per_wake_max) {
+      due.push_back(key);
+    }
+  }
+  for (const Key key : due) {
+    if (Instance* instance = open(key)) {
+      takeovers_ += 1;
+      begin_round(key, *instance);
+    }
+  }
+}
+
+}  // namespace meridian::agreement

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "agreement/fence.hpp"
+#include "agreement/tally.hpp"
+
+namespace meridian::agreement {
+
+// Single-decree Paxos for every (slot, version) inside the fence: acceptor, proposer and learner.
+class Voter {
+ public:
+  // Called once, when both the decision and its value are known here.
+  using OnDecided = std::function<void(Key, const Value&)>;
+
+  Voter(node::Host& host, const Seats& seats, const Peers& peers, const Fence& fence, const Stopwatch& watch,
+        OnDecided on_decided);
+
+  // Gathers promises ahead of time, so that a later offer needs only one crossing.
+  void prepare(Key key);
+  // Proposes `value` unless something else is decided first: at once if it is our turn, and otherwise after
+  // giving each of the `rank` replicas ahead of us its chance. Keeps trying until the slot expires.
+  void offer(Key key, const Value& value, int rank);
+
+  [[nodiscard]] bool is_decided(Key key) const;
+  // Decided, or some replica's proposal has been accepted here and will be seen through.
+  [[nodiscard]] bool is_proposed(Key key) const;
+
+  void on_message(Seat from, ByteView message);
+  void on_fetch(node::Peer gateway, const Fetch& fetch);
+  void learn(const Outcome& outcome);
+  void on_wake();
+
+  void add_gateway(node::Peer gateway) { gateways_.insert(gateway); }
+  void remove_gateway(node::Peer gateway) { gateways_.erase(gateway); }
+  [[nodiscard]] const std::set<node::Peer>& gateways() const { return gateways_; }
+  // Every decision whose value can still be fetched.
+  [[nodiscard]] std::vector<Outcome> recent_outcomes() const;
+
+ private:
+  // Our latest round for an instance.
+  struct Attempt {
+    Round round = no_round;
+    std::bitset<replica_count> promises;
+    Round best_round = no_round;  // The highest that any of those had accepted,
+    Value best;                   // and its value.
+    bool proposed = false;
+  };
+
+  struct Instance {
+    Round promised = no_round;
+    Round accepted_round = no_round;
+    Value accepted;
+
+    Value candidate;  // Our own.
+    Attempt attempt;
+    int attempts = 0;
+    Round highest_refusal = no_round;
+    Duration due_at{};         // When to start a round, if it is in `unfinished_`.
+    Duration rival_seen_at{};  // Another proposer was last at work.
+
+    Tally tally;
+    bool reported = false;
+  };
+
+  Instance* open(Key key);
+  void on_prepare(Seat from, const Prepare& prepare);
+  void on_promise(Seat from, const Promise& promise);
+  void on_propose(Seat from, const Propose& propose);
+  bool turn_away(Seat from, Key key, Round round, const Instance& instance);
+
+  void begin_round(Key key, Instance& instance);
+  void propose_if_ready(Key key, Instance& instance);
+  void schedule(Key key, Instance& instance, Duration delay);
+  void conclude(Key key, Instance& instance);
+  void broadcast(ByteView message, bool to_gateways);
+  void forget_old();
+
+  [[nodiscard]] Duration patience() const;
+  [[nodiscard]] static bool holds_round(const Instance& instance);
+
+  node::Host& host_;
+  const Seats& seats_;
+  const Peers& peers_;
+  const Fence& fence_;
+  const Stopwatch& watch_;
+  OnDecided on_decided_;
+  std::set<node::Peer> gateways_;
+
+  std::map<Key, Instance> instances_;              // Bounded by the fence and version_max.
+  std::set<Key> unfinished_;                       // Undecided, and we have a value to propose.
+  std::deque<std::pair<Duration, Key>> retained_;  // Decided values, oldest first.
+
+  node::Metric& proposals_;
+  node::Metric& takeovers_;
+};
+
+}  // namespace meridian::agreement
