@@ -1,0 +1,20 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "grid/model.hpp"
+
+namespace meridian::simulation {
+
+// How every bus's voltage changes when a short circuit pulls `bus` down by the share `depth`. Loads act as
+// impedances, and generators as sources behind their subtransient reactance.
+std::vector<Complex> fault_response(const grid::Network& network, std::span<const Complex> voltages_pu,
+                                    grid::BusIndex bus, double depth);
+
+// The change of voltages nearest to `wish_pu` that neither a zero injection nor a `watching` channel can
+// see. An attacker who adds its effect to the other channels leaves every residual as it was.
+std::vector<Complex> unseen_change(const grid::Network& network, std::span<const grid::Channel> channels,
+                                   const std::vector<bool>& watching, std::vector<Complex> wish_pu);
+
+}  // namespace meridian::simulation

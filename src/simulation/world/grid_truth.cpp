@@ -1,0 +1,200 @@
+#include "simulation/world/grid_truth.hpp"
+
+#include "base/error.hpp"
+#include "grid/power_flow.hpp"
+#include "grid/topology.hpp"
+#include "simulation/world/circuit.hpp"
+
+namespace meridian::simulation {
+namespace {
+
+constexpr double two_pi = 2 * std::numbers::pi;
+constexpr std::size_t transfer_mode = Flow::mode_count - 1;
+constexpr Slot dawn = std::numeric_limits<Slot>::min();
+
+// Every mode is scaled so that an amount of 1 moves its most affected bus by this much: about 1°.
+constexpr double mode_size_pu = 0.0175;
+
+// A slow drift of each load pattern, and a faint inter-area oscillation.
+constexpr std::array<double, Flow::mode_count> ambient_amounts{1, 1, 0.5, 0.05};
+constexpr std::array<double, Flow::mode_count> ambient_periods_s{173, 47, 11, 2.7};
+
+// After a switching or a fault, the machines swing against each other and settle.
+constexpr double ringing_amount = 0.7;
+constexpr double ringing_hz = 0.6;
+constexpr double ringing_decay_s = 3;
+
+// Injections a little off in the pattern of one mode. Small, so that Newton's method needs two steps or so.
+grid::Network nudged(grid::Network network, std::size_t mode, Dice dice) {
+  constexpr double nudge = 1e-4;
+  for (std::size_t i = 0; i < network.buses.size(); ++i) {
+    grid::Bus& bus = network.buses[i];
+    const double own = dice(mode, i).between(-1, 1);
+    const double of_area = dice(mode, bus.area, 0).between(-1, 1);
+    const double of_half = 2 * i < network.buses.size() ? 1 : -1;
+    const std::array<double, Flow::mode_count> pattern{1, of_area + own / 2, own, of_half};
+    bus.load_pu *= 1 + nudge * pattern.at(mode);
+  }
+  return network;
+}
+
+void add_modes(Flow& flow, grid::PowerFlow& power_flow, Dice dice) {
+  flow.modes_pu.resize(flow.voltages_pu.size());
+  for (std::size_t mode = 0; mode < Flow::mode_count; ++mode) {
+    const grid::PowerFlowResult nearby = power_flow.solve(nudged(flow.network, mode, dice), flow.voltages_pu);
+    if (!nearby.converged) continue;  // At the very limit of its loading, the grid just stands still.
+    double largest_pu = 0;
+    for (std::size_t bus = 0; bus < flow.voltages_pu.size(); ++bus) {
+      flow.modes_pu[bus].at(mode) = nearby.voltages_pu[bus] - flow.voltages_pu[bus];
+      largest_pu = std::max(largest_pu, std::abs(flow.modes_pu[bus].at(mode)));
+    }
+    // The floor keeps the power flow's own rounding from being blown up.
+    for (Flow::Modes& modes : flow.modes_pu) modes.at(mode) *= mode_size_pu / std::max(largest_pu, 1e-6);
+  }
+}
+
+}  // namespace
+
+void apply(const Plot& plot, grid::Network& network) {
+  const double share = plot.event.percent / 100;
+  for (const grid::BranchIndex branch : plot.branches) {
+    if (plot.event.what == What::tap_move) {
+      network.branches[branch].tap *= 1 + share;
+    } else {
+      network.branches[branch].in_service = false;
+    }
+  }
+  if (plot.event.what == What::generator_trip) {
+    for (grid::Generator& generator : network.generators) {
+      if (generator.bus == plot.buses.front()) generator.in_service = false;
+    }
+  }
+  if (plot.event.what == What::wrong_impedances) {
+    for (std::size_t i = 0; i < network.branches.size(); ++i) {
+      network.branches[i].impedance_pu *= 1 + share * plot.dice(i).between(-1, 1);
+    }
+  }
+}
+
+Complex Moment::voltage_pu(grid::BusIndex bus) const {
+  Complex voltage = flow->voltages_pu[bus];
+  for (std::size_t mode = 0; mode < Flow::mode_count; ++mode)
+    voltage += amounts[mode] * flow->modes_pu[bus][mode];
+  return voltage * spin_at(bus).rotation;
+}
+
+std::vector<Complex> Moment::voltages_pu() const {
+  std::vector<Complex> voltages(flow->voltages_pu.size());
+  for (grid::BusIndex bus = 0; bus < std::ssize(voltages); ++bus) voltages[bus] = voltage_pu(bus);
+  return voltages;
+}
+
+Complex Moment::reading_pu(const grid::Channel& channel) const {
+  if (channel.kind == grid::ChannelKind::voltage) return voltage_pu(channel.bus);
+  const grid::Branch& branch = flow->network.branches[channel.branch];
+  if (!branch.in_service) return {};
+  const grid::BranchAdmittance& y = flow->admittances[channel.branch];
+  const bool at_from = channel.end == grid::End::from;
+  return (at_from ? y.ff : y.tf) * voltage_pu(branch.from) + (at_from ? y.ft : y.tt) * voltage_pu(branch.to);
+}
+
+GridTruth::GridTruth(const grid::Network& network, SlotRate rate, Dice dice) : rate_(rate), dice_(dice) {
+  flows_[dawn] = solve(network, dawn);
+}
+
+void GridTruth::add(const std::shared_ptr<const Plot>& plot) {
+  plots_.push_back(plot);
+  if (plot->event.what == What::swing) return;
+  const auto flow_at = [&](Slot slot) { return std::prev(flows_.upper_bound(slot))->second; };
+  flows_.emplace(plot->until, flow_at(plot->until));
+  flows_.emplace(plot->from, nullptr);
+  for (auto flow = flows_.find(plot->from); flow->first < plot->until; ++flow) {
+    try {
+      flow->second = solve(undisturbed().network, flow->first);
+    } catch (const Error& error) {
+      throw Error("{}: after this event, {}", plot->event.origin, error.what());
+    }
+  }
+}
+
+std::shared_ptr<const Flow> GridTruth::solve(grid::Network network, Slot slot) const {
+  std::vector<const Plot*> active;
+  for (const auto& plot : plots_) {
+    if (plot->active(slot)) active.push_back(plot.get());
+  }
+  auto flow = std::make_shared<Flow>();
+  flow->group_of = find_islands(network);
+  for (std::int32_t island = 0; island <= std::ranges::max(flow->group_of); ++island) {
+    flow->groups.push_back({island});
+  }
+
+  for (const Plot* plot : active) apply(*plot, network);
+  for (const grid::Branch& branch : network.branches) {
+    flow->admittances.push_back(admittance_of(branch));
+    flow->shown_closed.push_back(branch.in_service);
+  }
+  grid::PowerFlow power_flow;
+  grid::PowerFlowResult result = power_flow.solve(
+      network, slot == dawn ? std::span<const Complex>() : std::span(undisturbed().voltages_pu));
+  if (!result.converged) throw Error("the grid's power flow has no solution");
+  flow->voltages_pu = std::move(result.voltages_pu);
+  flow->network = std::move(network);
+  add_modes(*flow, power_flow, dice_(0));
+
+  for (const Plot* plot : active) {
+    if (!plot->event.reported) {
+      for (const grid::BranchIndex branch : plot->branches) flow->shown_closed[branch] = true;
+    }
+    if (plot->event.what == What::fault) {
+      const std::vector<Complex> change =
+          fault_response(flow->network, flow->voltages_pu, plot->buses.front(), plot->event.percent / 100);
+      for (std::size_t bus = 0; bus < change.size(); ++bus) flow->voltages_pu[bus] += change[bus];
+    }
+    if (plot->event.what == What::island) {
+      const std::int32_t island = flow->groups[flow->group_of[plot->buses.front()]].island;
+      for (const grid::BusIndex bus : plot->buses) flow->group_of[bus] = std::ssize(flow->groups);
+      flow->groups.push_back({island, plot->event.hz, plot->from});
+    }
+  }
+  return flow;
+}
+
+// The frequency stands 10 to 25 mHz off nominal and wanders by 6 mHz. The angle is its integral.
+Moment::Spin GridTruth::spin_of(const Flow::Group& group, Slot slot) const {
+  constexpr double wander_hz = 0.006;
+  constexpr double wander_rad_per_s = two_pi / 71;
+  const Dice dice = dice_(1, group.island);
+  const double offset_hz = dice(0).between(0.010, 0.025) * (dice(1).uniform() < 0.5 ? -1 : 1);
+  const double time_s = static_cast<double>(slot) / rate_.per_second;
+  const double wander = wander_rad_per_s * time_s + dice(2).between(0, two_pi);
+  const double turns = std::fmod(offset_hz * time_s, 1) + wander_hz / wander_rad_per_s * std::sin(wander) +
+                       group.slip_hz * static_cast<double>(slot - group.since) / rate_.per_second;
+  return {std::polar(1.0, two_pi * turns),
+          undisturbed().network.nominal_hz + offset_hz + wander_hz * std::cos(wander) + group.slip_hz,
+          -wander_hz * wander_rad_per_s * std::sin(wander)};
+}
+
+Moment GridTruth::at(Slot slot) const {
+  Moment moment{.slot = slot, .flow = std::prev(flows_.upper_bound(slot))->second.get()};
+  const double time_s = static_cast<double>(slot) / rate_.per_second;
+  for (std::size_t mode = 0; mode < Flow::mode_count; ++mode) {
+    moment.amounts[mode] = ambient_amounts[mode] *
+                           std::sin(two_pi * (time_s / ambient_periods_s[mode] + dice_(2, mode).uniform()));
+  }
+  for (const auto& plot : plots_) {
+    const Event& event = plot->event;
+    if (slot < plot->from || event.what == What::tap_move || event.what == What::wrong_impedances) continue;
+    const double since_s = static_cast<double>(slot - plot->from) / rate_.per_second;
+    if (event.what != What::swing) {
+      moment.amounts[transfer_mode] +=
+          ringing_amount * std::exp(-since_s / ringing_decay_s) * std::sin(two_pi * ringing_hz * since_s);
+    } else if (plot->active(slot)) {
+      moment.amounts[transfer_mode] +=
+          to_radians(event.degrees) / mode_size_pu * std::sin(two_pi * event.hz * since_s);
+    }
+  }
+  for (const Flow::Group& group : moment.flow->groups) moment.spins.push_back(spin_of(group, slot));
+  return moment;
+}
+
+}  // namespace meridian::simulation
