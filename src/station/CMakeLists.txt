@@ -1,1 +1,1 @@
-meridian_library(station meridian_frames)
+meridian_library(station meridian_frames meridian_net)

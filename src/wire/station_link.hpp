@@ -12,7 +12,7 @@ constexpr std::uint16_t link_version = 1;
 constexpr Duration link_receipt_interval = 50ms;
 // A concentrator remembers this many of the latest LinkConfigurations.
 constexpr std::size_t link_configurations_kept = 4;
-constexpr std::size_t link_ranges_max = 16;  // In each list of a receipt.
+constexpr std::size_t link_ranges_max = 24;  // In each list of a receipt.
 
 // A station numbers its frames. The numbers mean something only within one connection.
 using Sequence = std::uint64_t;

@@ -1,0 +1,120 @@
+#include "station/net_links.hpp"
+
+#include <algorithm>
+
+namespace meridian::station {
+namespace {
+
+// Stations take turns, so that thousands never tick at once.
+constexpr std::size_t tick_phases = 5;
+constexpr net::Stream::Limits stream_limits{.message_bytes = 4 << 10, .queued_bytes = 4 << 20};
+
+}  // namespace
+
+struct Hub::Connection {
+  NetLinks& owner;
+  NodeId concentrator = 0;
+  std::optional<net::Stream> stream;
+  std::optional<net::DatagramSeal> seal;  // Once the stream is open.
+  net::Endpoint remote{};
+};
+
+Hub::Hub(net::Loop& loop, site::SitePtr site)
+    : loop_(loop),
+      site_(std::move(site)),
+      socket_(
+          loop, {site_->trial ? "127.0.0.1" : "0.0.0.0", 0},
+          [this](ByteView datagram, const net::Endpoint&) { on_datagram(datagram); },
+          net::DatagramSeal::message_bytes_max + net::DatagramSeal::overhead_bytes),
+      timer_(loop, [this] { tick(); }) {
+  timer_.start_in(0ms);
+}
+
+Hub::~Hub() = default;
+
+void Hub::on_datagram(ByteView datagram) {
+  const auto session = net::DatagramSeal::session_of(datagram);
+  const auto found = session ? sessions_.find(*session) : sessions_.end();
+  if (found == sessions_.end()) return;
+  Connection& connection = *found->second;
+  if (const auto message = connection.seal->open(datagram, opened_)) {
+    connection.owner.sender_->on_message(wall_clock(), connection.concentrator, *message);
+  }
+}
+
+void Hub::tick() {
+  timer_.start_in(Sender::tick_interval / tick_phases);
+  tick_phase_ = (tick_phase_ + 1) % tick_phases;
+  const Instant now = wall_clock();
+  for (std::size_t i = tick_phase_; i < stations_.size(); i += tick_phases) {
+    if (stations_[i]->sender_ != nullptr) stations_[i]->sender_->on_tick(now);
+  }
+}
+
+NetLinks::NetLinks(Hub& hub, net::TlsPtr tls) : hub_(hub), tls_(std::move(tls)) {
+  hub_.stations_.push_back(this);
+}
+
+NetLinks::~NetLinks() {
+  while (!connections_.empty()) hang_up(connections_.back()->concentrator);
+  std::erase(hub_.stations_, this);
+}
+
+Hub::Connection* NetLinks::find(NodeId concentrator) {
+  const auto found = std::ranges::find(connections_, concentrator, &Hub::Connection::concentrator);
+  return found == connections_.end() ? nullptr : found->get();
+}
+
+void NetLinks::dial(NodeId concentrator) {
+  hang_up(concentrator);
+  const site::NodeSpec* node = hub_.site_->find_node(concentrator);
+  if (node == nullptr) return;  // The Sender's dial times out.
+  Hub::Connection& connection = *connections_.emplace_back(new Hub::Connection{*this, concentrator});
+  net::Stream::Handlers handlers{
+      .on_open = [this, &connection, name = node->name] { on_open(connection, name); },
+      .on_message = [this, concentrator](
+                        ByteView message) { sender_->on_message(wall_clock(), concentrator, message); },
+      .on_close = [this, concentrator](const std::string& cause) { on_close(concentrator, cause); }};
+  connection.stream.emplace(hub_.loop_, net::Address{node->host, node->link_port}, tls_, std::move(handlers),
+                            stream_limits);
+}
+
+void NetLinks::on_open(Hub::Connection& connection, const std::string& expected_name) {
+  const Identity& peer = connection.stream->peer();
+  if (peer.role != Role::concentrator || peer.name != expected_name ||
+      hub_.site_->revoked_serials.contains(peer.serial)) {
+    on_close(connection.concentrator, "it showed a revoked certificate, or another node's");
+    return;
+  }
+  connection.remote = connection.stream->remote();
+  connection.seal.emplace(*connection.stream, net::DatagramSeal::Side::dialer);
+  hub_.sessions_[connection.seal->session()] = &connection;
+  sender_->on_connected(wall_clock(), connection.concentrator);
+}
+
+void NetLinks::on_close(NodeId concentrator, const std::string& cause) {
+  if (on_failure) on_failure(concentrator, cause);
+  hang_up(concentrator);
+  sender_->on_disconnected(wall_clock(), concentrator);
+}
+
+void NetLinks::hang_up(NodeId concentrator) {
+  const Hub::Connection* connection = find(concentrator);
+  if (connection == nullptr) return;
+  if (connection->seal) hub_.sessions_.erase(connection->seal->session());
+  std::erase_if(connections_, [&](const auto& entry) { return entry.get() == connection; });
+}
+
+void NetLinks::send(NodeId concentrator, ByteView message) {
+  Hub::Connection* connection = find(concentrator);
+  if (connection != nullptr && connection->seal) connection->stream->send(message);
+}
+
+void NetLinks::send_datagram(NodeId concentrator, ByteView message) {
+  Hub::Connection* connection = find(concentrator);
+  if (connection != nullptr && connection->seal) {
+    hub_.socket_.send(connection->seal->seal(message, hub_.sealed_), connection->remote);
+  }
+}
+
+}  // namespace meridian::station

@@ -1,0 +1,72 @@
+#pragma once
+
+// A Sender's links over real sockets.
+
+#include <unordered_map>
+
+#include "net/datagrams.hpp"
+#include "station/sender.hpp"
+
+namespace meridian::station {
+
+class NetLinks;
+
+// What any number of stations on one loop share: the roster, one UDP socket and one timer. Outlives them.
+class Hub {
+ public:
+  Hub(net::Loop& loop, site::SitePtr site);
+  ~Hub();
+
+  // For the addresses of later dials.
+  void set_site(site::SitePtr site) { site_ = std::move(site); }
+
+ private:
+  friend class NetLinks;
+  struct Connection;
+
+  void on_datagram(ByteView datagram);
+  void tick();
+
+  net::Loop& loop_;
+  site::SitePtr site_;
+  net::DatagramSocket socket_;
+  net::Timer timer_;
+  std::vector<NetLinks*> stations_;
+  std::size_t tick_phase_ = 0;
+  std::unordered_map<std::uint64_t, Connection*> sessions_;
+  Bytes opened_, sealed_;
+};
+
+class NetLinks final : public Links {
+ public:
+  // `tls` holds the station's credential.
+  NetLinks(Hub& hub, net::TlsPtr tls);
+  ~NetLinks() override;
+
+  // From now on `sender` is told of every event and tick, with this machine's time. Its Links may be a
+  // wrapper around these.
+  void drive(Sender& sender) { sender_ = &sender; }
+
+  void dial(NodeId concentrator) override;
+  void hang_up(NodeId concentrator) override;
+  // Both drop the message if the connection isn't open.
+  void send(NodeId concentrator, ByteView message) override;
+  void send_datagram(NodeId concentrator, ByteView message) override;
+
+  // Called when a connection ends or can't be made.
+  std::function<void(NodeId concentrator, const std::string& cause)> on_failure;
+
+ private:
+  friend class Hub;
+
+  Hub::Connection* find(NodeId concentrator);
+  void on_open(Hub::Connection& connection, const std::string& expected_name);
+  void on_close(NodeId concentrator, const std::string& cause);
+
+  Hub& hub_;
+  net::TlsPtr tls_;
+  Sender* sender_ = nullptr;
+  std::vector<std::unique_ptr<Hub::Connection>> connections_;
+};
+
+}  // namespace meridian::station
