@@ -12,6 +12,11 @@ using StationIndex = std::int32_t;  // Position in Model::stations.
 using ChannelIndex = std::int32_t;  // Position in Model::channels.
 using BreakerIndex = std::int32_t;  // Position in Model::breakers.
 
+constexpr int station_id_max = 65'534;
+constexpr int station_rate_max = 240;
+constexpr int station_paths_max = 2;
+constexpr std::size_t name_bytes_max = 255;  // The most that a configuration frame can carry.
+
 enum class Signing : std::uint8_t { none, ed25519, mac };
 
 struct Station {
@@ -26,6 +31,8 @@ struct Station {
   std::int32_t channel_count = 0;
 
   [[nodiscard]] bool is_signed() const { return signing != Signing::none; }
+
+  MERIDIAN_FIELDS(id, name, signing, address, rate, paths, concentrators)
 };
 
 enum class ChannelKind : std::uint8_t { voltage, current };
@@ -40,6 +47,8 @@ struct Channel {
   double sigma_pu = 0.001;  // A reading z has variance sigma_pu² + (sigma_rel·|z|)².
   double sigma_rel = 0.002;
   Complex correction{1, 0};  // Multiplies what the device sends; applied when a frame is decoded.
+
+  MERIDIAN_FIELDS(station, name, kind, bus, branch, end, sigma_pu, sigma_rel, correction)
 };
 
 // A digital bit that tells whether one end of a branch is closed.
@@ -49,6 +58,8 @@ struct Breaker {
   BranchIndex branch = 0;
   End end = End::from;
   bool closed_when = true;
+
+  MERIDIAN_FIELDS(station, bit_name, branch, end, closed_when)
 };
 
 // The network and what measures it. Immutable once sealed.
@@ -62,6 +73,8 @@ struct Model {
   // -1 if there is none.
   [[nodiscard]] StationIndex find_station(StationId id) const { return id < by_id.size() ? by_id[id] : -1; }
   std::vector<StationIndex> by_id;
+
+  MERIDIAN_FIELDS(network, stations, channels, breakers)
 };
 
 using ModelPtr = std::shared_ptr<const Model>;

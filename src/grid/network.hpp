@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/codec.hpp"
 #include "base/units.hpp"
 
 namespace meridian::grid {
@@ -26,6 +27,9 @@ struct Bus {
   std::int32_t substation = 0;  // From 0, without gaps.
   double latitude_deg = no_value;
   double longitude_deg = no_value;
+
+  MERIDIAN_FIELDS(number, name, type, base_kv, load_pu, shunt_pu, voltage_pu, zero_injection, area,
+                  substation, latitude_deg, longitude_deg)
 };
 
 enum class End : std::uint8_t { from, to };
@@ -43,6 +47,9 @@ struct Branch {
   bool transformer = false;
   bool in_service = true;
   double rating_mva = 0;  // 0 if unknown.
+
+  MERIDIAN_FIELDS(from, to, circuit, impedance_pu, charging_pu, from_shunt_pu, to_shunt_pu, tap, shift_rad,
+                  transformer, in_service, rating_mva)
 };
 
 // Currents into the branch: I_from = ff·V_from + ft·V_to and I_to = tf·V_from + tt·V_to.
@@ -65,6 +72,8 @@ struct Generator {
   double power_max_pu = 0;
   double voltage_setpoint_pu = 1;
   bool in_service = true;
+
+  MERIDIAN_FIELDS(bus, power_pu, power_max_pu, voltage_setpoint_pu, in_service)
 };
 
 struct Network {
@@ -73,6 +82,11 @@ struct Network {
   std::vector<Bus> buses;
   std::vector<Branch> branches;
   std::vector<Generator> generators;
+
+  MERIDIAN_FIELDS(base_mva, nominal_hz, buses, branches, generators)
 };
+
+// Throws Error unless every index is in range and every admittance finite.
+void check_network(const Network& network);
 
 }  // namespace meridian::grid

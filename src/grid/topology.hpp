@@ -42,6 +42,9 @@ inline End opposite(End end) { return end == End::from ? End::to : End::from; }
 // For each bus, which group of buses joined by branches in service it is in, numbered from 0.
 std::vector<std::int32_t> find_islands(const Network& network);
 
+// Makes substation numbers run from 0 in order of first appearance.
+void renumber_substations(Network& network);
+
 // The buses of each substation.
 std::vector<std::vector<BusIndex>> buses_by_substation(const Network& network);
 

@@ -1,1 +1,1 @@
-meridian_library(tables meridian_base)
+meridian_library(tables meridian_base nlohmann_json::nlohmann_json)

@@ -71,6 +71,8 @@ class CsvReader {
   [[noreturn]] void fail(fmt::format_string<Args...> cause, Args&&... args) const {
     throw Error("{}: {}", where(), fmt::format(cause, std::forward<Args>(args)...));
   }
+  // "kind is "W"; it should be V or I", given "V or I".
+  [[noreturn]] void fail_cell(Column column, std::string_view expected) const;
 
  private:
   struct State;

@@ -1,0 +1,52 @@
+#include "grid/case_file.hpp"
+
+#include "base/disk.hpp"
+#include "grid/formats/matpower.hpp"
+#include "grid/model_tables.hpp"
+
+namespace meridian::grid {
+namespace {
+
+constexpr std::uintmax_t case_bytes_max = std::uintmax_t{1} << 29;
+
+std::string with_plain_line_ends(std::string_view text) {
+  if (text.starts_with("\xEF\xBB\xBF")) text.remove_prefix(3);
+  if (text.ends_with('\x1A')) text.remove_suffix(1);  // DOS's end of file.
+  std::string plain;
+  plain.reserve(text.size());
+  for (std::size_t i = 0; i < text.size(); ++i) {
+    if (!text.substr(i).starts_with("\r\n")) plain += text[i] == '\r' ? '\n' : text[i];
+  }
+  return plain;
+}
+
+}  // namespace
+
+ImportedCase parse_case(std::string_view text, const std::string& name) {
+  if (text.find('\0') != std::string_view::npos) {
+    throw Error("{}:1: this isn't UTF-8 text; a case should be a MATPOWER .m file or a PSS/E .raw file",
+                name);
+  }
+  const std::string plain = with_plain_line_ends(text);
+  return parse_matpower(plain, name);
+}
+
+ImportedCase import_case(const std::filesystem::path& path) {
+  std::error_code unknown_size;
+  if (std::filesystem::file_size(path, unknown_size) > case_bytes_max && !unknown_size) {
+    throw Error("{}: a case can be at most {} MiB", path.string(), case_bytes_max >> 20);
+  }
+  ImportedCase imported = parse_case(read_file(path), path.string());
+  const std::filesystem::path places = path.parent_path() / (path.stem().string() + "_places.csv");
+  if (std::filesystem::exists(places)) {
+    read_places(imported.network, places);
+    imported.notes.push_back("substations and coordinates come from " + places.string());
+  }
+  return imported;
+}
+
+void write_case(const std::filesystem::path& path, const Network& network) {
+  write_file(path, format_case(network));
+}
+
+}  // namespace meridian::grid

@@ -1,0 +1,127 @@
+#include "grid/formats/case_builder.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "grid/disjoint_sets.hpp"
+#include "grid/file_precision.hpp"
+#include "tables/text.hpp"
+
+namespace meridian::grid {
+
+std::int32_t CaseBuilder::whole_number(double value, std::string_view what, std::int32_t least,
+                                       std::int32_t most) const {
+  if (!(value >= least && value <= most) || value != std::floor(value)) {
+    fail("{} is {}; it should be a whole number from {} to {}", what, value, least, most);
+  }
+  return static_cast<std::int32_t>(value);
+}
+
+BusIndex CaseBuilder::add_bus(Bus bus) {
+  std::vector<Bus>& buses = network().buses;
+  if (buses.size() == case_buses_max) fail("a case can have at most {} buses", case_buses_max);
+  if (bus.base_kv < 0) fail("bus {} has a negative base voltage", bus.number);
+  const auto index = static_cast<BusIndex>(buses.size());
+  if (!by_number_.emplace(bus.number, index).second) fail("bus {} is listed twice", bus.number);
+  bus.name = tables::trim(tables::printable(bus.name));
+  bus.zero_injection = true;
+  buses.push_back(std::move(bus));
+  return index;
+}
+
+BusIndex CaseBuilder::bus_numbered(double number) const {
+  const auto found = by_number_.find(whole_number(number, "a bus number", 0));
+  if (found == by_number_.end()) fail("bus {} isn't in the table of buses", number);
+  return found->second;
+}
+
+void CaseBuilder::add_load(BusIndex bus, Complex power_pu) {
+  network().buses[bus].load_pu += power_pu;
+  network().buses[bus].zero_injection = false;
+}
+
+void CaseBuilder::add_generator(Generator generator) {
+  Bus& bus = network().buses[generator.bus];
+  bus.zero_injection = false;
+  generator.in_service &= bus.type != BusType::isolated;
+  network().generators.push_back(generator);
+}
+
+void CaseBuilder::add_branch(Branch branch) {
+  const Bus& from = network().buses[branch.from];
+  const Bus& to = network().buses[branch.to];
+  if (branch.from == branch.to) fail("a branch joins bus {} to itself", from.number);
+  if (!(branch.tap > 0)) fail("a transformer's ratio is {}; it should be positive", branch.tap);
+  if (std::abs(branch.impedance_pu) < least_impedance_pu / 100) {
+    branch.impedance_pu = {0, least_impedance_pu};
+    note(fmt::format("a branch without impedance was given a reactance of {} pu", least_impedance_pu));
+  }
+  branch.in_service &= from.type != BusType::isolated && to.type != BusType::isolated;
+  branch.transformer |= branch.tap != 1 || branch.shift_rad != 0 || from.base_kv != to.base_kv;
+
+  std::set<std::string>& taken = circuits_[std::minmax(branch.from, branch.to)];
+  branch.circuit = tables::trim(tables::printable(branch.circuit));
+  if (!branch.circuit.empty() && taken.contains(tables::lower_case(branch.circuit))) {
+    note("a parallel branch repeats a circuit's name, and was given the next free number");
+    branch.circuit.clear();
+  }
+  for (std::size_t number = taken.size() + 1; branch.circuit.empty(); ++number) {
+    if (!taken.contains(std::to_string(number))) branch.circuit = std::to_string(number);
+  }
+  taken.insert(tables::lower_case(branch.circuit));
+  network().branches.push_back(std::move(branch));
+}
+
+void CaseBuilder::note(const std::string& text) {
+  ++notes_.try_emplace(text, Note{line_}).first->second.count;
+}
+
+ImportedCase CaseBuilder::finish(std::string format) {
+  Network& built = network();
+  DisjointSets substations(built.buses.size());
+  for (const Branch& branch : built.branches) {
+    if (branch.transformer || branch.impedance_pu == Complex{0, least_impedance_pu}) {
+      substations.join(branch.from, branch.to);
+    }
+  }
+  const std::vector<std::int32_t> labels = substations.labels();
+  for (std::size_t bus = 0; bus < labels.size(); ++bus) built.buses[bus].substation = labels[bus];
+  round_to_file_precision(built);
+  try {
+    check_network(built);
+  } catch (const Error& error) {
+    throw Error("{}: {}", name_, error.what());
+  }
+  for (const auto& [text, seen] : notes_) {
+    imported_.notes.push_back(fmt::format("line {}{}: {}", seen.first_line,
+                                          seen.count > 1 ? fmt::format(" and {} more", seen.count - 1) : "",
+                                          text));
+  }
+  imported_.format = std::move(format);
+  return std::move(imported_);
+}
+
+void round_to_file_precision(Network& network) {
+  const double base = network.base_mva;
+  const auto round_power = [base](double& pu) { pu = to_file_precision(pu * base) / base; };
+  const auto round_complex_power = [base](Complex& pu) {
+    pu = {to_file_precision(pu.real() * base) / base, to_file_precision(pu.imag() * base) / base};
+  };
+  for (Bus& bus : network.buses) {
+    round_complex_power(bus.load_pu);
+    round_complex_power(bus.shunt_pu);
+    bus.voltage_pu = to_file_polar(bus.voltage_pu).value();
+  }
+  for (Branch& branch : network.branches) {
+    branch.shift_rad = to_radians(to_file_precision(to_degrees(branch.shift_rad)));
+    // Adding zero turns minus zero into zero, which is what an end shunt that isn't written reads as.
+    branch.from_shunt_pu += Complex{0, 0};
+    branch.to_shunt_pu += Complex{0, 0};
+  }
+  for (Generator& generator : network.generators) {
+    round_complex_power(generator.power_pu);
+    round_power(generator.power_max_pu);
+  }
+}
+
+}  // namespace meridian::grid

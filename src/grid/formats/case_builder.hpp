@@ -1,0 +1,66 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <unordered_map>
+
+#include "grid/case_file.hpp"
+
+namespace meridian::grid {
+
+// What a branch with no impedance gets. A real bus tie has about as much, and less would cost the
+// estimate its precision. The buses stay apart, so that the tie's current and breaker can be measured.
+constexpr double least_impedance_pu = 1e-5;
+
+constexpr std::size_t case_buses_max = 1'000'000;
+
+// Collects what a reader finds, and applies the rules that every format shares.
+class CaseBuilder {
+ public:
+  explicit CaseBuilder(std::string name) : name_(std::move(name)) {}
+
+  Network& network() { return imported_.network; }
+  void set_line(int line) { line_ = line; }  // For errors.
+
+  // The bus is a zero-injection bus until a load or generator is added to it.
+  BusIndex add_bus(Bus bus);
+  [[nodiscard]] BusIndex bus_numbered(double number) const;
+  [[nodiscard]] bool has_bus(std::int32_t number) const { return by_number_.contains(number); }
+  void add_load(BusIndex bus, Complex power_pu);
+  void add_generator(Generator generator);
+  // An empty circuit becomes the branch's count among those in parallel, or the next free number.
+  void add_branch(Branch branch);
+
+  // One note stands for all that share its text, with their count and the first one's line.
+  void note(const std::string& text);
+
+  // Puts buses that transformers or ties join in one substation.
+  ImportedCase finish(std::string format);
+
+  [[nodiscard]] std::int32_t whole_number(double value, std::string_view what, std::int32_t least,
+                                          std::int32_t most = std::numeric_limits<std::int32_t>::max()) const;
+
+  template <class... Args>
+  [[noreturn]] void fail(fmt::format_string<Args...> cause, Args&&... args) const {
+    throw Error("{}:{}: {}", name_, line_, fmt::format(cause, std::forward<Args>(args)...));
+  }
+
+ private:
+  struct Note {
+    int first_line = 0;
+    int count = 0;
+  };
+
+  std::string name_;
+  int line_ = 1;
+  ImportedCase imported_;
+  std::unordered_map<std::int32_t, BusIndex> by_number_;
+  std::map<std::pair<BusIndex, BusIndex>, std::set<std::string>> circuits_;  // In lower case.
+  std::map<std::string, Note> notes_;
+};
+
+// See file_precision.hpp.
+void round_to_file_precision(Network& network);
+
+}  // namespace meridian::grid

@@ -1,0 +1,170 @@
+#include <algorithm>
+#include <cmath>
+
+#include "grid/file_precision.hpp"
+#include "grid/formats/case_builder.hpp"
+#include "grid/formats/matlab_script.hpp"
+#include "grid/formats/matpower.hpp"
+#include "grid/topology.hpp"
+
+namespace meridian::grid {
+namespace {
+
+// Columns count from 1, as in MATPOWER's manual.
+class Row {
+ public:
+  Row(const MatlabValue& table, std::size_t row, const CaseBuilder& builder)
+      : table_(table), row_(row), builder_(builder) {}
+
+  [[nodiscard]] std::size_t index() const { return row_; }
+  [[nodiscard]] double unchecked(std::size_t column) const { return table_.numbers[offset(column)]; }
+  double operator[](std::size_t column) const {
+    if (!std::isfinite(unchecked(column))) builder_.fail("column {} should be a finite number", column);
+    return unchecked(column);
+  }
+  [[nodiscard]] Complex pair(std::size_t column) const { return {(*this)[column], (*this)[column + 1]}; }
+  [[nodiscard]] double limit(std::size_t column) const {
+    return std::isfinite(unchecked(column)) ? unchecked(column) : 0;
+  }
+  [[nodiscard]] std::string text(std::size_t column) const {
+    return table_.texts.empty() ? "" : table_.texts[offset(column)];
+  }
+
+ private:
+  [[nodiscard]] std::size_t offset(std::size_t column) const { return row_ * table_.columns + column - 1; }
+
+  const MatlabValue& table_;
+  std::size_t row_;
+  const CaseBuilder& builder_;
+};
+
+class MatpowerReader {
+ public:
+  MatpowerReader(std::string_view text, const std::string& name)
+      : fields_(run_matlab_case(text, name)), builder_(name) {}
+
+  ImportedCase read() {
+    for (const char* field : {"baseMVA", "bus", "branch"}) {
+      if (!fields_.contains(field)) builder_.fail("this isn't a MATPOWER case: it doesn't set mpc.{}", field);
+    }
+    Network& network = builder_.network();
+    for_each_row("baseMVA", 1, [&](const Row& row) { network.base_mva = positive(row[1], "baseMVA"); });
+    for_each_row("nominal_hz", 1,
+                 [&](const Row& row) { network.nominal_hz = positive(row[1], "nominal_hz"); });
+    for_each_row("details_version", 1, [&](const Row& row) {
+      if (row[1] != 1) builder_.fail("a later version of Meridian wrote this case");
+    });
+    for_each_row("bus_details", 6, [&](const Row& row) { bus_details_.emplace(row[1], row); });
+    for_each_row("branch_details", 8,
+                 [&](const Row& row) { branch_details_.emplace(std::tuple(row[1], row[2], row[3]), row); });
+    for_each_row("bus", 10, [&](const Row& row) { read_bus(row); });
+    for_each_row("gen", 9, [&](const Row& row) { read_generator(row); });
+    for_each_row("branch", 11, [&](const Row& row) { read_branch(row); });
+    for_each_row("dcline", 7, [&](const Row& row) { read_dc_line(row); });
+
+    ImportedCase imported = builder_.finish("MATPOWER");
+    for (const auto& [bus, substation] : substations_)
+      imported.network.buses[bus].substation = -1 - substation;
+    renumber_substations(imported.network);
+    return imported;
+  }
+
+ private:
+  template <class Visit>
+  void for_each_row(std::string_view field, std::size_t columns_min, Visit visit) {
+    const auto found = fields_.find(field);
+    if (found == fields_.end()) return;
+    const MatlabValue& table = found->second;
+    for (std::size_t row = 0; row < table.rows; ++row) {
+      builder_.set_line(table.line_of(row));
+      if (table.columns < columns_min) {
+        builder_.fail("mpc.{} has {} columns; it needs at least {}", field, table.columns, columns_min);
+      }
+      visit(Row(table, row, builder_));
+    }
+  }
+
+  [[nodiscard]] double positive(double value, std::string_view what) const {
+    if (value <= 0) builder_.fail("{} should be positive", what);
+    return value;
+  }
+
+  Complex per_unit(Complex power_mva) { return power_mva / builder_.network().base_mva; }
+
+  void read_bus(const Row& row) {
+    Bus bus{.number = builder_.whole_number(row[1], "a bus number", 0),
+            .type = static_cast<BusType>(builder_.whole_number(row[2], "a bus type", 1, 4)),
+            .base_kv = row[10],
+            .shunt_pu = per_unit(row.pair(5)),
+            .voltage_pu = PolarDegrees{row[8], row[9]}.value(),
+            .area = builder_.whole_number(row[7], "an area", 0)};
+    const auto names = fields_.find("bus_name");
+    if (names != fields_.end() && names->second.texts.size() == fields_.at("bus").rows) {
+      bus.name = names->second.texts[row.index()];
+    }
+    bool injects = row.pair(3) != Complex{};
+    if (const auto found = bus_details_.find(row[1]); found != bus_details_.end()) {
+      const Row& details = found->second;
+      bus.name = details.text(2);
+      substations_.emplace_back(builder_.network().buses.size(),
+                                builder_.whole_number(details[3], "a substation", 0));
+      if (!std::isnan(details.unchecked(4))) {
+        bus.latitude_deg = details[4];
+        bus.longitude_deg = details[5];
+      }
+      injects |= details[6] != 0;
+    }
+    const BusIndex index = builder_.add_bus(std::move(bus));
+    if (injects) builder_.add_load(index, per_unit(row.pair(3)));
+  }
+
+  void read_generator(const Row& row) {
+    builder_.add_generator({.bus = builder_.bus_numbered(row[1]),
+                            .power_pu = per_unit(row.pair(2)),
+                            .power_max_pu = per_unit(row.limit(9)).real(),
+                            .voltage_setpoint_pu = row[6],
+                            .in_service = row[8] > 0});
+  }
+
+  void read_branch(const Row& row) {
+    Branch branch{.from = builder_.bus_numbered(row[1]),
+                  .to = builder_.bus_numbered(row[2]),
+                  .circuit = "",
+                  .impedance_pu = row.pair(3),
+                  .charging_pu = row[5],
+                  .tap = row[9] == 0 ? 1 : row[9],
+                  .shift_rad = to_radians(row[10]),
+                  .transformer = row[9] != 0,
+                  .in_service = row[11] != 0,
+                  .rating_mva = row.limit(6)};
+    const int count = ++parallel_counts_[std::minmax(branch.from, branch.to)];
+    if (const auto found = branch_details_.find({row[1], row[2], count}); found != branch_details_.end()) {
+      branch.circuit = found->second.text(4);
+      branch.from_shunt_pu = found->second.pair(5);
+      branch.to_shunt_pu = found->second.pair(7);
+    }
+    builder_.add_branch(std::move(branch));
+  }
+
+  void read_dc_line(const Row& row) {
+    const double on = row[3] > 0 ? 1 : 0;
+    builder_.add_load(builder_.bus_numbered(row[1]), on * per_unit({row[4], -row[6]}));
+    builder_.add_load(builder_.bus_numbered(row[2]), on * per_unit({-row[5], -row[7]}));
+    builder_.note("a DC line became a load at each end");
+  }
+
+  MatlabFields fields_;
+  CaseBuilder builder_;
+  std::map<double, Row> bus_details_;
+  std::map<std::tuple<double, double, double>, Row> branch_details_;
+  std::map<std::pair<BusIndex, BusIndex>, int> parallel_counts_;
+  std::vector<std::pair<BusIndex, std::int32_t>> substations_;
+};
+
+}  // namespace
+
+ImportedCase parse_matpower(std::string_view text, const std::string& name) {
+  return MatpowerReader(text, name).read();
+}
+
+}  // namespace meridian::grid

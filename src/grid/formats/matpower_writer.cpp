@@ -1,0 +1,117 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+#include "grid/case_file.hpp"
+#include "grid/file_precision.hpp"
+
+namespace meridian::grid {
+namespace {
+
+std::string matlab_text(std::string_view text) {
+  std::string quoted = "'";
+  for (const char c : tables::printable(text)) quoted.append(c == '\'' ? 2 : 1, c);
+  return quoted + '\'';
+}
+
+class MatpowerWriter {
+ public:
+  explicit MatpowerWriter(const Network& network) : network_(network) {}
+
+  std::string write() {
+    out_ = fmt::format(
+        "function mpc = grid\n% Written by Meridian.\nmpc.version = '2';\nmpc.baseMVA = {};\nmpc.nominal_hz "
+        "= {};\n",
+        network_.base_mva, network_.nominal_hz);
+    write_buses();
+    write_generators();
+    write_branches();
+    out_ +=
+        "\n% What MATPOWER has no column for. Rows go by bus number, and need not list every bus or branch.\n"
+        "mpc.details_version = 1;\n";
+    write_bus_details();
+    write_branch_details();
+    return std::move(out_);
+  }
+
+ private:
+  template <class... Values>
+  void row(const Values&... values) {
+    (fmt::format_to(std::back_inserter(out_), "\t{}", values), ...);
+    out_ += ";\n";
+  }
+
+  [[nodiscard]] double mega(double power_pu) const { return to_file_precision(power_pu * network_.base_mva); }
+  [[nodiscard]] std::int32_t number(BusIndex bus) const { return network_.buses[bus].number; }
+
+  void write_buses() {
+    out_ += "\n% bus type Pd Qd Gs Bs area Vm Va baseKV zone Vmax Vmin\nmpc.bus = [\n";
+    for (const Bus& bus : network_.buses) {
+      const PolarDegrees voltage = to_file_polar(bus.voltage_pu);
+      row(bus.number, static_cast<int>(bus.type), mega(bus.load_pu.real()), mega(bus.load_pu.imag()),
+          mega(bus.shunt_pu.real()), mega(bus.shunt_pu.imag()), bus.area, voltage.magnitude,
+          voltage.angle_deg, bus.base_kv, 1, 1.1, 0.9);
+    }
+    out_ += "];\n";
+  }
+
+  void write_generators() {
+    out_ += "\n% bus Pg Qg Qmax Qmin Vg mBase status Pmax Pmin\nmpc.gen = [\n";
+    for (const Generator& generator : network_.generators) {
+      row(number(generator.bus), mega(generator.power_pu.real()), mega(generator.power_pu.imag()), 9999,
+          -9999, generator.voltage_setpoint_pu, network_.base_mva, generator.in_service ? 1 : 0,
+          mega(generator.power_max_pu), 0);
+    }
+    out_ += "];\n";
+  }
+
+  void write_branches() {
+    out_ += "\n% from to r x b rateA rateB rateC ratio angle status angmin angmax\nmpc.branch = [\n";
+    for (const Branch& branch : network_.branches) {
+      row(number(branch.from), number(branch.to), branch.impedance_pu.real(), branch.impedance_pu.imag(),
+          branch.charging_pu, branch.rating_mva, 0, 0, branch.transformer || branch.tap != 1 ? branch.tap : 0,
+          to_file_precision(to_degrees(branch.shift_rad)), branch.in_service ? 1 : 0, -360, 360);
+    }
+    out_ += "];\n";
+  }
+
+  void write_bus_details() {
+    std::vector<bool> plainly_injects(network_.buses.size());
+    for (const Generator& generator : network_.generators) plainly_injects[generator.bus] = true;
+    out_ +=
+        "\n% bus name substation latitude longitude may_inject_though_listed_without_load\nmpc.bus_details = "
+        "{\n";
+    for (std::size_t index = 0; index < network_.buses.size(); ++index) {
+      const Bus& bus = network_.buses[index];
+      const bool hidden = !bus.zero_injection && !plainly_injects[index] && bus.load_pu == Complex{};
+      row(bus.number, matlab_text(bus.name), bus.substation, bus.latitude_deg, bus.longitude_deg,
+          hidden ? 1 : 0);
+    }
+    out_ += "};\n";
+  }
+
+  void write_branch_details() {
+    out_ += "\n% from to count_among_parallel circuit from_g from_b to_g to_b\nmpc.branch_details = {\n";
+    std::map<std::pair<BusIndex, BusIndex>, int> counts;
+    for (const Branch& branch : network_.branches) {
+      const int count = ++counts[std::minmax(branch.from, branch.to)];
+      const Complex from = branch.from_shunt_pu;
+      const Complex to = branch.to_shunt_pu;
+      if (branch.circuit == std::to_string(count) && from == Complex{} && to == Complex{}) continue;
+      row(number(branch.from), number(branch.to), count, matlab_text(branch.circuit), from.real(),
+          from.imag(), to.real(), to.imag());
+    }
+    out_ += "};\n";
+  }
+
+  const Network& network_;
+  std::string out_;
+};
+
+}  // namespace
+
+std::string format_case(const Network& network) { return MatpowerWriter(network).write(); }
+
+}  // namespace meridian::grid

@@ -1,0 +1,132 @@
+#include "grid/model.hpp"
+
+#include <cmath>
+#include <set>
+#include <unordered_set>
+
+#include "grid/model_codec.hpp"
+#include "grid/topology.hpp"
+
+namespace meridian::grid {
+namespace {
+
+bool finite(Complex value) { return std::isfinite(value.real()) && std::isfinite(value.imag()); }
+
+template <class T>
+bool indexes(std::int32_t index, const std::vector<T>& items) {
+  return index >= 0 && index < std::ssize(items);
+}
+
+void check_buses(const Network& network) {
+  std::unordered_set<std::int32_t> numbers;
+  for (const Bus& bus : network.buses) {
+    if (!numbers.insert(bus.number).second) throw Error("two buses have the number {}", bus.number);
+    const bool sound = bus.type >= BusType::load && bus.type <= BusType::isolated && bus.base_kv >= 0 &&
+                       std::isfinite(bus.base_kv) && finite(bus.load_pu) && finite(bus.shunt_pu) &&
+                       finite(bus.voltage_pu) && indexes(bus.substation, network.buses) &&
+                       !std::isinf(bus.latitude_deg) && !std::isinf(bus.longitude_deg);
+    if (!sound) throw Error("bus {} has a value out of range", bus.number);
+  }
+}
+
+void check_branch(const Network& network, const Branch& branch) {
+  if (!indexes(branch.from, network.buses) || !indexes(branch.to, network.buses) ||
+      branch.from == branch.to) {
+    throw Error("a branch doesn't join two buses of the network");
+  }
+  const auto sound = [&branch] {
+    const BranchAdmittance y = admittance_of(branch);
+    return finite(branch.impedance_pu) && finite(y.ff) && finite(y.ft) && finite(y.tf) && finite(y.tt);
+  };
+  if (!(branch.tap > 0) || !std::isfinite(branch.tap) || !std::isfinite(branch.shift_rad) || !sound()) {
+    throw Error("the branch from bus {} to bus {} has an impedance or tap out of range",
+                network.buses[branch.from].number, network.buses[branch.to].number);
+  }
+}
+
+void index_stations(Model& model) {
+  model.by_id.clear();
+  for (StationIndex index = 0; index < std::ssize(model.stations); ++index) {
+    Station& station = model.stations[index];
+    if (station.id == 0 || station.id > station_id_max || station.id < model.by_id.size()) {
+      throw Error("station {} is out of range, out of order or listed twice", station.id);
+    }
+    if (station.signing > Signing::mac || station.rate < 0 || station.rate > station_rate_max ||
+        station.paths < 1 || station.paths > station_paths_max) {
+      throw Error("station {} has a rate, a number of paths or a way to sign out of range", station.id);
+    }
+    model.by_id.resize(station.id, -1);
+    model.by_id.push_back(index);
+    station.channel_count = 0;
+  }
+}
+
+bool is_branch_end(const Network& network, BranchIndex branch, End end) {
+  return indexes(branch, network.branches) && end <= End::to;
+}
+
+void index_channels(Model& model) {
+  const Network& network = model.network;
+  StationIndex current = 0;
+  std::set<std::string_view> names;
+  for (const Channel& channel : model.channels) {
+    if (!indexes(channel.station, model.stations) || channel.station < current) {
+      throw Error("channels aren't grouped in the order of their stations");
+    }
+    if (std::exchange(current, channel.station) != channel.station) names.clear();
+    Station& station = model.stations[current];
+    ++station.channel_count;
+    const bool placed = channel.kind == ChannelKind::voltage
+                            ? indexes(channel.bus, network.buses) && channel.branch == -1
+                            : channel.kind == ChannelKind::current &&
+                                  is_branch_end(network, channel.branch, channel.end) &&
+                                  bus_at(network.branches[channel.branch], channel.end) == channel.bus;
+    const bool weighted = channel.sigma_pu > 0 && channel.sigma_rel >= 0 &&
+                          std::isfinite(channel.sigma_pu + channel.sigma_rel) && finite(channel.correction);
+    if (!placed || !weighted || !names.insert(channel.name).second) {
+      throw Error("channel {} of station {} {}", channel.name, station.id,
+                  !placed     ? "isn't at a bus or branch end of the network"
+                  : !weighted ? "has a sigma or correction out of range"
+                              : "is listed twice");
+    }
+  }
+  ChannelIndex first = 0;
+  for (Station& station : model.stations) {
+    station.first_channel = first;
+    first += station.channel_count;
+  }
+}
+
+}  // namespace
+
+void check_network(const Network& network) {
+  if (network.buses.empty()) throw Error("the network has no buses");
+  if (!(network.base_mva > 0) || !(network.nominal_hz > 0) ||
+      !std::isfinite(network.base_mva + network.nominal_hz)) {
+    throw Error("the network's base power and frequency must be positive");
+  }
+  check_buses(network);
+  for (const Branch& branch : network.branches) check_branch(network, branch);
+  for (const Generator& generator : network.generators) {
+    if (!indexes(generator.bus, network.buses) || !finite(generator.power_pu) ||
+        !std::isfinite(generator.power_max_pu) || !std::isfinite(generator.voltage_setpoint_pu)) {
+      throw Error("a generator has a value out of range");
+    }
+  }
+}
+
+ModelPtr seal(Model model) {
+  check_network(model.network);
+  index_stations(model);
+  index_channels(model);
+  for (const Breaker& breaker : model.breakers) {
+    if (!indexes(breaker.station, model.stations) ||
+        !is_branch_end(model.network, breaker.branch, breaker.end)) {
+      throw Error("breaker bit {} has no station or no branch end", breaker.bit_name);
+    }
+  }
+  model.hash = sha256(encode_model(model));
+  return std::make_shared<const Model>(std::move(model));
+}
+
+}  // namespace meridian::grid

@@ -1,0 +1,331 @@
+#include "grid/model_tables.hpp"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "base/disk.hpp"
+#include "grid/file_precision.hpp"
+#include "grid/topology.hpp"
+#include "tables/csv_writer.hpp"
+#include "tables/text.hpp"
+
+namespace meridian::grid {
+namespace {
+
+using tables::Column;
+using tables::CsvReader;
+using tables::CsvWriter;
+
+constexpr std::int64_t bus_number_max = std::numeric_limits<std::int32_t>::max();
+
+std::string name_in(const CsvReader& table, Column column) {
+  const std::string_view name = table.text(column);
+  if (name.empty() || name.size() > name_bytes_max || tables::printable(name) != name) {
+    table.fail_cell(column, fmt::format("one line of UTF-8 text, of up to {} bytes", name_bytes_max));
+  }
+  return std::string(name);
+}
+
+std::vector<std::string> split_list(std::string_view list) {
+  std::vector<std::string> items;
+  while (!list.empty()) {
+    const std::string_view item = list.substr(0, list.find_first_of(" ,;|\t\n"));
+    if (!item.empty()) items.emplace_back(item);
+    list.remove_prefix(std::min(list.size(), item.size() + 1));
+  }
+  return items;
+}
+
+Signing signing_in(const CsvReader& table, Column column) {
+  const std::string word = table.keyword(column);
+  if (word == "mac") return Signing::mac;
+  return word == "ed25519" || (!word.empty() && table.yes_no(column)) ? Signing::ed25519 : Signing::none;
+}
+
+std::vector<Station> read_stations(CsvReader table) {
+  const Column id = table.column("station"), name = table.column("name"), signing = table.column("signed"),
+               address = table.column("address"), rate = table.column("rate"), paths = table.column("paths"),
+               concentrators = table.column("concentrators");
+  std::vector<Station> stations;
+  std::map<StationId, std::int64_t> lines;
+  while (table.next()) {
+    Station& station = stations.emplace_back();
+    station.id = static_cast<StationId>(table.integer(id, 1, station_id_max));
+    if (const auto [first, fresh] = lines.emplace(station.id, table.line()); !fresh) {
+      table.fail("station {} is already on line {}", station.id, first->second);
+    }
+    if (table.has(name)) station.name = name_in(table, name);
+    station.signing = signing_in(table, signing);
+    if (table.has(address)) station.address = name_in(table, address);
+    if (table.has(address) && station.address.find("://") == std::string::npos) {
+      table.fail_cell(address, "like tcp://host:4712");
+    }
+    if (table.has(rate)) station.rate = static_cast<int>(table.integer(rate, 1, station_rate_max));
+    if (table.has(paths)) station.paths = static_cast<int>(table.integer(paths, 1, station_paths_max));
+    station.concentrators = split_list(table.text(concentrators));
+    if (std::set(station.concentrators.begin(), station.concentrators.end()).size() <
+        station.concentrators.size()) {
+      table.fail_cell(concentrators, "a list that names none twice");
+    }
+  }
+  std::ranges::sort(stations, {}, &Station::id);
+  return stations;
+}
+
+BusIndex bus_in(const CsvReader& table, Column column, const Topology& topology) {
+  const BusIndex bus = topology.find_bus(table.integer(column, 0, bus_number_max));
+  if (bus < 0) table.fail("the case has no bus {}", table.text(column));
+  return bus;
+}
+
+// The columns by which a row of channels or breakers names a station, a bus and a branch end there.
+class PlaceColumns {
+ public:
+  PlaceColumns(const CsvReader& table, const Model& model, const Topology& topology)
+      : table_(table), model_(model), topology_(topology) {}
+
+  [[nodiscard]] StationIndex station() const {
+    const auto id = static_cast<StationId>(table_.integer(station_, 1, station_id_max));
+    const auto found = std::ranges::lower_bound(model_.stations, id, {}, &Station::id);
+    if (found == model_.stations.end() || found->id != id) {
+      table_.fail("station {} isn't in the table of stations", id);
+    }
+    return static_cast<StationIndex>(found - model_.stations.begin());
+  }
+
+  [[nodiscard]] BusIndex bus() const { return bus_in(table_, bus_, topology_); }
+
+  [[nodiscard]] BranchEnd branch_end() const {
+    if (!table_.has(branch_)) return end_by_far_bus();
+    const std::vector<Branch>& branches = model_.network.branches;
+    const auto index = static_cast<BranchIndex>(table_.integer(branch_, 1, std::ssize(branches)) - 1);
+    const Branch& branch = branches[index];
+    const End end = branch.from == bus() ? End::from : End::to;
+    const BusIndex far_bus = bus_at(branch, opposite(end));
+    if (bus_at(branch, end) != bus() ||
+        (table_.has(to_bus_) && bus_in(table_, to_bus_, topology_) != far_bus) ||
+        (table_.has(to_bus_) && table_.has(circuit_) && end_by_far_bus().branch != index)) {
+      table_.fail("branch {} is circuit {} from bus {} to bus {}, which doesn't fit the rest of this row",
+                  index + 1, branch.circuit, model_.network.buses[branch.from].number,
+                  model_.network.buses[branch.to].number);
+    }
+    return {index, end, far_bus};
+  }
+
+ private:
+  [[nodiscard]] BranchEnd end_by_far_bus() const {
+    if (!table_.has(to_bus_)) table_.fail("name the branch, by to_bus and circuit or by its row in branch");
+    const BusIndex far_bus = bus_in(table_, to_bus_, topology_);
+    std::string_view circuit = table_.text(circuit_);
+    if (circuit.ends_with(".0")) circuit.remove_suffix(2);
+    if (const auto end = topology_.find_end(bus(), far_bus, circuit)) return *end;
+
+    std::string circuits;
+    for (const BranchEnd& end : topology_.ends_at(bus())) {
+      if (end.far_bus == far_bus) circuits += ", " + model_.network.branches[end.branch].circuit;
+    }
+    if (circuits.empty()) {
+      table_.fail("no branch joins bus {} to bus {}", table_.text(bus_), table_.text(to_bus_));
+    }
+    table_.fail("circuit should name a branch from bus {} to bus {}: one of {}", table_.text(bus_),
+                table_.text(to_bus_), circuits.substr(2));
+  }
+
+  const CsvReader& table_;
+  const Model& model_;
+  const Topology& topology_;
+  Column station_ = table_.column("station");
+  Column bus_ = table_.column("bus");
+  Column to_bus_ = table_.column("to_bus");
+  Column circuit_ = table_.column("circuit");
+  Column branch_ = table_.column("branch");
+};
+
+// Remembers on which line each station first used a name.
+class NameLines {
+ public:
+  std::string claim(const CsvReader& table, Column column, StationIndex station) {
+    std::string name = name_in(table, column);
+    if (const auto [first, fresh] = lines_.emplace(std::pair(station, name), table.line()); !fresh) {
+      table.fail("this station already has {}, on line {}", tables::excerpt(name), first->second);
+    }
+    return name;
+  }
+
+ private:
+  std::map<std::pair<StationIndex, std::string>, std::int64_t> lines_;
+};
+
+void read_channels(CsvReader table, Model& model, const Topology& topology) {
+  const PlaceColumns place(table, model, topology);
+  const Column name = table.column("channel"), kind = table.column("kind"), sigma = table.column("sigma"),
+               sigma_rel = table.column("sigma_rel"), ratio = table.column("correction_ratio"),
+               angle = table.column("correction_angle");
+  NameLines names;
+  while (table.next()) {
+    Channel& channel = model.channels.emplace_back();
+    channel.station = place.station();
+    channel.name = names.claim(table, name, channel.station);
+    channel.bus = place.bus();
+    const std::string word = table.keyword(kind);
+    if (word == "i" || word == "current") {
+      const BranchEnd end = place.branch_end();
+      channel.kind = ChannelKind::current;
+      channel.branch = end.branch;
+      channel.end = end.end;
+    } else if (word != "v" && word != "voltage") {
+      table.fail_cell(kind, "V or I");
+    }
+    channel.sigma_pu = table.number_or(sigma, channel.sigma_pu);
+    if (channel.sigma_pu < 1e-9 || channel.sigma_pu > 1e3) table.fail_cell(sigma, "from 1e-9 to 1000 pu");
+    channel.sigma_rel = table.number_or(sigma_rel, channel.sigma_rel);
+    if (channel.sigma_rel < 0 || channel.sigma_rel > 1) table.fail_cell(sigma_rel, "a fraction from 0 to 1");
+    const PolarDegrees correction{table.number_or(ratio, 1), table.number_or(angle, 0)};
+    if (correction.magnitude == 0) table.fail_cell(ratio, "a factor other than 0");
+    channel.correction = to_file_polar(correction.value()).value();
+  }
+  std::ranges::stable_sort(model.channels, {}, &Channel::station);
+}
+
+void read_breakers(CsvReader table, Model& model, const Topology& topology) {
+  const PlaceColumns place(table, model, topology);
+  const Column bit = table.column("bit"), closed_when = table.column("closed_when");
+  NameLines names;
+  while (table.next()) {
+    const StationIndex station = place.station();
+    const BranchEnd end = place.branch_end();
+    model.breakers.push_back({station, names.claim(table, bit, station), end.branch, end.end,
+                              !table.has(closed_when) || table.integer(closed_when, 0, 1) == 1});
+  }
+  std::ranges::stable_sort(model.breakers, {}, &Breaker::station);
+}
+
+// `Sources` is TableFiles or TableTexts.
+template <class Sources, class Open>
+Model assemble_model(Network network, const Sources& sources, Open open) {
+  Model model{.network = std::move(network)};
+  const Topology topology(model.network);
+  model.stations = read_stations(open(sources.stations, "stations.csv", {"station"}));
+  read_channels(open(sources.channels, "channels.csv", {"station", "channel", "kind", "bus"}), model,
+                topology);
+  if (!sources.breakers.empty()) {
+    read_breakers(open(sources.breakers, "breakers.csv", {"station", "bit", "bus"}), model, topology);
+  }
+  return model;
+}
+
+void write_branch_end(CsvWriter& table, const Network& network, BranchIndex index, End end) {
+  const Branch& branch = network.branches[index];
+  table.cell(network.buses[bus_at(branch, end)].number);
+  table.cell(network.buses[bus_at(branch, opposite(end))].number);
+  table.cell(branch.circuit);
+}
+
+std::string format_stations(const Model& model) {
+  constexpr std::array<std::string_view, 3> signing_words{"no", "yes", "mac"};
+  std::string text;
+  CsvWriter table(CsvWriter::append_to(text),
+                  {"station", "name", "signed", "address", "rate", "paths", "concentrators"});
+  for (const Station& station : model.stations) {
+    std::string concentrators;
+    for (const std::string& name : station.concentrators) {
+      concentrators += (concentrators.empty() ? "" : " ") + name;
+    }
+    table.row(station.id, station.name, signing_words.at(static_cast<std::size_t>(station.signing)),
+              station.address, station.rate > 0 ? std::to_string(station.rate) : "", station.paths,
+              concentrators);
+  }
+  table.finish();
+  return text;
+}
+
+std::string format_channels(const Model& model) {
+  std::string text;
+  CsvWriter table(CsvWriter::append_to(text), {"station", "channel", "kind", "bus", "to_bus", "circuit",
+                                               "sigma", "sigma_rel", "correction_ratio", "correction_angle"});
+  for (const Channel& channel : model.channels) {
+    table.cell(model.stations[channel.station].id);
+    table.cell(channel.name);
+    table.cell(channel.kind == ChannelKind::voltage ? "V" : "I");
+    if (channel.kind == ChannelKind::voltage) {
+      table.cell(model.network.buses[channel.bus].number);
+      table.cell("");
+      table.cell("");
+    } else {
+      write_branch_end(table, model.network, channel.branch, channel.end);
+    }
+    const PolarDegrees correction = to_file_polar(channel.correction);
+    table.row(channel.sigma_pu, channel.sigma_rel, correction.magnitude, correction.angle_deg);
+  }
+  table.finish();
+  return text;
+}
+
+std::string format_breakers(const Model& model) {
+  std::string text;
+  CsvWriter table(CsvWriter::append_to(text), {"station", "bit", "bus", "to_bus", "circuit", "closed_when"});
+  for (const Breaker& breaker : model.breakers) {
+    table.cell(model.stations[breaker.station].id);
+    table.cell(breaker.bit_name);
+    write_branch_end(table, model.network, breaker.branch, breaker.end);
+    table.row(breaker.closed_when ? 1 : 0);
+  }
+  table.finish();
+  return text;
+}
+
+}  // namespace
+
+Model read_model(Network network, const TableFiles& files) {
+  return assemble_model(
+      std::move(network), files,
+      [](const std::filesystem::path& path, const char* /*name*/,
+         const std::vector<std::string_view>& required) { return CsvReader(path, required); });
+}
+
+Model parse_model(Network network, const TableTexts& texts) {
+  return assemble_model(std::move(network), texts, &CsvReader::from_text);
+}
+
+TableTexts format_tables(const Model& model) {
+  return {format_stations(model), format_channels(model), format_breakers(model)};
+}
+
+void write_tables(const Model& model, const TableFiles& files) {
+  const TableTexts texts = format_tables(model);
+  write_file(files.stations, texts.stations);
+  write_file(files.channels, texts.channels);
+  if (!files.breakers.empty()) write_file(files.breakers, texts.breakers);
+}
+
+void read_places(Network& network, const std::filesystem::path& path) {
+  CsvReader table(path, {"bus"});
+  const Column number = table.column("bus"), substation = table.column("substation"),
+               latitude = table.column("latitude"), longitude = table.column("longitude");
+  if (!substation && !(latitude && longitude)) {
+    table.fail("this table needs a column named substation, or latitude and longitude, or all three");
+  }
+  const Topology topology(network);
+  std::vector<bool> listed(network.buses.size());
+  std::map<std::string, std::int32_t, std::less<>> substations;
+  while (table.next()) {
+    const BusIndex index = bus_in(table, number, topology);
+    if (listed[index]) table.fail("bus {} is listed twice", table.text(number));
+    listed[index] = true;
+    Bus& bus = network.buses[index];
+    if (table.has(substation)) {
+      // Past every number in use, until they are renumbered below.
+      const auto unused = static_cast<std::int32_t>(network.buses.size() + substations.size());
+      bus.substation = substations.emplace(table.keyword(substation), unused).first->second;
+    }
+    if (!table.has(latitude) && !table.has(longitude)) continue;
+    bus.latitude_deg = table.number(latitude);
+    bus.longitude_deg = table.number(longitude);
+    if (std::abs(bus.latitude_deg) > 90) table.fail_cell(latitude, "from -90 to 90 degrees");
+    if (std::abs(bus.longitude_deg) > 360) table.fail_cell(longitude, "from -180 to 360 degrees");
+  }
+  renumber_substations(network);
+}
+
+}  // namespace meridian::grid
