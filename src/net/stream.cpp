@@ -120,18 +120,18 @@ class Stream::State : public std::enable_shared_from_this<State> {
     if (is_open() && !blocked_) transmit();
   }
 
- private:
-  void close() {
-    readable_.reset();
-    writable_.reset();
-    connection_.socket = Socket();
-  }
-
   void fail(const std::string& cause) {
     close();
     loop_.defer([self = shared_from_this(), cause] {
       if (!std::exchange(self->abandoned_, true) && self->handlers_.on_close) self->handlers_.on_close(cause);
     });
+  }
+
+ private:
+  void close() {
+    readable_.reset();
+    writable_.reset();
+    connection_.socket = Socket();
   }
 
   void seal(ByteView plain) {
@@ -271,6 +271,12 @@ void Stream::send(ByteView message) {
 
 void Stream::write(ByteView bytes) { state_->write({}, bytes); }
 void Stream::flush() { state_->flush(); }
+
+void Stream::close(const std::string& cause) {
+  state_->flush();
+  state_->fail(cause);
+}
+
 std::size_t Stream::queued_bytes() const { return state_->queued_bytes(); }
 
 }  // namespace meridian::net

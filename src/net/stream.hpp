@@ -38,6 +38,7 @@ class Stream {
   void send(ByteView message);
   void write(ByteView bytes);
   void flush();
+  void close(const std::string& cause);  // Flushes first. on_close follows at the end of the turn.
   [[nodiscard]] std::size_t queued_bytes() const;
 
   // Bytes through all of this process's streams and datagram sockets.

@@ -17,6 +17,10 @@
 #include "base/disk.hpp"
 #include "site/site.hpp"
 
+namespace meridian::net {
+class Loop;
+}
+
 namespace meridian::node {
 
 constexpr std::size_t message_bytes_max = 32 << 20;
@@ -67,8 +71,14 @@ class Host {
   // Tells the host of a new roster and revocations, so that it makes and drops links to match.
   virtual void adopt_site(site::SitePtr /*site*/) {}
 
-  // Asks for on_wake no later than `time`. Only the earliest request is kept, and a wake uses it up.
+  // Asks for on_wake no later than `time`. It may come sooner. Only the earliest request is kept, and
+  // a wake uses it up.
   virtual void wake_by(Instant time) = 0;
+
+  // For sockets of a Node's own, such as those to plain devices. Null in the seeded simulation.
+  virtual net::Loop* loop() { return nullptr; }
+  // The cluster's time, for callbacks from loop(), which aren't told it.
+  [[nodiscard]] virtual Instant loop_time() const { return {}; }
 
   // Lives as long as the host.
   virtual Worker& make_worker(const std::string& name, int threads, Priority priority) = 0;

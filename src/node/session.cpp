@@ -6,7 +6,7 @@
 
 namespace meridian::node {
 
-bool is_node(const Identity& peer, const site::NodeSpec& node, const site::Site& site) {
+bool identifies(const Identity& peer, const site::NodeSpec& node, const site::Site& site) {
   return peer.role == node.role && peer.name == node.name && !site.revoked_serials.contains(peer.serial);
 }
 
@@ -15,7 +15,8 @@ Session::Session(const site::Site& site, const site::NodeSpec& node, net::TlsPtr
       stream_(loop_, {node.host, node.link_port}, std::move(tls),
               {.on_open =
                    [this, node, revoked = site::Site{.revoked_serials = site.revoked_serials}] {
-                     if (!is_node(stream_.peer(), node, revoked)) failure_ = "it showed the wrong credential";
+                     if (!identifies(stream_.peer(), node, revoked))
+                       failure_ = "it showed the wrong credential";
                    },
                .on_message =
                    [this](ByteView message) {
@@ -64,7 +65,7 @@ std::vector<nlohmann::json> query_status(const site::Site& site, const std::vect
     net::Stream::Handlers handlers{
         .on_open =
             [&, i] {
-              if (is_node(streams[i]->peer(), nodes[i], site))
+              if (identifies(streams[i]->peer(), nodes[i], site))
                 return streams[i]->send(encode(StatusRequest{}));
               settle(i, {{"error", "it showed the wrong credential"}});
             },

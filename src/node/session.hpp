@@ -37,7 +37,7 @@ class Session {
 };
 
 // Whether the other end of a dialled stream is that very node, with a credential still in force.
-bool is_node(const Identity& peer, const site::NodeSpec& node, const site::Site& site);
+bool identifies(const Identity& peer, const site::NodeSpec& node, const site::Site& site);
 
 // Asks the nodes side by side. Each answer is Node::status plus "pid", "clock" (the machine's),
 // "cluster_clock", "links", "bytes_received" and "bytes_sent"; or {"error": cause} if there is none.

@@ -1,0 +1,142 @@
+#include "net/http_server.hpp"
+
+#include <event2/buffer.h>
+#include <event2/bufferevent.h>
+#include <event2/bufferevent_ssl.h>
+#include <event2/http.h>
+#include <event2/keyvalq_struct.h>
+#include <netinet/tcp.h>
+#include <openssl/ssl.h>
+
+#include <algorithm>
+
+#include "base/log.hpp"
+
+namespace meridian::net {
+namespace {
+
+constexpr int idle_timeout_s = 30;
+
+HttpFields fields_of(const evkeyvalq& list, bool lower_case) {
+  HttpFields fields;
+  for (const evkeyval* entry = list.tqh_first; entry != nullptr; entry = entry->next.tqe_next) {
+    std::string name = entry->key;
+    if (lower_case)
+      std::ranges::transform(name, name.begin(), [](unsigned char c) { return std::tolower(c); });
+    fields.emplace(name, entry->value);
+  }
+  return fields;
+}
+
+bufferevent* socket_of(evhttp_request* request) {
+  return evhttp_connection_get_bufferevent(evhttp_request_get_connection(request));
+}
+
+// libevent refuses a value with a line break in it.
+void add_headers(evhttp_request* request, const HttpFields& headers) {
+  for (const auto& [name, value] : headers) {
+    evhttp_add_header(evhttp_request_get_output_headers(request), name.c_str(), value.c_str());
+  }
+}
+
+}  // namespace
+
+HttpExchange::HttpExchange(evhttp_request* request) : request_(request) {
+  method = evhttp_request_get_command(request) == EVHTTP_REQ_POST ? "POST" : "GET";
+  const evhttp_uri* uri = evhttp_request_get_evhttp_uri(request);
+  if (const char* raw = evhttp_uri_get_path(uri)) {
+    std::size_t size = 0;
+    const std::unique_ptr<char, void (*)(void*)> decoded(evhttp_uridecode(raw, 0, &size), free);
+    path.assign(decoded.get(), size);
+  }
+  if (const char* raw = evhttp_uri_get_query(uri)) {
+    evkeyvalq list{};
+    // A query that doesn't parse must not read as "no parameters".
+    query = evhttp_parse_query_str(raw, &list) == 0 ? fields_of(list, false) : HttpFields{{raw, ""}};
+    evhttp_clear_headers(&list);
+  }
+  headers = fields_of(*evhttp_request_get_input_headers(request), true);
+  evbuffer* input = evhttp_request_get_input_buffer(request);
+  body.resize(evbuffer_get_length(input));
+  evbuffer_remove(input, body.data(), body.size());
+  if (const SSL* session = bufferevent_openssl_get_ssl(socket_of(request))) peer = peer_identity(session);
+
+  const auto on_close = [](evhttp_connection*, void* self) {
+    evhttp_request* orphan = std::exchange(static_cast<HttpExchange*>(self)->request_, nullptr);
+    // libevent frees an unanswered request only if it is still attached to the connection.
+    if (evhttp_request_get_connection(orphan) == nullptr) evhttp_request_free(orphan);
+  };
+  evhttp_connection_set_closecb(evhttp_request_get_connection(request), on_close, this);
+}
+
+HttpExchange::~HttpExchange() {
+  if (!is_open()) return;
+  begun_ ? evhttp_connection_free(evhttp_request_get_connection(release()))
+         : evhttp_send_error(release(), HTTP_INTERNAL, nullptr);
+}
+
+evhttp_request* HttpExchange::release() {
+  evhttp_connection_set_closecb(evhttp_request_get_connection(request_), nullptr, nullptr);
+  return std::exchange(request_, nullptr);
+}
+
+void HttpExchange::respond(int status, const HttpFields& reply_headers, std::string_view content) {
+  if (!is_open()) return;
+  add_headers(request_, reply_headers);
+  evbuffer_add(evhttp_request_get_output_buffer(request_), content.data(), content.size());
+  evhttp_send_reply(release(), status, nullptr, nullptr);
+}
+
+void HttpExchange::begin(int status, const HttpFields& reply_headers) {
+  if (!is_open()) return;
+  begun_ = true;
+  add_headers(request_, reply_headers);
+  // The client says nothing more, so only a stalled write may time out.
+  const timeval timeout{idle_timeout_s, 0};
+  bufferevent_set_timeouts(socket_of(request_), nullptr, &timeout);
+  bufferevent_set_max_single_write(socket_of(request_), 1 << 20);
+  evhttp_send_reply_start(request_, status, nullptr);
+}
+
+void HttpExchange::write(std::string_view chunk) {
+  if (!is_open()) return;
+  const std::unique_ptr<evbuffer, void (*)(evbuffer*)> buffer(evbuffer_new(), evbuffer_free);
+  evbuffer_add(buffer.get(), chunk.data(), chunk.size());
+  evhttp_send_reply_chunk(request_, buffer.get());
+}
+
+void HttpExchange::end() {
+  if (is_open()) evhttp_send_reply_end(release());
+}
+
+std::size_t HttpExchange::queued_bytes() const {
+  return is_open() ? evbuffer_get_length(bufferevent_get_output(socket_of(request_))) : 0;
+}
+
+HttpServer::HttpServer(Loop& loop, const Address& address, TlsPtr tls, Handler handler)
+    : tls_(std::move(tls)), handler_(std::move(handler)), http_(evhttp_new(loop.base()), evhttp_free) {
+  evhttp_set_allowed_methods(http_.get(), EVHTTP_REQ_GET | EVHTTP_REQ_POST);
+  evhttp_set_max_headers_size(http_.get(), header_bytes_max);
+  evhttp_set_max_body_size(http_.get(), body_bytes_max);
+  evhttp_set_timeout(http_.get(), idle_timeout_s);
+  const auto wrap_in_tls = [](event_base* base, void* self) {
+    SslPtr session = static_cast<HttpServer*>(self)->tls_->new_session();
+    SSL_set_verify(session.get(), SSL_VERIFY_PEER, nullptr);
+    return bufferevent_openssl_socket_new(base, -1, session.release(), BUFFEREVENT_SSL_ACCEPTING,
+                                          BEV_OPT_CLOSE_ON_FREE);
+  };
+  if (tls_) evhttp_set_bevcb(http_.get(), wrap_in_tls, this);
+  const auto serve = [](evhttp_request* request, void* self) {
+    try {
+      static_cast<HttpServer*>(self)->handler_(std::make_shared<HttpExchange>(request));
+    } catch (const std::exception& error) {
+      log::warn("an HTTP request failed: {}", error.what());
+    }
+  };
+  evhttp_set_gencb(http_.get(), serve, this);
+  Socket socket = Socket::listen_tcp(address);
+  socket.set_option(IPPROTO_TCP, TCP_NODELAY, 1);  // Accepted sockets inherit it.
+  evhttp_accept_socket(http_.get(), socket.release());
+}
+
+}  // namespace meridian::net

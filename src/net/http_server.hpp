@@ -1,0 +1,64 @@
+#pragma once
+
+#include <map>
+
+#include "net/loop.hpp"
+#include "net/socket.hpp"
+#include "net/tls.hpp"
+
+struct evhttp;
+struct evhttp_request;
+
+namespace meridian::net {
+
+using HttpFields = std::multimap<std::string, std::string>;
+
+// One request and its answer. Its methods are for the server's loop; another thread posts to that.
+// An exchange that is dropped unanswered gets a 500, and one dropped half answered is cut off.
+class HttpExchange {
+ public:
+  explicit HttpExchange(evhttp_request* request);
+  HttpExchange(const HttpExchange&) = delete;
+  HttpExchange& operator=(const HttpExchange&) = delete;
+  ~HttpExchange();
+
+  std::string method;
+  std::string path;  // Percent-decoded, as is the query.
+  HttpFields query;
+  HttpFields headers;  // Names in lower case.
+  std::string body;
+  std::optional<Identity> peer;  // If the client showed a certificate. The caller checks for revocation.
+
+  void respond(int status, const HttpFields& reply_headers, std::string_view content);
+
+  // A chunked answer.
+  void begin(int status, const HttpFields& reply_headers);
+  void write(std::string_view chunk);
+  void end();
+  [[nodiscard]] std::size_t queued_bytes() const;
+  [[nodiscard]] bool is_open() const { return request_ != nullptr; }  // False once the client has gone.
+
+ private:
+  evhttp_request* release();
+
+  evhttp_request* request_;
+  bool begun_ = false;
+};
+
+// HTTP/1.1 on a loop, over TLS if `tls` is given. Clients may show a certificate but need not.
+class HttpServer {
+ public:
+  using Handler = std::function<void(const std::shared_ptr<HttpExchange>&)>;
+
+  static constexpr std::size_t header_bytes_max = 128 << 10;
+  static constexpr std::size_t body_bytes_max = 64 << 10;
+
+  HttpServer(Loop& loop, const Address& address, TlsPtr tls, Handler handler);  // Throws Error.
+
+ private:
+  TlsPtr tls_;
+  Handler handler_;
+  std::unique_ptr<evhttp, void (*)(evhttp*)> http_;
+};
+
+}  // namespace meridian::net

@@ -1,0 +1,45 @@
+#include "node/cluster_clock.hpp"
+
+#include <algorithm>
+#include <vector>
+
+namespace meridian::node {
+namespace {
+
+constexpr int majority = 3;
+constexpr Duration tolerance = 1ms;
+constexpr int drift_divisor = 5'000;  // Two free-running crystals part by at most 200 ppm.
+
+}  // namespace
+
+ClusterClock::Range ClusterClock::Range::aged(Duration steady) const {
+  const Duration drift = (steady - as_of) / drift_divisor;
+  return {low - drift, high + drift, steady};
+}
+
+void ClusterClock::observe(NodeId estimator, Duration asked, Instant its_clock, Duration answered) {
+  const Range fresh{its_clock.time_since_epoch() - answered, its_clock.time_since_epoch() - asked, answered};
+  Range& known = ranges_.try_emplace(estimator, fresh).first->second;
+  const Range old = known.aged(answered);
+  known = {std::max(old.low, fresh.low), std::min(old.high, fresh.high), answered};
+  if (known.low > known.high) known = fresh;  // That clock has stepped.
+}
+
+Instant ClusterClock::now(Instant machine_clock, Duration steady) const {
+  const Duration own = machine_clock.time_since_epoch() - steady;
+  int ahead = 0;
+  int behind = 0;
+  for (const auto& [estimator, known] : ranges_) {
+    const Range range = known.aged(steady);
+    ahead += static_cast<int>(range.low > own + tolerance);
+    behind += static_cast<int>(range.high < own - tolerance);
+  }
+  if (ahead < majority && behind < majority) return machine_clock;
+  std::vector<Duration> offsets;
+  offsets.reserve(ranges_.size());
+  for (const auto& [estimator, range] : ranges_) offsets.push_back(range.low + (range.high - range.low) / 2);
+  std::ranges::sort(offsets);
+  return Instant{steady + offsets[offsets.size() / 2]};
+}
+
+}  // namespace meridian::node

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <map>
+#include <unordered_map>
+
+#include "net/datagrams.hpp"
+#include "node/cluster_clock.hpp"
+#include "node/node.hpp"
+
+namespace meridian::node {
+
+// Whether a node of the first role dials one of the second. Between equals, the lower id dials.
+constexpr bool dials(Role from, Role to) {
+  if (from == Role::store) return to == Role::store;
+  return is_node(from) && (to == Role::estimator || to == Role::store);
+}
+
+// One node's real links: dials, admits, keeps alive and drops them, and tells the Node.
+class Mesh {
+ public:
+  static constexpr std::size_t users_max = 4096;
+
+  // `status` answers a status request, as JSON.
+  Mesh(net::Loop& loop, site::SitePtr site, site::NodeSpec self, net::TlsPtr tls,
+       std::function<std::string()> status);
+
+  void start(Node& node);  // Before the loop runs.
+
+  [[nodiscard]] Instant now() const { return clock_.now(wall_clock(), net::steady_clock()); }
+  [[nodiscard]] std::vector<std::string> linked_nodes() const;
+
+  // As in Host.
+  bool send(Peer to, ByteView message);
+  bool send_datagram(Peer to, ByteView message);
+  [[nodiscard]] std::size_t queued_bytes(Peer to) const;
+  [[nodiscard]] const Identity* identity_of(Peer peer) const;
+  void disconnect(Peer peer);
+  void adopt_site(site::SitePtr site);
+
+ private:
+  using LinkId = std::uint32_t;
+
+  struct Link {
+    LinkId id = 0;
+    Peer peer;
+    bool dialled = false;
+    bool up = false;
+    Duration last_heard{};
+    std::unique_ptr<net::Stream> stream;
+    std::optional<net::DatagramSeal> seal;
+    std::optional<net::Endpoint> datagram_source;
+  };
+
+  [[nodiscard]] bool should_dial(const site::NodeSpec& node) const;
+  [[nodiscard]] std::optional<Peer> admit(const Identity& identity, LinkId id) const;
+  [[nodiscard]] bool still_admitted(const Link& link) const;
+  [[nodiscard]] Link* find(Peer peer) const;
+  Link& add_link();
+  net::Stream::Handlers handlers_for(Link& link);
+  void dial(const site::NodeSpec& node);
+  void on_accepted(const net::ConnectionPtr& connection);
+  void on_first_message(Link& link, ByteView message);
+  void on_message(Link& link, ByteView message);
+  void on_datagram(ByteView datagram, const net::Endpoint& from);
+  void bring_up(Link& link);
+  void drop(LinkId id, const std::string& cause);
+  void tick();
+
+  net::Loop& loop_;
+  site::SitePtr site_;
+  site::NodeSpec self_;
+  net::TlsPtr tls_;
+  Node* node_ = nullptr;
+  std::function<std::string()> status_;
+  ClusterClock clock_;
+  LinkId last_link_id_ = 0;
+  std::map<LinkId, Link> links_;
+  std::map<Peer, Link*> up_;
+  std::unordered_map<std::uint64_t, Link*> by_session_;
+  std::map<NodeId, LinkId> dialled_;
+  Duration last_tick_{};
+  Bytes opened_, sealed_;
+  net::Timer tick_timer_;
+  std::optional<net::DatagramSocket> datagrams_;
+  net::Listener listener_;
+};
+
+}  // namespace meridian::node

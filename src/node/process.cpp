@@ -1,0 +1,193 @@
+#include "node/process.hpp"
+
+#include <malloc.h>
+#include <sodium.h>
+#include <unistd.h>
+
+#include <future>
+#include <list>
+#include <nlohmann/json.hpp>
+
+#include "base/log.hpp"
+#include "node/mesh.hpp"
+#include "node/metrics.hpp"
+#include "node/thread_worker.hpp"
+
+namespace meridian::node {
+namespace {
+
+// A concentrator hears from one of its stations every 100 µs, and a wake-up costs more than a frame does.
+constexpr Duration concentrator_nap = 1ms;
+// The cluster's time may step while a timer runs on the steady clock.
+constexpr Duration sleep_max = 50ms;
+constexpr int http_niceness = 5;
+
+// The HTTP port, on a thread of its own so that no request can delay the node.
+class HttpPort {
+ public:
+  HttpPort(site::SitePtr site, const site::NodeSpec& self, const net::TlsPtr& tls, Metrics& metrics,
+           const Program& program)
+      : site_(std::move(site)), metrics_(metrics), thread_("http", http_niceness) {
+    on_own_thread([&] {
+      server_.emplace(thread_.loop(), net::listening_address(self.host, self.http_port),
+                      site_->trial ? nullptr : tls, [this](const auto& exchange) { serve(exchange); });
+      if (program.make_frontend) frontend_ = program.make_frontend(thread_.loop(), site_, self, tls);
+    });
+  }
+
+  ~HttpPort() {
+    on_own_thread([this] {
+      frontend_.reset();
+      server_.reset();
+    });
+    thread_.join();
+  }
+
+  void adopt_site(site::SitePtr site) {
+    thread_.loop().post([this, site = std::move(site)] {
+      site_ = site;
+      if (frontend_) frontend_->on_site(site);
+    });
+  }
+
+ private:
+  void on_own_thread(const std::function<void()>& task) {
+    const auto packaged = std::make_shared<std::packaged_task<void()>>(task);
+    auto outcome = packaged->get_future();
+    thread_.loop().post([packaged] { (*packaged)(); });
+    outcome.get();
+  }
+
+  void serve(const std::shared_ptr<net::HttpExchange>& exchange) {
+    const auto& peer = exchange->peer;
+    const bool allowed =
+        site_->trial || (peer && is_user(peer->role) && !site_->revoked_serials.contains(peer->serial));
+    if (exchange->path == "/metrics" && allowed) {
+      return exchange->respond(200, {{"Content-Type", "text/plain; version=0.0.4"}}, metrics_.render());
+    }
+    if (frontend_) return frontend_->on_request(exchange);
+    exchange->respond(allowed ? 404 : 403, {{"Content-Type", "text/plain"}},
+                      "This node serves only /metrics, to holders of a user's certificate.\n");
+  }
+
+  site::SitePtr site_;
+  Metrics& metrics_;
+  net::LoopThread thread_;
+  std::optional<net::HttpServer> server_;
+  std::unique_ptr<Frontend> frontend_;
+};
+
+class ProcessHost final : public Host {
+ public:
+  ProcessHost(const site::SitePtr& site, const site::NodeSpec& self, const Program& program)
+      : self_(self.id),
+        tls_(std::make_shared<net::Tls>(site->credential_of(self.name))),
+        wake_timer_(loop_, [this] { wake(); }),
+        // The ports come before the disk: a second process with this name stops here, and touches no file.
+        mesh_(loop_, site, self, tls_, [this] { return status().dump(-1, ' ', false, json_errors); }),
+        http_(site, self, tls_, metrics_, program),
+        disk_(open_disk(site->data_folder(self))),
+        node_(program.make_node(*this, site)) {
+    if (self.role == Role::concentrator) {
+      loop_.nap = [this] {
+        return wake_time_ ? std::min(concentrator_nap, *wake_time_ - mesh_.now()) : concentrator_nap;
+      };
+    }
+  }
+
+  ~ProcessHost() override {
+    for (ThreadWorker& worker : workers_) worker.stop();
+  }
+
+  void run() {
+    loop_.stop_on_signals();
+    mesh_.start(*node_);
+    node_->on_start(mesh_.now());
+    loop_.run();
+  }
+
+  [[nodiscard]] NodeId self() const override { return self_; }
+  bool send(Peer to, ByteView message) override { return mesh_.send(to, message); }
+  bool send_datagram(Peer to, ByteView message) override { return mesh_.send_datagram(to, message); }
+  [[nodiscard]] std::size_t queued_bytes(Peer to) const override { return mesh_.queued_bytes(to); }
+  [[nodiscard]] const Identity* identity_of(Peer peer) const override { return mesh_.identity_of(peer); }
+  void disconnect(Peer peer) override { mesh_.disconnect(peer); }
+  net::Loop* loop() override { return &loop_; }
+  [[nodiscard]] Instant loop_time() const override { return mesh_.now(); }
+  Disk& disk() override { return *disk_; }
+
+  void adopt_site(site::SitePtr site) override {
+    mesh_.adopt_site(site);
+    http_.adopt_site(std::move(site));
+  }
+
+  void wake_by(Instant time) override {
+    if (wake_time_ && *wake_time_ <= time) return;
+    wake_time_ = time;
+    const Instant now = mesh_.now();
+    wake_timer_.start_in(time <= now ? 0us : std::min(time - now, sleep_max));
+  }
+
+  Worker& make_worker(const std::string& name, int threads, Priority priority) override {
+    return workers_.emplace_back(loop_, [this] { return mesh_.now(); }, name, threads, priority);
+  }
+
+  std::uint64_t random() override {
+    std::uint64_t value = 0;
+    randombytes_buf(&value, sizeof value);
+    return value;
+  }
+
+  Metric& metric(MetricType type, const std::string& name, const std::string& help,
+                 const std::string& labels) override {
+    return metrics_.series(type, name, help, labels);
+  }
+
+ private:
+  static constexpr auto json_errors = nlohmann::json::error_handler_t::replace;
+
+  void wake() {
+    wake_time_.reset();
+    node_->on_wake(mesh_.now());
+  }
+
+  [[nodiscard]] nlohmann::json status() const {
+    const Instant now = mesh_.now();
+    nlohmann::json answer = node_->status(now);
+    answer.update({{"pid", getpid()},
+                   {"clock", format_time(wall_clock())},
+                   {"cluster_clock", format_time(now)},
+                   {"links", mesh_.linked_nodes()},
+                   {"bytes_received", net::Stream::bytes_received.load()},
+                   {"bytes_sent", net::Stream::bytes_sent.load()}});
+    return answer;
+  }
+
+  NodeId self_;
+  net::TlsPtr tls_;
+  Metrics metrics_;
+  net::Loop loop_;
+  net::Timer wake_timer_;
+  std::optional<Instant> wake_time_;
+  Mesh mesh_;
+  HttpPort http_;
+  std::unique_ptr<Disk> disk_;
+  std::list<ThreadWorker> workers_;
+  std::unique_ptr<Node> node_;
+};
+
+}  // namespace
+
+void run_node(const site::SitePtr& site, const std::string& name, const Program& program) {
+  const site::NodeSpec* self = site->find_node(name);
+  if (self == nullptr) throw Error("{}: there is no node named {}", site->folder.string(), name);
+  log::configure(name);
+  MERIDIAN_CHECK(sodium_init() >= 0);
+  // Estimates are just past malloc's default threshold, where each one would be mapped, faulted in page by
+  // page, and unmapped.
+  mallopt(M_MMAP_THRESHOLD, 4 << 20);
+  mallopt(M_TRIM_THRESHOLD, 16 << 20);
+  ProcessHost(site, *self, program).run();
+}
+
+}  // namespace meridian::node

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+
+#include "net/loop.hpp"
+#include "node/node.hpp"
+
+namespace meridian::node {
+
+// A Worker on real threads. Destroying it waits for running jobs and drops the rest.
+class ThreadWorker final : public Worker {
+ public:
+  ThreadWorker(net::Loop& loop, std::function<Instant()> clock, const std::string& name, int threads,
+               Priority priority);
+
+  void submit(std::function<void()> work, std::function<void(Instant)> done) override;
+  void stop();
+
+ private:
+  struct Job {
+    std::function<void()> work;
+    std::function<void(Instant)> done;
+  };
+
+  void serve(const std::stop_token& stop);
+
+  net::Loop& loop_;
+  std::function<Instant()> clock_;
+  std::mutex mutex_;
+  std::condition_variable_any waiting_;
+  std::deque<Job> jobs_;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace meridian::node
