@@ -1,0 +1,44 @@
+# The usual jobs, each from a fresh Debian 12 machine. CMake does the building.
+
+BUILD ?= build
+JOBS ?= $(shell nproc)
+PYTEST = /usr/bin/python3 -m pytest
+
+.PHONY: build demo test test-sanitized bench lint package clean
+
+build:
+	tools/install-packages build
+	$(call compile,$(BUILD),,meridian)
+
+demo: build
+	$(BUILD)/meridian demo $(ARGS)
+
+test:
+	tools/install-packages build
+	$(call compile,$(BUILD),,all)
+	ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure
+	MERIDIAN_BINARY=$(abspath $(BUILD))/meridian $(PYTEST) tests
+
+test-sanitized:
+	tools/install-packages build
+	$(call compile,$(BUILD)-sanitized,-DMERIDIAN_SANITIZE=ON -DMERIDIAN_BENCHMARKS=OFF,all)
+	ctest --test-dir $(BUILD)-sanitized --parallel $(JOBS) --output-on-failure
+
+bench:
+	tools/install-packages build
+	$(call compile,$(BUILD),,meridian age_bench)
+	$(BUILD)/age_bench $(ARGS)
+
+lint:
+	tools/install-packages build lint
+	$(call compile,$(BUILD),,meridian)
+	tools/lint $(BUILD)
+
+package: build
+	cd $(BUILD) && cpack
+
+clean:
+	rm -rf $(BUILD) $(BUILD)-sanitized
+
+# $(call compile,FOLDER,CMAKE OPTIONS,TARGETS)
+compile = cmake -S . -B $(1) -G Ninja --log-level=WARNING $(2) && cmake --build $(1) --parallel $(JOBS) --target $(3)
