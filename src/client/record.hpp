@@ -24,6 +24,7 @@ struct Handlers {
   std::function<void(const Skipped&)> on_skip;
   // Later versions, and first ones that came after a skip. Needs Filter::corrections.
   std::function<void(const Estimate&)> on_correction;
+  std::function<void(std::uint64_t count)> on_missed_corrections;  // After reading too slowly.
 };
 
 struct Options {

@@ -23,6 +23,24 @@ estimation::BusState BusColumns::at(std::size_t row) const {
   return {status_at(row), (status[row] & dead_bit) != 0, voltage, widen(sigma_pu[row]), widen(bound_pu[row])};
 }
 
+BusColumns BusColumns::take(std::span<const std::int32_t> rows) const {
+  const auto gather = [&]<class T>(const std::vector<T>& column) {
+    std::vector<T> taken(rows.size());
+    for (std::size_t i = 0; i < rows.size(); ++i) taken[i] = column[rows[i]];
+    return taken;
+  };
+  return {gather(status), gather(magnitude_pu), gather(angle_deg), gather(sigma_pu), gather(bound_pu)};
+}
+
+void BusColumns::check() const {
+  for (const std::size_t length : {magnitude_pu.size(), angle_deg.size(), sigma_pu.size(), bound_pu.size()}) {
+    if (length != size()) throw Malformed("an estimate's columns differ in length");
+  }
+  for (std::size_t row = 0; row < size(); ++row) {
+    if (status_at(row) > estimation::BusStatus::unobservable) throw Malformed("unknown bus status");
+  }
+}
+
 EstimateRecord pack_state(const estimation::State& state) {
   EstimateRecord record;
   const std::size_t count = state.buses.size();
@@ -49,14 +67,7 @@ EstimateRecord decode_estimate(ByteView bytes) {
     throw Malformed("an estimate is in format {}, which this release doesn't know", format);
   }
   auto record = decode<EstimateRecord>(bytes);
-  const BusColumns& buses = record.buses;
-  for (const std::size_t size :
-       {buses.magnitude_pu.size(), buses.angle_deg.size(), buses.sigma_pu.size(), buses.bound_pu.size()}) {
-    if (size != buses.size()) throw Malformed("an estimate's columns differ in length");
-  }
-  for (std::size_t row = 0; row < buses.size(); ++row) {
-    if (buses.status_at(row) > estimation::BusStatus::unobservable) throw Malformed("unknown bus status");
-  }
+  record.buses.check();
   return record;
 }
 

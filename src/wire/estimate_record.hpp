@@ -25,6 +25,8 @@ struct BusColumns {
     return static_cast<estimation::BusStatus>(status[row] & ~dead_bit);
   }
   [[nodiscard]] estimation::BusState at(std::size_t row) const;
+  [[nodiscard]] BusColumns take(std::span<const std::int32_t> rows) const;
+  void check() const;  // Throws Malformed for uneven columns or an unknown status.
 };
 
 constexpr float widen(std::uint16_t top_bits) { return std::bit_cast<float>(std::uint32_t{top_bits} << 16); }

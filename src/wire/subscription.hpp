@@ -18,7 +18,10 @@ struct Filter {
   MERIDIAN_FIELDS(all_buses, buses, areas, every, findings, corrections)
 };
 
-// From the gateway, once the link is up.
+// The wait for frames, three crossings, and room for the solve and for a backup's proposal.
+constexpr Duration expected_age(Duration wait, Duration hop) { return wait + 3 * hop + 24ms; }
+
+// From the gateway, once it is ready to serve; a subscriber says nothing before.
 struct Welcome {
   static constexpr std::uint8_t kind = 0x80;
   static constexpr std::uint32_t current_protocol = 1;
@@ -74,20 +77,27 @@ enum class Mark : std::uint8_t {
   late,        // Version 1, after a skip.
 };
 
-struct Delivery {
-  static constexpr std::uint8_t kind = 0x85;
+// The part of a delivery that no filter changes.
+struct Summary {
   Mark mark = Mark::first;
   Slot slot = 0;
   std::uint32_t version = 1;
-  Digest digest{};  // Like the counts, of the whole estimate whatever the filter.
+  Digest digest{};  // Like the counts, of the whole estimate.
   std::string estimator;
   Digest model{};
   std::array<std::uint32_t, 5> counts{};
   std::vector<AreaFrequency> frequencies;
+  MERIDIAN_FIELDS(mark, slot, version, digest, estimator, model, counts[0], counts[1], counts[2], counts[3],
+                  counts[4], frequencies)
+};
+
+struct Delivery : Summary {
+  static constexpr std::uint8_t kind = 0x85;
   std::vector<NamedFinding> findings;
   BusColumns buses;
-  MERIDIAN_FIELDS(mark, slot, version, digest, estimator, model, counts[0], counts[1], counts[2], counts[3],
-                  counts[4], frequencies, findings, buses)
+
+  auto fields() { return std::tuple_cat(Summary::fields(), std::tie(findings, buses)); }
+  [[nodiscard]] auto fields() const { return std::tuple_cat(Summary::fields(), std::tie(findings, buses)); }
 };
 
 // The first record of each subscribed slot from `slot` up to but not including `until_slot`.
@@ -105,6 +115,13 @@ struct Refusal {
   static constexpr std::uint8_t kind = 0x87;
   std::string reason;
   MERIDIAN_FIELDS(reason)
+};
+
+// The subscriber read too slowly, and this many corrections were not sent.
+struct MissedCorrections {
+  static constexpr std::uint8_t kind = 0x88;
+  std::uint64_t count = 0;
+  MERIDIAN_FIELDS(count)
 };
 
 }  // namespace meridian::wire

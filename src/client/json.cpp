@@ -1,0 +1,98 @@
+#include "client/json.hpp"
+
+#include <fmt/compile.h>
+
+#include <cmath>
+#include <nlohmann/json.hpp>
+
+namespace meridian::client {
+namespace {
+
+using Json = nlohmann::ordered_json;
+using estimation::BusStatus;
+
+std::string dump(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }
+
+const char* key_of(estimation::Subject subject) {
+  switch (subject) {
+    case estimation::Subject::branch:
+      return "branch";
+    case estimation::Subject::breaker:
+      return "breaker";
+    case estimation::Subject::concentrator:
+      return "concentrator";
+    default:
+      return "channel";
+  }
+}
+
+Json describe(const wire::NamedFinding& finding) {
+  Json entry;
+  if (finding.station != 0) entry["station"] = finding.station;
+  if (!finding.name.empty()) entry[key_of(finding.subject)] = finding.name;
+  entry["verdict"] = to_string(finding.verdict);
+  entry["reason"] = to_string(finding.reason);
+  return entry;
+}
+
+// Buses are most of the text and hold none of a user's, so they are written directly: a JSON tree of
+// 11,000 objects can't be built 60 times a second.
+void append_buses(const Estimate& estimate, fmt::memory_buffer& text) {
+  const auto out = fmt::appender(text);
+  const wire::BusColumns& buses = estimate.buses;
+  for (std::size_t row = 0; row < buses.size(); ++row) {
+    fmt::format_to(out, FMT_COMPILE(R"({}{{"bus":{},"status":"{}")"), row == 0 ? "" : ",",
+                   (*estimate.bus_numbers)[row], to_string(buses.status_at(row)));
+    if (buses.status_at(row) != BusStatus::unobservable) {
+      fmt::format_to(out, FMT_COMPILE(R"(,"vm":{},"va":{},"sigma":{})"), buses.magnitude_pu[row],
+                     buses.angle_deg[row], wire::widen(buses.sigma_pu[row]));
+    }
+    if (const float bound = wire::widen(buses.bound_pu[row]); std::isfinite(bound)) {
+      fmt::format_to(out, FMT_COMPILE(R"(,"bound":{})"), bound);
+    }
+    text.append(
+        std::string_view((buses.status[row] & wire::BusColumns::dead_bit) != 0 ? R"(,"dead":true})" : "}"));
+  }
+}
+
+}  // namespace
+
+std::string to_json(const Estimate& estimate) {
+  Json head{{"type", "estimate"},
+            {"time", format_time(estimate.time)},
+            {"version", estimate.version},
+            {"digest", to_hex(estimate.digest)},
+            {"estimator", estimate.estimator},
+            {"model", to_hex(estimate.model)}};
+  if (estimate.mark == wire::Mark::correction) head["correction"] = true;
+  if (estimate.mark == wire::Mark::late) head["late"] = true;
+  for (std::size_t status = 0; status < estimate.counts.size(); ++status) {
+    head["counts"][std::string(to_string(static_cast<BusStatus>(status)))] = estimate.counts[status];
+  }
+  Json& frequencies = head["frequencies"] = Json::array();
+  for (const wire::AreaFrequency& area : estimate.frequencies) {
+    frequencies.push_back({{"area", area.area},
+                           {"status", to_string(area.status)},
+                           {"hz", area.hz},
+                           {"hz_per_s", area.hz_per_s}});
+  }
+  Json& measurements = head["measurements"] = Json::array();
+  for (const wire::NamedFinding& finding : estimate.findings) measurements.push_back(describe(finding));
+
+  const std::string start = dump(head);
+  fmt::memory_buffer text;
+  text.append(std::string_view(start).substr(0, start.size() - 1));
+  text.append(std::string_view(R"(,"buses":[)"));
+  append_buses(estimate, text);
+  text.append(std::string_view("]}"));
+  return fmt::to_string(text);
+}
+
+std::string to_json(const Skipped& skipped) {
+  return dump({{"type", "skipped"},
+               {"time", format_time(skipped.time)},
+               {"by", skipped.by},
+               {"reason", skipped.reason}});
+}
+
+}  // namespace meridian::client

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "client/record.hpp"
+
+namespace meridian::client {
+
+// A record as one line of JSON, without the line end (docs/subscribing.md).
+std::string to_json(const Estimate& estimate);
+std::string to_json(const Skipped& skipped);
+
+}  // namespace meridian::client

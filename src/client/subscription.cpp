@@ -1,0 +1,240 @@
+#include "client/subscription.hpp"
+
+#include <algorithm>
+#include <random>
+
+#include "client/merger.hpp"
+#include "node/session.hpp"
+
+namespace meridian::client {
+namespace {
+
+constexpr Duration redial_interval = 200ms;
+constexpr Duration silence_max = 1500ms;  // A gateway speaks four times a second, once it has warmed up.
+constexpr Duration first_choice_grace = 300ms;
+constexpr Duration first_record_wait = 2s;
+constexpr Duration reading_span = 8ms;  // Records may still be in the socket this long after the last one.
+constexpr Duration clock_sample_life = 2s;
+constexpr Duration hedge_span_max = 1s;  // If two gateways bring nothing for this long, a third is tried.
+
+}  // namespace
+
+// Holds links to two gateways, and subscribes on one. As soon as a record is overdue it subscribes on the
+// other too, and stays with whichever then delivers. That one rule covers a gateway that is dead, frozen,
+// slow, or cut off from the estimators.
+class Subscription::Links {
+ public:
+  Links(net::Loop& loop, site::SitePtr site, net::TlsPtr tls, Options options, Handlers handlers)
+      : loop_(loop),
+        site_(std::move(site)),
+        tls_(std::move(tls)),
+        options_(std::move(options)),
+        gateways_(site_->nodes_with(Role::gateway)),
+        merger_(site_->settings.rate, site_->settings.deadline, options_.filter, std::move(handlers)),
+        timer_(loop, [this] { on_timer(); }) {
+    if (gateways_.empty()) throw Error("the site has no gateway");
+    std::ranges::shuffle(gateways_, std::random_device{});
+    if (!options_.first_gateway.empty()) {
+      const site::NodeSpec* node = site_->find_node(options_.first_gateway);
+      if (node == nullptr || node->role != Role::gateway) {
+        throw Error("the site has no gateway named {}", options_.first_gateway);
+      }
+      std::iter_swap(gateways_.begin(), std::ranges::find(gateways_, node->id));
+    }
+    timer_.start_in(0ms);
+  }
+
+ private:
+  struct Link {
+    NodeId gateway = 0;
+    std::unique_ptr<net::Stream> stream;
+    Duration dial_at{};
+    Duration last_heard{};
+    bool welcomed = false;
+    bool subscribed = false;
+    std::shared_ptr<const std::vector<std::int32_t>> bus_numbers;
+    std::optional<Duration> clock_offset;  // The gateway's time less our steady clock.
+    Duration clock_sampled{};
+  };
+
+  // The median of this machine's clock and the two gateways', so that no one clock causes skips.
+  [[nodiscard]] Instant now() const {
+    const Duration steady = net::steady_clock();
+    const Duration own = wall_clock().time_since_epoch() - steady;
+    const auto& [one, other] = links_;
+    // A missing sample counts as the earliest of the three: late skips do less harm than false ones.
+    if (!one.clock_offset && !other.clock_offset) return Instant{steady + own};
+    std::array offsets{own, one.clock_offset.value_or(Duration::min()),
+                       other.clock_offset.value_or(Duration::min())};
+    std::ranges::sort(offsets);
+    return Instant{steady + offsets[1]};
+  }
+
+  // The sample that was delayed least is the largest.
+  static void sample_clock(Link& link, Instant gateway_time) {
+    const Duration offset = gateway_time.time_since_epoch() - link.last_heard;
+    if (offset < link.clock_offset && link.last_heard - link.clock_sampled < clock_sample_life) return;
+    link.clock_offset = offset;
+    link.clock_sampled = link.last_heard;
+  }
+
+  void dial(std::size_t index) {
+    Link& link = links_[index];
+    const Link& other = links_[1 - index];
+    const NodeId gateway = gateways_[next_gateway_++ % gateways_.size()];
+    if (other.stream && gateway == other.gateway) {
+      if (gateways_.size() > 1) dial(index);
+      return;
+    }
+    const site::NodeSpec& node = *site_->find_node(gateway);
+    link.gateway = gateway;
+    link.last_heard = net::steady_clock();
+    link.dial_at = link.last_heard + redial_interval;
+    net::Stream::Handlers handlers{
+        .on_open =
+            [this, &link, &node] {
+              if (!node::identifies(link.stream->peer(), node, *site_)) hang_up(link);
+            },
+        .on_message = [this, index](ByteView message) { on_message(index, message); },
+        .on_close =
+            [this, &link](const std::string&) {
+              hang_up(link);
+              advance();
+            }};
+    link.stream = std::make_unique<net::Stream>(loop_, net::Address{node.host, node.link_port}, tls_,
+                                                std::move(handlers), net::Stream::Limits{});
+  }
+
+  static void hang_up(Link& link) {
+    link.stream.reset();
+    link.welcomed = link.subscribed = false;
+    link.bus_numbers.reset();
+  }
+
+  void on_message(std::size_t index, ByteView message) {
+    Link& link = links_[index];
+    link.last_heard = net::steady_clock();
+    switch (kind_of(message)) {
+      case wire::Delivery::kind:
+        return on_delivery(index, decode<wire::Delivery>(message));
+      case wire::Skip::kind:
+        merger_.add(index, decode<wire::Skip>(message));
+        last_read_ = link.last_heard;
+        return advance();
+      case wire::Welcome::kind:
+        sample_clock(link, decode<wire::Welcome>(message).now);
+        link.welcomed = true;
+        return advance();
+      case wire::GatewayTime::kind:
+        return sample_clock(link, decode<wire::GatewayTime>(message).now);
+      case wire::BusList::kind:
+        link.bus_numbers =
+            std::make_shared<std::vector<std::int32_t>>(decode<wire::BusList>(message).numbers);
+        return;
+      case wire::MissedCorrections::kind:
+        return merger_.report_missed_corrections(decode<wire::MissedCorrections>(message).count);
+      case wire::Refusal::kind:
+        throw Error("{}: {}", link.stream->peer().name, decode<wire::Refusal>(message).reason);
+      default:
+        return;  // A later release may say more.
+    }
+  }
+
+  void on_delivery(std::size_t index, wire::Delivery delivery) {
+    const Link& link = links_[index];
+    delivery.buses.check();
+    if (!link.bus_numbers || link.bus_numbers->size() != delivery.buses.size()) {
+      throw Malformed("an estimate doesn't fit the list of buses");
+    }
+    if (link.subscribed && delivery.version == 1 && delivery.slot == merger_.next_slot()) {
+      active_ = index;
+      hedging_since_.reset();
+    }
+    const Instant time = site_->settings.rate.time_of(delivery.slot);
+    merger_.add(Estimate{std::move(delivery), time, link.bus_numbers});
+    last_read_ = net::steady_clock();
+    advance();
+  }
+
+  void on_timer() {
+    const Duration steady = net::steady_clock();
+    // Having overslept, we don't know what the sockets hold.
+    if (steady - timer_due_ > 2 * reading_span) {
+      last_read_ = links_[0].last_heard = links_[1].last_heard = steady;
+    }
+    if (hedging_since_ && steady - *hedging_since_ > hedge_span_max && gateways_.size() > links_.size()) {
+      hang_up(links_[active_]);
+      hedging_since_.reset();
+    }
+    for (Link& link : links_) {
+      if (link.stream && steady - link.last_heard > silence_max) hang_up(link);
+    }
+    if (!merger_.next_slot() && steady - started_ > first_record_wait) {
+      merger_.start_at(site_->settings.rate.at_or_after(now()));
+    }
+    advance();
+  }
+
+  void advance() {
+    const bool reading = net::steady_clock() - last_read_ < reading_span;
+    const auto slot_before = merger_.next_slot();
+    const Instant release_due = merger_.release(now(), !reading);
+    const Duration steady = net::steady_clock();
+    if (reading && merger_.next_slot() != slot_before) last_read_ = steady;  // Handlers may have taken long.
+
+    const Instant time = now();
+    const Duration until_overdue = overdue_time(time, steady) - time;
+    steer(until_overdue <= 0ms, steady);
+    Duration sleep = std::min(redial_interval, std::max<Duration>(release_due - time, 1ms));
+    if (until_overdue > 0ms) sleep = std::min(sleep, until_overdue);
+    timer_due_ = steady + sleep;
+    timer_.start_in(sleep);
+  }
+
+  [[nodiscard]] Instant overdue_time(Instant time, Duration steady) const {
+    const auto slot = merger_.next_slot();
+    if (!slot) return time + (started_ + first_choice_grace - steady);
+    const site::Settings& settings = site_->settings;
+    return settings.rate.time_of(*slot) + wire::expected_age(settings.wait, settings.hop);
+  }
+
+  void steer(bool overdue, Duration steady) {
+    if (!overdue) hedging_since_.reset();
+    if (overdue && !hedging_since_) hedging_since_ = steady;
+    if (merger_.next_slot() && !links_[active_].welcomed && links_[1 - active_].welcomed)
+      active_ = 1 - active_;
+    for (std::size_t index = 0; index < links_.size(); ++index) {
+      Link& link = links_[index];
+      if (!link.stream && steady >= link.dial_at) dial(index);
+      const bool wanted = index == active_ || overdue || options_.hold_two_gateways;
+      if (!link.welcomed || wanted == link.subscribed) continue;
+      link.subscribed = wanted;
+      link.stream->send(wanted ? encode(wire::Subscribe{options_.filter, merger_.next_slot().value_or(0)})
+                               : encode(wire::Unsubscribe{}));
+    }
+  }
+
+  net::Loop& loop_;
+  site::SitePtr site_;
+  net::TlsPtr tls_;
+  Options options_;
+  std::vector<NodeId> gateways_;
+  std::size_t next_gateway_ = 0;
+  Merger merger_;
+  std::array<Link, Merger::sources> links_;
+  std::size_t active_ = 0;
+  Duration started_ = net::steady_clock();
+  Duration last_read_{};
+  Duration timer_due_{};
+  std::optional<Duration> hedging_since_;
+  net::Timer timer_;
+};
+
+Subscription::Subscription(net::Loop& loop, site::SitePtr site, net::TlsPtr tls, Options options,
+                           Handlers handlers)
+    : links_(std::make_unique<Links>(loop, std::move(site), std::move(tls), std::move(options),
+                                     std::move(handlers))) {}
+
+Subscription::~Subscription() = default;
+
+}  // namespace meridian::client

@@ -1,0 +1,189 @@
+#include "gateway/gateway.hpp"
+
+#include <nlohmann/json.hpp>
+
+#include "base/log.hpp"
+#include "gateway/subscriber.hpp"
+
+namespace meridian::gateway {
+namespace {
+
+using enum node::MetricType;
+
+constexpr Duration announcement_interval = 250ms;
+constexpr Duration retry_interval = 2ms;  // While a subscriber's link is full.
+// A new gateway serves nobody until it has heard a decision, or for this long: it would only be skipping
+// what the others deliver, by a clock that it hasn't compared yet.
+constexpr Duration warm_up_max = 1s;
+
+class Gateway final : public node::Node {
+ public:
+  Gateway(node::Host& host, site::SitePtr site)
+      : host_(host),
+        site_(std::move(site)),
+        name_(site_->find_node(host.self())->name),
+        learner_(host, site_, [this](Instant now, const auto& decision) { on_decision(now, decision); }),
+        estimates_(
+            host.metric(counter, "meridian_gateway_estimates_total", "First records that were estimates")),
+        skips_(host.metric(counter, "meridian_gateway_skips_total", "First records that were skips")),
+        corrections_(host.metric(counter, "meridian_gateway_corrections_total", "Later or late versions")),
+        age_sum_(
+            host.metric(counter, "meridian_gateway_age_seconds_total", "Sum of estimates' ages at release")),
+        subscriber_count_(host.metric(gauge, "meridian_gateway_subscribers", "Running subscriptions")) {}
+
+  void on_start(Instant now) override {
+    started_ = now;
+    on_wake(now);
+  }
+
+  void on_link_up(Instant now, node::Peer peer) override {
+    learner_.on_link_up(now, peer);
+    if (!is_user(peer.role)) return;
+    users_.insert(peer);
+    if (sequence_) welcome(now, peer);
+  }
+
+  void on_link_down(Instant now, node::Peer peer) override {
+    learner_.on_link_down(now, peer);
+    users_.erase(peer);
+    subscribers_.erase(peer);
+  }
+
+  void on_message(Instant now, node::Peer from, ByteView message) override {
+    const std::uint8_t kind = kind_of(message);
+    if (agreement::is_agreement_kind(kind)) return learner_.on_message(now, from, message);
+    if (!is_user(from.role) || !sequence_) throw Malformed("only a user may subscribe, once welcomed");
+    subscribers_.erase(from);
+    if (kind == wire::Unsubscribe::kind) return;
+    auto request = decode<wire::Subscribe>(message);
+    try {
+      subscribers_.try_emplace(from, host_, from, name_, std::move(request), *site_, *sequence_);
+    } catch (const Error& error) {
+      host_.send(from, wire::Refusal{error.what()});
+    }
+    serve(now);
+  }
+
+  void on_wake(Instant now) override {
+    learner_.on_wake(now);
+    if (!sequence_ && abs(now - started_) >= warm_up_max) open(now, site_->settings.rate.at_or_after(now));
+    if (sequence_) serve(now);
+    if (abs(now - announced_) >= announcement_interval) announce_time(now);
+    host_.wake_by(announced_ + announcement_interval);
+  }
+
+  void on_site(Instant now, site::SitePtr site) override {
+    site_ = std::move(site);
+    if (!sequence_) return;
+    sequence_->set_site(site_);
+    serve(now);
+  }
+
+  [[nodiscard]] nlohmann::json status(Instant now) const override {
+    return {{"ready", last_estimate_ && abs(now - *last_estimate_) < 1s},
+            {"last_estimate", last_estimate_ ? nlohmann::json(format_time(*last_estimate_)) : nullptr},
+            {"majority_reachable", learner_.majority_reachable(now)},
+            {"subscribers", subscribers_.size()},
+            {"estimates", static_cast<std::uint64_t>(estimates_)},
+            {"skips", static_cast<std::uint64_t>(skips_)}};
+  }
+
+ private:
+  void on_decision(Instant now, const agreement::Decision& decision) {
+    if (!sequence_) {
+      const Instant time = site_->settings.rate.time_of(decision.slot);
+      if (now - time > site_->settings.deadline) return;
+      open(now, decision.slot);
+    }
+    sequence_->add(now, decision);
+    serve(now);
+  }
+
+  void open(Instant now, Slot first_slot) {
+    sequence_.emplace(site_, first_slot);
+    for (const node::Peer user : users_) welcome(now, user);
+  }
+
+  void welcome(Instant now, node::Peer user) {
+    const site::Settings& settings = site_->settings;
+    host_.send(user, wire::Welcome{.frames_per_second = static_cast<std::uint32_t>(settings.rate.per_second),
+                                   .expected_age = wire::expected_age(settings.wait, settings.hop),
+                                   .deadline = settings.deadline,
+                                   .now = now,
+                                   .reasons = reason_words()});
+  }
+
+  static std::vector<std::string> reason_words() {
+    std::vector<std::string> words;
+    for (int code = 0; code <= std::numeric_limits<std::uint8_t>::max(); ++code) {
+      words.emplace_back(to_string(static_cast<estimation::Reason>(code)));
+    }
+    return words;
+  }
+
+  void announce_time(Instant now) {
+    announced_ = now;
+    subscriber_count_ = subscribers_.size();
+    if (!sequence_) return;
+    for (const node::Peer user : users_) {
+      if (host_.queued_bytes(user) == 0) host_.send(user, wire::GatewayTime{now});
+    }
+  }
+
+  void serve(Instant now) {
+    if (site_->settings.rate.time_of(sequence_->next_slot()) > now + Sequencer::history)
+      return start_over(now);
+    const Slot slot_before = sequence_->next_slot();
+    const std::uint64_t correction_before = sequence_->next_correction();
+    const Instant due = sequence_->advance(now, learner_.majority_reachable(now));
+    bool all_sent = true;
+    for (auto& [peer, one] : subscribers_) all_sent &= one.send_first_records(*sequence_, scratch_);
+    for (auto& [peer, one] : subscribers_) all_sent &= one.send_corrections(*sequence_, scratch_);
+    host_.wake_by(all_sent ? due : std::min(due, now + retry_interval));
+
+    corrections_ += sequence_->next_correction() - correction_before;
+    for (Slot slot = std::max(slot_before, sequence_->oldest_slot()); slot < sequence_->next_slot(); ++slot) {
+      count_first_record(now, slot);
+    }
+  }
+
+  void count_first_record(Instant now, Slot slot) {
+    if (!sequence_->first_record(slot).estimate) {
+      skips_ += 1;
+      return;
+    }
+    last_estimate_ = site_->settings.rate.time_of(slot);
+    estimates_ += 1;
+    age_sum_ += to_seconds(now - *last_estimate_);
+  }
+
+  // Time has stepped back, so the slots skipped so far lie in the future. Subscribers resume by their own
+  // count.
+  void start_over(Instant now) {
+    log::warn("the cluster's time stepped back; subscribers must connect again");
+    for (const node::Peer user : users_) host_.disconnect(user);
+    subscribers_.clear();
+    sequence_.reset();
+    started_ = now;
+  }
+
+  node::Host& host_;
+  site::SitePtr site_;
+  std::string name_;
+  agreement::Learner learner_;
+  std::optional<Sequencer> sequence_;
+  std::set<node::Peer> users_;
+  std::map<node::Peer, Subscriber> subscribers_;
+  Instant started_, announced_;
+  std::optional<Instant> last_estimate_;
+  Bytes scratch_;
+  node::Metric &estimates_, &skips_, &corrections_, &age_sum_, &subscriber_count_;
+};
+
+}  // namespace
+
+std::unique_ptr<node::Node> make_node(node::Host& host, site::SitePtr site) {
+  return std::make_unique<Gateway>(host, std::move(site));
+}
+
+}  // namespace meridian::gateway

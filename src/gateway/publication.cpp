@@ -1,0 +1,28 @@
+#include "gateway/publication.hpp"
+
+namespace meridian::gateway {
+
+Publication::Publication(wire::Delivery delivery, grid::ModelPtr model)
+    : slot_(delivery.slot), model_(std::move(model)), buses_(std::move(delivery.buses)) {
+  constexpr std::size_t bytes_per_bus = 13;
+  whole_.reserve(buses_.size() * bytes_per_bus + delivery.findings.size() * 32 + 4096);
+  Writer writer(whole_);
+  writer(wire::Delivery::kind, static_cast<const wire::Summary&>(delivery));
+  findings_offset_ = whole_.size();
+  writer(delivery.findings);
+  buses_offset_ = whole_.size();
+  writer(buses_);
+}
+
+ByteView Publication::message_for(const wire::Filter& filter, const Selection& selection,
+                                  Bytes& scratch) const {
+  if (filter.all_buses && filter.findings) return whole_;
+  scratch.clear();
+  Writer writer(scratch);
+  writer.raw(ByteView(whole_).first(filter.findings ? buses_offset_ : findings_offset_));
+  if (!filter.findings) writer(std::vector<wire::NamedFinding>{});
+  filter.all_buses ? writer(buses_) : writer(buses_.take(selection.rows));
+  return scratch;
+}
+
+}  // namespace meridian::gateway

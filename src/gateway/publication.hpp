@@ -1,0 +1,29 @@
+#pragma once
+
+#include "gateway/delivery.hpp"
+
+namespace meridian::gateway {
+
+// A decided estimate, encoded once for all who take the whole of it.
+class Publication {
+ public:
+  Publication(wire::Delivery delivery, grid::ModelPtr model);
+
+  [[nodiscard]] Slot slot() const { return slot_; }
+  [[nodiscard]] const grid::ModelPtr& model() const { return model_; }
+
+  // The Delivery message for one subscriber. It may lie in `scratch`.
+  ByteView message_for(const wire::Filter& filter, const Selection& selection, Bytes& scratch) const;
+
+ private:
+  Slot slot_;
+  grid::ModelPtr model_;
+  Bytes whole_;
+  std::size_t findings_offset_ = 0;
+  std::size_t buses_offset_ = 0;
+  wire::BusColumns buses_;
+};
+
+using PublicationPtr = std::shared_ptr<const Publication>;
+
+}  // namespace meridian::gateway

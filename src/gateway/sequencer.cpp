@@ -1,0 +1,89 @@
+#include "gateway/sequencer.hpp"
+
+#include <algorithm>
+
+namespace meridian::gateway {
+namespace {
+
+constexpr std::size_t waiting_max = 256;
+
+}  // namespace
+
+Sequencer::Sequencer(site::SitePtr site, Slot first_slot) : site_(std::move(site)), next_slot_(first_slot) {}
+
+void Sequencer::add(Instant now, const agreement::Decision& decision) {
+  waiting_.try_emplace({decision.slot, decision.version}, Waiting{decision, now});
+  if (waiting_.size() > waiting_max) waiting_.erase(waiting_.begin());
+}
+
+Instant Sequencer::advance(Instant now, bool majority_reachable) {
+  // After a long pause, the slots that would at once fall out of the history aren't walked through.
+  if (const Slot oldest = site_->settings.rate.nearest(now - history); next_slot_ < oldest) {
+    next_slot_ = oldest;
+    firsts_.clear();
+  }
+  while (true) {
+    const auto found = waiting_.find({next_slot_, 1});
+    const bool decided = found != waiting_.end();
+    if (auto estimate = decided ? publish(found->second.decision, wire::Mark::first) : nullptr) {
+      waiting_.erase(found);
+      release_first({std::move(estimate)});
+    } else if (now < skip_time()) {
+      break;
+    } else if (decided) {
+      release_first({nullptr, "this gateway doesn't have the estimate's model yet"});
+    } else {
+      release_first({nullptr, majority_reachable ? "no estimate was decided in time"
+                                                 : "no majority of estimators reachable"});
+    }
+  }
+  release_corrections(now);
+  return skip_time();
+}
+
+std::uint64_t Sequencer::first_correction_since(Instant time) const {
+  const auto found =
+      std::ranges::find_if(corrections_, [&](const auto& one) { return one.released >= time; });
+  return oldest_correction() + (found - corrections_.begin());
+}
+
+// Null while the estimate's model hasn't reached this gateway.
+PublicationPtr Sequencer::publish(const agreement::Decision& decision, wire::Mark mark) const {
+  wire::EstimateRecord record = wire::decode_estimate(*decision.record);
+  grid::ModelPtr model = site_->find_model(record.model);
+  if (!model) return nullptr;
+  wire::Delivery delivery = make_delivery(std::move(record), decision.digest, *model, *site_);
+  delivery.mark = mark;
+  return std::make_shared<Publication>(std::move(delivery), std::move(model));
+}
+
+Instant Sequencer::skip_time() const {
+  Instant time = site_->settings.rate.time_of(next_slot_) + site_->settings.deadline - delivery_allowance;
+  if (const auto successor = waiting_.lower_bound({next_slot_ + 1, 0}); successor != waiting_.end()) {
+    time = std::min(time, successor->second.since + hold_max);
+  }
+  return time;
+}
+
+void Sequencer::release_first(FirstRecord record) {
+  firsts_.push_back(std::move(record));
+  ++next_slot_;
+  if (std::ssize(firsts_) > site_->settings.rate.slots_in(history)) firsts_.pop_front();
+}
+
+void Sequencer::release_corrections(Instant now) {
+  for (auto one = waiting_.begin(); one != waiting_.end() && one->first.first < next_slot_;) {
+    const agreement::Decision& decision = one->second.decision;
+    auto estimate = publish(decision, decision.version == 1 ? wire::Mark::late : wire::Mark::correction);
+    one = estimate || now - one->second.since > history ? waiting_.erase(one) : std::next(one);
+    if (!estimate) continue;
+    corrections_.push_back({std::move(estimate), now});
+    ++next_correction_;
+  }
+  while (!corrections_.empty() &&
+         (corrections_.front().released < now - history || corrections_.size() > waiting_max)) {
+    corrections_.pop_front();
+  }
+}
+
+}  // namespace meridian::gateway

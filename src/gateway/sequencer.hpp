@@ -1,0 +1,69 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "agreement/learner.hpp"
+#include "gateway/publication.hpp"
+
+namespace meridian::gateway {
+
+// Turns decisions, which come in any order or never, into one first record for each slot, in order and by
+// the deadline, and into a log of corrections. Both are kept for two seconds.
+class Sequencer {
+ public:
+  struct FirstRecord {
+    PublicationPtr estimate;  // Null for a skip.
+    const char* skip_reason = "";
+  };
+
+  static constexpr Duration history = 2s;
+  static constexpr Duration delivery_allowance = 20ms;  // A skip leaves this long before the deadline.
+  // How long a decided slot waits for an undecided one before it. Long enough for replicas to make up for
+  // two deaths at once, and short enough that it is never held until its own deadline.
+  static constexpr Duration hold_max = 150ms;
+
+  Sequencer(site::SitePtr site, Slot first_slot);
+
+  void set_site(site::SitePtr site) { site_ = std::move(site); }
+  void add(Instant now, const agreement::Decision& decision);
+  // Releases and skips what is due, and says when to call again.
+  Instant advance(Instant now, bool majority_reachable);
+
+  // First records are held for the slots from oldest_slot() up to but not including next_slot().
+  [[nodiscard]] Slot oldest_slot() const { return next_slot_ - std::ssize(firsts_); }
+  [[nodiscard]] Slot next_slot() const { return next_slot_; }
+  [[nodiscard]] const FirstRecord& first_record(Slot slot) const { return firsts_[slot - oldest_slot()]; }
+
+  // Corrections are numbered in the order of release, each after its slot's first record.
+  [[nodiscard]] std::uint64_t oldest_correction() const { return next_correction_ - corrections_.size(); }
+  [[nodiscard]] std::uint64_t next_correction() const { return next_correction_; }
+  [[nodiscard]] std::uint64_t first_correction_since(Instant time) const;
+  [[nodiscard]] const Publication& correction(std::uint64_t number) const {
+    return *corrections_[number - oldest_correction()].estimate;
+  }
+
+ private:
+  struct Waiting {
+    agreement::Decision decision;
+    Instant since;
+  };
+  struct Correction {
+    PublicationPtr estimate;
+    Instant released;
+  };
+
+  [[nodiscard]] PublicationPtr publish(const agreement::Decision& decision, wire::Mark mark) const;
+  [[nodiscard]] Instant skip_time() const;
+  void release_first(FirstRecord record);
+  void release_corrections(Instant now);
+
+  site::SitePtr site_;
+  Slot next_slot_;
+  std::uint64_t next_correction_ = 0;
+  std::map<std::pair<Slot, std::uint32_t>, Waiting> waiting_;
+  std::deque<FirstRecord> firsts_;
+  std::deque<Correction> corrections_;
+};
+
+}  // namespace meridian::gateway

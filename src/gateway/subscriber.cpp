@@ -1,0 +1,77 @@
+#include "gateway/subscriber.hpp"
+
+namespace meridian::gateway {
+namespace {
+
+constexpr std::size_t queued_bytes_max = 256 << 10;
+
+}  // namespace
+
+Subscriber::Subscriber(node::Host& host, node::Peer peer, std::string gateway_name, wire::Subscribe request,
+                       const site::Site& site, const Sequencer& sequence)
+    : host_(host),
+      peer_(peer),
+      gateway_name_(std::move(gateway_name)),
+      filter_(std::move(request.filter)),
+      next_slot_(request.from_slot > 0 ? request.from_slot : sequence.next_slot()),
+      next_correction_(sequence.next_correction()) {
+  if (filter_.every == 0) throw Error("`every` must be at least 1");
+  if (filter_.buses.size() + filter_.areas.size() > wire::Filter::entries_max) {
+    throw Error("a filter may list at most {} buses and areas", wire::Filter::entries_max);
+  }
+  model_ = site.model_at(sequence.next_slot());
+  selection_ = select_buses(filter_, *model_);
+  // A running subscription outlives the removal of one of its buses, also when it resumes elsewhere.
+  if (request.from_slot <= 0 && !selection_.unknown.empty()) throw Error("{}", selection_.unknown);
+  if (request.from_slot > 0) {
+    const Slot resumed = std::min(request.from_slot, sequence.next_slot());
+    next_correction_ = sequence.first_correction_since(site.settings.rate.time_of(resumed));
+  }
+  host_.send(peer_, wire::BusList{selection_.numbers});
+}
+
+bool Subscriber::send_first_records(const Sequencer& sequence, Bytes& scratch) {
+  for (; next_slot_ < sequence.next_slot(); ++next_slot_) {
+    if (!has_room()) return false;
+    if (next_slot_ < sequence.oldest_slot()) {
+      host_.send(peer_, wire::Skip{next_slot_, sequence.oldest_slot(), gateway_name_,
+                                   sent_any_ ? "the subscriber read too slowly"
+                                             : "it is older than what this gateway holds"});
+      next_slot_ = sequence.oldest_slot() - 1;
+    } else if (const auto& record = sequence.first_record(next_slot_); !wants(next_slot_)) {
+      continue;
+    } else if (record.estimate) {
+      send(*record.estimate, scratch);
+    } else {
+      host_.send(peer_, wire::Skip{next_slot_, next_slot_ + 1, gateway_name_, record.skip_reason});
+    }
+    sent_any_ = true;
+  }
+  return true;
+}
+
+bool Subscriber::send_corrections(const Sequencer& sequence, Bytes& scratch) {
+  for (; filter_.corrections && next_correction_ < sequence.next_correction(); ++next_correction_) {
+    if (!has_room()) return false;
+    if (next_correction_ < sequence.oldest_correction()) {
+      host_.send(peer_, wire::MissedCorrections{sequence.oldest_correction() - next_correction_});
+      next_correction_ = sequence.oldest_correction() - 1;
+    } else if (const Publication& estimate = sequence.correction(next_correction_); wants(estimate.slot())) {
+      send(estimate, scratch);
+    }
+  }
+  return true;
+}
+
+bool Subscriber::has_room() const { return host_.queued_bytes(peer_) < queued_bytes_max; }
+
+void Subscriber::send(const Publication& estimate, Bytes& scratch) {
+  if (model_ != estimate.model()) {
+    model_ = estimate.model();
+    const Selection before = std::exchange(selection_, select_buses(filter_, *model_));
+    if (selection_.numbers != before.numbers) host_.send(peer_, wire::BusList{selection_.numbers});
+  }
+  host_.send(peer_, estimate.message_for(filter_, selection_, scratch));
+}
+
+}  // namespace meridian::gateway
