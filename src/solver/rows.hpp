@@ -23,6 +23,8 @@ struct Term {
   Complex coefficient;
   BusIndex bus = 0;
   BranchIndex branch = -1;  // -1 if it depends on none: a voltage, or a bus's shunt.
+
+  [[nodiscard]] bool applies(FlagsView branch_open) const { return branch < 0 || branch_open[branch] == 0; }
 };
 
 // A model's measurement equations, each linear in the bus voltages. Every branch has its terms, in

@@ -57,6 +57,13 @@ struct Solution {
   std::vector<BusIndex> in_doubt;
 };
 
+enum class Want : std::uint8_t {
+  everything,
+  // Only `observable`, `used` and the voltages, in under half the time. They are neither refined nor checked
+  // for rounding trouble, so they serve as a first guess, such as for the size of each flow.
+  voltages_only,
+};
+
 // Weighted least squares on a fixed pattern. The same problem gives the same bits, whatever the team's size
 // and whatever was solved before. One caller at a time, but the const members may be called from many
 // threads.
@@ -68,7 +75,7 @@ class Solver {
   ~Solver();
 
   // The result, and what the members below say, last until the next call.
-  const Solution& solve(const Problem& problem);
+  const Solution& solve(const Problem& problem, Want want = Want::everything);
 
   // E[error_a · conj(error_b)], for buses that share a row of the subset or a covariance group.
   // Unobservable buses have finite entries, which cancel wherever only used rows are combined.

@@ -1,0 +1,183 @@
+#include "solver/factor.hpp"
+
+#include <ranges>
+
+#include "solver/kernels.hpp"
+#include "solver/schedule.hpp"
+
+namespace meridian::solver {
+namespace {
+
+template <int Rows = 0, class Work>
+void with_constant(int rows, const Work& work) {
+  if (rows == Rows) return work(std::integral_constant<int, Rows>{});
+  if constexpr (Rows < short_column_max) with_constant<Rows + 1>(rows, work);
+}
+
+constexpr int triangle(int rows) { return rows * (rows + 1) / 2; }
+
+Pair* scratch_for(const Pattern& pattern) {
+  thread_local std::vector<Pair> scratch;
+  scratch.resize(std::max(scratch.size(), kernels::scratch_size(pattern.block_rows_max)));
+  return scratch.data();
+}
+
+void clear_and_collect(Pair* values, int begin, int end, const Pattern::Ghosts& ghosts) {
+  std::fill(values + begin, values + end, Pair{});
+  for (const Pattern::Ghost link : ghosts.incoming) values[link.home] += values[link.ghost];
+}
+
+void refresh(Pair* values, const Pattern::Ghosts& ghosts) {
+  for (const Pattern::Ghost link : ghosts.own) values[link.ghost] = values[link.home];
+}
+
+}  // namespace
+
+Factor::Factor(Pattern pattern, VectorWidth width)
+    : pattern_(std::move(pattern)),
+      width_(width),
+      matrix_(pattern_.row_home.size()),
+      inverse_(pattern_.row_home.size()) {}
+
+void Factor::start_matrix(int task) {
+  const Pattern::Task& own = pattern_.tasks[task];
+  clear_and_collect(matrix_.data(), own.first_entry, own.entries_end, own.entry_ghosts);
+}
+
+void Factor::start_vector(int task, Pair* by_slot) const {
+  const Pattern::Task& own = pattern_.tasks[task];
+  clear_and_collect(by_slot, own.first_slot, own.slots_end, own.slot_ghosts);
+}
+
+void Factor::finish_matrix(int task) {
+  Pair* const scratch = scratch_for(pattern_);
+  with_vectors(width_, [&](auto width) {
+    Pair* const matrix = matrix_.data();
+    for (const Pattern::Run run : pattern_.tasks[task].runs) {
+      Pair* const first = matrix + pattern_.diagonal[run.first_column];
+      const Entry* const targets = pattern_.targets.data() + run.first_target;
+      if (run.dense) {
+        kernels::factor_dense<width>(matrix, first, run.columns, run.rows_below, targets, scratch);
+        continue;
+      }
+      with_constant(run.rows_below, [&](auto rows) {
+        for (int j = 0; j < run.columns; ++j) {
+          kernels::factor_short<rows>(matrix, first + j * (rows + 1), targets + j * triangle(rows));
+        }
+      });
+    }
+  });
+}
+
+void Factor::invert(int task) {
+  Pair* const scratch = scratch_for(pattern_);
+  with_vectors(width_, [&](auto width) {
+    Pair* const inverse = inverse_.data();
+    refresh(inverse, pattern_.tasks[task].entry_ghosts);
+    for (const Pattern::Run run : std::views::reverse(pattern_.tasks[task].runs)) {
+      const Pair* const first = matrix_.data() + pattern_.diagonal[run.first_column];
+      Pair* const result = inverse + pattern_.diagonal[run.first_column];
+      const Entry* const targets = pattern_.targets.data() + run.first_target;
+      if (run.dense) {
+        kernels::invert_dense<width>(inverse, result, first, run.columns, run.rows_below, targets, scratch);
+        continue;
+      }
+      with_constant(run.rows_below, [&](auto rows) {
+        for (int j = run.columns - 1; j >= 0; --j) {
+          const int start = j * (rows + 1);
+          kernels::invert_short<rows>(inverse, result + start, first + start, targets + j * triangle(rows));
+        }
+      });
+    }
+  });
+}
+
+void Factor::finish_vector(int task, Pair* by_slot) const {
+  with_vectors(width_, [&, by_slot](auto) {
+    for (const Pattern::Run run : pattern_.tasks[task].runs) {
+      const Pair* column = matrix_.data() + pattern_.diagonal[run.first_column];
+      const Slot* rows = pattern_.row_slot.data() + pattern_.diagonal[run.first_column];
+      const auto forward = [&](int j, auto length) {
+        kernels::forward_column(by_slot, run.first_column + j, column, rows, length);
+        column += length + 1;
+        rows += length + 1;
+      };
+      if (run.dense) {
+        for (int j = 0; j < run.columns; ++j) forward(j, run.rows_below + run.columns - 1 - j);
+        continue;
+      }
+      with_constant(run.rows_below, [&](auto length) {
+        for (int j = 0; j < run.columns; ++j) forward(j, length);
+      });
+    }
+  });
+}
+
+void Factor::substitute_back(int task, Pair* by_slot) const {
+  with_vectors(width_, [&, by_slot](auto) {
+    refresh(by_slot, pattern_.tasks[task].slot_ghosts);
+    for (const Pattern::Run run : std::views::reverse(pattern_.tasks[task].runs)) {
+      const Entry end = pattern_.diagonal[run.first_column + run.columns - 1] + run.rows_below + 1;
+      const Pair* column = matrix_.data() + end;
+      const Slot* rows = pattern_.row_slot.data() + end;
+      const auto backward = [&](int j, auto length) {
+        column -= length + 1;
+        rows -= length + 1;
+        kernels::backward_column(by_slot, run.first_column + j, column, rows, length);
+      };
+      if (run.dense) {
+        for (int j = run.columns - 1; j >= 0; --j) backward(j, run.rows_below + run.columns - 1 - j);
+        continue;
+      }
+      with_constant(run.rows_below, [&](auto length) {
+        for (int j = run.columns - 1; j >= 0; --j) backward(j, length);
+      });
+    }
+  });
+}
+
+// The block is Yᴴ·D⁻¹·Y, where Y is those columns of L⁻¹. They are zero but on the nodes' paths to the root.
+void Factor::inverse_block(std::span<const Node> nodes, std::span<Complex> block) const {
+  const auto count = static_cast<int>(nodes.size());
+  thread_local std::vector<int> place_of;  // By slot; -1 between calls.
+  place_of.resize(std::max(place_of.size(), pattern_.node_at.size()), -1);
+  std::vector<Slot> path;
+  for (const Node node : nodes) {
+    for (Slot slot = pattern_.slot_of[node]; place_of[slot] < 0;) {
+      place_of[slot] = 0;
+      path.push_back(slot);
+      if (pattern_.length[slot] > 0) slot = pattern_.row_home[pattern_.diagonal[slot] + 1];
+    }
+  }
+  std::ranges::sort(path);
+  for (int place = 0; place < std::ssize(path); ++place) place_of[path[place]] = place;
+
+  std::vector<Pair> solutions(path.size() * count);
+  std::vector<Pair> sums(block.size());
+  for (int a = 0; a < count; ++a) solutions[place_of[pattern_.slot_of[nodes[a]]] * count + a] = Pair{1, 0};
+  with_vectors(width_, [&](auto) {
+    for (const Slot slot : path) {
+      const Pair* const own = solutions.data() + place_of[slot] * count;
+      const Entry diagonal = pattern_.diagonal[slot];
+      for (Entry entry = diagonal + 1; entry <= diagonal + pattern_.length[slot]; ++entry) {
+        Pair* const later = solutions.data() + place_of[pattern_.row_home[entry]] * count;
+        const Pair multiplier = matrix_[entry];
+        for (int a = 0; a < count; ++a) later[a] -= product(multiplier, own[a]);
+      }
+      for (int a = 0; a < count; ++a) {
+        const Pair scaled = conjugate(own[a]) * matrix_[diagonal][0];
+        for (int b = 0; b <= a; ++b) sums[a * count + b] += product(scaled, own[b]);
+      }
+    }
+  });
+  for (int a = 0; a < count; ++a) {
+    for (int b = 0; b < a; ++b) {
+      block[a * count + b] = to_complex(sums[a * count + b]);
+      block[b * count + a] = std::conj(block[a * count + b]);
+    }
+    block[a * count + a] = sums[a * count + a][0];
+  }
+  for (const Slot slot : path) place_of[slot] = -1;
+}
+
+}  // namespace meridian::solver

@@ -1,0 +1,126 @@
+#include "solver/solver.hpp"
+
+#include <algorithm>
+
+#include "base/error.hpp"
+#include "solver/equations.hpp"
+#include "solver/observability.hpp"
+
+namespace meridian::solver {
+namespace {
+
+// Each attempt drops the rows at the buses that troubled the last. After this many, every row is dropped.
+constexpr int attempts_max = 4;
+
+// Past these a square or a weight could overflow and spoil the whole grid, so such a row counts as absent.
+constexpr double value_max_pu = 1e50;
+constexpr double variance_max = 1e100;
+constexpr double channel_variance_min = 1e-30;
+
+}  // namespace
+
+struct Solver::Parts {
+  RowsPtr rows;
+  std::vector<RowIndex> subset;
+  Observability observability;
+  NormalEquations equations;
+  Flags present;
+  Solution solution;
+
+  Parts(const RowsPtr& all_rows, const SolverOptions& options, Team& team)
+      : rows(all_rows), observability(all_rows), equations(all_rows, options, team), present(rows->size()) {
+    for (RowIndex row = 0; row < rows->size(); ++row) {
+      if (options.subset.empty() || options.subset[row] != 0) subset.push_back(row);
+    }
+    solution.voltages_pu.resize(rows->bus_count());
+    solution.variances.resize(rows->bus_count());
+    solution.residuals_pu.resize(rows->size());
+    solution.redundancies.resize(rows->size());
+  }
+
+  void find_present(const Problem& problem) {
+    const double* const variances = problem.variances.data();
+    const Complex* const values = problem.values_pu.data();
+    const RowIndex channel_count = rows->channel_count();
+    std::uint8_t* const flags = present.data();
+    for (const RowIndex row : subset) {
+      flags[row] = variances[row] < variance_max &&
+                   variances[row] >= (row < channel_count ? channel_variance_min : 0) &&
+                   std::abs(values[row].real()) + std::abs(values[row].imag()) < value_max_pu;
+    }
+  }
+
+  NormalEquations::Inputs observe(const Problem& problem) {
+    solution.observable = observability.analyse(present, problem.branch_open);
+    solution.used = observability.useful_rows();
+    return {problem, solution.used, observability.free_buses()};
+  }
+
+  void drop_rows_at(const std::vector<BusIndex>& buses, const Flags& branch_open) {
+    Flags troubled(rows->bus_count());
+    for (const BusIndex bus : buses) troubled[bus] = 1;
+    for (const RowIndex row : subset) {
+      for (const Term& term : rows->terms(row)) {
+        if (troubled[term.bus] != 0 && term.applies(branch_open)) present[row] = 0;
+      }
+    }
+  }
+};
+
+Solver::Solver(RowsPtr rows, const SolverOptions& options, Team& team) {
+  MERIDIAN_CHECK(options.subset.empty() || std::ssize(options.subset) == rows->size());
+  parts_ = std::make_unique<Parts>(std::move(rows), options, team);
+}
+
+Solver::~Solver() = default;
+
+const Solution& Solver::solve(const Problem& problem, Want want) {
+  Parts& parts = *parts_;
+  Solution& solution = parts.solution;
+  MERIDIAN_CHECK(std::ssize(problem.values_pu) == parts.rows->size() &&
+                 problem.variances.size() == problem.values_pu.size());
+  solution.in_doubt.clear();
+  parts.find_present(problem);
+  if (want == Want::voltages_only) {
+    parts.equations.solve_roughly(parts.observe(problem), solution.voltages_pu);
+    for (BusIndex bus = 0; bus < parts.rows->bus_count(); ++bus) {
+      if (solution.observable[bus] == 0) solution.voltages_pu[bus] = {no_value, no_value};
+    }
+    return solution;
+  }
+  std::vector<BusIndex> troubled = parts.equations.solve(parts.observe(problem), solution);
+  if (troubled.empty()) return solution;
+
+  const Flags observable = solution.observable;
+  for (int attempts = 1; !troubled.empty(); ++attempts) {
+    parts.drop_rows_at(troubled, problem.branch_open);
+    if (attempts == attempts_max) std::ranges::fill(parts.present, 0);
+    troubled = parts.equations.solve(parts.observe(problem), solution);
+  }
+  for (BusIndex bus = 0; bus < parts.rows->bus_count(); ++bus) {
+    if (observable[bus] != solution.observable[bus]) solution.in_doubt.push_back(bus);
+  }
+  solution.observable = observable;
+  return solution;
+}
+
+Complex Solver::covariance(BusIndex a, BusIndex b) const {
+  const Factor& factor = parts_->equations.factor();
+  const Slot row = factor.pattern().slot_of[a];
+  const Slot column = factor.pattern().slot_of[b];
+  const Entry entry = factor.pattern().find(std::max(row, column), std::min(row, column));
+  MERIDIAN_CHECK(entry >= 0);
+  return to_complex(row >= column ? factor.inverse()[entry] : conjugate(factor.inverse()[entry]));
+}
+
+void Solver::covariance_block(std::span<const BusIndex> buses, std::span<Complex> block) const {
+  MERIDIAN_CHECK(block.size() == buses.size() * buses.size());
+  parts_->equations.factor().inverse_block(buses, block);
+}
+
+void Solver::multiply_by_covariance(std::span<Complex> by_bus) const {
+  MERIDIAN_CHECK(std::ssize(by_bus) == parts_->rows->bus_count());
+  parts_->equations.multiply_by_inverse(by_bus);
+}
+
+}  // namespace meridian::solver

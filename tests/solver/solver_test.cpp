@@ -1,0 +1,260 @@
+#include "solver/solver.hpp"
+
+#include <cstring>
+
+#include "grid/case_file.hpp"
+#include "solver/cases.hpp"
+#include "solver/equations.hpp"
+#include "solver/observability.hpp"
+#include "solver/reference.hpp"
+#include "support/files.hpp"
+
+namespace meridian::solver::testing {
+namespace {
+
+struct Bench {
+  grid::Model model;
+  RowsPtr rows = std::make_shared<Rows>(model);
+  Team team{1};
+};
+
+Bench awkward(int buses, Dice& dice) {
+  return {with_random_stations(awkward_network(buses, dice), 0.45, dice)};
+}
+
+// Checks every voltage and residual, and every `stride`th variance and redundancy.
+void expect_as_reference(const grid::Model& model, Problem problem, const Solution& solution,
+                         int stride = 1) {
+  if (!solution.in_doubt.empty()) {
+    EXPECT_EQ(solution.observable,
+              Reference(model, problem.values_pu, problem.variances, problem.branch_open).observable());
+    for (std::size_t row = 0; row < solution.used.size(); ++row) {
+      if (solution.used[row] == 0) problem.variances[row] = absent;
+    }
+  }
+  const Reference reference(model, problem.values_pu, problem.variances, problem.branch_open);
+  Flags resolved = solution.observable;
+  for (const BusIndex bus : solution.in_doubt) resolved[bus] = 0;
+  ASSERT_EQ(resolved, reference.observable());
+
+  for (BusIndex bus = 0; bus < std::ssize(resolved); ++bus) {
+    if (resolved[bus] == 0) {
+      ASSERT_TRUE(std::isnan(solution.voltages_pu[bus].real()) && solution.variances[bus] == absent) << bus;
+      continue;
+    }
+    const double variance = solution.variances[bus];
+    ASSERT_LT(std::abs(solution.voltages_pu[bus] - reference.voltage(bus)), 1e-3 * std::sqrt(variance) + 1e-8)
+        << bus;
+    if (bus % stride != 0) continue;
+    ASSERT_NEAR(variance, reference.covariances_with(bus)[bus].real(), 3e-3 * variance + 1e-14) << bus;
+  }
+  for (RowIndex row = 0; row < std::ssize(solution.used); ++row) {
+    ASSERT_LT(std::abs(solution.residuals_pu[row] - reference.residual(row)),
+              1e-3 * std::sqrt(std::min(problem.variances[row], 1.0)) + 1e-7)
+        << row;
+    if (row % stride != 0 || problem.variances[row] == 0) continue;
+    ASSERT_NEAR(solution.redundancies[row], reference.redundancy(row), redundancy_min) << row;
+  }
+}
+
+template <class T>
+bool same_bits(const std::vector<T>& a, const std::vector<T>& b) {
+  return std::ranges::equal(std::as_bytes(std::span(a)), std::as_bytes(std::span(b)));
+}
+
+bool same_bits(const Solution& a, const Solution& b) {
+  return a.observable == b.observable && a.used == b.used && a.in_doubt == b.in_doubt &&
+         same_bits(a.voltages_pu, b.voltages_pu) && same_bits(a.variances, b.variances) &&
+         same_bits(a.residuals_pu, b.residuals_pu) && same_bits(a.redundancies, b.redundancies);
+}
+
+TEST(Solver, AgreesWithTheReferenceOnAwkwardGrids) {
+  int useful_though_unobservable = 0;
+  for (int seed = 0; seed < 120; ++seed) {
+    SCOPED_TRACE(seed);
+    Dice dice(seed);
+    Bench bench = awkward(1 + seed % 60, dice);
+    const bool exact = seed % 3 == 0;
+    Solver solver(bench.rows, {.exact_zero_injections = exact}, bench.team);
+    for (const double loss : {0.0, 0.2, 0.5}) {
+      const Problem problem =
+          random_problem(bench.model, *bench.rows, {loss, loss, 0.05, seed % 6 == 0 ? 0 : 0.02}, dice);
+      const Solution& solution = solver.solve(problem);
+      expect_as_reference(bench.model, problem, solution);
+      for (RowIndex row = 0; row < bench.rows->size(); ++row) {
+        if (solution.used[row] != 0 && solution.observable[bench.rows->bus_of(row)] == 0)
+          ++useful_though_unobservable;
+      }
+    }
+  }
+  EXPECT_GT(useful_though_unobservable, 50);
+}
+
+TEST(Solver, AgreesWithTheReferenceAcrossTasksAndDenseBlocks) {
+  Dice dice(1);
+  Bench bench = awkward(900, dice);
+  for (const double model_error : {0.0, 0.02}) {
+    Solver solver(bench.rows, {.exact_zero_injections = model_error == 0}, bench.team);
+    for (const double loss : {0.0, 0.5}) {
+      const Problem problem = random_problem(bench.model, *bench.rows, {loss, 0.05, 0.02, model_error}, dice);
+      expect_as_reference(bench.model, problem, solver.solve(problem), 17);
+    }
+  }
+}
+
+class PublicGrid : public ::testing::TestWithParam<const char*> {};
+
+TEST_P(PublicGrid, AgreesWithTheReferenceWithUpToHalfTheStationsAbsent) {
+  SKIP_WITHOUT_OUTSIDE_DATA();
+  Dice dice(2);
+  Bench bench{with_random_stations(grid::read_case(meridian::testing::outside_data() / "grids" / GetParam()),
+                                   0.6, dice)};
+  for (const double model_error : {0.0, 0.02}) {
+    Solver solver(bench.rows, {.exact_zero_injections = model_error == 0}, bench.team);
+    for (const double loss : {0.05, 0.5}) {
+      SCOPED_TRACE(::testing::Message() << "model error " << model_error << ", loss " << loss);
+      const Problem problem = random_problem(bench.model, *bench.rows, {loss, 0, 0.001, model_error}, dice);
+      const Solution& solution = solver.solve(problem);
+      EXPECT_LT(solution.in_doubt.size(), solution.observable.size() / 100);
+      expect_as_reference(bench.model, problem, solution, 1499);
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Solver, PublicGrid, ::testing::Values("case_ACTIVSg10k.m", "case9241pegase.m"));
+
+TEST(Solver, GivesCovariancesOnAndOffThePattern) {
+  Dice dice(3);
+  Bench bench{with_random_stations(awkward_network(500, dice), 1, dice)};
+  const std::vector<BusIndex> group{3, 499, 250, 77};
+  for (const bool exact : {false, true}) {
+    Solver plain(bench.rows, {.exact_zero_injections = exact}, bench.team);
+    Solver grouped(bench.rows, {.exact_zero_injections = exact, .covariance_groups = {group}}, bench.team);
+    const Problem problem = random_problem(bench.model, *bench.rows, {}, dice);
+    plain.solve(problem);
+    grouped.solve(problem);
+    const Reference reference(bench.model, problem.values_pu, problem.variances, problem.branch_open);
+    std::vector<Complex> block(group.size() * group.size());
+    plain.covariance_block(group, block);
+    for (std::size_t b = 0; b < group.size(); ++b) {
+      const std::vector<Complex> expected = reference.covariances_with(group[b]);
+      const double tolerance = 1e-8 * expected[group[b]].real();
+      std::vector<Complex> column(expected.size());
+      column[group[b]] = 1;
+      plain.multiply_by_covariance(column);
+      for (std::size_t bus = 0; bus < column.size(); ++bus)
+        ASSERT_LT(std::abs(column[bus] - expected[bus]), tolerance);
+      for (std::size_t a = 0; a < group.size(); ++a) {
+        EXPECT_LT(std::abs(block[a * group.size() + b] - expected[group[a]]), tolerance);
+        EXPECT_LT(std::abs(grouped.covariance(group[a], group[b]) - expected[group[a]]), tolerance);
+      }
+    }
+  }
+}
+
+TEST(Solver, ASubsetNeverReadsTheOtherRows) {
+  Dice dice(4);
+  Bench bench = awkward(200, dice);
+  SolverOptions options{.subset = Flags(bench.rows->size(), 1)};
+  Problem problem = random_problem(bench.model, *bench.rows, {}, dice);
+  Problem restricted = problem;
+  for (RowIndex row = 0; row < bench.rows->channel_count(); ++row) {
+    if (bench.model.channels[row].station % 2 == 0) continue;
+    options.subset[row] = 0;
+    restricted.variances[row] = absent;
+    problem.values_pu[row] = 1e9;
+  }
+  Solver solver(bench.rows, options, bench.team);
+  const Solution first = solver.solve(problem);
+  expect_as_reference(bench.model, restricted, first);
+  EXPECT_TRUE(same_bits(first, solver.solve(restricted)));
+}
+
+TEST(Solver, GivesTheSameBitsWhateverTheThreadsAndHistory) {
+  Dice dice(5);
+  Bench bench = awkward(1500, dice);
+  const Problem problem = random_problem(bench.model, *bench.rows, {0.1, 0.02, 0.02}, dice);
+  const Solution expected = Solver(bench.rows, {}, bench.team).solve(problem);
+  for (const int threads : {2, 5}) {
+    Team team(threads);
+    Solver solver(bench.rows, {}, team);
+    for (int round = 0; round < 5; ++round) {
+      solver.solve(random_problem(bench.model, *bench.rows, {0.3, 0, 0.1}, dice));
+      ASSERT_TRUE(same_bits(expected, solver.solve(problem)));
+    }
+  }
+}
+
+TEST(Solver, GivesTheSameBitsWithEveryVectorWidth) {
+  Dice dice(6);
+  Bench bench{with_random_stations(awkward_network(800, dice), 0.9, dice)};
+  const Problem problem = random_problem(bench.model, *bench.rows, {}, dice);
+  const Solution expected = Solver(bench.rows, {}, bench.team).solve(problem);
+  ASSERT_TRUE(expected.in_doubt.empty());
+  Flags present(bench.rows->size(), 1);
+  Observability observability(bench.rows);
+  observability.analyse(present, problem.branch_open);
+  for (const VectorWidth width : {VectorWidth::one, VectorWidth::two, VectorWidth::four}) {
+    if (width > widest_vectors()) continue;
+    Solution solution = expected;
+    std::ranges::fill(solution.variances, 0);
+    NormalEquations(bench.rows, {}, bench.team, width)
+        .solve({problem, expected.used, observability.free_buses()}, solution);
+    EXPECT_TRUE(same_bits(expected, solution)) << static_cast<int>(width);
+  }
+}
+
+TEST(Solver, VoltagesOnlyComeCloseToTheFullAnswer) {
+  Dice dice(7);
+  Bench bench = awkward(300, dice);
+  const Problem problem = random_problem(bench.model, *bench.rows, {0.2}, dice);
+  Solver solver(bench.rows, {}, bench.team);
+  const Solution rough = solver.solve(problem, Want::voltages_only);
+  const Solution& full = solver.solve(problem);
+  for (BusIndex bus = 0; bus < bench.rows->bus_count(); ++bus) {
+    ASSERT_EQ(std::isnan(rough.voltages_pu[bus].real()), full.observable[bus] == 0);
+    ASSERT_FALSE(std::abs(rough.voltages_pu[bus] - full.voltages_pu[bus]) >
+                 0.01 * std::sqrt(full.variances[bus]));
+  }
+}
+
+TEST(Solver, TakesValuesThatAreNotNumbersAsAbsent) {
+  Dice dice(8);
+  Bench bench = awkward(100, dice);
+  Problem problem = random_problem(bench.model, *bench.rows, {}, dice);
+  Problem cleaned = problem;
+  problem.values_pu[0] = {1, no_value};
+  problem.values_pu[1] = 1e300;
+  problem.variances[2] = no_value;
+  problem.variances[3] = 0;
+  std::fill_n(cleaned.variances.begin(), 4, absent);
+  Solver solver(bench.rows, {}, bench.team);
+  const Solution expected = solver.solve(cleaned);
+  EXPECT_TRUE(same_bits(expected, solver.solve(problem)));
+}
+
+// Buses 1 and 2 are tied by a tiny impedance, and to bus 0 by a huge one.
+TEST(Solver, NamesTheBusesThatRoundingHidesAndSolvesTheRest) {
+  grid::Model model;
+  model.network.buses.resize(4);
+  model.network.branches = {{.from = 0, .to = 1, .impedance_pu = {0, 1e3}},
+                            {.from = 1, .to = 2, .impedance_pu = {0, 1e-6}},
+                            {.from = 0, .to = 3, .impedance_pu = {0, 0.1}}};
+  model.channels = {{.bus = 0},
+                    {.kind = grid::ChannelKind::current, .bus = 0, .branch = 0},
+                    {.kind = grid::ChannelKind::current, .bus = 1, .branch = 1},
+                    {.kind = grid::ChannelKind::current, .bus = 0, .branch = 2}};
+  Bench bench{model};
+  Problem problem(*bench.rows);
+  problem.values_pu = {1, 0, 0, 1};
+  problem.variances.assign(4, 1e-6);
+  Solver solver(bench.rows, {}, bench.team);
+  const Solution& solution = solver.solve(problem);
+  EXPECT_EQ(solution.observable, Flags(4, 1));
+  EXPECT_EQ(solution.in_doubt, (std::vector<BusIndex>{1, 2}));
+  EXPECT_TRUE(std::isnan(solution.voltages_pu[1].real()));
+  EXPECT_LT(std::abs(solution.voltages_pu[3] - Complex{1, -0.1}), 1e-12);
+}
+
+}  // namespace
+}  // namespace meridian::solver::testing

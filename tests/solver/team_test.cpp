@@ -1,0 +1,54 @@
+#include "solver/team.hpp"
+
+#include <gtest/gtest.h>
+
+#include <atomic>
+#include <thread>
+#include <vector>
+
+namespace meridian::solver {
+namespace {
+
+TEST(Team, RunsEveryTaskOnceHoweverTheyNest) {
+  for (const int threads : {1, 2, 24}) {
+    Team team(threads);
+    for (int round = 0; round < 200; ++round) {
+      const int outer = round % 30;
+      std::vector<int> calls(outer * 10);
+      team.run(outer, [&](int task) {
+        team.run_ranges(10, 3, [&](int begin, int end) {
+          for (int index = begin; index < end; ++index) ++calls[task * 10 + index];
+        });
+      });
+      ASSERT_EQ(calls, std::vector<int>(calls.size(), 1));
+    }
+  }
+}
+
+// No task can finish until all have started, and the caller then outwaits its spinning.
+TEST(Team, WakesItsHelpersAndItsCaller) {
+  Team team(4);
+  const std::thread::id caller = std::this_thread::get_id();
+  for (int round = 0; round < 5; ++round) {
+    std::this_thread::sleep_for(std::chrono::milliseconds{2});
+    std::atomic<int> started = 0;
+    std::atomic<int> finished = 0;
+    team.run(4, [&](int) {
+      for (++started; started < 4;) std::this_thread::yield();
+      if (std::this_thread::get_id() != caller) std::this_thread::sleep_for(std::chrono::milliseconds{2});
+      ++finished;
+    });
+    EXPECT_EQ(finished, 4);
+  }
+}
+
+TEST(Team, UsesNoProcessorTimeWhileIdle) {
+  Team team(4);
+  team.run(100, [](int) {});
+  const std::clock_t before = std::clock();
+  std::this_thread::sleep_for(std::chrono::milliseconds{200});
+  EXPECT_LT(std::clock() - before, CLOCKS_PER_SEC / 10);
+}
+
+}  // namespace
+}  // namespace meridian::solver
