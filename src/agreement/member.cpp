@@ -108,7 +108,7 @@ void Member::note_turn(bool won) {
 }
 
 bool Member::recovering_or_fit() const {
-  return peers_.hears_majority() && watch_.steady() >= benched_until_ &&
+  return able_to_solve_ && peers_.hears_majority() && watch_.steady() >= benched_until_ &&
          watch_.since(well_fed_at_) <= hunger_max;
 }
 

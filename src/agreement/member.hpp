@@ -24,6 +24,7 @@ class Member {
   void on_wake();
 
   void set_concentrators_heard(int count) { concentrators_ = count; }
+  void set_able_to_solve(bool able) { able_to_solve_ = able; }
   // For each first version that we were to propose: whether ours was the value decided.
   void note_turn(bool won);
   void announce_saved(Key key) { saved_.push_back(key); }
@@ -33,6 +34,7 @@ class Member {
   void wake_by(Instant time) const { watch_.wake_at(watch_.steady() + (time - now())); }
 
   [[nodiscard]] Voter& voter() { return voter_; }
+  [[nodiscard]] const Voter& voter() const { return voter_; }
   [[nodiscard]] const Peers& peers() const { return peers_; }
   [[nodiscard]] const Fence& fence() const { return fence_; }
   [[nodiscard]] const Seats& seats() const { return seats_; }
@@ -62,6 +64,7 @@ class Member {
   std::vector<Outcome> decided_;  // For the next heartbeat.
   std::vector<Key> saved_;
 
+  bool able_to_solve_ = false;
   int concentrators_ = 0;
   Duration well_fed_at_{};  // It last heard as many concentrators as most.
   Duration troubled_at_{};

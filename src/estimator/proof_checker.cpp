@@ -1,0 +1,63 @@
+#include "estimator/proof_checker.hpp"
+
+namespace meridian::estimator {
+namespace {
+
+constexpr std::size_t job_frames_min = 8;
+constexpr std::size_t job_frames_max = 32;
+// Seconds of honest traffic at the largest size.
+constexpr std::size_t queued_bytes_max = 32 << 20;
+
+}  // namespace
+
+Unproven::Unproven(grid::StationIndex station_index, DecoderPtr its_decoder, const wire::FrameRecord& its_record,
+                   std::uint64_t its_fingerprint, NodeId concentrator)
+    : slot(its_record.slot),
+      station(station_index),
+      decoder(std::move(its_decoder)),
+      fingerprint(its_fingerprint),
+      via(concentrator) {
+  encoded.reserve(sizeof its_record + its_record.frame.size() + its_record.proof.size());
+  wire::append(encoded, its_record);
+}
+
+wire::FrameRecord Unproven::record() const {
+  Reader reader(encoded);
+  return wire::read_frame_record(reader);
+}
+
+bool ProofChecker::add(Unproven frame) {
+  if (queued_bytes_ + frame.encoded.size() > queued_bytes_max) return false;
+  queued_bytes_ += frame.encoded.size();
+  queue_.push_back(std::move(frame));
+  return true;
+}
+
+void ProofChecker::dispatch(bool hurry) {
+  hurried_ = (hurried_ || hurry) && !queue_.empty();
+  while (jobs_ < threads_ && queue_.size() >= (hurried_ ? 1 : job_frames_min)) {
+    const std::size_t share = queue_.size() / (threads_ - jobs_);
+    const std::size_t size =
+        std::min(queue_.size(), std::clamp(share, hurried_ ? 2 : job_frames_min, job_frames_max));
+    auto frames = std::make_shared<std::vector<Unproven>>();
+    frames->reserve(size);
+    for (; frames->size() < size; queue_.pop_front()) {
+      queued_bytes_ -= queue_.front().encoded.size();
+      frames->push_back(std::move(queue_.front()));
+    }
+    ++jobs_;
+    worker_.submit(
+        [frames, verifier = verifier_] {
+          for (Unproven& frame : *frames) {
+            frame.refusal = verifier->verify(frame.decoder->configuration(), frame.record());
+          }
+        },
+        [this, frames](Instant now) {
+          --jobs_;
+          dispatch(false);
+          on_checked_(now, *frames);
+        });
+  }
+}
+
+}  // namespace meridian::estimator

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <array>
+
+#include "frames/decoder.hpp"
+
+namespace meridian::estimator {
+
+// Tells frames apart without keeping them. The hash is keyed, so a forger can't aim at a genuine frame's.
+class Fingerprinter {
+ public:
+  Fingerprinter(std::uint64_t secret_a, std::uint64_t secret_b) : key_{secret_a, secret_b} {}
+
+  [[nodiscard]] std::uint64_t of(const frames::StationConfiguration& configuration,
+                                 const wire::FrameRecord& record) const;
+
+ private:
+  std::array<std::uint64_t, 2> key_;
+};
+
+struct StationFrequency {
+  float hz = no_value;
+  float hz_per_s = no_value;
+};
+
+// Everything that one estimate is made from.
+struct SlotInput {
+  grid::ModelPtr model;
+  estimation::Readings readings;
+  std::vector<StationFrequency> frequencies;  // By station.
+};
+
+// Turns the frames of one slot into Readings, as they come. Frames are decoded at once and not kept, so its
+// size depends on the model alone, whatever a concentrator sends.
+class SlotReadings {
+ public:
+  SlotReadings(grid::ModelPtr model, Slot slot, SlotRate rate);
+
+  // The decoder must be for this model. The caller has verified a signed station's frame; the first such
+  // frame stands. An unsigned station's differing frames become rivals. `via` is 0 if paths don't count.
+  void add(grid::StationIndex station, const frames::Decoder& decoder, const wire::FrameRecord& record,
+           std::uint64_t fingerprint, NodeId via);
+  // Says why a station has no frame. Ignored if it has one, and overridden by one that comes later.
+  void explain_absence(grid::StationIndex station, estimation::Reason reason);
+
+  [[nodiscard]] bool has_frame(grid::StationIndex station) const { return copies_[station].present; }
+  [[nodiscard]] bool has_usable_frame(grid::StationIndex station) const {
+    return !input_->readings.stations[station].unusable;
+  }
+  // Nothing if the station has a frame.
+  [[nodiscard]] std::optional<estimation::Reason> absence_of(grid::StationIndex station) const {
+    return has_frame(station) ? std::nullopt : input_->readings.stations[station].unusable;
+  }
+  [[nodiscard]] bool is_due(grid::StationIndex station) const;
+  [[nodiscard]] int stations_absent() const { return stations_absent_; }  // Of those that are due.
+  [[nodiscard]] int stations_due() const { return stations_due_; }
+  // Grows with every frame that could change the estimate's values or verdicts.
+  [[nodiscard]] int revision() const { return revision_; }
+  [[nodiscard]] const grid::Model& model() const { return *input_->model; }
+  [[nodiscard]] const grid::ModelPtr& model_ptr() const { return input_->model; }
+
+  // Never changes afterwards, so any thread may read it. Costs a copy only if more frames follow.
+  std::shared_ptr<const SlotInput> snapshot();
+
+ private:
+  struct Copies {
+    std::uint64_t fingerprint = 0;
+    std::int32_t last_rival = -1;
+    bool present = false;
+  };
+  struct Rival {  // In step with Readings::rivals.
+    std::uint64_t fingerprint;
+    std::int32_t previous;
+  };
+
+  SlotInput& writable();
+  void decode_as_main(grid::StationIndex station, const frames::Decoder& decoder,
+                      const wire::FrameRecord& record, NodeId via);
+  void add_rival(grid::StationIndex station, const frames::Decoder& decoder, const wire::FrameRecord& record,
+                 std::uint64_t fingerprint, NodeId via);
+
+  Slot slot_;
+  SlotRate rate_;
+  std::shared_ptr<SlotInput> input_;
+  bool shared_ = false;
+  std::vector<Copies> copies_;  // By station.
+  std::vector<Rival> rivals_;
+  int stations_due_ = 0;
+  int stations_absent_ = 0;
+  int revision_ = 0;
+};
+
+}  // namespace meridian::estimator

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+
+#include "agreement/messages.hpp"
+#include "estimation/state_estimator.hpp"
+#include "estimator/slot_readings.hpp"
+#include "node/node.hpp"
+
+namespace meridian::estimator {
+
+// One solve at a time on a worker of its own, with a StateEstimator for each model in use.
+class SolverLane {
+ public:
+  using OnSolved = std::function<void(Instant now, agreement::Key, const agreement::Value&)>;
+
+  // `builder` analyses models ahead of need. `author` is this replica's name.
+  SolverLane(node::Worker& worker, node::Worker& builder, std::string author,
+             estimation::EstimatorOptions options, OnSolved on_solved);
+
+  // Keeps StateEstimators for exactly these models, and starts building those that it lacks.
+  void keep_models(const std::vector<grid::ModelPtr>& models);
+  void drop_models_except(const std::vector<grid::ModelPtr>& models);
+
+  [[nodiscard]] bool is_ready_for(const grid::Model& model) const;
+  [[nodiscard]] bool busy() const { return busy_; }
+  // Builds the StateEstimator first if it isn't ready. The lane must not be busy.
+  void solve(agreement::Key key, std::shared_ptr<const SlotInput> input);
+
+ private:
+  using EnginePtr = std::shared_ptr<estimation::StateEstimator>;
+
+  node::Worker& worker_;
+  node::Worker& builder_;
+  std::string author_;
+  estimation::EstimatorOptions options_;
+  OnSolved on_solved_;
+  std::map<Digest, EnginePtr> engines_;  // Null while being built.
+  bool busy_ = false;
+};
+
+}  // namespace meridian::estimator
