@@ -26,6 +26,17 @@ struct PlacementOptions {
 // breaker bits fit 16 bytes. The model has no concentrators, and is not yet sealed.
 Model place_stations(Network network, const PlacementOptions& options = {});
 
+// How much anchoring each bus is worth: steeply more at higher voltages, so that the backbone comes first.
+std::vector<double> backbone_worth(const Network& network);
+
+// The first `count` stations to sign: those in `first`, then each time the one that anchors the most worth.
+// Seeing a bus that just one signed station sees counts for something too, since two can check each other.
+std::vector<StationIndex> signing_order(const Model& model, const std::vector<double>& worth,
+                                        std::size_t count, std::vector<StationIndex> first = {});
+
+// A station at each group of buses, in order, with the channels that place_stations gives it.
+Model equip_stations(Network network, const std::vector<std::vector<BusIndex>>& groups);
+
 // Completes each station's list of concentrators, keeping what it already has: its region's first, then
 // its second path, then two spares, as far as `concentrators` has enough. Regions are geographic (by
 // the network's shape where it has no coordinates) and somewhat uneven, and one region's second paths

@@ -1,0 +1,56 @@
+#include <algorithm>
+#include <numeric>
+
+#include "grid/geography.hpp"
+#include "grid/placement.hpp"
+
+namespace meridian::grid {
+namespace {
+
+constexpr std::size_t spares = 2;
+// A region's second paths go to this many others, so that a concentrator which lies disagrees with several.
+constexpr std::size_t partners = 6;
+
+std::vector<MapPoint> station_positions(const Model& model) {
+  const std::vector<MapPoint> buses = map_positions(model.network);
+  std::vector<MapPoint> stations(model.stations.size(), buses.front());
+  for (const Channel& channel : model.channels) stations[channel.station] = buses[channel.bus];
+  return stations;
+}
+
+}  // namespace
+
+void assign_concentrators(Model& model, const std::vector<std::string>& concentrators, std::uint64_t seed) {
+  if (concentrators.empty()) throw Error("there is no concentrator to assign stations to");
+  std::mt19937_64 random(seed);
+  const std::size_t count = concentrators.size();
+  const std::vector<int> regions = split_into_regions(station_positions(model), uneven_shares(count, random));
+
+  // Regions with near numbers lie near each other. Taking partners at +1, -1, +2, -2 and so on gives every
+  // concentrator as many as it is partner to, which keeps the load even.
+  const std::size_t partner_count = std::min(partners, count - 1);
+  const auto partner_of = [count](std::size_t home, std::size_t turn) {
+    const std::size_t distance = turn / 2 + 1;
+    return (home + (turn % 2 == 0 ? distance : count - distance)) % count;
+  };
+  std::vector<std::size_t> turns(count);
+  for (std::size_t index = 0; index < model.stations.size(); ++index) {
+    Station& station = model.stations[index];
+    std::vector<std::string>& list = station.concentrators;
+    for (const std::string& name : list) {
+      if (std::ranges::count(concentrators, name) == 0) {
+        throw Error("station {} lists the concentrator \"{}\", which this site doesn't have", station.id,
+                    name);
+      }
+    }
+    if (list.empty()) list.push_back(concentrators[regions[index]]);
+    const std::size_t home = std::ranges::find(concentrators, list.front()) - concentrators.begin();
+    const std::size_t first_turn = turns[home]++;
+    for (std::size_t i = 0; i < partner_count && list.size() < station.paths + spares; ++i) {
+      const std::string& name = concentrators[partner_of(home, (first_turn + i) % partner_count)];
+      if (std::ranges::count(list, name) == 0) list.push_back(name);
+    }
+  }
+}
+
+}  // namespace meridian::grid

@@ -1,0 +1,123 @@
+#include "grid/synthetic/operating_point.hpp"
+
+#include <algorithm>
+#include <map>
+
+#include "grid/power_flow.hpp"
+#include "grid/topology.hpp"
+
+namespace meridian::grid {
+namespace {
+
+constexpr double scheduled_voltage_pu = 1.025;
+constexpr double voltage_band_pu = 0.035;
+constexpr double loading_max = 0.8;
+constexpr double angle_across_max_rad = to_radians(12);
+constexpr int rounds_max = 12;
+
+// Where a shunt may go, a stand-in generator without real power first holds the voltage. Its reactive
+// output then gives the shunt's size, and swapping one for the other leaves the solution as it is.
+class Planner {
+ public:
+  explicit Planner(Network& network) : network_(network), supported_(network.buses.size()) {}
+
+  bool run() {
+    for (Generator& generator : network_.generators) generator.voltage_setpoint_pu = scheduled_voltage_pu;
+    // With support at every substation even a weak network has a solution, which shows the overloads.
+    support_every(1);
+    for (int round = 0; round < rounds_max; ++round) {
+      if (!solve()) return false;
+      if (!reinforce()) break;
+    }
+    for (int spacing = 64; spacing > 0; spacing /= 2) {
+      support_every(spacing);
+      int round = 0;
+      while (solve()) {
+        if (++round == rounds_max || !support_strays()) return settle();
+      }
+    }
+    return false;
+  }
+
+ private:
+  void support_every(int spacing) {
+    for (std::size_t bus = 0; bus < supported_.size(); ++bus) {
+      const std::int32_t substation = network_.buses[bus].substation;
+      supported_[bus] =
+          substation % spacing == 0 && (bus == 0 || network_.buses[bus - 1].substation != substation);
+    }
+  }
+
+  bool solve() {
+    Network trial = network_;
+    for (BusIndex bus = 0; bus < std::ssize(trial.buses); ++bus) {
+      if (!supported_[bus]) continue;
+      trial.buses[bus].type = BusType::generator;
+      trial.generators.push_back({.bus = bus, .voltage_setpoint_pu = scheduled_voltage_pu});
+    }
+    PowerFlowResult result = flow_.solve(trial, voltages_);
+    if (result.converged) voltages_ = std::move(result.voltages_pu);
+    return result.converged;
+  }
+
+  bool reinforce() {
+    const std::size_t before = network_.branches.size();
+    std::map<std::pair<BusIndex, BusIndex>, int> doubled;
+    for (std::size_t index = 0; index < before; ++index) {
+      const Branch branch = network_.branches[index];
+      const Complex power = voltages_[branch.from] * std::conj(current_into(branch, End::from, voltages_));
+      const bool overloaded = branch.rating_mva > 0 &&
+                              std::abs(power.real()) * network_.base_mva > loading_max * branch.rating_mva;
+      const bool strained =
+          std::abs(std::arg(voltages_[branch.from] / voltages_[branch.to])) > angle_across_max_rad;
+      if ((overloaded || strained) && ++doubled[{branch.from, branch.to}] == 1)
+        network_.branches.push_back(branch);
+    }
+    return network_.branches.size() > before;
+  }
+
+  // Supports each transmission bus that is out of band and further out than its neighbours.
+  bool support_strays() {
+    const Topology topology(network_);
+    const auto stray = [&](BusIndex bus) {
+      return network_.buses[bus].base_kv < 100 ? 0
+                                               : std::abs(std::abs(voltages_[bus]) - scheduled_voltage_pu);
+    };
+    bool added = false;
+    for (BusIndex bus = 0; bus < std::ssize(supported_); ++bus) {
+      const auto further_out = [&](const BranchEnd& end) { return stray(end.far_bus) > stray(bus); };
+      if (stray(bus) <= voltage_band_pu || std::ranges::any_of(topology.ends_at(bus), further_out)) continue;
+      supported_[bus] = true;
+      added = true;
+    }
+    return added;
+  }
+
+  bool settle() {
+    std::vector<Complex> injections = injections_at(network_, voltages_);
+    for (std::size_t bus = 0; bus < supported_.size(); ++bus) {
+      if (!supported_[bus]) continue;
+      const double reactive = (injections[bus] + network_.buses[bus].load_pu).imag();
+      network_.buses[bus].shunt_pu = {0, reactive / std::norm(voltages_[bus])};
+    }
+    const PowerFlowResult result = flow_.solve(network_, voltages_);
+    injections = injections_at(network_, result.voltages_pu);
+    for (std::size_t bus = 0; bus < supported_.size(); ++bus)
+      network_.buses[bus].voltage_pu = result.voltages_pu[bus];
+    for (Generator& generator : network_.generators) {
+      if (generator.in_service) generator.power_pu = injections[generator.bus];  // Each has a bus of its own.
+    }
+    return result.converged;
+  }
+
+  Network& network_;
+  std::vector<bool> supported_;
+  std::vector<Complex> voltages_;
+  PowerFlow flow_;
+};
+
+}  // namespace
+
+bool find_operating_point(Network& network) { return Planner(network).run(); }
+
+}  // namespace meridian::grid
