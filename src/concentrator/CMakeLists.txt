@@ -1,0 +1,1 @@
+meridian_library(concentrator meridian_archive meridian_frames meridian_node PkgConfig::sodium)

@@ -1,0 +1,255 @@
+#include "concentrator/concentrator.hpp"
+
+#include <nlohmann/json.hpp>
+
+#include "concentrator/intake.hpp"
+#include "concentrator/watermark.hpp"
+
+namespace meridian::concentrator {
+namespace {
+
+using wire::ConcentratorState;
+
+// Stations get their receipts in turns, so that sending them never holds up live frames for long.
+constexpr std::size_t receipt_phases = 5;
+constexpr Duration tick_interval = wire::link_receipt_interval / receipt_phases;
+
+// Resent frames for each receipt interval: 10,000 a second for all stations, and 2,000 for one.
+constexpr int resend_budget = 500;
+constexpr int resend_credit_max = 100;
+constexpr int resend_credit_idle = 8;
+constexpr std::size_t resend_backlog_max = 4 << 20;
+
+class Concentrator final : public node::Node {
+ public:
+  Concentrator(node::Host& host, site::SitePtr site)
+      : host_(host),
+        site_(std::move(site)),
+        feed_(host, rate()),
+        intake_(host, site_, feed_, [this](StationId id) { return find(id); }),
+        watermark_(stations_, rate(), site_->settings.wait),
+        stations_heard_(host.metric(node::MetricType::gauge, "meridian_concentrator_stations",
+                                    "Stations that stream to this concentrator")),
+        backlog_bytes_(host.metric(node::MetricType::gauge, "meridian_concentrator_backlog_bytes",
+                                   "Frames on their way to the stores")) {}
+
+  void on_start(Instant now) override {
+    read_roster();
+    on_wake(now);
+  }
+
+  void on_link_up(Instant now, node::Peer peer) override {
+    if (peer.role == Role::estimator) feed_.on_link_up(peer.id);
+    if (peer.role == Role::station) on_link_down(now, peer);
+    intake_.replicator().on_link_up(now, peer);
+  }
+
+  void on_link_down(Instant now, node::Peer peer) override {
+    if (peer.role == Role::estimator) feed_.on_link_down(peer.id);
+    if (Station* station = peer.role == Role::station ? find(peer.id) : nullptr;
+        station != nullptr && station->link) {
+      station->link.reset();
+      station->note_gone();
+    }
+    intake_.replicator().on_link_down(now, peer);
+  }
+
+  void on_message(Instant now, node::Peer from, ByteView message) override {
+    if (from.role == Role::station) {
+      on_station_message(now, from.id, message);
+    } else if (from.role == Role::estimator && kind_of(message) == wire::FeedWanted::kind) {
+      feed_.on_wanted(now, from.id, decode<wire::FeedWanted>(message));
+    } else if (from.role == Role::store) {
+      intake_.replicator().on_message(now, from, message);
+    }
+  }
+
+  void on_wake(Instant now) override {
+    // Only here, after the sockets have been read: frames that waited in them still count as on time.
+    complete_through_ = watermark_.advance(now);
+    feed_.send_due(now, complete_through_);
+    intake_.replicator().on_wake(now);
+    if (now >= next_tick_ || now < next_tick_ - tick_interval) tick(now);
+    host_.wake_by(std::min(next_tick_, watermark_.next_time(now)));
+  }
+
+  void on_site(Instant now, site::SitePtr site) override {
+    site_ = std::move(site);
+    intake_.on_site(now, site_);
+    read_roster();
+  }
+
+  [[nodiscard]] nlohmann::json status(Instant now) const override {
+    constexpr std::array states{"working", "not saving", "not forwarding", "draining"};
+    const Slot current = rate().at_or_before(now);
+    nlohmann::json troubles = nlohmann::json::array();
+    int awaited = 0;
+    for (const auto& station : stations_) {
+      const wire::FeedStation described = station->describe(current);
+      awaited += described.awaited ? 1 : 0;
+      if (described.trouble != estimation::Reason::no_frame) {
+        troubles.push_back({{"station", station->id}, {"reason", to_string(described.trouble)}});
+      }
+    }
+    return {{"ready", reaches_estimators() && intake_.replicator().can_save()},
+            {"state", states.at(static_cast<std::size_t>(state()))},
+            {"stations", static_cast<int>(stations_heard_)},
+            {"stations_on_time", awaited},
+            {"troubled_stations", troubles},
+            {"estimators", feed_.replicas_reached()},
+            {"backlog_bytes", intake_.replicator().backlog_bytes()}};
+  }
+
+ private:
+  [[nodiscard]] SlotRate rate() const { return site_->settings.rate; }
+
+  Station* find(StationId id) {
+    const auto found = by_id_.find(id);
+    return found == by_id_.end() ? nullptr : found->second;
+  }
+
+  // Null unless the station is one of this concentrator's.
+  Station* admit(StationId id) {
+    if (Station* station = find(id)) return station;
+    const auto listed = listed_.find(id);
+    if (listed == listed_.end()) return nullptr;
+    Station* station = stations_.emplace_back(std::make_unique<Station>(id, rate())).get();
+    station->signing = listed->second;
+    return by_id_[id] = station;
+  }
+
+  // A station counts from the moment that a model with it is known, until no model in force has it.
+  void read_roster() {
+    const site::NodeSpec* self = site_->find_node(host_.self());
+    draining_ = self == nullptr || self->draining || self->banned;
+    estimators_ = site_->nodes_with(Role::estimator).size();
+    listed_.clear();
+    const Slot current = rate().at_or_before(next_tick_);
+    for (const grid::ModelPtr& model : {site_->model_at(current), site_->models.back().model}) {
+      for (const grid::Station& station : model->stations) {
+        if (self != nullptr && std::ranges::count(station.concentrators, self->name) > 0)
+          listed_[station.id] = station.signing;
+      }
+    }
+    roster_expires_ = site_->models.back().from_slot > current ? site_->models.back().from_slot
+                                                               : std::numeric_limits<Slot>::max();
+    std::erase_if(stations_, [&](const std::unique_ptr<Station>& station) {
+      if (listed_.contains(station->id)) {
+        station->signing = listed_[station->id];
+        return false;
+      }
+      if (station->link) host_.disconnect({Role::station, station->id});
+      by_id_.erase(station->id);
+      return true;
+    });
+    watermark_.restart_slot();
+  }
+
+  void on_station_message(Instant now, StationId id, ByteView message) {
+    Station* station = admit(id);
+    if (station == nullptr) throw Malformed("station {} doesn't list this concentrator", id);
+    const std::uint8_t kind = kind_of(message);
+    if (kind == wire::LinkHello::kind && !station->link) {
+      const std::uint16_t version = decode<wire::LinkHello>(message).version;
+      if (version != wire::link_version)
+        throw Malformed("station {} speaks version {} of the link", id, version);
+      station->link.emplace(host_, id, ++links_made_);
+      send_receipt(*station, state());
+    } else if (!station->link) {
+      throw Malformed("station {} didn't begin with a hello", id);
+    } else if (kind == wire::LinkConfiguration::kind) {
+      if (!station->pay_for_configuration(now))
+        throw Malformed("station {} changes its configuration too often", id);
+      station->link->add_configuration(decode<wire::LinkConfiguration>(message).frame);
+    } else {
+      on_station_frame(now, *station, decode<wire::LinkFrame>(message));
+    }
+  }
+
+  void on_station_frame(Instant now, Station& station, const wire::LinkFrame& frame) {
+    if (!station.link->receive(frame)) return;
+    const frames::ConfigurationPtr* configuration = station.link->find_configuration(frame.config);
+    if (configuration == nullptr) {
+      station.note_trouble(estimation::Reason::unknown_configuration, rate().at_or_before(now));
+      return;
+    }
+    intake_.take(now, station, *configuration, frame.frame, frame.proof, frame.way != wire::FrameWay::resent,
+                 {station.id, station.link->number(), frame.sequence});
+    wake_if_complete(now);
+  }
+
+  void wake_if_complete(Instant now) {
+    if (watermark_.advance(now) != complete_through_) host_.wake_by(now);
+  }
+
+  void tick(Instant now) {
+    next_tick_ = std::clamp(next_tick_ + tick_interval, now + tick_interval / 2, now + tick_interval);
+    const Slot current = rate().at_or_before(now);
+    if (current >= roster_expires_) read_roster();
+    receipt_phase_ = (receipt_phase_ + 1) % receipt_phases;
+    const ConcentratorState state_now = state();
+    for (std::size_t i = receipt_phase_; i < stations_.size(); i += receipt_phases)
+      send_receipt(*stations_[i], state_now);
+    if (receipt_phase_ != 0) return;
+
+    resenders_ = std::exchange(resenders_counted_, 0);
+    std::vector<wire::FeedStation> heard;
+    for (const auto& station : stations_) {
+      if (station->is_heard(current)) heard.push_back(station->describe(current));
+    }
+    stations_heard_ = static_cast<double>(heard.size());
+    backlog_bytes_ = static_cast<double>(intake_.replicator().backlog_bytes());
+    feed_.set_stations(std::move(heard));
+  }
+
+  void send_receipt(Station& station, ConcentratorState state_now) {
+    const bool resending = station.link && station.link->is_resending();
+    resenders_counted_ += resending ? 1 : 0;
+    const int share =
+        std::clamp(resend_budget / std::max({resenders_, resenders_counted_, 1}), 1, resend_credit_max);
+    const int room = std::max(Intake::station_held_max / 2 - station.frames_held, 0);
+    const bool busy = state_now == ConcentratorState::not_saving ||
+                      intake_.replicator().backlog_bytes() > resend_backlog_max;
+    const int credit = busy ? 0 : std::min({share, room, resending ? resend_credit_max : resend_credit_idle});
+    station.top_up(credit);
+    if (station.link) station.link->send_receipt(state_now, credit);
+  }
+
+  [[nodiscard]] bool reaches_estimators() const { return 2 * feed_.replicas_reached() > estimators_; }
+
+  [[nodiscard]] ConcentratorState state() const {
+    if (draining_) return ConcentratorState::draining;
+    if (!reaches_estimators()) return ConcentratorState::not_forwarding;
+    return intake_.replicator().can_save() ? ConcentratorState::working : ConcentratorState::not_saving;
+  }
+
+  node::Host& host_;
+  site::SitePtr site_;
+  std::unordered_map<StationId, grid::Signing> listed_;  // The stations that list this concentrator,
+  Stations stations_;                                    // and those of them that have been heard from.
+  std::unordered_map<StationId, Station*> by_id_;
+  Slot roster_expires_ = 0;
+  bool draining_ = false;
+  std::size_t estimators_ = 0;
+
+  Feed feed_;
+  Intake intake_;
+  Watermark watermark_;
+  Slot complete_through_ = 0;  // As last given to the feed.
+
+  std::uint64_t links_made_ = 0;
+  Instant next_tick_;
+  std::size_t receipt_phase_ = 0;
+  int resenders_ = 0;          // In the last whole receipt interval,
+  int resenders_counted_ = 0;  // and so far in this one.
+
+  node::Metric &stations_heard_, &backlog_bytes_;
+};
+
+}  // namespace
+
+std::unique_ptr<node::Node> make_node(node::Host& host, site::SitePtr site) {
+  return std::make_unique<Concentrator>(host, std::move(site));
+}
+
+}  // namespace meridian::concentrator

@@ -1,0 +1,221 @@
+#include "concentrator/intake.hpp"
+
+#include <sodium.h>
+
+namespace meridian::concentrator {
+namespace {
+
+using estimation::Reason;
+
+constexpr int station_rivals_max = 128;  // Waiting for their signatures to be checked.
+constexpr int rivals_max = 2048;
+
+node::Metric& arrivals(node::Host& host, const char* how) {
+  return host.metric(node::MetricType::counter, "meridian_concentrator_frames_total", "Frames received",
+                     fmt::format(R"(arrival="{}")", how));
+}
+
+node::Metric& outcomes(node::Host& host, const char* outcome) {
+  return host.metric(node::MetricType::counter, "meridian_concentrator_outcomes_total",
+                     "What became of frames on their way to the stores",
+                     fmt::format(R"(outcome="{}")", outcome));
+}
+
+// Only the node's thread counts, so no locked instruction is needed.
+void count(node::Metric& metric) {
+  metric.store(metric.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+}
+
+StationLink* link_of(Station& station, Intake::Origin origin) {
+  return station.link && station.link->number() == origin.link ? &*station.link : nullptr;
+}
+
+}  // namespace
+
+Intake::Intake(node::Host& host, const site::SitePtr& site, Feed& feed,
+               std::function<Station*(StationId)> find)
+    : host_(host),
+      settings_(site->settings),
+      feed_(feed),
+      find_(std::move(find)),
+      replicator_(host, site,
+                  [this](Instant, std::span<const archive::Receipt> receipts) { on_receipts(receipts); }),
+      verifier_(std::make_shared<frames::Verifier>(site, std::nullopt)),
+      checker_(host.make_worker("rivals", 1, node::Priority::background)),
+      fingerprint_key_{host.random(), host.random()},
+      on_time_(arrivals(host, "on_time")),
+      late_(arrivals(host, "late")),
+      resent_(arrivals(host, "resent")),
+      saved_(outcomes(host, "saved")),
+      refused_(outcomes(host, "refused")),
+      over_limit_(outcomes(host, "over_station_limit")),
+      turned_away_(outcomes(host, "backlog_full")) {}
+
+void Intake::on_site(Instant now, const site::SitePtr& site) {
+  verifier_ = std::make_shared<frames::Verifier>(site, std::nullopt);
+  replicator_.on_site(now, site);
+}
+
+void Intake::take(Instant now, Station& station, const frames::ConfigurationPtr& configuration,
+                  ByteView frame, ByteView proof, bool live, Origin origin) {
+  const SlotRate rate = settings_.rate;
+  const Slot current = rate.at_or_before(now);
+  const auto placement = frames::place(*configuration, frame, rate);
+  const Duration delay = placement ? now - rate.time_of(placement->slot) : 0ms;
+  count(!live ? resent_ : placement && delay <= settings_.wait ? on_time_ : late_);
+  const auto complain = [&](Reason reason) {
+    if (live) station.note_trouble(reason, current);
+  };
+  if (!placement || delay < -wire::feed_early_max) {
+    complain(placement ? Reason::stamp_far_from_now : Reason::undecodable_frame);
+    refuse(station, origin);
+    return;
+  }
+
+  const auto delay_ms = static_cast<std::uint16_t>(std::clamp<std::int64_t>(delay / 1ms, 0, 0xFFFF));
+  const Arrival arrival{station,
+                        configuration,
+                        {station.id, placement->slot, configuration->tag, delay_ms, frame, proof},
+                        origin};
+  if (!placement->on_grid) {
+    // A faster device's frames between slots would be archived as conflicts with those that belong there.
+    if (configuration->parsed.data_rate > rate.per_second) return refuse(station, origin);
+    complain(Reason::stamp_off_grid);
+    save_extra(now, arrival);
+  } else if (SlotCopies* copies = station.copies_of(placement->slot, current)) {
+    if (live) station.note_live_frame(*configuration, placement->slot, current, delay <= settings_.wait);
+    take_recent(now, arrival, *copies);
+  } else {
+    complain(Reason::stamp_far_from_now);
+    save_extra(now, arrival);
+  }
+}
+
+void Intake::take_recent(Instant now, const Arrival& arrival, SlotCopies& copies) {
+  if (copies.passed == 0) {
+    pass_on(now, arrival, copies);
+    save(now, arrival);
+    return;
+  }
+  const std::uint64_t fingerprint = fingerprint_of(arrival.record);
+  if (std::ranges::count(copies.fingerprints, fingerprint) == 0) {
+    if (arrival.station.signing == grid::Signing::ed25519) return check_rival(arrival);
+    const bool has_mac = arrival.station.signing == grid::Signing::mac;
+    if (copies.passed < (has_mac ? wire::feed_mac_copies_max : wire::feed_copies_max))
+      pass_on(now, arrival, copies);
+  }
+  save_extra(now, arrival);
+}
+
+// Forgeries that come first must not use up the places for a slot's copies, so a signed station's second copy
+// is passed on only if it is genuine. This only spares the estimators, which check everything themselves.
+void Intake::check_rival(const Arrival& arrival) {
+  if (arrival.station.rivals_in_check >= station_rivals_max || rivals_in_check_ >= rivals_max)
+    return count(over_limit_);
+  ++arrival.station.rivals_in_check;
+  ++rivals_in_check_;
+  struct Rival {
+    Bytes record;
+    frames::ConfigurationPtr configuration;
+    bool genuine = false;
+
+    [[nodiscard]] wire::FrameRecord read() const {
+      Reader reader(record);
+      return wire::read_frame_record(reader);
+    }
+  };
+  const auto rival = std::make_shared<Rival>(Rival{{}, arrival.configuration});
+  wire::append(rival->record, arrival.record);
+  checker_.submit(
+      [rival, verifier = verifier_] {
+        rival->genuine = !verifier->verify(*rival->configuration, rival->read());
+      },
+      [this, rival, origin = arrival.origin](Instant now) {
+        --rivals_in_check_;
+        Station* station = find_(origin.station);
+        if (station == nullptr) return;
+        station->rivals_in_check = std::max(station->rivals_in_check - 1, 0);
+        if (!rival->genuine) return refuse(*station, origin);
+        const Arrival checked{*station, rival->configuration, rival->read(), origin};
+        SlotCopies* copies = station->copies_of(checked.record.slot, settings_.rate.at_or_before(now));
+        if (copies == nullptr || copies->passed >= wire::feed_copies_max) return save_extra(now, checked);
+        pass_on(now, checked, *copies);
+        save(now, checked);
+      });
+}
+
+void Intake::pass_on(Instant now, const Arrival& arrival, SlotCopies& copies) {
+  if (copies.passed < wire::feed_copies_max)
+    copies.fingerprints[copies.passed] = fingerprint_of(arrival.record);
+  ++copies.passed;
+  feed_.add(now, arrival.record, arrival.configuration);
+}
+
+void Intake::save_extra(Instant now, const Arrival& arrival) {
+  // Half of the station's places stay free for its first copies.
+  const bool allowed =
+      arrival.station.frames_held < station_held_max / 2 && arrival.station.pay_for_extra_frame();
+  allowed ? save(now, arrival) : count(over_limit_);
+}
+
+// A frame that isn't taken goes unmentioned in receipts, and so its station resends it.
+void Intake::save(Instant now, const Arrival& arrival) {
+  // A plain device can't resend, so its frames may take all the room that the replicator has.
+  if (arrival.origin.link != 0 && arrival.station.frames_held >= station_held_max) return count(turned_away_);
+  if (free_tickets_.empty()) {
+    free_tickets_.push_back(tickets_.size());
+    tickets_.emplace_back();
+  }
+  const archive::Ticket ticket = free_tickets_.back();
+  const bool fresh = arrival.record.delay_ms * 1ms <= wire::feed_resend_span;
+  const SharedBytes configuration(arrival.configuration, &arrival.configuration->frame);
+  if (!replicator_.add_frame(now, arrival.record, configuration,
+                             fresh ? archive::Urgency::live : archive::Urgency::backfill, ticket)) {
+    return count(turned_away_);
+  }
+  free_tickets_.pop_back();
+  tickets_[ticket] = arrival.origin;
+  ++arrival.station.frames_held;
+  if (StationLink* link = link_of(arrival.station, arrival.origin)) link->hold(arrival.origin.sequence);
+}
+
+void Intake::refuse(Station& station, Origin origin) {
+  count(refused_);
+  if (StationLink* link = link_of(station, origin)) link->refuse(origin.sequence);
+}
+
+// The only place that acknowledges a frame.
+void Intake::on_receipts(std::span<const archive::Receipt> receipts) {
+  for (const archive::Receipt& receipt : receipts) {
+    const Origin origin = tickets_[receipt.ticket];
+    free_tickets_.push_back(receipt.ticket);
+    Station* station = find_(origin.station);
+    if (station == nullptr) continue;
+    station->frames_held = std::max(station->frames_held - 1, 0);
+    StationLink* link = link_of(*station, origin);
+    if (receipt.outcome == archive::Outcome::saved) {
+      count(saved_);
+      if (link != nullptr) link->acknowledge(origin.sequence);
+    } else if (receipt.outcome == archive::Outcome::try_later) {
+      count(over_limit_);
+      if (link != nullptr) link->release(origin.sequence);
+    } else {
+      refuse(*station, origin);
+    }
+  }
+}
+
+// Keyed, so that nobody can make a forgery that passes for a repeat of the genuine frame, or the reverse.
+std::uint64_t Intake::fingerprint_of(const wire::FrameRecord& record) const {
+  std::array<std::uint64_t, 2> key = fingerprint_key_;
+  key[1] ^= record.config;
+  for (const ByteView part : {record.frame, record.proof}) {
+    std::uint64_t hash = 0;
+    crypto_shorthash(reinterpret_cast<std::uint8_t*>(&hash), part.data(), part.size(),
+                     reinterpret_cast<const std::uint8_t*>(key.data()));
+    key[0] ^= hash;
+  }
+  return key[0];
+}
+
+}  // namespace meridian::concentrator

@@ -1,0 +1,66 @@
+#pragma once
+
+#include "archive/replicator.hpp"
+#include "concentrator/feed.hpp"
+#include "concentrator/station.hpp"
+#include "frames/proof.hpp"
+
+namespace meridian::concentrator {
+
+// Decides where each frame goes: to the estimators, to the stores, to both or to neither.
+class Intake {
+ public:
+  // A frame's name on the connection that brought it. `link` is 0 for a plain device.
+  struct Origin {
+    StationId station = 0;
+    std::uint64_t link = 0;
+    wire::Sequence sequence = 0;
+  };
+
+  // Beyond this many frames of one station on their way to the stores, more are left to be resent.
+  static constexpr int station_held_max = 600;
+
+  // `find` gives null for a station that is no longer this concentrator's.
+  Intake(node::Host& host, const site::SitePtr& site, Feed& feed, std::function<Station*(StationId)> find);
+
+  void take(Instant now, Station& station, const frames::ConfigurationPtr& configuration, ByteView frame,
+            ByteView proof, bool live, Origin origin);
+  void on_site(Instant now, const site::SitePtr& site);
+
+  archive::Replicator& replicator() { return replicator_; }
+  [[nodiscard]] const archive::Replicator& replicator() const { return replicator_; }
+
+ private:
+  struct Arrival {
+    Station& station;
+    const frames::ConfigurationPtr& configuration;
+    wire::FrameRecord record;
+    Origin origin;
+  };
+
+  void take_recent(Instant now, const Arrival& arrival, SlotCopies& copies);
+  void check_rival(const Arrival& arrival);
+  void pass_on(Instant now, const Arrival& arrival, SlotCopies& copies);
+  void save(Instant now, const Arrival& arrival);
+  void save_extra(Instant now, const Arrival& arrival);
+  void refuse(Station& station, Origin origin);
+  void on_receipts(std::span<const archive::Receipt> receipts);
+  [[nodiscard]] std::uint64_t fingerprint_of(const wire::FrameRecord& record) const;
+
+  node::Host& host_;
+  site::Settings settings_;
+  Feed& feed_;
+  std::function<Station*(StationId)> find_;
+  archive::Replicator replicator_;
+  std::shared_ptr<const frames::Verifier> verifier_;
+  node::Worker& checker_;
+  int rivals_in_check_ = 0;
+  std::array<std::uint64_t, 2> fingerprint_key_;
+
+  std::vector<Origin> tickets_;  // The frames that the replicator holds; it bounds their number.
+  std::vector<archive::Ticket> free_tickets_;
+
+  node::Metric &on_time_, &late_, &resent_, &saved_, &refused_, &over_limit_, &turned_away_;
+};
+
+}  // namespace meridian::concentrator

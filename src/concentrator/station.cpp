@@ -1,0 +1,73 @@
+#include "concentrator/station.hpp"
+
+namespace meridian::concentrator {
+namespace {
+
+constexpr Duration awaited_span = 250ms;
+constexpr Duration heard_span = 1s;
+constexpr int periods_missed_max = 3;  // For a station so slow that the spans above hold fewer frames.
+constexpr int allowance_base = 4;      // For each receipt, beyond its credit.
+constexpr int allowance_burst = 128;
+constexpr Duration configuration_cost = 250ms;
+constexpr int configuration_burst = 16;
+
+}  // namespace
+
+Station::Station(StationId station, SlotRate rate)
+    : id(station),
+      rate_(rate),
+      recent_(rate.slots_in(wire::feed_late_max) + rate.slots_in(wire::feed_early_max) + 3),
+      allowance_(allowance_burst) {}
+
+SlotCopies* Station::copies_of(Slot slot, Slot current) {
+  if (slot < current - rate_.slots_in(wire::feed_late_max)) return nullptr;
+  SlotCopies& copies = recent_[slot % recent_.size()];
+  if (copies.slot != slot) copies = {slot};
+  return &copies;
+}
+
+void Station::note_live_frame(const frames::StationConfiguration& configuration, Slot slot, Slot current,
+                              bool on_time) {
+  data_rate_ = configuration.parsed.data_rate;
+  const Slot period =
+      data_rate_ < 0 ? -data_rate_ * rate_.per_second : rate_.per_second / std::max(data_rate_, 1);
+  heard_until_ = current + std::max(rate_.slots_in(heard_span), periods_missed_max * period);
+  if (on_time) {
+    awaited_until_ =
+        std::max(awaited_until_, slot + std::max(rate_.slots_in(awaited_span), periods_missed_max * period));
+  }
+}
+
+void Station::note_trouble(estimation::Reason reason, Slot current) {
+  trouble_ = reason;
+  trouble_until_ = current + rate_.slots_in(heard_span);
+}
+
+bool Station::is_due(Slot slot) const {
+  return data_rate_ < 0 ? slot % (-data_rate_ * rate_.per_second) == 0
+                        : slot * data_rate_ % rate_.per_second == 0;
+}
+
+wire::FeedStation Station::describe(Slot current) const {
+  return {id, is_awaited(current), current <= trouble_until_ ? trouble_ : estimation::Reason::no_frame};
+}
+
+bool Station::pay_for_extra_frame() {
+  if (allowance_ == 0) return false;
+  --allowance_;
+  return true;
+}
+
+void Station::top_up(int resend_credit) {
+  allowance_ = std::min(allowance_ + allowance_base + resend_credit, allowance_burst + resend_credit);
+}
+
+bool Station::pay_for_configuration(Instant now) {
+  const Instant paid_until =
+      std::clamp(configurations_paid_until_, now - configuration_burst * configuration_cost, now);
+  if (paid_until + configuration_cost > now) return false;
+  configurations_paid_until_ = paid_until + configuration_cost;
+  return true;
+}
+
+}  // namespace meridian::concentrator

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <optional>
+
+#include "concentrator/station_link.hpp"
+#include "wire/frame_feed.hpp"
+
+namespace meridian::concentrator {
+
+// The copies that have come for one station and one recent slot.
+struct SlotCopies {
+  Slot slot = -1;
+  std::array<std::uint64_t, wire::feed_copies_max> fingerprints{};  // Of the first that were passed on.
+  int passed = 0;
+};
+
+// What a concentrator knows of one of its stations. It outlasts the station's connections, and so do its
+// limits.
+class Station {
+ public:
+  Station(StationId station, SlotRate rate);
+
+  // Null outside the span that estimators take frames for.
+  SlotCopies* copies_of(Slot slot, Slot current);
+  [[nodiscard]] bool has_frame_for(Slot slot) const { return recent_[slot % recent_.size()].slot == slot; }
+
+  // Punctuality. A station is awaited while one of its last few frames was on time.
+  void note_live_frame(const frames::StationConfiguration& configuration, Slot slot, Slot current,
+                       bool on_time);
+  void note_trouble(estimation::Reason reason, Slot current);
+  void note_gone() { heard_until_ = awaited_until_ = trouble_until_ = -1; }
+  [[nodiscard]] bool is_heard(Slot current) const {
+    return current <= std::max(heard_until_, trouble_until_);
+  }
+  [[nodiscard]] bool is_awaited(Slot slot) const { return slot <= awaited_until_; }
+  [[nodiscard]] bool is_due(Slot slot) const;
+  [[nodiscard]] wire::FeedStation describe(Slot current) const;
+
+  // A slot's first frame is always taken: time itself limits those, so no flood can use up their share. Every
+  // other frame is paid for from an allowance that each receipt tops up.
+  [[nodiscard]] bool pay_for_extra_frame();
+  void top_up(int resend_credit);
+  [[nodiscard]] bool pay_for_configuration(Instant now);
+
+  StationId id;
+  grid::Signing signing = grid::Signing::none;
+  std::optional<StationLink> link;
+  int frames_held = 0;      // By the replicator.
+  int rivals_in_check = 0;  // By the worker.
+
+ private:
+  SlotRate rate_;
+  std::vector<SlotCopies> recent_;
+  int data_rate_ = 0;
+  Slot heard_until_ = -1;
+  Slot awaited_until_ = -1;
+  Slot trouble_until_ = -1;
+  estimation::Reason trouble_{};
+  int allowance_ = 0;
+  Instant configurations_paid_until_;
+};
+
+}  // namespace meridian::concentrator

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <deque>
+
+#include "concentrator/range_set.hpp"
+#include "frames/station_configuration.hpp"
+#include "node/node.hpp"
+
+namespace meridian::concentrator {
+
+// The concentrator's end of one connection of the acknowledged link: its configurations and its receipts.
+class StationLink {
+ public:
+  // `number` tells this connection from the station's earlier ones, whose sequence numbers meant other
+  // frames.
+  StationLink(node::Host& host, StationId station, std::uint64_t number)
+      : host_(host), station_(station), number_(number) {}
+
+  [[nodiscard]] std::uint64_t number() const { return number_; }
+
+  // Throws Malformed.
+  void add_configuration(ByteView frame);
+  [[nodiscard]] const frames::ConfigurationPtr* find_configuration(wire::ConfigTag tag) const;
+
+  // False for a frame that is already on its way to the stores. Throws Malformed.
+  bool receive(const wire::LinkFrame& frame);
+  void hold(wire::Sequence sequence) { held_.insert(sequence); }
+  void release(wire::Sequence sequence) { held_.erase(sequence); }
+  void acknowledge(wire::Sequence sequence) { answer(saved_, sequence); }
+  void refuse(wire::Sequence sequence) { answer(refused_, sequence); }
+
+  // Whether it has resent frames since the last receipt.
+  [[nodiscard]] bool is_resending() const { return resending_; }
+  void send_receipt(wire::ConcentratorState state, int resend_credit);
+
+ private:
+  void answer(RangeSet& answers, wire::Sequence sequence);
+
+  node::Host& host_;
+  StationId station_;
+  std::uint64_t number_;
+  std::deque<frames::ConfigurationPtr> configurations_;
+  RangeSet saved_, refused_, held_;
+  std::size_t new_ranges_ = 0;  // Since the last receipt.
+  wire::ConcentratorState state_{};
+  bool by_datagram_ = false;
+  bool resending_ = false;
+};
+
+}  // namespace meridian::concentrator
