@@ -15,21 +15,25 @@ class Splitter {
   // The view given to `on_frame` lasts only for that call, which must not destroy the splitter.
   void feed(ByteView bytes, const OnFrame& on_frame);
 
-  // Damage that looks like the start of a long frame holds back all that follows. Telling the size that
-  // data frames have keeps that short; one of another size is then skipped as damage. 0 allows any size.
+  // Damage that looks like the start of a long frame holds back all that follows. Knowing the size of data
+  // frames keeps that rare: while hunting, one of another size is passed over.
   void expect_data_bytes(std::size_t size) { data_bytes_ = size; }
 
   [[nodiscard]] std::uint64_t skipped_bytes() const { return skipped_bytes_; }
-  // The name of another protocol, if skipped bytes were a sound frame of it. Otherwise empty.
-  [[nodiscard]] std::string_view foreign_protocol() const { return foreign_protocol_; }
+  // The name of another protocol, if the first bytes that it skipped follow it. Otherwise empty.
+  [[nodiscard]] std::string_view foreign_protocol() const;
 
  private:
   std::size_t split(ByteView bytes, const OnFrame& on_frame);
+  [[nodiscard]] bool may_start_frame(ByteView bytes) const;
 
   Bytes partial_;
   std::size_t data_bytes_ = 0;
   std::uint64_t skipped_bytes_ = 0;
-  std::string_view foreign_protocol_;
+  Bytes first_skipped_;
+  bool hunting_ = false;
+  // Bytes that may still be checksummed in vain. Hostile input could otherwise cost 64 KB of work a byte.
+  std::size_t hunting_budget_ = 4 * frame_bytes_max;
 };
 
 }  // namespace meridian::c37118

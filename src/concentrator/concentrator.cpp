@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "concentrator/intake.hpp"
+#include "concentrator/plain_devices.hpp"
 #include "concentrator/watermark.hpp"
 
 namespace meridian::concentrator {
@@ -34,7 +35,13 @@ class Concentrator final : public node::Node {
                                    "Frames on their way to the stores")) {}
 
   void on_start(Instant now) override {
-    read_roster();
+    if (net::Loop* loop = host_.loop()) {
+      devices_.emplace(*loop, host_.self(),
+                       [this](const frames::ConfigurationPtr& configuration, ByteView frame) {
+                         on_device_frame(host_.loop_time(), configuration, frame);
+                       });
+    }
+    read_roster(now);
     on_wake(now);
   }
 
@@ -46,6 +53,7 @@ class Concentrator final : public node::Node {
 
   void on_link_down(Instant now, node::Peer peer) override {
     if (peer.role == Role::estimator) feed_.on_link_down(peer.id);
+    if (peer.role == Role::estimator && devices_) devices_->on_estimator_lost(peer.id);
     if (Station* station = peer.role == Role::station ? find(peer.id) : nullptr;
         station != nullptr && station->link) {
       station->link.reset();
@@ -59,6 +67,8 @@ class Concentrator final : public node::Node {
       on_station_message(now, from.id, message);
     } else if (from.role == Role::estimator && kind_of(message) == wire::FeedWanted::kind) {
       feed_.on_wanted(now, from.id, decode<wire::FeedWanted>(message));
+    } else if (from.role == Role::estimator && kind_of(message) == wire::FeedStandIn::kind) {
+      if (devices_) devices_->on_stand_in(from.id, decode<wire::FeedStandIn>(message));
     } else if (from.role == Role::store) {
       intake_.replicator().on_message(now, from, message);
     }
@@ -76,7 +86,7 @@ class Concentrator final : public node::Node {
   void on_site(Instant now, site::SitePtr site) override {
     site_ = std::move(site);
     intake_.on_site(now, site_);
-    read_roster();
+    read_roster(now);
   }
 
   [[nodiscard]] nlohmann::json status(Instant now) const override {
@@ -96,6 +106,7 @@ class Concentrator final : public node::Node {
             {"stations", static_cast<int>(stations_heard_)},
             {"stations_on_time", awaited},
             {"troubled_stations", troubles},
+            {"troubled_devices", devices_ ? devices_->troubles() : nlohmann::json::array()},
             {"estimators", feed_.replicas_reached()},
             {"backlog_bytes", intake_.replicator().backlog_bytes()}};
   }
@@ -119,18 +130,21 @@ class Concentrator final : public node::Node {
   }
 
   // A station counts from the moment that a model with it is known, until no model in force has it.
-  void read_roster() {
+  void read_roster(Instant now) {
     const site::NodeSpec* self = site_->find_node(host_.self());
     draining_ = self == nullptr || self->draining || self->banned;
     estimators_ = site_->nodes_with(Role::estimator).size();
+    const Slot current = rate().at_or_before(now);
     listed_.clear();
-    const Slot current = rate().at_or_before(next_tick_);
-    for (const grid::ModelPtr& model : {site_->model_at(current), site_->models.back().model}) {
+    std::vector<const grid::Station*> listed;
+    const std::array models{site_->models.back().model, site_->model_at(current)};
+    for (const grid::ModelPtr& model : models) {
       for (const grid::Station& station : model->stations) {
-        if (self != nullptr && std::ranges::count(station.concentrators, self->name) > 0)
-          listed_[station.id] = station.signing;
+        if (self == nullptr || std::ranges::count(station.concentrators, self->name) == 0) continue;
+        if (listed_.emplace(station.id, station.signing).second) listed.push_back(&station);
       }
     }
+    if (devices_) devices_->set_roster(*site_, listed);
     roster_expires_ = site_->models.back().from_slot > current ? site_->models.back().from_slot
                                                                : std::numeric_limits<Slot>::max();
     std::erase_if(stations_, [&](const std::unique_ptr<Station>& station) {
@@ -178,6 +192,12 @@ class Concentrator final : public node::Node {
     wake_if_complete(now);
   }
 
+  void on_device_frame(Instant now, const frames::ConfigurationPtr& configuration, ByteView frame) {
+    intake_.take(now, *admit(configuration->station), configuration, frame, {}, true,
+                 {configuration->station});
+    wake_if_complete(now);
+  }
+
   void wake_if_complete(Instant now) {
     if (watermark_.advance(now) != complete_through_) host_.wake_by(now);
   }
@@ -185,13 +205,14 @@ class Concentrator final : public node::Node {
   void tick(Instant now) {
     next_tick_ = std::clamp(next_tick_ + tick_interval, now + tick_interval / 2, now + tick_interval);
     const Slot current = rate().at_or_before(now);
-    if (current >= roster_expires_) read_roster();
+    if (current >= roster_expires_) read_roster(now);
     receipt_phase_ = (receipt_phase_ + 1) % receipt_phases;
     const ConcentratorState state_now = state();
     for (std::size_t i = receipt_phase_; i < stations_.size(); i += receipt_phases)
       send_receipt(*stations_[i], state_now);
     if (receipt_phase_ != 0) return;
 
+    if (devices_) devices_->tick(now);
     resenders_ = std::exchange(resenders_counted_, 0);
     std::vector<wire::FeedStation> heard;
     for (const auto& station : stations_) {
@@ -234,6 +255,7 @@ class Concentrator final : public node::Node {
 
   Feed feed_;
   Intake intake_;
+  std::optional<PlainDevices> devices_;  // Only on real sockets.
   Watermark watermark_;
   Slot complete_through_ = 0;  // As last given to the feed.
 

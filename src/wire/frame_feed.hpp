@@ -73,4 +73,12 @@ struct FeedStations {
   MERIDIAN_FIELDS(stations)
 };
 
+// Estimator to concentrator, after changes: the plain devices that it should read in place of others, as too
+// few of the concentrators before it on their lists deliver them. See frames::Cover.
+struct FeedStandIn {
+  static constexpr std::uint8_t kind = 0x34;
+  std::vector<StationId> stations;  // In increasing order.
+  MERIDIAN_FIELDS(stations)
+};
+
 }  // namespace meridian::wire

@@ -1,0 +1,125 @@
+#include "concentrator/plain_devices.hpp"
+
+#include <nlohmann/json.hpp>
+
+#include "base/log.hpp"
+
+namespace meridian::concentrator {
+namespace {
+
+// Each place further down a list waits this much longer, so that only one concentrator stands in.
+constexpr Duration stand_in_stagger = 400ms;
+// Long enough for the concentrator that takes over to connect.
+constexpr Duration hand_over_time = 2s;
+
+}  // namespace
+
+void PlainDevices::set_roster(const site::Site& site, const std::vector<const grid::Station*>& stations) {
+  const site::NodeSpec* self = site.find_node(self_);
+  std::map<std::string, std::vector<StationId>> before;
+  for (auto& [name, stream] : streams_) before[name] = std::exchange(stream.stations, {});
+  bad_addresses_.clear();
+
+  for (const grid::Station* station : stations) {
+    if (station->address.empty()) continue;
+    devices::DeviceAddress address;
+    try {
+      address = devices::parse_address(station->address);
+    } catch (const Error& error) {
+      log::warn("station {}: {}", station->id, bad_addresses_[station->id] = error.what());
+      continue;
+    }
+    const std::string name =
+        address.stream_id ? station->address : fmt::format("{} (id {})", station->address, station->id);
+    address.stream_id = address.stream_id.value_or(station->id);
+    if (address.transport == devices::Transport::push && address.data_port == 0)
+      address.data_port = self->c37118_port;
+
+    int better = 0;
+    for (const std::string& concentrator : station->concentrators) {
+      const site::NodeSpec* node = site.find_node(concentrator);
+      if (node == self) break;
+      if (node != nullptr && !node->banned && !node->draining) ++better;
+    }
+    // A device that sends unasked chooses for itself, and listening costs nothing.
+    const int place =
+        address.transport == devices::Transport::push ? 0 : std::max(better - station->paths + 1, 0);
+    Stream& stream = streams_[name];
+    stream.place = stream.stations.empty() ? place : std::min(stream.place, place);
+    stream.hands_over = (self->draining || self->banned) && address.transport != devices::Transport::push;
+    stream.address = std::move(address);
+    stream.stations.push_back(station->id);
+  }
+
+  std::erase_if(streams_, [](const auto& entry) { return entry.second.stations.empty(); });
+  for (auto& [name, stream] : streams_) {
+    if (stream.configuration && stream.stations != before[name]) bind_stations(name, stream);
+  }
+}
+
+void PlainDevices::on_stand_in(NodeId estimator, wire::FeedStandIn stand_in) {
+  std::ranges::sort(stand_ins_[estimator] = std::move(stand_in.stations));
+}
+
+bool PlainDevices::is_asked_for(const Stream& stream) const {
+  // Without estimators nothing is known, so nothing changes. One that is cut off from another concentrator is
+  // outvoted.
+  if (stand_ins_.empty()) return stream.reader.has_value();
+  return std::ranges::any_of(stream.stations, [&](StationId station) {
+    const auto votes = std::ranges::count_if(
+        stand_ins_, [&](const auto& entry) { return std::ranges::binary_search(entry.second, station); });
+    return 2 * votes > std::ssize(stand_ins_);
+  });
+}
+
+void PlainDevices::tick(Instant now) {
+  for (auto& [name, stream] : streams_) {
+    const bool wanted = !stream.hands_over && (stream.place == 0 || is_asked_for(stream));
+    if (wanted == stream.reader.has_value()) {
+      stream.wish_changed_at.reset();
+      continue;
+    }
+    stream.wish_changed_at = std::min(stream.wish_changed_at.value_or(now), now);
+    const Duration patience = !wanted             ? hand_over_time
+                              : stream.place == 0 ? 0ms
+                                                  : (2 * stream.place - 1) * stand_in_stagger / 2;
+    if (now - *stream.wish_changed_at < patience) continue;
+    wanted ? start_reading(name, stream) : stream.reader.reset();
+  }
+}
+
+void PlainDevices::start_reading(const std::string& name, Stream& stream) {
+  stream.reader.emplace(
+      loop_, ports_, stream.address,
+      devices::DeviceReader::Handlers{
+          .on_configuration =
+              [&name, &stream](const c37118::Configuration& configuration) {
+                stream.configuration = configuration;
+                bind_stations(name, stream);
+              },
+          .on_data = [this, &stream](const c37118::Header& header,
+                                     ByteView frame) { stream.split->split(header, frame, on_frame_); },
+          .on_trouble = [&name](const std::string& cause) { log::warn("device {}: {}", name, cause); }});
+}
+
+void PlainDevices::bind_stations(const std::string& name, Stream& stream) {
+  stream.split_trouble.clear();
+  stream.split.emplace(*stream.configuration, stream.stations, [&](const std::string& cause) {
+    log::warn("device {}: {}", name, stream.split_trouble = cause);
+  });
+}
+
+nlohmann::json PlainDevices::troubles() const {
+  nlohmann::json troubles = nlohmann::json::array();
+  for (const auto& [station, cause] : bad_addresses_)
+    troubles.push_back({{"stations", {station}}, {"cause", cause}});
+  for (const auto& [name, stream] : streams_) {
+    if (!stream.reader) continue;
+    const std::string cause = stream.split_trouble.empty() ? stream.reader->trouble() : stream.split_trouble;
+    if (!cause.empty())
+      troubles.push_back({{"stations", stream.stations}, {"address", name}, {"cause", cause}});
+  }
+  return troubles;
+}
+
+}  // namespace meridian::concentrator

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+
+#include "devices/reader.hpp"
+#include "devices/station_split.hpp"
+#include "node/node.hpp"
+#include "wire/frame_feed.hpp"
+
+namespace meridian::concentrator {
+
+// Reads the plain devices that fall to this concentrator: always those for which it is one of the first
+// `paths`, and others while most estimators ask it to stand in.
+class PlainDevices {
+ public:
+  using OnFrame = std::function<void(const frames::ConfigurationPtr&, ByteView frame)>;
+
+  PlainDevices(net::Loop& loop, NodeId self, OnFrame on_frame)
+      : loop_(loop), self_(self), on_frame_(std::move(on_frame)), ports_(loop) {}
+
+  // `stations` are those that list this concentrator.
+  void set_roster(const site::Site& site, const std::vector<const grid::Station*>& stations);
+  void on_stand_in(NodeId estimator, wire::FeedStandIn stand_in);
+  void on_estimator_lost(NodeId estimator) { stand_ins_.erase(estimator); }
+  // Every 50 ms or so.
+  void tick(Instant now);
+
+  // The streams that it should read and can't, as a JSON array.
+  [[nodiscard]] nlohmann::json troubles() const;
+
+ private:
+  // One address, which several stations may share.
+  struct Stream {
+    devices::DeviceAddress address;
+    std::vector<StationId> stations;
+    int place = 0;  // How far past the first `paths` this concentrator is on their lists: 0 if among them.
+    bool hands_over = false;
+    std::optional<Instant> wish_changed_at;
+    std::optional<c37118::Configuration> configuration;
+    std::optional<devices::StationSplit> split;
+    std::string split_trouble;
+    std::optional<devices::DeviceReader> reader;
+  };
+
+  void start_reading(const std::string& name, Stream& stream);
+  static void bind_stations(const std::string& name, Stream& stream);
+  [[nodiscard]] bool is_asked_for(const Stream& stream) const;
+
+  net::Loop& loop_;
+  NodeId self_;
+  OnFrame on_frame_;
+  devices::DataPorts ports_;
+  std::map<std::string, Stream> streams_;
+  std::map<StationId, std::string> bad_addresses_;
+  std::map<NodeId, std::vector<StationId>> stand_ins_;
+};
+
+}  // namespace meridian::concentrator

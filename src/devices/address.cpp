@@ -1,0 +1,77 @@
+#include "devices/address.hpp"
+
+#include <algorithm>
+#include <charconv>
+#include <map>
+
+#include "base/error.hpp"
+
+namespace meridian::devices {
+namespace {
+
+// Takes the text up to the first `separator` off the front, and drops the separator.
+std::string_view take_until(std::string_view& text, std::string_view separator) {
+  const std::string_view part = text.substr(0, text.find(separator));
+  text.remove_prefix(std::min(part.size() + separator.size(), text.size()));
+  return part;
+}
+
+}  // namespace
+
+DeviceAddress parse_address(std::string_view text) {
+  const auto wrong = [&](const std::string& cause) {
+    return Error("the device address '{}' {}", text, cause);
+  };
+  const auto number = [&](std::string_view name, std::string_view digits, int most) {
+    int value = 0;
+    const auto [end, failure] = std::from_chars(digits.data(), digits.data() + digits.size(), value);
+    if (failure != std::errc{} || end != digits.data() + digits.size() || value < 1 || value > most) {
+      throw wrong(fmt::format("needs a number from 1 to {} as its {}", most, name));
+    }
+    return static_cast<std::uint16_t>(value);
+  };
+
+  std::string lower(text);
+  std::ranges::transform(lower, lower.begin(), [](unsigned char letter) { return std::tolower(letter); });
+  std::string_view rest = lower;
+  const std::map<std::string_view, Transport> transports{{"tcp", Transport::tcp},
+                                                         {"udp", Transport::udp},
+                                                         {"tcp+udp", Transport::tcp_udp},
+                                                         {"push", Transport::push}};
+  const auto transport = transports.find(take_until(rest, "://"));
+  if (transport == transports.end()) throw wrong("must begin with tcp://, udp://, tcp+udp:// or push://");
+
+  DeviceAddress address{transport->second};
+  std::string_view place = take_until(rest, "?");
+  if (place.ends_with('/')) place.remove_suffix(1);
+  address.device.host = take_until(place, ":");
+  if (address.device.host.empty()) throw wrong("names no host");
+  if (address.transport == Transport::push && !place.empty())
+    throw wrong("takes the port to listen on as ?data_port=N");
+  address.device.port = !place.empty()                        ? number("port", place, 65'535)
+                        : address.transport == Transport::udp ? 4713
+                                                              : 4712;
+
+  const bool has_datagrams = address.transport != Transport::tcp;
+  while (!rest.empty()) {
+    std::string_view value = take_until(rest, "&");
+    const std::string_view name = take_until(value, "=");
+    if (name == "id") {
+      address.stream_id = number(name, value, 65'534);
+    } else if (name == "cfg") {
+      using c37118::FrameType;
+      address.configuration =
+          std::array{FrameType::cfg1, FrameType::cfg2, FrameType::cfg3}[number(name, value, 3) - 1];
+    } else if (name == "data_port" && has_datagrams) {
+      address.data_port = number(name, value, 65'535);
+    } else if (name == "group" && has_datagrams) {
+      address.group = value;
+    } else {
+      throw wrong(fmt::format("has an option '{}' that {}:// doesn't take", name, transport->first));
+    }
+  }
+  if (address.transport == Transport::tcp_udp && address.data_port == 0) throw wrong("needs ?data_port=N");
+  return address;
+}
+
+}  // namespace meridian::devices

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <optional>
+
+#include "c37118/frame.hpp"
+#include "net/socket.hpp"
+
+namespace meridian::devices {
+
+enum class Transport : std::uint8_t {
+  tcp,      // tcp://HOST[:4712]
+  udp,      // udp://HOST[:4713][?data_port=N]      Commands and data as datagrams.
+  tcp_udp,  // tcp+udp://HOST[:4712]?data_port=N    Commands over TCP, data as datagrams.
+  push,     // push://HOST[?data_port=N][&group=G]  Datagrams that HOST sends unasked.
+};
+
+// Where and how to reach a plain C37.118 device. Any form may also have id=N, the stream's id, and cfg=1|2|3,
+// the configuration frame to prefer.
+struct DeviceAddress {
+  Transport transport{};
+  net::Address device;
+  std::optional<std::uint16_t> stream_id;
+  std::uint16_t data_port = 0;  // On this machine.
+  std::string group;            // A multicast address.
+  c37118::FrameType configuration = c37118::FrameType::cfg2;
+};
+
+// Throws Error, saying what is wrong with it.
+DeviceAddress parse_address(std::string_view text);
+
+}  // namespace meridian::devices

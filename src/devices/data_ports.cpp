@@ -1,0 +1,46 @@
+#include "devices/data_ports.hpp"
+
+#include "c37118/big_endian.hpp"
+#include "c37118/frame.hpp"
+
+namespace meridian::devices {
+
+struct DataPorts::Port {
+  Port(net::Loop& loop, const net::Address& local)
+      : socket(loop, local,
+               [this](ByteView datagram, const net::Endpoint& from) { deliver(datagram, from); }) {}
+
+  void deliver(ByteView datagram, const net::Endpoint& from) {
+    const std::uint32_t host = from.sin_addr.s_addr;
+    const bool has_header = datagram.size() >= c37118::header_bytes && datagram[0] == c37118::sync_byte;
+    auto found =
+        has_header ? handlers.find({host, c37118::load<std::uint16_t>(&datagram[4])}) : handlers.end();
+    if (found == handlers.end()) {
+      // The rest of a long frame, or a stream with an unexpected id: both only make sense for a host's only
+      // stream.
+      found = handlers.lower_bound({host, 0});
+      if (found == handlers.end() || std::next(found) != handlers.upper_bound({host, 0xFFFF})) return;
+    }
+    found->second(datagram);
+  }
+
+  std::map<Source, Handler> handlers;
+  net::DatagramSocket socket;
+};
+
+DataPorts::Subscription::Subscription(DataPorts& ports, const net::Address& local,
+                                      const net::Endpoint& device, std::uint16_t stream_id, Handler handler)
+    : device_(device), source_(device.sin_addr.s_addr, stream_id) {
+  if (local.port != 0) port_ = ports.ports_[local.text()].lock();
+  if (!port_) port_ = std::make_shared<Port>(ports.loop_, local);
+  if (local.port != 0) ports.ports_[local.text()] = port_;
+  if (!port_->handlers.emplace(source_, std::move(handler)).second) {
+    throw Error("another address already takes stream {} of that host on port {}", stream_id, local.port);
+  }
+}
+
+DataPorts::Subscription::~Subscription() { port_->handlers.erase(source_); }
+
+void DataPorts::Subscription::send(ByteView datagram) const { port_->socket.send(datagram, device_); }
+
+}  // namespace meridian::devices

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+
+#include "net/datagrams.hpp"
+
+namespace meridian::devices {
+
+// The UDP ports that devices send data to. Several devices may share one: they are told apart by their host
+// and stream id, and datagrams from any other host are ignored. Outlives its subscriptions.
+class DataPorts {
+  struct Port;
+  using Source = std::pair<std::uint32_t, std::uint16_t>;
+
+ public:
+  using Handler = std::function<void(ByteView datagram)>;
+
+  // Receives until it is destroyed, which must not be from its handler.
+  class Subscription {
+   public:
+    // Port 0 takes a port of its own. Throws Error if the port can't be had, or already has this stream.
+    Subscription(DataPorts& ports, const net::Address& local, const net::Endpoint& device,
+                 std::uint16_t stream_id, Handler handler);
+    Subscription(const Subscription&) = delete;
+    Subscription& operator=(const Subscription&) = delete;
+    ~Subscription();
+
+    void send(ByteView datagram) const;
+
+   private:
+    std::shared_ptr<Port> port_;
+    net::Endpoint device_;
+    Source source_;
+  };
+
+  explicit DataPorts(net::Loop& loop) : loop_(loop) {}
+
+ private:
+  net::Loop& loop_;
+  std::map<std::string, std::weak_ptr<Port>> ports_;
+};
+
+}  // namespace meridian::devices

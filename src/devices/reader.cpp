@@ -1,0 +1,157 @@
+#include "devices/reader.hpp"
+
+namespace meridian::devices {
+namespace {
+
+constexpr Duration tick_interval = 500ms;
+constexpr Duration connect_timeout = 5s;
+constexpr Duration redial_min = 100ms;
+constexpr int redial_doublings_max = 4;
+constexpr Duration trouble_remembered = 2s;
+
+}  // namespace
+
+DeviceReader::DeviceReader(net::Loop& loop, DataPorts& ports, DeviceAddress address, Handlers handlers)
+    : loop_(loop),
+      ports_(ports),
+      address_(std::move(address)),
+      handlers_(std::move(handlers)),
+      timer_(loop, [this] { tick(); }) {
+  MERIDIAN_CHECK(address_.stream_id.has_value());
+  timer_.start_in(0ms);
+}
+
+DeviceReader::~DeviceReader() {
+  // Only datagrams would go on for ever. They may also be another reader's, if they go to a group.
+  if (!session_ || !datagrams_ || !address_.group.empty()) return;
+  session_->stop();
+  if (stream_) stream_->flush();
+}
+
+void DeviceReader::tick() {
+  timer_.start_in(tick_interval);
+  const Duration now = net::steady_clock();
+  if (!attempt_) {
+    connect();
+  } else if (session_ ? session_->is_stuck(now) : now - attempt_began_ > connect_timeout) {
+    disconnect(explain_silence());
+  } else if (session_) {
+    session_->on_tick(now);
+  }
+}
+
+void DeviceReader::connect() {
+  attempt_ = std::make_shared<DeviceReader*>(this);
+  attempt_began_ = net::steady_clock();
+  loop_.helper().post([&loop = loop_, attempt = std::weak_ptr(attempt_), device = address_.device] {
+    const auto finish = [&](auto step) {
+      loop.post([attempt, step] {
+        if (const auto reader = attempt.lock()) step(**reader);
+      });
+    };
+    try {
+      finish([endpoint = net::resolve(device)](DeviceReader& reader) { reader.on_resolved(endpoint); });
+    } catch (const Error& error) {
+      finish([cause = std::string(error.what())](DeviceReader& reader) { reader.disconnect(cause); });
+    }
+  });
+}
+
+void DeviceReader::on_resolved(const net::Endpoint& device) {
+  const net::Address resolved = net::address_of(device);
+  stream_splitter_ = datagram_splitter_ = {};
+  if (address_.transport != Transport::tcp) {
+    const net::Address local = address_.group.empty()
+                                   ? net::listening_address(resolved.host, address_.data_port)
+                                   : net::Address{address_.group, address_.data_port};
+    try {
+      datagrams_.emplace(ports_, local, device, *address_.stream_id, [this](ByteView datagram) {
+        // A whole frame needs no splitter, where the start of one whose rest was lost would hold it up.
+        if (const auto header = c37118::read_header(datagram); header && session_) {
+          datagram_splitter_ = {};
+          session_->on_frame(net::steady_clock(), *header, datagram);
+        } else {
+          on_bytes(datagram_splitter_, datagram);
+        }
+      });
+    } catch (const Error& error) {
+      return disconnect(error.what());
+    }
+  }
+  if (address_.transport == Transport::udp || address_.transport == Transport::push) return start_session();
+  stream_.emplace(
+      loop_, resolved, nullptr,
+      net::Stream::Handlers{.on_open = [this] { start_session(); },
+                            .on_bytes = [this](ByteView bytes) { on_bytes(stream_splitter_, bytes); },
+                            .on_close = [this](const std::string& cause) { disconnect(cause); }},
+      net::Stream::Limits{.queued_bytes = 64 << 10});
+}
+
+void DeviceReader::start_session() {
+  Session::Handlers handlers{
+      .on_configuration = handlers_.on_configuration,
+      .on_data =
+          [this](const c37118::Header& header, ByteView frame) {
+            failures_ = 0;
+            if (!trouble_.empty() && net::steady_clock() - trouble_at_ > trouble_remembered) trouble_.clear();
+            handlers_.on_data(header, frame);
+          },
+      .on_trouble = [this](const std::string& cause) { report(cause); }};
+  if (address_.transport != Transport::push) {
+    handlers.send = [this](ByteView command) {
+      stream_ ? stream_->write(command) : datagrams_->send(command);
+    };
+  }
+  session_.emplace(*address_.stream_id, address_.configuration, std::move(handlers));
+  session_->start(net::steady_clock());
+}
+
+void DeviceReader::on_bytes(c37118::Splitter& splitter, ByteView bytes) {
+  if (!session_) return;
+  splitter.expect_data_bytes(session_->data_frame_bytes());
+  splitter.feed(bytes, [this](const c37118::Header& header, ByteView frame) {
+    session_->on_frame(net::steady_clock(), header, frame);
+  });
+}
+
+void DeviceReader::disconnect(const std::string& cause) {
+  const bool is_foreign = !stream_splitter_.foreign_protocol().empty();
+  report(is_foreign ? explain_silence() : cause);
+  session_.reset();
+  stream_.reset();
+  datagrams_.reset();
+  attempt_.reset();
+  timer_.start_in(redial_min * (1 << failures_));
+  failures_ = std::min(failures_ + 1, redial_doublings_max);
+}
+
+void DeviceReader::report(const std::string& cause) {
+  trouble_at_ = net::steady_clock();
+  if (cause == trouble_) return;
+  trouble_ = cause;
+  handlers_.on_trouble(trouble_);
+}
+
+std::string DeviceReader::trouble() const {
+  return trouble_.empty() && session_ && !session_->is_configured() ? explain_silence() : trouble_;
+}
+
+std::string DeviceReader::explain_silence() const {
+  for (const c37118::Splitter* splitter : {&stream_splitter_, &datagram_splitter_}) {
+    const std::string_view protocol = splitter->foreign_protocol();
+    if (!protocol.empty())
+      return fmt::format("it speaks {}; set it to IEEE C37.118 of 2005 or 2011", protocol);
+  }
+  if (!session_) return "no connection could be made in time";
+  if (!trouble_.empty() && trouble_at_ > attempt_began_) return trouble_;
+  if (session_->is_configured()) return "it sends no data";
+  if (stream_splitter_.skipped_bytes() + datagram_splitter_.skipped_bytes() > 0)
+    return "what it sends isn't C37.118";
+  if (address_.transport == Transport::push)
+    return "it has sent no configuration yet, which can take a minute";
+  return fmt::format(
+      "it doesn't answer; a device ignores commands unless they have its stream id, and ?id={} was tried",
+      *address_.stream_id);
+}
+
+}  // namespace meridian::devices

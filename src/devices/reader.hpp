@@ -1,0 +1,58 @@
+#pragma once
+
+#include "c37118/splitter.hpp"
+#include "devices/address.hpp"
+#include "devices/data_ports.hpp"
+#include "devices/session.hpp"
+
+namespace meridian::devices {
+
+// Keeps one plain device's stream coming, over any transport, for as long as it lives.
+class DeviceReader {
+ public:
+  // None of them may destroy the reader.
+  struct Handlers {
+    std::function<void(const c37118::Configuration&)> on_configuration;
+    // Only frames that fit the last configuration.
+    std::function<void(const c37118::Header&, ByteView frame)> on_data;
+    // In words. Not repeated while the cause stays the same.
+    std::function<void(const std::string& cause)> on_trouble;
+  };
+
+  // The address has a stream id, and for push:// a data port.
+  DeviceReader(net::Loop& loop, DataPorts& ports, DeviceAddress address, Handlers handlers);
+  DeviceReader(const DeviceReader&) = delete;
+  DeviceReader& operator=(const DeviceReader&) = delete;
+  ~DeviceReader();
+
+  // Why no data comes, as far as it can tell. Empty while all is well.
+  [[nodiscard]] std::string trouble() const;
+
+ private:
+  void connect();
+  void on_resolved(const net::Endpoint& device);
+  void start_session();
+  void on_bytes(c37118::Splitter& splitter, ByteView bytes);
+  void tick();
+  void disconnect(const std::string& cause);
+  void report(const std::string& cause);
+  [[nodiscard]] std::string explain_silence() const;
+
+  net::Loop& loop_;
+  DataPorts& ports_;
+  DeviceAddress address_;
+  Handlers handlers_;
+  net::Timer timer_;
+
+  std::shared_ptr<DeviceReader*> attempt_;  // Null between connections. A look-up that finds it gone is void.
+  std::optional<net::Stream> stream_;
+  std::optional<DataPorts::Subscription> datagrams_;
+  std::optional<Session> session_;
+  c37118::Splitter stream_splitter_, datagram_splitter_;
+  Duration attempt_began_{};
+  int failures_ = 0;  // In a row.
+  std::string trouble_;
+  Duration trouble_at_{};
+};
+
+}  // namespace meridian::devices

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <functional>
+
+#include "frames/station_configuration.hpp"
+
+namespace meridian::devices {
+
+// Takes stations out of a stream. A stream of one station keeps its data frames untouched. From a stream of
+// many, each station gets frames of its own: the stream's stamp, its own id, and its block byte for byte. The
+// result depends only on what the device sends, so two concentrators that read it make the same bytes.
+class StationSplit {
+ public:
+  // Stations that the stream lacks, or that are past the limits, go to `on_trouble` and are left out.
+  StationSplit(const c37118::Configuration& stream, std::span<const StationId> stations,
+               const std::function<void(const std::string& cause)>& on_trouble);
+
+  // `frame` has the size that the configuration gives. The view passed on lasts only for the call.
+  void split(const c37118::Header& header, ByteView frame,
+             const std::function<void(const frames::ConfigurationPtr&, ByteView frame)>& on_frame);
+
+ private:
+  struct Part {
+    frames::ConfigurationPtr configuration;
+    std::size_t offset = 0;  // Of its block, in the stream's body.
+  };
+
+  bool untouched_;
+  std::vector<Part> parts_;
+  Bytes frame_;
+};
+
+}  // namespace meridian::devices

@@ -1,0 +1,59 @@
+#include "frames/cover.hpp"
+
+#include <algorithm>
+
+namespace meridian::frames {
+
+void Cover::set_site(const site::Site& site) {
+  devices_.clear();
+  for (const grid::Station& station : site.models.back().model->stations) {
+    if (station.address.empty()) continue;
+    Device& device = devices_.emplace_back(Device{station.id, station.paths});
+    for (const std::string& name : station.concentrators) {
+      const site::NodeSpec* node = site.find_node(name);
+      if (node != nullptr && !node->banned && !node->draining) device.concentrators.push_back(node->id);
+    }
+  }
+  changed_ = true;
+}
+
+void Cover::on_stations(NodeId concentrator, const wire::FeedStations& stations) {
+  std::vector<StationId>& delivered = delivered_[concentrator];
+  delivered.clear();
+  for (const wire::FeedStation& station : stations.stations) delivered.push_back(station.station);
+  std::ranges::sort(delivered);
+  changed_ = true;
+}
+
+void Cover::forget(NodeId concentrator) {
+  changed_ |= delivered_.erase(concentrator) > 0;
+  told_.erase(concentrator);
+}
+
+std::vector<std::pair<NodeId, wire::FeedStandIn>> Cover::take_changes() {
+  if (!std::exchange(changed_, false) || devices_.empty()) return {};
+  std::map<NodeId, std::vector<StationId>> wanted;
+  for (const Device& device : devices_) {
+    const auto delivers = [&](NodeId concentrator) {
+      const auto found = delivered_.find(concentrator);
+      return found != delivered_.end() && std::ranges::binary_search(found->second, device.station);
+    };
+    const bool short_of_paths = std::ranges::count_if(device.concentrators, delivers) < device.paths;
+    int better = 0;
+    for (const NodeId concentrator : device.concentrators) {
+      if (better >= device.paths) break;
+      if (short_of_paths || delivers(concentrator)) wanted[concentrator].push_back(device.station);
+      better += delivers(concentrator) ? 1 : 0;
+    }
+  }
+  std::vector<std::pair<NodeId, wire::FeedStandIn>> changes;
+  for (const auto& [concentrator, delivered] : delivered_) {
+    const auto [told, is_new] = told_.try_emplace(concentrator);
+    if (!is_new && told->second == wanted[concentrator]) continue;
+    told->second = wanted[concentrator];
+    changes.push_back({concentrator, {told->second}});
+  }
+  return changes;
+}
+
+}  // namespace meridian::frames
