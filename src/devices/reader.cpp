@@ -1,5 +1,7 @@
 #include "devices/reader.hpp"
 
+#include "base/error.hpp"
+
 namespace meridian::devices {
 namespace {
 
