@@ -115,12 +115,16 @@ class Estimator final : public node::Node {
 
  private:
   SolverLane make_lane(const std::string& name, int threads, node::Priority priority) {
-    return {host_.make_worker(name, 1, priority), builder_, site_->find_node(host_.self())->name,
+    return {host_.make_worker(name, 1, priority),
+            builder_,
+            site_->find_node(host_.self())->name,
             {.model_error = settings_.model_error, .threads = threads},
             [this](Instant now, Key key, const Value& value) { on_solved(now, key, value); }};
   }
 
-  [[nodiscard]] Slot slot_at(Duration from_now) const { return settings_.rate.nearest(member_.now() + from_now); }
+  [[nodiscard]] Slot slot_at(Duration from_now) const {
+    return settings_.rate.at_or_before(member_.now() + from_now);
+  }
 
   [[nodiscard]] int rank(Slot slot, bool as_if_fit = false) const {
     if (!member_.peers().hears_majority()) return agreement::replica_count;
@@ -128,7 +132,8 @@ class Estimator final : public node::Node {
   }
 
   [[nodiscard]] bool is_holder(Slot slot, int rank) const {
-    const Instant overdue = settings_.rate.time_of(slot) + settings_.wait + settings_.hop + third_holder_delay;
+    const Instant overdue =
+        settings_.rate.time_of(slot) + settings_.wait + settings_.hop + third_holder_delay;
     return rank < holders || (rank == holders && member_.now() >= overdue);
   }
 
@@ -158,7 +163,8 @@ class Estimator final : public node::Node {
       }
       return models;
     };
-    const std::vector<grid::ModelPtr> current = models_between(slot_at(-settings_.deadline), slot_at(model_lead));
+    const std::vector<grid::ModelPtr> current =
+        models_between(slot_at(-settings_.deadline), slot_at(model_lead));
     first_lane_.keep_models(current);
     prompt_lane_.keep_models(current);
     late_lane_.drop_models_except(models_between(slot_at(-agreement::voting_window), slot_at(0s)));
@@ -181,7 +187,8 @@ class Estimator final : public node::Node {
       if (place == 0) member_.voter().prepare({slot, 1});
     }
     wire::FeedWanted wanted;
-    for (int turn = 0; turn < wire::feed_turns; ++turn) wanted.turns |= (wanted_until_[turn] > steady) << turn;
+    for (int turn = 0; turn < wire::feed_turns; ++turn)
+      wanted.turns |= (wanted_until_[turn] > steady) << turn;
     intake_.set_wanted(wanted);
   }
 
@@ -327,29 +334,32 @@ nlohmann::json Estimator::status(Instant /*now*/) const {
   const agreement::Fence& fence = member_.fence();
   std::string state = "voting";
   if (!fence.settled()) {
-    state = fmt::format("starting: {} of the other four replicas have answered, and three must", fence.answers());
+    state =
+        fmt::format("starting: {} of the other four replicas have answered, and three must", fence.answers());
   } else if (!member_.peers().hears_majority()) {
     state = "cut off from a majority of replicas";
   } else if (!health.voting) {
-    state = slot_at(0s) < fence.floor() ? "sitting out the timestamps that it may have voted on before it started"
-                                        : "waiting for three disks to sync its horizon";
+    state = slot_at(0s) < fence.floor()
+                ? "sitting out the timestamps that it may have voted on before it started"
+                : "waiting for three disks to sync its horizon";
   } else if (health.benched) {
     state = "voting, but too slow to take its turns";
   } else if (!health.fit) {
     state = "voting, but not taking its turns";
   }
   const bool flowing = latest_decided_ >= slot_at(-1s);
-  return {{"ready", health.voting && (health.fit || health.benched) && flowing},
-          {"state", state},
-          {"voting", health.voting},
-          {"taking_turns", health.voting && health.fit},
-          {"concentrators_heard", health.concentrators},
-          {"round_trip_ms", to_milliseconds(member_.peers().round_trip())},
-          {"solve_ms", to_milliseconds(typical_solve_)},
-          {"open_slots", slots_.size()},
-          {"can_save", saver_.replicator().can_save()},
-          {"latest_decided",
-           latest_decided_ > 0 ? nlohmann::json(format_time(settings_.rate.time_of(latest_decided_))) : nullptr}};
+  return {
+      {"ready", health.voting && (health.fit || health.benched) && flowing},
+      {"state", state},
+      {"voting", health.voting},
+      {"taking_turns", health.voting && health.fit},
+      {"concentrators_heard", health.concentrators},
+      {"round_trip_ms", to_milliseconds(member_.peers().round_trip())},
+      {"solve_ms", to_milliseconds(typical_solve_)},
+      {"open_slots", slots_.size()},
+      {"can_save", saver_.replicator().can_save()},
+      {"latest_decided",
+       latest_decided_ > 0 ? nlohmann::json(format_time(settings_.rate.time_of(latest_decided_))) : nullptr}};
 }
 
 }  // namespace

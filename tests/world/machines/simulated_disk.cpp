@@ -1,0 +1,180 @@
+#include "world/machines/simulated_disk.hpp"
+
+#include <cstring>
+
+namespace meridian::world {
+
+class SimulatedDisk::Inode final : public File {
+ public:
+  Inode(SimulatedDisk& disk, const Bytes& content) : disk_(disk), cached_(content), durable_(content) {}
+
+  std::size_t read_at(std::uint64_t offset, std::span<std::uint8_t> into) override {
+    if (offset >= cached_.size()) return 0;
+    const std::size_t count = std::min<std::size_t>(into.size(), cached_.size() - offset);
+    std::copy_n(cached_.data() + offset, count, into.data());
+    return count;
+  }
+
+  void write_at(std::uint64_t offset, ByteView bytes) override {
+    if (disk_.full && offset + bytes.size() > cached_.size()) throw DiskFull("the simulated disk is full");
+    change({Change::write, disk_.call_time(), offset, Bytes(bytes.begin(), bytes.end())});
+  }
+
+  void truncate(std::uint64_t size) override { change({Change::truncate, disk_.call_time(), size, {}}); }
+  std::uint64_t size() override { return cached_.size(); }
+
+  void sync() override {
+    disk_.spend_on_sync();
+    if (disk_.random_.chance(disk_.sync_failure_chance)) {
+      while (!changes_.empty() && changes_.back().type != Change::sync) changes_.pop_back();
+      throw DiskError("a simulated sync failed");
+    }
+    change({Change::sync, disk_.call_time(), 0, {}});
+  }
+
+  void cut_power() {
+    settle();
+    for (Change& change : changes_) {
+      if (change.time > disk_.scheduler_.now() || disk_.random_.chance(0.5)) continue;
+      if (disk_.random_.chance(0.5)) change.bytes.resize(disk_.random_.below(change.bytes.size() + 1));
+      apply(change, durable_);
+    }
+    changes_.clear();
+    cached_ = durable_;
+  }
+
+  void flip_bit(std::size_t bit) {
+    settle();
+    for (Bytes* content : {&cached_, &durable_}) {
+      if (bit / 8 < content->size()) (*content)[bit / 8] ^= 1 << bit % 8;
+    }
+  }
+
+  [[nodiscard]] const Bytes& content() const { return cached_; }
+
+ private:
+  struct Change {
+    enum Type { write, truncate, sync } type;
+    Instant time;
+    std::uint64_t offset;
+    Bytes bytes;
+  };
+
+  static void apply(const Change& change, Bytes& content) {
+    if (change.type == Change::truncate) content.resize(change.offset);
+    if (change.bytes.empty()) return;
+    content.resize(std::max<std::size_t>(content.size(), change.offset + change.bytes.size()));
+    std::ranges::copy(change.bytes, content.data() + change.offset);
+  }
+
+  void change(Change change) {
+    settle();
+    apply(change, cached_);
+    changes_.push_back(std::move(change));
+  }
+
+  // Makes durable whatever came before a sync that has finished.
+  void settle() {
+    std::size_t synced = 0;
+    for (std::size_t i = 0; i < changes_.size(); ++i) {
+      if (changes_[i].type == Change::sync && changes_[i].time <= disk_.scheduler_.now()) synced = i + 1;
+    }
+    for (; synced > 0; --synced, changes_.pop_front()) apply(changes_.front(), durable_);
+  }
+
+  SimulatedDisk& disk_;
+  Bytes cached_;
+  Bytes durable_;
+  std::deque<Change> changes_;
+};
+
+std::shared_ptr<File> SimulatedDisk::create(const std::string& name) {
+  if (const std::shared_ptr<File> existing = open(name)) {
+    existing->truncate(0);
+    return existing;
+  }
+  if (full) throw DiskFull("the simulated disk is full");
+  names_[name] = std::make_shared<Inode>(*this, Bytes{});
+  note_names(false);
+  return names_[name];
+}
+
+std::shared_ptr<File> SimulatedDisk::open(const std::string& name) {
+  const auto found = names_.find(name);
+  return found == names_.end() ? nullptr : found->second;
+}
+
+std::vector<std::string> SimulatedDisk::list() {
+  std::vector<std::string> names;
+  names.reserve(names_.size());
+  for (const auto& [name, inode] : names_) names.push_back(name);
+  return names;
+}
+
+void SimulatedDisk::rename(const std::string& from, const std::string& to) {
+  auto entry = names_.extract(from);
+  if (!entry) throw DiskError("{}: no such file", from);
+  names_[to] = std::move(entry.mapped());
+  note_names(false);
+}
+
+void SimulatedDisk::remove(const std::string& name) {
+  if (names_.erase(name) > 0) note_names(false);
+}
+
+void SimulatedDisk::sync_names() {
+  spend_on_sync();
+  note_names(true);
+}
+
+std::uint64_t SimulatedDisk::free_bytes() { return full ? 0 : std::uint64_t{1} << 40; }
+
+void SimulatedDisk::note_names(bool sync) {
+  settle_names();
+  name_changes_.push_back({call_time(), names_, sync});
+}
+
+void SimulatedDisk::settle_names() {
+  std::size_t synced = 0;
+  for (std::size_t i = 0; i < name_changes_.size(); ++i) {
+    if (name_changes_[i].sync && name_changes_[i].time <= scheduler_.now()) synced = i + 1;
+  }
+  for (; synced > 0; --synced, name_changes_.pop_front())
+    durable_names_ = std::move(name_changes_.front().names);
+}
+
+void SimulatedDisk::cut_power() {
+  settle_names();
+  for (NameChange& change : name_changes_) {
+    if (change.time > scheduler_.now() || random_.chance(0.4)) break;
+    durable_names_ = std::move(change.names);
+  }
+  name_changes_.clear();
+  names_ = durable_names_;
+  for (const auto& [name, inode] : names_) inode->cut_power();
+}
+
+SimulatedDisk::Image SimulatedDisk::image() const {
+  Image image;
+  for (const auto& [name, inode] : names_) image[name] = inode->content();
+  return image;
+}
+
+void SimulatedDisk::restore(const Image& image) {
+  names_.clear();
+  for (const auto& [name, content] : image) names_[name] = std::make_shared<Inode>(*this, content);
+  durable_names_ = names_;
+  name_changes_.clear();
+}
+
+bool SimulatedDisk::flip_bit() {
+  if (names_.empty()) return false;
+  Inode& inode = *names_.at(random_.pick(list()));
+  // Files may be padded with zeros, where a flip would test little.
+  const Bytes& content = inode.content();
+  const auto used = content.rend() - std::find_if(content.rbegin(), content.rend(), std::identity{});
+  if (used > 0) inode.flip_bit(random_.below(8 * used));
+  return used > 0;
+}
+
+}  // namespace meridian::world

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "base/disk.hpp"
+#include "world/machines/scheduler.hpp"
+
+namespace meridian::world {
+
+// A disk that keeps only what it must. A worker's job runs in one go, so each of its calls is stamped with
+// the time at which it would have returned; a power cut then undoes whatever lies beyond it.
+class SimulatedDisk final : public Disk {
+ public:
+  using Image = std::map<std::string, Bytes>;
+
+  SimulatedDisk(const Scheduler& scheduler, Random& random) : scheduler_(scheduler), random_(random) {}
+
+  std::shared_ptr<File> create(const std::string& name) override;
+  std::shared_ptr<File> open(const std::string& name) override;
+  std::vector<std::string> list() override;
+  void rename(const std::string& from, const std::string& to) override;
+  void remove(const std::string& name) override;
+  void sync_names() override;
+  std::uint64_t free_bytes() override;
+
+  Duration sync_time = 2ms;  // Each takes between half of this and all of it.
+  bool full = false;
+  double sync_failure_chance = 0;  // A failed sync loses what it should have made durable.
+
+  // Unsynced writes are kept, torn or dropped, each on its own. Unsynced names survive up to some point.
+  void cut_power();
+  [[nodiscard]] Image image() const;
+  void restore(const Image& image);  // An empty image gives an empty disk.
+  bool flip_bit();                   // False if there was none to flip.
+
+  // How long the calls since the last take have blocked.
+  Duration take_time_spent() { return std::exchange(spent_, {}); }
+
+ private:
+  class Inode;
+  using Names = std::map<std::string, std::shared_ptr<Inode>>;
+  struct NameChange {
+    Instant time;
+    Names names;
+    bool sync = false;
+  };
+
+  [[nodiscard]] Instant call_time() const { return scheduler_.now() + spent_; }
+  void spend_on_sync() { spent_ += random_.between(sync_time / 2, sync_time); }
+  void note_names(bool sync);
+  void settle_names();
+
+  const Scheduler& scheduler_;
+  Random& random_;
+  Duration spent_{};
+  Names names_;
+  Names durable_names_;
+  std::deque<NameChange> name_changes_;
+};
+
+}  // namespace meridian::world

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <list>
+
+#include "node/cluster_clock.hpp"
+#include "node/node.hpp"
+#include "world/machines/simulated_disk.hpp"
+
+namespace meridian::world {
+
+class World;
+class SimulatedHost;
+struct Link;
+
+using MakeNode = std::function<std::unique_ptr<node::Node>(SimulatedHost&)>;
+
+// One machine, and the Node that runs on it. It keeps its disk and clock from one start to the next.
+class SimulatedHost final : public node::Host {
+ public:
+  SimulatedHost(World& world, node::Peer identity, MakeNode make_node);
+  ~SimulatedHost() override;
+
+  using Host::send;
+  [[nodiscard]] NodeId self() const override { return static_cast<NodeId>(peer_.id); }
+  bool send(node::Peer to, ByteView message) override;
+  bool send_datagram(node::Peer to, ByteView message) override;
+  [[nodiscard]] std::size_t queued_bytes(node::Peer to) const override;
+  void disconnect(node::Peer peer) override;
+  void wake_by(Instant time) override;
+  node::Worker& make_worker(const std::string& name, int threads, node::Priority priority) override;
+  SimulatedDisk& disk() override { return disk_; }
+  std::uint64_t random() override;
+  node::Metric& metric(node::MetricType type, const std::string& name, const std::string& help,
+                       const std::string& labels = "") override;
+
+  // For stations and users; links between nodes make themselves. Ends in on_link_up or on_link_down.
+  void dial(node::Peer peer);
+
+  void start();
+  void kill();       // The process dies. Its links are closed, and unsynced writes stay in the cache.
+  void cut_power();  // Its peers hear nothing.
+  void freeze() { frozen_ = running(); }
+  void thaw();
+  void step_clock(Duration step);
+
+  // Runs `action` on the node's thread: not at all if it is down, and only after a thaw if it is frozen.
+  void post(std::function<void(Instant now)> action);
+
+  int zone = 0;
+  Duration lag{};           // Added to all that it sends and receives.
+  Duration job_time = 1ms;  // A worker's job takes up to this long, apart from the disk.
+
+  [[nodiscard]] node::Peer peer() const { return peer_; }
+  [[nodiscard]] bool running() const { return node_ != nullptr; }
+  [[nodiscard]] bool responsive() const { return running() && !frozen_; }
+  [[nodiscard]] int starts() const { return starts_; }
+  [[nodiscard]] node::Node& node() const { return *node_; }
+  [[nodiscard]] Duration clock_error() const { return clock_error_; }
+  [[nodiscard]] Instant now() const;
+  [[nodiscard]] double metric_value(const std::string& name, const std::string& labels = "") const;
+
+ private:
+  friend class World;
+  class Worker;
+
+  [[nodiscard]] Instant machine_clock() const;
+  [[nodiscard]] Duration steady() const;
+  // Like post, after a delay, and only in the present life.
+  void post_after(Duration delay, std::function<void(Instant now)> action);
+  void stop();
+
+  World& world_;
+  node::Peer peer_;
+  MakeNode make_node_;
+  SimulatedDisk disk_;
+  Duration clock_error_{};
+  node::ClusterClock cluster_clock_;
+  std::map<std::string, node::Metric> metrics_;
+  std::list<Worker> workers_;
+  std::map<node::Peer, std::shared_ptr<Link>> links_;
+  std::unique_ptr<node::Node> node_;
+
+  int starts_ = 0;
+  std::uint64_t life_ = 0;  // Changes at every start and stop.
+  bool frozen_ = false;
+  std::deque<std::function<void(Instant)>> while_frozen_;
+  std::optional<Instant> wake_at_;  // In true time.
+};
+
+}  // namespace meridian::world
