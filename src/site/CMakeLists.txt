@@ -1,1 +1,2 @@
-meridian_library(site meridian_grid meridian_trust)
+find_package(tomlplusplus REQUIRED)
+meridian_library(site meridian_grid meridian_trust tomlplusplus::tomlplusplus)

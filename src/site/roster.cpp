@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/error.hpp"
+#include "grid/placement.hpp"
 
 namespace meridian::site {
 namespace {
@@ -49,7 +50,7 @@ Shard shard_from(const std::vector<const NodeSpec*>& ring, std::size_t first) {
 }  // namespace
 
 NodeCounts counts_for(std::size_t buses, std::size_t stations) {
-  return {.concentrators = at_least_one_per(stations, 80, 3),
+  return {.concentrators = grid::concentrator_count_for(static_cast<int>(stations)),
           .stores = at_least_one_per(stations, 800, stores_per_shard),
           .gateways = at_least_one_per(std::min<std::size_t>(buses, 11'000), 3'000, 2) +
                       static_cast<int>(buses / 20'000)};
@@ -59,10 +60,7 @@ std::string node_name(Role role, int number) { return fmt::format("{}-{}", to_st
 
 std::vector<NodeSpec> make_nodes(const NodeCounts& counts) {
   std::vector<NodeSpec> nodes;
-  for (const auto& [role, count] : {std::pair{Role::estimator, counts.estimators},
-                                    {Role::store, counts.stores},
-                                    {Role::gateway, counts.gateways},
-                                    {Role::concentrator, counts.concentrators}}) {
+  for (const auto& [role, count] : counts.by_role()) {
     for (int number = 1; number <= count; ++number) {
       const std::string name = node_name(role, number);
       nodes.push_back({.id = static_cast<NodeId>(nodes.size() + 1),

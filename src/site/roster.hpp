@@ -13,6 +13,11 @@ struct NodeCounts {
   int stores = stores_per_shard;
   int estimators = estimator_count;
   int gateways = 2;
+
+  // In the order in which nodes get their ids.
+  [[nodiscard]] std::array<std::pair<Role, int>, 4> by_role() const {
+    return {{{Role::estimator, estimators}, {Role::store, stores}, {Role::gateway, gateways}, {Role::concentrator, concentrators}}};
+  }
 };
 
 NodeCounts counts_for(std::size_t buses, std::size_t stations);

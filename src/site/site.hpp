@@ -40,6 +40,13 @@ struct StationKey {
   Slot until_slot = std::numeric_limits<Slot>::max();  // up to but not including here.
 };
 
+// Stores keep this span past the retention time.
+struct Hold {
+  std::string name;
+  Slot from_slot = 0;
+  Slot until_slot = 0;
+};
+
 struct Settings {
   SlotRate rate;
   Duration wait = 80ms;       // W.
@@ -62,6 +69,7 @@ struct Secrets;
 // An immutable view of one cluster's configuration, with every change so far applied.
 struct Site {
   std::filesystem::path folder;
+  std::filesystem::path data_root;  // Holds the nodes' data folders. Empty: "data" in the site's folder.
   bool trial = false;  // All nodes on one machine, on loopback.
   Settings settings;
   std::vector<NodeSpec> nodes;
@@ -69,6 +77,7 @@ struct Site {
   std::vector<ModelVersion> models;      // By from_slot; the first starts at 0.
   std::vector<StationKey> station_keys;  // By station, then key id.
   std::set<std::string> revoked_serials;
+  std::vector<Hold> holds;
   std::shared_ptr<const Secrets> secrets;  // Only in a site that has no folder.
 
   [[nodiscard]] const NodeSpec* find_node(NodeId id) const {
@@ -105,7 +114,7 @@ struct Site {
   [[nodiscard]] std::size_t shard_of(StationId station) const { return station % shards.size(); }
 
   [[nodiscard]] std::filesystem::path data_folder(const NodeSpec& node) const {
-    return folder / "data" / node.name;
+    return folder / (data_root.empty() ? "data" : data_root) / node.name;
   }
   // `holder` is a node's name, "station-12", or a user's name.
   [[nodiscard]] Credential credential_of(const std::string& holder) const {
@@ -117,6 +126,10 @@ using SitePtr = std::shared_ptr<const Site>;
 
 // Throws Error, naming the file, line and cause.
 SitePtr load_site(const std::filesystem::path& folder);
+
+// For commands: also says on standard error if the site is only for trials.
+SitePtr open_site(const std::filesystem::path& folder);
+void mention_trial(const Site& site);
 
 // The credential that commands use: the one that $MERIDIAN_USER names, or else the site's default user's.
 Credential user_credential(const Site& site);

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "cli/command.hpp"
+#include "operations/init.hpp"
+
+namespace meridian::cli {
+
+// The options that `init` and `demo` share.
+void add_site_options(CLI::App& app, operations::InitOptions& options);
+
+}  // namespace meridian::cli

@@ -1,0 +1,40 @@
+#include <fmt/core.h>
+
+#include <thread>
+
+#include "cli/command.hpp"
+#include "operations/status.hpp"
+
+namespace meridian::cli {
+namespace {
+
+struct Options {
+  std::filesystem::path folder;
+  bool json = false;
+  double wait_s = 0;
+};
+
+int run(const Options& options) {
+  const site::SitePtr site = site::open_site(options.folder);
+  const auto tls = std::make_shared<net::Tls>(site::user_credential(*site));
+  const auto limit = std::chrono::steady_clock::now() + from_seconds(options.wait_s);
+  nlohmann::json status = operations::gather_status(*site, tls);
+  while (!status["ready"] && std::chrono::steady_clock::now() < limit) {
+    std::this_thread::sleep_for(250ms);
+    status = operations::gather_status(*site, tls);
+  }
+  fmt::print("{}", options.json ? status.dump() + "\n" : operations::format_status(status));
+  return options.wait_s > 0 && !status["ready"] ? 1 : 0;
+}
+
+const Command status("status", "Show which nodes are up, and whether estimates flow", [](CLI::App& app) -> Command::Run {
+  const auto options = std::make_shared<Options>();
+  app.add_option("SITE", options->folder, "A site, or a user's bundle")->required();
+  app.add_flag("--json", options->json, "One JSON object");
+  app.add_option("--wait", options->wait_s, "Wait up to this many seconds for estimates, and fail if none flow")
+      ->check(CLI::Range(0.0, 86'400.0));
+  return [options] { return run(*options); };
+});
+
+}  // namespace
+}  // namespace meridian::cli

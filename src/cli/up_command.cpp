@@ -1,0 +1,41 @@
+#include "base/log.hpp"
+#include "cli/command.hpp"
+#include "operations/local_nodes.hpp"
+#include "site/folder.hpp"
+
+namespace meridian::cli {
+namespace {
+
+struct Options {
+  std::filesystem::path folder;
+  std::filesystem::path data_root;
+  operations::UpOptions up;
+};
+
+int run(const Options& options) {
+  if (!options.data_root.empty()) setenv(site::data_folder_variable, options.data_root.c_str(), 1);
+  site::SitePtr site = site::open_site(options.folder);
+  operations::Children children;
+  operations::LocalNodes nodes(std::move(site), options.up, children);
+  while (!children.told_to_stop()) {
+    if (children.empty() && !options.up.restart) {
+      log::warn("no node is left");
+      return 1;
+    }
+    nodes.tend(children.wait(250ms));
+  }
+  return 0;
+}
+
+const Command up("up", "Run this machine's nodes, each in its own process", [](CLI::App& app) -> Command::Run {
+  const auto options = std::make_shared<Options>();
+  app.add_option("SITE", options->folder, "A site, or a machine's bundle")->required();
+  app.add_option("--machine", options->up.machine, "Which machine this is; a bundle knows");
+  app.add_option("--data", options->data_root, "Where the nodes' data folders are");
+  app.add_flag("--restart", options->up.restart, "Start a node again a second after it fails");
+  app.add_flag("--log-files", options->up.log_to_files, "Log to SITE/logs/NODE.log, not to standard error");
+  return [options] { return run(*options); };
+});
+
+}  // namespace
+}  // namespace meridian::cli

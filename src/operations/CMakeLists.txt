@@ -1,0 +1,1 @@
+meridian_library(operations meridian_node)

@@ -1,0 +1,87 @@
+#include "operations/bundles.hpp"
+
+#include <algorithm>
+
+#include "base/disk.hpp"
+#include "site/folder.hpp"
+#include "site/rules.hpp"
+#include "site/secrets.hpp"
+
+namespace meridian::operations {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A bundle that exists is updated in place, since a node may be running from it.
+fs::path make_bundle(const site::Site& site, const fs::path& name, const std::set<fs::path>& secrets) {
+  for (const fs::path& secret : secrets) {
+    if (!fs::exists(secret)) throw Error("{} is missing, so it can't go into a bundle", secret.string());
+  }
+  fs::path bundle = site.folder / "bundles" / name;
+  fs::create_directories(bundle / site::credentials_name);
+  fs::permissions(bundle / site::credentials_name, fs::perms::owner_all);
+  for (const auto& old : fs::directory_iterator(bundle / site::credentials_name)) {
+    const bool is_secret = old.path().extension() == ".pem" || old.path().extension() == ".key";
+    if (is_secret && !secrets.contains(site.folder / site::credentials_name / old.path().filename())) fs::remove(old);
+  }
+  for (const fs::path& secret : secrets) {
+    site::write_secret(bundle / site::credentials_name / secret.filename(), read_file(secret));
+  }
+  for (const char* file : {site::config_name, site::authority_name}) {
+    fs::copy_file(site.folder / file, bundle / file, fs::copy_options::overwrite_existing);
+  }
+  // These never change, and as links a thousand bundles take the room of one.
+  for (const char* file : {site::case_name, site::stations_name, site::channels_name, site::breakers_name,
+                           site::station_keys_name, site::certificates_name}) {
+    if (fs::exists(site.folder / file) && !fs::exists(bundle / file)) fs::create_hard_link(site.folder / file, bundle / file);
+  }
+  if (fs::exists(site.folder / site::changes_name)) {
+    fs::copy(site.folder / site::changes_name, bundle / site::changes_name,
+             fs::copy_options::recursive | fs::copy_options::skip_existing);
+  }
+  return bundle;
+}
+
+}  // namespace
+
+fs::path bundle_machine(const site::Site& site, const std::string& machine) {
+  std::set<fs::path> secrets;
+  for (const site::NodeSpec& node : site.nodes) {
+    if (node.machine != machine) continue;
+    secrets.insert(site.credential_of(node.name).holder_file);
+    if (node.role == Role::estimator) secrets.insert(site::estimators_secret_file(site.folder));
+  }
+  if (secrets.empty()) throw Error("no node is on a machine named {}", machine);
+  fs::path bundle = make_bundle(site, fs::path("machines") / machine, secrets);
+  write_file(bundle / site::machine_name, machine + "\n");
+  return bundle;
+}
+
+fs::path bundle_user(const site::Site& site, const std::string& user) {
+  if (const auto fault = site::fault_in_name("user name", user)) throw Error("{}", *fault);
+  fs::path bundle = make_bundle(site, fs::path("users") / user, {site.credential_of(user).holder_file});
+  write_file(bundle / site::default_user_name, user + "\n");
+  return bundle;
+}
+
+fs::path bundle_stations(const site::Site& site, const std::vector<StationId>& stations) {
+  const grid::Model& model = *site.models.back().model;
+  for (const StationId id : stations) {
+    if (model.find_station(id) < 0) throw Error("the model has no station {}", id);
+  }
+  std::set<fs::path> secrets;
+  for (const grid::Station& station : model.stations) {
+    if (!stations.empty() && std::ranges::count(stations, station.id) == 0) continue;
+    secrets.insert(site.credential_of(fmt::format("station-{}", station.id)).holder_file);
+    if (station.is_signed()) secrets.insert(site::station_secret_file(site.folder, station.id));
+  }
+  return make_bundle(site, stations.empty() ? "stations" : fmt::format("station-{}", stations.front()), secrets);
+}
+
+std::set<std::string> machines_of(const site::Site& site) {
+  std::set<std::string> machines;
+  for (const site::NodeSpec& node : site.nodes) machines.insert(node.machine);
+  return machines;
+}
+
+}  // namespace meridian::operations

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <csignal>
+#include <filesystem>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/time.hpp"
+
+namespace meridian::operations {
+
+// Runs other `meridian` commands as child processes, none of which outlives this one, however it dies.
+// Make it on the main thread before any other starts: it takes over SIGINT, SIGTERM and SIGHUP.
+class Children {
+ public:
+  struct Exit {
+    std::string name;
+    bool clean = false;
+    std::string how;  // "was killed by signal 9"
+  };
+
+  Children();
+  Children(const Children&) = delete;
+  Children& operator=(const Children&) = delete;
+  ~Children();
+
+  // The child's output goes to the end of `log`, or if that is empty to this process's.
+  void start(const std::string& name, const std::vector<std::string>& arguments, const std::filesystem::path& log = {});
+
+  // Returns at once when a child ends or this process is told to stop.
+  std::vector<Exit> wait(Duration at_most);
+
+  // Asks every child to end, and kills those that haven't after a few seconds.
+  void stop_all();
+
+  [[nodiscard]] bool told_to_stop() const { return told_to_stop_; }
+  [[nodiscard]] bool empty() const { return running_.empty(); }
+
+ private:
+  std::filesystem::path program_;
+  sigset_t signals_{};
+  std::map<pid_t, std::string> running_;
+  bool told_to_stop_ = false;
+};
+
+}  // namespace meridian::operations

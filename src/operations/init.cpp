@@ -1,0 +1,149 @@
+#include "operations/init.hpp"
+
+#include <algorithm>
+
+#include "base/disk.hpp"
+#include "grid/case_file.hpp"
+#include "grid/generator.hpp"
+#include "grid/model_tables.hpp"
+#include "grid/placement.hpp"
+#include "operations/bundles.hpp"
+#include "operations/credentials.hpp"
+#include "operations/free_ports.hpp"
+#include "operations/machines.hpp"
+#include "site/config_file.hpp"
+#include "site/folder.hpp"
+#include "site/rules.hpp"
+#include "site/secrets.hpp"
+
+namespace meridian::operations {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration hop_between_zones = 10ms;
+constexpr std::array site_entries{site::config_name,       site::case_name,        site::stations_name,
+                                  site::channels_name,     site::breakers_name,    site::station_keys_name,
+                                  site::certificates_name, site::credentials_name, site::changes_name,
+                                  "bundles",               "data"};
+const std::array first_users{Applicant{Role::administrator, "admin", ""}, Applicant{Role::operator_, "operator", ""},
+                             Applicant{Role::viewer, "viewer", ""}};
+
+grid::Model make_model(const InitOptions& options, std::vector<std::string>& notes) {
+  grid::Network network;
+  if (options.grid.empty()) {
+    network = grid::generate_network(options.buses, options.settings.seed);
+  } else {
+    grid::ImportedCase imported = grid::import_case(options.grid);
+    network = std::move(imported.network);
+    notes = std::move(imported.notes);
+  }
+  grid::Model model = options.stations.empty()
+                          ? grid::place_stations(std::move(network), {.stations = options.station_count,
+                                                                      .signed_share = options.signed_share,
+                                                                      .seed = options.settings.seed})
+                          : grid::read_model(std::move(network), {options.stations, options.channels, options.breakers});
+  for (grid::Station& station : model.stations) {
+    station.paths = options.paths.value_or(station.paths);
+    if (options.mac && station.is_signed()) station.signing = grid::Signing::mac;
+  }
+  return model;
+}
+
+void lay_out(site::Site& site, const grid::Model& model, const std::vector<Machine>& machines, const InitOptions& options) {
+  site::NodeCounts counts = site::counts_for(model.network.buses.size(), model.stations.size());
+  counts.concentrators = options.concentrators.value_or(counts.concentrators);
+  counts.stores = options.stores.value_or(counts.stores);
+  counts.gateways = options.gateways.value_or(counts.gateways);
+  try {
+    site.nodes = site.trial ? site::make_nodes(counts) : place_nodes(machines, counts);
+    site.shards = site::make_shards(site.nodes);
+    if (const auto fault = site::fault_in_layout(site)) throw Error("{}", *fault);
+  } catch (const Error& error) {
+    if (site.trial) throw;
+    throw Error("{}: {}", options.machines.string(), error.what());
+  }
+  if (site.trial) assign_free_ports(site.nodes);
+}
+
+site::Settings choose_settings(const InitOptions& options, const site::Site& site, const grid::Network& network) {
+  site::Settings settings = options.settings;
+  const bool one_zone =
+      std::ranges::all_of(site.nodes, [&](const site::NodeSpec& node) { return node.zone == site.nodes.front().zone; });
+  settings.hop = options.hop.value_or(one_zone ? settings.hop : hop_between_zones);
+  settings.rate.per_second = options.rate.value_or(static_cast<int>(network.nominal_hz));
+  for (const std::string& assignment : options.assignments) site::assign_setting(settings, assignment);
+  if (const auto fault = site::fault_in(settings)) throw Error("{}", *fault);
+  return settings;
+}
+
+void write_credentials(site::Site& site) {
+  create_authority(site.folder);
+  const trust::Secret estimators = trust::random_secret();
+  site::write_estimators_secret(site.folder, estimators);
+  std::vector<Applicant> applicants(first_users.begin(), first_users.end());
+  for (const site::NodeSpec& node : site.nodes) applicants.push_back(applicant_for(node));
+  for (const grid::Station& station : site.models.front().model->stations) {
+    applicants.push_back(applicant_for(station.id));
+    if (!station.is_signed()) continue;
+    const auto secret = site::make_station_secret(station.id, station.signing, 1, estimators, trust::random_secret());
+    site::write_station_secret(site.folder, station.id, secret);
+    site.station_keys.push_back(site::public_part(station.id, secret));
+  }
+  const auto credentials = issue_credentials(site, applicants);
+  for (const trust::IssuedCredential& credential : credentials) save_credential(site, credential);
+  write_first_certificates(site, credentials);
+  write_file(site.folder / site::default_user_name, first_users.front().name + "\n");
+}
+
+void write_bundles(const site::Site& site) {
+  for (const std::string& machine : machines_of(site)) bundle_machine(site, machine);
+  for (const Applicant& user : first_users) bundle_user(site, user.name);
+  bundle_stations(site, {});
+}
+
+}  // namespace
+
+NewSite init_site(const InitOptions& options) {
+  for (const char* entry : site_entries) {
+    if (!fs::exists(options.folder / entry)) continue;
+    throw Error("{} already holds {}; a site needs a new folder", options.folder.string(), entry);
+  }
+  site::Site site{.data_root = options.data_root, .trial = options.machines.empty(), .settings = options.settings};
+  const std::vector<Machine> machines = site.trial ? std::vector<Machine>{} : read_machines(options.machines);
+  NewSite made;
+  grid::Model model = make_model(options, made.notes);
+  lay_out(site, model, machines, options);
+  site.settings = choose_settings(options, site, model.network);
+  assign_paths(model, site);
+  site.models.push_back({0, grid::seal(std::move(model))});
+  if (const auto fault = site::fault_in(*site.models.front().model, site)) {
+    throw Error("{}: {}", options.stations.empty() ? "the layout" : options.stations.string(), *fault);
+  }
+  std::ranges::copy(layout_warnings(site), std::back_inserter(made.notes));
+
+  fs::create_directories(options.folder);
+  site.folder = fs::canonical(options.folder);
+  try {
+    write_credentials(site);
+    site::write_site(site);
+    made.site = site::load_site(site.folder);
+    if (!site.trial) write_bundles(*made.site);
+  } catch (const std::exception&) {
+    for (const char* entry : site_entries) fs::remove_all(site.folder / entry);
+    throw;
+  }
+  return made;
+}
+
+std::string describe_size(const site::Site& site) {
+  const grid::Model& model = *site.models.back().model;
+  std::string text = fmt::format("{} buses, {} stations ({} signed)", model.network.buses.size(), model.stations.size(),
+                                 std::ranges::count_if(model.stations, &grid::Station::is_signed));
+  for (const Role role : {Role::concentrator, Role::store, Role::estimator, Role::gateway}) {
+    text += fmt::format(", {} {}s", site.nodes_with(role).size(), to_string(role));
+  }
+  return text;
+}
+
+}  // namespace meridian::operations

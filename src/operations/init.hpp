@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+
+#include "site/site.hpp"
+
+namespace meridian::operations {
+
+struct InitOptions {
+  std::filesystem::path folder;
+  int buses = 2'000;  // Of the generated grid, if no case is given.
+  std::filesystem::path grid;
+  std::filesystem::path stations;
+  std::filesystem::path channels;
+  std::filesystem::path breakers;
+  std::filesystem::path machines;
+  std::filesystem::path data_root;
+  site::Settings settings;
+  std::optional<int> rate;       // Nothing: the grid's nominal frequency.
+  std::optional<Duration> hop;   // Nothing: chosen from the number of zones.
+  std::vector<std::string> assignments;  // Of any settings, applied last.
+  std::optional<int> concentrators;
+  std::optional<int> stores;
+  std::optional<int> gateways;
+  std::optional<int> paths;  // For every station.
+  int station_count = 0;     // This and the next are for generated stations.
+  double signed_share = 0.1;
+  bool mac = false;  // Signed stations use the keyed MAC.
+};
+
+struct NewSite {
+  site::SitePtr site;
+  std::vector<std::string> notes;  // For the user.
+};
+
+// The folder must be new, or hold none of a site's files. Throws Error, and then leaves it as it was.
+NewSite init_site(const InitOptions& options);
+
+// "11,000 buses, 3,200 stations (320 signed), 40 concentrators, ..."
+std::string describe_size(const site::Site& site);
+
+}  // namespace meridian::operations

@@ -1,0 +1,160 @@
+#include "operations/machines.hpp"
+
+#include <algorithm>
+#include <map>
+#include <regex>
+
+#include "grid/placement.hpp"
+#include "operations/free_ports.hpp"
+#include "site/rules.hpp"
+#include "tables/csv_reader.hpp"
+
+namespace meridian::operations {
+namespace {
+
+constexpr std::size_t machines_max = 10'000;
+constexpr std::size_t roles_text_max = 1'000;
+
+// "store estimator concentrator*4", or "none".
+std::vector<Role> read_roles(const tables::CsvReader& table, tables::Column column) {
+  static const std::regex entry(R"(([^\s,;+|*]+?)s?(?:\s*\*\s*(\d{1,3}))?(?:[\s,;+|]+|$))");
+  std::string rest = table.keyword(column);
+  if (rest.size() > roles_text_max) table.fail("roles is longer than {} characters", roles_text_max);
+  std::vector<Role> roles;
+  if (rest == "none") return roles;
+  for (std::smatch match; !rest.empty(); rest = match.suffix()) {
+    const bool found = std::regex_search(rest, match, entry, std::regex_constants::match_continuous);
+    const auto role = found ? parse_role(match.str(1)) : std::nullopt;
+    if (!role || !is_node(*role)) {
+      table.fail("roles has '{}'; write concentrator, store, estimator, gateway or none, and *N for several", rest);
+    }
+    roles.insert(roles.end(), match[2].matched ? std::stoi(match.str(2)) : 1, *role);
+  }
+  return roles;
+}
+
+// The open machine with the fewest nodes of this role, then in the zone with the fewest, then the least
+// busy. A zone's balance comes before a machine's load because losing a zone is the larger failure.
+std::optional<std::size_t> best_machine(const std::vector<Machine>& machines,
+                                        const std::vector<std::vector<Role>>& placed, Role role) {
+  std::map<std::string_view, std::ptrdiff_t> in_zone;
+  for (std::size_t i = 0; i < machines.size(); ++i) in_zone[machines[i].zone] += std::ranges::count(placed[i], role);
+  const auto cost = [&](std::size_t i) {
+    const bool shares_machine = !placed[i].empty() && !(role == Role::estimator || role == Role::store);
+    return std::tuple{std::ranges::count(placed[i], role), shares_machine, in_zone[machines[i].zone], placed[i].size()};
+  };
+  std::optional<std::size_t> best;
+  for (std::size_t i = 0; i < machines.size(); ++i) {
+    if (!machines[i].roles && (!best || cost(i) < cost(*best))) best = i;
+  }
+  return best;
+}
+
+}  // namespace
+
+std::vector<Machine> read_machines(const std::filesystem::path& file) {
+  tables::CsvReader table(file, {"name", "host"});
+  const tables::Column zone = table.column("zone") ? table.column("zone") : table.column("site");
+  const tables::Column roles = table.column("roles");
+  const tables::Column first_port = table.column("first_port");
+  std::vector<Machine> machines;
+  while (table.next()) {
+    if (machines.size() == machines_max) table.fail("a site has at most {} machines", machines_max);
+    Machine machine{.name = std::string(table.text(table.column("name"))),
+                    .host = table.keyword(table.column("host")),
+                    .zone = table.has(zone) ? table.keyword(zone) : "main"};
+    for (const site::Fault& fault : {site::fault_in_name("machine name", machine.name),
+                                     site::fault_in_name("zone", machine.zone), site::fault_in_host(machine.host)}) {
+      if (fault) table.fail("{}", *fault);
+    }
+    for (const Machine& other : machines) {
+      if (other.name == machine.name) table.fail("a second machine is named {}", machine.name);
+      if (other.host == machine.host) {
+        table.fail("{} has the host of {}, and one machine can't count as two", machine.name, other.name);
+      }
+    }
+    if (table.has(roles)) machine.roles = read_roles(table, roles);
+    if (table.has(first_port)) machine.first_port = static_cast<std::uint16_t>(table.integer(first_port, 1024, 65000));
+    machines.push_back(std::move(machine));
+  }
+  return machines;
+}
+
+std::vector<site::NodeSpec> place_nodes(const std::vector<Machine>& machines, const site::NodeCounts& counts) {
+  std::vector<std::vector<Role>> placed;
+  std::vector<int> next_port;
+  for (const Machine& machine : machines) {
+    placed.push_back(machine.roles.value_or(std::vector<Role>{}));
+    next_port.push_back(machine.first_port);
+  }
+  std::vector<site::NodeSpec> nodes;
+  for (const auto& [role, wanted] : counts.by_role()) {
+    std::ptrdiff_t count = 0;
+    for (const auto& roles : placed) count += std::ranges::count(roles, role);
+    for (; count < wanted; ++count) {
+      if (const auto machine = best_machine(machines, placed, role)) placed[*machine].push_back(role);
+    }
+    int number = 0;
+    for (std::size_t i = 0; i < machines.size(); ++i) {
+      for (auto left = std::ranges::count(placed[i], role); left > 0; --left) {
+        site::NodeSpec node{.id = static_cast<NodeId>(nodes.size() + 1),
+                            .name = site::node_name(role, ++number),
+                            .role = role,
+                            .machine = machines[i].name,
+                            .zone = machines[i].zone,
+                            .host = machines[i].host};
+        if (next_port[i] + ports_of(role) > 65536) throw Error("the ports of {} pass 65535", node.machine);
+        assign_ports(node, [&] { return static_cast<std::uint16_t>(next_port[i]++); });
+        nodes.push_back(std::move(node));
+      }
+    }
+  }
+  return nodes;
+}
+
+void assign_paths(grid::Model& model, const site::Site& site) {
+  std::vector<std::string> names;
+  std::map<std::string, std::string> machine_of;
+  for (const site::NodeSpec& node : site.nodes) {
+    if (node.role != Role::concentrator) continue;
+    names.push_back(node.name);
+    machine_of[node.name] = node.machine;
+  }
+  std::vector<std::size_t> chosen_by_user;
+  chosen_by_user.reserve(model.stations.size());
+  for (const grid::Station& station : model.stations) chosen_by_user.push_back(station.concentrators.size());
+  grid::assign_concentrators(model, names, site.settings.seed);
+  for (std::size_t i = 0; i < model.stations.size(); ++i) {
+    std::vector<std::string>& list = model.stations[i].concentrators;
+    if (chosen_by_user[i] >= 2 || list.size() < 2) continue;
+    std::vector<std::string> candidates = list;
+    for (std::size_t step = 0; step < names.size(); ++step) candidates.push_back(names[(i + step) % names.size()]);
+    const auto second = std::ranges::find_if(
+        candidates, [&](const std::string& name) { return machine_of[name] != machine_of[list.front()]; });
+    if (second == candidates.end()) continue;
+    if (std::erase(list, *second) == 0) list.pop_back();
+    list.insert(list.begin() + 1, *second);
+  }
+}
+
+std::vector<std::string> layout_warnings(const site::Site& site) {
+  std::map<std::string, std::map<Role, std::size_t>> in_zone;
+  for (const site::NodeSpec& node : site.nodes) ++in_zone[node.zone][node.role];
+  std::vector<std::string> warnings;
+  if (in_zone.size() < 2) return warnings;
+  for (auto& [zone, count] : in_zone) {
+    if (count[Role::estimator] > site::estimator_count / 2 || count[Role::gateway] == site.nodes_with(Role::gateway).size()) {
+      warnings.push_back(fmt::format("losing the zone {} would stop estimates", zone));
+    }
+    const std::string& name = zone;
+    const auto mostly_here = [&](const site::Shard& shard) {
+      return std::ranges::count_if(shard.stores, [&](NodeId id) { return site.find_node(id)->zone == name; }) >= site::copies;
+    };
+    if (std::ranges::any_of(site.shards, mostly_here)) {
+      warnings.push_back(fmt::format("losing the zone {} would stop acknowledgements, and could lose saved frames", zone));
+    }
+  }
+  return warnings;
+}
+
+}  // namespace meridian::operations

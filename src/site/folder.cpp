@@ -1,0 +1,111 @@
+#include "site/folder.hpp"
+
+#include <malloc.h>
+
+#include <algorithm>
+
+#include "base/disk.hpp"
+#include "grid/case_file.hpp"
+#include "grid/model_tables.hpp"
+#include "site/config_file.hpp"
+#include "site/rules.hpp"
+#include "tables/csv_writer.hpp"
+#include "trust/hex.hpp"
+
+namespace meridian::site {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::vector<StationKey> read_station_keys(const fs::path& file) {
+  tables::CsvReader table(file, {"station", "key_id", "public_key"});
+  const tables::Column station = table.column("station");
+  const tables::Column key_id = table.column("key_id");
+  const tables::Column public_key = table.column("public_key");
+  std::vector<StationKey> keys;
+  while (table.next()) {
+    StationKey key{.station = static_cast<StationId>(table.integer(station, 1, 65534)),
+                   .key_id = static_cast<std::uint16_t>(table.integer(key_id, 0, 65535))};
+    if (table.has(public_key)) {
+      const auto bytes = trust::parse_key(table.text(public_key));
+      if (!bytes) table.fail("a public key is 64 hexadecimal digits");
+      key.public_key.assign(bytes->begin(), bytes->end());
+    }
+    keys.push_back(std::move(key));
+  }
+  std::ranges::sort(keys, {}, [](const StationKey& key) { return std::pair{key.station, key.key_id}; });
+  return keys;
+}
+
+void write_station_keys(const fs::path& file, const std::vector<StationKey>& keys) {
+  tables::CsvWriter table(file, {"station", "key_id", "public_key"});
+  for (const StationKey& key : keys) table.row(key.station, key.key_id, to_hex(key.public_key));
+  table.finish();
+}
+
+}  // namespace
+
+std::string read_marker(const fs::path& file) {
+  const std::string text = fs::exists(file) ? read_file(file) : "";
+  return text.substr(0, text.find_first_of("\r\n"));
+}
+
+grid::Model read_model_files(const fs::path& folder) {
+  const fs::path breakers = fs::exists(folder / breakers_name) ? folder / breakers_name : fs::path{};
+  return grid::read_model(grid::read_case(folder / case_name),
+                          {folder / stations_name, folder / channels_name, breakers});
+}
+
+void write_model_files(const fs::path& folder, const grid::Model& model) {
+  grid::write_case(folder / case_name, model.network);
+  grid::write_tables(model, {folder / stations_name, folder / channels_name, folder / breakers_name});
+}
+
+void write_site(const Site& site) {
+  write_model_files(site.folder, *site.models.front().model);
+  write_station_keys(site.folder / station_keys_name, site.station_keys);
+  write_file(site.folder / config_name, format_config(site));  // Last: it is what makes the folder a site.
+}
+
+SitePtr load_site(const fs::path& folder) {
+  const fs::path config = folder / config_name;
+  if (!fs::exists(config)) {
+    throw Error("{} is not a site: it has no {}; `meridian init` makes one", folder.string(), config_name);
+  }
+  Site site = parse_config(read_file(config), config.string());
+  site.folder = fs::canonical(folder);
+  if (const char* data = std::getenv(data_folder_variable)) site.data_root = fs::absolute(data);
+  site.models.push_back({0, grid::seal(read_model_files(folder))});
+  if (const auto fault = fault_in(*site.models.front().model, site)) {
+    throw Error("{}: {}", (folder / stations_name).string(), *fault);
+  }
+  site.station_keys = read_station_keys(folder / station_keys_name);
+  malloc_trim(0);  // Parsing takes several times the memory that the model keeps.
+  return std::make_shared<Site>(std::move(site));
+}
+
+void mention_trial(const Site& site) {
+  if (!site.trial) return;
+  fmt::print(stderr, "This site is for trials: its nodes share one machine, and would all be lost with it.\n");
+}
+
+SitePtr open_site(const fs::path& folder) {
+  SitePtr site = load_site(folder);
+  mention_trial(*site);
+  return site;
+}
+
+Credential user_credential(const Site& site) {
+  const char* chosen = std::getenv("MERIDIAN_USER");
+  const std::string user = chosen != nullptr ? chosen : read_marker(site.folder / default_user_name);
+  if (user.empty()) {
+    throw Error("{} holds no user's credential: use a user's bundle, or name one in MERIDIAN_USER",
+                site.folder.string());
+  }
+  Credential credential = site.credential_of(user);
+  if (user.ends_with(".pem")) credential.holder_file = user;
+  if (!fs::exists(credential.holder_file)) throw Error("{}: there is no such credential", credential.holder_file);
+  return credential;
+}
+
+}  // namespace meridian::site

@@ -1,0 +1,36 @@
+#pragma once
+
+// Where things are in a site's folder.
+
+#include "site/site.hpp"
+
+namespace meridian::site {
+
+constexpr const char* config_name = "meridian.toml";
+constexpr const char* case_name = "grid.m";
+constexpr const char* stations_name = "stations.csv";
+constexpr const char* channels_name = "channels.csv";
+constexpr const char* breakers_name = "breakers.csv";
+constexpr const char* station_keys_name = "station_keys.csv";
+constexpr const char* certificates_name = "certificates.csv";  // Those that `init` issued.
+constexpr const char* changes_name = "changes";
+constexpr const char* credentials_name = "credentials";
+constexpr const char* authority_name = "credentials/authority.crt";
+constexpr const char* authority_key_name = "credentials/authority.key";
+constexpr const char* default_user_name = "credentials/default_user";
+constexpr const char* machine_name = "machine";  // In a machine's bundle: which machine it is for.
+
+// Names the folder that holds each node's data folder, in place of the configuration's.
+constexpr const char* data_folder_variable = "MERIDIAN_DATA_FOLDER";
+
+// The first line of a small file, or nothing if there is no such file.
+std::string read_marker(const std::filesystem::path& file);
+
+// The case and tables of a folder. The model is not yet sealed.
+grid::Model read_model_files(const std::filesystem::path& folder);
+void write_model_files(const std::filesystem::path& folder, const grid::Model& model);
+
+// Everything but credentials and changes.
+void write_site(const Site& site);
+
+}  // namespace meridian::site

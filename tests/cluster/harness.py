@@ -1,0 +1,177 @@
+"""Runs trial sites as real processes, for tests. The program is $MERIDIAN_BINARY, or build/meridian."""
+
+from __future__ import annotations
+
+import json
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+from typing import Any, Callable, TypeVar
+
+ROOT = Path(__file__).resolve().parents[2]
+BINARY = Path(os.environ.get("MERIDIAN_BINARY", ROOT / "build" / "meridian")).resolve()
+PATIENCE_S = 60.0  # Enough for a slow machine under sanitizers; a passing test never waits this long.
+
+Json = dict[str, Any]
+T = TypeVar("T")
+
+
+def _environment(user: str | Path | None) -> dict[str, str]:
+    return dict(os.environ, MERIDIAN_USER=str(user)) if user else dict(os.environ)
+
+
+def meridian(*arguments: object, check: bool = True, user: str | Path | None = None,
+             timeout: float = 2 * PATIENCE_S) -> subprocess.CompletedProcess[str]:
+    """Runs a command to its end, as `user` (a name or a .pem file) if one is given."""
+    words = [str(BINARY), *map(str, arguments)]
+    done = subprocess.run(words, capture_output=True, text=True, timeout=timeout, env=_environment(user))
+    assert done.returncode == 0 or not check, f"{' '.join(words)} gave {done.returncode}:\n{done.stderr}"
+    return done
+
+
+def wait_for(probe: Callable[[], T | None], what: str, timeout: float = PATIENCE_S) -> T:
+    """Calls `probe` until it gives something true, and returns that."""
+    limit = time.monotonic() + timeout
+    while not (found := probe()):
+        assert time.monotonic() < limit, f"waited {timeout} s for {what}"
+        time.sleep(0.1)
+    return found
+
+
+def is_running(pid: int) -> bool:
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
+def end(process: subprocess.Popen[bytes]) -> None:
+    process.terminate()
+    process.send_signal(signal.SIGCONT)
+    try:
+        process.wait(10)
+    except subprocess.TimeoutExpired:
+        process.kill()
+        process.wait()
+
+
+class Watch:
+    """A `meridian watch --json` whose records pile up in a file."""
+
+    def __init__(self, process: subprocess.Popen[bytes], output: Path) -> None:
+        self.process = process
+        self._output = output
+        self._offset = 0
+        self._records: list[Json] = []
+
+    def records(self) -> list[Json]:
+        with self._output.open("rb") as file:
+            file.seek(self._offset)
+            whole_lines = file.read().rpartition(b"\n")[0]
+        if whole_lines:
+            self._offset += len(whole_lines) + 1
+            self._records += map(json.loads, whole_lines.splitlines())
+        return list(self._records)
+
+    def next(self, wanted: Callable[[Json], bool] = lambda record: True, what: str = "an estimate") -> Json:
+        """The first estimate from now on that is `wanted`."""
+        seen = len(self.records())
+        return wait_for(
+            lambda: next((r for r in self.records()[seen:] if r["type"] == "estimate" and wanted(r)), None), what)
+
+
+class Cluster:
+    """One trial site. Everything that it starts ends in `close`."""
+
+    def __init__(self, scratch: Path, *init_options: object) -> None:
+        self.folder = scratch / "site"
+        self.logs = scratch / "logs"
+        self.logs.mkdir(parents=True)
+        self.simulator: subprocess.Popen[bytes] | None = None
+        self._processes: list[subprocess.Popen[bytes]] = []
+        self._pids: dict[str, int] = {}
+        sized = "--buses" in init_options or "--grid" in init_options
+        meridian("init", self.folder, *(() if sized else ("--buses", 120)), *init_options)
+
+    def run(self, command: str, *arguments: object, check: bool = True,
+            user: str | Path | None = None) -> subprocess.CompletedProcess[str]:
+        """Runs `meridian COMMAND SITE ARGUMENTS`; the command may be several words."""
+        return meridian(*command.split(), self.folder, *arguments, check=check, user=user)
+
+    def spawn(self, command: str, *arguments: object, user: str | Path | None = None,
+              output: Path | None = None) -> subprocess.Popen[bytes]:
+        """The same in the background, logging to a file in `logs`."""
+        log = self.logs / f"{len(self._processes):02}-{command}.log"
+        with log.open("ab") as errors, (output or log).open("ab") as results:
+            process = subprocess.Popen([str(BINARY), *command.split(), str(self.folder), *map(str, arguments)],
+                                       stdout=results, stderr=errors, env=_environment(user))
+        self._processes.append(process)
+        return process
+
+    def up(self) -> subprocess.Popen[bytes]:
+        process = self.spawn("up")
+        wait_for(lambda: all(node["up"] for node in self.status()["nodes"]), "every node to be up")
+        return process
+
+    def simulate(self, *arguments: object) -> subprocess.Popen[bytes]:
+        self.simulator = self.spawn("simulate", *arguments)
+        return self.simulator
+
+    def wait_ready(self) -> None:
+        def all_ready() -> bool:
+            status = self.status()
+            return status["ready"] and all(node["ready"] for node in status["nodes"] if node["up"])
+
+        wait_for(all_ready, "estimates to flow, and every node to be ready")
+
+    def watch(self, *arguments: object, user: str | Path | None = None) -> Watch:
+        output = self.logs / f"{len(self._processes):02}-watch.jsonl"
+        return Watch(self.spawn("watch", "--json", *arguments, user=user, output=output), output)
+
+    def status(self) -> Json:
+        status: Json = json.loads(self.run("status", "--json").stdout)
+        self._pids.update({node["name"]: node["pid"] for node in status["nodes"] if node["up"]})
+        return status
+
+    def node(self, name: str) -> Json:
+        """Its entry in the status; "detail" is the node's own report."""
+        return next(node for node in self.status()["nodes"] if node["name"] == name)
+
+    def names(self, role: str) -> list[str]:
+        return [node["name"] for node in self.status()["nodes"] if node["role"] == role]
+
+    def kill(self, *names: str) -> None:
+        pids = [self._pids.pop(name) for name in names]
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL)
+        wait_for(lambda: not any(map(is_running, pids)), f"{names} to die")
+
+    def pause(self, name: str) -> None:
+        os.kill(self._pids[name], signal.SIGSTOP)
+
+    def resume(self, name: str) -> None:
+        os.kill(self._pids[name], signal.SIGCONT)
+
+    def start(self, *names: str) -> None:
+        """Starts nodes that are dead, and waits until they answer."""
+        for name in names:
+            self.spawn("node", name)
+        wait_for(lambda: all(node["up"] for node in self.status()["nodes"] if node["name"] in names),
+                 f"{names} to be up")
+
+    def restart(self, *names: str) -> None:
+        self.kill(*names)
+        self.start(*names)
+
+    def data_folder(self, name: str) -> Path:
+        return self.folder / "data" / name
+
+    def close(self) -> None:
+        for process in reversed(self._processes):
+            end(process)
+
+    def log_tails(self, lines: int = 40) -> str:
+        return "\n".join(f"--- {log.name}\n" + "\n".join(log.read_text(errors="replace").splitlines()[-lines:])
+                         for log in sorted(self.logs.glob("*.log")))
