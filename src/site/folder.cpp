@@ -8,7 +8,7 @@
 #include "grid/case_file.hpp"
 #include "grid/model_tables.hpp"
 #include "site/config_file.hpp"
-#include "site/rules.hpp"
+#include "site/history.hpp"
 #include "tables/csv_writer.hpp"
 #include "trust/hex.hpp"
 
@@ -80,8 +80,10 @@ SitePtr load_site(const fs::path& folder) {
     throw Error("{}: {}", (folder / stations_name).string(), *fault);
   }
   site.station_keys = read_station_keys(folder / station_keys_name);
+  const auto changes = fs::exists(folder / changes_name) ? read_changes(*open_disk(folder / changes_name)) : std::vector<ChangePtr>{};
+  SitePtr current = apply_changes(std::make_shared<Site>(std::move(site)), changes, wall_clock());
   malloc_trim(0);  // Parsing takes several times the memory that the model keeps.
-  return std::make_shared<Site>(std::move(site));
+  return current;
 }
 
 void mention_trial(const Site& site) {

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <limits>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -64,6 +65,7 @@ struct ModelVersion {
   grid::ModelPtr model;
 };
 
+struct History;
 struct Secrets;
 
 // An immutable view of one cluster's configuration, with every change so far applied.
@@ -74,10 +76,11 @@ struct Site {
   Settings settings;
   std::vector<NodeSpec> nodes;
   std::vector<Shard> shards;             // Their number never changes.
-  std::vector<ModelVersion> models;      // By from_slot; the first starts at 0.
+  std::vector<ModelVersion> models;      // By from_slot: the last few, and those to come.
   std::vector<StationKey> station_keys;  // By station, then key id.
   std::set<std::string> revoked_serials;
   std::vector<Hold> holds;
+  std::shared_ptr<const History> history;  // Null in a site put together in code.
   std::shared_ptr<const Secrets> secrets;  // Only in a site that has no folder.
 
   [[nodiscard]] const NodeSpec* find_node(NodeId id) const {
@@ -99,18 +102,10 @@ struct Site {
     }
     return ids;
   }
-  [[nodiscard]] grid::ModelPtr model_at(Slot slot) const {
-    auto version = models.rbegin();
-    while (version->from_slot > slot && std::next(version) != models.rend()) ++version;
-    return version->model;
-  }
-  // Null if this site has never had that model.
-  [[nodiscard]] grid::ModelPtr find_model(const Digest& hash) const {
-    for (const ModelVersion& version : models) {
-      if (version.model->hash == hash) return version.model;
-    }
-    return nullptr;
-  }
+  // A model older than `models` is built afresh, which takes milliseconds.
+  [[nodiscard]] grid::ModelPtr model_at(Slot slot) const;
+  // Null if there is none. A model older than `models` is found only from a slot at which it was used.
+  [[nodiscard]] grid::ModelPtr find_model(const Digest& hash, std::optional<Slot> used_at = {}) const;
   [[nodiscard]] std::size_t shard_of(StationId station) const { return station % shards.size(); }
 
   [[nodiscard]] std::filesystem::path data_folder(const NodeSpec& node) const {

@@ -1,0 +1,135 @@
+#include "site/actions.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace meridian::site {
+namespace {
+
+constexpr Slot slot_max = Slot{1} << 42;  // Past the year 2500 at any rate, and safe to turn into a time.
+
+template <class T, class... Choices>
+constexpr bool is_one_of = (std::is_same_v<T, Choices> || ...);
+
+template <std::size_t Index = 0>
+Action decode_by_kind(ByteView bytes) {
+  if constexpr (Index == std::variant_size_v<Action>) {
+    throw Malformed("a change has an action of the unknown kind {}", kind_of(bytes));
+  } else {
+    using Candidate = std::variant_alternative_t<Index, Action>;
+    if (kind_of(bytes) == Candidate::kind) return decode<Candidate>(bytes);
+    return decode_by_kind<Index + 1>(bytes);
+  }
+}
+
+template <class T>
+bool in_range(const T& action) {
+  bool good = true;
+  const auto check = [&]<class Field>(const Field& field) {
+    if constexpr (std::is_same_v<Field, Slot>) good = good && field >= 0 && field < slot_max;
+    if constexpr (std::is_same_v<Field, Role>) good = good && field <= Role::administrator;
+    if constexpr (std::is_same_v<Field, std::string>) good = good && field.size() <= 256;
+    if constexpr (std::is_same_v<Field, Instant>) good = good && field >= Instant{} && field < Instant{slot_max * 4ms};
+  };
+  std::apply([&](const auto&... fields) { (check(fields), ...); }, action.fields());
+  return good;
+}
+
+struct Describer {
+  SlotRate rate;
+
+  [[nodiscard]] std::string time(Slot slot) const { return format_time(rate.time_of(slot)); }
+  static std::string name(const BranchName& branch) {
+    return fmt::format("{}-{}{}", branch.bus, branch.to_bus, branch.circuit.empty() ? "" : " circuit " + branch.circuit);
+  }
+  static std::string name(const Identity& holder) {
+    return fmt::format("certificate {} of {} {}", holder.serial, to_string(holder.role), holder.name);
+  }
+
+  std::string operator()(const SetSwitch& action) const {
+    const char* verb = !action.closed ? "release the switch of" : *action.closed ? "close" : "open";
+    return fmt::format("{} {} from {}", verb, name(action.branch), time(action.from_slot));
+  }
+  std::string operator()(const SetTap& action) const {
+    return fmt::format("set the tap of {} to {}{} from {}", name(action.branch),
+                       action.tap ? fmt::to_string(*action.tap) : "the model's",
+                       action.shift_rad ? fmt::format(" and its shift to {:.6g} degrees", to_degrees(*action.shift_rad)) : "",
+                       time(action.from_slot));
+  }
+  std::string operator()(const StageModel& action) const {
+    return fmt::format("stage the model {} as {}", abbreviate(action.hash), action.name);
+  }
+  std::string operator()(const ActivateModel& action) const {
+    return fmt::format("activate the model {} from {}", abbreviate(action.hash), time(action.from_slot));
+  }
+  std::string operator()(const PutNode& action) const {
+    const NodeSpec& node = action.node;
+    return fmt::format("put {} on {} at {}:{}", node.name, node.machine, node.host, node.link_port);
+  }
+  std::string operator()(const RemoveNode& action) const { return "remove " + action.name; }
+  std::string operator()(const SetShard& action) const {
+    return fmt::format("keep shard {} on the nodes {}", action.shard, fmt::join(action.stores, ", "));
+  }
+  std::string operator()(const SetDraining& action) const {
+    return (action.draining ? "drain " : "stop draining ") + action.concentrator;
+  }
+  std::string operator()(const SetBanned& action) const {
+    return (action.banned ? "ban " : "lift the ban on ") + action.concentrator;
+  }
+  std::string operator()(const AddStationKey& action) const {
+    return fmt::format("add key {} of station {}", action.key.key_id, action.key.station);
+  }
+  std::string operator()(const EndStationKey& action) const {
+    return fmt::format("end key {} of station {} at {}", action.key_id, action.station, time(action.until_slot));
+  }
+  std::string operator()(const NoteCertificate& action) const { return "issue " + name(action.holder); }
+  std::string operator()(const RevokeCertificate& action) const { return "revoke " + name(action.holder); }
+  std::string operator()(const GrantToken& action) const {
+    return fmt::format("grant a token to {} {}", to_string(action.role), action.name);
+  }
+  std::string operator()(const RevokeToken& action) const { return "revoke the token of " + action.name; }
+  std::string operator()(const AcknowledgeIncident& action) const { return "acknowledge the incident " + action.incident; }
+  std::string operator()(const SetHold& action) const {
+    return fmt::format("hold {} to {} as {}", time(action.hold.from_slot), time(action.hold.until_slot), action.hold.name);
+  }
+  std::string operator()(const ReleaseHold& action) const { return "release the hold " + action.name; }
+  std::string operator()(const NoteRestart& action) const { return "restart " + action.node; }
+};
+
+}  // namespace
+
+Bytes encode_action(const Action& action) {
+  return std::visit([](const auto& chosen) { return encode(chosen); }, action);
+}
+
+Action decode_action(ByteView bytes) {
+  Action action = decode_by_kind(bytes);
+  if (!std::visit([](const auto& chosen) { return in_range(chosen); }, action)) {
+    throw Malformed("a change has a time, role or name out of range");
+  }
+  return action;
+}
+
+Role role_needed(const Action& action) {
+  return std::visit(
+      []<class T>(const T&) {
+        constexpr bool routine =
+            is_one_of<T, SetSwitch, SetTap, ActivateModel, SetDraining, SetBanned, AcknowledgeIncident, SetHold>;
+        return routine ? Role::operator_ : Role::administrator;
+      },
+      action);
+}
+
+std::optional<Slot> effective_slot(const Action& action) {
+  return std::visit(
+      []<class T>(const T& chosen) -> std::optional<Slot> {
+        if constexpr (is_one_of<T, SetSwitch, SetTap, ActivateModel>) return chosen.from_slot;
+        return std::nullopt;
+      },
+      action);
+}
+
+std::string describe(const Action& action, SlotRate rate) { return std::visit(Describer{rate}, action); }
+
+}  // namespace meridian::site

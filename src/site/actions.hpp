@@ -1,0 +1,179 @@
+#pragma once
+
+// What a change can do. These are stored for ever: a kind's number and fields never change.
+
+#include <variant>
+
+#include "base/codec.hpp"
+#include "site/site.hpp"
+
+namespace meridian::site {
+
+// By bus numbers, which outlast a model. The circuit may be empty if a single branch joins the two.
+struct BranchName {
+  std::int32_t bus = 0;
+  std::int32_t to_bus = 0;
+  std::string circuit;
+  MERIDIAN_FIELDS(bus, to_bus, circuit)
+};
+
+// A switch or tap stays as it was set, through later models too, until it is set to nothing: that gives the
+// say back to the model.
+struct SetSwitch {
+  static constexpr std::uint8_t kind = 1;
+  Slot from_slot = 0;
+  BranchName branch;
+  std::optional<bool> closed;
+  MERIDIAN_FIELDS(from_slot, branch, closed)
+};
+
+struct SetTap {
+  static constexpr std::uint8_t kind = 2;
+  Slot from_slot = 0;
+  BranchName branch;
+  std::optional<double> tap;  // On the model's from side.
+  std::optional<double> shift_rad;
+  MERIDIAN_FIELDS(from_slot, branch, tap, shift_rad)
+};
+
+// Hands a model to every node, without using it.
+struct StageModel {
+  static constexpr std::uint8_t kind = 3;
+  std::string name;
+  Digest hash{};
+  ByteView packed;  // From pack_model.
+  MERIDIAN_FIELDS(name, hash, packed)
+};
+
+struct ActivateModel {
+  static constexpr std::uint8_t kind = 4;
+  Slot from_slot = 0;
+  Digest hash{};  // Of a staged model, or of the site's first.
+  MERIDIAN_FIELDS(from_slot, hash)
+};
+
+// Adds a node, or moves the one with this id, name and role to another machine.
+struct PutNode {
+  static constexpr std::uint8_t kind = 5;
+  NodeSpec node;
+  MERIDIAN_FIELDS(node.id, node.name, node.role, node.machine, node.zone, node.host, node.link_port, node.http_port,
+                  node.c37118_port)
+};
+
+struct RemoveNode {
+  static constexpr std::uint8_t kind = 6;
+  std::string name;
+  MERIDIAN_FIELDS(name)
+};
+
+// At most one of the stores may be new to the shard, which costs it no more than losing a machine.
+struct SetShard {
+  static constexpr std::uint8_t kind = 7;
+  std::uint32_t shard = 0;
+  std::vector<NodeId> stores;
+  MERIDIAN_FIELDS(shard, stores)
+};
+
+struct SetDraining {
+  static constexpr std::uint8_t kind = 8;
+  std::string concentrator;
+  bool draining = true;
+  MERIDIAN_FIELDS(concentrator, draining)
+};
+
+struct SetBanned {
+  static constexpr std::uint8_t kind = 9;
+  std::string concentrator;
+  bool banned = true;
+  MERIDIAN_FIELDS(concentrator, banned)
+};
+
+struct AddStationKey {
+  static constexpr std::uint8_t kind = 10;
+  StationKey key;
+  MERIDIAN_FIELDS(key.station, key.key_id, key.public_key, key.from_slot)
+};
+
+// It can only shorten a key's life.
+struct EndStationKey {
+  static constexpr std::uint8_t kind = 11;
+  StationId station = 0;
+  std::uint16_t key_id = 0;
+  Slot until_slot = 0;
+  MERIDIAN_FIELDS(station, key_id, until_slot)
+};
+
+// Puts a new certificate on record, so that it can later be revoked by name.
+struct NoteCertificate {
+  static constexpr std::uint8_t kind = 12;
+  Identity holder;
+  Instant expires;
+  MERIDIAN_FIELDS(holder.role, holder.name, holder.serial, expires)
+};
+
+struct RevokeCertificate {
+  static constexpr std::uint8_t kind = 13;
+  Identity holder;
+  MERIDIAN_FIELDS(holder.role, holder.name, holder.serial)
+};
+
+// A token stands in for a viewer's or operator's certificate at a gateway's HTTP port.
+struct GrantToken {
+  static constexpr std::uint8_t kind = 14;
+  std::string name;
+  Role role{};
+  Digest digest{};  // SHA-256 of the token's text.
+  MERIDIAN_FIELDS(name, role, digest)
+};
+
+struct RevokeToken {
+  static constexpr std::uint8_t kind = 15;
+  std::string name;
+  MERIDIAN_FIELDS(name)
+};
+
+struct AcknowledgeIncident {
+  static constexpr std::uint8_t kind = 16;
+  std::string incident;
+  MERIDIAN_FIELDS(incident)
+};
+
+struct SetHold {
+  static constexpr std::uint8_t kind = 17;
+  Hold hold;
+  MERIDIAN_FIELDS(hold.name, hold.from_slot, hold.until_slot)
+};
+
+struct ReleaseHold {
+  static constexpr std::uint8_t kind = 18;
+  std::string name;
+  MERIDIAN_FIELDS(name)
+};
+
+// Only a record: the request itself goes to the node.
+struct NoteRestart {
+  static constexpr std::uint8_t kind = 19;
+  std::string node;
+  MERIDIAN_FIELDS(node)
+};
+
+using Action = std::variant<SetSwitch, SetTap, StageModel, ActivateModel, PutNode, RemoveNode, SetShard, SetDraining,
+                            SetBanned, AddStationKey, EndStationKey, NoteCertificate, RevokeCertificate, GrantToken,
+                            RevokeToken, AcknowledgeIncident, SetHold, ReleaseHold, NoteRestart>;
+
+Bytes encode_action(const Action& action);
+Action decode_action(ByteView bytes);  // Throws Malformed.
+
+// Operator or administrator.
+Role role_needed(const Action& action);
+
+// Nothing unless the action changes the model.
+std::optional<Slot> effective_slot(const Action& action);
+
+// For the audit record: "open 7-9 circuit 1 from 2027-01-05T12:00:00.000000Z".
+std::string describe(const Action& action, SlotRate rate);
+
+// The first twelve digits, as users see a model's hash or a change's id.
+inline std::string abbreviate(const Digest& digest) { return to_hex(digest).substr(0, 12); }
+
+}  // namespace meridian::site

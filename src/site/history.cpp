@@ -1,0 +1,163 @@
+#include "site/history.hpp"
+
+#include <algorithm>
+
+namespace meridian::site {
+namespace {
+
+constexpr Duration models_kept_for = 30s;  // Longer than corrections go on.
+
+auto key_order(const StationKey& key) { return std::pair{key.station, key.key_id}; }
+
+// Every node folds the same changes in the same order, so an action that doesn't fit is void everywhere.
+class Fold {
+ public:
+  Fold(Site& site, History& history) : site_(site), history_(history) {}
+
+  void add(const ChangePtr& change) {
+    if (const Fault fault = change_roster(*change)) {
+      history_.void_changes[change->id] = *fault;
+      return;
+    }
+    for (const Action& action : change->actions) {
+      std::visit([&](const auto& chosen) { apply(chosen); }, action);
+      if (const auto* acknowledgement = std::get_if<AcknowledgeIncident>(&action)) {
+        history_.acknowledged_incidents.emplace(acknowledgement->incident, change);
+      }
+      actions.push_back(&action);
+    }
+  }
+
+  std::vector<const Action*> actions;
+
+ private:
+  // Only the roster can clash, so it is tried first, and put back if it does.
+  Fault change_roster(const Change& change) {
+    const auto touches_roster = [](const Action& action) {
+      return std::holds_alternative<PutNode>(action) || std::holds_alternative<RemoveNode>(action) ||
+             std::holds_alternative<SetShard>(action);
+    };
+    if (std::ranges::none_of(change.actions, touches_roster)) return {};
+    const auto before = std::tuple{site_.nodes, site_.shards, history_.last_node_id};
+    Fault fault;
+    for (const Action& action : change.actions) {
+      if (!fault) fault = std::visit([&](const auto& chosen) { return attempt(chosen, std::get<1>(before)); }, action);
+    }
+    if (!fault) fault = fault_in_layout(site_);
+    if (fault) std::tie(site_.nodes, site_.shards, history_.last_node_id) = before;
+    return fault;
+  }
+
+  Fault attempt(const PutNode& action, const std::vector<Shard>& /*before*/) {
+    const NodeSpec& node = action.node;
+    if (const NodeSpec* old = site_.find_node(node.id)) {
+      if (old->name != node.name || old->role != node.role) return fmt::format("{} has the id of {}", node.name, old->name);
+      std::erase_if(site_.nodes, [&](const NodeSpec& other) { return other.id == node.id; });
+    } else if (node.id <= history_.last_node_id) {
+      return fmt::format("the id {} has been used before", node.id);
+    }
+    if (auto fault = fault_in(node, site_)) return fault;
+    site_.nodes.insert(std::ranges::find_if(site_.nodes, [&](const NodeSpec& other) { return other.id > node.id; }), node);
+    history_.last_node_id = std::max(history_.last_node_id, node.id);
+    return {};
+  }
+  Fault attempt(const RemoveNode& action, const std::vector<Shard>& /*before*/) {
+    const NodeSpec* node = site_.find_node(action.name);
+    if (node == nullptr) return fmt::format("no node is named {}", action.name);
+    if (node->role == Role::estimator) return "an estimator can be replaced, but not removed";
+    std::erase_if(site_.nodes, [&](const NodeSpec& other) { return other.name == action.name; });
+    return {};
+  }
+  Fault attempt(const SetShard& action, const std::vector<Shard>& before) {
+    if (action.shard >= before.size()) return fmt::format("there is no shard {}", action.shard);
+    const auto is_new = [&](NodeId store) { return std::ranges::count(before[action.shard].stores, store) == 0; };
+    if (std::ranges::count_if(action.stores, is_new) > 1) return "a shard takes one new store at a time";
+    site_.shards[action.shard].stores = action.stores;
+    return {};
+  }
+  static Fault attempt(const auto& /*other*/, const std::vector<Shard>& /*before*/) { return {}; }
+
+  void set_flag(const std::string& concentrator, bool NodeSpec::* flag, bool value) {
+    for (NodeSpec& node : site_.nodes) {
+      if (node.name == concentrator && node.role == Role::concentrator) node.*flag = value;
+    }
+  }
+  void apply(const SetDraining& action) { set_flag(action.concentrator, &NodeSpec::draining, action.draining); }
+  void apply(const SetBanned& action) { set_flag(action.concentrator, &NodeSpec::banned, action.banned); }
+  void apply(const AddStationKey& action) {
+    auto& keys = site_.station_keys;
+    const auto place = std::ranges::lower_bound(keys, key_order(action.key), {}, key_order);
+    if (place == keys.end() || key_order(*place) != key_order(action.key)) keys.insert(place, action.key);
+  }
+  void apply(const EndStationKey& action) {
+    for (StationKey& key : std::ranges::equal_range(site_.station_keys, std::pair{action.station, action.key_id}, {}, key_order)) {
+      key.until_slot = std::min(key.until_slot, action.until_slot);
+    }
+  }
+  void apply(const NoteCertificate& action) { history_.certificates.push_back(action); }
+  void apply(const RevokeCertificate& action) { site_.revoked_serials.insert(action.holder.serial); }
+  void apply(const GrantToken& action) { history_.tokens[action.name] = action; }
+  void apply(const RevokeToken& action) { history_.tokens.erase(action.name); }
+  void apply(const SetHold& action) { site_.holds.push_back(action.hold); }
+  void apply(const ReleaseHold& action) {
+    std::erase_if(site_.holds, [&](const Hold& hold) { return hold.name == action.name; });
+  }
+  static void apply(const auto& /*other*/) {}
+
+  Site& site_;
+  History& history_;
+};
+
+}  // namespace
+
+SitePtr apply_changes(const SitePtr& site, const std::vector<ChangePtr>& more, Instant now) {
+  const History* before = site->history.get();
+  const auto history = std::make_shared<History>();
+  history->origin = before != nullptr ? before->origin : site;
+  std::vector<ChangePtr>& changes = history->changes;
+  if (before != nullptr) changes = before->changes;
+  changes.insert(changes.end(), more.begin(), more.end());
+  std::ranges::sort(changes, {}, [](const ChangePtr& change) { return std::tie(change->by.sequence, change->by.issued, change->id); });
+  changes.erase(std::ranges::unique(changes, {}, &Change::id).begin(), changes.end());
+
+  const auto next = std::make_shared<Site>(*history->origin);
+  for (const NodeSpec& node : next->nodes) history->last_node_id = std::max(history->last_node_id, node.id);
+  Fold fold(*next, *history);
+  for (const ChangePtr& change : changes) fold.add(change);
+
+  history->models.emplace(next->models.front().model, fold.actions, before != nullptr ? &*before->models : nullptr);
+  // A site put together in code may come with later versions of its own, and no steps that lead to them.
+  if (std::ranges::any_of(fold.actions, [](const Action* action) { return effective_slot(*action).has_value(); })) {
+    const SlotRate rate = next->settings.rate;
+    next->models = history->models->versions_from(rate.nearest(now - models_kept_for), rate.nearest(now));
+  }
+  next->history = history;
+  return next;
+}
+
+std::optional<Identity> authenticate_token(const Site& site, std::string_view token) {
+  if (!site.history) return std::nullopt;
+  // Timing can tell at most the digest, which every user may read anyway.
+  const Digest digest = sha256(as_bytes(token));
+  for (const auto& [name, grant] : site.history->tokens) {
+    if (grant.digest == digest) return Identity{grant.role, name, ""};
+  }
+  return std::nullopt;
+}
+
+grid::ModelPtr Site::model_at(Slot slot) const {
+  const auto later = std::ranges::upper_bound(models, slot, {}, &ModelVersion::from_slot);
+  if (later != models.begin()) return std::prev(later)->model;
+  return history ? history->models->at(slot) : later->model;
+}
+
+grid::ModelPtr Site::find_model(const Digest& hash, std::optional<Slot> used_at) const {
+  for (const ModelVersion& version : models) {
+    if (version.model->hash == hash) return version.model;
+  }
+  if (!history) return nullptr;
+  if (const grid::ModelPtr& first = history->origin->models.front().model; first->hash == hash) return first;
+  return used_at ? history->models->find(hash, *used_at) : nullptr;
+}
+
+}  // namespace meridian::site
