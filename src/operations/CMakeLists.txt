@@ -1,1 +1,1 @@
-meridian_library(operations meridian_node)
+meridian_library(operations meridian_changes)

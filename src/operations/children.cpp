@@ -32,7 +32,7 @@ constexpr Duration time_to_stop = 3s;
 
 }  // namespace
 
-Children::Children() : program_(std::filesystem::read_symlink("/proc/self/exe")) {
+Children::Children(std::filesystem::path program) : program_(std::move(program)) {
   sigemptyset(&signals_);
   for (const int signal : {SIGINT, SIGTERM, SIGCHLD}) sigaddset(&signals_, signal);
   struct sigaction hangup{};

@@ -22,7 +22,7 @@ class Children {
     std::string how;  // "was killed by signal 9"
   };
 
-  Children();
+  explicit Children(std::filesystem::path program = std::filesystem::read_symlink("/proc/self/exe"));
   Children(const Children&) = delete;
   Children& operator=(const Children&) = delete;
   ~Children();

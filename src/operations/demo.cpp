@@ -103,6 +103,7 @@ class TemporaryFolder {
 
 void announce(const site::Site& site, const nlohmann::json& status) {
   fmt::print("\nEstimates flow. Ctrl-C stops everything.\n  Console:  {0}\n  Records:  meridian watch {1}\n"
+             "  Trouble:  meridian disturb {1} line-trip|lost-links|replay|bent-concentrator\n"
              "  Nodes:    meridian status {1}\n  Logs:     {1}/logs\n\n",
              status.value("console", ""), site.folder.string());
 }

@@ -224,6 +224,8 @@ std::string format_config(const Site& site) {
   return text;
 }
 
+Digest digest_of(const Settings& settings) { return sha256(as_bytes(format_config({.settings = settings}))); }
+
 void assign_setting(Settings& settings, const std::string& assignment) {
   read_settings(parse_toml(assignment, "--set " + assignment), settings);
 }

@@ -1,0 +1,1 @@
+meridian_library(changes meridian_node)

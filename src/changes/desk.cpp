@@ -1,0 +1,153 @@
+#include "changes/desk.hpp"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "changes/exchange.hpp"
+#include "node/session.hpp"
+#include "site/folder.hpp"
+
+namespace meridian::changes {
+namespace {
+
+constexpr Duration short_timeout = 700ms;  // So that a frozen node costs little.
+constexpr Duration long_timeout = 3s;
+constexpr Duration outcome_timeout = 20s;
+constexpr std::size_t requests_at_once = 32;
+
+// Appends the rest of a change, whose first piece this is.
+site::ChangePtr finish_fetch(node::Session& session, const Bytes& first_message) {
+  Bytes record;
+  for (Bytes message = first_message;; message = session.receive()) {
+    const auto piece = decode<Piece>(message);
+    Writer(record).raw(piece.bytes);
+    if (piece.last || record.size() > site::change_bytes_max) return std::make_shared<site::Change>(std::move(record));
+    session.send(PieceRequest{piece.id, static_cast<std::uint32_t>(record.size())});
+  }
+}
+
+}  // namespace
+
+Desk::Desk(site::SitePtr site, const Credential& credential)
+    : site_(std::move(site)),
+      tls_(std::make_shared<net::Tls>(credential)),
+      holder_(read_file(credential.holder_file), credential.holder_file),
+      authority_(read_file(credential.authority_file), credential.authority_file),
+      identity_(holder_.facts().identity) {}
+
+// Stores first: a large change then spreads from a node that is off the estimate's path.
+std::vector<site::NodeSpec> Desk::nodes_to_try() const {
+  std::vector<site::NodeSpec> nodes;
+  std::ranges::copy_if(site_->nodes, std::back_inserter(nodes), [](const auto& node) { return is_source(node.role); });
+  std::ranges::stable_sort(nodes, {}, [&](const auto& node) { return std::pair{node.id != last_helpful_, node.role}; });
+  return nodes;
+}
+
+bool Desk::refresh_from(const site::NodeSpec& node, Duration timeout) {
+  node::Session session(*site_, node, tls_);
+  session.send(ListRequest{}, timeout);
+  auto holdings = decode<Holdings>(session.receive(timeout));
+  std::set<Digest> lacking(holdings.saved.begin(), holdings.saved.end());
+  lacking.insert(holdings.unsaved.begin(), holdings.unsaved.end());
+  for (const site::ChangePtr& change : site_->history->changes) lacking.erase(change->id);
+  std::vector<site::ChangePtr> fetched;
+  while (!lacking.empty()) {
+    std::vector<Bytes> first_pieces(std::min(lacking.size(), requests_at_once));
+    for (std::size_t i = 0; i < first_pieces.size(); ++i) session.send(PieceRequest{lacking.extract(lacking.begin()).value(), 0});
+    for (Bytes& piece : first_pieces) piece = session.receive();
+    for (const Bytes& piece : first_pieces) {
+      fetched.push_back(finish_fetch(session, piece));
+      if (!site::is_authentic(*fetched.back(), authority_)) throw Error("{}: it gave a forged change", node.name);
+    }
+  }
+  keep(fetched);
+  return holdings.current;
+}
+
+void Desk::refresh() {
+  std::string first_cause;
+  for (const Duration timeout : {short_timeout, long_timeout}) {
+    for (const site::NodeSpec& node : nodes_to_try()) {
+      try {
+        if (!refresh_from(node, timeout)) throw Error("{}: it is in touch with too few nodes", node.name);
+        last_helpful_ = node.id;
+        return;
+      } catch (const Error& error) {
+        if (first_cause.empty()) first_cause = error.what();
+      }
+    }
+  }
+  throw Error("the cluster is down or out of reach, or it refuses the credential of {} ({})", identity_.name, first_cause);
+}
+
+void Desk::keep(const std::vector<site::ChangePtr>& changes) {
+  if (changes.empty()) return;
+  site_ = site::apply_changes(site_, changes, wall_clock());
+  if (!is_user(identity_.role)) return;
+  try {
+    const auto disk = open_disk(site_->folder / site::changes_name);
+    for (const site::ChangePtr& change : changes) site::write_change(*disk, *change);
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
+    // The folder may be read-only. The nodes have the changes, and the next command asks them again.
+  }
+}
+
+Outcome Desk::submit(const Draft& draft) {
+  const Identity& user = draft.on_behalf_of ? *draft.on_behalf_of : identity_;
+  const site::ChangePtr change = site::make_change(
+      {site_->history->next_sequence(), wall_clock(), identity_, user.name, user.role, draft.note}, draft.actions, &holder_);
+  if (const auto fault = site::fault_in_permission(*change)) return {change->id, Result::refused, *fault};
+  std::string first_cause;
+  bool may_be_taken = false;
+  // Sending one change to several nodes does no harm: it has one id.
+  for (const site::NodeSpec& node : nodes_to_try()) {
+    bool sent = false;
+    try {
+      node::Session session(*site_, node, tls_);
+      session.send(ListRequest{}, long_timeout);
+      if (!decode<Holdings>(session.receive()).current) throw Error("{}: it is in touch with too few nodes", node.name);
+      sent = true;
+      session.send(Submit{change->record}, outcome_timeout);
+      auto outcome = decode<Outcome>(session.receive(outcome_timeout));
+      sent = false;
+      if (outcome.result == Result::unavailable) throw Error("{}: {}", node.name, outcome.reason);
+      if (outcome.result != Result::refused) keep({change});
+      if (outcome.result == Result::refused && may_be_taken) break;
+      return outcome;
+    } catch (const Error& error) {
+      may_be_taken = may_be_taken || sent;
+      if (first_cause.empty()) first_cause = error.what();
+    }
+  }
+  return {change->id, may_be_taken ? Result::unconfirmed : Result::unavailable, first_cause};
+}
+
+void Desk::commit(const Draft& draft) {
+  const Outcome outcome = submit(draft);
+  if (outcome.result == Result::saved) return;
+  if (outcome.result == Result::unconfirmed) {
+    throw Error("the change {} may be in force, but is not yet safe: {}; `meridian audit` shows whether it stands",
+                site::abbreviate(outcome.id), outcome.reason);
+  }
+  throw Error("nothing was changed: {}", outcome.reason);
+}
+
+site::SitePtr open_current_site(const std::filesystem::path& folder) {
+  site::SitePtr site = site::open_site(folder);
+  Desk desk(site, site::user_credential(*site));
+  try {
+    desk.refresh();
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
+    // The command goes on with the folder's changes, and reports in its own words what it can't reach.
+  }
+  return desk.site();
+}
+
+Desk open_desk(const std::filesystem::path& folder) {
+  const site::SitePtr site = site::open_site(folder);
+  Desk desk(site, site::user_credential(*site));
+  desk.refresh();
+  return desk;
+}
+
+}  // namespace meridian::changes

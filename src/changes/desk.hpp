@@ -1,0 +1,56 @@
+#pragma once
+
+#include "changes/messages.hpp"
+#include "net/tls.hpp"
+#include "site/history.hpp"
+
+namespace meridian::changes {
+
+struct Draft {
+  std::vector<site::Action> actions;
+  std::string note;
+  // For a gateway: the user whom it has authenticated, by certificate or by site::authenticate_token.
+  std::optional<Identity> on_behalf_of;
+};
+
+// Where a command, or a gateway's HTTP interface, reads and submits changes. Its calls block for up to
+// several seconds. One thread at a time.
+class Desk {
+ public:
+  // With a user's credential, it also files every change that it sees in the site's folder if it can, so
+  // that later commands and bundles start from them. Throws Error.
+  Desk(site::SitePtr site, const Credential& credential);
+
+  [[nodiscard]] const site::SitePtr& site() const { return site_; }
+  [[nodiscard]] const net::TlsPtr& tls() const { return tls_; }
+  [[nodiscard]] const Identity& identity() const { return identity_; }
+
+  // Brings site() up to date. Throws Error if no node that is itself up to date answers.
+  void refresh();
+
+  // If the change was taken, site() has it afterwards.
+  Outcome submit(const Draft& draft);
+
+  // The same, but throws Error unless the change is saved.
+  void commit(const Draft& draft);
+
+ private:
+  [[nodiscard]] std::vector<site::NodeSpec> nodes_to_try() const;
+  bool refresh_from(const site::NodeSpec& node, Duration timeout);
+  void keep(const std::vector<site::ChangePtr>& changes);
+
+  site::SitePtr site_;
+  net::TlsPtr tls_;
+  trust::Holder holder_;
+  trust::Verifier authority_;
+  Identity identity_;
+  NodeId last_helpful_ = 0;
+};
+
+// For commands: site::open_site, brought up to date as its default user if the cluster answers.
+site::SitePtr open_current_site(const std::filesystem::path& folder);
+
+// The same for a command that must have the cluster: throws Error if it doesn't answer.
+Desk open_desk(const std::filesystem::path& folder);
+
+}  // namespace meridian::changes

@@ -1,0 +1,181 @@
+#include "changes/exchange.hpp"
+
+#include "base/log.hpp"
+
+namespace meridian::changes {
+namespace {
+
+constexpr std::size_t fetches_max = 16;
+constexpr Duration pause_after_failed_save = 5s;
+// A peer that asks without reading is dropped, before it can fill this node's memory.
+constexpr std::size_t backlog_bytes_max = 16 << 20;
+
+}  // namespace
+
+Exchange::Exchange(node::Host& host, Role role, node::Worker& disk_worker, Handlers handlers)
+    : host_(host), is_source_(is_source(role)), disk_worker_(disk_worker), handlers_(std::move(handlers)) {}
+
+std::vector<site::ChangePtr> Exchange::load() {
+  std::vector<site::ChangePtr> changes;
+  try {
+    changes = site::read_changes(host_.disk());
+  } catch (const DiskError& error) {
+    log::warn("could not read the site's changes, so they must come from other nodes: {}", error.what());
+  }
+  for (const site::ChangePtr& change : changes) held_[change->id] = change;
+  return changes;
+}
+
+void Exchange::add(const site::ChangePtr& change) {
+  if (!held_.emplace(change->id, change).second) return;
+  wanted_.erase(change->id);
+  fetches_.erase(change->id);
+  unsaved_.insert(change->id);
+  for (const node::Peer peer : linked_) {
+    if (is_source_) host_.send(peer, Holdings{.unsaved = {change->id}});
+  }
+  save_next();
+  fetch_more();
+}
+
+void Exchange::save_next() {
+  if (saving_ || save_again_at_ || unsaved_.empty()) return;
+  saving_ = true;
+  const site::ChangePtr change = held_.at(*unsaved_.begin());
+  const auto failure = std::make_shared<std::optional<std::string>>();
+  disk_worker_.submit(
+      [&disk = host_.disk(), change, failure] {
+        try {
+          site::write_change(disk, *change);
+        } catch (const Error& error) {
+          *failure = error.what();
+        }
+      },
+      [this, change, failure](Instant now) {
+        saving_ = false;
+        if (*failure) {
+          log::warn("could not save a site change, which is in force all the same: {}", **failure);
+          save_again_at_ = now + pause_after_failed_save;
+          return host_.wake_by(*save_again_at_);
+        }
+        unsaved_.erase(change->id);
+        for (const node::Peer peer : linked_) {
+          if (is_source_ && is_source(peer.role)) host_.send(peer, Holdings{.saved = {change->id}});
+        }
+        handlers_.on_saved(host_.self(), change->id);
+        save_next();
+        handlers_.on_progress(now);
+      });
+}
+
+void Exchange::on_wake(Instant now) {
+  if (!save_again_at_) return;
+  if (now < *save_again_at_ && *save_again_at_ <= now + pause_after_failed_save) return host_.wake_by(*save_again_at_);
+  save_again_at_.reset();
+  save_next();
+}
+
+void Exchange::recount(const Digest& id) {
+  if (!unsaved_.contains(id)) handlers_.on_saved(host_.self(), id);
+  for (const node::Peer peer : compared_) host_.send(peer, ListRequest{});
+}
+
+Digest Exchange::digest() const {
+  Bytes ids;
+  for (const auto& [id, change] : held_) Writer{ids}(id);
+  return sha256(ids);
+}
+
+void Exchange::on_link_up(node::Peer peer) {
+  if (!is_node(peer.role)) return;
+  linked_.insert(peer);
+  if (is_source_) host_.send(peer, Summary{digest()});
+}
+
+void Exchange::on_link_down(node::Peer peer) {
+  if (linked_.erase(peer) == 0) return;
+  compared_.erase(peer);
+  std::erase_if(fetches_, [&](const auto& fetch) { return fetch.second.from == peer; });
+  for (auto& [id, holders] : wanted_) holders.erase(peer);
+  std::erase_if(wanted_, [](const auto& wanted) { return wanted.second.empty(); });
+  fetch_more();
+}
+
+bool Exchange::on_message(node::Peer from, ByteView message) {
+  const std::uint8_t kind = kind_of(message);
+  if (kind == ListRequest::kind || kind == PieceRequest::kind) {
+    if (from.role == Role::station || !is_source_) throw Malformed("it may not read site changes here");
+    if (host_.queued_bytes(from) > backlog_bytes_max) throw Malformed("it asks for site changes faster than it reads");
+    kind == ListRequest::kind ? send_list(from) : send_piece(from, decode<PieceRequest>(message));
+    return true;
+  }
+  if (kind != Summary::kind && kind != Holdings::kind && kind != Piece::kind) return false;
+  if (!is_source(from.role)) throw Malformed("it may not pass site changes on");
+  if (kind == Holdings::kind) {
+    on_holdings(from, decode<Holdings>(message));
+  } else if (kind == Piece::kind) {
+    on_piece(from, decode<Piece>(message));
+  } else if (decode<Summary>(message).of_all_ids == digest()) {
+    compared_.insert(from);
+  } else {
+    host_.send(from, ListRequest{});
+  }
+  return true;
+}
+
+void Exchange::send_list(node::Peer to) {
+  Holdings holdings{.complete = true, .current = handlers_.is_current()};
+  for (const auto& [id, change] : held_) (unsaved_.contains(id) ? holdings.unsaved : holdings.saved).push_back(id);
+  host_.send(to, holdings);
+}
+
+void Exchange::send_piece(node::Peer to, const PieceRequest& request) {
+  const auto found = held_.find(request.id);
+  if (found == held_.end() || request.offset >= found->second->record.size()) {
+    throw Malformed("it asks for a change that was never offered");
+  }
+  const ByteView rest = ByteView(found->second->record).subspan(request.offset);
+  host_.send(to, Piece{request.id, request.offset, rest.size() <= piece_bytes_max,
+                       rest.first(std::min(rest.size(), piece_bytes_max))});
+}
+
+void Exchange::on_holdings(node::Peer from, const Holdings& holdings) {
+  for (const auto* ids : {&holdings.saved, &holdings.unsaved}) {
+    for (const Digest& id : *ids) {
+      if (!has(id)) wanted_[id].insert(from);
+    }
+  }
+  for (const Digest& id : holdings.saved) handlers_.on_saved(static_cast<NodeId>(from.id), id);
+  if (holdings.complete) compared_.insert(from);
+  fetch_more();
+}
+
+// A source that stops answering loses its link within a second, and the fetch then moves to another.
+void Exchange::fetch_more() {
+  for (const auto& [id, holders] : wanted_) {
+    if (fetches_.size() == fetches_max) return;
+    const node::Peer from = *holders.begin();  // Stores sort first, and they are off the estimate's path.
+    if (fetches_.emplace(id, Fetch{from, {}}).second) host_.send(from, PieceRequest{id, 0});
+  }
+}
+
+void Exchange::on_piece(node::Peer from, const Piece& piece) {
+  const auto fetch = fetches_.find(piece.id);
+  if (fetch == fetches_.end() || fetch->second.from != from || fetch->second.so_far.size() != piece.offset) return;
+  Bytes& so_far = fetch->second.so_far;
+  if (so_far.size() + piece.bytes.size() > site::change_bytes_max) throw Malformed("a change has no end");
+  Writer(so_far).raw(piece.bytes);
+  if (!piece.last) {
+    host_.send(from, PieceRequest{piece.id, static_cast<std::uint32_t>(so_far.size())});
+    return;
+  }
+  so_far.shrink_to_fit();
+  const auto change = std::make_shared<site::Change>(std::move(so_far));
+  if (change->id != piece.id || site::fault_in_permission(*change) || !handlers_.is_authentic(*change)) {
+    throw Malformed("it passed on a change that no one entitled has signed");
+  }
+  add(change);
+  handlers_.on_received(change);
+}
+
+}  // namespace meridian::changes

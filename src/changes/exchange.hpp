@@ -1,0 +1,75 @@
+#pragma once
+
+#include <map>
+
+#include "changes/messages.hpp"
+#include "node/node.hpp"
+#include "site/change.hpp"
+
+namespace meridian::changes {
+
+// Concentrators may be in an attacker's hands, so nobody takes a change, or word of one, from them.
+constexpr bool is_source(Role role) { return role == Role::store || role == Role::estimator || role == Role::gateway; }
+
+// Keeps one node's set of changes, on its disk too, and equal to its neighbours'. Nodes tell each other
+// what they hold, and each pulls what it lacks, a piece at a time.
+class Exchange {
+ public:
+  struct Handlers {
+    std::function<bool(const site::Change&)> is_authentic;
+    std::function<void(site::ChangePtr)> on_received;
+    std::function<void(NodeId, const Digest&)> on_saved;  // By this node or a neighbour.
+    std::function<void(Instant)> on_progress;             // After work on the disk.
+    std::function<bool()> is_current;
+  };
+
+  Exchange(node::Host& host, Role role, node::Worker& disk_worker, Handlers handlers);
+
+  // Reads the disk, and returns what is on it.
+  std::vector<site::ChangePtr> load();
+  // Saves it and tells the neighbours, unless it is known.
+  void add(const site::ChangePtr& change);
+  // Makes on_saved be called again for every holder of this change.
+  void recount(const Digest& id);
+
+  void on_link_up(node::Peer peer);
+  void on_link_down(node::Peer peer);
+  // False if the message is not of a kind that this handles.
+  bool on_message(node::Peer from, ByteView message);
+  void on_wake(Instant now);
+
+  [[nodiscard]] bool has(const Digest& id) const { return held_.contains(id); }
+  // Linked sources whose whole list this has seen.
+  [[nodiscard]] const std::set<node::Peer>& compared() const { return compared_; }
+  [[nodiscard]] bool is_fetching() const { return !wanted_.empty(); }
+  [[nodiscard]] std::size_t unsaved_count() const { return unsaved_.size(); }
+  [[nodiscard]] Digest digest() const;
+
+ private:
+  struct Fetch {
+    node::Peer from;
+    Bytes so_far;
+  };
+
+  void on_holdings(node::Peer from, const Holdings& holdings);
+  void on_piece(node::Peer from, const Piece& piece);
+  void send_list(node::Peer to);
+  void send_piece(node::Peer to, const PieceRequest& request);
+  void fetch_more();
+  void save_next();
+
+  node::Host& host_;
+  bool is_source_;
+  node::Worker& disk_worker_;
+  Handlers handlers_;
+  std::map<Digest, site::ChangePtr> held_;
+  std::set<Digest> unsaved_;
+  bool saving_ = false;
+  std::optional<Instant> save_again_at_;
+  std::set<node::Peer> linked_;
+  std::set<node::Peer> compared_;
+  std::map<Digest, std::set<node::Peer>> wanted_;  // With who has it.
+  std::map<Digest, Fetch> fetches_;
+};
+
+}  // namespace meridian::changes

@@ -1,0 +1,330 @@
+#include "changes/keeper.hpp"
+
+#include <algorithm>
+#include <list>
+#include <nlohmann/json.hpp>
+#include <utility>
+
+#include "base/log.hpp"
+#include "changes/disk_probe.hpp"
+#include "changes/exchange.hpp"
+#include "changes/waiting_role.hpp"
+#include "site/config_file.hpp"
+#include "site/history.hpp"
+#include "site/roster.hpp"
+
+namespace meridian::changes {
+namespace {
+
+using node::Peer;
+
+constexpr std::size_t submissions_max = 16;
+constexpr Duration submission_patience = 5s;
+// How long a starting estimator that has heard from enough nodes waits for the rest. Enough is enough
+// unless a second machine has lost its disk too.
+constexpr Duration wait_for_all = 400ms;
+constexpr Duration pause_after_failed_build = 5s;
+
+bool is_at(const site::NodeSpec* node, const site::NodeSpec& place) {
+  return node != nullptr && node->host == place.host && node->link_port == place.link_port && node->machine == place.machine;
+}
+
+class Keeper final : public node::Node {
+ public:
+  Keeper(node::Host& host, site::SitePtr site, RoleMaker make_role, ProcessHooks hooks)
+      : host_(host),
+        site_(std::move(site)),
+        self_(*site_->find_node(host.self())),
+        make_role_(std::move(make_role)),
+        hooks_(std::move(hooks)),
+        builder_(host.make_worker("site", 1, node::Priority::normal)),
+        disk_worker_(host.make_worker("site-disk", 1, node::Priority::normal)),
+        count_metric_(host.metric(node::MetricType::gauge, "meridian_site_changes", "Site changes in force")),
+        role_(host),
+        exchange_(host, self_.role, disk_worker_,
+                  {.is_authentic = [this](const site::Change& change) { return is_authentic(change); },
+                   .on_received = [this](site::ChangePtr change) { unapplied_.push_back(std::move(change)); },
+                   .on_saved = [this](NodeId holder, const Digest& id) { on_saved(holder, id); },
+                   .on_progress = [this](Instant now) { advance(now); },
+                   .is_current = [this] { return is_in_touch(); }}) {
+    if (site_->secrets) return;
+    const std::string file = site_->credential_of(self_.name).authority_file;
+    authority_.emplace(read_file(file), file);
+  }
+
+  void on_start(Instant now) override {
+    started_ = now;
+    site::SitePtr current = site::apply_changes(site_, exchange_.load(), now);
+    for (const site::ChangePtr& change : current->history->changes) exchange_.add(change);
+    adopt(now, std::move(current));
+    advance(now);
+  }
+
+  void on_link_up(Instant now, Peer peer) override {
+    exchange_.on_link_up(peer);
+    role_.on_link_up(now, peer);
+  }
+
+  void on_link_down(Instant now, Peer peer) override {
+    exchange_.on_link_down(peer);
+    role_.on_link_down(now, peer);
+    if (is_source(peer.role)) advance(now);
+  }
+
+  void on_message(Instant now, Peer from, ByteView message) override {
+    const std::uint8_t kind = kind_of(message);
+    if (!is_change_message(kind)) return role_.on_message(now, from, message);
+    if (kind == Submit::kind) {
+      on_submit(now, from, decode<Submit>(message));
+    } else if (kind == DiskProbe::kind && from.role >= Role::operator_) {
+      probe_disk(from);
+    } else if (kind == RestartRequest::kind && from.role == Role::administrator) {
+      log::info("restarting, as an administrator asks");
+      if (hooks_.restart) hooks_.restart();
+    } else if (!exchange_.on_message(from, message)) {
+      throw Malformed("its role may not send a message of kind {:#x}", kind);
+    }
+    advance(now);
+  }
+
+  void on_wake(Instant now) override {
+    if (role_.started() != nullptr) role_.started()->on_wake(now);
+    exchange_.on_wake(now);
+    advance(now);
+  }
+
+  void on_site(Instant now, site::SitePtr site) override {
+    adopt(now, site->history ? std::move(site) : site::apply_changes(site, {}, now));
+  }
+
+  [[nodiscard]] nlohmann::json status(Instant now) const override {
+    nlohmann::json answer = role_.started() != nullptr
+                                ? role_.started()->status(now)
+                                : nlohmann::json{{"ready", false}, {"waiting_for", "other nodes, to learn the current model"}};
+    const site::Site& origin = *site_->history->origin;
+    answer["started"] = format_time(started_);
+    answer["machine_id"] = hooks_.machine_id;
+    answer["data"] = site_->data_folder(self_).string();
+    answer["site"] = {{"changes", site_->history->changes.size()},
+                      {"unsaved", exchange_.unsaved_count()},
+                      {"current", is_in_touch()},
+                      {"digest", site::abbreviate(exchange_.digest())},
+                      {"settings", site::abbreviate(site::digest_of(origin.settings))},
+                      {"first_model", site::abbreviate(origin.models.front().model->hash)},
+                      {"model", site::abbreviate(site_->model_at(origin.settings.rate.nearest(now))->hash)}};
+    return answer;
+  }
+
+ private:
+  struct Submission {
+    Peer from;
+    site::ChangePtr change;
+    Instant since;
+    enum { waiting, judging, spreading } stage = waiting;
+    std::set<NodeId> holders;
+  };
+
+  [[nodiscard]] bool is_authentic(const site::Change& change) const {
+    return !authority_ || site::is_authentic(change, *authority_);
+  }
+
+  [[nodiscard]] std::ptrdiff_t unheard(Role role) const {
+    return std::ranges::count_if(site_->nodes, [&](const site::NodeSpec& node) {
+      return node.role == role && !exchange_.compared().contains({role, node.id});
+    });
+  }
+
+  // A saved change is on three estimators and on three stores, so all but two of either kind include a
+  // holder. This node counts as unheard: its own disk may be old.
+  [[nodiscard]] bool is_in_touch() const {
+    return !exchange_.compared().empty() && !exchange_.is_fetching() &&
+           std::min(unheard(Role::estimator), unheard(Role::store)) < site::copies;
+  }
+
+  void advance(Instant now) {
+    if (retired_) return;
+    if (!building_ && !unapplied_.empty()) rebuild(now);
+    const bool has_work = role_.started() == nullptr || !submissions_.empty();
+    if (!has_work) return;
+    const bool current = !building_ && unapplied_.empty() && is_in_touch();
+    if (role_.started() == nullptr) consider_starting(now, current);
+    if (current) judge_next(now);
+    answer_submissions(now);
+  }
+
+  void consider_starting(Instant now, bool current) {
+    if (self_.role == Role::estimator) {
+      if (!current) return;
+      const bool heard_all = unheard(Role::estimator) + unheard(Role::store) <= 1;
+      if (!heard_all && now >= started_ && now < started_ + wait_for_all) return host_.wake_by(started_ + wait_for_all);
+    }
+    role_.start(now, make_role_(host_, site_));
+  }
+
+  // Building a model takes milliseconds, so every new site is made on the worker.
+  void build(std::function<site::SitePtr()> make, std::function<void(Instant, site::SitePtr, const std::string&)> done) {
+    building_ = true;
+    const auto result = std::make_shared<std::pair<site::SitePtr, std::string>>();
+    builder_.submit(
+        [make = std::move(make), result] {
+          try {
+            result->first = make();
+          } catch (const Error& error) {
+            result->second = error.what();
+          }
+        },
+        [this, done = std::move(done), result](Instant now) {
+          building_ = false;
+          done(now, result->first, result->second);
+          advance(now);
+        });
+  }
+
+  void rebuild(Instant now) {
+    if (build_again_at_ && now < *build_again_at_) return host_.wake_by(*build_again_at_);
+    const auto more = std::exchange(unapplied_, {});
+    build([site = site_, more, now] { return site::apply_changes(site, more, now); },
+          [this, more](Instant then, site::SitePtr next, const std::string& failure) {
+            if (next) return adopt(then, std::move(next));
+            log::warn("can't apply the site's changes, perhaps because a newer Meridian made them: {}", failure);
+            unapplied_.insert(unapplied_.end(), more.begin(), more.end());
+            build_again_at_ = then + pause_after_failed_build;
+          });
+  }
+
+  void adopt(Instant now, site::SitePtr site) {
+    if (!is_at(site->find_node(self_.id), self_)) {
+      log::warn("this node has been removed from the site, or replaced");
+      if (!site_->history) site_ = site::apply_changes(site_, {}, now);
+      if (!std::exchange(retired_, true) && hooks_.retire) hooks_.retire();
+      return;
+    }
+    site_ = std::move(site);
+    count_metric_ = static_cast<double>(site_->history->changes.size());
+    host_.adopt_site(site_);
+    if (role_.started() != nullptr) role_.started()->on_site(now, site_);
+  }
+
+  void on_submit(Instant now, Peer from, const Submit& submit) {
+    if (!is_user(from.role) || !is_source(self_.role)) throw Malformed("it may not submit a change here");
+    const auto change = std::make_shared<site::Change>(Bytes(submit.record.begin(), submit.record.end()));
+    const Identity* sender = host_.identity_of(from);
+    site::Fault fault = site::fault_in_permission(*change);
+    if (!fault && sender != nullptr && sender->serial != change->by.signer.serial) fault = "only its signer may submit a change";
+    if (!fault && !is_authentic(*change)) fault = "the change's signature is wrong";
+    if (fault) {
+      host_.send(from, Outcome{change->id, Result::refused, *fault});
+    } else if (submissions_.size() == submissions_max) {
+      host_.send(from, Outcome{change->id, Result::unavailable, "too many changes are under way"});
+    } else {
+      submissions_.push_back({from, change, now});
+    }
+  }
+
+  // Only a node that is in touch judges, so one that is cut off can't let a revoked credential in.
+  void judge_next(Instant now) {
+    for (Submission& submission : submissions_) {
+      if (submission.stage != Submission::waiting) continue;
+      if (exchange_.has(submission.change->id)) {
+        submission.stage = Submission::spreading;
+        exchange_.recount(submission.change->id);
+        continue;
+      }
+      submission.stage = Submission::judging;
+      return build([site = site_, change = submission.change, now] { return site::admit_change(site, change, now); },
+                   [this, &submission](Instant then, site::SitePtr next, const std::string& reason) {
+                     on_judged(then, submission, std::move(next), reason);
+                   });
+    }
+  }
+
+  void on_judged(Instant now, Submission& submission, site::SitePtr next, const std::string& reason) {
+    const site::ChangePtr change = submission.change;
+    if (!next || !is_at(next->find_node(self_.id), self_)) {
+      host_.send(submission.from, next ? Outcome{change->id, Result::unavailable, "a node can't see to its own removal"}
+                                       : Outcome{change->id, Result::refused, reason});
+      submissions_.remove_if([&](const Submission& other) { return &other == &submission; });
+      return;
+    }
+    log::info("took the change {} from {}", site::abbreviate(change->id), change->by.signer.name);
+    submission.stage = Submission::spreading;
+    exchange_.has(change->id) ? exchange_.recount(change->id) : exchange_.add(change);
+    adopt(now, std::move(next));
+  }
+
+  void on_saved(NodeId holder, const Digest& id) {
+    for (Submission& submission : submissions_) {
+      if (submission.change->id == id) submission.holders.insert(holder);
+    }
+  }
+
+  [[nodiscard]] int machines_holding(const Submission& submission, Role role) const {
+    std::set<std::string_view> machines;
+    for (const NodeId id : submission.holders) {
+      const site::NodeSpec* node = site_->find_node(id);
+      if (node != nullptr && node->role == role) machines.insert(node->machine);
+    }
+    return static_cast<int>(machines.size());
+  }
+
+  [[nodiscard]] std::optional<Outcome> outcome_of(const Submission& submission, Instant now) const {
+    const Digest& id = submission.change->id;
+    const int stores = machines_holding(submission, Role::store);
+    const int estimators = machines_holding(submission, Role::estimator);
+    if (submission.stage == Submission::spreading && std::min(stores, estimators) >= site::copies) {
+      return Outcome{id, Result::saved, ""};
+    }
+    if (submission.stage == Submission::judging || std::chrono::abs(now - submission.since) < submission_patience) return {};
+    if (submission.stage == Submission::waiting) return Outcome{id, Result::unavailable, "it is in touch with too few nodes"};
+    return Outcome{id, Result::unconfirmed, fmt::format("only {} stores and {} estimators have saved it", stores, estimators)};
+  }
+
+  void answer_submissions(Instant now) {
+    submissions_.remove_if([&](const Submission& submission) {
+      const auto outcome = outcome_of(submission, now);
+      if (outcome) host_.send(submission.from, *outcome);
+      if (!outcome && submission.stage != Submission::judging) host_.wake_by(submission.since + submission_patience);
+      return outcome.has_value();
+    });
+  }
+
+  void probe_disk(Peer from) {
+    if (std::exchange(probing_, true)) {
+      host_.send(from, DiskReport{.failure = "an earlier probe has not finished"});
+      return;
+    }
+    const auto report = std::make_shared<DiskReport>();
+    disk_worker_.submit([&disk = host_.disk(), clock = hooks_.steady_clock, report] { *report = measure_disk(disk, clock); },
+                        [this, from, report](Instant) {
+                          probing_ = false;
+                          host_.send(from, *report);
+                        });
+  }
+
+  node::Host& host_;
+  site::SitePtr site_;
+  const site::NodeSpec self_;
+  RoleMaker make_role_;
+  ProcessHooks hooks_;
+  node::Worker& builder_;
+  node::Worker& disk_worker_;
+  node::Metric& count_metric_;
+  std::optional<trust::Verifier> authority_;
+  WaitingRole role_;
+  Exchange exchange_;
+  Instant started_;
+  std::vector<site::ChangePtr> unapplied_;
+  std::optional<Instant> build_again_at_;
+  std::list<Submission> submissions_;
+  bool building_ = false;
+  bool probing_ = false;
+  bool retired_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<node::Node> make_node(node::Host& host, site::SitePtr site, RoleMaker make_role, ProcessHooks hooks) {
+  return std::make_unique<Keeper>(host, std::move(site), std::move(make_role), std::move(hooks));
+}
+
+}  // namespace meridian::changes

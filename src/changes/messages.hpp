@@ -1,0 +1,91 @@
+#pragma once
+
+#include "base/codec.hpp"
+
+namespace meridian::changes {
+
+constexpr bool is_change_message(std::uint8_t kind) { return kind >= 0x10 && kind <= 0x1F; }
+
+constexpr std::size_t piece_bytes_max = 64 << 10;  // Small, since estimates share the link.
+
+// First on every link between nodes. Equal digests save listing.
+struct Summary {
+  static constexpr std::uint8_t kind = 0x10;
+  Digest of_all_ids{};
+  MERIDIAN_FIELDS(of_all_ids)
+};
+
+struct ListRequest {
+  static constexpr std::uint8_t kind = 0x11;
+  MERIDIAN_FIELDS()
+};
+
+// An answer to ListRequest, or news.
+struct Holdings {
+  static constexpr std::uint8_t kind = 0x12;
+  bool complete = false;
+  bool current = false;         // With `complete`: the sender knows of every saved change.
+  std::vector<Digest> saved;    // On the sender's disk.
+  std::vector<Digest> unsaved;  // So far only in its memory.
+  MERIDIAN_FIELDS(complete, current, saved, unsaved)
+};
+
+struct PieceRequest {
+  static constexpr std::uint8_t kind = 0x13;
+  Digest id{};
+  std::uint32_t offset = 0;
+  MERIDIAN_FIELDS(id, offset)
+};
+
+struct Piece {
+  static constexpr std::uint8_t kind = 0x14;
+  Digest id{};
+  std::uint32_t offset = 0;
+  bool last = false;
+  ByteView bytes;
+  MERIDIAN_FIELDS(id, offset, last, bytes)
+};
+
+// From the change's signer to a store, estimator or gateway, which answers with an Outcome.
+struct Submit {
+  static constexpr std::uint8_t kind = 0x15;
+  ByteView record;
+  MERIDIAN_FIELDS(record)
+};
+
+enum class Result : std::uint8_t {
+  saved,        // Three stores and three estimators have it on disk.
+  refused,      // No node would take it.
+  unavailable,  // This node didn't take it, but another may.
+  unconfirmed,  // It is in force and spreading, but too few disks have it yet.
+};
+
+struct Outcome {
+  static constexpr std::uint8_t kind = 0x16;
+  Digest id{};
+  Result result = Result::unavailable;
+  std::string reason;
+  MERIDIAN_FIELDS(id, result, reason)
+};
+
+// From an administrator. The only answer is that the link closes.
+struct RestartRequest {
+  static constexpr std::uint8_t kind = 0x17;
+  MERIDIAN_FIELDS()
+};
+
+// From an operator or administrator.
+struct DiskProbe {
+  static constexpr std::uint8_t kind = 0x18;
+  MERIDIAN_FIELDS()
+};
+
+struct DiskReport {
+  static constexpr std::uint8_t kind = 0x19;
+  std::uint64_t free_bytes = 0;
+  Duration sync_time{};
+  std::string failure;
+  MERIDIAN_FIELDS(free_bytes, sync_time, failure)
+};
+
+}  // namespace meridian::changes
