@@ -78,8 +78,7 @@ void Intake::take(Instant now, Station& station, const frames::ConfigurationPtr&
                         {station.id, placement->slot, configuration->tag, delay_ms, frame, proof},
                         origin};
   if (!placement->on_grid) {
-    // A faster device's frames between slots would be archived as conflicts with those that belong there.
-    if (configuration->parsed.data_rate > rate.per_second) return refuse(station, origin);
+    if (placement->surplus) return refuse(station, origin);
     complain(Reason::stamp_off_grid);
     save_extra(now, arrival);
   } else if (SlotCopies* copies = station.copies_of(placement->slot, current)) {

@@ -42,7 +42,8 @@ std::optional<Placement> place(const StationConfiguration& configuration, ByteVi
   const Slot slot = rate.nearest(time);
   const bool on_grid =
       std::chrono::abs(time - rate.time_of(slot)) <= off_grid_max && !c37118::in_leap_second(header->stamp);
-  return Placement{slot, on_grid, header->stamp.quality};
+  return Placement{slot, on_grid, header->stamp.quality,
+                   !on_grid && configuration.parsed.data_rate > rate.per_second};
 }
 
 }  // namespace meridian::frames

@@ -33,6 +33,9 @@ struct Placement {
   Slot slot = 0;         // The nearest.
   bool on_grid = false;  // False for a stamp between slots, and within a leap second.
   std::uint8_t time_quality = 0;
+  // From a device faster than the site, between two slots. It is dropped, as the archive would take it for a
+  // conflict with the frame that belongs to the slot.
+  bool surplus = false;
 };
 
 // Nothing unless `frame` is a data frame of this configuration, with the right id, size and checksum.

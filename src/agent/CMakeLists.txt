@@ -1,0 +1,1 @@
+meridian_library(agent meridian_devices meridian_station meridian_tables PkgConfig::xxhash)

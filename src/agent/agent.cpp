@@ -1,0 +1,200 @@
+#include "agent/agent.hpp"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include "agent/disk_spool.hpp"
+#include "base/log.hpp"
+#include "devices/reader.hpp"
+#include "devices/station_split.hpp"
+#include "frames/proof.hpp"
+#include "station/net_links.hpp"
+
+namespace meridian::agent {
+namespace {
+
+constexpr Duration sync_interval = 1s;
+constexpr int syncs_a_refresh = 5;
+constexpr int syncs_a_report = 60;
+
+const grid::Station& station_in(const site::Site& site, StationId id) {
+  const grid::Model& model = *site.models.back().model;
+  const grid::StationIndex index = model.find_station(id);
+  if (index < 0) throw Error("{} has no station {}", site.folder.string(), id);
+  if (!model.stations[index].address.empty()) {
+    throw Error(
+        "station {} has an address in stations.csv, so concentrators read it themselves: remove that first",
+        id);
+  }
+  return model.stations[index];
+}
+
+frames::Prover prover_for(const site::Site& site, StationId id) {
+  return frames::Prover(station_in(site, id).is_signed() ? site::station_secret(site, id)
+                                                         : site::StationSecret{});
+}
+
+devices::DeviceAddress address_in(const AgentOptions& options) {
+  devices::DeviceAddress address = devices::parse_address(options.device);
+  address.stream_id = address.stream_id.value_or(options.station);
+  if (address.transport == devices::Transport::push && address.data_port == 0) address.data_port = 4713;
+  return address;
+}
+
+// Two agents on one folder would overwrite each other's frames. The lock ends with the process.
+net::Socket lock_folder(const std::filesystem::path& folder) {
+  net::Socket lock(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (flock(lock.descriptor(), LOCK_EX | LOCK_NB) != 0)
+    throw Error("{}: another agent is using this spool", folder.string());
+  return lock;
+}
+
+class Agent {
+ public:
+  Agent(net::Loop& loop, const AgentOptions& options, site::SitePtr site)
+      : loop_(loop),
+        id_(options.station),
+        site_(std::move(site)),
+        prover_(prover_for(*site_, id_)),
+        folder_(options.spool.empty() ? site_->folder / "data" / fmt::format("station-{}", id_)
+                                      : options.spool),
+        disk_(open_disk(folder_)),
+        lock_(lock_folder(folder_)),
+        spool_(*disk_, id_, options.spool_bytes_max),
+        hub_(loop, site_),
+        links_(hub_, std::make_shared<net::Tls>(site_->credential_of(fmt::format("station-{}", id_)))),
+        sender_(station::route_of(*site_, id_), links_, spool_,
+                {.on_outcome =
+                     [this](Instant, const station::SpooledFrame&, station::Outcome outcome) {
+                       ++outcomes_.at(static_cast<std::size_t>(outcome));
+                     }},
+                {.datagrams = options.datagrams, .seed = id_}),
+        ports_(loop),
+        reader_(loop, ports_, address_in(options),
+                {.on_configuration =
+                     [this](const c37118::Configuration& stream) {
+                       split_.emplace(stream, std::span(&id_, 1), complain);
+                     },
+                 .on_data = [this](const c37118::Header& header, ByteView frame) { on_data(header, frame); },
+                 .on_trouble = complain}),
+        timer_(loop, [this] { tick(); }),
+        chores_("spool") {
+    links_.drive(sender_);
+    links_.on_failure = [this](NodeId concentrator, const std::string& cause) {
+      const site::NodeSpec* node = site_->find_node(concentrator);
+      if (node != nullptr && std::exchange(failures_[concentrator], cause) != cause)
+        log::warn("{}: {}", node->name, cause);
+    };
+    log::info("spool {} holds {} frames", folder_.string(), sender_.unsettled());
+    timer_.start_in(sync_interval);
+  }
+
+  void finish() {
+    chores_.join();
+    if (running_sync_) running_sync_();
+    spool_.take_sync()();
+    report();
+  }
+
+ private:
+  static void complain(const std::string& cause) { log::warn("the device: {}", cause); }
+
+  void on_data(const c37118::Header& header, ByteView stream_frame) {
+    split_->split(header, stream_frame,
+                  [this](const frames::ConfigurationPtr& configuration, ByteView frame) {
+                    const auto placement = frames::place(*configuration, frame, site_->settings.rate);
+                    if (placement && placement->surplus) return;
+                    if (std::exchange(config_, configuration->tag) != configuration->tag)
+                      sender_.set_configuration(*configuration);
+                    sender_.submit(wall_clock(), placement ? placement->slot : 0, frame,
+                                   prover_.prove(*configuration, frame));
+                  });
+  }
+
+  void tick() {
+    timer_.start_in(sync_interval);
+    if (++ticks_ % syncs_a_report == 0) report();
+    if (std::vector<NodeId> paths = sender_.live_paths(); paths != paths_) {
+      paths_ = std::move(paths);
+      for (const NodeId concentrator : paths_) failures_.erase(concentrator);
+      report();
+    }
+    if (running_sync_) return;
+    running_sync_ = spool_.take_sync();
+    chores_.loop().post(
+        [this, sync = running_sync_, folder = site_->folder, refresh = ticks_ % syncs_a_refresh == 0] {
+          sync();
+          if (refresh) reread(folder);
+          loop_.post([this] { running_sync_ = nullptr; });
+        });
+  }
+
+  // Keys rotate and concentrators come and go. Runs on the chores' thread.
+  void reread(const std::filesystem::path& folder) {
+    try {
+      std::filesystem::file_time_type newest = std::filesystem::file_time_type::min();
+      for (const auto& path : {folder, folder / "credentials"}) {
+        for (const auto& entry : std::filesystem::directory_iterator(path)) {
+          if (entry.path().filename() != "data") newest = std::max(newest, entry.last_write_time());
+        }
+      }
+      if (newest == site_version_) return;
+      const site::SitePtr site = site::load_site(folder);
+      loop_.post([this, site, prover = prover_for(*site, id_)] {
+        prover_ = prover;
+        hub_.set_site(site_ = site);
+        sender_.set_route(wall_clock(), station::route_of(*site, id_));
+      });
+      site_version_ = newest;
+    } catch (const std::runtime_error& error) {
+      log::warn("going on with the site as it was: {}", error.what());
+    }
+  }
+
+  void report() const {
+    std::string paths;
+    for (const NodeId concentrator : sender_.live_paths())
+      paths += " " + site_->find_node(concentrator)->name;
+    log::info("streaming to{}; frames acknowledged {}, refused {}, dropped {}, waiting {}",
+              paths.empty() ? " no concentrator" : paths, outcomes_[0], outcomes_[1], outcomes_[2],
+              sender_.unsettled());
+  }
+
+  net::Loop& loop_;
+  const StationId id_;
+  site::SitePtr site_;
+  frames::Prover prover_;
+  std::filesystem::path folder_;
+  std::unique_ptr<Disk> disk_;
+  net::Socket lock_;
+  DiskSpool spool_;
+  station::Hub hub_;
+  station::NetLinks links_;
+  station::Sender sender_;
+  devices::DataPorts ports_;
+  devices::DeviceReader reader_;
+  std::optional<devices::StationSplit> split_;
+  std::optional<wire::ConfigTag> config_;
+
+  std::array<std::uint64_t, 3> outcomes_{};  // By station::Outcome.
+  std::vector<NodeId> paths_;
+  std::map<NodeId, std::string> failures_;
+  std::uint64_t ticks_ = 0;
+  net::Timer timer_;
+  std::function<void()> running_sync_;
+  std::filesystem::file_time_type site_version_;
+  net::LoopThread chores_;  // What may block. Last, so that it stops first.
+};
+
+}  // namespace
+
+void run_agent(const AgentOptions& options) {
+  log::configure(fmt::format("station-{}", options.station));
+  net::Loop loop;
+  Agent agent(loop, options, site::load_site(options.site));
+  loop.stop_on_signals();
+  loop.run();
+  agent.finish();
+}
+
+}  // namespace meridian::agent

@@ -1,0 +1,21 @@
+#pragma once
+
+// Runs beside a plain device, and gives it the acknowledged link, a spool on disk and a signature.
+
+#include "site/site.hpp"
+
+namespace meridian::agent {
+
+struct AgentOptions {
+  std::filesystem::path site;
+  StationId station = 0;
+  std::string device;           // See devices::DeviceAddress.
+  std::filesystem::path spool;  // Empty for data/station-N in the site.
+  std::uint64_t spool_bytes_max = 1ULL << 30;
+  bool datagrams = true;
+};
+
+// Until SIGINT or SIGTERM. Throws Error if it can't start.
+void run_agent(const AgentOptions& options);
+
+}  // namespace meridian::agent

@@ -1,0 +1,194 @@
+#include "agent/disk_spool.hpp"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <charconv>
+
+#include "base/log.hpp"
+
+namespace meridian::agent {
+namespace {
+
+using station::SpooledFrame;
+using wire::Sequence;
+
+constexpr std::string_view label_file = "spool";
+constexpr std::string_view segment_prefix = "frames-";
+constexpr std::size_t loaded_segments_max = 4;  // Each path resends from a place of its own.
+constexpr std::size_t record_bytes_max = 64 << 10;
+
+// A segment is records end to end, each after its checksum (8 bytes) and its size (4).
+struct SpoolRecord {
+  Sequence sequence = 0;
+  SpooledFrame frame;
+  ByteView configuration;  // With a segment's first frame that needs it, so each segment stands alone.
+  MERIDIAN_FIELDS(sequence, frame, configuration)
+};
+
+std::string segment_name(Sequence first) { return fmt::format("{}{:020}", segment_prefix, first); }
+
+// Moves past the record, or if there is none, past one byte.
+std::optional<SpoolRecord> take_record(ByteView& bytes) {
+  try {
+    Reader reader(bytes);
+    const auto checksum = reader.read<std::uint64_t>();
+    const auto body = reader.read<ByteView>();
+    if (body.size() <= record_bytes_max && XXH3_64bits(body.data(), body.size()) == checksum) {
+      auto record = decode<SpoolRecord>(body);
+      bytes = reader.rest();
+      return record;
+    }
+  } catch (const Malformed&) {  // NOLINT(bugprone-empty-catch): damage, like a wrong checksum.
+  }
+  bytes = bytes.subspan(1);
+  return std::nullopt;
+}
+
+}  // namespace
+
+DiskSpool::DiskSpool(Disk& disk, StationId station, std::uint64_t bytes_max)
+    : disk_(disk), bytes_max_(bytes_max) {
+  const std::string label = fmt::format("Meridian spool, format 1, station {}\n", station);
+  const auto found = disk_.read_whole(std::string(label_file));
+  if (!found) {
+    disk_.replace_whole(std::string(label_file), as_bytes(label));
+  } else if (as_text(*found) != label) {
+    throw Error("the spool folder is another station's, or of another format: see its file '{}'", label_file);
+  }
+  for (const std::string& name : disk_.list()) {
+    Sequence first = 0;
+    std::from_chars(name.data() + std::min(name.size(), segment_prefix.size()), name.data() + name.size(),
+                    first);
+    if (name == segment_name(first)) bytes_ += segments_[first] = disk_.open(name)->size();
+  }
+  if (segments_.empty()) return;
+  first_ = segments_.begin()->first;
+  end_ = segments_.rbegin()->first + load_segment(segments_.rbegin()->first).size();
+  // A day of frames is five million, so a longer span is a damaged name, and would take all memory to track.
+  if (end_ - first_ > 200'000'000)
+    throw Error("the spool's file {} is far out of sequence", segment_name(first_));
+}
+
+DiskSpool::Frames DiskSpool::load_segment(Sequence first) {
+  Frames frames;
+  try {
+    const Bytes content = disk_.read_whole(segment_name(first)).value_or(Bytes{});
+    for (ByteView rest = content; !rest.empty();) {
+      auto record = take_record(rest);
+      if (!record || record->sequence - first >= segment_frames) continue;
+      if (!record->configuration.empty()) {
+        configurations_.try_emplace(record->frame.config, record->configuration.begin(),
+                                    record->configuration.end());
+      }
+      frames.resize(std::max<std::size_t>(frames.size(), record->sequence - first + 1));
+      frames[record->sequence - first] = std::move(record->frame);
+    }
+  } catch (const DiskError& error) {
+    log::warn("the spool can't be read: {}", error.what());
+  }
+  return frames;
+}
+
+void DiskSpool::begin_segment() {
+  if (!open_frames_.empty())
+    loaded_.emplace_front(segments_.rbegin()->first, std::exchange(open_frames_, {}));
+  loaded_.resize(std::min(loaded_.size(), loaded_segments_max));
+  bytes_ -= std::exchange(segments_[end_], 0);
+  open_file_ = nullptr;
+  open_configurations_.clear();
+}
+
+void DiskSpool::append(SpooledFrame frame) {
+  if (open_frames_.empty() || open_frames_.size() == segment_frames) begin_segment();
+  try {
+    write(frame);
+    failing_ = false;
+  } catch (const DiskError& error) {
+    if (!std::exchange(failing_, true))
+      log::warn("the spool can't be written, so an outage will lose frames: {}", error.what());
+  }
+  open_frames_.emplace_back(std::move(frame));
+  ++end_;
+}
+
+void DiskSpool::write(const SpooledFrame& frame) {
+  auto& [first, size] = *segments_.rbegin();
+  if (!open_file_) {
+    open_file_ = disk_.create(segment_name(first));
+    names_unsynced_ = true;
+  }
+  const bool is_new = std::ranges::count(open_configurations_, frame.config) == 0;
+  const Bytes body = encode(SpoolRecord{end_, frame, is_new ? configuration(frame.config) : ByteView{}});
+  Bytes record;
+  Writer{record}(std::uint64_t{XXH3_64bits(body.data(), body.size())}, ByteView(body));
+  open_file_->write_at(size, record);
+  size += record.size();
+  bytes_ += record.size();
+  if (is_new) open_configurations_.push_back(frame.config);
+  if (unsynced_.empty() || unsynced_.back() != open_file_) unsynced_.push_back(open_file_);
+}
+
+std::function<void()> DiskSpool::take_sync() {
+  return
+      [&disk = disk_, files = std::exchange(unsynced_, {}), names = std::exchange(names_unsynced_, false)] {
+        try {
+          for (const auto& file : files) file->sync();
+          if (names) disk.sync_names();
+        } catch (const DiskError& error) {
+          log::warn("the spool can't be synced, so a power cut may lose frames: {}", error.what());
+        }
+      };
+}
+
+const SpooledFrame* DiskSpool::read(Sequence sequence) {
+  const Sequence first = std::prev(segments_.upper_bound(sequence))->first;
+  const Frames* frames = &open_frames_;
+  if (open_frames_.empty() || first != segments_.rbegin()->first) {
+    auto loaded = std::ranges::find(loaded_, first, &decltype(loaded_)::value_type::first);
+    if (loaded == loaded_.end()) {
+      loaded_.resize(std::min(loaded_.size(), loaded_segments_max - 1));
+      loaded = loaded_.emplace(loaded_.begin(), first, load_segment(first));
+    }
+    frames = &loaded->second;
+  }
+  if (sequence - first >= frames->size()) return nullptr;
+  const auto& frame = (*frames)[sequence - first];
+  return frame && configurations_.contains(frame->config) ? &*frame : nullptr;
+}
+
+void DiskSpool::release_before(Sequence sequence) {
+  first_ = sequence;
+  while (segments_.size() > 1 && std::next(segments_.begin())->first <= first_) {
+    try {
+      const std::string name = segment_name(segments_.begin()->first);
+      if (segments_.begin()->second > 0 || disk_.open(name)) disk_.remove(name);
+    } catch (const DiskError& error) {
+      log::warn("a file of the spool can't be removed: {}", error.what());
+    }
+    bytes_ -= segments_.begin()->second;
+    segments_.erase(segments_.begin());
+  }
+}
+
+Sequence DiskSpool::first_that_fits() const {
+  std::uint64_t bytes = bytes_;
+  auto segment = segments_.begin();
+  for (; bytes > bytes_max_ && std::next(segment) != segments_.end(); ++segment) bytes -= segment->second;
+  return segment == segments_.begin() ? first_ : std::max(first_, segment->first);
+}
+
+void DiskSpool::add_configuration(wire::ConfigTag tag, ByteView frame) {
+  // Those of older segments come back when a segment is loaded.
+  std::erase_if(configurations_, [&](const auto& entry) {
+    return std::ranges::none_of(open_frames_,
+                                [&](const auto& open) { return open->config == entry.first; }) &&
+           std::ranges::none_of(loaded_, [&](const auto& segment) {
+             return std::ranges::any_of(segment.second,
+                                        [&](const auto& old) { return old && old->config == entry.first; });
+           });
+  });
+  configurations_[tag].assign(frame.begin(), frame.end());
+}
+
+}  // namespace meridian::agent

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <functional>
+
+#include "base/disk.hpp"
+#include "station/spool.hpp"
+
+namespace meridian::agent {
+
+// A spool that outlasts its process. docs/agent.md gives the files' format.
+//
+// A frame is written as it is appended, so a crash loses nothing, and a power cut loses what came since the
+// last sync. Files go only when all their frames are released, so a restart resends a few that were saved;
+// the archive keeps one copy. A disk that fails costs the frames that then leave memory unsettled, and never
+// the live ones.
+class DiskSpool final : public station::Spool {
+ public:
+  static constexpr std::size_t segment_frames = 1024;
+
+  // Throws Error if the folder holds a spool of another station or format.
+  DiskSpool(Disk& disk, StationId station, std::uint64_t bytes_max);
+
+  [[nodiscard]] wire::Sequence first() const override { return first_; }
+  [[nodiscard]] wire::Sequence end() const override { return end_; }
+  void append(station::SpooledFrame frame) override;
+  const station::SpooledFrame* read(wire::Sequence sequence) override;
+  void release_before(wire::Sequence sequence) override;
+  [[nodiscard]] wire::Sequence first_that_fits() const override;
+  void add_configuration(wire::ConfigTag tag, ByteView frame) override;
+  [[nodiscard]] ByteView configuration(wire::ConfigTag tag) const override { return configurations_.at(tag); }
+
+  // Makes all that has been appended durable, when it is run. That blocks, and may be on any thread.
+  std::function<void()> take_sync();
+
+  [[nodiscard]] std::uint64_t bytes() const { return bytes_; }
+
+ private:
+  using Frames = std::vector<std::optional<station::SpooledFrame>>;
+
+  Frames load_segment(wire::Sequence first);
+  void begin_segment();
+  void write(const station::SpooledFrame& frame);
+
+  Disk& disk_;
+  std::uint64_t bytes_max_;
+  wire::Sequence first_ = 0;
+  wire::Sequence end_ = 0;
+  std::map<wire::Sequence, std::uint64_t> segments_;  // Their bytes, by their first frame.
+  std::uint64_t bytes_ = 0;
+  std::map<wire::ConfigTag, Bytes> configurations_;
+  std::deque<std::pair<wire::Sequence, Frames>> loaded_;  // A few older segments, the latest loaded first.
+
+  Frames open_frames_;  // Of the last segment, if this process began it.
+  std::shared_ptr<File> open_file_;
+  std::vector<wire::ConfigTag> open_configurations_;
+  std::vector<std::shared_ptr<File>> unsynced_;
+  bool names_unsynced_ = false;
+  bool failing_ = false;
+};
+
+}  // namespace meridian::agent

@@ -1,0 +1,160 @@
+#include "agent/probe.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "devices/reader.hpp"
+#include "frames/decoder.hpp"
+#include "tables/csv_writer.hpp"
+#include "tables/text.hpp"
+
+namespace meridian::agent {
+namespace {
+
+using c37118::Component;
+using tables::printable;
+
+constexpr std::size_t frames_max = 1'000'000;
+
+std::string describe_timing(const ProbeResult& result) {
+  std::vector<Instant> stamps = result.stamps;
+  std::ranges::sort(stamps);
+  const std::size_t repeats = std::ranges::unique(stamps).size();
+  stamps.resize(stamps.size() - repeats);
+  const double stated = result.configuration.frames_per_second();
+  const double seconds = to_seconds(stamps.back() - stamps.front());
+  std::string text = fmt::format("Rate:  {:g} frames/s stated", stated);
+  if (seconds > 0) {
+    text += fmt::format(", {:.2f} seen; {} frames came, {} missing, {} repeated",
+                        (stamps.size() - 1) / seconds, result.stamps.size(),
+                        std::max(std::lround(seconds * stated) + 1 - std::ssize(stamps), 0L), repeats);
+  }
+  std::vector<Duration> delays = result.delays;
+  std::ranges::sort(delays);
+  const Duration median = delays[delays.size() / 2];
+  text +=
+      fmt::format("\nDelay: {:.1f} ms least, {:.1f} median, {:.1f} most, by this machine's clock\n",
+                  to_milliseconds(delays.front()), to_milliseconds(median), to_milliseconds(delays.back()));
+  if (median < -1ms || median > 10s) {
+    text +=
+        "       One of the two clocks is wrong. Frames stamped far from the cluster's time are not used.\n";
+  } else if (median > 80ms) {
+    text +=
+        "       That is above the default wait of 80 ms: raise the site's wait, or it will only make "
+        "corrections.\n";
+  }
+  return text + fmt::format("Clock: {}; the last stamp was {}\n",
+                            c37118::describe_time_quality(result.latest.stamp.quality),
+                            format_time(result.stamps.back()));
+}
+
+std::string describe_pmu(const c37118::Pmu& pmu, const c37118::PmuData& data, std::uint8_t time_quality) {
+  constexpr std::array components{
+      "zero sequence", "positive sequence", "negative sequence", "", "phase A", "phase B", "phase C"};
+  std::string text =
+      fmt::format("\nStation {} \"{}\": {} Hz, {} {} phasors\n  Status: {}", pmu.id, printable(pmu.name),
+                  pmu.nominal_hz, pmu.format.float_phasors ? "float" : "integer",
+                  pmu.format.polar ? "polar" : "rectangular", c37118::describe_status(data.status));
+  if (const auto objection = frames::objection_to(data.status, time_quality)) {
+    text += fmt::format(" (would be excluded: {})", to_string(*objection));
+  }
+  text += fmt::format("\n  Frequency: {:.4f} Hz, {:+.3f} Hz/s\n", data.frequency_hz, data.rocof_hz_s);
+  for (std::size_t i = 0; i < pmu.phasors.size(); ++i) {
+    const c37118::PhasorChannel& channel = pmu.phasors[i];
+    const Complex value = data.phasors[i];
+    const std::string reading =
+        std::isnan(value.real()) ? "no value"
+                                 : fmt::format("{:.2f} {} at {:7.2f}°", std::abs(value),
+                                               channel.is_current ? 'A' : 'V', to_degrees(std::arg(value)));
+    const std::string_view component = components.at(static_cast<std::size_t>(channel.component));
+    text += fmt::format("  {:<18} {:>26}{}{}\n", printable(channel.name), reading,
+                        component.empty() ? "" : "  ", component);
+  }
+  for (std::size_t i = 0; i < pmu.analogs.size(); ++i) {
+    text += fmt::format("  {:<18} {:>12g} (analog)\n", printable(pmu.analogs[i].name), data.analogs[i]);
+  }
+  for (std::size_t bit = 0; bit < 16 * pmu.digitals.size(); ++bit) {
+    const c37118::DigitalWord& word = pmu.digitals[bit / 16];
+    if ((word.valid_bits >> bit % 16 & 1) == 0 || word.names[bit % 16].empty()) continue;
+    text += fmt::format("  {:<18} {:>12} (digital)\n", printable(word.names[bit % 16]),
+                        data.digitals[bit / 16] >> bit % 16 & 1);
+  }
+  return text;
+}
+
+}  // namespace
+
+ProbeResult probe(const std::string& address_text, Duration span, std::optional<Duration> patience) {
+  devices::DeviceAddress address = devices::parse_address(address_text);
+  const bool is_push = address.transport == devices::Transport::push;
+  if (is_push && address.data_port == 0) address.data_port = 4713;
+  ProbeResult result{address_text};
+  if (!address.stream_id) {
+    address.stream_id = 1;
+    result.address += address_text.find('?') == std::string::npos ? "?id=1" : "&id=1";
+  }
+
+  net::Loop loop;
+  net::Timer end(loop, [&] { loop.stop(); });
+  end.start_in(patience.value_or(is_push ? 70s : 8s));
+  c37118::Configuration latest;
+  bool changed = false;
+  devices::DataPorts ports(loop);
+  const devices::DeviceReader reader(
+      loop, ports, address,
+      {.on_configuration =
+           [&](const c37118::Configuration& configuration) {
+             latest = configuration;
+             changed = true;
+           },
+       .on_data =
+           [&](const c37118::Header& header, ByteView frame) {
+             if (result.stamps.empty()) end.start_in(span);
+             if (result.stamps.size() == frames_max) return loop.stop();
+             if (std::exchange(changed, false)) result.configuration = latest;
+             result.latest = c37118::decode_data(latest, frame);
+             result.stamps.push_back(c37118::time_of(header.stamp, latest.time_base));
+             result.delays.push_back(wall_clock() - result.stamps.back());
+           },
+       .on_trouble = [](const std::string&) {}});
+  loop.run();
+  if (result.stamps.empty())
+    throw Error("{}: {}", address_text, reader.trouble().empty() ? "no data came" : reader.trouble());
+  return result;
+}
+
+std::string describe(const ProbeResult& result) {
+  const c37118::Configuration& stream = result.configuration;
+  const int type = stream.type == c37118::FrameType::cfg1   ? 1
+                   : stream.type == c37118::FrameType::cfg2 ? 2
+                                                            : 3;
+  std::string text = fmt::format("Stream {}: CFG-{}, {} station(s), time base {}, {} bytes a frame\n{}",
+                                 stream.stream_id, type, stream.pmus.size(), stream.time_base,
+                                 c37118::data_frame_bytes(stream), describe_timing(result));
+  for (std::size_t i = 0; i < stream.pmus.size(); ++i) {
+    text += describe_pmu(stream.pmus[i], result.latest.pmus[i], result.latest.stamp.quality);
+  }
+  return text;
+}
+
+DraftTables draft_tables(const ProbeResult& result) {
+  DraftTables drafts;
+  tables::CsvWriter stations(tables::CsvWriter::append_to(drafts.stations),
+                             {"station", "name", "address", "rate"});
+  tables::CsvWriter channels(tables::CsvWriter::append_to(drafts.channels),
+                             {"station", "channel", "kind", "bus", "to_bus", "circuit"});
+  const int rate = result.configuration.data_rate;
+  for (const c37118::Pmu& pmu : result.configuration.pmus) {
+    stations.row(pmu.id, printable(pmu.name), result.address, rate > 0 ? std::to_string(rate) : "");
+    for (const c37118::PhasorChannel& channel : pmu.phasors) {
+      // The estimate is of the positive sequence.
+      if (channel.component != Component::positive && channel.component != Component::unknown) continue;
+      channels.row(pmu.id, printable(channel.name), channel.is_current ? "I" : "V", "", "", "");
+    }
+  }
+  stations.finish();
+  channels.finish();
+  return drafts;
+}
+
+}  // namespace meridian::agent

@@ -1,0 +1,83 @@
+#include "devices/server.hpp"
+
+#include <sys/socket.h>
+
+#include <algorithm>
+
+#include "base/error.hpp"
+
+namespace meridian::devices {
+
+Bytes answer_command(const c37118::Configuration& configuration, ByteView frame, Instant now,
+                     bool& streaming) {
+  using c37118::Command;
+  using c37118::FrameType;
+  const auto command = c37118::decode_command(frame);
+  if (!command || c37118::read_header(frame)->stream_id != configuration.stream_id) return {};
+  const c37118::Stamp stamp = c37118::stamp_of(now, configuration.time_base);
+  const auto describe_as = [&](FrameType type) {
+    c37118::Configuration typed = configuration;
+    typed.type = type;
+    try {
+      return c37118::encode_configuration(typed, stamp);
+    } catch (const Error&) {
+      return Bytes{};  // It doesn't fit this type, and the protocol has no way to say so.
+    }
+  };
+  switch (*command) {
+    case Command::stop:
+    case Command::start:
+      streaming = *command == Command::start;
+      return {};
+    case Command::send_header:
+      return c37118::encode_frame({FrameType::header, configuration.stream_id, stamp}, as_bytes("Meridian"));
+    case Command::send_cfg1:
+      return describe_as(FrameType::cfg1);
+    case Command::send_cfg2:
+      return describe_as(FrameType::cfg2);
+    case Command::send_cfg3:
+      return describe_as(FrameType::cfg3);
+  }
+  return {};
+}
+
+DeviceServer::DeviceServer(net::Loop& loop, const net::Address& address, c37118::Configuration configuration,
+                           std::size_t clients_max)
+    : loop_(loop),
+      configuration_(std::move(configuration)),
+      clients_max_(clients_max),
+      socket_(net::Socket::listen_tcp(address)),
+      readable_(loop, net::Event::On::readable, socket_.descriptor(), [this] { accept_client(); }) {
+  readable_.start();
+}
+
+// Not a net::Listener, which has a thread of its own: one process may stand for thousands of devices.
+void DeviceServer::accept_client() {
+  const int descriptor = accept4(socket_.descriptor(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
+  if (descriptor < 0) return;
+  const auto connection = std::make_shared<net::Connection>(net::Connection{net::Socket(descriptor)});
+  if (clients_.size() >= clients_max_) return;
+  const auto client = clients_.emplace(clients_.end());
+  const auto on_bytes = [this, client](ByteView bytes) {
+    client->splitter.feed(bytes, [&](const c37118::Header&, ByteView frame) {
+      client->stream->write(answer_command(configuration_, frame, wall_clock(), client->streaming));
+    });
+  };
+  client->stream.emplace(
+      loop_, connection,
+      net::Stream::Handlers{.on_bytes = on_bytes,
+                            .on_close = [this, client](const std::string&) { clients_.erase(client); }},
+      net::Stream::Limits{.queued_bytes = 1 << 20});
+}
+
+void DeviceServer::send(ByteView frame) {
+  for (Client& client : clients_) {
+    if (client.streaming) client.stream->write(frame);
+  }
+}
+
+std::size_t DeviceServer::clients_streaming() const {
+  return std::ranges::count(clients_, true, &Client::streaming);
+}
+
+}  // namespace meridian::devices
