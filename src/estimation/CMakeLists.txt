@@ -1,1 +1,1 @@
-meridian_library(estimation meridian_grid)
+meridian_library(estimation meridian_solver meridian_grid meridian_tables)

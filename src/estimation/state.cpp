@@ -47,6 +47,7 @@ constexpr auto reason_names = std::to_array<std::string_view>({
     "model mismatch",
     "checks unfinished",
     "concentrator disagrees",
+    "implausible value",
 });
 
 }  // namespace

@@ -55,6 +55,7 @@ enum class Reason : std::uint8_t {
   model_mismatch,
   checks_unfinished,
   concentrator_disagrees,
+  implausible_value,
 };
 
 struct Finding {

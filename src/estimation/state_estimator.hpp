@@ -5,6 +5,10 @@
 #include "estimation/readings.hpp"
 #include "estimation/state.hpp"
 
+namespace meridian::solver {
+struct Solution;
+}
+
 namespace meridian::estimation {
 
 struct EstimatorOptions {
@@ -25,6 +29,10 @@ class StateEstimator {
 
   // Solves with exactly the exclusions and branch states of `findings`, and runs no tests of its own.
   State recompute(const Readings& readings, const std::vector<Finding>& findings);
+
+  // Of the last call: the solve that the bounds came from, and how many rounds the tests took.
+  [[nodiscard]] const solver::Solution& signed_solution() const;
+  [[nodiscard]] int solves() const;
 
  private:
   struct Parts;

@@ -1,0 +1,141 @@
+#include "estimation/bus_states.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "estimation/limits.hpp"
+
+namespace meridian::estimation {
+namespace {
+
+constexpr int withheld_hops = 3;
+constexpr double live_voltage_min_pu = 0.1;
+
+bool determines(const solver::Solution& solution, BusIndex bus) {
+  return solution.variances[bus] <= square(observable_sigma_max_pu);
+}
+
+bool anchors(const solver::Solution& solution, BusIndex bus) {
+  return solution.variances[bus] <= square(anchored_sigma_max_pu);
+}
+
+// By the triangle inequality this holds for any value at all, however it was arrived at.
+double bound_from(const solver::Solution& signed_solution, BusIndex bus, Complex value_pu) {
+  return std::sqrt(std::norm(value_pu - signed_solution.voltages_pu[bus])) +
+         alarm_sigmas * std::sqrt(signed_solution.variances[bus]);
+}
+
+}  // namespace
+
+BusStates::BusStates(const Layout& layout)
+    : layout_(layout), witnesses_(layout), observability_(layout.rows), wanted_(layout.bus_count) {
+  Flags sourced(layout.bus_count);
+  for (BusIndex bus = 0; bus < layout.bus_count; ++bus) sourced[layout.island[bus]] |= layout.has_source[bus];
+  has_dead_buses_as_modelled_ = std::ranges::any_of(layout.island, [&](std::int32_t i) { return sourced[i] == 0; });
+}
+
+void BusStates::mark_flagged(const Evidence& evidence, const Selection& selection) {
+  withheld_.assign(layout_.bus_count, 0);
+  keeps_signed_value_.assign(layout_.bus_count, 0);
+  std::vector<BusIndex> withheld;
+  const auto withhold = [&](BusIndex bus) {
+    if (std::exchange(withheld_[bus], 1) == 0) withheld.push_back(bus);
+  };
+  bool any_flagged = false;
+  for (RowIndex row = 0; row < layout_.rows->size(); ++row) {
+    const Standing standing = selection.standing(row);
+    if (standing != Standing::flagged && standing != Standing::disputed) continue;
+    any_flagged = any_flagged || standing == Standing::flagged;
+    for (const solver::Term& term : layout_.rows->terms(row)) {
+      if (selection.reason(row) == Reason::checks_unfinished) withhold(term.bus);
+      if (standing == Standing::disputed) keeps_signed_value_[term.bus] = 1;
+    }
+  }
+  std::size_t next = 0;
+  for (int hop = 0; hop < withheld_hops; ++hop) {
+    for (const std::size_t ring_end = withheld.size(); next < ring_end; ++next) {
+      std::ranges::for_each(layout_.neighbours_of[withheld[next]], withhold);
+    }
+  }
+
+  observable_unflagged_ = &evidence.full.observable;
+  if (!any_flagged) return;
+  Flags present(layout_.rows->size());
+  for (RowIndex row = 0; row < layout_.rows->size(); ++row) {
+    present[row] = selection.standing(row) == Standing::used && evidence.problem.variances[row] != solver::absent ? 1 : 0;
+  }
+  observable_unflagged_ = &observability_.analyse(present, evidence.problem.branch_open);
+}
+
+// Dead is cut off from every generator, with no sign of life. A branch in doubt may still feed it.
+void BusStates::mark_dead(const Evidence& evidence, const Selection& selection) {
+  dead_.assign(layout_.bus_count, 0);
+  bool switched = has_dead_buses_as_modelled_;
+  for (BranchIndex branch = 0; !switched && branch < std::ssize(layout_.branches); ++branch) {
+    switched = !selection.as_modelled(branch);
+  }
+  if (!switched) return;
+
+  islands_.reset(layout_.bus_count);
+  for (BranchIndex branch = 0; branch < std::ssize(layout_.branches); ++branch) {
+    if (selection.branch(branch) != BranchState::open) islands_.join(layout_.branches[branch].from, layout_.branches[branch].to);
+  }
+  const auto shows_life = [](const solver::Solution& solution, BusIndex bus) {
+    return determines(solution, bus) && std::norm(solution.voltages_pu[bus]) > square(live_voltage_min_pu);
+  };
+  Flags live(layout_.bus_count);
+  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
+    if (layout_.has_source[bus] != 0 || shows_life(evidence.full, bus) || shows_life(evidence.signed_only, bus)) {
+      live[islands_.find(bus)] = 1;
+    }
+  }
+  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) dead_[bus] = live[islands_.find(bus)] == 0 ? 1 : 0;
+}
+
+// For a bus that the signed solve anchors, or determines only with the help of something disputed.
+BusState BusStates::bounded_state(const Evidence& evidence, BusIndex bus) const {
+  const bool anchored = anchors(evidence.undisputed, bus);
+  const bool use_signed = !determines(evidence.full, bus) || withheld_[bus] != 0 || (!anchored && keeps_signed_value_[bus] != 0);
+  const solver::Solution& source = use_signed ? evidence.signed_only : evidence.full;
+  BusState state{.status = anchored ? BusStatus::anchored : BusStatus::contested,
+                 .voltage_pu = source.voltages_pu[bus],
+                 .sigma_pu = std::sqrt(source.variances[bus])};
+  state.bound_pu = bound_from(evidence.signed_only, bus, state.voltage_pu);
+  // It must hold whichever side of a dispute is right.
+  if (anchored && &evidence.undisputed != &evidence.signed_only) {
+    state.bound_pu = std::max(state.bound_pu, bound_from(evidence.undisputed, bus, state.voltage_pu));
+  }
+  return state;
+}
+
+std::vector<BusState> BusStates::assess(const Evidence& evidence, bool test, Selection& selection, solver::Team& team) {
+  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
+    wanted_[bus] = determines(evidence.full, bus) && !anchors(evidence.signed_only, bus) ? 1 : 0;
+  }
+  witnesses_.examine(evidence.problem, evidence.full, selection, evidence.sole_paths, wanted_, team);
+  if (test) witnesses_.flag_contradicted(selection);
+  mark_flagged(evidence, selection);
+  mark_dead(evidence, selection);
+
+  std::vector<BusState> states(layout_.bus_count);
+  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
+    BusState& state = states[bus];
+    const bool has_value = determines(evidence.full, bus) && withheld_[bus] == 0;
+    const bool has_signed_value = determines(evidence.signed_only, bus);
+    if (dead_[bus] != 0) {
+      state.dead = true;
+    } else if (anchors(evidence.signed_only, bus) || (has_signed_value && !has_value)) {
+      state = bounded_state(evidence, bus);
+    } else if (has_value) {
+      state.voltage_pu = evidence.full.voltages_pu[bus];
+      state.sigma_pu = std::sqrt(evidence.full.variances[bus]);
+      state.status = witnesses_.checked(bus) ? BusStatus::checked : BusStatus::unchecked;
+      if ((*observable_unflagged_)[bus] != 0) continue;
+      state.status = BusStatus::contested;
+      if (has_signed_value) state.bound_pu = bound_from(evidence.signed_only, bus, state.voltage_pu);
+    }
+  }
+  return states;
+}
+
+}  // namespace meridian::estimation

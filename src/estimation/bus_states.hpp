@@ -1,0 +1,44 @@
+#pragma once
+
+#include "estimation/full_solve.hpp"
+#include "estimation/witnesses.hpp"
+#include "solver/observability.hpp"
+
+namespace meridian::estimation {
+
+// Turns the solves into what is published of each bus: its status, value, sigma and bound.
+class BusStates {
+ public:
+  struct Evidence {
+    const solver::Problem& problem;  // The full solve's.
+    const solver::Solution& full;
+    const solver::Solution& signed_only;
+    const solver::Solution& undisputed;
+    const std::vector<NodeId>& sole_paths;
+  };
+
+  explicit BusStates(const Layout& layout);
+
+  // With `test`, stations whose buses contradict their witnesses are flagged in `selection`.
+  std::vector<BusState> assess(const Evidence& evidence, bool test, Selection& selection, solver::Team& team);
+
+ private:
+  void mark_flagged(const Evidence& evidence, const Selection& selection);
+  void mark_dead(const Evidence& evidence, const Selection& selection);
+  [[nodiscard]] BusState bounded_state(const Evidence& evidence, BusIndex bus) const;
+
+  const Layout& layout_;
+  Witnesses witnesses_;
+  solver::Observability observability_;
+  DisjointSets islands_;
+  bool has_dead_buses_as_modelled_ = true;
+
+  // By bus.
+  Flags wanted_;
+  Flags withheld_;
+  Flags keeps_signed_value_;
+  Flags dead_;
+  const Flags* observable_unflagged_ = nullptr;
+};
+
+}  // namespace meridian::estimation

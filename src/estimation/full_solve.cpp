@@ -1,0 +1,121 @@
+#include "estimation/full_solve.hpp"
+
+#include <algorithm>
+
+#include "estimation/limits.hpp"
+
+namespace meridian::estimation {
+namespace {
+
+constexpr int solves_max = 5;
+
+}  // namespace
+
+FullSolve::FullSolve(const Layout& layout, double model_error, solver::Team& team)
+    : layout_(layout),
+      weights_(layout, {.flow = model_error}),
+      problem_(*layout.rows),
+      solver_(layout.rows, {.exact_zero_injections = model_error == 0}, team),
+      neighbour_test_(layout),
+      residual_test_(layout) {}
+
+void FullSolve::solve(std::span<const Complex> values_pu, const Selection& selection) {
+  weights_.measure_flows(selection, values_pu);
+  weights_.fill(selection, values_pu, problem_);
+  solution_ = &solver_.solve(problem_);
+}
+
+void FullSolve::convict_station(StationIndex station) {
+  const auto [first, last] = layout_.channels_of(station);
+  for (ChannelIndex channel = first; channel < last; ++channel) convicted_.push_back(channel);
+}
+
+void FullSolve::blame(const ResidualTest::Suspect& suspect, std::span<const Complex> values_pu,
+                      const Flags& backed_rows, Selection& selection) {
+  if (residual_test_.blame_branch(suspect, values_pu, selection)) return;
+  if (!layout_.is_channel(suspect.row) || !layout_.meters[suspect.row].is_signed) {
+    residual_test_.blame_row(suspect, Standing::excluded, Reason::residual, selection);
+    if (suspect.whole_station) {
+      convict_station(layout_.meters[suspect.row].station);
+    } else {
+      convicted_.push_back(suspect.row);
+    }
+    return;
+  }
+
+  const Meter& meter = layout_.meters[suspect.row];
+  if (meter.is_current() && layout_.branches[meter.branch].transformer) {
+    // The signed solve allows for a moved tap and this one doesn't.
+    selection.set_branch(meter.branch, BranchState::in_doubt);
+    return;
+  }
+  // If other signed data vouches for the row, its unsigned neighbours are wrong. Otherwise nobody can say who is.
+  const bool backed = backed_rows[suspect.row] != 0;
+  if (!backed) residual_test_.blame_row(suspect, Standing::disputed, Reason::contradicts_neighbours, selection);
+  if (!backed && meter.is_current()) return;
+  for (const StationIndex station : unsigned_stations_near(layout_, selection, meter.seen_bus)) {
+    selection.demote_station(station, backed ? Standing::excluded : Standing::flagged, Reason::contradicts_signed);
+  }
+}
+
+// The signed solution's sigma is at least that of its distance from this one, as this one has its rows and more.
+std::vector<BusIndex> FullSolve::buses_far_from(const solver::Solution& signed_solution) const {
+  std::vector<BusIndex> far;
+  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
+    const double variance = signed_solution.variances[bus];
+    if (variance > square(observable_sigma_max_pu)) continue;
+    if (std::norm(solution_->voltages_pu[bus] - signed_solution.voltages_pu[bus]) > alarm_score * variance) far.push_back(bus);
+  }
+  return far;
+}
+
+void FullSolve::pull_back(BusIndex bus, const Selection& before, Selection& selection) const {
+  for (const StationIndex station : unsigned_stations_near(layout_, before, bus)) {
+    selection.demote_station(station, Standing::excluded, Reason::contradicts_signed);
+  }
+  // Where only zero injections carry the signed value, a trip that nobody saw would look just the same.
+  const auto is_signed = [&](ChannelIndex channel) { return layout_.meters[channel].is_signed && before.in_use(channel); };
+  if (std::ranges::any_of(layout_.viewers_of[bus], is_signed)) return;
+  const auto doubt_balance_at = [&](BusIndex at) {
+    const RowIndex row = layout_.rows->zero_injection_row(at);
+    if (row >= 0) selection.demote(row, Standing::flagged, Reason::model_mismatch);
+  };
+  doubt_balance_at(bus);
+  std::ranges::for_each(layout_.neighbours_of[bus], doubt_balance_at);
+}
+
+void FullSolve::run(std::span<const Complex> values_pu, SignedSolve& anchor, const Selection& signed_selection,
+                    Selection& selection) {
+  convicted_.clear();
+  weights_.measure_flows(selection, values_pu);
+  weights_.fill(selection, values_pu, problem_);
+  neighbour_test_.among_all(problem_, anchor.backed_rows(), selection);
+  for (const StationIndex station : neighbour_test_.convicted()) convict_station(station);
+
+  for (solves_ = 1;; ++solves_) {
+    solve(values_pu, selection);
+    const auto& suspects = residual_test_.find(problem_, *solution_, solves_ - 1);
+    const std::vector<BusIndex> far = buses_far_from(anchor.undisputed(signed_selection, selection));
+    if (suspects.empty() && far.empty()) return;
+
+    const Selection before = selection;
+    if (solves_ < solves_max) {
+      for (const ResidualTest::Suspect& suspect : suspects) blame(suspect, values_pu, anchor.backed_rows(), selection);
+      for (const BusIndex bus : far) {
+        if (!residual_test_.in_shadow(bus) || solves_ > 2) pull_back(bus, before, selection);
+      }
+    }
+    if (selection.changes() != before.changes()) continue;
+
+    for (const ResidualTest::Suspect& suspect : suspects) selection.mark_unfinished(suspect.row);
+    for (const BusIndex bus : far) {
+      for (const StationIndex station : unsigned_stations_near(layout_, selection, bus)) {
+        const auto [first, last] = layout_.channels_of(station);
+        for (ChannelIndex channel = first; channel < last; ++channel) selection.mark_unfinished(channel);
+      }
+    }
+    return;
+  }
+}
+
+}  // namespace meridian::estimation

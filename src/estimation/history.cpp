@@ -1,0 +1,178 @@
+#include "estimation/history.hpp"
+
+#include <algorithm>
+
+#include "estimation/limits.hpp"
+
+namespace meridian::estimation {
+namespace {
+
+constexpr Duration frozen_after = 500ms;
+constexpr int convictions_for_quarantine = 3;
+constexpr Duration conviction_memory = 250ms;
+constexpr Duration quarantine = 1500ms;  // And up to as long again, so that not all are retried at once.
+constexpr Duration jump_flagged_for = 3s;
+constexpr double tracking_gap_max_s = 0.25;
+constexpr double jump_min_pu = 0.01;
+constexpr double swing_pu_per_s2 = 2;  // A 1 Hz swing of three degrees.
+constexpr int corroboration_hops = 4;
+
+}  // namespace
+
+History::History(const Layout& layout)
+    : layout_(layout),
+      now_(Instant::min()),
+      latest_(Instant::min()),
+      last_values_pu_(layout.channel_count, {no_value, no_value}),
+      last_change_(layout.channel_count),
+      records_(layout.rows->size()),
+      tracks_(layout.bus_count),
+      last_signed_pu_(layout.channel_count, {no_value, no_value}),
+      jumped_at_(layout.model->stations.size(), Instant::min()) {
+  for (ChannelIndex channel = 0; channel < layout.channel_count; ++channel) {
+    if (layout.meters[channel].is_signed) signed_channels_.push_back(channel);
+  }
+}
+
+bool History::advance_to(Instant time) {
+  now_ = time;
+  if (time <= latest_) return false;
+  gap_s_ = latest_ == Instant::min() ? solver::absent : to_seconds(time - latest_);
+  latest_ = time;
+  std::erase_if(quarantined_, [&](RowIndex row) { return records_[row].release <= time; });
+  return true;
+}
+
+void History::watch_for_frozen(std::span<const Complex> values_pu, const Selection& selection) {
+  constexpr double noise_floor_pu = 0.01;  // A dead circuit may rightly read the same for ever.
+  frozen_.clear();
+  std::size_t changing = 0;
+  for (ChannelIndex channel = 0; channel < layout_.channel_count; ++channel) {
+    if (!selection.in_use(channel)) continue;
+    if (values_pu[channel] != last_values_pu_[channel]) {
+      last_values_pu_[channel] = values_pu[channel];
+      last_change_[channel] = now_;
+      ++changing;
+    } else if (now_ - last_change_[channel] >= frozen_after && std::norm(values_pu[channel]) > square(noise_floor_pu)) {
+      frozen_.push_back(channel);
+    }
+  }
+  // Computed readings have no noise, and then standing still is no fault.
+  if (frozen_.size() > changing) frozen_.clear();
+}
+
+void History::flag_frozen(Selection& selection) const {
+  for (const ChannelIndex channel : frozen_) {
+    if (now_ >= last_change_[channel]) selection.demote(channel, Standing::flagged, Reason::frozen_value);
+  }
+}
+
+void History::apply_quarantine(Selection& selection) const {
+  for (const RowIndex row : quarantined_) {
+    if (now_ > records_[row].last_conviction) selection.demote(row, Standing::excluded, Reason::quarantined);
+  }
+}
+
+void History::convict(RowIndex row) {
+  Record& record = records_[row];
+  if (record.last_conviction == now_ || record.release > now_) return;
+  const bool again = now_ - std::max(record.last_conviction, record.release) <= conviction_memory;
+  record.convictions = again ? std::min(record.convictions + 1, convictions_for_quarantine) : 1;
+  record.last_conviction = now_;
+  if (record.convictions < convictions_for_quarantine) return;
+  // Releases fall on a few shared instants: each retry costs a round, however many rows are in it.
+  constexpr int batches = 2;
+  const Instant earliest = now_ + quarantine;
+  record.release = earliest + (quarantine / batches - earliest.time_since_epoch() % (quarantine / batches));
+  quarantined_.push_back(row);
+}
+
+// Returns the buses that are not where their own recent turning would have put them.
+std::vector<BusIndex> History::follow(const solver::Solution& solution) {
+  constexpr double smoothing = 0.5;
+  const bool tracking = gap_s_ <= tracking_gap_max_s;
+  const double jump_squared = square(jump_min_pu + swing_pu_per_s2 * square(gap_s_));
+  std::vector<BusIndex> jumped;
+  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
+    Track& track = tracks_[bus];
+    const Complex voltage = solution.voltages_pu[bus];
+    const double variance = solution.variances[bus];
+    if (!tracking || track.variance == solver::absent || variance > square(observable_sigma_max_pu)) {
+      track = {voltage, variance > square(observable_sigma_max_pu) ? solver::absent : variance, no_value};
+      continue;
+    }
+    // With v' = v·(1 + jθ/2)/(1 - jθ/2), a steady turn θ leaves no miss, and no trigonometry is needed.
+    const Complex step = voltage - track.voltage_pu;
+    const Complex middle = (voltage + track.voltage_pu) * 0.5;
+    const double turn_per_s = (step * std::conj(middle)).imag() / ((std::norm(middle) + 1e-6) * gap_s_);
+    const double miss = std::norm(step - Complex{0, track.turn_per_s * gap_s_} * middle);
+    if (miss > jump_squared && miss > 2 * alarm_score * (variance + track.variance)) {
+      jumped.push_back(bus);
+      track = {voltage, variance, no_value};
+    } else {
+      const double smoothed = track.turn_per_s + smoothing * (turn_per_s - track.turn_per_s);
+      track = {voltage, variance, std::isnan(smoothed) ? turn_per_s : smoothed};
+    }
+  }
+  return jumped;
+}
+
+// Relative to the station's own voltage, so that turning doesn't count.
+bool History::signed_current_stepped(BusIndex bus, std::span<const Complex> values_pu,
+                                     const Selection& selection) const {
+  constexpr double step_share = 0.03;
+  return std::ranges::any_of(layout_.channels_touching[bus], [&](ChannelIndex channel) {
+    const Meter& meter = layout_.meters[channel];
+    if (!meter.is_signed || meter.voltage < 0 || !selection.in_use(channel) || !selection.in_use(meter.voltage)) return false;
+    const Complex power = values_pu[channel] * std::conj(values_pu[meter.voltage]);
+    const Complex before = last_signed_pu_[channel] * std::conj(last_signed_pu_[meter.voltage]);
+    return std::norm(power - before) >
+           square(step_share) * std::norm(power) + 2 * alarm_score * meter.variance_of(values_pu[channel]);
+  });
+}
+
+void History::watch_for_jumps(const solver::Solution& solution, std::span<const Complex> values_pu,
+                              const Selection& selection) {
+  const std::vector<BusIndex> jumped = follow(solution);
+  if (!jumped.empty()) {
+    // Spreads from each signed step: freely through buses that jumped, and a few hops through others.
+    std::vector<int> reach(layout_.bus_count, -1);
+    Flags did_jump(layout_.bus_count);
+    for (const BusIndex bus : jumped) did_jump[bus] = 1;
+    std::vector<BusIndex> queue;
+    for (const ChannelIndex channel : signed_channels_) {
+      const BusIndex bus = layout_.meters[channel].bus;
+      if (layout_.meters[channel].is_current() || !signed_current_stepped(bus, values_pu, selection)) continue;
+      reach[bus] = corroboration_hops;
+      queue.push_back(bus);
+    }
+    for (std::size_t next = 0; next < queue.size(); ++next) {
+      for (const BusIndex neighbour : layout_.neighbours_of[queue[next]]) {
+        const int left = did_jump[neighbour] != 0 ? corroboration_hops : reach[queue[next]] - 1;
+        if (left <= reach[neighbour]) continue;
+        reach[neighbour] = left;
+        queue.push_back(neighbour);
+      }
+    }
+    for (const BusIndex bus : jumped) {
+      if (reach[bus] >= 0) continue;
+      for (const ChannelIndex channel : layout_.channels_touching[bus]) {
+        const Meter& meter = layout_.meters[channel];
+        if (!meter.is_signed && selection.in_use(channel)) jumped_at_[meter.station] = now_;
+      }
+    }
+  }
+  for (const ChannelIndex channel : signed_channels_) {
+    last_signed_pu_[channel] = selection.in_use(channel) ? values_pu[channel] : Complex{no_value, no_value};
+  }
+}
+
+void History::flag_jumps(Selection& selection) const {
+  for (StationIndex station = 0; station < std::ssize(jumped_at_); ++station) {
+    if (now_ >= jumped_at_[station] && now_ < jumped_at_[station] + jump_flagged_for) {
+      selection.demote_station(station, Standing::flagged, Reason::sudden_change);
+    }
+  }
+}
+
+}  // namespace meridian::estimation

@@ -1,0 +1,64 @@
+#pragma once
+
+#include "base/time.hpp"
+#include "estimation/selection.hpp"
+#include "solver/solver.hpp"
+
+namespace meridian::estimation {
+
+// What earlier timestamps say against this one. It flags and quarantines, but never supplies a value, and
+// never takes a signed reading out. It goes by time, not by count, since a replica sees only some timestamps.
+class History {
+ public:
+  explicit History(const Layout& layout);
+
+  // False for a correction, which may be judged by this memory but must leave it alone.
+  bool advance_to(Instant time);
+
+  // Before the solve. Only the first is for new timestamps alone.
+  void watch_for_frozen(std::span<const Complex> values_pu, const Selection& selection);
+  void flag_frozen(Selection& selection) const;
+  void apply_quarantine(Selection& selection) const;
+
+  // After it. A station or row that is convicted again and again is left out for a while without a trial,
+  // which saves rounds and keeps it out when the neighbour that could check it is missing.
+  void convict(RowIndex row);
+  // A forgery that passes every test still has to begin. A jump that no signed current near it shares is flagged.
+  void watch_for_jumps(const solver::Solution& solution, std::span<const Complex> values_pu, const Selection& selection);
+  void flag_jumps(Selection& selection) const;
+
+ private:
+  struct Track {
+    Complex voltage_pu;
+    double variance = solver::absent;
+    double turn_per_s = no_value;  // Radians; off-nominal frequency turns every phasor.
+  };
+  struct Record {
+    int convictions = 0;
+    Instant last_conviction;
+    Instant release;
+  };
+
+  [[nodiscard]] std::vector<BusIndex> follow(const solver::Solution& solution);
+  [[nodiscard]] bool signed_current_stepped(BusIndex bus, std::span<const Complex> values_pu,
+                                            const Selection& selection) const;
+
+  const Layout& layout_;
+  Instant now_;
+  Instant latest_;
+  double gap_s_ = 0;
+
+  std::vector<Complex> last_values_pu_;  // By channel.
+  std::vector<Instant> last_change_;
+  std::vector<ChannelIndex> frozen_;
+
+  std::vector<Record> records_;  // By row.
+  std::vector<RowIndex> quarantined_;
+
+  std::vector<Track> tracks_;                  // By bus.
+  std::vector<ChannelIndex> signed_channels_;
+  std::vector<Complex> last_signed_pu_;        // By channel; NaN if it was not in use.
+  std::vector<Instant> jumped_at_;             // By station.
+};
+
+}  // namespace meridian::estimation

@@ -1,0 +1,142 @@
+#include "estimation/layout.hpp"
+
+#include <algorithm>
+
+#include "estimation/limits.hpp"
+#include "grid/power_flow.hpp"
+
+namespace meridian::estimation {
+namespace {
+
+using Nested = std::vector<std::vector<std::int32_t>>;
+
+EndModel end_model_of(Complex own, Complex mutual, Complex far_own, Complex far_mutual) {
+  return {own, mutual, 1.0 / mutual, -own / mutual, own - mutual * far_mutual / far_own};
+}
+
+// Each branch's flow at the case's stored voltages, if those are a solution: a flat start isn't.
+std::vector<double> usual_flows_pu(const grid::Network& network) {
+  constexpr double unknown_flow_pu = 1;
+  constexpr double mismatch_max_pu = 0.05;
+  std::vector<Complex> voltages;
+  voltages.reserve(network.buses.size());
+  for (const grid::Bus& bus : network.buses) voltages.push_back(bus.voltage_pu);
+
+  std::vector<Complex> mismatches = grid::injections_at(network, voltages);
+  for (const grid::Generator& generator : network.generators) {
+    if (generator.in_service) mismatches[generator.bus] -= generator.power_pu;
+  }
+  std::size_t unbalanced = 0;
+  for (std::size_t bus = 0; bus < voltages.size(); ++bus) {
+    unbalanced += std::abs((mismatches[bus] + network.buses[bus].load_pu).real()) > mismatch_max_pu ? 1 : 0;
+  }
+  const bool solved = unbalanced * 10 < voltages.size();
+
+  std::vector<double> flows;
+  flows.reserve(network.branches.size());
+  for (const grid::Branch& branch : network.branches) {
+    const bool known = solved && branch.in_service;
+    flows.push_back(known ? std::abs(grid::current_into(branch, grid::End::from, voltages)) : unknown_flow_pu);
+  }
+  return flows;
+}
+
+void describe_branches(Layout& layout) {
+  constexpr double voltage_max_pu = 1.15;
+  const grid::Network& network = layout.model->network;
+  const std::vector<double> flows = usual_flows_pu(network);
+  Nested neighbours(network.buses.size());
+  for (const grid::Branch& branch : network.branches) {
+    const grid::BranchAdmittance y = grid::admittance_of(branch);
+    const EndModel from = end_model_of(y.ff, y.ft, y.tt, y.tf);
+    const EndModel to = end_model_of(y.tt, y.tf, y.ff, y.ft);
+    layout.end_models.insert(layout.end_models.end(), {from, to});
+    layout.branches.push_back(
+        {.from = branch.from,
+         .to = branch.to,
+         .transformer = branch.transformer,
+         .usual_flow_squared = square(flows[layout.branches.size()]),
+         .series_squared = std::norm(y.ft),
+         .charging_squared =
+             square(voltage_max_pu) * std::max(std::norm(from.when_far_open), std::norm(to.when_far_open))});
+    neighbours[branch.from].push_back(branch.to);
+    neighbours[branch.to].push_back(branch.from);
+  }
+  for (auto& list : neighbours) {
+    std::ranges::sort(list);
+    list.erase(std::unique(list.begin(), list.end()), list.end());
+  }
+  layout.neighbours_of = Lists(neighbours);
+}
+
+void describe_channels(Layout& layout) {
+  const grid::Model& model = *layout.model;
+  Nested currents(model.network.branches.size());
+  Nested viewers(layout.bus_count);
+  Nested touching(layout.bus_count);
+  for (ChannelIndex index = 0; index < layout.channel_count; ++index) {
+    const grid::Channel& channel = model.channels[index];
+    Meter meter{.station = channel.station,
+                .bus = channel.bus,
+                .seen_bus = channel.bus,
+                .is_signed = layout.is_signed(channel.station),
+                .end = channel.end,
+                .variance_fixed = square(channel.sigma_pu),
+                .variance_relative = square(channel.sigma_rel)};
+    touching[meter.bus].push_back(index);
+    if (channel.kind == grid::ChannelKind::current) {
+      meter.branch = channel.branch;
+      meter.seen_bus = grid::bus_at(model.network.branches[meter.branch], grid::opposite(meter.end));
+      currents[meter.branch].push_back(index);
+      touching[meter.seen_bus].push_back(index);
+    } else {
+      meter.voltage = index;
+      viewers[meter.bus].push_back(index);
+    }
+    layout.meters.push_back(meter);
+    layout.signed_rows[index] = meter.is_signed ? 1 : 0;
+  }
+
+  for (ChannelIndex index = 0; index < layout.channel_count; ++index) {
+    Meter& meter = layout.meters[index];
+    if (!meter.is_current()) continue;
+    for (const ChannelIndex other : currents[meter.branch]) {
+      if (layout.meters[other].end != meter.end && meter.opposite < 0) meter.opposite = other;
+    }
+    for (const ChannelIndex other : viewers[meter.bus]) {
+      const Meter& candidate = layout.meters[other];
+      if (!candidate.is_current() && candidate.station == meter.station && meter.voltage < 0) meter.voltage = other;
+    }
+    if (meter.voltage >= 0) viewers[meter.seen_bus].push_back(index);
+  }
+  layout.currents_on = Lists(currents);
+  layout.viewers_of = Lists(viewers);
+  layout.channels_touching = Lists(touching);
+}
+
+}  // namespace
+
+Lists::Lists(const Nested& lists) {
+  for (const auto& list : lists) {
+    items_.insert(items_.end(), list.begin(), list.end());
+    first_.push_back(static_cast<std::int32_t>(items_.size()));
+  }
+}
+
+Layout::Layout(grid::ModelPtr sealed)
+    : model(std::move(sealed)),
+      rows(std::make_shared<solver::Rows>(*model)),
+      topology(model->network),
+      bus_count(rows->bus_count()),
+      channel_count(rows->channel_count()),
+      island(grid::find_islands(model->network)),
+      has_source(bus_count),
+      signed_rows(rows->size(), 1) {
+  describe_branches(*this);
+  describe_channels(*this);
+  for (const grid::Generator& generator : model->network.generators) {
+    if (generator.in_service) has_source[generator.bus] = 1;
+  }
+}
+
+}  // namespace meridian::estimation

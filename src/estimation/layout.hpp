@@ -1,0 +1,105 @@
+#pragma once
+
+#include <array>
+#include <span>
+#include <vector>
+
+#include "grid/model.hpp"
+#include "grid/topology.hpp"
+#include "solver/rows.hpp"
+
+namespace meridian::estimation {
+
+using grid::BranchIndex;
+using grid::BusIndex;
+using grid::ChannelIndex;
+using grid::StationIndex;
+using solver::Flags;
+using solver::RowIndex;
+
+// For each key from 0, a list of indices.
+class Lists {
+ public:
+  Lists() = default;
+  explicit Lists(const std::vector<std::vector<std::int32_t>>& lists);
+
+  [[nodiscard]] std::span<const std::int32_t> operator[](std::int32_t key) const {
+    return {items_.data() + first_[key], items_.data() + first_[key + 1]};
+  }
+
+ private:
+  std::vector<std::int32_t> first_{0};
+  std::vector<std::int32_t> items_;
+};
+
+// A channel as the checks need it, without the strings of grid::Channel.
+struct Meter {
+  StationIndex station = 0;
+  BusIndex bus = 0;
+  BusIndex seen_bus = 0;       // The far bus for a current, its own for a voltage.
+  BranchIndex branch = -1;     // -1 for a voltage.
+  ChannelIndex voltage = -1;   // Its station's voltage channel at `bus`, if any; a voltage's is itself.
+  ChannelIndex opposite = -1;  // A current channel at the branch's other end, if any.
+  bool is_signed = false;
+  grid::End end = grid::End::from;
+  double variance_fixed = 0;
+  double variance_relative = 0;
+
+  [[nodiscard]] bool is_current() const { return branch >= 0; }
+  [[nodiscard]] double variance_of(Complex reading) const {
+    return variance_fixed + variance_relative * std::norm(reading);
+  }
+};
+
+// One end of a closed branch: I = own·V + mutual·V_far, and so V_far = per_current·I + per_voltage·V.
+struct EndModel {
+  Complex own, mutual;
+  Complex per_current, per_voltage;
+  Complex when_far_open;  // I = when_far_open·V if no current passes the far end.
+};
+
+struct BranchModel {
+  BusIndex from = 0;
+  BusIndex to = 0;
+  bool transformer = false;
+  double usual_flow_squared = 0;  // Stands in where nothing measures the flow.
+  double series_squared = 0;      // |series admittance|².
+  double charging_squared = 0;    // The most |I|² that it draws with one end open.
+};
+
+// Look-ups on a model, shared by all the checks. Immutable.
+struct Layout {
+  explicit Layout(grid::ModelPtr sealed);
+
+  grid::ModelPtr model;
+  solver::RowsPtr rows;
+  grid::Topology topology;
+  BusIndex bus_count;
+  ChannelIndex channel_count;
+
+  std::vector<Meter> meters;          // By channel.
+  std::vector<BranchModel> branches;  // By branch.
+  std::vector<EndModel> end_models;   // Two for each branch.
+  Lists currents_on;                  // By branch: channels at either end.
+  Lists viewers_of;                   // By bus: channels whose seen_bus it is, voltages first.
+  Lists channels_touching;            // By bus: channels whose equation has it.
+  Lists neighbours_of;                // By bus.
+  std::vector<std::int32_t> island;   // By bus, with the branches as the model has them.
+  Flags has_source;                   // By bus: a generator in service.
+  Flags signed_rows;                  // By row: signed channels and zero injections.
+
+  [[nodiscard]] const EndModel& end_model(BranchIndex branch, grid::End end) const {
+    return end_models[2 * branch + static_cast<int>(end)];
+  }
+  [[nodiscard]] const EndModel& end_model(const Meter& meter) const { return end_model(meter.branch, meter.end); }
+  [[nodiscard]] bool is_channel(RowIndex row) const { return row < channel_count; }
+  [[nodiscard]] bool is_signed(StationIndex station) const { return model->stations[station].is_signed(); }
+
+  // A station's channels are [first, second).
+  [[nodiscard]] std::pair<ChannelIndex, ChannelIndex> channels_of(StationIndex station) const {
+    const grid::Station& entry = model->stations[station];
+    return {entry.first_channel, entry.first_channel + entry.channel_count};
+  }
+};
+
+}  // namespace meridian::estimation

@@ -1,0 +1,16 @@
+#pragma once
+
+namespace meridian::estimation {
+
+constexpr double square(double x) { return x * x; }
+
+// A complex Gaussian error exceeds five sigmas with probability e^-25, or 1.4e-11. At two million tests a
+// second that is one false alarm in ten hours.
+constexpr double alarm_sigmas = 5;
+constexpr double alarm_score = square(alarm_sigmas);  // A score is |error|² over its variance.
+
+constexpr double observable_sigma_max_pu = 0.05;
+constexpr double anchored_sigma_max_pu = 0.01;
+constexpr double checked_shift_max_pu = 0.02;
+
+}  // namespace meridian::estimation

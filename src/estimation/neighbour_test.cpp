@@ -1,0 +1,314 @@
+#include "estimation/neighbour_test.hpp"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "estimation/branch_states.hpp"
+#include "estimation/limits.hpp"
+
+namespace meridian::estimation {
+namespace {
+
+// Honest views agree 399 times in 400. Between this and alarm_score, a pair says nothing either way, so noise
+// can't tie a forged group to an honest one.
+constexpr double agreement_score = 6;
+constexpr double backing_score = 4;
+// Views across long, heavily loaded branches agree with anything, and so tie nothing.
+constexpr double view_variance_ratio_max = 4;
+// Each view is compared with this many others at most, which bounds the work at a hub.
+constexpr std::size_t comparisons_per_view = 12;
+constexpr double tap_move_max = 0.06;
+
+}  // namespace
+
+NeighbourTest::NeighbourTest(const Layout& layout)
+    : layout_(layout),
+      views_(layout.channel_count),
+      confirmed_(layout.channel_count),
+      group_index_(layout.channel_count),
+      backed_stations_(layout.model->stations.size()) {
+  for (ChannelIndex channel = 0; channel < layout.channel_count; ++channel) {
+    if (!layout.meters[channel].is_current()) voltages_.push_back(channel);
+  }
+}
+
+void NeighbourTest::compare(const solver::Problem& problem) {
+  agreements_.clear();
+  conflicts_.clear();
+  for (ChannelIndex channel = 0; channel < layout_.channel_count; ++channel) {
+    views_[channel] = problem.variances[channel] == solver::absent ? View{} : view_from(layout_, problem, channel);
+  }
+  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
+    const auto viewers = layout_.viewers_of[bus];
+    for (std::size_t i = 0; i + 1 < viewers.size(); ++i) {
+      const View& first = views_[viewers[i]];
+      if (!first.exists()) continue;
+      const ChannelIndex first_unit = layout_.meters[viewers[i]].voltage;
+      std::size_t compared = 0;
+      for (std::size_t j = i + 1; j < viewers.size() && compared < comparisons_per_view; ++j) {
+        const View& second = views_[viewers[j]];
+        if (!second.exists()) continue;
+        const ChannelIndex second_unit = layout_.meters[viewers[j]].voltage;
+        if (first_unit == second_unit) continue;
+        ++compared;
+        const double gap = std::norm(first.voltage_pu - second.voltage_pu);
+        const double variance = first.variance + second.variance;
+        if (gap > alarm_score * variance) {
+          conflicts_.push_back({viewers[i], viewers[j]});
+        } else if (gap < agreement_score * variance &&
+                   variance < view_variance_ratio_max * (problem.variances[first_unit] + problem.variances[second_unit])) {
+          agreements_.push_back({viewers[i], viewers[j]});
+        }
+      }
+    }
+  }
+}
+
+void NeighbourTest::form_groups(const solver::Problem& problem, const Selection& selection) {
+  std::ranges::fill(confirmed_, 0);
+  sets_.reset(layout_.channel_count);
+  for (const auto [first, second] : agreements_) {
+    confirmed_[first] = confirmed_[second] = 1;
+    sets_.join(layout_.meters[first].voltage, layout_.meters[second].voltage);
+  }
+  groups_.clear();
+  for (const ChannelIndex voltage : voltages_) {
+    if (!views_[voltage].exists()) continue;
+    if (sets_.find(voltage) == voltage) {
+      group_index_[voltage] = static_cast<std::int32_t>(groups_.size());
+      groups_.emplace_back();
+    }
+    Group& group = group_of(voltage);
+    ++group.units;
+    group.stations += group.last_station != station_of(voltage) ? 1 : 0;
+    group.last_station = station_of(voltage);
+    group.tied = group.tied || layout_.meters[voltage].is_signed;
+  }
+
+  // A view across an open line repeats the near bus's voltage. That is the line's fault, not a station's.
+  const auto looks_open = [&](ChannelIndex channel) {
+    const BranchIndex branch = layout_.meters[channel].branch;
+    return branch >= 0 && flow_on(layout_, selection, problem.values_pu, branch) == Flow::like_open;
+  };
+  open_conflicts_.clear();
+  std::erase_if(conflicts_, [&](const Pair& pair) {
+    const std::size_t before = open_conflicts_.size();
+    if (looks_open(pair.first)) open_conflicts_.push_back(pair);
+    if (looks_open(pair.second)) open_conflicts_.push_back({pair.second, pair.first});
+    return open_conflicts_.size() > before;
+  });
+  describe_conflicts();
+}
+
+template <class Visit>
+void NeighbourTest::for_each_side(const Visit& visit) {
+  for (const auto [first, second] : conflicts_) {
+    if (&group_of(first) == &group_of(second)) continue;
+    visit(first, second);
+    visit(second, first);
+  }
+}
+
+void NeighbourTest::describe_conflicts() {
+  const auto crosses_transformer = [&](ChannelIndex channel) {
+    const BranchIndex branch = layout_.meters[channel].branch;
+    return branch >= 0 && layout_.branches[branch].transformer;
+  };
+  for_each_side([&](ChannelIndex own, ChannelIndex other) {
+    Group& group = group_of(own);
+    group.several_opponents |= group.opponent >= 0 && group.opponent != station_of(other);
+    group.opponent = station_of(other);
+
+    const double variance = views_[own].variance + views_[other].variance;
+    const double gap = std::norm(views_[own].voltage_pu - views_[other].voltage_pu);
+    const double radial = square(std::abs(views_[own].voltage_pu) - std::abs(views_[other].voltage_pu));
+    group.only_rotated &= radial < alarm_score / 2 * variance;
+    group.only_taps &= (crosses_transformer(own) || crosses_transformer(other)) &&
+                       gap - radial < alarm_score / 2 * variance && radial < square(tap_move_max);
+  });
+}
+
+void NeighbourTest::vote_among_signed() {
+  const auto size = [](const Group& group) { return std::pair{group.stations, group.stations == 1 ? group.units : 0}; };
+  // First those that are outnumbered, then the sides of any draw that this leaves.
+  for_each_side([&](ChannelIndex own, ChannelIndex other) {
+    const bool one_station = station_of(own) == station_of(other);
+    group_of(own).lost |= one_station ? size(group_of(own)) < size(group_of(other))
+                                      : group_of(own).stations < group_of(other).stations;
+  });
+  std::vector<Group*> drawn;
+  for_each_side([&](ChannelIndex own, ChannelIndex other) {
+    if (!group_of(own).lost && !group_of(other).lost) drawn.push_back(&group_of(own));
+  });
+  for (Group* group : drawn) group->lost = true;
+}
+
+void NeighbourTest::vote_by_ties() {
+  constexpr int clear_majority = 3;
+  for_each_side([&](ChannelIndex own, ChannelIndex other) {
+    Group& group = group_of(own);
+    if (!group.tied && group_of(other).tied) group.lost = group.lost_to_tied = true;
+  });
+
+  std::set<std::int32_t> signed_islands;
+  for (const ChannelIndex voltage : voltages_) {
+    const Meter& meter = layout_.meters[voltage];
+    if (meter.is_signed && views_[voltage].exists()) signed_islands.insert(layout_.island[meter.bus]);
+  }
+  for_each_side([&](ChannelIndex own, ChannelIndex other) {
+    Group& group = group_of(own);
+    const Group& rival = group_of(other);
+    if (group.tied || group.lost_to_tied) return;
+    const bool clear = group.stations >= clear_majority * rival.stations;
+    if (rival.lost_to_tied) {
+      // Its only check has turned out false, which doesn't make it true.
+      group.flagged |= !clear;
+    } else if (station_of(own) == station_of(other)) {
+      group.lost |= std::pair{group.stations, group.units} <= std::pair{rival.stations, rival.units};
+    } else {
+      const bool island_unsigned = !signed_islands.contains(layout_.island[layout_.meters[own].bus]);
+      group.lost |= !clear && !(island_unsigned && group.stations > rival.stations);
+      group.flagged |= !clear || rival.stations > 1;
+    }
+  });
+}
+
+void NeighbourTest::dispute_signed(const Flags& backed_rows, Selection& selection) {
+  const auto supported = [&](StationIndex station) {
+    const auto [first, last] = layout_.channels_of(station);
+    for (ChannelIndex channel = first; channel < last; ++channel) {
+      if (views_[channel].exists() && group_of(channel).stations > 1) return true;
+    }
+    return false;
+  };
+  for_each_side([&](ChannelIndex own, ChannelIndex other) {
+    const Meter& meter = layout_.meters[own];
+    const Group& rival = group_of(other);
+    if (!meter.is_signed || layout_.meters[other].is_signed || rival.only_taps || group_of(own).only_taps) return;
+    if (!supported(meter.station)) {
+      selection.demote_station(meter.station, Standing::disputed, Reason::contradicts_neighbours);
+    } else if (group_of(own).stations == 1) {
+      selection.demote(meter.voltage, Standing::disputed, Reason::contradicts_neighbours);
+    } else if (meter.is_current() && confirmed_[own] == 0 && backed_rows[own] == 0 && !rival.several_opponents) {
+      selection.demote(own, Standing::disputed, Reason::contradicts_neighbours);
+    }
+  });
+}
+
+// For a unit that is a group by itself: is this one bad voltage sensor, or is the whole station off?
+bool NeighbourTest::only_voltage_is_wrong(ChannelIndex voltage, const solver::Problem& problem,
+                                          const Selection& selection) {
+  constexpr double telling_power = 1e3;  // A turn of some ten degrees would be an alarm.
+  bool rest_confirmed = false;
+  int currents_contradicted = 0;
+  const auto [first, last] = layout_.channels_of(station_of(voltage));
+  for (ChannelIndex channel = first; channel < last; ++channel) {
+    if (!views_[channel].exists()) continue;
+    if (layout_.meters[channel].is_current()) {
+      const ChannelIndex opposite = layout_.meters[channel].opposite;
+      if (opposite < 0 || station_of(opposite) == station_of(voltage)) continue;
+      const EndsComparison ends = compare_ends(layout_, selection, problem.values_pu, channel);
+      currents_contradicted += ends.score > alarm_score ? 1 : 0;
+      // Only if the currents would have shown a turn as small as the least that views can.
+      rest_confirmed |= ends.score < agreement_score && ends.power > telling_power * alarm_score;
+    } else if (channel != voltage) {
+      rest_confirmed |= group_of(channel).stations > 1 && !group_of(channel).lost;
+    }
+  }
+  return currents_contradicted == 0 && (rest_confirmed || !group_of(voltage).only_rotated);
+}
+
+void NeighbourTest::carry_out(const solver::Problem& problem, Reason reason, Selection& selection) {
+  for_each_side([&](ChannelIndex own, ChannelIndex other) {
+    if (!group_of(own).only_taps) return;
+    for (const ChannelIndex channel : {own, other}) {
+      const BranchIndex branch = layout_.meters[channel].branch;
+      if (branch >= 0 && layout_.branches[branch].transformer && confirmed_[channel] == 0) {
+        selection.set_branch(branch, BranchState::in_doubt);
+      }
+    }
+  });
+
+  // Decided before any is carried out, as the comparison of currents reads the selection.
+  std::vector<ChannelIndex> lone_voltages;
+  std::vector<StationIndex> stations;
+  for (const ChannelIndex voltage : voltages_) {
+    if (!views_[voltage].exists()) continue;
+    const Group& group = group_of(voltage);
+    if (group.lost && group.only_taps) {
+      selection.demote(voltage, Standing::flagged, Reason::model_mismatch);
+    } else if (group.lost && group.units == 1 && only_voltage_is_wrong(voltage, problem, selection)) {
+      lone_voltages.push_back(voltage);
+    } else if (group.lost) {
+      stations.push_back(station_of(voltage));
+      if (group.lost_to_tied && group.stations == 1 && group.several_opponents) convicted_.push_back(stations.back());
+    } else if (group.flagged) {
+      selection.demote_station(station_of(voltage), Standing::flagged, reason);
+    }
+  }
+  for (const StationIndex station : stations) selection.demote_station(station, Standing::excluded, reason);
+  for (const ChannelIndex voltage : lone_voltages) selection.demote(voltage, Standing::excluded, reason);
+}
+
+// Conflicts between units that are both still trusted. One bad sensor spoils one view; a branch that is not
+// as modelled spoils the views across it from both ends, and no others.
+void NeighbourTest::blame_branches(const solver::Problem& problem, Selection& selection) {
+  const auto in_use = [&](ChannelIndex channel) {
+    return selection.in_use(channel) && selection.in_use(layout_.meters[channel].voltage);
+  };
+  for (const auto [across, other] : open_conflicts_) {
+    if (in_use(across) && in_use(other) && confirmed_[across] == 0) {
+      selection.set_branch(layout_.meters[across].branch, BranchState::open);
+    }
+  }
+
+  std::map<BusIndex, std::set<BusIndex>> spoiled;  // The far buses of each bus's spoiled views.
+  std::set<ChannelIndex> suspects;
+  for (const auto [first, second] : conflicts_) {
+    if (!in_use(first) || !in_use(second)) continue;
+    for (const ChannelIndex channel : {first, second}) {
+      const Meter& meter = layout_.meters[channel];
+      if (!meter.is_current() || confirmed_[channel] != 0) continue;
+      suspects.insert(channel);
+      spoiled[meter.bus].insert(meter.seen_bus);
+    }
+  }
+  for (const ChannelIndex channel : suspects) {
+    const Meter& meter = layout_.meters[channel];
+    if (suspects.contains(meter.opposite) && spoiled[meter.bus].size() == 1 && spoiled[meter.seen_bus].size() == 1 &&
+        problem.branch_open[meter.branch] == 0) {
+      selection.set_branch(meter.branch, BranchState::in_doubt);
+    }
+  }
+}
+
+void NeighbourTest::among_signed(const solver::Problem& problem, Selection& selection) {
+  compare(problem);
+  if (!conflicts_.empty()) {
+    form_groups(problem, selection);
+    vote_among_signed();
+    carry_out(problem, Reason::outvoted_by_signed, selection);
+    blame_branches(problem, selection);
+  }
+  std::ranges::fill(backed_stations_, 0);
+  for (const auto [first, second] : agreements_) {
+    if (station_of(first) != station_of(second) && selection.in_use(first) && selection.in_use(second) &&
+        score_between(views_[first], views_[second]) < backing_score) {
+      backed_stations_[station_of(first)] = backed_stations_[station_of(second)] = 1;
+    }
+  }
+}
+
+void NeighbourTest::among_all(const solver::Problem& problem, const Flags& backed_rows, Selection& selection) {
+  convicted_.clear();
+  compare(problem);
+  if (conflicts_.empty()) return;
+  form_groups(problem, selection);
+  vote_by_ties();
+  carry_out(problem, Reason::contradicts_neighbours, selection);
+  dispute_signed(backed_rows, selection);
+  blame_branches(problem, selection);
+}
+
+}  // namespace meridian::estimation

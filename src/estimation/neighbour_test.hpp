@@ -1,0 +1,80 @@
+#pragma once
+
+#include "estimation/disjoint_sets.hpp"
+#include "estimation/selection.hpp"
+#include "estimation/views.hpp"
+
+namespace meridian::estimation {
+
+// Compares what stations say of the buses that they share, before any solve.
+//
+// The unit is a voltage channel with the currents that its station measures at the same bus, since those
+// views stand or fall together. Units whose views agree form groups, and a group is judged whole. Removing
+// one large residual after another would instead peel the rim off a coordinated forgery and keep its inside.
+class NeighbourTest {
+ public:
+  explicit NeighbourTest(const Layout& layout);
+
+  // On signed rows alone: the side with more stations outvotes the other.
+  void among_signed(const solver::Problem& problem, Selection& selection);
+  // By station, after among_signed: another signed station closely agrees with it.
+  [[nodiscard]] const Flags& backed_stations() const { return backed_stations_; }
+
+  // On all rows: a group that is tied to no signed station loses to one that is. `backed_rows` are the signed
+  // rows that other signed data can check.
+  void among_all(const solver::Problem& problem, const Flags& backed_rows, Selection& selection);
+  // After among_all: lone stations that lost to a group with a signed station in it.
+  [[nodiscard]] const std::vector<StationIndex>& convicted() const { return convicted_; }
+
+ private:
+  struct Pair {
+    ChannelIndex first, second;  // Two views of one bus.
+  };
+  struct Group {
+    std::int32_t units = 0;
+    std::int32_t stations = 0;
+    StationIndex last_station = -1;
+    bool tied = false;  // It has a signed station.
+
+    StationIndex opponent = -1;
+    bool several_opponents = false;
+    bool only_rotated = true;  // It differs from its opponents in angle, as a wrong clock would make it.
+    bool only_taps = true;     // It differs only across transformers, as a moved tap would make it.
+
+    bool lost = false;
+    bool lost_to_tied = false;
+    bool flagged = false;
+  };
+
+  void compare(const solver::Problem& problem);
+  void form_groups(const solver::Problem& problem, const Selection& selection);
+  void describe_conflicts();
+  void vote_among_signed();
+  void vote_by_ties();
+  void dispute_signed(const Flags& backed_rows, Selection& selection);
+  void carry_out(const solver::Problem& problem, Reason reason, Selection& selection);
+  [[nodiscard]] bool only_voltage_is_wrong(ChannelIndex voltage, const solver::Problem& problem,
+                                           const Selection& selection);
+  void blame_branches(const solver::Problem& problem, Selection& selection);
+
+  Group& group_of(ChannelIndex channel) { return groups_[group_index_[sets_.find(layout_.meters[channel].voltage)]]; }
+  [[nodiscard]] StationIndex station_of(ChannelIndex channel) const { return layout_.meters[channel].station; }
+  // Calls visit(own view, opposing view) both ways round, for each conflict between two groups.
+  template <class Visit>
+  void for_each_side(const Visit& visit);
+
+  const Layout& layout_;
+  std::vector<ChannelIndex> voltages_;
+  std::vector<View> views_;  // By channel.
+  std::vector<Pair> agreements_;
+  std::vector<Pair> conflicts_;
+  std::vector<Pair> open_conflicts_;  // The first view crosses a branch that looks open.
+  Flags confirmed_;                   // By channel: another unit's view agrees with its view.
+  DisjointSets sets_;
+  std::vector<std::int32_t> group_index_;  // By the channel that names a set.
+  std::vector<Group> groups_;
+  Flags backed_stations_;
+  std::vector<StationIndex> convicted_;
+};
+
+}  // namespace meridian::estimation

@@ -1,0 +1,150 @@
+#include "estimation/residual_test.hpp"
+
+#include <algorithm>
+
+#include "estimation/branch_states.hpp"
+#include "estimation/limits.hpp"
+
+namespace meridian::estimation {
+namespace {
+
+// Scores are log-likelihoods, so a rival within this of the worst is at least 1/400 as likely to be the cause.
+constexpr double tie_margin = 6;
+constexpr double candidate_score = alarm_score - tie_margin;
+// By round: the share of a shadow's level that a suspect needs in order to be blamed.
+constexpr std::array<double, 4> tie_shares{0.97, 0.9, 0.4, 0};
+// An error along one real direction reaches this as rarely as a complex one reaches alarm_score.
+constexpr double turn_score = 22.8;
+constexpr double shadow_fade = 0.4;  // For each hop.
+constexpr int failed_channels_max = 2;
+
+double score_of(RowIndex row, const solver::Problem& problem, const solver::Solution& solution) {
+  const double redundancy = solution.redundancies[row];
+  if (redundancy < solver::redundancy_min || problem.variances[row] <= 0) return 0;
+  return std::norm(solution.residuals_pu[row]) / (redundancy * problem.variances[row]);
+}
+
+}  // namespace
+
+ResidualTest::ResidualTest(const Layout& layout) : layout_(layout), shadows_(layout.bus_count) {}
+
+bool ResidualTest::in_shadow(BusIndex bus) const { return shadows_[bus] > 0; }
+
+// A wrong clock turns all of a station's readings alike, and their residuals add up where no one is large.
+// The sum's variance is taken as if no reading pulled the estimate along, which can only lower the score.
+void ResidualTest::score_station(StationIndex station, const solver::Problem& problem,
+                                 const solver::Solution& solution) {
+  const auto [first, last] = layout_.channels_of(station);
+  Complex along;
+  double weight = 0;
+  Suspect worst_voltage{-1, -1, true};
+  for (ChannelIndex channel = first; channel < last; ++channel) {
+    if (solution.redundancies[channel] < solver::redundancy_min) continue;
+    const double inverse = 1 / problem.variances[channel];
+    const Complex value = problem.values_pu[channel];
+    const Complex residual = solution.residuals_pu[channel];
+    const Complex relative = residual * std::conj(value);
+    along += relative * inverse;
+    weight += std::norm(value) * inverse;
+
+    const double scaled = std::norm(residual) * inverse;
+    const bool is_voltage = !layout_.meters[channel].is_current();
+    if (is_voltage && scaled > worst_voltage.score) worst_voltage = {channel, scaled, true};
+    if (scaled > candidate_score * solution.redundancies[channel]) {
+      const bool turned = is_voltage && std::abs(relative.imag()) > 2 * std::abs(relative.real());
+      candidates_.push_back({channel, scaled / solution.redundancies[channel], turned});
+    }
+  }
+  if (worst_voltage.row >= 0 && square(along.imag()) > turn_score * weight) {
+    worst_voltage.score = square(along.imag()) / weight + (alarm_score - turn_score);
+    candidates_.push_back(worst_voltage);
+  }
+}
+
+void ResidualTest::cast_shadow(RowIndex row, double level, int full_hops, int hops_max) {
+  std::size_t next = shadowed_.size();
+  const auto reach = [&](BusIndex bus) {
+    if (shadows_[bus] >= level) return;
+    shadows_[bus] = level;
+    shadowed_.push_back(bus);
+  };
+  for (const solver::Term& term : layout_.rows->terms(row)) reach(term.bus);
+  for (int hop = 1; hop <= hops_max; ++hop) {
+    if (hop > full_hops) level *= shadow_fade;
+    if (level < candidate_score) return;
+    for (const std::size_t end = shadowed_.size(); next < end; ++next) {
+      for (const BusIndex neighbour : layout_.neighbours_of[shadowed_[next]]) reach(neighbour);
+    }
+  }
+}
+
+const std::vector<ResidualTest::Suspect>& ResidualTest::find(const solver::Problem& problem,
+                                                             const solver::Solution& solution, int round) {
+  for (const BusIndex bus : shadowed_) shadows_[bus] = 0;
+  shadowed_.clear();
+  candidates_.clear();
+  blamed_.clear();
+  for (StationIndex station = 0; station < std::ssize(layout_.model->stations); ++station) {
+    score_station(station, problem, solution);
+  }
+  for (RowIndex row = layout_.channel_count; row < layout_.rows->size(); ++row) {
+    const double score = score_of(row, problem, solution);
+    if (score > candidate_score) candidates_.push_back({row, score});
+  }
+  std::ranges::sort(candidates_, [](const Suspect& a, const Suspect& b) {
+    return std::tie(b.score, a.row, a.whole_station) < std::tie(a.score, b.row, b.whole_station);
+  });
+
+  const double tie_share = tie_shares.at(std::min<std::size_t>(round, tie_shares.size() - 1));
+  for (const Suspect& suspect : candidates_) {
+    double shadow = 0;
+    for (const solver::Term& term : layout_.rows->terms(suspect.row)) shadow = std::max(shadow, shadows_[term.bus]);
+    if (suspect.score < tie_share * shadow - tie_margin) {
+      cast_shadow(suspect.row, std::min(shadow, 2 * (suspect.score + tie_margin)), 1, 1);
+    } else if (std::max(suspect.score, shadow) > alarm_score) {
+      blamed_.push_back(suspect);
+      cast_shadow(suspect.row, suspect.score, 2, 6);
+    }
+  }
+  return blamed_;
+}
+
+bool ResidualTest::blame_branch(const Suspect& suspect, std::span<const Complex> values_pu,
+                                Selection& selection) const {
+  const auto looks_open = [&](BranchIndex branch) {
+    return selection.closed(branch) && flow_on(layout_, selection, values_pu, branch) == Flow::like_open;
+  };
+  if (!layout_.is_channel(suspect.row)) return false;
+  const Meter& meter = layout_.meters[suspect.row];
+  if (!meter.is_current()) return false;
+  if (!selection.closed(meter.branch)) return true;  // For the sake of its other end, in this round.
+  if (looks_open(meter.branch)) {
+    selection.set_branch(meter.branch, BranchState::open);
+    return true;
+  }
+  const EndsComparison ends = compare_ends(layout_, selection, values_pu, suspect.row);
+  if (ends.power <= alarm_score || ends.score > alarm_score / 2) return false;
+  selection.set_branch(meter.branch, BranchState::in_doubt);
+  return true;
+}
+
+void ResidualTest::blame_row(const Suspect& suspect, Standing standing, Reason reason, Selection& selection) const {
+  if (!layout_.is_channel(suspect.row)) {
+    selection.demote(suspect.row, Standing::excluded, Reason::model_mismatch);
+    return;
+  }
+  const StationIndex station = layout_.meters[suspect.row].station;
+  if (suspect.whole_station) {
+    selection.demote_station(station, standing, reason == Reason::residual ? Reason::clock_error : reason);
+    return;
+  }
+  selection.demote(suspect.row, standing, reason);
+  const auto [first, last] = layout_.channels_of(station);
+  int failed = 0;
+  for (ChannelIndex channel = first; channel < last; ++channel) {
+    failed += selection.standing(channel) == standing && selection.reason(channel) == reason ? 1 : 0;
+  }
+  if (failed > failed_channels_max) selection.demote_station(station, standing, reason);
+}
+
+}  // namespace meridian::estimation

@@ -1,0 +1,147 @@
+#include "estimation/selection.hpp"
+
+#include <algorithm>
+
+namespace meridian::estimation {
+namespace {
+
+Verdict verdict_of(Standing standing) {
+  if (standing == Standing::missing) return Verdict::missing;
+  return standing == Standing::excluded ? Verdict::excluded : Verdict::flagged;
+}
+
+Standing standing_of(const Finding& finding, bool is_signed) {
+  if (finding.verdict == Verdict::missing) return Standing::missing;
+  if (finding.verdict == Verdict::excluded) return Standing::excluded;
+  return is_signed && finding.reason == Reason::contradicts_neighbours ? Standing::disputed : Standing::flagged;
+}
+
+}  // namespace
+
+Selection::Selection(const Layout& layout)
+    : layout_(&layout), standings_(layout.rows->size()), reasons_(layout.rows->size()) {
+  for (BranchIndex branch = 0; branch < layout.rows->branch_count(); ++branch) branches_.push_back(modelled(branch));
+}
+
+void Selection::demote(RowIndex row, Standing standing, Reason reason) {
+  if (standing <= standings_[row]) return;
+  if (in_use(row) && standing > Standing::flagged) ++changes_;
+  standings_[row] = standing;
+  reasons_[row] = reason;
+}
+
+void Selection::demote_station(StationIndex station, Standing standing, Reason reason) {
+  const auto [first, last] = layout_->channels_of(station);
+  for (ChannelIndex channel = first; channel < last; ++channel) demote(channel, standing, reason);
+}
+
+void Selection::mark_unfinished(RowIndex row) {
+  if (!in_use(row)) return;
+  standings_[row] = Standing::flagged;
+  reasons_[row] = Reason::checks_unfinished;
+}
+
+void Selection::set_branch(BranchIndex branch, BranchState state) {
+  if (branches_[branch] == state || branches_[branch] == BranchState::in_doubt) return;
+  branches_[branch] = state;
+  ++changes_;
+  if (state != BranchState::in_doubt) return;
+  for (const BusIndex bus : {layout_->branches[branch].from, layout_->branches[branch].to}) {
+    const RowIndex row = layout_->rows->zero_injection_row(bus);
+    if (row >= 0) demote(row, Standing::excluded, Reason::branch_in_doubt);
+  }
+}
+
+void Selection::keep_only_signed() {
+  for (ChannelIndex channel = 0; channel < layout_->channel_count; ++channel) {
+    standings_[channel] = layout_->signed_rows[channel] != 0 ? standings_[channel] : Standing::missing;
+  }
+}
+
+void Selection::adopt_signed(const Selection& decided) {
+  for (RowIndex row = 0; row < layout_->rows->size(); ++row) {
+    if (decided.standings_[row] != Standing::used && layout_->signed_rows[row] != 0) {
+      demote(row, decided.standings_[row], decided.reasons_[row]);
+    }
+  }
+  branches_ = decided.branches_;
+}
+
+void Selection::apply(const Finding& finding) {
+  const auto within = [&](std::size_t count) { return static_cast<std::size_t>(finding.index) < count; };
+  const std::int32_t index = finding.index;
+  if (finding.subject == Subject::station && within(layout_->model->stations.size())) {
+    demote_station(index, standing_of(finding, layout_->is_signed(index)), finding.reason);
+  } else if (finding.subject == Subject::channel && within(layout_->meters.size())) {
+    demote(index, standing_of(finding, layout_->meters[index].is_signed), finding.reason);
+  } else if (finding.subject == Subject::zero_injection && within(layout_->bus_count)) {
+    const RowIndex row = layout_->rows->zero_injection_row(index);
+    if (row >= 0) demote(row, standing_of(finding, false), finding.reason);
+  } else if (finding.subject == Subject::branch && within(branches_.size())) {
+    set_branch(index, finding.reason == Reason::branch_open     ? BranchState::open
+                      : finding.reason == Reason::branch_closed ? BranchState::closed
+                                                                : BranchState::in_doubt);
+  }
+}
+
+void Selection::append_station(StationIndex station, std::vector<Finding>& findings) const {
+  const auto [first, last] = layout_->channels_of(station);
+  bool alike = first < last && standings_[first] != Standing::used;
+  for (ChannelIndex channel = first + 1; alike && channel < last; ++channel) {
+    alike = standings_[channel] == standings_[first] && reasons_[channel] == reasons_[first];
+  }
+  if (alike) {
+    findings.push_back({Subject::station, station, verdict_of(standings_[first]), reasons_[first]});
+    return;
+  }
+  for (ChannelIndex channel = first; channel < last; ++channel) {
+    if (standings_[channel] == Standing::used) continue;
+    findings.push_back({Subject::channel, channel, verdict_of(standings_[channel]), reasons_[channel]});
+  }
+}
+
+void Selection::append_findings(std::vector<Finding>& findings) const {
+  for (StationIndex station = 0; station < std::ssize(layout_->model->stations); ++station) {
+    append_station(station, findings);
+  }
+  for (RowIndex row = layout_->channel_count; row < layout_->rows->size(); ++row) {
+    if (standings_[row] == Standing::used) continue;
+    findings.push_back(
+        {Subject::zero_injection, layout_->rows->bus_of(row), verdict_of(standings_[row]), reasons_[row]});
+  }
+  for (BranchIndex branch = 0; branch < std::ssize(branches_); ++branch) {
+    if (closed(branch)) {
+      if (!as_modelled(branch)) findings.push_back({Subject::branch, branch, Verdict::flagged, Reason::branch_closed});
+      continue;
+    }
+    const Reason reason = branches_[branch] == BranchState::open ? Reason::branch_open : Reason::branch_in_doubt;
+    if (!as_modelled(branch)) findings.push_back({Subject::branch, branch, Verdict::flagged, reason});
+    for (const ChannelIndex channel : layout_->currents_on[branch]) {
+      if (standings_[channel] != Standing::used) continue;
+      // Unsigned data may have opened the branch, and then the signed solve still has a signed current.
+      const Verdict verdict = layout_->meters[channel].is_signed ? Verdict::flagged : Verdict::excluded;
+      findings.push_back({Subject::channel, channel, verdict, reason});
+    }
+  }
+}
+
+std::vector<StationIndex> unsigned_stations_near(const Layout& layout, const Selection& selection, BusIndex bus) {
+  constexpr std::size_t buses_max = 64;
+  std::vector<StationIndex> stations;
+  std::vector<BusIndex> reached{bus};
+  for (std::size_t next = 0; stations.empty() && next < reached.size();) {
+    for (const std::size_t ring_end = reached.size(); next < ring_end; ++next) {
+      for (const ChannelIndex channel : layout.channels_touching[reached[next]]) {
+        const Meter& meter = layout.meters[channel];
+        if (!meter.is_signed && selection.in_use(channel)) stations.push_back(meter.station);
+      }
+      for (const BusIndex neighbour : layout.neighbours_of[reached[next]]) {
+        if (reached.size() < buses_max && std::ranges::find(reached, neighbour) == reached.end()) reached.push_back(neighbour);
+      }
+    }
+  }
+  stations.erase(std::unique(stations.begin(), stations.end()), stations.end());
+  return stations;
+}
+
+}  // namespace meridian::estimation

@@ -1,0 +1,67 @@
+#pragma once
+
+#include "estimation/layout.hpp"
+#include "estimation/state.hpp"
+
+namespace meridian::estimation {
+
+// A row's standing only ever gets worse within one timestamp.
+enum class Standing : std::uint8_t {
+  used,
+  flagged,
+  disputed,  // Signed, and contradicted only by unsigned data: in the signed solve, but not in the full one.
+  excluded,
+  missing
+};
+
+// Nothing is assumed of a branch in doubt, so the zero injections at its ends say nothing either.
+enum class BranchState : std::uint8_t { closed, open, in_doubt };
+
+// What a solve may use. Every check speaks by changing one of these, and the findings are read off it.
+class Selection {
+ public:
+  explicit Selection(const Layout& layout);  // Everything used, and the branches as the model has them.
+
+  [[nodiscard]] Standing standing(RowIndex row) const { return standings_[row]; }
+  [[nodiscard]] Reason reason(RowIndex row) const { return reasons_[row]; }
+  [[nodiscard]] bool in_use(RowIndex row) const { return standings_[row] <= Standing::flagged; }
+  [[nodiscard]] BranchState branch(BranchIndex branch) const { return branches_[branch]; }
+  [[nodiscard]] bool closed(BranchIndex branch) const { return branches_[branch] == BranchState::closed; }
+  [[nodiscard]] bool as_modelled(BranchIndex branch) const { return branches_[branch] == modelled(branch); }
+  // Grows with every change to what a solve would use.
+  [[nodiscard]] int changes() const { return changes_; }
+
+  // These do nothing to a row that already stands as badly.
+  void demote(RowIndex row, Standing standing, Reason reason);
+  void demote_station(StationIndex station, Standing standing, Reason reason);
+  // Flags a row in use that still fails a test, whatever else it was flagged for.
+  void mark_unfinished(RowIndex row);
+  // Doubt is final.
+  void set_branch(BranchIndex branch, BranchState state);
+
+  // This selection as the signed solve may see it, and then what that solve decided.
+  void keep_only_signed();
+  void adopt_signed(const Selection& decided);
+
+  // Does what a finding says. It may come from outside, so one that is out of range is passed over.
+  void apply(const Finding& finding);
+  // Everything that was not plainly used: one entry for a station whose channels all stand alike.
+  void append_findings(std::vector<Finding>& findings) const;
+
+ private:
+  [[nodiscard]] BranchState modelled(BranchIndex branch) const {
+    return layout_->rows->out_of_service()[branch] != 0 ? BranchState::open : BranchState::closed;
+  }
+  void append_station(StationIndex station, std::vector<Finding>& findings) const;
+
+  const Layout* layout_;
+  std::vector<Standing> standings_;
+  std::vector<Reason> reasons_;
+  std::vector<BranchState> branches_;
+  int changes_ = 0;
+};
+
+// The unsigned stations in use whose rows are nearest to a bus, up to a few branches away.
+std::vector<StationIndex> unsigned_stations_near(const Layout& layout, const Selection& selection, BusIndex bus);
+
+}  // namespace meridian::estimation
