@@ -76,9 +76,9 @@ void BusStates::mark_dead(const Evidence& evidence, const Selection& selection) 
   }
   if (!switched) return;
 
-  islands_.reset(layout_.bus_count);
+  grid::DisjointSets islands(layout_.bus_count);
   for (BranchIndex branch = 0; branch < std::ssize(layout_.branches); ++branch) {
-    if (selection.branch(branch) != BranchState::open) islands_.join(layout_.branches[branch].from, layout_.branches[branch].to);
+    if (selection.branch(branch) != BranchState::open) islands.join(layout_.branches[branch].from, layout_.branches[branch].to);
   }
   const auto shows_life = [](const solver::Solution& solution, BusIndex bus) {
     return determines(solution, bus) && std::norm(solution.voltages_pu[bus]) > square(live_voltage_min_pu);
@@ -86,10 +86,10 @@ void BusStates::mark_dead(const Evidence& evidence, const Selection& selection) 
   Flags live(layout_.bus_count);
   for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
     if (layout_.has_source[bus] != 0 || shows_life(evidence.full, bus) || shows_life(evidence.signed_only, bus)) {
-      live[islands_.find(bus)] = 1;
+      live[islands.find(bus)] = 1;
     }
   }
-  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) dead_[bus] = live[islands_.find(bus)] == 0 ? 1 : 0;
+  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) dead_[bus] = live[islands.find(bus)] == 0 ? 1 : 0;
 }
 
 // For a bus that the signed solve anchors, or determines only with the help of something disputed.

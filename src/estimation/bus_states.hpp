@@ -30,7 +30,6 @@ class BusStates {
   const Layout& layout_;
   Witnesses witnesses_;
   solver::Observability observability_;
-  DisjointSets islands_;
   bool has_dead_buses_as_modelled_ = true;
 
   // By bus.

@@ -67,7 +67,7 @@ void NeighbourTest::compare(const solver::Problem& problem) {
 
 void NeighbourTest::form_groups(const solver::Problem& problem, const Selection& selection) {
   std::ranges::fill(confirmed_, 0);
-  sets_.reset(layout_.channel_count);
+  sets_ = grid::DisjointSets(layout_.channel_count);
   for (const auto [first, second] : agreements_) {
     confirmed_[first] = confirmed_[second] = 1;
     sets_.join(layout_.meters[first].voltage, layout_.meters[second].voltage);

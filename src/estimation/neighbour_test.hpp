@@ -1,6 +1,6 @@
 #pragma once
 
-#include "estimation/disjoint_sets.hpp"
+#include "grid/disjoint_sets.hpp"
 #include "estimation/selection.hpp"
 #include "estimation/views.hpp"
 
@@ -70,7 +70,7 @@ class NeighbourTest {
   std::vector<Pair> conflicts_;
   std::vector<Pair> open_conflicts_;  // The first view crosses a branch that looks open.
   Flags confirmed_;                   // By channel: another unit's view agrees with its view.
-  DisjointSets sets_;
+  grid::DisjointSets sets_{0};
   std::vector<std::int32_t> group_index_;  // By the channel that names a set.
   std::vector<Group> groups_;
   Flags backed_stations_;

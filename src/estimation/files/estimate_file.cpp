@@ -1,0 +1,51 @@
+#include "estimation/files/estimate_file.hpp"
+
+#include <future>
+
+#include "estimation/files/state_tables.hpp"
+
+namespace meridian::estimation {
+
+// Reading, estimating and writing take about as long as one another, so each has a thread. They hand over
+// batches, since starting a thread costs more than a small grid's whole timestamp.
+FileSummary estimate_file(const grid::ModelPtr& model, const std::filesystem::path& readings, Units units,
+                          const EstimatorOptions& options, const std::filesystem::path& folder) {
+  const std::size_t batch_size = 1 + 200'000 / (1 + model->channels.size() + model->network.buses.size());
+  FileSummary summary;
+  with_readings_file(model, readings, units, [&](ReadingsFile& file) {
+    summary = {};
+    StateEstimator estimator(model, options);
+    StateTables tables(folder);
+    const auto read_batch = [&] {
+      std::vector<Readings> batch;
+      while (batch.size() < batch_size) {
+        std::optional<Readings> next = file.next();
+        if (!next) break;
+        batch.push_back(std::move(*next));
+      }
+      return batch;
+    };
+
+    std::future<void> writing = std::async(std::launch::deferred, [] {});
+    for (std::vector<Readings> batch = read_batch(); !batch.empty();) {
+      auto reading = std::async(std::launch::async, read_batch);
+      std::vector<std::pair<Instant, State>> states;
+      for (const Readings& timestamp : batch) {
+        states.emplace_back(timestamp.time, estimator.estimate(timestamp));
+        ++summary.timestamps;
+        for (const BusState& bus : states.back().second.buses) ++summary.buses.at(static_cast<int>(bus.status));
+      }
+      writing.get();
+      writing = std::async(std::launch::async, [&tables, &model, done = std::move(states)] {
+        for (const auto& [time, state] : done) tables.write(*model, time, state);
+      });
+      batch = reading.get();
+    }
+    writing.get();
+    tables.finish();
+    summary.units = file.units();
+  });
+  return summary;
+}
+
+}  // namespace meridian::estimation

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <array>
+
+#include "estimation/files/readings_file.hpp"
+#include "estimation/state_estimator.hpp"
+
+namespace meridian::estimation {
+
+struct FileSummary {
+  std::int64_t timestamps = 0;
+  std::array<std::int64_t, 5> buses{};  // By BusStatus, over all timestamps.
+  Units units{};
+};
+
+// Estimates every timestamp of a readings file into FOLDER/states.csv and FOLDER/measurements.csv.
+FileSummary estimate_file(const grid::ModelPtr& model, const std::filesystem::path& readings, Units units,
+                          const EstimatorOptions& options, const std::filesystem::path& folder);
+
+}  // namespace meridian::estimation

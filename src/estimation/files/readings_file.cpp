@@ -1,0 +1,134 @@
+#include "estimation/files/readings_file.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "grid/base_values.hpp"
+#include "tables/text.hpp"
+
+namespace meridian::estimation {
+namespace {
+
+constexpr Duration same_timestamp = 1ms;
+
+// NaN and the infinities are what a device sent, not a fault of the file.
+double measured_number(const tables::CsvReader& table, tables::Column column) {
+  if (!table.has(column)) return no_value;
+  const std::optional<double> plain = tables::parse_number(table.text(column));
+  return plain && !std::isfinite(*plain) ? *plain : table.number(column);
+}
+
+}  // namespace
+
+const std::vector<std::string_view> ReadingsFile::required_columns{"time", "station", "channel", "magnitude", "angle"};
+
+tables::CsvReader ReadingsFile::open(const std::filesystem::path& path) { return {path, required_columns}; }
+
+ReadingsFile::ReadingsFile(grid::ModelPtr model, tables::CsvReader table, Units units, Order order)
+    : model_(std::move(model)),
+      table_(std::move(table)),
+      time_(table_.column("time")),
+      station_(table_.column("station")),
+      channel_(table_.column("channel")),
+      magnitude_(table_.column("magnitude")),
+      angle_(table_.column("angle")),
+      units_(units),
+      followed_by_(model_->channels.size()) {
+  for (grid::ChannelIndex index = 0; index < std::ssize(followed_by_); ++index) {
+    by_name_.emplace(std::pair{model_->channels[index].station, tables::lower_case(model_->channels[index].name)}, index);
+    followed_by_[index] = (index + 1) % static_cast<grid::ChannelIndex>(followed_by_.size());
+  }
+  if (order == Order::any) {
+    sorter_.emplace();
+    while (const auto row = parse_row()) sorter_->add(*row);
+  }
+  ahead_ = next_row();
+  if (!ahead_) table_.fail("there are no readings");
+}
+
+grid::ChannelIndex ReadingsFile::find_channel() {
+  const auto id = static_cast<StationId>(table_.integer(station_, 0, std::numeric_limits<StationId>::max()));
+  const grid::StationIndex station = model_->find_station(id);
+  if (station < 0) table_.fail("station {} is not in the table of stations", id);
+  const std::string_view name = table_.text(channel_);
+  const auto is_it = [&](const grid::Channel& channel) { return channel.station == station && channel.name == name; };
+  if (!followed_by_.empty() && is_it(model_->channels[followed_by_[last_channel_]])) {
+    return last_channel_ = followed_by_[last_channel_];
+  }
+
+  const auto found = by_name_.find({station, tables::lower_case(name)});
+  if (found == by_name_.end()) table_.fail("station {} has no channel {} in the table of channels", id, tables::excerpt(name));
+  // Two of a station's names may differ only in letter case.
+  const auto rest = std::span(model_->channels).subspan(found->second, model_->stations[station].first_channel + model_->stations[station].channel_count - found->second);
+  const auto exact = std::ranges::find_if(rest, is_it);
+  const auto index = static_cast<grid::ChannelIndex>(found->second + (exact == rest.end() ? 0 : exact - rest.begin()));
+  followed_by_[last_channel_] = index;
+  return last_channel_ = index;
+}
+
+std::optional<ReadingRow> ReadingsFile::parse_row() {
+  if (!table_.next()) return std::nullopt;
+  const Instant time = table_.time(time_);
+  const grid::ChannelIndex channel = find_channel();
+  const double magnitude = measured_number(table_, magnitude_);
+  const double angle = to_radians(measured_number(table_, angle_));
+  return ReadingRow{time, channel, magnitude * Complex{std::cos(angle), std::sin(angle)}};
+}
+
+void ReadingsFile::convert_units(Readings& readings) {
+  const auto& channels = model_->channels;
+  if (units_ == Units::detect) {
+    int votes_for_si = 0;
+    for (std::size_t index = 0; index < channels.size(); ++index) {
+      if (channels[index].kind != grid::ChannelKind::voltage) continue;
+      const double magnitude = std::abs(readings.values_pu[index]);
+      const auto is_near = [&](double nominal) { return magnitude > nominal / 2 && magnitude < nominal * 2; };
+      votes_for_si += is_near(1) ? -1 : is_near(grid::base_value_of(model_->network, channels[index])) ? 1 : 0;
+    }
+    if (votes_for_si != 0) units_ = votes_for_si > 0 ? Units::si : Units::per_unit;
+  }
+  for (std::size_t index = 0; index < channels.size(); ++index) {
+    readings.values_pu[index] *= channels[index].correction;
+    if (units_ == Units::si) readings.values_pu[index] /= grid::base_value_of(model_->network, channels[index]);
+  }
+}
+
+std::optional<Readings> ReadingsFile::next() {
+  if (!ahead_) return std::nullopt;
+  Readings readings(*model_, ahead_->time);
+  Instant latest = readings.time;
+  std::vector<bool> conflicting(model_->channels.size());
+  for (; ahead_ && ahead_->time <= readings.time + same_timestamp; ahead_ = next_row()) {
+    if (ahead_->time < latest - same_timestamp) {
+      throw OutOfOrder("{}: the rows are not in order of time, and a pipe can't be read again to sort them", table_.where());
+    }
+    readings.time = std::min(readings.time, ahead_->time);
+    latest = std::max(latest, ahead_->time);
+    readings.stations[model_->channels[ahead_->channel].station].unusable.reset();
+    Complex& value = readings.values_pu[ahead_->channel];
+    if (std::isnan(value.real())) {
+      value = ahead_->value;
+    } else if (value != ahead_->value && !std::isnan(ahead_->value.real()) && !conflicting[ahead_->channel]) {
+      conflicting[ahead_->channel] = true;
+      readings.remarks.push_back({Subject::channel, ahead_->channel, Verdict::excluded, Reason::copies_differ});
+    }
+  }
+  convert_units(readings);
+  return readings;
+}
+
+void with_readings_file(const grid::ModelPtr& model, const std::filesystem::path& path, Units units,
+                        const std::function<void(ReadingsFile&)>& work) {
+  const auto attempt = [&](ReadingsFile::Order order) {
+    ReadingsFile file(model, ReadingsFile::open(path), units, order);
+    work(file);
+  };
+  try {
+    attempt(ReadingsFile::Order::by_time);
+  } catch (const OutOfOrder&) {
+    if (!std::filesystem::is_regular_file(path)) throw;
+    attempt(ReadingsFile::Order::any);
+  }
+}
+
+}  // namespace meridian::estimation

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <map>
+
+#include "estimation/files/row_sorter.hpp"
+#include "estimation/readings.hpp"
+#include "tables/csv_reader.hpp"
+
+namespace meridian::estimation {
+
+enum class Units : std::uint8_t {
+  detect,  // From the first voltages, which differ by a factor of hundreds at least.
+  per_unit,
+  si  // Phase-to-neutral volts, and amperes.
+};
+
+// A row is earlier than the timestamp before it. Reading again with Order::any copes with that.
+class OutOfOrder : public Error {
+ public:
+  using Error::Error;
+};
+
+// Reads readings.csv one timestamp at a time, in bounded memory. Errors name the file, line and cause.
+//
+// Stamps within a millisecond are one timestamp, as devices round differently. A repeated row is passed over;
+// rows that give one channel two values at one time get it excluded. Each channel's correction is applied.
+class ReadingsFile {
+ public:
+  enum class Order : std::uint8_t { by_time, any };
+
+  ReadingsFile(grid::ModelPtr model, tables::CsvReader table, Units units, Order order);
+  static tables::CsvReader open(const std::filesystem::path& path);
+  static const std::vector<std::string_view> required_columns;
+
+  std::optional<Readings> next();
+  [[nodiscard]] Units units() const { return units_; }
+
+ private:
+  std::optional<ReadingRow> parse_row();
+  std::optional<ReadingRow> next_row() { return sorter_ ? sorter_->next() : parse_row(); }
+  grid::ChannelIndex find_channel();
+  void convert_units(Readings& readings);
+
+  grid::ModelPtr model_;
+  tables::CsvReader table_;
+  tables::Column time_, station_, channel_, magnitude_, angle_;
+  Units units_;
+  std::map<std::pair<grid::StationIndex, std::string>, grid::ChannelIndex> by_name_;
+  std::vector<grid::ChannelIndex> followed_by_;  // By channel: the one whose row came next the last time.
+  grid::ChannelIndex last_channel_ = 0;
+  std::optional<RowSorter> sorter_;
+  std::optional<ReadingRow> ahead_;
+};
+
+// Calls `work` with the file. If its rows turn out not to be in order of time, calls it afresh with them sorted.
+void with_readings_file(const grid::ModelPtr& model, const std::filesystem::path& path, Units units,
+                        const std::function<void(ReadingsFile&)>& work);
+
+}  // namespace meridian::estimation

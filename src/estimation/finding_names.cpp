@@ -1,0 +1,33 @@
+#include "estimation/finding_names.hpp"
+
+#include "base/error.hpp"
+
+namespace meridian::estimation {
+
+FindingName name_of(const grid::Model& model, const Finding& finding) {
+  const auto entry = [&](const auto& table) -> const auto& {
+    if (static_cast<std::size_t>(finding.index) >= table.size()) throw Malformed("a finding is not in its model");
+    return table[finding.index];
+  };
+  const auto& buses = model.network.buses;
+  switch (finding.subject) {
+    case Subject::station:
+      entry(model.stations);
+      return {finding.index, ""};
+    case Subject::channel:
+      return {entry(model.channels).station, entry(model.channels).name};
+    case Subject::breaker:
+      return {entry(model.breakers).station, entry(model.breakers).bit_name};
+    case Subject::zero_injection:
+      return {-1, fmt::format("ZI{}", entry(buses).number)};
+    case Subject::branch: {
+      const grid::Branch& branch = entry(model.network.branches);
+      return {-1, fmt::format("{}-{}/{}", buses[branch.from].number, buses[branch.to].number, branch.circuit)};
+    }
+    case Subject::concentrator:
+      return {-1, fmt::format("node {}", finding.index)};
+  }
+  throw Malformed("a finding has an unknown subject");
+}
+
+}  // namespace meridian::estimation
