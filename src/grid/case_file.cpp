@@ -2,7 +2,9 @@
 
 #include "base/disk.hpp"
 #include "grid/formats/matpower.hpp"
+#include "grid/formats/raw.hpp"
 #include "grid/model_tables.hpp"
+#include "tables/text.hpp"
 
 namespace meridian::grid {
 namespace {
@@ -28,7 +30,12 @@ ImportedCase parse_case(std::string_view text, const std::string& name) {
                 name);
   }
   const std::string plain = with_plain_line_ends(text);
-  return parse_matpower(plain, name);
+  // A RAW file starts with a number or a comment of its own kind, and a program can't.
+  const std::string_view start = tables::trim(plain);
+  if (start.empty()) throw Error("{}:1: the file is empty", name);
+  if (start.starts_with('{')) throw Error("{}:1: JSON cases such as RAWX aren't read; save it as RAW", name);
+  const bool raw = std::string_view("0123456789,@").find(start.front()) != std::string_view::npos;
+  return raw ? parse_raw(plain, name) : parse_matpower(plain, name);
 }
 
 ImportedCase import_case(const std::filesystem::path& path) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <utility>
 
 #include "grid/sparse_lu.hpp"
 
@@ -133,37 +134,41 @@ bool IslandFlow::factor_jacobian() {
          });
 }
 
-// The DC power flow has the Jacobian's pattern, with the magnitudes left alone.
+// The DC power flow, and its twin in the logarithms of the magnitudes, with taps in the place of phase
+// shifts. Both fit the Jacobian's pattern. Equal magnitudes would drive huge currents through a tapped short
+// branch.
 void IslandFlow::start_from_dc_flow(const Network& network) {
   std::vector<double> susceptances(rows_.size());
-  std::vector<double> angles(first_unknown_.back());
+  std::vector<double> unknowns(first_unknown_.back());
   for (int bus = 0; bus < size(); ++bus) {
-    angles[first_unknown_[bus]] =
+    unknowns[first_unknown_[bus]] =
         schedule_->injection_pu[bus].real() - network.buses[shape_.buses[bus]].shunt_pu.real();
   }
+  const auto add_end = [&](int bus, int far, double b, double shift_rad, double tap) {
+    susceptances[entry(bus, bus)] += b;
+    susceptances[entry(bus, far)] -= b;
+    unknowns[first_unknown_[bus]] += b * shift_rad;
+    if (shape_.holds_voltage[bus]) return;
+    unknowns[first_unknown_[bus] + 1] +=
+        b * std::log(tap * (shape_.holds_voltage[far] ? schedule_->setpoint_pu[far] : 1));
+  };
   for (std::size_t i = 0; i < shape_.branches.size(); ++i) {
     const Branch& branch = network.branches[shape_.branches[i]];
     const auto [from, to] = shape_.ends[i];
     const double b =
         std::copysign(1.0, branch.impedance_pu.imag()) / std::abs(branch.impedance_pu) / branch.tap;
-    susceptances[entry(from, from)] += b;
-    susceptances[entry(to, to)] += b;
-    susceptances[entry(from, to)] -= b;
-    susceptances[entry(to, from)] -= b;
-    angles[first_unknown_[from]] += b * branch.shift_rad;
-    angles[first_unknown_[to]] -= b * branch.shift_rad;
+    add_end(from, to, b, branch.shift_rad, branch.tap);
+    add_end(to, from, b, -branch.shift_rad, 1 / branch.tap);
   }
   have_factors_ = false;
-  const bool solvable = factor([&](int row, int column, int at) {
-    return Derivatives{susceptances[at], {0, row == column ? 1.0 : 0.0}};
-  });
-  if (solvable) lu_->solve(angles);
+  if (!factor([&](int, int, int at) { return Derivatives{susceptances[at], {0, susceptances[at]}}; })) return;
+  lu_->solve(unknowns);
   const double reference_angle = point_.angle[shape_.reference];
+  point_.imbalance = std::exchange(unknowns[first_unknown_[shape_.reference]], 0);
   for (int bus = 0; bus < size(); ++bus) {
-    const double angle = solvable ? angles[first_unknown_[bus]] : 0;
-    point_.angle[bus] = reference_angle + (bus == shape_.reference ? 0 : angle);
-    point_.magnitude[bus] = shape_.holds_voltage[bus] ? schedule_->setpoint_pu[bus] : 1;
-    if (bus == shape_.reference) point_.imbalance = angle;
+    point_.angle[bus] = reference_angle + unknowns[first_unknown_[bus]];
+    point_.magnitude[bus] =
+        shape_.holds_voltage[bus] ? schedule_->setpoint_pu[bus] : std::exp(unknowns[first_unknown_[bus] + 1]);
   }
 }
 

@@ -9,6 +9,12 @@
 namespace meridian::grid {
 namespace {
 
+std::vector<Complex> stored_voltages(const Network& network) {
+  std::vector<Complex> voltages(network.buses.size());
+  std::ranges::transform(network.buses, voltages.begin(), &Bus::voltage_pu);
+  return voltages;
+}
+
 struct Island {
   IslandShape shape;
   IslandSchedule schedule;
@@ -87,9 +93,7 @@ PowerFlow::~PowerFlow() = default;
 PowerFlowResult PowerFlow::solve(const Network& network, std::span<const Complex> start) {
   MERIDIAN_CHECK(start.empty() || start.size() == network.buses.size());
   PowerFlowResult result{.converged = true, .voltages_pu = {start.begin(), start.end()}};
-  if (start.empty()) {
-    for (const Bus& bus : network.buses) result.voltages_pu.push_back(bus.voltage_pu);
-  }
+  if (start.empty()) result.voltages_pu = stored_voltages(network);
   result.island = find_islands(network);
   std::vector<Island> islands = describe_islands(network, result.island, state_->options.distributed_slack);
   state_->flows.resize(islands.size());
@@ -121,6 +125,18 @@ std::vector<Complex> injections_at(const Network& network, std::span<const Compl
     flows[bus] = voltages_pu[bus] * std::conj(flows[bus] + network.buses[bus].shunt_pu * voltages_pu[bus]);
   }
   return flows;
+}
+
+std::vector<Complex> mismatches_at_stored_voltages(const Network& network) {
+  std::vector<Complex> mismatches = injections_at(network, stored_voltages(network));
+  for (std::size_t index = 0; index < mismatches.size(); ++index) {
+    const Bus& bus = network.buses[index];
+    mismatches[index] = bus.type == BusType::isolated ? Complex{} : -bus.load_pu - mismatches[index];
+  }
+  for (const Generator& generator : network.generators) {
+    if (generator.in_service) mismatches[generator.bus] += generator.power_pu;
+  }
+  return mismatches;
 }
 
 }  // namespace meridian::grid

@@ -46,6 +46,9 @@ class PowerFlow {
 // For each bus, the power that flows from it into branches in service and its shunt.
 std::vector<Complex> injections_at(const Network& network, std::span<const Complex> voltages_pu);
 
+// For each bus, generation less load less what flows out at the voltages stored in the case.
+std::vector<Complex> mismatches_at_stored_voltages(const Network& network);
+
 // The current into one end of a branch; 0 if it is out of service.
 inline Complex current_into(const Branch& branch, End end, std::span<const Complex> voltages_pu) {
   if (!branch.in_service) return {};

@@ -11,11 +11,13 @@ namespace {
 
 constexpr double scheduled_voltage_pu = 1.025;
 constexpr double voltage_band_pu = 0.035;
-constexpr double loading_max = 0.8;
+constexpr double loading_max = 0.95;
 constexpr double angle_across_max_rad = to_radians(12);
-constexpr int rounds_max = 12;
+constexpr int rounds_max = 8;
+constexpr double peak_load = 1.25;  // The grid must still have a solution with every load this much higher.
+constexpr double design_tolerance_pu = 1e-3;
 
-// Where a shunt may go, a stand-in generator without real power first holds the voltage. Its reactive
+// Where a shunt may go, a condenser (a generator without real power) first holds the voltage. Its reactive
 // output then gives the shunt's size, and swapping one for the other leaves the solution as it is.
 class Planner {
  public:
@@ -26,15 +28,15 @@ class Planner {
     // With support at every substation even a weak network has a solution, which shows the overloads.
     support_every(1);
     for (int round = 0; round < rounds_max; ++round) {
-      if (!solve()) return false;
+      if (!solve(peak_load)) return false;
       if (!reinforce()) break;
     }
-    for (int spacing = 64; spacing > 0; spacing /= 2) {
+    for (int spacing = 16; spacing > 0; spacing /= 2) {
       support_every(spacing);
       int round = 0;
-      while (solve()) {
-        if (++round == rounds_max || !support_strays()) return settle();
+      while (solve(1) && ++round < rounds_max && support_strays()) {
       }
+      if (settle()) return true;
     }
     return false;
   }
@@ -48,16 +50,25 @@ class Planner {
     }
   }
 
-  bool solve() {
-    Network trial = network_;
-    for (BusIndex bus = 0; bus < std::ssize(trial.buses); ++bus) {
-      if (!supported_[bus]) continue;
-      trial.buses[bus].type = BusType::generator;
-      trial.generators.push_back({.bus = bus, .voltage_setpoint_pu = scheduled_voltage_pu});
-    }
+  static void add_condenser(Network& network, BusIndex bus) {
+    network.buses[bus].type = BusType::generator;
+    network.buses[bus].zero_injection = false;
+    network.generators.push_back({.bus = bus, .voltage_setpoint_pu = scheduled_voltage_pu});
+  }
+
+  bool solve(Network trial, double load_factor) {
+    for (Bus& bus : trial.buses) bus.load_pu *= load_factor;
     PowerFlowResult result = flow_.solve(trial, voltages_);
     if (result.converged) voltages_ = std::move(result.voltages_pu);
     return result.converged;
+  }
+
+  bool solve(double load_factor) {
+    Network trial = network_;
+    for (BusIndex bus = 0; bus < std::ssize(trial.buses); ++bus) {
+      if (supported_[bus]) add_condenser(trial, bus);
+    }
+    return solve(std::move(trial), load_factor);
   }
 
   bool reinforce() {
@@ -93,27 +104,52 @@ class Planner {
     return added;
   }
 
+  // A shunt's output falls with the voltage, just when it is needed. So the supports that have the most to
+  // add at peak load stay condensers: as few as it takes to survive the peak.
   bool settle() {
-    std::vector<Complex> injections = injections_at(network_, voltages_);
-    for (std::size_t bus = 0; bus < supported_.size(); ++bus) {
-      if (!supported_[bus]) continue;
-      const double reactive = (injections[bus] + network_.buses[bus].load_pu).imag();
-      network_.buses[bus].shunt_pu = {0, reactive / std::norm(voltages_[bus])};
+    if (!solve(peak_load)) return false;
+    const std::vector<Complex> at_peak = injections_at(network_, voltages_);
+    if (!solve(1)) return false;
+    const std::vector<Complex> usual_voltages = voltages_;
+    const std::vector<Complex> usual = injections_at(network_, voltages_);
+    std::vector<BusIndex> supports;
+    for (BusIndex bus = 0; bus < std::ssize(supported_); ++bus) {
+      if (supported_[bus]) supports.push_back(bus);
     }
-    const PowerFlowResult result = flow_.solve(network_, voltages_);
-    injections = injections_at(network_, result.voltages_pu);
-    for (std::size_t bus = 0; bus < supported_.size(); ++bus)
-      network_.buses[bus].voltage_pu = result.voltages_pu[bus];
-    for (Generator& generator : network_.generators) {
-      if (generator.in_service) generator.power_pu = injections[generator.bus];  // Each has a bus of its own.
+    std::ranges::stable_sort(supports, {}, [&](BusIndex bus) { return (usual[bus] - at_peak[bus]).imag(); });
+
+    for (const std::size_t one_in : {16, 4, 1}) {
+      Network built = network_;
+      for (std::size_t rank = 0; rank < supports.size(); ++rank) {
+        const BusIndex bus = supports[rank];
+        const double reactive = (usual[bus] + built.buses[bus].load_pu).imag();
+        built.buses[bus].shunt_pu = {0, reactive / std::norm(usual_voltages[bus])};
+        if (rank < supports.size() / one_in) add_condenser(built, bus);
+      }
+      if (solve(built, peak_load)) return adopt(std::move(built), usual_voltages);
     }
-    return result.converged;
+    return false;
+  }
+
+  bool adopt(Network built, std::span<const Complex> start) {
+    const PowerFlowResult result = PowerFlow().solve(built, start);
+    if (!result.converged) return false;
+    const std::vector<Complex> injections = injections_at(built, result.voltages_pu);
+    for (std::size_t bus = 0; bus < built.buses.size(); ++bus)
+      built.buses[bus].voltage_pu = result.voltages_pu[bus];
+    for (Generator& generator : built.generators) {
+      // Each has a bus to itself.
+      if (generator.in_service)
+        generator.power_pu = injections[generator.bus] + built.buses[generator.bus].load_pu;
+    }
+    network_ = std::move(built);
+    return true;
   }
 
   Network& network_;
   std::vector<bool> supported_;
   std::vector<Complex> voltages_;
-  PowerFlow flow_;
+  PowerFlow flow_{{.tolerance_pu = design_tolerance_pu, .iterations_max = 12}};
 };
 
 }  // namespace

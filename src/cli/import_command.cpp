@@ -1,0 +1,42 @@
+#include "cli/command.hpp"
+#include "grid/case_report.hpp"
+#include "grid/generator.hpp"
+
+namespace meridian::cli {
+namespace {
+
+struct Options {
+  std::filesystem::path file;
+  std::filesystem::path out;
+  int buses = 0;
+  std::uint64_t seed = 1;
+};
+
+int run(const Options& options) {
+  std::error_code absent;
+  if (std::filesystem::equivalent(options.file, options.out, absent)) {
+    throw Error("{}: --out names the case itself, and would lose what Meridian doesn't read",
+                options.out.string());
+  }
+  const grid::ImportedCase imported =
+      options.file.empty()
+          ? grid::ImportedCase{grid::generate_network(options.buses, options.seed), "Generated"}
+          : grid::import_case(options.file);
+  fmt::print("{}", grid::describe_case(imported));
+  if (!options.out.empty()) grid::write_case(options.out, imported.network);
+  return 0;
+}
+
+const Command command("import", "Check a MATPOWER or PSS/E RAW case, and convert it",
+                      [](CLI::App& app) -> Command::Run {
+                        auto options = std::make_shared<Options>();
+                        CLI::App* source = app.add_option_group("Source")->require_option(1);
+                        source->add_option("case", options->file, "A MATPOWER .m or PSS/E .raw file");
+                        source->add_option("--buses", options->buses, "Generate a grid of this size instead");
+                        app.add_option("--seed", options->seed, "Of the generated grid");
+                        app.add_option("--out", options->out, "Write the model here, as a MATPOWER case");
+                        return [options] { return run(*options); };
+                      });
+
+}  // namespace
+}  // namespace meridian::cli
