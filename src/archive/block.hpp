@@ -15,6 +15,14 @@ constexpr Window window_of(Slot slot) { return slot / window_slots; }
 constexpr Slot first_slot_of(Window window) { return window * window_slots; }
 constexpr Window window_end = Window{1} << 40;  // After every real window.
 
+// From `from` up to but not including `until`.
+struct SlotRange {
+  Slot from = 0;
+  Slot until = 0;
+
+  [[nodiscard]] bool contains(Slot slot) const { return from <= slot && slot < until; }
+};
+
 // A station's id, or for estimates `estimate_streams` plus the slot's place in its window. So the block
 // of an estimate holds the versions of one slot.
 using Stream = std::uint32_t;
@@ -67,7 +75,7 @@ class Block {
 
   [[nodiscard]] BlockKey key() const { return key_; }
   [[nodiscard]] std::size_t size() const { return entries_.size(); }
-  // The views last until the block changes.
+  // The views last until the block changes. The proof lies straight after the body.
   [[nodiscard]] Item operator[](std::size_t index) const {
     const Entry& entry = entries_[index];
     const std::uint8_t* body = data_.data() + entry.at;

@@ -9,14 +9,6 @@
 
 namespace meridian::archive {
 
-// From `from` up to but not including `until`.
-struct SlotRange {
-  Slot from = 0;
-  Slot until = 0;
-
-  [[nodiscard]] bool contains(Slot slot) const { return from <= slot && slot < until; }
-};
-
 inline SlotRange slots_between(SlotRate rate, Instant from, Instant until) {
   const Instant epoch{};
   return {rate.at_or_after(std::max(from, epoch)), rate.at_or_after(std::max(until, epoch))};
@@ -32,25 +24,25 @@ struct Completeness {
 class StoreLink {
  public:
   virtual ~StoreLink() = default;
-  virtual void send(ByteView message) = 0;
-  virtual Bytes receive() = 0;
+  virtual void send(ByteView message, Duration patience) = 0;
+  virtual Bytes receive(Duration patience) = 0;
 };
 using Dial = std::function<std::unique_ptr<StoreLink>(const site::NodeSpec& store)>;
 
 // Over TLS, as a user or a gateway.
-Dial dial_with(const Credential& credential);
+Dial dial_with(const site::SitePtr& site, const Credential& credential);
 
 // Merges what the stores hold. It blocks, and serves one thread at a time. It keeps its connections
 // between reads, so keep it for as long as the site stays the same. A store that fails is a doubt at
 // worst, never an exception. A visitor may throw to stop the read.
 class ArchiveReader {
  public:
-  ArchiveReader(site::SitePtr site, Dial dial);
+  ArchiveReader(site::SitePtr site, Dial dial, int threads = 1);  // `threads` decompress.
   ~ArchiveReader();
 
-  // One call for each window that has frames, in order of time, with its blocks in order of station.
-  // Blocks are whole, so they can hold slots outside the range. No stations means all of them. Proofs
-  // aren't checked here: archive/query.hpp turns blocks into checked values.
+  // Each call has the blocks of one or more whole windows, by window and then station, and calls come in
+  // order of time. Blocks can hold slots outside the range. No stations means all of them. Proofs aren't
+  // checked here: FrameChecker turns blocks into checked values.
   using OnBlocks = std::function<void(std::span<const Block> blocks)>;
   Completeness read_frames(SlotRange range, std::span<const StationId> stations, const OnBlocks& visit);
 
@@ -58,7 +50,8 @@ class ArchiveReader {
   using OnEstimate = std::function<void(Slot slot, std::uint32_t version, ByteView estimate)>;
   Completeness read_estimates(SlotRange range, const OnEstimate& visit);
 
-  [[nodiscard]] const site::Site& site() const;
+  [[nodiscard]] const site::SitePtr& site() const;
+  [[nodiscard]] int threads() const;
 
  private:
   class State;

@@ -1,0 +1,94 @@
+#include "archive/block.hpp"
+
+#include <algorithm>
+
+namespace meridian::archive {
+namespace {
+
+// Any total order will do, so the cheap test comes first.
+std::strong_ordering compare_bytes(ByteView left, ByteView right) {
+  if (left.size() != right.size() || left.empty()) return left.size() <=> right.size();
+  return std::memcmp(left.data(), right.data(), left.size()) <=> 0;
+}
+
+std::strong_ordering compare_identities(const Item& left, const Item& right) {
+  if (const auto order = std::tie(left.slot, left.tag) <=> std::tie(right.slot, right.tag); order != 0)
+    return order;
+  if (const auto order = compare_bytes(left.body, right.body); order != 0) return order;
+  return compare_bytes(left.proof, right.proof);
+}
+
+}  // namespace
+
+Fingerprint fingerprint_of(ByteView bytes) {
+  const Digest digest = sha256(bytes);
+  return Reader(digest).read<Fingerprint>();
+}
+
+std::size_t Block::lower_bound(Slot slot) const {
+  // Live frames and their second copies are at the end or just before it, which is still in the cache.
+  constexpr int steps_max = 4;
+  std::size_t end = size();
+  for (int step = 0; step < steps_max; ++step, --end) {
+    if (end == 0 || slot_at(end - 1) < slot) return end;
+  }
+  const std::span earlier(entries_.data(), end);
+  return std::ranges::lower_bound(earlier, slot - first_slot_of(key_.window), {}, &Entry::place) -
+         earlier.begin();
+}
+
+std::pair<std::size_t, bool> Block::locate(const Item& item) const {
+  std::size_t index = lower_bound(item.slot);
+  for (; index < size(); ++index) {
+    if (const auto order = compare_identities((*this)[index], item); order >= 0) return {index, order == 0};
+  }
+  return {index, false};
+}
+
+bool Block::insert(const Item& item) {
+  MERIDIAN_CHECK(item.slot >= 0 && window_of(item.slot) == key_.window && item.proof.size() <= 255);
+  const auto [index, present] = locate(item);
+  if (present) return false;
+  entries_.insert(
+      entries_.begin() + static_cast<std::ptrdiff_t>(index),
+      {item.tag, static_cast<std::uint32_t>(data_.size()), static_cast<std::uint32_t>(item.body.size()),
+       static_cast<std::uint16_t>(item.slot % window_slots), item.via, item.delay_ms,
+       static_cast<std::uint8_t>(item.proof.size())});
+  data_.insert(data_.end(), item.body.begin(), item.body.end());
+  data_.insert(data_.end(), item.proof.begin(), item.proof.end());
+  return true;
+}
+
+std::size_t Block::merge(const Block& other) {
+  for (const Configuration& configuration : other.configurations_) add_configuration(configuration);
+  std::size_t added = 0;
+  for (std::size_t index = 0; index < other.size(); ++index) added += insert(other[index]) ? 1 : 0;
+  return added;
+}
+
+void Block::reserve(std::size_t items, std::size_t bytes) {
+  entries_.reserve(items);
+  data_.reserve(bytes);
+}
+
+const Configuration* Block::find_configuration(wire::ConfigTag tag) const {
+  const auto found = std::ranges::find(configurations_, tag, &Configuration::tag);
+  return found == configurations_.end() ? nullptr : &*found;
+}
+
+void Block::add_configuration(const Configuration& configuration) {
+  if (find_configuration(configuration.tag) == nullptr) configurations_.push_back(configuration);
+}
+
+Fingerprint Block::fingerprint() const {
+  Bytes identities;
+  identities.reserve(data_.size() + size() * sizeof(Entry));
+  Writer writer(identities);
+  for (std::size_t index = 0; index < size(); ++index) {
+    const Item item = (*this)[index];
+    writer(entries_[index].place, item.tag, item.body, item.proof);
+  }
+  return fingerprint_of(identities);
+}
+
+}  // namespace meridian::archive

@@ -1,0 +1,334 @@
+#include "archive/block_codec.hpp"
+
+#include <zstd.h>
+
+#include <algorithm>
+#include <map>
+
+#include "archive/column_codec.hpp"
+#include "c37118/frame.hpp"
+
+namespace meridian::archive {
+namespace {
+
+constexpr std::uint8_t current_format = 1;
+// Far above what admission lets a block grow to. They keep a damaged count from claiming all memory.
+constexpr std::size_t items_max = 1 << 16;
+constexpr std::size_t content_bytes_max = 256 << 20;
+
+// Items of one shape line up as the rows of a table. Most blocks have one shape.
+struct Shape {
+  std::uint64_t tag = 0;
+  std::uint32_t body_size = 0;
+  std::uint8_t proof_size = 0;
+  MERIDIAN_FIELDS(tag, body_size, proof_size)
+  auto operator<=>(const Shape&) const = default;
+
+  [[nodiscard]] std::size_t row_size() const { return std::size_t{body_size} + proof_size; }
+};
+
+struct Envelope {
+  std::uint8_t format = current_format;
+  BlockKey key;
+  std::uint32_t item_count = 0;
+  std::uint32_t symbol_count = 0;
+  ByteView compressed_symbols;
+  ByteView noise;
+  ByteView verbatim;  // Signatures.
+  MERIDIAN_FIELDS(format, key, item_count, symbol_count, compressed_symbols, noise, verbatim)
+};
+
+// A field of every row.
+struct Field {
+  std::size_t offset;
+  std::size_t width;  // 1, 2 or 4 bytes, most significant first.
+};
+
+constexpr std::size_t crc_size = 2;
+constexpr std::size_t key_id_size = 2;  // The start of a proof repeats; the rest is random.
+
+// Sync and size, id, second, fraction, status; then words of four bytes, which is where floats lie; then
+// the CRC, which isn't among these.
+std::vector<Field> fields_of(const Shape& shape) {
+  std::vector<Field> fields;
+  const std::size_t end = shape.body_size >= crc_size ? shape.body_size - crc_size : shape.body_size;
+  for (std::size_t offset = 0; offset < end; offset += fields.back().width) {
+    const std::size_t wanted = offset == 4 || offset == 14 ? 2 : 4;
+    fields.push_back({offset, std::min(wanted, std::bit_floor(end - offset))});
+  }
+  if (shape.proof_size >= key_id_size) fields.push_back({shape.body_size, key_id_size});
+  return fields;
+}
+
+std::size_t verbatim_size(const Shape& shape) {
+  return shape.proof_size >= key_id_size ? shape.proof_size - key_id_size : shape.proof_size;
+}
+
+// Makes floats sort as integers do. It is its own inverse.
+std::int32_t order_as_integer(std::int32_t bits) { return bits ^ ((bits >> 31) & 0x7FFF'FFFF); }
+
+std::int32_t load(const std::uint8_t* at, std::size_t width) {
+  if (width == 1) return at[0];
+  if (width == 2) return static_cast<std::int16_t>(at[0] << 8 | at[1]);
+  std::uint32_t word = 0;
+  std::memcpy(&word, at, sizeof word);
+  return order_as_integer(static_cast<std::int32_t>(__builtin_bswap32(word)));
+}
+
+void put(std::uint8_t* at, std::size_t width, std::int32_t value) {
+  if (width == 4) {
+    const std::uint32_t word = __builtin_bswap32(static_cast<std::uint32_t>(order_as_integer(value)));
+    std::memcpy(at, &word, sizeof word);
+    return;
+  }
+  if (width == 2) *at++ = static_cast<std::uint8_t>(value >> 8);
+  *at = static_cast<std::uint8_t>(value);
+}
+
+std::int32_t crc_of_row(const std::uint8_t* row, const Shape& shape) {
+  return static_cast<std::int16_t>(c37118::checksum({row, shape.body_size - crc_size}));
+}
+
+using Rows = std::vector<const std::uint8_t*>;
+
+void write_frames(const Shape& shape, const Rows& rows, ColumnWriter& columns, Bytes& verbatim) {
+  const auto gather = [&](Field field, std::vector<std::int32_t>& column) {
+    column.resize(rows.size());
+    for (std::size_t row = 0; row < rows.size(); ++row)
+      column[row] = load(rows[row] + field.offset, field.width);
+  };
+  std::vector<std::int32_t> whole;
+  std::vector<std::int32_t> upper;
+  std::vector<std::int32_t> lower;
+  for (const Field field : fields_of(shape)) {
+    gather(field, whole);
+    if (field.width == 4) {
+      // A word may be two 16-bit integers. Only then do its lower bits follow a course of their own.
+      gather({field.offset + 2, 2}, lower);
+      const double lower_bits = ColumnWriter::estimate_bits(lower);
+      constexpr double random_bits = 12;
+      bool split = lower_bits < random_bits && lower_bits < ColumnWriter::estimate_bits(whole) - 4;
+      if (split) {
+        gather({field.offset, 2}, upper);
+        split = ColumnWriter::estimate_bits(upper) + lower_bits < ColumnWriter::estimate_bits(whole);
+      }
+      columns.symbols().push_back(split ? 1 : 0);
+      if (split) {
+        columns.write(upper);
+        columns.write(lower);
+        continue;
+      }
+    }
+    columns.write(whole);
+  }
+  if (shape.body_size >= crc_size) {
+    gather({shape.body_size - crc_size, crc_size}, whole);
+    for (std::size_t row = 0; row < rows.size(); ++row) whole[row] ^= crc_of_row(rows[row], shape);
+    columns.write(whole);
+  }
+  for (const std::uint8_t* row : rows) {
+    verbatim.insert(verbatim.end(), row + shape.row_size() - verbatim_size(shape), row + shape.row_size());
+  }
+}
+
+void read_frames(const Shape& shape, std::size_t row_count, std::uint8_t* table, ColumnReader& columns,
+                 Reader& verbatim) {
+  const std::size_t stride = shape.row_size();
+  std::vector<std::int32_t> column(row_count);
+  const auto scatter = [&](Field field) {
+    for (std::size_t row = 0; row < row_count; ++row)
+      put(table + row * stride + field.offset, field.width, column[row]);
+  };
+  const auto read = [&](Field field) {
+    columns.read(column);
+    scatter(field);
+  };
+  for (const Field field : fields_of(shape)) {
+    if (field.width == 4 && columns.symbols().read<bool>()) {
+      read({field.offset, 2});
+      read({field.offset + 2, 2});
+    } else {
+      read(field);
+    }
+  }
+  if (shape.body_size >= crc_size) {
+    columns.read(column);
+    for (std::size_t row = 0; row < row_count; ++row) column[row] ^= crc_of_row(table + row * stride, shape);
+    scatter({shape.body_size - crc_size, crc_size});
+  }
+  const std::size_t size = verbatim_size(shape);
+  for (std::size_t row = 1; row <= row_count; ++row)
+    std::ranges::copy(verbatim.raw(size), table + row * stride - size);
+}
+
+// An estimate is mostly columns of floats. Dealing its bytes into four planes puts exponents together.
+constexpr std::size_t planes = 4;
+
+void write_planes(ByteView bytes, Bytes& out) {
+  std::size_t next = out.size();
+  out.resize(next + bytes.size());
+  for (std::size_t plane = 0; plane < planes; ++plane) {
+    for (std::size_t at = plane; at < bytes.size(); at += planes) out[next++] = bytes[at];
+  }
+}
+
+void read_planes(std::span<std::uint8_t> bytes, Reader& in) {
+  const std::uint8_t* next = in.raw(bytes.size()).data();
+  for (std::size_t plane = 0; plane < planes; ++plane) {
+    for (std::size_t at = plane; at < bytes.size(); at += planes) bytes[at] = *next++;
+  }
+}
+
+// Flushing starts a new table of symbol frequencies, which an estimate's columns need.
+Bytes compress(ByteView symbols, std::size_t flush_every) {
+  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
+                                                                                  ZSTD_freeCCtx);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, 1);
+  ZSTD_CCtx_setPledgedSrcSize(context.get(), symbols.size());
+  Bytes out(ZSTD_compressBound(symbols.size()) + symbols.size() / flush_every * 8);
+  ZSTD_outBuffer output{out.data(), out.size(), 0};
+  ZSTD_inBuffer input{symbols.data(), 0, 0};
+  do {
+    input.size = std::min(input.size + flush_every, symbols.size());
+    const ZSTD_EndDirective directive = input.size == symbols.size() ? ZSTD_e_end : ZSTD_e_flush;
+    MERIDIAN_CHECK(ZSTD_compressStream2(context.get(), &output, &input, directive) == 0);
+  } while (input.size < symbols.size());
+  out.resize(output.pos);
+  return out;
+}
+
+Bytes decompress(ByteView compressed, std::size_t size) {
+  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
+                                                                                  ZSTD_freeDCtx);
+  if (size > content_bytes_max || ZSTD_getFrameContentSize(compressed.data(), compressed.size()) != size) {
+    throw Malformed("a block's size is damaged");
+  }
+  Bytes out(size);
+  if (ZSTD_decompressDCtx(context.get(), out.data(), size, compressed.data(), compressed.size()) != size) {
+    throw Malformed("a block doesn't decompress");
+  }
+  return out;
+}
+
+struct Labels {
+  explicit Labels(std::size_t count) : place(count), shape(count), via(count), delay_ms(count) {}
+  std::vector<std::int32_t> place, shape, via, delay_ms;
+
+  auto columns() { return std::array{&place, &shape, &via, &delay_ms}; }
+};
+
+}  // namespace
+
+Bytes encode_block(const Block& block) {
+  std::vector<Shape> shapes;
+  std::vector<Rows> rows;
+  std::map<Shape, std::int32_t> shape_numbers;
+  Labels labels(block.size());
+  for (std::size_t index = 0; index < block.size(); ++index) {
+    const Item item = block[index];
+    const Shape shape{item.tag, static_cast<std::uint32_t>(item.body.size()),
+                      static_cast<std::uint8_t>(item.proof.size())};
+    const auto [known, is_new] = shape_numbers.try_emplace(shape, shapes.size());
+    if (is_new) {
+      shapes.push_back(shape);
+      rows.emplace_back();
+    }
+    rows[known->second].push_back(item.body.data());  // A block keeps each proof straight after its body.
+    labels.place[index] = static_cast<std::int32_t>(item.slot % window_slots);
+    labels.shape[index] = known->second;
+    labels.via[index] = item.via;
+    labels.delay_ms[index] = item.delay_ms;
+  }
+
+  ColumnWriter columns;
+  Writer symbols(columns.symbols());
+  symbols(shapes, static_cast<std::uint32_t>(block.configurations().size()));
+  for (const Configuration& configuration : block.configurations())
+    symbols(configuration.tag, ByteView(*configuration.bytes));
+  for (const auto* column : labels.columns()) columns.write(*column);
+
+  const bool estimates = holds_estimates(block.key().stream);
+  Bytes verbatim;
+  for (std::size_t number = 0; number < shapes.size(); ++number) {
+    if (estimates) {
+      for (const std::uint8_t* row : rows[number])
+        write_planes({row, shapes[number].row_size()}, columns.symbols());
+    } else {
+      write_frames(shapes[number], rows[number], columns, verbatim);
+    }
+  }
+  const Bytes compressed = compress(columns.symbols(), estimates ? 4 << 10 : ZSTD_BLOCKSIZE_MAX);
+  const Bytes noise = columns.finish_noise();
+  return encode(Envelope{current_format, block.key(), static_cast<std::uint32_t>(block.size()),
+                         static_cast<std::uint32_t>(columns.symbols().size()), compressed, noise, verbatim});
+}
+
+Block decode_block(ByteView bytes) {
+  if (const unsigned format = kind_of(bytes); format != current_format) {
+    throw Malformed("a block is in format {}, which this release doesn't know", format);
+  }
+  const auto envelope = decode<Envelope>(bytes);
+  const BlockKey key = envelope.key;
+  if (key.window < 0 || key.window >= window_end || key.stream >= stream_end ||
+      envelope.item_count > items_max) {
+    throw Malformed("a block's header is damaged");
+  }
+  const Bytes symbol_bytes = decompress(envelope.compressed_symbols, envelope.symbol_count);
+  ColumnReader columns(symbol_bytes, envelope.noise);
+  Reader& symbols = columns.symbols();
+
+  Block block(key);
+  const auto shapes = symbols.read<std::vector<Shape>>();
+  for (auto left = symbols.read<std::uint32_t>(); left > 0; --left) {
+    const auto tag = symbols.read<wire::ConfigTag>();
+    block.add_configuration({tag, std::make_shared<const Bytes>(symbols.read<Bytes>())});
+  }
+  Labels labels(envelope.item_count);
+  for (auto* column : labels.columns()) columns.read(*column);
+
+  std::vector<std::size_t> row_counts(shapes.size());
+  std::size_t content_bytes = 0;
+  for (std::size_t index = 0; index < envelope.item_count; ++index) {
+    const auto number = static_cast<std::size_t>(labels.shape[index]);
+    if (number >= shapes.size() || labels.place[index] < 0 || labels.place[index] >= window_slots) {
+      throw Malformed("a block's labels are damaged");
+    }
+    ++row_counts[number];
+    content_bytes += shapes[number].row_size();
+  }
+  if (content_bytes > content_bytes_max || std::ranges::count(row_counts, 0) > 0) {
+    throw Malformed("a block's shapes are damaged");
+  }
+
+  Bytes tables(content_bytes);
+  std::vector<std::uint8_t*> next_row;
+  std::uint8_t* table = tables.data();
+  Reader verbatim(envelope.verbatim);
+  for (std::size_t number = 0; number < shapes.size(); ++number) {
+    const std::size_t stride = shapes[number].row_size();
+    if (holds_estimates(key.stream)) {
+      for (std::size_t row = 0; row < row_counts[number]; ++row)
+        read_planes({table + row * stride, stride}, symbols);
+    } else {
+      read_frames(shapes[number], row_counts[number], table, columns, verbatim);
+    }
+    next_row.push_back(table);
+    table += row_counts[number] * stride;
+  }
+
+  block.reserve(envelope.item_count, content_bytes);
+  for (std::size_t index = 0; index < envelope.item_count; ++index) {
+    const Shape& shape = shapes[labels.shape[index]];
+    std::uint8_t*& row = next_row[labels.shape[index]];
+    block.insert({first_slot_of(key.window) + labels.place[index],
+                  shape.tag,
+                  {row, shape.body_size},
+                  {row + shape.body_size, shape.proof_size},
+                  static_cast<NodeId>(labels.via[index]),
+                  static_cast<std::uint16_t>(labels.delay_ms[index])});
+    row += shape.row_size();
+  }
+  return block;
+}
+
+}  // namespace meridian::archive

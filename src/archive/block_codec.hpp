@@ -1,0 +1,15 @@
+#pragma once
+
+// A block as it lies in a segment and travels between stores and readers. docs/formats.md has the layout.
+
+#include "archive/block.hpp"
+
+namespace meridian::archive {
+
+// Any bytes come back exactly; frames of C37.118 shape come back from the least space.
+Bytes encode_block(const Block& block);
+
+// Throws Malformed. It doesn't notice every change of a bit: a segment's checksums do.
+Block decode_block(ByteView bytes);
+
+}  // namespace meridian::archive

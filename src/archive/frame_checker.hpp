@@ -1,0 +1,82 @@
+#pragma once
+
+#include <map>
+
+#include "archive/block.hpp"
+#include "frames/decoder.hpp"
+#include "frames/proof.hpp"
+
+namespace meridian::archive {
+
+// Stores keep what concentrators hand them, forgeries included, so a frame is judged when it is read.
+enum class Judgement : std::uint8_t {
+  unsigned_station,
+  verified,
+  unverified,  // Its proof wasn't checked: by choice, or because it is a MAC and the secret isn't here.
+  // The rest are no readings, and only a listing of raw frames shows them.
+  bad_signature,
+  undecodable,  // Or of a station that the model of its time doesn't have.
+  repeat,  // It says the same as an earlier frame of its slot, and differs only in proof or configuration.
+};
+std::string_view to_string(Judgement judgement);
+
+struct CheckedFrame {
+  Item item;
+  Judgement judgement{};
+  frames::Decoded decoded;
+  std::span<const Complex> values_pu;  // By the station's channels; NaN where there is none.
+  // Among the slot's readings, from 1. More than one is a conflict: the archive can't tell which is true.
+  int copy = 0;
+  int copies = 0;
+
+  [[nodiscard]] bool is_reading() const { return judgement < Judgement::bad_signature; }
+  // Empty for a plain good reading; else such as "conflict 1 of 2; clock unlocked".
+  [[nodiscard]] std::string quality() const;
+};
+
+enum class Proofs : std::uint8_t {
+  all,
+  in_conflicts,  // A lone frame is taken unverified. For plots: a signature takes 50 us.
+};
+
+// One thread at a time.
+class FrameChecker {
+ public:
+  FrameChecker(const site::SitePtr& site, Proofs proofs);
+
+  // All the frames of the slot that starts at `index` in the block, and moves `index` past them. `model` is
+  // the model of that slot. The result lasts until the next call.
+  std::span<const CheckedFrame> check_slot(const Block& block, std::size_t& index,
+                                           const grid::ModelPtr& model);
+
+ private:
+  struct Prepared {
+    grid::ModelPtr model;
+    std::optional<frames::Decoder> decoder;  // Nothing if the configuration is missing or malformed.
+  };
+
+  const frames::Decoder* find_decoder(const Block& block, wire::ConfigTag tag, const grid::ModelPtr& model);
+
+  SlotRate rate_;
+  Proofs proofs_;
+  bool has_mac_secret_ = false;
+  std::optional<frames::Verifier> verifier_;
+  std::map<std::pair<Stream, wire::ConfigTag>, Prepared> prepared_;
+  std::vector<CheckedFrame> frames_;
+  std::vector<Complex> values_;
+};
+
+// The model of each slot of one window, looked up once.
+class WindowModels {
+ public:
+  WindowModels(const site::Site& site, Window window);
+  [[nodiscard]] const grid::ModelPtr& at(Slot slot) const { return models_[slot % window_slots]; }
+
+ private:
+  std::vector<grid::ModelPtr> models_;
+};
+
+// The leading blocks that share a window. It takes them off `blocks`.
+std::span<const Block> take_window(std::span<const Block>& blocks);
+
+}  // namespace meridian::archive

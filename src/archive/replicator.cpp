@@ -1,0 +1,391 @@
+#include "archive/replicator.hpp"
+
+#include <array>
+#include <map>
+#include <unordered_map>
+
+#include "archive/deadline.hpp"
+#include "archive/messages.hpp"
+#include "archive/quorum.hpp"
+
+namespace meridian::archive {
+namespace {
+
+// One message to each store per tick. Acknowledgements have 100 ms, and a message costs as much as a
+// hundred frames in it.
+constexpr Duration tick = 20ms;
+constexpr Duration patience_least = 40ms;  // With a store, before another is sent a live parcel too.
+constexpr Duration backfill_patience = 3s;
+constexpr Duration slow_for = 1s;  // After a late answer, a stand-in gets every parcel at once.
+constexpr Duration rest_after_unavailable = 500ms;
+constexpr Duration rest_after_busy = 100ms;
+constexpr Duration ask_first_delay = 200ms;
+constexpr Duration live_for = 2s;  // A parcel older than this no longer goes ahead of fresh ones.
+constexpr std::size_t parcel_bytes_max = 128 << 10;
+constexpr std::size_t entry_overhead_bytes = 48;
+
+// By Urgency.
+constexpr std::array<std::size_t, 2> backlog_bytes_max{96 << 20, 8 << 20};
+constexpr std::array<std::size_t, 2> unanswered_bytes_max{8 << 20, 512 << 10};
+
+std::size_t index_of(Urgency urgency) { return static_cast<std::size_t>(urgency); }
+
+struct Entry {
+  Ticket ticket = 0;
+  StationId station = 0;
+  wire::ConfigTag tag = 0;
+  SharedBytes configuration;
+};
+
+struct Attempt {
+  NodeId store = 0;
+  std::optional<std::vector<Refusal>> synced_but_for;  // Nothing until the store has answered.
+  bool wanted = false;                                 // It lacks the estimate, and hasn't been sent it yet.
+};
+
+struct PendingParcel {
+  Content content = Content::frames;
+  std::size_t shard = 0;
+  Urgency urgency{};
+  Deadline held_back;
+  Deadline fresh;
+  Bytes items;
+  Bytes query;  // Sent in place of `items` until a store says that it wants them.
+  std::vector<Entry> entries;
+  std::vector<Attempt> attempts;
+
+  [[nodiscard]] std::size_t cost_bytes() const {
+    return items.size() + entries.size() * entry_overhead_bytes;
+  }
+};
+
+struct Link {
+  struct Unanswered {
+    Instant sent;
+    Deadline patience;
+    Urgency urgency{};
+    std::size_t bytes = 0;
+  };
+  std::map<std::uint64_t, Unanswered> unanswered;  // By parcel. It outlives a parcel that others saved.
+  std::array<std::size_t, 2> unanswered_bytes{};
+  std::unordered_map<StationId, wire::ConfigTag> configurations_sent;
+  Duration round_trip{0};  // Smoothed, of live parcels.
+  Deadline slow;
+  Deadline unavailable;
+  Deadline busy;
+  bool accepting = true;
+  Write outgoing;
+};
+
+}  // namespace
+
+class Replicator::State {
+ public:
+  State(node::Host& host, site::SitePtr site, OnReceipts on_receipts)
+      : host_(host),
+        site_(std::move(site)),
+        on_receipts_(std::move(on_receipts)),
+        filling_(site_->shards.size()) {}
+
+  bool add_frame(Instant now, const wire::FrameRecord& record, const SharedBytes& configuration,
+                 Urgency urgency, Ticket ticket) {
+    if (is_full(urgency)) return false;
+    const std::size_t shard = site_->shard_of(record.station);
+    // A parcel names one configuration for each station.
+    if (const auto [latest, is_new] = latest_tags_.try_emplace(record.station, record.config);
+        !is_new && std::exchange(latest->second, record.config) != record.config) {
+      filling_[shard] = {};
+    }
+    PendingParcel*& parcel = filling_[shard][index_of(urgency)];
+    if (parcel == nullptr || parcel->items.size() >= parcel_bytes_max)
+      parcel = &new_parcel(now, shard, urgency);
+    const std::size_t cost_before = parcel->cost_bytes();
+    wire::append(parcel->items, record);
+    parcel->entries.push_back({ticket, record.station, record.config, configuration});
+    backlog_bytes_[index_of(urgency)] += parcel->cost_bytes() - cost_before;
+    return true;
+  }
+
+  bool add_estimate(Instant now, const Item& item, Offer offer, Ticket ticket) {
+    if (is_full(Urgency::live)) return false;
+    PendingParcel& parcel =
+        new_parcel(now, shard_of(estimate_stream(item.slot), site_->shards.size()), Urgency::live);
+    parcel.content = Content::estimate;
+    parcel.items = encode(item);
+    parcel.entries.push_back({ticket});
+    if (offer == Offer::ask_first) {
+      parcel.query = encode(Item{item.slot, item.tag});
+      parcel.held_back = {now, ask_first_delay};
+    }
+    backlog_bytes_[index_of(Urgency::live)] += parcel.cost_bytes();
+    return true;
+  }
+
+  void on_link_up(NodeId store) {
+    on_link_down(store);
+    links_.emplace(store, Link{});
+  }
+
+  // Even its answers are forgotten: it may come back with an old disk.
+  void on_link_down(NodeId store) {
+    links_.erase(store);
+    for (auto& [id, parcel] : parcels_) forget_attempt(parcel, store);
+  }
+
+  void on_written(Instant now, NodeId store, const Written& written) {
+    const auto link = links_.find(store);
+    if (link == links_.end()) return;
+    std::vector<Receipt> receipts;
+    for (const ParcelAnswer& answer : written.answers) {
+      if (!note_answer(now, link->second, answer)) continue;
+      const auto parcel = parcels_.find(answer.id);
+      if (parcel == parcels_.end()) continue;
+      record_answer(parcel->second, store, answer);
+      if (!settle(parcel->second, receipts)) continue;
+      backlog_bytes_[index_of(parcel->second.urgency)] -= parcel->second.cost_bytes();
+      parcels_.erase(parcel);
+    }
+    if (!receipts.empty()) on_receipts_(now, receipts);
+  }
+
+  void on_wake(Instant now) {
+    if (!next_tick_) return;
+    if (next_tick_->passed(now)) {
+      dispatch(now);
+      next_tick_ = parcels_.empty() ? std::nullopt : std::optional(Deadline{now, tick});
+    }
+    if (next_tick_) host_.wake_by(next_tick_->time());
+  }
+
+  void on_site(site::SitePtr site) {
+    site_ = std::move(site);
+    for (auto& [id, parcel] : parcels_) {
+      std::erase_if(parcel.attempts, [&, shard = parcel.shard](const Attempt& attempt) {
+        return !is_member(site_->shards[shard], attempt.store);
+      });
+    }
+  }
+
+  [[nodiscard]] bool can_save() const {
+    return std::ranges::all_of(site_->shards, [&](const site::Shard& shard) {
+      return enough_machines(shard, [](const Link& link) { return link.accepting; });
+    });
+  }
+
+  [[nodiscard]] std::size_t backlog_bytes() const { return backlog_bytes_[0] + backlog_bytes_[1]; }
+
+ private:
+  [[nodiscard]] bool is_full(Urgency urgency) const {
+    return backlog_bytes_[index_of(urgency)] >= backlog_bytes_max[index_of(urgency)];
+  }
+
+  template <class Condition>
+  [[nodiscard]] bool enough_machines(const site::Shard& shard, const Condition& condition) const {
+    MachineCount machines(*site_);
+    for (const NodeId store : shard.stores) {
+      if (const auto link = links_.find(store); link != links_.end() && condition(link->second))
+        machines.add(store);
+    }
+    return machines.enough();
+  }
+
+  PendingParcel& new_parcel(Instant now, std::size_t shard, Urgency urgency) {
+    if (!next_tick_) {
+      next_tick_ = {now, tick};
+      host_.wake_by(next_tick_->time());
+    }
+    return parcels_[++last_parcel_id_] = {.shard = shard, .urgency = urgency, .fresh = {now, live_for}};
+  }
+
+  static void forget_attempt(PendingParcel& parcel, NodeId store) {
+    std::erase_if(parcel.attempts, [&](const Attempt& attempt) { return attempt.store == store; });
+  }
+
+  // Twice what the three quickest stores need, so that distance isn't taken for slowness.
+  [[nodiscard]] Duration live_patience() const {
+    std::vector<Duration> round_trips;
+    round_trips.reserve(links_.size());
+    for (const auto& [store, link] : links_) {
+      if (link.round_trip > Duration{0}) round_trips.push_back(link.round_trip);
+    }
+    if (round_trips.size() < copies) return patience_least;
+    std::ranges::sort(round_trips);
+    return std::clamp(2 * round_trips[std::max(copies - 1, round_trips.size() / 2)], patience_least,
+                      live_for);
+  }
+
+  void dispatch(Instant now) {
+    patience_ = live_patience();
+    for (auto& [store, link] : links_) {
+      const auto is_late = [&](const auto& waiting) { return waiting.second.patience.passed(now); };
+      if (std::ranges::any_of(link.unanswered, is_late)) link.slow = {now, slow_for};
+    }
+    std::vector<bool> writable;
+    for (std::size_t shard = 0; shard < site_->shards.size(); ++shard) {
+      writable.push_back(enough_machines(site_->shards[shard],
+                                         [&](const Link& link) { return link.unavailable.passed(now); }));
+      if (writable.back()) filling_[shard] = {};
+    }
+    for (const Urgency urgency : {Urgency::live, Urgency::backfill}) {
+      for (auto& [id, parcel] : parcels_) {
+        const bool live = parcel.urgency == Urgency::live && !parcel.fresh.passed(now);
+        if (writable[parcel.shard] && live == (urgency == Urgency::live) && parcel.held_back.passed(now)) {
+          place(now, id, parcel, urgency);
+        }
+      }
+      for (auto& [store, link] : links_) {
+        if (!link.outgoing.parcels.empty())
+          host_.send({Role::store, store}, std::exchange(link.outgoing, {}));
+      }
+    }
+  }
+
+  // Goes down the shard's list until three machines have the parcel or can be expected to. A slow store is
+  // still sent it, so that a short stall leaves it nothing to repair, but isn't counted on.
+  void place(Instant now, std::uint64_t id, PendingParcel& parcel, Urgency urgency) {
+    MachineCount expected(*site_);
+    for (const NodeId store : site_->shards[parcel.shard].stores) {
+      const auto found = links_.find(store);
+      if (found == links_.end() || !expected.would_count(store)) continue;
+      Link& link = found->second;
+      const auto attempt = std::ranges::find(parcel.attempts, store, &Attempt::store);
+      const bool tried = attempt != parcel.attempts.end();
+      const bool synced = tried && attempt->synced_but_for;
+      if (!synced && !link.unavailable.passed(now)) continue;
+      if (synced || link.slow.passed(now)) expected.add(store);
+
+      const bool has_room =
+          link.unanswered_bytes[index_of(urgency)] < unanswered_bytes_max[index_of(urgency)] &&
+          (urgency == Urgency::live || link.busy.passed(now)) && !link.unanswered.contains(id);
+      if (has_room && !tried) {
+        parcel.attempts.push_back({store});
+        enqueue(now, id, parcel, urgency, link, !parcel.query.empty());
+      } else if (has_room && attempt->wanted) {
+        attempt->wanted = false;
+        enqueue(now, id, parcel, urgency, link, false);
+      }
+      if (expected.enough()) return;
+    }
+  }
+
+  void enqueue(Instant now, std::uint64_t id, const PendingParcel& parcel, Urgency urgency, Link& link,
+               bool as_query) {
+    Parcel& out =
+        link.outgoing.parcels.emplace_back(Parcel{id,
+                                                  as_query ? Content::estimate_query : parcel.content,
+                                                  static_cast<std::uint32_t>(parcel.shard),
+                                                  {},
+                                                  as_query ? parcel.query : parcel.items});
+    for (const Entry& entry : parcel.entries) {
+      if (!entry.configuration) continue;
+      const auto [sent, is_new] = link.configurations_sent.try_emplace(entry.station, entry.tag);
+      if (is_new || std::exchange(sent->second, entry.tag) != entry.tag) {
+        out.configurations.push_back({entry.station, *entry.configuration});
+      }
+    }
+    link.unanswered[id] = {
+        now, {now, urgency == Urgency::live ? patience_ : backfill_patience}, urgency, out.items.size()};
+    link.unanswered_bytes[index_of(urgency)] += out.items.size();
+  }
+
+  // False if nothing was asked.
+  static bool note_answer(Instant now, Link& link, const ParcelAnswer& answer) {
+    const auto waiting = link.unanswered.extract(answer.id);
+    if (waiting.empty()) return false;
+    const Link::Unanswered& asked = waiting.mapped();
+    link.unanswered_bytes[index_of(asked.urgency)] -= asked.bytes;
+    link.accepting = answer.answer != Answer::unavailable;
+    if (answer.answer == Answer::unavailable) link.unavailable = {now, rest_after_unavailable};
+    if (answer.answer == Answer::busy) link.busy = {now, rest_after_busy};
+    if (answer.answer == Answer::synced && asked.urgency == Urgency::live && now > asked.sent) {
+      link.round_trip += (now - asked.sent - link.round_trip) / 16;
+    }
+    // It may have dropped a configuration because it didn't know the station yet.
+    if (std::ranges::count(answer.refusals, Outcome::try_later, &Refusal::outcome) > 0)
+      link.configurations_sent.clear();
+    return true;
+  }
+
+  static void record_answer(PendingParcel& parcel, NodeId store, const ParcelAnswer& answer) {
+    const auto attempt = std::ranges::find(parcel.attempts, store, &Attempt::store);
+    if (attempt == parcel.attempts.end()) return;
+    for (const Refusal& refusal : answer.refusals) {
+      if (refusal.index >= parcel.entries.size() || refusal.outcome == Outcome::saved ||
+          refusal.outcome > Outcome::too_old) {
+        throw Malformed("a store's refusal makes no sense");
+      }
+    }
+    if (answer.answer == Answer::synced) {
+      attempt->synced_but_for = answer.refusals;
+    } else if (answer.answer == Answer::wanted) {
+      attempt->wanted = true;
+    } else {
+      parcel.attempts.erase(attempt);
+    }
+  }
+
+  // The only place that says "saved": three machines have synced the parcel, and none refused the item.
+  bool settle(const PendingParcel& parcel, std::vector<Receipt>& receipts) const {
+    MachineCount holders(*site_);
+    std::vector<Refusal> refusals;
+    for (const Attempt& attempt : parcel.attempts) {
+      if (!attempt.synced_but_for || holders.enough() || !holders.add(attempt.store)) continue;
+      refusals.insert(refusals.end(), attempt.synced_but_for->begin(), attempt.synced_but_for->end());
+    }
+    if (!holders.enough()) return false;
+    const std::size_t first = receipts.size();
+    for (const Entry& entry : parcel.entries) receipts.push_back({entry.ticket, Outcome::saved});
+    for (const Refusal& refusal : refusals) receipts[first + refusal.index].outcome = refusal.outcome;
+    return true;
+  }
+
+  node::Host& host_;
+  site::SitePtr site_;
+  OnReceipts on_receipts_;
+  std::map<NodeId, Link> links_;  // Those that are up.
+  std::map<std::uint64_t, PendingParcel> parcels_;
+  std::vector<std::array<PendingParcel*, 2>>
+      filling_;  // By shard and urgency: parcels not yet sent anywhere.
+  std::unordered_map<StationId, wire::ConfigTag> latest_tags_;
+  std::array<std::size_t, 2> backlog_bytes_{};
+  std::uint64_t last_parcel_id_ = 0;
+  std::optional<Deadline> next_tick_;
+  Duration patience_ = patience_least;
+};
+
+Replicator::Replicator(node::Host& host, site::SitePtr site, OnReceipts on_receipts)
+    : state_(std::make_unique<State>(host, std::move(site), std::move(on_receipts))) {}
+
+Replicator::~Replicator() = default;
+
+bool Replicator::add_frame(Instant now, const wire::FrameRecord& record, const SharedBytes& configuration,
+                           Urgency urgency, Ticket ticket) {
+  MERIDIAN_CHECK(configuration != nullptr);
+  return state_->add_frame(now, record, configuration, urgency, ticket);
+}
+
+bool Replicator::add_estimate(Instant now, Slot slot, std::uint32_t version, const SharedBytes& estimate,
+                              Offer offer, Ticket ticket) {
+  return state_->add_estimate(now, {slot, version, *estimate}, offer, ticket);
+}
+
+void Replicator::on_link_up(Instant /*now*/, node::Peer peer) {
+  if (peer.role == Role::store) state_->on_link_up(static_cast<NodeId>(peer.id));
+}
+
+void Replicator::on_link_down(Instant /*now*/, node::Peer peer) {
+  if (peer.role == Role::store) state_->on_link_down(static_cast<NodeId>(peer.id));
+}
+
+bool Replicator::on_message(Instant now, node::Peer from, ByteView message) {
+  if (from.role != Role::store || kind_of(message) != Written::kind) return false;
+  state_->on_written(now, static_cast<NodeId>(from.id), decode<Written>(message));
+  return true;
+}
+
+void Replicator::on_wake(Instant now) { state_->on_wake(now); }
+void Replicator::on_site(Instant /*now*/, site::SitePtr site) { state_->on_site(std::move(site)); }
+bool Replicator::can_save() const { return state_->can_save(); }
+std::size_t Replicator::backlog_bytes() const { return state_->backlog_bytes(); }
+
+}  // namespace meridian::archive

@@ -1,0 +1,145 @@
+#include "store/admission.hpp"
+
+#include <algorithm>
+#include <set>
+
+namespace meridian::store {
+namespace {
+
+using archive::Outcome;
+
+// A route earns one frame allowance a slot, about ten times what its station needs, and can save up this
+// long. The first frame of a live slot is free if it is within the allowance.
+constexpr Duration credit_span = 60s;
+constexpr std::size_t allowance_base_bytes = 1 << 10;
+constexpr std::size_t allowance_per_channel_bytes = 32;
+constexpr std::size_t opening_cost_bytes = 32 << 10;
+
+// For each concentrator in one block. Five stores' worth of it still fits in one message.
+constexpr std::size_t block_bytes_max = archive::window_slots * (frames::data_frame_bytes_max + 256);
+constexpr std::size_t block_configurations_max = 8;
+
+constexpr int signature_checks_per_second = 1000;  // For each concentrator: 5% of a core.
+
+std::uint32_t route_key(NodeId concentrator, StationId station) {
+  return std::uint32_t{concentrator} << 16 | station;
+}
+
+std::size_t versions_from(const archive::Block& block, NodeId concentrator, Slot slot) {
+  std::size_t count = 0;
+  for (std::size_t index = block.lower_bound(slot); index < block.size() && block.slot_at(index) == slot;
+       ++index) {
+    count += block[index].via == concentrator ? 1 : 0;
+  }
+  return count;
+}
+
+bool has_filled(const archive::Block& block, NodeId concentrator, bool new_configuration) {
+  const bool many_configurations =
+      new_configuration && block.configurations().size() >= block_configurations_max;
+  if (block.content_bytes() < block_bytes_max && !many_configurations) return false;
+  std::size_t bytes = 0;
+  std::set<wire::ConfigTag> tags;
+  for (std::size_t index = 0; index < block.size(); ++index) {
+    const archive::Item item = block[index];
+    if (item.via != concentrator) continue;
+    bytes += item.body.size() + item.proof.size();
+    tags.insert(item.tag);
+  }
+  return bytes >= block_bytes_max || (new_configuration && tags.size() >= block_configurations_max);
+}
+
+}  // namespace
+
+Admission::Admission(site::SitePtr site) : verifier_(site, std::nullopt) { on_site(std::move(site)); }
+
+void Admission::on_site(site::SitePtr site) {
+  site_ = std::move(site);
+  verifier_ = {site_, std::nullopt};
+  for (auto& [key, route] : routes_) route.allowed = false;
+  std::unordered_map<std::string_view, NodeId> concentrators;
+  for (const site::NodeSpec& node : site_->nodes) {
+    if (node.role == Role::concentrator && !node.banned) concentrators[node.name] = node.id;
+  }
+  // Every recent model counts: frames on their way during a change must still be saved.
+  for (const site::ModelVersion& version : site_->models) {
+    for (const grid::Station& station : version.model->stations) {
+      for (const std::string& name : station.concentrators) {
+        const auto concentrator = concentrators.find(name);
+        if (concentrator == concentrators.end()) continue;
+        KnownRoute& route = routes_[route_key(concentrator->second, station.id)];
+        route.allowed = true;
+        route.concentrator = concentrator->second;
+        route.has_public_key = station.signing == grid::Signing::ed25519;
+        route.frame_allowance_bytes =
+            allowance_base_bytes + allowance_per_channel_bytes * station.channel_count;
+      }
+    }
+  }
+}
+
+Admission::Route* Admission::find_route(NodeId concentrator, StationId station) {
+  const auto route = routes_.find(route_key(concentrator, station));
+  return route != routes_.end() && route->second.allowed ? &route->second : nullptr;
+}
+
+Outcome Admission::check_time(Instant now, Slot slot) const {
+  const SlotRate rate = site_->settings.rate;
+  const Slot current = rate.nearest(now);
+  if (slot > current + rate.slots_in(ahead_max)) return Outcome::try_later;
+  return slot < std::max<Slot>(0, current - rate.slots_in(backfill_max)) ? Outcome::too_old : Outcome::saved;
+}
+
+bool Admission::charge(Instant now, Route& route, std::size_t bytes) const {
+  const auto per_second = static_cast<double>(route.frame_allowance_bytes * site_->settings.rate.per_second);
+  const double earned =
+      per_second * to_seconds(std::max(now - std::exchange(route.credited, now), Duration{0}));
+  route.credit_bytes = std::min(route.credit_bytes + earned, per_second * to_seconds(credit_span));
+  if (route.credit_bytes < static_cast<double>(bytes)) return false;
+  route.credit_bytes -= static_cast<double>(bytes);
+  return true;
+}
+
+Outcome Admission::charge_for_opening(Instant now, Route& route) {
+  return charge(now, route, opening_cost_bytes) ? Outcome::saved : Outcome::try_later;
+}
+
+Outcome Admission::check_new_frame(Instant now, Route& route, const wire::FrameRecord& record,
+                                   const archive::Configuration& configuration, const archive::Block* block,
+                                   bool live) {
+  if (record.frame.size() > frames::data_frame_bytes_max) return Outcome::over_cap;
+  const std::size_t versions = block != nullptr ? versions_from(*block, route.concentrator, record.slot) : 0;
+  const bool new_configuration = block == nullptr || block->find_configuration(record.config) == nullptr;
+  const bool capped = versions >= versions_per_slot_max ||
+                      (block != nullptr && has_filled(*block, route.concentrator, new_configuration));
+  if (!capped) {
+    const std::size_t bytes = record.frame.size() + record.proof.size();
+    // A live block's first configuration is free as well: there is only one such block in a window.
+    const std::size_t configuration_bytes =
+        new_configuration && !(live && block == nullptr) ? configuration.bytes->size() : 0;
+    const bool free =
+        live && versions == 0 && bytes <= route.frame_allowance_bytes && configuration_bytes == 0;
+    if (free || charge(now, route, bytes + configuration_bytes)) return Outcome::saved;
+  }
+  if (!route.has_public_key) return capped ? Outcome::over_cap : Outcome::try_later;
+
+  SignatureChecks& checks = signature_checks_[route.concentrator];
+  if (checks.second.passed(now)) checks = {{now, 1s}, signature_checks_per_second};
+  if (checks.left == 0) return Outcome::try_later;
+  --checks.left;
+  if (is_genuine(record, configuration)) return Outcome::saved;
+  return capped ? Outcome::over_cap : Outcome::try_later;
+}
+
+bool Admission::is_genuine(const wire::FrameRecord& record,
+                           const archive::Configuration& configuration) const {
+  try {
+    const auto parsed = frames::parse_configuration(record.station, *configuration.bytes);
+    const auto placement = frames::place(*parsed, record.frame, site_->settings.rate);
+    return placement && placement->slot == record.slot && !verifier_.verify(*parsed, record);
+  } catch (const Malformed&) {
+    return false;
+  }
+}
+
+}  // namespace meridian::store

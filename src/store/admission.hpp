@@ -1,0 +1,66 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "archive/block.hpp"
+#include "archive/deadline.hpp"
+#include "archive/replicator.hpp"
+#include "frames/proof.hpp"
+
+namespace meridian::store {
+
+// Decides which frames a store takes from a concentrator, which may be an attacker's.
+//
+// Every allowance belongs to one concentrator and one station, so forgeries use up only the forger's. An
+// honest concentrator can be fed forgeries too, so a frame with a good Ed25519 signature is taken whatever
+// came before it.
+class Admission {
+ public:
+  static constexpr Duration ahead_max = 10s;
+  static constexpr Duration backfill_max = std::chrono::days{30};
+  static constexpr std::size_t versions_per_slot_max = 2;  // From each concentrator.
+
+  explicit Admission(site::SitePtr site);
+  void on_site(site::SitePtr site);
+
+  // The rules for one station's frames from one concentrator.
+  struct Route {
+    NodeId concentrator = 0;
+    bool has_public_key = false;
+    std::size_t frame_allowance_bytes = 0;
+    double credit_bytes = 0;
+    Instant credited;
+    archive::Configuration configuration;  // The last one sent; null bytes if none.
+  };
+  // Null unless the station may use this concentrator. It lasts as long as this object.
+  Route* find_route(NodeId concentrator, StationId station);
+
+  // Each of these returns `saved` if it has no objection.
+  [[nodiscard]] archive::Outcome check_time(Instant now, Slot slot) const;
+  // Before a block of the past is opened.
+  archive::Outcome charge_for_opening(Instant now, Route& route);
+  // For a frame that `block` lacks. `live` is false for backfill.
+  archive::Outcome check_new_frame(Instant now, Route& route, const wire::FrameRecord& record,
+                                   const archive::Configuration& configuration, const archive::Block* block,
+                                   bool live);
+
+ private:
+  struct KnownRoute : Route {
+    bool allowed = false;
+  };
+  struct SignatureChecks {
+    archive::Deadline second;
+    int left = 0;
+  };
+
+  bool charge(Instant now, Route& route, std::size_t bytes) const;
+  [[nodiscard]] bool is_genuine(const wire::FrameRecord& record,
+                                const archive::Configuration& configuration) const;
+
+  site::SitePtr site_;
+  frames::Verifier verifier_;
+  std::unordered_map<std::uint32_t, KnownRoute> routes_;
+  std::unordered_map<NodeId, SignatureChecks> signature_checks_;
+};
+
+}  // namespace meridian::store

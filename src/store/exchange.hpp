@@ -1,0 +1,45 @@
+#pragma once
+
+#include "store/read_service.hpp"
+
+namespace meridian::store {
+
+// Sends read requests to several stores, this one included, and waits for all the replies.
+class Exchange {
+ public:
+  // In the order of the requests; empty where a store was unable, was cut off or took too long.
+  using Then = std::function<void(Instant now, std::vector<Bytes> replies)>;
+
+  Exchange(node::Host& host, ReadService& own_reads) : host_(host), own_reads_(own_reads) {}
+
+  template <Message Request>
+  void ask(Instant now, NodeId store, Request request) {
+    request.id = ++last_id_;
+    send(now, store, request.id, encode(request));
+  }
+  // `then` is never called from inside this call.
+  void await(Instant now, Duration patience, Then then);
+  void cancel();
+
+  void on_reply(Instant now, NodeId store, ByteView reply);
+  void on_link_down(NodeId store);
+  void on_tick(Instant now);
+
+ private:
+  struct Call {
+    NodeId store = 0;
+    std::uint64_t id = 0;
+    std::optional<Bytes> reply;
+  };
+
+  void send(Instant now, NodeId store, std::uint64_t id, const Bytes& request);
+
+  node::Host& host_;
+  ReadService& own_reads_;
+  std::uint64_t last_id_ = 0;
+  std::vector<Call> calls_;
+  archive::Deadline patience_;
+  Then then_;
+};
+
+}  // namespace meridian::store

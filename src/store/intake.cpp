@@ -1,0 +1,267 @@
+#include "store/intake.hpp"
+
+#include <set>
+
+#include "archive/quorum.hpp"
+#include "store/jobs.hpp"
+
+namespace meridian::store {
+namespace {
+
+using archive::Answer;
+using archive::Outcome;
+
+constexpr Duration between_commits = 8ms;
+constexpr std::size_t uncommitted_bytes_max = 64 << 20;
+constexpr std::size_t unanswered_per_writer_max = 16 << 10;
+constexpr std::size_t frame_parcel_bytes_max = 256 << 10;
+constexpr std::size_t estimate_bytes_max = 4 << 20;
+constexpr std::size_t late_parcels_per_writer_max = 32;
+constexpr std::size_t loaded_bytes_max = 32 << 20;  // For one parcel.
+
+BlockKey key_of(const wire::FrameRecord& record) { return {archive::window_of(record.slot), record.station}; }
+
+node::Metric& frame_counter(node::Host& host, std::string_view outcome) {
+  return host.metric(node::MetricType::counter, "meridian_store_frames_total", "Frames offered to this store",
+                     fmt::format(R"(outcome="{}")", outcome));
+}
+
+}  // namespace
+
+Intake::Intake(node::Host& host, const site::SitePtr& site, Shelf& shelf, OpenBlocks& open, WriteLog& log,
+               Keeper& keeper)
+    : host_(host),
+      site_(site),
+      shelf_(shelf),
+      open_(open),
+      log_(log),
+      keeper_(keeper),
+      loader_(host.make_worker("backfill", 1, node::Priority::normal)),
+      admission_(site),
+      frames_new_(frame_counter(host, "new")),
+      frames_duplicate_(frame_counter(host, "duplicate")),
+      frames_refused_(frame_counter(host, "refused")),
+      estimates_new_(
+          host.metric(node::MetricType::counter, "meridian_store_estimates_total", "Estimates stored")) {}
+
+void Intake::on_write(Instant now, node::Peer from, const archive::Write& write) {
+  const bool working = !keeper_.why_not_accepting();
+  for (const archive::Parcel& parcel : write.parcels) {
+    const bool has_frames = parcel.content == archive::Content::frames;
+    if (from.role != (has_frames ? Role::concentrator : Role::estimator)) {
+      throw Malformed("a {} may not write that to a store", to_string(from.role));
+    }
+    if (parcel.shard >= site_->shards.size() ||
+        parcel.items.size() > (has_frames ? frame_parcel_bytes_max : estimate_bytes_max)) {
+      throw Malformed("a parcel is too large, or names no shard");
+    }
+    const auto waiting = next_commit_.find(from);
+    const bool accepting =
+        working && archive::is_member(site_->shards[parcel.shard], host_.self()) &&
+        log_.uncommitted_bytes() < uncommitted_bytes_max &&
+        (waiting == next_commit_.end() || waiting->second.answers.size() < unanswered_per_writer_max);
+    if (has_frames) {
+      take_frames(now, from, parcel, accepting);
+    } else if (accepting) {
+      take_estimate(now, from, parcel);
+    } else {
+      answer_now(from, parcel.id, Answer::unavailable);
+    }
+  }
+  load_for_next_late(now);
+  commit_if_due(now);
+}
+
+void Intake::take_estimate(Instant now, node::Peer from, const archive::Parcel& parcel) {
+  auto item = decode<archive::Item>(parcel.items);
+  if (item.slot < 0 || item.slot >= archive::first_slot_of(archive::window_end) || !item.proof.empty()) {
+    throw Malformed("an estimate makes no sense");
+  }
+  item.via = static_cast<NodeId>(from.id);
+  const Stream stream = archive::estimate_stream(item.slot);
+  // Estimates aren't capped, so an earlier copy that is already sealed can be left for the next sealing to
+  // find.
+  const archive::Block* block = open_.find({archive::window_of(item.slot), stream});
+  if (parcel.content == archive::Content::estimate_query) {
+    bool present = false;
+    for (std::size_t index = 0; block != nullptr && index < block->size(); ++index)
+      present |= (*block)[index].tag == item.tag;
+    if (!present) return answer_now(from, parcel.id, Answer::wanted);
+  } else if (block == nullptr || !block->contains(item)) {
+    insert(now, stream, item, nullptr);
+    estimates_new_ += 1;
+  }
+  next_commit_[from].answers.push_back({parcel.id, Answer::synced});
+}
+
+void Intake::take_frames(Instant now, node::Peer from, const archive::Parcel& parcel, bool accepting) {
+  const auto concentrator = static_cast<NodeId>(from.id);
+  // The sender won't repeat these, whatever becomes of the parcel.
+  for (const auto& [station, bytes] : parcel.configurations) {
+    Admission::Route* route = admission_.find_route(concentrator, station);
+    if (route == nullptr || bytes.size() > frames::configuration_bytes_max) continue;
+    route->configuration = {Reader(sha256(bytes)).read<wire::ConfigTag>(),
+                            std::make_shared<const Bytes>(bytes.begin(), bytes.end())};
+  }
+  if (!accepting) return answer_now(from, parcel.id, Answer::unavailable);
+
+  parse_frames(now, concentrator, parcel.shard, parcel.items, frames_);
+  if (std::ranges::none_of(frames_, [&](const Frame& frame) { return needs_sealed_block(now, frame); })) {
+    return admit(now, from, parcel.id, frames_);
+  }
+  const auto waiting = std::ranges::count(late_, from, [](const auto& late) { return late->from; });
+  if (std::cmp_greater_equal(waiting, late_parcels_per_writer_max) || !open_.has_room_for_late()) {
+    return answer_now(from, parcel.id, Answer::busy);
+  }
+  auto late = std::make_shared<LateParcel>(
+      LateParcel{from, parcel.id, {}, Bytes(parcel.items.begin(), parcel.items.end())});
+  parse_frames(now, concentrator, parcel.shard, late->items, late->frames);
+  late_.push_back(std::move(late));
+}
+
+void Intake::parse_frames(Instant now, NodeId concentrator, std::size_t shard, ByteView items,
+                          std::vector<Frame>& frames) {
+  frames.clear();
+  for (Reader reader(items); !reader.done();) {
+    Frame& frame = frames.emplace_back(Frame{wire::read_frame_record(reader)});
+    if (site_->shard_of(frame.record.station) != shard)
+      throw Malformed("a frame is in the wrong shard's parcel");
+    frame.route = admission_.find_route(concentrator, frame.record.station);
+    if (frame.route == nullptr || !frame.route->configuration.bytes ||
+        frame.route->configuration.tag != frame.record.config) {
+      frame.outcome = Outcome::try_later;
+      continue;
+    }
+    frame.configuration = frame.route->configuration.bytes;
+    frame.outcome = admission_.check_time(now, frame.record.slot);
+    if (frame.outcome == Outcome::saved && !keeper_.is_kept(key_of(frame.record).window))
+      frame.outcome = Outcome::too_old;
+  }
+}
+
+bool Intake::needs_sealed_block(Instant now, const Frame& frame) const {
+  const BlockKey key = key_of(frame.record);
+  return frame.outcome == Outcome::saved && !open_.is_live(now, key.window) && open_.find(key) == nullptr;
+}
+
+void Intake::load_for_next_late(Instant now) {
+  if (loading_ || late_.empty()) return;
+  loading_ = true;
+  std::set<BlockKey> keys;
+  for (Frame& frame : late_.front()->frames) {
+    if (!needs_sealed_block(now, frame) || keys.contains(key_of(frame.record))) continue;
+    frame.outcome = admission_.charge_for_opening(now, *frame.route);
+    if (frame.outcome == Outcome::saved) keys.insert(key_of(frame.record));
+  }
+  run_job(
+      loader_,
+      [this, keys] {
+        std::vector<archive::Block> blocks;
+        std::size_t bytes = 0;
+        for (auto key = keys.begin(); key != keys.end() && bytes < loaded_bytes_max; ++key) {
+          bytes += blocks.emplace_back(shelf_.load(*key)).content_bytes();
+        }
+        return blocks;
+      },
+      [this](Instant when, Result<std::vector<archive::Block>>& loaded) {
+        loading_ = false;
+        const auto late = std::move(late_.front());
+        late_.pop_front();
+        if (late->abandoned) return load_for_next_late(when);
+        if (!loaded.value || keeper_.why_not_accepting()) {
+          answer_now(late->from, late->id, Answer::unavailable);
+        } else if (!open_.has_room_for_late()) {
+          answer_now(late->from, late->id, Answer::busy);
+        } else {
+          for (archive::Block& block : *loaded.value) open_.keep(when, std::move(block));
+          // Not loaded, or sealed meanwhile. The sender offers the whole parcel again.
+          const auto is_unready = [&](const Frame& frame) { return needs_sealed_block(when, frame); };
+          if (std::ranges::any_of(late->frames, is_unready)) {
+            answer_now(late->from, late->id, Answer::busy);
+          } else {
+            admit(when, late->from, late->id, late->frames);
+          }
+        }
+        load_for_next_late(when);
+        commit_if_due(when);
+      });
+}
+
+void Intake::admit(Instant now, node::Peer from, std::uint64_t id, std::span<Frame> frames) {
+  archive::ParcelAnswer answer{id, Answer::synced};
+  std::size_t duplicates = 0;
+  for (std::uint32_t index = 0; index < frames.size(); ++index) {
+    auto& [record, route, configuration_bytes, outcome] = frames[index];
+    if (outcome == Outcome::saved) {
+      const archive::Item item{record.slot,  record.config,       record.frame,
+                               record.proof, route->concentrator, record.delay_ms};
+      const archive::Block* block = open_.find(key_of(record));
+      if (block != nullptr && block->contains(item)) {
+        ++duplicates;
+        continue;
+      }
+      const archive::Configuration configuration{record.config, std::move(configuration_bytes)};
+      outcome = admission_.check_new_frame(now, *route, record, configuration, block,
+                                           open_.is_live(now, key_of(record).window));
+      if (outcome == Outcome::saved) insert(now, record.station, item, &configuration);
+    }
+    if (outcome != Outcome::saved) answer.refusals.push_back({index, outcome});
+  }
+  frames_duplicate_ += static_cast<double>(duplicates);
+  frames_refused_ += static_cast<double>(answer.refusals.size());
+  frames_new_ += static_cast<double>(frames.size() - duplicates - answer.refusals.size());
+  // Even a parcel of duplicates waits for a commit: their first copies may not be synced yet.
+  next_commit_[from].answers.push_back(std::move(answer));
+}
+
+void Intake::insert(Instant now, Stream stream, const archive::Item& item,
+                    const archive::Configuration* configuration) {
+  if (open_.insert(now, stream, item, configuration, log_.number())) {
+    log_.append({archive::window_of(item.slot), stream}, *configuration);
+  }
+  log_.append(stream, item);
+  keeper_.note_written(site_->settings.rate.time_of(item.slot));
+}
+
+void Intake::answer_now(node::Peer to, std::uint64_t id, Answer answer) {
+  host_.send(to, archive::Written{{{id, answer}}});
+}
+
+void Intake::on_wake(Instant now) { commit_if_due(now); }
+
+void Intake::commit_if_due(Instant now) {
+  if (log_.is_committing()) return;
+  if (log_.uncommitted_bytes() == 0) return send(std::exchange(next_commit_, {}), true);
+  if (!commit_pause_.passed(now)) return host_.wake_by(commit_pause_.time());
+  commit_pause_ = {now, between_commits};
+  this_commit_ = std::exchange(next_commit_, {});
+  log_.commit(now, [this](Instant when, bool synced) {
+    send(std::exchange(this_commit_, {}), synced);
+    if (synced) return commit_if_due(when);
+    keeper_.on_log_failed();
+    log_.discard_uncommitted();
+    send(std::exchange(next_commit_, {}), false);
+  });
+}
+
+void Intake::send(Answers answers, bool synced) {
+  for (auto& [peer, written] : answers) {
+    for (archive::ParcelAnswer& answer : written.answers) {
+      if (!synced) answer = {answer.id, Answer::unavailable};
+    }
+    host_.send(peer, written);
+  }
+}
+
+// A writer that restarts numbers its parcels from one again, so no answer may cross from one link to the
+// next.
+void Intake::on_link_down(node::Peer peer) {
+  next_commit_.erase(peer);
+  this_commit_.erase(peer);
+  for (const auto& late : late_) late->abandoned |= late->from == peer;
+  const auto first_idle = late_.begin() + (loading_ ? 1 : 0);
+  late_.erase(std::remove_if(first_idle, late_.end(), [](const auto& late) { return late->abandoned; }),
+              late_.end());
+}
+
+}  // namespace meridian::store

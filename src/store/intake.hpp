@@ -1,0 +1,73 @@
+#pragma once
+
+#include "store/admission.hpp"
+#include "store/keeper.hpp"
+
+namespace meridian::store {
+
+// Takes writes: drops duplicates, logs what is new, and answers once the log is synced.
+class Intake {
+ public:
+  Intake(node::Host& host, const site::SitePtr& site, Shelf& shelf, OpenBlocks& open, WriteLog& log,
+         Keeper& keeper);
+
+  // Throws Malformed if the sender's role may not write that.
+  void on_write(Instant now, node::Peer from, const archive::Write& write);
+  void on_link_down(node::Peer peer);
+  void on_wake(Instant now);
+  void on_site() { admission_.on_site(site_); }
+
+ private:
+  struct Frame {
+    wire::FrameRecord record;
+    Admission::Route* route = nullptr;
+    SharedBytes configuration;
+    archive::Outcome outcome = archive::Outcome::saved;
+  };
+  // A parcel with frames of the past, which waits for their sealed blocks to be read.
+  struct LateParcel {
+    node::Peer from;
+    std::uint64_t id = 0;
+    std::vector<Frame> frames;
+    Bytes items;  // The frames point into this.
+    bool abandoned = false;
+  };
+  using Answers = std::map<node::Peer, archive::Written>;
+
+  void take_frames(Instant now, node::Peer from, const archive::Parcel& parcel, bool accepting);
+  void take_estimate(Instant now, node::Peer from, const archive::Parcel& parcel);
+  void parse_frames(Instant now, NodeId concentrator, std::size_t shard, ByteView items,
+                    std::vector<Frame>& frames);
+  [[nodiscard]] bool needs_sealed_block(Instant now, const Frame& frame) const;
+  void admit(Instant now, node::Peer from, std::uint64_t id, std::span<Frame> frames);
+  void insert(Instant now, Stream stream, const archive::Item& item,
+              const archive::Configuration* configuration);
+  void load_for_next_late(Instant now);
+
+  void answer_now(node::Peer to, std::uint64_t id, archive::Answer answer);
+  void commit_if_due(Instant now);
+  void send(Answers answers, bool synced);
+
+  node::Host& host_;
+  const site::SitePtr& site_;
+  Shelf& shelf_;
+  OpenBlocks& open_;
+  WriteLog& log_;
+  Keeper& keeper_;
+  node::Worker& loader_;
+  Admission admission_;
+
+  std::vector<Frame> frames_;  // Reused for each parcel.
+  std::deque<std::shared_ptr<LateParcel>> late_;
+  bool loading_ = false;
+  Answers next_commit_;
+  Answers this_commit_;
+  archive::Deadline commit_pause_;
+
+  node::Metric& frames_new_;
+  node::Metric& frames_duplicate_;
+  node::Metric& frames_refused_;
+  node::Metric& estimates_new_;
+};
+
+}  // namespace meridian::store

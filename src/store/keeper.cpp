@@ -1,0 +1,208 @@
+#include "store/keeper.hpp"
+
+#include <algorithm>
+
+#include "base/log.hpp"
+#include "store/jobs.hpp"
+
+namespace meridian::store {
+namespace {
+
+constexpr Duration retry_after = 1s;
+constexpr Duration clean_every = 500ms;
+constexpr std::size_t expired_per_clean_max = 64;
+constexpr std::size_t open_bytes_max = 768 << 20;
+constexpr std::uint64_t spare_bytes = 4 << 20;
+constexpr double scrub_bytes_per_second = 32e6;
+constexpr Duration between_scrubs = 20s;
+
+bool is_held(const site::Site& site, Window window) {
+  return std::ranges::any_of(site.holds, [&](const site::Hold& hold) {
+    return hold.from_slot < archive::first_slot_of(window + 1) &&
+           archive::first_slot_of(window) < hold.until_slot;
+  });
+}
+
+}  // namespace
+
+Keeper::Keeper(node::Host& host, const site::SitePtr& site, Shelf& shelf, OpenBlocks& open, WriteLog& log)
+    : host_(host),
+      site_(site),
+      shelf_(shelf),
+      open_(open),
+      log_(log),
+      worker_(host.make_worker("shelf", 1, node::Priority::normal)),
+      scrubber_(host.make_worker("scrub", 1, node::Priority::normal)) {}
+
+void Keeper::on_tick(Instant now) {
+  if (!opened_) {
+    if (!recovering_ && retry_.passed(now)) recover(now);
+    return;
+  }
+  seal_next(now);
+  open_.evict(now);
+  if (!cleaning_ && next_clean_.passed(now)) clean(now);
+  if (!scrubbing_ && next_scrub_.passed(now)) scrub_next(now);
+}
+
+void Keeper::recover(Instant now) {
+  recovering_ = true;
+  retry_ = {now, retry_after};
+  run_job(
+      worker_,
+      [this] {
+        shelf_.open();
+        return std::pair(recover_log(host_.disk()), host_.disk().free_bytes());
+      },
+      [this](Instant when, auto& result) {
+        recovering_ = false;
+        if (!result.value) return log::warn("can't read the store's folder: {}", result.error);
+        auto& [recovered, free_bytes] = *result.value;
+        log_.adopt(recovered.files);
+        for (auto& [key, block] : recovered.blocks) open_.restore(when, std::move(block));
+        free_bytes_ = free_bytes;
+        note_written(site_->settings.rate.time_of(archive::first_slot_of(shelf_.newest())));
+        opened_ = true;
+        retry_ = {};
+        // What a killed process wrote and never synced can be read now, and still be lost.
+        on_log_failed();
+        seal_next(when);
+      });
+}
+
+void Keeper::on_log_failed() {
+  memory_unsynced_ = true;
+  open_.hurry();
+}
+
+void Keeper::seal_all(Instant now, Done done) {
+  open_.hurry();
+  waiting_.push_back(std::move(done));
+  seal_next(now);
+}
+
+void Keeper::finish_waiting(Instant now, bool sealed) {
+  for (const Done& done : std::exchange(waiting_, {})) done(now, sealed);
+}
+
+void Keeper::seal_next(Instant now) {
+  if (!open_.is_hurrying()) {
+    memory_unsynced_ = false;
+    finish_waiting(now, true);
+  }
+  const auto window = sealing_ || !retry_.passed(now) ? std::nullopt : open_.next_due(now);
+  if (!window) return;
+  sealing_ = true;
+  add(*window, open_.begin_sealing(*window), [this, window](Instant when, std::optional<bool> changed) {
+    sealing_ = false;
+    open_.end_sealing(when, *window, changed.has_value());
+    if (!changed) {
+      retry_ = {when, retry_after};
+      finish_waiting(when, false);
+    }
+    seal_next(when);
+  });
+}
+
+void Keeper::add(Window window, std::vector<Addition> additions,
+                 std::function<void(Instant, std::optional<bool>)> done) {
+  run_job(
+      worker_,
+      [this, window, additions = std::move(additions)]() mutable {
+        return shelf_.add(window, std::move(additions));
+      },
+      [done = std::move(done)](Instant now, const Result<bool>& result) {
+        if (!result.value) log::warn("can't write a segment: {}", result.error);
+        done(now, result.value);
+      });
+}
+
+void Keeper::write_off(Window window, std::uint64_t damage_count) {
+  run_job(
+      worker_,
+      [this, window, damage_count] {
+        shelf_.write_off(window, damage_count);
+        return true;
+      },
+      [](Instant, const Result<bool>& result) {
+        if (!result.value) log::warn("can't rewrite a damaged segment: {}", result.error);
+      });
+}
+
+// A clock that jumps ahead must not delete the archive. So retention's clock goes no faster than twice real
+// time, which the calls measure, unless frames with later stamps are arriving too.
+void Keeper::advance_retention(Instant now) {
+  retention_clock_ = std::min(now, std::max(retention_clock_ + 2 * clean_every, newest_written_));
+  const site::Settings& settings = site_->settings;
+  const Instant horizon = std::max(Instant{}, retention_clock_ - settings.retention);
+  first_retained_ =
+      settings.retention > Duration{0} ? archive::window_of(settings.rate.at_or_before(horizon)) : 0;
+}
+
+bool Keeper::is_kept(Window window) const { return window >= first_retained_ || is_held(*site_, window); }
+
+void Keeper::clean(Instant now) {
+  cleaning_ = true;
+  next_clean_ = {now, clean_every};
+  advance_retention(now);
+  run_job(
+      worker_,
+      [this, site = site_, until = first_retained_, logs = log_.release(now, open_.oldest_log_needed())] {
+        for (const std::string& name : logs) host_.disk().remove(name);
+        std::vector<Window> expired = shelf_.windows(0, until, std::numeric_limits<std::size_t>::max());
+        std::erase_if(expired, [&](Window window) { return is_held(*site, window); });
+        shelf_.expire(std::span(expired).first(std::min(expired.size(), expired_per_clean_max)));
+        return host_.disk().free_bytes();
+      },
+      [this](Instant, const Result<std::uint64_t>& result) {
+        cleaning_ = false;
+        if (!result.value) return log::warn("can't clean the store's folder: {}", result.error);
+        free_bytes_ = *result.value;
+      });
+}
+
+void Keeper::scrub_next(Instant now) {
+  if (scrub_from_ >= scrub_until_) {
+    // Each round has a fixed end, or a growing archive would keep it from ever coming back to the start.
+    scrub_from_ = 0;
+    scrub_until_ = shelf_.newest() + 1;
+    next_scrub_ = {now, between_scrubs};
+    return;
+  }
+  scrubbing_ = true;
+  run_job(
+      scrubber_,
+      [this, from = scrub_from_, until = scrub_until_] {
+        std::pair<Window, std::uint64_t> progress{until, 0};
+        for (const Window window : shelf_.windows(from, until, 64)) {
+          progress = {window + 1, progress.second + shelf_.scrub(window)};
+          if (static_cast<double>(progress.second) > scrub_bytes_per_second * to_seconds(tick)) break;
+        }
+        return progress;
+      },
+      [this](Instant when, const auto& result) {
+        scrubbing_ = false;
+        if (!result.value) log::warn("can't scrub: {}", result.error);
+        const auto [next, bytes] = result.value.value_or(std::pair(scrub_until_, 0));
+        scrub_from_ = next;
+        next_scrub_ = {when, from_seconds(static_cast<double>(bytes) / scrub_bytes_per_second)};
+      });
+}
+
+// What is in memory needs room for its segment before its log can go.
+std::uint64_t Keeper::room_bytes() const {
+  const auto less = [](std::uint64_t have, std::uint64_t need) { return have - std::min(have, need); };
+  const std::uint64_t on_disk = less(free_bytes_, open_.bytes() + spare_bytes);
+  const std::uint64_t cap = site_->settings.disk_cap_bytes;
+  return cap == 0 ? on_disk : std::min(on_disk, less(cap, used_bytes() + open_.bytes()));
+}
+
+std::optional<std::string_view> Keeper::why_not_accepting() const {
+  if (!opened_) return "starting";
+  if (memory_unsynced_) return "sealing what its log held";
+  if (room_bytes() == 0) return "the disk is full";
+  if (open_.bytes() > open_bytes_max) return "the disk is too slow";
+  return std::nullopt;
+}
+
+}  // namespace meridian::store

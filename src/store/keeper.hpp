@@ -1,0 +1,73 @@
+#pragma once
+
+#include "store/write_log.hpp"
+
+namespace meridian::store {
+
+// Looks after a store's disk: recovery, sealing, removal of logs, retention, scrubbing and free space.
+// Every change to the shelf goes through its one worker.
+class Keeper {
+ public:
+  using Done = std::function<void(Instant now, bool succeeded)>;
+
+  Keeper(node::Host& host, const site::SitePtr& site, Shelf& shelf, OpenBlocks& open, WriteLog& log);
+
+  // Call it about every `tick`, from the start.
+  static constexpr Duration tick = 100ms;
+  void on_tick(Instant now);
+
+  // Seals all that is in memory now.
+  void seal_all(Instant now, Done done);
+  // `changed` tells whether anything was new; nothing if it failed.
+  void add(Window window, std::vector<Addition> additions,
+           std::function<void(Instant, std::optional<bool> changed)> done);
+  void write_off(Window window, std::uint64_t damage_count);
+
+  // Memory now holds items that may be on no disk, so a copy of one must not be taken for a duplicate.
+  // Writes stop until all of it is sealed.
+  void on_log_failed();
+
+  [[nodiscard]] bool is_open() const { return opened_; }  // The log has been read.
+  // Why writes can't be taken, or nothing.
+  [[nodiscard]] std::optional<std::string_view> why_not_accepting() const;
+  [[nodiscard]] bool is_kept(Window window) const;  // False once retention has passed it.
+  [[nodiscard]] Window first_retained() const { return first_retained_; }
+  [[nodiscard]] std::uint64_t used_bytes() const { return shelf_.bytes() + log_.bytes(); }
+  [[nodiscard]] std::uint64_t room_bytes() const;  // Before the disk or its cap is full.
+  void note_written(Instant time) { newest_written_ = std::max(newest_written_, time); }
+
+ private:
+  void recover(Instant now);
+  void seal_next(Instant now);
+  void finish_waiting(Instant now, bool sealed);
+  void clean(Instant now);
+  void advance_retention(Instant now);
+  void scrub_next(Instant now);
+
+  node::Host& host_;
+  const site::SitePtr& site_;
+  Shelf& shelf_;
+  OpenBlocks& open_;
+  WriteLog& log_;
+  node::Worker& worker_;
+  node::Worker& scrubber_;
+
+  bool opened_ = false;
+  bool memory_unsynced_ = true;
+  bool recovering_ = false;
+  bool sealing_ = false;
+  bool cleaning_ = false;
+  bool scrubbing_ = false;
+  archive::Deadline retry_;
+  archive::Deadline next_clean_;
+  archive::Deadline next_scrub_;
+  std::vector<Done> waiting_;
+  std::uint64_t free_bytes_ = 0;
+  Instant newest_written_;
+  Instant retention_clock_;
+  Window first_retained_ = 0;
+  Window scrub_from_ = 0;
+  Window scrub_until_ = 0;
+};
+
+}  // namespace meridian::store

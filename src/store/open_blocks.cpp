@@ -1,0 +1,205 @@
+#include "store/open_blocks.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+namespace meridian::store {
+namespace {
+
+using archive::Block;
+
+constexpr Duration live_after_end = 1500ms;
+constexpr Duration late_items_gather =
+    3s;                              // So that a backfill makes a few segments, not one for each parcel.
+constexpr Duration dirty_max = 30s;  // Bounds the log at slow frame rates, whose windows are long.
+constexpr Duration kept_after_use = 1s;
+constexpr std::size_t late_bytes_max = 192 << 20;
+constexpr std::size_t late_windows_max = 256;
+constexpr std::size_t item_overhead_bytes = 24;
+constexpr std::size_t reserved_item_bytes_max = 1 << 10;
+
+std::size_t memory_of(const Block& block) {
+  return block.content_bytes() + block.size() * item_overhead_bytes;
+}
+
+}  // namespace
+
+bool OpenBlocks::is_live(Instant now, Window window) const { return now < end_of(window) + live_after_end; }
+
+const Block* OpenBlocks::find(BlockKey key) const {
+  const auto open = windows_.find(key.window);
+  if (open == windows_.end()) return nullptr;
+  const auto held = open->second.blocks.find(key.stream);
+  return held == open->second.blocks.end() ? nullptr : held->second.block.get();
+}
+
+OpenBlocks::OpenWindow& OpenBlocks::open_window(Instant now, Window window) {
+  const auto [open, is_new] = windows_.try_emplace(window);
+  if (is_new) open->second.late = !is_live(now, window);
+  open->second.in_use = {now, kept_after_use};
+  return open->second;
+}
+
+void OpenBlocks::keep(Instant now, Block sealed) {
+  OpenWindow& open = open_window(now, sealed.key().window);
+  Held& held = open.blocks[sealed.key().stream];
+  if (held.block) return;
+  open.bytes += memory_of(sealed);
+  held.block = std::make_shared<Block>(std::move(sealed));
+}
+
+void OpenBlocks::mark_dirty(Instant now, Window window, OpenWindow& open, LogNumber log) {
+  if (open.dirty) return;
+  open.dirty.first_log = log;
+  const Duration until_over = end_of(window) + live_after_end - now;
+  open.seal_by = {now, until_over > Duration{0} ? std::min(until_over, dirty_max) : late_items_gather};
+}
+
+bool OpenBlocks::insert(Instant now, Stream stream, const archive::Item& item,
+                        const archive::Configuration* configuration, LogNumber log) {
+  const Window window = archive::window_of(item.slot);
+  OpenWindow& open = open_window(now, window);
+  Held& held = open.blocks[stream];
+  const std::size_t item_bytes = item.body.size() + item.proof.size();
+  if (!held.block) {
+    held.block = std::make_shared<Block>(BlockKey{window, stream});
+    // Every station's block would otherwise double at the same slot, and stall that slot's acknowledgements.
+    const bool fills =
+        configuration != nullptr && item_bytes <= reserved_item_bytes_max && is_live(now, window);
+    if (fills) held.block->reserve(archive::window_slots, archive::window_slots * item_bytes);
+  } else if (std::exchange(held.shared, false)) {
+    held.block = std::make_shared<Block>(*held.block);
+  }
+  held.block->insert(item);
+  held.dirty = true;
+  open.bytes += item_bytes + item_overhead_bytes;
+  mark_dirty(now, window, open, log);
+  if (configuration == nullptr || held.logged_configuration == configuration->tag) return false;
+  held.block->add_configuration(*configuration);
+  held.logged_configuration = configuration->tag;
+  return true;
+}
+
+void OpenBlocks::restore(Instant now, Block block) {
+  const BlockKey key = block.key();
+  keep(now, std::move(block));
+  OpenWindow& open = windows_[key.window];
+  open.blocks[key.stream].dirty = true;
+  mark_dirty(now, key.window, open, 0);
+}
+
+std::vector<archive::WindowListing> OpenBlocks::list(Window from, Window until,
+                                                     std::span<const Stream> streams) const {
+  std::vector<archive::WindowListing> listings;
+  for (auto open = windows_.lower_bound(from); open != windows_.end() && open->first < until; ++open) {
+    archive::WindowListing listing{open->first};
+    for (const auto& [stream, held] : open->second.blocks) {
+      if (!held.unsealed() || !(streams.empty() || std::ranges::binary_search(streams, stream))) continue;
+      listing.blocks.push_back({stream, {}, static_cast<std::uint32_t>(held.block->content_bytes())});
+    }
+    std::ranges::sort(listing.blocks, {}, &archive::BlockInfo::stream);
+    if (!listing.blocks.empty()) listings.push_back(std::move(listing));
+  }
+  return listings;
+}
+
+OpenBlocks::BlockPtr OpenBlocks::share(BlockKey key) {
+  if (find(key) == nullptr) return nullptr;
+  Held& held = windows_[key.window].blocks[key.stream];
+  if (!held.unsealed()) return nullptr;
+  held.shared = true;
+  return held.block;
+}
+
+bool OpenBlocks::has_unsealed(Window window) const {
+  const auto open = windows_.find(window);
+  return open != windows_.end() && (open->second.dirty || open->second.sealing);
+}
+
+void OpenBlocks::hurry() {
+  for (auto& [window, open] : windows_) {
+    for (Debt* debt : {&open.dirty, &open.sealing}) debt->hurried = static_cast<bool>(*debt);
+  }
+}
+
+bool OpenBlocks::is_hurrying() const {
+  return std::ranges::any_of(windows_ | std::views::values, [](const OpenWindow& open) {
+    return open.dirty.hurried || open.sealing.hurried;
+  });
+}
+
+std::optional<Window> OpenBlocks::next_due(Instant now) const {
+  const bool crowded = late_bytes() > late_bytes_max / 2 || windows_.size() > late_windows_max / 2;
+  std::optional<Window> due;
+  for (const auto& [window, open] : windows_) {
+    if (!open.dirty || !(open.dirty.hurried || open.seal_by.passed(now) || (crowded && open.late))) continue;
+    if (!open.late) return window;  // Backfill must not keep live windows in memory.
+    if (!due || open.dirty.first_log < windows_.at(*due).dirty.first_log) due = window;
+  }
+  return due;
+}
+
+std::vector<Addition> OpenBlocks::begin_sealing(Window window) {
+  OpenWindow& open = windows_.at(window);
+  open.sealing = std::exchange(open.dirty, {});
+  std::vector<Addition> additions;
+  for (auto& [stream, held] : open.blocks) {
+    if (!held.dirty) continue;
+    // The logs that hold its configuration will go once it is sealed.
+    held = {.block = held.block, .shared = true, .sealing = true};
+    additions.push_back({stream, held.block});
+  }
+  return additions;
+}
+
+void OpenBlocks::end_sealing(Instant now, Window window, bool sealed) {
+  OpenWindow& open = windows_.at(window);
+  const Debt debt = std::exchange(open.sealing, {});
+  for (auto& [stream, held] : open.blocks) {
+    if (std::exchange(held.sealing, false) && !sealed) held.dirty = true;
+  }
+  if (!sealed) {
+    open.dirty = {std::min(open.dirty.first_log, debt.first_log), open.dirty.hurried || debt.hurried};
+    open.seal_by = {};
+  } else if (!is_live(now, window)) {
+    std::erase_if(open.blocks, [&](const auto& held) {
+      if (!held.second.dirty) open.bytes -= memory_of(*held.second.block);
+      return !held.second.dirty;
+    });
+    open.late = true;
+    if (open.blocks.empty()) windows_.erase(window);
+  }
+}
+
+void OpenBlocks::evict(Instant now) {
+  const bool crowded = !has_room_for_late();
+  std::erase_if(windows_, [&](const auto& entry) {
+    const auto& [window, open] = entry;
+    return !open.dirty && !open.sealing && !is_live(now, window) && (crowded || open.in_use.passed(now));
+  });
+}
+
+LogNumber OpenBlocks::oldest_log_needed() const {
+  LogNumber oldest = no_log;
+  for (const auto& [window, open] : windows_)
+    oldest = std::min({oldest, open.dirty.first_log, open.sealing.first_log});
+  return oldest;
+}
+
+std::size_t OpenBlocks::bytes() const {
+  std::size_t total = 0;
+  for (const auto& [window, open] : windows_) total += open.bytes;
+  return total;
+}
+
+std::size_t OpenBlocks::late_bytes() const {
+  std::size_t total = 0;
+  for (const auto& [window, open] : windows_) total += open.late ? open.bytes : 0;
+  return total;
+}
+
+bool OpenBlocks::has_room_for_late() const {
+  return late_bytes() < late_bytes_max && windows_.size() < late_windows_max;
+}
+
+}  // namespace meridian::store

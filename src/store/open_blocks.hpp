@@ -1,0 +1,90 @@
+#pragma once
+
+#include <map>
+#include <unordered_map>
+
+#include "archive/deadline.hpp"
+#include "store/shelf.hpp"
+
+namespace meridian::store {
+
+using LogNumber = std::uint64_t;
+constexpr LogNumber no_log = std::numeric_limits<LogNumber>::max();
+
+// The blocks that are being written to, in memory until they are sealed. Only the node's thread uses it.
+// An open block need not include its sealed one: whoever reads or seals it takes the union.
+class OpenBlocks {
+ public:
+  using BlockPtr = std::shared_ptr<const archive::Block>;
+
+  explicit OpenBlocks(SlotRate rate) : rate_(rate) {}
+
+  // Whether live frames still come for it. Its blocks stay in memory until then, sealed or not.
+  [[nodiscard]] bool is_live(Instant now, Window window) const;
+
+  [[nodiscard]] const archive::Block* find(BlockKey key) const;
+  // Keeps a sealed block at hand, to compare late items with.
+  void keep(Instant now, archive::Block sealed);
+  // The item must be new. Returns whether the log lacks its configuration.
+  bool insert(Instant now, Stream stream, const archive::Item& item,
+              const archive::Configuration* configuration, LogNumber log);
+  // Takes over what a start found in the log.
+  void restore(Instant now, archive::Block block);
+
+  // Blocks that hold unsealed items. A shared block never changes: the next write makes a copy.
+  [[nodiscard]] std::vector<archive::WindowListing> list(Window from, Window until,
+                                                         std::span<const Stream> streams) const;
+  BlockPtr share(BlockKey key);
+  [[nodiscard]] bool has_unsealed(Window window) const;
+
+  // Sealing, one window at a time.
+  void hurry();  // Makes all that is unsealed now due at once.
+  [[nodiscard]] bool is_hurrying() const;
+  [[nodiscard]] std::optional<Window> next_due(Instant now) const;
+  std::vector<Addition> begin_sealing(Window window);
+  void end_sealing(Instant now, Window window, bool sealed);
+  void evict(Instant now);
+
+  [[nodiscard]] LogNumber oldest_log_needed() const;
+  [[nodiscard]] std::size_t bytes() const;
+  [[nodiscard]] bool has_room_for_late() const;
+
+ private:
+  struct Held {
+    std::shared_ptr<archive::Block> block;
+    std::optional<wire::ConfigTag> logged_configuration;
+    bool shared = false;
+    bool dirty = false;
+    bool sealing = false;
+
+    [[nodiscard]] bool unsealed() const { return dirty || sealing; }
+  };
+  // Of the dirty blocks, or of those being sealed.
+  struct Debt {
+    LogNumber first_log = no_log;
+    bool hurried = false;
+
+    explicit operator bool() const { return first_log != no_log; }
+  };
+  struct OpenWindow {
+    std::unordered_map<Stream, Held> blocks;
+    Debt dirty;
+    Debt sealing;
+    archive::Deadline seal_by;
+    archive::Deadline in_use;
+    std::size_t bytes = 0;
+    bool late = false;  // Opened after it was live.
+  };
+
+  OpenWindow& open_window(Instant now, Window window);
+  void mark_dirty(Instant now, Window window, OpenWindow& open, LogNumber log);
+  [[nodiscard]] Instant end_of(Window window) const {
+    return rate_.time_of(archive::first_slot_of(window + 1));
+  }
+  [[nodiscard]] std::size_t late_bytes() const;
+
+  SlotRate rate_;
+  std::map<Window, OpenWindow> windows_;
+};
+
+}  // namespace meridian::store

@@ -1,0 +1,155 @@
+#include "store/read_service.hpp"
+
+#include <algorithm>
+
+#include "archive/block_codec.hpp"
+#include "store/jobs.hpp"
+
+namespace meridian::store {
+namespace {
+
+using archive::WindowListing;
+
+constexpr std::size_t windows_per_reply_max = 512;
+constexpr std::size_t blocks_per_listing_max = 16 << 10;
+
+bool is_wanted(const archive::ListBlocks& request, Window window, Stream stream) {
+  if (!archive::holds_estimates(stream)) return request.frames;
+  return request.estimates &&
+         request.range.contains(archive::first_slot_of(window) + (stream - archive::estimate_streams));
+}
+
+archive::Listing list_blocks(Shelf& shelf, const archive::ListBlocks& request,
+                             std::span<const Stream> streams, const std::vector<WindowListing>& unsealed,
+                             archive::Listing listing) {
+  const Window from = archive::window_of(request.range.from);
+  const Window until = archive::window_of(request.range.until - 1) + 1;
+  std::vector<Window> windows = shelf.windows(from, until, windows_per_reply_max + 1);
+  for (const WindowListing& open : unsealed) windows.push_back(open.window);
+  std::ranges::sort(windows);
+  windows.erase(std::unique(windows.begin(), windows.end()), windows.end());
+
+  std::size_t block_count = 0;
+  for (const Window window : windows) {
+    if (listing.windows.size() == windows_per_reply_max || block_count >= blocks_per_listing_max) {
+      listing.next = window;
+      break;
+    }
+    WindowListing& listed = listing.windows.emplace_back(shelf.list(window, streams));
+    if (const auto open = std::ranges::find(unsealed, window, &WindowListing::window);
+        open != unsealed.end()) {
+      const auto by_stream = &archive::BlockInfo::stream;
+      std::ranges::set_union(open->blocks, std::exchange(listed.blocks, {}),
+                             std::back_inserter(listed.blocks), {}, by_stream, by_stream);
+    }
+    std::erase_if(listed.blocks,
+                  [&](const archive::BlockInfo& block) { return !is_wanted(request, window, block.stream); });
+    block_count += listed.blocks.size();
+  }
+  listing.expired = shelf.has_expired(from, until);
+  return listing;
+}
+
+}  // namespace
+
+ReadService::ReadService(node::Host& host, Shelf& shelf, OpenBlocks& open, Keeper& keeper,
+                         const Standing& standing)
+    : shelf_(shelf),
+      open_(open),
+      keeper_(keeper),
+      standing_(standing),
+      worker_(host.make_worker("read", 2, node::Priority::normal)) {}
+
+void ReadService::serve(Instant now, ByteView request, Reply reply) {
+  if (!keeper_.is_open()) return refuse(archive::request_id_of(request), "it is starting", std::move(reply));
+  if (kind_of(request) == archive::ListBlocks::kind)
+    return list(decode<archive::ListBlocks>(request), std::move(reply));
+  if (kind_of(request) == archive::FetchBlocks::kind)
+    return fetch(decode<archive::FetchBlocks>(request), std::move(reply));
+  const auto asked = decode<archive::Survey>(request);
+  if (!asked.seal_first) return survey(asked, std::move(reply));
+  keeper_.seal_all(now, [this, asked, reply = std::move(reply)](Instant, bool sealed) {
+    sealed ? survey(asked, reply) : refuse(asked.id, "it can't write to its disk", reply);
+  });
+}
+
+void ReadService::run(std::uint64_t id, std::function<Bytes()> work, Reply reply) {
+  run_job(worker_, std::move(work), [id, reply = std::move(reply)](Instant now, Result<Bytes>& result) {
+    reply(now, result.value ? *std::move(result.value) : encode(archive::Unable{id, result.error}));
+  });
+}
+
+void ReadService::refuse(std::uint64_t id, std::string_view reason, Reply reply) {
+  run(id, [id, reason] { return encode(archive::Unable{id, std::string(reason)}); }, std::move(reply));
+}
+
+// Memory is looked at before the shelf, and a block leaves memory only once it is on the shelf, so no item
+// slips between the two.
+void ReadService::list(const archive::ListBlocks& request, Reply reply) {
+  const auto& [from, until] = request.range;
+  if (from < 0 || until <= from ||
+      std::ranges::adjacent_find(request.stations, std::greater_equal{}) != request.stations.end()) {
+    throw Malformed("a request to list blocks makes no sense");
+  }
+  archive::Listing listing{request.id};
+  for (const archive::ShardStanding& shard : standing_) listing.caught_up.push_back(shard.caught_up ? 1 : 0);
+  const std::vector<Stream> streams(request.stations.begin(), request.stations.end());
+  std::vector<WindowListing> unsealed;
+  if (!request.sealed_only)
+    unsealed = open_.list(archive::window_of(from), archive::window_of(until - 1) + 1, streams);
+  run(
+      request.id,
+      [this, request, streams, unsealed = std::move(unsealed), listing] {
+        return encode(list_blocks(shelf_, request, streams, unsealed, listing));
+      },
+      std::move(reply));
+}
+
+void ReadService::fetch(const archive::FetchBlocks& request, Reply reply) {
+  if (request.keys.size() > archive::fetch_keys_max) throw Malformed("too many blocks are asked for at once");
+  std::vector<std::pair<BlockKey, OpenBlocks::BlockPtr>> wanted;
+  std::size_t shared_bytes = 0;
+  for (auto key = request.keys.begin();
+       key != request.keys.end() && shared_bytes < 2 * archive::fetch_reply_bytes; ++key) {
+    const auto& [_, open] = wanted.emplace_back(*key, request.sealed_only ? nullptr : open_.share(*key));
+    shared_bytes += open ? open->content_bytes() : 0;
+  }
+  run(
+      request.id,
+      [this, id = request.id, wanted = std::move(wanted)] {
+        archive::Blocks answer{id};
+        std::size_t bytes = 0;
+        for (const auto& [key, open] : wanted) {
+          if (open) {
+            archive::Block whole = shelf_.load(key);
+            whole.merge(*open);
+            answer.blocks.push_back({key, {}, archive::encode_block(whole)});
+          } else {
+            answer.blocks.push_back(shelf_.read(key));
+          }
+          answer.blocks.back().damaged = shelf_.is_damaged(key);
+          if ((bytes += answer.blocks.back().bytes.size()) >= archive::fetch_reply_bytes) break;
+        }
+        return encode(answer);
+      },
+      std::move(reply));
+}
+
+void ReadService::survey(const archive::Survey& request, Reply reply) {
+  run(
+      request.id,
+      [this, request,
+       answer = archive::SurveyReply{request.id, !keeper_.why_not_accepting(), standing_}]() mutable {
+        for (const Window window : shelf_.windows(request.from, request.until, windows_per_reply_max + 1)) {
+          if (answer.windows.size() == windows_per_reply_max) {
+            answer.next = window;
+          } else {
+            answer.windows.push_back(shelf_.summarize(window));
+          }
+        }
+        return encode(answer);
+      },
+      std::move(reply));
+}
+
+}  // namespace meridian::store

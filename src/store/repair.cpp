@@ -1,0 +1,375 @@
+#include "store/repair.hpp"
+
+#include "base/log.hpp"
+
+namespace meridian::store {
+namespace {
+
+using archive::Witness;
+
+constexpr Duration between_passes = 2s;
+constexpr Duration between_passes_when_behind = 300ms;
+constexpr Duration roll_patience = 3s;
+constexpr Duration patience = 60s;
+constexpr Duration grace = 15s;        // A store that is away for less than this is waited for, not replaced.
+constexpr Duration sealed_after = 6s;  // By then every working store has sealed a window.
+constexpr Duration between_damage_checks = 30s;
+constexpr int fetches_per_store = 4;
+constexpr std::size_t fetched_bytes_max = 64 << 20;
+
+}  // namespace
+
+Repair::Repair(node::Host& host, const site::SitePtr& site, Shelf& shelf, OpenBlocks& open, Keeper& keeper,
+               Exchange& exchange, Standing& standing)
+    : host_(host),
+      site_(site),
+      shelf_(shelf),
+      open_(open),
+      keeper_(keeper),
+      exchange_(exchange),
+      standing_(standing),
+      copied_bytes_(host.metric(node::MetricType::counter, "meridian_store_repair_bytes_total",
+                                "Bytes copied from other stores")) {}
+
+void Repair::on_tick(Instant now) {
+  if (expected_back_.empty()) {
+    for (const NodeId store : site_->nodes_with(Role::store)) expected_back_[store] = {now, grace};
+  }
+  if (!pass_ && !shelving_ && keeper_.is_open() && next_pass_.passed(now)) call_roll(now);
+}
+
+void Repair::on_link_up(NodeId store) {
+  on_link_down(store);
+  linked_.insert(store);
+  next_pass_ = {};
+}
+
+// What it said in this pass may not hold for the disk that it comes back with.
+void Repair::on_link_down(NodeId store) {
+  if (linked_.erase(store) == 0) return;
+  three_copies_ = false;
+  if (pass_ && pass_->present.contains(store)) abandon_pass();
+}
+
+void Repair::on_site(const site::Site& before) {
+  for (std::size_t shard = 0; shard < standing_.size(); ++shard) {
+    if (before.shards[shard].stores == site_->shards[shard].stores) continue;
+    standing_[shard] = {standing_[shard].caught_up && archive::is_member(site_->shards[shard], host_.self())};
+    three_copies_ = false;
+    settled_.clear();
+    abandon_pass();
+  }
+}
+
+bool Repair::is_caught_up() const {
+  for (std::size_t shard = 0; shard < standing_.size(); ++shard) {
+    if (!standing_[shard].caught_up && archive::is_member(site_->shards[shard], host_.self())) return false;
+  }
+  return true;
+}
+
+void Repair::abandon_pass() {
+  exchange_.cancel();
+  pass_.reset();
+}
+
+void Repair::call_roll(Instant now) {
+  pass_ = std::make_shared<Pass>();
+  next_pass_ = {now, between_passes_when_behind};
+  std::vector<NodeId> asked(linked_.begin(), linked_.end());
+  asked.push_back(host_.self());
+  for (const NodeId store : asked) exchange_.ask(now, store, archive::Survey{});
+  exchange_.await(now, roll_patience, [this, asked](Instant when, const std::vector<Bytes>& replies) {
+    on_roll(when, asked, replies);
+  });
+}
+
+// The first three machines among the members that take writes or did lately; then among those that are full.
+std::vector<NodeId> Repair::keepers_of(Instant now, const site::Shard& shard) const {
+  archive::MachineCount machines(*site_);
+  std::vector<NodeId> keepers;
+  for (const bool even_full : {false, true}) {
+    for (const NodeId store : shard.stores) {
+      const auto expected = expected_back_.find(store);
+      const bool counts = even_full ? pass_->present.contains(store)
+                                    : expected != expected_back_.end() && !expected->second.passed(now);
+      if (counts && !machines.enough() && machines.add(store)) keepers.push_back(store);
+    }
+  }
+  return keepers;
+}
+
+bool Repair::covers(std::size_t shard, const std::set<NodeId>& damaged) const {
+  return archive::covers_all_saved(site_->shards[shard], [&](NodeId store) {
+    const auto reply = pass_->present.find(store);
+    if (reply == pass_->present.end()) return Witness::silent;
+    if (damaged.contains(store)) return Witness::damaged;
+    return reply->second.shards[shard].caught_up ? Witness::sure : Witness::unsure;
+  });
+}
+
+void Repair::on_roll(Instant now, const std::vector<NodeId>& asked, const std::vector<Bytes>& replies) {
+  Pass& pass = *pass_;
+  for (std::size_t i = 0; i < asked.size(); ++i) {
+    if (replies[i].empty()) continue;
+    auto reply = decode<archive::SurveyReply>(replies[i]);
+    if (reply.shards.size() != standing_.size()) continue;
+    if (reply.accepting) expected_back_[asked[i]] = {now, grace};
+    pass.present[asked[i]] = std::move(reply);
+  }
+  if (!pass.present.contains(host_.self())) return abandon_pass();
+
+  three_copies_ = shelf_.damage_standing() == 0;
+  for (std::size_t shard = 0; shard < standing_.size(); ++shard) {
+    const site::Shard& members = site_->shards[shard];
+    Duty& duty = pass.duties.emplace_back(Duty{.member = archive::is_member(members, host_.self())});
+    if (!duty.member) continue;
+    for (std::size_t place = 0; place < members.stores.size(); ++place) {
+      if (pass.present.contains(members.stores[place])) duty.members_present |= 1U << place;
+    }
+    const std::vector<NodeId> keepers = keepers_of(now, members);
+    duty.keeps_copy = std::ranges::count(keepers, host_.self()) > 0;
+    duty.catching_up = !standing_[shard].caught_up && covers(shard, {});
+    pass.seals_first |= duty.catching_up;
+    three_copies_ &= keepers.size() == archive::copies && std::ranges::all_of(keepers, [&](NodeId store) {
+                       return pass.present.contains(store) &&
+                              pass.present[store].shards[shard].whole_among == duty.members_present;
+                     });
+  }
+  pass.damage_count = shelf_.damage_count();
+  if (pass.damage_count != damage_checked_) settled_.clear();
+  if (shelf_.damage_standing() > 0 &&
+      (pass.damage_count != damage_checked_ || next_damage_check_.passed(now))) {
+    pass.seals_first = true;
+  }
+  survey_page(now);
+}
+
+template <class Reply, class Request>
+void Repair::ask_present(Instant now, const Request& request,
+                         std::function<void(Instant, std::map<NodeId, Reply>&)> then) {
+  for (const auto& [store, roll] : pass_->present) exchange_.ask(now, store, request);
+  exchange_.await(now, patience,
+                  [this, then = std::move(then)](Instant when, const std::vector<Bytes>& replies) {
+                    if (std::ranges::any_of(replies, &Bytes::empty)) return abandon_pass();
+                    std::map<NodeId, Reply> decoded;
+                    auto reply = replies.begin();
+                    for (const auto& [store, roll] : pass_->present) decoded[store] = decode<Reply>(*reply++);
+                    then(when, decoded);
+                  });
+}
+
+void Repair::survey_page(Instant now) {
+  const archive::Survey survey{0, pass_->next_page, archive::window_end,
+                               pass_->seals_first && pass_->next_page == 0};
+  ask_present<archive::SurveyReply>(now, survey, [this](Instant when, auto& replies) {
+    pass_->next_page = archive::window_end;
+    std::map<Window, std::map<NodeId, const archive::WindowSummary*>> windows;
+    for (const auto& [store, reply] : replies) {
+      pass_->next_page = std::min(pass_->next_page, reply.next);
+      for (const archive::WindowSummary& summary : reply.windows) {
+        if (summary.shards.size() != standing_.size()) return abandon_pass();
+        windows[summary.window][store] = &summary;
+      }
+    }
+    for (const auto& [window, summaries] : windows) {
+      if (window < pass_->next_page && keeper_.is_kept(window)) compare_window(when, window, summaries);
+    }
+    next_difference(when);
+  });
+}
+
+bool Repair::held_by_three(std::size_t shard, const std::vector<NodeId>& holders) const {
+  archive::MachineCount machines(*site_);
+  for (const NodeId store : holders) {
+    if (archive::is_member(site_->shards[shard], store)) machines.add(store);
+  }
+  return machines.enough();
+}
+
+void Repair::compare_window(Instant now, Window window,
+                            const std::map<NodeId, const archive::WindowSummary*>& summaries) {
+  std::set<NodeId> damaged;
+  for (const auto& [store, summary] : summaries) {
+    if (summary->damaged) damaged.insert(store);
+  }
+  const bool damaged_here = damaged.contains(host_.self());
+  const bool settled_down = window < archive::window_of(site_->settings.rate.nearest(now - sealed_after)) &&
+                            !open_.has_unsealed(window);
+  Difference difference{window, {}, damaged_here && pass_->seals_first};
+
+  for (std::size_t shard = 0; shard < standing_.size(); ++shard) {
+    Duty& duty = pass_->duties[shard];
+    if (!duty.member) continue;
+    if (!damaged.empty() && !covers(shard, damaged)) duty.catching_up = difference.writes_off_damage = false;
+    if (!(duty.catching_up || (damaged_here && (settled_down || pass_->seals_first)) ||
+          (duty.keeps_copy && settled_down)))
+      continue;
+
+    Fingerprint own;
+    std::map<Fingerprint, std::vector<NodeId>> holders;
+    Bytes others;
+    for (const auto& [store, summary] : summaries) {
+      if (store == host_.self()) {
+        own = summary->shards[shard];
+      } else if (summary->shards[shard] != Fingerprint{}) {
+        holders[summary->shards[shard]].push_back(store);
+        Writer{others}(store, summary->shards[shard]);
+      }
+    }
+    const auto is_safe = [&](const auto& version) {
+      return version.first == own || held_by_three(shard, version.second);
+    };
+    if (!damaged_here && std::ranges::all_of(holders, is_safe)) continue;
+    const Fingerprint compared = archive::fingerprint_of(others);
+    const auto settled = settled_.find({window, shard});
+    if (settled == settled_.end() || settled->second != compared) difference.shards[shard] = compared;
+  }
+  if (!difference.shards.empty() || difference.writes_off_damage)
+    pass_->differences.push_back(std::move(difference));
+}
+
+void Repair::next_difference(Instant now) {
+  if (pass_->differences.empty())
+    return pass_->next_page < archive::window_end ? survey_page(now) : finish_pass(now);
+  const Window window = pass_->differences.front().window;
+  const archive::ListBlocks request{
+      0, {archive::first_slot_of(window), archive::first_slot_of(window + 1)}, true, true, true};
+  ask_present<archive::Listing>(now, request, [this](Instant when, auto& replies) {
+    std::map<NodeId, archive::WindowListing> listings;
+    for (auto& [store, reply] : replies) {
+      if (!reply.windows.empty()) listings[store] = std::move(reply.windows.front());
+    }
+    plan_fetches(listings);
+    fetch_round(when);
+  });
+}
+
+void Repair::plan_fetches(const std::map<NodeId, archive::WindowListing>& listings) {
+  Difference& difference = pass_->differences.front();
+  struct Version {
+    std::uint32_t bytes = 0;
+    std::vector<NodeId> holders;
+  };
+  std::map<std::pair<Stream, Fingerprint>, Version> versions;
+  std::set<NodeId> damaged;
+  for (const auto& [store, listing] : listings) {
+    if (listing.damaged) damaged.insert(store);
+    for (const archive::BlockInfo& block : listing.blocks) {
+      if (!difference.shards.contains(archive::shard_of(block.stream, standing_.size()))) continue;
+      Version& version = versions[{block.stream, block.fingerprint}];
+      version.bytes = block.bytes;
+      version.holders.push_back(store);
+    }
+  }
+  // Damage may have come to light since the survey.
+  for (const auto& [shard, compared] : difference.shards) {
+    if (!covers(shard, damaged)) pass_->duties[shard].catching_up = difference.writes_off_damage = false;
+  }
+  std::map<NodeId, std::uint64_t> assigned_bytes;
+  for (const auto& [identity, version] : versions) {
+    const auto& [stream, fingerprint] = identity;
+    if (std::ranges::count(version.holders, host_.self()) > 0) continue;
+    if (held_by_three(archive::shard_of(stream, standing_.size()), version.holders)) continue;
+    const NodeId source =
+        std::ranges::min(version.holders, {}, [&](NodeId store) { return assigned_bytes[store]; });
+    assigned_bytes[source] += version.bytes;
+    pass_->to_fetch[source].push_back({stream, fingerprint, version.bytes});
+  }
+}
+
+void Repair::fetch_round(Instant now) {
+  Pass& pass = *pass_;
+  std::erase_if(pass.to_fetch, [](const auto& source) { return source.second.empty(); });
+  if (!pass.to_fetch.empty() && keeper_.room_bytes() <= pass.fetched_bytes) {
+    pass.to_fetch.clear();
+    pass.missed_blocks = true;
+  }
+  if (pass.to_fetch.empty() || pass.fetched_bytes >= fetched_bytes_max) return shelve_fetched(now);
+
+  std::vector<std::pair<NodeId, std::vector<archive::BlockInfo>>> asked;
+  for (auto& [store, wanted] : pass.to_fetch) {
+    for (int count = 0; count < fetches_per_store && !wanted.empty(); ++count) {
+      archive::FetchBlocks request{.sealed_only = true};
+      auto& [_, blocks] = asked.emplace_back(store, std::vector<archive::BlockInfo>{});
+      for (std::size_t bytes = 0; !wanted.empty() && bytes < archive::fetch_reply_bytes &&
+                                  blocks.size() < archive::fetch_keys_max;) {
+        bytes += blocks.emplace_back(wanted.front()).bytes;
+        request.keys.push_back({pass.differences.front().window, wanted.front().stream});
+        wanted.pop_front();
+      }
+      exchange_.ask(now, store, request);
+    }
+  }
+  exchange_.await(now, patience, [this, asked](Instant when, const std::vector<Bytes>& replies) {
+    if (std::ranges::any_of(replies, &Bytes::empty)) return abandon_pass();
+    for (std::size_t i = 0; i < asked.size(); ++i) {
+      const auto& [store, wanted] = asked[i];
+      auto blocks = decode<archive::Blocks>(replies[i]).blocks;
+      for (std::size_t at = blocks.size(); at < wanted.size(); ++at)
+        pass_->to_fetch[store].push_back(wanted[at]);
+      for (std::size_t at = 0; at < std::min(blocks.size(), wanted.size()); ++at) {
+        archive::EncodedBlock& block = blocks[at];
+        // Without damage, a block that has changed since it was listed has only grown.
+        pass_->missed_blocks |=
+            block.bytes.empty() || (block.damaged && block.fingerprint != wanted[at].fingerprint);
+        if (block.bytes.empty()) continue;
+        pass_->fetched_bytes += block.bytes.size();
+        pass_->fetched.push_back({block.key.stream, nullptr, block.fingerprint, std::move(block.bytes)});
+      }
+    }
+    fetch_round(when);
+  });
+}
+
+void Repair::shelve_fetched(Instant now) {
+  Pass& pass = *pass_;
+  if (!pass.fetched.empty()) {
+    copied_bytes_ += static_cast<double>(std::exchange(pass.fetched_bytes, 0));
+    shelving_ = true;
+    keeper_.add(pass.differences.front().window, std::exchange(pass.fetched, {}),
+                [this, same = pass_](Instant when, std::optional<bool> changed) {
+                  shelving_ = false;
+                  if (pass_ != same) return;
+                  if (!changed) return abandon_pass();
+                  for (const auto& [shard, compared] : pass_->differences.front().shards) {
+                    if (*changed) standing_[shard].whole_among = 0;
+                  }
+                  fetch_round(when);
+                });
+    return;
+  }
+  const Difference difference = std::move(pass.differences.front());
+  pass.differences.pop_front();
+  const bool missed = std::exchange(pass.missed_blocks, false);
+  for (const auto& [shard, compared] : difference.shards) {
+    if (missed) {
+      pass.duties[shard].left_work = true;
+    } else {
+      settled_[{difference.window, shard}] = compared;
+    }
+  }
+  if (difference.writes_off_damage && !missed) keeper_.write_off(difference.window, pass.damage_count);
+  next_difference(now);
+}
+
+void Repair::finish_pass(Instant now) {
+  const bool was_caught_up = is_caught_up();
+  bool changed = false;
+  for (std::size_t shard = 0; shard < standing_.size(); ++shard) {
+    const Duty& duty = pass_->duties[shard];
+    if (duty.catching_up && !duty.left_work) standing_[shard].caught_up = true;
+    const std::uint32_t whole_among = duty.keeps_copy && !duty.left_work ? duty.members_present : 0;
+    changed |= std::exchange(standing_[shard].whole_among, whole_among) != whole_among;
+  }
+  if (!was_caught_up && is_caught_up()) log::info("caught up with the other stores");
+  if (pass_->seals_first) next_damage_check_ = {now, between_damage_checks};
+  damage_checked_ = pass_->damage_count;
+  settled_.erase(settled_.begin(), settled_.lower_bound({shelf_.oldest(), 0}));
+  // A pass that sealed and still fell short would only make the others seal again.
+  const bool hurry = changed || (!pass_->seals_first && !(is_caught_up() && three_copies_));
+  next_pass_ = {now, hurry ? between_passes_when_behind : between_passes};
+  pass_.reset();
+}
+
+}  // namespace meridian::store

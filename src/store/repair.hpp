@@ -1,0 +1,102 @@
+#pragma once
+
+#include <set>
+
+#include "archive/quorum.hpp"
+#include "store/exchange.hpp"
+
+namespace meridian::store {
+
+// Catch-up and repair, which are one procedure. In each pass a store compares fingerprints with the
+// others, first by window and then by block, and copies every block that differs from its own unless three
+// other members hold that very block. It does so for a shard:
+//
+//   - until it has caught up, after every start and on joining the shard;
+//   - in a window where it has found damage;
+//   - always, if it is among the shard's first three working members.
+//
+// models/catch_up.pml checks the rules.
+class Repair {
+ public:
+  Repair(node::Host& host, const site::SitePtr& site, Shelf& shelf, OpenBlocks& open, Keeper& keeper,
+         Exchange& exchange, Standing& standing);
+
+  void on_tick(Instant now);
+  void on_link_up(NodeId store);
+  void on_link_down(NodeId store);
+  void on_site(const site::Site& before);
+
+  [[nodiscard]] bool is_caught_up() const;
+  // Whether every sealed block of this store's shards was on three machines when they last compared.
+  [[nodiscard]] bool has_three_copies() const { return three_copies_; }
+
+ private:
+  struct Duty {
+    std::uint32_t members_present = 0;  // Bits by place in the shard.
+    bool member = false;
+    bool keeps_copy = false;
+    bool catching_up = false;
+    bool left_work = false;
+  };
+  // A window in which some shards must be compared block by block.
+  struct Difference {
+    Window window = 0;
+    std::map<std::size_t, Fingerprint> shards;  // Each with a fingerprint of what the others hold.
+    bool writes_off_damage = false;
+  };
+  struct Pass {
+    std::map<NodeId, archive::SurveyReply> present;  // This store too.
+    std::vector<Duty> duties;                        // By shard.
+    bool seals_first = false;
+    std::uint64_t damage_count = 0;
+    Window next_page = 0;
+    std::deque<Difference> differences;
+    // For the first of those differences:
+    std::map<NodeId, std::deque<archive::BlockInfo>> to_fetch;
+    std::vector<Addition> fetched;
+    std::size_t fetched_bytes = 0;
+    bool missed_blocks = false;
+  };
+
+  void call_roll(Instant now);
+  void on_roll(Instant now, const std::vector<NodeId>& asked, const std::vector<Bytes>& replies);
+  [[nodiscard]] std::vector<NodeId> keepers_of(Instant now, const site::Shard& shard) const;
+  [[nodiscard]] bool covers(std::size_t shard, const std::set<NodeId>& damaged) const;
+  void survey_page(Instant now);
+  void compare_window(Instant now, Window window,
+                      const std::map<NodeId, const archive::WindowSummary*>& summaries);
+  void next_difference(Instant now);
+  void plan_fetches(const std::map<NodeId, archive::WindowListing>& listings);
+  void fetch_round(Instant now);
+  void shelve_fetched(Instant now);
+  void finish_pass(Instant now);
+  void abandon_pass();
+
+  [[nodiscard]] bool held_by_three(std::size_t shard, const std::vector<NodeId>& holders) const;
+  // Asks every store that is present, and abandons the pass unless all reply.
+  template <class Reply, class Request>
+  void ask_present(Instant now, const Request& request,
+                   std::function<void(Instant, std::map<NodeId, Reply>&)> then);
+
+  node::Host& host_;
+  const site::SitePtr& site_;
+  Shelf& shelf_;
+  OpenBlocks& open_;
+  Keeper& keeper_;
+  Exchange& exchange_;
+  Standing& standing_;
+
+  std::set<NodeId> linked_;
+  std::map<NodeId, archive::Deadline> expected_back_;
+  std::shared_ptr<Pass> pass_;
+  bool shelving_ = false;
+  archive::Deadline next_pass_;
+  archive::Deadline next_damage_check_;
+  std::uint64_t damage_checked_ = 0;
+  // Where the stores differ for good, because a stand-in holds a few frames: what was last compared.
+  std::map<std::pair<Window, std::size_t>, Fingerprint> settled_;
+  bool three_copies_ = false;
+  node::Metric& copied_bytes_;
+};
+
+}  // namespace meridian::store

@@ -1,0 +1,64 @@
+#pragma once
+
+// A segment is an immutable file of one window's blocks, then their index, then a footer.
+
+#include "archive/messages.hpp"
+#include "base/disk.hpp"
+
+namespace meridian::store {
+
+using archive::BlockKey;
+using archive::Fingerprint;
+using archive::Stream;
+using archive::Window;
+
+// Where a window has several segments, a stream's block in a later one includes all of an earlier one's.
+struct SegmentId {
+  Window window = 0;
+  std::uint32_t generation = 0;
+  MERIDIAN_FIELDS(window, generation)
+
+  [[nodiscard]] std::string name() const;
+  static std::optional<SegmentId> parse(std::string_view name);
+};
+
+constexpr std::string_view unfinished_suffix = ".unfinished";
+
+struct IndexEntry {
+  Stream stream = 0;
+  Fingerprint fingerprint;
+  std::uint64_t offset = 0;
+  std::uint32_t size = 0;
+  std::uint64_t checksum = 0;
+  MERIDIAN_FIELDS(stream, fingerprint, offset, size, checksum)
+};
+
+// Both return nothing if the bytes are damaged or can't be read. The first throws Error for a sound segment
+// in a format that this release doesn't know, which must not be mistaken for damage and removed.
+std::optional<std::vector<IndexEntry>> read_index(File& file, SegmentId id);
+std::optional<Bytes> read_block(File& file, const IndexEntry& entry);
+
+// The segment exists only once `finish` has returned. Throws DiskError.
+class SegmentWriter {
+ public:
+  SegmentWriter(Disk& disk, SegmentId id);
+  ~SegmentWriter();
+  SegmentWriter(const SegmentWriter&) = delete;
+  SegmentWriter& operator=(const SegmentWriter&) = delete;
+
+  void add(Stream stream, Fingerprint fingerprint, ByteView encoded);  // By increasing stream.
+  std::uint64_t finish();                                              // The file's size.
+
+ private:
+  void write_buffer();
+
+  Disk& disk_;
+  SegmentId id_;
+  std::string unfinished_name_;
+  std::shared_ptr<File> file_;  // Null once finished.
+  std::vector<IndexEntry> index_;
+  Bytes buffer_;
+  std::uint64_t written_ = 0;
+};
+
+}  // namespace meridian::store

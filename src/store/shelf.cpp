@@ -1,0 +1,356 @@
+#include "store/shelf.hpp"
+
+#include <algorithm>
+
+#include "archive/block_codec.hpp"
+#include "base/log.hpp"
+#include "store/checksum.hpp"
+
+namespace meridian::store {
+namespace {
+
+using archive::Block;
+
+// A plot of the last hour reads 422 windows. At full size these take about 60 MB.
+constexpr std::size_t cached_indexes_max = 512;
+constexpr std::size_t segments_per_window_max = 6;
+constexpr std::uint32_t replaces_none = std::numeric_limits<std::uint32_t>::max();
+
+const char* const expired_file = "expired";
+constexpr std::uint8_t expired_format = 1;
+
+template <class Index>
+auto find_stream(const Index& index, Stream stream) -> decltype(index.data()) {
+  const auto found = std::ranges::lower_bound(index, stream, {}, &IndexEntry::stream);
+  return found != index.end() && found->stream == stream ? &*found : nullptr;
+}
+
+}  // namespace
+
+bool Shelf::Shelved::is_damaged() const { return std::ranges::any_of(damage, &Damage::standing); }
+
+bool Shelf::Shelved::hides(std::uint32_t generation, std::optional<Stream> stream) const {
+  return std::ranges::any_of(damage, [&](const Damage& known) {
+    return known.generation == generation && (!known.block || known.block->stream == stream);
+  });
+}
+
+void Shelf::open() {
+  // A process that was killed may have left names that a power cut would still take back.
+  disk_.sync_names();
+  const std::scoped_lock lock(mutex_);
+  windows_.clear();
+  bytes_ = 0;
+  for (const std::string& name : disk_.list()) {
+    if (name.ends_with(unfinished_suffix)) disk_.remove(name);
+    const auto id = SegmentId::parse(name);
+    const auto file = id ? disk_.open(name) : nullptr;
+    if (!file) continue;
+    Shelved& shelved = windows_[id->window];
+    bytes_ += shelved.segment_bytes[id->generation] = file->size();
+    shelved.last_generation = id->generation;
+  }
+  if (const auto content = disk_.read_whole(expired_file);
+      content && content->size() > sizeof(std::uint64_t)) {
+    Reader reader(*content);
+    const auto expected = reader.read<std::uint64_t>();
+    if (checksum(reader.rest()) == expected && reader.read<std::uint8_t>() == expired_format)
+      reader(expired_);
+  }
+  publish_totals();
+}
+
+std::vector<Window> Shelf::windows(Window from, Window until, std::size_t count_max) const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<Window> found;
+  for (auto at = windows_.lower_bound(from);
+       at != windows_.end() && at->first < until && found.size() < count_max; ++at) {
+    found.push_back(at->first);
+  }
+  return found;
+}
+
+bool Shelf::has_expired(Window from, Window until) const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(expired_,
+                             [&](const Expired& span) { return span.from < until && from < span.until; });
+}
+
+std::shared_ptr<const Shelf::Index> Shelf::index_of(Window window) {
+  const auto found = windows_.find(window);
+  if (found == windows_.end()) return std::make_shared<const Index>();
+  Shelved& shelved = found->second;
+  if (shelved.index) return shelved.index;
+
+  Index index;
+  for (const auto& [generation, bytes] : shelved.segment_bytes) {
+    if (shelved.hides(generation, std::nullopt)) continue;
+    const SegmentId id{window, generation};
+    const auto file = disk_.open(id.name());
+    const auto entries = file ? read_index(*file, id) : std::nullopt;
+    if (!entries) {
+      note_damage(window, generation, std::nullopt);
+      continue;
+    }
+    Index later;
+    later.reserve(entries->size());
+    for (const IndexEntry& entry : *entries) {
+      if (!shelved.hides(generation, entry.stream)) later.push_back({entry, generation});
+    }
+    Index both;
+    both.reserve(std::max(later.size(), index.size()));
+    std::ranges::set_union(later, index, std::back_inserter(both), {}, &Location::stream, &Location::stream);
+    index = std::move(both);
+  }
+  std::erase(cached_, window);
+  if (cached_.size() >= cached_indexes_max) {
+    if (const auto oldest = windows_.find(cached_.front()); oldest != windows_.end())
+      oldest->second.index.reset();
+    cached_.pop_front();
+  }
+  cached_.push_back(window);
+  return shelved.index = std::make_shared<const Index>(std::move(index));
+}
+
+void Shelf::note_damage(Window window, std::uint32_t generation, const std::optional<IndexEntry>& block) {
+  const auto found = windows_.find(window);
+  // A segment that was replaced while it was being read is no loss.
+  if (found == windows_.end() || !found->second.segment_bytes.contains(generation)) return;
+  Shelved& shelved = found->second;
+  if (shelved.hides(generation, block ? std::optional(block->stream) : std::nullopt)) return;
+  log::warn("{} is damaged, in {}", SegmentId{window, generation}.name(),
+            block ? fmt::format("the block of stream {}", block->stream) : "its index");
+  shelved.damage.push_back({generation, block, ++damage_count_});
+  ++damage_standing_;
+  shelved.index.reset();
+  shelved.summary.clear();
+}
+
+void Shelf::publish_totals() {
+  oldest_ = windows_.empty() ? archive::window_end : windows_.begin()->first;
+  newest_ = windows_.empty() ? 0 : windows_.rbegin()->first;
+}
+
+archive::WindowListing Shelf::list(Window window, std::span<const Stream> streams) {
+  const std::scoped_lock lock(mutex_);
+  const auto index = index_of(window);
+  archive::WindowListing listing{window, windows_.contains(window) && windows_[window].is_damaged()};
+  const auto include = [&](const Location& at) {
+    listing.blocks.push_back({at.stream, at.fingerprint, at.size});
+  };
+  if (streams.empty()) std::ranges::for_each(*index, include);
+  for (const Stream stream : streams) {
+    if (const Location* location = find_stream(*index, stream)) include(*location);
+  }
+  return listing;
+}
+
+archive::WindowSummary Shelf::summarize(Window window) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = windows_.find(window);
+  if (found == windows_.end()) return {window, false, std::vector<Fingerprint>(shard_count_)};
+  Shelved& shelved = found->second;
+  if (shelved.summary.empty()) {
+    std::vector<Bytes> contents(shard_count_);
+    const auto index = index_of(window);
+    for (const Location& at : *index)
+      Writer{contents[archive::shard_of(at.stream, shard_count_)]}(at.stream, at.fingerprint);
+    for (const Bytes& content : contents) {
+      shelved.summary.push_back(content.empty() ? Fingerprint{} : archive::fingerprint_of(content));
+    }
+  }
+  return {window, shelved.is_damaged(), shelved.summary};
+}
+
+std::optional<Shelf::Location> Shelf::find(BlockKey key) {
+  const std::scoped_lock lock(mutex_);
+  const auto index = index_of(key.window);
+  const Location* location = find_stream(*index, key.stream);
+  return location != nullptr ? std::optional(*location) : std::nullopt;
+}
+
+std::optional<Bytes> Shelf::read_at(Window window, const Location& location) {
+  const auto file = disk_.open(SegmentId{window, location.generation}.name());
+  auto bytes = file ? read_block(*file, location) : std::nullopt;
+  if (!bytes) {
+    const std::scoped_lock lock(mutex_);
+    note_damage(window, location.generation, file ? std::optional<IndexEntry>(location) : std::nullopt);
+  }
+  return bytes;
+}
+
+archive::EncodedBlock Shelf::read(BlockKey key) {
+  // Each failure either hides that block or means that its segment was replaced, so this ends.
+  while (const auto location = find(key)) {
+    if (auto bytes = read_at(key.window, *location)) return {key, location->fingerprint, std::move(*bytes)};
+  }
+  return {key};
+}
+
+Block Shelf::load(BlockKey key) {
+  const archive::EncodedBlock sealed = read(key);
+  return sealed.bytes.empty() ? Block(key) : archive::decode_block(sealed.bytes);
+}
+
+bool Shelf::is_damaged(BlockKey key) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = windows_.find(key.window);
+  return found != windows_.end() && std::ranges::any_of(found->second.damage, [&](const Damage& known) {
+           return known.standing && (!known.block || known.block->stream == key.stream);
+         });
+}
+
+std::uint64_t Shelf::scrub(Window window) {
+  std::shared_ptr<const Index> index;
+  {
+    const std::scoped_lock lock(mutex_);
+    if (windows_.contains(window)) windows_[window].index.reset();
+    index = index_of(window);
+  }
+  std::uint64_t checked = 0;
+  for (const Location& location : *index) checked += read_at(window, location) ? location.size : 0;
+  return checked;
+}
+
+SegmentId Shelf::next_segment(Window window) {
+  const std::scoped_lock lock(mutex_);
+  return {window, ++windows_[window].last_generation};
+}
+
+bool Shelf::add(Window window, std::vector<Addition> additions) {
+  std::ranges::stable_sort(additions, {}, &Addition::stream);
+  std::optional<SegmentWriter> writer;
+  SegmentId id;
+  const auto write = [&](Stream stream, Fingerprint fingerprint, ByteView encoded) {
+    if (!writer) writer.emplace(disk_, id = next_segment(window));
+    writer->add(stream, fingerprint, encoded);
+  };
+  for (auto first = additions.begin(); first != additions.end();) {
+    const Stream stream = first->stream;
+    const auto last = std::ranges::upper_bound(first, additions.end(), stream, {}, &Addition::stream);
+    const std::span same_stream(std::exchange(first, last), last);
+    if (same_stream.size() == 1 && !find({window, stream})) {
+      const Addition& only = same_stream.front();
+      if (only.block) {
+        write(stream, only.block->fingerprint(), archive::encode_block(*only.block));
+      } else {
+        write(stream, only.fingerprint, only.encoded);
+      }
+      continue;
+    }
+    Block block = load({window, stream});
+    std::size_t added = 0;
+    for (const Addition& addition : same_stream) {
+      added += addition.block ? block.merge(*addition.block)
+                              : block.merge(archive::decode_block(addition.encoded));
+    }
+    if (added > 0) write(stream, block.fingerprint(), archive::encode_block(block));
+  }
+  if (!writer) return false;
+  install(id, writer->finish(), replaces_none);
+  tidy(window);
+  return true;
+}
+
+// An id with no bytes only removes.
+void Shelf::install(SegmentId id, std::uint64_t bytes, std::uint32_t replaces_from) {
+  std::vector<SegmentId> replaced;
+  {
+    const std::scoped_lock lock(mutex_);
+    Shelved& shelved = windows_[id.window];
+    for (auto old = shelved.segment_bytes.lower_bound(replaces_from); old != shelved.segment_bytes.end();) {
+      replaced.push_back({id.window, old->first});
+      bytes_ -= old->second;
+      old = shelved.segment_bytes.erase(old);
+    }
+    if (bytes > 0) bytes_ += shelved.segment_bytes[id.generation] = bytes;
+    shelved.index.reset();
+    shelved.summary.clear();
+    if (shelved.segment_bytes.empty()) {
+      damage_standing_ -= std::ranges::count_if(shelved.damage, &Damage::standing);
+      windows_.erase(id.window);
+    } else {
+      std::erase_if(shelved.damage, [&](const Damage& known) {
+        return !known.standing && known.generation >= replaces_from;
+      });
+    }
+    publish_totals();
+  }
+  for (const SegmentId old : replaced) disk_.remove(old.name());
+}
+
+// Rewrites the latest segments as one, if there are too many or some hold damage that has been made good.
+void Shelf::tidy(Window window) {
+  std::shared_ptr<const Index> index;
+  std::uint32_t from = 0;
+  std::uint64_t damage_before = 0;
+  {
+    const std::scoped_lock lock(mutex_);
+    Shelved& shelved = windows_[window];
+    if (shelved.damage.empty() && shelved.segment_bytes.size() <= segments_per_window_max) return;
+    index = index_of(window);
+    for (Damage& known : shelved.damage) {
+      const Location* now =
+          known.standing && known.block ? find_stream(*index, known.block->stream) : nullptr;
+      if (now == nullptr || now->fingerprint != known.block->fingerprint) continue;
+      known.standing = false;
+      --damage_standing_;
+    }
+    if (shelved.is_damaged()) return;
+    if (shelved.damage.empty()) {
+      // Leave out early segments that outweigh all later ones, so that backfill doesn't rewrite them.
+      std::uint64_t later_bytes = 0;
+      for (const auto& [generation, bytes] : shelved.segment_bytes) later_bytes += bytes;
+      auto first = shelved.segment_bytes.begin();
+      for (int kept = 0; kept < 2 && 2 * first->second > later_bytes; ++kept) later_bytes -= first++->second;
+      from = first->first;
+    }
+    damage_before = damage_count_;
+  }
+  const SegmentId id = next_segment(window);
+  SegmentWriter writer(disk_, id);
+  for (const Location& location : *index) {
+    if (location.generation < from) continue;
+    const auto bytes = read_at(window, location);
+    if (!bytes) return;
+    writer.add(location.stream, location.fingerprint, *bytes);
+  }
+  if (damage_count_ == damage_before) install(id, writer.finish(), from);
+}
+
+void Shelf::write_off(Window window, std::uint64_t damage_count) {
+  {
+    const std::scoped_lock lock(mutex_);
+    if (!windows_.contains(window)) return;
+    for (Damage& known : windows_[window].damage) {
+      if (known.number <= damage_count && std::exchange(known.standing, false)) --damage_standing_;
+    }
+  }
+  tidy(window);
+}
+
+void Shelf::expire(std::span<const Window> windows) {
+  if (windows.empty()) return;
+  Bytes record;
+  {
+    const std::scoped_lock lock(mutex_);
+    for (const Window window : windows) {
+      // One span grows for as long as nothing is kept in between.
+      const auto kept = expired_.empty() ? windows_.end() : windows_.lower_bound(expired_.back().until);
+      if (kept != windows_.end() && kept->first == window) {
+        expired_.back().until = window + 1;
+      } else if (expired_.empty() || window < expired_.back().from || window >= expired_.back().until) {
+        expired_.push_back({window, window + 1});
+      }
+    }
+    Writer writer(record);
+    writer(expired_format, expired_);
+  }
+  // The space is freed first, because on a full disk there is none for the record.
+  for (const Window window : windows) install({window, 0}, 0, 0);
+  Bytes content = encode(checksum(record));
+  Writer(content).raw(record);
+  disk_.replace_whole(expired_file, content);
+}
+
+}  // namespace meridian::store

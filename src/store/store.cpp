@@ -1,0 +1,165 @@
+#include "store/store.hpp"
+
+#include <nlohmann/json.hpp>
+
+#include "store/intake.hpp"
+#include "store/repair.hpp"
+
+namespace meridian::store {
+namespace {
+
+constexpr int reads_per_peer_max = 16;
+constexpr std::size_t unread_reply_bytes_max = 16 << 20;
+
+class Store final : public node::Node {
+ public:
+  Store(node::Host& host, site::SitePtr site)
+      : host_(host),
+        site_(std::move(site)),
+        standing_(site_->shards.size()),
+        shelf_(host.disk(), site_->shards.size()),
+        open_(site_->settings.rate),
+        log_(host),
+        keeper_(host, site_, shelf_, open_, log_),
+        intake_(host, site_, shelf_, open_, log_, keeper_),
+        reads_(host, shelf_, open_, keeper_, standing_),
+        exchange_(host, reads_),
+        repair_(host, site_, shelf_, open_, keeper_, exchange_, standing_) {
+    add_gauge("accepting", "1 if it takes writes", [this] { return !keeper_.why_not_accepting(); });
+    add_gauge("caught_up", "1 if it has caught up since it started",
+              [this] { return repair_.is_caught_up(); });
+    add_gauge("three_copies", "1 if its shards have three copies",
+              [this] { return repair_.has_three_copies(); });
+    add_gauge("disk_bytes", "Size of its segments and logs", [this] { return keeper_.used_bytes(); });
+    add_gauge("room_bytes", "Space left on its disk or under its cap",
+              [this] { return keeper_.room_bytes(); });
+    add_gauge("damaged_blocks", "Damage found and not yet made good",
+              [this] { return shelf_.damage_standing(); });
+  }
+
+  void on_start(Instant now) override { on_wake(now); }
+
+  void on_link_up(Instant /*now*/, node::Peer peer) override {
+    forget(peer);
+    if (peer.role == Role::store) repair_.on_link_up(static_cast<NodeId>(peer.id));
+  }
+
+  void on_link_down(Instant /*now*/, node::Peer peer) override {
+    forget(peer);
+    if (peer.role == Role::store) repair_.on_link_down(static_cast<NodeId>(peer.id));
+  }
+
+  void on_message(Instant now, node::Peer from, ByteView message) override {
+    const bool from_store = from.role == Role::store;
+    const bool may_read = from_store || from.role == Role::gateway || is_user(from.role);
+    switch (kind_of(message)) {
+      case archive::Write::kind:
+        return intake_.on_write(now, from, decode<archive::Write>(message));
+      case archive::ListBlocks::kind:
+      case archive::FetchBlocks::kind:
+        if (may_read) return serve(now, from, message);
+        break;
+      case archive::Survey::kind:
+        if (from_store) return serve(now, from, message);
+        break;
+      case archive::Unable::kind:
+      case archive::Listing::kind:
+      case archive::Blocks::kind:
+      case archive::SurveyReply::kind:
+        if (from_store) return exchange_.on_reply(now, static_cast<NodeId>(from.id), message);
+        break;
+      default:
+        break;
+    }
+    throw Malformed("a {} may not send a store a message of kind {:#x}", to_string(from.role),
+                    kind_of(message));
+  }
+
+  void on_wake(Instant now) override {
+    intake_.on_wake(now);
+    if (next_tick_.passed(now)) {
+      next_tick_ = {now, Keeper::tick};
+      keeper_.on_tick(now);
+      exchange_.on_tick(now);
+      repair_.on_tick(now);
+      for (const auto& [metric, value] : gauges_) *metric = value();
+    }
+    host_.wake_by(next_tick_.time());
+  }
+
+  void on_site(Instant /*now*/, site::SitePtr site) override {
+    const site::SitePtr before = std::exchange(site_, std::move(site));
+    intake_.on_site();
+    repair_.on_site(*before);
+  }
+
+  [[nodiscard]] nlohmann::json status(Instant /*now*/) const override {
+    const auto problem = keeper_.why_not_accepting();
+    nlohmann::json status{{"ready", !problem},
+                          {"accepting", !problem},
+                          {"caught_up", repair_.is_caught_up()},
+                          {"three_copies", repair_.has_three_copies()},
+                          {"damaged_blocks", shelf_.damage_standing()},
+                          {"disk_bytes", keeper_.used_bytes()},
+                          {"sealed_bytes", shelf_.bytes()},
+                          {"room_bytes", keeper_.room_bytes()},
+                          {"memory_bytes", open_.bytes()}};
+    if (problem) status["problem"] = *problem;
+    if (const Window oldest = shelf_.oldest(); oldest != archive::window_end) {
+      const SlotRate rate = site_->settings.rate;
+      status["sealed_from"] = format_time(rate.time_of(archive::first_slot_of(oldest)));
+      status["sealed_until"] = format_time(rate.time_of(archive::first_slot_of(shelf_.newest() + 1)));
+    }
+    return status;
+  }
+
+ private:
+  template <class Value>
+  void add_gauge(const std::string& name, const std::string& help, Value value) {
+    gauges_.emplace_back(&host_.metric(node::MetricType::gauge, "meridian_store_" + name, help),
+                         [value] { return static_cast<double>(value()); });
+  }
+
+  void forget(node::Peer peer) {
+    intake_.on_link_down(peer);
+    reads_waiting_.erase(peer);
+    if (peer.role == Role::store) exchange_.on_link_down(static_cast<NodeId>(peer.id));
+  }
+
+  void serve(Instant now, node::Peer from, ByteView request) {
+    std::shared_ptr<int>& waiting = reads_waiting_[from];
+    if (!waiting) waiting = std::make_shared<int>(0);
+    if (++*waiting > reads_per_peer_max || host_.queued_bytes(from) > unread_reply_bytes_max) {
+      throw Malformed("a reader asks without reading the replies");
+    }
+    reads_.serve(now, request, [this, from, same_link = std::weak_ptr(waiting)](Instant, const Bytes& reply) {
+      if (const auto count = same_link.lock()) {
+        --*count;
+        host_.send(from, ByteView(reply));
+      }
+    });
+  }
+
+  node::Host& host_;
+  site::SitePtr site_;
+  Standing standing_;
+  Shelf shelf_;
+  OpenBlocks open_;
+  WriteLog log_;
+  Keeper keeper_;
+  Intake intake_;
+  ReadService reads_;
+  Exchange exchange_;
+  Repair repair_;
+  archive::Deadline next_tick_;
+  std::map<node::Peer, std::shared_ptr<int>> reads_waiting_;  // Each count lives as long as its link.
+  std::vector<std::pair<node::Metric*, std::function<double()>>> gauges_;
+};
+
+}  // namespace
+
+std::unique_ptr<node::Node> make_node(node::Host& host, site::SitePtr site) {
+  return std::make_unique<Store>(host, std::move(site));
+}
+
+}  // namespace meridian::store

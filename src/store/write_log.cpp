@@ -1,0 +1,176 @@
+#include "store/write_log.hpp"
+
+#include <algorithm>
+#include <charconv>
+
+#include "base/log.hpp"
+#include "store/checksum.hpp"
+
+namespace meridian::store {
+namespace {
+
+// A group is this mark, the checksum of the rest, the size of its entries, and the entries.
+constexpr std::array<std::uint8_t, 4> group_mark{'M', 'L', 'G', '1'};  // The digit is the format.
+constexpr std::size_t checked_from = group_mark.size() + sizeof(std::uint64_t);
+constexpr std::size_t header_bytes = checked_from + sizeof(std::uint32_t);
+constexpr Duration file_span = 2s;
+
+enum class EntryType : std::uint8_t { item, configuration };
+
+std::optional<LogFile> parse_name(std::string_view name) {
+  const std::size_t dash = name.find('-');
+  if (dash == std::string_view::npos) return std::nullopt;
+  LogFile file;
+  std::from_chars(name.data(), name.data() + dash, file.number);
+  std::from_chars(name.data() + dash + 1, name.data() + name.size(), file.salt, 16);
+  return file.name() == name ? std::optional(file) : std::nullopt;
+}
+
+std::optional<ByteView> entries_of_group(ByteView rest, std::uint64_t salt) {
+  if (rest.size() < header_bytes) return std::nullopt;
+  Reader reader(rest.subspan(group_mark.size()));
+  const auto expected = reader.read<std::uint64_t>();
+  const std::size_t size = reader.read<std::uint32_t>();
+  if (size > reader.rest().size()) return std::nullopt;
+  if (checksum(rest.subspan(checked_from, header_bytes - checked_from + size), salt) != expected)
+    return std::nullopt;
+  return reader.raw(size);
+}
+
+void replay(ByteView entries, std::map<BlockKey, archive::Block>& blocks) {
+  const auto block_at = [&](BlockKey key) -> archive::Block& {
+    return blocks.try_emplace(key, key).first->second;
+  };
+  for (Reader reader(entries); !reader.done();) {
+    if (reader.read<EntryType>() == EntryType::configuration) {
+      const auto key = reader.read<BlockKey>();
+      const auto tag = reader.read<wire::ConfigTag>();
+      block_at(key).add_configuration({tag, std::make_shared<const Bytes>(reader.read<Bytes>())});
+      continue;
+    }
+    const auto stream = reader.read<Stream>();
+    const auto item = reader.read<archive::Item>();
+    if (item.slot < 0 || item.proof.size() > 255) throw Malformed("the log holds an impossible item");
+    archive::Block& block = block_at({archive::window_of(item.slot), stream});
+    // Without its configuration, a frame is either sealed already or came after damage.
+    if (archive::holds_estimates(stream) || block.find_configuration(item.tag) != nullptr) block.insert(item);
+  }
+}
+
+}  // namespace
+
+std::string LogFile::name() const { return fmt::format("{:012}-{:016x}.log", number, salt); }
+
+RecoveredLog recover_log(Disk& disk) {
+  RecoveredLog recovered;
+  for (const std::string& name : disk.list()) {
+    auto file = parse_name(name);
+    if (!file) continue;
+    const Bytes content = disk.read_whole(name).value_or(Bytes{});
+    file->bytes = content.size();
+    recovered.files.push_back(*file);
+    std::size_t sound_bytes = 0;
+    for (auto at = content.begin();
+         (at = std::search(at, content.end(), group_mark.begin(), group_mark.end())) != content.end();) {
+      const auto entries = entries_of_group({at, content.end()}, file->salt);
+      if (entries) {
+        replay(*entries, recovered.blocks);
+        sound_bytes += header_bytes + entries->size();
+      }
+      at += entries ? static_cast<std::ptrdiff_t>(header_bytes + entries->size()) : 1;
+    }
+    if (sound_bytes < content.size())
+      log::info("{}: passed over {} torn or damaged bytes", name, content.size() - sound_bytes);
+  }
+  std::erase_if(recovered.blocks, [](const auto& entry) { return entry.second.size() == 0; });
+  return recovered;
+}
+
+struct WriteLog::Appender {
+  std::shared_ptr<File> file;
+  Bytes group;
+  bool synced = false;
+
+  void append(Disk& disk, const LogFile& log) {
+    synced = false;
+    const auto size = static_cast<std::uint32_t>(group.size() - header_bytes);
+    std::ranges::copy(group_mark, group.begin());
+    std::memcpy(&group[checked_from], &size, sizeof size);
+    const std::uint64_t sum = checksum(ByteView(group).subspan(checked_from), log.salt);
+    std::memcpy(&group[group_mark.size()], &sum, sizeof sum);
+    try {
+      if (log.bytes == 0) file = disk.create(log.name());
+      file->write_at(log.bytes, group);
+      file->sync();
+      if (log.bytes == 0) disk.sync_names();
+      synced = true;
+    } catch (const DiskError& error) {
+      log::warn("writes are stopped: {}", error.what());
+    }
+  }
+};
+
+WriteLog::WriteLog(node::Host& host)
+    : host_(host),
+      worker_(host.make_worker("log", 1, node::Priority::normal)),
+      appender_(std::make_shared<Appender>()) {}
+
+void WriteLog::adopt(const std::vector<LogFile>& files) {
+  finished_.assign(files.begin(), files.end());
+  current_ = {files.empty() ? 1 : files.back().number + 1, host_.random()};
+}
+
+Writer WriteLog::begin_entry() {
+  if (group_.empty()) group_.resize(header_bytes);
+  return Writer(group_);
+}
+
+void WriteLog::append(Stream stream, const archive::Item& item) {
+  begin_entry()(EntryType::item, stream, item);
+}
+
+void WriteLog::append(BlockKey key, const archive::Configuration& configuration) {
+  begin_entry()(EntryType::configuration, key, configuration.tag, *configuration.bytes);
+}
+
+void WriteLog::commit(Instant now, OnCommitted done) {
+  MERIDIAN_CHECK(!committing_ && !group_.empty());
+  if (current_.bytes == 0) current_until_ = {now, file_span};
+  // The two buffers take turns, so neither is allocated again.
+  std::swap(group_, appender_->group);
+  group_.clear();
+  const LogFile target = current_;
+  current_.bytes += appender_->group.size();
+  committing_ = current_.number;
+  worker_.submit([appender = appender_, &disk = host_.disk(), target] { appender->append(disk, target); },
+                 [this, done = std::move(done)](Instant when) {
+                   committing_.reset();
+                   if (!appender_->synced) start_next_file();
+                   done(when, appender_->synced);
+                 });
+}
+
+void WriteLog::start_next_file() {
+  if (current_.bytes == 0) return;
+  finished_.push_back(current_);
+  current_ = {current_.number + 1, host_.random()};
+}
+
+std::vector<std::string> WriteLog::release(Instant now, LogNumber oldest_needed) {
+  if (current_until_.passed(now)) start_next_file();
+  std::vector<std::string> names;
+  while (!finished_.empty() &&
+         finished_.front().number < std::min(oldest_needed, committing_.value_or(no_log))) {
+    names.push_back(finished_.front().name());
+    finished_.pop_front();
+  }
+  return names;
+}
+
+std::uint64_t WriteLog::bytes() const {
+  std::uint64_t total = current_.bytes;
+  for (const LogFile& file : finished_) total += file.bytes;
+  return total;
+}
+
+}  // namespace meridian::store

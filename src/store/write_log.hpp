@@ -1,0 +1,69 @@
+#pragma once
+
+// New items are appended to a log and synced, many at a time, before they are acknowledged. A log file is
+// removed once all its items have been sealed into segments.
+
+#include "node/node.hpp"
+#include "store/open_blocks.hpp"
+
+namespace meridian::store {
+
+struct LogFile {
+  LogNumber number = 0;
+  // Seeds its checksums. Frames are chosen by outsiders, who could otherwise hide a sound-looking group in
+  // one, for recovery to find when it searches past damage.
+  std::uint64_t salt = 0;
+  std::uint64_t bytes = 0;
+
+  [[nodiscard]] std::string name() const;
+};
+
+struct RecoveredLog {
+  std::vector<LogFile> files;
+  std::map<BlockKey, archive::Block> blocks;
+};
+
+// Blocks. It passes over whatever is torn or damaged: every start catches up from other stores anyway.
+RecoveredLog recover_log(Disk& disk);
+
+class WriteLog {
+ public:
+  // Called once for each `commit`, in order.
+  using OnCommitted = std::function<void(Instant now, bool synced)>;
+
+  explicit WriteLog(node::Host& host);
+
+  void adopt(const std::vector<LogFile>& files);
+
+  void append(Stream stream, const archive::Item& item);
+  void append(BlockKey key, const archive::Configuration& configuration);
+  // No later than the file that the next item goes to.
+  [[nodiscard]] LogNumber number() const { return current_.number; }
+  [[nodiscard]] std::size_t uncommitted_bytes() const { return group_.size(); }
+
+  // One at a time. After a failure that file is never written again.
+  void commit(Instant now, OnCommitted done);
+  [[nodiscard]] bool is_committing() const { return committing_.has_value(); }
+  void discard_uncommitted() { group_.clear(); }
+
+  // Forgets the files before `oldest_needed`, and returns their names for removal.
+  std::vector<std::string> release(Instant now, LogNumber oldest_needed);
+  [[nodiscard]] std::uint64_t bytes() const;
+
+ private:
+  struct Appender;
+
+  Writer begin_entry();
+  void start_next_file();
+
+  node::Host& host_;
+  node::Worker& worker_;
+  std::shared_ptr<Appender> appender_;  // Used only on the worker.
+  Bytes group_;
+  std::deque<LogFile> finished_;
+  LogFile current_;
+  archive::Deadline current_until_;
+  std::optional<LogNumber> committing_;
+};
+
+}  // namespace meridian::store
