@@ -31,9 +31,24 @@ struct Split {
 
 double weight_of_star(double variance) { return 1 / std::max(variance, zero_injection_variance_min); }
 
+// A task's rows are scattered through the problem.
+template <class Record>
+void look_ahead(const Record& record, const std::vector<Record>& all, const Problem& problem) {
+  prefetch(&record + 48);
+  const RowIndex row = std::min(&record + 16, &all.back())->row;
+  prefetch(&problem.values_pu[row]);
+  prefetch(&problem.variances[row]);
+}
+
 Pair both(double value) { return Pair{value, value}; }
 
 }  // namespace
+
+void NormalEquations::prefetch_terms(const Star& star) const {
+  prefetch(star_coefficients_.data() + star.first_term + 64);
+  prefetch(star_slots_.data() + star.first_term + 128);
+  prefetch(star_entries_.data() + star.first_entry + 256);
+}
 
 Pair NormalEquations::estimate_of(const Current& current) const {
   return product(current.coefficients[0], solution_[current.slots[0]]) +
@@ -90,12 +105,14 @@ void NormalEquations::assemble(int task, const Inputs& inputs) {
   Pair* const vector = solution_.data();
 
   for (const Voltage& voltage : share.voltages) {
+    look_ahead(voltage, share.voltages, inputs.problem);
     if (used[voltage.row] == 0) continue;
     const double weight = 1 / variances[voltage.row];
     matrix[voltage.entry] += both(weight);
     vector[voltage.slot] += to_pair(values[voltage.row]) * weight;
   }
   for (const Current& current : share.currents) {
+    look_ahead(current, share.currents, inputs.problem);
     if (used[current.row] == 0) continue;
     const double weight = 1 / variances[current.row];
     const Pair value = to_pair(values[current.row]);
@@ -109,6 +126,8 @@ void NormalEquations::assemble(int task, const Inputs& inputs) {
     vector[current.slots[1]] += product_conjugate(value, weighted_b);
   }
   for (const Star& star : share.stars) {
+    look_ahead(star, share.stars, inputs.problem);
+    prefetch_terms(star);
     if (used[star.row] == 0) continue;
     add_star(star, weight_of_star(variances[star.row]), to_pair(values[star.row]));
   }
@@ -145,16 +164,20 @@ void NormalEquations::add_residuals(int task, const Inputs& inputs) {
   Pair* const vector = correction_.data();
 
   for (const Voltage& voltage : share.voltages) {
+    look_ahead(voltage, share.voltages, inputs.problem);
     if (used[voltage.row] == 0) continue;
     vector[voltage.slot] += (to_pair(values[voltage.row]) - solution_[voltage.slot]) / variances[voltage.row];
   }
   for (const Current& current : share.currents) {
+    look_ahead(current, share.currents, inputs.problem);
     if (used[current.row] == 0) continue;
     const Pair weighted = (to_pair(values[current.row]) - estimate_of(current)) / variances[current.row];
     vector[current.slots[0]] += product_conjugate(weighted, current.coefficients[0]);
     vector[current.slots[1]] += product_conjugate(weighted, current.coefficients[1]);
   }
   for (const Star& star : share.stars) {
+    look_ahead(star, share.stars, inputs.problem);
+    prefetch_terms(star);
     if (used[star.row] == 0) continue;
     const double weight = weight_of_star(variances[star.row]);
     add_to_vector(star, (to_pair(values[star.row]) - estimate_of(star)) * weight, vector);
@@ -210,10 +233,12 @@ void NormalEquations::report_rows(int task, const Inputs& inputs, Solution& solu
   };
 
   for (const Voltage& voltage : share.voltages) {
+    look_ahead(voltage, share.voltages, inputs.problem);
     if (skip(voltage.row)) continue;
     report(voltage.row, solution_[voltage.slot], inverse[voltage.entry][0] / variances[voltage.row]);
   }
   for (const Current& current : share.currents) {
+    look_ahead(current, share.currents, inputs.problem);
     if (skip(current.row)) continue;
     const auto [a, b] = current.coefficients;
     const Pair sum = a * (a * inverse[current.entries[0]][0] + 2 * product(b, inverse[current.entries[1]])) +
@@ -221,6 +246,8 @@ void NormalEquations::report_rows(int task, const Inputs& inputs, Solution& solu
     report(current.row, estimate_of(current), (sum[0] + sum[1]) / variances[current.row]);
   }
   for (const Star& star : share.stars) {
+    look_ahead(star, share.stars, inputs.problem);
+    prefetch_terms(star);
     if (skip(star.row)) continue;
     report(star.row, estimate_of(star), variance_of(star) * weight_of_star(variances[star.row]));
   }

@@ -81,6 +81,7 @@ class NormalEquations {
   void add_residuals(int task, const Inputs& inputs);
   void report_buses(int task, Solution& solution);
   void report_rows(int task, const Inputs& inputs, Solution& solution) const;
+  void prefetch_terms(const Star& star) const;
   [[nodiscard]] Pair estimate_of(const Current& current) const;
   [[nodiscard]] Pair estimate_of(const Star& star) const;
   [[nodiscard]] double variance_of(const Star& star) const;

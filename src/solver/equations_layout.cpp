@@ -150,10 +150,9 @@ void NormalEquations::set_coefficients(const Star& star) {
 void NormalEquations::follow_branches(const Flags& branch_open) {
   if (branch_open == branch_open_) return;
   const Flags before = std::exchange(branch_open_, branch_open);
-  for (std::size_t branch = 0; branch < before.size(); ++branch) {
-    if (before[branch] == branch_open[branch]) continue;
+  for_each_difference(before, branch_open, [&](BranchIndex branch) {
     for (const Star& star : stars_on_branch_[branch]) set_coefficients(star);
-  }
+  });
 }
 
 }  // namespace meridian::solver

@@ -17,9 +17,12 @@ void with_constant(int rows, const Work& work) {
 constexpr int triangle(int rows) { return rows * (rows + 1) / 2; }
 
 Pair* scratch_for(const Pattern& pattern) {
-  thread_local std::vector<Pair> scratch;
-  scratch.resize(std::max(scratch.size(), kernels::scratch_size(pattern.block_rows_max)));
-  return scratch.data();
+  struct alignas(cache_line) Line {
+    std::array<Pair, tile_size> pairs;
+  };
+  thread_local std::vector<Line> scratch;
+  scratch.resize(std::max(scratch.size(), kernels::scratch_size(pattern.block_rows_max) / tile_size));
+  return reinterpret_cast<Pair*>(scratch.data());
 }
 
 void clear_and_collect(Pair* values, int begin, int end, const Pattern::Ghosts& ghosts) {
@@ -74,17 +77,24 @@ void Factor::invert(int task) {
   with_vectors(width_, [&](auto width) {
     Pair* const inverse = inverse_.data();
     refresh(inverse, pattern_.tasks[task].entry_ghosts);
+    Descent next_targets(pattern_.targets.data() + pattern_.tasks[task].targets_end);
+    Descent next_results(inverse + pattern_.tasks[task].entries_end -
+                         pattern_.tasks[task].entry_ghosts.own.size());
     for (const Pattern::Run run : std::views::reverse(pattern_.tasks[task].runs)) {
       const Pair* const first = matrix_.data() + pattern_.diagonal[run.first_column];
       Pair* const result = inverse + pattern_.diagonal[run.first_column];
       const Entry* const targets = pattern_.targets.data() + run.first_target;
       if (run.dense) {
+        next_targets.reach(targets);
+        next_results.reach(result);
         kernels::invert_dense<width>(inverse, result, first, run.columns, run.rows_below, targets, scratch);
         continue;
       }
       with_constant(run.rows_below, [&](auto rows) {
         for (int j = run.columns - 1; j >= 0; --j) {
           const int start = j * (rows + 1);
+          next_targets.reach(targets + j * triangle(rows));
+          next_results.reach(result + start);
           kernels::invert_short<rows>(inverse, result + start, first + start, targets + j * triangle(rows));
         }
       });
@@ -98,6 +108,8 @@ void Factor::finish_vector(int task, Pair* by_slot) const {
       const Pair* column = matrix_.data() + pattern_.diagonal[run.first_column];
       const Slot* rows = pattern_.row_slot.data() + pattern_.diagonal[run.first_column];
       const auto forward = [&](int j, auto length) {
+        prefetch_span(column + 128, length + 1);
+        prefetch_span(rows + 256, length + 1);
         kernels::forward_column(by_slot, run.first_column + j, column, rows, length);
         column += length + 1;
         rows += length + 1;
@@ -116,6 +128,9 @@ void Factor::finish_vector(int task, Pair* by_slot) const {
 void Factor::substitute_back(int task, Pair* by_slot) const {
   with_vectors(width_, [&, by_slot](auto) {
     refresh(by_slot, pattern_.tasks[task].slot_ghosts);
+    const Entry last = pattern_.diagonal[pattern_.tasks[task].columns_end - 1];
+    Descent next_columns(matrix_.data() + last);
+    Descent next_rows(pattern_.row_slot.data() + last);
     for (const Pattern::Run run : std::views::reverse(pattern_.tasks[task].runs)) {
       const Entry end = pattern_.diagonal[run.first_column + run.columns - 1] + run.rows_below + 1;
       const Pair* column = matrix_.data() + end;
@@ -123,6 +138,8 @@ void Factor::substitute_back(int task, Pair* by_slot) const {
       const auto backward = [&](int j, auto length) {
         column -= length + 1;
         rows -= length + 1;
+        next_columns.reach(column);
+        next_rows.reach(rows);
         kernels::backward_column(by_slot, run.first_column + j, column, rows, length);
       };
       if (run.dense) {

@@ -3,8 +3,11 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <utility>
 
+#include "solver/memory.hpp"
 #include "solver/pattern.hpp"
+#include "solver/tiles.hpp"
 #include "solver/vectors.hpp"
 
 // The inner loops of A = L·D·Lᴴ and of the selected inverse Z of A, for one column or block. The diagonal
@@ -15,15 +18,16 @@ namespace meridian::solver::kernels {
 // positive, and leaves a variance so large that the caller sees the trouble.
 constexpr double pivot_share_min = 1e-14;
 
-// Returns d.
-inline double take_pivot(Pair& diagonal) {
+constexpr int targets_ahead = 256;
+
+inline void take_pivot(Pair& diagonal) {
   const double pivot = diagonal[1] > 0 ? std::max(diagonal[0], pivot_share_min * diagonal[1]) : diagonal[0];
   diagonal = Pair{1 / pivot, diagonal[1]};
-  return pivot;
 }
 
 template <int Rows>
 void factor_short(Pair* matrix, Pair* column, const Entry* targets) {
+  prefetch_span(targets + targets_ahead, Rows * (Rows + 1) / 2);
   take_pivot(column[0]);
   const double reciprocal = column[0][0];
   std::array<Pair, Rows> unscaled;
@@ -67,113 +71,134 @@ template <int Width>
 struct Lanes;
 template <>
 struct Lanes<1> {
-  using Type = Pair;
+  using Vector = Pair;
+  static void add_times_i(Vector& sum, const Vector& z) { sum += times_i(z); }
 };
 template <>
 struct Lanes<2> {
-  using Type = double __attribute__((vector_size(32)));
+  using Vector = double __attribute__((vector_size(32)));
+  static void add_times_i(Vector& sum, const Vector& z) {
+    sum += __builtin_shufflevector(z, z, 1, 0, 3, 2) * Vector{-1, 1, -1, 1};
+  }
 };
 template <>
 struct Lanes<4> {
-  using Type = double __attribute__((vector_size(64)));
+  using Vector = double __attribute__((vector_size(64)));
+  static void add_times_i(Vector& sum, const Vector& z) {
+    sum += __builtin_shufflevector(z, z, 1, 0, 3, 2, 5, 4, 7, 6) * Vector{-1, 1, -1, 1, -1, 1, -1, 1};
+  }
 };
 
-// out[i] = Σ column k[i] · weights[k], for i < length. Column k + 1 starts `stride` - k·`shrink` after column
-// k. Reads and writes up to Pattern::overrun past the end.
-template <int Width>
-void combine_columns(Pair* out, int length, const Pair* columns, int stride, int shrink, const Pair* weights,
-                     int count) {
-  using Vector = typename Lanes<Width>::Type;
-  constexpr int vectors = Width == 4 ? 2 : 4;
-  for (int i = 0; i < length; i += vectors * Width) {
-    Vector by_real[vectors] = {};
-    Vector by_imaginary[vectors] = {};
-    const Pair* column = columns + i;
-    for (int k = 0, step = stride; k < count; ++k, column += step, step -= shrink) {
-#pragma GCC unroll 4
-      for (int v = 0; v < vectors; ++v) {
-        Vector values;
-        std::memcpy(&values, column + v * Width, sizeof values);
-        by_real[v] += values * weights[k][0];
-        by_imaginary[v] += values * weights[k][1];
-      }
+// Vectors of a matrix whose column k + 1 starts `stride` - k·`shrink` after column k.
+struct Strided {
+  const Pair* start;
+  int stride;
+  int shrink;
+};
+
+// out[j·Rows + i] = Σ left[k][i] · right[k][j], for k < depth, in registers.
+template <int Width, int Rows, int Columns>
+void multiply_tile(Pair* out, Strided left, Strided right, int depth) {
+  using Vector = typename Lanes<Width>::Vector;
+  constexpr int vectors = Rows / Width;
+  Vector by_real[Columns * vectors] = {};
+  Vector by_imaginary[Columns * vectors] = {};
+  for (int k = 0; k < depth; ++k) {
+#pragma GCC unroll 16
+    for (int v = 0; v < Columns * vectors; ++v) {
+      Vector values;
+      std::memcpy(&values, left.start + v % vectors * Width, sizeof values);
+      by_real[v] += values * right.start[v / vectors][0];
+      by_imaginary[v] += values * right.start[v / vectors][1];
     }
-#pragma GCC unroll 4
-    for (int v = 0; v < vectors; ++v) {
-      const Vector& y = by_imaginary[v];
-      if constexpr (Width == 1) {
-        by_real[v] += times_i(y);
-      } else if constexpr (Width == 2) {
-        by_real[v] += __builtin_shufflevector(y, y, 1, 0, 3, 2) * Vector{-1, 1, -1, 1};
-      } else {
-        by_real[v] +=
-            __builtin_shufflevector(y, y, 1, 0, 3, 2, 5, 4, 7, 6) * Vector{-1, 1, -1, 1, -1, 1, -1, 1};
-      }
-      std::memcpy(out + i + v * Width, &by_real[v], sizeof(Vector));
-    }
+    left.start += std::exchange(left.stride, left.stride - left.shrink);
+    right.start += std::exchange(right.stride, right.stride - right.shrink);
+  }
+#pragma GCC unroll 16
+  for (int v = 0; v < Columns * vectors; ++v) {
+    Lanes<Width>::add_times_i(by_real[v], by_imaginary[v]);
+    std::memcpy(out + v * Width, &by_real[v], sizeof(Vector));
   }
 }
 
-// In pairs, for a block with this many rows in all.
-constexpr std::size_t scratch_size(int rows) {
-  return std::size_t{1} * (rows + 3) * (rows + Pattern::overrun);
+// A matrix times one column. Reads and writes up to Pattern::overrun past the end.
+template <int Width>
+void multiply_column(Pair* out, int length, Strided left, Strided right, int depth) {
+  for (int i = 0; i < length; i += Pattern::overrun, left.start += Pattern::overrun) {
+    multiply_tile<Width, Pattern::overrun, 1>(out + i, left, right, depth);
+  }
 }
 
-// Column j of the block's front, its own or one of those below, loses L·D·conj(row j of L).
+// Keeps the columns of a scratch square on cache lines, with room to overrun.
+constexpr int padded(int rows) { return (rows + Pattern::overrun + tile_size - 1) / tile_size * tile_size; }
+
+// In pairs, for a block with this many rows in all.
+constexpr std::size_t scratch_size(int rows) { return std::size_t{1} * (rows + 1) * padded(rows); }
+
+// Each column of the block, and then the triangle among its rows below, loses L·D·Lᴴ of the columns before.
 template <int Width>
 void factor_dense(Pair* matrix, Pair* block, int columns, int rows_below, const Entry* targets,
                   Pair* scratch) {
   const int rows = columns + rows_below;
-  Pair* const pivots = scratch;
-  Pair* const weights = pivots + columns;
-  Pair* const sums = weights + columns;
+  const int stride = padded(rows);
+  Pair* const sums = scratch;
+  Pair* const conjugates = scratch + stride;  // Of L·D.
+  const auto lower = [&](int row) { return Strided{block + row, rows - 1, 1}; };
+  const auto upper = [&](int row) { return Strided{conjugates + row, stride, 0}; };
+
   Pair* column = block;
-  for (int j = 0; j < rows; ++j) {
-    const int count = std::min(j, columns);
-    const int length = rows - j;
-    for (int k = 0, at = j; k < count; at += rows - 1 - k, ++k) weights[k] = block[at] * pivots[k];
-    combine_columns<Width>(sums, length, block + j, rows - 1, 1, weights, count);
-    if (j < columns) {
-      column[0] -= sums[0];
-      const double pivot = take_pivot(column[0]);
-      pivots[j] = Pair{pivot, -pivot};  // Scales and conjugates at once.
-      const double reciprocal = column[0][0];
-      for (int i = 1; i < length; ++i) column[i] = (column[i] - sums[i]) * reciprocal;
-      column += length;
-    } else {
-      for (int i = 0; i < length; ++i) matrix[targets[i]] -= sums[i];
-      targets += length;
+  for (int j = 0; j < columns; column += rows - j, ++j) {
+    multiply_column<Width>(sums, rows - j, lower(j), upper(j), j);
+    column[0] -= sums[0];
+    take_pivot(column[0]);
+    const double reciprocal = column[0][0];
+    for (int i = 1; i < rows - j; ++i) {
+      const Pair unscaled = column[i] - sums[i];
+      conjugates[j * stride + j + i] = conjugate(unscaled);
+      column[i] = unscaled * reciprocal;
     }
   }
+  for_each_tile(rows_below, [&](auto tile) {
+    prefetch(targets + targets_ahead);
+    alignas(64) std::array<Pair, tile_size * tile_size> cells;
+    multiply_tile<Width, tile_size, tile.columns>(cells.data(), lower(columns + tile.first_row),
+                                                  upper(columns + tile.first_column), columns);
+    tile.for_each_cell([&](int i, int j) { matrix[*targets++] -= cells[j * tile_size + i]; });
+  });
 }
 
 // Gathers Z among the rows below into a full square, which then grows by a row and a column at a time.
 template <int Width>
 void invert_dense(Pair* inverse, Pair* result, const Pair* block, int columns, int rows_below,
-                  const Entry* targets, Pair* scratch) {
+                  const Entry* targets, Pair* square) {
   const int rows = columns + rows_below;
-  const int stride = rows + Pattern::overrun;
-  for (int j = columns; j < rows; ++j) {
-    for (int i = j; i < rows; ++i) {
+  const int stride = padded(rows);
+  for_each_tile(rows_below, [&](auto tile) {
+    Pair* const below = square + (columns + tile.first_column) * stride + columns + tile.first_row;
+    Pair* const above = square + (columns + tile.first_row) * stride + columns + tile.first_column;
+    tile.for_each_cell([&](int i, int j) {
       const Pair z = inverse[*targets++];
-      scratch[i * stride + j] = conjugate(z);
-      scratch[j * stride + i] = z;
-    }
-  }
+      above[i * stride + j] = conjugate(z);
+      below[j * stride + i] = z;
+    });
+  });
   for (int j = columns - 1; j >= 0; --j) {
     const int start = j * rows - j * (j - 1) / 2;
     const int length = rows - j - 1;
     const Pair* const column = block + start;
-    Pair* const square = scratch + j * stride + j;
-    combine_columns<Width>(square + 1, length, square + stride + 1, stride, 0, column + 1, length);
+    // Starting on a cache line adds a few rows of nonsense above, which are written again before they count.
+    const int top = (j + 1) / tile_size * tile_size;
+    multiply_column<Width>(square + j * stride + top, rows - top,
+                           {square + (j + 1) * stride + top, stride, 0}, {column + 1, 1, 0}, length);
+    Pair* const diagonal = square + j * stride + j;
     Pair own{};
     for (int i = 1; i <= length; ++i) {
-      const Pair z = -square[i];
+      const Pair z = -diagonal[i];
       own += z * column[i];
-      result[start + i] = square[i] = z;
-      square[i * stride] = conjugate(z);
+      result[start + i] = diagonal[i] = z;
+      diagonal[i * stride] = conjugate(z);
     }
-    result[start] = square[0] = Pair{column[0][0] - (own[0] + own[1]), 0};
+    result[start] = diagonal[0] = Pair{column[0][0] - (own[0] + own[1]), 0};
   }
 }
 

@@ -9,7 +9,8 @@ namespace meridian::solver {
 // Decides which buses a set of rows determines, exactly: no threshold and no rounding. One caller at a time.
 class Observability {
  public:
-  explicit Observability(RowsPtr rows);
+  // Rows outside `subset` count as absent. Empty stands for all.
+  explicit Observability(RowsPtr rows, FlagsView subset = {});
   ~Observability();
 
   // `present` goes by row, `branch_open` by branch, and the result by bus. It lasts until the next call.
@@ -20,6 +21,8 @@ class Observability {
   [[nodiscard]] const Flags& useful_rows() const;
   // By bus: unobservable buses such that fixing them lets the useful rows determine all the others.
   [[nodiscard]] const Flags& free_buses() const;
+  // By row: zero injections that are never useful while the branches near them are as the model has them.
+  [[nodiscard]] const Flags& dormant_rows() const;
 
  private:
   struct Parts;

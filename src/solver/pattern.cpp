@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "solver/schedule.hpp"
+#include "solver/tiles.hpp"
 
 namespace meridian::solver {
 namespace {
@@ -145,15 +146,19 @@ void Pattern::find_targets() {
       const Slot end = run.first_column + run.columns;
       for (Slot column = run.dense ? end - 1 : run.first_column; column < end; ++column) {
         const Slot* const rows = row_home.data() + diagonal[column] + 1;
+        const auto list = [&](int i, int j) { targets.push_back(seen_as[find(rows[i], rows[j])]); };
+        if (run.dense) {
+          for_each_tile(run.rows_below, [&](auto tile) {
+            tile.for_each_cell([&](int i, int j) { list(tile.first_row + i, tile.first_column + j); });
+          });
+          continue;
+        }
         for (int j = 0; j < run.rows_below; ++j) {
-          Entry entry = diagonal[rows[j]];
-          for (int i = j; i < run.rows_below; ++i) {
-            while (row_home[entry] != rows[i]) ++entry;
-            targets.push_back(seen_as[entry]);
-          }
+          for (int i = j; i < run.rows_below; ++i) list(i, j);
         }
       }
     }
+    task.targets_end = static_cast<std::int32_t>(targets.size());
   }
 }
 

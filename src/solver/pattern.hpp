@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "solver/memory.hpp"
 #include "solver/ordering.hpp"
 
 namespace meridian::solver {
@@ -43,6 +44,7 @@ struct Pattern {
     Slot slots_end = 0;
     Entry first_entry = 0;
     Entry entries_end = 0;
+    std::int32_t targets_end = 0;
     std::vector<Run> runs;
     Ghosts slot_ghosts;
     Ghosts entry_ghosts;
@@ -62,7 +64,8 @@ struct Pattern {
   std::vector<std::int32_t> length;  // By slot: a column's entries under the diagonal.
   std::vector<Slot> row_slot;        // By entry: its row, as its task sees it.
   std::vector<Slot> row_home;        // By entry: its row's own column.
-  // For each short column or dense block: the entries among its rows below, a lower triangle by columns.
+  // The entries among the rows below: for each short column a lower triangle by columns, for each dense block
+  // by tiles.
   std::vector<Entry> targets;
 
   // Where a clique of the graph is worked on: in the task of its first column.

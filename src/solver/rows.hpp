@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "grid/model.hpp"
+#include "solver/flags.hpp"
 
 namespace meridian::solver {
 
@@ -14,9 +15,6 @@ using grid::BusIndex;
 
 // A channel's row is its ChannelIndex. The zero injections follow, in the order of their buses.
 using RowIndex = std::int32_t;
-
-using Flags = std::vector<std::uint8_t>;  // 0 or 1 each.
-using FlagsView = std::span<const std::uint8_t>;
 
 // One summand of a row: coefficient · V[bus], for as long as `branch` is closed.
 struct Term {

@@ -1,6 +1,8 @@
 #include "solver/solver.hpp"
 
 #include <algorithm>
+#include <array>
+#include <optional>
 
 #include "base/error.hpp"
 #include "solver/equations.hpp"
@@ -23,15 +25,27 @@ struct Solver::Parts {
   RowsPtr rows;
   std::vector<RowIndex> subset;
   Observability observability;
-  NormalEquations equations;
+  // Which of the two serves depends on the problem alone, so the answer doesn't depend on history.
+  NormalEquations all_equations;
+  std::optional<NormalEquations> usual_equations;  // Without the dormant rows, if those are many.
+  std::vector<RowIndex> dormant;
+  NormalEquations* equations = &all_equations;
   Flags present;
   Solution solution;
 
-  Parts(const RowsPtr& all_rows, const SolverOptions& options, Team& team)
-      : rows(all_rows), observability(all_rows), equations(all_rows, options, team), present(rows->size()) {
+  Parts(RowsPtr all_rows, SolverOptions options, Team& team)
+      : rows(std::move(all_rows)),
+        observability(rows, options.subset),
+        all_equations(rows, options, team),
+        present(rows->size()) {
+    options.subset.resize(rows->size(), 1);
     for (RowIndex row = 0; row < rows->size(); ++row) {
-      if (options.subset.empty() || options.subset[row] != 0) subset.push_back(row);
+      if (options.subset[row] != 0) subset.push_back(row);
+      if (observability.dormant_rows()[row] == 0) continue;
+      dormant.push_back(row);
+      options.subset[row] = 0;
     }
+    if (dormant.size() > subset.size() / 20) usual_equations.emplace(rows, options, team);
     solution.voltages_pu.resize(rows->bus_count());
     solution.variances.resize(rows->bus_count());
     solution.residuals_pu.resize(rows->size());
@@ -53,7 +67,18 @@ struct Solver::Parts {
   NormalEquations::Inputs observe(const Problem& problem) {
     solution.observable = observability.analyse(present, problem.branch_open);
     solution.used = observability.useful_rows();
+    const bool usual =
+        usual_equations && std::ranges::none_of(dormant, [&](RowIndex row) { return solution.used[row]; });
+    if (usual && equations == &all_equations) {
+      for (const RowIndex row : dormant) solution.residuals_pu[row] = solution.redundancies[row] = 0;
+    }
+    equations = usual ? &*usual_equations : &all_equations;
     return {problem, solution.used, observability.free_buses()};
+  }
+
+  std::vector<BusIndex> attempt(const Problem& problem) {
+    const NormalEquations::Inputs inputs = observe(problem);
+    return equations->solve(inputs, solution);
   }
 
   void drop_rows_at(const std::vector<BusIndex>& buses, const Flags& branch_open) {
@@ -67,10 +92,8 @@ struct Solver::Parts {
   }
 };
 
-Solver::Solver(RowsPtr rows, const SolverOptions& options, Team& team) {
-  MERIDIAN_CHECK(options.subset.empty() || std::ssize(options.subset) == rows->size());
-  parts_ = std::make_unique<Parts>(std::move(rows), options, team);
-}
+Solver::Solver(RowsPtr rows, const SolverOptions& options, Team& team)
+    : parts_(std::make_unique<Parts>(std::move(rows), options, team)) {}
 
 Solver::~Solver() = default;
 
@@ -82,20 +105,21 @@ const Solution& Solver::solve(const Problem& problem, Want want) {
   solution.in_doubt.clear();
   parts.find_present(problem);
   if (want == Want::voltages_only) {
-    parts.equations.solve_roughly(parts.observe(problem), solution.voltages_pu);
+    const NormalEquations::Inputs inputs = parts.observe(problem);
+    parts.equations->solve_roughly(inputs, solution.voltages_pu);
     for (BusIndex bus = 0; bus < parts.rows->bus_count(); ++bus) {
       if (solution.observable[bus] == 0) solution.voltages_pu[bus] = {no_value, no_value};
     }
     return solution;
   }
-  std::vector<BusIndex> troubled = parts.equations.solve(parts.observe(problem), solution);
+  std::vector<BusIndex> troubled = parts.attempt(problem);
   if (troubled.empty()) return solution;
 
   const Flags observable = solution.observable;
   for (int attempts = 1; !troubled.empty(); ++attempts) {
     parts.drop_rows_at(troubled, problem.branch_open);
     if (attempts == attempts_max) std::ranges::fill(parts.present, 0);
-    troubled = parts.equations.solve(parts.observe(problem), solution);
+    troubled = parts.attempt(problem);
   }
   for (BusIndex bus = 0; bus < parts.rows->bus_count(); ++bus) {
     if (observable[bus] != solution.observable[bus]) solution.in_doubt.push_back(bus);
@@ -105,22 +129,26 @@ const Solution& Solver::solve(const Problem& problem, Want want) {
 }
 
 Complex Solver::covariance(BusIndex a, BusIndex b) const {
-  const Factor& factor = parts_->equations.factor();
+  const Factor& factor = parts_->equations->factor();
   const Slot row = factor.pattern().slot_of[a];
   const Slot column = factor.pattern().slot_of[b];
   const Entry entry = factor.pattern().find(std::max(row, column), std::min(row, column));
-  MERIDIAN_CHECK(entry >= 0);
+  if (entry < 0) {
+    std::array<Complex, 4> block;
+    factor.inverse_block(std::array{a, b}, block);
+    return block[1];
+  }
   return to_complex(row >= column ? factor.inverse()[entry] : conjugate(factor.inverse()[entry]));
 }
 
 void Solver::covariance_block(std::span<const BusIndex> buses, std::span<Complex> block) const {
   MERIDIAN_CHECK(block.size() == buses.size() * buses.size());
-  parts_->equations.factor().inverse_block(buses, block);
+  parts_->equations->factor().inverse_block(buses, block);
 }
 
 void Solver::multiply_by_covariance(std::span<Complex> by_bus) const {
   MERIDIAN_CHECK(std::ssize(by_bus) == parts_->rows->bus_count());
-  parts_->equations.multiply_by_inverse(by_bus);
+  parts_->equations->multiply_by_inverse(by_bus);
 }
 
 }  // namespace meridian::solver

@@ -30,7 +30,7 @@ struct SolverOptions {
   // Keeps zero injections as constraints, which is slower but right for any variance, 0 included. Otherwise
   // they are weighted rows, and a variance below zero_injection_variance_min is raised to it.
   bool exact_zero_injections = false;
-  // Sets of buses among which covariance() must be known, beyond those that share a row. They cost time in
+  // Sets of buses among which covariance() must be quick, beyond those that share a row. They cost time in
   // every solve; covariance_block() serves rare questions without them.
   std::vector<std::vector<BusIndex>> covariance_groups;
 };
@@ -77,7 +77,7 @@ class Solver {
   // The result, and what the members below say, last until the next call.
   const Solution& solve(const Problem& problem, Want want = Want::everything);
 
-  // E[error_a · conj(error_b)], for buses that share a row of the subset or a covariance group.
+  // E[error_a · conj(error_b)]: a look-up for buses that share a used row or a covariance group.
   // Unobservable buses have finite entries, which cancel wherever only used rows are combined.
   [[nodiscard]] Complex covariance(BusIndex a, BusIndex b) const;
 

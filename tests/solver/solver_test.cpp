@@ -170,6 +170,27 @@ TEST(Solver, ASubsetNeverReadsTheOtherRows) {
   EXPECT_TRUE(same_bits(first, solver.solve(restricted)));
 }
 
+// With few stations most zero injections are of no use, until a branch near them opens.
+TEST(Solver, FollowsBranchesIntoRegionsThatWereUnobservable) {
+  int woken = 0;
+  for (int seed = 0; seed < 20; ++seed) {
+    SCOPED_TRACE(seed);
+    Dice dice(seed);
+    Bench bench{with_random_stations(awkward_network(80, dice), 0.12, dice)};
+    const Observability observability(bench.rows);
+    Solver solver(bench.rows, {}, bench.team);
+    for (const double switched : {0.0, 0.1, 0.0, 0.02, 0.02, 0.2, 0.0}) {
+      const Problem problem = random_problem(bench.model, *bench.rows, {0.1, 0.05, switched}, dice);
+      const Solution& solution = solver.solve(problem);
+      expect_as_reference(bench.model, problem, solution, 5);
+      EXPECT_TRUE(same_bits(solution, Solver(bench.rows, {}, bench.team).solve(problem)));
+      for (RowIndex row = 0; row < bench.rows->size(); ++row)
+        woken += solution.used[row] & observability.dormant_rows()[row];
+    }
+  }
+  EXPECT_GT(woken, 50);
+}
+
 TEST(Solver, GivesTheSameBitsWhateverTheThreadsAndHistory) {
   Dice dice(5);
   Bench bench = awkward(1500, dice);

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+namespace meridian::solver {
+
+using Flags = std::vector<std::uint8_t>;  // 0 or 1 each.
+using FlagsView = std::span<const std::uint8_t>;
+
+inline bool same_flags(FlagsView a, FlagsView b) {
+  return a.size() == b.size() && std::equal(a.data(), a.data() + a.size(), b.data());
+}
+
+// Calls visit(index) where two lists of one length differ. Quick when that is seldom.
+template <class Visit>
+void for_each_difference(FlagsView a, FlagsView b, const Visit& visit) {
+  constexpr std::size_t piece = 64;
+  for (std::size_t begin = 0; begin < a.size(); begin += piece) {
+    const std::size_t count = std::min(piece, a.size() - begin);
+    if (same_flags(a.subspan(begin, count), b.subspan(begin, count))) continue;
+    for (std::size_t index = begin; index < begin + count; ++index) {
+      if (a[index] != b[index]) visit(static_cast<std::int32_t>(index));
+    }
+  }
+}
+
+}  // namespace meridian::solver
