@@ -1,0 +1,1 @@
+meridian_tests(client meridian_client)

@@ -1,0 +1,85 @@
+#include "client/merger.hpp"
+
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+#include "client/json.hpp"
+
+namespace meridian::client {
+namespace {
+
+constexpr SlotRate rate{60};
+
+Estimate estimate(Slot slot, std::uint32_t version = 1) {
+  Estimate made;
+  made.slot = slot;
+  made.version = version;
+  made.mark = version == 1 ? wire::Mark::first : wire::Mark::correction;
+  return made;
+}
+
+struct Merging {
+  explicit Merging(std::uint32_t every = 1)
+      : merger(rate, 250ms, {.every = every, .corrections = true},
+               {[this](const Estimate& one) { log += fmt::format("{} ", one.slot); },
+                [this](const Skipped& one) { log += fmt::format("{}:{} ", one.slot, one.by); },
+                [this](const Estimate& one) {
+                  log += fmt::format("{}v{}{} ", one.slot, one.version, one.mark == wire::Mark::late ? "late" : "");
+                }}) {}
+
+  std::string release(Slot slot, Duration age, bool may_give_up = true) {
+    merger.release(rate.time_of(slot) + age, may_give_up);
+    return std::exchange(log, "");
+  }
+
+  std::string log;
+  Merger merger;
+};
+
+TEST(Merger, GivesOneFirstRecordATimestampAndEachCorrectionOnceAfterIt) {
+  Merging m;
+  for (const auto& one : {estimate(600), estimate(602), estimate(600), estimate(601, 2)}) m.merger.add(one);
+  EXPECT_EQ(m.release(602, 30ms), "600 ");
+  m.merger.add(estimate(601));
+  EXPECT_EQ(m.release(602, 31ms), "601 601v2 602 ");
+  for (const auto& one : {estimate(601, 2), estimate(602), estimate(601, 3)}) m.merger.add(one);
+  EXPECT_EQ(m.release(602, 32ms), "601v3 ");
+}
+
+TEST(Merger, PrefersTheOtherGatewaysEstimateToASkip) {
+  Merging m;
+  m.merger.start_at(600);
+  m.merger.add(0, {600, 603, "a", ""});
+  EXPECT_EQ(m.release(600, 100ms), "");
+  m.merger.add(estimate(600));
+  m.merger.add(1, {601, 602, "b", ""});
+  EXPECT_EQ(m.release(600, 100ms), "600 601:a ");
+  EXPECT_EQ(m.release(602, 235ms), "602:a ");
+}
+
+TEST(Merger, SkipsInItsOwnNameBeforeTheDeadlineAndPassesOnTheLateEstimate) {
+  Merging m(3);
+  m.merger.start_at(601);
+  EXPECT_EQ(m.release(606, 245ms, false), "");
+  EXPECT_EQ(m.release(606, 245ms), "603:client 606:client ");
+  m.merger.add(estimate(606));
+  EXPECT_EQ(m.release(606, 260ms), "606v1late ");
+}
+
+TEST(Json, GivesAnUnobservableBusNoValueAndKeepsNamesAsText) {
+  using enum estimation::BusStatus;
+  Estimate one = estimate(600);
+  one.buses = wire::pack_state({{{anchored, false, {0, 1}, 0.001, 0.004}, {unobservable, true, {1, 0}}}, {}}).buses;
+  one.bus_numbers = std::make_shared<std::vector<std::int32_t>>(std::vector{7, 8});
+  one.findings = {{estimation::Subject::channel, estimation::Verdict::flagged, estimation::Reason::residual, 40, "\"\n"}};
+  const auto json = nlohmann::json::parse(to_json(one));
+  EXPECT_EQ(json["buses"][0]["va"], 90);
+  EXPECT_GE(json["buses"][0]["bound"], 0.004);
+  EXPECT_LT(json["buses"][0]["bound"], 0.00404);
+  EXPECT_EQ(json["buses"][1], R"({"bus":8,"status":"unobservable","dead":true})"_json);
+  EXPECT_EQ(json["measurements"], R"([{"station":40,"channel":"\"\n","verdict":"flagged","reason":"residual"}])"_json);
+}
+
+}  // namespace
+}  // namespace meridian::client

@@ -1,0 +1,1 @@
+meridian_tests(gateway meridian_gateway)

@@ -1,0 +1,126 @@
+#include <gtest/gtest.h>
+
+#include "gateway/subscriber.hpp"
+
+namespace meridian::gateway {
+namespace {
+
+constexpr Slot start = 6000;
+
+// Only a link, which can be made to look full.
+struct OneLink : node::Host {
+  [[nodiscard]] NodeId self() const override { return 1; }
+  bool send(node::Peer, ByteView message) override {
+    sent.emplace_back(message.begin(), message.end());
+    return true;
+  }
+  [[nodiscard]] std::size_t queued_bytes(node::Peer) const override { return queued; }
+  void disconnect(node::Peer) override { std::abort(); }
+  void wake_by(Instant) override { std::abort(); }
+  node::Worker& make_worker(const std::string&, int, node::Priority) override { std::abort(); }
+  Disk& disk() override { std::abort(); }
+  std::uint64_t random() override { std::abort(); }
+  node::Metric& metric(node::MetricType, const std::string&, const std::string&, const std::string&) override {
+    std::abort();
+  }
+
+  std::vector<Bytes> sent;
+  std::size_t queued = 0;
+};
+
+site::SitePtr three_bus_site() {
+  grid::Model model;
+  model.network.buses = {{.number = 7}, {.number = 8, .area = 2}, {.number = 9}};
+  return std::make_shared<site::Site>(site::Site{.models = {{0, std::make_shared<grid::Model>(model)}}});
+}
+
+class Sequence : public ::testing::Test {
+ protected:
+  [[nodiscard]] Instant at(Slot slot, Duration age) const { return site->settings.rate.time_of(slot) + age; }
+
+  void decide(Slot slot, Duration age, std::uint32_t version = 1, Digest model = {}) {
+    estimation::State state;
+    for (const double value : {1.0, 2.0, 3.0}) state.buses.push_back({estimation::BusStatus::checked, false, value, 0.1});
+    state.findings = {{estimation::Subject::zero_injection, 2}};
+    wire::EstimateRecord record = wire::pack_state(state);
+    record.slot = slot;
+    record.version = version;
+    record.model = model;
+    sequence.add(at(slot, age), {slot, version, {}, std::make_shared<Bytes>(encode(record))});
+    sequence.advance(at(slot, age), true);
+  }
+
+  Subscriber subscribe(wire::Filter filter, Slot from_slot = 0) {
+    return {link, {}, "gateway-1", {std::move(filter), from_slot}, *site, sequence};
+  }
+
+  site::SitePtr site = three_bus_site();
+  Sequencer sequence{site, start};
+  OneLink link;
+  Bytes scratch;
+};
+
+TEST_F(Sequence, SkipsBeforeTheDeadlineAndSaysWhy) {
+  const Instant due = sequence.advance(at(start, 0ms), false);
+  EXPECT_LT(due, at(start, 250ms));
+  sequence.advance(due, false);
+  ASSERT_EQ(sequence.next_slot(), start + 1);
+  EXPECT_STREQ(sequence.first_record(start).skip_reason, "no majority of estimators reachable");
+}
+
+TEST_F(Sequence, AStuckSlotDoesNotHoldItsSuccessorsToTheirDeadlinesAndComesLate) {
+  decide(start + 1, 30ms);
+  decide(start + 1, 90ms, 2);
+  EXPECT_EQ(sequence.next_slot(), start);
+  EXPECT_EQ(sequence.next_correction(), 0);
+  sequence.advance(at(start + 1, 180ms), true);
+  ASSERT_EQ(sequence.next_slot(), start + 2);
+  EXPECT_FALSE(sequence.first_record(start).estimate);
+  EXPECT_TRUE(sequence.first_record(start + 1).estimate);
+  decide(start, 300ms);
+  const auto mark = [&](int number) {
+    return decode<wire::Delivery>(sequence.correction(number).message_for({}, {}, scratch)).mark;
+  };
+  ASSERT_EQ(sequence.next_correction(), 2);
+  EXPECT_EQ(mark(0), wire::Mark::correction);
+  EXPECT_EQ(mark(1), wire::Mark::late);
+}
+
+TEST_F(Sequence, NeverReadsAnEstimateWithAnotherModel) {
+  decide(start, 30ms, 1, Digest{1});
+  EXPECT_EQ(sequence.next_slot(), start);
+}
+
+TEST_F(Sequence, FiltersByBusAreaAndRateButCountsEverything) {
+  Subscriber subscriber = subscribe({.all_buses = false, .buses = {9}, .areas = {2}, .every = 2});
+  for (Slot slot = start; slot < start + 4; ++slot) decide(slot, 30ms);
+  EXPECT_TRUE(subscriber.send_first_records(sequence, scratch));
+  ASSERT_EQ(link.sent.size(), 3);
+  EXPECT_EQ(decode<wire::BusList>(link.sent[0]).numbers, (std::vector{8, 9}));
+  const auto last = decode<wire::Delivery>(link.sent[2]);
+  EXPECT_EQ(last.slot, start + 2);
+  EXPECT_EQ(last.buses.magnitude_pu, (std::vector{2.0F, 3.0F}));
+  EXPECT_EQ(last.counts[1], 3);
+  EXPECT_EQ(last.findings.at(0).name, "ZI9");
+  EXPECT_THROW(subscribe({.all_buses = false, .buses = {10}}), Error);
+}
+
+TEST_F(Sequence, TellsASlowSubscriberExactlyWhatItMissed) {
+  Subscriber subscriber = subscribe({});
+  decide(start, 30ms);
+  subscriber.send_first_records(sequence, scratch);
+  link.sent.clear();
+  link.queued = 1 << 20;
+  for (Slot slot = start + 1; slot < start + 200; ++slot) decide(slot, 30ms);
+  EXPECT_FALSE(subscriber.send_first_records(sequence, scratch));
+  link.queued = 0;
+  EXPECT_TRUE(subscriber.send_first_records(sequence, scratch));
+  const auto skip = decode<wire::Skip>(link.sent.at(0));
+  EXPECT_EQ(skip.slot, start + 1);
+  EXPECT_EQ(skip.reason, "the subscriber read too slowly");
+  EXPECT_EQ(decode<wire::Delivery>(link.sent.at(1)).slot, skip.until_slot);
+  EXPECT_EQ(skip.until_slot + std::ssize(link.sent) - 1, start + 200);
+}
+
+}  // namespace
+}  // namespace meridian::gateway

@@ -1,0 +1,1 @@
+meridian_tests(net meridian_net meridian_trust)

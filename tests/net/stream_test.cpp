@@ -1,0 +1,143 @@
+#include <random>
+
+#include "net/credentials.hpp"
+#include "net/datagrams.hpp"
+#include "net/http_server.hpp"
+
+namespace meridian::net {
+namespace {
+
+class Streams : public ::testing::Test {
+ protected:
+  void listen(const TlsPtr& tls, Stream::Limits limits = {}) {
+    listener.emplace(loop, Address{"127.0.0.1", 0}, tls, [this, limits](const ConnectionPtr& connection) {
+      server.emplace(loop, connection,
+                     Stream::Handlers{.on_message = [this](ByteView m) { received.emplace_back(m.begin(), m.end()); },
+                                      .on_close = [this](const std::string& cause) { server_closed = cause; }},
+                     limits);
+    });
+  }
+
+  void dial(const TlsPtr& tls, Stream::Limits limits = {}) {
+    client.emplace(loop, Address{"127.0.0.1", listener->port()}, tls,
+                   Stream::Handlers{.on_message = [](ByteView) {},
+                                    .on_close = [this](const std::string& cause) { client_closed = cause; }},
+                   limits);
+  }
+
+  void connect(Stream::Limits limits = {}) {
+    listen(credentials.tls(Role::store, "store-1"), limits);
+    dial(credentials.tls(Role::viewer, "ada"), limits);
+    run_until([&] { return server && client->is_open(); });
+  }
+
+  void run_until(const std::function<bool()>& done) {
+    Timer give_up(loop, [] { throw Error("gave up waiting"); });
+    give_up.start_in(60s);
+    while (!done()) loop.run_turn();
+  }
+
+  testing::Credentials credentials;
+  Loop loop;
+  std::optional<Listener> listener;
+  std::optional<Stream> server, client;
+  std::vector<Bytes> received;
+  std::string server_closed, client_closed;
+};
+
+TEST_F(Streams, CarryMessagesOfEverySizeInOrderAndNameBothEnds) {
+  connect();
+  EXPECT_EQ(server->peer().name, "ada");
+  EXPECT_EQ(client->peer().role, Role::store);
+  std::mt19937 random(1);
+  std::vector<Bytes> sent;
+  for (int i = 0; i < 300; ++i) {
+    Bytes& message = sent.emplace_back(random() % (1U << (i % 21)));
+    for (auto& byte : message) byte = random();
+    client->send(message);
+  }
+  run_until([&] { return received.size() == sent.size(); });
+  EXPECT_TRUE(received == sent);
+}
+
+TEST_F(Streams, JoinMessagesThatComeAByteAtATime) {
+  listen(nullptr);
+  dial(nullptr);
+  run_until([&] { return server && client->is_open(); });
+  for (const std::uint8_t byte : {2, 0, 0, 0, 7, 8, 0, 0, 0, 0}) {
+    client->write(Bytes{byte});
+    client->flush();
+    loop.run_turn();
+  }
+  run_until([&] { return received.size() == 2; });
+  EXPECT_EQ(received, (std::vector<Bytes>{{7, 8}, {}}));
+}
+
+TEST_F(Streams, CloseOnAMessagePastTheLimit) {
+  connect({.message_bytes = 100});
+  client->send(Bytes(101));
+  run_until([&] { return !server_closed.empty(); });
+  EXPECT_EQ(server_closed, "a message of 101 bytes is past the limit of 100");
+  EXPECT_TRUE(received.empty());
+}
+
+TEST_F(Streams, CloseRatherThanQueueWithoutBound) {
+  connect({.queued_bytes = 1 << 20});
+  while (client->is_open()) client->send(Bytes(100'000));
+  run_until([&] { return !client_closed.empty(); });
+  EXPECT_EQ(client_closed, "too much is waiting to be sent");
+}
+
+TEST_F(Streams, AdmitNobodyFromAnotherAuthority) {
+  listen(credentials.tls(Role::store, "store-1"));
+  const testing::Credentials other;
+  dial(std::make_shared<Tls>(Credential{credentials.authority_file(), other.issue(Role::viewer, "eve").holder_file}));
+  run_until([&] { return !client_closed.empty(); });
+  EXPECT_FALSE(server);
+}
+
+TEST_F(Streams, SealedDatagramsOpenOnceInAnyOrderAndNeverWhenAltered) {
+  connect();
+  DatagramSeal sender(*client, DatagramSeal::Side::dialer);
+  DatagramSeal receiver(*server, DatagramSeal::Side::listener);
+  Bytes first, second, plain;
+  sender.seal(Bytes{1}, first);
+  sender.seal(Bytes{2}, second);
+  for (std::size_t i = 0; i < second.size(); ++i) {
+    Bytes altered = second;
+    altered[i] ^= 1;
+    EXPECT_FALSE(receiver.open(altered, plain)) << i;
+  }
+  EXPECT_FALSE(sender.open(second, plain));  // Reflected.
+  EXPECT_EQ(receiver.open(second, plain).value()[0], 2);
+  EXPECT_EQ(receiver.open(first, plain).value()[0], 1);
+  EXPECT_FALSE(receiver.open(first, plain));
+  EXPECT_FALSE(receiver.open(second, plain));
+}
+
+TEST_F(Streams, HttpExchangeOutlivesAClientThatLeaves) {
+  const std::uint16_t port = Socket::listen_tcp({"127.0.0.1", 0}).local_port();
+  std::shared_ptr<HttpExchange> held;
+  const HttpServer http(loop, {"127.0.0.1", port}, nullptr, [&](const auto& exchange) { held = exchange; });
+  std::string answer;
+  client.emplace(loop, Address{"127.0.0.1", port}, nullptr,
+                 Stream::Handlers{.on_open = [&] { client->write(as_bytes("GET /a%20b?x=1%2C2 HTTP/1.1\r\nX-Y: z\r\n\r\n")); },
+                                  .on_bytes = [&](ByteView bytes) { answer += as_text(bytes); }},
+                 Stream::Limits{});
+  run_until([&] { return held != nullptr; });
+  EXPECT_EQ(held->path, "/a b");
+  EXPECT_EQ(held->query, (HttpFields{{"x", "1,2"}}));
+  EXPECT_EQ(held->headers, (HttpFields{{"x-y", "z"}}));
+  held->begin(200, {});
+  held->write("hello");
+  run_until([&] { return answer.find("hello") != std::string::npos; });
+  client.reset();
+  run_until([&] {
+    held->write("more");
+    return !held->is_open();
+  });
+  held->end();
+}
+
+}  // namespace
+}  // namespace meridian::net

@@ -1,0 +1,1 @@
+meridian_tests(node meridian_node)
