@@ -58,6 +58,7 @@ std::vector<nlohmann::json> query_status(const site::Site& site, const std::vect
   std::size_t waiting = nodes.size();
   const auto settle = [&](std::size_t i, nlohmann::json answer) {
     answers[i] = answer.is_object() ? std::move(answer) : nlohmann::json{{"error", "unreadable answer"}};
+    if (streams[i]->is_open()) answers[i]["serial"] = streams[i]->peer().serial;
     streams[i].reset();
     if (--waiting == 0) loop.stop();
   };
