@@ -1,5 +1,6 @@
 #include "devices/server.hpp"
 
+#include <netinet/tcp.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -57,6 +58,7 @@ void DeviceServer::accept_client() {
   if (descriptor < 0) return;
   const auto connection = std::make_shared<net::Connection>(net::Connection{net::Socket(descriptor)});
   if (clients_.size() >= clients_max_) return;
+  connection->socket.set_option(IPPROTO_TCP, TCP_NODELAY, 1);
   const auto client = clients_.emplace(clients_.end());
   const auto on_bytes = [this, client](ByteView bytes) {
     client->splitter.feed(bytes, [&](const c37118::Header&, ByteView frame) {

@@ -1,0 +1,1 @@
+meridian_tests(c37118 meridian_c37118)

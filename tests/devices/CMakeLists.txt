@@ -1,0 +1,1 @@
+meridian_tests(devices meridian_devices)

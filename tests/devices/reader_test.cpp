@@ -1,0 +1,103 @@
+#include "devices/reader.hpp"
+
+#include <gtest/gtest.h>
+
+#include "c37118/samples.hpp"
+#include "devices/server.hpp"
+
+namespace meridian::devices {
+namespace {
+
+using namespace meridian::testing;
+
+struct ReaderTest : ::testing::Test {
+  void read(const std::string& address) {
+    readers.emplace_back(loop, ports, parse_address(address),
+                         DeviceReader::Handlers{[](const c37118::Configuration&) {},
+                                                [this](const c37118::Header& header, ByteView) { ++received[header.stream_id]; },
+                                                [](const std::string&) {}});
+  }
+  // Calls `device` every few milliseconds meanwhile.
+  void run_until(const std::function<bool()>& done, const std::function<void()>& device) {
+    net::Timer timer(loop, [&] {
+      device();
+      timer.start_in(5ms);
+    });
+    timer.start_in(0ms);
+    for (const Duration limit = net::steady_clock() + 30s; !done() && net::steady_clock() < limit;) loop.run_turn();
+    EXPECT_TRUE(done());
+  }
+  std::uint16_t free_port() { return net::Socket::bind_udp(anywhere).local_port(); }
+  static net::Endpoint local(std::uint16_t port) { return net::resolve({"127.0.0.1", port}); }
+
+  const net::Address anywhere{"127.0.0.1", 0};
+  const c37118::Configuration stream = sample_stream(7);
+  const Bytes frame = sample_frame(stream, noon);
+  net::Loop loop;
+  DataPorts ports{loop};
+  std::list<DeviceReader> readers;
+  std::map<int, int> received;
+};
+
+TEST_F(ReaderTest, TcpComesBackAfterTheDeviceRestarts) {
+  std::optional<DeviceServer> server(std::in_place, loop, anywhere, stream);
+  const std::uint16_t port = server->port();
+  read(fmt::format("tcp://localhost:{}?id=7", port));
+  run_until([&] { return received[7] >= 5; }, [&] { server->send(frame); });
+  server.reset();
+  run_until([&] { return !readers.back().trouble().empty(); }, [] {});
+  server.emplace(loop, net::Address{"127.0.0.1", port}, stream);
+  run_until([&] { return received[7] >= 20; }, [&] { server->send(frame); });
+}
+
+TEST_F(ReaderTest, UdpAloneAndItIsToldToStop) {
+  bool streaming = false;
+  net::Endpoint client{};
+  net::DatagramSocket device(loop, anywhere, [&](ByteView command, const net::Endpoint& from) {
+    // Some devices cut a long frame into several datagrams.
+    const Bytes answer = answer_command(stream, command, noon, streaming);
+    device.send(ByteView(answer).first(answer.size() / 2), client = from);
+    device.send(ByteView(answer).subspan(answer.size() / 2), from);
+  });
+  read(fmt::format("udp://127.0.0.1:{}?id=7", device.port()));
+  run_until([&] { return received[7] >= 5; }, [&] { if (streaming) device.send(frame, client); });
+  readers.clear();
+  run_until([&] { return !streaming; }, [] {});
+}
+
+TEST_F(ReaderTest, CommandsOverTcpAndDataOverUdp) {
+  const DeviceServer server(loop, anywhere, stream);
+  const net::DatagramSocket device(loop, anywhere, {});
+  const std::uint16_t data_port = free_port();
+  read(fmt::format("tcp+udp://127.0.0.1:{}?id=7&data_port={}", server.port(), data_port));
+  run_until([&] { return received[7] >= 5; }, [&] { if (server.clients_streaming() > 0) device.send(frame, local(data_port)); });
+}
+
+TEST_F(ReaderTest, UnaskedStreamsShareAPortAndOtherHostsAreIgnored) {
+  const std::uint16_t port = free_port();
+  for (const int id : {7, 8, 9}) read(fmt::format("push://127.0.0.1?id={}&data_port={}", id, port));
+  const net::DatagramSocket device(loop, anywhere, {});
+  const net::DatagramSocket stranger(loop, {"127.0.0.2", 0}, {});
+  run_until([&] { return received[7] >= 5 && received[8] >= 5; },
+            [&] {
+              for (const std::uint16_t id : {9, 7, 8}) {
+                (id == 9 ? stranger : device).send(encode_configuration(sample_stream(id)), local(port));
+                (id == 9 ? stranger : device).send(sample_frame(sample_stream(id), noon), local(port));
+              }
+            });
+  EXPECT_EQ(received[9], 0);
+}
+
+TEST_F(ReaderTest, ASecondReaderTakesOverAOneClientDevice) {
+  DeviceServer server(loop, anywhere, stream, 1);
+  read(fmt::format("tcp://127.0.0.1:{}?id=7", server.port()));
+  run_until([&] { return received[7] >= 1; }, [&] { server.send(frame); });
+  read(fmt::format("tcp://127.0.0.1:{}?id=7", server.port()));
+  run_until([&] { return !readers.back().trouble().empty(); }, [&] { server.send(frame); });
+  readers.pop_front();
+  received.clear();
+  run_until([&] { return received[7] >= 5; }, [&] { server.send(frame); });
+}
+
+}  // namespace
+}  // namespace meridian::devices

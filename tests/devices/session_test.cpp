@@ -1,0 +1,157 @@
+#include "devices/session.hpp"
+
+#include <gtest/gtest.h>
+
+#include "base/error.hpp"
+#include "c37118/samples.hpp"
+#include "devices/address.hpp"
+#include "devices/station_split.hpp"
+
+namespace meridian::devices {
+namespace {
+
+using namespace meridian::testing;
+using c37118::Command;
+using c37118::FrameType;
+using c37118::status::configuration_changing;
+
+struct SessionTest : ::testing::Test {
+  void start(bool takes_commands) {
+    Session::Handlers handlers{
+        .on_configuration = [this](const c37118::Configuration& configuration) { known = configuration; },
+        .on_data = [this](const c37118::Header&, ByteView frame) { volts.push_back(std::lround(std::abs(decode_data(known, frame).pmus[0].phasors[0]) / 100)); },
+        .on_trouble = [this](const std::string& cause) { trouble = cause; }};
+    if (takes_commands) handlers.send = [this](ByteView frame) { commands.push_back(c37118::decode_command(frame).value()); };
+    session.emplace(7, FrameType::cfg2, handlers);
+    session->start(now);
+  }
+  void receive(const Bytes& frame) { session->on_frame(now += 17ms, c37118::read_header(frame).value(), frame); }
+  void receive_configuration() { receive(encode_configuration(stream)); }
+  void receive_data(int count, std::uint16_t status = 0) {
+    for (int i = 0; i < count; ++i) receive(sample_frame(stream, noon, sample_data(status)));
+  }
+  [[nodiscard]] static std::vector<long> right(std::size_t count) { return std::vector<long>(count, 1320); }
+
+  c37118::Configuration stream = sample_stream(7, {.float_phasors = false});
+  c37118::Configuration known;
+  std::optional<Session> session;
+  Duration now{};
+  std::vector<Command> commands;
+  std::vector<long> volts;  // In hundreds.
+  std::string trouble;
+};
+
+TEST_F(SessionTest, DataMayComeBeforeTheConfiguration) {
+  start(true);
+  receive_data(2);
+  EXPECT_TRUE(volts.empty());
+  receive_configuration();
+  receive_data(1);
+  EXPECT_EQ(volts, right(3));
+  EXPECT_EQ(commands, (std::vector{Command::send_cfg2, Command::start}));
+}
+
+TEST_F(SessionTest, AChangeOfScaleMisreadsAndLosesNoFrame) {
+  // The standard announces a change beforehand; some devices only afterwards.
+  for (const bool changes_first : {false, true}) {
+    volts.clear();
+    start(true);
+    receive_configuration();
+    receive_data(3);
+    if (changes_first) stream.pmus[0].phasors[0].scale *= 2;
+    receive_data(2, configuration_changing);
+    EXPECT_EQ(commands.back(), Command::send_cfg2);
+    receive_configuration();
+    receive_data(100, configuration_changing);
+    if (!changes_first) stream.pmus[0].phasors[0].scale *= 2;
+    receive_data(2);
+    receive_configuration();
+    receive_data(3);
+    EXPECT_EQ(volts, right(110));
+  }
+}
+
+TEST_F(SessionTest, AnUnannouncedChangeOfSizeIsFollowed) {
+  start(true);
+  receive_configuration();
+  receive_data(10);
+  stream.pmus[0].format.float_phasors = true;
+  receive_data(2);
+  EXPECT_EQ(commands.back(), Command::send_cfg2);
+  receive_configuration();
+  EXPECT_EQ(volts, right(12));
+}
+
+TEST_F(SessionTest, ADeviceThatSendsUnaskedLosesNothingWhileItsConfigurationIsAwaited) {
+  start(false);
+  receive_data(3000);
+  EXPECT_FALSE(session->is_stuck(now));
+  receive_configuration();
+  receive_data(100, configuration_changing);
+  stream.pmus[0].phasors[0].scale *= 2;
+  receive_data(50);
+  receive_configuration();
+  EXPECT_EQ(volts, right(3150));
+}
+
+TEST_F(SessionTest, HeldFramesFromBeforeAChangeAreNeverReadWithTheNewScale) {
+  start(false);
+  receive_data(5, configuration_changing);
+  stream.pmus[0].phasors[0].scale *= 2;
+  receive_data(4);
+  receive_configuration();
+  EXPECT_EQ(volts, right(4));
+}
+
+TEST_F(SessionTest, FallsBackOnOtherConfigurationsAndThenGivesUp) {
+  start(true);
+  for (; !session->is_stuck(now); now += 500ms) session->on_tick(now);
+  commands.resize(6);
+  EXPECT_EQ(commands, (std::vector{Command::send_cfg2, Command::send_cfg2, Command::send_cfg3, Command::send_cfg3, Command::send_cfg1, Command::send_cfg1}));
+}
+
+TEST_F(SessionTest, WhatADeviceCouldSendNeverReplacesWhatItSends) {
+  start(false);
+  receive_configuration();
+  c37118::Configuration capability = sample_stream(7);
+  capability.type = FrameType::cfg1;
+  receive(encode_configuration(capability));
+  receive_data(1);
+  EXPECT_EQ(volts, right(1));
+}
+
+TEST_F(SessionTest, NamesAnUnexpectedStream) {
+  start(false);
+  receive(encode_configuration(sample_stream(60)));
+  EXPECT_EQ(trouble, "it sends stream 60, not 7: put ?id=60 in its address");
+}
+
+TEST(StationSplit, GivesEachStationFramesOfItsOwn) {
+  c37118::Configuration stream = sample_stream(60);
+  stream.pmus = {sample_pmu(61), sample_pmu(62, {true, false, false, false}), sample_pmu(63)};
+  std::vector<std::string> troubles;
+  const std::vector<StationId> wanted{63, 62, 64};
+  StationSplit split(stream, wanted, [&](const std::string& cause) { troubles.push_back(cause); });
+  EXPECT_EQ(troubles, std::vector<std::string>{"its stream has 0 PMUs with the id 64"});
+  const Bytes frame = sample_frame(stream, noon);
+  std::vector<StationId> seen;
+  split.split(c37118::read_header(frame).value(), frame, [&](const frames::ConfigurationPtr& configuration, ByteView own) {
+    seen.push_back(configuration->station);
+    EXPECT_EQ(to_hex(own), to_hex(sample_frame(sample_stream(seen.back(), configuration->pmu().format), noon)));
+  });
+  EXPECT_EQ(seen, (std::vector<StationId>{63, 62}));
+}
+
+TEST(Address, ReadsEveryFormAndSaysWhatIsWrong) {
+  EXPECT_EQ(parse_address("TCP://Host/").device.text(), "host:4712");
+  EXPECT_EQ(parse_address("udp://10.0.0.1").device.port, 4713);
+  const DeviceAddress mixed = parse_address("tcp+udp://h:5?id=60&data_port=9&cfg=3");
+  EXPECT_TRUE(mixed.stream_id == 60 && mixed.data_port == 9 && mixed.configuration == FrameType::cfg3);
+  for (const char* wrong : {"h:4712", "http://h", "tcp://", "tcp://h:0", "tcp://h:70000", "tcp://h?id=x", "tcp://h?cfg=4",
+                            "tcp://h?data_port=1", "tcp+udp://h", "push://h:4713"}) {
+    EXPECT_THROW(parse_address(wrong), Error) << wrong;
+  }
+}
+
+}  // namespace
+}  // namespace meridian::devices

@@ -1,0 +1,1 @@
+meridian_tests(frames meridian_frames)

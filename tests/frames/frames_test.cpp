@@ -1,0 +1,176 @@
+#include <gtest/gtest.h>
+
+#include "frames/cover.hpp"
+#include "frames/decoder.hpp"
+#include "frames/proof.hpp"
+#include "frames/sample_site.hpp"
+
+namespace meridian::frames {
+namespace {
+
+using namespace meridian::testing;
+using estimation::BreakerReading;
+using estimation::Reason;
+using grid::Signing;
+
+constexpr SlotRate rate;
+constexpr Slot slot = rate.nearest(noon);
+
+struct DecoderTest : ::testing::Test {
+  Decoded decode(const Bytes& frame, Slot claimed = slot) {
+    const ConfigurationPtr configuration = configuration_of(stream);
+    return Decoder(configuration, *grid::seal(model), rate).decode({1, claimed, configuration->tag, 0, frame}, values, breakers);
+  }
+
+  grid::Model model = sample_model({Signing::none, Signing::none});
+  c37118::Configuration stream = sample_stream(1);
+  std::vector<Complex> values{2};
+  std::vector<BreakerReading> breakers{2};
+};
+
+TEST_F(DecoderTest, GivesPerUnitValuesAndBreakersByName) {
+  model.channels[1].correction = -1;
+  stream.pmus[0].phasors[0].name = "v";
+  const Decoded decoded = decode(sample_frame(stream, noon));
+  EXPECT_FALSE(decoded.unusable);
+  EXPECT_LT(std::abs(values[0] - std::polar(132 / 132.79056, 0.5)), 1e-6);
+  EXPECT_LT(std::abs(values[1] + std::polar(800 / 251.02186, -2.0)), 1e-6);
+  EXPECT_EQ(breakers, (std::vector{BreakerReading::closed, BreakerReading::unknown}));
+  EXPECT_NEAR(decoded.frequency_hz, 59.98, 1e-5);
+}
+
+TEST_F(DecoderTest, ANameThatIsMissingOrDoubledGivesNoValue) {
+  stream.pmus[0].phasors[0].name = "I";
+  stream.pmus[0].digitals[0].valid_bits = 0b11;
+  EXPECT_FALSE(decode(sample_frame(stream, noon)).unusable);
+  EXPECT_TRUE(std::isnan(values[0].real()) && std::isnan(values[1].real()));
+  EXPECT_EQ(breakers[0], BreakerReading::unknown);
+  EXPECT_EQ(Decoder(configuration_of(stream), *grid::seal(model), rate).absent_channels(), (std::vector{0, 1}));
+}
+
+TEST_F(DecoderTest, TrustsNeitherTheSlotNorTheStationThatItIsTold) {
+  EXPECT_EQ(decode(sample_frame(stream, noon), slot + 1).unusable, Reason::undecodable_frame);
+  EXPECT_EQ(decode(sample_frame(sample_stream(2), noon)).unusable, Reason::undecodable_frame);
+  EXPECT_EQ(decode(sample_frame(stream, c37118::Stamp{1'800'014'399, 1'000'000})).unusable, Reason::undecodable_frame);
+  EXPECT_TRUE(std::isnan(values[0].real()));
+}
+
+TEST_F(DecoderTest, StatusExcludesWithAReason) {
+  const std::vector<std::pair<std::uint16_t, std::optional<Reason>>> cases{
+      {0xE1F0, Reason::device_error},      {0x8000, Reason::test_mode}, {0x2000, Reason::clock_unlocked}, {0x0100, Reason::clock_unlocked},
+      {0x1000, Reason::placed_by_arrival}, {0x0800, std::nullopt},      {0x04C0, std::nullopt}};
+  for (const auto& [status, reason] : cases) {
+    EXPECT_EQ(decode(sample_frame(stream, noon, sample_data(status))).unusable, reason) << status;
+    EXPECT_EQ(breakers[0] == BreakerReading::unknown, reason.has_value());
+  }
+  EXPECT_EQ(decode(sample_frame(stream, c37118::Stamp{1'800'014'400, 0, 15})).unusable, Reason::clock_unlocked);
+  EXPECT_EQ(decode(sample_frame(stream, noon + 5ms)).unusable, Reason::stamp_off_grid);
+}
+
+TEST_F(DecoderTest, AnIdleInputIsNotADeadBus) {
+  c37118::PmuData data = sample_data();
+  data.phasors = {0, 0};
+  EXPECT_FALSE(decode(sample_frame(stream, noon, data)).unusable);
+  data.frequency_hz = 65.536;
+  EXPECT_EQ(decode(sample_frame(stream, noon, data)).unusable, Reason::no_value);
+}
+
+TEST(Placement, AMinuteFillsEverySlotHoweverItsStampsAreRounded) {
+  const ConfigurationPtr configuration = configuration_of(sample_stream(1));
+  const std::vector<std::function<std::uint32_t(std::uint32_t)>> roundings{
+      [](std::uint32_t k) { return k * 1'000'000 / 60; }, [](std::uint32_t k) { return (k * 1'000'000 + 30) / 60; },
+      [](std::uint32_t k) { return k * 1000 / 60 * 1000; }};
+  for (const auto& fraction_of : roundings) {
+    for (std::uint32_t i = 0; i < 3600; ++i) {
+      const Bytes frame = sample_frame(configuration->parsed, c37118::Stamp{1'800'014'400 + i / 60, fraction_of(i % 60)});
+      const Placement placement = place(*configuration, frame, rate).value();
+      ASSERT_EQ(placement.slot, slot + i);
+      ASSERT_TRUE(placement.on_grid);
+    }
+  }
+}
+
+TEST(Placement, ALeapSecondTakesNoOtherSecondsSlots) {
+  const ConfigurationPtr configuration = configuration_of(sample_stream(1));
+  const auto on_grid = [&](std::uint32_t second, std::uint8_t quality) {
+    return place(*configuration, sample_frame(configuration->parsed, c37118::Stamp{second, 0, quality}), rate)->on_grid;
+  };
+  constexpr std::uint32_t new_year_2017 = 1'483'228'800;
+  EXPECT_TRUE(on_grid(new_year_2017 - 1, c37118::leap_pending));
+  EXPECT_FALSE(on_grid(new_year_2017, c37118::leap_pending));
+  EXPECT_FALSE(on_grid(new_year_2017 - 1, c37118::leap_occurred));
+  EXPECT_TRUE(on_grid(new_year_2017, c37118::leap_occurred));
+  EXPECT_TRUE(on_grid(new_year_2017 + 86'399, c37118::leap_occurred));
+  EXPECT_TRUE(on_grid(new_year_2017, c37118::leap_pending | c37118::leap_deleted));
+}
+
+TEST(StationConfiguration, IsForOneStationAndWithinLimits) {
+  c37118::Configuration stream = sample_stream(1);
+  EXPECT_THROW(parse_configuration(2, encode_configuration(stream)), Malformed);
+  stream.pmus[0].phasors.resize(1100);
+  EXPECT_THROW(configuration_of(stream), Malformed);
+  stream.pmus = {sample_pmu(1), sample_pmu(2)};
+  EXPECT_THROW(configuration_of(stream), Malformed);
+}
+
+TEST(Proof, CoversStationConfigurationFrameAndKeyLife) {
+  for (const Signing signing : {Signing::ed25519, Signing::mac}) {
+    const auto site = std::make_shared<site::Site>(site::make_in_memory(sample_model({signing, signing})));
+    site->station_keys[0].until_slot = slot + 1;
+    const Verifier verifier(site, site::estimators_secret(*site));
+    c37118::Configuration stream = sample_stream(1);
+    const ConfigurationPtr configuration = configuration_of(stream);
+    Bytes frame = sample_frame(stream, noon);
+    Bytes proof = Prover(site::station_secret(*site, 1)).prove(*configuration, frame);
+    const auto verify = [&](const StationConfiguration& under, Slot at, ByteView with) {
+      return verifier.verify(under, {1, at, under.tag, 0, frame, with});
+    };
+    EXPECT_EQ(verify(*configuration, slot, proof), std::nullopt);
+    EXPECT_EQ(verify(*configuration, slot, {}), Reason::missing_signature);
+    EXPECT_EQ(verify(*configuration, slot + 1, proof), Reason::bad_signature);
+    EXPECT_EQ(verify(*configuration, slot, ByteView(proof).first(1)), Reason::bad_signature);
+    EXPECT_EQ(verify(*configuration, slot, ByteView(proof).first(2)), Reason::bad_signature);
+    EXPECT_EQ(verify(*configuration, slot, Prover(site::station_secret(*site, 2)).prove(*configuration, frame)), Reason::bad_signature);
+    std::swap(stream.pmus[0].phasors[0].name, stream.pmus[0].phasors[1].name);
+    EXPECT_EQ(verify(*configuration_of(stream), slot, proof), Reason::bad_signature);
+    for (Bytes* bytes : {&frame, &proof}) {
+      for (std::uint8_t& byte : *bytes) {
+        byte ^= 1;
+        EXPECT_EQ(verify(*configuration, slot, proof), Reason::bad_signature);
+        byte ^= 1;
+      }
+    }
+    const bool without_secret = !Verifier(site, std::nullopt).verify(*configuration, {1, slot, 0, 0, frame, proof});
+    EXPECT_EQ(without_secret, signing == Signing::ed25519);
+  }
+}
+
+TEST(Cover, AsksLaterConcentratorsOnlyWhileEarlierOnesDoNotDeliver) {
+  grid::Model model = sample_model({Signing::none});
+  model.stations[0].address = "tcp://device";
+  model.stations[0].paths = 1;
+  const site::Site site = site::make_in_memory(model);
+  const std::vector<NodeId> ids = site.nodes_with(Role::concentrator);
+  Cover cover;
+  cover.set_site(site);
+  std::set<NodeId> asked;
+  const auto hear = [&](NodeId concentrator, bool delivers) {
+    cover.on_stations(concentrator, delivers ? wire::FeedStations{{{1}}} : wire::FeedStations{});
+    for (const auto& [to, message] : cover.take_changes()) {
+      asked.erase(to);
+      if (!message.stations.empty()) asked.insert(to);
+    }
+    return asked;
+  };
+  hear(ids[0], true);
+  hear(ids[1], false);
+  EXPECT_EQ(hear(ids[2], false), std::set{ids[0]});
+  cover.forget(ids[0]);
+  asked.erase(ids[0]);
+  EXPECT_EQ(hear(ids[2], false), (std::set{ids[1], ids[2]}));
+  EXPECT_EQ(hear(ids[2], true), (std::set{ids[2]}));
+  EXPECT_EQ(hear(ids[0], true), std::set{ids[0]});
+}
+
+}  // namespace
+}  // namespace meridian::frames
