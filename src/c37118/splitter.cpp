@@ -61,6 +61,7 @@ std::size_t Splitter::split(ByteView bytes, const OnFrame& on_frame) {
       if (size > rest.size()) break;
       if (const auto header = read_header(rest.first(size))) {
         hunting_ = false;
+        found_any_ = true;
         on_frame(*header, rest.first(size));
         rest = rest.subspan(size);
         continue;
@@ -76,7 +77,8 @@ std::size_t Splitter::split(ByteView bytes, const OnFrame& on_frame) {
 }
 
 std::string_view Splitter::foreign_protocol() const {
-  for (ByteView rest = first_skipped_; rest.size() >= frame_bytes_min; rest = rest.subspan(1)) {
+  for (ByteView rest = first_skipped_; !found_any_ && rest.size() >= frame_bytes_min;
+       rest = rest.subspan(1)) {
     if (starts_with_version_3(rest)) return "IEEE C37.118.2-2024 (version 3)";
     if (starts_with_ieee_1344(rest)) return "IEEE 1344";
   }

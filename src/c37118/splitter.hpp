@@ -20,7 +20,7 @@ class Splitter {
   void expect_data_bytes(std::size_t size) { data_bytes_ = size; }
 
   [[nodiscard]] std::uint64_t skipped_bytes() const { return skipped_bytes_; }
-  // The name of another protocol, if the first bytes that it skipped follow it. Otherwise empty.
+  // The name of another protocol, if no frame has been found and the bytes follow that one. Otherwise empty.
   [[nodiscard]] std::string_view foreign_protocol() const;
 
  private:
@@ -31,6 +31,7 @@ class Splitter {
   std::size_t data_bytes_ = 0;
   std::uint64_t skipped_bytes_ = 0;
   Bytes first_skipped_;
+  bool found_any_ = false;
   bool hunting_ = false;
   // Bytes that may still be checksummed in vain. Hostile input could otherwise cost 64 KB of work a byte.
   std::size_t hunting_budget_ = 4 * frame_bytes_max;

@@ -19,13 +19,14 @@ constexpr Slot slot = rate.nearest(noon);
 struct DecoderTest : ::testing::Test {
   Decoded decode(const Bytes& frame, Slot claimed = slot) {
     const ConfigurationPtr configuration = configuration_of(stream);
-    return Decoder(configuration, *grid::seal(model), rate).decode({1, claimed, configuration->tag, 0, frame}, values, breakers);
+    return Decoder(configuration, *grid::seal(model), rate)
+        .decode({1, claimed, configuration->tag, 0, frame}, values, breakers);
   }
 
   grid::Model model = sample_model({Signing::none, Signing::none});
   c37118::Configuration stream = sample_stream(1);
-  std::vector<Complex> values{2};
-  std::vector<BreakerReading> breakers{2};
+  std::vector<Complex> values = std::vector<Complex>(2);
+  std::vector<BreakerReading> breakers = std::vector<BreakerReading>(2);
 };
 
 TEST_F(DecoderTest, GivesPerUnitValuesAndBreakersByName) {
@@ -45,25 +46,33 @@ TEST_F(DecoderTest, ANameThatIsMissingOrDoubledGivesNoValue) {
   EXPECT_FALSE(decode(sample_frame(stream, noon)).unusable);
   EXPECT_TRUE(std::isnan(values[0].real()) && std::isnan(values[1].real()));
   EXPECT_EQ(breakers[0], BreakerReading::unknown);
-  EXPECT_EQ(Decoder(configuration_of(stream), *grid::seal(model), rate).absent_channels(), (std::vector{0, 1}));
+  EXPECT_EQ(Decoder(configuration_of(stream), *grid::seal(model), rate).absent_channels(),
+            (std::vector{0, 1}));
 }
 
 TEST_F(DecoderTest, TrustsNeitherTheSlotNorTheStationThatItIsTold) {
   EXPECT_EQ(decode(sample_frame(stream, noon), slot + 1).unusable, Reason::undecodable_frame);
   EXPECT_EQ(decode(sample_frame(sample_stream(2), noon)).unusable, Reason::undecodable_frame);
-  EXPECT_EQ(decode(sample_frame(stream, c37118::Stamp{1'800'014'399, 1'000'000})).unusable, Reason::undecodable_frame);
+  EXPECT_EQ(decode(sample_frame(stream, c37118::Stamp{1'800'014'399, 1'000'000})).unusable,
+            Reason::undecodable_frame);
   EXPECT_TRUE(std::isnan(values[0].real()));
 }
 
 TEST_F(DecoderTest, StatusExcludesWithAReason) {
   const std::vector<std::pair<std::uint16_t, std::optional<Reason>>> cases{
-      {0xE1F0, Reason::device_error},      {0x8000, Reason::test_mode}, {0x2000, Reason::clock_unlocked}, {0x0100, Reason::clock_unlocked},
-      {0x1000, Reason::placed_by_arrival}, {0x0800, std::nullopt},      {0x04C0, std::nullopt}};
+      {0xE1F0, Reason::device_error},
+      {0x8000, Reason::test_mode},
+      {0x2000, Reason::clock_unlocked},
+      {0x0100, Reason::clock_unlocked},
+      {0x1000, Reason::placed_by_arrival},
+      {0x0800, std::nullopt},
+      {0x04C0, std::nullopt}};
   for (const auto& [status, reason] : cases) {
     EXPECT_EQ(decode(sample_frame(stream, noon, sample_data(status))).unusable, reason) << status;
     EXPECT_EQ(breakers[0] == BreakerReading::unknown, reason.has_value());
   }
-  EXPECT_EQ(decode(sample_frame(stream, c37118::Stamp{1'800'014'400, 0, 15})).unusable, Reason::clock_unlocked);
+  EXPECT_EQ(decode(sample_frame(stream, c37118::Stamp{1'800'014'400, 0, 15})).unusable,
+            Reason::clock_unlocked);
   EXPECT_EQ(decode(sample_frame(stream, noon + 5ms)).unusable, Reason::stamp_off_grid);
 }
 
@@ -78,11 +87,13 @@ TEST_F(DecoderTest, AnIdleInputIsNotADeadBus) {
 TEST(Placement, AMinuteFillsEverySlotHoweverItsStampsAreRounded) {
   const ConfigurationPtr configuration = configuration_of(sample_stream(1));
   const std::vector<std::function<std::uint32_t(std::uint32_t)>> roundings{
-      [](std::uint32_t k) { return k * 1'000'000 / 60; }, [](std::uint32_t k) { return (k * 1'000'000 + 30) / 60; },
+      [](std::uint32_t k) { return k * 1'000'000 / 60; },
+      [](std::uint32_t k) { return (k * 1'000'000 + 30) / 60; },
       [](std::uint32_t k) { return k * 1000 / 60 * 1000; }};
   for (const auto& fraction_of : roundings) {
     for (std::uint32_t i = 0; i < 3600; ++i) {
-      const Bytes frame = sample_frame(configuration->parsed, c37118::Stamp{1'800'014'400 + i / 60, fraction_of(i % 60)});
+      const Bytes frame =
+          sample_frame(configuration->parsed, c37118::Stamp{1'800'014'400 + i / 60, fraction_of(i % 60)});
       const Placement placement = place(*configuration, frame, rate).value();
       ASSERT_EQ(placement.slot, slot + i);
       ASSERT_TRUE(placement.on_grid);
@@ -93,7 +104,8 @@ TEST(Placement, AMinuteFillsEverySlotHoweverItsStampsAreRounded) {
 TEST(Placement, ALeapSecondTakesNoOtherSecondsSlots) {
   const ConfigurationPtr configuration = configuration_of(sample_stream(1));
   const auto on_grid = [&](std::uint32_t second, std::uint8_t quality) {
-    return place(*configuration, sample_frame(configuration->parsed, c37118::Stamp{second, 0, quality}), rate)->on_grid;
+    return place(*configuration, sample_frame(configuration->parsed, c37118::Stamp{second, 0, quality}), rate)
+        ->on_grid;
   };
   constexpr std::uint32_t new_year_2017 = 1'483'228'800;
   EXPECT_TRUE(on_grid(new_year_2017 - 1, c37118::leap_pending));
@@ -130,7 +142,9 @@ TEST(Proof, CoversStationConfigurationFrameAndKeyLife) {
     EXPECT_EQ(verify(*configuration, slot + 1, proof), Reason::bad_signature);
     EXPECT_EQ(verify(*configuration, slot, ByteView(proof).first(1)), Reason::bad_signature);
     EXPECT_EQ(verify(*configuration, slot, ByteView(proof).first(2)), Reason::bad_signature);
-    EXPECT_EQ(verify(*configuration, slot, Prover(site::station_secret(*site, 2)).prove(*configuration, frame)), Reason::bad_signature);
+    EXPECT_EQ(
+        verify(*configuration, slot, Prover(site::station_secret(*site, 2)).prove(*configuration, frame)),
+        Reason::bad_signature);
     std::swap(stream.pmus[0].phasors[0].name, stream.pmus[0].phasors[1].name);
     EXPECT_EQ(verify(*configuration_of(stream), slot, proof), Reason::bad_signature);
     for (Bytes* bytes : {&frame, &proof}) {
@@ -140,7 +154,8 @@ TEST(Proof, CoversStationConfigurationFrameAndKeyLife) {
         byte ^= 1;
       }
     }
-    const bool without_secret = !Verifier(site, std::nullopt).verify(*configuration, {1, slot, 0, 0, frame, proof});
+    const bool without_secret =
+        !Verifier(site, std::nullopt).verify(*configuration, {1, slot, 0, 0, frame, proof});
     EXPECT_EQ(without_secret, signing == Signing::ed25519);
   }
 }
