@@ -90,7 +90,7 @@ void Weights::fill(const Selection& selection, std::span<const Complex> values_p
       joined = joined || open_[end.branch] == 0;
     }
     // With every branch cut, the row would say that the bus's shunt is at zero volts.
-    if (joined) problem.variances[row] = variance;
+    if (joined) problem.variances[row] = errors_.flow > 0 ? std::max(variance, solver::zero_injection_variance_min) : variance;
   }
 }
 

@@ -1,0 +1,3 @@
+add_executable(checks_bench checks_bench.cpp)
+target_include_directories(checks_bench PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(checks_bench PRIVATE meridian_estimation meridian_simulation)
