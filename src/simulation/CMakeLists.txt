@@ -1,4 +1,4 @@
 find_package(tomlplusplus REQUIRED)
-meridian_library(simulation meridian_estimation meridian_site)
+meridian_library(simulation meridian_estimation meridian_station)
 target_include_directories(meridian_simulation SYSTEM PRIVATE ${KLU_INCLUDE_DIR})
 target_link_libraries(meridian_simulation PRIVATE tomlplusplus::tomlplusplus)

@@ -1,0 +1,56 @@
+#include "simulation/stations/framer.hpp"
+
+#include "grid/base_values.hpp"
+
+namespace meridian::simulation {
+namespace {
+
+constexpr std::size_t word_bits = 16;
+constexpr std::size_t cfg2_name_bytes = 16;
+
+}  // namespace
+
+Framer::Framer(const World& world, grid::StationIndex station) : rate_(world.rate()) {
+  const grid::Model& model = world.model();
+  const grid::Station& spec = model.stations[station];
+  c37118::Pmu pmu{.name = spec.name.substr(0, cfg2_name_bytes),
+                  .id = spec.id,
+                  .nominal_hz = static_cast<int>(model.network.nominal_hz)};
+  std::size_t longest_name = 0;
+  for (const grid::Channel& channel : std::span(model.channels).subspan(spec.first_channel, spec.channel_count)) {
+    pmu.phasors.push_back({channel.name, channel.kind == grid::ChannelKind::current});
+    // The device has the very fault that the table corrects.
+    from_per_unit_.push_back(base_value_of(model.network, channel) / channel.correction);
+    longest_name = std::max(longest_name, channel.name.size());
+  }
+  for (const grid::BreakerIndex index : world.breakers_of(station)) {
+    const grid::Breaker& breaker = model.breakers[index];
+    if (closed_when_.size() % word_bits == 0) pmu.digitals.emplace_back();
+    pmu.digitals.back().names.at(closed_when_.size() % word_bits) = breaker.bit_name;
+    closed_when_.push_back(breaker.closed_when);
+    longest_name = std::max(longest_name, breaker.bit_name.size());
+  }
+  block_.phasors.resize(pmu.phasors.size());
+  block_.digitals.resize(pmu.digitals.size());
+  configuration_ = frames::parse_configuration(
+      spec.id, c37118::encode_configuration(
+                   {.type = longest_name > cfg2_name_bytes ? c37118::FrameType::cfg3 : c37118::FrameType::cfg2,
+                    .stream_id = spec.id,
+                    .pmus = {pmu},
+                    .data_rate = static_cast<std::int16_t>(spec.rate > 0 ? spec.rate : rate_.per_second)}));
+}
+
+ByteView Framer::frame(const Report& report) {
+  for (std::size_t i = 0; i < from_per_unit_.size(); ++i) block_.phasors[i] = report.values_pu[i] * from_per_unit_[i];
+  std::ranges::fill(block_.digitals, 0);
+  for (std::size_t i = 0; i < closed_when_.size(); ++i) {
+    if (report.closed[i] == closed_when_[i]) block_.digitals[i / word_bits] |= 1U << i % word_bits;
+  }
+  block_.frequency_hz = report.hz;
+  block_.rocof_hz_s = report.hz_per_s;
+  const c37118::Configuration& parsed = configuration_->parsed;
+  encode_data(frame_, parsed, c37118::stamp_of(rate_.time_of(report.stamp), parsed.time_base), {&block_, 1});
+  return frame_;
+}
+
+}  // namespace meridian::simulation

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "c37118/data.hpp"
+#include "frames/station_configuration.hpp"
+#include "simulation/world/world.hpp"
+
+namespace meridian::simulation {
+
+// Turns one station's reports into the C37.118 frames that a real device would send: float phasors in volts
+// and amperes, and a digital bit for each breaker.
+class Framer {
+ public:
+  Framer(const World& world, grid::StationIndex station);
+
+  [[nodiscard]] const frames::StationConfiguration& configuration() const { return *configuration_; }
+  // The view lasts until the next call.
+  ByteView frame(const Report& report);
+
+ private:
+  SlotRate rate_;
+  frames::ConfigurationPtr configuration_;
+  std::vector<Complex> from_per_unit_;  // By channel.
+  std::vector<bool> closed_when_;       // By breaker.
+  c37118::PmuData block_;
+  Bytes frame_;
+};
+
+}  // namespace meridian::simulation

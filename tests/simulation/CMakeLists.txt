@@ -1,0 +1,1 @@
+meridian_tests(simulation meridian_simulation)
