@@ -186,6 +186,7 @@ Moment GridTruth::at(Slot slot) const {
     if (slot < plot->from || event.what == What::tap_move || event.what == What::wrong_impedances) continue;
     const double since_s = static_cast<double>(slot - plot->from) / rate_.per_second;
     if (event.what != What::swing) {
+      if (since_s > to_seconds(ringing_span)) continue;
       moment.amounts[transfer_mode] +=
           ringing_amount * std::exp(-since_s / ringing_decay_s) * std::sin(two_pi * ringing_hz * since_s);
     } else if (plot->active(slot)) {

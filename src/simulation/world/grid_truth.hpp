@@ -15,6 +15,9 @@
 
 namespace meridian::simulation {
 
+// How long the machines go on swinging after a switching or a fault.
+constexpr Duration ringing_span = 30s;
+
 // Makes a grid event's lasting change to a network.
 void apply(const Plot& plot, grid::Network& network);
 

@@ -1,0 +1,98 @@
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "base/log.hpp"
+#include "cli/world_options.hpp"
+#include "operations/children.hpp"
+#include "site/folder.hpp"
+
+namespace meridian::cli {
+namespace {
+
+using simulation::FleetFigures;
+
+constexpr Duration report_period = 10s;
+constexpr Duration patience_for_answers = 2s;
+
+struct Options {
+  std::filesystem::path folder;
+  simulation::WorldChoice world;
+  simulation::FleetOptions fleet;
+  std::pair<int, int> part{1, 1};
+  std::filesystem::path record;
+  std::optional<double> seconds;
+  std::string concentrator;
+};
+
+void report(const FleetFigures& figures, Duration span) {
+  log::info("{} of {} stations heard, {:.0f} frames/s, {} unanswered, {} refused, {} dropped; acknowledged after: {}; "
+            "sent late by: {}",
+            figures.stations_heard, figures.stations, figures.made / to_seconds(span), figures.unsettled,
+            figures.refused, figures.dropped, figures.acknowledgement_delay.text(), figures.lateness.text());
+}
+
+void play(const site::SitePtr& site, const Options& options, operations::Children& children) {
+  simulation::Simulation simulation(site, options.world, options.fleet);
+  const Duration began = net::steady_clock();
+  Duration reported = began;
+  FleetFigures recent;
+  while (!children.told_to_stop() && !(options.seconds && to_seconds(net::steady_clock() - began) >= *options.seconds)) {
+    for (const operations::Children::Exit& exit : children.wait(200ms)) {
+      log::warn("the attacker's process for {} {}", exit.name, exit.how);
+    }
+    const bool report_due = net::steady_clock() - reported >= report_period;
+    if (report_due || !simulation.script().start()) {
+      recent.add(simulation.fleet().take_figures());
+      if (recent.stations_heard >= 0.9 * recent.stations) simulation.begin_scenario();
+    }
+    if (report_due) report(std::exchange(recent, {}), net::steady_clock() - std::exchange(reported, net::steady_clock()));
+    for (const simulation::Takeover& takeover : simulation.tend()) {
+      if (site->trial && options.fleet.part == 1) {
+        children.start(takeover.concentrator, takeover.arguments);
+      } else if (options.fleet.part == 1) {
+        log::info("on the machine of {}, run: meridian {}", takeover.concentrator, fmt::join(takeover.arguments, " "));
+      }
+    }
+  }
+  const Duration span = net::steady_clock() - reported;
+  recent.add(simulation.fleet().finish(patience_for_answers));
+  report(recent, span);
+}
+
+int run(Options options) {
+  log::configure("simulator");
+  std::tie(options.fleet.part, options.fleet.parts) = options.part;
+  if (options.fleet.part > options.fleet.parts) throw Error("--part I/N needs I from 1 to N");
+  if (options.fleet.parts > 1 && !options.world.scenario.empty() && !options.world.start) {
+    throw Error("the parts of a scenario must agree on when it starts: give each the same --start");
+  }
+  const site::SitePtr site = site::open_site(options.folder);
+
+  operations::Children children;
+  std::optional<simulation::RecordFile> record;
+  if (!options.record.empty()) {
+    record.emplace(options.record, site->settings.rate);
+    options.fleet.make_witness = [&record] { return record->make_witness(); };
+  }
+  play(site, options, children);
+  if (record) record->close();
+  return 0;
+}
+
+const Command simulate("simulate", "Play a site's stations and attackers", [](CLI::App& app) -> Command::Run {
+  const auto options = std::make_shared<Options>();
+  app.add_option("SITE", options->folder, "A site")->required();
+  add_world_options(app, options->world);
+  app.add_option("--part", options->part, "Play one share of the stations: I/N, with I from 1")
+      ->delimiter('/')
+      ->check(CLI::PositiveNumber);
+  app.add_option("--seconds", options->seconds, "Stop after this long")->check(CLI::PositiveNumber);
+  app.add_option("--record", options->record, "Write what becomes of every frame to this file");
+  app.add_option("--threads", options->fleet.threads, "Default: one for 450 stations")->check(CLI::Range(1, 256));
+  app.add_flag("!--no-datagrams", options->fleet.datagrams, "Send live frames over TCP too");
+  return [options] { return run(*options); };
+});
+
+}  // namespace
+}  // namespace meridian::cli

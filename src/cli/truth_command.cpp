@@ -1,0 +1,53 @@
+#include <iostream>
+
+#include "cli/world_options.hpp"
+#include "site/folder.hpp"
+
+namespace meridian::cli {
+namespace {
+
+struct Options {
+  std::filesystem::path folder;
+  simulation::WorldChoice world;
+  std::optional<Instant> from, to;
+  int every = 1;
+  bool binary = false;
+};
+
+int run(const Options& options) {
+  if (!options.world.scenario.empty() && !options.world.start) {
+    throw Error("--scenario needs --start: the time that the simulator was given, or said that it chose");
+  }
+  const site::SitePtr site = site::open_site(options.folder);
+  const SlotRate rate = site->settings.rate;
+  const simulation::WorldPtr world = options.world.script_for(*site, *options.from).world();
+  if (!options.binary) fmt::print("time,bus,vm,va\n");
+  for (Slot slot = rate.at_or_after(*options.from); slot < rate.at_or_after(*options.to); ++slot) {
+    if (slot % options.every != 0) continue;
+    const std::vector<Complex> voltages = world->at(slot).voltages_pu();
+    if (options.binary) {
+      std::cout << as_text(encode(std::int64_t{slot})) << as_text(encode(voltages));
+      continue;
+    }
+    const std::string time = format_time(rate.time_of(slot));
+    for (std::size_t bus = 0; bus < voltages.size(); ++bus) {
+      fmt::print("{},{},{:.9f},{:.7f}\n", time, world->model().network.buses[bus].number, std::abs(voltages[bus]),
+                 to_degrees(std::arg(voltages[bus])));
+    }
+  }
+  return 0;
+}
+
+const Command truth("truth", "Print the simulated world's true bus voltages", [](CLI::App& app) -> Command::Run {
+  const auto options = std::make_shared<Options>();
+  app.add_option("SITE", options->folder, "A site")->required();
+  add_time_option(app, "--from", options->from, "The first time")->required();
+  add_time_option(app, "--to", options->to, "Up to but not including this time")->required();
+  add_world_options(app, options->world);
+  app.add_option("--every", options->every, "Only slots that are a multiple of this")->check(CLI::PositiveNumber);
+  app.add_flag("--binary", options->binary, "For each slot: int64 slot, uint32 count, then complex doubles");
+  return [options] { return run(*options); };
+});
+
+}  // namespace
+}  // namespace meridian::cli

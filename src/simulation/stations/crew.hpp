@@ -1,0 +1,84 @@
+#pragma once
+
+#include <map>
+
+#include "simulation/histogram.hpp"
+#include "simulation/stations/witness.hpp"
+#include "simulation/world/world.hpp"
+#include "station/net_links.hpp"
+
+namespace meridian::simulation {
+
+struct FleetFigures {
+  std::uint64_t made = 0;
+  std::uint64_t acknowledged = 0;  // On every path.
+  std::uint64_t refused = 0;
+  std::uint64_t dropped = 0;
+  std::size_t stations = 0;
+  std::size_t stations_heard = 0;  // Those that have ever been acknowledged, or asked for data.
+  std::size_t unsettled = 0;
+  Histogram lateness;               // The simulator's own: from when a live frame was due until it was sent.
+  Histogram acknowledgement_delay;  // From a frame's first sending on a path until that path's answer.
+
+  // Sums what happened, and takes over the later state.
+  void add(const FleetFigures& later);
+};
+
+// One simulated station. It belongs to its crew's thread.
+class Device {
+ public:
+  virtual ~Device() = default;
+  // Every slot, in order, and no later than its frame is due on the quickest path.
+  virtual void on_slot(Instant now, const Moment& moment) = 0;
+  virtual void on_site(Instant now, const site::Site& site) = 0;
+  [[nodiscard]] virtual bool heard() const = 0;
+  [[nodiscard]] virtual std::size_t unsettled() const = 0;
+};
+
+// The stations of one thread, and the clock that they keep. Everything here belongs to `loop`'s thread.
+class Crew {
+ public:
+  using Task = std::function<void(Instant now)>;
+
+  // `witness` may be null. Throws Error.
+  Crew(net::Loop& loop, site::SitePtr site, WorldPtr world, const std::vector<grid::StationIndex>& stations,
+       std::unique_ptr<Witness> witness, station::SenderOptions sending);
+
+  void set_world(WorldPtr world) { next_world_ = std::move(world); }
+  void set_site(site::SitePtr site);
+  // No more frames are made; those on their way still get their answers.
+  void stop_measuring() { measuring_ = false; }
+  // Counts and histograms start again from nothing.
+  FleetFigures take_figures();
+
+  // For the devices.
+  [[nodiscard]] net::Loop& loop() { return loop_; }
+  [[nodiscard]] station::Hub& hub() { return hub_; }
+  [[nodiscard]] const site::Site& site() const { return *site_; }
+  [[nodiscard]] const World& world() const { return *world_; }
+  [[nodiscard]] FleetFigures& figures() { return figures_; }
+  [[nodiscard]] bool measuring() const { return measuring_; }
+  // Up to half a millisecond early, so that many share a wake-up. Tasks for one time keep their order.
+  void schedule(Instant time, Task task);
+  void tell(const Sighting& sighting) {
+    if (witness_) witness_->see(sighting);
+  }
+  void tell_made(Instant now, StationId station, const Report& report, ByteView frame, ByteView proof);
+
+ private:
+  void begin_slot(Instant now, Slot slot);
+  void run_due_tasks();
+
+  net::Loop& loop_;
+  site::SitePtr site_;
+  WorldPtr world_, next_world_;
+  std::unique_ptr<Witness> witness_;
+  FleetFigures figures_;
+  bool measuring_ = true;
+  station::Hub hub_;
+  std::vector<std::pair<grid::StationIndex, std::unique_ptr<Device>>> devices_;
+  std::map<Instant, std::vector<Task>> agenda_;
+  net::Timer timer_;
+};
+
+}  // namespace meridian::simulation

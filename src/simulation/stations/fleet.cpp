@@ -1,0 +1,97 @@
+#include "simulation/stations/fleet.hpp"
+
+#include <sys/resource.h>
+
+#include <future>
+
+namespace meridian::simulation {
+namespace {
+
+// About half a core's worth at 60 frames/s on two paths, so that a late wake-up is soon made good.
+constexpr std::size_t stations_per_thread = 450;
+
+// Every station has connections of its own.
+void allow_many_files() {
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &files);
+}
+
+}  // namespace
+
+struct Fleet::Thread {
+  net::LoopThread thread{"stations"};
+  std::vector<grid::StationIndex> stations;
+  std::unique_ptr<Witness> witness;
+  std::optional<Crew> crew;
+
+  ~Thread() { thread.join(); }
+};
+
+Fleet::Fleet(const site::SitePtr& site, const WorldPtr& world, const FleetOptions& options) {
+  allow_many_files();
+  const std::size_t count = world->model().stations.size();
+  const std::size_t fitting = std::min<std::size_t>(count / options.parts / stations_per_thread + 1,
+                                                    std::thread::hardware_concurrency());
+  threads_.resize(options.threads > 0 ? options.threads : fitting);
+  for (auto& thread : threads_) {
+    thread = std::make_unique<Thread>();
+    if (options.make_witness) thread->witness = options.make_witness();
+  }
+  for (std::size_t station = options.part - 1; station < count; station += options.parts) {
+    threads_[station / options.parts % threads_.size()]->stations.push_back(static_cast<grid::StationIndex>(station));
+  }
+  on_every_thread([&](Thread& own) {
+    own.crew.emplace(own.thread.loop(), site, world, own.stations, std::move(own.witness),
+                     station::SenderOptions{.datagrams = options.datagrams});
+  });
+}
+
+Fleet::~Fleet() = default;
+
+void Fleet::on_every_thread(const std::function<void(Thread&)>& task) {
+  std::vector<std::future<void>> results;
+  for (const auto& thread : threads_) {
+    const auto job = std::make_shared<std::packaged_task<void()>>([&] { task(*thread); });
+    results.push_back(job->get_future());
+    thread->thread.loop().post([job] { (*job)(); });
+  }
+  for (const std::future<void>& result : results) result.wait();
+  for (std::future<void>& result : results) result.get();
+}
+
+void Fleet::set_world(const WorldPtr& world) {
+  on_every_thread([&](Thread& own) { own.crew->set_world(world); });
+}
+
+void Fleet::set_site(const site::SitePtr& site) {
+  on_every_thread([&](Thread& own) { own.crew->set_site(site); });
+}
+
+FleetFigures Fleet::take_figures() {
+  std::mutex mutex;
+  FleetFigures total;
+  on_every_thread([&](Thread& own) {
+    FleetFigures figures = own.crew->take_figures();
+    const std::scoped_lock lock(mutex);
+    figures.stations += total.stations;
+    figures.stations_heard += total.stations_heard;
+    figures.unsettled += total.unsettled;
+    total.add(figures);
+  });
+  return total;
+}
+
+FleetFigures Fleet::finish(Duration patience) {
+  on_every_thread([](Thread& own) { own.crew->stop_measuring(); });
+  const Duration give_up = net::steady_clock() + patience;
+  FleetFigures total;
+  do {
+    std::this_thread::sleep_for(100ms);
+    total.add(take_figures());
+  } while (total.unsettled > 0 && net::steady_clock() < give_up);
+  return total;
+}
+
+}  // namespace meridian::simulation
