@@ -42,6 +42,7 @@ enum class What {
   own_concentrator,
 };
 
+constexpr bool touches_links(What what) { return what <= What::flap; }
 constexpr bool changes_grid(What what) { return what >= What::line_trip && what <= What::swing; }
 constexpr bool spoils_sensor(What what) { return what >= What::bias && what <= What::clock_drift; }
 constexpr bool is_attack(What what) { return what >= What::replay; }

@@ -2,7 +2,7 @@
 
 #include <sys/resource.h>
 
-#include <future>
+#include "simulation/run_on.hpp"
 
 namespace meridian::simulation {
 namespace {
@@ -52,11 +52,8 @@ Fleet::~Fleet() = default;
 
 void Fleet::on_every_thread(const std::function<void(Thread&)>& task) {
   std::vector<std::future<void>> results;
-  for (const auto& thread : threads_) {
-    const auto job = std::make_shared<std::packaged_task<void()>>([&] { task(*thread); });
-    results.push_back(job->get_future());
-    thread->thread.loop().post([job] { (*job)(); });
-  }
+  results.reserve(threads_.size());
+  for (const auto& thread : threads_) results.push_back(run_on(thread->thread.loop(), [&] { task(*thread); }));
   for (const std::future<void>& result : results) result.wait();
   for (std::future<void>& result : results) result.get();
 }

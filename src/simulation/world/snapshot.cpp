@@ -80,10 +80,8 @@ void grade_copy(const World& world, const Moment& moment, StationIndex station, 
   world.measure(moment, station, sound);
   const grid::ChannelIndex first = world.model().stations[station].first_channel;
   for (std::size_t i = 0; i < sound.values_pu.size(); ++i) {
-    const grid::Channel& channel = world.model().channels[first + i];
-    const double sigma = std::hypot(channel.sigma_pu, channel.sigma_rel * std::abs(sound.values_pu[i]));
     double& shift = snapshot.shift_sigmas[first + i];
-    shift = std::max(shift, std::abs(report.values_pu[i] - sound.values_pu[i]) / sigma);
+    shift = std::max(shift, shift_sigmas(world.model().channels[first + i], report.values_pu[i], sound.values_pu[i]));
   }
 }
 

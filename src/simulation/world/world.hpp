@@ -25,6 +25,11 @@ struct Report {
   bool faulty = false;  // An honest station's sensor or clock is off.
 };
 
+// How far a reading is from what a sound, honest station would have sent, in the channel's sigmas.
+inline double shift_sigmas(const grid::Channel& channel, Complex sent_pu, Complex sound_pu) {
+  return std::abs(sent_pu - sound_pu) / std::hypot(channel.sigma_pu, channel.sigma_rel * std::abs(sound_pu));
+}
+
 // Everything that the simulator knows, as a pure function of the model, seed, scenario and slot. So any
 // share of the stations can run anywhere, and a checker can work out again what was true and what was sent.
 // Const members may be called from many threads. A copy shares what was costly to work out.

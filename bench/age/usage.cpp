@@ -1,0 +1,92 @@
+#include "usage.hpp"
+
+#include <unistd.h>
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "node/session.hpp"
+
+namespace meridian::bench {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Numbered from 0, so one less than in proc(5). No name of ours has a blank in it.
+std::vector<std::string> words_of(const fs::path& file) {
+  std::ifstream in(file);
+  return {std::istream_iterator<std::string>(in), {}};
+}
+
+double seconds_of(const std::vector<std::string>& words, std::initializer_list<std::size_t> places) {
+  double ticks = 0;
+  for (const std::size_t place : places) ticks += place < words.size() ? std::stod(words[place]) : 0;
+  return ticks / static_cast<double>(sysconf(_SC_CLK_TCK));
+}
+
+double cpu_s_of(const std::vector<std::string>& stat) { return seconds_of(stat, {13, 14}); }
+
+}  // namespace
+
+Usage take_usage(const site::Site& site) {
+  const auto answers = node::query_status(site, site.nodes, std::make_shared<net::Tls>(site::user_credential(site)));
+  Usage usage{.taken = net::steady_clock(), .machine_cpu_s = seconds_of(words_of("/proc/stat"), {1, 2, 3, 6, 7, 8})};
+  for (std::size_t i = 0; i < answers.size(); ++i) {
+    if (answers[i].contains("error")) continue;
+    Usage::Process& node = usage.nodes[site.nodes[i].name];
+    node = {.role = std::string(to_string(site.nodes[i].role)),
+            .pid = answers[i]["pid"],
+            .received_mb = answers[i].value("bytes_received", 0.0) / 1e6,
+            .sent_mb = answers[i].value("bytes_sent", 0.0) / 1e6};
+    if (!site.trial) continue;
+    const std::vector<std::string> stat = words_of(fmt::format("/proc/{}/stat", node.pid));
+    constexpr std::size_t resident_pages = 23;
+    node.cpu_s = cpu_s_of(stat);
+    if (stat.size() > resident_pages) node.memory_mb = std::stod(stat[resident_pages]) * getpagesize() / 1e6;
+  }
+  for (const fs::directory_entry& thread : fs::directory_iterator("/proc/self/task")) {
+    const std::vector<std::string> stat = words_of(thread.path() / "stat");
+    if (stat.size() > 1) usage.own_cpu_s[stat[1].substr(1, stat[1].size() - 2)] += cpu_s_of(stat);
+  }
+  return usage;
+}
+
+double print_usage(const Usage& before, const Usage& after) {
+  struct Row {
+    int nodes = 0;
+    double cores = 0, busiest = 0, first_mb = 0, last_mb = 0, in_mbit_s = 0, out_mbit_s = 0;
+  };
+  const double span_s = to_seconds(after.taken - before.taken);
+  std::map<std::string, Row> rows;
+  for (const auto& [name, last] : after.nodes) {
+    const auto found = before.nodes.find(name);
+    if (found == before.nodes.end() || found->second.pid != last.pid) continue;
+    const Usage::Process& first = found->second;
+    Row& row = rows[last.role];
+    ++row.nodes;
+    row.cores += (last.cpu_s - first.cpu_s) / span_s;
+    row.busiest = std::max(row.busiest, (last.cpu_s - first.cpu_s) / span_s);
+    row.first_mb = std::max(row.first_mb, first.memory_mb);
+    row.last_mb = std::max(row.last_mb, last.memory_mb);
+    row.in_mbit_s += (last.received_mb - first.received_mb) * 8 / span_s;
+    row.out_mbit_s += (last.sent_mb - first.sent_mb) * 8 / span_s;
+  }
+  fmt::print("role          nodes   cores  busiest  largest MB: start    end  Mbit/s: in     out\n");
+  double cores = 0;
+  for (const auto& [role, row] : rows) {
+    fmt::print("{:<13} {:5} {:7.2f} {:8.2f} {:18.0f} {:6.0f} {:11.0f} {:7.0f}\n", role, row.nodes, row.cores, row.busiest,
+               row.first_mb, row.last_mb, row.in_mbit_s, row.out_mbit_s);
+    cores += row.cores;
+  }
+  const auto own_cores = [&](const std::string& threads) {
+    const bool known = before.own_cpu_s.contains(threads) && after.own_cpu_s.contains(threads);
+    return known ? (after.own_cpu_s.at(threads) - before.own_cpu_s.at(threads)) / span_s : 0;
+  };
+  fmt::print("The benchmark's own cores: stations {:.2f}, subscribers {:.2f}, checking {:.2f}. Busy on this machine: "
+             "{:.1f} of {}.\n",
+             own_cores("stations"), own_cores("subscribers"), own_cores("judge"),
+             (after.machine_cpu_s - before.machine_cpu_s) / span_s, std::thread::hardware_concurrency());
+  return cores;
+}
+
+}  // namespace meridian::bench

@@ -1,0 +1,129 @@
+#include "rig/audience.hpp"
+
+#include <utility>
+
+#include "simulation/run_on.hpp"
+
+namespace meridian::bench {
+namespace {
+
+using simulation::Dice;
+
+// Each filtering subscriber has one estimate in this many compared with the whole.
+constexpr int sample_period = 300;
+
+// Protection tools watch a handful of buses, control rooms an area, and planners everything but seldom.
+wire::Filter uneven_filter(const grid::Network& network, Dice dice) {
+  const auto any_bus = [&](Dice choice) { return network.buses[choice.bits() % network.buses.size()]; };
+  const double kind = dice(0).uniform();
+  if (kind < 0.1) return {.every = kind < 0.05 ? 6U : 60U};
+  if (kind < 0.35) return {.all_buses = false, .areas = {any_bus(dice(1)).area}, .corrections = kind < 0.2};
+  std::set<std::int32_t> buses;
+  const double count = std::pow(network.buses.size() / 5.0, dice(2).uniform());
+  for (int i = 0; i < count; ++i) buses.insert(any_bus(dice(3, i)).number);
+  return {.all_buses = false, .buses = {buses.begin(), buses.end()}, .findings = kind < 0.6};
+}
+
+}  // namespace
+
+class Audience::Subscriber {
+ public:
+  Subscriber(Audience& audience, net::Loop& loop, const site::SitePtr& site, const net::TlsPtr& tls, int number,
+             const client::Options& options, Judge& judge)
+      : audience_(audience),
+        every_(options.filter.every),
+        subscription_(loop, site, tls, options,
+                      {.on_estimate =
+                           [this, number, &judge, filters = !options.filter.all_buses](const client::Estimate& estimate) {
+                             note({estimate.slot, wall_clock() - estimate.time, Reader(estimate.digest).read<std::uint64_t>()});
+                             if (!std::exchange(served_, true)) ++audience_.served_;
+                             if (number == 0) judge.submit(estimate);
+                             if (filters && (estimate.slot + number) % sample_period == 0) judge.submit_sample(estimate);
+                           },
+                       .on_skip =
+                           [this](const client::Skipped& skipped) {
+                             note({skipped.slot, Duration::max()});
+                             skip_reasons_[skipped.slot] = skipped.reason;
+                           },
+                       .on_correction = [](const client::Estimate&) {}}) {}
+
+  void add_to(std::vector<Reception>& receptions, std::vector<std::uint64_t>& digests, Slot from) const {
+    for (Slot i = 0; i < std::ssize(receptions); ++i) receptions[i].expected += (from + i) % every_ == 0 ? 1 : 0;
+    for (const Arrival& arrival : arrivals_) {
+      if (arrival.slot < from || arrival.slot >= from + std::ssize(receptions)) continue;
+      Reception& reception = receptions[arrival.slot - from];
+      if (arrival.age == Duration::max()) {
+        ++reception.skips;
+        reception.skip_reason = skip_reasons_.at(arrival.slot);
+        continue;
+      }
+      std::uint64_t& digest = digests[arrival.slot - from];
+      if (reception.estimates++ == 0) digest = arrival.digest;
+      reception.digests_differ |= digest != arrival.digest;
+      reception.best_age = std::min(reception.best_age, arrival.age);
+      reception.worst_age = std::max(reception.worst_age, arrival.age);
+    }
+  }
+
+ private:
+  struct Arrival {
+    Slot slot = 0;
+    Duration age{};            // Duration::max() for a skip.
+    std::uint64_t digest = 0;  // Its first eight bytes.
+  };
+
+  void note(const Arrival& arrival) {
+    if (!arrivals_.empty() && arrival.slot != arrivals_.back().slot + every_) ++audience_.out_of_order_;
+    arrivals_.push_back(arrival);
+  }
+
+  Audience& audience_;
+  Slot every_;
+  bool served_ = false;
+  std::deque<Arrival> arrivals_;
+  std::map<Slot, std::string> skip_reasons_;
+  client::Subscription subscription_;
+};
+
+struct Audience::Thread {
+  net::LoopThread thread{"subscribers"};
+  std::vector<std::unique_ptr<Subscriber>> subscribers;
+
+  ~Thread() { thread.join(); }
+};
+
+Audience::Audience(const site::SitePtr& site, const AudienceOptions& options, Judge& judge)
+    : subscribers_(options.subscribers) {
+  // Real subscribers have machines of their own. These share a few threads, whose queueing counts as age.
+  const int load = std::min(options.taking_everything, subscribers_) / 12 + subscribers_ / 40 + 1;
+  const int shared = options.threads > 0 ? options.threads : std::min<int>(load, std::thread::hardware_concurrency());
+  while (std::ssize(threads_) <= shared) threads_.push_back(std::make_unique<Thread>());
+
+  const auto tls = std::make_shared<net::Tls>(site::user_credential(*site));
+  const std::vector<NodeId> gateways = site->nodes_with(Role::gateway);
+  for (int number = 0; number < subscribers_; ++number) {
+    client::Options subscription{.first_gateway = site->find_node(gateways[number % gateways.size()])->name};
+    if (number >= std::max(options.taking_everything, 1)) {
+      subscription.filter = uneven_filter(site->models.back().model->network, Dice(site->settings.seed)(number));
+    }
+    Thread& own = *threads_[number == 0 ? 0 : 1 + number % shared];
+    simulation::run_on(own.thread.loop(), [&] {
+      own.subscribers.push_back(std::make_unique<Subscriber>(*this, own.thread.loop(), site, tls, number, subscription, judge));
+    }).get();
+  }
+}
+
+Audience::~Audience() = default;
+
+std::vector<Reception> Audience::receptions(Slot from, Slot until) {
+  std::vector<Reception> receptions(until - from);
+  std::vector<std::uint64_t> digests(receptions.size());
+  for (const auto& own : threads_) {
+    simulation::run_on(own->thread.loop(), [&] {
+      for (const auto& subscriber : own->subscribers) subscriber->add_to(receptions, digests, from);
+    }).get();
+  }
+  return receptions;
+}
+
+}  // namespace meridian::bench

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "client/subscription.hpp"
+#include "rig/judge.hpp"
+
+namespace meridian::bench {
+
+struct AudienceOptions {
+  int subscribers = 150;
+  int taking_everything = 20;
+  int threads = 0;  // 0: chosen from the subscribers and cores.
+};
+
+// How one timestamp reached all who subscribe to it.
+struct Reception {
+  Duration best_age = Duration::max();  // When it was decoded.
+  Duration worst_age{};
+  int estimates = 0;
+  int skips = 0;
+  int expected = 0;
+  bool digests_differ = false;
+  std::string skip_reason;
+
+  [[nodiscard]] bool complete() const { return estimates == expected; }
+};
+
+// Many subscribers, each with its own connections through the product's client library. All that one does
+// with a record is note the time and digest in its own list. The first has a thread to itself, and also
+// hands its estimates to the judge.
+class Audience {
+ public:
+  Audience(const site::SitePtr& site, const AudienceOptions& options, Judge& judge);
+  ~Audience();
+
+  [[nodiscard]] bool all_served() const { return served_ == subscribers_; }
+  // Ask only for slots whose deadline has passed.
+  std::vector<Reception> receptions(Slot from, Slot until);
+  // First records that were not for the very next timestamp that their subscriber was due.
+  [[nodiscard]] std::int64_t out_of_order() const { return out_of_order_; }
+
+ private:
+  class Subscriber;
+  struct Thread;
+
+  int subscribers_;
+  std::atomic<int> served_ = 0;
+  std::atomic<std::int64_t> out_of_order_ = 0;
+  std::vector<std::unique_ptr<Thread>> threads_;
+};
+
+}  // namespace meridian::bench

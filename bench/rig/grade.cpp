@@ -1,0 +1,162 @@
+#include "rig/grade.hpp"
+
+namespace meridian::bench {
+namespace {
+
+using estimation::Subject;
+using simulation::Moment;
+using simulation::World;
+
+constexpr double usable_channel_share = 0.99;
+constexpr double usable_bus_share = 0.995;
+constexpr double bad_sigmas = 3;
+
+void name_channels(std::vector<Use>& uses, grid::ChannelIndex first, int count, estimation::Verdict verdict) {
+  const Use named = std::array{Use::excluded, Use::flagged, Use::missing}.at(static_cast<std::size_t>(verdict));
+  for (Use& use : std::span(uses).subspan(first, count)) use = std::max(use, named);
+}
+
+void grade_bus(const estimation::BusState& bus, Complex truth, Grade& grade) {
+  const auto status = static_cast<std::size_t>(bus.status);
+  ++grade.buses.at(status);
+  if (bus.status == estimation::BusStatus::unobservable) return;
+  double error = std::abs(bus.voltage_pu - truth);
+  if (std::isnan(error / bus.sigma_pu)) error = std::numeric_limits<double>::infinity();
+  const double sigmas = std::isinf(error) ? error : error / bus.sigma_pu;
+  grade.wrong[status] += error > wrong_pu && sigmas > wrong_sigmas ? 1 : 0;
+  grade.worst_error_pu[status] = std::max(grade.worst_error_pu[status], error);
+  const bool bounded = bus.status == estimation::BusStatus::anchored || !std::isnan(bus.bound_pu);
+  grade.outside_bound += bounded && !(error <= bus.bound_pu) ? 1 : 0;
+  grade.beyond_six_sigmas += sigmas > wrong_sigmas ? 1 : 0;
+  grade.squared_sigmas += sigmas * sigmas;
+  grade.worst_sigmas = std::max(grade.worst_sigmas, sigmas);
+}
+
+}  // namespace
+
+Answer::Answer(const wire::Delivery& delivery, const grid::Model& model) : channels(model.channels.size()) {
+  buses.reserve(delivery.buses.size());
+  for (std::size_t row = 0; row < delivery.buses.size(); ++row) buses.push_back(delivery.buses.at(row));
+  for (const wire::NamedFinding& finding : delivery.findings) {
+    if (finding.subject == Subject::concentrator) {
+      accused.insert(finding.name);
+    } else if (finding.subject != Subject::station && finding.subject != Subject::channel) {
+      ++other_findings;
+    } else if (const grid::StationIndex index = model.find_station(finding.station); index >= 0) {
+      const grid::Station& station = model.stations[index];
+      for (grid::ChannelIndex i = station.first_channel; i < station.first_channel + station.channel_count; ++i) {
+        if (finding.name.empty() || finding.name == model.channels[i].name) name_channels(channels, i, 1, finding.verdict);
+      }
+    }
+  }
+}
+
+Answer::Answer(const estimation::State& state, const grid::Model& model)
+    : buses(state.buses), channels(model.channels.size()) {
+  for (const estimation::Finding& finding : state.findings) {
+    if (finding.subject == Subject::channel) {
+      name_channels(channels, finding.index, 1, finding.verdict);
+    } else if (finding.subject == Subject::station) {
+      const grid::Station& station = model.stations[finding.index];
+      name_channels(channels, station.first_channel, station.channel_count, finding.verdict);
+    } else {
+      ++other_findings;
+    }
+  }
+}
+
+void Grade::add(const Grade& other) {
+  for (const auto count : {&Grade::slots, &Grade::unusable_slots, &Grade::outside_bound, &Grade::beyond_six_sigmas,
+                           &Grade::determined, &Grade::lost, &Grade::honest, &Grade::honest_missing,
+                           &Grade::honest_excluded, &Grade::honest_flagged, &Grade::bad, &Grade::bad_kept,
+                           &Grade::accusations, &Grade::other_findings}) {
+    this->*count += other.*count;
+  }
+  for (std::size_t status = 0; status < status_count; ++status) {
+    buses[status] += other.buses[status];
+    wrong[status] += other.wrong[status];
+    worst_error_pu[status] = std::max(worst_error_pu[status], other.worst_error_pu[status]);
+  }
+  squared_sigmas += other.squared_sigmas;
+  worst_sigmas = std::max(worst_sigmas, other.worst_sigmas);
+}
+
+Grader::Grader(const grid::Model& model, Duration wait, const Ledger* ledger)
+    : wait_(wait), ledger_(ledger), rows_(std::make_shared<solver::Rows>(model)), observability_(rows_) {}
+
+std::uint8_t Grader::marks_of(const World& world, const Moment& moment, grid::StationIndex station) {
+  if (ledger_ != nullptr) return ledger_->marks(station, moment.slot);
+  if (!world.reports(station, moment.slot)) return 0;
+  world.report(moment, station, sent_);
+  if (sent_.stamp != moment.slot) return 0;
+  std::uint8_t marks = sent_.forged ? Ledger::forged : Ledger::genuine | (sent_.faulty ? Ledger::faulty : 0);
+  const simulation::Plot* spoiler = world.find(simulation::What::bad_signatures, station, moment.slot);
+  if (spoiler != nullptr && !spoiler->event.genuine_follows) marks = Ledger::forged;
+  for (int path = 0; path < world.model().stations[station].paths; ++path) {
+    if (world.link_up(station, path, moment.slot) && world.delay(station, path, moment.slot) <= wait_) {
+      marks |= Ledger::on_time;
+    }
+  }
+  return marks;
+}
+
+void Grader::grade_channels(const World& world, const Moment& moment, const Answer& answer, Grade& grade) {
+  const grid::Model& model = world.model();
+  present_.assign(rows_->size(), 1);
+  std::fill_n(present_.begin(), model.channels.size(), 0);
+  for (grid::StationIndex station = 0; station < std::ssize(model.stations); ++station) {
+    const std::uint8_t marks = marks_of(world, moment, station);
+    if ((marks & Ledger::on_time) == 0) continue;
+    if ((marks & Ledger::faulty) != 0) {
+      world.report(moment, station, sent_);
+      world.measure(moment, station, sound_);
+    }
+    const grid::Station& spec = model.stations[station];
+    for (std::int32_t i = 0; i < spec.channel_count; ++i) {
+      const Use use = answer.channels[spec.first_channel + i];
+      const bool far_off = (marks & Ledger::faulty) != 0 &&
+                           simulation::shift_sigmas(model.channels[spec.first_channel + i], sent_.values_pu[i],
+                                                    sound_.values_pu[i]) > bad_sigmas;
+      if ((marks & Ledger::genuine) == 0 || far_off) {
+        ++grade.bad;
+        grade.bad_kept += use == Use::used ? 1 : 0;
+        continue;
+      }
+      present_[spec.first_channel + i] = 1;
+      ++grade.honest;
+      grade.honest_missing += use == Use::missing ? 1 : 0;
+      grade.honest_excluded += use == Use::excluded ? 1 : 0;
+      grade.honest_flagged += use == Use::flagged ? 1 : 0;
+    }
+  }
+}
+
+Grade Grader::grade(const World& world, Slot slot, const Answer& answer) {
+  const Moment moment = world.at(slot);
+  Grade grade{.slots = 1, .other_findings = answer.other_findings};
+  grade_channels(world, moment, answer, grade);
+
+  solver::Flags open;
+  for (const grid::Branch& branch : moment.flow->network.branches) open.push_back(branch.in_service ? 0 : 1);
+  const solver::Flags& determined = observability_.analyse(present_, open);
+  MERIDIAN_CHECK(answer.buses.size() == determined.size());
+  for (grid::BusIndex bus = 0; bus < std::ssize(determined); ++bus) {
+    const Complex truth = moment.voltage_pu(bus);
+    grade_bus(answer.buses[bus], truth, grade);
+    if (determined[bus] == 0 || truth == Complex{}) continue;
+    ++grade.determined;
+    grade.lost += answer.buses[bus].status == estimation::BusStatus::unobservable ? 1 : 0;
+  }
+
+  for (const auto& plot : world.plots()) {
+    if (plot->event.what == simulation::What::own_concentrator && plot->active(slot)) {
+      grade.accusations += answer.accused.contains(plot->concentrator) ? 1 : 0;
+    }
+  }
+  const bool usable = grade.honest - grade.honest_missing - grade.honest_excluded >= usable_channel_share * grade.honest &&
+                      grade.determined - grade.lost >= usable_bus_share * grade.determined;
+  grade.unusable_slots = usable ? 0 : 1;
+  return grade;
+}
+
+}  // namespace meridian::bench

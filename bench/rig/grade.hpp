@@ -1,0 +1,83 @@
+#pragma once
+
+// Holds one estimate against the simulated truth.
+
+#include "client/record.hpp"
+#include "rig/ledger.hpp"
+#include "simulation/world/world.hpp"
+#include "solver/observability.hpp"
+
+namespace meridian::bench {
+
+constexpr std::size_t status_count = 5;
+
+// A bus is wrong if it is further from the truth than both of these.
+constexpr double wrong_pu = 0.01;
+constexpr double wrong_sigmas = 6;
+
+// From best to worst.
+enum class Use : std::uint8_t { used, flagged, excluded, missing };
+
+// An estimate, whether it came from a gateway or from an estimator in this process.
+struct Answer {
+  std::vector<estimation::BusState> buses;
+  std::vector<Use> channels;
+  std::set<std::string> accused;  // Concentrators.
+  int other_findings = 0;         // Of breakers, branches and zero injections.
+
+  Answer(const wire::Delivery& delivery, const grid::Model& model);
+  Answer(const estimation::State& state, const grid::Model& model);
+};
+
+// Counts for one slot, or their sums over many.
+struct Grade {
+  std::int64_t slots = 0;
+  std::int64_t unusable_slots = 0;
+
+  std::array<std::int64_t, status_count> buses{};  // By status, like the next two.
+  std::array<std::int64_t, status_count> wrong{};
+  std::array<double, status_count> worst_error_pu{};
+  std::int64_t outside_bound = 0;
+  std::int64_t beyond_six_sigmas = 0;
+  double squared_sigmas = 0;  // Summed over the buses with values.
+  double worst_sigmas = 0;
+
+  std::int64_t determined = 0;  // Buses that the honest, punctual channels determine,
+  std::int64_t lost = 0;        // and those of them that have no value.
+
+  std::int64_t honest = 0;          // Channels that were honest, sound and on time,
+  std::int64_t honest_missing = 0;  // and what became of those that weren't plainly used.
+  std::int64_t honest_excluded = 0;
+  std::int64_t honest_flagged = 0;
+  std::int64_t bad = 0;       // Channels that were on time, and forged or more than 3 sigmas off,
+  std::int64_t bad_kept = 0;  // and those of them that were used without a flag.
+  std::int64_t accusations = 0;  // Findings that name an owned concentrator.
+  std::int64_t other_findings = 0;
+
+  void add(const Grade& other);
+  [[nodiscard]] std::int64_t valued() const { return buses[0] + buses[1] + buses[2] + buses[3]; }
+};
+
+// One caller at a time.
+class Grader {
+ public:
+  // Without a ledger, every frame counts as sent exactly when it was due.
+  Grader(const grid::Model& model, Duration wait, const Ledger* ledger);
+
+  Grade grade(const simulation::World& world, Slot slot, const Answer& answer);
+
+ private:
+  [[nodiscard]] std::uint8_t marks_of(const simulation::World& world, const simulation::Moment& moment,
+                                      grid::StationIndex station);
+  void grade_channels(const simulation::World& world, const simulation::Moment& moment, const Answer& answer,
+                      Grade& grade);
+
+  Duration wait_;
+  const Ledger* ledger_;
+  solver::RowsPtr rows_;
+  solver::Observability observability_;
+  solver::Flags present_;
+  simulation::Report sent_, sound_;
+};
+
+}  // namespace meridian::bench

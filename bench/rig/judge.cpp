@@ -1,0 +1,93 @@
+#include "rig/judge.hpp"
+
+#include "net/loop.hpp"
+
+namespace meridian::bench {
+namespace {
+
+constexpr Duration grading_delay = 500ms;
+constexpr std::size_t waiting_max = 2000;
+constexpr std::size_t buses_per_thread = 12'000;
+constexpr int niceness = 5;
+
+}  // namespace
+
+Judge::Judge(simulation::WorldPtr world, Duration wait, const Ledger* ledger) : world_(std::move(world)) {
+  const std::size_t count = world_->model().network.buses.size() / buses_per_thread + 1;
+  while (threads_.size() < count) threads_.emplace_back([=, this] { work(wait, ledger); });
+}
+
+Judge::~Judge() {
+  std::unique_lock lock(mutex_);
+  stopping_ = true;
+  lock.unlock();
+  changed_.notify_all();
+  for (std::thread& thread : threads_) thread.join();
+}
+
+void Judge::set_world(simulation::WorldPtr world) {
+  const std::scoped_lock lock(mutex_);
+  world_ = std::move(world);
+}
+
+void Judge::submit(const client::Estimate& estimate) {
+  client::Estimate copy = estimate;
+  const std::scoped_lock lock(mutex_);
+  if (waiting_.size() < waiting_max) waiting_.push_back(std::move(copy));
+}
+
+void Judge::submit_sample(const client::Estimate& estimate) {
+  client::Estimate copy = estimate;
+  const std::scoped_lock lock(mutex_);
+  if (samples_.size() < waiting_max) samples_.emplace(estimate.slot, std::move(copy));
+}
+
+std::map<Slot, Grade> Judge::grades(Slot from, Slot until) {
+  std::unique_lock lock(mutex_);
+  changed_.wait(lock, [&] {
+    return (waiting_.empty() || waiting_.front().slot >= until) && (in_hand_.empty() || *in_hand_.begin() >= until);
+  });
+  return {grades_.lower_bound(from), grades_.lower_bound(until)};
+}
+
+void Judge::compare(const client::Estimate& sample, const client::Estimate& whole, const grid::Topology& topology) {
+  std::vector<std::uint32_t> rows;
+  for (const std::int32_t number : *sample.bus_numbers) rows.push_back(std::max(topology.find_bus(number), 0));
+  ++samples_compared_;
+  if (encode(whole.buses.take(rows)) != encode(sample.buses)) ++samples_differing_;
+}
+
+void Judge::work(Duration wait, const Ledger* ledger) {
+  net::describe_thread("judge", niceness);
+  std::unique_lock lock(mutex_);
+  const simulation::WorldPtr first_world = world_;
+  lock.unlock();
+  const grid::Model& model = first_world->model();
+  const grid::Topology topology(model.network);
+  Grader grader(model, wait, ledger);
+  for (lock.lock(); !stopping_;) {
+    if (waiting_.empty() || wall_clock() < waiting_.front().time + grading_delay) {
+      changed_.wait_for(lock, 50ms);
+      continue;
+    }
+    const client::Estimate estimate = std::move(waiting_.front());
+    waiting_.pop_front();
+    in_hand_.insert(estimate.slot);
+    const simulation::WorldPtr world = world_;
+    std::vector<client::Estimate> samples;
+    while (!samples_.empty() && samples_.begin()->first <= estimate.slot) {
+      samples.push_back(std::move(samples_.extract(samples_.begin()).mapped()));
+    }
+    lock.unlock();
+    const Grade grade = grader.grade(*world, estimate.slot, Answer(estimate, model));
+    for (const client::Estimate& sample : samples) {
+      if (sample.slot == estimate.slot) compare(sample, estimate, topology);
+    }
+    lock.lock();
+    grades_[estimate.slot] = grade;
+    in_hand_.erase(estimate.slot);
+    changed_.notify_all();
+  }
+}
+
+}  // namespace meridian::bench

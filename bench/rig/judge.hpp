@@ -1,0 +1,48 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <map>
+#include <thread>
+
+#include "grid/topology.hpp"
+#include "rig/grade.hpp"
+
+namespace meridian::bench {
+
+// Grades every estimate, on threads of its own and well after its deadline, so that the ledger is complete
+// and no subscriber waits for it.
+class Judge {
+ public:
+  // `ledger` may be null.
+  Judge(simulation::WorldPtr world, Duration wait, const Ledger* ledger);
+  ~Judge();
+
+  void set_world(simulation::WorldPtr world);
+  // An estimate with every bus. If too many are waiting it gets no grade, and so counts as unusable.
+  void submit(const client::Estimate& estimate);
+  // A filtered copy, to be compared with the whole.
+  void submit_sample(const client::Estimate& estimate);
+
+  // Waits for what has been submitted of those slots.
+  std::map<Slot, Grade> grades(Slot from, Slot until);
+  [[nodiscard]] std::int64_t samples_compared() const { return samples_compared_; }
+  [[nodiscard]] std::int64_t samples_differing() const { return samples_differing_; }
+
+ private:
+  void work(Duration wait, const Ledger* ledger);
+  void compare(const client::Estimate& sample, const client::Estimate& whole, const grid::Topology& topology);
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  simulation::WorldPtr world_;
+  std::deque<client::Estimate> waiting_;
+  std::multimap<Slot, client::Estimate> samples_;
+  std::set<Slot> in_hand_;
+  std::map<Slot, Grade> grades_;
+  std::atomic<std::int64_t> samples_compared_ = 0, samples_differing_ = 0;
+  bool stopping_ = false;
+  std::vector<std::thread> threads_;
+};
+
+}  // namespace meridian::bench

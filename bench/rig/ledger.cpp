@@ -1,0 +1,114 @@
+#include "rig/ledger.hpp"
+
+#include <xxhash.h>
+
+#include "archive/reader.hpp"
+
+namespace meridian::bench {
+namespace {
+
+using simulation::Happening;
+
+// A station's marks for this many slots share a cache line, which no other thread writes.
+constexpr Slot line_slots = 64;
+
+std::uint64_t hash_of(ByteView frame, ByteView proof) {
+  return XXH3_64bits_withSeed(frame.data(), frame.size(), XXH3_64bits(proof.data(), proof.size()));
+}
+
+bool is_audited(std::uint8_t marks) { return (marks & (Ledger::saved | Ledger::forged)) == Ledger::saved; }
+
+}  // namespace
+
+class Ledger::Clerk final : public simulation::Witness {
+ public:
+  explicit Clerk(Ledger& ledger) : ledger_(ledger) {}
+
+  void see(const simulation::Sighting& sighting) override {
+    const auto place = ledger_.place_of(ledger_.model_->find_station(sighting.station), sighting.slot);
+    if (!place) return;
+    std::atomic<std::uint8_t>& marks = ledger_.marks_[*place];
+    const std::uint8_t before = marks.load(std::memory_order_relaxed);
+    const std::uint8_t after = before | mark_for(sighting);
+    marks.store(after, std::memory_order_relaxed);
+    if (is_audited(after) && !is_audited(before)) {
+      ledger_.saved_hash_sums_[sighting.slot - ledger_.first_] += hash_of(sighting.frame, sighting.proof);
+    }
+  }
+
+ private:
+  [[nodiscard]] std::uint8_t mark_for(const simulation::Sighting& sighting) const {
+    const site::Settings& settings = ledger_.settings_;
+    switch (sighting.what) {
+      case Happening::made_honest:
+        return genuine;
+      case Happening::made_faulty:
+        return genuine | faulty;
+      case Happening::made_forged:
+        // An exact copy of a frame from long ago changes nothing about that slot.
+        return sighting.time - settings.rate.time_of(sighting.slot) < settings.deadline ? forged : 0;
+      case Happening::sent:
+      case Happening::resent:
+        return sighting.time <= settings.rate.time_of(sighting.slot) + settings.wait &&
+                       !ledger_.broken_[sighting.concentrator]
+                   ? on_time
+                   : 0;
+      case Happening::saved:
+        return saved;
+      default:
+        return 0;
+    }
+  }
+
+  Ledger& ledger_;
+};
+
+Ledger::Ledger(const site::Site& site, Instant from, Duration span)
+    : model_(site.models.back().model),
+      settings_(site.settings),
+      first_(settings_.rate.nearest(from)),
+      saved_hash_sums_((settings_.rate.slots_in(span) / line_slots + 1) * line_slots),
+      marks_(saved_hash_sums_.size() * model_->stations.size()),
+      broken_(std::numeric_limits<NodeId>::max() + 1) {}
+
+std::unique_ptr<simulation::Witness> Ledger::make_witness() { return std::make_unique<Clerk>(*this); }
+
+std::optional<std::size_t> Ledger::place_of(grid::StationIndex station, Slot slot) const {
+  const Slot index = slot - first_;
+  if (station < 0 || index < 0 || index >= std::ssize(saved_hash_sums_)) return std::nullopt;
+  return (index / line_slots * model_->stations.size() + station) * line_slots + index % line_slots;
+}
+
+std::uint8_t Ledger::marks(grid::StationIndex station, Slot slot) const {
+  const auto place = place_of(station, slot);
+  return place ? marks_[*place].load(std::memory_order_relaxed) : 0;
+}
+
+Ledger::Audit Ledger::audit(const site::SitePtr& site, Slot from, Slot until) const {
+  Audit audit;
+  std::uint64_t found = 0;
+  std::vector<std::uint64_t> hash_sums(until - from);
+  const auto read_block = [&](const archive::Block& block) {
+    const grid::StationIndex station = model_->find_station(static_cast<StationId>(block.key().stream));
+    for (std::size_t i = block.lower_bound(from); i < block.lower_bound(until); ++i) {
+      const archive::Item item = block[i];
+      if (!is_audited(marks(station, item.slot))) continue;
+      ++(i > 0 && block.slot_at(i - 1) == item.slot ? audit.doubled : found);
+      hash_sums[item.slot - from] += hash_of(item.body, item.proof);
+    }
+  };
+  archive::ArchiveReader reader(site, archive::dial_with(site::user_credential(*site)));
+  audit.doubts = reader.read_frames({from, until}, {}, [&](auto blocks) { std::ranges::for_each(blocks, read_block); }).doubts;
+
+  for (Slot slot = from; slot < until; ++slot) {
+    for (grid::StationIndex station = 0; station < std::ssize(model_->stations); ++station) {
+      audit.acknowledged += is_audited(marks(station, slot)) ? 1 : 0;
+    }
+    audit.slots_altered += hash_sums[slot - from] != saved_hash_sums_.at(slot - first_) ? 1 : 0;
+  }
+  audit.missing = audit.acknowledged - std::min(found, audit.acknowledged);
+  audit.doubled += found - std::min(found, audit.acknowledged);
+  return audit;
+}
+
+}  // namespace meridian::bench

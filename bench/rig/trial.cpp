@@ -1,0 +1,109 @@
+#include "rig/trial.hpp"
+
+#include <unistd.h>
+
+#include "base/log.hpp"
+#include "operations/init.hpp"
+#include "operations/status.hpp"
+#include "site/folder.hpp"
+
+namespace meridian::bench {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration patience = 90s;
+
+// Each device gets a loopback address of its own, in a block that other runs are unlikely to share.
+void make_devices_plain(const fs::path& folder) {
+  grid::Model model = site::read_model_files(folder);
+  for (grid::Station& station : model.stations) {
+    station.address = fmt::format("tcp://127.{}.{}.{}:4712", 1 + getpid() % 250, station.id / 256, station.id % 256);
+  }
+  site::write_model_files(folder, model);
+}
+
+}  // namespace
+
+Trial::Folder::~Folder() {
+  std::error_code ignored;
+  if (temporary) fs::remove_all(path, ignored);
+}
+
+Trial::Trial(TrialOptions options)
+    : folder_{options.folder.empty() ? fs::temp_directory_path() / fmt::format("meridian-bench-{}", getpid()) : options.folder,
+              options.folder.empty()},
+      children_(fs::read_symlink("/proc/self/exe").replace_filename("meridian")) {
+  make_site(options);
+  nodes_.emplace(site_, operations::UpOptions{.restart = options.restart, .log_to_files = true}, children_);
+  ledger_.emplace(*site_, wall_clock(), 2 * patience + options.span);
+  options.fleet.make_witness = [this] { return ledger_->make_witness(); };
+  simulation_.emplace(site_, options.world, options.fleet);
+  wait_until_ready();
+}
+
+Trial::~Trial() {
+  for (const pid_t pid : frozen_) kill(pid, SIGKILL);
+}
+
+void Trial::make_site(const TrialOptions& options) {
+  std::vector<std::string> arguments{"init", folder_.path};
+  arguments.insert(arguments.end(), options.init_arguments.begin(), options.init_arguments.end());
+  if (options.plain_devices) arguments.insert(arguments.end(), {"--signed-share", "0"});
+  children_.start("init", arguments);
+  while (!children_.empty()) {
+    for (const auto& exit : children_.wait(1s)) {
+      if (!exit.clean) throw Error("meridian init {}", exit.how);
+    }
+  }
+  if (options.plain_devices) make_devices_plain(folder_.path);
+  site_ = site::load_site(folder_.path);
+}
+
+void Trial::wait_until_ready() {
+  const auto tls = std::make_shared<net::Tls>(site::user_credential(*site_));
+  const Duration began = net::steady_clock();
+  for (;;) {
+    for (const Duration next = net::steady_clock() + 500ms; net::steady_clock() < next;) tend();
+    if (!crashes_.empty()) throw Error("{}", crashes_.front());
+    const simulation::FleetFigures figures = simulation_->fleet().take_figures();
+    const nlohmann::json status = operations::gather_status(*site_, tls);
+    const bool all_ready = std::ranges::all_of(status["nodes"], [](const auto& node) { return node["ready"] == true; });
+    const std::size_t backlog_max = figures.stations * site_->settings.rate.slots_in(300ms);
+    if (all_ready && figures.stations_heard == figures.stations && figures.unsettled <= backlog_max) {
+      for (const nlohmann::json& node : status["nodes"]) pids_[node["name"]] = node["pid"];
+      log::info("ready after {:.1f} s", to_seconds(net::steady_clock() - began));
+      return;
+    }
+    if (net::steady_clock() - began > patience) {
+      throw Error("not ready after {} s, with {} of {} stations heard and {} frames unanswered\n{}", to_seconds(patience),
+                  figures.stations_heard, figures.stations, figures.unsettled, operations::format_status(status));
+    }
+  }
+}
+
+void Trial::tend(Duration at_most) {
+  const auto exits = children_.wait(at_most);
+  if (children_.told_to_stop()) throw Error("interrupted");
+  for (const auto& exit : exits) {
+    pids_.erase(exit.name);
+    if (doomed_.erase(exit.name) == 0) crashes_.push_back(fmt::format("{} {}", exit.name, exit.how));
+  }
+  nodes_->tend(exits);
+  for (const simulation::Takeover& takeover : simulation_->tend()) {
+    doomed_.insert(takeover.concentrator);
+    const std::string name = "owned-" + takeover.concentrator;
+    children_.start(name, takeover.arguments, folder_.path / "logs" / (name + ".log"));
+  }
+}
+
+void Trial::send_signal(const site::NodeSpec& node, int signal) {
+  const auto pid = pids_.find(node.name);
+  if (pid == pids_.end()) throw Error("{} has already ended", node.name);
+  if (signal == SIGKILL) doomed_.insert(node.name);
+  signal == SIGSTOP ? void(frozen_.insert(pid->second)) : void(frozen_.erase(pid->second));
+  ledger_->set_working(node.id, signal == SIGCONT);
+  kill(pid->second, signal);
+}
+
+}  // namespace meridian::bench
