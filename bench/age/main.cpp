@@ -134,8 +134,9 @@ int run_benchmark(Options options) {
   };
   if (options.running_site.empty()) {
     const std::string& name = options.trial.world.scenario;
-    const auto links = name.empty() ? std::nullopt : simulation::parse_scenario(simulation::scenario_text(name), name).links;
-    ensure("--wait-ms", {"--wait-ms", links.value_or(options.trial.world.links) == simulation::Links::lab ? "20" : "80"});
+    simulation::Links links = options.trial.world.links;
+    if (!name.empty()) links = simulation::parse_scenario(simulation::scenario_text(name), name).links.value_or(links);
+    ensure("--wait-ms", {"--wait-ms", links == simulation::Links::lab ? "20" : "80"});
     if (options.grid.empty()) init.insert(init.end(), {"--buses", std::to_string(options.buses)});
     if (!options.grid.empty()) init.insert(init.end(), {"--grid", options.grid});
     if (!options.check_archive) ensure("retention_s", {"--set", "retention_s=30"});

@@ -51,7 +51,7 @@ std::map<Slot, Grade> Judge::grades(Slot from, Slot until) {
 }
 
 void Judge::compare(const client::Estimate& sample, const client::Estimate& whole, const grid::Topology& topology) {
-  std::vector<std::uint32_t> rows;
+  std::vector<std::int32_t> rows;
   for (const std::int32_t number : *sample.bus_numbers) rows.push_back(std::max(topology.find_bus(number), 0));
   ++samples_compared_;
   if (encode(whole.buses.take(rows)) != encode(sample.buses)) ++samples_differing_;

@@ -5,6 +5,7 @@
 #include "base/log.hpp"
 #include "cli/world_options.hpp"
 #include "operations/children.hpp"
+#include "simulation/treachery.hpp"
 #include "site/folder.hpp"
 
 namespace meridian::cli {
@@ -19,7 +20,7 @@ struct Options {
   std::filesystem::path folder;
   simulation::WorldChoice world;
   simulation::FleetOptions fleet;
-  std::pair<int, int> part{1, 1};
+  std::vector<int> part{1, 1};
   std::filesystem::path record;
   std::optional<double> seconds;
   std::string concentrator;
@@ -62,12 +63,17 @@ void play(const site::SitePtr& site, const Options& options, operations::Childre
 
 int run(Options options) {
   log::configure("simulator");
-  std::tie(options.fleet.part, options.fleet.parts) = options.part;
+  options.fleet.part = options.part[0];
+  options.fleet.parts = options.part[1];
   if (options.fleet.part > options.fleet.parts) throw Error("--part I/N needs I from 1 to N");
   if (options.fleet.parts > 1 && !options.world.scenario.empty() && !options.world.start) {
     throw Error("the parts of a scenario must agree on when it starts: give each the same --start");
   }
   const site::SitePtr site = site::open_site(options.folder);
+  if (!options.concentrator.empty()) {
+    simulation::run_owned_concentrator(site, options.concentrator, options.world);
+    return 0;
+  }
 
   operations::Children children;
   std::optional<simulation::RecordFile> record;
@@ -86,11 +92,14 @@ const Command simulate("simulate", "Play a site's stations and attackers", [](CL
   add_world_options(app, options->world);
   app.add_option("--part", options->part, "Play one share of the stations: I/N, with I from 1")
       ->delimiter('/')
+      ->expected(2)
+      ->allow_extra_args(false)
       ->check(CLI::PositiveNumber);
   app.add_option("--seconds", options->seconds, "Stop after this long")->check(CLI::PositiveNumber);
   app.add_option("--record", options->record, "Write what becomes of every frame to this file");
   app.add_option("--threads", options->fleet.threads, "Default: one for 450 stations")->check(CLI::Range(1, 256));
   app.add_flag("!--no-datagrams", options->fleet.datagrams, "Send live frames over TCP too");
+  app.add_option("--as-concentrator", options->concentrator, "Be the attacker who owns this concentrator, and nothing else");
   return [options] { return run(*options); };
 });
 
