@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
+
 #include "archive/reader.hpp"
 
 namespace meridian::bench {
@@ -97,8 +99,10 @@ Ledger::Audit Ledger::audit(const site::SitePtr& site, Slot from, Slot until) co
       hash_sums[item.slot - from] += hash_of(item.body, item.proof);
     }
   };
-  archive::ArchiveReader reader(site, archive::dial_with(site::user_credential(*site)));
-  audit.doubts = reader.read_frames({from, until}, {}, [&](auto blocks) { std::ranges::for_each(blocks, read_block); }).doubts;
+  archive::ArchiveReader reader(site, archive::dial_with(site, site::user_credential(*site)));
+  audit.doubts =
+      reader.read_frames({from, until}, {}, [&](auto blocks) { std::ranges::for_each(blocks, read_block); })
+          .doubts;
 
   for (Slot slot = from; slot < until; ++slot) {
     for (grid::StationIndex station = 0; station < std::ssize(model_->stations); ++station) {
