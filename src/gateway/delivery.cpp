@@ -2,42 +2,19 @@
 
 #include <unordered_map>
 
+#include "estimation/finding_names.hpp"
+
 namespace meridian::gateway {
 namespace {
 
-template <class T>
-const T& entry(const std::vector<T>& table, std::int32_t index) {
-  if (static_cast<std::size_t>(index) >= table.size()) throw Malformed("a finding points outside the model");
-  return table[index];
-}
-
 wire::NamedFinding name_finding(const estimation::Finding& finding, const grid::Model& model,
                                 const site::Site& site) {
-  const auto named = [&](grid::StationIndex station, std::string name) -> wire::NamedFinding {
-    const StationId id = station < 0 ? 0 : entry(model.stations, station).id;
-    return {finding.subject, finding.verdict, finding.reason, id, std::move(name)};
-  };
-  const auto& buses = model.network.buses;
-  switch (finding.subject) {
-    using enum estimation::Subject;
-    case station:
-      return named(finding.index, "");
-    case channel:
-      return named(entry(model.channels, finding.index).station, model.channels[finding.index].name);
-    case breaker:
-      return named(entry(model.breakers, finding.index).station, model.breakers[finding.index].bit_name);
-    case zero_injection:
-      return named(-1, fmt::format("ZI{}", entry(buses, finding.index).number));
-    case branch: {
-      const grid::Branch& line = entry(model.network.branches, finding.index);
-      return named(-1, fmt::format("{}-{}/{}", buses[line.from].number, buses[line.to].number, line.circuit));
-    }
-    case concentrator: {
-      const site::NodeSpec* node = site.find_node(static_cast<NodeId>(finding.index));
-      return named(-1, node != nullptr ? node->name : fmt::format("node {}", finding.index));
-    }
+  auto [station, name] = estimation::name_of(model, finding);
+  if (finding.subject == estimation::Subject::concentrator) {
+    if (const site::NodeSpec* node = site.find_node(static_cast<NodeId>(finding.index))) name = node->name;
   }
-  throw Malformed("a finding has an unknown subject");
+  const StationId id = station < 0 ? 0 : model.stations[station].id;
+  return {finding.subject, finding.verdict, finding.reason, id, std::move(name)};
 }
 
 // Notes which of the numbers asked for have been met.
@@ -66,6 +43,17 @@ class Wanted {
 };
 
 }  // namespace
+
+wire::Welcome make_welcome(const site::Settings& settings, Instant now) {
+  wire::Welcome welcome{.frames_per_second = static_cast<std::uint32_t>(settings.rate.per_second),
+                        .expected_age = wire::expected_age(settings.wait, settings.hop),
+                        .deadline = settings.deadline,
+                        .now = now};
+  for (int code = 0; code <= std::numeric_limits<std::uint8_t>::max(); ++code) {
+    welcome.reasons.emplace_back(to_string(static_cast<estimation::Reason>(code)));
+  }
+  return welcome;
+}
 
 wire::Delivery make_delivery(wire::EstimateRecord record, const Digest& digest, const grid::Model& model,
                              const site::Site& site) {

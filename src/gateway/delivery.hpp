@@ -5,6 +5,8 @@
 
 namespace meridian::gateway {
 
+wire::Welcome make_welcome(const site::Settings& settings, Instant now);
+
 // Puts names in the place of an estimate's table positions, so that a subscriber needs no model.
 // Throws Malformed if the estimate doesn't fit the model.
 wire::Delivery make_delivery(wire::EstimateRecord record, const Digest& digest, const grid::Model& model,

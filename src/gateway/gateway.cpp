@@ -104,22 +104,7 @@ class Gateway final : public node::Node {
     for (const node::Peer user : users_) welcome(now, user);
   }
 
-  void welcome(Instant now, node::Peer user) {
-    const site::Settings& settings = site_->settings;
-    host_.send(user, wire::Welcome{.frames_per_second = static_cast<std::uint32_t>(settings.rate.per_second),
-                                   .expected_age = wire::expected_age(settings.wait, settings.hop),
-                                   .deadline = settings.deadline,
-                                   .now = now,
-                                   .reasons = reason_words()});
-  }
-
-  static std::vector<std::string> reason_words() {
-    std::vector<std::string> words;
-    for (int code = 0; code <= std::numeric_limits<std::uint8_t>::max(); ++code) {
-      words.emplace_back(to_string(static_cast<estimation::Reason>(code)));
-    }
-    return words;
-  }
+  void welcome(Instant now, node::Peer user) { host_.send(user, make_welcome(site_->settings, now)); }
 
   void announce_time(Instant now) {
     announced_ = now;

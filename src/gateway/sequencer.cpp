@@ -50,7 +50,7 @@ std::uint64_t Sequencer::first_correction_since(Instant time) const {
 // Null while the estimate's model hasn't reached this gateway.
 PublicationPtr Sequencer::publish(const agreement::Decision& decision, wire::Mark mark) const {
   wire::EstimateRecord record = wire::decode_estimate(*decision.record);
-  grid::ModelPtr model = site_->find_model(record.model);
+  grid::ModelPtr model = site_->find_model(record.model, record.slot);
   if (!model) return nullptr;
   wire::Delivery delivery = make_delivery(std::move(record), decision.digest, *model, *site_);
   delivery.mark = mark;

@@ -109,6 +109,9 @@ std::optional<Peer> Mesh::admit(const Identity& identity, LinkId id) const {
   }
   const site::NodeSpec* node = site_->find_node(identity.name);
   if (node == nullptr || node->role != identity.role || node->banned) return std::nullopt;
+  // Gateways have no links of their own to each other, so this is one's HTTP interface, subscribing or
+  // asking.
+  if (node->role == Role::gateway && self_.role == Role::gateway) return Peer{Role::viewer, id};
   return Peer{node->role, node->id};
 }
 

@@ -1,0 +1,94 @@
+#include "changes/desk.hpp"
+#include "cli/command.hpp"
+#include "client/subscription.hpp"
+#include "devices/server.hpp"
+#include "output/virtual_stations.hpp"
+
+namespace meridian::cli {
+namespace {
+
+using estimation::BusStatus;
+
+struct OutputArguments {
+  std::string site;
+  std::vector<std::int32_t> buses;
+  std::string status = "checked";
+  net::Address address{"127.0.0.1", 4712};
+  int rate = 0;
+};
+
+struct OutputStream {
+  OutputStream(net::Loop& loop, const net::Address& address, output::VirtualStations made)
+      : stations(std::move(made)), server(loop, address, stations.configuration()) {}
+
+  output::VirtualStations stations;
+  devices::DeviceServer server;
+};
+
+BusStatus status_named(const std::string& name) {
+  for (const auto status :
+       {BusStatus::anchored, BusStatus::checked, BusStatus::unchecked, BusStatus::contested}) {
+    if (to_string(status) == name) return status;
+  }
+  throw Error("--status takes anchored, checked, unchecked or contested, not \"{}\"", name);
+}
+
+int serve(const OutputArguments& arguments) {
+  const site::SitePtr site = changes::open_current_site(arguments.site);
+  const int site_rate = site->settings.rate.per_second;
+  const int rate = arguments.rate > 0 ? arguments.rate : site_rate;
+  if (site_rate % rate != 0) throw Error("--rate must divide the site's {} frames a second", site_rate);
+  const grid::ModelPtr model = site->model_at(site->settings.rate.nearest(wall_clock()));
+
+  if (arguments.buses.size() > 65'000) throw Error("C37.118 has ids for at most 65,000 buses");
+
+  net::Loop loop;
+  loop.stop_on_signals();
+  std::list<OutputStream> streams;
+  const std::span<const std::int32_t> buses = arguments.buses;
+  for (std::size_t first = 0; first < buses.size(); first += output::VirtualStations::buses_max) {
+    const auto part =
+        buses.subspan(first, std::min(output::VirtualStations::buses_max, buses.size() - first));
+    net::Address address = arguments.address;
+    if (address.port != 0) address.port += streams.size();
+    streams.emplace_back(
+        loop, address,
+        output::VirtualStations(*model, part, first + 1, rate, status_named(arguments.status)));
+    fmt::print("Stream {} with {} buses is at {}:{}\n", first + 1, part.size(), address.host,
+               streams.back().server.port());
+  }
+  std::fflush(stdout);
+
+  const auto pass_on = [&](const auto& record) {
+    for (OutputStream& stream : streams) stream.server.send(stream.stations.frame_for(record));
+  };
+  const wire::Filter filter{.all_buses = false,
+                            .buses = arguments.buses,
+                            .every = static_cast<std::uint32_t>(site_rate / rate),
+                            .findings = false};
+  const client::Subscription subscription(loop, site,
+                                          std::make_shared<net::Tls>(site::user_credential(*site)),
+                                          {.filter = filter, .hold_two_gateways = true}, {pass_on, pass_on});
+  loop.run();
+  return 0;
+}
+
+const Command command(
+    "output", "Serve estimated buses as C37.118 stations", [](CLI::App& app) -> Command::Run {
+      const auto arguments = std::make_shared<OutputArguments>();
+      app.add_option("site", arguments->site, "The site's folder")->required();
+      app.add_option("--buses", arguments->buses, "Bus numbers, as in 1,2,3; each 700 make a stream")
+          ->required()
+          ->delimiter(',')
+          ->allow_extra_args(false);
+      app.add_option("--status", arguments->status, "Mark anything below this invalid (default: checked)");
+      app.add_option("--listen", arguments->address.host,
+                     "Where to listen (default: 127.0.0.1; C37.118 has no authentication)");
+      app.add_option("--port", arguments->address.port, "The first stream's TCP port (default: 4712)");
+      app.add_option("--rate", arguments->rate, "Frames a second (default: the site's)")
+          ->check(CLI::PositiveNumber);
+      return [arguments] { return serve(*arguments); };
+    });
+
+}  // namespace
+}  // namespace meridian::cli

@@ -1,0 +1,1 @@
+meridian_library(output meridian_client meridian_devices)

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "c37118/data.hpp"
+#include "client/record.hpp"
+#include "grid/model.hpp"
+
+namespace meridian::output {
+
+// One C37.118 stream in which each chosen bus is a station, with its voltage, and its sigma and bound as
+// analog values. A bus below the chosen status, and every bus of a skip, is marked invalid and has no value.
+class VirtualStations {
+ public:
+  static constexpr std::size_t buses_max = 700;  // What a configuration frame has room for.
+
+  // Stations are numbered from `first_id`. Throws Error for a bus that the model lacks.
+  VirtualStations(const grid::Model& model, std::span<const std::int32_t> bus_numbers, std::uint16_t first_id,
+                  int frames_per_second, estimation::BusStatus least_status);
+
+  [[nodiscard]] const c37118::Configuration& configuration() const { return configuration_; }
+
+  // The frame lasts until the next call.
+  ByteView frame_for(const client::Estimate& estimate);
+  ByteView frame_for(const client::Skipped& skipped);
+
+ private:
+  struct Bus {
+    std::size_t position = 0;  // Among the stream's stations.
+    double base_volts = 0;
+    std::int32_t area = 0;
+  };
+
+  void invalidate_all();
+  ByteView encode(Instant time);
+
+  c37118::Configuration configuration_;
+  estimation::BusStatus least_status_;
+  std::unordered_map<std::int32_t, Bus> by_number_;
+  std::vector<c37118::PmuData> blocks_;
+  Bytes frame_;
+};
+
+}  // namespace meridian::output
