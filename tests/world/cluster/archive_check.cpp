@@ -1,0 +1,108 @@
+#include "archive/reader.hpp"
+#include "world/cluster/cluster.hpp"
+
+namespace meridian::world {
+namespace {
+
+// A user's one connection, which blocks by letting the world run.
+class Mailbox final : public Client {
+ public:
+  void on_link_up(Instant /*now*/, node::Peer /*peer*/) override { up = true; }
+  void on_link_down(Instant /*now*/, node::Peer /*peer*/) override { broken = true; }
+  void on_message(Instant /*now*/, node::Peer /*from*/, ByteView message) override {
+    inbox.emplace_back(message.begin(), message.end());
+  }
+  void on_wake(Instant /*now*/) override {}
+
+  bool up = false;
+  bool broken = false;
+  std::deque<Bytes> inbox;
+};
+
+class SimulatedStoreLink final : public archive::StoreLink {
+ public:
+  SimulatedStoreLink(World& world, NodeId store)
+      : world_(world),
+        store_{Role::store, store},
+        host_(world.add({Role::viewer, static_cast<std::uint32_t>(1000 + world.hosts().size())},
+                        [](SimulatedHost&) { return std::make_unique<Mailbox>(); })) {
+    host_.start();
+    host_.dial(store_);
+    await([this] { return mailbox().up; });
+  }
+  ~SimulatedStoreLink() override { host_.kill(); }
+
+  void send(ByteView message) override { host_.send(store_, message); }
+
+  Bytes receive() override {
+    await([this] { return !mailbox().inbox.empty(); });
+    Bytes message = std::move(mailbox().inbox.front());
+    mailbox().inbox.pop_front();
+    return message;
+  }
+
+ private:
+  Mailbox& mailbox() { return static_cast<Mailbox&>(host_.node()); }
+
+  template <class Done>
+  void await(Done done) {
+    world_.run_until([&] { return done() || mailbox().broken; }, 10s);
+    if (!done()) throw Error("the store doesn't answer");
+  }
+
+  World& world_;
+  node::Peer store_;
+  SimulatedHost& host_;
+};
+
+}  // namespace
+
+void Cluster::expect_archive_whole(Slot estimates_from) {
+  const std::set<Audit::FrameKey> acknowledged = audit.acknowledged;
+  const Slot estimates_until = site->settings.rate.nearest(world.now() - 1s);
+  std::set<agreement::Key> unread;
+  for (const auto& [key, estimate] : audit.estimates) {
+    const bool had_time = site->settings.rate.time_of(key.slot) + estimate.age < world.now() - 1s;
+    if (key.slot >= estimates_from && key.slot < estimates_until && had_time) unread.insert(key);
+  }
+
+  archive::ArchiveReader reader(site, [this](const site::NodeSpec& store) {
+    return std::make_unique<SimulatedStoreLink>(world, store.id);
+  });
+  const archive::SlotRange range{site->settings.rate.nearest(World::beginning), present() + 1};
+  std::map<Audit::FrameKey, int> copies;
+  const archive::Completeness frames = reader.read_frames(range, {}, [&](std::span<const archive::Block> blocks) {
+    for (const archive::Block& block : blocks) {
+      for (std::size_t i = 0; i < block.size(); ++i) {
+        const wire::FrameRecord record = block.frame(i);
+        const auto sent = audit.sent.find({record.station, record.slot});
+        if (sent != audit.sent.end() && std::ranges::equal(sent->second, record.frame)) {
+          ++copies[sent->first];
+        } else if (!station(record.station - 1).forges_first) {
+          audit.violation("P2: station {} never sent the archive's {}", record.station, audit.name_of(record.slot));
+        }
+      }
+    }
+  });
+  for (const Audit::FrameKey& key : acknowledged) {
+    if (copies[key] == 1) continue;
+    audit.violation("P2: the archive has station {}'s acknowledged frame of {} {} times", key.first,
+                    audit.name_of(key.second), copies[key]);
+    break;
+  }
+  for (const std::string& doubt : frames.doubts) audit.violation("progress: a read is in doubt: {}", doubt);
+
+  reader.read_estimates(range, [&](Slot slot, std::uint32_t version, ByteView record) {
+    unread.erase({slot, version});
+    const auto delivered = audit.estimates.find({slot, version});
+    if (delivered != audit.estimates.end() && delivered->second.digest != sha256(record)) {
+      audit.violation("P1: the archive has another {} v{}", audit.name_of(slot), version);
+    }
+  });
+  if (!unread.empty()) {
+    audit.violation("the archive lacks {} estimates, from {} v{}", unread.size(),
+                    audit.name_of(unread.begin()->slot), unread.begin()->version);
+  }
+}
+
+}  // namespace meridian::world

@@ -1,0 +1,131 @@
+#include "world/cluster/cluster.hpp"
+
+#include <nlohmann/json.hpp>
+
+#include "concentrator/concentrator.hpp"
+#include "estimator/estimator.hpp"
+#include "gateway/gateway.hpp"
+#include "site/in_memory.hpp"
+#include "store/store.hpp"
+#include "world/cluster/tiny_grid.hpp"
+
+namespace meridian::world {
+namespace {
+
+constexpr int zones = 3;
+
+site::SitePtr make_site(std::uint64_t seed, const Layout& layout) {
+  grid::Model model = make_ring(layout.stations);
+  for (grid::Station& station : model.stations) station.paths = layout.paths;
+  const site::Settings settings{.rate = {layout.frames_per_second},
+                                .wait = layout.wait,
+                                .hop = layout.between_zones + 2ms,
+                                .solver_threads = 1,
+                                .seed = seed};
+  return std::make_shared<const site::Site>(site::make_in_memory(model, settings, {.stores = layout.stores}));
+}
+
+}  // namespace
+
+Cluster::Cluster(std::uint64_t seed, const Layout& its_layout)
+    : layout(its_layout), site(make_site(seed, layout)), world(seed), audit(world, site) {
+  world.network.between_zones = layout.between_zones;
+  world.on_send = [this](const SimulatedHost& from, node::Peer, ByteView message) { audit.on_send(from, message); };
+  world.on_malformed = [this](const SimulatedHost& host, node::Peer from, const Malformed& error) {
+    audit.violation("{} {} took {} {} for a liar: {}", to_string(host.peer().role), host.self(),
+                    to_string(from.role), from.id, error.what());
+  };
+
+  for (const site::NodeSpec& node : site->nodes) hosts_[node.role].push_back(&add_machine(node));
+  for (const grid::Station& station : site->model_at(0)->stations) {
+    SimulatedHost& host = world.add({Role::station, station.id}, [this](SimulatedHost& self) {
+      return std::make_unique<SimulatedStation>(self, site, audit);
+    });
+    host.lag = world.random().between(0us, layout.wait - layout.between_zones - 2ms);
+    hosts_[Role::station].push_back(&host);
+  }
+  for (const SimulatedHost* gateway : with(Role::gateway)) {
+    SimulatedHost& host = world.add({Role::viewer, gateway->self()}, [this](SimulatedHost& self) {
+      return std::make_unique<Watcher>(self, site, self.self(), audit);
+    });
+    host.zone = gateway->zone;
+    hosts_[Role::viewer].push_back(&host);
+  }
+  for (SimulatedHost& host : world.hosts()) {
+    is_node(host.peer().role) ? world.after(world.random().between(0ms, 200ms), [&host] { host.start(); })
+                              : host.start();
+  }
+}
+
+SimulatedHost& Cluster::add_machine(const site::NodeSpec& node) {
+  const auto make_node = node.role == Role::concentrator ? concentrator::make_node
+                         : node.role == Role::store      ? store::make_node
+                         : node.role == Role::estimator  ? estimator::make_node
+                                                         : gateway::make_node;
+  SimulatedHost& host = world.add({node.role, node.id}, [=, this](SimulatedHost& self) { return make_node(self, site); });
+  host.zone = node.id % zones;
+  if (node.role == Role::estimator) host.job_time = layout.solve_time;
+  return host;
+}
+
+std::vector<SimulatedHost*> Cluster::nodes() const {
+  std::vector<SimulatedHost*> nodes;
+  for (const auto& [role, hosts] : hosts_) {
+    if (is_node(role)) nodes.insert(nodes.end(), hosts.begin(), hosts.end());
+  }
+  return nodes;
+}
+
+Watcher& Cluster::watcher(std::size_t gateway) const {
+  return dynamic_cast<Watcher&>(with(Role::viewer).at(gateway)->node());
+}
+
+SimulatedStation& Cluster::station(std::size_t index) const {
+  return dynamic_cast<SimulatedStation&>(with(Role::station).at(index)->node());
+}
+
+bool Cluster::is_ready(const SimulatedHost& host) {
+  return host.responsive() && host.node().status(host.now()).at("ready").get<bool>();
+}
+
+bool Cluster::await_ready(Duration limit) {
+  const std::vector<SimulatedHost*> all = nodes();
+  for (const Instant end = world.now() + limit;; world.run_for(200ms)) {
+    const auto laggard = std::ranges::find_if(all, [](const SimulatedHost* host) { return !is_ready(*host); });
+    if (laggard == all.end()) return true;
+    if (world.now() < end) continue;
+    const SimulatedHost& host = **laggard;
+    audit.violation("progress: {} is not ready after {} s: {}", name_of(host), to_seconds(limit),
+                    host.running() ? host.node().status(host.now()).dump() : "down");
+    return false;
+  }
+}
+
+Slot Cluster::last_due() const { return site->settings.rate.at_or_before(world.now() - site->settings.deadline); }
+
+void Cluster::expect_first_records_in_time(std::size_t gateway, Slot from) {
+  const auto& records = watcher(gateway).first_records;
+  for (Slot slot = from; slot <= last_due(); ++slot) {
+    const auto record = records.find(slot);
+    if (record == records.end() || record->second.age > site->settings.deadline) {
+      return audit.violation("P5: gateway {} gave nothing for {} in time", gateway + 1, audit.name_of(slot));
+    }
+  }
+}
+
+void Cluster::expect_no_skips(std::size_t gateway, Slot from, const std::set<StationId>& excused) {
+  expect_first_records_in_time(gateway, from);
+  const auto& records = watcher(gateway).first_records;
+  for (auto record = records.lower_bound(from); record != records.upper_bound(last_due()); ++record) {
+    const std::string slot = audit.name_of(record->first);
+    if (const auto& reason = record->second.skip_reason) {
+      return audit.violation("gateway {} skipped {}: {}", gateway + 1, slot, *reason);
+    }
+    const Audit::Estimate& estimate = audit.estimates.at({record->first, 1});
+    if (!std::ranges::includes(excused, estimate.absent)) {
+      return audit.violation("{} solved {} without {} stations", estimate.estimator, slot, estimate.absent.size());
+    }
+  }
+}
+
+}  // namespace meridian::world

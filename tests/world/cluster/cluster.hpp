@@ -1,0 +1,55 @@
+#pragma once
+
+#include "world/cluster/clients.hpp"
+
+namespace meridian::world {
+
+struct Layout {
+  int frames_per_second = 10;
+  Duration wait = 20ms;
+  Duration between_zones = 100us;  // Nodes are dealt out over three zones.
+  Duration solve_time = 4ms;
+  int stations = 5;
+  int paths = 2;
+  int stores = 5;
+};
+
+// Every role's real Node on simulated machines, with stations, and a subscriber at each gateway.
+class Cluster {
+ public:
+  Cluster(std::uint64_t seed, const Layout& layout);
+
+  // Stopped, with an empty disk.
+  SimulatedHost& add_machine(const site::NodeSpec& node);
+
+  [[nodiscard]] const std::vector<SimulatedHost*>& with(Role role) const { return hosts_.at(role); }
+  [[nodiscard]] std::vector<SimulatedHost*> nodes() const;
+  [[nodiscard]] Watcher& watcher(std::size_t gateway) const;
+  [[nodiscard]] SimulatedStation& station(std::size_t index) const;
+  [[nodiscard]] std::string name_of(const SimulatedHost& host) const { return site->find_node(host.self())->name; }
+  [[nodiscard]] Slot present() const { return site->settings.rate.at_or_before(world.now()); }
+
+  [[nodiscard]] static bool is_ready(const SimulatedHost& host);
+  // Runs until every node says that it is ready. Notes a violation if that takes longer than `limit`.
+  bool await_ready(Duration limit);
+
+  // These look at the slots from `from` up to those that may still be on their way.
+  void expect_first_records_in_time(std::size_t gateway, Slot from);
+  // Also that each estimate has every station, apart from `excused`.
+  void expect_no_skips(std::size_t gateway, Slot from, const std::set<StationId>& excused = {});
+  // Reads the archive as `export` does: every acknowledged frame once, nothing else but what was sent, and
+  // no estimate unlike the one delivered. From `estimates_from` on, every delivered estimate.
+  void expect_archive_whole(Slot estimates_from);
+
+  Layout layout;
+  site::SitePtr site;
+  World world;
+  Audit audit;
+
+ private:
+  [[nodiscard]] Slot last_due() const;
+
+  std::map<Role, std::vector<SimulatedHost*>> hosts_;
+};
+
+}  // namespace meridian::world
