@@ -29,10 +29,6 @@ node::Metric& frame_counter(node::Host& host, const std::string& fate) {
                      "Frames from concentrators, by what became of them", fmt::format(R"(fate="{}")", fate));
 }
 
-bool is_refusal(std::optional<Reason> reason) {
-  return reason == Reason::bad_signature || reason == Reason::missing_signature;
-}
-
 }  // namespace
 
 Intake::Intake(node::Host& host, site::SitePtr site, const agreement::Member& member, OpenSlots& slots,
@@ -58,12 +54,14 @@ Intake::Intake(node::Host& host, site::SitePtr site, const agreement::Member& me
 void Intake::on_site(site::SitePtr site) {
   site_ = std::move(site);
   verifier_ = std::make_shared<const frames::Verifier>(site_, site::estimators_secret(*site_));
-  live_proofs_.set_verifier(verifier_);
+  cover_.set_site(*site_);
+live_proofs_.set_verifier(verifier_);
   late_proofs_.set_verifier(verifier_);
   std::erase_if(feeds_, [&](const auto& entry) {
     const site::NodeSpec* node = site_->find_node(entry.first);
     if (node && !node->banned) return false;
     host_.disconnect({Role::concentrator, entry.first});
+forget_cover(entry.first);
     return true;
   });
 }
@@ -78,14 +76,15 @@ Feed* Intake::find_feed(node::Peer concentrator) {
 
 void Intake::on_link_up(node::Peer concentrator) {
   if (find_feed(concentrator)) {
-    host_.send(concentrator, wanted_);
-  } else {
+    forget_cover(concentrator.id);
+host_.send(concentrator, wanted_); } else {
     host_.disconnect(concentrator);  // So that it starts afresh once the ban is lifted.
   }
 }
 
 void Intake::on_link_down(node::Peer concentrator) {
   if (Feed* feed = find_feed(concentrator)) feed->on_link_down();
+forget_cover(concentrator.id);
 }
 
 void Intake::set_wanted(wire::FeedWanted wanted) {
@@ -104,7 +103,8 @@ void Intake::on_message(node::Peer concentrator, ByteView message) {
       return feed->on_configuration(decode<wire::FeedConfiguration>(message),
                                     site_->model_at(site_->settings.rate.nearest(member_.now())));
     case wire::FeedStations::kind:
-      return feed->on_stations(decode<wire::FeedStations>(message));
+      covering_.erase(concentrator.id);
+return feed->on_stations(decode<wire::FeedStations>(message));
     default:
       throw Malformed("a concentrator sent a message of unknown kind {}", kind_of(message));
   }
@@ -143,36 +143,36 @@ void Intake::on_batch(NodeId via, Feed& feed, const wire::FeedBatch& batch) {
   late_proofs_.dispatch(true);
 }
 
-void Intake::take_frame(NodeId via, Feed& feed, const wire::FrameRecord& record, OpenSlot& open) {
+void Intake::take_frame(NodeId via, Feed& feed, wire::FrameRecord record, OpenSlot& open) {
   SlotReadings& readings = open.readings;
   const grid::StationIndex station = readings.model().find_station(record.station);
   const DecoderPtr& decoder = feed.decoder(record.station, record.config, readings.model_ptr());
   if (!decoder) {
     if (station < 0 || !feed.is_listed_by(readings.model().stations[station])) {
       frames_foreign_ += 1;
-    } else if (!is_refusal(readings.absence_of(station))) {
+    } else {
       readings.explain_absence(station, Reason::unknown_configuration);
     }
     return;
   }
 
   const grid::Signing signing = readings.model().stations[station].signing;
+  if (signing == grid::Signing::none) record.proof = {};
+  const std::uint64_t fingerprint = fingerprinter_.of(decoder->configuration(), record);
   if (signing == grid::Signing::none) {
-    wire::FrameRecord bare = record;
-    bare.proof = {};
-    readings.add(station, *decoder, bare, fingerprinter_.of(decoder->configuration(), bare), via);
-  } else if (readings.has_frame(station)) {
+    readings.add(station, *decoder, record, fingerprint, via);
+  } else if (readings.holds(station, fingerprint)) {
     return;
   } else if (const auto placed = frames::place(decoder->configuration(), record.frame, site_->settings.rate);
              !placed || placed->slot != record.slot) {
     // Perhaps a well-signed frame of another time. It must not take the place of this slot's.
     refuse(open, station, Reason::bad_signature);
   } else if (signing == grid::Signing::ed25519) {
-    check_signature(open, {station, decoder, record, fingerprinter_.of(decoder->configuration(), record), via});
+    check_signature(open, {station, decoder, record, fingerprint, via});
   } else if (const std::optional<Reason> refusal = verifier_->verify(decoder->configuration(), record)) {
     refuse(open, station, *refusal);  // A MAC is cheaper to check here than to hand over.
   } else {
-    accept_signed(open, station, *decoder, record, via);
+    readings.add(station, *decoder, record, fingerprint, via);
   }
 }
 
@@ -201,22 +201,14 @@ void Intake::on_checked(std::span<const Unproven> frames) {
     if (frame.refusal) {
       refuse(open, frame.station, *frame.refusal);
     } else {
-      accept_signed(open, frame.station, *frame.decoder, frame.record(), frame.via);
+      open.readings.add(frame.station, *frame.decoder, frame.record(), frame.fingerprint, frame.via);
     }
   }
 }
 
 void Intake::refuse(OpenSlot& open, grid::StationIndex station, Reason reason) {
   frames_refused_ += 1;
-  const bool was_refused = is_refusal(open.readings.absence_of(station));
-  open.readings.explain_absence(station, reason);
-  open.proofs.stations_refused += !was_refused && is_refusal(open.readings.absence_of(station));
-}
-
-void Intake::accept_signed(OpenSlot& open, grid::StationIndex station, const frames::Decoder& decoder,
-                           const wire::FrameRecord& record, NodeId via) {
-  open.proofs.stations_refused -= is_refusal(open.readings.absence_of(station));
-  open.readings.add(station, decoder, record, 0, via);
+  open.readings.refuse(station, reason);
 }
 
 bool Intake::is_live(const Feed& feed) const {
@@ -263,8 +255,7 @@ void Intake::explain_absences(SlotReadings& readings) const {
     if (!is_live(feed)) continue;
     for (const wire::FeedStation& entry : feed.troubled_stations()) {
       const grid::StationIndex station = readings.model().find_station(entry.station);
-      if (station >= 0 && feed.is_listed_by(readings.model().stations[station]) &&
-          readings.absence_of(station) == Reason::no_frame) {
+      if (station >= 0 && feed.is_listed_by(readings.model().stations[station])) {
         readings.explain_absence(station, entry.trouble);
       }
     }
@@ -291,7 +282,7 @@ void Intake::try_to_close(Slot slot, OpenSlot& open) {
     if (now < latest + overtime_max) return member_.wake_by(latest + overtime_max);
   } else if (now < latest) {
     // A concentrator takes a forgery for the station's frame, but the genuine one follows.
-    if (open.proofs.stations_refused > 0) return member_.wake_by(latest);
+    if (readings.stations_refused() > 0) return member_.wake_by(latest);
   } else if (now < latest + overtime_max && !complete && frames_may_be_held_up(slot, readings)) {
     return member_.wake_by(latest + overtime_max);
   }
@@ -300,7 +291,24 @@ void Intake::try_to_close(Slot slot, OpenSlot& open) {
   explain_absences(readings);
 }
 
+void Intake::forget_cover(NodeId concentrator) {
+  covering_.erase(concentrator);
+  cover_.forget(concentrator);
+}
+
+void Intake::arrange_cover() {
+  for (const auto& [id, feed] : feeds_) {
+    if (is_live(feed)) {
+      if (covering_.insert(id).second) cover_.on_stations(id, {feed.stations()});
+    } else if (covering_.contains(id)) {
+      forget_cover(id);
+    }
+  }
+  for (const auto& [id, stand_in] : cover_.take_changes()) host_.send({Role::concentrator, id}, stand_in);
+}
+
 void Intake::on_tick() {
+arrange_cover();
   const Slot present = site_->settings.rate.nearest(member_.now());
   const auto next = std::ranges::upper_bound(site_->models, present, {}, &site::ModelVersion::from_slot);
   if (next == site_->models.end()) return;

@@ -3,6 +3,7 @@
 #include "agreement/member.hpp"
 #include "estimator/open_slot.hpp"
 #include "estimator/proof_checker.hpp"
+#include "frames/cover.hpp"
 
 namespace meridian::estimator {
 
@@ -29,15 +30,16 @@ class Intake {
   [[nodiscard]] wire::FeedWanted wanted() const { return wanted_; }
 
  private:
+  void arrange_cover();
+  void forget_cover(NodeId concentrator);
   Feed* find_feed(node::Peer concentrator);
   void on_batch(NodeId via, Feed& feed, const wire::FeedBatch& batch);
   OpenSlot* slot_for_frame(Slot slot);
-  void take_frame(NodeId via, Feed& feed, const wire::FrameRecord& record, OpenSlot& open);
+  void take_frame(NodeId via, Feed& feed, wire::FrameRecord record, OpenSlot& open);
   void check_signature(OpenSlot& open, Unproven frame);
   void on_checked(std::span<const Unproven> frames);
   void refuse(OpenSlot& open, grid::StationIndex station, estimation::Reason reason);
-  void accept_signed(OpenSlot& open, grid::StationIndex station, const frames::Decoder& decoder,
-                     const wire::FrameRecord& record, NodeId via);
+  
 
   [[nodiscard]] bool is_live(const Feed& feed) const;
   [[nodiscard]] bool all_feeds_complete(Slot slot) const;
@@ -53,6 +55,8 @@ class Intake {
   ProofChecker live_proofs_;
   ProofChecker late_proofs_;  // Of closed slots, so that they never hold up a first version.
   std::map<NodeId, Feed> feeds_;
+  frames::Cover cover_;
+  std::set<NodeId> covering_;  // The live feeds, whose stations `cover_` has been told.
   wire::FeedWanted wanted_;
 
   node::Metric& frames_taken_;

@@ -17,7 +17,7 @@ struct ProofsTried {
   };
   std::unordered_multimap<grid::StationIndex, Copy> copies;
   int pending = 0;
-  int stations_refused = 0;  // They have only bad frames so far.
+  
 
   [[nodiscard]] bool awaits(grid::StationIndex station, std::uint64_t fingerprint) const {
     const auto [first, last] = copies.equal_range(station);

@@ -56,21 +56,34 @@ SlotInput& SlotReadings::writable() {
 }
 
 void SlotReadings::explain_absence(grid::StationIndex station, Reason reason) {
-  if (has_frame(station) || !is_due(station)) return;
-  const Reason known = *input_->readings.stations[station].unusable;
-  // What we checked ourselves outranks a concentrator's word.
-  if (known == reason || known == Reason::bad_signature) return;
+  if (!has_frame(station) && input_->readings.stations[station].unusable == Reason::no_frame) {
+    writable().readings.stations[station].unusable = reason;
+  }
+}
+
+void SlotReadings::refuse(grid::StationIndex station, Reason reason) {
+  if (copies_[station].refusal) return;
+  copies_[station].refusal = reason;
+  if (has_frame(station)) return remark_on_refusal(station);
   writable().readings.stations[station].unusable = reason;
+  ++stations_refused_;
+}
+
+void SlotReadings::remark_on_refusal(grid::StationIndex station) {
+  writable().readings.remarks.push_back(
+      {estimation::Subject::station, station, estimation::Verdict::flagged, *copies_[station].refusal});
 }
 
 void SlotReadings::add(grid::StationIndex station, const frames::Decoder& decoder,
                        const wire::FrameRecord& record, std::uint64_t fingerprint, NodeId via) {
   Copies& copies = copies_[station];
   if (!copies.present) {
-    copies = {.fingerprint = fingerprint, .present = true};
+    copies.fingerprint = fingerprint;
+copies.present = true;
     stations_absent_ -= is_due(station);
     decode_as_main(station, decoder, record, via);
-  } else if (model().stations[station].is_signed()) {
+if (copies.refusal) { --stations_refused_; remark_on_refusal(station); }
+} else if (model().stations[station].is_signed()) {
     return;
   } else if (fingerprint != copies.fingerprint) {
     add_rival(station, decoder, record, fingerprint, via);

@@ -40,20 +40,22 @@ class SlotReadings {
   // frame stands. An unsigned station's differing frames become rivals. `via` is 0 if paths don't count.
   void add(grid::StationIndex station, const frames::Decoder& decoder, const wire::FrameRecord& record,
            std::uint64_t fingerprint, NodeId via);
-  // Says why a station has no frame. Ignored if it has one, and overridden by one that comes later.
+  // A frame failed its proof. That is named whether or not the genuine one comes too.
+  void refuse(grid::StationIndex station, estimation::Reason reason);
+  // Says why a station has no frame, unless it has one or a reason already.
   void explain_absence(grid::StationIndex station, estimation::Reason reason);
 
   [[nodiscard]] bool has_frame(grid::StationIndex station) const { return copies_[station].present; }
   [[nodiscard]] bool has_usable_frame(grid::StationIndex station) const {
     return !input_->readings.stations[station].unusable;
   }
-  // Nothing if the station has a frame.
-  [[nodiscard]] std::optional<estimation::Reason> absence_of(grid::StationIndex station) const {
-    return has_frame(station) ? std::nullopt : input_->readings.stations[station].unusable;
+  [[nodiscard]] bool holds(grid::StationIndex station, std::uint64_t fingerprint) const {
+    return has_frame(station) && copies_[station].fingerprint == fingerprint;
   }
   [[nodiscard]] bool is_due(grid::StationIndex station) const;
   [[nodiscard]] int stations_absent() const { return stations_absent_; }  // Of those that are due.
-  [[nodiscard]] int stations_due() const { return stations_due_; }
+  [[nodiscard]] int stations_refused() const { return stations_refused_; }  // With only bad frames so far.
+[[nodiscard]] int stations_due() const { return stations_due_; }
   // Grows with every frame that could change the estimate's values or verdicts.
   [[nodiscard]] int revision() const { return revision_; }
   [[nodiscard]] const grid::Model& model() const { return *input_->model; }
@@ -67,6 +69,7 @@ class SlotReadings {
     std::uint64_t fingerprint = 0;
     std::int32_t last_rival = -1;
     bool present = false;
+    std::optional<estimation::Reason> refusal;
   };
   struct Rival {  // In step with Readings::rivals.
     std::uint64_t fingerprint;
@@ -74,6 +77,7 @@ class SlotReadings {
   };
 
   SlotInput& writable();
+  void remark_on_refusal(grid::StationIndex station);
   void decode_as_main(grid::StationIndex station, const frames::Decoder& decoder,
                       const wire::FrameRecord& record, NodeId via);
   void add_rival(grid::StationIndex station, const frames::Decoder& decoder, const wire::FrameRecord& record,
@@ -87,6 +91,7 @@ class SlotReadings {
   std::vector<Rival> rivals_;
   int stations_due_ = 0;
   int stations_absent_ = 0;
+  int stations_refused_ = 0;
   int revision_ = 0;
 };
 

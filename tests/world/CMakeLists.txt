@@ -8,7 +8,7 @@ target_link_libraries(simulated_machines PUBLIC meridian_node)
 file(GLOB cluster CONFIGURE_DEPENDS cluster/*.cpp)
 add_library(simulated_cluster STATIC ${cluster})
 target_link_libraries(simulated_cluster PUBLIC simulated_machines meridian_concentrator meridian_estimator
-                                               meridian_gateway meridian_station meridian_store)
+                                               meridian_changes meridian_gateway meridian_station meridian_store)
 
 add_executable(world_seeds seeds/main.cpp)
 target_link_libraries(world_seeds PRIVATE simulated_cluster)

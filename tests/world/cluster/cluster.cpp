@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "changes/keeper.hpp"
 #include "concentrator/concentrator.hpp"
 #include "estimator/estimator.hpp"
 #include "gateway/gateway.hpp"
@@ -62,7 +63,7 @@ SimulatedHost& Cluster::add_machine(const site::NodeSpec& node) {
                          : node.role == Role::store      ? store::make_node
                          : node.role == Role::estimator  ? estimator::make_node
                                                          : gateway::make_node;
-  SimulatedHost& host = world.add({node.role, node.id}, [=, this](SimulatedHost& self) { return make_node(self, site); });
+  SimulatedHost& host = world.add({node.role, node.id}, [=, this](SimulatedHost& self) { return changes::make_node(self, site, make_node); });
   host.zone = node.id % zones;
   if (node.role == Role::estimator) host.job_time = layout.solve_time;
   return host;

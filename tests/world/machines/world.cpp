@@ -141,7 +141,7 @@ void World::enqueue(const std::shared_ptr<Link>& link, int side, std::optional<B
   end.bytes += message ? message->size() : 0;
   end.sent.push_back(std::move(message));
   const Duration stall =
-      network.stall_chance > 0 && random_.chance(network.stall_chance) ? random_.between(10ms, 200ms) : 0us;
+      !is_user(link->ends[0].host->peer().role) && random_.chance(network.stall_chance) ? random_.between(10ms, 200ms) : 0us;
   end.last_arrival = std::max(end.last_arrival, now() + stall + delay(*end.host, *link->ends[1 - side].host));
   at(end.last_arrival, [this, link, side] {
     ++link->ends[side].arrived;
