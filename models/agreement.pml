@@ -74,6 +74,8 @@ byte value1;
 
 bool expired;
 
+#define me _pid
+
 inline ask(witness, news) {
   ledger[me] = ledger[me] | news;
   ledger[witness] = ledger[witness] | news;
@@ -89,7 +91,6 @@ inline act_on_answers() {
   unsettled[me] = 0
 }
 
-#define me _pid
 #define MAY_ASK(w) (w < LIVES && HAS(started, w) && !HAS(answered[me], w))
 #define REGISTER(w) \
   d_step { HAS(started & ~settled, me) && SEAT(w) != SEAT(me) && MAY_ASK(w) -> ask(w, REBOOTED(SEAT(me))) }

@@ -28,14 +28,14 @@ class SimulatedStoreLink final : public archive::StoreLink {
                         [](SimulatedHost&) { return std::make_unique<Mailbox>(); })) {
     host_.start();
     host_.dial(store_);
-    await([this] { return mailbox().up; });
+    await([this] { return mailbox().up; }, 1s);
   }
   ~SimulatedStoreLink() override { host_.kill(); }
 
-  void send(ByteView message) override { host_.send(store_, message); }
+  void send(ByteView message, Duration /*patience*/) override { host_.send(store_, message); }
 
-  Bytes receive() override {
-    await([this] { return !mailbox().inbox.empty(); });
+  Bytes receive(Duration patience) override {
+    await([this] { return !mailbox().inbox.empty(); }, patience);
     Bytes message = std::move(mailbox().inbox.front());
     mailbox().inbox.pop_front();
     return message;
@@ -45,8 +45,8 @@ class SimulatedStoreLink final : public archive::StoreLink {
   Mailbox& mailbox() { return static_cast<Mailbox&>(host_.node()); }
 
   template <class Done>
-  void await(Done done) {
-    world_.run_until([&] { return done() || mailbox().broken; }, 10s);
+  void await(Done done, Duration patience) {
+    world_.run_until([&] { return done() || mailbox().broken; }, patience);
     if (!done()) throw Error("the store doesn't answer");
   }
 
@@ -71,19 +71,21 @@ void Cluster::expect_archive_whole(Slot estimates_from) {
   });
   const archive::SlotRange range{site->settings.rate.nearest(World::beginning), present() + 1};
   std::map<Audit::FrameKey, int> copies;
-  const archive::Completeness frames = reader.read_frames(range, {}, [&](std::span<const archive::Block> blocks) {
-    for (const archive::Block& block : blocks) {
-      for (std::size_t i = 0; i < block.size(); ++i) {
-        const wire::FrameRecord record = block.frame(i);
-        const auto sent = audit.sent.find({record.station, record.slot});
-        if (sent != audit.sent.end() && std::ranges::equal(sent->second, record.frame)) {
-          ++copies[sent->first];
-        } else if (!station(record.station - 1).forges_first) {
-          audit.violation("P2: station {} never sent the archive's {}", record.station, audit.name_of(record.slot));
+  const archive::Completeness frames =
+      reader.read_frames(range, {}, [&](std::span<const archive::Block> blocks) {
+        for (const archive::Block& block : blocks) {
+          for (std::size_t i = 0; i < block.size(); ++i) {
+            const wire::FrameRecord record = block.frame(i);
+            const auto sent = audit.sent.find({record.station, record.slot});
+            if (sent != audit.sent.end() && std::ranges::equal(sent->second, record.frame)) {
+              ++copies[sent->first];
+            } else if (!station(record.station - 1).forges_first) {
+              audit.violation("P2: station {} never sent the archive's {}", record.station,
+                              audit.name_of(record.slot));
+            }
+          }
         }
-      }
-    }
-  });
+      });
   for (const Audit::FrameKey& key : acknowledged) {
     if (copies[key] == 1) continue;
     audit.violation("P2: the archive has station {}'s acknowledged frame of {} {} times", key.first,
