@@ -71,6 +71,10 @@ inline grid::Model with_random_stations(grid::Network network, double share, Dic
   return model;
 }
 
+inline double sensor_variance(const grid::Channel& channel, Complex value) {
+  return channel.sigma_pu * channel.sigma_pu + std::norm(channel.sigma_rel * value);
+}
+
 struct Conditions {
   double stations_absent = 0;
   double channels_absent = 0;
@@ -96,7 +100,7 @@ inline Problem random_problem(const grid::Model& model, const Rows& rows, const 
     if (row < rows.channel_count()) {
       const grid::Channel& channel = model.channels[row];
       if (station_absent[channel.station] != 0 || dice.chance(conditions.channels_absent)) continue;
-      variance = std::pow(channel.sigma_pu, 2) + std::norm(channel.sigma_rel * exact);
+      variance = sensor_variance(channel, exact);
     }
     for (const Term& term : rows.terms(row)) {
       if (term.branch < 0 || term.bus != rows.bus_of(row) || !term.applies(problem.branch_open)) continue;

@@ -1,0 +1,13 @@
+find_package(Eigen3 QUIET)
+find_library(CHOLMOD_LIBRARY cholmod)
+find_library(KLU_LIBRARY klu)
+if(NOT (Eigen3_FOUND AND CHOLMOD_LIBRARY AND KLU_LIBRARY))
+  message(STATUS "solver_bench needs Eigen, CHOLMOD and KLU")
+  return()
+endif()
+
+add_executable(solver_bench main.cpp baselines.cpp workload.cpp)
+target_include_directories(solver_bench PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_include_directories(solver_bench SYSTEM PRIVATE ${AMD_INCLUDE_DIR})
+target_compile_definitions(solver_bench PRIVATE NDEBUG)
+target_link_libraries(solver_bench PRIVATE meridian_estimation Eigen3::Eigen ${CHOLMOD_LIBRARY} ${KLU_LIBRARY})
