@@ -13,6 +13,7 @@ constexpr double scheduled_voltage_pu = 1.025;
 constexpr double voltage_band_pu = 0.035;
 constexpr double loading_max = 0.95;
 constexpr double angle_across_max_rad = to_radians(12);
+constexpr double hard_work_pu = 0.9;
 constexpr int rounds_max = 8;
 constexpr double peak_load = 1.25;  // The grid must still have a solution with every load this much higher.
 constexpr double design_tolerance_pu = 1e-3;
@@ -31,22 +32,35 @@ class Planner {
       if (!solve(peak_load)) return false;
       if (!reinforce()) break;
     }
-    for (int spacing = 16; spacing > 0; spacing /= 2) {
+    const std::vector<Complex> fully_supported = voltages_;
+    for (const int spacing : {32, 4, 1}) {
+      voltages_ = fully_supported;
       support_every(spacing);
-      int round = 0;
-      while (solve(1) && ++round < rounds_max && support_strays()) {
-      }
-      if (settle()) return true;
+      support_hardest_worked();
+      bool solved = solve(1);
+      for (int round = 0; solved && round < rounds_max && support_strays(); ++round) solved = solve(1);
+      if (solved && settle()) return true;
     }
     return false;
   }
 
  private:
+  [[nodiscard]] bool is_first_in_substation(std::size_t bus) const {
+    return bus == 0 || network_.buses[bus - 1].substation != network_.buses[bus].substation;
+  }
+
   void support_every(int spacing) {
     for (std::size_t bus = 0; bus < supported_.size(); ++bus) {
-      const std::int32_t substation = network_.buses[bus].substation;
-      supported_[bus] =
-          substation % spacing == 0 && (bus == 0 || network_.buses[bus - 1].substation != substation);
+      supported_[bus] = is_first_in_substation(bus) && network_.buses[bus].substation % spacing == 0;
+    }
+  }
+
+  // Keeps the supports that give or take the most while every substation has one.
+  void support_hardest_worked() {
+    const std::vector<Complex> injections = injections_at(network_, voltages_);
+    for (std::size_t bus = 0; bus < supported_.size(); ++bus) {
+      if (is_first_in_substation(bus) && std::abs(injections[bus].imag()) > hard_work_pu)
+        supported_[bus] = true;
     }
   }
 

@@ -54,6 +54,11 @@ std::vector<Route> plan_routes(std::span<const MapPoint> places, const std::vect
   };
   DisjointSets joined(places.size());
   build_where([&](int a, int b) { return joined.join(a, b); });
+  // Neighbours along the outline can be half the map apart.
+  const auto length_of = [&](Route route) { return std::abs(places[route.first] - places[route.second]); };
+  double longest = 0;
+  for (const Route& route : routes) longest = std::max(longest, 1.5 * length_of(route));
+  std::erase_if(candidates, [&](const auto& entry) { return length_of(entry.second) > longest; });
   build_where([&](int a, int b) { return degrees[a] == 1 && degrees[b] == 1; });
   build_where(
       [&](int a, int b) { return (degrees[a] == 1 && attract[b]) || (degrees[b] == 1 && attract[a]); });

@@ -1,0 +1,158 @@
+#include "planning/plan.hpp"
+
+#include <algorithm>
+#include <numeric>
+#include <set>
+
+#include "grid/placement.hpp"
+
+namespace meridian::planning {
+namespace {
+
+using grid::Model;
+
+std::vector<std::int32_t> first_indices(std::size_t count) {
+  std::vector<std::int32_t> indices(count);
+  std::iota(indices.begin(), indices.end(), 0);
+  return indices;
+}
+
+// New stations take the ids that follow the highest in use, or if those run out, the gaps.
+void append_stations(Model& model, const Model& source, const std::vector<StationIndex>& stations) {
+  std::set<StationId> used;
+  for (const grid::Station& station : model.stations) used.insert(station.id);
+  if (used.size() + stations.size() > grid::station_id_max) {
+    throw Error("a plan can weigh at most {} stations and places for them", grid::station_id_max);
+  }
+  StationId id = used.empty() ? 0 : *used.rbegin();
+  for (const StationIndex index : stations) {
+    while (id == 0 || !used.insert(id).second) id = id % grid::station_id_max + 1;
+    grid::Station station = source.stations[index];
+    for (grid::Channel channel :
+         std::span(source.channels).subspan(station.first_channel, station.channel_count)) {
+      channel.station = static_cast<StationIndex>(model.stations.size());
+      model.channels.push_back(std::move(channel));
+    }
+    station.id = id;
+    station.first_channel = static_cast<grid::ChannelIndex>(model.channels.size()) - station.channel_count;
+    model.stations.push_back(std::move(station));
+  }
+}
+
+// Puts the stations in order of id, and gives each one's former position.
+std::vector<StationIndex> sort_stations(Model& model) {
+  std::vector<StationIndex> former = first_indices(model.stations.size());
+  std::ranges::sort(former, {}, [&](StationIndex index) { return model.stations[index].id; });
+  std::vector<StationIndex> position(former.size());
+  for (StationIndex index = 0; index < std::ssize(former); ++index) position[former[index]] = index;
+  std::ranges::sort(model.stations, {}, &grid::Station::id);
+  for (grid::Channel& channel : model.channels) channel.station = position[channel.station];
+  for (grid::Breaker& breaker : model.breakers) breaker.station = position[breaker.station];
+  std::ranges::stable_sort(model.channels, {}, &grid::Channel::station);
+  return former;
+}
+
+Model add_stations(const Model& existing, Plan& plan) {
+  const grid::Network& network = existing.network;
+  std::vector<grid::BusSet> places = grid::buses_by_substation(network);
+  if (plan.options.station_per_bus) {
+    places.clear();
+    for (const BusIndex bus : first_indices(network.buses.size())) places.push_back({bus});
+  }
+  std::vector<BusIndex> targets = first_indices(network.buses.size());
+  const auto isolated = [&](BusIndex bus) { return network.buses[bus].type == grid::BusType::isolated; };
+  std::erase_if(targets, isolated);
+  for (grid::BusSet& buses : places) std::erase_if(buses, isolated);
+  std::erase(places, grid::BusSet{});
+
+  Model candidates = existing;
+  append_stations(candidates, grid::equip_stations(network, places), first_indices(places.size()));
+  plan.placement =
+      fewest_stations(candidates, first_indices(existing.stations.size()), targets, plan.options.time_limit);
+  Model fleet = existing;
+  append_stations(fleet, candidates, plan.placement.added);
+  for (const StationIndex former : sort_stations(fleet))
+    plan.is_new.push_back(former >= std::ssize(existing.stations) ? 1 : 0);
+  return *grid::seal(std::move(fleet));
+}
+
+void choose_signed(Model& fleet, Plan& plan) {
+  const PlanOptions& options = plan.options;
+  std::vector<StationIndex> first =
+      options.sign_afresh ? std::vector<StationIndex>{} : signed_stations(fleet);
+  if (options.budget && *options.budget < first.size()) {
+    throw Error("the budget is {} stations, and {} are signed already; raise it, or plan with --afresh",
+                *options.budget, first.size());
+  }
+  if (options.budget && *options.budget > fleet.stations.size()) {
+    throw Error("the budget is {} stations, and the plan has only {}", *options.budget,
+                fleet.stations.size());
+  }
+  plan.strategic_signing = fewest_stations(fleet, first, options.strategic, options.time_limit);
+  std::vector<StationIndex> strategic = plan.strategic_signing.added;
+  plan.budget =
+      options.budget.value_or(std::max(first.size() + strategic.size(), (fleet.stations.size() + 5) / 10));
+
+  // A strategic bus outweighs any number of others, so backing it up comes before reaching further.
+  std::vector<double> worth = grid::backbone_worth(fleet.network);
+  const double all_others = std::reduce(worth.begin(), worth.end());
+  for (const BusIndex bus : options.strategic) worth[bus] = 100 * all_others;
+  if (first.size() + strategic.size() <= plan.budget)
+    first.insert(first.end(), strategic.begin(), strategic.end());
+  plan.signing_order = grid::signing_order(fleet, worth, fleet.stations.size(), first);
+
+  for (std::size_t rank = 0; rank < plan.signing_order.size(); ++rank) {
+    grid::Station& station = fleet.stations[plan.signing_order[rank]];
+    if (rank >= plan.budget) station.signing = grid::Signing::none;
+    if (rank < plan.budget && !station.is_signed()) station.signing = grid::Signing::ed25519;
+  }
+}
+
+void weigh_budgets(Plan& plan) {
+  const std::vector<grid::Bus>& buses = plan.model->network.buses;
+  plan.backbone_kv = std::min(345.0, std::ranges::max(buses, {}, &grid::Bus::base_kv).base_kv);
+  plan.backbone_buses =
+      std::ranges::count_if(buses, [&](const grid::Bus& bus) { return bus.base_kv >= plan.backbone_kv; });
+  std::set<std::size_t> sizes{0, plan.budget};
+  for (const std::size_t percent : {1, 2, 5, 10, 15, 20, 30, 40, 50, 60, 70, 80, 90, 100}) {
+    sizes.insert((plan.signing_order.size() * percent + 50) / 100);
+  }
+  Observer observer(*plan.model);
+  for (const std::size_t size : sizes) {
+    const std::vector<StationIndex> stations(plan.signing_order.begin(),
+                                             plan.signing_order.begin() + static_cast<std::ptrdiff_t>(size));
+    const Flags is_signed = observer.only(stations);
+    const Flags& anchored = observer.determined_by(is_signed);
+    BudgetStep& step = plan.budgets.emplace_back(BudgetStep{size});
+    for (std::size_t bus = 0; bus < buses.size(); ++bus) {
+      step.anchored += anchored[bus];
+      if (buses[bus].base_kv >= plan.backbone_kv) step.backbone_anchored += anchored[bus];
+    }
+    for (const BusIndex bus : plan.options.strategic) step.strategic_anchored += anchored[bus];
+    const auto seen_twice = [&](BusIndex bus) {
+      return std::ranges::count_if(observer.seers_of(bus),
+                                   [&](StationIndex seer) { return is_signed[seer] != 0; }) > 1;
+    };
+    for (const StationIndex station : stations)
+      step.backed += std::ranges::any_of(observer.sight_of(station), seen_twice) ? 1 : 0;
+  }
+}
+
+}  // namespace
+
+Plan make_plan(Model existing, const PlanOptions& options) {
+  for (grid::Bus& bus : existing.network.buses) bus.zero_injection &= options.zero_injections;
+  const grid::ModelPtr sealed = grid::seal(std::move(existing));
+  Plan plan{.options = options, .existing_stations = sealed->stations.size()};
+  Observer observer(*sealed);
+  plan.observable_before = std::ranges::count(observer.determined_by(observer.every_station()), 1);
+
+  Model fleet = add_stations(*sealed, plan);
+  choose_signed(fleet, plan);
+  plan.model = grid::seal(std::move(fleet));
+  weigh_budgets(plan);
+  plan.exposure = assess_exposure(*plan.model, options.time_limit);
+  return plan;
+}
+
+}  // namespace meridian::planning
