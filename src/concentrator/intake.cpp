@@ -9,6 +9,8 @@ using estimation::Reason;
 
 constexpr int station_rivals_max = 128;  // Waiting for their signatures to be checked.
 constexpr int rivals_max = 2048;
+// About 15 s of a full region. Buffers and tickets can double it, and a concentrator must stay under 100 MB.
+constexpr std::size_t backlog_bytes_max = 32 << 20;
 
 node::Metric& arrivals(node::Host& host, const char* how) {
   return host.metric(node::MetricType::counter, "meridian_concentrator_frames_total", "Frames received",
@@ -159,8 +161,9 @@ void Intake::save_extra(Instant now, const Arrival& arrival) {
 
 // A frame that isn't taken goes unmentioned in receipts, and so its station resends it.
 void Intake::save(Instant now, const Arrival& arrival) {
-  // A plain device can't resend, so its frames may take all the room that the replicator has.
-  if (arrival.origin.link != 0 && arrival.station.frames_held >= station_held_max) return count(turned_away_);
+  // A plain device can't resend, so its frames may take all the room that there is.
+  const bool has_share = arrival.origin.link == 0 || arrival.station.frames_held < station_held_max;
+  if (!has_share || replicator_.backlog_bytes() >= backlog_bytes_max) return count(turned_away_);
   if (free_tickets_.empty()) {
     free_tickets_.push_back(tickets_.size());
     tickets_.emplace_back();

@@ -1,0 +1,1 @@
+meridian_tests(agent meridian_agent)

@@ -1,0 +1,83 @@
+#include "agent/disk_spool.hpp"
+
+#include "support/files.hpp"
+
+namespace meridian::agent {
+namespace {
+
+using station::SpooledFrame;
+using wire::Sequence;
+
+struct DiskSpoolTest : ::testing::Test {
+  void reopen(std::uint64_t bytes_max = 1 << 30) { spool.emplace(*disk, 7, bytes_max); }
+  void append(int count, wire::ConfigTag tag) {
+    spool->add_configuration(tag, Bytes(30, tag));
+    for (int i = 0; i < count; ++i) spool->append({static_cast<Slot>(spool->end()), tag, Bytes(100, spool->end()), {1, 2}});
+  }
+  std::vector<Sequence> unreadable() {
+    std::vector<Sequence> lost;
+    for (Sequence sequence = spool->first(); sequence < spool->end(); ++sequence) {
+      const SpooledFrame* frame = spool->read(sequence);
+      if (frame == nullptr) {
+        lost.push_back(sequence);
+        continue;
+      }
+      EXPECT_EQ(frame->frame, Bytes(100, sequence));
+      EXPECT_TRUE(std::ranges::equal(spool->configuration(frame->config), Bytes(30, frame->config)));
+    }
+    return lost;
+  }
+  std::shared_ptr<File> segment(std::size_t index) { return disk->open(disk->list().at(index)); }
+
+  testing::ScratchFolder scratch;
+  std::unique_ptr<Disk> disk = open_disk(scratch.path());
+  std::optional<DiskSpool> spool{std::in_place, *disk, 7, 1 << 30};
+};
+
+TEST_F(DiskSpoolTest, FramesAndTheirConfigurationsOutlastRestarts) {
+  for (wire::ConfigTag tag = 1; tag <= 6; ++tag) {
+    append(1500, tag);
+    EXPECT_TRUE(unreadable().empty());
+    if (tag % 2 == 0) reopen();
+  }
+  EXPECT_EQ(spool->end(), 9000U);
+  spool->release_before(5000);
+  reopen();
+  EXPECT_LE(spool->first(), 5000U);
+  EXPECT_GT(spool->first() + DiskSpool::segment_frames, 5000U);
+  EXPECT_TRUE(unreadable().empty());
+}
+
+TEST_F(DiskSpoolTest, DamageCostsOnlyTheDamagedFrames) {
+  append(2000, 1);
+  segment(0)->write_at(segment(0)->size() / 2, Bytes{0x5A, 0xA5});
+  segment(1)->truncate(segment(1)->size() - 5);
+  reopen();
+  EXPECT_EQ(spool->end(), 1999U);
+  append(10, 1);
+  EXPECT_EQ(unreadable().size(), 1U);
+}
+
+TEST_F(DiskSpoolTest, ASegmentThatAPowerCutLeftEmptyIsReused) {
+  append(1030, 1);
+  segment(1)->truncate(3);
+  reopen();
+  append(5, 1);
+  reopen();
+  EXPECT_EQ(spool->end(), 1029U);
+  EXPECT_TRUE(unreadable().empty());
+}
+
+TEST_F(DiskSpoolTest, StaysWithinItsSize) {
+  reopen(400'000);
+  append(5000, 1);
+  spool->release_before(spool->first_that_fits());
+  EXPECT_LE(spool->bytes(), 400'000U);
+  EXPECT_GT(spool->end() - spool->first(), 1500U);
+  EXPECT_TRUE(unreadable().empty());
+}
+
+TEST_F(DiskSpoolTest, RefusesAnotherStationsFolder) { EXPECT_THROW(DiskSpool(*disk, 8, 1 << 30), Error); }
+
+}  // namespace
+}  // namespace meridian::agent

@@ -1,0 +1,105 @@
+#include "concentrator/region.hpp"
+
+namespace meridian::testing {
+namespace {
+
+using grid::Signing;
+using station::Outcome;
+
+using Fault = std::function<void(Region&)>;
+
+void cut_from(Region& region, Role role) {
+  for (world::SimulatedHost* host : region.hosts[role]) region.world.cut(region.concentrator(0), *host);
+}
+
+void heal(Region& region) {
+  region.world.mend_all();
+  region.concentrator(0).running() ? region.concentrator(0).thaw() : region.concentrator(0).start();
+}
+
+const std::map<std::string, Fault> faults{
+    {"killed", [](Region& region) { region.concentrator(0).kill(); }},
+    {"without power", [](Region& region) { region.concentrator(0).cut_power(); }},
+    {"frozen", [](Region& region) { region.concentrator(0).freeze(); }},
+    {"mute to stations", [](Region& region) { cut_from(region, Role::station); }},
+    {"cut from stores", [](Region& region) { cut_from(region, Role::store); }},
+    {"cut from estimators", [](Region& region) { cut_from(region, Role::estimator); }}};
+
+TEST(Failover, WithTwoPathsNoFrameIsLateAndThePreferredPathIsTakenBack) {
+  for (const auto& [name, fault] : faults) {
+    SCOPED_TRACE(name);
+    Region region({Signing::none});
+    fault(region);
+    EXPECT_EQ(region.count_late(1, region.run(3s)), 0U);
+    EXPECT_EQ(region.station(1).sender.live_paths(), region.concentrators({1, 2}));
+    heal(region);
+    EXPECT_EQ(region.count_late(1, region.run(4s)), 0U);
+    EXPECT_EQ(region.station(1).sender.live_paths(), region.concentrators({0, 1}));
+    region.expect_all_acknowledged(1);
+  }
+}
+
+TEST(Failover, WithOnePathAStationIsBackWithinASecondAndFillsTheGap) {
+  for (const auto& [name, fault] : faults) {
+    SCOPED_TRACE(name);
+    Region region({Signing::none}, 1);
+    fault(region);
+    const std::vector<Slot> slots = region.run(3s);
+    EXPECT_LE(region.count_late(1, slots), 60U);
+    for (const Slot slot : slots) ASSERT_FALSE((region.estimator().copies[{1, slot}].empty())) << slot - slots[0];
+    region.expect_all_acknowledged(1);
+  }
+}
+
+TEST(Failover, ADrainingConcentratorSendsItsStationsElsewhereWithNoGap) {
+  Region region({Signing::none}, 1);
+  const auto site = std::make_shared<site::Site>(*region.site);
+  std::ranges::find(site->nodes, "concentrator-1", &site::NodeSpec::name)->draining = true;
+  region.concentrator(0).node().on_site(region.world.now(), site);
+  EXPECT_EQ(region.count_late(1, region.run(1s)), 0U);
+  EXPECT_EQ(region.station(1).sender.live_paths(), region.concentrators({1}));
+}
+
+TEST(Outage, WithTwoStoresNothingIsAcknowledgedAndEstimatorsAreStillFed) {
+  Region region({Signing::none, Signing::none});
+  for (int i = 0; i < 3; ++i) region.hosts[Role::store][i]->kill();
+  const std::vector<Slot> slots = region.run(40s);
+  EXPECT_EQ(region.count_late(1, slots), 0U);
+  EXPECT_LT(region.station(1).outcomes[Outcome::acknowledged].rbegin()->first, slots[0]);
+  EXPECT_LT(region.concentrator(0).node().status(region.world.now())["backlog_bytes"], 2 * 600 * 200);
+  for (int i = 0; i < 3; ++i) region.hosts[Role::store][i]->start();
+  EXPECT_EQ(region.count_late(1, region.run(5s)), 0U);
+  region.expect_all_acknowledged(1);
+}
+
+TEST(Outage, TwoMinutesAreBackfilledBehindLiveFrames) {
+  Region region({Signing::none});
+  for (int i = 0; i < 3; ++i) region.world.cut(*region.hosts[Role::station][0], region.concentrator(i));
+  const std::vector<Slot> missed = region.run(2min);
+  region.world.mend_all();
+  ASSERT_TRUE(region.world.run_until([&] { return region.station(1).sender.live_paths().size() == 2; }, 5s));
+  EXPECT_EQ(region.count_late(1, region.run(5s)), 0U);
+  EXPECT_LT(region.station(1).sender.unsettled(), 10U);
+  EXPECT_TRUE((region.estimator().copies[{1, missed[100]}].empty()));
+  region.expect_all_acknowledged(1);
+}
+
+TEST(Datagrams, LossDoublingAndDisorderLoseNothing) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    Region region({Signing::none}, 1 + static_cast<int>(seed % 2), seed);
+    region.world.network.datagram_trouble = 0.03 * static_cast<double>(seed);
+    for (const Slot slot : region.run(5s)) ASSERT_FALSE((region.estimator().copies[{1, slot}].empty()));
+    region.expect_all_acknowledged(1);
+  }
+}
+
+TEST(Datagrams, AFirewallThatBlocksThemOnlyCostsAMoment) {
+  Region region({Signing::none});
+  region.station(1).datagrams_blocked = true;
+  region.run(5s);
+  EXPECT_EQ(region.count_late(1, region.run(60s)), 0U);
+  region.expect_all_acknowledged(1);
+}
+
+}  // namespace
+}  // namespace meridian::testing

@@ -1,0 +1,163 @@
+#include "concentrator/range_set.hpp"
+#include "concentrator/region.hpp"
+
+namespace meridian::testing {
+namespace {
+
+using estimation::Reason;
+using grid::Signing;
+using station::Outcome;
+
+Bytes forgery(const TestStation& station, Slot slot, int variant) {
+  c37118::PmuData data = sample_data();
+  data.phasors[0] += 1 + variant;
+  return station.frame_of(slot, data);
+}
+
+TEST(Concentrator, FeedsOnlyWantedSlotsAndAcknowledgesSoon) {
+  Region region({Signing::none, Signing::ed25519});
+  for (const Slot slot : region.run(1s)) {
+    for (const StationId id : {1, 2}) {
+      EXPECT_EQ((region.estimator(0).copies[{id, slot}].size()), 2U);
+      EXPECT_EQ((region.estimator(1).copies[{id, slot}].size()), slot % 5 == 0 ? 2U : 0U);
+      EXPECT_LT(region.station(id).outcomes[Outcome::acknowledged].find(slot)->second, rate.time_of(slot) + 100ms);
+    }
+  }
+}
+
+TEST(Concentrator, ResendsRecentSlotsToAReplicaThatTakesOver) {
+  Region region({Signing::none});
+  const Slot current = rate.at_or_before(region.world.now() - 20ms);
+  region.estimator(1).host.send({Role::concentrator, region.concentrator(0).self()}, wire::FeedWanted{0b11111});
+  region.world.run_for(2ms);
+  for (Slot slot = current - 15; slot <= current; ++slot) EXPECT_FALSE((region.estimator(1).copies[{1, slot}].empty()));
+}
+
+TEST(Concentrator, ASlotIsCompleteWithItsLastPunctualFrame) {
+  Region region({Signing::none, Signing::none, Signing::none});
+  const auto completion_of = [&](Slot slot) {
+    return region.estimator().completed[region.concentrator(0).self()].lower_bound(slot)->second - rate.time_of(slot);
+  };
+  region.station(3).delay = 30ms;
+  region.world.run_for(100ms);
+  for (const Slot slot : region.run(500ms)) EXPECT_NEAR(to_milliseconds(completion_of(slot)), 30.5, 0.5);
+
+  // It is waited for until t + W for a while, and then no longer. Its frames still come, for corrections.
+  region.station(3).delay = 2s;
+  const std::vector<Slot> slots = region.run(3s);
+  EXPECT_NEAR(to_milliseconds(completion_of(slots[1])), 80.5, 0.5);
+  EXPECT_NEAR(to_milliseconds(completion_of(slots[30])), 5.5, 0.5);
+  EXPECT_EQ((region.estimator().copies[{3, slots[30]}].size()), 2U);
+
+  // When most are late, the wait is kept, as they may all be back at once.
+  region.station(2).delay = 2s;
+  EXPECT_NEAR(to_milliseconds(completion_of(region.run(1s).back())), 80.5, 0.5);
+}
+
+TEST(Concentrator, ASlowerStationIsAwaitedOnlyWhenItIsDue) {
+  Region region({Signing::none, Signing::none});
+  TestStation& slow = region.station(2);
+  c37118::Configuration stream = sample_stream(2);
+  stream.data_rate = 20;
+  slow.sender.set_configuration(*configuration_of(stream));
+  slow.measuring = false;
+  for (Slot slot = rate.at_or_after(region.world.now()), end = slot + 120; slot < end; ++slot) {
+    if (slot % 3 != 0) continue;
+    region.world.at(rate.time_of(slot) + 10ms, [&, slot] { slow.sender.submit(region.world.now(), slot, slow.frame_of(slot), {}); });
+  }
+  region.world.run_for(500ms);
+  for (const Slot slot : region.run(500ms)) {
+    const Instant completed = region.estimator().completed[region.concentrator(0).self()].at(slot);
+    EXPECT_NEAR(to_milliseconds(completed - rate.time_of(slot)), slot % 3 == 0 ? 10.5 : 5.5, 0.5);
+  }
+}
+
+TEST(Concentrator, AClockThatJumpsIsNamedAndMovesNothing) {
+  for (const Duration error : {30min, -30min}) {
+    Region region({Signing::none, Signing::none, Signing::none});
+    region.station(2).clock_error = error;
+    const std::vector<Slot> slots = region.run(1s);
+    const NodeId first = region.concentrator(0).self();
+    const auto& stations = region.estimator().stations[first];
+    EXPECT_EQ(std::ranges::find(stations, 2, &wire::FeedStation::station)->trouble, Reason::stamp_far_from_now);
+    EXPECT_LE(region.estimator().completed[first].rbegin()->first, rate.at_or_before(region.world.now()));
+    for (const auto& [key, copies] : region.estimator().copies) {
+      EXPECT_LT(std::chrono::abs(rate.time_of(key.second) - region.world.now()), 10s);
+    }
+    EXPECT_EQ(region.count_late(1, slots), 0U);
+    EXPECT_EQ(region.station(2).outcomes[error > 0s ? Outcome::refused : Outcome::acknowledged].count(slots[5]), 1U);
+  }
+}
+
+TEST(Concentrator, ForgeriesThatComeFirstDoNotDisplaceTheGenuineFrame) {
+  for (const Signing signing : {Signing::ed25519, Signing::mac}) {
+    Region region({signing}, 1);
+    TestStation& station = region.station(1);
+    region.concentrator(0).job_time = 100us;
+    station.before_frame = [&](Instant now, Slot slot) {
+      const Bytes proof = station.prover.prove(*station.configuration, station.frame_of(slot));
+      for (int i = 0; i < 20; ++i) station.sender.submit(now, 0, forgery(station, slot, i), proof);
+      if (rate.time_of(slot) > world::World::beginning + 4300ms) station.measuring = false;
+    };
+    for (const Slot slot : region.run(300ms)) {
+      const auto& copies = region.estimator().copies[{1, slot}];
+      const auto genuine = std::ranges::find(copies, station.frame_of(slot), &NotingEstimator::Copy::frame);
+      ASSERT_NE(genuine, copies.end());
+      EXPECT_LT(genuine->arrived, rate.time_of(slot) + 20ms);
+      EXPECT_LE(std::ssize(copies), signing == Signing::mac ? wire::feed_mac_copies_max : wire::feed_copies_max);
+    }
+  }
+}
+
+TEST(Concentrator, AFloodCostsOnlyItsStation) {
+  Region region({Signing::none, Signing::none}, 1);
+  TestStation& flooder = region.station(1);
+  wire::Sequence sequence = 1'000'000;
+  flooder.before_frame = [&](Instant, Slot slot) {
+    for (int i = 0; i < 300; ++i) {
+      const Bytes frame = forgery(flooder, slot - 1000 * (i % 2) * i, i);
+      flooder.send(region.concentrator(0).self(), encode(wire::LinkFrame{++sequence, wire::FrameWay::resent, flooder.configuration->tag, frame}));
+    }
+  };
+  const std::vector<Slot> slots = region.run(1s);
+  EXPECT_EQ(region.count_late(2, slots), 0U);
+  EXPECT_EQ((region.estimator().copies[{1, slots[9]}].size()), 2U);
+  EXPECT_GT(region.concentrator(0).metric_value("meridian_concentrator_outcomes_total", R"(outcome="over_station_limit")"), 30'000);
+  region.expect_all_acknowledged(2);
+}
+
+TEST(Concentrator, HearsOnlyItsOwnStations) {
+  Region region({Signing::none});
+  int drops = 0;
+  region.world.on_malformed = [&](const world::SimulatedHost&, node::Peer, const Malformed&) { ++drops; };
+  region.station(1).sender.set_route(region.world.now(), {region.concentrators({3}), 1});
+  region.world.run_for(100ms);
+  const std::vector<Slot> slots = region.run(1s);
+  EXPECT_GT(drops, 0);
+  EXPECT_EQ(region.count_late(1, slots), slots.size());
+}
+
+TEST(RangeSet, AgreesWithAPlainSet) {
+  std::mt19937 random(1);
+  concentrator::RangeSet ranges;
+  std::set<wire::Sequence> plain;
+  for (int i = 0; i < 5000; ++i) {
+    const wire::Sequence sequence = random() % 40;
+    if (random() % 2 == 0) {
+      ranges.insert(sequence);
+      plain.insert(sequence);
+    } else {
+      ranges.erase(sequence);
+      plain.erase(sequence);
+    }
+    std::size_t runs = 0;
+    for (wire::Sequence each = 0; each < 40; ++each) {
+      ASSERT_EQ(ranges.contains(each), plain.contains(each));
+      runs += plain.contains(each) && !plain.contains(each + 1) ? 1 : 0;
+    }
+    ASSERT_EQ(ranges.ranges().size(), runs);
+  }
+}
+
+}  // namespace
+}  // namespace meridian::testing

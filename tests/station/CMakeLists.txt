@@ -1,0 +1,1 @@
+meridian_tests(station meridian_station)
