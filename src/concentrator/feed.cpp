@@ -30,6 +30,7 @@ void Feed::on_wanted(Instant now, NodeId estimator, wire::FeedWanted wanted) {
   if (found == replicas_.end()) return;
   Replica& replica = found->second;
   const wire::FeedWanted before = std::exchange(replica.wanted, wanted);
+  if (before.turns == wanted.turns) return;
   const Slot oldest = rate_.at_or_after(now - wire::feed_resend_span);
   for (const RecentSlot& recent : recent_) {
     if (recent.slot < oldest || !wanted.wants(recent.slot) || before.wants(recent.slot)) continue;
