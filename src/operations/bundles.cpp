@@ -25,7 +25,9 @@ fs::path make_bundle(const site::Site& site, const fs::path& name, const std::se
     if (is_secret && !secrets.contains(site.folder / site::credentials_name / old.path().filename())) fs::remove(old);
   }
   for (const fs::path& secret : secrets) {
-    site::write_secret(bundle / site::credentials_name / secret.filename(), read_file(secret));
+    const fs::path copy = bundle / site::credentials_name / secret.filename();
+    const std::string content = read_file(secret);
+    if (!fs::exists(copy) || read_file(copy) != content) site::write_secret(copy, content);
   }
   for (const char* file : {site::config_name, site::authority_name}) {
     fs::copy_file(site.folder / file, bundle / file, fs::copy_options::overwrite_existing);
@@ -40,6 +42,25 @@ fs::path make_bundle(const site::Site& site, const fs::path& name, const std::se
              fs::copy_options::recursive | fs::copy_options::skip_existing);
   }
   return bundle;
+}
+
+std::set<fs::path> secrets_of(const site::Site& site, const std::vector<StationId>& stations) {
+  const grid::Model& model = *site.models.back().model;
+  for (const StationId id : stations) {
+    if (model.find_station(id) < 0) throw Error("the model has no station {}", id);
+  }
+  std::set<fs::path> secrets;
+  for (const grid::Station& station : model.stations) {
+    if (!stations.empty() && std::ranges::count(stations, station.id) == 0) continue;
+    secrets.insert(site.credential_of(fmt::format("station-{}", station.id)).holder_file);
+    if (station.is_signed()) secrets.insert(site::station_secret_file(site.folder, station.id));
+  }
+  return secrets;
+}
+
+std::vector<fs::path> entries_of(const fs::path& folder) {
+  std::error_code none_yet;
+  return {fs::directory_iterator(folder, none_yet), fs::directory_iterator()};
 }
 
 }  // namespace
@@ -65,23 +86,26 @@ fs::path bundle_user(const site::Site& site, const std::string& user) {
 }
 
 fs::path bundle_stations(const site::Site& site, const std::vector<StationId>& stations) {
-  const grid::Model& model = *site.models.back().model;
-  for (const StationId id : stations) {
-    if (model.find_station(id) < 0) throw Error("the model has no station {}", id);
-  }
-  std::set<fs::path> secrets;
-  for (const grid::Station& station : model.stations) {
-    if (!stations.empty() && std::ranges::count(stations, station.id) == 0) continue;
-    secrets.insert(site.credential_of(fmt::format("station-{}", station.id)).holder_file);
-    if (station.is_signed()) secrets.insert(site::station_secret_file(site.folder, station.id));
-  }
-  return make_bundle(site, stations.empty() ? "stations" : fmt::format("station-{}", stations.front()), secrets);
+  const std::string name = stations.empty() ? "stations" : fmt::format("agents/station-{}", stations.front());
+  return make_bundle(site, name, secrets_of(site, stations));
 }
 
-std::set<std::string> machines_of(const site::Site& site) {
-  std::set<std::string> machines;
-  for (const site::NodeSpec& node : site.nodes) machines.insert(node.machine);
-  return machines;
+void refresh_bundles(const site::Site& site) {
+  if (!fs::exists(site.folder / site::authority_key_name)) return;
+  if (!site.trial) {
+    std::set<std::string> machines;
+    for (const site::NodeSpec& node : site.nodes) machines.insert(node.machine);
+    for (const std::string& machine : machines) bundle_machine(site, machine);
+    bundle_stations(site, {});
+  }
+  for (const fs::path& bundle : entries_of(site.folder / "bundles" / "users")) bundle_user(site, bundle.filename());
+  for (const fs::path& bundle : entries_of(site.folder / "bundles" / "agents")) {
+    std::vector<StationId> stations;
+    for (const grid::Station& station : site.models.back().model->stations) {
+      if (fs::exists(bundle / site::credentials_name / fmt::format("station-{}.pem", station.id))) stations.push_back(station.id);
+    }
+    if (!stations.empty()) make_bundle(site, "agents" / bundle.filename(), secrets_of(site, stations));
+  }
 }
 
 }  // namespace meridian::operations

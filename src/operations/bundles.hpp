@@ -12,6 +12,8 @@ std::filesystem::path bundle_user(const site::Site& site, const std::string& use
 // For every station if none is named: that one is for the simulator.
 std::filesystem::path bundle_stations(const site::Site& site, const std::vector<StationId>& stations);
 
-std::set<std::string> machines_of(const site::Site& site);
+// Every machine's and the stations', unless the site is for trials, and all others that were made before.
+// It does nothing in a folder without the authority's key, which is itself a bundle.
+void refresh_bundles(const site::Site& site);
 
 }  // namespace meridian::operations

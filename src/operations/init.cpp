@@ -97,9 +97,8 @@ void write_credentials(site::Site& site) {
 }
 
 void write_bundles(const site::Site& site) {
-  for (const std::string& machine : machines_of(site)) bundle_machine(site, machine);
+  refresh_bundles(site);
   for (const Applicant& user : first_users) bundle_user(site, user.name);
-  bundle_stations(site, {});
 }
 
 }  // namespace

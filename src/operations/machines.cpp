@@ -112,7 +112,7 @@ std::vector<site::NodeSpec> place_nodes(const std::vector<Machine>& machines, co
   return nodes;
 }
 
-void assign_paths(grid::Model& model, const site::Site& site) {
+void assign_paths(grid::Model& model, const site::Site& site, bool may_reorder) {
   std::vector<std::string> names;
   std::map<std::string, std::string> machine_of;
   for (const site::NodeSpec& node : site.nodes) {
@@ -126,7 +126,7 @@ void assign_paths(grid::Model& model, const site::Site& site) {
   grid::assign_concentrators(model, names, site.settings.seed);
   for (std::size_t i = 0; i < model.stations.size(); ++i) {
     std::vector<std::string>& list = model.stations[i].concentrators;
-    if (chosen_by_user[i] >= 2 || list.size() < 2) continue;
+    if ((chosen_by_user[i] >= 2 && !may_reorder) || list.size() < 2) continue;
     std::vector<std::string> candidates = list;
     for (std::size_t step = 0; step < names.size(); ++step) candidates.push_back(names[(i + step) % names.size()]);
     const auto second = std::ranges::find_if(

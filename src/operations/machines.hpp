@@ -24,7 +24,8 @@ std::vector<Machine> read_machines(const std::filesystem::path& file);
 std::vector<site::NodeSpec> place_nodes(const std::vector<Machine>& machines, const site::NodeCounts& counts);
 
 // Completes the stations' lists of concentrators, with the paths of each ending on different machines.
-void assign_paths(grid::Model& model, const site::Site& site);
+// Paths that a list already names stay as they are, unless `may_reorder`.
+void assign_paths(grid::Model& model, const site::Site& site, bool may_reorder = false);
 
 // What the layout won't survive although it is allowed, in words.
 std::vector<std::string> layout_warnings(const site::Site& site);

@@ -43,6 +43,14 @@ class Fold {
     for (const Action& action : change.actions) {
       if (!fault) fault = std::visit([&](const auto& chosen) { return attempt(chosen, std::get<1>(before)); }, action);
     }
+    // Only now, since the nodes of one machine move together.
+    for (const Action& action : change.actions) {
+      const auto* put = std::get_if<PutNode>(&action);
+      if (fault || put == nullptr) continue;
+      Site others{.trial = site_.trial, .nodes = site_.nodes};
+      std::erase_if(others.nodes, [&](const NodeSpec& other) { return other.id == put->node.id; });
+      fault = fault_in(put->node, others);
+    }
     if (!fault) fault = fault_in_layout(site_);
     if (fault) std::tie(site_.nodes, site_.shards, history_.last_node_id) = before;
     return fault;
@@ -56,7 +64,6 @@ class Fold {
     } else if (node.id <= history_.last_node_id) {
       return fmt::format("the id {} has been used before", node.id);
     }
-    if (auto fault = fault_in(node, site_)) return fault;
     site_.nodes.insert(std::ranges::find_if(site_.nodes, [&](const NodeSpec& other) { return other.id > node.id; }), node);
     history_.last_node_id = std::max(history_.last_node_id, node.id);
     return {};

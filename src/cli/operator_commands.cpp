@@ -1,0 +1,134 @@
+// The commands that each make one small change, and the one that lists them all.
+
+#include <nlohmann/json.hpp>
+
+#include "changes/audit.hpp"
+#include "changes/desk.hpp"
+#include "cli/change_options.hpp"
+
+namespace meridian::cli {
+namespace {
+
+struct Options : ChangeOptions {
+  site::BranchName branch;
+  std::string at;
+  std::string state;
+  std::optional<double> ratio;
+  std::optional<double> shift_deg;
+  std::string name;
+  std::string from;
+  std::string to;
+  bool undo = false;
+  bool json = false;
+  bool offline = false;
+
+  void add_branch(CLI::App& app) {
+    add_site_and_note(app);
+    app.add_option("BUS", branch.bus, "One end's bus number")->required();
+    app.add_option("TO_BUS", branch.to_bus, "The other end's")->required();
+    app.add_option("--circuit", branch.circuit, "Which of several parallel branches");
+    app.add_option("--at", at, "The time from which it holds (three seconds from now)");
+  }
+  [[nodiscard]] Slot effective_slot(const site::Site& site) const {
+    const auto time = optional_time(at);
+    return time ? site.settings.rate.at_or_after(*time) : site::default_effective_slot(site, wall_clock());
+  }
+};
+
+Command::Run committing(const std::shared_ptr<Options>& options, site::Action (*make)(const Options&, const site::Site&)) {
+  return [options, make] {
+    changes::Desk desk = changes::open_desk(options->folder);
+    const site::Action action = make(*options, *desk.site());
+    desk.commit({{action}, options->note});
+    fmt::print("Saved: {}.\n", site::describe(action, desk.site()->settings.rate));
+    return 0;
+  };
+}
+
+const Command switch_branch("switch", "Tell the model that a branch is open or closed", [](CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  options->add_branch(app);
+  app.add_option("STATE", options->state, "open, closed, or release to leave it to the model again")
+      ->required()
+      ->transform(CLI::IsMember({"open", "close", "closed", "release"}, CLI::ignore_case));
+  return committing(options, [](const Options& given, const site::Site& site) -> site::Action {
+    const auto closed = given.state == "release" ? std::nullopt : std::optional(given.state != "open");
+    return site::SetSwitch{given.effective_slot(site), given.branch, closed};
+  });
+});
+
+const Command tap("tap", "Tell the model a transformer's tap or phase shift", [](CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  options->add_branch(app);
+  auto* ratio = app.add_option("--ratio", options->ratio, "Per unit, on the model's from side");
+  auto* shift = app.add_option("--shift", options->shift_deg, "Degrees");
+  app.add_flag("--release", options->undo, "Leave both to the model again")->excludes(ratio)->excludes(shift);
+  return committing(options, [](const Options& given, const site::Site& site) -> site::Action {
+    if (!given.ratio && !given.shift_deg && !given.undo) throw Error("give --ratio, --shift or --release");
+    const auto shift_rad = given.shift_deg ? std::optional(to_radians(*given.shift_deg)) : std::nullopt;
+    return site::SetTap{given.effective_slot(site), given.branch, given.ratio, shift_rad};
+  });
+});
+
+template <class Flagging>
+Command::Run define_flagging(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  options->add_site_and_note(app);
+  app.add_option("CONCENTRATOR", options->name, "Its name")->required();
+  app.add_flag("--undo", options->undo, "Put it back to work");
+  return committing(options, [](const Options& given, const site::Site&) -> site::Action { return Flagging{given.name, !given.undo}; });
+}
+
+const Command drain("drain", "Have a concentrator send its stations elsewhere", define_flagging<site::SetDraining>);
+const Command ban("ban", "Stop every node from listening to a concentrator", define_flagging<site::SetBanned>);
+
+const Command hold("hold", "Keep a span of the archive past the retention time", [](CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  options->add_site_and_note(app);
+  app.add_option("NAME", options->name, "What the span is known by")->required();
+  auto* from = app.add_option("--from", options->from, "Its start");
+  app.add_option("--to", options->to, "Its end, which it doesn't include");
+  app.add_flag("--release", options->undo, "Let it be deleted")->excludes(from);
+  return committing(options, [](const Options& given, const site::Site& site) -> site::Action {
+    if (given.undo) return site::ReleaseHold{given.name};
+    if (given.from.empty() || given.to.empty()) throw Error("give --from and --to, or --release");
+    const SlotRate rate = site.settings.rate;
+    return site::SetHold{{given.name, rate.at_or_after(*optional_time(given.from)), rate.at_or_after(*optional_time(given.to))}};
+  });
+});
+
+// JSON's escapes keep a user's text from moving the cursor, or passing for a line of the record.
+std::string harmless(const std::string& text) {
+  const std::string quoted = nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  return quoted.substr(1, quoted.size() - 2);
+}
+
+void print_entry(const nlohmann::json& entry) {
+  constexpr std::size_t lines_max = 8;
+  fmt::print("{}  {}  {} {}{}\n", entry.value("time", ""), entry.value("id", "").substr(0, 12), entry.value("role", ""),
+             harmless(entry["user"]), entry["signer"] == entry["user"] ? "" : " through " + harmless(entry["signer"]));
+  const nlohmann::json& actions = entry["actions"];
+  for (std::size_t i = 0; i < std::min(actions.size(), lines_max); ++i) fmt::print("    {}\n", harmless(actions[i]));
+  if (actions.size() > lines_max) fmt::print("    and {} more\n", actions.size() - lines_max);
+  for (const char* key : {"note", "void"}) {
+    if (!entry.value(key, "").empty()) fmt::print("    {}: {}\n", key, harmless(entry[key]));
+  }
+}
+
+const Command audit("audit", "List who changed what, oldest first", [](CLI::App& app) -> Command::Run {
+  const auto options = std::make_shared<Options>();
+  options->add_site(app);
+  app.add_flag("--json", options->json, "One JSON object a line");
+  app.add_flag("--offline", options->offline, "Only the changes that this folder has; don't ask the cluster");
+  return [options] {
+    const site::SitePtr site = options->offline ? site::open_site(options->folder) : changes::open_desk(options->folder).site();
+    for (const site::ChangePtr& change : site->history->changes) {
+      const nlohmann::json entry = changes::audit_entry(*site, *change);
+      options->json ? print_line(entry.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)) : print_entry(entry);
+    }
+    return 0;
+  };
+});
+
+}  // namespace
+}  // namespace meridian::cli

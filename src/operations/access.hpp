@@ -1,0 +1,37 @@
+#pragma once
+
+// Users, tokens and certificates of a running site. Every function throws Error.
+
+#include "operations/cluster_watch.hpp"
+#include "operations/credentials.hpp"
+
+namespace meridian::operations {
+
+// Those not revoked, oldest first.
+std::vector<trust::CertificateFacts> live_certificates(const site::Site& site);
+
+// `holder` is a node's name, "station-12", a user's name, or a serial number.
+std::vector<site::Action> revocations_for(const site::Site& site, const std::string& holder);
+
+// Issues credentials, and adds their records to the draft. Save them once it is committed.
+std::vector<trust::IssuedCredential> issue_into(changes::Draft& draft, const site::Site& site,
+                                                const std::vector<Applicant>& applicants);
+
+// Returns the user's bundle.
+std::filesystem::path add_user(changes::Desk& desk, const std::string& name, Role role, const std::string& note);
+
+// Returns the token, of which the site keeps only a digest. It takes the place of any under that name.
+std::string grant_token(changes::Desk& desk, const std::string& name, Role role, const std::string& note);
+
+// Every certificate of these holders, and any token under their names.
+void revoke(changes::Desk& desk, const std::vector<std::string>& holders, const std::string& note);
+
+// New certificates beside the old ones. A holder may also be "nodes" or "stations". Returns how many.
+std::size_t renew_certificates(changes::Desk& desk, const std::vector<std::string>& holders, const std::string& note);
+
+// Revokes certificates that have a successor: one node at a time, and only once it shows the new one.
+// With no holders named, all of them.
+std::size_t retire_certificates(changes::Desk& desk, const std::vector<std::string>& holders, const std::string& note,
+                                const Progress& progress);
+
+}  // namespace meridian::operations

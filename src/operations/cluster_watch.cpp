@@ -1,0 +1,60 @@
+#include "operations/cluster_watch.hpp"
+
+#include <thread>
+
+#include "node/session.hpp"
+
+namespace meridian::operations {
+
+using nlohmann::json;
+
+json ask(const changes::Desk& desk, const site::NodeSpec& node) {
+  return node::query_status(*desk.site(), {node}, desk.tls()).front();
+}
+
+void wait_until_no(const std::function<site::Fault()>& objection, Duration patience) {
+  const auto limit = std::chrono::steady_clock::now() + patience;
+  while (const site::Fault fault = objection()) {
+    if (std::chrono::steady_clock::now() > limit) throw Error("after {} s, {}", to_seconds(patience), *fault);
+    std::this_thread::sleep_for(200ms);
+  }
+}
+
+site::Fault objection_to_sparing(const changes::Desk& desk, const site::NodeSpec& node, bool ready) {
+  std::vector<site::NodeSpec> others;
+  for (const site::NodeSpec& other : desk.site()->nodes) {
+    if (other.role == node.role && other.id != node.id && !other.banned && !other.draining) others.push_back(other);
+  }
+  const std::vector<json> answers = node::query_status(*desk.site(), others, desk.tls());
+  for (std::size_t i = 0; i < others.size(); ++i) {
+    const char* trouble = answers[i].contains("error")                 ? "is down"
+                          : ready && !answers[i].value("ready", false) ? "is not ready"
+                          : !answers[i].value("caught_up", true)       ? "has not caught up"
+                                                                       : nullptr;
+    if (trouble != nullptr) return fmt::format("{} {}, so {} can't be spared", others[i].name, trouble, node.name);
+  }
+  return {};
+}
+
+void wait_until_spread(const changes::Desk& desk) {
+  const site::Site& site = *desk.site();
+  wait_until_no(
+      [&]() -> site::Fault {
+        const std::vector<json> answers = node::query_status(site, site.nodes, desk.tls(), 1s);
+        for (std::size_t i = 0; i < answers.size(); ++i) {
+          if (site.nodes[i].banned || !answers[i].contains("site")) continue;
+          if (answers[i]["site"].value("changes", std::size_t{0}) >= site.history->changes.size()) continue;
+          return fmt::format("{} is up but lacks the change, which is saved all the same", site.nodes[i].name);
+        }
+        return {};
+      },
+      20s);
+}
+
+const site::NodeSpec& node_named(const site::Site& site, const std::string& name) {
+  const site::NodeSpec* node = site.find_node(name);
+  if (node == nullptr) throw Error("no node is named {}", name);
+  return *node;
+}
+
+}  // namespace meridian::operations

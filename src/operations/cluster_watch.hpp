@@ -1,0 +1,28 @@
+#pragma once
+
+// For commands that change a cluster a step at a time, and look before each step.
+
+#include <nlohmann/json.hpp>
+
+#include "changes/desk.hpp"
+
+namespace meridian::operations {
+
+// Tells the user how far a long command has come.
+using Progress = std::function<void(const std::string&)>;
+
+// A node's status, or {"error": cause}.
+nlohmann::json ask(const changes::Desk& desk, const site::NodeSpec& node);
+
+// Calls `objection` until it gives none. Throws Error with the last one if `patience` runs out.
+void wait_until_no(const std::function<site::Fault()>& objection, Duration patience);
+
+// Why one of this role's nodes can't be spared now: another is down or, if `ready` is wanted, not at work.
+site::Fault objection_to_sparing(const changes::Desk& desk, const site::NodeSpec& node, bool ready);
+
+// Waits a little for every node that answers to have as many changes as the desk.
+void wait_until_spread(const changes::Desk& desk);
+
+const site::NodeSpec& node_named(const site::Site& site, const std::string& name);  // Throws Error.
+
+}  // namespace meridian::operations

@@ -1,0 +1,20 @@
+#pragma once
+
+// How work moves when a store or concentrator joins or leaves. `site` has the node in both cases.
+
+#include "site/actions.hpp"
+
+namespace meridian::operations {
+
+// The new store takes the place of a busy one among a shard's first three. That one steps down to fourth and
+// the fifth leaves, so the stores that hold the shard's past stay members.
+std::vector<site::SetShard> shards_with(const site::Site& site, const site::NodeSpec& store);
+
+// Throws Error if no other machine has a store to take its place.
+std::vector<site::SetShard> shards_without(const site::Site& site, const site::NodeSpec& store);
+
+// The new concentrator takes its share of paths from the busiest. Those stay on the stations' lists as
+// spares, so a station that hasn't heard of the change is still heard itself.
+void add_to_paths(grid::Model& model, const site::Site& site, const site::NodeSpec& concentrator);
+
+}  // namespace meridian::operations

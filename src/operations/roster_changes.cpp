@@ -1,0 +1,194 @@
+#include "operations/roster_changes.hpp"
+
+#include <algorithm>
+#include <thread>
+
+#include "node/session.hpp"
+#include "operations/access.hpp"
+#include "operations/bundles.hpp"
+#include "operations/free_ports.hpp"
+#include "operations/machines.hpp"
+#include "operations/model_changes.hpp"
+#include "operations/rebalance.hpp"
+#include "operations/status.hpp"
+
+namespace meridian::operations {
+namespace {
+
+constexpr Duration patience = 2min;
+constexpr Duration patience_for_repair = 24h;
+
+// Names are never used twice, so that an old credential can't pass for a new node's.
+std::string next_name(const site::Site& site, Role role) {
+  std::set<std::string> used;
+  for (const site::NodeSpec& node : site.history->origin->nodes) used.insert(node.name);
+  for (const site::NoteCertificate& noted : site.history->certificates) used.insert(noted.holder.name);
+  int number = 1;
+  while (used.contains(site::node_name(role, number))) ++number;
+  return site::node_name(role, number);
+}
+
+site::NodeSpec place_new_node(const site::Site& site, Role role, const Place& place) {
+  site::NodeSpec node{.id = static_cast<NodeId>(site.history->last_node_id + 1), .name = next_name(site, role), .role = role};
+  if (place.machine.empty() && !site.trial) throw Error("say which machine the node is on, with --machine");
+  node.machine = place.machine.empty() ? node.name : place.machine;
+  node.host = site.trial ? "127.0.0.1" : "";
+  node.zone = "main";
+  int port = default_first_port;
+  for (const site::NodeSpec& other : site.nodes) {
+    if (other.machine != node.machine) continue;
+    node.host = other.host;
+    node.zone = other.zone;
+    port = std::max({port, other.link_port + 1, other.http_port + 1, other.c37118_port + 1});
+  }
+  if (!place.host.empty()) node.host = place.host;
+  if (!place.zone.empty()) node.zone = place.zone;
+  if (node.host.empty()) throw Error("the machine {} is new, so give its --host", node.machine);
+  port = place.first_port.value_or(port);
+  assign_ports(node, [&] { return static_cast<std::uint16_t>(port++); });
+  if (site.trial && !place.first_port) assign_free_ports({&node, 1});
+  if (const auto fault = site::fault_in(node, site)) throw Error("{}", *fault);
+  return node;
+}
+
+site::Fault lack_of_copies(const changes::Desk& desk, NodeId except = 0) {
+  for (const NodeId id : desk.site()->nodes_with(Role::store)) {
+    const site::NodeSpec& store = *desk.site()->find_node(id);
+    if (id == except) continue;
+    const nlohmann::json status = ask(desk, store);
+    if (!status.value("caught_up", false) || !status.value("three_copies", false)) {
+      return fmt::format("{} is down, or doesn't yet vouch for three copies of the archive", store.name);
+    }
+  }
+  return {};
+}
+
+void take_off_paths(changes::Desk& desk, const site::NodeSpec& node, const std::string& note, const Progress& progress) {
+  site::Site without = *desk.site();
+  std::erase_if(without.nodes, [&](const site::NodeSpec& other) { return other.id == node.id; });
+  if (const auto fault = site::fault_in_layout(without)) throw Error("{}", *fault);
+  grid::Model model = *active_model(without);
+  for (grid::Station& station : model.stations) std::erase(station.concentrators, node.name);
+  assign_paths(model, without, true);
+  const Slot from_slot = stage_model(desk, *finish_candidate(without, std::move(model)), automatic_name(without, "without-" + node.name),
+                                     true, {{site::SetDraining{node.name, true}}, note});
+  progress(fmt::format("draining {}", node.name));
+  std::this_thread::sleep_until(without.settings.rate.time_of(from_slot) + 1s);
+}
+
+bool has_lone_paths(const site::Site& site) {
+  return std::ranges::any_of(site.models.back().model->stations, [](const auto& station) { return station.paths == 1; });
+}
+
+void restart_one(changes::Desk& desk, const site::NodeSpec& node, bool flowing) {
+  const std::string started = ask(desk, node).value("started", "");
+  node::Session session(*desk.site(), node, desk.tls());
+  session.send(changes::RestartRequest{});
+  wait_until_no(
+      [&]() -> site::Fault {
+        const nlohmann::json status = ask(desk, node);
+        const bool idle = !flowing || node.banned || node.draining;
+        if (status.value("started", started) != started && (idle || status.value("ready", false))) return {};
+        return fmt::format("{} is not back at work, and no other node was touched since", node.name);
+      },
+      patience);
+}
+
+}  // namespace
+
+site::NodeSpec add_node(changes::Desk& desk, Role role, const Place& place, const std::string& note) {
+  if (!is_node(role) || role == Role::estimator) {
+    throw Error("a concentrator, store or gateway can be added; a site always has {} estimators", site::estimator_count);
+  }
+  site::NodeSpec node = place_new_node(*desk.site(), role, place);
+  site::Site with = *desk.site();
+  with.nodes.push_back(node);
+  changes::Draft draft{{site::PutNode{node}}, note};
+  // Saved first: on a trial site, `meridian up` starts the node as soon as the change is made.
+  save_credential(with, issue_into(draft, with, {applicant_for(node)}).front());
+  if (role == Role::store) {
+    wait_until_no([&] { return lack_of_copies(desk); }, 30s);
+    const std::vector<site::SetShard> shards = shards_with(with, node);
+    if (shards.empty()) throw Error("every shard already has a store on {}", node.machine);
+    draft.actions.insert(draft.actions.end(), shards.begin(), shards.end());
+  }
+  if (role == Role::concentrator) {
+    grid::Model model = *active_model(with);
+    add_to_paths(model, with, node);
+    stage_model(desk, *finish_candidate(with, std::move(model)), automatic_name(with, "with-" + node.name), true, draft);
+  } else {
+    desk.commit(draft);
+    refresh_bundles(*desk.site());
+  }
+  return node;
+}
+
+void remove_node(changes::Desk& desk, const std::string& name, const std::string& note, const Progress& progress) {
+  const site::NodeSpec node = node_named(*desk.site(), name);
+  changes::Draft draft{revocations_for(*desk.site(), name), note};
+  if (node.role == Role::concentrator) take_off_paths(desk, node, note, progress);
+  if (node.role == Role::store) {
+    std::ranges::copy(shards_without(*desk.site(), node), std::back_inserter(draft.actions));
+    wait_until_no([&] { return lack_of_copies(desk, node.id); }, patience);
+  }
+  draft.actions.emplace_back(site::RemoveNode{name});
+  desk.commit(draft);
+  refresh_bundles(*desk.site());
+  if (node.role != Role::store) return;
+  progress(fmt::format("{} has left; keep its disk until the others have three copies again ...", name));
+  wait_until_spread(desk);
+  wait_until_no([&] { return lack_of_copies(desk); }, patience_for_repair);
+}
+
+std::vector<site::NodeSpec> replace_machine(changes::Desk& desk, const Place& place, bool force, const std::string& note) {
+  const site::SitePtr site = desk.site();
+  std::vector<site::NodeSpec> nodes;
+  std::ranges::copy_if(site->nodes, std::back_inserter(nodes), [&](const auto& node) { return node.machine == place.machine; });
+  if (nodes.empty()) throw Error("no node is on a machine named {}", place.machine);
+  const auto answers = node::query_status(*site, nodes, desk.tls());
+  changes::Draft draft{.note = note};
+  std::vector<Applicant> applicants;
+  int port = place.first_port.value_or(0);
+  if (site->trial) assign_free_ports(nodes);
+  for (std::size_t i = 0; i < nodes.size(); ++i) {
+    site::NodeSpec& node = nodes[i];
+    if (!force && !answers[i].contains("error")) throw Error("{} still answers: stop it first, or use --force", node.name);
+    if (!place.host.empty()) node.host = place.host;
+    if (!place.zone.empty()) node.zone = place.zone;
+    if (const auto fault = site::fault_in_host(node.host)) throw Error("{}", *fault);
+    if (place.first_port) assign_ports(node, [&] { return static_cast<std::uint16_t>(port++); });
+    std::ranges::move(revocations_for(*site, node.name), std::back_inserter(draft.actions));
+    draft.actions.emplace_back(site::PutNode{node});
+    applicants.push_back(applicant_for(node));
+  }
+  const auto issued = issue_into(draft, *site, applicants);
+  desk.commit(draft);
+  for (const auto& credential : issued) save_credential(*site, credential);
+  refresh_bundles(*desk.site());
+  return nodes;
+}
+
+void restart_nodes(changes::Desk& desk, const std::vector<std::string>& names, Duration pause, const std::string& note,
+                   const Progress& progress) {
+  std::vector<site::NodeSpec> nodes = names.empty() ? desk.site()->nodes : std::vector<site::NodeSpec>{};
+  for (const std::string& name : names) nodes.push_back(node_named(*desk.site(), name));
+  changes::Draft record{.note = note};
+  for (const site::NodeSpec& node : nodes) record.actions.emplace_back(site::NoteRestart{node.name});
+  desk.commit(record);
+  const bool flowing = gather_status(*desk.site(), desk.tls())["ready"];
+  for (site::NodeSpec& node : nodes) {
+    wait_until_no([&] { return objection_to_sparing(desk, node, flowing); }, patience);
+    // A station with one path would be silent while it looked for another concentrator.
+    const bool drain = node.role == Role::concentrator && !node.draining && !node.banned && has_lone_paths(*desk.site());
+    if (drain) {
+      desk.commit({{site::SetDraining{node.name, node.draining = true}}, note});
+      std::this_thread::sleep_for(pause);
+    }
+    restart_one(desk, node, flowing);
+    if (drain) desk.commit({{site::SetDraining{node.name, false}}, note});
+    progress(fmt::format("{} is back", node.name));
+    std::this_thread::sleep_for(pause);
+  }
+}
+
+}  // namespace meridian::operations

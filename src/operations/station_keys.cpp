@@ -1,0 +1,106 @@
+#include "operations/station_keys.hpp"
+
+#include <algorithm>
+
+#include "archive/reader.hpp"
+#include "operations/bundles.hpp"
+
+namespace meridian::operations {
+namespace {
+
+constexpr Duration evidence_span = 1s;
+constexpr Duration patience = 20s;  // A station looks for a new key file every few seconds.
+
+auto keys_of(const site::Site& site, StationId station) {
+  return std::ranges::equal_range(site.station_keys, station, {}, &site::StationKey::station);
+}
+
+std::vector<grid::Station> signed_stations(const site::Site& site, const std::vector<StationId>& ids) {
+  const grid::Model& model = *site.models.back().model;
+  std::vector<grid::Station> stations;
+  if (ids.empty()) std::ranges::copy_if(model.stations, std::back_inserter(stations), &grid::Station::is_signed);
+  for (const StationId id : std::set(ids.begin(), ids.end())) {
+    const grid::StationIndex index = model.find_station(id);
+    if (index < 0 || !model.stations[index].is_signed()) throw Error("the model has no signed station {}", id);
+    stations.push_back(model.stations[index]);
+  }
+  if (stations.empty()) throw Error("the model has no signed station");
+  return stations;
+}
+
+site::Fault old_key_in_use(archive::ArchiveReader& reader, const std::vector<StationId>& stations) {
+  const site::Site& site = reader.site();
+  const Instant until = wall_clock() - site.settings.deadline;
+  const archive::SlotRange range = archive::slots_between(site.settings.rate, until - evidence_span, until);
+  std::set<StationId> lagging;
+  const auto completeness = reader.read_frames(range, stations, [&](std::span<const archive::Block> blocks) {
+    for (const archive::Block& block : blocks) {
+      for (std::size_t i = block.lower_bound(range.from); i < block.lower_bound(range.until); ++i) {
+        const wire::FrameRecord frame = block.frame(i);
+        if (frame.proof.size() < sizeof(std::uint16_t)) continue;
+        if (Reader(frame.proof).read<std::uint16_t>() != keys_of(site, frame.station).back().key_id) lagging.insert(frame.station);
+      }
+    }
+  });
+  if (!completeness.complete()) return "the archive can't tell which keys are in use: " + *completeness.doubts.begin();
+  if (lagging.empty()) return {};
+  return fmt::format("{} stations, {} among them, still sign with an old key: copy their key files over, or use --from",
+                     lagging.size(), *lagging.begin());
+}
+
+}  // namespace
+
+site::StationSecret next_key_into(changes::Draft& draft, const site::Site& site, const grid::Station& station) {
+  const auto keys = keys_of(site, station.id);
+  const int key_id = keys.empty() ? 1 : keys.back().key_id + 1;
+  if (key_id > 0xFFFF) throw Error("station {} has used all its key ids", station.id);
+  const auto estimators = site::estimators_secret(site);
+  if (!estimators) {
+    throw Error("{} is missing: keys are made in the folder that `meridian init` made", site::estimators_secret_file(site.folder).string());
+  }
+  const auto secret = site::make_station_secret(station.id, station.signing, static_cast<std::uint16_t>(key_id), *estimators, trust::random_secret());
+  draft.actions.emplace_back(site::AddStationKey{site::public_part(station.id, secret)});
+  return secret;
+}
+
+std::size_t rotate_keys(changes::Desk& desk, const std::vector<StationId>& stations, const std::string& note) {
+  changes::Draft draft{.note = note};
+  std::map<StationId, site::StationSecret> secrets;
+  for (const grid::Station& station : signed_stations(*desk.site(), stations)) {
+    secrets[station.id] = next_key_into(draft, *desk.site(), station);
+  }
+  desk.commit(draft);
+  wait_until_spread(desk);  // No station may sign with a key that an estimator lacks.
+  for (const auto& [station, secret] : secrets) site::write_station_secret(desk.site()->folder, station, secret);
+  refresh_bundles(*desk.site());
+  return secrets.size();
+}
+
+std::size_t retire_keys(changes::Desk& desk, const std::vector<StationId>& stations, std::optional<Instant> from, const std::string& note) {
+  const site::SitePtr site = desk.site();
+  std::vector<site::EndStationKey> endings;
+  std::vector<StationId> affected;
+  for (const grid::Station& station : signed_stations(*site, stations)) {
+    const auto keys = keys_of(*site, station.id);
+    for (const site::StationKey& key : keys) {
+      const bool open = key.until_slot > site->settings.rate.at_or_after(from.value_or(wall_clock()));
+      if (key.key_id == keys.back().key_id || !open) continue;
+      endings.push_back({station.id, key.key_id});
+      if (affected.empty() || affected.back() != station.id) affected.push_back(station.id);
+    }
+  }
+  if (endings.empty()) return 0;
+  if (!from) {
+    archive::ArchiveReader reader(site, archive::dial_with(site::user_credential(*site)));
+    wait_until_no([&] { return old_key_in_use(reader, affected); }, patience);
+  }
+  changes::Draft draft{.note = note};
+  for (site::EndStationKey& ending : endings) {
+    ending.until_slot = site->settings.rate.at_or_after(from.value_or(wall_clock()));
+    draft.actions.emplace_back(ending);
+  }
+  desk.commit(draft);
+  return endings.size();
+}
+
+}  // namespace meridian::operations

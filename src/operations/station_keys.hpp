@@ -1,0 +1,22 @@
+#pragma once
+
+// A key is rotated in two steps, with both keys valid in between. No stations named means every signed one.
+// Every function throws Error.
+
+#include "operations/cluster_watch.hpp"
+#include "site/secrets.hpp"
+
+namespace meridian::operations {
+
+// Makes the station's next key, and adds its record to the draft. Save it once that is committed.
+site::StationSecret next_key_into(changes::Draft& draft, const site::Site& site, const grid::Station& station);
+
+// Returns how many stations have a new key file.
+std::size_t rotate_keys(changes::Desk& desk, const std::vector<StationId>& stations, const std::string& note);
+
+// Ends every key but each station's newest, and returns how many. Without `from`, it first makes sure in the
+// archive that no station still signs with an old one.
+std::size_t retire_keys(changes::Desk& desk, const std::vector<StationId>& stations, std::optional<Instant> from,
+                        const std::string& note);
+
+}  // namespace meridian::operations
