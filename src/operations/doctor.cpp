@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "node/link_messages.hpp"
+#include "node/mesh.hpp"
 #include "node/session.hpp"
 #include "operations/access.hpp"
 #include "operations/machines.hpp"
@@ -25,7 +25,9 @@ constexpr std::uint64_t room_failure = 100'000'000;
 constexpr std::uint64_t store_room_warning = 5'000'000'000;
 constexpr std::size_t findings_max = 12;  // For each check.
 
-Instant time_in(const json& answer, const char* key) { return parse_time(answer.value(key, "")).value_or(Instant{}); }
+Instant time_in(const json& answer, const char* key) {
+  return parse_time(answer.value(key, "")).value_or(Instant{});
+}
 
 class Doctor {
  public:
@@ -65,7 +67,8 @@ class Doctor {
       found_[findings_max - 1].finding = fmt::format("and {} more", found_.size() - findings_max + 1);
       found_.resize(findings_max);
     }
-    for (const Diagnosis& diagnosis : found_) diagnoses_.push_back({name, diagnosis.severity, diagnosis.finding});
+    for (const Diagnosis& diagnosis : found_)
+      diagnoses_.push_back({name, diagnosis.severity, diagnosis.finding});
   }
 
   template <class... Args>
@@ -79,7 +82,8 @@ class Doctor {
       if (node.banned) {
         note(Severity::warning, "{} is banned", node.name);
       } else if (examination_.answers[i].contains("error")) {
-        note(Severity::failure, "{} at {}:{}: {}", node.name, node.host, node.link_port, examination_.answers[i].value("error", ""));
+        note(Severity::failure, "{} at {}:{}: {}", node.name, node.host, node.link_port,
+             examination_.answers[i].value("error", ""));
       }
     }
     return fmt::format("all {} nodes answer", site_.nodes.size());
@@ -94,7 +98,8 @@ class Doctor {
                               (node::dials(node.role, other.role) || node::dials(other.role, node.role));
         if (expected && !linked.contains(other.name)) missing.push_back(other.name);
       }
-      if (!missing.empty()) note(Severity::failure, "{} has no link to {}", node.name, fmt::join(missing, ", "));
+      if (!missing.empty())
+        note(Severity::failure, "{} has no link to {}", node.name, fmt::join(missing, ", "));
     }
     return "the nodes that answer are all linked";
   }
@@ -102,30 +107,36 @@ class Doctor {
   std::string clocks() {
     Duration worst{};
     for (const auto& [node, answer] : up_) {
-      const Duration offset = from_seconds(answer.value("clock_offset_ms", 0.0) / 1e3);
-      const Duration error = std::max(std::chrono::abs(offset), std::chrono::abs(time_in(answer, "clock") - time_in(answer, "cluster_clock")));
+      // The cluster's time differs from a machine's only by what most estimators' clocks prove.
+      const Duration error = std::chrono::abs(time_in(answer, "clock") - time_in(answer, "cluster_clock"));
       worst = std::max(worst, error);
       if (error <= clock_warning) continue;
-      note(error > clock_failure ? Severity::failure : Severity::warning, "the clock of {} is {:.1f} ms from the estimators'", node.name, to_milliseconds(error));
+      note(error > clock_failure ? Severity::failure : Severity::warning,
+           "the clock of {} is {:.1f} ms from the estimators'", node.name, to_milliseconds(error));
     }
     const Instant cluster = time_in(up_.front().answer, "cluster_clock");
     const Duration own = std::max(examination_.began - cluster, cluster - examination_.ended);
-    if (own > own_clock_warning) note(Severity::warning, "this machine's clock is {:.1f} s from the cluster's", to_seconds(own));
-    return fmt::format("all within {:.1f} ms of the estimators'", to_milliseconds(worst));
+    if (own > own_clock_warning)
+      note(Severity::warning, "this machine's clock is {:.1f} s from the cluster's", to_seconds(own));
+    return fmt::format("no clock is provably more than {:.1f} ms from the estimators'",
+                       to_milliseconds(worst));
   }
 
   std::string certificates() {
-    std::map<std::string, trust::CertificateFacts> deciding;  // Each holder's newest, or the one that it shows.
+    std::map<std::string, trust::CertificateFacts>
+        deciding;  // Each holder's newest, or the one that it shows.
     for (const auto& facts : examination_.certificates) deciding[holder_name(facts.identity)] = facts;
     if (const std::size_t old = examination_.certificates.size() - deciding.size(); old > 0) {
-      note(Severity::warning, "{} renewed certificates are still in force: `meridian credential retire` ends them", old);
+      note(Severity::warning,
+           "{} renewed certificates are still in force: `meridian credential retire` ends them", old);
     }
     for (const site::NodeSpec& node : site_.nodes) {
       if (!deciding.contains(node.name)) note(Severity::failure, "{} has no certificate in force", node.name);
     }
     for (const auto& [node, answer] : up_) {
       const std::string serial = answer.value("serial", "");
-      const auto shown = std::ranges::find(examination_.certificates, serial, [](const auto& facts) { return facts.identity.serial; });
+      const auto shown = std::ranges::find(examination_.certificates, serial,
+                                           [](const auto& facts) { return facts.identity.serial; });
       if (shown != examination_.certificates.end()) deciding[node.name] = *shown;
     }
     deciding["the authority"].expires = examination_.authority_expires;
@@ -133,7 +144,8 @@ class Doctor {
     for (const auto& [holder, facts] : deciding) {
       first = std::min(first, facts.expires);
       if (facts.expires > examination_.ended + expiry_warning) continue;
-      note(facts.expires < examination_.ended ? Severity::failure : Severity::warning, "the certificate of {} is valid only until {}", holder, format_time(facts.expires));
+      note(facts.expires < examination_.ended ? Severity::failure : Severity::warning,
+           "the certificate of {} is valid only until {}", holder, format_time(facts.expires));
     }
     return fmt::format("the first to expire lasts until {}", format_time(first).substr(0, 10));
   }
@@ -143,21 +155,27 @@ class Doctor {
     for (const auto& [node, answer] : up_) {
       const json held = answer.value("site", json::object());
       if (held.value("first_model", "") != site::abbreviate(origin.models.front().model->hash)) {
-        note(Severity::failure, "{} started from other model files than this folder's; change models with `meridian model`", node.name);
+        note(Severity::failure,
+             "{} started from other model files than this folder's; change models with `meridian model`",
+             node.name);
       }
       if (held.value("settings", "") != site::abbreviate(site::digest_of(origin.settings))) {
         note(Severity::warning, "{} runs with other settings than this folder's", node.name);
       }
       if (!node.banned && held.value("changes", std::size_t{0}) < site_.history->changes.size()) {
-        note(Severity::failure, "{} has {} of the site's {} changes", node.name, held.value("changes", 0), site_.history->changes.size());
+        note(Severity::failure, "{} has {} of the site's {} changes", node.name, held.value("changes", 0),
+             site_.history->changes.size());
       }
-      if (held.value("unsaved", 0) > 0) note(Severity::warning, "{} has changes that aren't on its disk", node.name);
+      if (held.value("unsaved", 0) > 0)
+        note(Severity::warning, "{} has changes that aren't on its disk", node.name);
     }
-    return fmt::format("every node has the same settings and model, and all {} changes", site_.history->changes.size());
+    return fmt::format("every node has the same settings and model, and all {} changes",
+                       site_.history->changes.size());
   }
 
   std::string disks() {
-    if (examination_.disks.empty()) note(Severity::warning, "no disk was probed; that takes an operator's credential");
+    if (examination_.disks.empty())
+      note(Severity::warning, "no disk was probed; that takes an operator's credential");
     Duration slowest{};
     std::uint64_t least = std::numeric_limits<std::uint64_t>::max();
     for (const auto& [id, disk] : examination_.disks) {
@@ -169,20 +187,24 @@ class Doctor {
         continue;
       }
       if (disk.sync_time > sync_warning) {
-        note(disk.sync_time > sync_failure && node.role == Role::store ? Severity::failure : Severity::warning,
-             "the disk of {} takes {:.0f} ms to sync", node.name, to_milliseconds(disk.sync_time));
+        note(
+            disk.sync_time > sync_failure && node.role == Role::store ? Severity::failure : Severity::warning,
+            "the disk of {} takes {:.0f} ms to sync", node.name, to_milliseconds(disk.sync_time));
       }
       if (disk.free_bytes < (node.role == Role::store ? store_room_warning : room_failure)) {
-        note(disk.free_bytes < room_failure ? Severity::failure : Severity::warning, "the disk of {} has {} MB free", node.name, disk.free_bytes / 1'000'000);
+        note(disk.free_bytes < room_failure ? Severity::failure : Severity::warning,
+             "the disk of {} has {} MB free", node.name, disk.free_bytes / 1'000'000);
       }
     }
-    return fmt::format("the slowest syncs in {:.1f} ms, and the fullest has {:.0f} GB free", to_milliseconds(slowest), static_cast<double>(least) / 1e9);
+    return fmt::format("the slowest syncs in {:.1f} ms, and the fullest has {:.0f} GB free",
+                       to_milliseconds(slowest), static_cast<double>(least) / 1e9);
   }
 
   void require_apart(const std::vector<NodeId>& group, std::set<std::string>& sharing) const {
     std::map<std::string, std::vector<std::string>> by_kernel;
     for (const auto& [node, answer] : up_) {
-      if (std::ranges::count(group, node.id) > 0) by_kernel[answer.value("machine_id", node.name)].push_back(node.name);
+      if (std::ranges::count(group, node.id) > 0)
+        by_kernel[answer.value("machine_id", node.name)].push_back(node.name);
     }
     for (const auto& [kernel, names] : by_kernel) {
       if (names.size() > 1) sharing.insert(fmt::to_string(fmt::join(names, ", ")));
@@ -194,7 +216,8 @@ class Doctor {
     require_apart(site_.nodes_with(Role::estimator), sharing);
     for (const site::Shard& shard : site_.shards) require_apart(shard.stores, sharing);
     for (const std::string& names : sharing) {
-      note(site_.trial ? Severity::warning : Severity::failure, "{} really run on one machine, and would be lost together", names);
+      note(site_.trial ? Severity::warning : Severity::failure,
+           "{} really run on one machine, and would be lost together", names);
     }
     for (const std::string& warning : layout_warnings(site_)) note(Severity::warning, "{}", warning);
     return "the estimators, and the stores of each shard, run on separate kernels";
@@ -203,7 +226,8 @@ class Doctor {
   std::string archive() {
     for (const auto& [node, answer] : up_) {
       if (node.role != Role::store) continue;
-      if (answer.contains("problem")) note(Severity::failure, "{} takes no writes: {}", node.name, answer.value("problem", ""));
+      if (answer.contains("problem"))
+        note(Severity::failure, "{} takes no writes: {}", node.name, answer.value("problem", ""));
       if (answer.value("damaged_blocks", 0) > 0) note(Severity::warning, "{} is repairing damage", node.name);
       if (!answer.value("caught_up", false)) {
         note(Severity::warning, "{} is catching up", node.name);
@@ -217,9 +241,12 @@ class Doctor {
   std::string estimates() {
     for (const auto& [node, answer] : up_) {
       if (node.role == Role::store || node.banned || answer.value("ready", false)) continue;
-      note(Severity::warning, "{} is not ready: {}", node.name, answer.value("state", answer.value("waiting_for", "no estimates reach it")));
+      note(Severity::warning, "{} is not ready: {}", node.name,
+           answer.value("state", answer.value("waiting_for", "no estimates reach it")));
     }
-    const auto serves = [](const Answering& one) { return one.node.role == Role::gateway && one.answer.value("ready", false); };
+    const auto serves = [](const Answering& one) {
+      return one.node.role == Role::gateway && one.answer.value("ready", false);
+    };
     if (std::ranges::none_of(up_, serves)) note(Severity::failure, "no estimates flow");
     return "estimates flow";
   }
@@ -235,15 +262,19 @@ class Doctor {
 
 Examination examine(const site::Site& site, const Credential& credential) {
   const auto tls = std::make_shared<net::Tls>(credential);
-  Examination examination{.certificates = live_certificates(site),
-                          .authority_expires = trust::Verifier(read_file(credential.authority_file), credential.authority_file).expires(),
-                          .began = wall_clock()};
+  Examination examination{
+      .certificates = live_certificates(site),
+      .authority_expires =
+          trust::Verifier(read_file(credential.authority_file), credential.authority_file).expires(),
+      .began = wall_clock()};
   examination.answers = node::query_status(site, site.nodes, tls);
   examination.ended = wall_clock();
   if (load_holder(credential.holder_file).facts().identity.role < Role::operator_) return examination;
   for (std::size_t i = 0; i < site.nodes.size(); ++i) {
     const site::NodeSpec& node = site.nodes[i];
-    if (examination.answers[i].contains("error") || (node.role != Role::store && node.role != Role::estimator)) continue;
+    if (examination.answers[i].contains("error") ||
+        (node.role != Role::store && node.role != Role::estimator))
+      continue;
     try {
       node::Session session(site, node, tls);
       session.send(changes::DiskProbe{});
@@ -255,6 +286,8 @@ Examination examine(const site::Site& site, const Credential& credential) {
   return examination;
 }
 
-std::vector<Diagnosis> diagnose(const site::Site& site, const Examination& examination) { return Doctor(site, examination).run(); }
+std::vector<Diagnosis> diagnose(const site::Site& site, const Examination& examination) {
+  return Doctor(site, examination).run();
+}
 
 }  // namespace meridian::operations

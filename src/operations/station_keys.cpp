@@ -18,10 +18,12 @@ auto keys_of(const site::Site& site, StationId station) {
 std::vector<grid::Station> signed_stations(const site::Site& site, const std::vector<StationId>& ids) {
   const grid::Model& model = *site.models.back().model;
   std::vector<grid::Station> stations;
-  if (ids.empty()) std::ranges::copy_if(model.stations, std::back_inserter(stations), &grid::Station::is_signed);
+  if (ids.empty())
+    std::ranges::copy_if(model.stations, std::back_inserter(stations), &grid::Station::is_signed);
   for (const StationId id : std::set(ids.begin(), ids.end())) {
     const grid::StationIndex index = model.find_station(id);
-    if (index < 0 || !model.stations[index].is_signed()) throw Error("the model has no signed station {}", id);
+    if (index < 0 || !model.stations[index].is_signed())
+      throw Error("the model has no signed station {}", id);
     stations.push_back(model.stations[index]);
   }
   if (stations.empty()) throw Error("the model has no signed station");
@@ -29,7 +31,7 @@ std::vector<grid::Station> signed_stations(const site::Site& site, const std::ve
 }
 
 site::Fault old_key_in_use(archive::ArchiveReader& reader, const std::vector<StationId>& stations) {
-  const site::Site& site = reader.site();
+  const site::Site& site = *reader.site();
   const Instant until = wall_clock() - site.settings.deadline;
   const archive::SlotRange range = archive::slots_between(site.settings.rate, until - evidence_span, until);
   std::set<StationId> lagging;
@@ -38,32 +40,39 @@ site::Fault old_key_in_use(archive::ArchiveReader& reader, const std::vector<Sta
       for (std::size_t i = block.lower_bound(range.from); i < block.lower_bound(range.until); ++i) {
         const wire::FrameRecord frame = block.frame(i);
         if (frame.proof.size() < sizeof(std::uint16_t)) continue;
-        if (Reader(frame.proof).read<std::uint16_t>() != keys_of(site, frame.station).back().key_id) lagging.insert(frame.station);
+        if (Reader(frame.proof).read<std::uint16_t>() != keys_of(site, frame.station).back().key_id)
+          lagging.insert(frame.station);
       }
     }
   });
-  if (!completeness.complete()) return "the archive can't tell which keys are in use: " + *completeness.doubts.begin();
+  if (!completeness.complete())
+    return "the archive can't tell which keys are in use: " + *completeness.doubts.begin();
   if (lagging.empty()) return {};
-  return fmt::format("{} stations, {} among them, still sign with an old key: copy their key files over, or use --from",
-                     lagging.size(), *lagging.begin());
+  return fmt::format(
+      "{} stations, {} among them, still sign with an old key: copy their key files over, or use --from",
+      lagging.size(), *lagging.begin());
 }
 
 }  // namespace
 
-site::StationSecret next_key_into(changes::Draft& draft, const site::Site& site, const grid::Station& station) {
+site::StationSecret next_key_into(changes::Draft& draft, const site::Site& site,
+                                  const grid::Station& station) {
   const auto keys = keys_of(site, station.id);
   const int key_id = keys.empty() ? 1 : keys.back().key_id + 1;
   if (key_id > 0xFFFF) throw Error("station {} has used all its key ids", station.id);
   const auto estimators = site::estimators_secret(site);
   if (!estimators) {
-    throw Error("{} is missing: keys are made in the folder that `meridian init` made", site::estimators_secret_file(site.folder).string());
+    throw Error("{} is missing: keys are made in the folder that `meridian init` made",
+                site::estimators_secret_file(site.folder).string());
   }
-  const auto secret = site::make_station_secret(station.id, station.signing, static_cast<std::uint16_t>(key_id), *estimators, trust::random_secret());
+  const auto secret = site::make_station_secret(
+      station.id, station.signing, static_cast<std::uint16_t>(key_id), *estimators, trust::random_secret());
   draft.actions.emplace_back(site::AddStationKey{site::public_part(station.id, secret)});
   return secret;
 }
 
-std::size_t rotate_keys(changes::Desk& desk, const std::vector<StationId>& stations, const std::string& note) {
+std::size_t rotate_keys(changes::Desk& desk, const std::vector<StationId>& stations,
+                        const std::string& note) {
   changes::Draft draft{.note = note};
   std::map<StationId, site::StationSecret> secrets;
   for (const grid::Station& station : signed_stations(*desk.site(), stations)) {
@@ -71,12 +80,14 @@ std::size_t rotate_keys(changes::Desk& desk, const std::vector<StationId>& stati
   }
   desk.commit(draft);
   wait_until_spread(desk);  // No station may sign with a key that an estimator lacks.
-  for (const auto& [station, secret] : secrets) site::write_station_secret(desk.site()->folder, station, secret);
+  for (const auto& [station, secret] : secrets)
+    site::write_station_secret(desk.site()->folder, station, secret);
   refresh_bundles(*desk.site());
   return secrets.size();
 }
 
-std::size_t retire_keys(changes::Desk& desk, const std::vector<StationId>& stations, std::optional<Instant> from, const std::string& note) {
+std::size_t retire_keys(changes::Desk& desk, const std::vector<StationId>& stations,
+                        std::optional<Instant> from, const std::string& note) {
   const site::SitePtr site = desk.site();
   std::vector<site::EndStationKey> endings;
   std::vector<StationId> affected;
@@ -91,7 +102,7 @@ std::size_t retire_keys(changes::Desk& desk, const std::vector<StationId>& stati
   }
   if (endings.empty()) return 0;
   if (!from) {
-    archive::ArchiveReader reader(site, archive::dial_with(site::user_credential(*site)));
+    archive::ArchiveReader reader(site, archive::dial_with(site, site::user_credential(*site)));
     wait_until_no([&] { return old_key_in_use(reader, affected); }, patience);
   }
   changes::Draft draft{.note = note};

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+
+#include "archive/block.hpp"
+#include "site/site.hpp"
+
+namespace meridian::operations {
+
+// How one model fared. Counts are means over the timestamps.
+struct ShadowScore {
+  double named = 0;  // Measurements and branches that were excluded or flagged.
+  double missing = 0;
+  double anchored = 0;
+  double unobservable = 0;
+  std::map<std::string, double> share_named;  // Of the timestamps, by "channel I7_3 of station 40".
+};
+
+struct ShadowReport {
+  int timestamps = 0;
+  ShadowScore active;
+  ShadowScore candidate;
+  double largest_move_pu = 0;  // Between the two, at a bus where both have a value.
+  std::int32_t bus_moved_most = 0;
+
+  [[nodiscard]] bool fits_worse() const { return candidate.named >= active.named + 1; }
+};
+
+// Estimates a sample of these slots under the model then in force, and under the candidate with the same
+// switches and taps. It runs here, on frames from the stores, so it can't disturb the estimators.
+// Throws Error if there are no frames.
+ShadowReport try_in_shadow(const site::SitePtr& site, const grid::ModelPtr& candidate,
+                           archive::SlotRange range);
+
+std::string format_report(const ShadowReport& report);
+
+}  // namespace meridian::operations

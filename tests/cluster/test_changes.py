@@ -1,0 +1,158 @@
+"""Models, switches and the roster change while estimates flow."""
+
+import csv
+import json
+import shutil
+from datetime import datetime, timedelta, timezone
+from pathlib import Path
+
+from harness import Cluster, Watch, wait_for
+
+
+def read_rows(file: Path) -> list[dict[str, str]]:
+    with file.open(newline="") as table:
+        return list(csv.DictReader(table))
+
+
+def write_rows(file: Path, rows: list[dict[str, str]]) -> None:
+    with file.open("w", newline="") as table:
+        writer = csv.DictWriter(table, list(rows[0]))
+        writer.writeheader()
+        writer.writerows(rows)
+
+
+def some_branch(cluster: Cluster) -> list[str]:
+    row = next(row for row in read_rows(cluster.folder / "channels.csv") if row["kind"] == "I")
+    return [row["bus"], row["to_bus"], "--circuit", row["circuit"]]
+
+
+def wait_for_model(watch: Watch, command_output: str) -> dict:
+    model = command_output.split("use the model ")[1].split()[0]
+    return watch.next(lambda record: record["model"].startswith(model), f"the model {model}")
+
+
+def test_a_switch_changes_the_model_at_its_timestamp_and_outlives_every_disk_but_the_stores(cluster):
+    watch = cluster.watch("--buses", "none")
+    first = watch.next()["model"]
+    at = (datetime.now(timezone.utc) + timedelta(seconds=5)).strftime("%Y-%m-%dT%H:%M:%S.000000Z")
+    cluster.run("switch", *some_branch(cluster), "open", "--at", at, "--note", "line work", user="operator")
+    opened = watch.next(lambda record: record["time"] >= at)["model"]
+    assert opened != first
+    for record in watch.records():
+        assert record["type"] == "skipped" or record["model"] == (opened if record["time"] >= at else first)
+
+    shutil.rmtree(cluster.folder / "changes")
+    cluster.kill("estimator-1")
+    shutil.rmtree(cluster.data_folder("estimator-1"))
+    cluster.start("estimator-1")
+    assert watch.next(lambda record: record["estimator"] == "estimator-1")["model"] == opened
+
+    [entry] = map(json.loads, cluster.run("audit", "--json", user="viewer").stdout.splitlines())
+    assert (entry["user"], entry["note"]) == ("operator", "line work")
+    assert entry["actions"][0].startswith("open ")
+    cluster.run("switch", *some_branch(cluster), "release")
+    watch.next(lambda record: record["model"] == first, "the first model again")
+
+
+def test_changes_that_make_no_sense_are_refused_with_the_reason(idle_cluster):
+    for command, arguments, reason in [
+        ("switch", [1, 999999, "open"], "no bus 999999"),
+        ("switch", [*some_branch(idle_cluster), "open", "--at", "2020-01-01T00:00:00Z"], "has passed"),
+        ("ban", ["store-1"], "no concentrator is named store-1"),
+        ("roster remove", ["store-1"], "four machines"),
+        ("roster remove", ["estimator-1"], "replaced, but not removed"),
+        ("roster remove", ["gateway-1"], "at least two machines"),
+        ("roster replace", ["store-1"], "still answers"),
+        ("model rollback", [], "only one model"),
+        ("user remove", ["admin"], "can't revoke itself"),
+    ]:
+        done = idle_cluster.run(command, *arguments, check=False)
+        assert done.returncode == 1 and reason in done.stderr, (command, done.stderr)
+    assert idle_cluster.run("audit").stdout == ""
+
+
+def test_a_model_is_compared_tried_activated_and_rolled_back(cluster, tmp_path):
+    watch = cluster.watch("--buses", "none")
+    first = watch.next()["model"]
+    files = tmp_path / "model"
+    cluster.run("model export", files)
+    assert "has 0 differences" in cluster.run("model diff", files).stdout
+    assert "at least as well" in cluster.run("model shadow", files, "--seconds", 1).stdout
+
+    channels = read_rows(files / "channels.csv")
+    station = max({row["station"] for row in channels}, key=lambda s: sum(r["station"] == s for r in channels))
+    one, other = [row for row in channels if row["station"] == station and row["kind"] == "I"][:2]
+    one["channel"], other["channel"] = other["channel"], one["channel"]
+    write_rows(files / "channels.csv", channels)
+    assert f"~ channel {one['channel']} of station {station}" in cluster.run("model stage", files, "swapped").stdout
+    shadow = cluster.run("model shadow", "swapped", "--seconds", 1, check=False)
+    assert shadow.returncode == 1 and f"station {station}" in shadow.stdout and "worse" in shadow.stderr
+    assert watch.next()["model"] == first
+
+    assert wait_for_model(watch, cluster.run("model activate", "swapped").stdout)["model"] != first
+    assert wait_for_model(watch, cluster.run("model rollback", user="operator").stdout)["model"] == first
+
+
+def test_a_station_leaves_and_joins_again(cluster, tmp_path):
+    watch = cluster.watch("--buses", "none")
+    stations = read_rows(cluster.folder / "stations.csv")
+    chosen = next(row["station"] for row in stations if row["signed"] != "no")
+    for table in ("stations.csv", "channels.csv"):
+        write_rows(tmp_path / table, [row for row in read_rows(cluster.folder / table) if row["station"] == chosen])
+
+    def names_it(record: dict) -> bool:
+        return any(entry.get("station") == int(chosen) for entry in record["measurements"])
+
+    assert not names_it(wait_for_model(watch, cluster.run("station remove", chosen).stdout))
+    assert f"station-{chosen} " not in cluster.run("credential list").stdout
+    added = cluster.run("station add", "--stations", tmp_path / "stations.csv", "--channels", tmp_path / "channels.csv")
+    model = wait_for_model(watch, added.stdout)["model"]
+    watch.next(lambda record: record["model"] == model and not names_it(record), "its frames to be used again")
+
+
+def test_a_concentrator_is_drained_and_another_banned(cluster):
+    cluster.run("drain", "concentrator-1", user="operator")
+    wait_for(lambda: cluster.node("concentrator-1")["detail"]["stations"] == 0, "its stations to leave")
+    cluster.run("drain", "concentrator-1", "--undo")
+    cluster.run("ban", "concentrator-2", user="operator")
+    wait_for(lambda: cluster.node("concentrator-2")["detail"]["links"] == [], "its links to drop")
+    cluster.watch("--buses", "none").next(lambda record: record["measurements"] == [], "a whole estimate")
+    cluster.run("ban", "concentrator-2", "--undo")
+    wait_for(lambda: cluster.node("concentrator-2")["ready"], "it to work again")
+
+
+def test_nodes_join_and_leave(cluster):
+    start = cluster.watch("--buses", "none").next()["time"]
+    for role in ("store", "gateway", "concentrator"):
+        cluster.run("roster add", role)
+    wait_for(lambda: all(node["ready"] for node in cluster.status()["nodes"]), "the new nodes to work")
+    wait_for(lambda: cluster.node("concentrator-4")["detail"]["stations"] > 0, "stations to move over")
+    end = cluster.watch("--buses", "none").next()["time"]
+    before = cluster.run("export", "--from", start, "--to", end).stdout
+
+    leaving = {"store-1", "gateway-1", "concentrator-1"}
+    for name in sorted(leaving):
+        cluster.run("roster remove", name)
+    assert not leaving & {node["name"] for node in cluster.status()["nodes"]}
+    cluster.watch("--buses", "none").next(lambda record: record["measurements"] == [], "a whole estimate")
+    assert set(before.splitlines()) <= set(cluster.run("export", "--from", start, "--to", end).stdout.splitlines())
+    assert len(before.splitlines()) > 1000
+
+
+def test_a_destroyed_store_and_estimator_are_replaced(cluster):
+    destroyed = ("store-2", "estimator-3")
+    cluster.kill(*destroyed)
+    for name in destroyed:
+        shutil.rmtree(cluster.data_folder(name))
+        cluster.run("roster replace", name)
+    wait_for(lambda: all(node["ready"] for node in cluster.status()["nodes"]), "the replacements to work")
+    wait_for(lambda: cluster.node("store-2")["detail"]["three_copies"], "three copies")
+    cluster.watch("--buses", "none").next(lambda record: record["estimator"] == "estimator-3")
+    cluster.run("doctor")
+
+
+def test_every_node_restarts_in_turn(cluster):
+    before = {node["name"]: node["detail"]["started"] for node in cluster.status()["nodes"]}
+    cluster.run("restart", "--pause", 0.2)
+    assert all(node["detail"]["started"] > before[node["name"]] for node in cluster.status()["nodes"])
+    cluster.wait_ready()
