@@ -10,6 +10,11 @@ namespace {
 // value, variances and leverages keep about three digits.
 constexpr double amplification_max = 1e13;
 
+// Rounding disturbs a bus's equation by about epsilon times its diagonal entry and its voltage. Weighed by
+// the variances, those add up to an estimate of how many sigmas any result is off. Above this it is refined.
+constexpr double epsilon = std::numeric_limits<double>::epsilon();
+constexpr double rounding_max_sigmas = 2e-3;
+
 // Any positive weight would do for a pin; one like its neighbours' keeps the matrix well scaled.
 constexpr double pin_weight_min = 1e6;
 
@@ -196,13 +201,15 @@ void NormalEquations::add_residuals(int task, const Inputs& inputs) {
 void NormalEquations::report_buses(int task, Solution& solution) {
   const Pattern& pattern = factor_.pattern();
   const Pattern::Task& own = pattern.tasks[task];
-  for (Slot slot = own.first_slot; slot < own.slots_end; ++slot) solution_[slot] += correction_[slot];
+  double rounding = 0;
   shares_[task].troubled.clear();
   for (Slot slot = own.first_slot; slot < own.columns_end; ++slot) {
     const BusIndex bus = pattern.node_at[slot];
     if (bus >= rows_->bus_count()) continue;
     const double variance = factor_.inverse()[pattern.diagonal[slot]][0];
-    const double amplification = variance * factor_.matrix()[pattern.diagonal[slot]][1];
+    const double scale = factor_.matrix()[pattern.diagonal[slot]][1];
+    const double amplification = variance * scale;
+    rounding += amplification * scale * dot(solution_[slot], solution_[slot]);
     // A constraint can make a variance 0, give or take rounding.
     if (!(amplification > -1e-3 && amplification < amplification_max &&
           dot(solution_[slot], solution_[slot]) < absent)) {
@@ -212,6 +219,7 @@ void NormalEquations::report_buses(int task, Solution& solution) {
     solution.voltages_pu[bus] = observable ? to_complex(solution_[slot]) : Complex{no_value, no_value};
     solution.variances[bus] = observable ? std::max(variance, 0.0) : absent;
   }
+  shares_[task].rounding = rounding * epsilon * epsilon;
 }
 
 void NormalEquations::report_rows(int task, const Inputs& inputs, Solution& solution) const {
@@ -227,7 +235,7 @@ void NormalEquations::report_rows(int task, const Inputs& inputs, Solution& solu
     residuals[row] = redundancies[row] = 0;
     return true;
   };
-  const auto report = [&](RowIndex row, Pair estimate, double leverage) {
+  const auto put = [&](RowIndex row, Pair estimate, double leverage) {
     residuals[row] = to_complex(to_pair(values[row]) - estimate);
     redundancies[row] = std::min(std::max(1 - leverage, 0.0), 1.0);
   };
@@ -235,7 +243,7 @@ void NormalEquations::report_rows(int task, const Inputs& inputs, Solution& solu
   for (const Voltage& voltage : share.voltages) {
     look_ahead(voltage, share.voltages, inputs.problem);
     if (skip(voltage.row)) continue;
-    report(voltage.row, solution_[voltage.slot], inverse[voltage.entry][0] / variances[voltage.row]);
+    put(voltage.row, solution_[voltage.slot], inverse[voltage.entry][0] / variances[voltage.row]);
   }
   for (const Current& current : share.currents) {
     look_ahead(current, share.currents, inputs.problem);
@@ -243,29 +251,30 @@ void NormalEquations::report_rows(int task, const Inputs& inputs, Solution& solu
     const auto [a, b] = current.coefficients;
     const Pair sum = a * (a * inverse[current.entries[0]][0] + 2 * product(b, inverse[current.entries[1]])) +
                      b * b * inverse[current.entries[2]][0];
-    report(current.row, estimate_of(current), (sum[0] + sum[1]) / variances[current.row]);
+    put(current.row, estimate_of(current), (sum[0] + sum[1]) / variances[current.row]);
   }
   for (const Star& star : share.stars) {
     look_ahead(star, share.stars, inputs.problem);
     prefetch_terms(star);
     if (skip(star.row)) continue;
-    report(star.row, estimate_of(star), variance_of(star) * weight_of_star(variances[star.row]));
+    put(star.row, estimate_of(star), variance_of(star) * weight_of_star(variances[star.row]));
   }
   for (const Constraint& constraint : share.constraints) {
     const Star& star = constraint.star;
     if (skip(star.row)) continue;
     // The multiplier's entry of the inverse gives the leverage without cancellation, even at r = 0.
     const Split split(variances[star.row]);
-    report(star.row, estimate_of(star),
-           split.coupled
-               ? (1 + split.weight * split.slack) * (1 + split.slack * inverse[constraint.diagonal][0])
-               : variance_of(star) * split.weight);
+    put(star.row, estimate_of(star),
+        split.coupled ? (1 + split.weight * split.slack) * (1 + split.slack * inverse[constraint.diagonal][0])
+                      : variance_of(star) * split.weight);
   }
 }
 
 void NormalEquations::eliminate(const Inputs& inputs) {
   follow_branches(inputs.problem.branch_open);
   factor_.sweep_up(team_, [&](int task) {
+    for (const Star& star : shares_[task].switched) set_coefficients(star);
+    shares_[task].switched.clear();
     factor_.start_matrix(task);
     factor_.start_vector(task, solution_.data());
     with_vectors(width_, [&](auto) { assemble(task, inputs); });
@@ -282,9 +291,14 @@ void NormalEquations::solve_roughly(const Inputs& inputs, std::span<Complex> vol
   }
 }
 
-std::vector<BusIndex> NormalEquations::solve(const Inputs& inputs, Solution& solution) {
-  eliminate(inputs);
-  factor_.sweep_down(team_, [&](int task) { factor_.substitute_back(task, solution_.data()); });
+void NormalEquations::report(int task, const Inputs& inputs, Solution& solution) {
+  with_vectors(width_, [&](auto) {
+    report_buses(task, solution);
+    report_rows(task, inputs, solution);
+  });
+}
+
+void NormalEquations::refine(const Inputs& inputs, Solution& solution) {
   factor_.sweep_up(team_, [&](int task) {
     factor_.start_vector(task, correction_.data());
     with_vectors(width_, [&](auto) { add_residuals(task, inputs); });
@@ -292,12 +306,23 @@ std::vector<BusIndex> NormalEquations::solve(const Inputs& inputs, Solution& sol
   });
   factor_.sweep_down(team_, [&](int task) {
     factor_.substitute_back(task, correction_.data());
-    factor_.invert(task);
-    with_vectors(width_, [&](auto) {
-      report_buses(task, solution);
-      report_rows(task, inputs, solution);
-    });
+    const Pattern::Task& own = factor_.pattern().tasks[task];
+    for (Slot slot = own.first_slot; slot < own.slots_end; ++slot) solution_[slot] += correction_[slot];
+    report(task, inputs, solution);
   });
+}
+
+std::vector<BusIndex> NormalEquations::solve(const Inputs& inputs, Solution& solution) {
+  eliminate(inputs);
+  factor_.sweep_down(team_, [&](int task) {
+    factor_.substitute_back(task, solution_.data());
+    factor_.invert(task);
+    report(task, inputs, solution);
+  });
+  double rounding = 0;
+  for (const Share& share : shares_) rounding += share.rounding;
+  const bool constrained = std::ssize(factor_.pattern().slot_of) > rows_->bus_count();
+  if (constrained || rounding > rounding_max_sigmas * rounding_max_sigmas) refine(inputs, solution);
 
   std::vector<BusIndex> troubled;
   for (const Share& share : shares_)

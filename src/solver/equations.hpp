@@ -28,8 +28,9 @@ class NormalEquations {
   // Assembles, factors and substitutes, and no more. The result goes by bus.
   void solve_roughly(const Inputs& inputs, std::span<Complex> voltages_pu);
 
-  // With a step of refinement and the selected inverse. Fills in voltages, variances, residuals and
-  // redundancies from `solution.observable`, and returns the buses whose numbers can't be trusted.
+  // With the selected inverse, and a step of refinement if rounding calls for it. Fills in voltages,
+  // variances, residuals and redundancies from `solution.observable`, and returns the buses whose numbers
+  // can't be trusted.
   std::vector<BusIndex> solve(const Inputs& inputs, Solution& solution);
 
   void multiply_by_inverse(std::span<Complex> by_bus) const;
@@ -53,6 +54,7 @@ class NormalEquations {
     int size;
     int first_term;   // In star_slots_ and star_coefficients_.
     int first_entry;  // In star_entries_.
+    int task;
   };
   struct Constraint {
     Star star;
@@ -66,7 +68,9 @@ class NormalEquations {
     std::vector<Current> currents;
     std::vector<Star> stars;
     std::vector<Constraint> constraints;
+    std::vector<Star> switched;  // Their coefficients are out of date.
     std::vector<BusIndex> troubled;
+    double rounding = 0;  // The square of its share of the error before refinement, in sigmas.
   };
 
   void place_rows(const SolverOptions& options);
@@ -79,6 +83,8 @@ class NormalEquations {
   void add_star(const Star& star, double weight, Pair value);
   void add_to_vector(const Star& star, Pair weighted_value, Pair* vector) const;
   void add_residuals(int task, const Inputs& inputs);
+  void refine(const Inputs& inputs, Solution& solution);
+  void report(int task, const Inputs& inputs, Solution& solution);
   void report_buses(int task, Solution& solution);
   void report_rows(int task, const Inputs& inputs, Solution& solution) const;
   void prefetch_terms(const Star& star) const;
@@ -94,8 +100,8 @@ class NormalEquations {
   std::vector<Slot> star_slots_;
   std::vector<Pair> star_coefficients_;
   std::vector<Entry> star_entries_;
-  std::vector<std::vector<Star>> stars_on_branch_;
-  Flags branch_open_;  // What star_coefficients_ stand for.
+  std::vector<std::array<Star, 2>> stars_on_branch_;  // At its ends; of size 0 where there is none.
+  Flags branch_open_;                                 // What star_coefficients_ stand for.
 
   std::vector<Pair> solution_;  // By slot.
   std::vector<Pair> correction_;

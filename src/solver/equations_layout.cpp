@@ -102,7 +102,7 @@ void NormalEquations::place_rows(const SolverOptions& options) {
     const auto size = static_cast<int>(at.nodes.size());
     const auto own = static_cast<int>(last - at.nodes.begin());
     Constraint constraint{.multiplier = at.slots[own], .buses_before = own};
-    Pattern::Placement buses{.slots = at.slots};
+    Pattern::Placement buses{.task = at.task, .slots = at.slots};
     buses.slots.erase(buses.slots.begin() + own);
     std::vector<Entry> couplings;
     for (int j = 0, next = 0; j < size; ++j) {
@@ -123,15 +123,15 @@ void NormalEquations::place_rows(const SolverOptions& options) {
 
 NormalEquations::Star NormalEquations::place_star(RowIndex row, const Pattern::Placement& placement) {
   const Star star{row, static_cast<int>(placement.slots.size()), static_cast<int>(star_slots_.size()),
-                  static_cast<int>(star_entries_.size())};
+                  static_cast<int>(star_entries_.size()), placement.task};
   star_slots_.insert(star_slots_.end(), placement.slots.begin(), placement.slots.end());
   star_entries_.insert(star_entries_.end(), placement.entries.begin(), placement.entries.end());
   star_coefficients_.resize(star_slots_.size());
   set_coefficients(star);
   for (const Term& term : rows_->terms(row)) {
-    if (term.branch < 0) continue;
-    std::vector<Star>& stars = stars_on_branch_[term.branch];
-    if (stars.empty() || stars.back().row != row) stars.push_back(star);
+    if (term.branch < 0 || term.bus == rows_->bus_of(row)) continue;
+    std::array<Star, 2>& ends = stars_on_branch_[term.branch];
+    ends[ends[0].size == 0 ? 0 : 1] = star;
   }
   return star;
 }
@@ -148,10 +148,11 @@ void NormalEquations::set_coefficients(const Star& star) {
 }
 
 void NormalEquations::follow_branches(const Flags& branch_open) {
-  if (branch_open == branch_open_) return;
-  const Flags before = std::exchange(branch_open_, branch_open);
-  for_each_difference(before, branch_open, [&](BranchIndex branch) {
-    for (const Star& star : stars_on_branch_[branch]) set_coefficients(star);
+  for_each_difference(branch_open, branch_open_, [&](BranchIndex branch) {
+    branch_open_[branch] = branch_open[branch];
+    for (const Star& star : stars_on_branch_[branch]) {
+      if (star.size > 0) shares_[star.task].switched.push_back(star);
+    }
   });
 }
 

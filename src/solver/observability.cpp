@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <functional>
-#include <utility>
 
 #include "base/error.hpp"
 #include "grid/disjoint_sets.hpp"
@@ -33,14 +32,19 @@ struct Observability::Parts {
   std::vector<Span> spans;  // By row.
   std::vector<BusIndex> buses;
   std::vector<modular::Residue> coefficients;
-  std::vector<std::vector<RowIndex>> rows_on_branch;
-  Flags counts;  // By row: in the subset, and it says something.
+  Flags counts;  // By row: in the subset, awake, and it says something.
 
   // Zero injections that are of no use even with every row present stay so, until a branch changes in their
   // region: the connected buses that were unobservable then. For a small subset that is most of them.
-  Flags dormant;                        // By row.
-  std::vector<std::int32_t> region_of;  // By bus; -1 for none.
-  std::vector<RowIndex> awake;
+  struct Region {
+    std::vector<RowIndex> dormant_rows;
+    int changed_rows = 0;  // Counted once for each branch that is not as in the model.
+  };
+  Flags dormant;  // By row.
+  std::vector<Region> regions;
+  std::vector<std::int32_t> region_of;  // By row; -1 for none.
+  std::vector<std::int32_t> first_on_branch;
+  std::vector<RowIndex> rows_on_branch;
 
   // The last question. Many timestamps repeat it.
   Flags present;
@@ -63,8 +67,7 @@ struct Observability::Parts {
   void list_rows(FlagsView subset);
   void merge_terms(RowIndex row);
   void find_dormant_rows();
-  void follow_branches(FlagsView now_open);
-  void wake_regions();
+  void switch_branch(BranchIndex branch);
 
   std::span<const RowIndex> follow_channels();
   bool settles(RowIndex row);
@@ -74,6 +77,7 @@ struct Observability::Parts {
 
 void Observability::Parts::list_rows(FlagsView subset) {
   std::vector<RowIndex> channels;
+  std::vector<std::vector<RowIndex>> on_branch(rows->branch_count());
   for (RowIndex row = 0; row < rows->size(); ++row) {
     if (!subset.empty() && subset[row] == 0) continue;
     const std::span<const Term> terms = rows->terms(row);
@@ -96,11 +100,15 @@ void Observability::Parts::list_rows(FlagsView subset) {
       coefficients.resize(buses.size());
       merge_terms(row);
       for (const Term& term : rows->terms(row)) {
-        if (term.branch >= 0 && term.bus == rows->bus_of(row)) rows_on_branch[term.branch].push_back(row);
+        if (term.branch >= 0 && term.bus == rows->bus_of(row)) on_branch[term.branch].push_back(row);
       }
     }
   }
-  awake = injections;
+  first_on_branch.push_back(0);
+  for (const std::vector<RowIndex>& list : on_branch) {
+    rows_on_branch.insert(rows_on_branch.end(), list.begin(), list.end());
+    first_on_branch.push_back(static_cast<std::int32_t>(rows_on_branch.size()));
+  }
   loose.resize(currents.size() + 1);
 }
 
@@ -130,55 +138,42 @@ void Observability::Parts::find_dormant_rows() {
   present.assign(rows->size(), 1);
   answer();
   find_useful_rows();
-  for (const RowIndex row : injections) dormant[row] = useful[row] == 0 ? 1 : 0;
 
-  grid::DisjointSets regions(rows->bus_count());
-  const auto join = [&](RowIndex row) {
-    BusIndex last = -1;
+  grid::DisjointSets connected(rows->bus_count());
+  std::vector<BusIndex> unobservable_bus(rows->size(), -1);
+  for (const RowIndex row : rows_on_branch) {
     for (const Term& term : rows->terms(row)) {
       if (observable[term.bus] != 0) continue;
-      if (last >= 0) regions.join(last, term.bus);
-      last = term.bus;
+      if (unobservable_bus[row] >= 0) connected.join(unobservable_bus[row], term.bus);
+      unobservable_bus[row] = term.bus;
     }
-  };
-  for (const Current current : currents) join(current.row);
-  for (const RowIndex row : injections) join(row);
-  for (BusIndex bus = 0; bus < rows->bus_count(); ++bus)
-    region_of[bus] = observable[bus] != 0 ? -1 : regions.find(bus);
-  wake_regions();
+  }
+  const std::vector<std::int32_t> labels = connected.labels();
+  regions.resize(rows->bus_count());
+  for (RowIndex row = 0; row < rows->size(); ++row) {
+    if (unobservable_bus[row] < 0) continue;
+    region_of[row] = labels[unobservable_bus[row]];
+    if (row < rows->channel_count() || useful[row] != 0) continue;
+    regions[region_of[row]].dormant_rows.push_back(row);
+    dormant[row] = 1;
+    counts[row] = 0;
+  }
+  std::ranges::stable_sort(injections, {},
+                           [&](RowIndex row) { return dormant[row] != 0 ? region_of[row] : -1; });
 }
 
-void Observability::Parts::follow_branches(FlagsView now_open) {
-  const Flags before = std::exchange(branch_open, Flags(now_open.begin(), now_open.end()));
-  for_each_difference(before, branch_open, [&](BranchIndex branch) {
-    for (const RowIndex row : rows_on_branch[branch]) merge_terms(row);
-  });
-  wake_regions();
-}
-
-void Observability::Parts::wake_regions() {
-  Flags changed_rows(rows->size());
-  Flags changed_regions(rows->bus_count());
-  bool any_region = false;
-  for_each_difference(rows->out_of_service(), branch_open, [&](BranchIndex branch) {
-    for (const RowIndex row : rows_on_branch[branch]) {
-      changed_rows[row] = 1;
-      for (const Term& term : rows->terms(row)) {
-        if (region_of[term.bus] < 0) continue;
-        changed_regions[region_of[term.bus]] = 1;
-        any_region = true;
-      }
-    }
-  });
-  awake.clear();
-  for (const RowIndex row : injections) {
-    bool is_awake = dormant[row] == 0 || changed_rows[row] != 0;
-    for (int at = spans[row].first; any_region && !is_awake && at < spans[row].first + spans[row].count;
-         ++at) {
-      is_awake = region_of[buses[at]] >= 0 && changed_regions[region_of[buses[at]]] != 0;
-    }
-    counts[row] = is_awake && spans[row].count > 0 ? 1 : 0;
-    if (is_awake) awake.push_back(row);
+void Observability::Parts::switch_branch(BranchIndex branch) {
+  branch_open[branch] ^= 1;
+  const int change = branch_open[branch] != rows->out_of_service()[branch] ? 1 : -1;
+  for (int at = first_on_branch[branch]; at < first_on_branch[branch + 1]; ++at) {
+    const RowIndex row = rows_on_branch[at];
+    merge_terms(row);
+    if (region_of[row] < 0) continue;
+    Region& region = regions[region_of[row]];
+    region.changed_rows += change;
+    if (region.changed_rows > 1) continue;
+    for (const RowIndex other : region.dormant_rows)
+      counts[other] = region.changed_rows > 0 && spans[other].count > 0;
   }
 }
 
@@ -224,7 +219,7 @@ void Observability::Parts::answer() {
   for (const RowIndex row : follow_channels()) {
     if (!settles(row)) pending.push_back(row);
   }
-  for (const RowIndex row : awake) {
+  for (const RowIndex row : injections) {
     if (useful[row] != 0 && !settles(row)) pending.push_back(row);
   }
   std::erase_if(pending, [&](RowIndex row) { return settles(row); });
@@ -280,11 +275,10 @@ Observability::Observability(RowsPtr rows, FlagsView subset) : parts_(std::make_
   parts.spans.resize(rows->size());
   parts.counts.resize(rows->size());
   parts.dormant.resize(rows->size());
-  parts.rows_on_branch.resize(rows->branch_count());
   parts.branch_open = rows->out_of_service();
   parts.observable.resize(rows->bus_count());
   parts.free.resize(rows->bus_count());
-  parts.region_of.resize(rows->bus_count());
+  parts.region_of.assign(rows->size(), -1);
   parts.column_of.assign(rows->bus_count(), -1);
   parts.rows = std::move(rows);
   parts.list_rows(subset);
@@ -298,9 +292,10 @@ const Flags& Observability::analyse(FlagsView present, FlagsView branch_open) {
   Parts& parts = *parts_;
   MERIDIAN_CHECK(std::ssize(present) == parts.rows->size() &&
                  std::ssize(branch_open) == parts.rows->branch_count());
-  const bool same_branches = same_flags(branch_open, parts.branch_open);
-  if (same_branches && same_flags(present, parts.present)) return parts.observable;
-  if (!same_branches) parts.follow_branches(branch_open);
+  if (same_flags(branch_open, parts.branch_open) && same_flags(present, parts.present))
+    return parts.observable;
+  for_each_difference(branch_open, parts.branch_open,
+                      [&](BranchIndex branch) { parts.switch_branch(branch); });
   parts.present.assign(present.begin(), present.end());
   parts.answer();
   return parts.observable;

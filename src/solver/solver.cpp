@@ -23,6 +23,7 @@ constexpr double channel_variance_min = 1e-30;
 
 struct Solver::Parts {
   RowsPtr rows;
+  Team& team;
   std::vector<RowIndex> subset;
   Observability observability;
   // Which of the two serves depends on the problem alone, so the answer doesn't depend on history.
@@ -33,8 +34,9 @@ struct Solver::Parts {
   Flags present;
   Solution solution;
 
-  Parts(RowsPtr all_rows, SolverOptions options, Team& team)
+  Parts(RowsPtr all_rows, SolverOptions options, Team& threads)
       : rows(std::move(all_rows)),
+        team(threads),
         observability(rows, options.subset),
         all_equations(rows, options, team),
         present(rows->size()) {
@@ -57,11 +59,13 @@ struct Solver::Parts {
     const Complex* const values = problem.values_pu.data();
     const RowIndex channel_count = rows->channel_count();
     std::uint8_t* const flags = present.data();
-    for (const RowIndex row : subset) {
-      flags[row] = variances[row] < variance_max &&
-                   variances[row] >= (row < channel_count ? channel_variance_min : 0) &&
-                   std::abs(values[row].real()) + std::abs(values[row].imag()) < value_max_pu;
-    }
+    team.run_ranges(static_cast<int>(subset.size()), 8192, [&](int begin, int end) {
+      for (const RowIndex row : std::span(subset).subspan(begin, end - begin)) {
+        flags[row] = variances[row] < variance_max &&
+                     variances[row] >= (row < channel_count ? channel_variance_min : 0) &&
+                     std::abs(values[row].real()) + std::abs(values[row].imag()) < value_max_pu;
+      }
+    });
   }
 
   NormalEquations::Inputs observe(const Problem& problem) {
