@@ -108,8 +108,9 @@ void Cluster::expect_first_records_in_time(std::size_t gateway, Slot from) {
   const auto& records = watcher(gateway).first_records;
   for (Slot slot = from; slot <= last_due(); ++slot) {
     const auto record = records.find(slot);
-    if (record == records.end() || record->second.age > site->settings.deadline) {
-      return audit.violation("P5: gateway {} gave nothing for {} in time", gateway + 1, audit.name_of(slot));
+    if (record == records.end()) return audit.violation("P5: gateway {} gave nothing for {}", gateway + 1, audit.name_of(slot));
+if (record->second.age > site->settings.deadline) {
+      return audit.violation("P5: gateway {} answered for {} after {} ms: {}", gateway + 1, audit.name_of(slot), to_milliseconds(record->second.age), record->second.skip_reason.value_or("an estimate"));
     }
   }
 }

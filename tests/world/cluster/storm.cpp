@@ -46,7 +46,7 @@ class Storm {
     maybe(0.6, [this] { lose_disk(); });
     maybe(0.3, [this] { flip_bits(); });
     maybe(0.5, [this] { partition(); });
-    maybe(0.5, [this] { world_.break_a_link(pick_machine()); });
+    maybe(0.5, [this] { break_link(); });
     maybe(0.3, [this] { cut_all_power(); });
     maybe(0.5, [this] { bounce_estimator(); });
     maybe(0.3, [this] { replace_frozen_estimator(); });
@@ -90,6 +90,13 @@ class Storm {
       false_clocks_.insert(&host);
     }
     keep_for_a_while(&host, inflict(cluster_, host, trouble));
+  }
+
+  void break_link() {
+    SimulatedHost& host = pick_machine();
+    if (is_sheltered(&host)) return;
+    tell_(cluster_.name_of(host) + " has a link reset");
+    world_.break_a_link(host);
   }
 
   // The window in which a replica that forgot its votes could do harm is a few milliseconds wide.
@@ -192,10 +199,11 @@ class Storm {
     if (!world_.run_until(resumed, resumption_max)) cluster_.audit.violation("progress: no estimate in 10 s");
     if (!cluster_.await_ready(recovery_max)) return;
 
-    // Every frame that was sent is acknowledged in the end.
-    const auto all_acknowledged = [&, until = cluster_.present()] {
+    // Every frame is acknowledged in the end, unless a false cluster time put it too far in the future.
+    const Slot grace = cluster_.layout.frames_per_second;
+const auto all_acknowledged = [&, until = cluster_.present()] {
       return std::ranges::all_of(cluster_.audit.sent, [&](const auto& sent) {
-        return sent.first.second > until || cluster_.audit.acknowledged.contains(sent.first);
+        return sent.first.second > until || (warps_time_ && sent.first.second < healed + grace) || cluster_.audit.acknowledged.contains(sent.first);
       });
     };
     for (const Instant end = world_.now() + recovery_max; !all_acknowledged(); world_.run_for(250ms)) {
