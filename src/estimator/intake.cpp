@@ -15,6 +15,8 @@ constexpr Duration feed_doubt_span = 500ms;
 constexpr Duration overtime_max = 60ms;
 // An estimate is usable with 99% of the measurements that came in time. Half of that slack may go here.
 constexpr double channels_in_doubt_max = 0.005;
+// Repeats tell a concentrator that it is heard. Without them it sends its stations elsewhere.
+constexpr Duration wanted_repeat_interval = 100ms;
 constexpr int decoders_per_tick = 128;
 
 int proof_threads(const site::Site& site) {
@@ -37,7 +39,8 @@ Intake::Intake(node::Host& host, site::SitePtr site, const agreement::Member& me
       member_(member),
       slots_(slots),
       fingerprinter_{host.random(), host.random()},
-      live_proofs_(host.make_worker("proofs", proof_threads(*site), node::Priority::normal), proof_threads(*site),
+      live_proofs_(host.make_worker("proofs", proof_threads(*site), node::Priority::normal),
+                   proof_threads(*site),
                    [this, on_proofs](Instant now, std::span<const Unproven> frames) {
                      on_checked(frames);
                      on_proofs(now);
@@ -55,13 +58,13 @@ void Intake::on_site(site::SitePtr site) {
   site_ = std::move(site);
   verifier_ = std::make_shared<const frames::Verifier>(site_, site::estimators_secret(*site_));
   cover_.set_site(*site_);
-live_proofs_.set_verifier(verifier_);
+  live_proofs_.set_verifier(verifier_);
   late_proofs_.set_verifier(verifier_);
   std::erase_if(feeds_, [&](const auto& entry) {
     const site::NodeSpec* node = site_->find_node(entry.first);
     if (node && !node->banned) return false;
     host_.disconnect({Role::concentrator, entry.first});
-forget_cover(entry.first);
+    forget_cover(entry.first);
     return true;
   });
 }
@@ -77,14 +80,15 @@ Feed* Intake::find_feed(node::Peer concentrator) {
 void Intake::on_link_up(node::Peer concentrator) {
   if (find_feed(concentrator)) {
     forget_cover(concentrator.id);
-host_.send(concentrator, wanted_); } else {
+    host_.send(concentrator, wanted_);
+  } else {
     host_.disconnect(concentrator);  // So that it starts afresh once the ban is lifted.
   }
 }
 
 void Intake::on_link_down(node::Peer concentrator) {
   if (Feed* feed = find_feed(concentrator)) feed->on_link_down();
-forget_cover(concentrator.id);
+  forget_cover(concentrator.id);
 }
 
 void Intake::set_wanted(wire::FeedWanted wanted) {
@@ -104,7 +108,7 @@ void Intake::on_message(node::Peer concentrator, ByteView message) {
                                     site_->model_at(site_->settings.rate.nearest(member_.now())));
     case wire::FeedStations::kind:
       covering_.erase(concentrator.id);
-return feed->on_stations(decode<wire::FeedStations>(message));
+      return feed->on_stations(decode<wire::FeedStations>(message));
     default:
       throw Malformed("a concentrator sent a message of unknown kind {}", kind_of(message));
   }
@@ -216,7 +220,8 @@ bool Intake::is_live(const Feed& feed) const {
 }
 
 int Intake::concentrators_heard() const {
-  return static_cast<int>(std::ranges::count_if(feeds_, [&](const auto& entry) { return is_live(entry.second); }));
+  return static_cast<int>(
+      std::ranges::count_if(feeds_, [&](const auto& entry) { return is_live(entry.second); }));
 }
 
 bool Intake::all_feeds_complete(Slot slot) const {
@@ -272,8 +277,8 @@ void Intake::try_to_close(Slot slot, OpenSlot& open) {
 
   SlotReadings& readings = open.readings;
   // With most stations absent the concentrators have only just started, and don't yet know whom to await.
-  const bool complete =
-      2 * (readings.stations_absent() - open.proofs.pending) <= readings.stations_due() && all_feeds_complete(slot);
+  const bool complete = 2 * (readings.stations_absent() - open.proofs.pending) <= readings.stations_due() &&
+                        all_feeds_complete(slot);
   if (now < latest && !complete) return member_.wake_by(latest);
 
   if (open.proofs.pending > 0) {
@@ -308,7 +313,13 @@ void Intake::arrange_cover() {
 }
 
 void Intake::on_tick() {
-arrange_cover();
+  arrange_cover();
+  if (member_.watch().since(wanted_repeated_at_) >= wanted_repeat_interval) {
+    wanted_repeated_at_ = member_.watch().steady();
+    for (const auto& [id, feed] : feeds_) {
+      if (is_live(feed)) host_.send({Role::concentrator, id}, wanted_);
+    }
+  }
   const Slot present = site_->settings.rate.nearest(member_.now());
   const auto next = std::ranges::upper_bound(site_->models, present, {}, &site::ModelVersion::from_slot);
   if (next == site_->models.end()) return;

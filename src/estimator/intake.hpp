@@ -39,7 +39,6 @@ class Intake {
   void check_signature(OpenSlot& open, Unproven frame);
   void on_checked(std::span<const Unproven> frames);
   void refuse(OpenSlot& open, grid::StationIndex station, estimation::Reason reason);
-  
 
   [[nodiscard]] bool is_live(const Feed& feed) const;
   [[nodiscard]] bool all_feeds_complete(Slot slot) const;
@@ -58,6 +57,7 @@ class Intake {
   frames::Cover cover_;
   std::set<NodeId> covering_;  // The live feeds, whose stations `cover_` has been told.
   wire::FeedWanted wanted_;
+  Duration wanted_repeated_at_{};
 
   node::Metric& frames_taken_;
   node::Metric& frames_unwanted_;
