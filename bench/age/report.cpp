@@ -7,6 +7,9 @@
 namespace meridian::bench {
 namespace {
 
+// An estimate owes nothing to a frame that missed W, so a simulator that lags makes the job easier.
+constexpr double tardy_share_max = 0.05;
+
 using Breaches = std::vector<std::string>;
 
 void expect_none(Breaches& breaches, std::uint64_t count, std::string_view what) {
@@ -20,15 +23,19 @@ void print_answers(const Run& run, const Grade& total, Breaches& breaches) {
     fmt::print("{} {:.0f} {}", status == 0 ? "" : ",", total.buses[status] / slots,
                to_string(static_cast<estimation::BusStatus>(status)));
   }
-  fmt::print(".\nErrors: rms {:.2f} sigmas, worst {:.1f}. Wrong in all: {} anchored, {} checked, {} unchecked, {} contested.\n",
-             std::sqrt(total.squared_sigmas / std::max<std::int64_t>(total.valued(), 1)), total.worst_sigmas,
-             total.wrong[0], total.wrong[1], total.wrong[2], total.wrong[3]);
-  fmt::print("Of {:.0f} honest, punctual channels a timestamp: {:.1f} missing, {:.1f} excluded, {:.1f} flagged; {:.1f} of "
-             "their buses had no value.\n",
-             total.honest / slots, total.honest_missing / slots, total.honest_excluded / slots,
-             total.honest_flagged / slots, total.lost / slots);
-  fmt::print("{} estimates were held against the truth, and {} filtered copies against the whole.\n", total.slots,
-             run.samples_compared);
+  fmt::print(
+      ".\nErrors: rms {:.2f} sigmas, worst {:.1f}. Wrong in all: {} anchored, {} checked, {} unchecked, {} "
+      "contested.\n",
+      std::sqrt(total.squared_sigmas / std::max<std::int64_t>(total.valued(), 1)), total.worst_sigmas,
+      total.wrong[0], total.wrong[1], total.wrong[2], total.wrong[3]);
+  fmt::print(
+      "Of {:.0f} honest, punctual channels a timestamp: {:.1f} missing, {:.1f} excluded, {:.1f} flagged; "
+      "{:.1f} of "
+      "their buses had no value.\n",
+      total.honest / slots, total.honest_missing / slots, total.honest_excluded / slots,
+      total.honest_flagged / slots, total.lost / slots);
+  fmt::print("{} estimates were held against the truth, and {} filtered copies against the whole.\n",
+             total.slots, run.samples_compared);
   expect_none(breaches, total.outside_bound, "bus values outside their bound");
   if (run.data_was_sound) expect_none(breaches, total.beyond_six_sigmas, "bus values more than 6 sigmas off");
   expect_none(breaches, run.samples_differing, "filtered copies that differ from the whole estimate");
@@ -57,7 +64,8 @@ std::size_t print_deliveries(const Run& run, Breaches& breaches) {
 }
 
 void print_audit(const Ledger::Audit& audit, Breaches& breaches) {
-  fmt::print("Archive: {} acknowledged frames, {} missing, {} doubled.\n", audit.acknowledged, audit.missing, audit.doubled);
+  fmt::print("Archive: {} acknowledged frames, {} missing, {} doubled.\n", audit.acknowledged, audit.missing,
+             audit.doubled);
   expect_none(breaches, audit.missing + audit.doubled, "acknowledged frames not in the archive exactly once");
   expect_none(breaches, audit.slots_altered, "timestamps whose archived frames aren't those acknowledged");
   for (const std::string& doubt : audit.doubts) fmt::print("The archive has a doubt: {}\n", doubt);
@@ -77,13 +85,20 @@ bool print_report(const Run& run) {
   const std::size_t skipped = print_deliveries(run, breaches);
   const double seconds = static_cast<double>(run.receptions.size()) / run.rate.per_second;
   if (run.fleet) {
-    fmt::print("The stations sent late by: {}\n", run.fleet->lateness.text());
-    fmt::print("\nframes/s: {:.0f} made, {:.0f} acknowledged; {} refused, {} dropped\n", run.fleet->made / seconds,
-               run.fleet->acknowledged / seconds, run.fleet->refused, run.fleet->dropped);
+    const double tardy =
+        static_cast<double>(total.frames_tardy) / std::max<std::int64_t>(total.frames_due, 1);
+    fmt::print("The stations sent late by: {}. Of the frames due within W, {:.3f}% missed it.\n",
+               run.fleet->lateness.text(), 100 * tardy);
+    if (tardy > tardy_share_max) breaches.emplace_back("the stations were too late for the run to count");
+    fmt::print("\nframes/s: {:.0f} made, {:.0f} acknowledged; {} refused, {} dropped\n",
+               run.fleet->made / seconds, run.fleet->acknowledged / seconds, run.fleet->refused,
+               run.fleet->dropped);
     fmt::print("acknowledgement: {}\nnode cores: {:.2f}\n", run.fleet->acknowledgement_delay.text(), cores);
   }
-  fmt::print("timestamps: {}, skipped {}, unusable {}\n", run.receptions.size(), skipped, total.unusable_slots);
-  fmt::print("promises: {}\n", breaches.empty() ? "kept" : fmt::format("BROKEN: {}", fmt::join(breaches, "; ")));
+  fmt::print("timestamps: {}, skipped {}, unusable {}\n", run.receptions.size(), skipped,
+             total.unusable_slots);
+  fmt::print("promises: {}\n",
+             breaches.empty() ? "kept" : fmt::format("BROKEN: {}", fmt::join(breaches, "; ")));
   fmt::print("usable state age: {}\n", usable_ages(run.receptions, run.grades, run.from).text());
   return breaches.empty();
 }
@@ -95,9 +110,9 @@ void write_timestamps(const Run& run, const std::filesystem::path& file) {
     const Grade grade = run.grades.contains(slot) ? run.grades.at(slot) : Grade{};
     text += fmt::format("{},{:.2f},{:.2f},{},{},{},{},{},{},{:.1f}\n", format_time(run.rate.time_of(slot++)),
                         reception.estimates > 0 ? to_milliseconds(reception.best_age) : no_value,
-                        reception.estimates > 0 ? to_milliseconds(reception.worst_age) : no_value, reception.skips,
-                        grade.unusable_slots, grade.honest, grade.honest_missing, grade.honest_excluded, grade.lost,
-                        grade.worst_sigmas);
+                        reception.estimates > 0 ? to_milliseconds(reception.worst_age) : no_value,
+                        reception.skips, grade.unusable_slots, grade.honest, grade.honest_missing,
+                        grade.honest_excluded, grade.lost, grade.worst_sigmas);
   }
   write_file(file, text);
 }

@@ -9,6 +9,9 @@ namespace {
 
 using simulation::Dice;
 
+// Real subscribers have processors of their own. Where the system allows it, these go before other work.
+constexpr int niceness = -5;
+
 // Each filtering subscriber has one estimate in this many compared with the whole.
 constexpr int sample_period = 300;
 
@@ -28,17 +31,20 @@ wire::Filter uneven_filter(const grid::Network& network, Dice dice) {
 
 class Audience::Subscriber {
  public:
-  Subscriber(Audience& audience, net::Loop& loop, const site::SitePtr& site, const net::TlsPtr& tls, int number,
-             const client::Options& options, Judge& judge)
+  Subscriber(Audience& audience, net::Loop& loop, const site::SitePtr& site, const net::TlsPtr& tls,
+             int number, const client::Options& options, Judge& judge)
       : audience_(audience),
         every_(options.filter.every),
         subscription_(loop, site, tls, options,
                       {.on_estimate =
-                           [this, number, &judge, filters = !options.filter.all_buses](const client::Estimate& estimate) {
-                             note({estimate.slot, wall_clock() - estimate.time, Reader(estimate.digest).read<std::uint64_t>()});
+                           [this, number, &judge,
+                            filters = !options.filter.all_buses](const client::Estimate& estimate) {
+                             note({estimate.slot, wall_clock() - estimate.time,
+                                   Reader(estimate.digest).read<std::uint64_t>()});
                              if (!std::exchange(served_, true)) ++audience_.served_;
                              if (number == 0) judge.submit(estimate);
-                             if (filters && (estimate.slot + number) % sample_period == 0) judge.submit_sample(estimate);
+                             if (filters && (estimate.slot + number) % sample_period == 0)
+                               judge.submit_sample(estimate);
                            },
                        .on_skip =
                            [this](const client::Skipped& skipped) {
@@ -48,7 +54,8 @@ class Audience::Subscriber {
                        .on_correction = [](const client::Estimate&) {}}) {}
 
   void add_to(std::vector<Reception>& receptions, std::vector<std::uint64_t>& digests, Slot from) const {
-    for (Slot i = 0; i < std::ssize(receptions); ++i) receptions[i].expected += (from + i) % every_ == 0 ? 1 : 0;
+    for (Slot i = 0; i < std::ssize(receptions); ++i)
+      receptions[i].expected += (from + i) % every_ == 0 ? 1 : 0;
     for (const Arrival& arrival : arrivals_) {
       if (arrival.slot < from || arrival.slot >= from + std::ssize(receptions)) continue;
       Reception& reception = receptions[arrival.slot - from];
@@ -86,7 +93,7 @@ class Audience::Subscriber {
 };
 
 struct Audience::Thread {
-  net::LoopThread thread{"subscribers"};
+  net::LoopThread thread{"subscribers", niceness};
   std::vector<std::unique_ptr<Subscriber>> subscribers;
 
   ~Thread() { thread.join(); }
@@ -96,7 +103,8 @@ Audience::Audience(const site::SitePtr& site, const AudienceOptions& options, Ju
     : subscribers_(options.subscribers) {
   // Real subscribers have machines of their own. These share a few threads, whose queueing counts as age.
   const int load = std::min(options.taking_everything, subscribers_) / 12 + subscribers_ / 40 + 1;
-  const int shared = options.threads > 0 ? options.threads : std::min<int>(load, std::thread::hardware_concurrency());
+  const int shared =
+      options.threads > 0 ? options.threads : std::min<int>(load, std::thread::hardware_concurrency());
   while (std::ssize(threads_) <= shared) threads_.push_back(std::make_unique<Thread>());
 
   const auto tls = std::make_shared<net::Tls>(site::user_credential(*site));
@@ -104,11 +112,13 @@ Audience::Audience(const site::SitePtr& site, const AudienceOptions& options, Ju
   for (int number = 0; number < subscribers_; ++number) {
     client::Options subscription{.first_gateway = site->find_node(gateways[number % gateways.size()])->name};
     if (number >= std::max(options.taking_everything, 1)) {
-      subscription.filter = uneven_filter(site->models.back().model->network, Dice(site->settings.seed)(number));
+      subscription.filter =
+          uneven_filter(site->models.back().model->network, Dice(site->settings.seed)(number));
     }
     Thread& own = *threads_[number == 0 ? 0 : 1 + number % shared];
     simulation::run_on(own.thread.loop(), [&] {
-      own.subscribers.push_back(std::make_unique<Subscriber>(*this, own.thread.loop(), site, tls, number, subscription, judge));
+      own.subscribers.push_back(
+          std::make_unique<Subscriber>(*this, own.thread.loop(), site, tls, number, subscription, judge));
     }).get();
   }
 }

@@ -12,7 +12,8 @@ constexpr double usable_bus_share = 0.995;
 constexpr double bad_sigmas = 3;
 
 void name_channels(std::vector<Use>& uses, grid::ChannelIndex first, int count, estimation::Verdict verdict) {
-  const Use named = std::array{Use::excluded, Use::flagged, Use::missing}.at(static_cast<std::size_t>(verdict));
+  const Use named =
+      std::array{Use::excluded, Use::flagged, Use::missing}.at(static_cast<std::size_t>(verdict));
   for (Use& use : std::span(uses).subspan(first, count)) use = std::max(use, named);
 }
 
@@ -44,8 +45,10 @@ Answer::Answer(const wire::Delivery& delivery, const grid::Model& model) : chann
       ++other_findings;
     } else if (const grid::StationIndex index = model.find_station(finding.station); index >= 0) {
       const grid::Station& station = model.stations[index];
-      for (grid::ChannelIndex i = station.first_channel; i < station.first_channel + station.channel_count; ++i) {
-        if (finding.name.empty() || finding.name == model.channels[i].name) name_channels(channels, i, 1, finding.verdict);
+      for (grid::ChannelIndex i = station.first_channel; i < station.first_channel + station.channel_count;
+           ++i) {
+        if (finding.name.empty() || finding.name == model.channels[i].name)
+          name_channels(channels, i, 1, finding.verdict);
       }
     }
   }
@@ -66,10 +69,11 @@ Answer::Answer(const estimation::State& state, const grid::Model& model)
 }
 
 void Grade::add(const Grade& other) {
-  for (const auto count : {&Grade::slots, &Grade::unusable_slots, &Grade::outside_bound, &Grade::beyond_six_sigmas,
-                           &Grade::determined, &Grade::lost, &Grade::honest, &Grade::honest_missing,
-                           &Grade::honest_excluded, &Grade::honest_flagged, &Grade::bad, &Grade::bad_kept,
-                           &Grade::accusations, &Grade::other_findings}) {
+  for (const auto count :
+       {&Grade::slots, &Grade::unusable_slots, &Grade::outside_bound, &Grade::beyond_six_sigmas,
+        &Grade::determined, &Grade::frames_due, &Grade::frames_tardy, &Grade::lost, &Grade::honest,
+        &Grade::honest_missing, &Grade::honest_excluded, &Grade::honest_flagged, &Grade::bad,
+        &Grade::bad_kept, &Grade::accusations, &Grade::other_findings}) {
     this->*count += other.*count;
   }
   for (std::size_t status = 0; status < status_count; ++status) {
@@ -86,18 +90,20 @@ Grader::Grader(const grid::Model& model, Duration wait, const Ledger* ledger)
 
 std::uint8_t Grader::marks_of(const World& world, const Moment& moment, grid::StationIndex station) {
   if (ledger_ != nullptr) return ledger_->marks(station, moment.slot);
-  if (!world.reports(station, moment.slot)) return 0;
   world.report(moment, station, sent_);
-  if (sent_.stamp != moment.slot) return 0;
   std::uint8_t marks = sent_.forged ? Ledger::forged : Ledger::genuine | (sent_.faulty ? Ledger::faulty : 0);
   const simulation::Plot* spoiler = world.find(simulation::What::bad_signatures, station, moment.slot);
   if (spoiler != nullptr && !spoiler->event.genuine_follows) marks = Ledger::forged;
+  return marks | (due_in_time(world, station, moment.slot) ? Ledger::on_time : 0);
+}
+
+bool Grader::due_in_time(const World& world, grid::StationIndex station, Slot slot) const {
+  const simulation::Plot* replay = world.find(simulation::What::replay, station, slot);
+  if (!world.reports(station, slot) || (replay != nullptr && !replay->event.fresh_stamps)) return false;
   for (int path = 0; path < world.model().stations[station].paths; ++path) {
-    if (world.link_up(station, path, moment.slot) && world.delay(station, path, moment.slot) <= wait_) {
-      marks |= Ledger::on_time;
-    }
+    if (world.link_up(station, path, slot) && world.delay(station, path, slot) <= wait_) return true;
   }
-  return marks;
+  return false;
 }
 
 void Grader::grade_channels(const World& world, const Moment& moment, const Answer& answer, Grade& grade) {
@@ -106,6 +112,10 @@ void Grader::grade_channels(const World& world, const Moment& moment, const Answ
   std::fill_n(present_.begin(), model.channels.size(), 0);
   for (grid::StationIndex station = 0; station < std::ssize(model.stations); ++station) {
     const std::uint8_t marks = marks_of(world, moment, station);
+    if (due_in_time(world, station, moment.slot)) {
+      ++grade.frames_due;
+      grade.frames_tardy += (marks & Ledger::on_time) == 0 ? 1 : 0;
+    }
     if ((marks & Ledger::on_time) == 0) continue;
     if ((marks & Ledger::faulty) != 0) {
       world.report(moment, station, sent_);
@@ -115,8 +125,8 @@ void Grader::grade_channels(const World& world, const Moment& moment, const Answ
     for (std::int32_t i = 0; i < spec.channel_count; ++i) {
       const Use use = answer.channels[spec.first_channel + i];
       const bool far_off = (marks & Ledger::faulty) != 0 &&
-                           simulation::shift_sigmas(model.channels[spec.first_channel + i], sent_.values_pu[i],
-                                                    sound_.values_pu[i]) > bad_sigmas;
+                           simulation::shift_sigmas(model.channels[spec.first_channel + i],
+                                                    sent_.values_pu[i], sound_.values_pu[i]) > bad_sigmas;
       if ((marks & Ledger::genuine) == 0 || far_off) {
         ++grade.bad;
         grade.bad_kept += use == Use::used ? 1 : 0;
@@ -153,8 +163,9 @@ Grade Grader::grade(const World& world, Slot slot, const Answer& answer) {
       grade.accusations += answer.accused.contains(plot->concentrator) ? 1 : 0;
     }
   }
-  const bool usable = grade.honest - grade.honest_missing - grade.honest_excluded >= usable_channel_share * grade.honest &&
-                      grade.determined - grade.lost >= usable_bus_share * grade.determined;
+  const bool usable =
+      grade.honest - grade.honest_missing - grade.honest_excluded >= usable_channel_share * grade.honest &&
+      grade.determined - grade.lost >= usable_bus_share * grade.determined;
   grade.unusable_slots = usable ? 0 : 1;
   return grade;
 }

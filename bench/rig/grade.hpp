@@ -45,12 +45,15 @@ struct Grade {
   std::int64_t determined = 0;  // Buses that the honest, punctual channels determine,
   std::int64_t lost = 0;        // and those of them that have no value.
 
+  std::int64_t frames_due = 0;    // By t + W, if the simulator had kept its schedule,
+  std::int64_t frames_tardy = 0;  // and those of them that it sent later, or never.
+
   std::int64_t honest = 0;          // Channels that were honest, sound and on time,
   std::int64_t honest_missing = 0;  // and what became of those that weren't plainly used.
   std::int64_t honest_excluded = 0;
   std::int64_t honest_flagged = 0;
-  std::int64_t bad = 0;       // Channels that were on time, and forged or more than 3 sigmas off,
-  std::int64_t bad_kept = 0;  // and those of them that were used without a flag.
+  std::int64_t bad = 0;          // Channels that were on time, and forged or more than 3 sigmas off,
+  std::int64_t bad_kept = 0;     // and those of them that were used without a flag.
   std::int64_t accusations = 0;  // Findings that name an owned concentrator.
   std::int64_t other_findings = 0;
 
@@ -69,6 +72,7 @@ class Grader {
  private:
   [[nodiscard]] std::uint8_t marks_of(const simulation::World& world, const simulation::Moment& moment,
                                       grid::StationIndex station);
+  [[nodiscard]] bool due_in_time(const simulation::World& world, grid::StationIndex station, Slot slot) const;
   void grade_channels(const simulation::World& world, const simulation::Moment& moment, const Answer& answer,
                       Grade& grade);
 

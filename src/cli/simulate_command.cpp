@@ -27,10 +27,12 @@ struct Options {
 };
 
 void report(const FleetFigures& figures, Duration span) {
-  log::info("{} of {} stations heard, {:.0f} frames/s, {} unanswered, {} refused, {} dropped; acknowledged after: {}; "
-            "sent late by: {}",
-            figures.stations_heard, figures.stations, figures.made / to_seconds(span), figures.unsettled,
-            figures.refused, figures.dropped, figures.acknowledgement_delay.text(), figures.lateness.text());
+  log::info(
+      "{} of {} stations heard, {:.0f} frames/s, {} unanswered, {} refused, {} dropped; acknowledged after: "
+      "{}; "
+      "sent late by: {}",
+      figures.stations_heard, figures.stations, figures.made / to_seconds(span), figures.unsettled,
+      figures.refused, figures.dropped, figures.acknowledgement_delay.text(), figures.lateness.text());
 }
 
 void play(const site::SitePtr& site, const Options& options, operations::Children& children) {
@@ -38,7 +40,8 @@ void play(const site::SitePtr& site, const Options& options, operations::Childre
   const Duration began = net::steady_clock();
   Duration reported = began;
   FleetFigures recent;
-  while (!children.told_to_stop() && !(options.seconds && to_seconds(net::steady_clock() - began) >= *options.seconds)) {
+  while (!children.told_to_stop() &&
+         !(options.seconds && to_seconds(net::steady_clock() - began) >= *options.seconds)) {
     for (const operations::Children::Exit& exit : children.wait(200ms)) {
       log::warn("the attacker's process for {} {}", exit.name, exit.how);
     }
@@ -47,12 +50,14 @@ void play(const site::SitePtr& site, const Options& options, operations::Childre
       recent.add(simulation.fleet().take_figures());
       if (recent.stations_heard >= 0.9 * recent.stations) simulation.begin_scenario();
     }
-    if (report_due) report(std::exchange(recent, {}), net::steady_clock() - std::exchange(reported, net::steady_clock()));
+    if (report_due)
+      report(std::exchange(recent, {}), net::steady_clock() - std::exchange(reported, net::steady_clock()));
     for (const simulation::Takeover& takeover : simulation.tend()) {
       if (site->trial && options.fleet.part == 1) {
         children.start(takeover.concentrator, takeover.arguments);
       } else if (options.fleet.part == 1) {
-        log::info("on the machine of {}, run: meridian {}", takeover.concentrator, fmt::join(takeover.arguments, " "));
+        log::info("on the machine of {}, run: meridian {}", takeover.concentrator,
+                  fmt::join(takeover.arguments, " "));
       }
     }
   }
@@ -97,9 +102,11 @@ const Command simulate("simulate", "Play a site's stations and attackers", [](CL
       ->check(CLI::PositiveNumber);
   app.add_option("--seconds", options->seconds, "Stop after this long")->check(CLI::PositiveNumber);
   app.add_option("--record", options->record, "Write what becomes of every frame to this file");
-  app.add_option("--threads", options->fleet.threads, "Default: one for 450 stations")->check(CLI::Range(1, 256));
+  app.add_option("--threads", options->fleet.threads, "Default: one for 250 stations")
+      ->check(CLI::Range(1, 256));
   app.add_flag("!--no-datagrams", options->fleet.datagrams, "Send live frames over TCP too");
-  app.add_option("--as-concentrator", options->concentrator, "Be the attacker who owns this concentrator, and nothing else");
+  app.add_option("--as-concentrator", options->concentrator,
+                 "Be the attacker who owns this concentrator, and nothing else");
   return [options] { return run(*options); };
 });
 

@@ -8,7 +8,9 @@ namespace meridian::simulation {
 namespace {
 
 // About half a core's worth at 60 frames/s on two paths, so that a late wake-up is soon made good.
-constexpr std::size_t stations_per_thread = 450;
+constexpr std::size_t stations_per_thread = 250;
+// Real stations have processors of their own. Where the system allows it, these go before other work.
+constexpr int niceness = -5;
 
 // Every station has connections of its own.
 void allow_many_files() {
@@ -21,7 +23,7 @@ void allow_many_files() {
 }  // namespace
 
 struct Fleet::Thread {
-  net::LoopThread thread{"stations"};
+  net::LoopThread thread{"stations", niceness};
   std::vector<grid::StationIndex> stations;
   std::unique_ptr<Witness> witness;
   std::optional<Crew> crew;
@@ -40,7 +42,8 @@ Fleet::Fleet(const site::SitePtr& site, const WorldPtr& world, const FleetOption
     if (options.make_witness) thread->witness = options.make_witness();
   }
   for (std::size_t station = options.part - 1; station < count; station += options.parts) {
-    threads_[station / options.parts % threads_.size()]->stations.push_back(static_cast<grid::StationIndex>(station));
+    threads_[station / options.parts % threads_.size()]->stations.push_back(
+        static_cast<grid::StationIndex>(station));
   }
   on_every_thread([&](Thread& own) {
     own.crew.emplace(own.thread.loop(), site, world, own.stations, std::move(own.witness),
@@ -53,7 +56,8 @@ Fleet::~Fleet() = default;
 void Fleet::on_every_thread(const std::function<void(Thread&)>& task) {
   std::vector<std::future<void>> results;
   results.reserve(threads_.size());
-  for (const auto& thread : threads_) results.push_back(run_on(thread->thread.loop(), [&] { task(*thread); }));
+  for (const auto& thread : threads_)
+    results.push_back(run_on(thread->thread.loop(), [&] { task(*thread); }));
   for (const std::future<void>& result : results) result.wait();
   for (std::future<void>& result : results) result.get();
 }

@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::size_t word_bits = 16;
 constexpr std::size_t cfg2_name_bytes = 16;
+constexpr std::uint32_t time_base = 1'000'000;
 
 }  // namespace
 
@@ -17,7 +18,8 @@ Framer::Framer(const World& world, grid::StationIndex station) : rate_(world.rat
                   .id = spec.id,
                   .nominal_hz = static_cast<int>(model.network.nominal_hz)};
   std::size_t longest_name = 0;
-  for (const grid::Channel& channel : std::span(model.channels).subspan(spec.first_channel, spec.channel_count)) {
+  for (const grid::Channel& channel :
+       std::span(model.channels).subspan(spec.first_channel, spec.channel_count)) {
     pmu.phasors.push_back({channel.name, channel.kind == grid::ChannelKind::current});
     // The device has the very fault that the table corrects.
     from_per_unit_.push_back(base_value_of(model.network, channel) / channel.correction);
@@ -33,15 +35,18 @@ Framer::Framer(const World& world, grid::StationIndex station) : rate_(world.rat
   block_.phasors.resize(pmu.phasors.size());
   block_.digitals.resize(pmu.digitals.size());
   configuration_ = frames::parse_configuration(
-      spec.id, c37118::encode_configuration(
-                   {.type = longest_name > cfg2_name_bytes ? c37118::FrameType::cfg3 : c37118::FrameType::cfg2,
-                    .stream_id = spec.id,
-                    .pmus = {pmu},
-                    .data_rate = static_cast<std::int16_t>(spec.rate > 0 ? spec.rate : rate_.per_second)}));
+      spec.id,
+      c37118::encode_configuration(
+          {.type = longest_name > cfg2_name_bytes ? c37118::FrameType::cfg3 : c37118::FrameType::cfg2,
+           .stream_id = spec.id,
+           .time_base = time_base,
+           .pmus = {pmu},
+           .data_rate = static_cast<std::int16_t>(spec.rate > 0 ? spec.rate : rate_.per_second)}));
 }
 
 ByteView Framer::frame(const Report& report) {
-  for (std::size_t i = 0; i < from_per_unit_.size(); ++i) block_.phasors[i] = report.values_pu[i] * from_per_unit_[i];
+  for (std::size_t i = 0; i < from_per_unit_.size(); ++i)
+    block_.phasors[i] = report.values_pu[i] * from_per_unit_[i];
   std::ranges::fill(block_.digitals, 0);
   for (std::size_t i = 0; i < closed_when_.size(); ++i) {
     if (report.closed[i] == closed_when_[i]) block_.digitals[i / word_bits] |= 1U << i % word_bits;
@@ -49,8 +54,12 @@ ByteView Framer::frame(const Report& report) {
   block_.frequency_hz = report.hz;
   block_.rocof_hz_s = report.hz_per_s;
   const c37118::Configuration& parsed = configuration_->parsed;
-  encode_data(frame_, parsed, c37118::stamp_of(rate_.time_of(report.stamp), parsed.time_base), {&block_, 1});
+  encode_data(frame_, parsed, c37118::stamp_of(rate_.time_of(report.stamp), time_base), {&block_, 1});
   return frame_;
+}
+
+Slot Framer::slot_of(ByteView frame) const {
+  return rate_.nearest(c37118::time_of(c37118::read_header(frame)->stamp, time_base));
 }
 
 }  // namespace meridian::simulation

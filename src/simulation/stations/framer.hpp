@@ -15,6 +15,8 @@ class Framer {
   [[nodiscard]] const frames::StationConfiguration& configuration() const { return *configuration_; }
   // The view lasts until the next call.
   ByteView frame(const Report& report);
+  // The stamp of one of its own frames.
+  [[nodiscard]] Slot slot_of(ByteView frame) const;
 
  private:
   SlotRate rate_;

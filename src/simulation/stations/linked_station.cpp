@@ -23,12 +23,15 @@ class LinkedStation final : public Device, private station::Links {
         rate_(crew.world().rate()),
         framer_(crew.world(), index),
         route_(station::route_of(crew.site(), id_)),
-        sockets_(crew.hub(), std::make_shared<net::Tls>(crew.site().credential_of(fmt::format("station-{}", id_)))),
+        sockets_(crew.hub(),
+                 std::make_shared<net::Tls>(crew.site().credential_of(fmt::format("station-{}", id_)))),
         spool_(rate_.slots_in(spool_span)),
         sender_(route_, *this, spool_,
-                {std::bind_front(&LinkedStation::on_saved, this), std::bind_front(&LinkedStation::on_outcome, this)},
+                {std::bind_front(&LinkedStation::on_saved, this),
+                 std::bind_front(&LinkedStation::on_outcome, this)},
                 {sending.datagrams, id_}) {
-    if (crew.world().model().stations[index].is_signed()) prover_.emplace(site::station_secret(crew.site(), id_));
+    if (crew.world().model().stations[index].is_signed())
+      prover_.emplace(site::station_secret(crew.site(), id_));
     sender_.set_configuration(framer_.configuration());
     sockets_.drive(sender_);
   }
@@ -65,9 +68,9 @@ class LinkedStation final : public Device, private station::Links {
  private:
   struct Link {
     int path = 0;
-    bool wanted = false;       // The Sender has dialled, and not hung up.
-    std::uint32_t dials = 0;   // Messages for an earlier connection are lost.
-    Instant last_due;          // Messages keep their order.
+    bool wanted = false;                                    // The Sender has dialled, and not hung up.
+    std::uint32_t dials = 0;                                // Messages for an earlier connection are lost.
+    Instant last_due;                                       // Messages keep their order.
     std::array<std::pair<Slot, Instant>, 64> first_sent{};  // By slot, modulo its size.
 
     auto& sending_of(Slot slot) { return first_sent[slot % first_sent.size()]; }
@@ -88,7 +91,8 @@ class LinkedStation final : public Device, private station::Links {
     forgery.forged = true;
     for (int copy = 1; copy <= event.copies; ++copy) {
       for (Complex& value : forgery.values_pu) value *= std::polar(1.0, to_radians(event.degrees));
-      if (event.trick == SignatureTrick::spoil) proof[proof.size() / 2] = genuine_proof[proof.size() / 2] ^ copy;
+      if (event.trick == SignatureTrick::spoil)
+        proof[proof.size() / 2] = genuine_proof[proof.size() / 2] ^ copy;
       submit(now, forgery, framer_.frame(forgery), proof);
     }
   }
@@ -112,7 +116,8 @@ class LinkedStation final : public Device, private station::Links {
 
   void dial(NodeId concentrator) override {
     Link& link = links_[concentrator];
-    link.path = static_cast<int>(std::ranges::find(route_.concentrators, concentrator) - route_.concentrators.begin());
+    link.path = static_cast<int>(std::ranges::find(route_.concentrators, concentrator) -
+                                 route_.concentrators.begin());
     link.wanted = true;
     ++link.dials;
     if (crew_.world().link_up(index_, link.path, slot_)) {
@@ -134,7 +139,9 @@ class LinkedStation final : public Device, private station::Links {
   }
 
   void send(NodeId concentrator, ByteView message) override { hold_back(concentrator, message, false); }
-  void send_datagram(NodeId concentrator, ByteView message) override { hold_back(concentrator, message, true); }
+  void send_datagram(NodeId concentrator, ByteView message) override {
+    hold_back(concentrator, message, true);
+  }
 
   void hold_back(NodeId concentrator, ByteView message, bool as_datagram) {
     Link& link = links_[concentrator];
@@ -142,8 +149,8 @@ class LinkedStation final : public Device, private station::Links {
     const Instant due =
         submitting_ ? rate_.time_of(slot_) + crew_.world().delay(index_, link.path, slot_) : wall_clock();
     link.last_due = std::max(link.last_due, due);
-    crew_.schedule(link.last_due, [this, concentrator, &link, dials = link.dials, due = link.last_due, as_datagram,
-                                   bytes = Bytes(message.begin(), message.end())](Instant now) {
+    crew_.schedule(link.last_due, [this, concentrator, &link, dials = link.dials, due = link.last_due,
+                                   as_datagram, bytes = Bytes(message.begin(), message.end())](Instant now) {
       if (link.dials != dials) return;
       as_datagram ? sockets_.send_datagram(concentrator, bytes) : sockets_.send(concentrator, bytes);
       if (kind_of(bytes) == wire::LinkFrame::kind) note_sent(now, due, concentrator, link, bytes);
@@ -152,11 +159,12 @@ class LinkedStation final : public Device, private station::Links {
 
   void note_sent(Instant now, Instant due, NodeId concentrator, Link& link, ByteView message) {
     const auto sent = decode<wire::LinkFrame>(message);
-    const Slot slot = frames::place(framer_.configuration(), sent.frame, rate_)->slot;
+    const Slot slot = framer_.slot_of(sent.frame);
     const bool live = sent.way != wire::FrameWay::resent;
     if (live) crew_.figures().lateness.add(now - due);
     if (link.sending_of(slot).first != slot) link.sending_of(slot) = {slot, now};
-    crew_.tell({live ? Happening::sent : Happening::resent, now, id_, slot, concentrator, sent.frame, sent.proof});
+    crew_.tell(
+        {live ? Happening::sent : Happening::resent, now, id_, slot, concentrator, sent.frame, sent.proof});
   }
 
   void on_saved(Instant now, const station::SpooledFrame& frame, NodeId concentrator) {
@@ -175,7 +183,8 @@ class LinkedStation final : public Device, private station::Links {
     }
     const bool refused = outcome == station::Outcome::refused;
     ++(refused ? figures.refused : figures.dropped);
-    crew_.tell({refused ? Happening::refused : Happening::dropped, now, id_, frame.slot, 0, frame.frame, frame.proof});
+    crew_.tell({refused ? Happening::refused : Happening::dropped, now, id_, frame.slot, 0, frame.frame,
+                frame.proof});
   }
 
   Crew& crew_;
@@ -200,7 +209,8 @@ class LinkedStation final : public Device, private station::Links {
 
 }  // namespace
 
-std::unique_ptr<Device> make_linked_station(Crew& crew, grid::StationIndex station, station::SenderOptions sending) {
+std::unique_ptr<Device> make_linked_station(Crew& crew, grid::StationIndex station,
+                                            station::SenderOptions sending) {
   return std::make_unique<LinkedStation>(crew, station, sending);
 }
 

@@ -1,5 +1,7 @@
 #include "simulation/world/grid_truth.hpp"
 
+#include <set>
+
 #include "base/error.hpp"
 #include "grid/power_flow.hpp"
 #include "grid/topology.hpp"
@@ -39,18 +41,34 @@ grid::Network nudged(grid::Network network, std::size_t mode, Dice dice) {
 }
 
 void add_modes(Flow& flow, grid::PowerFlow& power_flow, Dice dice) {
-  flow.modes_pu.resize(flow.voltages_pu.size());
   for (std::size_t mode = 0; mode < Flow::mode_count; ++mode) {
     const grid::PowerFlowResult nearby = power_flow.solve(nudged(flow.network, mode, dice), flow.voltages_pu);
     if (!nearby.converged) continue;  // At the very limit of its loading, the grid just stands still.
     double largest_pu = 0;
     for (std::size_t bus = 0; bus < flow.voltages_pu.size(); ++bus) {
-      flow.modes_pu[bus].at(mode) = nearby.voltages_pu[bus] - flow.voltages_pu[bus];
-      largest_pu = std::max(largest_pu, std::abs(flow.modes_pu[bus].at(mode)));
+      flow.buses[bus].modes_pu.at(mode) = nearby.voltages_pu[bus] - flow.voltages_pu[bus];
+      largest_pu = std::max(largest_pu, std::abs(flow.buses[bus].modes_pu.at(mode)));
     }
     // The floor keeps the power flow's own rounding from being blown up.
-    for (Flow::Modes& modes : flow.modes_pu) modes.at(mode) *= mode_size_pu / std::max(largest_pu, 1e-6);
+    for (Flow::Signal& bus : flow.buses) bus.modes_pu.at(mode) *= mode_size_pu / std::max(largest_pu, 1e-6);
   }
+}
+
+Flow::Signal signal_of(const grid::Channel& channel, const Flow& flow) {
+  if (channel.kind == grid::ChannelKind::voltage) return flow.buses[channel.bus];
+  Flow::Signal current{.group = flow.buses[channel.bus].group};
+  const grid::Branch& branch = flow.network.branches[channel.branch];
+  if (!branch.in_service) return current;
+  const grid::BranchAdmittance y = admittance_of(branch);
+  const bool at_from = channel.end == grid::End::from;
+  for (const auto& [bus, admittance] :
+       {std::pair{branch.from, at_from ? y.ff : y.tf}, {branch.to, at_from ? y.ft : y.tt}}) {
+    current.solved_pu += admittance * flow.buses[bus].solved_pu;
+    for (std::size_t mode = 0; mode < Flow::mode_count; ++mode) {
+      current.modes_pu[mode] += admittance * flow.buses[bus].modes_pu[mode];
+    }
+  }
+  return current;
 }
 
 }  // namespace
@@ -76,30 +94,15 @@ void apply(const Plot& plot, grid::Network& network) {
   }
 }
 
-Complex Moment::voltage_pu(grid::BusIndex bus) const {
-  Complex voltage = flow->voltages_pu[bus];
-  for (std::size_t mode = 0; mode < Flow::mode_count; ++mode)
-    voltage += amounts[mode] * flow->modes_pu[bus][mode];
-  return voltage * spin_at(bus).rotation;
-}
-
 std::vector<Complex> Moment::voltages_pu() const {
   std::vector<Complex> voltages(flow->voltages_pu.size());
   for (grid::BusIndex bus = 0; bus < std::ssize(voltages); ++bus) voltages[bus] = voltage_pu(bus);
   return voltages;
 }
 
-Complex Moment::reading_pu(const grid::Channel& channel) const {
-  if (channel.kind == grid::ChannelKind::voltage) return voltage_pu(channel.bus);
-  const grid::Branch& branch = flow->network.branches[channel.branch];
-  if (!branch.in_service) return {};
-  const grid::BranchAdmittance& y = flow->admittances[channel.branch];
-  const bool at_from = channel.end == grid::End::from;
-  return (at_from ? y.ff : y.tf) * voltage_pu(branch.from) + (at_from ? y.ft : y.tt) * voltage_pu(branch.to);
-}
-
-GridTruth::GridTruth(const grid::Network& network, SlotRate rate, Dice dice) : rate_(rate), dice_(dice) {
-  flows_[dawn] = solve(network, dawn);
+GridTruth::GridTruth(grid::ModelPtr model, SlotRate rate, Dice dice)
+    : model_(std::move(model)), rate_(rate), dice_(dice) {
+  flows_[dawn] = solve(dawn);
 }
 
 void GridTruth::add(const std::shared_ptr<const Plot>& plot) {
@@ -110,51 +113,50 @@ void GridTruth::add(const std::shared_ptr<const Plot>& plot) {
   flows_.emplace(plot->from, nullptr);
   for (auto flow = flows_.find(plot->from); flow->first < plot->until; ++flow) {
     try {
-      flow->second = solve(undisturbed().network, flow->first);
+      flow->second = solve(flow->first);
     } catch (const Error& error) {
       throw Error("{}: after this event, {}", plot->event.origin, error.what());
     }
   }
 }
 
-std::shared_ptr<const Flow> GridTruth::solve(grid::Network network, Slot slot) const {
+std::shared_ptr<const Flow> GridTruth::solve(Slot slot) const {
   std::vector<const Plot*> active;
   for (const auto& plot : plots_) {
     if (plot->active(slot)) active.push_back(plot.get());
   }
-  auto flow = std::make_shared<Flow>();
-  flow->group_of = find_islands(network);
-  for (std::int32_t island = 0; island <= std::ranges::max(flow->group_of); ++island) {
+  auto flow = std::make_shared<Flow>(Flow{.network = model_->network});
+  const std::vector<std::int32_t> islands = find_islands(flow->network);
+  for (std::int32_t island = 0, last = std::ranges::max(islands); island <= last; ++island)
     flow->groups.push_back({island});
-  }
+  for (const std::int32_t island : islands) flow->buses.push_back({.group = island});
 
-  for (const Plot* plot : active) apply(*plot, network);
-  for (const grid::Branch& branch : network.branches) {
-    flow->admittances.push_back(admittance_of(branch));
-    flow->shown_closed.push_back(branch.in_service);
-  }
+  for (const Plot* plot : active) apply(*plot, flow->network);
   grid::PowerFlow power_flow;
   grid::PowerFlowResult result = power_flow.solve(
-      network, slot == dawn ? std::span<const Complex>() : std::span(undisturbed().voltages_pu));
+      flow->network, slot == dawn ? std::span<const Complex>() : std::span(undisturbed().voltages_pu));
   if (!result.converged) throw Error("the grid's power flow has no solution");
   flow->voltages_pu = std::move(result.voltages_pu);
-  flow->network = std::move(network);
   add_modes(*flow, power_flow, dice_(0));
 
+  std::set<grid::BranchIndex> unreported;
   for (const Plot* plot : active) {
-    if (!plot->event.reported) {
-      for (const grid::BranchIndex branch : plot->branches) flow->shown_closed[branch] = true;
-    }
+    if (!plot->event.reported) unreported.insert(plot->branches.begin(), plot->branches.end());
     if (plot->event.what == What::fault) {
       const std::vector<Complex> change =
           fault_response(flow->network, flow->voltages_pu, plot->buses.front(), plot->event.percent / 100);
       for (std::size_t bus = 0; bus < change.size(); ++bus) flow->voltages_pu[bus] += change[bus];
     }
     if (plot->event.what == What::island) {
-      const std::int32_t island = flow->groups[flow->group_of[plot->buses.front()]].island;
-      for (const grid::BusIndex bus : plot->buses) flow->group_of[bus] = std::ssize(flow->groups);
-      flow->groups.push_back({island, plot->event.hz, plot->from});
+      for (const grid::BusIndex bus : plot->buses) flow->buses[bus].group = std::ssize(flow->groups);
+      flow->groups.push_back({islands[plot->buses.front()], plot->event.hz, plot->from});
     }
+  }
+  for (std::size_t bus = 0; bus < islands.size(); ++bus) flow->buses[bus].solved_pu = flow->voltages_pu[bus];
+  for (const grid::Channel& channel : model_->channels) flow->channels.push_back(signal_of(channel, *flow));
+  for (const grid::Breaker& breaker : model_->breakers) {
+    flow->breakers_closed.push_back(flow->network.branches[breaker.branch].in_service ||
+                                    unreported.contains(breaker.branch));
   }
   return flow;
 }

@@ -26,11 +26,19 @@ struct Flow {
   static constexpr std::size_t mode_count = 4;  // Three patterns of load, and one transfer between areas.
   using Modes = std::array<Complex, mode_count>;
 
+  // A voltage or current: its solved value, and how each mode moves it.
+  struct Signal {
+    Complex solved_pu;
+    Modes modes_pu{};
+    std::int32_t group = 0;
+  };
+
   grid::Network network;
-  std::vector<grid::BranchAdmittance> admittances;  // By branch.
-  std::vector<bool> shown_closed;                   // By branch: what an honest breaker bit says.
-  std::vector<Complex> voltages_pu;
-  std::vector<Modes> modes_pu;  // By bus.
+  std::vector<Complex> voltages_pu;  // As solved.
+  std::vector<Signal> buses;
+  // These two follow from the buses, but a station reads them from one stretch of memory.
+  std::vector<Signal> channels;
+  std::vector<bool> breakers_closed;  // What honest bits say.
 
   // Buses that turn together: an island of the model, or a part that an event has split from one.
   struct Group {
@@ -39,7 +47,6 @@ struct Flow {
     Slot since = 0;
   };
   std::vector<Group> groups;
-  std::vector<std::int32_t> group_of;  // By bus.
 };
 
 // The grid at one slot. Valid as long as the GridTruth that made it.
@@ -55,17 +62,28 @@ struct Moment {
   std::array<double, Flow::mode_count> amounts{};
   std::vector<Spin> spins;  // By group.
 
-  [[nodiscard]] const Spin& spin_at(grid::BusIndex bus) const { return spins[flow->group_of[bus]]; }
-  [[nodiscard]] Complex voltage_pu(grid::BusIndex bus) const;
+  [[nodiscard]] const Spin& spin_at(grid::ChannelIndex channel) const {
+    return spins[flow->channels[channel].group];
+  }
+  [[nodiscard]] Complex voltage_pu(grid::BusIndex bus) const { return value_of(flow->buses[bus]); }
   [[nodiscard]] std::vector<Complex> voltages_pu() const;  // 0 where the bus is dead.
-  [[nodiscard]] Complex reading_pu(const grid::Channel& channel) const;
+  [[nodiscard]] Complex reading_pu(grid::ChannelIndex channel) const {
+    return value_of(flow->channels[channel]);
+  }
+
+  [[nodiscard]] Complex value_of(const Flow::Signal& signal) const {
+    Complex value = signal.solved_pu;
+    for (std::size_t mode = 0; mode < Flow::mode_count; ++mode)
+      value += amounts[mode] * signal.modes_pu[mode];
+    return value * spins[signal.group].rotation;
+  }
 };
 
 // Cheap to copy: solved flows are shared.
 class GridTruth {
  public:
   // Throws Error if the power flow has no solution.
-  GridTruth(const grid::Network& network, SlotRate rate, Dice dice);
+  GridTruth(grid::ModelPtr model, SlotRate rate, Dice dice);
 
   // Leaves all earlier slots as they were. Throws Error if the power flow has no solution.
   void add(const std::shared_ptr<const Plot>& plot);
@@ -74,9 +92,10 @@ class GridTruth {
   [[nodiscard]] Moment at(Slot slot) const;
 
  private:
-  [[nodiscard]] std::shared_ptr<const Flow> solve(grid::Network network, Slot slot) const;
+  [[nodiscard]] std::shared_ptr<const Flow> solve(Slot slot) const;
   [[nodiscard]] Moment::Spin spin_of(const Flow::Group& group, Slot slot) const;
 
+  grid::ModelPtr model_;
   SlotRate rate_;
   Dice dice_;
   std::vector<std::shared_ptr<const Plot>> plots_;

@@ -40,7 +40,7 @@ World::World(grid::ModelPtr model, const Scenario& scenario, const WorldOptions&
       rate_(options.rate),
       links_(scenario.links.value_or(options.links)),
       dice_(options.seed),
-      grid_(model_->network, rate_, dice_(Dice::grid)),
+      grid_(model_, rate_, dice_(Dice::grid)),
       plots_of_(model_->stations.size()),
       breakers_(model_->stations.size()) {
   for (grid::BreakerIndex i = 0; i < std::ssize(model_->breakers); ++i) {
@@ -94,17 +94,17 @@ void World::measure(const Moment& moment, StationIndex station, Report& report) 
   report.values_pu.resize(spec.channel_count);
   for (std::int32_t i = 0; i < spec.channel_count; ++i) {
     const grid::Channel& channel = model_->channels[spec.first_channel + i];
-    const Complex truth = moment.reading_pu(channel);
+    const Complex truth = moment.reading_pu(spec.first_channel + i);
     const double variance =
         channel.sigma_pu * channel.sigma_pu + channel.sigma_rel * channel.sigma_rel * std::norm(truth);
     report.values_pu[i] = truth + std::sqrt(variance) * dice(i).normal();
   }
   report.closed.clear();
   for (const grid::BreakerIndex breaker : breakers_[station]) {
-    report.closed.push_back(moment.flow->shown_closed[model_->breakers[breaker].branch]);
+    report.closed.push_back(moment.flow->breakers_closed[breaker]);
   }
   const Moment::Spin& spin =
-      moment.spin_at(spec.channel_count > 0 ? model_->channels[spec.first_channel].bus : 0);
+      spec.channel_count > 0 ? moment.spin_at(spec.first_channel) : moment.spins.front();
   const Complex noise = dice(-1).normal();
   report.hz = spin.hz + 0.0005 * noise.real();
   report.hz_per_s = spin.hz_per_s + 0.01 * noise.imag();
@@ -189,7 +189,7 @@ void World::bend(const Plot& plot, const Moment& moment, StationIndex station, d
   if (plot.event.ramp_s > 0) scale *= std::min(1.0, seconds_into(plot, moment.slot) / plot.event.ramp_s);
   const grid::ChannelIndex first = model_->stations[station].first_channel;
   for (std::size_t i = 0; i < report.values_pu.size(); ++i) {
-    const Complex rotation = moment.spin_at(model_->channels[first + i].bus).rotation;
+    const Complex rotation = moment.spin_at(first + i).rotation;
     report.values_pu[i] += scale * plot.bend_pu[first + i] * rotation;
   }
 }
