@@ -11,8 +11,8 @@ namespace meridian::bench {
 // value is `unchecked`.
 class LargestResidual {
  public:
-  explicit LargestResidual(grid::ModelPtr model, double model_error = 0.02, int threads = 1)
-      : layout_(std::move(model)),
+  explicit LargestResidual(const grid::ModelPtr& model, double model_error = 0.02, int threads = 1)
+      : layout_(model),
         team_(threads),
         weights_(layout_, {.flow = model_error}),
         problem_(*layout_.rows),

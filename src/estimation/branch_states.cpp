@@ -59,95 +59,74 @@ EndsComparison compare_ends(const Layout& layout, const Selection& selection, st
 }
 
 BranchReader::BranchReader(const Layout& layout) : layout_(layout), last_differed_(layout.model->breakers.size()) {
+  const Flags& out_of_service = layout.rows->out_of_service();
   std::vector<std::vector<std::int32_t>> breakers(layout.branches.size());
-  for (grid::BreakerIndex breaker = 0; breaker < std::ssize(last_differed_); ++breaker) {
-    breakers[layout.model->breakers[breaker].branch].push_back(breaker);
+  for (const grid::Breaker& breaker : layout.model->breakers) {
+    breakers[breaker.branch].push_back(static_cast<grid::BreakerIndex>(modelled_.size()));
+    modelled_.push_back(out_of_service[breaker.branch] != 0 ? BreakerReading::open : BreakerReading::closed);
   }
   breakers_on_ = Lists(breakers);
   for (BranchIndex branch = 0; branch < std::ssize(breakers); ++branch) {
-    if (layout.rows->out_of_service()[branch] != 0) out_of_service_.push_back(branch);
+    if (out_of_service[branch] != 0) out_of_service_.push_back(branch);
   }
 }
 
-BreakerReading BranchReader::reading_of(const Readings& readings, grid::BreakerIndex breaker) const {
-  const bool heard = !readings.stations[layout_.model->breakers[breaker].station].unusable;
-  return heard ? readings.breakers[breaker] : BreakerReading::unknown;
-}
-
-bool BranchReader::differs(grid::BreakerIndex breaker, BreakerReading reading) const {
-  const bool modelled_open = layout_.rows->out_of_service()[layout_.model->breakers[breaker].branch] != 0;
-  return reading == (modelled_open ? BreakerReading::closed : BreakerReading::open);
-}
-
-std::vector<Finding> BranchReader::silent_breakers(const Readings& readings) const {
-  std::vector<Finding> findings;
-  for (grid::BreakerIndex breaker = 0; breaker < std::ssize(last_differed_); ++breaker) {
-    if (last_differed_[breaker] != 0 && reading_of(readings, breaker) == BreakerReading::unknown) {
-      findings.push_back({Subject::breaker, breaker, Verdict::missing, Reason::branch_in_doubt});
-    }
+std::vector<grid::BreakerIndex> BranchReader::silent_breakers(Bits bits) const {
+  std::vector<grid::BreakerIndex> silent;
+  for (grid::BreakerIndex breaker = 0; breaker < std::ssize(bits); ++breaker) {
+    if (last_differed_[breaker] != 0 && bits[breaker] == BreakerReading::unknown) silent.push_back(breaker);
   }
-  return findings;
+  return silent;
 }
 
-void BranchReader::remember(const Readings& readings) {
-  for (grid::BreakerIndex breaker = 0; breaker < std::ssize(last_differed_); ++breaker) {
-    const BreakerReading reading = reading_of(readings, breaker);
-    if (reading != BreakerReading::unknown) last_differed_[breaker] = differs(breaker, reading) ? 1 : 0;
+void BranchReader::remember(Bits bits) {
+  for (std::size_t breaker = 0; breaker < bits.size(); ++breaker) {
+    if (bits[breaker] != BreakerReading::unknown) last_differed_[breaker] = bits[breaker] != modelled_[breaker] ? 1 : 0;
   }
 }
 
-BranchReader::Bits BranchReader::bits_of(const Readings& readings, BranchIndex branch, Scope scope) const {
-  Bits bits;
-  for (const grid::BreakerIndex index : breakers_on_[branch]) {
-    const grid::Breaker& breaker = layout_.model->breakers[index];
-    if (scope == Scope::signed_stations && !layout_.is_signed(breaker.station)) continue;
-    const BreakerReading reading = reading_of(readings, index);
-    if (reading == BreakerReading::open) bits.open = true;
-    if (reading == BreakerReading::closed) bits.closed.at(static_cast<int>(breaker.end)) = true;
+BranchReader::Ends BranchReader::ends_of(Bits bits, BranchIndex branch) const {
+  Ends ends;
+  for (const grid::BreakerIndex breaker : breakers_on_[branch]) {
+    if (bits[breaker] == BreakerReading::open) ends.open = true;
+    if (bits[breaker] == BreakerReading::closed) ends.closed.at(static_cast<int>(layout_.model->breakers[breaker].end)) = true;
   }
-  return bits;
+  return ends;
 }
 
-bool BranchReader::shown_closed(const Readings& readings, BranchIndex branch) const {
-  const Bits bits = bits_of(readings, branch, Scope::signed_stations);
-  return !bits.open && bits.closed[0] && bits.closed[1];
+bool BranchReader::shown_closed(Bits bits, BranchIndex branch) const {
+  if (breakers_on_[branch].size() < 2) return false;
+  const Ends ends = ends_of(bits, branch);
+  return !ends.open && ends.closed[0] && ends.closed[1];
 }
 
-void BranchReader::read(const Readings& readings, std::span<const Finding> findings,
-                        std::span<const Complex> values_pu, Scope scope, Selection& selection) const {
-  const auto& breakers = layout_.model->breakers;
-  const auto in_scope = [&](std::int32_t breaker) {
-    return layout_.is_signed(breakers[breaker].station) == (scope == Scope::signed_stations);
-  };
+void BranchReader::read(Bits bits, std::span<const grid::BreakerIndex> silent, std::span<const Complex> values_pu,
+                        Selection& selection) const {
   const auto flow = [&](BranchIndex branch) { return flow_on(layout_, selection, values_pu, branch); };
-  const auto signed_open = [&](BranchIndex branch) { return bits_of(readings, branch, Scope::signed_stations).open; };
 
   for (const BranchIndex branch : out_of_service_) {
-    if (!selection.as_modelled(branch) || (scope == Scope::all_stations && signed_open(branch))) continue;
-    const Bits bits = bits_of(readings, branch, scope);
+    if (!selection.as_modelled(branch)) continue;
+    const Ends ends = ends_of(bits, branch);
     const Flow seen = flow(branch);
     if (seen == Flow::flowing) {
-      selection.set_branch(branch, bits.open ? BranchState::in_doubt : BranchState::closed);
-    } else if (seen == Flow::unmeasured && !bits.open && (bits.closed[0] || bits.closed[1])) {
+      selection.set_branch(branch, ends.open ? BranchState::in_doubt : BranchState::closed);
+    } else if (seen == Flow::unmeasured && !ends.open && (ends.closed[0] || ends.closed[1])) {
       selection.set_branch(branch, BranchState::in_doubt);
     }
   }
 
-  for (grid::BreakerIndex breaker = 0; breaker < std::ssize(breakers); ++breaker) {
-    if (readings.breakers[breaker] != BreakerReading::open || !in_scope(breaker)) continue;
-    const BranchIndex branch = breakers[breaker].branch;
-    if (reading_of(readings, breaker) != BreakerReading::open || !selection.closed(branch)) continue;
-    // A bit costs less to get wrong than a current, so it doesn't open a branch that visibly carries one.
-    if (flow(branch) != Flow::flowing) selection.set_branch(branch, BranchState::open);
+  for (std::size_t breaker = 0; breaker < bits.size(); ++breaker) {
+    if (bits[breaker] != BreakerReading::open) continue;
+    const BranchIndex branch = layout_.model->breakers[breaker].branch;
+    // A bit is more easily wrong than a current, so it doesn't open a branch that visibly carries one.
+    if (selection.as_modelled(branch) && flow(branch) != Flow::flowing) selection.set_branch(branch, BranchState::open);
   }
 
-  for (const Finding& finding : findings) {
-    if (finding.subject != Subject::breaker || finding.reason != Reason::branch_in_doubt) continue;
-    if (static_cast<std::size_t>(finding.index) >= breakers.size() || !in_scope(finding.index)) continue;
-    const BranchIndex branch = breakers[finding.index].branch;
+  for (const grid::BreakerIndex breaker : silent) {
+    const BranchIndex branch = layout_.model->breakers[breaker].branch;
     const Flow seen = flow(branch);
-    if (seen == Flow::flowing) continue;
-    const bool open = seen == Flow::like_open || bits_of(readings, branch, scope).open;
+    if (!selection.as_modelled(branch) || seen == Flow::flowing) continue;
+    const bool open = seen == Flow::like_open || ends_of(bits, branch).open;
     selection.set_branch(branch, open ? BranchState::open : BranchState::in_doubt);
   }
 }

@@ -25,41 +25,40 @@ struct EndsComparison {
 EndsComparison compare_ends(const Layout& layout, const Selection& selection, std::span<const Complex> values_pu,
                             ChannelIndex current);
 
-// Reads branch states from the breaker bits and currents of either the signed stations or all of them.
+// Reads branch states from breaker bits and currents. A bit is unknown while its station's frame is unusable.
 //
 // A remembered state would be a guess, and a forgotten one would bring the model's back. So what is
 // remembered is doubt: a breaker that last differed from the model leaves its branch in doubt while its
 // station is silent, unless a current settles it.
 class BranchReader {
  public:
-  enum class Scope : std::uint8_t { signed_stations, all_stations };
+  using Bits = std::span<const BreakerReading>;  // By breaker.
 
   explicit BranchReader(const Layout& layout);
 
-  // Findings on the breakers that are silent now, and last differed from the model.
-  [[nodiscard]] std::vector<Finding> silent_breakers(const Readings& readings) const;
-  void remember(const Readings& readings);
+  // The breakers that are silent now, and last differed from the model.
+  [[nodiscard]] std::vector<grid::BreakerIndex> silent_breakers(Bits bits) const;
+  void remember(Bits bits);
 
-  // `findings` includes those of silent_breakers. With all stations, it keeps what the signed ones decided.
-  void read(const Readings& readings, std::span<const Finding> findings, std::span<const Complex> values_pu,
-            Scope scope, Selection& selection) const;
+  // Leaves alone the branches that `selection` already has other than as modelled.
+  void read(Bits bits, std::span<const grid::BreakerIndex> silent, std::span<const Complex> values_pu,
+            Selection& selection) const;
 
-  // Whether signed bits say so of both ends.
-  [[nodiscard]] bool shown_closed(const Readings& readings, BranchIndex branch) const;
+  // Whether the bits say so of both ends.
+  [[nodiscard]] bool shown_closed(Bits bits, BranchIndex branch) const;
 
  private:
-  struct Bits {
+  struct Ends {
     bool open = false;
-    std::array<bool, 2> closed{};  // By end.
+    std::array<bool, 2> closed{};
   };
-  [[nodiscard]] Bits bits_of(const Readings& readings, BranchIndex branch, Scope scope) const;
-  [[nodiscard]] BreakerReading reading_of(const Readings& readings, grid::BreakerIndex breaker) const;
-  [[nodiscard]] bool differs(grid::BreakerIndex breaker, BreakerReading reading) const;
+  [[nodiscard]] Ends ends_of(Bits bits, BranchIndex branch) const;
 
   const Layout& layout_;
   Lists breakers_on_;  // By branch.
   std::vector<BranchIndex> out_of_service_;
-  Flags last_differed_;  // By breaker.
+  std::vector<BreakerReading> modelled_;  // By breaker.
+  Flags last_differed_;
 };
 
 }  // namespace meridian::estimation

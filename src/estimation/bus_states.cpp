@@ -11,24 +11,24 @@ namespace {
 constexpr int withheld_hops = 3;
 constexpr double live_voltage_min_pu = 0.1;
 
-bool determines(const solver::Solution& solution, BusIndex bus) {
+template <class Solution>
+bool determines(const Solution& solution, BusIndex bus) {
   return solution.variances[bus] <= square(observable_sigma_max_pu);
 }
 
-bool anchors(const solver::Solution& solution, BusIndex bus) {
+bool anchors(const SignedState& solution, BusIndex bus) {
   return solution.variances[bus] <= square(anchored_sigma_max_pu);
 }
 
 // By the triangle inequality this holds for any value at all, however it was arrived at.
-double bound_from(const solver::Solution& signed_solution, BusIndex bus, Complex value_pu) {
+double bound_from(const SignedState& signed_solution, BusIndex bus, Complex value_pu) {
   return std::sqrt(std::norm(value_pu - signed_solution.voltages_pu[bus])) +
          alarm_sigmas * std::sqrt(signed_solution.variances[bus]);
 }
 
 }  // namespace
 
-BusStates::BusStates(const Layout& layout)
-    : layout_(layout), witnesses_(layout), observability_(layout.rows), wanted_(layout.bus_count) {
+BusStates::BusStates(const Layout& layout, double model_error) : layout_(layout), witnesses_(layout, model_error), observability_(layout.rows), wanted_(layout.bus_count) {
   Flags sourced(layout.bus_count);
   for (BusIndex bus = 0; bus < layout.bus_count; ++bus) sourced[layout.island[bus]] |= layout.has_source[bus];
   has_dead_buses_as_modelled_ = std::ranges::any_of(layout.island, [&](std::int32_t i) { return sourced[i] == 0; });
@@ -80,7 +80,7 @@ void BusStates::mark_dead(const Evidence& evidence, const Selection& selection) 
   for (BranchIndex branch = 0; branch < std::ssize(layout_.branches); ++branch) {
     if (selection.branch(branch) != BranchState::open) islands.join(layout_.branches[branch].from, layout_.branches[branch].to);
   }
-  const auto shows_life = [](const solver::Solution& solution, BusIndex bus) {
+  const auto shows_life = [](const auto& solution, BusIndex bus) {
     return determines(solution, bus) && std::norm(solution.voltages_pu[bus]) > square(live_voltage_min_pu);
   };
   Flags live(layout_.bus_count);
@@ -96,11 +96,10 @@ void BusStates::mark_dead(const Evidence& evidence, const Selection& selection) 
 BusState BusStates::bounded_state(const Evidence& evidence, BusIndex bus) const {
   const bool anchored = anchors(evidence.undisputed, bus);
   const bool use_signed = !determines(evidence.full, bus) || withheld_[bus] != 0 || (!anchored && keeps_signed_value_[bus] != 0);
-  const solver::Solution& source = use_signed ? evidence.signed_only : evidence.full;
   BusState state{.status = anchored ? BusStatus::anchored : BusStatus::contested,
-                 .voltage_pu = source.voltages_pu[bus],
-                 .sigma_pu = std::sqrt(source.variances[bus])};
-  state.bound_pu = bound_from(evidence.signed_only, bus, state.voltage_pu);
+ .voltage_pu = (use_signed ? evidence.signed_only.voltages_pu : evidence.full.voltages_pu)[bus],
+ .sigma_pu = std::sqrt((use_signed ? evidence.signed_only.variances : evidence.full.variances)[bus])};
+state.bound_pu = bound_from(evidence.signed_only, bus, state.voltage_pu);
   // It must hold whichever side of a dispute is right.
   if (anchored && &evidence.undisputed != &evidence.signed_only) {
     state.bound_pu = std::max(state.bound_pu, bound_from(evidence.undisputed, bus, state.voltage_pu));
@@ -118,24 +117,27 @@ std::vector<BusState> BusStates::assess(const Evidence& evidence, bool test, Sel
   mark_dead(evidence, selection);
 
   std::vector<BusState> states(layout_.bus_count);
-  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
-    BusState& state = states[bus];
-    const bool has_value = determines(evidence.full, bus) && withheld_[bus] == 0;
-    const bool has_signed_value = determines(evidence.signed_only, bus);
-    if (dead_[bus] != 0) {
-      state.dead = true;
-    } else if (anchors(evidence.signed_only, bus) || (has_signed_value && !has_value)) {
-      state = bounded_state(evidence, bus);
-    } else if (has_value) {
-      state.voltage_pu = evidence.full.voltages_pu[bus];
-      state.sigma_pu = std::sqrt(evidence.full.variances[bus]);
-      state.status = witnesses_.checked(bus) ? BusStatus::checked : BusStatus::unchecked;
-      if ((*observable_unflagged_)[bus] != 0) continue;
-      state.status = BusStatus::contested;
-      if (has_signed_value) state.bound_pu = bound_from(evidence.signed_only, bus, state.voltage_pu);
-    }
-  }
+  team.run_ranges(layout_.bus_count, 2048, [&](BusIndex begin, BusIndex end) {
+    for (BusIndex bus = begin; bus < end; ++bus) states[bus] = state_of(evidence, bus);
+  });
   return states;
+}
+
+BusState BusStates::state_of(const Evidence& evidence, BusIndex bus) const {
+const bool has_value = determines(evidence.full, bus) && withheld_[bus] == 0;
+    const bool has_signed_value = determines(evidence.signed_only, bus);
+    if (dead_[bus] != 0) return {.dead = true};
+  if (anchors(evidence.signed_only, bus) || (has_signed_value && !has_value)) return bounded_state(evidence, bus);
+  if (!has_value) return {};
+
+  BusState state{.status = witnesses_.checked(bus) ? BusStatus::checked : BusStatus::unchecked,
+                 .voltage_pu = evidence.full.voltages_pu[bus],
+                 .sigma_pu = std::sqrt(evidence.full.variances[bus])};
+  if ((*observable_unflagged_)[bus] == 0) {
+    state.status = BusStatus::contested;
+    if (has_signed_value) state.bound_pu = bound_from(evidence.signed_only, bus, state.voltage_pu);
+  }
+  return state;
 }
 
 }  // namespace meridian::estimation

@@ -12,12 +12,12 @@ class BusStates {
   struct Evidence {
     const solver::Problem& problem;  // The full solve's.
     const solver::Solution& full;
-    const solver::Solution& signed_only;
-    const solver::Solution& undisputed;
+    const SignedState& signed_only;
+ const SignedState& undisputed;
     const std::vector<NodeId>& sole_paths;
   };
 
-  explicit BusStates(const Layout& layout);
+  BusStates(const Layout& layout, double model_error);
 
   // With `test`, stations whose buses contradict their witnesses are flagged in `selection`.
   std::vector<BusState> assess(const Evidence& evidence, bool test, Selection& selection, solver::Team& team);
@@ -25,7 +25,8 @@ class BusStates {
  private:
   void mark_flagged(const Evidence& evidence, const Selection& selection);
   void mark_dead(const Evidence& evidence, const Selection& selection);
-  [[nodiscard]] BusState bounded_state(const Evidence& evidence, BusIndex bus) const;
+  [[nodiscard]] BusState state_of(const Evidence& evidence, BusIndex bus) const;
+[[nodiscard]] BusState bounded_state(const Evidence& evidence, BusIndex bus) const;
 
   const Layout& layout_;
   Witnesses witnesses_;

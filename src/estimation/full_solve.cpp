@@ -19,10 +19,14 @@ FullSolve::FullSolve(const Layout& layout, double model_error, solver::Team& tea
       neighbour_test_(layout),
       residual_test_(layout) {}
 
-void FullSolve::solve(std::span<const Complex> values_pu, const Selection& selection) {
+void FullSolve::weigh(std::span<const Complex> values_pu, const Selection& selection) {
   weights_.measure_flows(selection, values_pu);
   weights_.fill(selection, values_pu, problem_);
-  solution_ = &solver_.solve(problem_);
+}
+
+void FullSolve::solve(std::span<const Complex> values_pu, const Selection& selection) {
+  weigh(values_pu, selection);
+solution_ = &solver_.solve(problem_);
 }
 
 void FullSolve::convict_station(StationIndex station) {
@@ -31,7 +35,7 @@ void FullSolve::convict_station(StationIndex station) {
 }
 
 void FullSolve::blame(const ResidualTest::Suspect& suspect, std::span<const Complex> values_pu,
-                      const Flags& backed_rows, Selection& selection) {
+                      SignedSolve& anchor, Selection& selection) {
   if (residual_test_.blame_branch(suspect, values_pu, selection)) return;
   if (!layout_.is_channel(suspect.row) || !layout_.meters[suspect.row].is_signed) {
     residual_test_.blame_row(suspect, Standing::excluded, Reason::residual, selection);
@@ -50,7 +54,7 @@ void FullSolve::blame(const ResidualTest::Suspect& suspect, std::span<const Comp
     return;
   }
   // If other signed data vouches for the row, its unsigned neighbours are wrong. Otherwise nobody can say who is.
-  const bool backed = backed_rows[suspect.row] != 0;
+  const bool backed = anchor.is_backed(suspect.row);
   if (!backed) residual_test_.blame_row(suspect, Standing::disputed, Reason::contradicts_neighbours, selection);
   if (!backed && meter.is_current()) return;
   for (const StationIndex station : unsigned_stations_near(layout_, selection, meter.seen_bus)) {
@@ -59,12 +63,12 @@ void FullSolve::blame(const ResidualTest::Suspect& suspect, std::span<const Comp
 }
 
 // The signed solution's sigma is at least that of its distance from this one, as this one has its rows and more.
-std::vector<BusIndex> FullSolve::buses_far_from(const solver::Solution& signed_solution) const {
+std::vector<BusIndex> FullSolve::buses_far_from(const SignedState& signed_state) const {
   std::vector<BusIndex> far;
   for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
-    const double variance = signed_solution.variances[bus];
+    const double variance = signed_state.variances[bus];
     if (variance > square(observable_sigma_max_pu)) continue;
-    if (std::norm(solution_->voltages_pu[bus] - signed_solution.voltages_pu[bus]) > alarm_score * variance) far.push_back(bus);
+    if (std::norm(solution_->voltages_pu[bus] - signed_state.voltages_pu[bus]) > alarm_score * variance) far.push_back(bus);
   }
   return far;
 }
@@ -84,28 +88,40 @@ void FullSolve::pull_back(BusIndex bus, const Selection& before, Selection& sele
   std::ranges::for_each(layout_.neighbours_of[bus], doubt_balance_at);
 }
 
-void FullSolve::run(std::span<const Complex> values_pu, SignedSolve& anchor, const Selection& signed_selection,
-                    Selection& selection) {
+void FullSolve::begin(std::span<const Complex> values_pu, Selection& selection) {
+  weigh(values_pu, selection);
+  const int changes = selection.changes();
+  neighbour_test_.among_all(problem_, selection);
+  if (selection.changes() != changes) weigh(values_pu, selection);
+  solution_ = &solver_.solve(problem_);
+  suspects_ = &residual_test_.find(problem_, *solution_, 0);
+}
+
+void FullSolve::finish(std::span<const Complex> values_pu, SignedSolve& anchor, Selection& selection) {
   convicted_.clear();
-  weights_.measure_flows(selection, values_pu);
-  weights_.fill(selection, values_pu, problem_);
-  neighbour_test_.among_all(problem_, anchor.backed_rows(), selection);
   for (const StationIndex station : neighbour_test_.convicted()) convict_station(station);
+  // Flagged is enough, as nothing that contradicts it is left in the solve.
+  for (const ChannelIndex accuser : neighbour_test_.sole_accusers()) {
+    if (!anchor.is_backed(accuser)) selection.demote(accuser, Standing::flagged, Reason::sole_witness);
+  }
 
   for (solves_ = 1;; ++solves_) {
-    solve(values_pu, selection);
-    const auto& suspects = residual_test_.find(problem_, *solution_, solves_ - 1);
-    const std::vector<BusIndex> far = buses_far_from(anchor.undisputed(signed_selection, selection));
-    if (suspects.empty() && far.empty()) return;
+    const auto& suspects = *suspects_;
+    const std::vector<BusIndex> far = buses_far_from(anchor.undisputed(selection));
+if (suspects.empty() && far.empty()) return;
 
     const Selection before = selection;
     if (solves_ < solves_max) {
-      for (const ResidualTest::Suspect& suspect : suspects) blame(suspect, values_pu, anchor.backed_rows(), selection);
+      for (const ResidualTest::Suspect& suspect : suspects) blame(suspect, values_pu, anchor, selection);
       for (const BusIndex bus : far) {
         if (!residual_test_.in_shadow(bus) || solves_ > 2) pull_back(bus, before, selection);
       }
     }
-    if (selection.changes() != before.changes()) continue;
+    if (selection.changes() != before.changes()) {
+ solve(values_pu, selection);
+ suspects_ = &residual_test_.find(problem_, *solution_, solves_);
+ continue;
+}
 
     for (const ResidualTest::Suspect& suspect : suspects) selection.mark_unfinished(suspect.row);
     for (const BusIndex bus : far) {

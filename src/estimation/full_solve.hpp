@@ -9,23 +9,25 @@ class FullSolve {
  public:
   FullSolve(const Layout& layout, double model_error, solver::Team& team);
 
-  // Solves, blames and solves again until every test passes. If the rounds run out first, what still fails is
-  // flagged as unfinished. `signed_selection` is what `anchor` was run with.
-  void run(std::span<const Complex> values_pu, SignedSolve& anchor, const Selection& signed_selection,
-           Selection& selection);
-  // Without tests.
+  // The neighbour test and the first solve, which don't need the signed solve and so can run beside it.
+  void begin(std::span<const Complex> values_pu, Selection& selection);
+  // Blames and solves again until every test passes. If the rounds run out first, what still fails is flagged as
+  // unfinished.
+  void finish(std::span<const Complex> values_pu, SignedSolve& anchor, Selection& selection);
+// Without tests.
   void solve(std::span<const Complex> values_pu, const Selection& selection);
 
   [[nodiscard]] const solver::Problem& problem() const { return problem_; }
   [[nodiscard]] const solver::Solution& solution() const { return *solution_; }
-  // After run: unsigned rows and zero injections whose guilt was clear enough to count towards a quarantine.
+  // After finish: unsigned rows and zero injections whose guilt was clear enough to count towards a quarantine.
   [[nodiscard]] const std::vector<RowIndex>& convicted() const { return convicted_; }
   [[nodiscard]] int solves() const { return solves_; }
 
  private:
-  void blame(const ResidualTest::Suspect& suspect, std::span<const Complex> values_pu, const Flags& backed_rows,
+  void weigh(std::span<const Complex> values_pu, const Selection& selection);
+ void blame(const ResidualTest::Suspect& suspect, std::span<const Complex> values_pu, SignedSolve& anchor,
              Selection& selection);
-  [[nodiscard]] std::vector<BusIndex> buses_far_from(const solver::Solution& signed_solution) const;
+  [[nodiscard]] std::vector<BusIndex> buses_far_from(const SignedState& signed_state) const;
   void pull_back(BusIndex bus, const Selection& before, Selection& selection) const;
   void convict_station(StationIndex station);
 
@@ -36,7 +38,8 @@ class FullSolve {
   const solver::Solution* solution_ = nullptr;
   NeighbourTest neighbour_test_;
   ResidualTest residual_test_;
-  std::vector<RowIndex> convicted_;
+  const std::vector<ResidualTest::Suspect>* suspects_ = nullptr; // Of the last solve.
+ std::vector<RowIndex> convicted_;
   int solves_ = 0;
 };
 

@@ -7,7 +7,6 @@
 #include "base/error.hpp"
 #include "estimation/limits.hpp"
 #include "estimation/views.hpp"
-#include "estimation/weights.hpp"
 
 namespace meridian::estimation {
 namespace {
@@ -15,10 +14,6 @@ namespace {
 // Beyond any real grid, faults included, and small enough that no sum of squares overflows.
 constexpr double voltage_max_pu = 3;
 constexpr double current_max_pu = 1e4;
-
-bool plausible(const Meter& meter, Complex value) {
-  return std::norm(value) <= square(meter.is_current() ? current_max_pu : voltage_max_pu);
-}
 
 }  // namespace
 
@@ -43,13 +38,18 @@ struct Intake::Dispute {
 };
 
 Intake::Intake(const Layout& layout, double model_error)
-    : layout_(layout), model_error_(model_error), sole_paths_(layout.model->stations.size()) {}
+    : layout_(layout), model_error_(model_error), weights_(layout, {.flow = model_error}), problem_(*layout.rows), sole_paths_(layout.model->stations.size()) {
+  std::vector<std::vector<std::int32_t>> breakers(sole_paths_.size());
+  for (grid::BreakerIndex breaker = 0; breaker < std::ssize(layout.model->breakers); ++breaker) {
+    breakers[layout.model->breakers[breaker].station].push_back(breaker);
+  }
+  breakers_of_ = Lists(breakers);
+ for (const Meter& meter : layout.meters) limits_squared_.push_back(static_cast<float>(square(meter.is_current() ? current_max_pu : voltage_max_pu)));
+}
 
 void Intake::screen(StationIndex station, Selection& selection) const {
-  const auto [first, last] = layout_.channels_of(station);
-  for (ChannelIndex channel = first; channel < last; ++channel) {
-    const Complex value = values_pu_[channel];
-    if (plausible(layout_.meters[channel], value)) continue;
+  const auto [first, last] = layout_.channels_of(station); for (ChannelIndex channel = first; channel < last; ++channel) { const Complex value = values_pu_[channel];
+    if (std::norm(value) <= limits_squared_[channel]) continue;
     if (std::isnan(value.real()) || std::isnan(value.imag())) {
       selection.demote(channel, Standing::missing, Reason::no_value);
     } else {
@@ -62,12 +62,14 @@ void Intake::take(const Readings& readings, Selection& selection) {
   MERIDIAN_CHECK(readings.values_pu.size() == layout_.meters.size() && readings.stations.size() == sole_paths_.size() &&
                  readings.breakers.size() == layout_.model->breakers.size());
   values_pu_ = readings.values_pu;
-  notes_.clear();
+  bits_ = readings.breakers;
+ notes_.clear();
   for (StationIndex station = 0; station < std::ssize(sole_paths_); ++station) {
     const StationReading& reading = readings.stations[station];
     const bool lone = reading.also_via == 0 || reading.also_via == reading.via;
-    sole_paths_[station] = lone && !layout_.is_signed(station) ? reading.via : 0;
+    sole_paths_[station] = lone && !reading.unusable && !layout_.is_signed(station) ? reading.via : 0;
     if (!reading.unusable) continue;
+ for (const grid::BreakerIndex breaker : breakers_of_[station]) bits_[breaker] = BreakerReading::unknown;
     const bool absent = *reading.unusable == Reason::no_frame || *reading.unusable == Reason::not_due;
     selection.demote_station(station, absent ? Standing::missing : Standing::excluded, *reading.unusable);
   }
@@ -85,18 +87,22 @@ void Intake::take(const Readings& readings, Selection& selection) {
   }
 }
 
+void Intake::withdraw(const Finding& finding, Selection& selection) {
+  selection.apply(finding);
+  if (finding.subject != Subject::station || static_cast<std::size_t>(finding.index) >= sole_paths_.size()) return;
+  if (finding.reason == Reason::no_value || finding.reason == Reason::channel_not_in_frame) return;
+  for (const grid::BreakerIndex breaker : breakers_of_[finding.index]) bits_[breaker] = BreakerReading::unknown;
+}
+
 // A copy is believed if undisputed stations' views support it and none contradicts it, while each of the others
 // is contradicted.
-void Intake::ask_neighbours(std::vector<Dispute>& disputes, const Selection& selection) const {
-  Selection undisputed = selection;
+void Intake::ask_neighbours(std::vector<Dispute>& disputes, const Selection& selection) { Selection undisputed = selection;
   for (const Dispute& dispute : disputes) undisputed.demote_station(dispute.station, Standing::excluded, {});
   for (StationIndex station = 0; station < std::ssize(sole_paths_); ++station) screen(station, undisputed);
-  Weights weights(layout_, {.flow = model_error_});
-  solver::Problem problem(*layout_.rows);
-  weights.measure_flows(undisputed, values_pu_);
-  weights.fill(undisputed, values_pu_, problem);
+  weights_.measure_flows(undisputed, values_pu_);
+ weights_.fill(undisputed, values_pu_, problem_);
 
-  for (Dispute& dispute : disputes) {
+for (Dispute& dispute : disputes) {
     if (dispute.settled()) continue;
     const auto [first, last] = layout_.channels_of(dispute.station);
     std::size_t contradicted = 0;
@@ -106,15 +112,15 @@ void Intake::ask_neighbours(std::vector<Dispute>& disputes, const Selection& sel
       for (ChannelIndex channel = first; channel < last; ++channel) {
         const Meter& meter = layout_.meters[channel];
         const Complex value = copy.values_pu[channel - first];
-        const bool usable = plausible(meter, value) && (!meter.is_current() || selection.closed(meter.branch));
+        const bool usable = std::norm(value) <= limits_squared_[channel] && (!meter.is_current() || selection.closed(meter.branch));
         const double model_variance = meter.is_current() ? square(model_error_) * std::norm(value) : 0;
-        problem.values_pu[channel] = value;
-        problem.variances[channel] = usable ? meter.variance_of(value) + model_variance : solver::absent;
+        problem_.values_pu[channel] = usable ? value : Complex{};
+        problem_.variances[channel] = usable ? meter.variance_of(value) + model_variance : solver::absent;
       }
       for (ChannelIndex channel = first; channel < last; ++channel) {
-        const View own = view_from(layout_, problem, channel);
+        const View own = view_from(layout_, problem_, channel);
         for (const ChannelIndex viewer : layout_.viewers_of[layout_.meters[channel].seen_bus]) {
-          const View other = view_from(layout_, problem, viewer);
+          const View other = view_from(layout_, problem_, viewer);
           if (!own.exists() || !other.exists() || layout_.meters[viewer].station == dispute.station) continue;
           ++(score_between(own, other) > alarm_score ? conflicting : agreeing);
         }
@@ -122,7 +128,7 @@ void Intake::ask_neighbours(std::vector<Dispute>& disputes, const Selection& sel
       copy.believed = agreeing > 0 && conflicting == 0;
       contradicted += conflicting > 0 ? 1 : 0;
     }
-    std::fill(problem.variances.begin() + first, problem.variances.begin() + last, solver::absent);
+    std::fill(problem_.variances.begin() + first, problem_.variances.begin() + last, solver::absent);
     if (contradicted + 1 == dispute.copies.size()) continue;
     for (Dispute::Copy& copy : dispute.copies) copy.believed = false;
   }

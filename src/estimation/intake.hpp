@@ -1,7 +1,7 @@
 #pragma once
 
 #include "estimation/readings.hpp"
-#include "estimation/selection.hpp"
+#include "estimation/weights.hpp"
 
 namespace meridian::estimation {
 
@@ -13,7 +13,11 @@ class Intake {
   // Marks what is missing or unfit in `selection`, and chooses among copies that differ.
   void take(const Readings& readings, Selection& selection);
 
-  [[nodiscard]] std::span<const Complex> values_pu() const { return values_pu_; }
+  // Takes back a frame or channel that a finding says was never there to use, its breaker bits too.
+ void withdraw(const Finding& finding, Selection& selection);
+
+[[nodiscard]] std::span<const Complex> values_pu() const { return values_pu_; }
+  [[nodiscard]] std::span<const BreakerReading> bits() const { return bits_; }
   // By station: the concentrator that alone vouches for its values, or 0 if none could have changed them alone.
   [[nodiscard]] const std::vector<NodeId>& sole_paths() const { return sole_paths_; }
   // Findings that the selection doesn't hold: alarms on concentrators, and remarks that bear on no value.
@@ -24,11 +28,17 @@ class Intake {
 
   void screen(StationIndex station, Selection& selection) const;
   void settle(const Readings& readings, Selection& selection);
-  void ask_neighbours(std::vector<Dispute>& disputes, const Selection& selection) const;
+  void ask_neighbours(std::vector<Dispute>& disputes, const Selection& selection);
 
   const Layout& layout_;
   double model_error_;
+  std::vector<float> limits_squared_; // By channel.
+  Lists breakers_of_; // By station.
+  Weights weights_; // These two are for asking neighbours.
+  solver::Problem problem_;
+
   std::vector<Complex> values_pu_;
+  std::vector<BreakerReading> bits_;
   std::vector<NodeId> sole_paths_;
   std::vector<Finding> notes_;
 };

@@ -15,7 +15,7 @@ EndModel end_model_of(Complex own, Complex mutual, Complex far_own, Complex far_
 }
 
 // Each branch's flow at the case's stored voltages, if those are a solution: a flat start isn't.
-std::vector<double> usual_flows_pu(const grid::Network& network) {
+std::vector<double> stored_flows_pu(const grid::Network& network) {
   constexpr double unknown_flow_pu = 1;
   constexpr double mismatch_max_pu = 0.05;
   std::vector<Complex> voltages;
@@ -41,10 +41,10 @@ std::vector<double> usual_flows_pu(const grid::Network& network) {
   return flows;
 }
 
-void describe_branches(Layout& layout) {
-  constexpr double voltage_max_pu = 1.15;
+void describe_branches(Layout& layout, std::span<const double> flows) {
+constexpr double voltage_max_pu = 1.15;
   const grid::Network& network = layout.model->network;
-  const std::vector<double> flows = usual_flows_pu(network);
+  
   Nested neighbours(network.buses.size());
   for (const grid::Branch& branch : network.branches) {
     const grid::BranchAdmittance y = grid::admittance_of(branch);
@@ -67,6 +67,16 @@ void describe_branches(Layout& layout) {
     list.erase(std::unique(list.begin(), list.end()), list.end());
   }
   layout.neighbours_of = Lists(neighbours);
+}
+
+Sight sight_of(const Layout& layout, const Meter& meter) {
+  if (!meter.is_current()) return {1, 0, 0.5, 0.5, meter.voltage};
+  if (meter.voltage < 0) return {0, 0, std::numeric_limits<float>::infinity(), 1, 0};
+  const std::complex<float> per_current(layout.end_model(meter).per_current);
+  const std::complex<float> per_voltage(layout.end_model(meter).per_voltage);
+  // A gain of 0 would turn an absent row's infinite variance into NaN.
+  const auto gain = [](std::complex<float> factor) { return std::max(std::norm(factor), 1e-20F); };
+  return {per_current, per_voltage, gain(per_current), gain(per_voltage), meter.voltage};
 }
 
 void describe_channels(Layout& layout) {
@@ -94,7 +104,7 @@ void describe_channels(Layout& layout) {
       viewers[meter.bus].push_back(index);
     }
     layout.meters.push_back(meter);
-    layout.signed_rows[index] = meter.is_signed ? 1 : 0;
+    
   }
 
   for (ChannelIndex index = 0; index < layout.channel_count; ++index) {
@@ -109,6 +119,9 @@ void describe_channels(Layout& layout) {
     }
     if (meter.voltage >= 0) viewers[meter.seen_bus].push_back(index);
   }
+  for (const Meter& meter : layout.meters) layout.sights.push_back(sight_of(layout, meter));
+  layout.first_channels.push_back(0);
+  for (const grid::Station& station : model.stations) layout.first_channels.push_back(layout.first_channels.back() + station.channel_count);
   layout.currents_on = Lists(currents);
   layout.viewers_of = Lists(viewers);
   layout.channels_touching = Lists(touching);
@@ -123,16 +136,15 @@ Lists::Lists(const Nested& lists) {
   }
 }
 
-Layout::Layout(grid::ModelPtr sealed)
-    : model(std::move(sealed)),
+Layout::Layout(const grid::ModelPtr& sealed) : Layout(sealed, stored_flows_pu(sealed->network)) {}
+
+Layout::Layout(grid::ModelPtr part, std::span<const double> usual_flows_pu) : model(std::move(part)),
       rows(std::make_shared<solver::Rows>(*model)),
       topology(model->network),
       bus_count(rows->bus_count()),
       channel_count(rows->channel_count()),
       island(grid::find_islands(model->network)),
-      has_source(bus_count),
-      signed_rows(rows->size(), 1) {
-  describe_branches(*this);
+      has_source(bus_count) { describe_branches(*this, usual_flows_pu);
   describe_channels(*this);
   for (const grid::Generator& generator : model->network.generators) {
     if (generator.in_service) has_source[generator.bus] = 1;

@@ -58,6 +58,15 @@ struct EndModel {
   Complex when_far_open;  // I = when_far_open·V if no current passes the far end.
 };
 
+// How a channel gives a voltage for its seen_bus: per_reading·z + per_voltage·z[voltage]. The gains multiply the
+// two variances. One is infinite for a current whose station has no voltage at that bus.
+struct Sight {
+  std::complex<float> per_reading, per_voltage;
+  float reading_gain = 0;
+  float voltage_gain = 0;
+  ChannelIndex voltage = 0;
+};
+
 struct BranchModel {
   BusIndex from = 0;
   BusIndex to = 0;
@@ -69,7 +78,8 @@ struct BranchModel {
 
 // Look-ups on a model, shared by all the checks. Immutable.
 struct Layout {
-  explicit Layout(grid::ModelPtr sealed);
+  explicit Layout(const grid::ModelPtr& sealed);
+  Layout(grid::ModelPtr part, std::span<const double> usual_flows_pu);
 
   grid::ModelPtr model;
   solver::RowsPtr rows;
@@ -78,6 +88,7 @@ struct Layout {
   ChannelIndex channel_count;
 
   std::vector<Meter> meters;          // By channel.
+  std::vector<Sight> sights; // By channel.
   std::vector<BranchModel> branches;  // By branch.
   std::vector<EndModel> end_models;   // Two for each branch.
   Lists currents_on;                  // By branch: channels at either end.
@@ -86,9 +97,9 @@ struct Layout {
   Lists neighbours_of;                // By bus.
   std::vector<std::int32_t> island;   // By bus, with the branches as the model has them.
   Flags has_source;                   // By bus: a generator in service.
-  Flags signed_rows;                  // By row: signed channels and zero injections.
+  std::vector<ChannelIndex> first_channels; // By station, and one more.
 
-  [[nodiscard]] const EndModel& end_model(BranchIndex branch, grid::End end) const {
+[[nodiscard]] const EndModel& end_model(BranchIndex branch, grid::End end) const {
     return end_models[2 * branch + static_cast<int>(end)];
   }
   [[nodiscard]] const EndModel& end_model(const Meter& meter) const { return end_model(meter.branch, meter.end); }
@@ -97,8 +108,7 @@ struct Layout {
 
   // A station's channels are [first, second).
   [[nodiscard]] std::pair<ChannelIndex, ChannelIndex> channels_of(StationIndex station) const {
-    const grid::Station& entry = model->stations[station];
-    return {entry.first_channel, entry.first_channel + entry.channel_count};
+    return {first_channels[station], first_channels[station + 1]};
   }
 };
 

@@ -26,53 +26,51 @@ NeighbourTest::NeighbourTest(const Layout& layout)
     : layout_(layout),
       views_(layout.channel_count),
       confirmed_(layout.channel_count),
-      group_index_(layout.channel_count),
-      backed_stations_(layout.model->stations.size()) {
+      group_index_(layout.channel_count) {
   for (ChannelIndex channel = 0; channel < layout.channel_count; ++channel) {
     if (!layout.meters[channel].is_current()) voltages_.push_back(channel);
+  }
+  for (BusIndex bus = 0; bus < layout.bus_count; ++bus) {
+    const auto viewers = layout.viewers_of[bus];
+    for (std::size_t i = 0; i < viewers.size(); ++i) {
+      for (std::size_t j = i + 1; j < std::min(viewers.size(), i + 1 + comparisons_per_view); ++j) {
+        const Meter& first = layout.meters[layout.meters[viewers[i]].voltage];
+        const Meter& second = layout.meters[layout.meters[viewers[j]].voltage];
+        if (&first == &second) continue;
+        pairs_.push_back({viewers[i], viewers[j]});
+        tying_variances_.push_back(static_cast<float>(view_variance_ratio_max * (first.variance_of(1) + second.variance_of(1))));
+      }
+    }
   }
 }
 
 void NeighbourTest::compare(const solver::Problem& problem) {
-  agreements_.clear();
+  for (ChannelIndex channel = 0; channel < layout_.channel_count; ++channel) views_[channel] = view_from(layout_, problem, channel);
   conflicts_.clear();
-  for (ChannelIndex channel = 0; channel < layout_.channel_count; ++channel) {
-    views_[channel] = problem.variances[channel] == solver::absent ? View{} : view_from(layout_, problem, channel);
+  for (const Pair& pair : pairs_) {
+    const View& first = views_[pair.first];
+    const View& second = views_[pair.second];
+    if (std::norm(first.voltage_pu - second.voltage_pu) > static_cast<float>(alarm_score) * (first.variance + second.variance)) conflicts_.push_back(pair);
   }
-  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
-    const auto viewers = layout_.viewers_of[bus];
-    for (std::size_t i = 0; i + 1 < viewers.size(); ++i) {
-      const View& first = views_[viewers[i]];
-      if (!first.exists()) continue;
-      const ChannelIndex first_unit = layout_.meters[viewers[i]].voltage;
-      std::size_t compared = 0;
-      for (std::size_t j = i + 1; j < viewers.size() && compared < comparisons_per_view; ++j) {
-        const View& second = views_[viewers[j]];
-        if (!second.exists()) continue;
-        const ChannelIndex second_unit = layout_.meters[viewers[j]].voltage;
-        if (first_unit == second_unit) continue;
-        ++compared;
-        const double gap = std::norm(first.voltage_pu - second.voltage_pu);
-        const double variance = first.variance + second.variance;
-        if (gap > alarm_score * variance) {
-          conflicts_.push_back({viewers[i], viewers[j]});
-        } else if (gap < agreement_score * variance &&
-                   variance < view_variance_ratio_max * (problem.variances[first_unit] + problem.variances[second_unit])) {
-          agreements_.push_back({viewers[i], viewers[j]});
-        }
-      }
-    }
+}
+
+template <class Visit>
+void NeighbourTest::for_each_agreement(double score, const Visit& visit) const {
+  for (std::size_t index = 0; index < pairs_.size(); ++index) {
+    const auto [first, second] = pairs_[index];
+    const float variance = views_[first].variance + views_[second].variance;
+    if (variance < tying_variances_[index] && std::norm(views_[first].voltage_pu - views_[second].voltage_pu) < score * variance) visit(first, second);
   }
 }
 
 void NeighbourTest::form_groups(const solver::Problem& problem, const Selection& selection) {
   std::ranges::fill(confirmed_, 0);
   sets_ = grid::DisjointSets(layout_.channel_count);
-  for (const auto [first, second] : agreements_) {
+  for_each_agreement(agreement_score, [&](ChannelIndex first, ChannelIndex second) {
     confirmed_[first] = confirmed_[second] = 1;
-    sets_.join(layout_.meters[first].voltage, layout_.meters[second].voltage);
-  }
-  groups_.clear();
+    sets_.join(layout_.sights[first].voltage, layout_.sights[second].voltage);
+  });
+groups_.clear();
   for (const ChannelIndex voltage : voltages_) {
     if (!views_[voltage].exists()) continue;
     if (sets_.find(voltage) == voltage) {
@@ -174,7 +172,7 @@ void NeighbourTest::vote_by_ties() {
   });
 }
 
-void NeighbourTest::dispute_signed(const Flags& backed_rows, Selection& selection) {
+void NeighbourTest::dispute_signed(Selection& selection) {
   const auto supported = [&](StationIndex station) {
     const auto [first, last] = layout_.channels_of(station);
     for (ChannelIndex channel = first; channel < last; ++channel) {
@@ -190,9 +188,9 @@ void NeighbourTest::dispute_signed(const Flags& backed_rows, Selection& selectio
       selection.demote_station(meter.station, Standing::disputed, Reason::contradicts_neighbours);
     } else if (group_of(own).stations == 1) {
       selection.demote(meter.voltage, Standing::disputed, Reason::contradicts_neighbours);
-    } else if (meter.is_current() && confirmed_[own] == 0 && backed_rows[own] == 0 && !rival.several_opponents) {
-      selection.demote(own, Standing::disputed, Reason::contradicts_neighbours);
-    }
+    } else if (meter.is_current() && confirmed_[own] == 0 && !rival.several_opponents) {
+ sole_accusers_.push_back(own);
+}
   });
 }
 
@@ -291,23 +289,27 @@ void NeighbourTest::among_signed(const solver::Problem& problem, Selection& sele
     carry_out(problem, Reason::outvoted_by_signed, selection);
     blame_branches(problem, selection);
   }
-  std::ranges::fill(backed_stations_, 0);
-  for (const auto [first, second] : agreements_) {
-    if (station_of(first) != station_of(second) && selection.in_use(first) && selection.in_use(second) &&
-        score_between(views_[first], views_[second]) < backing_score) {
-      backed_stations_[station_of(first)] = backed_stations_[station_of(second)] = 1;
-    }
   }
+
+Flags NeighbourTest::backed_stations(const Selection& selection) const {
+  Flags backed(layout_.model->stations.size());
+  for_each_agreement(backing_score, [&](ChannelIndex first, ChannelIndex second) {
+    if (station_of(first) != station_of(second) && selection.in_use(first) && selection.in_use(second)) {
+      backed[station_of(first)] = backed[station_of(second)] = 1;
+    }
+  });
+  return backed;
 }
 
-void NeighbourTest::among_all(const solver::Problem& problem, const Flags& backed_rows, Selection& selection) {
-  convicted_.clear();
+void NeighbourTest::among_all(const solver::Problem& problem, Selection& selection) {
+  sole_accusers_.clear();
+convicted_.clear();
   compare(problem);
   if (conflicts_.empty()) return;
   form_groups(problem, selection);
   vote_by_ties();
   carry_out(problem, Reason::contradicts_neighbours, selection);
-  dispute_signed(backed_rows, selection);
+  dispute_signed(selection);
   blame_branches(problem, selection);
 }
 

@@ -18,12 +18,13 @@ class NeighbourTest {
   // On signed rows alone: the side with more stations outvotes the other.
   void among_signed(const solver::Problem& problem, Selection& selection);
   // By station, after among_signed: another signed station closely agrees with it.
-  [[nodiscard]] const Flags& backed_stations() const { return backed_stations_; }
+  [[nodiscard]] Flags backed_stations(const Selection& selection) const;
 
-  // On all rows: a group that is tied to no signed station loses to one that is. `backed_rows` are the signed
-  // rows that other signed data can check.
-  void among_all(const solver::Problem& problem, const Flags& backed_rows, Selection& selection);
-  // After among_all: lone stations that lost to a group with a signed station in it.
+  // On all rows: a group that is tied to no signed station loses to one that is.
+  void among_all(const solver::Problem& problem, Selection& selection);
+  // After among_all: signed currents that were the only witness against a group.
+  [[nodiscard]] const std::vector<ChannelIndex>& sole_accusers() const { return sole_accusers_; }
+// After among_all: lone stations that lost to a group with a signed station in it.
   [[nodiscard]] const std::vector<StationIndex>& convicted() const { return convicted_; }
 
  private:
@@ -47,11 +48,13 @@ class NeighbourTest {
   };
 
   void compare(const solver::Problem& problem);
-  void form_groups(const solver::Problem& problem, const Selection& selection);
+  // Calls visit(first, second) for each pair that agrees within this score.
+ template <class Visit> void for_each_agreement(double score, const Visit& visit) const;
+ void form_groups(const solver::Problem& problem, const Selection& selection);
   void describe_conflicts();
   void vote_among_signed();
   void vote_by_ties();
-  void dispute_signed(const Flags& backed_rows, Selection& selection);
+  void dispute_signed(Selection& selection);
   void carry_out(const solver::Problem& problem, Reason reason, Selection& selection);
   [[nodiscard]] bool only_voltage_is_wrong(ChannelIndex voltage, const solver::Problem& problem,
                                            const Selection& selection);
@@ -66,15 +69,17 @@ class NeighbourTest {
   const Layout& layout_;
   std::vector<ChannelIndex> voltages_;
   std::vector<View> views_;  // By channel.
-  std::vector<Pair> agreements_;
+  std::vector<Pair> pairs_;
+ std::vector<float> tying_variances_; // By pair: the most that lets its agreement tie two units.
   std::vector<Pair> conflicts_;
   std::vector<Pair> open_conflicts_;  // The first view crosses a branch that looks open.
   Flags confirmed_;                   // By channel: another unit's view agrees with its view.
   grid::DisjointSets sets_{0};
   std::vector<std::int32_t> group_index_;  // By the channel that names a set.
   std::vector<Group> groups_;
-  Flags backed_stations_;
+  
   std::vector<StationIndex> convicted_;
+ std::vector<ChannelIndex> sole_accusers_;
 };
 
 }  // namespace meridian::estimation

@@ -35,30 +35,29 @@ bool ResidualTest::in_shadow(BusIndex bus) const { return shadows_[bus] > 0; }
 void ResidualTest::score_station(StationIndex station, const solver::Problem& problem,
                                  const solver::Solution& solution) {
   const auto [first, last] = layout_.channels_of(station);
-  Complex along;
+  double across = 0;
   double weight = 0;
-  Suspect worst_voltage{-1, -1, true};
+  const auto scaled_residual = [&](ChannelIndex channel) { return std::norm(solution.residuals_pu[channel]) / problem.variances[channel]; };
   for (ChannelIndex channel = first; channel < last; ++channel) {
-    if (solution.redundancies[channel] < solver::redundancy_min) continue;
-    const double inverse = 1 / problem.variances[channel];
+    const double redundancy = solution.redundancies[channel];
+    const double inverse = static_cast<double>(redundancy >= solver::redundancy_min) / problem.variances[channel];
     const Complex value = problem.values_pu[channel];
     const Complex residual = solution.residuals_pu[channel];
     const Complex relative = residual * std::conj(value);
-    along += relative * inverse;
+    across += relative.imag() * inverse;
     weight += std::norm(value) * inverse;
+    if (std::norm(residual) * inverse <= candidate_score * std::max(redundancy, 0.0)) continue;
+    const bool turned = !layout_.meters[channel].is_current() && std::abs(relative.imag()) > 2 * std::abs(relative.real());
+    candidates_.push_back({channel, scaled_residual(channel) / redundancy, turned});
+  }
+  if (square(across) <= turn_score * weight) return;
 
-    const double scaled = std::norm(residual) * inverse;
-    const bool is_voltage = !layout_.meters[channel].is_current();
-    if (is_voltage && scaled > worst_voltage.score) worst_voltage = {channel, scaled, true};
-    if (scaled > candidate_score * solution.redundancies[channel]) {
-      const bool turned = is_voltage && std::abs(relative.imag()) > 2 * std::abs(relative.real());
-      candidates_.push_back({channel, scaled / solution.redundancies[channel], turned});
-    }
+  ChannelIndex worst = -1;
+  for (ChannelIndex channel = first; channel < last; ++channel) {
+    if (layout_.meters[channel].is_current() || solution.redundancies[channel] < solver::redundancy_min) continue;
+    if (worst < 0 || scaled_residual(channel) > scaled_residual(worst)) worst = channel;
   }
-  if (worst_voltage.row >= 0 && square(along.imag()) > turn_score * weight) {
-    worst_voltage.score = square(along.imag()) / weight + (alarm_score - turn_score);
-    candidates_.push_back(worst_voltage);
-  }
+  if (worst >= 0) candidates_.push_back({worst, square(across) / weight + (alarm_score - turn_score), true});
 }
 
 void ResidualTest::cast_shadow(RowIndex row, double level, int full_hops, int hops_max) {

@@ -52,21 +52,6 @@ void Selection::set_branch(BranchIndex branch, BranchState state) {
   }
 }
 
-void Selection::keep_only_signed() {
-  for (ChannelIndex channel = 0; channel < layout_->channel_count; ++channel) {
-    standings_[channel] = layout_->signed_rows[channel] != 0 ? standings_[channel] : Standing::missing;
-  }
-}
-
-void Selection::adopt_signed(const Selection& decided) {
-  for (RowIndex row = 0; row < layout_->rows->size(); ++row) {
-    if (decided.standings_[row] != Standing::used && layout_->signed_rows[row] != 0) {
-      demote(row, decided.standings_[row], decided.reasons_[row]);
-    }
-  }
-  branches_ = decided.branches_;
-}
-
 void Selection::apply(const Finding& finding) {
   const auto within = [&](std::size_t count) { return static_cast<std::size_t>(finding.index) < count; };
   const std::int32_t index = finding.index;

@@ -39,10 +39,6 @@ class Selection {
   // Doubt is final.
   void set_branch(BranchIndex branch, BranchState state);
 
-  // This selection as the signed solve may see it, and then what that solve decided.
-  void keep_only_signed();
-  void adopt_signed(const Selection& decided);
-
   // Does what a finding says. It may come from outside, so one that is out of range is passed over.
   void apply(const Finding& finding);
   // Everything that was not plainly used: one entry for a station whose channels all stand alike.

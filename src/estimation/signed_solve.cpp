@@ -22,76 +22,93 @@ constexpr double open_flow_score = 16;
 constexpr double backed_current_redundancy = 0.01;
 constexpr double backed_voltage_redundancy = 0.2;
 
-solver::SolverOptions options_for(const Layout& layout, double model_error) {
-  return {.subset = layout.signed_rows, .exact_zero_injections = model_error == 0};
+SignedState unknown_state(const Layout& whole) {
+  return {std::vector<Complex>(whole.bus_count, {no_value, no_value}), std::vector<double>(whole.bus_count, solver::absent)};
 }
 
 }  // namespace
 
-SignedSolve::SignedSolve(const Layout& layout, const BranchReader& branches, double model_error, solver::Team& team)
-    : layout_(layout),
-      branches_(branches),
-      model_error_(model_error),
-      weights_(layout, {model_error, tap_error * model_error, shunt_error * model_error}),
-      problem_(*layout.rows),
-      solver_(layout.rows, options_for(layout, model_error), team),
-      neighbour_test_(layout),
-      residual_test_(layout),
-      backed_rows_(layout.rows->size()),
-      settled_(layout.branches.size()),
-      undisputed_problem_(*layout.rows),
-      undisputed_solver_(layout.rows, options_for(layout, model_error), team) {}
-
-// An open line reads as no current, and its far bus then seems to have the near bus's voltage.
-void SignedSolve::cut_measured_branches(const Readings& readings, std::span<const Complex> values_pu,
-                                        const Selection& selection) {
-  for (BranchIndex branch = 0; branch < std::ssize(settled_); ++branch) {
-    settled_[branch] = !selection.closed(branch) || weights_.is_measured(branch) ? 1 : 0;
-    if (!selection.closed(branch) || !weights_.is_measured(branch)) continue;
-    if (flow_on(layout_, selection, values_pu, branch) != Flow::like_open) continue;
-    if (branches_.shown_closed(readings, branch)) continue;
-    double flow_squared = 0;
-    for (const ChannelIndex channel : layout_.currents_on[branch]) {
-      if (!selection.in_use(channel)) continue;
-      const Complex current = values_pu[channel];
-      flow_squared = std::max(flow_squared, std::norm(current) + layout_.meters[channel].variance_of(current));
-    }
-    weights_.cut(branch, flow_squared);
+SignedSolve::SignedSolve(const Layout& whole, double model_error, solver::Team& team)
+    : model_error_(model_error),
+      part_(whole),
+      layout_(part_.layout),
+      branches_(layout_),
+      untouched_(layout_),
+      selection_(layout_),
+      values_pu_(layout_.channel_count),
+      bits_(part_.breakers.size()),
+      weights_(layout_, {model_error, tap_error * model_error, shunt_error * model_error}),
+      settled_(layout_.branches.size()),
+      problem_(*layout_.rows),
+      flow_solver_(layout_.rows, {.exact_zero_injections = model_error == 0}, team),
+      solver_(layout_.rows, {.exact_zero_injections = model_error == 0}, team),
+      undisputed_solver_(layout_.rows, {.exact_zero_injections = model_error == 0}, team),
+      neighbour_test_(layout_),
+      residual_test_(layout_),
+      state_(unknown_state(whole)),
+      undisputed_problem_(*layout_.rows),
+      undisputed_state_(state_) {
+  for (BranchIndex branch = 0; branch < std::ssize(layout_.branches); ++branch) {
+    const BranchModel& model = layout_.branches[branch];
+    if (layout_.rows->zero_injection_row(model.from) >= 0 || layout_.rows->zero_injection_row(model.to) >= 0) balanced_branches_.push_back(branch);
   }
 }
 
-bool SignedSolve::is_only_way_out(BranchIndex branch, BusIndex bus) const {
-  const RowIndex row = layout_.rows->zero_injection_row(bus);
-  return row >= 0 && solution_->used[row] != 0 &&
-         std::ranges::all_of(layout_.topology.ends_at(bus), [&](const grid::BranchEnd& end) {
-           return end.branch == branch || settled_[end.branch] != 0;
-         });
+void SignedSolve::take(std::span<const Complex> values_pu, BranchReader::Bits bits,
+                       std::span<const grid::BreakerIndex> silent_breakers, const Selection& delivered) {
+  selection_ = untouched_;
+  for (ChannelIndex channel = 0; channel < layout_.channel_count; ++channel) {
+    const RowIndex row = part_.rows[channel];
+    values_pu_[channel] = values_pu[row];
+    if (!delivered.in_use(row)) selection_.demote(channel, delivered.standing(row), delivered.reason(row));
+  }
+  std::ranges::transform(part_.breakers, bits_.begin(), [&](grid::BreakerIndex breaker) { return bits[breaker]; });
+  std::vector<grid::BreakerIndex> silent;
+  for (const grid::BreakerIndex breaker : silent_breakers) {
+    if (const auto own = SignedPart::find(part_.breakers, breaker); own >= 0) silent.push_back(own);
+  }
+  branches_.read(bits_, silent, values_pu_, selection_);
+
+  weights_.measure_flows(selection_, values_pu_);
+  weights_.fill(selection_, values_pu_, problem_);
+  neighbour_test_.among_signed(problem_, selection_);
+}
+
+// An open line reads as no current, and its far bus then seems to have the near bus's voltage.
+void SignedSolve::cut_measured_branches() {
+  for (BranchIndex branch = 0; branch < std::ssize(settled_); ++branch) {
+    const double flow_squared = weights_.measured_flow(branch);
+    settled_[branch] = !selection_.closed(branch) || flow_squared >= 0 ? 1 : 0;
+    if (!selection_.closed(branch) || flow_squared < 0) continue;
+    if (flow_on(layout_, selection_, values_pu_, branch) != Flow::like_open || branches_.shown_closed(bits_, branch)) continue;
+    weights_.cut(branch, flow_squared + layout_.meters[layout_.currents_on[branch].front()].variance_fixed);
+  }
 }
 
 // Zero injections reach across branches that no signed station measures, and any of those may be open. The
 // first solve gives their flows. One that is lost in its own noise is cut. One that must carry what the settled
 // branches bring to a zero-injection bus is thereby shown closed. For the rest, the flow may be anything from
 // nothing to more than it seems, which goes into the model's error.
-void SignedSolve::weigh_unmeasured_branches(const Readings& readings) {
+void SignedSolve::weigh_unmeasured_branches(const solver::Solution& first) {
   struct Inferred {
     BranchIndex branch;
     double flow_squared;
   };
-  const solver::Solution& first = *solution_;
   const auto balances = [&](BusIndex bus) {
     const RowIndex row = layout_.rows->zero_injection_row(bus);
     return row >= 0 && first.used[row] != 0;
   };
 
   std::vector<Inferred> unproven;
-  for (BranchIndex branch = 0; branch < std::ssize(settled_); ++branch) {
+  for (const BranchIndex branch : balanced_branches_) {
     const BranchModel& model = layout_.branches[branch];
-    if (settled_[branch] != 0 || !(balances(model.from) || balances(model.to))) continue;
-    const bool shown_closed = branches_.shown_closed(readings, branch);
+    if (settled_[branch] != 0) continue;
+    const bool shown_closed = branches_.shown_closed(bits_, branch);
     if (first.variances[model.from] == solver::absent || first.variances[model.to] == solver::absent) {
       weights_.scale_error(branch, shown_closed ? 1 : unproven_branch_error);
       continue;
     }
+    if (!balances(model.from) && !balances(model.to)) continue;
     const EndModel& from = layout_.end_model(branch, grid::End::from);
     const EndModel& to = layout_.end_model(branch, grid::End::to);
     const Complex v_from = first.voltages_pu[model.from];
@@ -100,7 +117,7 @@ void SignedSolve::weigh_unmeasured_branches(const Readings& readings) {
     const double into_to = std::norm(to.own * v_to + to.mutual * v_from);
     const double noise = std::max(
         0.0, std::norm(from.own) * first.variances[model.from] + std::norm(from.mutual) * first.variances[model.to] +
-                 2 * (from.own * std::conj(from.mutual) * solver_.covariance(model.from, model.to)).real());
+                 2 * (from.own * std::conj(from.mutual) * flow_solver_.covariance(model.from, model.to)).real());
     const double flow_squared = std::max(into_from, into_to) + noise;
     if (shown_closed) {
       weights_.set_flow(branch, flow_squared, model_error_);
@@ -113,6 +130,11 @@ void SignedSolve::weigh_unmeasured_branches(const Readings& readings) {
     }
   }
 
+  const auto is_only_way_out = [&](BranchIndex branch, BusIndex bus) {
+    return balances(bus) && std::ranges::all_of(layout_.topology.ends_at(bus), [&](const grid::BranchEnd& end) {
+             return end.branch == branch || settled_[end.branch] != 0;
+           });
+  };
   const auto prove = [&](const Inferred& inferred) {
     const BranchModel& model = layout_.branches[inferred.branch];
     if (!is_only_way_out(inferred.branch, model.from) && !is_only_way_out(inferred.branch, model.to)) return false;
@@ -121,75 +143,98 @@ void SignedSolve::weigh_unmeasured_branches(const Readings& readings) {
     return true;
   };
   constexpr int chain_length_max = 4;
-  for (int pass = 0; pass < chain_length_max && std::erase_if(unproven, prove) > 0; ++pass) {
+  for (int pass = 0; pass < chain_length_max; ++pass) {
+    if (std::erase_if(unproven, prove) == 0) break;
   }
   for (const Inferred& inferred : unproven) {
     weights_.set_flow(inferred.branch, inferred.flow_squared, unproven_branch_error * model_error_);
   }
 }
 
-void SignedSolve::solve(const Readings& readings, std::span<const Complex> values_pu, const Selection& selection) {
-  weights_.measure_flows(selection, values_pu);
-  cut_measured_branches(readings, values_pu, selection);
-  weights_.fill(selection, values_pu, problem_);
-  solution_ = &solver_.solve(problem_);
-  weigh_unmeasured_branches(readings);
-  weights_.fill(selection, values_pu, problem_);
-  solution_ = &solver_.solve(problem_);
-  undisputed_ = solution_;
-  disputed_rows_.clear();
+void SignedSolve::publish(const solver::Solution& solution, SignedState& state) const {
+  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
+    state.voltages_pu[part_.buses[bus]] = solution.voltages_pu[bus];
+    state.variances[part_.buses[bus]] = solution.variances[bus];
+  }
 }
 
-void SignedSolve::run(const Readings& readings, std::span<const Complex> values_pu, Selection& selection) {
-  weights_.measure_flows(selection, values_pu);
-  weights_.fill(selection, values_pu, problem_);
-  neighbour_test_.among_signed(problem_, selection);
+void SignedSolve::solve() {
+  weights_.measure_flows(selection_, values_pu_);
+  cut_measured_branches();
+  weights_.fill(selection_, values_pu_, problem_);
+  weigh_unmeasured_branches(flow_solver_.solve(problem_));
+  weights_.fill(selection_, values_pu_, problem_);
+  solution_ = &solver_.solve(problem_);
+  publish(*solution_, state_);
+  disputed_rows_.clear();
+  backed_stations_.clear();
+}
 
-  for (int round = 0;; ++round) {
-    solve(readings, values_pu, selection);
+bool SignedSolve::run() {
+  for (int round = 0; round < rounds_max; ++round) {
+    solve();
     const auto& suspects = residual_test_.find(problem_, *solution_, round);
-    if (suspects.empty()) break;
+    if (suspects.empty()) return round == 0;
     for (const ResidualTest::Suspect& suspect : suspects) {
       if (round + 1 == rounds_max) {
-        selection.mark_unfinished(suspect.row);
-      } else if (!residual_test_.blame_branch(suspect, values_pu, selection)) {
-        residual_test_.blame_row(suspect, Standing::excluded, Reason::outvoted_by_signed, selection);
+        selection_.mark_unfinished(suspect.row);
+      } else if (!residual_test_.blame_branch(suspect, values_pu_, selection_)) {
+        residual_test_.blame_row(suspect, Standing::excluded, Reason::outvoted_by_signed, selection_);
       }
     }
-    if (round + 1 == rounds_max) break;
   }
+  return false;
+}
 
+void SignedSolve::follow_exclusions(const Selection& all) {
+  const int changes = selection_.changes();
   for (ChannelIndex channel = 0; channel < layout_.channel_count; ++channel) {
-    const double redundancy = solution_->redundancies[channel];
-    backed_rows_[channel] = redundancy > backed_current_redundancy ? 1 : 0;
-    if (backed_rows_[channel] == 0 || layout_.meters[channel].is_current()) continue;
-    const bool station_backed = neighbour_test_.backed_stations()[layout_.meters[channel].station] != 0;
-    backed_rows_[channel] = station_backed && redundancy > backed_voltage_redundancy ? 1 : 0;
+    const RowIndex row = part_.rows[channel];
+    if (all.standing(row) >= Standing::excluded) selection_.demote(channel, all.standing(row), all.reason(row));
+  }
+  if (selection_.changes() != changes) solve();
+}
+
+void SignedSolve::pass_verdicts_to(Selection& all) const {
+  for (RowIndex row = 0; row < layout_.rows->size(); ++row) {
+    if (selection_.standing(row) != Standing::used) all.demote(part_.rows[row], selection_.standing(row), selection_.reason(row));
+  }
+  for (BranchIndex branch = 0; branch < std::ssize(part_.branches); ++branch) {
+    if (!selection_.as_modelled(branch)) all.set_branch(part_.branches[branch], selection_.branch(branch));
   }
 }
 
-const solver::Solution& SignedSolve::undisputed(const Selection& own, const Selection& all) {
+bool SignedSolve::is_backed(ChannelIndex channel) {
+  const ChannelIndex own = SignedPart::find(part_.rows, channel);
+  const Meter& meter = layout_.meters[own];
+  if (meter.is_current()) return solution_->redundancies[own] > backed_current_redundancy;
+  if (backed_stations_.empty()) backed_stations_ = neighbour_test_.backed_stations(selection_);
+  return backed_stations_[meter.station] != 0 && solution_->redundancies[own] > backed_voltage_redundancy;
+}
+
+const SignedState& SignedSolve::undisputed(const Selection& all) {
   std::vector<RowIndex> disputed;
   const auto dispute = [&](RowIndex row) {
     if (row >= 0 && solution_->used[row] != 0) disputed.push_back(row);
   };
   for (RowIndex row = 0; row < layout_.rows->size(); ++row) {
-    if (all.standing(row) != Standing::used) dispute(row);
+    if (all.standing(part_.rows[row]) != Standing::used) dispute(row);
   }
   for (BranchIndex branch = 0; branch < std::ssize(settled_); ++branch) {
-    if (all.branch(branch) == own.branch(branch)) continue;
-    if (problem_.branch_open[branch] != 0 && all.branch(branch) == BranchState::open) continue;
-    for (const ChannelIndex channel : layout_.currents_on[branch]) dispute(channel);
+    const BranchState seen = all.branch(part_.branches[branch]);
+    if (seen == selection_.branch(branch) || (seen == BranchState::open && problem_.branch_open[branch] != 0)) continue;
+    std::ranges::for_each(layout_.currents_on[branch], dispute);
     dispute(layout_.rows->zero_injection_row(layout_.branches[branch].from));
     dispute(layout_.rows->zero_injection_row(layout_.branches[branch].to));
   }
-  if (disputed == disputed_rows_) return *undisputed_;
-
-  undisputed_problem_ = problem_;
-  for (const RowIndex row : disputed) undisputed_problem_.variances[row] = solver::absent;
-  disputed_rows_ = std::move(disputed);
-  undisputed_ = &undisputed_solver_.solve(undisputed_problem_);
-  return *undisputed_;
+  if (disputed.empty()) return state_;
+  if (disputed != disputed_rows_) {
+    undisputed_problem_ = problem_;
+    for (const RowIndex row : disputed) undisputed_problem_.variances[row] = solver::absent;
+    disputed_rows_ = std::move(disputed);
+    publish(undisputed_solver_.solve(undisputed_problem_), undisputed_state_);
+  }
+  return undisputed_state_;
 }
 
 }  // namespace meridian::estimation

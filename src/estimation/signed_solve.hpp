@@ -3,53 +3,68 @@
 #include "estimation/branch_states.hpp"
 #include "estimation/neighbour_test.hpp"
 #include "estimation/residual_test.hpp"
+#include "estimation/signed_part.hpp"
 #include "estimation/weights.hpp"
 
 namespace meridian::estimation {
 
 // The solve that every bound comes from: signed readings and zero injections, and nothing else.
 //
-// It is handed a selection in which every unsigned row is missing, and reads only signed stations' breaker
-// bits. So its rows, weights, exclusions and topology are the same to the bit whatever unsigned stations say.
+// It works on a model that has no unsigned station in it, and copies in only that model's values and bits. So its
+// rows, weights, exclusions and topology are the same to the bit whatever unsigned stations say. Its members take
+// and give the whole model's indices.
 class SignedSolve {
  public:
-  SignedSolve(const Layout& layout, const BranchReader& branches, double model_error, solver::Team& team);
+  SignedSolve(const Layout& whole, double model_error, solver::Team& team);
 
-  // Tests the signed data against itself, changing `selection`, and solves with what passes.
-  void run(const Readings& readings, std::span<const Complex> values_pu, Selection& selection);
-  // Without tests.
-  void solve(const Readings& readings, std::span<const Complex> values_pu, const Selection& selection);
+  // Takes the signed rows as `delivered` has them, and runs the tests that need no solve.
+  void take(std::span<const Complex> values_pu, BranchReader::Bits bits,
+            std::span<const grid::BreakerIndex> silent_breakers, const Selection& delivered);
+  // Solves and tests until the signed data agrees with itself. False if that changed any verdict.
+  bool run();
+  // After run: solves again, without tests, if `all` excludes further signed channels.
+  void follow_exclusions(const Selection& all);
+  void pass_verdicts_to(Selection& all) const;
 
-  [[nodiscard]] const solver::Solution& solution() const { return *solution_; }
-  // By row, after run: other signed data checks it.
-  [[nodiscard]] const Flags& backed_rows() const { return backed_rows_; }
+  [[nodiscard]] const SignedState& state() const { return state_; }
+  // After run: other signed data can check this signed channel.
+  [[nodiscard]] bool is_backed(ChannelIndex channel);
 
-  // The solution without whatever `all` flags, disputes or excludes, and without the branches that it sees
+  // The state without whatever `all` flags, disputes or excludes, and without the branches that it sees
   // otherwise. This one does depend on unsigned data, so it may widen a bound but never gives one. It is
-  // solution() itself if `all` leaves the signed solve's rows alone.
-  const solver::Solution& undisputed(const Selection& own, const Selection& all);
+  // state() itself if `all` leaves the signed solve's rows alone.
+  const SignedState& undisputed(const Selection& all);
 
  private:
-  void cut_measured_branches(const Readings& readings, std::span<const Complex> values_pu, const Selection& selection);
-  void weigh_unmeasured_branches(const Readings& readings);
-  [[nodiscard]] bool is_only_way_out(BranchIndex branch, BusIndex bus) const;
+  void solve();
+  void cut_measured_branches();
+  void weigh_unmeasured_branches(const solver::Solution& first);
+  void publish(const solver::Solution& solution, SignedState& state) const;
 
-  const Layout& layout_;
-  const BranchReader& branches_;
   double model_error_;
+  SignedPart part_;
+  const Layout& layout_;  // The part's, as are the indices of all that follows.
+  BranchReader branches_;
+  std::vector<BranchIndex> balanced_branches_;  // Those with a zero injection at an end.
+
+  const Selection untouched_;
+  Selection selection_;
+  std::vector<Complex> values_pu_;
+  std::vector<BreakerReading> bits_;
   Weights weights_;
+  Flags settled_;  // By branch: open, cut, or shown to be closed.
   solver::Problem problem_;
-  solver::Solver solver_;
+  // Each of these sees much the same rows at every timestamp, and so rarely has to decide observability afresh.
+  solver::Solver flow_solver_, solver_, undisputed_solver_;
   const solver::Solution* solution_ = nullptr;
   NeighbourTest neighbour_test_;
   ResidualTest residual_test_;
-  Flags backed_rows_;
-  Flags settled_;  // By branch: open, cut, or shown to be closed.
+  SignedState state_;
+ Flags backed_stations_; // Empty until it is asked for.
 
   solver::Problem undisputed_problem_;
-  solver::Solver undisputed_solver_;
-  const solver::Solution* undisputed_ = nullptr;
-  std::vector<RowIndex> disputed_rows_;  // What undisputed_ was solved without.
+  std::vector<RowIndex> disputed_rows_;  // What undisputed_state_ was solved without.
+  SignedState undisputed_state_;
 };
 
 }  // namespace meridian::estimation

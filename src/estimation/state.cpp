@@ -48,6 +48,7 @@ constexpr auto reason_names = std::to_array<std::string_view>({
     "checks unfinished",
     "concentrator disagrees",
     "implausible value",
+"sole witness against a neighbour",
 });
 
 }  // namespace

@@ -56,6 +56,7 @@ enum class Reason : std::uint8_t {
   checks_unfinished,
   concentrator_disagrees,
   implausible_value,
+  sole_witness, // Unsigned data was thrown out on the word of this signed channel alone.
 };
 
 struct Finding {
@@ -71,6 +72,12 @@ struct Finding {
 struct State {
   std::vector<BusState> buses;    // In the model's order.
   std::vector<Finding> findings;  // Everything that was not plainly used.
+};
+
+// What signed readings and zero injections alone say, by bus.
+struct SignedState {
+  std::vector<Complex> voltages_pu;
+  std::vector<double> variances;  // Infinite where they don't determine it.
 };
 
 std::string_view to_string(BusStatus status);

@@ -17,79 +17,93 @@ bool is_about_delivery(const Finding& finding) {
 }  // namespace
 
 struct StateEstimator::Parts {
-  Parts(grid::ModelPtr model, const EstimatorOptions& options)
-      : layout(std::move(model)),
+  Parts(const grid::ModelPtr& model, const EstimatorOptions& options)
+      : layout(model),
         team(options.threads),
         untouched(layout),
+        delivered(layout),
         selection(layout),
-        signed_selection(layout),
         intake(layout, options.model_error),
         branches(layout),
-        signed_solve(layout, branches, options.model_error, team),
+        signed_solve(layout, options.model_error, team),
         full_solve(layout, options.model_error, team),
         history(layout),
-        bus_states(layout) {}
+        bus_states(layout, options.model_error) {}
 
-  void run_signed_solve(const Readings& readings, std::span<const Finding> silent_breakers) {
-    signed_selection = selection;
-    signed_selection.keep_only_signed();
-    branches.read(readings, silent_breakers, intake.values_pu(), BranchReader::Scope::signed_stations, signed_selection);
-    signed_solve.run(readings, intake.values_pu(), signed_selection);
+  void begin_full_solve(std::span<const grid::BreakerIndex> silent_breakers) {
+    history.apply_quarantine(selection);
+    branches.read(intake.bits(), silent_breakers, intake.values_pu(), selection);
+    full_solve.begin(intake.values_pu(), selection);
+  }
+
+  // The full solve starts from the signed solve's verdicts. Its rounds seldom add any, so the two start together,
+  // and the full solve starts again if they did. The result is the same either way.
+  void run_solves(std::span<const grid::BreakerIndex> silent_breakers, bool is_new) {
+    const auto start_from_signed = [&] {
+      selection = delivered;
+      signed_solve.pass_verdicts_to(selection);
+    };
+    signed_solve.take(intake.values_pu(), intake.bits(), silent_breakers, delivered);
+    const bool together = signed_rounds_were_quiet;
+    if (together) start_from_signed();
+    team.run(3, [&](int task) {
+      if (task == 0 && together) begin_full_solve(silent_breakers);
+      if (task == 1) signed_rounds_were_quiet = signed_solve.run();
+      if (task == 2 && is_new) history.watch_for_frozen(intake.values_pu(), delivered);
+    });
+    if (!together || !signed_rounds_were_quiet) {
+      start_from_signed();
+      begin_full_solve(silent_breakers);
+    }
+    history.flag_frozen(selection);
+    full_solve.finish(intake.values_pu(), signed_solve, selection);
   }
 
   std::vector<BusState> assess(bool test) {
-    const BusStates::Evidence evidence{full_solve.problem(), full_solve.solution(), signed_solve.solution(),
-                                       signed_solve.undisputed(signed_selection, selection), intake.sole_paths()};
+    const BusStates::Evidence evidence{full_solve.problem(), full_solve.solution(), signed_solve.state(),
+                                       signed_solve.undisputed(selection), intake.sole_paths()};
     return bus_states.assess(evidence, test, selection, team);
   }
 
   Layout layout;
   solver::Team team;
   const Selection untouched;
+  Selection delivered;  // Before any test on values.
   Selection selection;
-  Selection signed_selection;
   Intake intake;
   BranchReader branches;
   SignedSolve signed_solve;
   FullSolve full_solve;
   History history;
   BusStates bus_states;
+  bool signed_rounds_were_quiet = true;
 };
 
-StateEstimator::StateEstimator(grid::ModelPtr model, EstimatorOptions options)
-    : parts_(std::make_unique<Parts>(std::move(model), options)) {}
+StateEstimator::StateEstimator(const grid::ModelPtr& model, EstimatorOptions options)
+    : parts_(std::make_unique<Parts>(model, options)) {}
 
 StateEstimator::~StateEstimator() = default;
 
 State StateEstimator::estimate(const Readings& readings) {
   Parts& p = *parts_;
   const bool is_new = p.history.advance_to(readings.time);
-  p.selection = p.untouched;
-  p.intake.take(readings, p.selection);
-  const auto values_pu = p.intake.values_pu();
-  const std::vector<Finding> silent_breakers = p.branches.silent_breakers(readings);
-  if (is_new) {
-    p.branches.remember(readings);
-    p.history.watch_for_frozen(values_pu, p.selection);
-  }
-
-  p.run_signed_solve(readings, silent_breakers);
-  p.selection.adopt_signed(p.signed_selection);
-
-  p.history.flag_frozen(p.selection);
-  p.history.apply_quarantine(p.selection);
-  p.branches.read(readings, silent_breakers, values_pu, BranchReader::Scope::all_stations, p.selection);
-  p.full_solve.run(values_pu, p.signed_solve, p.signed_selection, p.selection);
+  p.delivered = p.untouched;
+  p.intake.take(readings, p.delivered);
+  const std::vector<grid::BreakerIndex> silent_breakers = p.branches.silent_breakers(p.intake.bits());
+  p.run_solves(silent_breakers, is_new);
 
   if (is_new) {
+    p.branches.remember(p.intake.bits());
     for (const RowIndex row : p.full_solve.convicted()) p.history.convict(row);
-    p.history.watch_for_jumps(p.full_solve.solution(), values_pu, p.selection);
+    p.history.watch_for_jumps(p.full_solve.solution(), p.intake.values_pu(), p.selection);
   }
   p.history.flag_jumps(p.selection);
 
   State state{.buses = p.assess(true), .findings = p.intake.notes()};
   p.selection.append_findings(state.findings);
-  state.findings.insert(state.findings.end(), silent_breakers.begin(), silent_breakers.end());
+  for (const grid::BreakerIndex breaker : silent_breakers) {
+    state.findings.push_back({Subject::breaker, breaker, Verdict::missing, Reason::branch_in_doubt});
+  }
   return state;
 }
 
@@ -97,29 +111,26 @@ State StateEstimator::recompute(const Readings& readings, const std::vector<Find
   Parts& p = *parts_;
   p.selection = p.untouched;
   p.intake.take(readings, p.selection);
+  std::vector<grid::BreakerIndex> silent_breakers;
   for (const Finding& finding : findings) {
-    if (is_about_delivery(finding)) p.selection.apply(finding);
+    if (finding.subject == Subject::breaker && finding.reason == Reason::branch_in_doubt) silent_breakers.push_back(finding.index);
+    if (is_about_delivery(finding)) p.intake.withdraw(finding, p.selection);
   }
 
   // The findings don't say which solve gave up a branch or a zero injection, and the signed solve may only go by
   // its own verdicts. It reaches them again, as they follow from the signed readings alone.
-  p.run_signed_solve(readings, findings);
-  const int changes = p.signed_selection.changes();
-  for (const Finding& finding : findings) {
-    const bool on_channels = finding.subject == Subject::station || finding.subject == Subject::channel;
-    if (on_channels && finding.verdict == Verdict::excluded) p.signed_selection.apply(finding);
-  }
-  if (p.signed_selection.changes() != changes) p.signed_solve.solve(readings, p.intake.values_pu(), p.signed_selection);
-  p.selection.adopt_signed(p.signed_selection);
-
+  p.signed_solve.take(p.intake.values_pu(), p.intake.bits(), silent_breakers, p.selection);
+  p.signed_solve.run();
+  p.signed_solve.pass_verdicts_to(p.selection);
   for (const Finding& finding : findings) {
     if (!concerns_refused_copy(finding)) p.selection.apply(finding);
   }
+  p.signed_solve.follow_exclusions(p.selection);
   p.full_solve.solve(p.intake.values_pu(), p.selection);
   return {.buses = p.assess(false), .findings = findings};
 }
 
-const solver::Solution& StateEstimator::signed_solution() const { return parts_->signed_solve.solution(); }
+const SignedState& StateEstimator::signed_state() const { return parts_->signed_solve.state(); }
 
 int StateEstimator::solves() const { return parts_->full_solve.solves(); }
 

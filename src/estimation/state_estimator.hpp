@@ -5,10 +5,6 @@
 #include "estimation/readings.hpp"
 #include "estimation/state.hpp"
 
-namespace meridian::solver {
-struct Solution;
-}
-
 namespace meridian::estimation {
 
 struct EstimatorOptions {
@@ -20,7 +16,7 @@ struct EstimatorOptions {
 // One caller at a time. Construction analyses the model, which is too slow for the estimate's path.
 class StateEstimator {
  public:
-  StateEstimator(grid::ModelPtr model, EstimatorOptions options);
+  StateEstimator(const grid::ModelPtr& model, EstimatorOptions options);
   ~StateEstimator();
 
   // Remembers what it needs to flag sudden changes. Timestamps may have gaps; one that is not later than
@@ -31,7 +27,7 @@ class StateEstimator {
   State recompute(const Readings& readings, const std::vector<Finding>& findings);
 
   // Of the last call: the solve that the bounds came from, and how many rounds the tests took.
-  [[nodiscard]] const solver::Solution& signed_solution() const;
+  [[nodiscard]] const SignedState& signed_state() const;
   [[nodiscard]] int solves() const;
 
  private:

@@ -7,90 +7,97 @@
 namespace meridian::estimation {
 
 Weights::Weights(const Layout& layout, ModelErrors errors)
-    : layout_(layout),
-      errors_(errors),
-      variances_(layout.branches.size()),
-      measured_(layout.branches.size()),
-      open_(layout.branches.size()) {}
+    : layout_(layout), errors_(errors), limits_(1), flows_(layout.branches.size() + 1), open_(flows_.size()) {
+  for (const Meter& meter : layout.meters) sensors_.push_back({meter.variance_fixed, meter.variance_relative, meter.branch + 1});
+  for (const BranchModel& branch : layout.branches) {
+    // Charging can cancel the flow at one end, but not the errors of the two.
+    limits_.push_back({static_cast<float>(branch.usual_flow_squared), static_cast<float>(branch.charging_squared / 4),
+                       static_cast<float>(branch.transformer ? square(errors.tap) * branch.series_squared : 0)});
+  }
+  for (RowIndex row = layout.channel_count; row < layout.rows->size(); ++row) {
+    shunt_variances_.push_back(square(errors.shunt) * std::norm(layout.rows->terms(row).front().coefficient));
+    for (const grid::BranchEnd& end : layout.topology.ends_at(layout.rows->bus_of(row))) {
+      Leg& leg = legs_.emplace_back(Leg{row - layout.channel_count, end.branch + 1});
+      const auto currents = layout.currents_on[end.branch];
+      for (std::size_t i = 0; i < std::min(currents.size(), leg.channels.size()); ++i) {
+        leg.channels.at(i) = currents[i];
+        leg.signs.at(i) = layout.meters[currents[i]].end == end.end ? 1 : -1;
+      }
+    }
+  }
+  balances_.resize(shunt_variances_.size());
+}
 
-double Weights::variance_for(BranchIndex branch, double flow_squared, double share) const {
-  const BranchModel& model = layout_.branches[branch];
-  // Charging can cancel the flow at one end, but not the errors of the two.
-  return square(share) * std::max(flow_squared, model.charging_squared / 4) +
-         (model.transformer ? square(errors_.tap) * model.series_squared : 0);
+double Weights::variance_for(std::int32_t slot, double flow_squared, double share) const {
+  return square(share) * std::max<double>(flow_squared, limits_[slot].flow_min) + limits_[slot].tap_variance;
 }
 
 void Weights::set_flow(BranchIndex branch, double flow_squared, double share) {
-  variances_[branch] = variance_for(branch, flow_squared, share);
+  flows_[branch + 1].variance = variance_for(branch + 1, flow_squared, share);
 }
 
 void Weights::cut(BranchIndex branch, double flow_squared) {
-  open_[branch] = 1;
-  variances_[branch] = flow_squared + layout_.branches[branch].charging_squared;
+  open_[branch + 1] = 1;
+  flows_[branch + 1].variance = flow_squared + layout_.branches[branch].charging_squared;
 }
 
 void Weights::measure_flows(const Selection& selection, std::span<const Complex> values_pu) {
-  for (BranchIndex branch = 0; branch < std::ssize(variances_); ++branch) {
-    const BranchModel& model = layout_.branches[branch];
-    double flow_squared = -1;
-    for (const ChannelIndex channel : layout_.currents_on[branch]) {
-      if (selection.in_use(channel)) flow_squared = std::max(flow_squared, std::norm(values_pu[channel]));
-    }
-    measured_[branch] = flow_squared >= 0 ? 1 : 0;
-    open_[branch] = selection.closed(branch) ? 0 : 1;
+  std::ranges::fill(flows_, Flow{});
+  for (ChannelIndex channel = 0; channel < layout_.channel_count; ++channel) {
+    if (!selection.in_use(channel)) continue;
+    double& measured = flows_[sensors_[channel].slot].measured;
+    measured = std::max(measured, std::norm(values_pu[channel]));
+  }
+  for (BranchIndex branch = 0; branch < std::ssize(layout_.branches); ++branch) {
+    Flow& flow = flows_[branch + 1];
+    open_[branch + 1] = selection.closed(branch) ? 0 : 1;
     if (selection.closed(branch)) {
-      set_flow(branch, flow_squared >= 0 ? flow_squared : model.usual_flow_squared, errors_.flow);
-    } else {
-      // A branch that has just tripped may still be live from one end.
-      variances_[branch] = selection.as_modelled(branch) ? 0 : model.charging_squared;
+      const std::array<double, 2> choices{limits_[branch + 1].usual_flow, flow.measured};
+      flow.variance = variance_for(branch + 1, choices[flow.measured >= 0 ? 1 : 0], errors_.flow);
+    } else if (!selection.as_modelled(branch)) {
+      flow.variance = layout_.branches[branch].charging_squared;  // It may still be live from one end.
     }
   }
-  for (RowIndex row = layout_.channel_count; row < layout_.rows->size(); ++row) {
-    if (selection.in_use(row)) guess_flows_at(layout_.rows->bus_of(row), selection, values_pu);
-  }
+  if (!values_pu.empty()) guess_flows(selection, values_pu);
 }
 
 // What the measured branches bring to a zero-injection bus must leave by the others.
-void Weights::guess_flows_at(BusIndex bus, const Selection& selection, std::span<const Complex> values_pu) {
-  const auto ends = layout_.topology.ends_at(bus);
-  const auto unmeasured = [&](const grid::BranchEnd& end) { return (measured_[end.branch] | open_[end.branch]) == 0; };
-  if (std::ranges::none_of(ends, unmeasured)) return;
-  Complex net;
-  for (const grid::BranchEnd& end : ends) {
-    if (measured_[end.branch] == 0 || open_[end.branch] != 0) continue;
-    const ChannelIndex channel = *std::ranges::find_if(layout_.currents_on[end.branch],
-                                                       [&](ChannelIndex c) { return selection.in_use(c); });
-    net += layout_.meters[channel].end == end.end ? values_pu[channel] : -values_pu[channel];
+void Weights::guess_flows(const Selection& selection, std::span<const Complex> values_pu) {
+  std::ranges::fill(balances_, Balance{});
+  for (const Leg& leg : legs_) {
+    const int which = selection.in_use(leg.channels[0]) ? 0 : 1;
+    if (!selection.in_use(leg.channels[which]) || open_[leg.slot] != 0) continue;
+    balances_[leg.balance].net += values_pu[leg.channels[which]] * static_cast<double>(leg.signs[which]);
   }
-  for (const grid::BranchEnd& end : ends) {
-    if (!unmeasured(end)) continue;
-    variances_[end.branch] = std::max(variances_[end.branch], variance_for(end.branch, std::norm(net), errors_.flow));
+  for (const Leg& leg : legs_) {
+    Flow& flow = flows_[leg.slot];
+    const double guessed = static_cast<double>(flow.measured < 0) * static_cast<double>(open_[leg.slot] == 0);
+    flow.variance = std::max(flow.variance, guessed * variance_for(leg.slot, std::norm(balances_[leg.balance].net), errors_.flow));
   }
 }
 
-void Weights::fill(const Selection& selection, std::span<const Complex> values_pu, solver::Problem& problem) const {
-  problem.branch_open = open_;
+void Weights::fill(const Selection& selection, std::span<const Complex> values_pu, solver::Problem& problem) {
+  std::copy(open_.begin() + 1, open_.end(), problem.branch_open.begin());
   for (ChannelIndex channel = 0; channel < layout_.channel_count; ++channel) {
-    problem.variances[channel] = solver::absent;
-    if (!selection.in_use(channel)) continue;
-    const Meter& meter = layout_.meters[channel];
-    if (meter.is_current() && open_[meter.branch] != 0) continue;
-    problem.values_pu[channel] = values_pu[channel];
+    const Sensor& sensor = sensors_[channel];
+    const bool used = selection.in_use(channel) && open_[sensor.slot] == 0;
+    const Complex value = used ? values_pu[channel] : Complex{};
+    problem.values_pu[channel] = value;
     problem.variances[channel] =
-        meter.variance_of(values_pu[channel]) + (meter.is_current() ? variances_[meter.branch] : 0);
+        used ? sensor.variance_fixed + sensor.variance_relative * std::norm(value) + flows_[sensor.slot].variance : solver::absent;
   }
-  for (RowIndex row = layout_.channel_count; row < layout_.rows->size(); ++row) {
-    problem.variances[row] = solver::absent;
-    if (!selection.in_use(row)) continue;
-    const BusIndex bus = layout_.rows->bus_of(row);
-    double variance = square(errors_.shunt) * std::norm(layout_.rows->terms(row).front().coefficient);
-    bool joined = false;
-    for (const grid::BranchEnd& end : layout_.topology.ends_at(bus)) {
-      variance += variances_[end.branch];
-      joined = joined || open_[end.branch] == 0;
-    }
+
+  std::ranges::fill(balances_, Balance{});
+  for (const Leg& leg : legs_) {
+    balances_[leg.balance].variance += flows_[leg.slot].variance;
+    balances_[leg.balance].closed_branches += 1 - open_[leg.slot];
+  }
+  const double variance_min = errors_.flow > 0 ? solver::zero_injection_variance_min : 0;
+  for (std::size_t index = 0; index < balances_.size(); ++index) {
+    const RowIndex row = layout_.channel_count + static_cast<RowIndex>(index);
     // With every branch cut, the row would say that the bus's shunt is at zero volts.
-    if (joined) problem.variances[row] = errors_.flow > 0 ? std::max(variance, solver::zero_injection_variance_min) : variance;
+    const bool used = selection.in_use(row) && balances_[index].closed_branches > 0;
+    problem.variances[row] = used ? std::max(balances_[index].variance + shunt_variances_[index], variance_min) : solver::absent;
   }
 }
 

@@ -2,7 +2,7 @@
 
 #include "base/identity.hpp"
 #include "estimation/selection.hpp"
-#include "estimation/views.hpp"
+#include "estimation/witness_search.hpp"
 
 namespace meridian::estimation {
 
@@ -14,7 +14,7 @@ namespace meridian::estimation {
 // this is under 0.02 pu. Failing to find a witness only withholds the status.
 class Witnesses {
  public:
-  explicit Witnesses(const Layout& layout);
+  Witnesses(const Layout& layout, double model_error);
 
   // `wanted` goes by bus. The estimate is tested at all buses that it marks.
   void examine(const solver::Problem& problem, const solver::Solution& solution, const Selection& selection,
@@ -26,12 +26,21 @@ class Witnesses {
 
  private:
   enum class Outcome : std::uint8_t { unchecked, checked, contradicted };
-  class Search;
+  class Hearing;
+
+  void find_speakers(const solver::Problem& problem, const Selection& selection, const std::vector<NodeId>& sole_paths, solver::Team& team);
+  void prepare_sums(double model_error);
 
   const Layout& layout_;
-  std::vector<std::int32_t> speakers_;  // By row: who alone could forge it, or one of the constants.
-  std::vector<View> views_;             // By channel.
-  std::vector<Outcome> outcomes_;       // By bus.
+  std::vector<Speaker> speakers_;  // By row.
+  std::vector<View> views_;        // By channel.
+  std::vector<Outcome> outcomes_;  // By bus.
+
+  // The search is slow, so it is done beforehand with every row present, and again only where one is not.
+  std::vector<Summand> summands_;
+  std::vector<std::int32_t> first_summand_{0};  // By sum.
+  std::vector<std::int32_t> first_sum_{0};      // By bus.
+  Flags hopeless_;                              // By bus: even then, some station has no witness against it.
 };
 
 }  // namespace meridian::estimation
