@@ -5,16 +5,12 @@
 #include "estimation/intake.hpp"
 
 namespace meridian::estimation {
-namespace {
 
-// As opposed to the outcome of a test on values.
 bool is_about_delivery(const Finding& finding) {
   return finding.subject != Subject::breaker &&
          (finding.verdict == Verdict::missing ||
           (finding.verdict == Verdict::excluded && finding.reason <= Reason::stamp_far_from_now));
 }
-
-}  // namespace
 
 struct StateEstimator::Parts {
   Parts(const grid::ModelPtr& model, const EstimatorOptions& options)
@@ -36,8 +32,8 @@ struct StateEstimator::Parts {
     full_solve.begin(intake.values_pu(), selection);
   }
 
-  // The full solve starts from the signed solve's verdicts. Its rounds seldom add any, so the two start together,
-  // and the full solve starts again if they did. The result is the same either way.
+  // The full solve starts from the signed solve's verdicts. Its rounds seldom add any, so the two start
+  // together, and the full solve starts again if they did. The result is the same either way.
   void run_solves(std::span<const grid::BreakerIndex> silent_breakers, bool is_new) {
     const auto start_from_signed = [&] {
       selection = delivered;
@@ -113,12 +109,13 @@ State StateEstimator::recompute(const Readings& readings, const std::vector<Find
   p.intake.take(readings, p.selection);
   std::vector<grid::BreakerIndex> silent_breakers;
   for (const Finding& finding : findings) {
-    if (finding.subject == Subject::breaker && finding.reason == Reason::branch_in_doubt) silent_breakers.push_back(finding.index);
+    if (finding.subject == Subject::breaker && finding.reason == Reason::branch_in_doubt)
+      silent_breakers.push_back(finding.index);
     if (is_about_delivery(finding)) p.intake.withdraw(finding, p.selection);
   }
 
-  // The findings don't say which solve gave up a branch or a zero injection, and the signed solve may only go by
-  // its own verdicts. It reaches them again, as they follow from the signed readings alone.
+  // The findings don't say which solve gave up a branch or a zero injection, and the signed solve may only go
+  // by its own verdicts. It reaches them again, as they follow from the signed readings alone.
   p.signed_solve.take(p.intake.values_pu(), p.intake.bits(), silent_breakers, p.selection);
   p.signed_solve.run();
   p.signed_solve.pass_verdicts_to(p.selection);

@@ -12,6 +12,9 @@ struct EstimatorOptions {
   int threads = 1;
 };
 
+// Whether a finding says that a reading was never there to use, as opposed to failing a test on its value.
+bool is_about_delivery(const Finding& finding);
+
 // Readings in, a checked state out. No I/O and no clock: its work is bounded by counting rounds.
 // One caller at a time. Construction analyses the model, which is too slow for the estimate's path.
 class StateEstimator {
