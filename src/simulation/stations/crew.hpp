@@ -28,7 +28,7 @@ struct FleetFigures {
 class Device {
  public:
   virtual ~Device() = default;
-  // Every slot, in order, and no later than its frame is due on the quickest path.
+  // Every slot, in order, and a little before its time.
   virtual void on_slot(Instant now, const Moment& moment) = 0;
   virtual void on_site(Instant now, const site::Site& site) = 0;
   [[nodiscard]] virtual bool heard() const = 0;
@@ -58,7 +58,7 @@ class Crew {
   [[nodiscard]] const World& world() const { return *world_; }
   [[nodiscard]] FleetFigures& figures() { return figures_; }
   [[nodiscard]] bool measuring() const { return measuring_; }
-  // Up to half a millisecond early, so that many share a wake-up. Tasks for one time keep their order.
+  // At the nearest sixteenth of a slot, so that many share a wake-up. Tasks for one time keep their order.
   void schedule(Instant time, Task task);
   void tell(const Sighting& sighting) {
     if (witness_) witness_->see(sighting);
@@ -68,16 +68,20 @@ class Crew {
  private:
   void begin_slot(Instant now, Slot slot);
   void run_due_tasks();
+  [[nodiscard]] Duration time_to_next_task() const;
 
   net::Loop& loop_;
   site::SitePtr site_;
   WorldPtr world_, next_world_;
   std::unique_ptr<Witness> witness_;
+  SlotRate ticks_;
+  // Ticks count from a recent whole second, as they would overflow from 1970.
+  Instant epoch_ = std::chrono::floor<std::chrono::seconds>(wall_clock() - 24h);
   FleetFigures figures_;
   bool measuring_ = true;
   station::Hub hub_;
-  std::vector<std::pair<grid::StationIndex, std::unique_ptr<Device>>> devices_;
-  std::map<Instant, std::vector<Task>> agenda_;
+  std::vector<std::unique_ptr<Device>> devices_;
+  std::map<Slot, std::vector<Task>> agenda_;  // By tick. Never empty: the next slot is always on it.
   net::Timer timer_;
 };
 

@@ -145,9 +145,11 @@ class LinkedStation final : public Device, private station::Links {
 
   void hold_back(NodeId concentrator, ByteView message, bool as_datagram) {
     Link& link = links_[concentrator];
-    // Anything but a live frame only keeps its place in line. A delay of its own would hold up the next one.
-    const Instant due =
-        submitting_ ? rate_.time_of(slot_) + crew_.world().delay(index_, link.path, slot_) : wall_clock();
+    // The greeting tells the Sender how slow the path is. Resent frames only keep their place in line: a
+    // delay of their own would hold up the next live one.
+    const bool delayed = submitting_ || kind_of(message) == wire::LinkHello::kind;
+    const Instant due = (submitting_ ? rate_.time_of(slot_) : wall_clock()) +
+                        (delayed ? crew_.world().delay(index_, link.path, slot_) : 0ms);
     link.last_due = std::max(link.last_due, due);
     crew_.schedule(link.last_due, [this, concentrator, &link, dials = link.dials, due = link.last_due,
                                    as_datagram, bytes = Bytes(message.begin(), message.end())](Instant now) {
