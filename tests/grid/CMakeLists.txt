@@ -1,0 +1,1 @@
+meridian_tests(grid meridian_grid)

@@ -1,0 +1,133 @@
+#include <fmt/format.h>
+
+#include "grid/case_report.hpp"
+#include "grid/power_flow.hpp"
+#include "support/files.hpp"
+#include "tables/refusal.hpp"
+
+namespace meridian::grid {
+namespace {
+
+constexpr std::string_view three_buses =
+    "1,'O'HARE, A/B',400,3,1,1,1,1.0,0\n2,'B',110,1,1,1,1,0.99,-2\n3 'C' 20\n";
+
+std::string raw_text(int version, const std::map<std::string, std::string>& records) {
+  std::string text = fmt::format("0, 100, {}, 0, 0, 50 / a comment\n\n0 is no end here\n{}{}0\n", version,
+                                 version >= 34 ? "GENERAL, THRSHZ=0.0001\n0\n@! I, NAME\n" : "", three_buses);
+  for (const std::string name :
+       {"load", "shunt", "generator", "branch", "switch", "transformer", "area", "dc", "vsc", "table", "mtdc",
+        "sections", "zone", "transfer", "owner", "facts", "switched"}) {
+    if (name == "switch" && version < 34) continue;
+    text += (records.contains(name) ? records.at(name) + '\n' : "") + "0 / end\n";
+  }
+  return text;
+}
+
+Network raw(int version, const std::map<std::string, std::string>& records) {
+  return parse_case(raw_text(version, records), "x.raw").network;
+}
+
+void expect_near(Complex actual, Complex expected) {
+  EXPECT_LT(std::abs(actual - expected), 1e-9) << actual << expected;
+}
+
+TEST(Raw, FieldsMoveWithTheVersion) {
+  const std::string ratings = ",0,0,0,0,0,0,0,0,0,0,0";
+  const Network old = raw(32, {{"generator", "1,'1',50,5,,,1.01,0,,,,,,,0,,80"},
+                               {"branch", "1,-2,'A',0.01,0.1,0.02,300,0,0,0,0.03,0,0.04,0"},
+                               {"switched", "2,1,0,1,1.1,0.9,0,100,'',25"}});
+  const Network recent =
+      raw(35, {{"generator", "1,'1',50,5,,,1.01,0,0,,,,,,,0,,80"},
+               {"branch", "1,2,'A',0.01,0.1,0.02,'Name',300" + ratings + ",0,0.03,0,0.04,0"},
+               {"switched", "2,'1',1,0,1,1.1,0.9,0,0,100,'',25"}});
+  EXPECT_TRUE(encode(old) == encode(recent));
+  EXPECT_EQ(old.nominal_hz, 50);
+  EXPECT_EQ(old.buses[0].name, "O'HARE, A/B");
+  EXPECT_EQ(old.buses[1].shunt_pu, Complex(0, 0.25));
+  EXPECT_EQ(old.branches[0].to_shunt_pu, Complex(0, 0.04));
+  EXPECT_FALSE(old.branches[0].in_service || old.generators[0].in_service);
+  EXPECT_EQ(old.generators[0].power_max_pu, 0.8);
+}
+
+TEST(Raw, OneTransformerInEverySystemOfUnits) {
+  // 420/115.5 kV and 200 MVA, with 0.006 + j0.2 pu of impedance and 0.0006 - j0.0008 of magnetising on that
+  // base.
+  for (const std::string& unit : {
+           fmt::format("1,2,0,'1',1,1,1,{},{}\n0.003,0.1\n1.05,0,30\n1.05", 0.0012 / 1.1025,
+                       -0.0016 / 1.1025),
+           std::string("1,2,0,'1',2,2,2,120000,0.001\n0.006,0.2,200\n420,420,30\n115.5"),
+           fmt::format("1,2,0,'1',3,3,2,120000,0.001\n1.2e6,{},200\n1,420,30\n1,115.5",
+                       std::hypot(0.006, 0.2)),
+       }) {
+    const Branch branch = raw(33, {{"transformer", unit}}).branches.at(0);
+    EXPECT_NEAR(branch.tap, 1, 1e-12);
+    EXPECT_NEAR(branch.shift_rad, to_radians(30), 1e-12);
+    expect_near(branch.impedance_pu, Complex(0.003, 0.1) * 1.1025);
+    expect_near(branch.from_shunt_pu, Complex(0.0012, -0.0016) / 1.1025);
+  }
+}
+
+TEST(Raw, AThreeWindingStarKeepsEachPairsImpedance) {
+  const auto with_status = [](int status) {
+    return raw(33,
+               {{"transformer",
+                 fmt::format("1,2,3,'1',1,2,1,0,0,2,'',{}\n0,0.1,100,0,0.1,50,0,0.16,50\n1\n1\n1", status)}});
+  };
+  const std::vector<Branch> legs = with_status(1).branches;
+  expect_near(legs[0].impedance_pu + legs[1].impedance_pu, {0, 0.1});
+  expect_near(legs[1].impedance_pu + legs[2].impedance_pu, {0, 0.2});
+  expect_near(legs[2].impedance_pu + legs[0].impedance_pu, {0, 0.32});
+  EXPECT_TRUE(with_status(1).buses.at(3).zero_injection);
+  for (const auto& [status, open] : {std::pair(2, 1), {3, 2}, {4, 0}}) {
+    for (int leg = 0; leg < 3; ++leg) EXPECT_EQ(with_status(status).branches[leg].in_service, leg != open);
+  }
+}
+
+TEST(Raw, CorrectionTablesScaleTheImpedance) {
+  const Network old = raw(
+      33, {{"transformer", "1,2,0,'1'\n0,0.1\n1,0,15,0,0,0,3,,,,,,,4\n1"}, {"table", "4,-30,2,0,1,30,2"}});
+  const Network recent =
+      raw(34, {{"transformer", "1,2,0,'1'\n0,0.1\n1,0,15,,,,,,,,,,,,,3,,,,,,,4\n1"},
+               {"table", "4,-60,2,0,-50,2,0,-40,2,0,-30,2,0,-20,2,0,-10,2,0\n0,1,0,30,2,0,0,0,0"}});
+  expect_near(old.branches.at(0).impedance_pu, {0, 0.15});
+  expect_near(recent.branches.at(0).impedance_pu, {0, 0.15});
+}
+
+TEST(Raw, WhatMayInjectIsNeverAZeroInjection) {
+  const Network network =
+      raw(34, {{"load", "3,'1',0,1,1,10,2"}, {"dc", "'DC',1\n1,2\n2,2"}, {"switch", "1,2,'S',0"}});
+  for (const Bus& bus : network.buses) EXPECT_FALSE(bus.zero_injection) << bus.number;
+  EXPECT_EQ(network.buses[2].load_pu, Complex());
+  EXPECT_EQ(network.branches.at(0).impedance_pu, Complex(0, 1e-5));
+  EXPECT_FALSE(parse_case(format_case(network), "written").network.buses[2].zero_injection);
+}
+
+TEST(Raw, RefusesWithTheCause) {
+  EXPECT_REFUSED(raw(30, {}), "x.raw:1: this is RAW version 30");
+  EXPECT_REFUSED(raw(33, {{"load", "9,'1'"}}), "x.raw:8: bus 9 isn't in the table");
+  EXPECT_REFUSED(raw(33, {{"load", "2,'1',1,1,1,ten"}}), "x.raw:8: field 6 is \"ten\"");
+  const std::string whole = raw_text(33, {});
+  EXPECT_REFUSED(parse_case(whole.substr(0, whole.find("0 / end")), "x.raw"),
+                 "x.raw:7: the file is cut short");
+  EXPECT_EQ(parse_case(whole.substr(0, whole.find("0 / end")) + "Q", "x.raw").network.buses.size(), 3U);
+}
+
+TEST(PublicCases, Ieee14HasOneStateFromRawAndMatpower) {
+  SKIP_WITHOUT_OUTSIDE_DATA();
+  PowerFlow flow({.distributed_slack = false});
+  const std::vector<Complex> expected =
+      flow.solve(read_case(testing::outside_data() / "grids/case14.m")).voltages_pu;
+  for (const char* name :
+       {"IEEE_14_bus.raw", "IEEE_14_bus_rev35.raw", "IEEE_14_bus_whitespaceAsDelimiter.raw"}) {
+    const Network network = read_case(testing::outside_data() / "psse" / name);
+    EXPECT_LT(std::abs(ranked_mismatches(network).front().power_mva), 0.02);
+    const std::vector<Complex> voltages = flow.solve(network).voltages_pu;
+    for (std::size_t bus = 0; bus < expected.size(); ++bus) {
+      expect_near(voltages.at(bus), expected[bus]);
+      EXPECT_LT(std::abs(voltages[bus] - network.buses[bus].voltage_pu), 2e-5);  // The file's own solution.
+    }
+  }
+}
+
+}  // namespace
+}  // namespace meridian::grid

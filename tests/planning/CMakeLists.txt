@@ -1,0 +1,1 @@
+meridian_tests(planning meridian_planning)

@@ -1,0 +1,122 @@
+#include <algorithm>
+
+#include "grid/case_file.hpp"
+#include "grid/generator.hpp"
+#include "grid/model_tables.hpp"
+#include "grid/placement.hpp"
+#include "planning/report.hpp"
+#include "support/files.hpp"
+
+namespace meridian::planning {
+namespace {
+
+grid::Network chain(int buses) {
+  grid::Network network;
+  for (int bus = 0; bus < buses; ++bus) {
+    network.buses.push_back({.number = bus + 1, .substation = bus});
+    if (bus > 0) network.branches.push_back({.from = bus - 1, .to = bus, .impedance_pu = {0.01, 0.1}});
+  }
+  return network;
+}
+
+TEST(Plan, AChainNeedsEveryThirdBusOrFewerWithZeroInjections) {
+  grid::Network network = chain(12);
+  EXPECT_EQ(make_plan({.network = network}, {}).model->stations.size(), 4U);
+  for (const int bus : {2, 3, 4, 5, 6, 7}) network.buses[bus].zero_injection = true;
+  EXPECT_EQ(make_plan({.network = network}, {}).model->stations.size(), 2U);
+  EXPECT_EQ(make_plan({.network = network}, {.zero_injections = false}).model->stations.size(), 4U);
+}
+
+// Buses 4 and 5 hang from the zero injections 2 and 3 by equal branches, so the two equations give only their
+// sum.
+TEST(Plan, AddsAStationWhereTheValuesCancel) {
+  grid::Network network = chain(5);
+  network.branches.clear();
+  for (const auto& [from, to] : {std::pair(0, 1), {0, 2}, {1, 3}, {1, 4}, {2, 3}, {2, 4}}) {
+    network.branches.push_back({.from = from, .to = to, .impedance_pu = {0, 0.1}});
+  }
+  network.buses[1].zero_injection = network.buses[2].zero_injection = true;
+  const grid::ModelPtr model = grid::seal(grid::equip_stations(network, {{0}, {3}}));
+  EXPECT_EQ(fewest_stations(*model, {0}, {3, 4}, 60s).added, std::vector<StationIndex>{1});
+}
+
+TEST(Plan, KeepsExistingStationsAndAddsWhatIsMissing) {
+  grid::Model existing = grid::equip_stations(chain(9), {{0}, {7}});
+  existing.stations[1].id = grid::station_id_max;
+  const Plan plan = make_plan(existing, {});
+  EXPECT_EQ(plan.observable_before, 5U);
+  EXPECT_EQ(plan.is_new, (Flags{0, 1, 1, 0}));
+  for (const BusExposure& bus : plan.exposure.buses) EXPECT_TRUE(bus.observable);
+}
+
+TEST(Plan, AnchorsStrategicBusesWithStationsThatBackEachOther) {
+  const grid::Model fleet = grid::equip_stations(chain(7), {{0}, {1}, {2}, {3}, {4}, {5}, {6}});
+  const Plan plan = make_plan(fleet, {.strategic = {1, 2, 3, 4}});
+  EXPECT_EQ(signed_stations(*plan.model), (std::vector<StationIndex>{2, 3}));
+  EXPECT_THROW(make_plan(*plan.model, {.budget = 1}), Error);
+  EXPECT_EQ(signed_stations(*make_plan(*plan.model, {.budget = 1, .sign_afresh = true}).model).size(), 1U);
+}
+
+TEST(Exposure, AgreesWithTryingEverySmallSetOfStations) {
+  const grid::ModelPtr model = grid::seal(grid::place_stations(grid::generate_network(100, 3)));
+  const Exposure exposure = assess_exposure(*model, 600s);
+  Observer observer(*model);
+  const auto hidden_by = [&](const std::vector<StationIndex>& attack) {
+    Flags left = observer.every_station();
+    for (const StationIndex station : attack) left[station] = model->stations[station].is_signed() ? 1 : 0;
+    return observer.determined_by(left);
+  };
+  std::vector<std::size_t> fewest(100, 4);  // 4 stands for more than 3.
+  for (StationIndex a = 0; a < std::ssize(model->stations); ++a) {
+    for (StationIndex b = 0; b <= a; ++b) {
+      for (StationIndex c = 0; c <= b; ++c) {
+        const Flags determined = hidden_by({a, b, c});
+        const std::size_t size = 1 + (a != b ? 1 : 0) + (b != c ? 1 : 0);
+        for (BusIndex bus = 0; bus < 100; ++bus)
+          fewest[bus] = std::min(fewest[bus], determined[bus] != 0 ? 4 : size);
+      }
+    }
+  }
+  int open = 0;
+  for (BusIndex bus = 0; bus < 100; ++bus) {
+    const BusExposure& found = exposure.buses[bus];
+    if (found.anchored) {
+      EXPECT_EQ(fewest[bus], 4U);
+      continue;
+    }
+    ++open;
+    EXPECT_EQ(hidden_by(found.attack)[bus], 0) << bus;
+    EXPECT_LE(std::min<std::size_t>(found.attack_least, 4), fewest[bus]) << bus;
+    EXPECT_EQ(found.attack.size() == 1, fewest[bus] == 1) << bus;
+  }
+  EXPECT_GT(open, 30);
+}
+
+TEST(Report, ItsTablesMakeThePlannedModel) {
+  const Plan plan = make_plan({.network = grid::generate_network(120, 1)}, {});
+  const testing::ScratchFolder scratch;
+  const std::filesystem::path folder = scratch.path() / "plan";
+  write_report(plan, folder);
+  for (const std::string_view name : report_files) EXPECT_GT(std::filesystem::file_size(folder / name), 0U);
+  EXPECT_EQ(
+      grid::seal(grid::read_model(plan.model->network, {folder / "stations.csv", folder / "channels.csv"}))
+          ->hash,
+      plan.model->hash);
+}
+
+TEST(PublicCases, NeedTheKnownFewestStations) {
+  SKIP_WITHOUT_OUTSIDE_DATA();
+  for (const auto& [name, without, with] : {std::tuple("case14.m", 4U, 3U),
+                                            {"case_ieee30.m", 10, 7},
+                                            {"case57.m", 17, 11},
+                                            {"case118.m", 32, 28},
+                                            {"case300.m", 87, 68}}) {
+    const grid::Model bare{.network = grid::read_case(testing::outside_data() / "grids" / name)};
+    EXPECT_EQ(make_plan(bare, {.station_per_bus = true, .zero_injections = false}).model->stations.size(),
+              without);
+    EXPECT_EQ(make_plan(bare, {.station_per_bus = true}).model->stations.size(), with);
+  }
+}
+
+}  // namespace
+}  // namespace meridian::planning

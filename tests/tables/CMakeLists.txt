@@ -1,0 +1,1 @@
+meridian_tests(tables meridian_tables)
