@@ -2,6 +2,7 @@
 #include "solver/equations.hpp"
 
 #include <algorithm>
+#include <cstring>
 
 namespace meridian::solver {
 namespace {
@@ -36,34 +37,25 @@ struct Split {
 
 double weight_of_star(double variance) { return 1 / std::max(variance, zero_injection_variance_min); }
 
-// A task's rows are scattered through the problem.
-template <class Record>
-void look_ahead(const Record& record, const std::vector<Record>& all, const Problem& problem) {
-  prefetch(&record + 48);
-  const RowIndex row = std::min(&record + 16, &all.back())->row;
-  prefetch(&problem.values_pu[row]);
-  prefetch(&problem.variances[row]);
-}
-
 Pair both(double value) { return Pair{value, value}; }
+
+// Nearly all stars are small.
+template <class Work>
+void with_star_size(int size, const Work& work) {
+  if (!with_constant<3, 5>(size, work)) work(size);
+}
 
 }  // namespace
 
-void NormalEquations::prefetch_terms(const Star& star) const {
-  prefetch(star_coefficients_.data() + star.first_term + 64);
-  prefetch(star_slots_.data() + star.first_term + 128);
-  prefetch(star_entries_.data() + star.first_entry + 256);
-}
-
 Pair NormalEquations::estimate_of(const Current& current) const {
-  return product(current.coefficients[0], solution_[current.slots[0]]) +
-         product(current.coefficients[1], solution_[current.slots[1]]);
+  return product(current.coefficients[0], at(solution_.data(), current.slots[0])) +
+         product(current.coefficients[1], at(solution_.data(), current.slots[1]));
 }
 
 Pair NormalEquations::estimate_of(const Star& star) const {
   Pair sum{};
   for (int i = star.first_term; i < star.first_term + star.size; ++i) {
-    sum += product(star_coefficients_[i], solution_[star_slots_[i]]);
+    sum += product(star_coefficients_[i], at(solution_.data(), star_slots_[i]));
   }
   return sum;
 }
@@ -71,33 +63,41 @@ Pair NormalEquations::estimate_of(const Star& star) const {
 // Of the star's estimate.
 double NormalEquations::variance_of(const Star& star) const {
   const Pair* const coefficients = star_coefficients_.data() + star.first_term;
-  const Entry* entries = star_entries_.data() + star.first_entry;
+  const Offset* entries = star_entries_.data() + star.first_entry;
   const Pair* const inverse = factor_.inverse();
   Pair sum{};
-  for (int j = 0; j < star.size; ++j) {
-    Pair column = coefficients[j] * (inverse[*entries++][0] / 2);
-    for (int i = j + 1; i < star.size; ++i) column += product(coefficients[i], inverse[*entries++]);
-    sum += column * coefficients[j];
-  }
+  with_star_size(star.size, [&](const int size) {
+#pragma GCC unroll 5
+    for (int j = 0; j < size; ++j) {
+      Pair column = coefficients[j] * (at(inverse, *entries++)[0] / 2);
+#pragma GCC unroll 4
+      for (int i = j + 1; i < size; ++i) column += product(coefficients[i], at(inverse, *entries++));
+      sum += column * coefficients[j];
+    }
+  });
   return 2 * (sum[0] + sum[1]);
 }
 
 void NormalEquations::add_to_vector(const Star& star, Pair weighted_value, Pair* vector) const {
   for (int i = star.first_term; i < star.first_term + star.size; ++i) {
-    vector[star_slots_[i]] += product_conjugate(weighted_value, star_coefficients_[i]);
+    at(vector, star_slots_[i]) += product_conjugate(weighted_value, star_coefficients_[i]);
   }
 }
 
 void NormalEquations::add_star(const Star& star, double weight, Pair value) {
   const Pair* const coefficients = star_coefficients_.data() + star.first_term;
-  const Entry* entries = star_entries_.data() + star.first_entry;
+  const Offset* entries = star_entries_.data() + star.first_entry;
   Pair* const matrix = factor_.matrix();
-  for (int j = 0; j < star.size; ++j) {
-    const Pair weighted = coefficients[j] * weight;
-    matrix[*entries++] += both(dot(weighted, coefficients[j]));
-    for (int i = j + 1; i < star.size; ++i)
-      matrix[*entries++] += product_conjugate(weighted, coefficients[i]);
-  }
+  with_star_size(star.size, [&](const int size) {
+#pragma GCC unroll 5
+    for (int j = 0; j < size; ++j) {
+      const Pair weighted = coefficients[j] * weight;
+      at(matrix, *entries++) += both(dot(weighted, coefficients[j]));
+#pragma GCC unroll 4
+      for (int i = j + 1; i < size; ++i)
+        at(matrix, *entries++) += product_conjugate(weighted, coefficients[i]);
+    }
+  });
   if (value[0] != 0 || value[1] != 0) add_to_vector(star, value * weight, solution_.data());
 }
 
@@ -110,42 +110,44 @@ void NormalEquations::assemble(int task, const Inputs& inputs) {
   Pair* const vector = solution_.data();
 
   for (const Voltage& voltage : share.voltages) {
-    look_ahead(voltage, share.voltages, inputs.problem);
     if (used[voltage.row] == 0) continue;
     const double weight = 1 / variances[voltage.row];
-    matrix[voltage.entry] += both(weight);
-    vector[voltage.slot] += to_pair(values[voltage.row]) * weight;
+    at(matrix, voltage.entry) += both(weight);
+    at(vector, voltage.slot) += to_pair(values[voltage.row]) * weight;
   }
   for (const Current& current : share.currents) {
-    look_ahead(current, share.currents, inputs.problem);
     if (used[current.row] == 0) continue;
     const double weight = 1 / variances[current.row];
-    const Pair value = to_pair(values[current.row]);
-    const auto [a, b] = current.coefficients;
-    const Pair weighted_a = a * weight;
-    const Pair weighted_b = b * weight;
-    matrix[current.entries[0]] += both(dot(weighted_a, a));
-    matrix[current.entries[1]] += product_conjugate(weighted_a, b);
-    matrix[current.entries[2]] += both(dot(weighted_b, b));
-    vector[current.slots[0]] += product_conjugate(value, weighted_a);
-    vector[current.slots[1]] += product_conjugate(value, weighted_b);
+    const Complex value = values[current.row];
+    TwoPairs coefficients;  // Both buses at once.
+    std::memcpy(&coefficients, current.coefficients.data(), sizeof coefficients);
+    const TwoPairs weighted = coefficients * weight;
+    const TwoPairs swapped = __builtin_shufflevector(weighted, weighted, 1, 0, 3, 2);
+    const TwoPairs squares = weighted * coefficients;
+    const TwoPairs diagonals = squares + __builtin_shufflevector(squares, squares, 1, 0, 3, 2);
+    const TwoPairs right = weighted * value.real() * TwoPairs{1, -1, 1, -1} + swapped * value.imag();
+    const Pair mutual =
+        product_conjugate(__builtin_shufflevector(weighted, weighted, 0, 1), current.coefficients[1]);
+    at(matrix, current.entries[0]) += __builtin_shufflevector(diagonals, diagonals, 0, 1);
+    at(matrix, current.entries[1]) += mutual;
+    at(matrix, current.entries[2]) += __builtin_shufflevector(diagonals, diagonals, 2, 3);
+    at(vector, current.slots[0]) += __builtin_shufflevector(right, right, 0, 1);
+    at(vector, current.slots[1]) += __builtin_shufflevector(right, right, 2, 3);
   }
   for (const Star& star : share.stars) {
-    look_ahead(star, share.stars, inputs.problem);
-    prefetch_terms(star);
     if (used[star.row] == 0) continue;
     add_star(star, weight_of_star(variances[star.row]), to_pair(values[star.row]));
   }
   for (const Constraint& constraint : share.constraints) {
     const Star& star = constraint.star;
     const Split split(used[star.row] != 0 ? variances[star.row] : absent);
-    matrix[constraint.diagonal] -= Pair{split.slack, 1};
+    at(matrix, constraint.diagonal) -= Pair{split.slack, 1};
     if (used[star.row] != 0) add_star(star, split.weight, to_pair(values[star.row]));
     if (!split.coupled) continue;
-    vector[constraint.multiplier] += to_pair(values[star.row]);
+    at(vector, constraint.multiplier) += to_pair(values[star.row]);
     for (int i = 0; i < star.size; ++i) {
       const Pair coefficient = star_coefficients_[star.first_term + i];
-      matrix[star_entries_[constraint.first_coupling + i]] +=
+      at(matrix, star_entries_[constraint.first_coupling + i]) +=
           i < constraint.buses_before ? coefficient : conjugate(coefficient);
     }
   }
@@ -169,20 +171,17 @@ void NormalEquations::add_residuals(int task, const Inputs& inputs) {
   Pair* const vector = correction_.data();
 
   for (const Voltage& voltage : share.voltages) {
-    look_ahead(voltage, share.voltages, inputs.problem);
     if (used[voltage.row] == 0) continue;
-    vector[voltage.slot] += (to_pair(values[voltage.row]) - solution_[voltage.slot]) / variances[voltage.row];
+    at(vector, voltage.slot) +=
+        (to_pair(values[voltage.row]) - at(solution_.data(), voltage.slot)) / variances[voltage.row];
   }
   for (const Current& current : share.currents) {
-    look_ahead(current, share.currents, inputs.problem);
     if (used[current.row] == 0) continue;
     const Pair weighted = (to_pair(values[current.row]) - estimate_of(current)) / variances[current.row];
-    vector[current.slots[0]] += product_conjugate(weighted, current.coefficients[0]);
-    vector[current.slots[1]] += product_conjugate(weighted, current.coefficients[1]);
+    at(vector, current.slots[0]) += product_conjugate(weighted, current.coefficients[0]);
+    at(vector, current.slots[1]) += product_conjugate(weighted, current.coefficients[1]);
   }
   for (const Star& star : share.stars) {
-    look_ahead(star, share.stars, inputs.problem);
-    prefetch_terms(star);
     if (used[star.row] == 0) continue;
     const double weight = weight_of_star(variances[star.row]);
     add_to_vector(star, (to_pair(values[star.row]) - estimate_of(star)) * weight, vector);
@@ -192,9 +191,9 @@ void NormalEquations::add_residuals(int task, const Inputs& inputs) {
     if (used[star.row] == 0) continue;
     const Split split(variances[star.row]);
     const Pair residual = to_pair(values[star.row]) - estimate_of(star);
-    const Pair multiplier = solution_[constraint.multiplier];
+    const Pair multiplier = at(solution_.data(), constraint.multiplier);
     add_to_vector(star, residual * split.weight - multiplier, vector);
-    if (split.coupled) vector[constraint.multiplier] += residual + multiplier * split.slack;
+    if (split.coupled) at(vector, constraint.multiplier) += residual + multiplier * split.slack;
   }
 }
 
@@ -241,21 +240,19 @@ void NormalEquations::report_rows(int task, const Inputs& inputs, Solution& solu
   };
 
   for (const Voltage& voltage : share.voltages) {
-    look_ahead(voltage, share.voltages, inputs.problem);
     if (skip(voltage.row)) continue;
-    put(voltage.row, solution_[voltage.slot], inverse[voltage.entry][0] / variances[voltage.row]);
+    put(voltage.row, at(solution_.data(), voltage.slot),
+        at(inverse, voltage.entry)[0] / variances[voltage.row]);
   }
   for (const Current& current : share.currents) {
-    look_ahead(current, share.currents, inputs.problem);
     if (skip(current.row)) continue;
     const auto [a, b] = current.coefficients;
-    const Pair sum = a * (a * inverse[current.entries[0]][0] + 2 * product(b, inverse[current.entries[1]])) +
-                     b * b * inverse[current.entries[2]][0];
+    const Pair sum =
+        a * (a * at(inverse, current.entries[0])[0] + 2 * product(b, at(inverse, current.entries[1]))) +
+        b * b * at(inverse, current.entries[2])[0];
     put(current.row, estimate_of(current), (sum[0] + sum[1]) / variances[current.row]);
   }
   for (const Star& star : share.stars) {
-    look_ahead(star, share.stars, inputs.problem);
-    prefetch_terms(star);
     if (skip(star.row)) continue;
     put(star.row, estimate_of(star), variance_of(star) * weight_of_star(variances[star.row]));
   }
@@ -265,8 +262,9 @@ void NormalEquations::report_rows(int task, const Inputs& inputs, Solution& solu
     // The multiplier's entry of the inverse gives the leverage without cancellation, even at r = 0.
     const Split split(variances[star.row]);
     put(star.row, estimate_of(star),
-        split.coupled ? (1 + split.weight * split.slack) * (1 + split.slack * inverse[constraint.diagonal][0])
-                      : variance_of(star) * split.weight);
+        split.coupled
+            ? (1 + split.weight * split.slack) * (1 + split.slack * at(inverse, constraint.diagonal)[0])
+            : variance_of(star) * split.weight);
   }
 }
 
@@ -278,8 +276,7 @@ void NormalEquations::eliminate(const Inputs& inputs) {
     factor_.start_matrix(task);
     factor_.start_vector(task, solution_.data());
     with_vectors(width_, [&](auto) { assemble(task, inputs); });
-    factor_.finish_matrix(task);
-    factor_.finish_vector(task, solution_.data());
+    factor_.finish_matrix(task, solution_.data());
   });
 }
 

@@ -39,14 +39,14 @@ class NormalEquations {
  private:
   struct Voltage {
     RowIndex row;
-    Slot slot;
-    Entry entry;
+    Offset slot;
+    Offset entry;
   };
   struct Current {
     std::array<Pair, 2> coefficients;
     RowIndex row;
-    std::array<Slot, 2> slots;
-    std::array<Entry, 3> entries;
+    std::array<Offset, 2> slots;
+    std::array<Offset, 3> entries;
   };
   // A zero injection: its bus and all the neighbours.
   struct Star {
@@ -58,8 +58,8 @@ class NormalEquations {
   };
   struct Constraint {
     Star star;
-    Slot multiplier;
-    Entry diagonal;
+    Offset multiplier;
+    Offset diagonal;
     int buses_before;    // How many of its buses are eliminated before the multiplier.
     int first_coupling;  // In star_entries_: the multiplier's entry with each bus.
   };
@@ -87,7 +87,6 @@ class NormalEquations {
   void report(int task, const Inputs& inputs, Solution& solution);
   void report_buses(int task, Solution& solution);
   void report_rows(int task, const Inputs& inputs, Solution& solution) const;
-  void prefetch_terms(const Star& star) const;
   [[nodiscard]] Pair estimate_of(const Current& current) const;
   [[nodiscard]] Pair estimate_of(const Star& star) const;
   [[nodiscard]] double variance_of(const Star& star) const;
@@ -97,9 +96,9 @@ class NormalEquations {
   VectorWidth width_;
   Factor factor_;
   std::vector<Share> shares_;  // By task.
-  std::vector<Slot> star_slots_;
+  std::vector<Offset> star_slots_;
   std::vector<Pair> star_coefficients_;
-  std::vector<Entry> star_entries_;
+  std::vector<Offset> star_entries_;
   std::vector<std::array<Star, 2>> stars_on_branch_;  // At its ends; of size 0 where there is none.
   Flags branch_open_;                                 // What star_coefficients_ stand for.
 

@@ -104,7 +104,7 @@ void NormalEquations::place_rows(const SolverOptions& options) {
     Constraint constraint{.multiplier = at.slots[own], .buses_before = own};
     Pattern::Placement buses{.task = at.task, .slots = at.slots};
     buses.slots.erase(buses.slots.begin() + own);
-    std::vector<Entry> couplings;
+    std::vector<Offset> couplings;
     for (int j = 0, next = 0; j < size; ++j) {
       for (int i = j; i < size; ++i, ++next) {
         if (i == own && j == own) {
@@ -138,7 +138,7 @@ NormalEquations::Star NormalEquations::place_star(RowIndex row, const Pattern::P
 
 void NormalEquations::set_coefficients(const Star& star) {
   for (int index = star.first_term; index < star.first_term + star.size; ++index) {
-    const BusIndex bus = factor_.pattern().node_at[star_slots_[index]];
+    const BusIndex bus = factor_.pattern().node_at[index_of(star_slots_[index])];
     Complex sum;
     for (const Term& term : rows_->terms(star.row)) {
       if (term.bus == bus && term.applies(branch_open_)) sum += term.coefficient;

@@ -8,12 +8,6 @@
 namespace meridian::solver {
 namespace {
 
-template <int Rows = 0, class Work>
-void with_constant(int rows, const Work& work) {
-  if (rows == Rows) return work(std::integral_constant<int, Rows>{});
-  if constexpr (Rows < short_column_max) with_constant<Rows + 1>(rows, work);
-}
-
 constexpr int triangle(int rows) { return rows * (rows + 1) / 2; }
 
 Pair* scratch_for(const Pattern& pattern) {
@@ -52,20 +46,26 @@ void Factor::start_vector(int task, Pair* by_slot) const {
   clear_and_collect(by_slot, own.first_slot, own.slots_end, own.slot_ghosts);
 }
 
-void Factor::finish_matrix(int task) {
+void Factor::finish_matrix(int task, Pair* by_slot) {
   Pair* const scratch = scratch_for(pattern_);
-  with_vectors(width_, [&](auto width) {
+  with_vectors(width_, [&, by_slot](auto width) {
     Pair* const matrix = matrix_.data();
     for (const Pattern::Run run : pattern_.tasks[task].runs) {
-      Pair* const first = matrix + pattern_.diagonal[run.first_column];
-      const Entry* const targets = pattern_.targets.data() + run.first_target;
+      Pair* const first = matrix + run.first_entry;
+      const Offset* const slots = pattern_.row_slots.data() + run.first_row_slot;
+      const Offset* const targets = pattern_.targets.data() + run.first_target;
+      prefetch(slots + kernels::targets_ahead);
       if (run.dense) {
         kernels::factor_dense<width>(matrix, first, run.columns, run.rows_below, targets, scratch);
+        kernels::forward_dense<width>(by_slot, run.first_column, first, run.columns, run.rows_below, slots,
+                                      scratch);
         continue;
       }
-      with_constant(run.rows_below, [&](auto rows) {
+      with_constant<0, short_column_max>(run.rows_below, [&](auto rows) {
         for (int j = 0; j < run.columns; ++j) {
           kernels::factor_short<rows>(matrix, first + j * (rows + 1), targets + j * triangle(rows));
+          kernels::forward_short<rows>(by_slot, run.first_column + j, first + j * (rows + 1),
+                                       slots + j * rows);
         }
       });
     }
@@ -81,16 +81,16 @@ void Factor::invert(int task) {
     Descent next_results(inverse + pattern_.tasks[task].entries_end -
                          pattern_.tasks[task].entry_ghosts.own.size());
     for (const Pattern::Run run : std::views::reverse(pattern_.tasks[task].runs)) {
-      const Pair* const first = matrix_.data() + pattern_.diagonal[run.first_column];
-      Pair* const result = inverse + pattern_.diagonal[run.first_column];
-      const Entry* const targets = pattern_.targets.data() + run.first_target;
+      const Pair* const first = matrix_.data() + run.first_entry;
+      Pair* const result = inverse + run.first_entry;
+      const Offset* const targets = pattern_.targets.data() + run.first_target;
       if (run.dense) {
         next_targets.reach(targets);
         next_results.reach(result);
         kernels::invert_dense<width>(inverse, result, first, run.columns, run.rows_below, targets, scratch);
         continue;
       }
-      with_constant(run.rows_below, [&](auto rows) {
+      with_constant<0, short_column_max>(run.rows_below, [&](auto rows) {
         for (int j = run.columns - 1; j >= 0; --j) {
           const int start = j * (rows + 1);
           next_targets.reach(targets + j * triangle(rows));
@@ -103,51 +103,48 @@ void Factor::invert(int task) {
 }
 
 void Factor::finish_vector(int task, Pair* by_slot) const {
-  with_vectors(width_, [&, by_slot](auto) {
+  Pair* const scratch = scratch_for(pattern_);
+  with_vectors(width_, [&, by_slot](auto width) {
     for (const Pattern::Run run : pattern_.tasks[task].runs) {
-      const Pair* column = matrix_.data() + pattern_.diagonal[run.first_column];
-      const Slot* rows = pattern_.row_slot.data() + pattern_.diagonal[run.first_column];
-      const auto forward = [&](int j, auto length) {
-        prefetch_span(column + 128, length + 1);
-        prefetch_span(rows + 256, length + 1);
-        kernels::forward_column(by_slot, run.first_column + j, column, rows, length);
-        column += length + 1;
-        rows += length + 1;
-      };
+      const Pair* const first = matrix_.data() + run.first_entry;
+      const Offset* const slots = pattern_.row_slots.data() + run.first_row_slot;
       if (run.dense) {
-        for (int j = 0; j < run.columns; ++j) forward(j, run.rows_below + run.columns - 1 - j);
+        kernels::forward_dense<width>(by_slot, run.first_column, first, run.columns, run.rows_below, slots,
+                                      scratch);
         continue;
       }
-      with_constant(run.rows_below, [&](auto length) {
-        for (int j = 0; j < run.columns; ++j) forward(j, length);
+      with_constant<0, short_column_max>(run.rows_below, [&](auto rows) {
+        for (int j = 0; j < run.columns; ++j) {
+          kernels::forward_short<rows>(by_slot, run.first_column + j, first + j * (rows + 1),
+                                       slots + j * rows);
+        }
       });
     }
   });
 }
 
 void Factor::substitute_back(int task, Pair* by_slot) const {
-  with_vectors(width_, [&, by_slot](auto) {
-    refresh(by_slot, pattern_.tasks[task].slot_ghosts);
-    const Entry last = pattern_.diagonal[pattern_.tasks[task].columns_end - 1];
-    Descent next_columns(matrix_.data() + last);
-    Descent next_rows(pattern_.row_slot.data() + last);
-    for (const Pattern::Run run : std::views::reverse(pattern_.tasks[task].runs)) {
-      const Entry end = pattern_.diagonal[run.first_column + run.columns - 1] + run.rows_below + 1;
-      const Pair* column = matrix_.data() + end;
-      const Slot* rows = pattern_.row_slot.data() + end;
-      const auto backward = [&](int j, auto length) {
-        column -= length + 1;
-        rows -= length + 1;
-        next_columns.reach(column);
-        next_rows.reach(rows);
-        kernels::backward_column(by_slot, run.first_column + j, column, rows, length);
-      };
+  Pair* const scratch = scratch_for(pattern_);
+  with_vectors(width_, [&, by_slot](auto width) {
+    const Pattern::Task& own = pattern_.tasks[task];
+    refresh(by_slot, own.slot_ghosts);
+    Descent next_columns(matrix_.data() + pattern_.diagonal[own.columns_end - 1]);
+    Descent next_slots(pattern_.row_slots.data() + own.row_slots_end);
+    for (const Pattern::Run run : std::views::reverse(own.runs)) {
+      const Pair* const first = matrix_.data() + run.first_entry;
+      const Offset* const slots = pattern_.row_slots.data() + run.first_row_slot;
+      next_slots.reach(slots);
+      next_columns.reach(first);
       if (run.dense) {
-        for (int j = run.columns - 1; j >= 0; --j) backward(j, run.rows_below + run.columns - 1 - j);
+        kernels::backward_dense<width>(by_slot, run.first_column, first, run.columns, run.rows_below, slots,
+                                       scratch);
         continue;
       }
-      with_constant(run.rows_below, [&](auto length) {
-        for (int j = run.columns - 1; j >= 0; --j) backward(j, length);
+      with_constant<0, short_column_max>(run.rows_below, [&](auto rows) {
+        for (int j = run.columns - 1; j >= 0; --j) {
+          kernels::backward_short<rows>(by_slot, run.first_column + j, first + j * (rows + 1),
+                                        slots + j * rows);
+        }
       });
     }
   });

@@ -35,7 +35,7 @@ class Factor {
 
   // Up. Between starting and finishing, the caller adds the task's share of A, or of the right-hand side.
   void start_matrix(int task);
-  void finish_matrix(int task);
+  void finish_matrix(int task, Pair* by_slot);  // Finishes a vector too.
   void start_vector(int task, Pair* by_slot) const;
   void finish_vector(int task, Pair* by_slot) const;
 

@@ -26,7 +26,7 @@ inline void take_pivot(Pair& diagonal) {
 }
 
 template <int Rows>
-void factor_short(Pair* matrix, Pair* column, const Entry* targets) {
+void factor_short(Pair* matrix, Pair* column, const Offset* targets) {
   prefetch_span(targets + targets_ahead, Rows * (Rows + 1) / 2);
   take_pivot(column[0]);
   const double reciprocal = column[0][0];
@@ -40,20 +40,20 @@ void factor_short(Pair* matrix, Pair* column, const Entry* targets) {
 #pragma GCC unroll 8
   for (int j = 0; j < Rows; ++j) {
 #pragma GCC unroll 8
-    for (int i = j; i < Rows; ++i) matrix[*targets++] -= product_conjugate(scaled[i], unscaled[j]);
+    for (int i = j; i < Rows; ++i) at(matrix, *targets++) -= product_conjugate(scaled[i], unscaled[j]);
   }
 }
 
 // Under the diagonal a column of Z is -Z·l, where Z is needed only among the rows of l.
 template <int Rows>
-void invert_short(Pair* inverse, Pair* result, const Pair* column, const Entry* targets) {
+void invert_short(Pair* inverse, Pair* result, const Pair* column, const Offset* targets) {
   std::array<Pair, Rows> sums{};
 #pragma GCC unroll 8
   for (int j = 0; j < Rows; ++j) {
-    sums[j] -= column[j + 1] * inverse[*targets++][0];
+    sums[j] -= column[j + 1] * at(inverse, *targets++)[0];
 #pragma GCC unroll 8
     for (int i = j + 1; i < Rows; ++i) {
-      const Pair z = inverse[*targets++];
+      const Pair z = at(inverse, *targets++);
       sums[i] -= product(column[j + 1], z);
       sums[j] -= product_conjugate(column[i + 1], z);
     }
@@ -72,21 +72,20 @@ struct Lanes;
 template <>
 struct Lanes<1> {
   using Vector = Pair;
-  static void add_times_i(Vector& sum, const Vector& z) { sum += times_i(z); }
+  static constexpr Vector signs{-1, 1};
+  static void swap_parts(Vector& z) { z = Pair{z[1], z[0]}; }
 };
 template <>
 struct Lanes<2> {
-  using Vector = double __attribute__((vector_size(32)));
-  static void add_times_i(Vector& sum, const Vector& z) {
-    sum += __builtin_shufflevector(z, z, 1, 0, 3, 2) * Vector{-1, 1, -1, 1};
-  }
+  using Vector = TwoPairs;
+  static constexpr Vector signs{-1, 1, -1, 1};
+  static void swap_parts(Vector& z) { z = __builtin_shufflevector(z, z, 1, 0, 3, 2); }
 };
 template <>
 struct Lanes<4> {
   using Vector = double __attribute__((vector_size(64)));
-  static void add_times_i(Vector& sum, const Vector& z) {
-    sum += __builtin_shufflevector(z, z, 1, 0, 3, 2, 5, 4, 7, 6) * Vector{-1, 1, -1, 1, -1, 1, -1, 1};
-  }
+  static constexpr Vector signs{-1, 1, -1, 1, -1, 1, -1, 1};
+  static void swap_parts(Vector& z) { z = __builtin_shufflevector(z, z, 1, 0, 3, 2, 5, 4, 7, 6); }
 };
 
 // Vectors of a matrix whose column k + 1 starts `stride` - k·`shrink` after column k.
@@ -116,7 +115,8 @@ void multiply_tile(Pair* out, Strided left, Strided right, int depth) {
   }
 #pragma GCC unroll 16
   for (int v = 0; v < Columns * vectors; ++v) {
-    Lanes<Width>::add_times_i(by_real[v], by_imaginary[v]);
+    Lanes<Width>::swap_parts(by_imaginary[v]);
+    by_real[v] += by_imaginary[v] * Lanes<Width>::signs;
     std::memcpy(out + v * Width, &by_real[v], sizeof(Vector));
   }
 }
@@ -137,7 +137,7 @@ constexpr std::size_t scratch_size(int rows) { return std::size_t{1} * (rows + 1
 
 // Each column of the block, and then the triangle among its rows below, loses L·D·Lᴴ of the columns before.
 template <int Width>
-void factor_dense(Pair* matrix, Pair* block, int columns, int rows_below, const Entry* targets,
+void factor_dense(Pair* matrix, Pair* block, int columns, int rows_below, const Offset* targets,
                   Pair* scratch) {
   const int rows = columns + rows_below;
   const int stride = padded(rows);
@@ -163,21 +163,21 @@ void factor_dense(Pair* matrix, Pair* block, int columns, int rows_below, const 
     alignas(64) std::array<Pair, tile_size * tile_size> cells;
     multiply_tile<Width, tile_size, tile.columns>(cells.data(), lower(columns + tile.first_row),
                                                   upper(columns + tile.first_column), columns);
-    tile.for_each_cell([&](int i, int j) { matrix[*targets++] -= cells[j * tile_size + i]; });
+    tile.for_each_cell([&](int i, int j) { at(matrix, *targets++) -= cells[j * tile_size + i]; });
   });
 }
 
 // Gathers Z among the rows below into a full square, which then grows by a row and a column at a time.
 template <int Width>
 void invert_dense(Pair* inverse, Pair* result, const Pair* block, int columns, int rows_below,
-                  const Entry* targets, Pair* square) {
+                  const Offset* targets, Pair* square) {
   const int rows = columns + rows_below;
   const int stride = padded(rows);
   for_each_tile(rows_below, [&](auto tile) {
     Pair* const below = square + (columns + tile.first_column) * stride + columns + tile.first_row;
     Pair* const above = square + (columns + tile.first_row) * stride + columns + tile.first_column;
     tile.for_each_cell([&](int i, int j) {
-      const Pair z = inverse[*targets++];
+      const Pair z = at(inverse, *targets++);
       above[i * stride + j] = conjugate(z);
       below[j * stride + i] = z;
     });
@@ -202,23 +202,84 @@ void invert_dense(Pair* inverse, Pair* result, const Pair* block, int columns, i
   }
 }
 
-inline void forward_column(Pair* vector, Slot slot, const Pair* column, const Slot* rows, int length) {
+template <int Rows>
+void forward_short(Pair* vector, Slot slot, const Pair* column, const Offset* rows) {
   const Pair value = vector[slot];
 #pragma GCC unroll 8
-  for (int i = 1; i <= length; ++i) vector[rows[i]] -= product(value, column[i]);
+  for (int i = 1; i <= Rows; ++i) at(vector, rows[i - 1]) -= product(value, column[i]);
 }
 
-inline void backward_column(Pair* vector, Slot slot, const Pair* column, const Slot* rows, int length) {
+template <int Rows>
+void backward_short(Pair* vector, Slot slot, const Pair* column, const Offset* rows) {
   Pair by_real = vector[slot] * column[0][0];
   Pair by_imaginary{};
   // The nearest row was solved last, so it comes last here.
 #pragma GCC unroll 8
-  for (int i = length; i >= 1; --i) {
-    const Pair value = vector[rows[i]];
+  for (int i = Rows; i >= 1; --i) {
+    const Pair value = at(vector, rows[i - 1]);
     by_real -= value * column[i][0];
     by_imaginary += value * column[i][1];
   }
   vector[slot] = by_real + times_i(by_imaginary);
+}
+
+template <int Width>
+void forward_dense(Pair* vector, Slot slot, const Pair* block, int columns, int rows_below,
+                   const Offset* rows_at, Pair* sums) {
+  const int rows = columns + rows_below;
+  const Pair* column = block;
+  for (int j = 0; j + 1 < columns; column += rows - j, ++j) {
+    const Pair value = vector[slot + j];
+    for (int i = 1; i < columns - j; ++i) vector[slot + j + i] -= product(value, column[i]);
+  }
+  multiply_column<Width>(sums, rows_below, {block + columns, rows - 1, 1}, {vector + slot, 1, 0}, columns);
+  for (int i = 0; i < rows_below; ++i) at(vector, rows_at[i]) -= sums[i];
+}
+
+// Σ conj(column[i]) · values[i] over whole tiles, in four running sums whatever the width.
+template <int Width>
+Pair conjugate_dot(const Pair* column, const Pair* values, int tiles) {
+  using Vector = typename Lanes<Width>::Vector;
+  constexpr int vectors = tile_size / Width;
+  Vector straight[vectors] = {};
+  Vector crossed[vectors] = {};
+  for (int v = 0; v < tiles * vectors; v += vectors) {
+#pragma GCC unroll 4
+    for (int part = 0; part < vectors; ++part) {
+      Vector l;
+      Vector x;
+      std::memcpy(&l, column + (v + part) * Width, sizeof l);
+      std::memcpy(&x, values + (v + part) * Width, sizeof x);
+      straight[part] += l * x;
+      Lanes<Width>::swap_parts(x);
+      crossed[part] += l * x;
+    }
+  }
+  const auto total = [](const Vector* sums) {
+    std::array<Pair, tile_size> lanes;
+    std::memcpy(lanes.data(), sums, sizeof lanes);
+    return (lanes[0] + lanes[2]) + (lanes[1] + lanes[3]);
+  };
+  const Pair real = total(straight);
+  const Pair imaginary = total(crossed);
+  return Pair{real[0] + real[1], imaginary[0] - imaginary[1]};
+}
+
+// Whole tiles are counted from the bottom. They hold the older values, so no wide load waits for a fresh
+// store.
+template <int Width>
+void backward_dense(Pair* vector, Slot slot, const Pair* block, int columns, int rows_below,
+                    const Offset* rows_at, Pair* values) {
+  const int rows = columns + rows_below;
+  for (int i = 0; i < rows_below; ++i) values[columns + i] = at(vector, rows_at[i]);
+  for (int j = columns - 1; j >= 0; --j) {
+    const Pair* const column = block + j * rows - j * (j - 1) / 2;
+    const int length = rows - j - 1;
+    const int loose = length % tile_size;
+    Pair sum = conjugate_dot<Width>(column + 1 + loose, values + j + 1 + loose, length / tile_size);
+    for (int i = loose; i >= 1; --i) sum += product_conjugate(values[j + i], column[i]);
+    values[j] = vector[slot + j] = vector[slot + j] * column[0][0] - sum;
+  }
 }
 
 }  // namespace meridian::solver::kernels

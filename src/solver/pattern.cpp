@@ -16,6 +16,10 @@ std::int32_t ghost_of(const std::vector<Pattern::Ghost>& ghosts, std::int32_t ho
   return found->ghost;
 }
 
+Slot slot_seen_by(const Pattern::Task& task, Slot home) {
+  return home < task.columns_end ? home : ghost_of(task.slot_ghosts.own, home);
+}
+
 template <class T>
 void sort_unique(std::vector<T>& values) {
   std::ranges::sort(values);
@@ -54,7 +58,7 @@ std::vector<Pattern::Run> runs_of(const TaskBlocks& blocks) {
     if (!dense && !runs.empty() && !runs.back().dense && runs.back().rows_below == block.rows_below) {
       ++runs.back().columns;
     } else {
-      runs.push_back({column, width, block.rows_below, dense, 0});
+      runs.push_back({column, width, block.rows_below, dense});
     }
     column += width;
   }
@@ -107,6 +111,7 @@ void Pattern::lay_out_columns(const std::vector<std::vector<std::int32_t>>& colu
     for (Run& run : task.runs) run.first_column += task.first_slot;
   }
 
+  MERIDIAN_CHECK(index_of(offset_of(next_entry)) == next_entry);
   row_home.resize(next_entry, -1);
   for (step = 0; step < std::ssize(order); ++step) {
     Entry entry = diagonal[slot_of[order[step]]];
@@ -114,7 +119,6 @@ void Pattern::lay_out_columns(const std::vector<std::vector<std::int32_t>>& colu
     for (const int row : columns[step]) row_home[++entry] = slot_of[order[row]];
   }
 
-  row_slot = row_home;
   for (int index = 0; index < std::ssize(tasks); ++index) {
     Task& task = tasks[index];
     for (Slot ghost = task.columns_end; ghost < task.slots_end; ++ghost) {
@@ -123,10 +127,6 @@ void Pattern::lay_out_columns(const std::vector<std::vector<std::int32_t>>& colu
       tasks[task_at[link.home]].slot_ghosts.incoming.push_back(link);
     }
     Entry ghost = task.entries_end - static_cast<Entry>(reaches[index].entries.size());
-    for (Entry entry = task.first_entry; entry < ghost; ++entry) {
-      if (row_home[entry] >= task.columns_end)
-        row_slot[entry] = ghost_of(task.slot_ghosts.own, row_home[entry]);
-    }
     for (const auto& [column, row] : reaches[index].entries) {
       const Ghost link{ghost++, find(slot_of[order[row]], slot_of[order[column]])};
       task.entry_ghosts.own.push_back(link);
@@ -141,12 +141,17 @@ void Pattern::find_targets() {
     for (Entry entry = task.first_entry; entry < task.entries_end; ++entry) seen_as[entry] = entry;
     for (const Ghost link : task.entry_ghosts.own) seen_as[link.home] = link.ghost;
     for (Run& run : task.runs) {
+      run.first_entry = diagonal[run.first_column];
+      run.first_row_slot = static_cast<std::int32_t>(row_slots.size());
       run.first_target = static_cast<std::int32_t>(targets.size());
       block_rows_max = std::max(block_rows_max, length[run.first_column] + 1);
       const Slot end = run.first_column + run.columns;
       for (Slot column = run.dense ? end - 1 : run.first_column; column < end; ++column) {
         const Slot* const rows = row_home.data() + diagonal[column] + 1;
-        const auto list = [&](int i, int j) { targets.push_back(seen_as[find(rows[i], rows[j])]); };
+        for (int i = 0; i < run.rows_below; ++i) row_slots.push_back(offset_of(slot_seen_by(task, rows[i])));
+        const auto list = [&](int i, int j) {
+          targets.push_back(offset_of(seen_as[find(rows[i], rows[j])]));
+        };
         if (run.dense) {
           for_each_tile(run.rows_below, [&](auto tile) {
             tile.for_each_cell([&](int i, int j) { list(tile.first_row + i, tile.first_column + j); });
@@ -158,6 +163,7 @@ void Pattern::find_targets() {
         }
       }
     }
+    task.row_slots_end = static_cast<std::int32_t>(row_slots.size());
     task.targets_end = static_cast<std::int32_t>(targets.size());
   }
 }
@@ -177,11 +183,11 @@ Pattern::Placement Pattern::place(std::span<const Node> clique) const {
   for (std::size_t j = 0; j < clique.size(); ++j) {
     const Slot column = slot_of[placement.nodes[j]];
     const bool own = column < task.columns_end;
-    placement.slots.push_back(own ? column : ghost_of(task.slot_ghosts.own, column));
+    placement.slots.push_back(offset_of(slot_seen_by(task, column)));
     for (std::size_t i = j; i < clique.size(); ++i) {
       const Entry entry = find(slot_of[placement.nodes[i]], column);
       MERIDIAN_CHECK(entry >= 0);
-      placement.entries.push_back(own ? entry : ghost_of(task.entry_ghosts.own, entry));
+      placement.entries.push_back(offset_of(own ? entry : ghost_of(task.entry_ghosts.own, entry)));
     }
   }
   return placement;

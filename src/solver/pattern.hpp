@@ -2,8 +2,8 @@
 
 #include <vector>
 
-#include "solver/memory.hpp"
 #include "solver/ordering.hpp"
+#include "solver/vectors.hpp"
 
 namespace meridian::solver {
 
@@ -30,6 +30,8 @@ struct Pattern {
     std::int32_t columns;
     std::int32_t rows_below;
     bool dense;
+    Entry first_entry;
+    std::int32_t first_row_slot;
     std::int32_t first_target;
   };
 
@@ -44,6 +46,7 @@ struct Pattern {
     Slot slots_end = 0;
     Entry first_entry = 0;
     Entry entries_end = 0;
+    std::int32_t row_slots_end = 0;
     std::int32_t targets_end = 0;
     std::vector<Run> runs;
     Ghosts slot_ghosts;
@@ -62,18 +65,18 @@ struct Pattern {
   std::vector<int> task_at;          // By slot.
   std::vector<Entry> diagonal;       // By slot, for columns.
   std::vector<std::int32_t> length;  // By slot: a column's entries under the diagonal.
-  std::vector<Slot> row_slot;        // By entry: its row, as its task sees it.
   std::vector<Slot> row_home;        // By entry: its row's own column.
-  // The entries among the rows below: for each short column a lower triangle by columns, for each dense block
-  // by tiles.
-  std::vector<Entry> targets;
+  // For each short column or dense block, as its task sees them: the slots of its rows below, and the entries
+  // among those. The entries are a lower triangle, by columns for a short column and by tiles for a block.
+  std::vector<Offset> row_slots;
+  std::vector<Offset> targets;
 
   // Where a clique of the graph is worked on: in the task of its first column.
   struct Placement {
     int task = 0;
-    std::vector<Node> nodes;     // In order of elimination.
-    std::vector<Slot> slots;     // Of those nodes.
-    std::vector<Entry> entries;  // Among them, a lower triangle by columns.
+    std::vector<Node> nodes;      // In order of elimination.
+    std::vector<Offset> slots;    // Of those nodes.
+    std::vector<Offset> entries;  // Among them, a lower triangle by columns.
   };
 
   Pattern(const Graph& graph, std::span<const Node> order);

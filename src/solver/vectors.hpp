@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <type_traits>
 
 #include "base/units.hpp"
@@ -11,8 +12,22 @@ namespace meridian::solver {
 // A complex number: real part, imaginary part.
 using Pair = double __attribute__((vector_size(16)));
 
+using TwoPairs = double __attribute__((vector_size(32)));
+
 inline Pair to_pair(Complex z) { return Pair{z.real(), z.imag()}; }
 inline Complex to_complex(Pair z) { return {z[0], z[1]}; }
+
+// An index into an array of pairs, in bytes: x86 can't scale by 16 within an address.
+enum class Offset : std::uint32_t {};
+
+inline Offset offset_of(std::int32_t index) { return static_cast<Offset>(index * sizeof(Pair)); }
+inline std::int32_t index_of(Offset offset) {
+  return static_cast<std::int32_t>(static_cast<std::size_t>(offset) / sizeof(Pair));
+}
+inline Pair& at(Pair* array, Offset offset) {
+  return *reinterpret_cast<Pair*>(reinterpret_cast<char*>(array) + static_cast<std::size_t>(offset));
+}
+inline Pair at(const Pair* array, Offset offset) { return at(const_cast<Pair*>(array), offset); }
 
 inline Pair conjugate(Pair z) { return z * Pair{1, -1}; }
 inline Pair times_i(Pair z) { return Pair{z[1], z[0]} * Pair{-1, 1}; }
@@ -23,6 +38,18 @@ inline Pair product_conjugate(Pair a, Pair b) { return a * b[0] - times_i(a) * b
 inline double dot(Pair a, Pair b) {
   const Pair products = a * b;
   return products[0] + products[1];
+}
+
+// Calls work(value) with the value as a compile-time constant, so that its loops unroll. False if it is out
+// of range.
+template <int Least, int Most, class Work>
+bool with_constant(int value, const Work& work) {
+  if (value == Least) {
+    work(std::integral_constant<int, Least>{});
+    return true;
+  }
+  if constexpr (Least < Most) return with_constant<Least + 1, Most>(value, work);
+  return false;
 }
 
 // How many complex numbers fit a register.
