@@ -11,13 +11,16 @@ namespace {
 
 constexpr std::uintmax_t case_bytes_max = std::uintmax_t{1} << 29;
 
-std::string with_plain_line_ends(std::string_view text) {
+std::string with_plain_blanks(std::string_view text) {
   if (text.starts_with("\xEF\xBB\xBF")) text.remove_prefix(3);
   if (text.ends_with('\x1A')) text.remove_suffix(1);  // DOS's end of file.
   std::string plain;
   plain.reserve(text.size());
   for (std::size_t i = 0; i < text.size(); ++i) {
-    if (!text.substr(i).starts_with("\r\n")) plain += text[i] == '\r' ? '\n' : text[i];
+    const bool line_end = text.substr(i).starts_with("\r\n");
+    const bool no_break_space = text.substr(i).starts_with("\xC2\xA0");
+    plain += no_break_space ? ' ' : text[i] == '\r' ? '\n' : text[i];
+    if (line_end || no_break_space) ++i;
   }
   return plain;
 }
@@ -29,7 +32,7 @@ ImportedCase parse_case(std::string_view text, const std::string& name) {
     throw Error("{}:1: this isn't UTF-8 text; a case should be a MATPOWER .m file or a PSS/E .raw file",
                 name);
   }
-  const std::string plain = with_plain_line_ends(text);
+  const std::string plain = with_plain_blanks(text);
   // A RAW file starts with a number or a comment of its own kind, and a program can't.
   const std::string_view start = tables::trim(plain);
   if (start.empty()) throw Error("{}:1: the file is empty", name);

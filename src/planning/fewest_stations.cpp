@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <set>
 
+#include "planning/blind_spots.hpp"
 #include "planning/integer_program.hpp"
 
 namespace meridian::planning {
@@ -42,8 +44,9 @@ class CoverProgram {
 
   void solve(const Flags& given, Duration time_limit, Selection& selection) {
     std::map<StationIndex, int> variables;
+    std::vector<Entries> columns = add_blind_spots(given.size());
     for (StationIndex station = 0; station < std::ssize(given); ++station) {
-      Entries entries;
+      Entries& entries = columns[station];
       for (const BusIndex bus : observer_.sight_of(station)) {
         for (const auto* rows : {&cover_rows_, &second_view_rows_}) {
           if (const auto row = rows->find(bus); row != rows->end()) entries.push_back({row->second, 1});
@@ -69,6 +72,25 @@ class CoverProgram {
 
  private:
   static constexpr double unseen_cost = 8;
+
+  // Some station must see into each blind spot. Whole solutions do so anyway, but fractional ones count one
+  // station once for every bus that it sees there, which leaves the search a weak bound. Gives each station's
+  // entries.
+  std::vector<Entries> add_blind_spots(std::size_t stations) {
+    std::set<std::set<StationIndex>> choices;
+    for (const grid::BusSet& spot : small_blind_spots(equations_, wanted_)) {
+      std::set<StationIndex> seers;
+      for (const BusIndex bus : spot)
+        seers.insert(observer_.seers_of(bus).begin(), observer_.seers_of(bus).end());
+      if (!seers.empty()) choices.insert(std::move(seers));
+    }
+    std::vector<Entries> columns(stations);
+    for (const std::set<StationIndex>& seers : choices) {
+      const int row = program_.add_row(1);
+      for (const StationIndex station : seers) columns[station].push_back({row, 1});
+    }
+    return columns;
+  }
 
   std::vector<int> equations_in_reach() {
     const auto equations_at = grid::sets_holding(equations_, known_.size());

@@ -35,7 +35,8 @@ std::unique_ptr<std::istream> open_file(const std::filesystem::path& path) {
 bool may_mark_thousands(std::string_view text, char mark) {
   if (text.starts_with('-') || text.starts_with('+')) text.remove_prefix(1);
   const std::size_t at = text.find(mark);
-  return at >= 1 && at <= 3 && text.size() == at + 4 && text.front() != '0';
+  return at >= 1 && at <= 3 && text.size() == at + 4 && text.front() != '0' &&
+         text.find_first_of("eE") == std::string_view::npos;
 }
 
 }  // namespace
@@ -169,16 +170,19 @@ double CsvReader::number(Column column) const {
 }
 
 std::int64_t CsvReader::integer(Column column, std::int64_t least, std::int64_t most) const {
-  std::string_view cell = text(column);
-  if (cell.starts_with('+')) cell.remove_prefix(1);
+  const std::string_view cell = text(column);
   std::int64_t value = 0;
   const auto [end, error] = std::from_chars(cell.data(), cell.data() + cell.size(), value);
-  // A column with gaps often comes back from other tools as 12.0.
-  const std::string_view rest = cell.substr(end - cell.data());
-  const bool whole = rest.empty() || ((rest[0] == '.' || rest[0] == ',') &&
-                                      rest.find_first_not_of('0', 1) == std::string_view::npos &&
-                                      !may_mark_thousands(cell, rest[0]));
-  if (error != std::errc{} || !whole || value < least || value > most) {
+  bool whole = error == std::errc{} && end == cell.data() + cell.size();
+  if (!whole && !may_mark_thousands(cell, '.') && !may_mark_thousands(cell, ',')) {
+    // Other tools write 12.0 in a column with gaps, or 1.2E+01.
+    std::string plain(cell);
+    std::ranges::replace(plain, ',', '.');
+    const double written = parse_number(plain).value_or(0.5);
+    whole = written == std::floor(written) && std::abs(written) < 1e15;
+    if (whole) value = static_cast<std::int64_t>(written);
+  }
+  if (!whole || value < least || value > most) {
     fail_cell(column, fmt::format("a whole number from {} to {}", least, most));
   }
   return value;

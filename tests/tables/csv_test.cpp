@@ -28,7 +28,7 @@ TEST(CsvReader, ReadsATableHoweverItWasSaved) {
            "\xEF\xBB\xBFTo Bus;Name;VALUE;\r\n7;North, \"old\";0,5;\r\n;;;\r\n1200;;-2",
            "Survey, January\n\nvalue\tname\textra\tToBus\r+5E-1\t North, \"old\" \tx\t7.0\r\xE2\x88\x92"
            "2\t\t\t1200\r",
-           "sep=|\nto_bus|value|name\n7|.5|North, \"old\"\n# again\nto_bus|value|name\n1200|-2\xC2\xA0\n",
+           "sep=|\nto_bus|value|name\n7|.5|North, \"old\"\n# again\nto_bus|value|name\n1.2E+03|-2\xC2\xA0\n",
        }) {
     EXPECT_EQ(read(text), expected) << text;
   }

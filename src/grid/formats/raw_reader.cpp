@@ -1,3 +1,4 @@
+#include <cctype>
 #include <cmath>
 #include <set>
 
@@ -24,12 +25,13 @@ class RawReader {
     section("branch", &RawReader::read_branch);
     if (version_ >= 34) section("switching device", &RawReader::read_switch);
     transformers.read_units(lines_);
-    section("area", nullptr);
+    section("area", &RawReader::pass_over);
     section("two-terminal DC", &RawReader::read_dc_line);
     section("VSC DC", &RawReader::read_dc_line);
     transformers.read_correction_tables(lines_);
     section("multi-terminal DC", &RawReader::read_dc_network);
-    for (const char* name : {"multi-section line", "zone", "transfer", "owner"}) section(name, nullptr);
+    for (const char* name : {"multi-section line", "zone", "transfer", "owner"})
+      section(name, &RawReader::pass_over);
     section("FACTS", &RawReader::read_facts_device);
     section("switched shunt", &RawReader::read_switched_shunt);
     if (!lines_.at_end()) section("GNE", &RawReader::read_user_device);
@@ -45,7 +47,15 @@ class RawReader {
  private:
   void section(std::string_view name, void (RawReader::*read_record)(const RawRecord&)) {
     while (const auto record = lines_.next_in(name)) {
-      if (read_record != nullptr) (this->*read_record)(*record);
+      (this->*read_record)(*record);
+    }
+  }
+
+  // Even records that don't matter are checked, or a damaged end of section would shift all that follow.
+  void pass_over(const RawRecord& record) { static_cast<void>(record.number(1)); }
+  void pass_over_setting(const RawRecord& record) {
+    if (std::isalpha(static_cast<unsigned char>(record.text(1, "?").front())) == 0) {
+      builder_.fail("this is neither a bus nor a system-wide setting such as GENERAL");
     }
   }
 
@@ -78,7 +88,7 @@ class RawReader {
     if (version_ < 32 || version_ > 35) {
       builder_.fail("this is RAW version {}; save it as one of versions 32 to 35", version_);
     }
-    if (version_ >= 34 && !starts_with_bus) section("system-wide", nullptr);
+    if (version_ >= 34 && !starts_with_bus) section("system-wide", &RawReader::pass_over_setting);
   }
 
   void read_bus(const RawRecord& record) {
