@@ -1,21 +1,19 @@
 // Usable state age on a running cluster, with every answer checked. docs/benchmarks.md is the reference.
 
+#include "rig/main.hpp"
+
 #include <regex>
 
 #include "base/log.hpp"
 #include "cli/world_options.hpp"
 #include "report.hpp"
-#include "rig/trial.hpp"
 
 namespace meridian::bench {
 namespace {
 
-constexpr Duration subscribing_patience = 30s;
 constexpr Duration settling = 1s;  // For the last timestamp's records, after its deadline.
 
 struct Options {
-  int buses = 11'000;
-  std::string grid;
   double seconds = 60;
   double warm_up_s = 3;
   std::filesystem::path running_site;
@@ -93,10 +91,7 @@ Run measure(const Options& options, Subject& subject) {
   }
   Judge judge(subject.script().world(), site.settings.wait, trial ? &trial->ledger() : nullptr);
   Audience audience(subject.site, options.audience, judge);
-  for (const Instant give_up = wall_clock() + subscribing_patience; !audience.all_served();) {
-    if (wall_clock() > give_up) throw Error("some subscribers got no estimate in {} s", to_seconds(subscribing_patience));
-    subject.pass_time(wall_clock() + 100ms, judge);
-  }
+  audience.wait_until_served([&] { subject.pass_time(wall_clock() + 100ms, judge); });
   subject.pass_time(wall_clock() + from_seconds(options.warm_up_s), judge);
 
   Run run{.rate = site.settings.rate, .usage_before = take_usage(site)};
@@ -128,19 +123,10 @@ Run measure(const Options& options, Subject& subject) {
 
 int run_benchmark(Options options) {
   std::vector<std::string>& init = options.trial.init_arguments;
-  const auto ensure = [&](std::string_view prefix, std::initializer_list<std::string> arguments) {
-    const auto is_given = [&](const std::string& argument) { return argument.starts_with(prefix); };
-    if (std::ranges::none_of(init, is_given)) init.insert(init.end(), arguments);
-  };
   if (options.running_site.empty()) {
-    const std::string& name = options.trial.world.scenario;
-    simulation::Links links = options.trial.world.links;
-    if (!name.empty()) links = simulation::parse_scenario(simulation::scenario_text(name), name).links.value_or(links);
-    ensure("--wait-ms", {"--wait-ms", links == simulation::Links::lab ? "20" : "80"});
-    if (options.grid.empty()) init.insert(init.end(), {"--buses", std::to_string(options.buses)});
-    if (!options.grid.empty()) init.insert(init.end(), {"--grid", options.grid});
-    if (!options.check_archive) ensure("retention_s", {"--set", "retention_s=30"});
-    if (options.trial.world.start) throw Error("--start is only for --site: a site of its own starts when it is ready");
+    options.trial.keep_every_frame = options.check_archive;
+    if (options.trial.world.start)
+      throw Error("--start is only for --site: a site of its own starts when it is ready");
   } else if (!init.empty()) {
     throw Error("{} is not an option for a site that already runs", init.front());
   } else if (!options.trial.world.scenario.empty() && !options.trial.world.start) {
@@ -167,27 +153,32 @@ int run_benchmark(Options options) {
 }
 
 void define_options(CLI::App& app, Options& options) {
-  app.footer("Any other option goes to `meridian init`: --seed, --paths, --gateways, --wait-ms, --mac, --set, ...");
-  app.allow_extras();
-  auto* running = app.add_option("--site", options.running_site, "Only subscribe to this site, which already runs");
+  auto* running =
+      app.add_option("--site", options.running_site, "Only subscribe to this site, which already runs");
   const auto own = [&](CLI::Option* option) { return option->excludes(running); };
-  own(app.add_option("--buses", options.buses, "Of the generated grid")->capture_default_str());
-  own(app.add_option("--grid", options.grid, "A case file in its place")->excludes("--buses"));
-  app.add_option("--seconds", options.seconds, "Measured")->check(CLI::Range(1.0, 7200.0))->capture_default_str();
-  app.add_option("--warm-up", options.warm_up_s, "Seconds before that")->check(CLI::Range(0.0, 600.0))->capture_default_str();
+  app.add_option("--seconds", options.seconds, "Measured")
+      ->check(CLI::Range(1.0, 7200.0))
+      ->capture_default_str();
+  app.add_option("--warm-up", options.warm_up_s, "Seconds before that")
+      ->check(CLI::Range(0.0, 600.0))
+      ->capture_default_str();
   cli::add_world_options(app, options.trial.world);
-  app.add_option("--subscribers", options.audience.subscribers)->check(CLI::Range(1, 5000))->capture_default_str();
-  app.add_option("--taking-everything", options.audience.taking_everything, "The rest filter")->capture_default_str();
+  app.add_option("--subscribers", options.audience.subscribers)
+      ->check(CLI::Range(1, 5000))
+      ->capture_default_str();
+  app.add_option("--taking-everything", options.audience.taking_everything, "The rest filter")
+      ->capture_default_str();
   app.add_flag("--full-feed", options.full_feed, "Every subscriber takes everything");
   app.add_option("--subscriber-threads", options.audience.threads)->check(CLI::Range(1, 256));
   own(app.add_option("--station-threads", options.trial.fleet.threads)->check(CLI::Range(1, 256)));
   own(app.add_flag("!--no-datagrams", options.trial.fleet.datagrams, "Live frames go over TCP"));
   own(app.add_flag("--plain", options.trial.plain_devices, "Every station is a plain C37.118 device"));
   own(app.add_option("--kill", options.kills, "NODE@SECONDS")->allow_extra_args(false));
-  own(app.add_option("--freeze", options.freezes, "NODE@SECONDS, or NODE@SECONDS+SECONDS to wake it")->allow_extra_args(false));
+  own(app.add_option("--freeze", options.freezes, "NODE@SECONDS, or NODE@SECONDS+SECONDS to wake it")
+          ->allow_extra_args(false));
   own(app.add_flag("--restart", options.trial.restart, "A killed node starts again a second later"));
-  own(app.add_flag("--check-archive", options.check_archive, "Read every acknowledged frame back afterwards"));
-  own(app.add_option("--keep", options.trial.folder, "Make the site in this folder, and leave it there"));
+  own(app.add_flag("--check-archive", options.check_archive,
+                   "Read every acknowledged frame back afterwards"));
   app.add_option("--timestamps", options.timestamps_file, "Write a CSV row for each timestamp to this file");
 }
 
@@ -199,14 +190,5 @@ int main(int argc, char** argv) {
   CLI::App app("Measures usable state age on a running cluster, and checks every answer.");
   bench::Options options;
   bench::define_options(app, options);
-  CLI11_PARSE(app, argc, argv);
-  options.trial.init_arguments = app.remaining();
-  setvbuf(stdout, nullptr, _IOLBF, 0);
-  log::configure("age");
-  try {
-    return bench::run_benchmark(options);
-  } catch (const Error& error) {
-    fmt::print(stderr, "age_bench: {}\n", error.what());
-    return 2;
-  }
+  return bench::run_main(app, options.trial, argc, argv, [&] { return bench::run_benchmark(options); });
 }

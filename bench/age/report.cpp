@@ -44,23 +44,21 @@ void print_answers(const Run& run, const Grade& total, Breaches& breaches) {
 // Returns how many timestamps somebody got no estimate for.
 std::size_t print_deliveries(const Run& run, Breaches& breaches) {
   std::map<std::string, int> reasons;
-  std::vector<double> best_ms, worst_ms;
   std::size_t unaccounted = 0, differing = 0;
   for (const Reception& reception : run.receptions) {
     unaccounted += reception.estimates + reception.skips != reception.expected ? 1 : 0;
     differing += reception.digests_differ ? 1 : 0;
     if (reception.skips > 0) ++reasons[reception.skip_reason];
-    if (!reception.complete()) continue;
-    best_ms.push_back(to_milliseconds(reception.best_age));
-    worst_ms.push_back(to_milliseconds(reception.worst_age));
   }
   for (const auto& [reason, count] : reasons) fmt::print("Skipped {} times: {}\n", count, reason);
-  fmt::print("Delivered, usable or not, to the first subscriber: {}\n", Ages(best_ms).text());
-  fmt::print("Delivered, usable or not, to the last subscriber:  {}\n", Ages(worst_ms).text());
+  fmt::print("Delivered, usable or not, to the first subscriber: {}\n",
+             delivered_ages(run.receptions, &Reception::best_age).text());
+  fmt::print("Delivered, usable or not, to the last subscriber:  {}\n",
+             delivered_ages(run.receptions, &Reception::worst_age).text());
   expect_none(breaches, unaccounted, "timestamps without exactly one record for each subscriber");
   expect_none(breaches, differing, "timestamps whose digest differs between subscribers");
   expect_none(breaches, run.out_of_order, "records out of order");
-  return run.receptions.size() - worst_ms.size();
+  return std::ranges::count(run.receptions, false, &Reception::complete);
 }
 
 void print_audit(const Ledger::Audit& audit, Breaches& breaches) {

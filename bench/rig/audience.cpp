@@ -125,6 +125,14 @@ Audience::Audience(const site::SitePtr& site, const AudienceOptions& options, Ju
 
 Audience::~Audience() = default;
 
+void Audience::wait_until_served(const std::function<void()>& pause) const {
+  constexpr Duration patience = 30s;
+  for (const Instant give_up = wall_clock() + patience; served_ < subscribers_; pause()) {
+    if (wall_clock() > give_up)
+      throw Error("{} subscribers got no estimate in {} s", subscribers_ - served_, to_seconds(patience));
+  }
+}
+
 std::vector<Reception> Audience::receptions(Slot from, Slot until) {
   std::vector<Reception> receptions(until - from);
   std::vector<std::uint64_t> digests(receptions.size());

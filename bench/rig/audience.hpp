@@ -32,7 +32,8 @@ class Audience {
   Audience(const site::SitePtr& site, const AudienceOptions& options, Judge& judge);
   ~Audience();
 
-  [[nodiscard]] bool all_served() const { return served_ == subscribers_; }
+  // Calls `pause` until every subscriber has had an estimate. Throws Error if that takes too long.
+  void wait_until_served(const std::function<void()>& pause) const;
   // Ask only for slots whose deadline has passed.
   std::vector<Reception> receptions(Slot from, Slot until);
   // First records that were not for the very next timestamp that their subscriber was due.

@@ -1,5 +1,6 @@
 #include "rig/trial.hpp"
 
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include "base/log.hpp"
@@ -12,13 +13,14 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr Duration patience = 90s;
+constexpr Duration patience = 45s;
 
 // Each device gets a loopback address of its own, in a block that other runs are unlikely to share.
 void make_devices_plain(const fs::path& folder) {
   grid::Model model = site::read_model_files(folder);
   for (grid::Station& station : model.stations) {
-    station.address = fmt::format("tcp://127.{}.{}.{}:4712", 1 + getpid() % 250, station.id / 256, station.id % 256);
+    station.address =
+        fmt::format("tcp://127.{}.{}.{}:4712", 1 + getpid() % 250, station.id / 256, station.id % 256);
   }
   site::write_model_files(folder, model);
 }
@@ -31,12 +33,13 @@ Trial::Folder::~Folder() {
 }
 
 Trial::Trial(TrialOptions options)
-    : folder_{options.folder.empty() ? fs::temp_directory_path() / fmt::format("meridian-bench-{}", getpid()) : options.folder,
+    : folder_{options.folder.empty() ? fs::temp_directory_path() / fmt::format("meridian-bench-{}", getpid())
+                                     : options.folder,
               options.folder.empty()},
       children_(fs::read_symlink("/proc/self/exe").replace_filename("meridian")) {
   make_site(options);
   nodes_.emplace(site_, operations::UpOptions{.restart = options.restart, .log_to_files = true}, children_);
-  ledger_.emplace(*site_, wall_clock(), 2 * patience + options.span);
+  ledger_.emplace(*site_, wall_clock(), 3 * patience + options.span);
   options.fleet.make_witness = [this] { return ledger_->make_witness(); };
   simulation_.emplace(site_, options.world, options.fleet);
   wait_until_ready();
@@ -49,6 +52,16 @@ Trial::~Trial() {
 void Trial::make_site(const TrialOptions& options) {
   std::vector<std::string> arguments{"init", folder_.path};
   arguments.insert(arguments.end(), options.init_arguments.begin(), options.init_arguments.end());
+  const auto given = [&](std::string_view word) {
+    return std::ranges::any_of(options.init_arguments,
+                               [&](const std::string& argument) { return argument.starts_with(word); });
+  };
+  const bool lab =
+      options.world.read_scenario().links.value_or(options.world.links) == simulation::Links::lab;
+  if (!given("--buses") && !given("--grid")) arguments.insert(arguments.end(), {"--buses", "11000"});
+  if (!given("--wait-ms")) arguments.insert(arguments.end(), {"--wait-ms", lab ? "20" : "80"});
+  if (!given("retention_s") && !options.keep_every_frame)
+    arguments.insert(arguments.end(), {"--set", "retention_s=30"});
   if (options.plain_devices) arguments.insert(arguments.end(), {"--signed-share", "0"});
   children_.start("init", arguments);
   while (!children_.empty()) {
@@ -68,7 +81,8 @@ void Trial::wait_until_ready() {
     if (!crashes_.empty()) throw Error("{}", crashes_.front());
     const simulation::FleetFigures figures = simulation_->fleet().take_figures();
     const nlohmann::json status = operations::gather_status(*site_, tls);
-    const bool all_ready = std::ranges::all_of(status["nodes"], [](const auto& node) { return node["ready"] == true; });
+    const bool all_ready =
+        std::ranges::all_of(status["nodes"], [](const auto& node) { return node["ready"] == true; });
     const std::size_t backlog_max = figures.stations * site_->settings.rate.slots_in(300ms);
     if (all_ready && figures.stations_heard == figures.stations && figures.unsettled <= backlog_max) {
       for (const nlohmann::json& node : status["nodes"]) pids_[node["name"]] = node["pid"];
@@ -76,8 +90,14 @@ void Trial::wait_until_ready() {
       return;
     }
     if (net::steady_clock() - began > patience) {
-      throw Error("not ready after {} s, with {} of {} stations heard and {} frames unanswered\n{}", to_seconds(patience),
-                  figures.stations_heard, figures.stations, figures.unsettled, operations::format_status(status));
+      std::vector<std::string> unready;
+      for (const nlohmann::json& node : status["nodes"]) {
+        if (node["ready"] != true) unready.push_back(node["name"]);
+      }
+      throw Error(
+          "after {} s, {} of {} stations are heard, {} frames unanswered, and these nodes not ready: {}",
+          to_seconds(patience), figures.stations_heard, figures.stations, figures.unsettled,
+          fmt::join(unready, ", "));
     }
   }
 }

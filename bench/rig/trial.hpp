@@ -7,13 +7,15 @@
 namespace meridian::bench {
 
 struct TrialOptions {
-  std::vector<std::string> init_arguments;  // For `meridian init`.
-  std::filesystem::path folder;             // Empty: a temporary one, removed afterwards.
+  std::vector<std::string>
+      init_arguments;            // For `meridian init`. By default 11,000 buses, and W to suit the links.
+  std::filesystem::path folder;  // Empty: a temporary one, removed afterwards.
   simulation::WorldChoice world;
   simulation::FleetOptions fleet;
-  bool plain_devices = false;  // Every station is a bare C37.118 device.
-  bool restart = false;        // A node that dies is started again a second later.
-  Duration span{};             // The longest that it will run, once it is up.
+  bool plain_devices = false;     // Every station is a bare C37.118 device.
+  bool keep_every_frame = false;  // Otherwise the stores keep half a minute, unless the arguments say.
+  bool restart = false;           // A node that dies is started again a second later.
+  Duration span{};                // The longest that it will run, once it is up.
 };
 
 // A new site on this machine, with every node a process, and its stations on threads of this one.

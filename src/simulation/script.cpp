@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <charconv>
+#include <regex>
 
 #include "base/disk.hpp"
 #include "base/log.hpp"
@@ -24,16 +24,20 @@ constexpr Shipped shipped[] = {
 #include "shipped_scenarios.inc"
 };
 
-// So that the same disturbance strikes somewhere else each time.
-std::vector<Event> salted(std::vector<Event> events, Slot start) {
-  for (Event& event : events) event.salt = Dice(event.salt)(start).bits();
+std::vector<Event> as_disturbance(std::vector<Event> events, Slot start, Slot end, SlotRate rate) {
+  const double end_s = static_cast<double>(end - start) / rate.per_second;
+  for (Event& event : events) {
+    event.salt = Dice(event.salt)(start).bits();  // So that it strikes somewhere else each time.
+    event.for_s = std::min(event.for_s, end_s - event.at_s);
+  }
+  std::erase_if(events, [](const Event& event) { return event.for_s <= 0; });
   return events;
 }
 
 // An attacker's process needs time to take a concentrator's place, and the stations to come back to it.
 Duration notice_for(const std::vector<Event>& events, Duration preparation) {
   const bool takeover = std::ranges::count(events, What::own_concentrator, &Event::what) > 0;
-  return 500ms + preparation * (takeover ? 4 : 2) + (takeover ? 4s : 0s);
+  return 500ms + 3 * preparation + (takeover ? 4s : 0s);
 }
 
 }  // namespace
@@ -44,7 +48,8 @@ Script::Script(const site::Site& site, Scenario scenario, Links links, Instant s
       since_(site.settings.rate.nearest(since)) {
   world_ = std::make_shared<World>(
       site.model_at(since_), Scenario{},
-      WorldOptions{.seed = site.settings.seed, .rate = site.settings.rate, .links = scenario_.links.value_or(links)});
+      WorldOptions{
+          .seed = site.settings.seed, .rate = site.settings.rate, .links = scenario_.links.value_or(links)});
   const Duration before = net::steady_clock();
   World(*world_).add(scenario_.events, since_);
   preparation_ = net::steady_clock() - before;
@@ -67,17 +72,16 @@ bool Script::read_disturbances() {
   const std::set<fs::path> files(fs::directory_iterator(folder_, no_folder), {});
   const WorldPtr before = world_;
   for (const fs::path& file : files) {
-    const std::string stem = file.stem();
-    Slot start = 0;
-    std::from_chars(stem.data(), stem.data() + stem.size(), start);
-    if (start <= 0 || file.extension() != ".toml" || !seen_.insert(file).second) continue;
+    static const std::regex form(R"((\d{1,12})-(\d{1,12})\.toml)");
+    const std::string name = file.filename();
+    std::smatch parts;
+    if (!seen_.insert(file).second || !std::regex_match(name, parts, form)) continue;
+    const Slot start = std::stoll(parts[1]);
+    const Slot end = std::stoll(parts[2]);
+    if (end + world_->rate().slots_in(ringing_span) < since_) continue;
     try {
-      std::vector<Event> events = salted(read_scenario(file).events, start);
-      std::erase_if(events, [&](const Event& event) {
-        return start + world_->rate().slots_in(from_seconds(event.at_s + event.for_s) + ringing_span) < since_;
-      });
       auto world = std::make_shared<World>(*world_);
-      world->add(events, start);
+      world->add(as_disturbance(read_scenario(file).events, start, end, world->rate()), start);
       world_ = std::move(world);
     } catch (const Error& error) {
       log::warn("{}", error.what());
@@ -87,14 +91,18 @@ bool Script::read_disturbances() {
 }
 
 std::vector<std::shared_ptr<const Plot>> disturb(const site::Site& site, const std::string& scenario_text,
-                                                 const std::string& name) {
-  const Script script(site, parse_scenario(scenario_text, name), Links::lab, wall_clock());
+                                                 const std::string& name, Duration span) {
+  const Scenario scenario = parse_scenario(scenario_text, name);
+  if (scenario.events.empty()) throw Error("{}: it has no events", name);
+  const SlotRate rate = site.settings.rate;
+  const Script script(site, scenario, Links::lab, wall_clock());
   const Slot start = script.earliest_start();
+  const double first_s = std::ranges::min(scenario.events, {}, &Event::at_s).at_s;
+  const Slot end = start + rate.slots_in(from_seconds(first_s) + span);
   World world = *script.world();
-  const fs::path folder = site.folder / disturbances_name;
-  fs::create_directories(folder);
-  open_disk(folder)->replace_whole(fmt::format("{}.toml", start), as_bytes(scenario_text));
-  world.add(salted(parse_scenario(scenario_text, name).events, start), start);
+  world.add(as_disturbance(scenario.events, start, end, rate), start);
+  open_disk(site.folder / disturbances_name)
+      ->replace_whole(fmt::format("{}-{}.toml", start, end), as_bytes(scenario_text));
   return world.plots();
 }
 
@@ -104,10 +112,11 @@ std::string describe(const Plot& plot, const grid::Model& model) {
   if (!plot.buses.empty()) return text + fmt::format(" at bus {}", number_of(plot.buses.front()));
   for (const grid::BranchIndex index : plot.branches) {
     const grid::Branch& branch = model.network.branches[index];
-    text += fmt::format("{} {}-{} circuit {}", index == plot.branches.front() ? " of" : ",", number_of(branch.from),
-                        number_of(branch.to), branch.circuit);
+    text += fmt::format("{} {}-{} circuit {}", index == plot.branches.front() ? " of" : ",",
+                        number_of(branch.from), number_of(branch.to), branch.circuit);
   }
-  if (plot.stations.size() == 1) return text + fmt::format(" at station {}", model.stations[plot.stations[0]].id);
+  if (plot.stations.size() == 1)
+    return text + fmt::format(" at station {}", model.stations[plot.stations[0]].id);
   if (!plot.stations.empty()) text += fmt::format(" at {} stations", plot.stations.size());
   if (!plot.concentrator.empty()) text += fmt::format(" of {}", plot.concentrator);
   return text;
@@ -117,7 +126,8 @@ std::string scenario_text(const std::string& name_or_file) {
   const auto found = std::ranges::find(shipped, name_or_file, &Shipped::name);
   if (found != std::end(shipped)) return std::string(found->text);
   if (!fs::exists(name_or_file)) {
-    throw Error("{} is neither a file nor one of the scenarios: {}", name_or_file, fmt::join(shipped_scenarios(), ", "));
+    throw Error("{} is neither a file nor one of the scenarios: {}", name_or_file,
+                fmt::join(shipped_scenarios(), ", "));
   }
   return read_file(name_or_file);
 }

@@ -1,7 +1,8 @@
 #pragma once
 
 // What happens in a site's simulated world: a scenario, and the disturbances that people set off meanwhile.
-// A disturbance is a scenario file in SITE/disturbances, named after the slot that its times count from.
+// A disturbance is a scenario file in SITE/disturbances, named START-END.toml: the slots that its times
+// count from, and that cut it short.
 // Every process that reads the same files arrives at the same world.
 
 #include <set>
@@ -36,10 +37,10 @@ class Script {
   std::set<std::filesystem::path> seen_;
 };
 
-// Checks a scenario against the site and leaves it for the running simulator. Returns its events, with
-// their choices made. Throws Error.
+// Checks a scenario against the site and leaves it for the running simulator. Whatever is still going on
+// `span` after its first event ends then. Returns its events, with their choices made. Throws Error.
 std::vector<std::shared_ptr<const Plot>> disturb(const site::Site& site, const std::string& scenario_text,
-                                                 const std::string& name);
+                                                 const std::string& name, Duration span);
 
 // "replay at 71 stations of concentrator-3's region", "line-trip of 1204-1377 circuit 1"
 std::string describe(const Plot& plot, const grid::Model& model);

@@ -15,8 +15,12 @@ std::filesystem::file_time_type last_change(const site::Site& site) {
 
 }  // namespace
 
+Scenario WorldChoice::read_scenario() const {
+  return scenario.empty() ? Scenario{} : parse_scenario(scenario_text(scenario), scenario);
+}
+
 Script WorldChoice::script_for(const site::Site& site, Instant since) const {
-  Script script(site, scenario.empty() ? Scenario{} : parse_scenario(scenario_text(scenario), scenario), links, since);
+  Script script(site, read_scenario(), links, since);
   if (start) script.begin(site.settings.rate.nearest(*start));
   script.read_disturbances();
   return script;

@@ -12,6 +12,7 @@ struct WorldChoice {
   Links links = Links::lab;
   std::optional<Instant> start;
 
+  [[nodiscard]] Scenario read_scenario() const;  // Throws Error.
   // With the scenario begun if `start` is given, and with the disturbances so far. Throws Error.
   [[nodiscard]] Script script_for(const site::Site& site, Instant since) const;
 };
