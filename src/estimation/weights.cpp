@@ -6,13 +6,20 @@
 
 namespace meridian::estimation {
 
-Weights::Weights(const Layout& layout, ModelErrors errors)
-    : layout_(layout), errors_(errors), limits_(1), flows_(layout.branches.size() + 1), open_(flows_.size()) {
-  for (const Meter& meter : layout.meters) sensors_.push_back({meter.variance_fixed, meter.variance_relative, meter.branch + 1});
+Weights::Weights(const Layout& layout, ModelErrors errors, solver::Team* team)
+    : layout_(layout),
+      errors_(errors),
+      team_(team),
+      limits_(1),
+      flows_(layout.branches.size() + 1),
+      open_(flows_.size()) {
+  for (const Meter& meter : layout.meters)
+    sensors_.push_back({meter.variance_fixed, meter.variance_relative, meter.branch + 1});
   for (const BranchModel& branch : layout.branches) {
     // Charging can cancel the flow at one end, but not the errors of the two.
-    limits_.push_back({static_cast<float>(branch.usual_flow_squared), static_cast<float>(branch.charging_squared / 4),
-                       static_cast<float>(branch.transformer ? square(errors.tap) * branch.series_squared : 0)});
+    limits_.push_back(
+        {static_cast<float>(branch.usual_flow_squared), static_cast<float>(branch.charging_squared / 4),
+         static_cast<float>(branch.transformer ? square(errors.tap) * branch.series_squared : 0)});
   }
   for (RowIndex row = layout.channel_count; row < layout.rows->size(); ++row) {
     shunt_variances_.push_back(square(errors.shunt) * std::norm(layout.rows->terms(row).front().coefficient));
@@ -72,21 +79,39 @@ void Weights::guess_flows(const Selection& selection, std::span<const Complex> v
   for (const Leg& leg : legs_) {
     Flow& flow = flows_[leg.slot];
     const double guessed = static_cast<double>(flow.measured < 0) * static_cast<double>(open_[leg.slot] == 0);
-    flow.variance = std::max(flow.variance, guessed * variance_for(leg.slot, std::norm(balances_[leg.balance].net), errors_.flow));
+    flow.variance = std::max(
+        flow.variance, guessed * variance_for(leg.slot, std::norm(balances_[leg.balance].net), errors_.flow));
   }
 }
 
 void Weights::fill(const Selection& selection, std::span<const Complex> values_pu, solver::Problem& problem) {
   std::copy(open_.begin() + 1, open_.end(), problem.branch_open.begin());
-  for (ChannelIndex channel = 0; channel < layout_.channel_count; ++channel) {
+  if (team_ == nullptr) {
+    fill_channels(selection, values_pu, problem, 0, layout_.channel_count);
+    return fill_balances(selection, problem);
+  }
+  team_->run(2, [&](int part) {
+    if (part == 1) return fill_balances(selection, problem);
+    team_->run_ranges(layout_.channel_count, 4096, [&](ChannelIndex begin, ChannelIndex end) {
+      fill_channels(selection, values_pu, problem, begin, end);
+    });
+  });
+}
+
+void Weights::fill_channels(const Selection& selection, std::span<const Complex> values_pu,
+                            solver::Problem& problem, ChannelIndex begin, ChannelIndex end) const {
+  for (ChannelIndex channel = begin; channel < end; ++channel) {
     const Sensor& sensor = sensors_[channel];
     const bool used = selection.in_use(channel) && open_[sensor.slot] == 0;
     const Complex value = used ? values_pu[channel] : Complex{};
     problem.values_pu[channel] = value;
-    problem.variances[channel] =
-        used ? sensor.variance_fixed + sensor.variance_relative * std::norm(value) + flows_[sensor.slot].variance : solver::absent;
+    problem.variances[channel] = used ? sensor.variance_fixed + sensor.variance_relative * std::norm(value) +
+                                            flows_[sensor.slot].variance
+                                      : solver::absent;
   }
+}
 
+void Weights::fill_balances(const Selection& selection, solver::Problem& problem) {
   std::ranges::fill(balances_, Balance{});
   for (const Leg& leg : legs_) {
     balances_[leg.balance].variance += flows_[leg.slot].variance;
@@ -97,7 +122,8 @@ void Weights::fill(const Selection& selection, std::span<const Complex> values_p
     const RowIndex row = layout_.channel_count + static_cast<RowIndex>(index);
     // With every branch cut, the row would say that the bus's shunt is at zero volts.
     const bool used = selection.in_use(row) && balances_[index].closed_branches > 0;
-    problem.variances[row] = used ? std::max(balances_[index].variance + shunt_variances_[index], variance_min) : solver::absent;
+    problem.variances[row] =
+        used ? std::max(balances_[index].variance + shunt_variances_[index], variance_min) : solver::absent;
   }
 }
 

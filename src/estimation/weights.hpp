@@ -18,7 +18,8 @@ struct ModelErrors {
 // Its loops run over flat tables with no choice in them that a processor can't foresee.
 class Weights {
  public:
-  Weights(const Layout& layout, ModelErrors errors);
+  // Without a team it all runs on the caller.
+  Weights(const Layout& layout, ModelErrors errors, solver::Team* team = nullptr);
 
   // Takes each branch's flow from the currents in use, and guesses it where there are none.
   void measure_flows(const Selection& selection, std::span<const Complex> values_pu);
@@ -61,10 +62,14 @@ class Weights {
   };
 
   [[nodiscard]] double variance_for(std::int32_t slot, double flow_squared, double share) const;
+  void fill_channels(const Selection& selection, std::span<const Complex> values_pu, solver::Problem& problem,
+                     ChannelIndex begin, ChannelIndex end) const;
+  void fill_balances(const Selection& selection, solver::Problem& problem);
   void guess_flows(const Selection& selection, std::span<const Complex> values_pu);
 
   const Layout& layout_;
   ModelErrors errors_;
+  solver::Team* team_;
   std::vector<Sensor> sensors_;  // By channel.
   std::vector<Limits> limits_;   // By slot.
   std::vector<Leg> legs_;

@@ -4,6 +4,7 @@
 
 #include "estimation/limits.hpp"
 #include "estimation/weights.hpp"
+#include "solver/memory.hpp"
 
 namespace meridian::estimation {
 namespace {
@@ -28,7 +29,10 @@ bool list_speakers(std::span<const Summand> sum, const std::vector<Speaker>& spe
 class Witnesses::Hearing {
  public:
   Hearing(const Witnesses& owner, const solver::Problem& problem, const solver::Solution& solution)
-      : owner_(owner), problem_(problem), solution_(solution), search_(owner.layout_, owner.speakers_, owner.views_, problem) {}
+      : owner_(owner),
+        problem_(problem),
+        solution_(solution),
+        search_(owner.layout_, owner.speakers_, owner.views_, problem) {}
 
   // One witness serves against everyone that it doesn't rely on, and each of the others needs its own.
   Outcome examine(BusIndex bus) {
@@ -40,7 +44,8 @@ class Witnesses::Hearing {
       for (const Heard& view : heard_) relied_on.push_back(view.speaker);
     } else if (outcome == Outcome::unchecked) {
       outcome = judge_sums(nobody);
-      if (outcome == Outcome::checked && !list_speakers(last_sum_, owner_.speakers_, relied_on)) return Outcome::unchecked;
+      if (outcome == Outcome::checked && !list_speakers(last_sum_, owner_.speakers_, relied_on))
+        return Outcome::unchecked;
     }
     for (const Speaker suspect : relied_on) {
       if (outcome != Outcome::checked) break;
@@ -61,10 +66,11 @@ class Witnesses::Hearing {
   // Each station's best view. Those of different stations are independent, so they can be averaged.
   void gather_views() {
     heard_.clear();
-    for (const ChannelIndex viewer : owner_.layout_.viewers_of[bus_]) {
-      const View& view = owner_.views_[viewer];
+    for (std::int32_t at = owner_.first_viewer_[bus_]; at < owner_.first_viewer_[bus_ + 1]; ++at) {
+      const auto [channel, station] = owner_.viewers_[at];
+      const View& view = owner_.views_[channel];
       if (!view.exists()) continue;
-      const Heard heard{owner_.layout_.meters[viewer].station, owner_.speakers_[viewer], 1 / view.variance, view.voltage_pu};
+      const Heard heard{station, owner_.station_speakers_[station], 1 / view.variance, view.voltage_pu};
       const auto same = std::ranges::find(heard_, heard.station, &Heard::station);
       if (same != heard_.end()) {
         if (heard.weight > same->weight) *same = heard;
@@ -90,10 +96,12 @@ class Witnesses::Hearing {
   [[nodiscard]] Outcome judge(const View& witness) const {
     if (!witness.exists()) return Outcome::unchecked;
     constexpr double own_share_min = 0.05;  // Keeps rounding from being tested.
-    const double allowed_squared = alarm_score * std::max(witness.variance - solution_.variances[bus_], own_share_min * witness.variance);
+    const double allowed_squared = alarm_score * std::max(witness.variance - solution_.variances[bus_],
+                                                          own_share_min * witness.variance);
     const double gap_squared = std::norm(solution_.voltages_pu[bus_] - Complex(witness.voltage_pu));
     if (gap_squared > allowed_squared) return Outcome::contradicted;
-    return std::sqrt(gap_squared) + std::sqrt(allowed_squared) < checked_shift_max_pu ? Outcome::checked : Outcome::unchecked;
+    return std::sqrt(gap_squared) + std::sqrt(allowed_squared) < checked_shift_max_pu ? Outcome::checked
+                                                                                      : Outcome::unchecked;
   }
 
   // Nothing if the sum has a row that is unusable or the suspect's.
@@ -112,7 +120,8 @@ class Witnesses::Hearing {
   Outcome judge_sums(Speaker suspect) {
     bool any_whole = false;
     for (std::int32_t index = owner_.first_sum_[bus_]; index < owner_.first_sum_[bus_ + 1]; ++index) {
-      last_sum_ = {owner_.summands_.data() + owner_.first_summand_[index], owner_.summands_.data() + owner_.first_summand_[index + 1]};
+      last_sum_ = {owner_.summands_.data() + owner_.first_summand_[index],
+                   owner_.summands_.data() + owner_.first_summand_[index + 1]};
       const View witness = evaluate(last_sum_, suspect);
       any_whole = any_whole || witness.exists();
       if (const Outcome outcome = judge(witness); outcome != Outcome::unchecked) return outcome;
@@ -132,7 +141,17 @@ class Witnesses::Hearing {
 };
 
 Witnesses::Witnesses(const Layout& layout, double model_error)
-    : layout_(layout), speakers_(layout.rows->size()), views_(layout.channel_count), outcomes_(layout.bus_count), hopeless_(layout.bus_count) {
+    : layout_(layout),
+      speakers_(layout.rows->size()),
+      views_(layout.channel_count),
+      outcomes_(layout.bus_count),
+      hopeless_(layout.bus_count) {
+  station_speakers_.resize(layout.model->stations.size());
+  for (BusIndex bus = 0; bus < layout.bus_count; ++bus) {
+    for (const ChannelIndex viewer : layout.viewers_of[bus])
+      viewers_.push_back({viewer, layout.meters[viewer].station});
+    first_viewer_.push_back(static_cast<std::int32_t>(viewers_.size()));
+  }
   prepare_sums(model_error);
 }
 
@@ -140,7 +159,8 @@ void Witnesses::prepare_sums(double model_error) {
   std::vector<Complex> usual_pu;
   usual_pu.reserve(layout_.meters.size());
   for (const Meter& meter : layout_.meters) {
-    usual_pu.emplace_back(meter.is_current() ? std::sqrt(layout_.branches[meter.branch].usual_flow_squared) : 1);
+    usual_pu.emplace_back(meter.is_current() ? std::sqrt(layout_.branches[meter.branch].usual_flow_squared)
+                                             : 1);
   }
   const Selection everything(layout_);
   Weights weights(layout_, {.flow = model_error});
@@ -176,23 +196,29 @@ void Witnesses::prepare_sums(double model_error) {
   }
 }
 
-void Witnesses::find_speakers(const solver::Problem& problem, const Selection& selection, const std::vector<NodeId>& sole_paths, solver::Team& team) {
+void Witnesses::find_speakers(const solver::Problem& problem, const Selection& selection,
+                              const std::vector<NodeId>& sole_paths, solver::Team& team) {
   // A flag with this reason comes from this very test, and a recomputation must find the same witnesses.
   const auto trusted = [&](RowIndex row) {
-    return problem.variances[row] != solver::absent && (selection.standing(row) == Standing::used || selection.reason(row) == Reason::residual);
+    return problem.variances[row] != solver::absent &&
+           (selection.standing(row) == Standing::used || selection.reason(row) == Reason::residual);
   };
   const auto station_count = static_cast<StationIndex>(sole_paths.size());
   team.run_ranges(station_count, 400, [&](StationIndex begin, StationIndex end) {
     for (StationIndex station = begin; station < end; ++station) {
       const Speaker speaker = sole_paths[station] != 0 ? station_count + sole_paths[station] : station;
+      station_speakers_[station] = speaker;
       const auto [first, last] = layout_.channels_of(station);
       for (ChannelIndex channel = first; channel < last; ++channel) {
         speakers_[channel] = trusted(channel) ? speaker : unusable;
-        views_[channel] = trusted(channel) && trusted(layout_.sights[channel].voltage) ? view_from(layout_, problem, channel) : View{};
+        views_[channel] = trusted(channel) && trusted(layout_.sights[channel].voltage)
+                              ? view_from(layout_, problem, channel)
+                              : View{};
       }
     }
   });
-  for (RowIndex row = layout_.channel_count; row < layout_.rows->size(); ++row) speakers_[row] = trusted(row) ? the_model : unusable;
+  for (RowIndex row = layout_.channel_count; row < layout_.rows->size(); ++row)
+    speakers_[row] = trusted(row) ? the_model : unusable;
   // A zero injection beside a branch that the readings switched is only as good as those readings.
   for (BranchIndex branch = 0; branch < std::ssize(layout_.branches); ++branch) {
     if (selection.as_modelled(branch)) continue;
@@ -202,10 +228,14 @@ void Witnesses::find_speakers(const solver::Problem& problem, const Selection& s
   }
 }
 
-void Witnesses::examine(const solver::Problem& problem, const solver::Solution& solution, const Selection& selection,
-                        const std::vector<NodeId>& sole_paths, const Flags& wanted, solver::Team& team) {
+void Witnesses::examine(const solver::Problem& problem, const solver::Solution& solution,
+                        const Selection& selection, const std::vector<NodeId>& sole_paths,
+                        const Flags& wanted, solver::Team& team) {
   find_speakers(problem, selection, sole_paths, team);
-  team.run_ranges(layout_.bus_count, 512, [&](BusIndex begin, BusIndex end) {
+  team.run_ranges(layout_.bus_count, 256, [&](BusIndex begin, BusIndex end) {
+    // Other cores wrote the views, so they are all fetched at once.
+    for (std::int32_t at = first_viewer_[begin]; at < first_viewer_[end]; ++at)
+      solver::prefetch(&views_[viewers_[at].channel]);
     Hearing hearing(*this, problem, solution);
     for (BusIndex bus = begin; bus < end; ++bus) {
       outcomes_[bus] = wanted[bus] > hopeless_[bus] ? hearing.examine(bus) : Outcome::unchecked;

@@ -27,11 +27,19 @@ class Witnesses {
  private:
   enum class Outcome : std::uint8_t { unchecked, checked, contradicted };
   class Hearing;
+  struct Viewer {
+    ChannelIndex channel;
+    StationIndex station;
+  };
 
-  void find_speakers(const solver::Problem& problem, const Selection& selection, const std::vector<NodeId>& sole_paths, solver::Team& team);
+  void find_speakers(const solver::Problem& problem, const Selection& selection,
+                     const std::vector<NodeId>& sole_paths, solver::Team& team);
   void prepare_sums(double model_error);
 
   const Layout& layout_;
+  std::vector<Viewer> viewers_;                // As in Layout::viewers_of.
+  std::vector<std::int32_t> first_viewer_{0};  // By bus.
+  std::vector<Speaker> station_speakers_;
   std::vector<Speaker> speakers_;  // By row.
   std::vector<View> views_;        // By channel.
   std::vector<Outcome> outcomes_;  // By bus.

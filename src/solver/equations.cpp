@@ -39,6 +39,12 @@ double weight_of_star(double variance) { return 1 / std::max(variance, zero_inje
 
 Pair both(double value) { return Pair{value, value}; }
 
+// Rounding puts critical rows on either side of 0 at random, so a branch here would often be mispredicted.
+double within_0_and_1(double value) {
+  const Pair positive = both(value) > Pair{} ? both(value) : Pair{};
+  return (positive < both(1) ? positive : both(1))[0];
+}
+
 // Nearly all stars are small.
 template <class Work>
 void with_star_size(int size, const Work& work) {
@@ -53,10 +59,13 @@ Pair NormalEquations::estimate_of(const Current& current) const {
 }
 
 Pair NormalEquations::estimate_of(const Star& star) const {
+  const Pair* const coefficients = star_coefficients_.data() + star.first_term;
+  const Offset* const slots = star_slots_.data() + star.first_term;
   Pair sum{};
-  for (int i = star.first_term; i < star.first_term + star.size; ++i) {
-    sum += product(star_coefficients_[i], at(solution_.data(), star_slots_[i]));
-  }
+  with_star_size(star.size, [&](const int size) {
+#pragma GCC unroll 5
+    for (int i = 0; i < size; ++i) sum += product(coefficients[i], at(solution_.data(), slots[i]));
+  });
   return sum;
 }
 
@@ -236,7 +245,7 @@ void NormalEquations::report_rows(int task, const Inputs& inputs, Solution& solu
   };
   const auto put = [&](RowIndex row, Pair estimate, double leverage) {
     residuals[row] = to_complex(to_pair(values[row]) - estimate);
-    redundancies[row] = std::min(std::max(1 - leverage, 0.0), 1.0);
+    redundancies[row] = within_0_and_1(1 - leverage);
   };
 
   for (const Voltage& voltage : share.voltages) {

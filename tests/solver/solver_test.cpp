@@ -254,18 +254,33 @@ TEST(Solver, TakesValuesThatAreNotNumbersAsAbsent) {
   EXPECT_TRUE(same_bits(expected, solver.solve(problem)));
 }
 
-// Buses 1 and 2 are tied by a tiny impedance, and to bus 0 by a huge one.
-TEST(Solver, NamesTheBusesThatRoundingHidesAndSolvesTheRest) {
+// Buses 1 and 2 are tied by a tiny impedance, and to bus 0 by a larger one.
+grid::Model stiff_pair(double reactance_pu) {
   grid::Model model;
   model.network.buses.resize(4);
-  model.network.branches = {{.from = 0, .to = 1, .impedance_pu = {0, 1e3}},
+  model.network.branches = {{.from = 0, .to = 1, .impedance_pu = {0, reactance_pu}},
                             {.from = 1, .to = 2, .impedance_pu = {0, 1e-6}},
                             {.from = 0, .to = 3, .impedance_pu = {0, 0.1}}};
   model.channels = {{.bus = 0},
                     {.kind = grid::ChannelKind::current, .bus = 0, .branch = 0},
                     {.kind = grid::ChannelKind::current, .bus = 1, .branch = 1},
                     {.kind = grid::ChannelKind::current, .bus = 0, .branch = 2}};
-  Bench bench{model};
+  return model;
+}
+
+TEST(Solver, RefinesWhereRoundingWouldShow) {
+  Bench bench{stiff_pair(0.3)};
+  Problem problem(*bench.rows);
+  problem.values_pu = {{0.7, 0.6}, {0.3, 0.1}, {0.3, 0.1}, 1};
+  problem.variances.assign(4, 1.1e-6);
+  const Complex expected = problem.values_pu[0] - Complex{0, 0.3} * problem.values_pu[1];
+  Solver solver(bench.rows, {}, bench.team);
+  EXPECT_GT(std::abs(solver.solve(problem, Want::voltages_only).voltages_pu[1] - expected), 1e-6);
+  EXPECT_LT(std::abs(solver.solve(problem).voltages_pu[1] - expected), 1e-7);
+}
+
+TEST(Solver, NamesTheBusesThatRoundingHidesAndSolvesTheRest) {
+  Bench bench{stiff_pair(1e3)};
   Problem problem(*bench.rows);
   problem.values_pu = {1, 0, 0, 1};
   problem.variances.assign(4, 1e-6);
