@@ -13,6 +13,7 @@
 // microseconds; strings, byte views and vectors have a 32-bit count first; an optional has a bool first.
 // A decoded ByteView points into the input. Enums are not range-checked.
 
+#include <algorithm>
 #include <bit>
 #include <complex>
 #include <cstring>
@@ -130,6 +131,7 @@ class Reader {
       values.resize(count);
       if (count > 0) std::memcpy(static_cast<void*>(values.data()), bytes.data(), bytes.size());
     } else {
+      values.reserve(std::min({count, in_.size(), std::size_t{4096}}));
       for (std::size_t i = 0; i < count; ++i) get(values.emplace_back());
     }
   }

@@ -15,7 +15,10 @@ constexpr Duration first_choice_grace = 300ms;
 constexpr Duration first_record_wait = 2s;
 constexpr Duration reading_span = 8ms;  // Records may still be in the socket this long after the last one.
 constexpr Duration clock_sample_life = 2s;
-constexpr Duration hedge_span_max = 1s;  // If two gateways bring nothing for this long, a third is tried.
+constexpr Duration patience_margin = 8ms;
+constexpr Duration patience_decay = 200us;  // For each punctual record.
+constexpr Duration hedge_lead_min = 100ms;  // Before the deadline.
+constexpr Duration hedge_span_max = 1s;     // If two gateways bring nothing for this long, a third is tried.
 
 }  // namespace
 
@@ -148,12 +151,23 @@ class Subscription::Links {
     }
     if (link.subscribed && delivery.version == 1 && delivery.slot == merger_.next_slot()) {
       active_ = index;
+      adapt_patience(now() - site_->settings.rate.time_of(delivery.slot));
       hedging_since_.reset();
     }
     const Instant time = site_->settings.rate.time_of(delivery.slot);
     merger_.add(Estimate{std::move(delivery), time, link.bus_numbers});
     last_read_ = net::steady_clock();
     advance();
+  }
+
+  // If a record was late although both gateways were asked, the cause lies before them, and asking both for
+  // every record would only add to the load.
+  void adapt_patience(Duration age) {
+    const site::Settings& settings = site_->settings;
+    const Duration longest = std::max(least_patience_, settings.deadline - hedge_lead_min);
+    const Duration wanted =
+        hedging_since_ ? std::max(patience_, age + patience_margin) : patience_ - patience_decay;
+    patience_ = std::clamp(wanted, least_patience_, longest);
   }
 
   void on_timer() {
@@ -194,8 +208,7 @@ class Subscription::Links {
   [[nodiscard]] Instant overdue_time(Instant time, Duration steady) const {
     const auto slot = merger_.next_slot();
     if (!slot) return time + (started_ + first_choice_grace - steady);
-    const site::Settings& settings = site_->settings;
-    return settings.rate.time_of(*slot) + wire::expected_age(settings.wait, settings.hop);
+    return site_->settings.rate.time_of(*slot) + patience_;
   }
 
   void steer(bool overdue, Duration steady) {
@@ -223,6 +236,8 @@ class Subscription::Links {
   Merger merger_;
   std::array<Link, Merger::sources> links_;
   std::size_t active_ = 0;
+  Duration least_patience_ = wire::expected_age(site_->settings.wait, site_->settings.hop);
+  Duration patience_ = least_patience_;  // The age at which a record is overdue.
   Duration started_ = net::steady_clock();
   Duration last_read_{};
   Duration timer_due_{};

@@ -39,13 +39,12 @@ class Gateway final : public node::Node {
   void on_link_up(Instant now, node::Peer peer) override {
     learner_.on_link_up(now, peer);
     if (!is_user(peer.role)) return;
-    users_.insert(peer);
+    subscribers_.try_emplace(peer, host_, peer, name_);
     if (sequence_) welcome(now, peer);
   }
 
   void on_link_down(Instant now, node::Peer peer) override {
     learner_.on_link_down(now, peer);
-    users_.erase(peer);
     subscribers_.erase(peer);
   }
 
@@ -53,11 +52,12 @@ class Gateway final : public node::Node {
     const std::uint8_t kind = kind_of(message);
     if (agreement::is_agreement_kind(kind)) return learner_.on_message(now, from, message);
     if (!is_user(from.role) || !sequence_) throw Malformed("only a user may subscribe, once welcomed");
-    subscribers_.erase(from);
-    if (kind == wire::Unsubscribe::kind) return;
+    const auto found = subscribers_.find(from);
+    if (found == subscribers_.end()) return;
+    if (kind == wire::Unsubscribe::kind) return found->second.unsubscribe();
     auto request = decode<wire::Subscribe>(message);
     try {
-      subscribers_.try_emplace(from, host_, from, name_, std::move(request), *site_, *sequence_);
+      found->second.subscribe(std::move(request), *site_, *sequence_);
     } catch (const Error& error) {
       host_.send(from, wire::Refusal{error.what()});
     }
@@ -83,12 +83,16 @@ class Gateway final : public node::Node {
     return {{"ready", last_estimate_ && abs(now - *last_estimate_) < 1s},
             {"last_estimate", last_estimate_ ? nlohmann::json(format_time(*last_estimate_)) : nullptr},
             {"majority_reachable", learner_.majority_reachable(now)},
-            {"subscribers", subscribers_.size()},
+            {"subscribers", running_subscriptions()},
             {"estimates", static_cast<std::uint64_t>(estimates_)},
             {"skips", static_cast<std::uint64_t>(skips_)}};
   }
 
  private:
+  [[nodiscard]] std::size_t running_subscriptions() const {
+    return std::ranges::count_if(subscribers_, [](const auto& entry) { return entry.second.is_running(); });
+  }
+
   void on_decision(Instant now, const agreement::Decision& decision) {
     if (!sequence_) {
       const Instant time = site_->settings.rate.time_of(decision.slot);
@@ -101,16 +105,16 @@ class Gateway final : public node::Node {
 
   void open(Instant now, Slot first_slot) {
     sequence_.emplace(site_, first_slot);
-    for (const node::Peer user : users_) welcome(now, user);
+    for (const auto& [user, subscriber] : subscribers_) welcome(now, user);
   }
 
   void welcome(Instant now, node::Peer user) { host_.send(user, make_welcome(site_->settings, now)); }
 
   void announce_time(Instant now) {
     announced_ = now;
-    subscriber_count_ = subscribers_.size();
+    subscriber_count_ = running_subscriptions();
     if (!sequence_) return;
-    for (const node::Peer user : users_) {
+    for (const auto& [user, subscriber] : subscribers_) {
       if (host_.queued_bytes(user) == 0) host_.send(user, wire::GatewayTime{now});
     }
   }
@@ -146,7 +150,7 @@ class Gateway final : public node::Node {
   // count.
   void start_over(Instant now) {
     log::warn("the cluster's time stepped back; subscribers must connect again");
-    for (const node::Peer user : users_) host_.disconnect(user);
+    for (const auto& [user, subscriber] : subscribers_) host_.disconnect(user);
     subscribers_.clear();
     sequence_.reset();
     started_ = now;
@@ -157,7 +161,6 @@ class Gateway final : public node::Node {
   std::string name_;
   agreement::Learner learner_;
   std::optional<Sequencer> sequence_;
-  std::set<node::Peer> users_;
   std::map<node::Peer, Subscriber> subscribers_;
   Instant started_, announced_;
   std::optional<Instant> last_estimate_;

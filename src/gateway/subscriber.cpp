@@ -7,31 +7,31 @@ constexpr std::size_t queued_bytes_max = 256 << 10;
 
 }  // namespace
 
-Subscriber::Subscriber(node::Host& host, node::Peer peer, std::string gateway_name, wire::Subscribe request,
-                       const site::Site& site, const Sequencer& sequence)
-    : host_(host),
-      peer_(peer),
-      gateway_name_(std::move(gateway_name)),
-      filter_(std::move(request.filter)),
-      next_slot_(request.from_slot > 0 ? request.from_slot : sequence.next_slot()),
-      next_correction_(sequence.next_correction()) {
-  if (filter_.every == 0) throw Error("`every` must be at least 1");
-  if (filter_.buses.size() + filter_.areas.size() > wire::Filter::entries_max) {
+void Subscriber::subscribe(wire::Subscribe request, const site::Site& site, const Sequencer& sequence) {
+  running_ = false;
+  if (request.filter.every == 0) throw Error("`every` must be at least 1");
+  if (request.filter.buses.size() + request.filter.areas.size() > wire::Filter::entries_max) {
     throw Error("a filter may list at most {} buses and areas", wire::Filter::entries_max);
   }
-  model_ = site.model_at(sequence.next_slot());
-  selection_ = select_buses(filter_, *model_);
-  // A running subscription outlives the removal of one of its buses, also when it resumes elsewhere.
-  if (request.from_slot <= 0 && !selection_.unknown.empty()) throw Error("{}", selection_.unknown);
-  if (request.from_slot > 0) {
-    const Slot resumed = std::min(request.from_slot, sequence.next_slot());
-    next_correction_ = sequence.first_correction_since(site.settings.rate.time_of(resumed));
+  // Standbys come and go in crowds, just when time is short, so their selections are kept.
+  if (!model_ || request.filter != filter_) {
+    filter_ = std::move(request.filter);
+    model_ = site.model_at(sequence.next_slot());
+    selection_ = select_buses(filter_, *model_);
+    host_.send(peer_, wire::BusList{selection_.numbers});
   }
-  host_.send(peer_, wire::BusList{selection_.numbers});
+  const bool resuming = request.from_slot > 0;
+  // A running subscription outlives the removal of one of its buses, also when it resumes elsewhere.
+  if (!resuming && !selection_.unknown.empty()) throw Error("{}", selection_.unknown);
+  next_slot_ = resuming ? request.from_slot : sequence.next_slot();
+  const Instant since = site.settings.rate.time_of(std::min(next_slot_, sequence.next_slot()));
+  next_correction_ = resuming ? sequence.first_correction_since(since) : sequence.next_correction();
+  sent_any_ = false;
+  running_ = true;
 }
 
 bool Subscriber::send_first_records(const Sequencer& sequence, Bytes& scratch) {
-  for (; next_slot_ < sequence.next_slot(); ++next_slot_) {
+  for (; running_ && next_slot_ < sequence.next_slot(); ++next_slot_) {
     if (!has_room()) return false;
     if (next_slot_ < sequence.oldest_slot()) {
       host_.send(peer_, wire::Skip{next_slot_, sequence.oldest_slot(), gateway_name_,
@@ -51,7 +51,8 @@ bool Subscriber::send_first_records(const Sequencer& sequence, Bytes& scratch) {
 }
 
 bool Subscriber::send_corrections(const Sequencer& sequence, Bytes& scratch) {
-  for (; filter_.corrections && next_correction_ < sequence.next_correction(); ++next_correction_) {
+  for (; running_ && filter_.corrections && next_correction_ < sequence.next_correction();
+       ++next_correction_) {
     if (!has_room()) return false;
     if (next_correction_ < sequence.oldest_correction()) {
       host_.send(peer_, wire::MissedCorrections{sequence.oldest_correction() - next_correction_});

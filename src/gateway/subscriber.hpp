@@ -8,9 +8,13 @@ namespace meridian::gateway {
 // and is told of what has left the history by the time that it reads on.
 class Subscriber {
  public:
-  // Throws Error if the filter can't be served.
-  Subscriber(node::Host& host, node::Peer peer, std::string gateway_name, wire::Subscribe request,
-             const site::Site& site, const Sequencer& sequence);
+  Subscriber(node::Host& host, node::Peer peer, std::string gateway_name)
+      : host_(host), peer_(peer), gateway_name_(std::move(gateway_name)) {}
+
+  // Throws Error, and stops the feed, if the filter can't be served.
+  void subscribe(wire::Subscribe request, const site::Site& site, const Sequencer& sequence);
+  void unsubscribe() { running_ = false; }
+  [[nodiscard]] bool is_running() const { return running_; }
 
   // Each sends what the link has room for, and returns whether that was everything.
   bool send_first_records(const Sequencer& sequence, Bytes& scratch);
@@ -27,8 +31,9 @@ class Subscriber {
   wire::Filter filter_;
   grid::ModelPtr model_;  // The one that selection_ is for.
   Selection selection_;
-  Slot next_slot_;
-  std::uint64_t next_correction_;
+  bool running_ = false;
+  Slot next_slot_ = 0;
+  std::uint64_t next_correction_ = 0;
   bool sent_any_ = false;
 };
 

@@ -1,5 +1,6 @@
 #include "node/mesh.hpp"
 
+#include <algorithm>
 #include <charconv>
 
 #include "base/log.hpp"
@@ -48,12 +49,13 @@ std::vector<std::string> Mesh::linked_nodes() const {
   for (const auto& [peer, link] : up_) {
     if (is_node(peer.role)) names.push_back(link->stream->peer().name);
   }
+  std::ranges::sort(names);
   return names;
 }
 
 Mesh::Link* Mesh::find(Peer peer) const {
   const auto found = up_.find(peer);
-  return found != up_.end() && found->second->stream->is_open() ? found->second : nullptr;
+  return found != up_.end() && !found->second->closing ? found->second : nullptr;
 }
 
 bool Mesh::send(Peer to, ByteView message) {
@@ -82,13 +84,13 @@ const Identity* Mesh::identity_of(Peer peer) const {
 }
 
 void Mesh::disconnect(Peer peer) {
-  if (Link* link = find(peer)) link->stream->close("closed from this end");
+  if (Link* link = find(peer)) link->close("closed from this end");
 }
 
 void Mesh::adopt_site(site::SitePtr site) {
   site_ = std::move(site);
   for (auto& [id, link] : links_) {
-    if (link.stream->is_open() && !still_admitted(link)) link.stream->close("no longer admitted");
+    if (link.stream->is_open() && !still_admitted(link)) link.close("no longer admitted");
   }
 }
 
@@ -151,10 +153,7 @@ void Mesh::dial(const site::NodeSpec& node) {
 void Mesh::on_accepted(const net::ConnectionPtr& connection) {
   const auto peer = admit(connection->peer, last_link_id_ + 1);
   if (!peer) return;
-  const auto user_count = [this] {
-    return static_cast<std::size_t>(std::distance(up_.lower_bound({Role::viewer, 0}), up_.end()));
-  };
-  if (is_user(peer->role) && user_count() >= users_max) return;
+  if (is_user(peer->role) && users_ >= users_max) return;
   Link& link = add_link();
   link.peer = *peer;
   link.stream = std::make_unique<net::Stream>(loop_, connection, handlers_for(link), limits_for(peer->role));
@@ -196,7 +195,7 @@ void Mesh::on_message(Link& link, ByteView message) {
 
 void Mesh::on_datagram(ByteView datagram, const net::Endpoint& from) {
   const auto found = by_session_.find(net::DatagramSeal::session_of(datagram).value_or(0));
-  if (found == by_session_.end() || !found->second->stream->is_open()) return;
+  if (found == by_session_.end() || found->second->closing) return;
   Link& link = *found->second;
   const auto message = link.seal->open(datagram, opened_);
   if (!message) return;
@@ -213,6 +212,7 @@ void Mesh::bring_up(Link& link) {
   if (const auto old = up_.find(link.peer); old != up_.end()) drop(old->second->id, "replaced by a new link");
   link.up = true;
   up_[link.peer] = &link;
+  users_ += is_user(link.peer.role) ? 1 : 0;
   if (link.peer.role == Role::station) {
     by_session_[link.seal.emplace(*link.stream, net::DatagramSeal::Side::listener).session()] = &link;
   }
@@ -228,6 +228,7 @@ void Mesh::drop(LinkId id, const std::string& cause) {
   if (!link.up) return;
   if (is_node(link.peer.role)) log::info("lost {}: {}", link.stream->peer().name, cause);
   up_.erase(link.peer);
+  users_ -= is_user(link.peer.role) ? 1 : 0;
   node_->on_link_down(now(), link.peer);
 }
 
@@ -241,7 +242,7 @@ void Mesh::tick() {
     if (paused) link.last_heard = steady;
     const bool to_node = is_node(link.peer.role);
     if (steady - link.last_heard > (to_node ? node_silence_max : station_silence_max)) {
-      link.stream->close("silent for too long");
+      link.close("silent for too long");
     } else if (to_node && link.up) {
       link.stream->send(encode(Ping{steady}));
     }

@@ -1,7 +1,8 @@
 #pragma once
 
+#include <tsl/robin_map.h>
+
 #include <map>
-#include <unordered_map>
 
 #include "net/datagrams.hpp"
 #include "node/cluster_clock.hpp"
@@ -45,10 +46,23 @@ class Mesh {
     Peer peer;
     bool dialled = false;
     bool up = false;
+    bool closing =
+        false;  // Until the stream reports it. Asking the stream would cost a frame two cache misses.
     Duration last_heard{};
-    std::unique_ptr<net::Stream> stream;
-    std::optional<net::DatagramSeal> seal;
     std::optional<net::Endpoint> datagram_source;
+    std::optional<net::DatagramSeal> seal;
+    std::unique_ptr<net::Stream> stream;
+
+    void close(const std::string& cause) {
+      closing = true;
+      stream->close(cause);
+    }
+  };
+
+  struct PeerHash {
+    std::size_t operator()(Peer peer) const {
+      return (peer.id * 8 + static_cast<unsigned>(peer.role)) * 0x9E3779B9ULL >> 8;
+    }
   };
 
   [[nodiscard]] bool should_dial(const site::NodeSpec& node) const;
@@ -75,8 +89,9 @@ class Mesh {
   ClusterClock clock_;
   LinkId last_link_id_ = 0;
   std::map<LinkId, Link> links_;
-  std::map<Peer, Link*> up_;
-  std::unordered_map<std::uint64_t, Link*> by_session_;
+  tsl::robin_map<Peer, Link*, PeerHash> up_;
+  std::size_t users_ = 0;
+  tsl::robin_map<std::uint64_t, Link*> by_session_;
   std::map<NodeId, LinkId> dialled_;
   Duration last_tick_{};
   Bytes opened_, sealed_;

@@ -16,6 +16,8 @@ struct Filter {
   bool findings = true;
   bool corrections = false;
   MERIDIAN_FIELDS(all_buses, buses, areas, every, findings, corrections)
+
+  bool operator==(const Filter&) const = default;
 };
 
 // The wait for frames, three crossings, and room for the solve and for a backup's proposal.

@@ -20,7 +20,8 @@ struct OneLink : node::Host {
   node::Worker& make_worker(const std::string&, int, node::Priority) override { std::abort(); }
   Disk& disk() override { std::abort(); }
   std::uint64_t random() override { std::abort(); }
-  node::Metric& metric(node::MetricType, const std::string&, const std::string&, const std::string&) override {
+  node::Metric& metric(node::MetricType, const std::string&, const std::string&,
+                       const std::string&) override {
     std::abort();
   }
 
@@ -40,7 +41,8 @@ class Sequence : public ::testing::Test {
 
   void decide(Slot slot, Duration age, std::uint32_t version = 1, Digest model = {}) {
     estimation::State state;
-    for (const double value : {1.0, 2.0, 3.0}) state.buses.push_back({estimation::BusStatus::checked, false, value, 0.1});
+    for (const double value : {1.0, 2.0, 3.0})
+      state.buses.push_back({estimation::BusStatus::checked, false, value, 0.1});
     state.findings = {{estimation::Subject::zero_injection, 2}};
     wire::EstimateRecord record = wire::pack_state(state);
     record.slot = slot;
@@ -51,7 +53,9 @@ class Sequence : public ::testing::Test {
   }
 
   Subscriber subscribe(wire::Filter filter, Slot from_slot = 0) {
-    return {link, {}, "gateway-1", {std::move(filter), from_slot}, *site, sequence};
+    Subscriber subscriber(link, {}, "gateway-1");
+    subscriber.subscribe({std::move(filter), from_slot}, *site, sequence);
+    return subscriber;
   }
 
   site::SitePtr site = three_bus_site();
