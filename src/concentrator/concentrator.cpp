@@ -3,7 +3,9 @@
 #include <nlohmann/json.hpp>
 
 #include "concentrator/intake.hpp"
+#include "concentrator/pacer.hpp"
 #include "concentrator/plain_devices.hpp"
+#include "concentrator/resend_budget.hpp"
 #include "concentrator/watermark.hpp"
 
 namespace meridian::concentrator {
@@ -15,11 +17,7 @@ using wire::ConcentratorState;
 constexpr std::size_t receipt_phases = 5;
 constexpr Duration tick_interval = wire::link_receipt_interval / receipt_phases;
 
-// Resent frames for each receipt interval: 10,000 a second for all stations, and 2,000 for one.
-constexpr int resend_budget = 500;
-constexpr int resend_credit_max = 100;
-constexpr int resend_credit_idle = 8;
-constexpr std::size_t resend_backlog_max = 4 << 20;
+constexpr int frames_a_look_max = 200;
 
 class Concentrator final : public node::Node {
  public:
@@ -29,6 +27,7 @@ class Concentrator final : public node::Node {
         feed_(host, rate()),
         intake_(host, site_, feed_, [this](StationId id) { return find(id); }),
         watermark_(stations_, rate(), site_->settings.wait),
+        pacer_(site_->settings.wait),
         stations_heard_(host.metric(node::MetricType::gauge, "meridian_concentrator_stations",
                                     "Stations that stream to this concentrator")),
         backlog_bytes_(host.metric(node::MetricType::gauge, "meridian_concentrator_backlog_bytes",
@@ -76,11 +75,21 @@ class Concentrator final : public node::Node {
 
   void on_wake(Instant now) override {
     // Only here, after the sockets have been read: frames that waited in them still count as on time.
-    complete_through_ = watermark_.advance(now);
-    feed_.send_due(now, complete_through_);
+    latest_wake_ = std::max(latest_wake_, now - wake_asked_);
+    const Slot before = std::exchange(complete_through_, watermark_.advance(now));
+    const bool completed = complete_through_ > before;
+    if (completed) pacer_.note_completion(now - rate().time_of(complete_through_));
+    const Instant next_slot_time = rate().time_of(complete_through_ + 1);
+    feed_.send_due(now, complete_through_, !completed && pacer_.should_flush(now, next_slot_time));
+    intake_.note_sockets_read(now);
     intake_.replicator().on_wake(now);
-    if (now >= next_tick_ || now < next_tick_ - tick_interval) tick(now);
-    host_.wake_by(std::min(next_tick_, watermark_.next_time(now)));
+    // The batch that completes a slot leaves when this call ends, so receipts wait if they can.
+    const Duration overdue = now - next_tick_;
+    if (overdue >= (completed ? tick_interval : 0ms) || overdue < -2 * tick_interval) tick(now);
+    // A burst must not overflow the sockets.
+    const bool busy = std::exchange(frames_since_wake_, 0) > frames_a_look_max;
+    wake_asked_ = std::min(pacer_.next_look(now, next_slot_time), now + (busy ? 0ms : tick_interval));
+    host_.wake_by(wake_asked_);
   }
 
   void on_site(Instant now, site::SitePtr site) override {
@@ -101,31 +110,33 @@ class Concentrator final : public node::Node {
         troubles.push_back({{"station", station->id}, {"reason", to_string(described.trouble)}});
       }
     }
-    return {{"ready", reaches_estimators() && intake_.replicator().can_save()},
-            {"state", states.at(static_cast<std::size_t>(state()))},
+    return {{"ready", reaches_estimators(now) && intake_.replicator().can_save()},
+            {"state", states.at(static_cast<std::size_t>(state(now)))},
             {"stations", static_cast<int>(stations_heard_)},
             {"stations_on_time", awaited},
             {"troubled_stations", troubles},
             {"troubled_devices", devices_ ? devices_->troubles() : nlohmann::json::array()},
-            {"estimators", feed_.replicas_reached()},
+            {"estimators", feed_.replicas_reached(now)},
             {"backlog_bytes", intake_.replicator().backlog_bytes()}};
   }
 
  private:
   [[nodiscard]] SlotRate rate() const { return site_->settings.rate; }
 
-  Station* find(StationId id) {
-    const auto found = by_id_.find(id);
-    return found == by_id_.end() ? nullptr : found->second;
-  }
+  Station* find(StationId id) { return id < by_id_.size() ? by_id_[id] : nullptr; }
 
   // Null unless the station is one of this concentrator's.
   Station* admit(StationId id) {
-    if (Station* station = find(id)) return station;
+    if (Station* station = find(id)) {
+      prefetch_object(station);
+      station->prefetch();
+      return station;
+    }
     const auto listed = listed_.find(id);
     if (listed == listed_.end()) return nullptr;
     Station* station = stations_.emplace_back(std::make_unique<Station>(id, rate())).get();
     station->signing = listed->second;
+    by_id_.resize(std::max<std::size_t>(by_id_.size(), id + 1));
     return by_id_[id] = station;
   }
 
@@ -153,7 +164,7 @@ class Concentrator final : public node::Node {
         return false;
       }
       if (station->link) host_.disconnect({Role::station, station->id});
-      by_id_.erase(station->id);
+      by_id_[station->id] = nullptr;
       return true;
     });
     watermark_.restart_slot();
@@ -168,9 +179,11 @@ class Concentrator final : public node::Node {
       if (version != wire::link_version)
         throw Malformed("station {} speaks version {} of the link", id, version);
       station->link.emplace(host_, id, ++links_made_);
-      send_receipt(*station, state());
+      send_receipt(*station, state(now));
     } else if (!station->link) {
       throw Malformed("station {} didn't begin with a hello", id);
+    } else if (kind == wire::LinkProbe::kind) {
+      if (station->pay_for_extra_frame()) host_.send_datagram({Role::station, id}, encode(wire::LinkProbe{}));
     } else if (kind == wire::LinkConfiguration::kind) {
       if (!station->pay_for_configuration(now))
         throw Malformed("station {} changes its configuration too often", id);
@@ -199,21 +212,22 @@ class Concentrator final : public node::Node {
   }
 
   void wake_if_complete(Instant now) {
+    ++frames_since_wake_;
     if (watermark_.advance(now) != complete_through_) host_.wake_by(now);
   }
 
   void tick(Instant now) {
-    next_tick_ = std::clamp(next_tick_ + tick_interval, now + tick_interval / 2, now + tick_interval);
+    next_tick_ = std::clamp(next_tick_ + tick_interval, now - tick_interval, now + tick_interval);
     const Slot current = rate().at_or_before(now);
     if (current >= roster_expires_) read_roster(now);
     receipt_phase_ = (receipt_phase_ + 1) % receipt_phases;
-    const ConcentratorState state_now = state();
+    const ConcentratorState state_now = state(now);
     for (std::size_t i = receipt_phase_; i < stations_.size(); i += receipt_phases)
       send_receipt(*stations_[i], state_now);
     if (receipt_phase_ != 0) return;
 
     if (devices_) devices_->tick(now);
-    resenders_ = std::exchange(resenders_counted_, 0);
+    resend_budget_.begin_interval(intake_.take_slowest_save(), std::exchange(latest_wake_, {}), intake_.replicator().backlog_bytes());
     std::vector<wire::FeedStation> heard;
     for (const auto& station : stations_) {
       if (station->is_heard(current)) heard.push_back(station->describe(current));
@@ -224,23 +238,17 @@ class Concentrator final : public node::Node {
   }
 
   void send_receipt(Station& station, ConcentratorState state_now) {
-    const bool resending = station.link && station.link->is_resending();
-    resenders_counted_ += resending ? 1 : 0;
-    const int share =
-        std::clamp(resend_budget / std::max({resenders_, resenders_counted_, 1}), 1, resend_credit_max);
-    const int room = std::max(Intake::station_held_max / 2 - station.frames_held, 0);
-    const bool busy = state_now == ConcentratorState::not_saving ||
-                      intake_.replicator().backlog_bytes() > resend_backlog_max;
-    const int credit = busy ? 0 : std::min({share, room, resending ? resend_credit_max : resend_credit_idle});
+    const int room = state_now == ConcentratorState::not_saving ? 0 : Intake::station_held_max / 2 - station.frames_held;
+    const int credit = resend_budget_.grant(station.link && station.link->is_resending(), room);
     station.top_up(credit);
     if (station.link) station.link->send_receipt(state_now, credit);
   }
 
-  [[nodiscard]] bool reaches_estimators() const { return 2 * feed_.replicas_reached() > estimators_; }
+  [[nodiscard]] bool reaches_estimators(Instant now) const { return 2 * feed_.replicas_reached(now) > estimators_; }
 
-  [[nodiscard]] ConcentratorState state() const {
+  [[nodiscard]] ConcentratorState state(Instant now) const {
     if (draining_) return ConcentratorState::draining;
-    if (!reaches_estimators()) return ConcentratorState::not_forwarding;
+    if (!reaches_estimators(now)) return ConcentratorState::not_forwarding;
     return intake_.replicator().can_save() ? ConcentratorState::working : ConcentratorState::not_saving;
   }
 
@@ -248,7 +256,7 @@ class Concentrator final : public node::Node {
   site::SitePtr site_;
   std::unordered_map<StationId, grid::Signing> listed_;  // The stations that list this concentrator,
   Stations stations_;                                    // and those of them that have been heard from.
-  std::unordered_map<StationId, Station*> by_id_;
+  std::vector<Station*> by_id_;
   Slot roster_expires_ = 0;
   bool draining_ = false;
   std::size_t estimators_ = 0;
@@ -257,13 +265,16 @@ class Concentrator final : public node::Node {
   Intake intake_;
   std::optional<PlainDevices> devices_;  // Only on real sockets.
   Watermark watermark_;
+  Pacer pacer_;
   Slot complete_through_ = 0;  // As last given to the feed.
 
+  int frames_since_wake_ = 0;
   std::uint64_t links_made_ = 0;
   Instant next_tick_;
   std::size_t receipt_phase_ = 0;
-  int resenders_ = 0;          // In the last whole receipt interval,
-  int resenders_counted_ = 0;  // and so far in this one.
+  ResendBudget resend_budget_;
+  Instant wake_asked_;
+  Duration latest_wake_{};  // In this receipt interval.
 
   node::Metric &stations_heard_, &backlog_bytes_;
 };

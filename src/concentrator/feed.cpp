@@ -5,23 +5,22 @@
 namespace meridian::concentrator {
 namespace {
 
-// A slot's last frame goes at once. Earlier ones only need to come soon enough for their signatures to be
-// checked by then, and every batch costs both ends a wake-up.
-constexpr Duration live_batch_delay = 4ms;
 // Frames older than feed_resend_span can only make a late correction, so they yield to all else.
 constexpr Duration late_batch_delay = 50ms;
 constexpr std::size_t late_bytes_max = 1 << 20;  // For each replica. Beyond that they only go to the stores.
-constexpr std::size_t idle_link_bytes = 16 << 10;
+constexpr std::size_t idle_link_bytes = 128 << 10;
+
+constexpr Duration replica_silence_max = 500ms;
 
 node::Peer peer_of(NodeId estimator) { return {Role::estimator, estimator}; }
 
 }  // namespace
 
-Feed::Feed(node::Host& host, SlotRate rate)
-    : host_(host), rate_(rate), recent_(rate.slots_in(wire::feed_resend_span + wire::feed_early_max) + 3) {}
+Feed::Feed(node::Host& host, SlotRate rate) : host_(host), rate_(rate),  recent_(rate.slots_in(wire::feed_resend_span + wire::feed_early_max) + 3) {}
 
 void Feed::on_link_up(NodeId estimator) {
   replicas_[estimator] = {};
+  ++epoch_;
   host_.send(peer_of(estimator), stations_);
 }
 
@@ -29,53 +28,60 @@ void Feed::on_wanted(Instant now, NodeId estimator, wire::FeedWanted wanted) {
   const auto found = replicas_.find(estimator);
   if (found == replicas_.end()) return;
   Replica& replica = found->second;
+  replica.last_heard = now;
   const wire::FeedWanted before = std::exchange(replica.wanted, wanted);
   if (before.turns == wanted.turns) return;
   const Slot oldest = rate_.at_or_after(now - wire::feed_resend_span);
   for (const RecentSlot& recent : recent_) {
     if (recent.slot < oldest || !wanted.wants(recent.slot) || before.wants(recent.slot)) continue;
-    Reader records(recent.records);
-    for (const frames::ConfigurationPtr& configuration : recent.configurations) {
-      queue(now, estimator, replica, wire::read_frame_record(records), *configuration);
-    }
+    for (const frames::ConfigurationPtr& configuration : recent.configurations) announce(estimator, replica, *configuration);
+    Writer(replica.live).raw(recent.records);
   }
   send(now, estimator, replica, replica.live);
 }
 
-void Feed::add(Instant now, const wire::FrameRecord& record, const frames::ConfigurationPtr& configuration) {
-  if (rate_.time_of(record.slot) >= now - wire::feed_resend_span) {
-    RecentSlot& recent = recent_[record.slot % recent_.size()];
-    if (recent.slot != record.slot) {
-      recent.slot = record.slot;
-      recent.records.clear();
-      recent.configurations.clear();
-    }
-    wire::append(recent.records, record);
-    recent.configurations.push_back(configuration);
+void Feed::add(Instant now, const wire::FrameRecord& record, const frames::ConfigurationPtr& configuration, Announced& announced, bool on_time) {
+  if (announced.epoch != epoch_ || announced.tag != record.config) {
+    for (auto& [estimator, replica] : replicas_) announce(estimator, replica, *configuration);
+    announced = {record.config, epoch_};
   }
+  if (rate_.time_of(record.slot) < now - wire::feed_resend_span) {
+    for (auto& [estimator, replica] : replicas_) {
+      if (replica.wanted.wants(record.slot) && replica.late.size() < late_bytes_max) wire::append(replica.late, record);
+    }
+    return;
+  }
+
+  RecentSlot& recent = recent_[record.slot % recent_.size()];
+  if (recent.slot != record.slot) {
+    recent.slot = record.slot;
+    recent.records.clear();
+    recent.configurations.clear();
+  }
+  const std::size_t start = recent.records.size();
+  wire::append(recent.records, record);
+  recent.configurations.push_back(configuration);
   for (auto& [estimator, replica] : replicas_) {
-    if (replica.wanted.wants(record.slot)) queue(now, estimator, replica, record, *configuration);
+    if (!replica.wanted.wants(record.slot)) continue;
+    Writer(replica.live).raw(ByteView(recent.records).subspan(start));
+    // The replica has been told not to wait for this slot, and closes it any moment now.
+    if (on_time && record.slot <= replica.told_complete && !std::exchange(replica.urgent, true)) host_.wake_by(now);
   }
 }
 
-void Feed::queue(Instant now, NodeId estimator, Replica& replica, const wire::FrameRecord& record,
-                 const frames::StationConfiguration& configuration) {
-  std::deque<wire::ConfigTag>& known = replica.configurations[record.station];
-  if (std::ranges::find(known, record.config) == known.end()) {
-    if (known.size() == wire::feed_configurations_kept) known.pop_back();
-    known.push_front(record.config);
-    host_.send(peer_of(estimator), wire::FeedConfiguration{record.station, configuration.frame});
+void Feed::announce(NodeId estimator, Replica& replica, const frames::StationConfiguration& configuration) {
+  std::deque<wire::ConfigTag>& known = replica.configurations[configuration.station];
+  if (std::ranges::find(known, configuration.tag) != known.end()) return;
+  if (known.size() == wire::feed_configurations_kept) {
+    known.pop_back();
+    ++epoch_;
   }
-  if (rate_.time_of(record.slot) >= now - wire::feed_resend_span) {
-    if (replica.live.empty()) {
-      replica.live_since = now;
-      host_.wake_by(now + live_batch_delay);
-    }
-    wire::append(replica.live, record);
-  } else if (replica.late.size() < late_bytes_max) {
-    if (replica.late.empty()) replica.late_since = now;
-    wire::append(replica.late, record);
-  }
+  known.push_front(configuration.tag);
+  host_.send(peer_of(estimator), wire::FeedConfiguration{configuration.station, configuration.frame});
+}
+
+std::size_t Feed::replicas_reached(Instant now) const {
+  return std::ranges::count_if(replicas_, [&](const auto& entry) { return now - entry.second.last_heard < replica_silence_max; });
 }
 
 void Feed::set_stations(std::vector<wire::FeedStation> stations) {
@@ -85,7 +91,7 @@ void Feed::set_stations(std::vector<wire::FeedStation> stations) {
   for (const auto& [estimator, replica] : replicas_) host_.send(peer_of(estimator), ByteView(message));
 }
 
-void Feed::send_due(Instant now, Slot complete_through) {
+void Feed::send_due(Instant now, Slot complete_through, bool flush) {
   complete_through_ = complete_through;
   // The clock can step back, and nothing may wait for it to catch up.
   const auto waited = [&](Instant since, Duration span) { return now < since || now >= since + span; };
@@ -95,17 +101,15 @@ void Feed::send_due(Instant now, Slot complete_through) {
          slot < complete_through;) {
       completes_a_turn |= replica.wanted.wants(++slot);
     }
-    if (completes_a_turn || (!replica.live.empty() && waited(replica.live_since, live_batch_delay)) ||
-        waited(replica.last_sent, wire::feed_heartbeat)) {
+    if (std::exchange(replica.urgent, false) || completes_a_turn || (flush && !replica.live.empty()) ||
+        waited(replica.last_sent, wire::feed_heartbeat * 4 / 5)) {
       send(now, estimator, replica, replica.live);
     }
-    if (!replica.live.empty()) {
-      host_.wake_by(replica.live_since + live_batch_delay);
-    } else if (!replica.late.empty() && waited(replica.late_since, late_batch_delay) &&
-               host_.queued_bytes(peer_of(estimator)) < idle_link_bytes) {
+    if (replica.live.empty() && !replica.late.empty() && waited(replica.late_sent, late_batch_delay) &&
+        host_.queued_bytes(peer_of(estimator)) < idle_link_bytes) {
       send(now, estimator, replica, replica.late);
+      replica.late_sent = now;
     }
-    host_.wake_by(replica.last_sent + wire::feed_heartbeat);
   }
 }
 

@@ -9,6 +9,8 @@ using estimation::Reason;
 
 constexpr int station_rivals_max = 128;  // Waiting for their signatures to be checked.
 constexpr int rivals_max = 2048;
+// It may be the cluster's clock that is wrong, so a frame this far ahead is left to be resent and not refused.
+constexpr Duration early_resent_max = 60s;
 // About 15 s of a full region. Buffers and tickets can double it, and a concentrator must stay under 100 MB.
 constexpr std::size_t backlog_bytes_max = 32 << 20;
 
@@ -41,7 +43,7 @@ Intake::Intake(node::Host& host, const site::SitePtr& site, Feed& feed,
       feed_(feed),
       find_(std::move(find)),
       replicator_(host, site,
-                  [this](Instant, std::span<const archive::Receipt> receipts) { on_receipts(receipts); }),
+                  [this](Instant now, std::span<const archive::Receipt> receipts) { on_receipts(now, receipts); }),
       verifier_(std::make_shared<frames::Verifier>(site, std::nullopt)),
       checker_(host.make_worker("rivals", 1, node::Priority::background)),
       fingerprint_key_{host.random(), host.random()},
@@ -64,13 +66,13 @@ void Intake::take(Instant now, Station& station, const frames::ConfigurationPtr&
   const Slot current = rate.at_or_before(now);
   const auto placement = frames::place(*configuration, frame, rate);
   const Duration delay = placement ? now - rate.time_of(placement->slot) : 0ms;
-  count(!live ? resent_ : placement && delay <= settings_.wait ? on_time_ : late_);
+  count(!live ? resent_ : placement && may_be_on_time(placement->slot) ? on_time_ : late_);
   const auto complain = [&](Reason reason) {
     if (live) station.note_trouble(reason, current);
   };
   if (!placement || delay < -wire::feed_early_max) {
     complain(placement ? Reason::stamp_far_from_now : Reason::undecodable_frame);
-    refuse(station, origin);
+    if (!placement || delay < -early_resent_max) refuse(station, origin);
     return;
   }
 
@@ -83,8 +85,11 @@ void Intake::take(Instant now, Station& station, const frames::ConfigurationPtr&
     if (placement->surplus) return refuse(station, origin);
     complain(Reason::stamp_off_grid);
     save_extra(now, arrival);
+  } else if (!live && station.describe(current).trouble == Reason::stamp_far_from_now) {
+    // Its clock is wrong, and time has merely caught up with this stamp.
+    save_extra(now, arrival);
   } else if (SlotCopies* copies = station.copies_of(placement->slot, current)) {
-    if (live) station.note_live_frame(*configuration, placement->slot, current, delay <= settings_.wait);
+    if (live) station.note_live_frame(*configuration, placement->slot, current, may_be_on_time(placement->slot));
     take_recent(now, arrival, *copies);
   } else {
     complain(Reason::stamp_far_from_now);
@@ -149,7 +154,7 @@ void Intake::pass_on(Instant now, const Arrival& arrival, SlotCopies& copies) {
   if (copies.passed < wire::feed_copies_max)
     copies.fingerprints[copies.passed] = fingerprint_of(arrival.record);
   ++copies.passed;
-  feed_.add(now, arrival.record, arrival.configuration);
+  feed_.add(now, arrival.record, arrival.configuration, arrival.station.announced, may_be_on_time(arrival.record.slot));
 }
 
 void Intake::save_extra(Instant now, const Arrival& arrival) {
@@ -177,6 +182,7 @@ void Intake::save(Instant now, const Arrival& arrival) {
   }
   free_tickets_.pop_back();
   tickets_[ticket] = arrival.origin;
+  tickets_[ticket].taken = now;
   ++arrival.station.frames_held;
   if (StationLink* link = link_of(arrival.station, arrival.origin)) link->hold(arrival.origin.sequence);
 }
@@ -187,10 +193,11 @@ void Intake::refuse(Station& station, Origin origin) {
 }
 
 // The only place that acknowledges a frame.
-void Intake::on_receipts(std::span<const archive::Receipt> receipts) {
+void Intake::on_receipts(Instant now, std::span<const archive::Receipt> receipts) {
   for (const archive::Receipt& receipt : receipts) {
     const Origin origin = tickets_[receipt.ticket];
     free_tickets_.push_back(receipt.ticket);
+    slowest_save_ = std::max(slowest_save_, now - origin.taken);
     Station* station = find_(origin.station);
     if (station == nullptr) continue;
     station->frames_held = std::max(station->frames_held - 1, 0);

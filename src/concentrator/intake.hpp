@@ -15,6 +15,7 @@ class Intake {
     StationId station = 0;
     std::uint64_t link = 0;
     wire::Sequence sequence = 0;
+    Instant taken;
   };
 
   // Beyond this many frames of one station on their way to the stores, more are left to be resent.
@@ -25,7 +26,12 @@ class Intake {
 
   void take(Instant now, Station& station, const frames::ConfigurationPtr& configuration, ByteView frame,
             ByteView proof, bool live, Origin origin);
+  // Sockets are read in turns, so a frame may have waited in one since the last.
+  void note_sockets_read(Instant now) { sockets_read_at_ = now; }
   void on_site(Instant now, const site::SitePtr& site);
+
+  // The longest that the stores have taken over a frame since the last call.
+  Duration take_slowest_save() { return std::exchange(slowest_save_, {}); }
 
   archive::Replicator& replicator() { return replicator_; }
   [[nodiscard]] const archive::Replicator& replicator() const { return replicator_; }
@@ -44,7 +50,8 @@ class Intake {
   void save(Instant now, const Arrival& arrival);
   void save_extra(Instant now, const Arrival& arrival);
   void refuse(Station& station, Origin origin);
-  void on_receipts(std::span<const archive::Receipt> receipts);
+  void on_receipts(Instant now, std::span<const archive::Receipt> receipts);
+  [[nodiscard]] bool may_be_on_time(Slot slot) const { return sockets_read_at_ < settings_.rate.time_of(slot) + settings_.wait; }
   [[nodiscard]] std::uint64_t fingerprint_of(const wire::FrameRecord& record) const;
 
   node::Host& host_;
@@ -55,6 +62,8 @@ class Intake {
   std::shared_ptr<const frames::Verifier> verifier_;
   node::Worker& checker_;
   int rivals_in_check_ = 0;
+  Instant sockets_read_at_;
+  Duration slowest_save_{};
   std::array<std::uint64_t, 2> fingerprint_key_;
 
   std::vector<Origin> tickets_;  // The frames that the replicator holds; it bounds their number.

@@ -19,10 +19,16 @@ Station::Station(StationId station, SlotRate rate)
       recent_(rate.slots_in(wire::feed_late_max) + rate.slots_in(wire::feed_early_max) + 3),
       allowance_(allowance_burst) {}
 
+void Station::prefetch() const {
+  __builtin_prefetch(&recent_[(latest_ + 1) % recent_.size()]);
+  if (link) link->prefetch();
+}
+
 SlotCopies* Station::copies_of(Slot slot, Slot current) {
   if (slot < current - rate_.slots_in(wire::feed_late_max)) return nullptr;
   SlotCopies& copies = recent_[slot % recent_.size()];
   if (copies.slot != slot) copies = {slot};
+  latest_ = std::max(latest_, slot);
   return &copies;
 }
 
@@ -63,8 +69,9 @@ void Station::top_up(int resend_credit) {
 }
 
 bool Station::pay_for_configuration(Instant now) {
+  if (configurations_paid_until_ > now) configurations_paid_until_ = {};  // The clock has stepped back.
   const Instant paid_until =
-      std::clamp(configurations_paid_until_, now - configuration_burst * configuration_cost, now);
+      std::max(configurations_paid_until_, now - configuration_burst * configuration_cost);
   if (paid_until + configuration_cost > now) return false;
   configurations_paid_until_ = paid_until + configuration_cost;
   return true;

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "concentrator/feed.hpp"
 #include "concentrator/station_link.hpp"
 #include "wire/frame_feed.hpp"
 
@@ -20,9 +21,12 @@ class Station {
  public:
   Station(StationId station, SlotRate rate);
 
+  // What its next frame will need.
+  void prefetch() const;
+
   // Null outside the span that estimators take frames for.
   SlotCopies* copies_of(Slot slot, Slot current);
-  [[nodiscard]] bool has_frame_for(Slot slot) const { return recent_[slot % recent_.size()].slot == slot; }
+  [[nodiscard]] bool has_frame_for(Slot slot) const { return slot == latest_ || (slot < latest_ && recent_[slot % recent_.size()].slot == slot); }
 
   // Punctuality. A station is awaited while one of its last few frames was on time.
   void note_live_frame(const frames::StationConfiguration& configuration, Slot slot, Slot current,
@@ -45,12 +49,14 @@ class Station {
   StationId id;
   grid::Signing signing = grid::Signing::none;
   std::optional<StationLink> link;
+  Feed::Announced announced;
   int frames_held = 0;      // By the replicator.
   int rivals_in_check = 0;  // By the worker.
 
  private:
   SlotRate rate_;
   std::vector<SlotCopies> recent_;
+  Slot latest_ = 0;  // Of those in recent_.
   int data_rate_ = 0;
   Slot heard_until_ = -1;
   Slot awaited_until_ = -1;

@@ -4,13 +4,19 @@ namespace meridian::concentrator {
 
 void StationLink::add_configuration(ByteView frame) {
   frames::ConfigurationPtr configuration = frames::parse_configuration(station_, frame);
-  if (configurations_.size() == wire::link_configurations_kept) configurations_.pop_back();
-  configurations_.push_front(std::move(configuration));
+  std::shift_right(configurations_.begin(), configurations_.end(), 1);
+  configurations_[0] = {configuration->tag, configuration};
 }
 
 const frames::ConfigurationPtr* StationLink::find_configuration(wire::ConfigTag tag) const {
-  const auto found = std::ranges::find(configurations_, tag, &frames::StationConfiguration::tag);
-  return found == configurations_.end() ? nullptr : &*found;
+  const auto* found = std::ranges::find(configurations_, tag, &Known::tag);
+  return found == configurations_.end() || !found->configuration ? nullptr : &found->configuration;
+}
+
+void StationLink::prefetch() const {
+  
+  if (const auto* latest = configurations_[0].configuration.get()) prefetch_object(latest);
+  __builtin_prefetch(held_.ranges().data());
 }
 
 bool StationLink::receive(const wire::LinkFrame& frame) {

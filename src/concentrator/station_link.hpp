@@ -1,12 +1,22 @@
 #pragma once
 
-#include <deque>
+#include <array>
 
 #include "concentrator/range_set.hpp"
 #include "frames/station_configuration.hpp"
 #include "node/node.hpp"
 
 namespace meridian::concentrator {
+
+// A station's state has left the cache by its next frame, and misses are most of what a frame costs. Asking for
+// all of an object at once makes them overlap.
+template <class T>
+void prefetch_object(const T* object) {
+  constexpr std::size_t cache_line_bytes = 64;
+  const auto* bytes = reinterpret_cast<const char*>(object);
+  for (std::size_t offset = 0; offset < sizeof(T); offset += cache_line_bytes) __builtin_prefetch(bytes + offset);
+  __builtin_prefetch(bytes + sizeof(T) - 1);
+}
 
 // The concentrator's end of one connection of the acknowledged link: its configurations and its receipts.
 class StationLink {
@@ -17,6 +27,8 @@ class StationLink {
       : host_(host), station_(station), number_(number) {}
 
   [[nodiscard]] std::uint64_t number() const { return number_; }
+
+  void prefetch() const;
 
   // Throws Malformed.
   void add_configuration(ByteView frame);
@@ -39,7 +51,11 @@ class StationLink {
   node::Host& host_;
   StationId station_;
   std::uint64_t number_;
-  std::deque<frames::ConfigurationPtr> configurations_;
+  struct Known {
+    wire::ConfigTag tag = 0;
+    frames::ConfigurationPtr configuration;
+  };
+  std::array<Known, wire::link_configurations_kept> configurations_;  // The latest first.
   RangeSet saved_, refused_, held_;
   std::size_t new_ranges_ = 0;  // Since the last receipt.
   wire::ConcentratorState state_{};

@@ -26,9 +26,4 @@ bool Watermark::is_complete(Slot slot) {
   return punctual_balance_ >= 0;
 }
 
-Instant Watermark::next_time(Instant now) const {
-  const Instant start = rate_.time_of(complete_through_ + 1);
-  return now < start ? start : start + wait_;
-}
-
 }  // namespace meridian::concentrator

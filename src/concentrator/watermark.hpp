@@ -15,8 +15,6 @@ class Watermark {
 
   // Cheap enough to call after every frame: it resumes at the station that it last waited for.
   Slot advance(Instant now);
-  // When advance() will next move without a frame.
-  [[nodiscard]] Instant next_time(Instant now) const;
   // Call it when stations have been removed.
   void restart_slot() { checked_ = punctual_balance_ = 0; }
 

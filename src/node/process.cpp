@@ -17,7 +17,7 @@ namespace meridian::node {
 namespace {
 
 // A concentrator hears from one of its stations every 100 µs, and a wake-up costs more than a frame does.
-constexpr Duration concentrator_nap = 1ms;
+constexpr Duration concentrator_nap = 10ms;
 // The cluster's time may step while a timer runs on the steady clock.
 constexpr Duration sleep_max = 50ms;
 constexpr int http_niceness = 5;

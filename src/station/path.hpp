@@ -2,7 +2,7 @@
 
 // What a Sender knows of one concentrator, and how it judges it. Times are on the Sender's own clock.
 
-#include <deque>
+#include <array>
 #include <optional>
 
 #include "wire/station_link.hpp"
@@ -19,11 +19,12 @@ struct Path {
   struct InFlight {
     wire::Sequence sequence = 0;
     Duration sent{};
+    std::uint64_t order = 0;
     bool as_datagram = false;
   };
 
-  // Datagrams that don't get through leave time to fall back on the stream before the path counts as silent.
-  static constexpr Duration datagram_silence_max = 250ms;
+  // The stream costs more than datagrams do, so a concentrator that is merely overloaded must not be sent back to it.
+  static constexpr Duration datagram_silence_max = 2s;
   static constexpr Duration silence_max = 500ms;
   static constexpr Duration unanswered_max = 1500ms;
   static constexpr Duration unanswered_forgiven = 10s;
@@ -41,12 +42,16 @@ struct Path {
   wire::ConcentratorState state{};
   std::optional<Duration> unanswered_since;
 
-  std::deque<InFlight> in_flight;
+  std::vector<InFlight> in_flight;
+  std::uint64_t frames_sent = 0;
+  std::array<std::uint64_t, 2> latest_mentioned{};  // The order of a frame: on the stream, and as a datagram.
   wire::Sequence resend_cursor = 0;  // Nothing before it needs resending here.
-  std::deque<wire::ConfigTag> configurations;
+  std::array<std::optional<wire::ConfigTag>, wire::link_configurations_kept> configurations;  // Latest first.
 
+  bool datagrams_work = false;  // A probe has come back.
+  Duration probe_at{};
   Duration stream_until{};  // No datagrams before then.
-  Duration stream_penalty = 1s;
+  Duration stream_penalty = 500ms;
   int datagrams_lost = 0;  // In a row.
 
   [[nodiscard]] Health health(Duration clock) const {
@@ -58,12 +63,24 @@ struct Path {
     return unanswered || state == ConcentratorState::not_saving ? Health::not_saving : Health::good;
   }
 
-  // A frame that a receipt doesn't mention after this long is lost.
-  [[nodiscard]] Duration resend_after() const { return 100ms + 2 * round_trip; }
+  // Good, and not merely the last to notice a trouble that all share.
+  [[nodiscard]] bool is_thriving(Duration clock) const {
+    return health(clock) == Health::good && clock - last_heard < silence_max / 2 &&
+           clock - unanswered_since.value_or(clock) < unanswered_max / 3;
+  }
+
+  // For a frame that receipts don't mention. Resending what is only delayed would feed the overload that delays it,
+  // so it takes a later frame's arrival, or a long time.
+  [[nodiscard]] bool is_lost(const InFlight& frame, Duration clock) const {
+    const bool overtaken = latest_mentioned[frame.as_datagram ? 1 : 0] > frame.order;
+    return clock - frame.sent > (overtaken ? 50ms : 2s + round_trip);
+  }
 
   void fall_back_on_stream(Duration clock) {
-    stream_until = clock + stream_penalty;
-    stream_penalty = std::min<Duration>(2 * stream_penalty, 5min);
+    // A link that keeps losing datagrams stays on the stream for longer each time.
+    stream_penalty = clock - probe_at > 1min ? 1s : std::min<Duration>(2 * stream_penalty, 30s);
+    probe_at = clock + stream_penalty;
+    datagrams_work = false;
     datagrams_lost = 0;
   }
 };

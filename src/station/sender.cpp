@@ -12,13 +12,23 @@ using Phase = Path::Phase;
 using PathSet = std::uint16_t;  // One bit for each place in paths_.
 
 constexpr std::size_t paths_max = 16;
-constexpr Duration dial_patience = 2s;  // After this a first dial no longer keeps the next from being tried.
-constexpr Duration dial_timeout = 10s;
-constexpr Duration hang_up_silence = 3s;
+// After this a first dial no longer keeps the next from being tried. A whole fleet's handshakes take seconds.
+constexpr Duration lone_dial_patience = 2s;
+constexpr Duration dial_patience = 8s;
+constexpr Duration dial_timeout = 15s;
+constexpr Duration hang_up_silence = 10s;
+// When all of a station's paths go bad together the cause is probably shared, and a fleet that dials its spares
+// then makes an overload worse. Each station first waits one to three times this long.
+constexpr Duration shared_silence_patience = 1s;
+constexpr Duration shared_saving_patience = 10s;
 constexpr Duration surplus_linger = 2s;  // Lets the last acknowledgements come in.
 constexpr Duration redial_min = 250ms;
 constexpr int redial_doublings_max = 3;
-constexpr int datagrams_lost_max = 8;
+constexpr Duration probe_interval = 1s;
+constexpr int datagrams_lost_max = 8;  // In a row, so each after the long wait for a later one.
+// A lone path that is cut off from the estimators goes on acknowledging until it notices. So many settled frames
+// are kept, to be repeated on the next path for corrections.
+constexpr std::size_t lone_path_frames_kept = 120;
 constexpr std::size_t in_flight_max = 4096;
 constexpr std::size_t resend_scan_max = 100'000;  // For each receipt, so that a long spool stalls nothing.
 
@@ -82,7 +92,7 @@ class Sender::State {
   void settle_answered(Instant now) {
     for (Sequence sequence = spool_.first(); sequence < spool_.end(); ++sequence)
       settle_if_answered(now, sequence);
-    release_settled();
+    release_settled(now);
   }
 
   void submit(Instant now, Slot slot, ByteView frame, ByteView proof) {
@@ -94,10 +104,8 @@ class Sender::State {
       if (path.live) transmit(path, {sequence, wire::FrameWay::live, *config_, frame, proof});
     }
     spool_.append({slot, *config_, {frame.begin(), frame.end()}, {proof.begin(), proof.end()}});
-    for (Sequence oldest = spool_.first(), fits = spool_.first_that_fits(); oldest < fits; ++oldest) {
-      settle(now, oldest, Outcome::dropped);
-    }
-    release_settled();
+    
+    release_settled(now);
   }
 
   void on_tick(Instant now) {
@@ -128,6 +136,11 @@ class Sender::State {
   void on_message(Instant now, NodeId concentrator, ByteView message) {
     Path* path = find(concentrator);
     if (path == nullptr || path->phase < Phase::greeting) return;
+    if (message.size() == 1 && message[0] == wire::LinkProbe::kind) {
+      path->datagrams_work = options_.datagrams;
+      path->datagrams_lost = 0;
+      return;
+    }
     try {
       Reader reader(message);
       if (reader.read<std::uint8_t>() != wire::LinkReceipt::kind) throw Malformed("not a receipt");
@@ -150,7 +163,7 @@ class Sender::State {
     }
     read_receipt(now, *path);
     if (path->live) resend(now, *path, receipt_.resend_credit);
-    release_settled();
+    release_settled(now);
   }
 
   [[nodiscard]] std::vector<NodeId> live_paths() const {
@@ -169,6 +182,7 @@ class Sender::State {
     PathSet in_flight = 0;
     bool refused = false;
     bool settled = false;
+    bool repeat = false;
   };
 
   Path* find(NodeId concentrator) {
@@ -193,7 +207,7 @@ class Sender::State {
   void forget_connection(Path& path) {
     for (const Path::InFlight& frame : path.in_flight) give_up(path, frame.sequence);
     path = {
-        .concentrator = path.concentrator, .failures = path.failures, .stream_penalty = path.stream_penalty};
+        .concentrator = path.concentrator, .failures = path.failures};
   }
 
   void hang_up(Path& path) {
@@ -215,9 +229,12 @@ class Sender::State {
       back_off(path);
     } else if (open) {
       if (clock_ - path.phase_since > dial_timeout) path.failures = 0;
-      if (clock_ - path.last_heard > Path::datagram_silence_max + path.round_trip &&
-          clock_ >= path.stream_until) {
+      if (clock_ - path.last_heard > Path::datagram_silence_max + path.round_trip && path.datagrams_work) {
         path.fall_back_on_stream(clock_);
+      }
+      if (options_.datagrams && !path.datagrams_work && clock_ >= path.probe_at) {
+        links_.send_datagram(path.concentrator, encode(wire::LinkProbe{}));
+        path.probe_at = clock_ + probe_interval;
       }
       if (path.unanswered_since && clock_ - *path.unanswered_since > Path::unanswered_forgiven) {
         path.unanswered_since.reset();
@@ -238,6 +255,11 @@ class Sender::State {
     for (Path& path : paths_) {
       const bool is_live = (live & bit_of(path)) != 0;
       if (is_live != path.live || good != good_paths_) path.resend_cursor = 0;
+      if (path.live && !is_live && required_ == 1 && path.health(clock_) >= Health::not_forwarding) {
+        for (std::size_t i = progress_.size() - std::min(progress_.size(), lone_path_frames_kept); i < progress_.size(); ++i) {
+          progress_[i].repeat = true;
+        }
+      }
       path.live = is_live;
     }
     good_paths_ = good;
@@ -246,6 +268,12 @@ class Sender::State {
   // Goes down the list until enough paths are good. A bad one stays connected, so that it is taken back as
   // soon as it recovers.
   void dial_wanted_paths() {
+    const bool shared_trouble = required_ > 1 && std::ranges::none_of(paths_, [&](const Path& path) { return path.is_thriving(clock_); });
+    if (!shared_trouble) thrived_at_ = clock_;
+    const auto is_excused = [&](Health health) {
+      if (!shared_trouble || health == Health::closed) return false;
+      return clock_ - thrived_at_ < (health == Health::not_saving ? shared_saving_patience : shared_silence_patience) * patience_factor_;
+    };
     int found = 0;
     for (const std::size_t place : order_) {
       Path& path = paths_[place];
@@ -260,8 +288,9 @@ class Sender::State {
         links_.dial(path.concentrator);
       }
       const bool hopeful = (path.phase == Phase::dialling || path.phase == Phase::greeting) &&
-                           path.failures == 0 && clock_ - path.phase_since < dial_patience;
-      if (hopeful || path.health(clock_) == Health::good) ++found;
+                           path.failures == 0 && clock_ - path.phase_since < (required_ > 1 ? dial_patience : lone_dial_patience);
+      const Health health = path.health(clock_);
+      if (hopeful || health == Health::good || is_excused(health)) ++found;
     }
   }
 
@@ -271,16 +300,16 @@ class Sender::State {
     constexpr std::size_t datagram_payload_max = 1300;
     if (path.in_flight.size() >= in_flight_max) {
       give_up(path, path.in_flight.front().sequence);
-      path.in_flight.pop_front();
+      path.in_flight.erase(path.in_flight.begin());
     }
-    if (std::ranges::count(path.configurations, frame.config) == 0) {
-      if (path.configurations.size() == wire::link_configurations_kept) path.configurations.pop_front();
-      path.configurations.push_back(frame.config);
+    if (std::ranges::find(path.configurations, frame.config) == path.configurations.end()) {
+      std::shift_right(path.configurations.begin(), path.configurations.end(), 1);
+      path.configurations[0] = frame.config;
       links_.send(path.concentrator, encode(wire::LinkConfiguration{spool_.configuration(frame.config)}));
       // A datagram could overtake the configuration.
-      path.stream_until = std::max(path.stream_until, clock_ + path.resend_after());
+      path.stream_until = clock_ + 200ms + 2 * path.round_trip;
     }
-    const bool as_datagram = options_.datagrams && frame.way == wire::FrameWay::live &&
+    const bool as_datagram = path.datagrams_work && frame.way == wire::FrameWay::live &&
                              clock_ >= path.stream_until &&
                              frame.frame.size() + frame.proof.size() <= datagram_payload_max;
     if (as_datagram) frame.way = wire::FrameWay::live_datagram;
@@ -291,7 +320,7 @@ class Sender::State {
                 : links_.send(path.concentrator, message_);
 
     progress_of(frame.sequence)->in_flight |= bit_of(path);
-    path.in_flight.push_back({frame.sequence, clock_, as_datagram});
+    path.in_flight.push_back({frame.sequence, clock_, ++path.frames_sent, as_datagram});
     if (!path.unanswered_since) path.unanswered_since = clock_;
   }
 
@@ -306,18 +335,21 @@ class Sender::State {
   void read_receipt(Instant now, Path& path) {
     std::erase_if(path.in_flight, [&](const Path::InFlight& frame) {
       const bool saved = contains(receipt_.saved, frame.sequence);
-      if (saved || contains(receipt_.refused, frame.sequence)) {
+      const bool answered = saved || contains(receipt_.refused, frame.sequence);
+      if (answered || contains(receipt_.held, frame.sequence)) {
+        std::uint64_t& latest = path.latest_mentioned[frame.as_datagram ? 1 : 0];
+        latest = std::max(latest, frame.order);
         if (frame.as_datagram) path.datagrams_lost = 0;
-        record_answer(now, path, frame.sequence, saved);
-        return true;
+        if (answered) record_answer(now, path, frame.sequence, saved);
+        return answered;
       }
-      if (clock_ - frame.sent <= path.resend_after() || contains(receipt_.held, frame.sequence)) return false;
+      if (!path.is_lost(frame, clock_)) return false;
       // Without credit the concentrator may have turned it away, which says nothing of datagrams.
       if (frame.as_datagram && receipt_.resend_credit > 0) ++path.datagrams_lost;
       give_up(path, frame.sequence);
       return true;
     });
-    if (path.datagrams_lost >= datagrams_lost_max && clock_ >= path.stream_until)
+    if (path.datagrams_lost >= datagrams_lost_max && path.datagrams_work)
       path.fall_back_on_stream(clock_);
   }
 
@@ -340,12 +372,14 @@ class Sender::State {
     sequence = std::max(sequence, spool_.first());
     for (const Sequence end = std::min(spool_.end(), sequence + resend_scan_max); sequence < end;
          ++sequence) {
-      const Progress progress = *progress_of(sequence);
+      Progress& progress = *progress_of(sequence);
       const PathSet covered = progress.answered | (progress.in_flight & (good_paths_ | bit_of(path)));
-      if (progress.settled || (covered & bit_of(path)) != 0 || std::popcount(covered) >= required_) continue;
+      const bool needed = !progress.settled && (covered & bit_of(path)) == 0 && std::popcount(covered) < required_;
+      if (!needed && !progress.repeat) continue;
       if (credit-- == 0 || path.in_flight.size() >= in_flight_max) return;
+      progress.repeat = false;
       if (const SpooledFrame* frame = spool_.read(sequence)) {
-        transmit(path, {sequence, wire::FrameWay::resent, frame->config, frame->frame, frame->proof});
+ transmit(path, {sequence, wire::FrameWay::resent, frame->config, frame->frame, frame->proof});
       } else {
         settle(now, sequence, Outcome::dropped);
       }
@@ -367,9 +401,14 @@ class Sender::State {
     observer_.on_outcome(now, frame != nullptr ? *frame : unreadable, outcome);
   }
 
-  void release_settled() {
+  void release_settled(Instant now) {
     Sequence first = spool_.first();
-    for (; !progress_.empty() && progress_.front().settled; ++first) progress_.pop_front();
+    const Sequence fits = spool_.first_that_fits();
+    for (Sequence oldest = first; oldest < fits; ++oldest) settle(now, oldest, Outcome::dropped);
+    const std::size_t kept = required_ == 1 ? lone_path_frames_kept : 0;
+    for (; first < fits || (progress_.size() > kept && progress_.front().settled); ++first) {
+      progress_.pop_front();
+    }
     spool_.release_before(first);
   }
 
@@ -378,6 +417,8 @@ class Sender::State {
   Observer observer_;
   SenderOptions options_;
   std::minstd_rand random_;
+  double patience_factor_ = 1 + static_cast<double>(random_() % 1000) / 500;
+  Duration thrived_at_{};
 
   std::vector<Path> paths_;
   std::vector<std::size_t> order_;  // Places in paths_, best first.

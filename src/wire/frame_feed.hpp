@@ -24,7 +24,8 @@ constexpr int feed_mac_copies_max = 32;
 // A replica must remember this many of a station's latest configurations from each link.
 constexpr std::size_t feed_configurations_kept = 4;
 
-// Estimator to concentrator, when the link comes up and on every change. Until then it gets no frames.
+// Estimator to concentrator, when the link comes up and on every change. Until then it gets no frames. It is
+// repeated about every 100 ms while the estimator hears the concentrator, which so learns when it is cut off.
 struct FeedWanted {
   static constexpr std::uint8_t kind = 0x30;
   std::uint8_t turns = 0;  // Bit i: the slots with slot % feed_turns == i.

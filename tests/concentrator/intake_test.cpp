@@ -28,6 +28,7 @@ TEST(Concentrator, FeedsOnlyWantedSlotsAndAcknowledgesSoon) {
 TEST(Concentrator, ResendsRecentSlotsToAReplicaThatTakesOver) {
   Region region({Signing::none});
   const Slot current = rate.at_or_before(region.world.now() - 20ms);
+  region.estimator(1).wanted.turns = 0b11111;
   region.estimator(1).host.send({Role::concentrator, region.concentrator(0).self()}, wire::FeedWanted{0b11111});
   region.world.run_for(2ms);
   for (Slot slot = current - 15; slot <= current; ++slot) EXPECT_FALSE((region.estimator(1).copies[{1, slot}].empty()));

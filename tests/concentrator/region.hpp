@@ -46,6 +46,7 @@ struct NotingEstimator : QuietNode {
     } else if (kind_of(message) == wire::FeedStations::kind) {
       stations[from.id] = decode<wire::FeedStations>(message).stations;
     } else if (kind_of(message) == wire::FeedBatch::kind) {
+      host.send(from, wanted);
       const auto batch = decode<wire::FeedBatch>(message);
       for (Reader records(batch.records); !records.done();) {
         const wire::FrameRecord record = wire::read_frame_record(records);

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/time.hpp"
+
+namespace meridian::concentrator {
+
+// Chooses when a concentrator looks at its sockets, which in a process it does only when it is woken. Waking up
+// costs as much as ten frames, and only a slot's last frame is urgent. So it learns when that one usually comes,
+// looks every millisecond from then on, and before that only often enough for estimators to get the earlier frames
+// in time to check their signatures.
+class Pacer {
+ public:
+  static constexpr Duration coarse_step = 6500us;
+
+  explicit Pacer(Duration wait) : wait_(wait), usual_(wait) {}
+
+  // A slot was seen to be complete this long after its time. Tracks the median, and drops fast if that is far off.
+  void note_completion(Duration offset) {
+    constexpr Duration step = 100us;
+    const Duration change = offset < usual_ ? (offset - usual_) / 8 : offset < usual_ + fine_step / 2 ? -step : 2 * step;
+    usual_ = std::clamp<Duration>(usual_ + change, 0ms, wait_);
+  }
+
+  // `slot_time` is that of the first slot that isn't complete.
+  [[nodiscard]] Instant next_look(Instant now, Instant slot_time) const {
+    const Instant usual = slot_time + usual_;
+    if (now >= usual) return std::min(now + fine_step, slot_time + wait_);
+    const Instant last_coarse = usual - last_batch_span;
+    if (now + fine_step >= last_coarse) return usual;
+    return last_coarse - (last_coarse - now - fine_step) / coarse_step * coarse_step;
+  }
+
+  // Whether the frames so far should go now although their slot is not complete.
+  [[nodiscard]] bool should_flush(Instant now, Instant slot_time) {
+    const Instant usual = slot_time + usual_;
+    const bool last_chance = now >= usual - last_batch_span && flushed_at_ < usual - last_batch_span;
+    if (!last_chance && now >= flushed_at_ && now < flushed_at_ + coarse_step - fine_step) return false;
+    flushed_at_ = now;
+    return true;
+  }
+
+ private:
+  static constexpr Duration fine_step = 1ms;
+  static constexpr Duration last_batch_span = 3ms;  // The batch that completes a slot is kept this small.
+
+  Duration wait_;
+  Duration usual_;
+  Instant flushed_at_;
+};
+
+}  // namespace meridian::concentrator
