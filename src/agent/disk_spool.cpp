@@ -99,7 +99,8 @@ void DiskSpool::begin_segment() {
   open_configurations_.clear();
 }
 
-void DiskSpool::append(SpooledFrame frame) {
+void DiskSpool::append(Slot slot, wire::ConfigTag config, ByteView bytes, ByteView proof) {
+  SpooledFrame frame{slot, config, {bytes.begin(), bytes.end()}, {proof.begin(), proof.end()}};
   if (open_frames_.empty() || open_frames_.size() == segment_frames) begin_segment();
   try {
     write(frame);

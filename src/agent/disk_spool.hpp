@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 
 #include "base/disk.hpp"
@@ -22,7 +23,7 @@ class DiskSpool final : public station::Spool {
 
   [[nodiscard]] wire::Sequence first() const override { return first_; }
   [[nodiscard]] wire::Sequence end() const override { return end_; }
-  void append(station::SpooledFrame frame) override;
+  void append(Slot slot, wire::ConfigTag config, ByteView frame, ByteView proof) override;
   const station::SpooledFrame* read(wire::Sequence sequence) override;
   void release_before(wire::Sequence sequence) override;
   [[nodiscard]] wire::Sequence first_that_fits() const override;

@@ -112,9 +112,9 @@ void NetLinks::send(NodeId concentrator, ByteView message) {
 
 void NetLinks::send_datagram(NodeId concentrator, ByteView message) {
   Hub::Connection* connection = find(concentrator);
-  if (connection != nullptr && connection->seal) {
-    hub_.socket_.send(connection->seal->seal(message, hub_.sealed_), connection->remote);
-  }
+  if (connection == nullptr || !connection->seal) return;
+  const ByteView sealed = connection->seal->seal(message, hub_.sealed_);
+  hub_.divert ? hub_.divert(sealed, connection->remote) : hub_.socket_.send(sealed, connection->remote);
 }
 
 }  // namespace meridian::station

@@ -2,7 +2,7 @@
 
 // A Sender's links over real sockets.
 
-#include <unordered_map>
+#include <tsl/robin_map.h>
 
 #include "net/datagrams.hpp"
 #include "station/sender.hpp"
@@ -20,6 +20,10 @@ class Hub {
   // For the addresses of later dials.
   void set_site(site::SitePtr site) { site_ = std::move(site); }
 
+  // If set, it gets each datagram in place of the socket, to send it from socket() later.
+  std::function<void(ByteView sealed, const net::Endpoint& to)> divert;
+  [[nodiscard]] const net::DatagramSocket& socket() const { return socket_; }
+
  private:
   friend class NetLinks;
   struct Connection;
@@ -33,7 +37,7 @@ class Hub {
   net::Timer timer_;
   std::vector<NetLinks*> stations_;
   std::size_t tick_phase_ = 0;
-  std::unordered_map<std::uint64_t, Connection*> sessions_;
+  tsl::robin_map<std::uint64_t, Connection*> sessions_;
   Bytes opened_, sealed_;
 };
 

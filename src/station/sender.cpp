@@ -1,6 +1,7 @@
 #include "station/sender.hpp"
 
 #include <algorithm>
+#include <deque>
 #include <random>
 
 #include "station/path.hpp"
@@ -17,8 +18,8 @@ constexpr Duration lone_dial_patience = 2s;
 constexpr Duration dial_patience = 8s;
 constexpr Duration dial_timeout = 15s;
 constexpr Duration hang_up_silence = 10s;
-// When all of a station's paths go bad together the cause is probably shared, and a fleet that dials its spares
-// then makes an overload worse. Each station first waits one to three times this long.
+// When all of a station's paths go bad together the cause is probably shared, and a fleet that dials its
+// spares then makes an overload worse. Each station first waits one to three times this long.
 constexpr Duration shared_silence_patience = 1s;
 constexpr Duration shared_saving_patience = 10s;
 constexpr Duration surplus_linger = 2s;  // Lets the last acknowledgements come in.
@@ -26,8 +27,8 @@ constexpr Duration redial_min = 250ms;
 constexpr int redial_doublings_max = 3;
 constexpr Duration probe_interval = 1s;
 constexpr int datagrams_lost_max = 8;  // In a row, so each after the long wait for a later one.
-// A lone path that is cut off from the estimators goes on acknowledging until it notices. So many settled frames
-// are kept, to be repeated on the next path for corrections.
+// A lone path that is cut off from the estimators goes on acknowledging until it notices. So many settled
+// frames are kept, to be repeated on the next path for corrections.
 constexpr std::size_t lone_path_frames_kept = 120;
 constexpr std::size_t in_flight_max = 4096;
 constexpr std::size_t resend_scan_max = 100'000;  // For each receipt, so that a long spool stalls nothing.
@@ -60,7 +61,8 @@ class Sender::State {
         observer_(std::move(observer)),
         options_(options),
         random_(options.seed * 2'654'435'761 + 1),
-        progress_(spool.end() - spool.first()),
+        first_(spool.first()),
+        progress_(spool.end() - first_),
         unsettled_(progress_.size()) {}
 
   void set_configuration(const frames::StationConfiguration& configuration) {
@@ -103,8 +105,8 @@ class Sender::State {
     for (Path& path : paths_) {
       if (path.live) transmit(path, {sequence, wire::FrameWay::live, *config_, frame, proof});
     }
-    spool_.append({slot, *config_, {frame.begin(), frame.end()}, {proof.begin(), proof.end()}});
-    
+    spool_.append(slot, *config_, frame, proof);
+
     release_settled(now);
   }
 
@@ -194,7 +196,7 @@ class Sender::State {
   }
   // Null once the spool has let go of the frame.
   Progress* progress_of(Sequence sequence) {
-    return sequence < spool_.first() ? nullptr : &progress_[sequence - spool_.first()];
+    return sequence < first_ ? nullptr : &progress_[sequence - first_];
   }
 
   // Connections.
@@ -206,8 +208,7 @@ class Sender::State {
 
   void forget_connection(Path& path) {
     for (const Path::InFlight& frame : path.in_flight) give_up(path, frame.sequence);
-    path = {
-        .concentrator = path.concentrator, .failures = path.failures};
+    path = {.concentrator = path.concentrator, .failures = path.failures};
   }
 
   void hang_up(Path& path) {
@@ -256,7 +257,8 @@ class Sender::State {
       const bool is_live = (live & bit_of(path)) != 0;
       if (is_live != path.live || good != good_paths_) path.resend_cursor = 0;
       if (path.live && !is_live && required_ == 1 && path.health(clock_) >= Health::not_forwarding) {
-        for (std::size_t i = progress_.size() - std::min(progress_.size(), lone_path_frames_kept); i < progress_.size(); ++i) {
+        for (std::size_t i = progress_.size() - std::min(progress_.size(), lone_path_frames_kept);
+             i < progress_.size(); ++i) {
           progress_[i].repeat = true;
         }
       }
@@ -268,11 +270,15 @@ class Sender::State {
   // Goes down the list until enough paths are good. A bad one stays connected, so that it is taken back as
   // soon as it recovers.
   void dial_wanted_paths() {
-    const bool shared_trouble = required_ > 1 && std::ranges::none_of(paths_, [&](const Path& path) { return path.is_thriving(clock_); });
+    const bool shared_trouble = required_ > 1 && std::ranges::none_of(paths_, [&](const Path& path) {
+                                  return path.is_thriving(clock_);
+                                });
     if (!shared_trouble) thrived_at_ = clock_;
     const auto is_excused = [&](Health health) {
       if (!shared_trouble || health == Health::closed) return false;
-      return clock_ - thrived_at_ < (health == Health::not_saving ? shared_saving_patience : shared_silence_patience) * patience_factor_;
+      return clock_ - thrived_at_ <
+             (health == Health::not_saving ? shared_saving_patience : shared_silence_patience) *
+                 patience_factor_;
     };
     int found = 0;
     for (const std::size_t place : order_) {
@@ -288,7 +294,8 @@ class Sender::State {
         links_.dial(path.concentrator);
       }
       const bool hopeful = (path.phase == Phase::dialling || path.phase == Phase::greeting) &&
-                           path.failures == 0 && clock_ - path.phase_since < (required_ > 1 ? dial_patience : lone_dial_patience);
+                           path.failures == 0 &&
+                           clock_ - path.phase_since < (required_ > 1 ? dial_patience : lone_dial_patience);
       const Health health = path.health(clock_);
       if (hopeful || health == Health::good || is_excused(health)) ++found;
     }
@@ -349,8 +356,7 @@ class Sender::State {
       give_up(path, frame.sequence);
       return true;
     });
-    if (path.datagrams_lost >= datagrams_lost_max && path.datagrams_work)
-      path.fall_back_on_stream(clock_);
+    if (path.datagrams_lost >= datagrams_lost_max && path.datagrams_work) path.fall_back_on_stream(clock_);
   }
 
   void record_answer(Instant now, Path& path, Sequence sequence, bool saved) {
@@ -369,17 +375,18 @@ class Sender::State {
 
   void resend(Instant now, Path& path, int credit) {
     Sequence& sequence = path.resend_cursor;
-    sequence = std::max(sequence, spool_.first());
+    sequence = std::max(sequence, first_);
     for (const Sequence end = std::min(spool_.end(), sequence + resend_scan_max); sequence < end;
          ++sequence) {
       Progress& progress = *progress_of(sequence);
       const PathSet covered = progress.answered | (progress.in_flight & (good_paths_ | bit_of(path)));
-      const bool needed = !progress.settled && (covered & bit_of(path)) == 0 && std::popcount(covered) < required_;
+      const bool needed =
+          !progress.settled && (covered & bit_of(path)) == 0 && std::popcount(covered) < required_;
       if (!needed && !progress.repeat) continue;
       if (credit-- == 0 || path.in_flight.size() >= in_flight_max) return;
       progress.repeat = false;
       if (const SpooledFrame* frame = spool_.read(sequence)) {
- transmit(path, {sequence, wire::FrameWay::resent, frame->config, frame->frame, frame->proof});
+        transmit(path, {sequence, wire::FrameWay::resent, frame->config, frame->frame, frame->proof});
       } else {
         settle(now, sequence, Outcome::dropped);
       }
@@ -402,14 +409,14 @@ class Sender::State {
   }
 
   void release_settled(Instant now) {
-    Sequence first = spool_.first();
+    Sequence first = first_;
     const Sequence fits = spool_.first_that_fits();
     for (Sequence oldest = first; oldest < fits; ++oldest) settle(now, oldest, Outcome::dropped);
     const std::size_t kept = required_ == 1 ? lone_path_frames_kept : 0;
     for (; first < fits || (progress_.size() > kept && progress_.front().settled); ++first) {
       progress_.pop_front();
     }
-    spool_.release_before(first);
+    if (first != first_) spool_.release_before(first_ = first);
   }
 
   Links& links_;
@@ -426,13 +433,15 @@ class Sender::State {
   PathSet good_paths_ = 0;
 
   std::optional<wire::ConfigTag> config_;
-  std::deque<Progress> progress_;  // From spool_.first() on.
+  Sequence first_;                 // As in the spool.
+  std::deque<Progress> progress_;  // From first_ on.
   std::size_t unsettled_;
 
   Duration clock_{};  // Never steps.
   std::optional<Instant> last_tick_;
-  Bytes message_;
-  wire::LinkReceipt receipt_;
+  // Shared by all of a thread's stations, which keeps them in the cache.
+  static inline thread_local Bytes message_;
+  static inline thread_local wire::LinkReceipt receipt_;
 };
 
 Sender::Sender(Route route, Links& links, Spool& spool, Observer observer, SenderOptions options)

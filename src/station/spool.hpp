@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <map>
 
 #include "wire/station_link.hpp"
@@ -24,7 +23,7 @@ class Spool {
 
   [[nodiscard]] virtual Sequence first() const = 0;
   [[nodiscard]] virtual Sequence end() const = 0;
-  virtual void append(SpooledFrame frame) = 0;
+  virtual void append(Slot slot, wire::ConfigTag config, ByteView frame, ByteView proof) = 0;
   // Null if it can't be read back. Valid until the next call on the spool.
   virtual const SpooledFrame* read(Sequence sequence) = 0;
   virtual void release_before(Sequence sequence) = 0;
@@ -41,20 +40,27 @@ class MemorySpool final : public Spool {
   explicit MemorySpool(std::size_t frames_max) : frames_max_(frames_max) {}
 
   [[nodiscard]] Sequence first() const override { return first_; }
-  [[nodiscard]] Sequence end() const override { return first_ + frames_.size(); }
-  void append(SpooledFrame frame) override;
-  const SpooledFrame* read(Sequence sequence) override { return &frames_.at(sequence - first_); }
+  [[nodiscard]] Sequence end() const override { return end_; }
+  void append(Slot slot, wire::ConfigTag config, ByteView frame, ByteView proof) override;
+  const SpooledFrame* read(Sequence sequence) override { return &at(sequence); }
   void release_before(Sequence sequence) override;
   [[nodiscard]] Sequence first_that_fits() const override {
-    return end() - std::min(frames_.size(), frames_max_);
+    return end_ - std::min(end_ - first_, frames_max_);
   }
   void add_configuration(wire::ConfigTag tag, ByteView frame) override;
   [[nodiscard]] ByteView configuration(wire::ConfigTag tag) const override { return configurations_.at(tag); }
 
  private:
+  static constexpr std::size_t places_min = 16;
+
+  SpooledFrame& at(Sequence sequence) { return ring_[sequence & (ring_.size() - 1)]; }
+  void resize(std::size_t places);
+
   std::size_t frames_max_;
   Sequence first_ = 0;
-  std::deque<SpooledFrame> frames_;
+  Sequence end_ = 0;
+  // A power of two long. Its buffers are reused, so a steady station allocates nothing.
+  std::vector<SpooledFrame> ring_{places_min};
   std::map<wire::ConfigTag, Bytes> configurations_;
 };
 

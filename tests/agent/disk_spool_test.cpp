@@ -12,7 +12,8 @@ struct DiskSpoolTest : ::testing::Test {
   void reopen(std::uint64_t bytes_max = 1 << 30) { spool.emplace(*disk, 7, bytes_max); }
   void append(int count, wire::ConfigTag tag) {
     spool->add_configuration(tag, Bytes(30, tag));
-    for (int i = 0; i < count; ++i) spool->append({static_cast<Slot>(spool->end()), tag, Bytes(100, spool->end()), {1, 2}});
+    for (int i = 0; i < count; ++i)
+      spool->append(static_cast<Slot>(spool->end()), tag, Bytes(100, spool->end()), Bytes{1, 2});
   }
   std::vector<Sequence> unreadable() {
     std::vector<Sequence> lost;
