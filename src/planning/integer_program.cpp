@@ -14,6 +14,7 @@ namespace {
 
 constexpr std::size_t neighbourhood_variables = 700;
 constexpr int neighbourhood_nodes_max = 50;
+constexpr std::size_t fruitless_sweeps_max = 10;
 constexpr double cost_tolerance = 1e-6;
 
 }  // namespace
@@ -122,8 +123,12 @@ IntegerProgram::Solution IntegerProgram::solve(Duration time_limit) const {
   const bool whole_costs = std::ranges::all_of(costs_, [](double cost) { return cost == std::floor(cost); });
   const double goal = whole_costs ? std::ceil(best.least_cost - 100 * cost_tolerance) : best.least_cost;
   std::mt19937_64 random(1);
-  while (cost_of(best.values) > goal + cost_tolerance && time_left() > 0s) {
+  const std::size_t patience = fruitless_sweeps_max * (costs_.size() / neighbourhood_variables + 1);
+  for (std::size_t fruitless = 0; fruitless < patience && time_left() > 0s; ++fruitless) {
+    const double cost = cost_of(best.values);
+    if (cost <= goal + cost_tolerance) break;
     improve(neighbourhood(static_cast<int>(random() % costs_.size()), by_row), time_left(), best.values);
+    if (cost_of(best.values) < cost - cost_tolerance) fruitless = 0;
   }
   return best;
 }

@@ -57,7 +57,7 @@ class Picture {
         at.real(), at.imag(), radius, colour, width);
   }
   void square(MapPoint at, double half) {
-    add(R"(<rect x="{0:.1f}" y="{1:.1f}" width="{2:.1f}" height="{2:.1f}" fill="none" stroke="black" stroke-width="1.5"/>)",
+    add(R"(<rect x="{0:.1f}" y="{1:.1f}" width="{2:.1f}" height="{2:.1f}" fill="none" stroke="black"/>)",
         at.real() - half, at.imag() - half, 2 * half);
   }
   void path(std::string_view steps, std::string_view colour, double width) {
@@ -103,7 +103,7 @@ class Picture {
       dot(points_[bus], radius_,
           colours.at(static_cast<std::size_t>(protection_of(plan_.exposure.buses[bus]))));
     }
-    for (const BusIndex bus : plan_.options.strategic) square(points_[bus], radius_ + 6);
+    for (const BusIndex bus : plan_.options.strategic) square(points_[bus], 1.8 * radius_ + 1);
   }
 
   void draw_stations() {

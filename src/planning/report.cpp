@@ -32,8 +32,8 @@ std::string list_of(std::span<const int> values, std::size_t most = listed_max) 
 }
 
 std::string share_of(std::size_t part, std::size_t whole) {
-  // Rounded down, so that 100% means all.
-  return fmt::format("{} ({:>3}%)", part, whole == 0 ? 0 : part * 100 / whole);
+  const std::size_t nearest = whole == 0 ? 0 : (part * 100 + whole / 2) / whole;
+  return fmt::format("{} ({:>3}%)", part, part < whole ? std::min<std::size_t>(nearest, 99) : nearest);
 }
 
 std::string how_few(const Selection& selection) {
