@@ -12,7 +12,9 @@ constexpr Duration clock_tolerance = 50ms;
 constexpr Duration recovery_time = 300ms;
 // When a concentrator dies, the replicas' counts differ until all have noticed.
 constexpr Duration hunger_max = 100ms;
-constexpr std::size_t turns_lost_max = 4;
+// A turn is lost to a backup, or by being this much slower than the others usually are.
+constexpr Duration age_excess_max = 10ms;
+constexpr std::size_t turns_lost_max = 4;  // Of the last eight.
 constexpr Duration bench_span_min = 2s;
 constexpr Duration bench_span_max = 32s;
 
@@ -97,14 +99,19 @@ void Member::on_declaration(node::Peer from, const DeclareDead& declaration) {
 }
 
 // One replica at a time: if all are slow, fewer of them would be slower still.
-void Member::note_turn(bool won) {
-  turns_lost_ = (turns_lost_ << 1).set(0, !won);
+void Member::note_turn(bool won, Duration age) {
+if (!health().fit) return;
+age = std::clamp<Duration>(age, 0s, 1s);
+typical_age_ += typical_age_ == 0us ? age : (age - typical_age_) / 4;
+const Duration usual = peers_.usual_age();
+const bool slow = usual > 0us && age > usual + age_excess_max + peers_.round_trip();
+  turns_lost_ = (turns_lost_ << 1).set(0, !won || slow);
   if (turns_lost_.count() < turns_lost_max || peers_.another_is_benched()) return;
   const bool relapse = watch_.since(benched_until_) < bench_span_max;
   bench_span_ = relapse ? std::min(2 * bench_span_, bench_span_max) : bench_span_min;
   benched_until_ = watch_.steady() + bench_span_;
   turns_lost_.reset();
-  log::warn("backups keep beating this replica: giving up its turns for {} s", to_seconds(bench_span_));
+  log::warn("this replica is slower than the others: giving up its turns for {} s", to_seconds(bench_span_));
 }
 
 bool Member::recovering_or_fit() const {
@@ -120,7 +127,7 @@ void Member::judge_health() {
                          .voting = peers_.hears_majority() && fence_.covers(rate_.nearest(now())),
                          .fit = watch_.since(troubled_at_) >= recovery_time,
                          .benched = watch_.steady() < benched_until_,
-                         .concentrators = static_cast<std::uint16_t>(concentrators_)});
+                         .concentrators = static_cast<std::uint16_t>(concentrators_), .typical_age = typical_age_});
 }
 
 Heartbeat Member::heartbeat() const { return {watch_.clock(), watch_.steady(), peers_.echoes(), health()}; }

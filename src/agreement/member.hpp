@@ -25,13 +25,14 @@ class Member {
 
   void set_concentrators_heard(int count) { concentrators_ = count; }
   void set_able_to_solve(bool able) { able_to_solve_ = able; }
-  // For each first version that we were to propose: whether ours was the value decided.
-  void note_turn(bool won);
+  // For each first version that we were to propose: whether ours was the value decided, and its age then.
+  void note_turn(bool won, Duration age);
   void announce_saved(Key key) { saved_.push_back(key); }
 
   // The host's time, unless it is far from the majority's.
   [[nodiscard]] Instant now() const { return watch_.clock() + clock_correction_; }
-  void wake_by(Instant time) const { watch_.wake_at(watch_.steady() + (time - now())); }
+  [[nodiscard]] Slot slot_at(Duration from_now) const { return rate_.at_or_before(now() + from_now); }
+void wake_by(Instant time) const { watch_.wake_at(watch_.steady() + (time - now())); }
 
   [[nodiscard]] Voter& voter() { return voter_; }
   [[nodiscard]] const Voter& voter() const { return voter_; }
@@ -69,7 +70,8 @@ class Member {
   Duration well_fed_at_{};  // It last heard as many concentrators as most.
   Duration troubled_at_{};
   std::bitset<8> turns_lost_;  // The latest is bit 0.
-  Duration benched_until_{};
+  Duration typical_age_{};
+Duration benched_until_{};
   Duration bench_span_{};
 };
 

@@ -131,7 +131,8 @@ struct Health {
   bool fit = false;                 // It wants its turns.
   bool benched = false;             // It has given up its turns for being slow.
   std::uint16_t concentrators = 0;  // How many it hears.
-  MERIDIAN_FIELDS(floor, horizon, voting, fit, benched, concentrators)
+  Duration typical_age{};  // Of its own turns, when decided. Zero until it has had one.
+MERIDIAN_FIELDS(floor, horizon, voting, fit, benched, concentrators, typical_age)
 };
 
 // To the other replicas and to gateways.

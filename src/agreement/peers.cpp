@@ -22,7 +22,7 @@ void check_span(Duration span) {
 void Peers::on_heartbeat(Seat from, const Heartbeat& heartbeat) {
   if (heartbeat.echoes.size() != replica_count) throw Malformed("a heartbeat must echo five replicas");
   const Duration echo = heartbeat.echoes[self_];
-  for (const Duration span : {heartbeat.clock.time_since_epoch(), heartbeat.stamp, echo}) check_span(span);
+  for (const Duration span : {heartbeat.clock.time_since_epoch(), heartbeat.stamp, echo, heartbeat.health.typical_age}) check_span(span);
   Other& other = others_[from];
   if (echo != 0us) {
     other.round_trip += (std::clamp(watch_.since(echo), 0us, round_trip_max) - other.round_trip) / 8;
@@ -33,9 +33,9 @@ void Peers::on_heartbeat(Seat from, const Heartbeat& heartbeat) {
   other.health = heartbeat.health;
 }
 
-bool Peers::hears(Seat seat) const {
-  return seat == self_ || watch_.since(others_[seat].heard_at) <= silence_max;
-}
+Duration Peers::silence_of(Seat seat) const { return seat == self_ ? 0us : watch_.since(others_[seat].heard_at); }
+
+bool Peers::hears(Seat seat) const { return silence_of(seat) <= silence_max; }
 
 bool Peers::hears_majority() const {
   int heard = 0;
@@ -66,6 +66,14 @@ Duration Peers::round_trip() const {
   BySeat<Duration> trips{};
   for (Seat seat = 0; seat < replica_count; ++seat) trips[seat] = others_[seat].round_trip;
   return nth_highest(trips, 2);
+}
+
+Duration Peers::usual_age() const {
+BySeat<Duration> ages{};
+for (Seat seat = 0; seat < replica_count; ++seat) {
+if (seat != self_ && hears(seat)) ages[seat] = health(seat).typical_age;
+}
+return nth_highest(ages, 2);
 }
 
 // Judged against the median, so that a concentrator can't pick the proposer by talking to only one.

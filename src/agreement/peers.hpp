@@ -16,7 +16,8 @@ class Peers {
   void set_own_health(const Health& health) { others_[self_].health = health; }
 
   [[nodiscard]] Seat self() const { return self_; }
-  [[nodiscard]] bool hears(Seat seat) const;  // True of itself.
+  [[nodiscard]] Duration silence_of(Seat seat) const;  // Zero for itself.
+[[nodiscard]] bool hears(Seat seat) const;
   [[nodiscard]] bool hears_majority() const;
   [[nodiscard]] const Health& health(Seat seat) const { return others_[seat].health; }
   [[nodiscard]] std::vector<Duration> echoes() const;
@@ -25,7 +26,9 @@ class Peers {
   [[nodiscard]] std::optional<Instant> majority_time() const;
   // To the second-furthest replica, so that one slow machine doesn't stretch it.
   [[nodiscard]] Duration round_trip() const;
-  [[nodiscard]] bool short_of_concentrators() const;
+  // The second-highest typical_age among the others, or zero if too few have one.
+[[nodiscard]] Duration usual_age() const;
+[[nodiscard]] bool short_of_concentrators() const;
   [[nodiscard]] bool another_is_benched() const;
 
   // Our place in the line for a slot: 0 for its proposer, 1 for its first backup. The line starts at the

@@ -1,34 +1,46 @@
 #pragma once
 
-#include "agreement/member.hpp"
-#include "estimator/open_slot.hpp"
+#include "estimator/intake.hpp"
+#include "estimator/solver_lane.hpp"
 #include "wire/estimate_record.hpp"
 
 namespace meridian::estimator {
 
-constexpr Duration correction_span = 10s;
-
-// Decides which slot gets a new version next. Version v + 1 is built by the author of v, which has all of
-// v's frames; the slot's other holder steps in only if it can show from v's findings that it has them too.
+// Makes new versions from late frames. Version v + 1 is built by the author of v, which has all of v's frames.
+// If the author is gone the slot's other holder steps in, once v's findings show that it has them too.
+//
+// There are two lanes, so that a correction never delays a first version, nor a late one a prompt one.
 class Corrections {
  public:
-  Corrections(const site::Settings& settings, const agreement::Member& member, OpenSlots& slots)
-      : settings_(settings), member_(member), slots_(slots) {}
+  Corrections(node::Host& host, const site::Settings& settings, agreement::Member& member, Intake& intake,
+              OpenSlots& slots, const SolverLane::Setup& setup);
 
-  void on_decided(OpenSlot& open, const wire::EstimateRecord& record, agreement::Seat author) const;
+  // False if this replica can never correct the slot, and so may drop it.
+  [[nodiscard]] bool on_decided(OpenSlot& open, const wire::EstimateRecord& record, agreement::Seat author) const;
 
   // The one correction that is to be delivered by the slot's deadline.
-  std::optional<agreement::Key> next_prompt();
+  void advance_prompt();
   // Later ones, and first versions that missed their deadline.
-  std::optional<agreement::Key> next_late();
+  void advance_late();
+
+  [[nodiscard]] SolverLane& prompt_lane() { return prompt_lane_; }
+  [[nodiscard]] SolverLane& late_lane() { return late_lane_; }
 
  private:
-  [[nodiscard]] bool has_more(Slot slot, OpenSlot& open) const;
-  [[nodiscard]] bool author_is_away(Slot slot, const DecidedVersion& decided) const;
+  [[nodiscard]] bool is_ours_to_correct(Slot slot, const OpenSlot& open) const;
+  [[nodiscard]] bool has_more(Slot slot, OpenSlot& open);
+  [[nodiscard]] bool is_late_version_due(Slot slot, OpenSlot& open);
+  void solve_next(SolverLane& lane, Slot slot, OpenSlot& open);
+  void offer(Instant now, agreement::Key key, const agreement::Value& value);
 
   site::Settings settings_;
-  const agreement::Member& member_;
+  agreement::Member& member_;
+  Intake& intake_;
   OpenSlots& slots_;
+  SolverLane prompt_lane_;
+  SolverLane late_lane_;
+  Duration late_began_at_{};
+  Duration late_rests_until_{};
 };
 
 }  // namespace meridian::estimator

@@ -8,9 +8,7 @@ namespace {
 // A concentrator may hear of a new station before we do, so strangers' configurations are kept, up to here.
 constexpr std::size_t unlisted_bytes_max = 1 << 20;
 // The model in use, one that corrections still need, and the next.
-constexpr std::size_t bindings_max = 3;
-
-const DecoderPtr no_decoder;
+constexpr std::size_t tables_max = 3;
 
 bool is_feed_trouble(estimation::Reason reason) {
   using enum estimation::Reason;
@@ -20,11 +18,15 @@ bool is_feed_trouble(estimation::Reason reason) {
 
 }  // namespace
 
+void Feed::on_link_up() {
+  configurations_.clear();
+  tables_.clear();
+  unlisted_bytes_ = 0;
+}
+
 void Feed::on_link_down() {
   linked_ = false;
   complete_through_ = {};
-  configurations_.clear();
-  unlisted_bytes_ = 0;
 }
 
 bool Feed::is_listed_by(const grid::Station& station) const {
@@ -38,10 +40,10 @@ void Feed::on_configuration(const wire::FeedConfiguration& message, const grid::
     if (unlisted_bytes_ > unlisted_bytes_max) return;
   }
   frames::ConfigurationPtr parsed = frames::parse_configuration(message.station, message.frame);
-  std::vector<Configuration>& known = configurations_[message.station];
-  std::erase_if(known, [&](const Configuration& old) { return old.parsed->tag == parsed->tag; });
+  std::vector<frames::ConfigurationPtr>& known = configurations_[message.station];
+  std::erase_if(known, [&](const auto& old) { return old->tag == parsed->tag; });
   if (known.size() == wire::feed_configurations_kept) known.pop_back();
-  bind(*known.insert(known.begin(), {std::move(parsed), {}}), model);
+  make_route(table_for(*model), *known.insert(known.begin(), std::move(parsed)), *model);
 }
 
 void Feed::on_stations(wire::FeedStations message) {
@@ -62,38 +64,42 @@ void Feed::on_batch(const wire::FeedBatch& batch, Duration steady) {
   }
 }
 
-const DecoderPtr& Feed::bind(Configuration& configuration, const grid::ModelPtr& model) {
-  std::vector<Binding>& bindings = configuration.bindings;
-  const auto found = std::ranges::find(bindings, model->hash, &Binding::model);
-  if (found != bindings.end()) return found->decoder;
-
-  DecoderPtr decoder;
-  const grid::StationIndex station = model->find_station(configuration.parsed->station);
-  if (station >= 0 && is_listed_by(model->stations[station])) {
-    decoder = std::make_shared<const frames::Decoder>(configuration.parsed, *model, rate_);
-  }
-  if (bindings.size() == bindings_max) bindings.pop_back();
-  return bindings.insert(bindings.begin(), {model->hash, std::move(decoder)})->decoder;
+Feed::Table& Feed::table_for(const grid::Model& model) {
+  const auto found = std::ranges::find(tables_, model.hash, &Table::model);
+  if (found != tables_.end()) return *found;
+  if (tables_.size() == tables_max) tables_.pop_back();
+  return *tables_.insert(tables_.begin(), {model.hash, std::vector<std::uint16_t>(model.by_id.size())});
 }
 
-const DecoderPtr& Feed::decoder(StationId station, wire::ConfigTag tag, const grid::ModelPtr& model) {
+const Route* Feed::make_route(Table& table, const frames::ConfigurationPtr& configuration, const grid::Model& model) {
+  const grid::StationIndex station = model.find_station(configuration->station);
+  if (station < 0 || !is_listed_by(model.stations[station])) return nullptr;
+  Route* route = table.find(configuration->station);
+  if (!route) {
+    route = &table.routes.emplace_back();
+    table.place_by_id[configuration->station] = static_cast<std::uint16_t>(table.routes.size());
+  }
+  *route = {configuration->tag, Reader(ByteView(configuration->hash).subspan(8)).read<std::uint64_t>(),
+            std::make_shared<const frames::Decoder>(configuration, model, rate_), station, model.stations[station].signing};
+  return route;
+}
+
+const Route* Feed::route(StationId station, wire::ConfigTag tag, const grid::ModelPtr& model) {
+  Table& table = table_for(*model);
+  if (const Route* route = table.find(station); route && route->tag == tag) return route;
   const auto known = configurations_.find(station);
-  if (known == configurations_.end()) return no_decoder;
-  for (Configuration& configuration : known->second) {
-    if (configuration.parsed->tag == tag) return bind(configuration, model);
-  }
-  return no_decoder;
+  if (known == configurations_.end()) return nullptr;
+  const auto found = std::ranges::find(known->second, tag, &frames::StationConfiguration::tag);
+  return found == known->second.end() ? nullptr : make_route(table, *found, *model);
 }
 
-bool Feed::make_decoders(const grid::ModelPtr& model, int count) {
-  if (decoders_made_for_ == model->hash) return false;
-  for (auto& [station, known] : configurations_) {
-    const std::vector<Binding>& bindings = known.front().bindings;
-    if (std::ranges::find(bindings, model->hash, &Binding::model) != bindings.end()) continue;
-    if (count-- == 0) return true;
-    bind(known.front(), model);
+bool Feed::make_routes(const grid::ModelPtr& model, int count) {
+  Table& table = table_for(*model);
+  if (table.made_ahead) return false;
+  for (const auto& [station, known] : configurations_) {
+    if (!table.find(station) && make_route(table, known.front(), *model) && --count == 0) return true;
   }
-  decoders_made_for_ = model->hash;
+  table.made_ahead = true;
   return true;
 }
 

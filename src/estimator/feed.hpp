@@ -9,22 +9,33 @@ namespace meridian::estimator {
 
 using DecoderPtr = std::shared_ptr<const frames::Decoder>;
 
+// All that taking in one station's frame needs to look up, side by side.
+struct Route {
+  wire::ConfigTag tag = 0;
+  std::uint64_t more_of_hash = 0;  // The next 64 bits of the configuration's hash.
+  DecoderPtr decoder;
+  grid::StationIndex station = 0;
+  grid::Signing signing{};
+};
+
 // What one concentrator has told this replica, apart from frames. Nothing here is believed for any other
 // concentrator's frames.
 class Feed {
  public:
   Feed(std::string name, SlotRate rate) : name_(std::move(name)), rate_(rate) {}
 
-  // Forgets what the next link will say again, but not which stations it awaited.
+  void on_link_up();
+  // What it has said stays, for the frames that are still unread and to know whose are missing.
   void on_link_down();
   void on_configuration(const wire::FeedConfiguration& message, const grid::ModelPtr& model);
   void on_stations(wire::FeedStations message);
   void on_batch(const wire::FeedBatch& batch, Duration steady);
 
   // Null if the configuration is unknown, or if the station doesn't list this concentrator in `model`.
-  const DecoderPtr& decoder(StationId station, wire::ConfigTag tag, const grid::ModelPtr& model);
-  // Makes up to `count` decoders for a model that will soon be needed. False once all are made.
-  bool make_decoders(const grid::ModelPtr& model, int count);
+  // Valid until the next call.
+const Route* route(StationId station, wire::ConfigTag tag, const grid::ModelPtr& model);
+  // Makes up to `count` routes for a model that will soon be needed. False once all are made.
+  bool make_routes(const grid::ModelPtr& model, int count);
 
   [[nodiscard]] bool is_listed_by(const grid::Station& station) const;
   [[nodiscard]] bool is_complete(Slot slot) const { return complete_through_[slot % wire::feed_turns] >= slot; }
@@ -34,16 +45,20 @@ class Feed {
   [[nodiscard]] const std::vector<wire::FeedStation>& troubled_stations() const { return troubled_; }
 
  private:
-  struct Binding {
+  // For one model: each station's route under the configuration that it last used.
+  struct Table {
     Digest model{};
-    DecoderPtr decoder;
-  };
-  struct Configuration {
-    frames::ConfigurationPtr parsed;
-    std::vector<Binding> bindings;  // Newest first.
+    std::vector<std::uint16_t> place_by_id;  // In `routes`, plus one.
+    std::vector<Route> routes;
+    bool made_ahead = false;
+
+    [[nodiscard]] Route* find(StationId station) {
+      return station < place_by_id.size() && place_by_id[station] > 0 ? &routes[place_by_id[station] - 1] : nullptr;
+    }
   };
 
-  const DecoderPtr& bind(Configuration& configuration, const grid::ModelPtr& model);
+  Table& table_for(const grid::Model& model);
+  const Route* make_route(Table& table, const frames::ConfigurationPtr& configuration, const grid::Model& model);
 
   std::string name_;
   SlotRate rate_;
@@ -52,9 +67,9 @@ class Feed {
   std::array<Slot, wire::feed_turns> complete_through_{};
   std::vector<wire::FeedStation> stations_;
   std::vector<wire::FeedStation> troubled_;
-  std::unordered_map<StationId, std::vector<Configuration>> configurations_;  // Newest first.
+  std::unordered_map<StationId, std::vector<frames::ConfigurationPtr>> configurations_;  // Newest first.
   std::size_t unlisted_bytes_ = 0;
-  Digest decoders_made_for_{};
+  std::vector<Table> tables_;  // Newest first.
 };
 
 }  // namespace meridian::estimator

@@ -1,29 +1,40 @@
 #pragma once
 
-#include <algorithm>
 #include <map>
-#include <unordered_map>
 
 #include "agreement/messages.hpp"
 #include "estimator/slot_readings.hpp"
+#include "wire/frame_feed.hpp"
 
 namespace meridian::estimator {
 
 // Which of a slot's signed frames have been sent for checking.
-struct ProofsTried {
+class ProofsTried {
+ public:
+  // False for a repeat, and beyond a cap for each concentrator: so a flood from one can't keep out the
+  // genuine copy from another.
+  bool add(grid::StationIndex station, std::uint64_t fingerprint, NodeId via) {
+    if (station >= std::ssize(last_by_station_)) last_by_station_.resize(station + 1, -1);
+    int from_same_path = 0;
+    for (std::int32_t copy = last_by_station_[station]; copy >= 0; copy = copies_[copy].previous) {
+      if (copies_[copy].fingerprint == fingerprint) return false;
+      from_same_path += copies_[copy].via == via;
+    }
+    if (from_same_path >= wire::feed_copies_max) return false;
+    copies_.push_back({fingerprint, via, std::exchange(last_by_station_[station], copies_.size())});
+    return true;
+  }
+
+  int pending = 0;
+
+ private:
   struct Copy {
     std::uint64_t fingerprint;
     NodeId via;
+    std::int32_t previous;
   };
-  std::unordered_multimap<grid::StationIndex, Copy> copies;
-  int pending = 0;
-  
-
-  [[nodiscard]] bool awaits(grid::StationIndex station, std::uint64_t fingerprint) const {
-    const auto [first, last] = copies.equal_range(station);
-    return pending > 0 &&
-           std::any_of(first, last, [&](const auto& copy) { return copy.second.fingerprint == fingerprint; });
-  }
+  std::vector<std::int32_t> last_by_station_;
+  std::vector<Copy> copies_;
 };
 
 // The latest decided version of a slot, as far as the next one needs to know.
@@ -31,19 +42,28 @@ struct DecidedVersion {
   std::uint32_t version = 0;
   Instant known_at;
   agreement::Seat author = 0;
-  // Ours: the revision that it was built from. Another replica's: the stations that it had no frame of.
-  std::optional<int> revision;
-  std::vector<bool> absent;
-  bool same_model = true;
+  std::optional<int> revision;  // If it is ours: of the readings that it was built from.
+  std::vector<bool> absent;     // If not, and it is of our model: the stations that it had no frame of.
 };
 
 // A slot whose frames this replica gathers: from just before its time until corrections end.
 struct OpenSlot {
-  SlotReadings readings;
+  std::uint64_t number = 0;  // Tells it from an earlier opening of the same slot, before a clock step.
+  grid::ModelPtr model;
+
+  // A backup only keeps the frames. It decodes and verifies them if it turns out to be needed.
+  struct Unread {
+    NodeId via;
+    Bytes records;
+  };
+  std::vector<Unread> unread;
+  std::size_t unread_bytes = 0;
+
+  std::optional<SlotReadings> readings;
   ProofsTried proofs;
 
   std::optional<Instant> frames_in_at;  // No more frames were awaited.
-  std::optional<Instant> closed_at;     // And their signatures were checked.
+  std::optional<Instant> closed_at;     // And they were read, and their signatures checked.
 
   // Our latest solve, running or finished.
   std::uint32_t solved_version = 0;
@@ -52,6 +72,13 @@ struct OpenSlot {
 
   DecidedVersion decided;
   int revision_examined = -1;  // At this revision there was nothing to correct.
+
+  std::shared_ptr<const SlotInput> begin_solve(std::uint32_t version) {
+    solved_version = version;
+    solved_revision = readings->revision();
+    solved_at.reset();
+    return readings->snapshot();
+  }
 };
 
 using OpenSlots = std::map<Slot, OpenSlot>;

@@ -4,17 +4,15 @@ namespace meridian::estimator {
 namespace {
 
 constexpr std::size_t job_frames_min = 8;
-constexpr std::size_t job_frames_max = 32;
+constexpr std::size_t job_frames_max = 48;
 // Seconds of honest traffic at the largest size.
 constexpr std::size_t queued_bytes_max = 32 << 20;
 
 }  // namespace
 
-Unproven::Unproven(grid::StationIndex station_index, DecoderPtr its_decoder, const wire::FrameRecord& its_record,
+Unproven::Unproven(std::uint64_t slot_opening, const Route& route, const wire::FrameRecord& its_record,
                    std::uint64_t its_fingerprint, NodeId concentrator)
-    : slot(its_record.slot),
-      station(station_index),
-      decoder(std::move(its_decoder)),
+    : opening(slot_opening), station(route.station), decoder(route.decoder),
       fingerprint(its_fingerprint),
       via(concentrator) {
   encoded.reserve(sizeof its_record + its_record.frame.size() + its_record.proof.size());
@@ -33,10 +31,12 @@ bool ProofChecker::add(Unproven frame) {
   return true;
 }
 
+bool ProofChecker::has_full_job() const { return queue_.size() >= job_frames_max; }
+
 void ProofChecker::dispatch(bool hurry) {
   hurried_ = (hurried_ || hurry) && !queue_.empty();
   while (jobs_ < threads_ && queue_.size() >= (hurried_ ? 1 : job_frames_min)) {
-    const std::size_t share = queue_.size() / (threads_ - jobs_);
+    const std::size_t share = hurried_ ? queue_.size() / (threads_ - jobs_) : queue_.size();
     const std::size_t size =
         std::min(queue_.size(), std::clamp(share, hurried_ ? 2 : job_frames_min, job_frames_max));
     auto frames = std::make_shared<std::vector<Unproven>>();

@@ -10,12 +10,12 @@ namespace meridian::estimator {
 
 // A signed station's frame, copied out of its batch to await its signature check.
 struct Unproven {
-  Unproven(grid::StationIndex station_index, DecoderPtr its_decoder, const wire::FrameRecord& its_record,
+  Unproven(std::uint64_t slot_opening, const Route& route, const wire::FrameRecord& its_record,
            std::uint64_t its_fingerprint, NodeId concentrator);
 
   [[nodiscard]] wire::FrameRecord record() const;
 
-  Slot slot;
+  std::uint64_t opening;  // The OpenSlot::number that asked.
   grid::StationIndex station;
   DecoderPtr decoder;
   std::uint64_t fingerprint;
@@ -38,6 +38,7 @@ class ProofChecker {
   [[nodiscard]] bool add(Unproven frame);
   // Starts jobs on idle threads: only full ones, unless a slot is waiting.
   void dispatch(bool hurry);
+[[nodiscard]] bool has_full_job() const;
 
  private:
   node::Worker& worker_;

@@ -11,11 +11,10 @@ namespace meridian::estimator {
 using estimation::BreakerReading;
 using estimation::Reason;
 
-std::uint64_t Fingerprinter::of(const frames::StationConfiguration& configuration,
-                                const wire::FrameRecord& record) const {
+std::uint64_t Fingerprinter::of(const wire::FrameRecord& record, std::uint64_t more_of_hash) const {
   // Each part's hash keys the next.
-  std::array<std::uint64_t, 2> key = key_;
-  for (const ByteView part : {ByteView(configuration.hash), record.frame, record.proof}) {
+  std::array key{key_[0] ^ record.config, key_[1] ^ more_of_hash};
+  for (const ByteView part : {record.frame, record.proof}) {
     if (part.empty()) continue;
     std::uint64_t hash = 0;
     crypto_shorthash(reinterpret_cast<unsigned char*>(&hash), part.data(), part.size(),
@@ -26,11 +25,14 @@ std::uint64_t Fingerprinter::of(const frames::StationConfiguration& configuratio
 }
 
 SlotReadings::SlotReadings(grid::ModelPtr model, Slot slot, SlotRate rate)
-    : slot_(slot), rate_(rate), copies_(model->stations.size()) {
+    : copies_(model->stations.size()) {
   estimation::Readings readings(*model, rate.time_of(slot));
   input_ = std::make_shared<SlotInput>(
       SlotInput{std::move(model), std::move(readings), std::vector<StationFrequency>(copies_.size())});
   for (grid::StationIndex station = 0; station < std::ssize(copies_); ++station) {
+    const grid::Station& spec = input_->model->stations[station];
+    copies_[station] = {.first_channel = spec.first_channel, .channel_count = spec.channel_count, .is_signed = spec.is_signed(),
+      .due = slot * spec.rate % rate.per_second == 0};
     if (is_due(station)) {
       ++stations_due_;
     } else {
@@ -38,11 +40,6 @@ SlotReadings::SlotReadings(grid::ModelPtr model, Slot slot, SlotRate rate)
     }
   }
   stations_absent_ = stations_due_;
-}
-
-bool SlotReadings::is_due(grid::StationIndex station) const {
-  const int rate = model().stations[station].rate;
-  return rate == 0 || slot_ * rate % rate_.per_second == 0;
 }
 
 std::shared_ptr<const SlotInput> SlotReadings::snapshot() {
@@ -83,7 +80,7 @@ copies.present = true;
     stations_absent_ -= is_due(station);
     decode_as_main(station, decoder, record, via);
 if (copies.refusal) { --stations_refused_; remark_on_refusal(station); }
-} else if (model().stations[station].is_signed()) {
+} else if (copies.is_signed) {
     return;
   } else if (fingerprint != copies.fingerprint) {
     add_rival(station, decoder, record, fingerprint, via);
@@ -95,7 +92,7 @@ if (copies.refusal) { --stations_refused_; remark_on_refusal(station); }
 void SlotReadings::decode_as_main(grid::StationIndex station, const frames::Decoder& decoder,
                                   const wire::FrameRecord& record, NodeId via) {
   SlotInput& input = writable();
-  const grid::Station& spec = model().stations[station];
+  const Copies& spec = copies_[station];
   const frames::Decoded decoded =
       decoder.decode(record, std::span(input.readings.values_pu).subspan(spec.first_channel, spec.channel_count),
                      input.readings.breakers);
@@ -121,8 +118,7 @@ void SlotReadings::add_rival(grid::StationIndex station, const frames::Decoder& 
   if (from_same_path >= wire::feed_copies_max) return;
 
   estimation::Readings& readings = writable().readings;
-  const grid::Station& spec = model().stations[station];
-  estimation::RivalCopy rival{station, via, std::vector<Complex>(spec.channel_count)};
+  estimation::RivalCopy rival{station, via, std::vector<Complex>(copies.channel_count)};
   std::vector<BreakerReading> breakers = readings.breakers;
   const bool usable = !decoder.decode(record, rival.values_pu, breakers).unusable;
 

@@ -6,12 +6,9 @@
 
 namespace meridian::estimator {
 
-SolverLane::SolverLane(node::Worker& worker, node::Worker& builder, std::string author,
-                       estimation::EstimatorOptions options, OnSolved on_solved)
+SolverLane::SolverLane(node::Worker& worker, const Setup& setup, int threads, OnSolved on_solved)
     : worker_(worker),
-      builder_(builder),
-      author_(std::move(author)),
-      options_(options),
+      builder_(setup.builder), author_(setup.author), options_{.model_error = setup.model_error, .threads = threads},
       on_solved_(std::move(on_solved)) {}
 
 void SolverLane::drop_models_except(const std::vector<grid::ModelPtr>& models) {

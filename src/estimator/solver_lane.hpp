@@ -14,9 +14,13 @@ class SolverLane {
  public:
   using OnSolved = std::function<void(Instant now, agreement::Key, const agreement::Value&)>;
 
-  // `builder` analyses models ahead of need. `author` is this replica's name.
-  SolverLane(node::Worker& worker, node::Worker& builder, std::string author,
-             estimation::EstimatorOptions options, OnSolved on_solved);
+  struct Setup {
+node::Worker& builder;  // Analyses models ahead of need.
+std::string author;  // This replica's name.
+double model_error;
+};
+
+SolverLane(node::Worker& worker, const Setup& setup, int threads, OnSolved on_solved);
 
   // Keeps StateEstimators for exactly these models, and starts building those that it lacks.
   void keep_models(const std::vector<grid::ModelPtr>& models);

@@ -1,0 +1,152 @@
+#include "estimator/feeds.hpp"
+
+#include <algorithm>
+
+namespace meridian::estimator {
+namespace {
+
+constexpr Duration silence_max = 3 * wire::feed_heartbeat;
+// A concentrator that has gone quiet here may still be heard by the other replicas. By this time we would
+// have noticed, and given up our turns.
+constexpr Duration doubt_span = 500ms;
+// An estimate is usable with 99% of the measurements that came in time. Half of that slack may go here.
+constexpr double channels_in_doubt_max = 0.005;
+// Repeats tell a concentrator that it is heard. Without them it sends its stations elsewhere.
+constexpr Duration wanted_repeat_interval = 100ms;
+// Each takes some microseconds. All of them are made within the three seconds' notice of a model change.
+constexpr int routes_per_tick = 200;
+
+node::Peer peer_of(NodeId concentrator) { return {Role::concentrator, concentrator}; }
+
+}  // namespace
+
+Feeds::Feeds(node::Host& host, site::SitePtr site, const agreement::Stopwatch& watch) : host_(host), watch_(watch) {
+  on_site(std::move(site));
+}
+
+void Feeds::on_site(site::SitePtr site) {
+  site_ = std::move(site);
+  cover_.set_site(*site_);
+  std::erase_if(feeds_, [&](const auto& entry) {
+    const site::NodeSpec* node = site_->find_node(entry.first);
+    if (node && !node->banned) return false;
+    host_.disconnect(peer_of(entry.first));
+    forget_cover(entry.first);
+    return true;
+  });
+}
+
+Feed* Feeds::find(NodeId concentrator) {
+  if (const auto found = feeds_.find(concentrator); found != feeds_.end()) return &found->second;
+  const site::NodeSpec* node = site_->find_node(concentrator);
+  if (!node || node->banned) return nullptr;
+  return &feeds_.try_emplace(concentrator, node->name, site_->settings.rate).first->second;
+}
+
+void Feeds::on_link_up(NodeId concentrator) {
+  Feed* feed = find(concentrator);
+  if (!feed) return host_.disconnect(peer_of(concentrator));  // So that it starts afresh once a ban is lifted.
+  feed->on_link_up();
+  forget_cover(concentrator);
+  host_.send(peer_of(concentrator), wanted_);
+}
+
+void Feeds::on_link_down(NodeId concentrator) {
+  if (Feed* feed = find(concentrator)) feed->on_link_down();
+  forget_cover(concentrator);
+}
+
+void Feeds::on_stations(NodeId concentrator, wire::FeedStations stations) {
+  feeds_.at(concentrator).on_stations(std::move(stations));
+  covering_.erase(concentrator);
+}
+
+void Feeds::set_wanted(wire::FeedWanted wanted) {
+  if (wanted.turns == wanted_.turns) return;
+  wanted_ = wanted;
+  for (const auto& [id, feed] : feeds_) host_.send(peer_of(id), wanted_);
+}
+
+bool Feeds::is_live(const Feed& feed) const { return feed.linked() && watch_.since(feed.heard_at()) <= silence_max; }
+bool Feeds::is_gone(const Feed& feed) const { return watch_.since(feed.heard_at()) > doubt_span; }
+
+int Feeds::count_live() const {
+  return static_cast<int>(std::ranges::count_if(feeds_, [&](const auto& entry) { return is_live(entry.second); }));
+}
+
+bool Feeds::all_complete(Slot slot) const {
+  return std::ranges::all_of(
+      feeds_, [&](const auto& entry) { return entry.second.is_complete(slot) || is_gone(entry.second); });
+}
+
+bool Feeds::frames_are_held_up(Slot slot, const SlotReadings& readings) const {
+  if (readings.stations_absent() == 0) return false;
+  const grid::Model& model = readings.model();
+  constexpr int given_up = -1;
+  std::vector<int> paths_awaiting(model.stations.size());
+  for (const auto& [id, feed] : feeds_) {
+    if (is_gone(feed)) continue;
+    for (const wire::FeedStation& entry : feed.stations()) {
+      const grid::StationIndex station = model.find_station(entry.station);
+      if (entry.awaited && station >= 0 && !readings.has_frame(station) && readings.is_due(station) &&
+          paths_awaiting[station] != given_up && feed.is_listed_by(model.stations[station])) {
+        paths_awaiting[station] = feed.is_complete(slot) ? given_up : paths_awaiting[station] + 1;
+      }
+    }
+  }
+  std::size_t in_doubt = 0;
+  for (std::size_t station = 0; station < paths_awaiting.size(); ++station) {
+    // It takes the word of both paths, or one lying concentrator could hold every slot open.
+    if (paths_awaiting[station] > 0 && paths_awaiting[station] >= std::min(model.stations[station].paths, 2)) {
+      in_doubt += model.stations[station].channel_count;
+    }
+  }
+  return static_cast<double>(in_doubt) > channels_in_doubt_max * static_cast<double>(model.channels.size());
+}
+
+void Feeds::explain_absences(SlotReadings& readings) const {
+  for (const auto& [id, feed] : feeds_) {
+    if (!is_live(feed)) continue;
+    for (const wire::FeedStation& entry : feed.troubled_stations()) {
+      const grid::StationIndex station = readings.model().find_station(entry.station);
+      if (station >= 0 && feed.is_listed_by(readings.model().stations[station])) {
+        readings.explain_absence(station, entry.trouble);
+      }
+    }
+  }
+}
+
+void Feeds::forget_cover(NodeId concentrator) {
+  covering_.erase(concentrator);
+  cover_.forget(concentrator);
+}
+
+void Feeds::arrange_cover() {
+  for (const auto& [id, feed] : feeds_) {
+    if (is_live(feed)) {
+      if (covering_.insert(id).second) cover_.on_stations(id, {feed.stations()});
+    } else if (covering_.contains(id)) {
+      forget_cover(id);
+    }
+  }
+  for (const auto& [id, stand_in] : cover_.take_changes()) host_.send(peer_of(id), stand_in);
+}
+
+void Feeds::on_tick(Slot present) {
+  arrange_cover();
+  if (watch_.since(wanted_repeated_at_) >= wanted_repeat_interval) {
+    wanted_repeated_at_ = watch_.steady();
+    for (const auto& [id, feed] : feeds_) {
+      if (is_live(feed)) host_.send(peer_of(id), wanted_);
+    }
+  }
+  const auto next = std::ranges::upper_bound(site_->models, present, {}, &site::ModelVersion::from_slot);
+  if (next == site_->models.end()) return;
+  // One feed in every forty gets a share of each tick.
+  auto shares = 1 + feeds_.size() / 40;
+  for (auto& [id, feed] : feeds_) {
+    if (feed.make_routes(next->model, routes_per_tick) && --shares == 0) return;
+  }
+}
+
+}  // namespace meridian::estimator

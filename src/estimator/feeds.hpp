@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "agreement/stopwatch.hpp"
+#include "estimator/feed.hpp"
+#include "estimator/slot_readings.hpp"
+#include "frames/cover.hpp"
+
+namespace meridian::estimator {
+
+// All the concentrators, as one replica sees them: what it asks of them, and what they say is still to come.
+class Feeds {
+ public:
+  Feeds(node::Host& host, site::SitePtr site, const agreement::Stopwatch& watch);
+
+  void on_site(site::SitePtr site);
+  void on_link_up(NodeId concentrator);
+  void on_link_down(NodeId concentrator);
+  void on_stations(NodeId concentrator, wire::FeedStations stations);
+  // Background chores, a little at a time.
+  void on_tick(Slot present);
+
+  // Null for a concentrator that is banned or unknown.
+  Feed* find(NodeId concentrator);
+  void set_wanted(wire::FeedWanted wanted);
+  [[nodiscard]] wire::FeedWanted wanted() const { return wanted_; }
+
+  [[nodiscard]] int count_live() const;
+  [[nodiscard]] bool all_complete(Slot slot) const;
+  // Whether enough is missing, from stations that no concentrator has given up on, to spoil the estimate. That
+  // happens when this replica has stalled or is being cut off.
+  [[nodiscard]] bool frames_are_held_up(Slot slot, const SlotReadings& readings) const;
+  void explain_absences(SlotReadings& readings) const;
+
+ private:
+  [[nodiscard]] bool is_live(const Feed& feed) const;
+  [[nodiscard]] bool is_gone(const Feed& feed) const;
+  void arrange_cover();
+  void forget_cover(NodeId concentrator);
+
+  node::Host& host_;
+  site::SitePtr site_;
+  const agreement::Stopwatch& watch_;
+  std::map<NodeId, Feed> feeds_;
+  wire::FeedWanted wanted_;
+  Duration wanted_repeated_at_{};
+  frames::Cover cover_;
+  std::set<NodeId> covering_;  // The live feeds whose present stations `cover_` has been told.
+};
+
+}  // namespace meridian::estimator

@@ -1,0 +1,121 @@
+#include "estimator/first_versions.hpp"
+
+namespace meridian::estimator {
+namespace {
+
+static_assert(wire::feed_turns == agreement::replica_count);
+
+constexpr int holders = 2;  // Of each slot: its proposer and first backup.
+// A slot is opened and prepared this long before its time: more than a continental round trip less W.
+constexpr Duration opening_lead = 60ms;
+// Frames are asked for this far ahead of a turn, and for this long after the last.
+constexpr Duration wanting_lead = 120ms;
+constexpr Duration wanting_linger = 500ms;
+// A slot with no proposal this long after it should have closed has lost both holders, though they seem well.
+constexpr Duration third_holder_delay = 90ms;
+// For the proposer's last signatures, its wake-ups, and sending the estimate.
+constexpr Duration proposer_slack = 3ms;
+
+}  // namespace
+
+FirstVersions::FirstVersions(node::Host& host, const site::Settings& settings, agreement::Member& member,
+                             Feeds& feeds, Intake& intake, OpenSlots& slots, const SolverLane::Setup& setup,
+                             int solver_threads)
+    : settings_(settings),
+      member_(member),
+      feeds_(feeds),
+      intake_(intake),
+      slots_(slots),
+      lane_(host.make_worker("solve", 1, node::Priority::normal), setup, solver_threads,
+            std::bind_front(&FirstVersions::on_solved, this)),
+      frames_time_(host, "frames"),
+      proofs_time_(host, "proofs"),
+      solve_time_(host, "solve"),
+      agreement_time_(host, "agreement"),
+      whole_time_(host, "timestamp_to_decision") {}
+
+int FirstVersions::rank(Slot slot, bool as_if_fit) const {
+  if (!member_.peers().hears_majority()) return agreement::replica_count;
+  return member_.peers().rank(slot, agreement::seat_of(slot), as_if_fit);
+}
+
+bool FirstVersions::is_holder(Slot slot, int rank) const {
+  const Instant overdue = settings_.rate.time_of(slot) + settings_.wait + settings_.hop + third_holder_delay;
+  return rank < holders || (rank == holders && member_.now() >= overdue);
+}
+
+// The proposer may hear the last frame a crossing later than we do, and its proposal takes another.
+bool FirstVersions::is_needed(const OpenSlot& open, int rank) const {
+  if (rank == 0) return true;
+  if (!open.frames_in_at) return false;
+  const Instant overdue = *open.frames_in_at + 3 * typical_solve_ / 2 + proposer_slack + member_.peers().round_trip();
+  if (member_.now() < overdue) member_.wake_by(overdue);
+  return member_.now() >= overdue;
+}
+
+void FirstVersions::on_tick() {
+  const Duration steady = member_.watch().steady();
+  const Slot last_opened = member_.slot_at(opening_lead);
+  const Slot last_wanted = member_.slot_at(wanting_lead);
+  for (Slot slot = member_.slot_at(-settings_.deadline) + 1; slot <= last_wanted; ++slot) {
+    if (member_.voter().is_proposed({slot, 1})) continue;
+    const int place = rank(slot);
+    const bool holder = is_holder(slot, place);
+    if (holder || rank(slot, member_.recovering_or_fit()) < holders) {
+      wanted_until_[slot % wire::feed_turns] = steady + wanting_linger;
+    }
+    if (!holder || slot > last_opened) continue;
+    OpenSlot& open = intake_.open(slot);
+    if (place > 0) continue;
+    member_.voter().prepare({slot, 1});
+    intake_.read(slot, open);
+  }
+  wire::FeedWanted wanted;
+  for (int turn = 0; turn < wire::feed_turns; ++turn) wanted.turns |= (wanted_until_[turn] > steady) << turn;
+  feeds_.set_wanted(wanted);
+  advance();
+}
+
+void FirstVersions::advance() {
+  const Slot present = member_.slot_at(0s);
+  for (auto entry = slots_.upper_bound(member_.slot_at(-settings_.deadline)); entry != slots_.end(); ++entry) {
+    auto& [slot, open] = *entry;
+    if (slot > present) return member_.wake_by(settings_.rate.time_of(slot) + settings_.wait + settings_.hop);
+    if (open.solved_version > 0 || open.decided.version > 0) continue;
+    intake_.try_to_close(slot, open);
+    if (!open.frames_in_at || member_.voter().is_proposed({slot, 1})) continue;
+    if (const int place = rank(slot); !is_holder(slot, place) || !is_needed(open, place)) continue;
+    if (!open.readings) {
+      intake_.read(slot, open);
+      intake_.try_to_close(slot, open);
+    }
+    if (!open.closed_at || lane_.busy()) continue;
+    solve_began_at_ = member_.watch().steady();
+    lane_.solve({slot, 1}, open.begin_solve(1));
+  }
+}
+
+void FirstVersions::on_solved(Instant now, agreement::Key key, const agreement::Value& value) {
+  member_.advance(now);
+  if (const auto found = slots_.find(key.slot); found != slots_.end() && found->second.solved_version == 1) {
+    // A backup has already given the proposer its time.
+    member_.voter().offer(key, value, std::max(rank(key.slot) - 1, 0));
+    found->second.solved_at = member_.now();
+  }
+  const Duration took = member_.watch().since(solve_began_at_);
+  typical_solve_ += (std::min(took, 2 * typical_solve_ + 10ms) - typical_solve_) / 4;
+  solve_time_.observe(took);
+  advance();
+}
+
+void FirstVersions::on_decided(Slot slot, const OpenSlot& open, bool ours) {
+  const Instant time = settings_.rate.time_of(slot);
+  if (rank(slot) == 0) member_.note_turn(ours, member_.now() - time);
+  if (!ours || !open.solved_at || !open.closed_at) return;
+  frames_time_.observe(*open.frames_in_at - time);
+  proofs_time_.observe(*open.closed_at - *open.frames_in_at);
+  agreement_time_.observe(member_.now() - *open.solved_at);
+  whole_time_.observe(member_.now() - time);
+}
+
+}  // namespace meridian::estimator

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "estimator/intake.hpp"
+#include "estimator/solver_lane.hpp"
+#include "estimator/stage_times.hpp"
+
+namespace meridian::estimator {
+
+// Takes this replica's turns: asks for the frames of the slots that it proposes or backs up, solves its own
+// as soon as they close, and solves the others if their proposer is overdue.
+class FirstVersions {
+ public:
+  FirstVersions(node::Host& host, const site::Settings& settings, agreement::Member& member, Feeds& feeds,
+                Intake& intake, OpenSlots& slots, const SolverLane::Setup& setup, int solver_threads);
+
+  void on_tick();
+  // After anything that may have let a slot close.
+  void advance();
+  void on_decided(Slot slot, const OpenSlot& open, bool ours);
+
+  [[nodiscard]] SolverLane& lane() { return lane_; }
+  [[nodiscard]] Duration typical_solve() const { return typical_solve_; }
+
+ private:
+  [[nodiscard]] int rank(Slot slot, bool as_if_fit = false) const;
+  [[nodiscard]] bool is_holder(Slot slot, int rank) const;
+  [[nodiscard]] bool is_needed(const OpenSlot& open, int rank) const;
+  void on_solved(Instant now, agreement::Key key, const agreement::Value& value);
+
+  site::Settings settings_;
+  agreement::Member& member_;
+  Feeds& feeds_;
+  Intake& intake_;
+  OpenSlots& slots_;
+  SolverLane lane_;
+  Duration solve_began_at_{};
+  Duration typical_solve_{};
+  std::array<Duration, wire::feed_turns> wanted_until_{};
+
+  StageTime frames_time_;
+  StageTime proofs_time_;
+  StageTime solve_time_;
+  StageTime agreement_time_;
+  StageTime whole_time_;
+};
+
+}  // namespace meridian::estimator
