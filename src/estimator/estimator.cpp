@@ -35,8 +35,13 @@ class Estimator final : public node::Node {
                 {[this](Key key, const Value& value) { on_decided(key, value); },
                  [this](Key key) { saver_.on_saved_elsewhere(key); }}),
         feeds_(host, site_, member_.watch()),
-        intake_(host, site_, member_, feeds_, slots_, [this](Instant now) { member_.advance(now); first_versions_.advance(); }),
-        setup_{host.make_worker("models", 1, node::Priority::normal), site_->find_node(host.self())->name, settings_.model_error},
+        intake_(host, site_, member_, feeds_, slots_,
+                [this](Instant now) {
+                  member_.advance(now);
+                  first_versions_.advance();
+                }),
+        setup_{host.make_worker("models", 1, node::Priority::normal), site_->find_node(host.self())->name,
+               settings_.model_error},
         first_versions_(host, settings_, member_, feeds_, intake_, slots_, setup_, solver_threads(*site_)),
         corrections_(host, settings_, member_, intake_, slots_, setup_),
         saver_(host, site_, member_) {}
@@ -66,8 +71,7 @@ class Estimator final : public node::Node {
   void on_message(Instant now, node::Peer from, ByteView message) override {
     member_.advance(now);
     if (from.role == Role::concentrator) {
-      intake_.on_message(from.id, message);
-      first_versions_.advance();
+      if (intake_.on_message(from.id, message)) first_versions_.advance();
     } else if (from.role != Role::store) {
       member_.on_message(from, message);
     } else if (!saver_.replicator().on_message(now, from, message)) {
@@ -126,7 +130,8 @@ class Estimator final : public node::Node {
         models_between(member_.slot_at(-settings_.deadline), member_.slot_at(model_lead));
     first_versions_.lane().keep_models(current);
     corrections_.prompt_lane().keep_models(current);
-    corrections_.late_lane().drop_models_except(models_between(member_.slot_at(-agreement::voting_window), member_.slot_at(0s)));
+    corrections_.late_lane().drop_models_except(
+        models_between(member_.slot_at(-agreement::voting_window), member_.slot_at(0s)));
   }
 
   void on_decided(Key key, const Value& value) {

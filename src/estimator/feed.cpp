@@ -48,20 +48,24 @@ void Feed::on_configuration(const wire::FeedConfiguration& message, const grid::
 
 void Feed::on_stations(wire::FeedStations message) {
   std::ranges::sort(message.stations, {}, &wire::FeedStation::station);
-  if (std::ranges::adjacent_find(message.stations, {}, &wire::FeedStation::station) != message.stations.end()) {
+  if (std::ranges::adjacent_find(message.stations, {}, &wire::FeedStation::station) !=
+      message.stations.end()) {
     throw Malformed("a concentrator listed a station twice");
   }
   stations_ = std::move(message.stations);
   troubled_.clear();
-  std::ranges::copy_if(stations_, std::back_inserter(troubled_), is_feed_trouble, &wire::FeedStation::trouble);
+  std::ranges::copy_if(stations_, std::back_inserter(troubled_), is_feed_trouble,
+                       &wire::FeedStation::trouble);
 }
 
-void Feed::on_batch(const wire::FeedBatch& batch, Duration steady) {
+bool Feed::on_batch(const wire::FeedBatch& batch, Duration steady) {
+  const auto before = complete_through_;
   linked_ = true;
   heard_at_ = steady;
   for (int turn = 0; turn < wire::feed_turns; ++turn) {
     if (wire::FeedWanted{batch.turns}.wants(turn)) complete_through_[turn] = batch.complete_through;
   }
+  return complete_through_ != before;
 }
 
 Feed::Table& Feed::table_for(const grid::Model& model) {
@@ -71,7 +75,8 @@ Feed::Table& Feed::table_for(const grid::Model& model) {
   return *tables_.insert(tables_.begin(), {model.hash, std::vector<std::uint16_t>(model.by_id.size())});
 }
 
-const Route* Feed::make_route(Table& table, const frames::ConfigurationPtr& configuration, const grid::Model& model) {
+const Route* Feed::make_route(Table& table, const frames::ConfigurationPtr& configuration,
+                              const grid::Model& model) {
   const grid::StationIndex station = model.find_station(configuration->station);
   if (station < 0 || !is_listed_by(model.stations[station])) return nullptr;
   Route* route = table.find(configuration->station);
@@ -80,7 +85,8 @@ const Route* Feed::make_route(Table& table, const frames::ConfigurationPtr& conf
     table.place_by_id[configuration->station] = static_cast<std::uint16_t>(table.routes.size());
   }
   *route = {configuration->tag, Reader(ByteView(configuration->hash).subspan(8)).read<std::uint64_t>(),
-            std::make_shared<const frames::Decoder>(configuration, model, rate_), station, model.stations[station].signing};
+            std::make_shared<const frames::Decoder>(configuration, model, rate_), station,
+            model.stations[station].signing};
   return route;
 }
 

@@ -2,6 +2,7 @@
 
 #include <unordered_map>
 
+#include "estimator/allowance.hpp"
 #include "frames/decoder.hpp"
 #include "wire/frame_feed.hpp"
 
@@ -29,20 +30,25 @@ class Feed {
   void on_link_down();
   void on_configuration(const wire::FeedConfiguration& message, const grid::ModelPtr& model);
   void on_stations(wire::FeedStations message);
-  void on_batch(const wire::FeedBatch& batch, Duration steady);
+  // True if it completes a slot.
+  bool on_batch(const wire::FeedBatch& batch, Duration steady);
 
   // Null if the configuration is unknown, or if the station doesn't list this concentrator in `model`.
   // Valid until the next call.
-const Route* route(StationId station, wire::ConfigTag tag, const grid::ModelPtr& model);
+  const Route* route(StationId station, wire::ConfigTag tag, const grid::ModelPtr& model);
   // Makes up to `count` routes for a model that will soon be needed. False once all are made.
   bool make_routes(const grid::ModelPtr& model, int count);
 
   [[nodiscard]] bool is_listed_by(const grid::Station& station) const;
-  [[nodiscard]] bool is_complete(Slot slot) const { return complete_through_[slot % wire::feed_turns] >= slot; }
+  [[nodiscard]] bool is_complete(Slot slot) const {
+    return complete_through_[slot % wire::feed_turns] >= slot;
+  }
   [[nodiscard]] bool linked() const { return linked_; }
   [[nodiscard]] Duration heard_at() const { return heard_at_; }
   [[nodiscard]] const std::vector<wire::FeedStation>& stations() const { return stations_; }
   [[nodiscard]] const std::vector<wire::FeedStation>& troubled_stations() const { return troubled_; }
+
+  Allowance late_frames;
 
  private:
   // For one model: each station's route under the configuration that it last used.
@@ -53,12 +59,14 @@ const Route* route(StationId station, wire::ConfigTag tag, const grid::ModelPtr&
     bool made_ahead = false;
 
     [[nodiscard]] Route* find(StationId station) {
-      return station < place_by_id.size() && place_by_id[station] > 0 ? &routes[place_by_id[station] - 1] : nullptr;
+      return station < place_by_id.size() && place_by_id[station] > 0 ? &routes[place_by_id[station] - 1]
+                                                                      : nullptr;
     }
   };
 
   Table& table_for(const grid::Model& model);
-  const Route* make_route(Table& table, const frames::ConfigurationPtr& configuration, const grid::Model& model);
+  const Route* make_route(Table& table, const frames::ConfigurationPtr& configuration,
+                          const grid::Model& model);
 
   std::string name_;
   SlotRate rate_;

@@ -20,7 +20,8 @@ node::Peer peer_of(NodeId concentrator) { return {Role::concentrator, concentrat
 
 }  // namespace
 
-Feeds::Feeds(node::Host& host, site::SitePtr site, const agreement::Stopwatch& watch) : host_(host), watch_(watch) {
+Feeds::Feeds(node::Host& host, site::SitePtr site, const agreement::Stopwatch& watch)
+    : host_(host), watch_(watch) {
   on_site(std::move(site));
 }
 
@@ -45,7 +46,8 @@ Feed* Feeds::find(NodeId concentrator) {
 
 void Feeds::on_link_up(NodeId concentrator) {
   Feed* feed = find(concentrator);
-  if (!feed) return host_.disconnect(peer_of(concentrator));  // So that it starts afresh once a ban is lifted.
+  if (!feed)
+    return host_.disconnect(peer_of(concentrator));  // So that it starts afresh once a ban is lifted.
   feed->on_link_up();
   forget_cover(concentrator);
   host_.send(peer_of(concentrator), wanted_);
@@ -67,11 +69,14 @@ void Feeds::set_wanted(wire::FeedWanted wanted) {
   for (const auto& [id, feed] : feeds_) host_.send(peer_of(id), wanted_);
 }
 
-bool Feeds::is_live(const Feed& feed) const { return feed.linked() && watch_.since(feed.heard_at()) <= silence_max; }
+bool Feeds::is_live(const Feed& feed) const {
+  return feed.linked() && watch_.since(feed.heard_at()) <= silence_max;
+}
 bool Feeds::is_gone(const Feed& feed) const { return watch_.since(feed.heard_at()) > doubt_span; }
 
 int Feeds::count_live() const {
-  return static_cast<int>(std::ranges::count_if(feeds_, [&](const auto& entry) { return is_live(entry.second); }));
+  return static_cast<int>(
+      std::ranges::count_if(feeds_, [&](const auto& entry) { return is_live(entry.second); }));
 }
 
 bool Feeds::all_complete(Slot slot) const {
@@ -79,7 +84,7 @@ bool Feeds::all_complete(Slot slot) const {
       feeds_, [&](const auto& entry) { return entry.second.is_complete(slot) || is_gone(entry.second); });
 }
 
-bool Feeds::frames_are_held_up(Slot slot, const SlotReadings& readings) const {
+bool Feeds::frames_are_held_up(Slot slot, const SlotReadings& readings, bool awaiting_resend) const {
   if (readings.stations_absent() == 0) return false;
   const grid::Model& model = readings.model();
   constexpr int given_up = -1;
@@ -97,7 +102,8 @@ bool Feeds::frames_are_held_up(Slot slot, const SlotReadings& readings) const {
   std::size_t in_doubt = 0;
   for (std::size_t station = 0; station < paths_awaiting.size(); ++station) {
     // It takes the word of both paths, or one lying concentrator could hold every slot open.
-    if (paths_awaiting[station] > 0 && paths_awaiting[station] >= std::min(model.stations[station].paths, 2)) {
+    if (paths_awaiting[station] > 0 &&
+        paths_awaiting[station] >= (awaiting_resend ? 1 : std::min(model.stations[station].paths, 2))) {
       in_doubt += model.stations[station].channel_count;
     }
   }

@@ -29,9 +29,9 @@ class Feeds {
 
   [[nodiscard]] int count_live() const;
   [[nodiscard]] bool all_complete(Slot slot) const;
-  // Whether enough is missing, from stations that no concentrator has given up on, to spoil the estimate. That
-  // happens when this replica has stalled or is being cut off.
-  [[nodiscard]] bool frames_are_held_up(Slot slot, const SlotReadings& readings) const;
+  // Whether enough is missing, from stations that no concentrator has given up on, to spoil the estimate.
+  // That happens when this replica has stalled, is being cut off, or has only just asked for the slot.
+  [[nodiscard]] bool frames_are_held_up(Slot slot, const SlotReadings& readings, bool awaiting_resend) const;
   void explain_absences(SlotReadings& readings) const;
 
  private:

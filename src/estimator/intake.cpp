@@ -9,6 +9,11 @@ using estimation::Reason;
 
 // How long past its time a slot stays open while frames that it needs are known to be on their way.
 constexpr Duration overtime_max = 60ms;
+constexpr Duration overtime_step = 2ms;
+// Of the site's frame rate. A replica reads a fifth of the slots, from two paths, so this lets a fifth of all
+// stations be late for ever.
+constexpr double late_frames_share = 0.08;
+constexpr double late_frames_least = 3000;  // A second.
 
 // Several times what both paths send honestly. Beyond it the frames are read, which takes no more memory.
 std::size_t unread_bytes_max(const grid::Model& model) {
@@ -36,7 +41,8 @@ Intake::Intake(node::Host& host, site::SitePtr site, const agreement::Member& me
       feeds_(feeds),
       slots_(slots),
       fingerprinter_{host.random(), host.random()},
-      live_proofs_(host.make_worker("proofs", proof_threads(*site), node::Priority::normal), proof_threads(*site),
+      live_proofs_(host.make_worker("proofs", proof_threads(*site), node::Priority::normal),
+                   proof_threads(*site),
                    [this, on_proofs = std::move(on_proofs)](Instant now, std::span<const Unproven> frames) {
                      on_checked(frames);
                      on_proofs(now);
@@ -45,6 +51,7 @@ Intake::Intake(node::Host& host, site::SitePtr site, const agreement::Member& me
                    [this](Instant, std::span<const Unproven> frames) { on_checked(frames); }),
       frames_taken_(frame_counter(host, "taken")),
       frames_unwanted_(frame_counter(host, "slot_not_open")),
+      frames_shed_(frame_counter(host, "too_many_late")),
       frames_foreign_(frame_counter(host, "not_its_station")),
       frames_refused_(frame_counter(host, "refused_signature")),
       slots_read_(host.metric(node::MetricType::counter, "meridian_estimator_slots_read_total",
@@ -59,17 +66,19 @@ void Intake::on_site(site::SitePtr site) {
   late_proofs_.set_verifier(verifier_);
 }
 
-void Intake::on_message(NodeId concentrator, ByteView message) {
+bool Intake::on_message(NodeId concentrator, ByteView message) {
   Feed* feed = feeds_.find(concentrator);
-  if (!feed) return;
+  if (!feed) return false;
   switch (kind_of(message)) {
     case wire::FeedBatch::kind:
       return on_batch(concentrator, *feed, decode<wire::FeedBatch>(message));
     case wire::FeedConfiguration::kind:
-      return feed->on_configuration(decode<wire::FeedConfiguration>(message),
-                                    site_->model_at(site_->settings.rate.nearest(member_.now())));
+      feed->on_configuration(decode<wire::FeedConfiguration>(message),
+                             site_->model_at(site_->settings.rate.nearest(member_.now())));
+      return false;
     case wire::FeedStations::kind:
-      return feeds_.on_stations(concentrator, decode<wire::FeedStations>(message));
+      feeds_.on_stations(concentrator, decode<wire::FeedStations>(message));
+      return false;
     default:
       throw Malformed("a concentrator sent a message of unknown kind {}", kind_of(message));
   }
@@ -77,7 +86,7 @@ void Intake::on_message(NodeId concentrator, ByteView message) {
 
 OpenSlot& Intake::open(Slot slot) {
   const auto [entry, is_new] = slots_.try_emplace(slot);
-  if (is_new) entry->second = {++openings_, site_->model_at(slot)};
+  if (is_new) entry->second = {++openings_, member_.now(), site_->model_at(slot)};
   return entry->second;
 }
 
@@ -87,21 +96,40 @@ OpenSlot* Intake::slot_for_frame(Slot slot) {
   const SlotRate rate = site_->settings.rate;
   const bool current = slot > rate.at_or_before(member_.now() - site_->settings.deadline) &&
                        slot <= rate.nearest(member_.now() + wire::feed_early_max);
-  return current && feeds_.wanted().wants(slot) && !member_.voter().is_proposed({slot, 1}) ? &open(slot) : nullptr;
+  return current && feeds_.wanted().wants(slot) && !member_.voter().is_proposed({slot, 1}) ? &open(slot)
+                                                                                           : nullptr;
 }
 
-void Intake::on_batch(NodeId via, Feed& feed, const wire::FeedBatch& batch) {
+// Frames past their deadline can only make late corrections, so they are the first work to be shed. The
+// stores have them all the same.
+bool Intake::afford_late_frames(Feed& feed, int count) {
+  const auto stations = static_cast<double>(site_->models.back().model->stations.size());
+  const double per_second =
+      std::max(late_frames_share * stations * site_->settings.rate.per_second, late_frames_least);
+  const Duration steady = member_.watch().steady();
+  // No one concentrator can use up the others' share.
+  if (!feed.late_frames.has_some(steady, per_second / 3) || !late_frames_.has_some(steady, per_second))
+    return false;
+  feed.late_frames.spend(count);
+  late_frames_.spend(count);
+  return true;
+}
+
+bool Intake::on_batch(NodeId via, Feed& feed, const wire::FeedBatch& batch) {
+  const Slot last_late = member_.slot_at(-site_->settings.deadline);
   for (Reader reader(batch.records); !reader.done();) {
     // A run of records of one slot.
     const ByteView rest = reader.rest();
     const Slot slot = wire::read_frame_record(reader).slot;
     int count = 1;
-    for (Reader ahead = reader; !ahead.done() && wire::read_frame_record(ahead).slot == slot; ++count) reader = ahead;
+    for (Reader ahead = reader; !ahead.done() && wire::read_frame_record(ahead).slot == slot; ++count)
+      reader = ahead;
     const ByteView records = rest.first(rest.size() - reader.rest().size());
 
     OpenSlot* open = slot_for_frame(slot);
-    (open ? frames_taken_ : frames_unwanted_) += count;
-    if (!open) continue;
+    const bool shed = open && open->readings && slot <= last_late && !afford_late_frames(feed, count);
+    (shed ? frames_shed_ : open ? frames_taken_ : frames_unwanted_) += count;
+    if (!open || shed) continue;
     open->unread_bytes += records.size() + sizeof(OpenSlot::Unread);
     if (!open->readings && open->unread_bytes > unread_bytes_max(*open->model)) read(slot, *open);
     if (open->readings) {
@@ -110,9 +138,9 @@ void Intake::on_batch(NodeId via, Feed& feed, const wire::FeedBatch& batch) {
       open->unread.push_back({via, Bytes(records.begin(), records.end())});
     }
   }
-  feed.on_batch(batch, member_.watch().steady());
   live_proofs_.dispatch(false);
   late_proofs_.dispatch(true);
+  return feed.on_batch(batch, member_.watch().steady());
 }
 
 void Intake::read(Slot slot, OpenSlot& open) {
@@ -135,7 +163,8 @@ void Intake::take_frames(NodeId via, Feed& feed, ByteView records, OpenSlot& ope
     const Route* route = feed.route(record.station, record.config, open.model);
     if (route && route->signing == grid::Signing::none) {
       record.proof = {};
-      readings.add(route->station, *route->decoder, record, fingerprinter_.of(record, route->more_of_hash), via);
+      readings.add(route->station, *route->decoder, record, fingerprinter_.of(record, route->more_of_hash),
+                   via);
     } else if (route) {
       take_signed(via, *route, record, open);
     } else if (const grid::StationIndex station = open.model->find_station(record.station);
@@ -198,20 +227,26 @@ void Intake::try_to_close(Slot slot, OpenSlot& open) {
   const auto most_are_in = [&](const SlotReadings& readings) {
     return 2 * (readings.stations_absent() - open.proofs.pending) <= readings.stations_due();
   };
-  const bool complete =
-      now >= time && (open.readings ? most_are_in(*open.readings) : !open.unread.empty()) && feeds_.all_complete(slot);
+  const bool complete = now >= time && (open.readings ? most_are_in(*open.readings) : !open.unread.empty()) &&
+                        feeds_.all_complete(slot);
   if (now < latest && !complete) return member_.wake_by(latest);
   if (!open.frames_in_at) open.frames_in_at = now;
   if (!open.readings) return;
 
+  // A slot that we took up late waits for every concentrator's resend.
+  const bool taken_up_late = open.opened_at > time;
+  const Instant overtime_end = std::max(latest, open.opened_at) + overtime_max;
   if (open.proofs.pending > 0) {
     live_proofs_.dispatch(true);
-    if (now < latest + overtime_max) return member_.wake_by(latest + overtime_max);
+    if (now < overtime_end) return member_.wake_by(overtime_end);
   } else if (now < latest) {
     // A concentrator takes a forgery for the station's frame, but the genuine one follows.
     if (open.readings->stations_refused() > 0) return member_.wake_by(latest);
-  } else if (now < latest + overtime_max && !complete && feeds_.frames_are_held_up(slot, *open.readings)) {
-    return member_.wake_by(latest + overtime_max);  // The backup will most likely get there first.
+  } else if (now < overtime_end && !complete) {
+    if (now >= open.held_open_until && feeds_.frames_are_held_up(slot, *open.readings, taken_up_late)) {
+      open.held_open_until = now + overtime_step;
+    }
+    if (now < open.held_open_until) return member_.wake_by(open.held_open_until);
   }
   open.closed_at = now;
   feeds_.explain_absences(*open.readings);

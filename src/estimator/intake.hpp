@@ -11,11 +11,12 @@ namespace meridian::estimator {
 class Intake {
  public:
   // `on_proofs` is called, as an event of its own, whenever some signatures have been checked.
-  Intake(node::Host& host, site::SitePtr site, const agreement::Member& member, Feeds& feeds, OpenSlots& slots,
-         std::function<void(Instant now)> on_proofs);
+  Intake(node::Host& host, site::SitePtr site, const agreement::Member& member, Feeds& feeds,
+         OpenSlots& slots, std::function<void(Instant now)> on_proofs);
 
   void on_site(site::SitePtr site);
-  void on_message(NodeId concentrator, ByteView message);
+  // True if a slot may now be ready to close.
+  bool on_message(NodeId concentrator, ByteView message);
 
   OpenSlot& open(Slot slot);
   // Decodes and verifies the frames kept so far, and from now on each as it comes.
@@ -24,8 +25,9 @@ class Intake {
   void try_to_close(Slot slot, OpenSlot& open);
 
  private:
-  void on_batch(NodeId via, Feed& feed, const wire::FeedBatch& batch);
+  bool on_batch(NodeId via, Feed& feed, const wire::FeedBatch& batch);
   OpenSlot* slot_for_frame(Slot slot);
+  bool afford_late_frames(Feed& feed, int count);
   void take_frames(NodeId via, Feed& feed, ByteView records, OpenSlot& open);
   void take_signed(NodeId via, const Route& route, const wire::FrameRecord& record, OpenSlot& open);
   void on_checked(std::span<const Unproven> frames);
@@ -36,6 +38,7 @@ class Intake {
   Feeds& feeds_;
   OpenSlots& slots_;
   std::uint64_t openings_ = 0;
+  Allowance late_frames_;
   Fingerprinter fingerprinter_;
   std::shared_ptr<const frames::Verifier> verifier_;
   ProofChecker live_proofs_;
@@ -43,6 +46,7 @@ class Intake {
 
   node::Metric& frames_taken_;
   node::Metric& frames_unwanted_;
+  node::Metric& frames_shed_;
   node::Metric& frames_foreign_;
   node::Metric& frames_refused_;
   node::Metric& slots_read_;

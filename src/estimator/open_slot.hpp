@@ -49,6 +49,7 @@ struct DecidedVersion {
 // A slot whose frames this replica gathers: from just before its time until corrections end.
 struct OpenSlot {
   std::uint64_t number = 0;  // Tells it from an earlier opening of the same slot, before a clock step.
+  Instant opened_at;
   grid::ModelPtr model;
 
   // A backup only keeps the frames. It decodes and verifies them if it turns out to be needed.
@@ -62,6 +63,7 @@ struct OpenSlot {
   std::optional<SlotReadings> readings;
   ProofsTried proofs;
 
+  Instant held_open_until;              // Frames were found to be held up; no need to look again before this.
   std::optional<Instant> frames_in_at;  // No more frames were awaited.
   std::optional<Instant> closed_at;     // And they were read, and their signatures checked.
 
