@@ -80,6 +80,15 @@ void Desk::refresh() {
   throw Error("the cluster is down or out of reach, or it refuses the credential of {} ({})", identity_.name, first_cause);
 }
 
+bool Desk::try_refresh() {
+  try {
+    refresh();
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 void Desk::keep(const std::vector<site::ChangePtr>& changes) {
   if (changes.empty()) return;
   site_ = site::apply_changes(site_, changes, wall_clock());
@@ -135,11 +144,7 @@ void Desk::commit(const Draft& draft) {
 site::SitePtr open_current_site(const std::filesystem::path& folder) {
   site::SitePtr site = site::open_site(folder);
   Desk desk(site, site::user_credential(*site));
-  try {
-    desk.refresh();
-  } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
-    // The command goes on with the folder's changes, and reports in its own words what it can't reach.
-  }
+  desk.try_refresh();
   return desk.site();
 }
 

@@ -27,6 +27,8 @@ class Desk {
 
   // Brings site() up to date. Throws Error if no node that is itself up to date answers.
   void refresh();
+  // The same for a command that can go on with the changes that it has.
+  bool try_refresh();
 
   // If the change was taken, site() has it afterwards.
   Outcome submit(const Draft& draft);

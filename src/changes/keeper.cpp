@@ -240,8 +240,13 @@ class Keeper final : public node::Node {
 
   void on_judged(Instant now, Submission& submission, site::SitePtr next, const std::string& reason) {
     const site::ChangePtr change = submission.change;
-    if (!next || !is_at(next->find_node(self_.id), self_)) {
-      host_.send(submission.from, next ? Outcome{change->id, Result::unavailable, "a node can't see to its own removal"}
+    // A node that the change cuts off couldn't pass it on.
+    const auto revokes_this_node = [&](const site::Action& action) {
+      const auto* revocation = std::get_if<site::RevokeCertificate>(&action);
+      return revocation != nullptr && revocation->holder.name == self_.name;
+    };
+    if (!next || !is_at(next->find_node(self_.id), self_) || std::ranges::any_of(change->actions, revokes_this_node)) {
+      host_.send(submission.from, next ? Outcome{change->id, Result::unavailable, "the change would cut this node off"}
                                        : Outcome{change->id, Result::refused, reason});
       submissions_.remove_if([&](const Submission& other) { return &other == &submission; });
       return;

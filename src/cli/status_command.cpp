@@ -16,12 +16,12 @@ struct Options {
 
 int run(const Options& options) {
   const site::SitePtr site = site::open_site(options.folder);
-  const auto tls = std::make_shared<net::Tls>(site::user_credential(*site));
+  changes::Desk desk(site, site::user_credential(*site));
   const auto limit = std::chrono::steady_clock::now() + from_seconds(options.wait_s);
-  nlohmann::json status = operations::gather_status(*site, tls);
+  nlohmann::json status = operations::gather_current_status(desk);
   while (!status["ready"] && std::chrono::steady_clock::now() < limit) {
     std::this_thread::sleep_for(250ms);
-    status = operations::gather_status(*site, tls);
+    status = operations::gather_current_status(desk);
   }
   fmt::print("{}", options.json ? status.dump() + "\n" : operations::format_status(status));
   return options.wait_s > 0 && !status["ready"] ? 1 : 0;

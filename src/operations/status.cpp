@@ -56,6 +56,16 @@ json gather_status(const site::Site& site, const net::TlsPtr& tls, Duration time
   return status;
 }
 
+json gather_current_status(changes::Desk& desk) {
+  json status = gather_status(*desk.site(), desk.tls());
+  const auto knows_more = [&](const json& node) {
+    return node.value("/detail/site/changes"_json_pointer, std::size_t{0}) > desk.site()->history->changes.size();
+  };
+  if (std::ranges::none_of(status["nodes"], knows_more)) return status;
+  desk.try_refresh();
+  return gather_status(*desk.site(), desk.tls());
+}
+
 std::string format_status(const json& status) {
   constexpr std::string_view row = "{:<18} {:<18} {:<10} {:>8}  {}\n";
   std::string text = fmt::format(row, "NODE", "MACHINE", "ZONE", "PID", "STATE");

@@ -2,13 +2,15 @@
 
 #include <nlohmann/json.hpp>
 
-#include "net/tls.hpp"
-#include "site/site.hpp"
+#include "changes/desk.hpp"
 
 namespace meridian::operations {
 
 // What `meridian status --json` prints. Each node's own answer is its "detail".
 nlohmann::json gather_status(const site::Site& site, const net::TlsPtr& tls, Duration timeout = 1s);
+
+// The same, but if a node has changes that the desk lacks, it fetches them and asks the new roster.
+nlohmann::json gather_current_status(changes::Desk& desk);
 
 // The same as a table.
 std::string format_status(const nlohmann::json& status);

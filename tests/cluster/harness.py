@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import csv
 import json
 import os
 import signal
@@ -40,9 +41,23 @@ def wait_for(probe: Callable[[], T | None], what: str, timeout: float = PATIENCE
     return found
 
 
+def read_rows(file: Path) -> list[dict[str, str]]:
+    with file.open(newline="") as table:
+        return list(csv.DictReader(table))
+
+
+def write_rows(file: Path, rows: list[dict[str, str]]) -> None:
+    with file.open("w", newline="") as table:
+        writer = csv.DictWriter(table, list(rows[0]))
+        writer.writeheader()
+        writer.writerows(rows)
+
+
 def is_running(pid: int) -> bool:
     try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
+        # The first thread can be a zombie while others still hold the ports.
+        zombie = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] == "Z"
+        return not zombie or len(os.listdir(f"/proc/{pid}/task")) > 1
     except (FileNotFoundError, ProcessLookupError):
         return False
 
@@ -91,6 +106,7 @@ class Cluster:
         self.logs.mkdir(parents=True)
         self.simulator: subprocess.Popen[bytes] | None = None
         self._processes: list[subprocess.Popen[bytes]] = []
+        self.ports: dict[str, int] = {}  # Link ports, as of the last status.
         self._pids: dict[str, int] = {}
         sized = "--buses" in init_options or "--grid" in init_options
         meridian("init", self.folder, *(() if sized else ("--buses", 120)), *init_options)
@@ -133,6 +149,7 @@ class Cluster:
     def status(self) -> Json:
         status: Json = json.loads(self.run("status", "--json").stdout)
         self._pids.update({node["name"]: node["pid"] for node in status["nodes"] if node["up"]})
+        self.ports = {node["name"]: node["port"] for node in status["nodes"]}
         return status
 
     def node(self, name: str) -> Json:

@@ -1,24 +1,10 @@
 """Models, switches and the roster change while estimates flow."""
 
-import csv
 import json
 import shutil
 from datetime import datetime, timedelta, timezone
-from pathlib import Path
 
-from harness import Cluster, Watch, wait_for
-
-
-def read_rows(file: Path) -> list[dict[str, str]]:
-    with file.open(newline="") as table:
-        return list(csv.DictReader(table))
-
-
-def write_rows(file: Path, rows: list[dict[str, str]]) -> None:
-    with file.open("w", newline="") as table:
-        writer = csv.DictWriter(table, list(rows[0]))
-        writer.writeheader()
-        writer.writerows(rows)
+from harness import Cluster, Watch, read_rows, wait_for, write_rows
 
 
 def some_branch(cluster: Cluster) -> list[str]:
@@ -80,8 +66,9 @@ def test_a_model_is_compared_tried_activated_and_rolled_back(cluster, tmp_path):
     assert "at least as well" in cluster.run("model shadow", files, "--seconds", 1).stdout
 
     channels = read_rows(files / "channels.csv")
-    station = max({row["station"] for row in channels}, key=lambda s: sum(r["station"] == s for r in channels))
-    one, other = [row for row in channels if row["station"] == station and row["kind"] == "I"][:2]
+    one, other = next((a, b) for a, b in zip(channels, channels[1:])
+                      if a["kind"] == b["kind"] == "I" and a["bus"] == b["bus"] and a["to_bus"] != b["to_bus"])
+    station = one["station"]
     one["channel"], other["channel"] = other["channel"], one["channel"]
     write_rows(files / "channels.csv", channels)
     assert f"~ channel {one['channel']} of station {station}" in cluster.run("model stage", files, "swapped").stdout

@@ -1,0 +1,1 @@
+meridian_tests(changes meridian_changes simulated_machines)

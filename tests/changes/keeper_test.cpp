@@ -1,0 +1,202 @@
+#include "changes/keeper.hpp"
+
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/log.hpp"
+#include "changes/messages.hpp"
+#include "site/small_site.hpp"
+#include "world/machines/world.hpp"
+
+namespace meridian::changes {
+namespace {
+
+using namespace meridian::testing;
+using node::Peer;
+
+// Stands in for a role or a user, and notes what it is told.
+struct Witness {
+  site::SitePtr site;
+  site::SitePtr site_at_start;
+  std::map<Digest, Outcome> outcomes;
+  std::set<Peer> links;
+  std::vector<Bytes> messages;
+};
+
+class Recorder final : public node::Node {
+ public:
+  Recorder(Witness& witness, site::SitePtr site) : witness_(witness) { witness_.site = witness_.site_at_start = std::move(site); }
+  void on_start(Instant /*now*/) override {}
+  void on_link_up(Instant /*now*/, Peer peer) override { EXPECT_TRUE(witness_.links.insert(peer).second); }
+  void on_link_down(Instant /*now*/, Peer peer) override { witness_.links.erase(peer); }
+  void on_message(Instant /*now*/, Peer from, ByteView message) override {
+    EXPECT_TRUE(witness_.links.contains(from));
+    if (kind_of(message) != Outcome::kind) return witness_.messages.push_back({message.begin(), message.end()});
+    const auto outcome = decode<Outcome>(message);
+    witness_.outcomes[outcome.id] = outcome;
+  }
+  void on_wake(Instant /*now*/) override {}
+  void on_site(Instant /*now*/, site::SitePtr site) override { witness_.site = std::move(site); }
+  [[nodiscard]] nlohmann::json status(Instant /*now*/) const override { return {{"ready", true}}; }
+
+ private:
+  Witness& witness_;
+};
+
+class Cluster {
+ public:
+  explicit Cluster(std::uint64_t seed = 1) : world(seed) {
+    log::configure("test", log::Level::silent);
+    for (const site::NodeSpec& node : site->nodes) {
+      hosts_[node.name] = &world.add({node.role, node.id}, [this, &node](world::SimulatedHost& host) {
+        seen[node.name] = {};
+        return make_node(host, site, [this, &node](node::Host&, site::SitePtr current) {
+          return std::make_unique<Recorder>(seen[node.name], std::move(current));
+        });
+      });
+    }
+    hosts_["user"] = &world.add({Role::administrator, 1}, [this](auto&) { return std::make_unique<Recorder>(seen["user"], site); });
+    for (world::SimulatedHost& host : world.hosts()) host.start();
+    world.run_for(1s);
+  }
+
+  world::SimulatedHost& operator[](const std::string& name) { return *hosts_.at(name); }
+
+  void send(const std::string& from, const std::string& to, const Bytes& message) {
+    world::SimulatedHost& sender = (*this)[from];
+    sender.post([&sender, peer = (*this)[to].peer(), message](Instant) { sender.send(peer, ByteView(message)); });
+  }
+
+  // Returns as soon as the answer comes, so that a test can strike at the worst moment.
+  std::optional<Result> submit(const std::string& node, const site::ChangePtr& change) {
+    if (!seen["user"].links.contains((*this)[node].peer())) (*this)["user"].dial((*this)[node].peer());
+    world.run_for(20ms);
+    send("user", node, encode(Submit{change->record}));
+    auto& outcomes = seen["user"].outcomes;
+    outcomes.erase(change->id);
+    for (int waited = 0; waited < 7'000 && !outcomes.contains(change->id); ++waited) world.run_for(1ms);
+    return outcomes.contains(change->id) ? std::optional(outcomes[change->id].result) : std::nullopt;
+  }
+
+  site::ChangePtr next_change(Role role, const site::Action& action) { return change_by(role, ++sequence_, {action}, world.now()); }
+  site::ChangePtr next_switching() {
+    return next_change(Role::operator_, site::SetSwitch{site::default_effective_slot(*site, world.now() + 3s),
+                                                        name_of_branch(*site, static_cast<int>(sequence_)), false});
+  }
+
+  void isolate(const std::string& name) {
+    for (const site::NodeSpec& node : site->nodes) {
+      world.cut((*this)[name], (*this)[node.name]);
+      world.cut((*this)[node.name], (*this)[name]);
+    }
+  }
+
+  const site::SitePtr site = std::make_shared<site::Site>(small_site());
+  std::map<std::string, Witness> seen;
+  world::World world;
+
+ private:
+  std::map<std::string, world::SimulatedHost*> hosts_;
+  std::uint64_t sequence_ = 0;
+};
+
+bool has(const site::SitePtr& site, const site::ChangePtr& change) {
+  return site && std::ranges::count(site->history->changes, change->id, &site::Change::id) == 1;
+}
+
+TEST(Keeper, SpreadsALargeChangeToEveryNode) {
+  Cluster cluster;
+  std::vector<site::Action> actions;
+  for (int i = 0; i < 2'000; ++i) actions.emplace_back(site::AcknowledgeIncident{fmt::format("{:200}", i)});
+  const site::ChangePtr change = change_by(Role::operator_, 1, actions);
+  ASSERT_GT(change->record.size(), 5 * piece_bytes_max);
+  EXPECT_EQ(cluster.submit("gateway-1", change), Result::saved);
+  EXPECT_EQ(cluster.submit("store-2", change), Result::saved);
+  cluster.world.run_for(100ms);
+  for (const site::NodeSpec& node : cluster.site->nodes) EXPECT_TRUE(has(cluster.seen[node.name].site, change)) << node.name;
+}
+
+TEST(Keeper, SaysSavedOnlyWithThreeStoresAndThreeEstimators) {
+  for (const std::string role : {"store-", "estimator-"}) {
+    Cluster cluster;
+    for (const char* number : {"3", "4", "5"}) cluster[role + number].disk().full = true;
+    const site::ChangePtr change = cluster.next_switching();
+    EXPECT_EQ(cluster.submit("store-1", change), Result::unconfirmed);
+    EXPECT_TRUE(has(cluster.seen[role + "5"].site, change)) << "a full disk doesn't keep a change from force";
+    cluster[role + "3"].disk().full = false;
+    EXPECT_EQ(cluster.submit("store-1", change), Result::saved);
+  }
+}
+
+TEST(Keeper, AnEstimatorNeverStartsWithoutASavedChange) {
+  for (std::uint64_t seed = 1; seed <= 25; ++seed) {
+    Cluster cluster(seed);
+    world::Random& random = cluster.world.random();
+    std::vector<site::ChangePtr> saved;
+    for (int round = 0; round < 3; ++round) {
+      const std::string victim = fmt::format("estimator-{}", (seed + round) % 5 + 1);
+      const auto old_disk = round == 1 ? world::SimulatedDisk::Image{} : cluster[victim].disk().image();
+      for (world::SimulatedHost& host : cluster.world.hosts()) host.disk().sync_time = random.between(1ms, 300ms);
+      saved.push_back(cluster.next_switching());
+      ASSERT_EQ(cluster.submit(fmt::format("store-{}", seed % 5 + 1), saved.back()), Result::saved) << seed;
+
+      for (const site::NodeSpec& node : cluster.site->nodes) cluster[node.name].cut_power();
+      cluster[victim].disk().restore(old_disk);
+      for (const site::NodeSpec& node : cluster.site->nodes) {
+        cluster.world.run_for(random.between(0ms, 700ms));
+        cluster[node.name].start();
+      }
+      cluster.world.run_for(4s);
+      for (const NodeId id : cluster.site->nodes_with(Role::estimator)) {
+        for (const site::ChangePtr& change : saved) {
+          ASSERT_TRUE(has(cluster.seen[cluster.site->find_node(id)->name].site_at_start, change)) << seed;
+        }
+      }
+    }
+  }
+}
+
+TEST(Keeper, AWaitingEstimatorGetsItsMessagesOnceItStarts) {
+  Cluster cluster;
+  for (const char* name : {"estimator-1", "estimator-2", "estimator-3", "store-1", "store-2", "store-3"}) cluster[name].kill();
+  cluster["estimator-1"].start();
+  cluster.world.run_for(3s);
+  const Bytes message{0x33, 1, 2};
+  cluster.send("concentrator-1", "estimator-1", message);
+  cluster.world.run_for(1s);
+  EXPECT_FALSE(cluster["estimator-1"].node().status(cluster.world.now())["ready"]);
+  cluster["estimator-2"].start();
+  cluster.world.run_for(2s);
+  EXPECT_EQ(cluster.seen["estimator-1"].messages, std::vector{message});
+}
+
+TEST(Keeper, ANodeThatMissedARevocationTakesNothingFromTheRevoked) {
+  Cluster cluster;
+  cluster.isolate("store-5");
+  cluster.world.run_for(2s);
+  const site::RevokeCertificate revocation{{Role::operator_, "operator", "SERIAL-operator"}};
+  ASSERT_EQ(cluster.submit("store-1", cluster.next_change(Role::administrator, revocation)), Result::saved);
+  const site::ChangePtr ban = cluster.next_change(Role::operator_, site::SetBanned{"concentrator-1"});
+  EXPECT_EQ(cluster.submit("store-5", ban), Result::unavailable);
+  cluster.world.mend_all();
+  EXPECT_EQ(cluster.submit("store-5", ban), Result::refused);
+  for (const site::NodeSpec& node : cluster.site->nodes) EXPECT_FALSE(has(cluster.seen[node.name].site, ban));
+}
+
+TEST(Keeper, TakesNoWordFromAConcentrator) {
+  Cluster cluster;
+  const site::ChangePtr ban = cluster.next_change(Role::administrator, site::SetBanned{"concentrator-2"});
+  int dropped = 0;
+  cluster.world.on_malformed = [&](auto&, Peer, const Malformed&) { ++dropped; };
+  for (const Bytes& message : {encode(Submit{ban->record}), encode(Holdings{.saved = {ban->id}}), encode(Summary{}),
+                               encode(Piece{ban->id, 0, true, ban->record}), encode(RestartRequest{})}) {
+    cluster.send("concentrator-1", "store-1", message);
+    cluster.world.run_for(1s);
+  }
+  EXPECT_EQ(dropped, 5);
+  EXPECT_FALSE(has(cluster.seen["store-1"].site, ban));
+}
+
+}  // namespace
+}  // namespace meridian::changes

@@ -1,0 +1,59 @@
+"""A bare connection to a node of a test's own cluster, to see what the node lets a credential say."""
+
+from __future__ import annotations
+
+import socket
+import ssl
+import struct
+from pathlib import Path
+
+from harness import PATIENCE_S, Cluster
+
+JOIN, PING, PONG = 0x01, 0x02, 0x03
+
+
+def counted(data: bytes) -> bytes:
+    return struct.pack("<I", len(data)) + data
+
+
+class Link:
+    def __init__(self, cluster: Cluster, node: str, credential: str | Path | None, join: bool = False) -> None:
+        """`credential` is a holder's name or a file. With `join` it greets as one node greets another."""
+        credentials = cluster.folder / "credentials"
+        context = ssl.create_default_context(cafile=credentials / "authority.crt")
+        if credential:
+            context.load_cert_chain(credential if isinstance(credential, Path) else credentials / f"{credential}.pem")
+        plain = socket.create_connection(("127.0.0.1", cluster.ports[node]), timeout=PATIENCE_S)
+        self._socket = context.wrap_socket(plain, server_hostname="127.0.0.1")
+        self._input = self._socket.makefile("rb")
+        if join:
+            self.send(JOIN, struct.pack("<I", 1))
+
+    def __enter__(self) -> Link:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._input.close()
+        self._socket.close()
+
+    def send(self, kind: int, fields: bytes = b"") -> None:
+        try:
+            self._socket.sendall(counted(bytes([kind]) + fields))
+        except (ConnectionError, ssl.SSLError):
+            pass  # The next receive finds the link closed.
+
+    def receive(self, kind: int) -> bytes | None:
+        """The fields of the next message of this kind, or None if the node closes the link first."""
+        try:
+            while len(length := self._input.read(4)) == 4:
+                message = self._input.read(struct.unpack("<I", length)[0])
+                if message[0] == kind:
+                    return message[1:]
+        except (ConnectionError, ssl.SSLError):
+            pass
+        return None
+
+    def is_heard(self) -> bool:
+        """Whether the link is still open once the node has handled all that was sent."""
+        self.send(PING, bytes(8))
+        return self.receive(PONG) is not None

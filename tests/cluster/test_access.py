@@ -1,0 +1,208 @@
+"""What each credential may do, and that it can be taken away."""
+
+import hashlib
+import json
+import shutil
+import socket
+import struct
+import threading
+import time
+import urllib.request
+from contextlib import ExitStack
+
+from harness import Cluster, meridian, read_rows, wait_for
+from link import Link, counted
+
+KEY = struct.pack("<qI", 1, 1)
+DIGEST = bytes(32)
+PROPOSE = 0x62, KEY + bytes(4) + DIGEST + counted(b"estimate")
+VOTE = 0x63, KEY + bytes(4) + DIGEST
+PREPARE = 0x60, KEY + bytes(4)
+FETCH_ESTIMATE = 0x66, KEY + DIGEST
+DECLARE_DEAD = 0x6B, struct.pack("<IHH", 2, 4, 5)
+LIST_BLOCKS = 0x43, struct.pack("<Qqq???I", 1, 0, 1 << 40, True, True, False, 0)
+FETCH_BLOCKS = 0x45, struct.pack("<Q?I", 1, False, 0)
+SURVEY = 0x47, struct.pack("<Qqq?", 1, 0, 1, False)
+OFFER_CHANGE = 0x12, struct.pack("<??II", False, False, 0, 1) + DIGEST
+RESTART = 0x17, b""
+PROBE_DISK = 0x18, b""
+WRITE, WRITTEN, SUBMIT, OUTCOME = 0x40, 0x41, 0x15, 0x16
+
+
+def write(content: int, items: bytes, shard: int = 0, configurations: bytes = bytes(4)) -> tuple[int, bytes]:
+    return WRITE, struct.pack("<IQBI", 1, 1, content, shard) + configurations + counted(items)
+
+
+SAVE_ESTIMATE = write(1, struct.pack("<qQ", 1, 1) + counted(b"estimate") + counted(b"") + bytes(4))
+
+
+def assert_drops_link(cluster: Cluster, credential: str, node: str, message: tuple[int, bytes]) -> None:
+    with Link(cluster, node, credential, join=credential.startswith("concentrator")) as link:
+        assert link.is_heard()
+        link.send(*message)
+        assert not link.is_heard(), f"{node} bore a message of kind {message[0]:#x} from {credential}"
+
+
+def wait_for_roles(cluster: Cluster) -> None:
+    wait_for(lambda: not any("waiting_for" in node["detail"] for node in cluster.status()["nodes"]), "roles to start")
+
+
+def a_real_change(cluster: Cluster) -> bytes:
+    cluster.run("drain", "concentrator-2")
+    [file] = (cluster.folder / "changes").iterdir()
+    return file.read_bytes()[32:]
+
+
+def test_a_concentrators_credential_is_good_for_nothing_but_its_job(idle_cluster):
+    wait_for_roles(idle_cluster)
+    change = SUBMIT, a_real_change(idle_cluster)
+    idle_cluster.kill("concentrator-1")
+    for message in (PROPOSE, VOTE, PREPARE, FETCH_ESTIMATE, DECLARE_DEAD, OFFER_CHANGE, RESTART, change):
+        assert_drops_link(idle_cluster, "concentrator-1", "estimator-1", message)
+    for message in (LIST_BLOCKS, FETCH_BLOCKS, SURVEY, SAVE_ESTIMATE, OFFER_CHANGE, RESTART, PROBE_DISK, change):
+        assert_drops_link(idle_cluster, "concentrator-1", "store-1", message)
+    for node in ("gateway-1", "concentrator-2"):
+        for join in (True, False):
+            with Link(idle_cluster, node, "concentrator-1", join) as link:
+                assert not link.is_heard()
+    assert idle_cluster.run("ban", "concentrator-3", user="concentrator-1", check=False).returncode == 1
+
+
+def test_a_concentrators_credential_cannot_speak_for_another(make_cluster):
+    cluster = make_cluster("--concentrators", 8)
+    cluster.up()
+    wait_for_roles(cluster)
+    cluster.kill("concentrator-1")
+    lists = {int(row["station"]): row["concentrators"] for row in read_rows(cluster.folder / "stations.csv")}
+    own = next(station for station, names in lists.items() if "concentrator-1" in names)
+    foreign = next(station for station, names in lists.items() if "concentrator-1" not in names)
+
+    def record(station: int, ahead: int = 0) -> bytes:
+        tag = hashlib.sha256(b"configuration").digest()[:8]
+        slot = round(time.time() * 60) + ahead
+        return struct.pack("<Hq", station, slot) + tag + struct.pack("<HHB", 0, 5, 0) + b"frame"
+
+    def refusals(station: int) -> int:
+        with Link(cluster, "store-1", "concentrator-1", join=True) as link:
+            configuration = struct.pack("<IH", 1, station) + counted(b"configuration")
+            link.send(*write(0, record(station), station % 5, configuration))
+            _, _, answer, count = struct.unpack_from("<IQBI", link.receive(WRITTEN))
+            assert answer == 0
+            return count
+
+    wait_for(lambda: cluster.node("store-1")["ready"], "the store to take writes")
+    assert (refusals(own), refusals(foreign)) == (0, 1)
+
+    def frames_turned_away() -> bool:
+        with Link(cluster, "estimator-1", "concentrator-1", join=True) as link:
+            for ahead in range(5):  # One of these slots is this estimator's turn.
+                link.send(0x32, struct.pack("<qB", 0, 0) + counted(record(foreign, ahead)))
+            link.is_heard()
+        with urllib.request.urlopen(cluster.node("estimator-1")["metrics"]) as page:
+            counts = dict(line.rsplit(" ", 1) for line in page.read().decode().splitlines() if " " in line)
+        in_open_slots, turned_away = (float(counts[f'meridian_estimator_frames_total{{fate="{fate}"}}'])
+                                      for fate in ("taken", "not_its_station"))
+        assert turned_away == in_open_slots
+        return turned_away > 0
+
+    wait_for(frames_turned_away, "the estimator to count the frames as another's")
+
+
+def test_a_viewer_changes_nothing_and_an_operator_only_the_grid(idle_cluster):
+    wait_for_roles(idle_cluster)
+    change = a_real_change(idle_cluster)
+    for user, command, arguments in [
+        ("viewer", "ban", ["concentrator-1"]),
+        ("viewer", "hold", ["x", "--from", "2027-01-01 00:00", "--to", "2027-01-02 00:00"]),
+        ("viewer", "restart", ["store-1"]),
+        ("operator", "restart", ["store-1"]),
+        ("operator", "user add", ["eve", "--role", "administrator"]),
+        ("operator", "credential revoke", ["admin"]),
+        ("operator", "key rotate", []),
+    ]:
+        done = idle_cluster.run(command, *arguments, user=user, check=False)
+        assert done.returncode == 1 and f"has the role {user}" in done.stderr, done.stderr
+    # The commands refuse by themselves, so the nodes are also asked directly.
+    with Link(idle_cluster, "store-1", "viewer") as link:
+        link.send(SUBMIT, change)
+        assert b"only its signer" in link.receive(OUTCOME)
+    for node, message in [("store-1", SAVE_ESTIMATE), ("store-1", write(0, b"")), ("store-1", OFFER_CHANGE),
+                          ("store-1", RESTART), ("store-1", PROBE_DISK), ("estimator-1", VOTE),
+                          ("estimator-1", DECLARE_DEAD), ("gateway-1", PROPOSE), ("gateway-1", VOTE)]:
+        assert_drops_link(idle_cluster, "viewer", node, message)
+    assert_drops_link(idle_cluster, "operator", "store-1", RESTART)
+    assert len(idle_cluster.run("audit", "--json").stdout.splitlines()) == 1
+
+
+def test_a_revoked_credential_stops_working_at_once_and_for_good(idle_cluster):
+    idle_cluster.run("user add", "ana", "--role", "operator")
+    bundle = idle_cluster.folder / "bundles" / "users" / "ana"
+    meridian("drain", bundle, "concentrator-1")
+    nodes = ("store-1", "estimator-2", "gateway-1", "concentrator-3")
+    with ExitStack() as stack:
+        links = [stack.enter_context(Link(idle_cluster, node, "ana")) for node in nodes]
+        assert all(link.is_heard() for link in links)
+        idle_cluster.run("user remove", "ana", "--note", "laptop lost")
+        assert not any(link.is_heard() for link in links)
+    assert meridian("drain", bundle, "concentrator-1", "--undo", check=False).returncode == 1
+    assert idle_cluster.node("concentrator-1")["draining"], "what she did while entitled stands"
+
+    shutil.rmtree(idle_cluster.folder / "changes")
+    idle_cluster.restart("store-1")
+    with Link(idle_cluster, "store-1", "ana") as link:
+        assert not link.is_heard()
+
+
+def test_keys_and_certificates_rotate_with_every_signed_station_still_used(cluster):
+    watch = cluster.watch("--buses", "none")
+    anchored = watch.next(lambda record: record["measurements"] == [])["counts"]["anchored"]
+    old_files = {path.name: path.read_bytes() for path in (cluster.folder / "credentials").iterdir()}
+    cluster.run("key rotate")
+    cluster.run("key retire")
+    holders = ("store-1", "estimator-1", "gateway-1", "concentrator-1", "station-1", "admin")
+    cluster.run("credential renew", *holders)
+    assert "Retired 6." in cluster.run("credential retire").stdout
+    assert watch.next(lambda record: record["measurements"] == [])["counts"]["anchored"] == anchored
+    assert "signature" not in json.dumps(watch.records())
+
+    # A station that goes back to its old key is refused.
+    name, content = next(item for item in old_files.items() if item[0].startswith("station-") and ".key" in item[0])
+    (cluster.folder / "credentials" / name).write_bytes(content)
+    watch.next(lambda record: any(entry["reason"] == "bad signature" for entry in record["measurements"]))
+    for log in cluster.logs.glob("*.log"):
+        assert "PRIVATE KEY" not in log.read_text() and content.split()[-1].decode() not in log.read_text()
+
+
+def test_strangers_stay_out_while_estimates_go_on(cluster, make_cluster):
+    other_site = make_cluster().folder / "credentials"
+    for node in ("gateway-1", "store-1", "estimator-1", "concentrator-1"):
+        for credential in (None, other_site / "admin.pem", other_site / "estimator-2.pem"):
+            with Link(cluster, node, credential) as link:
+                assert not link.is_heard()
+
+    ports = [node["port"] for node in cluster.status()["nodes"]]
+    done = threading.Event()
+
+    def knock() -> None:
+        while not done.is_set():
+            for port in ports:
+                with socket.create_connection(("127.0.0.1", port)) as connection:
+                    connection.send(b"\x16\x03\x01\x40\x00" + bytes(1000))
+
+    with ExitStack() as stack:
+        for port in ports * 40:
+            stack.enter_context(socket.create_connection(("127.0.0.1", port)))
+        knocker = threading.Thread(target=knock)
+        knocker.start()
+        stack.callback(knocker.join)
+        stack.callback(done.set)
+        watch = cluster.watch("--buses", "none")
+        wait_for(lambda: sum(record["type"] == "estimate" for record in watch.records()) > 120, "estimates")
+        assert all(node["up"] for node in cluster.status()["nodes"]) and knocker.is_alive()
+
+
+def test_a_users_name_cannot_take_the_place_of_another_file(idle_cluster):
+    before = sorted((idle_cluster.folder / "credentials").iterdir())
+    for name in ("../admin", "admin", "store-9", "authority", ""):
+        assert idle_cluster.run("user add", name, check=False).returncode != 0
+    assert sorted((idle_cluster.folder / "credentials").iterdir()) == before

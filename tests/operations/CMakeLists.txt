@@ -1,0 +1,1 @@
+meridian_tests(operations meridian_operations)

@@ -1,0 +1,135 @@
+#include <gtest/gtest.h>
+
+#include "operations/doctor.hpp"
+#include "operations/machines.hpp"
+#include "operations/model_difference.hpp"
+#include "operations/rebalance.hpp"
+#include "site/config_file.hpp"
+#include "site/small_site.hpp"
+#include "support/files.hpp"
+
+namespace meridian::operations {
+namespace {
+
+using namespace meridian::testing;
+
+site::Site laid_out(int machine_count, const site::NodeCounts& counts) {
+  std::vector<Machine> machines;
+  for (int i = 0; i < machine_count; ++i) machines.push_back({fmt::format("m{}", i), fmt::format("10.0.0.{}", i), std::to_string(i % 3)});
+  site::Site site{.nodes = place_nodes(machines, counts)};
+  site.shards = site::make_shards(site.nodes);
+  return site;
+}
+
+TEST(Machines, AnyFiveOrMoreInThreeZonesSurviveTheLossOfAZone) {
+  for (const int machines : {5, 6, 7, 12, 54, 60}) {
+    const site::Site site = laid_out(machines, {.concentrators = 40, .gateways = 4});
+    EXPECT_EQ(site::fault_in_layout(site), std::nullopt);
+    EXPECT_EQ(layout_warnings(site), std::vector<std::string>{});
+    std::set<std::string> used;
+    for (const site::NodeSpec& node : site.nodes) used.insert(node.machine);
+    EXPECT_EQ(used.size(), std::min(machines, 54));
+    grid::Model model = grid::place_stations(grid::generate_network(400, 1));
+    assign_paths(model, site);
+    EXPECT_EQ(site::fault_in(model, site), std::nullopt);
+  }
+}
+
+TEST(Machines, RolesAreReadAsPeopleWriteThem) {
+  const ScratchFolder folder;
+  write_file(folder.path() / "m.csv", "Name;Host;Roles\na;A.example;Store, Concentrators * 2\nb;b.example;none\nc;c.example;\n");
+  const std::vector<Machine> machines = read_machines(folder.path() / "m.csv");
+  EXPECT_EQ(machines[0].roles, (std::vector{Role::store, Role::concentrator, Role::concentrator}));
+  EXPECT_EQ(machines[1].roles, std::vector<Role>{});
+  EXPECT_EQ(machines[2].roles, std::nullopt);
+}
+
+TEST(Rebalance, ANewStoreGetsWorkAndDisplacesNoHolder) {
+  site::Site site = small_site();
+  const site::NodeSpec store{99, "store-6", Role::store, "new", "main", "127.0.0.1", 1, 2};
+  site.nodes.push_back(store);
+  const auto changes = shards_with(site, store);
+  EXPECT_EQ(changes.size(), 2);
+  for (const auto& [shard, stores] : changes) {
+    EXPECT_EQ(site::fault_in(site::Shard{stores}, site), std::nullopt);
+    EXPECT_EQ(std::ranges::count(std::span(stores).first(3), store.id), 1);
+    for (const NodeId holder : std::span(site.shards[shard].stores).first(3)) EXPECT_EQ(std::ranges::count(stores, holder), 1);
+  }
+}
+
+TEST(Rebalance, ANewConcentratorTakesItsShareAndOldPathsStayListed) {
+  site::Site site = small_site();
+  const site::NodeSpec added{99, "concentrator-4", Role::concentrator, "new"};
+  site.nodes.push_back(added);
+  const grid::Model& before = *site.models.front().model;
+  grid::Model after = before;
+  add_to_paths(after, site, added);
+  std::size_t paths = 0;
+  for (std::size_t i = 0; i < after.stations.size(); ++i) {
+    const auto& list = after.stations[i].concentrators;
+    paths += std::ranges::count(std::span(list).first(2), added.name);
+    for (const std::string& old : std::span(before.stations[i].concentrators).first(2)) EXPECT_EQ(std::ranges::count(list, old), 1);
+  }
+  EXPECT_EQ(paths, 2 * after.stations.size() / 4);
+  EXPECT_EQ(site::fault_in(after, site), std::nullopt);
+}
+
+TEST(ModelDifference, NamesWhatChanged) {
+  const grid::ModelPtr before = small_site().models.front().model;
+  grid::Model after = *before;
+  after.network.buses[0].load_pu += 1;
+  EXPECT_TRUE(model_difference(*before, after).empty());
+  after.stations[0].paths = 1;
+  after.channels[0].name = "renamed";
+  EXPECT_EQ(model_difference(*before, after),
+            (std::vector<std::string>{"~ station 1: paths 2 -> 1", fmt::format("- channel {} of station 1", before->channels[0].name),
+                                      "+ channel renamed of station 1"}));
+}
+
+Examination healthy(const site::Site& site) {
+  Examination examination{.authority_expires = test_time + 9000h, .began = test_time, .ended = test_time};
+  std::vector<std::string> names;
+  for (const site::NodeSpec& node : site.nodes) names.push_back(node.name);
+  for (const site::NodeSpec& node : site.nodes) {
+    examination.answers.push_back({{"ready", true}, {"caught_up", true}, {"three_copies", true}, {"links", names},
+                                   {"machine_id", node.name}, {"clock", format_time(test_time)}, {"cluster_clock", format_time(test_time)},
+                                   {"site", {{"first_model", site::abbreviate(site.models.front().model->hash)},
+                                             {"settings", site::abbreviate(site::digest_of(site.settings))}}}});
+    examination.disks[node.id] = {100'000'000'000, 1ms, ""};
+    examination.certificates.push_back({{node.role, node.name, node.name}, test_time + 9000h});
+  }
+  return examination;
+}
+
+TEST(Doctor, FindsEachFaultAndNothingElse) {
+  site::Site layout = small_site();
+  layout.trial = false;
+  const site::SitePtr site = with_history(layout);
+  const NodeId store = site->nodes_with(Role::store).front();
+  const std::size_t row = store - 1;
+  const std::vector<std::pair<std::string, std::function<void(Examination&)>>> faults{
+      {"", [](Examination&) {}},
+      {"reachability", [&](Examination& e) { e.answers[row] = {{"error", "no answer"}}; }},
+      {"links", [&](Examination& e) { e.answers[row]["links"] = nlohmann::json::array(); }},
+      {"clocks", [&](Examination& e) { e.answers[row]["clock"] = format_time(test_time - 2s); }},
+      {"certificates", [&](Examination& e) { e.certificates[row].expires = test_time + 24h; }},
+      {"configuration", [&](Examination& e) { e.answers[row]["site"]["first_model"] = "other"; }},
+      {"disks", [&](Examination& e) { e.disks[store].sync_time = 1s; }},
+      {"disks", [&](Examination& e) { e.disks[store].free_bytes = 1'000'000; }},
+      {"machines", [&](Examination& e) { e.answers[row]["machine_id"] = "store-2"; }},
+      {"archive", [&](Examination& e) { e.answers[row]["three_copies"] = false; }}};
+  for (const auto& [check, spoil] : faults) {
+    Examination examination = healthy(*site);
+    spoil(examination);
+    std::string raised;
+    for (const Diagnosis& diagnosis : diagnose(*site, examination)) {
+      if (diagnosis.severity == Severity::good) continue;
+      raised += diagnosis.check;
+      EXPECT_NE(diagnosis.finding.find("store-1"), std::string::npos) << diagnosis.finding;
+    }
+    EXPECT_EQ(raised, check);
+  }
+}
+
+}  // namespace
+}  // namespace meridian::operations

@@ -1,0 +1,1 @@
+meridian_tests(site meridian_site)

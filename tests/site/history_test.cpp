@@ -1,0 +1,154 @@
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "site/config_file.hpp"
+#include "site/small_site.hpp"
+#include "support/files.hpp"
+
+namespace meridian::site {
+namespace {
+
+using namespace meridian::testing;
+
+class Changes : public ::testing::Test {
+ protected:
+  std::string refusal(const ChangePtr& change) const {
+    return error_of([&] { admit_change(site, change, test_time); });
+  }
+  void admit(const std::vector<Action>& actions) {
+    site = admit_change(site, change_by(Role::administrator, site->history->next_sequence(), actions), test_time);
+  }
+  [[nodiscard]] bool closed_at(Slot slot, grid::BranchIndex branch) const { return site->model_at(slot)->network.branches[branch].in_service; }
+  [[nodiscard]] NodeSpec new_gateway(const std::string& name) const {
+    const auto id = static_cast<NodeId>(site->history->last_node_id + 1);
+    return {id, name, Role::gateway, name, "main", "127.0.0.1", static_cast<std::uint16_t>(3000 + id), static_cast<std::uint16_t>(4000 + id)};
+  }
+
+  SitePtr site = with_history(small_site());
+  const Slot now = site->settings.rate.nearest(test_time);
+};
+
+TEST_F(Changes, GiveOneSiteInAnyOrderOfArrival) {
+  std::vector<ChangePtr> changes{change_by(Role::administrator, 1, {PutNode{new_gateway("one")}}),
+                                 change_by(Role::administrator, 1, {PutNode{new_gateway("other")}, SetBanned{"concentrator-3"}}),
+                                 change_by(Role::operator_, 2, {SetDraining{"concentrator-1", true}}, test_time + 1min),
+                                 change_by(Role::operator_, 3, {SetDraining{"concentrator-1", false}})};
+  for (int i = 0; i < 6; ++i) changes.push_back(change_by(Role::operator_, 4 + i, {SetSwitch{now + i % 3, name_of_branch(*site, i % 2), i % 4 == 0}}));
+  const SitePtr expected = apply_changes(site, changes, test_time);
+  EXPECT_EQ(expected->history->void_changes.size(), 1);
+  EXPECT_EQ(expected->find_node("concentrator-3")->banned, expected->find_node("other") != nullptr);
+  EXPECT_FALSE(expected->find_node("concentrator-1")->draining) << "the later change wins, whatever the clocks said";
+  for (std::mt19937::result_type seed = 0; seed < 20; ++seed) {
+    std::shuffle(changes.begin(), changes.end(), std::mt19937(seed));
+    SitePtr grown = site;
+    for (const ChangePtr& change : changes) grown = apply_changes(grown, {change, changes.front()}, test_time);
+    EXPECT_EQ(format_config(*grown), format_config(*expected));
+    for (Slot slot = now - 1; slot < now + 4; ++slot) EXPECT_EQ(grown->model_at(slot)->hash, expected->model_at(slot)->hash);
+  }
+}
+
+TEST_F(Changes, ASwitchHoldsFromItsSlotThroughNewModelsUntilReleased) {
+  grid::Model edited = *site->model_at(now);
+  edited.network.branches[5].impedance_pu *= 2;
+  const grid::ModelPtr next = grid::seal(edited);
+  const Bytes packed = pack_model(*next);
+  admit({SetSwitch{now + 10, name_of_branch(*site, 0), false}});
+  admit({StageModel{"next", next->hash, packed}, ActivateModel{now + 20, next->hash}});
+  admit({SetSwitch{now + 30, name_of_branch(*site, 0), std::nullopt}});
+  EXPECT_TRUE(closed_at(now + 9, 0));
+  EXPECT_FALSE(closed_at(now + 10, 0));
+  EXPECT_FALSE(closed_at(now + 29, 0));
+  EXPECT_EQ(site->model_at(now + 20)->network.branches[5].impedance_pu, next->network.branches[5].impedance_pu);
+  EXPECT_EQ(site->model_at(now + 30)->hash, next->hash);
+}
+
+TEST_F(Changes, OldModelsLeaveMemoryAndCanStillBeFound) {
+  std::vector<Digest> hashes;
+  for (int i = 0; i < 12; ++i) {
+    admit({SetSwitch{now + i, name_of_branch(*site, i), false}});
+    hashes.push_back(site->model_at(now + i)->hash);
+  }
+  site = apply_changes(site, {}, test_time + 1h);
+  EXPECT_EQ(site->models.size(), 1);
+  for (int i = 0; i < 12; ++i) {
+    EXPECT_EQ(site->model_at(now + i)->hash, hashes[i]);
+    EXPECT_EQ(site->find_model(hashes[i], now + i)->hash, hashes[i]);
+  }
+  EXPECT_NE(site->find_model(hashes[3], now + 5), nullptr) << "as used by an estimator that was two changes behind";
+  EXPECT_EQ(site->find_model(Digest{}, now + 5), nullptr);
+}
+
+TEST_F(Changes, AreRefusedBeyondTheSignersRole) {
+  const SetBanned ban{"concentrator-1"};
+  EXPECT_EQ(refusal(change_by(Role::operator_, 1, {ban})), "no error");
+  for (const Role role : {Role::viewer, Role::station, Role::concentrator, Role::store, Role::gateway}) {
+    EXPECT_NE(refusal(change_by(role, 1, {ban})), "no error");
+  }
+  EXPECT_NE(refusal(change_by(Role::operator_, 1, {ban, PutNode{new_gateway("one")}})), "no error");
+
+  const auto through = [&](Role signer, Role user, const Action& action) {
+    return refusal(make_change({1, test_time, {signer, "node", "1"}, "ana", user, ""}, {action}, nullptr));
+  };
+  EXPECT_EQ(through(Role::gateway, Role::operator_, ban), "no error");
+  EXPECT_NE(through(Role::gateway, Role::viewer, ban), "no error");
+  EXPECT_NE(through(Role::gateway, Role::administrator, PutNode{new_gateway("one")}), "no error");
+  EXPECT_NE(through(Role::concentrator, Role::operator_, ban), "no error");
+  EXPECT_NE(through(Role::operator_, Role::operator_, ban), "no error");
+}
+
+TEST_F(Changes, ARevokedSignersOldChangesStandAndNewOnesAreRefusedHoweverDated) {
+  site = admit_change(site, change_by(Role::operator_, 1, {SetBanned{"concentrator-1"}}), test_time);
+  admit({RevokeCertificate{{Role::operator_, "operator", "SERIAL-operator"}}});
+  EXPECT_TRUE(site->find_node("concentrator-1")->banned);
+  EXPECT_EQ(refusal(change_by(Role::operator_, 1, {SetBanned{"concentrator-2"}}, test_time - 1min)), "the credential of operator is revoked");
+}
+
+TEST_F(Changes, AreRefusedIfTheyWouldBreakAPromise) {
+  const auto refuses = [&](const std::vector<Action>& actions) { return refusal(change_by(Role::administrator, 1, actions)) != "no error"; };
+  NodeSpec moved = *site->find_node("store-1");
+  moved.machine = "store-2";
+  EXPECT_TRUE(refuses({PutNode{moved}}));
+  EXPECT_TRUE(refuses({RemoveNode{"store-1"}}));
+  EXPECT_TRUE(refuses({RemoveNode{"concentrator-1"}})) << "stations still list it";
+  EXPECT_TRUE(refuses({SetBanned{"concentrator-1"}, SetBanned{"concentrator-2"}, SetDraining{"concentrator-3"}}));
+  EXPECT_TRUE(refuses({SetSwitch{now - 600, name_of_branch(*site, 0), false}}));
+  EXPECT_TRUE(refuses({ActivateModel{now + 60, Digest{}}}));
+  EXPECT_TRUE(refuses({StageModel{"junk", Digest{}, as_bytes("junk")}}));
+  EXPECT_NE(refusal(change_by(Role::operator_, ~std::uint64_t{0}, {SetBanned{"concentrator-1"}})), "no error")
+      << "no later change could undo it";
+}
+
+TEST_F(Changes, ATokenWorksUntilItIsRevoked) {
+  admit({GrantToken{"wall", Role::viewer, sha256(as_bytes("secret"))}});
+  EXPECT_EQ(authenticate_token(*site, "secret")->name, "wall");
+  EXPECT_FALSE(authenticate_token(*site, "secrets"));
+  admit({RevokeToken{"wall"}});
+  EXPECT_FALSE(authenticate_token(*site, "secret"));
+}
+
+TEST(ChangeRecord, IsAuthenticOnlyUnderTheIdentityThatItsCertificateHas) {
+  const trust::Holder authority(trust::make_authority_pem(test_time), "authority");
+  const trust::Verifier verifier(authority.certificate_pem(), "authority");
+  const trust::Holder viewer(authority.issue(Role::viewer, "ana", "", test_time).pem, "ana");
+  Authorship by{1, test_time, viewer.facts().identity, "ana", Role::viewer, "note"};
+  const ChangePtr change = make_change(by, {SetBanned{"concentrator-1"}}, &viewer);
+  EXPECT_TRUE(is_authentic(*change, verifier));
+  Bytes altered = change->record;
+  altered[as_text(altered).find("concentrator-1") + 13] = '2';
+  EXPECT_FALSE(is_authentic(Change(altered), verifier));
+  by.signer.role = by.user_role = Role::administrator;
+  EXPECT_FALSE(is_authentic(*make_change(by, {SetBanned{"concentrator-1"}}, &viewer), verifier));
+  EXPECT_FALSE(is_authentic(*make_change(by, {SetBanned{"concentrator-1"}}, nullptr), verifier));
+}
+
+TEST(ChangeRecord, ADamagedFileIsPassedOver) {
+  const ScratchFolder folder;
+  const auto disk = open_disk(folder.path());
+  for (const std::uint64_t sequence : {1, 2}) write_change(*disk, *change_by(Role::operator_, sequence, {SetBanned{"concentrator-1"}}));
+  disk->open(disk->list().front())->write_at(60, as_bytes("?"));
+  EXPECT_EQ(read_changes(*disk).size(), 1);
+}
+
+}  // namespace
+}  // namespace meridian::site

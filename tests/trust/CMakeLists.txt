@@ -1,0 +1,1 @@
+meridian_tests(trust meridian_trust)
