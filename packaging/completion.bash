@@ -5,7 +5,7 @@ _meridian() {
   for next in "${COMP_WORDS[@]:1:COMP_CWORD-1}" ''; do
     help=$("${COMP_WORDS[0]}" "${path[@]}" --help 2>/dev/null)
     verbs=$(sed -n '/^Subcommands:/,$ s/^  \([a-z][a-z-]*\).*/\1/p' <<<"$help")
-    [[ -n $next ]] && grep -qxF -- "$next" <<<"$verbs" || break
+    if [[ -z $next ]] || ! grep -qxF -- "$next" <<<"$verbs"; then break; fi
     path+=("$next")
   done
   [[ $word == -* ]] && verbs=$(grep -E '^  -' <<<"$help" | grep -oE -- '--[a-z][a-z-]*')

@@ -32,7 +32,9 @@ void require(bool succeeded, const char* step) {
   throw Error("could not {}: {}", step, reason != nullptr ? reason : "no reason given");
 }
 
-Bio reading(std::string_view text) { return Bio(BIO_new_mem_buf(text.data(), static_cast<int>(text.size()))); }
+Bio reading(std::string_view text) {
+  return Bio(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())));
+}
 
 Certificate parse_certificate(std::string_view pem, const std::string& source) {
   Certificate certificate(PEM_read_bio_X509(reading(pem).get(), nullptr, nullptr, nullptr));
@@ -45,7 +47,8 @@ std::string to_pem(X509* certificate, EVP_PKEY* key) {
   const Bio out(BIO_new(BIO_s_mem()));
   require(PEM_write_bio_X509(out.get(), certificate) == 1, "write a certificate");
   if (key != nullptr) {
-    require(PEM_write_bio_PrivateKey(out.get(), key, nullptr, nullptr, 0, nullptr, nullptr) == 1, "write a key");
+    require(PEM_write_bio_PrivateKey(out.get(), key, nullptr, nullptr, 0, nullptr, nullptr) == 1,
+            "write a key");
   }
   char* text = nullptr;
   const auto size = BIO_get_mem_data(out.get(), &text);
@@ -81,8 +84,8 @@ Certificate draft_certificate(EVP_PKEY* key, std::string_view unit, std::string_
   ASN1_TIME_set(X509_getm_notBefore(draft), std::chrono::system_clock::to_time_t(now - backdating));
   ASN1_TIME_set(X509_getm_notAfter(draft), std::chrono::system_clock::to_time_t(now + life));
   for (const auto& [which, text] : {std::pair{NID_organizationalUnitName, unit}, {NID_commonName, name}}) {
-    require(X509_NAME_add_entry_by_NID(X509_get_subject_name(draft), which, MBSTRING_UTF8, as_bytes(text).data(),
-                                       static_cast<int>(text.size()), -1, 0) == 1,
+    require(X509_NAME_add_entry_by_NID(X509_get_subject_name(draft), which, MBSTRING_UTF8,
+                                       as_bytes(text).data(), static_cast<int>(text.size()), -1, 0) == 1,
             "name a certificate");
   }
   require(X509_set_pubkey(draft, key) == 1, "put a key in a certificate");
@@ -171,6 +174,7 @@ IssuedCredential Holder::issue(Role role, const std::string& name, const std::st
   Extensions extensions{{NID_basic_constraints, "critical,CA:FALSE"},
                         {NID_key_usage, "critical,digitalSignature"},
                         {NID_ext_key_usage, "clientAuth,serverAuth"},
+                        {NID_subject_key_identifier, "hash"},
                         {NID_authority_key_identifier, "keyid"}};
   if (!host.empty()) extensions.emplace_back(NID_subject_alt_name, alternative_names(host));
   finish_certificate(certificate.get(), extensions, parts_->certificate.get(), parts_->key.get());
@@ -206,8 +210,10 @@ std::optional<CertificateFacts> Verifier::signer_of(ByteView message, ByteView c
   const DigestContext context(EVP_MD_CTX_new());
   const bool good =
       certificate && X509_verify(certificate.get(), X509_get0_pubkey(parts_->authority.get())) == 1 &&
-      EVP_DigestVerifyInit(context.get(), nullptr, EVP_sha256(), nullptr, X509_get0_pubkey(certificate.get())) == 1 &&
-      EVP_DigestVerify(context.get(), signature.data(), signature.size(), message.data(), message.size()) == 1;
+      EVP_DigestVerifyInit(context.get(), nullptr, EVP_sha256(), nullptr,
+                           X509_get0_pubkey(certificate.get())) == 1 &&
+      EVP_DigestVerify(context.get(), signature.data(), signature.size(), message.data(), message.size()) ==
+          1;
   ERR_clear_error();  // Left there, an error would be taken for that of this thread's next TLS call.
   return good ? facts_of(certificate.get()) : std::nullopt;
 }

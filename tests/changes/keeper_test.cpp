@@ -26,13 +26,16 @@ struct Witness {
 
 class Recorder final : public node::Node {
  public:
-  Recorder(Witness& witness, site::SitePtr site) : witness_(witness) { witness_.site = witness_.site_at_start = std::move(site); }
+  Recorder(Witness& witness, site::SitePtr site) : witness_(witness) {
+    witness_.site = witness_.site_at_start = std::move(site);
+  }
   void on_start(Instant /*now*/) override {}
   void on_link_up(Instant /*now*/, Peer peer) override { EXPECT_TRUE(witness_.links.insert(peer).second); }
   void on_link_down(Instant /*now*/, Peer peer) override { witness_.links.erase(peer); }
   void on_message(Instant /*now*/, Peer from, ByteView message) override {
     EXPECT_TRUE(witness_.links.contains(from));
-    if (kind_of(message) != Outcome::kind) return witness_.messages.push_back({message.begin(), message.end()});
+    if (kind_of(message) != Outcome::kind)
+      return witness_.messages.push_back({message.begin(), message.end()});
     const auto outcome = decode<Outcome>(message);
     witness_.outcomes[outcome.id] = outcome;
   }
@@ -56,7 +59,8 @@ class Cluster {
         });
       });
     }
-    hosts_["user"] = &world.add({Role::administrator, 1}, [this](auto&) { return std::make_unique<Recorder>(seen["user"], site); });
+    hosts_["user"] = &world.add({Role::administrator, 1},
+                                [this](auto&) { return std::make_unique<Recorder>(seen["user"], site); });
     for (world::SimulatedHost& host : world.hosts()) host.start();
     world.run_for(1s);
   }
@@ -65,7 +69,8 @@ class Cluster {
 
   void send(const std::string& from, const std::string& to, const Bytes& message) {
     world::SimulatedHost& sender = (*this)[from];
-    sender.post([&sender, peer = (*this)[to].peer(), message](Instant) { sender.send(peer, ByteView(message)); });
+    sender.post(
+        [&sender, peer = (*this)[to].peer(), message](Instant) { sender.send(peer, ByteView(message)); });
   }
 
   // Returns as soon as the answer comes, so that a test can strike at the worst moment.
@@ -79,10 +84,13 @@ class Cluster {
     return outcomes.contains(change->id) ? std::optional(outcomes[change->id].result) : std::nullopt;
   }
 
-  site::ChangePtr next_change(Role role, const site::Action& action) { return change_by(role, ++sequence_, {action}, world.now()); }
+  site::ChangePtr next_change(Role role, const site::Action& action) {
+    return change_by(role, ++sequence_, {action}, world.now());
+  }
   site::ChangePtr next_switching() {
-    return next_change(Role::operator_, site::SetSwitch{site::default_effective_slot(*site, world.now() + 3s),
-                                                        name_of_branch(*site, static_cast<int>(sequence_)), false});
+    return next_change(Role::operator_,
+                       site::SetSwitch{site::default_effective_slot(*site, world.now() + 3s),
+                                       name_of_branch(*site, static_cast<int>(sequence_)), false});
   }
 
   void isolate(const std::string& name) {
@@ -114,7 +122,8 @@ TEST(Keeper, SpreadsALargeChangeToEveryNode) {
   EXPECT_EQ(cluster.submit("gateway-1", change), Result::saved);
   EXPECT_EQ(cluster.submit("store-2", change), Result::saved);
   cluster.world.run_for(100ms);
-  for (const site::NodeSpec& node : cluster.site->nodes) EXPECT_TRUE(has(cluster.seen[node.name].site, change)) << node.name;
+  for (const site::NodeSpec& node : cluster.site->nodes)
+    EXPECT_TRUE(has(cluster.seen[node.name].site, change)) << node.name;
 }
 
 TEST(Keeper, SaysSavedOnlyWithThreeStoresAndThreeEstimators) {
@@ -137,7 +146,8 @@ TEST(Keeper, AnEstimatorNeverStartsWithoutASavedChange) {
     for (int round = 0; round < 3; ++round) {
       const std::string victim = fmt::format("estimator-{}", (seed + round) % 5 + 1);
       const auto old_disk = round == 1 ? world::SimulatedDisk::Image{} : cluster[victim].disk().image();
-      for (world::SimulatedHost& host : cluster.world.hosts()) host.disk().sync_time = random.between(1ms, 300ms);
+      for (world::SimulatedHost& host : cluster.world.hosts())
+        host.disk().sync_time = random.between(1ms, 300ms);
       saved.push_back(cluster.next_switching());
       ASSERT_EQ(cluster.submit(fmt::format("store-{}", seed % 5 + 1), saved.back()), Result::saved) << seed;
 
@@ -159,7 +169,8 @@ TEST(Keeper, AnEstimatorNeverStartsWithoutASavedChange) {
 
 TEST(Keeper, AWaitingEstimatorGetsItsMessagesOnceItStarts) {
   Cluster cluster;
-  for (const char* name : {"estimator-1", "estimator-2", "estimator-3", "store-1", "store-2", "store-3"}) cluster[name].kill();
+  for (const char* name : {"estimator-1", "estimator-2", "estimator-3", "store-1", "store-2", "store-3"})
+    cluster[name].kill();
   cluster["estimator-1"].start();
   cluster.world.run_for(3s);
   const Bytes message{0x33, 1, 2};
@@ -168,7 +179,7 @@ TEST(Keeper, AWaitingEstimatorGetsItsMessagesOnceItStarts) {
   EXPECT_FALSE(cluster["estimator-1"].node().status(cluster.world.now())["ready"]);
   cluster["estimator-2"].start();
   cluster.world.run_for(2s);
-  EXPECT_EQ(cluster.seen["estimator-1"].messages, std::vector{message});
+  EXPECT_EQ(cluster.seen["estimator-1"].messages, std::vector<Bytes>{message});
 }
 
 TEST(Keeper, ANodeThatMissedARevocationTakesNothingFromTheRevoked) {
@@ -189,8 +200,9 @@ TEST(Keeper, TakesNoWordFromAConcentrator) {
   const site::ChangePtr ban = cluster.next_change(Role::administrator, site::SetBanned{"concentrator-2"});
   int dropped = 0;
   cluster.world.on_malformed = [&](auto&, Peer, const Malformed&) { ++dropped; };
-  for (const Bytes& message : {encode(Submit{ban->record}), encode(Holdings{.saved = {ban->id}}), encode(Summary{}),
-                               encode(Piece{ban->id, 0, true, ban->record}), encode(RestartRequest{})}) {
+  for (const Bytes& message :
+       {encode(Submit{ban->record}), encode(Holdings{.saved = {ban->id}}), encode(Summary{}),
+        encode(Piece{ban->id, 0, true, ban->record}), encode(RestartRequest{})}) {
     cluster.send("concentrator-1", "store-1", message);
     cluster.world.run_for(1s);
   }

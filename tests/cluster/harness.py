@@ -23,8 +23,9 @@ def _environment(user: str | Path | None) -> dict[str, str]:
     return dict(os.environ, MERIDIAN_USER=str(user)) if user else dict(os.environ)
 
 
-def meridian(*arguments: object, check: bool = True, user: str | Path | None = None,
-             timeout: float = 2 * PATIENCE_S) -> subprocess.CompletedProcess[str]:
+def meridian(
+    *arguments: object, check: bool = True, user: str | Path | None = None, timeout: float = 2 * PATIENCE_S
+) -> subprocess.CompletedProcess[str]:
     """Runs a command to its end, as `user` (a name or a .pem file) if one is given."""
     words = [str(BINARY), *map(str, arguments)]
     done = subprocess.run(words, capture_output=True, text=True, timeout=timeout, env=_environment(user))
@@ -94,7 +95,9 @@ class Watch:
         """The first estimate from now on that is `wanted`."""
         seen = len(self.records())
         return wait_for(
-            lambda: next((r for r in self.records()[seen:] if r["type"] == "estimate" and wanted(r)), None), what)
+            lambda: next((r for r in self.records()[seen:] if r["type"] == "estimate" and wanted(r)), None),
+            what,
+        )
 
 
 class Cluster:
@@ -111,18 +114,24 @@ class Cluster:
         sized = "--buses" in init_options or "--grid" in init_options
         meridian("init", self.folder, *(() if sized else ("--buses", 120)), *init_options)
 
-    def run(self, command: str, *arguments: object, check: bool = True,
-            user: str | Path | None = None) -> subprocess.CompletedProcess[str]:
+    def run(
+        self, command: str, *arguments: object, check: bool = True, user: str | Path | None = None
+    ) -> subprocess.CompletedProcess[str]:
         """Runs `meridian COMMAND SITE ARGUMENTS`; the command may be several words."""
         return meridian(*command.split(), self.folder, *arguments, check=check, user=user)
 
-    def spawn(self, command: str, *arguments: object, user: str | Path | None = None,
-              output: Path | None = None) -> subprocess.Popen[bytes]:
+    def spawn(
+        self, command: str, *arguments: object, user: str | Path | None = None, output: Path | None = None
+    ) -> subprocess.Popen[bytes]:
         """The same in the background, logging to a file in `logs`."""
         log = self.logs / f"{len(self._processes):02}-{command}.log"
         with log.open("ab") as errors, (output or log).open("ab") as results:
-            process = subprocess.Popen([str(BINARY), *command.split(), str(self.folder), *map(str, arguments)],
-                                       stdout=results, stderr=errors, env=_environment(user))
+            process = subprocess.Popen(
+                [str(BINARY), *command.split(), str(self.folder), *map(str, arguments)],
+                stdout=results,
+                stderr=errors,
+                env=_environment(user),
+            )
         self._processes.append(process)
         return process
 
@@ -175,8 +184,10 @@ class Cluster:
         """Starts nodes that are dead, and waits until they answer."""
         for name in names:
             self.spawn("node", name)
-        wait_for(lambda: all(node["up"] for node in self.status()["nodes"] if node["name"] in names),
-                 f"{names} to be up")
+        wait_for(
+            lambda: all(node["up"] for node in self.status()["nodes"] if node["name"] in names),
+            f"{names} to be up",
+        )
 
     def restart(self, *names: str) -> None:
         self.kill(*names)
@@ -190,5 +201,7 @@ class Cluster:
             end(process)
 
     def log_tails(self, lines: int = 40) -> str:
-        return "\n".join(f"--- {log.name}\n" + "\n".join(log.read_text(errors="replace").splitlines()[-lines:])
-                         for log in sorted(self.logs.glob("*.log")))
+        return "\n".join(
+            f"--- {log.name}\n" + "\n".join(log.read_text(errors="replace").splitlines()[-lines:])
+            for log in sorted(self.logs.glob("*.log"))
+        )

@@ -17,12 +17,16 @@ def counted(data: bytes) -> bytes:
 
 
 class Link:
-    def __init__(self, cluster: Cluster, node: str, credential: str | Path | None, join: bool = False) -> None:
-        """`credential` is a holder's name or a file. With `join` it greets as one node greets another."""
+    def __init__(
+        self, cluster: Cluster, node: str, credential: str | Path | None, join: bool = False
+    ) -> None:
+        """`credential` is a holder's name or a file. With `join` it greets as a node does."""
         credentials = cluster.folder / "credentials"
         context = ssl.create_default_context(cafile=credentials / "authority.crt")
         if credential:
-            context.load_cert_chain(credential if isinstance(credential, Path) else credentials / f"{credential}.pem")
+            context.load_cert_chain(
+                credential if isinstance(credential, Path) else credentials / f"{credential}.pem"
+            )
         plain = socket.create_connection(("127.0.0.1", cluster.ports[node]), timeout=PATIENCE_S)
         self._socket = context.wrap_socket(plain, server_hostname="127.0.0.1")
         self._input = self._socket.makefile("rb")

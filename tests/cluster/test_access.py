@@ -44,7 +44,10 @@ def assert_drops_link(cluster: Cluster, credential: str, node: str, message: tup
 
 
 def wait_for_roles(cluster: Cluster) -> None:
-    wait_for(lambda: not any("waiting_for" in node["detail"] for node in cluster.status()["nodes"]), "roles to start")
+    wait_for(
+        lambda: not any("waiting_for" in node["detail"] for node in cluster.status()["nodes"]),
+        "roles to start",
+    )
 
 
 def a_real_change(cluster: Cluster) -> bytes:
@@ -59,7 +62,16 @@ def test_a_concentrators_credential_is_good_for_nothing_but_its_job(idle_cluster
     idle_cluster.kill("concentrator-1")
     for message in (PROPOSE, VOTE, PREPARE, FETCH_ESTIMATE, DECLARE_DEAD, OFFER_CHANGE, RESTART, change):
         assert_drops_link(idle_cluster, "concentrator-1", "estimator-1", message)
-    for message in (LIST_BLOCKS, FETCH_BLOCKS, SURVEY, SAVE_ESTIMATE, OFFER_CHANGE, RESTART, PROBE_DISK, change):
+    for message in (
+        LIST_BLOCKS,
+        FETCH_BLOCKS,
+        SURVEY,
+        SAVE_ESTIMATE,
+        OFFER_CHANGE,
+        RESTART,
+        PROBE_DISK,
+        change,
+    ):
         assert_drops_link(idle_cluster, "concentrator-1", "store-1", message)
     for node in ("gateway-1", "concentrator-2"):
         for join in (True, False):
@@ -100,8 +112,10 @@ def test_a_concentrators_credential_cannot_speak_for_another(make_cluster):
             link.is_heard()
         with urllib.request.urlopen(cluster.node("estimator-1")["metrics"]) as page:
             counts = dict(line.rsplit(" ", 1) for line in page.read().decode().splitlines() if " " in line)
-        in_open_slots, turned_away = (float(counts[f'meridian_estimator_frames_total{{fate="{fate}"}}'])
-                                      for fate in ("taken", "not_its_station"))
+        in_open_slots, turned_away = (
+            float(counts[f'meridian_estimator_frames_total{{fate="{fate}"}}'])
+            for fate in ("taken", "not_its_station")
+        )
         assert turned_away == in_open_slots
         return turned_away > 0
 
@@ -126,9 +140,17 @@ def test_a_viewer_changes_nothing_and_an_operator_only_the_grid(idle_cluster):
     with Link(idle_cluster, "store-1", "viewer") as link:
         link.send(SUBMIT, change)
         assert b"only its signer" in link.receive(OUTCOME)
-    for node, message in [("store-1", SAVE_ESTIMATE), ("store-1", write(0, b"")), ("store-1", OFFER_CHANGE),
-                          ("store-1", RESTART), ("store-1", PROBE_DISK), ("estimator-1", VOTE),
-                          ("estimator-1", DECLARE_DEAD), ("gateway-1", PROPOSE), ("gateway-1", VOTE)]:
+    for node, message in [
+        ("store-1", SAVE_ESTIMATE),
+        ("store-1", write(0, b"")),
+        ("store-1", OFFER_CHANGE),
+        ("store-1", RESTART),
+        ("store-1", PROBE_DISK),
+        ("estimator-1", VOTE),
+        ("estimator-1", DECLARE_DEAD),
+        ("gateway-1", PROPOSE),
+        ("gateway-1", VOTE),
+    ]:
         assert_drops_link(idle_cluster, "viewer", node, message)
     assert_drops_link(idle_cluster, "operator", "store-1", RESTART)
     assert len(idle_cluster.run("audit", "--json").stdout.splitlines()) == 1
@@ -166,7 +188,9 @@ def test_keys_and_certificates_rotate_with_every_signed_station_still_used(clust
     assert "signature" not in json.dumps(watch.records())
 
     # A station that goes back to its old key is refused.
-    name, content = next(item for item in old_files.items() if item[0].startswith("station-") and ".key" in item[0])
+    name, content = next(
+        item for item in old_files.items() if item[0].startswith("station-") and ".key" in item[0]
+    )
     (cluster.folder / "credentials" / name).write_bytes(content)
     watch.next(lambda record: any(entry["reason"] == "bad signature" for entry in record["measurements"]))
     for log in cluster.logs.glob("*.log"):

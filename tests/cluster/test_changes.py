@@ -66,12 +66,18 @@ def test_a_model_is_compared_tried_activated_and_rolled_back(cluster, tmp_path):
     assert "at least as well" in cluster.run("model shadow", files, "--seconds", 1).stdout
 
     channels = read_rows(files / "channels.csv")
-    one, other = next((a, b) for a, b in zip(channels, channels[1:])
-                      if a["kind"] == b["kind"] == "I" and a["bus"] == b["bus"] and a["to_bus"] != b["to_bus"])
+    one, other = next(
+        (a, b)
+        for a, b in zip(channels, channels[1:])
+        if a["kind"] == b["kind"] == "I" and a["bus"] == b["bus"] and a["to_bus"] != b["to_bus"]
+    )
     station = one["station"]
     one["channel"], other["channel"] = other["channel"], one["channel"]
     write_rows(files / "channels.csv", channels)
-    assert f"~ channel {one['channel']} of station {station}" in cluster.run("model stage", files, "swapped").stdout
+    assert (
+        f"~ channel {one['channel']} of station {station}"
+        in cluster.run("model stage", files, "swapped").stdout
+    )
     shadow = cluster.run("model shadow", "swapped", "--seconds", 1, check=False)
     assert shadow.returncode == 1 and f"station {station}" in shadow.stdout and "worse" in shadow.stderr
     assert watch.next()["model"] == first
@@ -85,16 +91,22 @@ def test_a_station_leaves_and_joins_again(cluster, tmp_path):
     stations = read_rows(cluster.folder / "stations.csv")
     chosen = next(row["station"] for row in stations if row["signed"] != "no")
     for table in ("stations.csv", "channels.csv"):
-        write_rows(tmp_path / table, [row for row in read_rows(cluster.folder / table) if row["station"] == chosen])
+        write_rows(
+            tmp_path / table, [row for row in read_rows(cluster.folder / table) if row["station"] == chosen]
+        )
 
     def names_it(record: dict) -> bool:
         return any(entry.get("station") == int(chosen) for entry in record["measurements"])
 
     assert not names_it(wait_for_model(watch, cluster.run("station remove", chosen).stdout))
     assert f"station-{chosen} " not in cluster.run("credential list").stdout
-    added = cluster.run("station add", "--stations", tmp_path / "stations.csv", "--channels", tmp_path / "channels.csv")
+    added = cluster.run(
+        "station add", "--stations", tmp_path / "stations.csv", "--channels", tmp_path / "channels.csv"
+    )
     model = wait_for_model(watch, added.stdout)["model"]
-    watch.next(lambda record: record["model"] == model and not names_it(record), "its frames to be used again")
+    watch.next(
+        lambda record: record["model"] == model and not names_it(record), "its frames to be used again"
+    )
 
 
 def test_a_concentrator_is_drained_and_another_banned(cluster):
@@ -122,7 +134,9 @@ def test_nodes_join_and_leave(cluster):
         cluster.run("roster remove", name)
     assert not leaving & {node["name"] for node in cluster.status()["nodes"]}
     cluster.watch("--buses", "none").next(lambda record: record["measurements"] == [], "a whole estimate")
-    assert set(before.splitlines()) <= set(cluster.run("export", "--from", start, "--to", end).stdout.splitlines())
+    assert set(before.splitlines()) <= set(
+        cluster.run("export", "--from", start, "--to", end).stdout.splitlines()
+    )
     assert len(before.splitlines()) > 1000
 
 

@@ -22,7 +22,9 @@ def test_sites_made_at_once_share_no_port(tmp_path):
     sites = [tmp_path / str(number) for number in range(4)]
     with ThreadPoolExecutor() as pool:
         list(pool.map(lambda site: meridian("init", site, "--buses", 100), sites))
-    ports = [value for site in sites for node in nodes_of(site) for key, value in node.items() if "port" in key]
+    ports = [
+        value for site in sites for node in nodes_of(site) for key, value in node.items() if "port" in key
+    ]
     assert len(set(ports)) == len(ports) and max(ports) < 32768
     refusal = meridian("init", sites[0], "--buses", 100, check=False)
     assert refusal.returncode == 1 and "needs a new folder" in refusal.stderr
@@ -46,21 +48,35 @@ def test_nodes_outlive_each_other_but_not_up(make_cluster, ending):
 def test_the_demo_flows_and_cleans_up(tmp_path, monkeypatch):
     monkeypatch.setenv("TMPDIR", str(tmp_path))
     done = meridian("demo", "--buses", 120, "--seconds", 1)
-    assert "Estimates flow" in done.stdout and "http://127.0.0.1:" in done.stdout and "for trials" in done.stderr
+    assert (
+        "Estimates flow" in done.stdout and "http://127.0.0.1:" in done.stdout and "for trials" in done.stderr
+    )
     assert list(tmp_path.iterdir()) == []
 
 
 def test_bundles_hold_only_their_own_secrets_and_make_a_cluster(tmp_path):
     meridian("init", tmp_path / "ports", "--buses", 100)
     first_port = nodes_of(tmp_path / "ports")[0]["link_port"]
-    write_rows(tmp_path / "machines.csv", [
-        {"name": f"m{number}", "host": f"127.0.7.{number}", "zone": "abc"[number % 3], "first_port": first_port}
-        for number in range(1, 7)])
+    write_rows(
+        tmp_path / "machines.csv",
+        [
+            {
+                "name": f"m{number}",
+                "host": f"127.0.7.{number}",
+                "zone": "abc"[number % 3],
+                "first_port": first_port,
+            }
+            for number in range(1, 7)
+        ],
+    )
     site = tmp_path / "site"
-    assert "trials" not in meridian("init", site, "--buses", 120, "--machines", tmp_path / "machines.csv").stderr
+    assert (
+        "trials" not in meridian("init", site, "--buses", 120, "--machines", tmp_path / "machines.csv").stderr
+    )
     assert not list((site / "bundles").rglob("authority.key"))
 
     with ExitStack() as stack:
+
         def start(*arguments: object) -> subprocess.Popen:
             process = subprocess.Popen([BINARY, *map(str, arguments)])
             stack.callback(end, process)
@@ -95,15 +111,23 @@ def test_bundles_hold_only_their_own_secrets_and_make_a_cluster(tmp_path):
         assert moved and all(node["host"] == "127.0.7.20" and "/m2/disk/" in node["data"] for node in moved)
 
 
-@pytest.mark.parametrize("rows, reason", [
-    ([f"m{n},10.0.0.{n}," for n in range(4)], "on 4 machines"),
-    ([f"m{n},10.0.0.{n % 5}," for n in range(6)], "machines.csv:7: m5 has the host of m0"),
-    ([f"m{n},10.0.0.{n},store estimator" for n in range(5)] + ["g,10.0.1.1,gateway*2 concentrator*3"], "two machines"),
-    (["a,10.0.1.1,estimator*2"] + [f"m{n},10.0.0.{n}," for n in range(6)], "5 estimators on 5 machines"),
-    (["a,10.0.1.1,stoer"], "machines.csv:2: roles has 'stoer'"),
-])
+@pytest.mark.parametrize(
+    "rows, reason",
+    [
+        ([f"m{n},10.0.0.{n}," for n in range(4)], "on 4 machines"),
+        ([f"m{n},10.0.0.{n % 5}," for n in range(6)], "machines.csv:7: m5 has the host of m0"),
+        (
+            [f"m{n},10.0.0.{n},store estimator" for n in range(5)] + ["g,10.0.1.1,gateway*2 concentrator*3"],
+            "two machines",
+        ),
+        (["a,10.0.1.1,estimator*2"] + [f"m{n},10.0.0.{n}," for n in range(6)], "5 estimators on 5 machines"),
+        (["a,10.0.1.1,stoer"], "machines.csv:2: roles has 'stoer'"),
+    ],
+)
 def test_a_layout_that_cannot_keep_the_promises_is_refused(tmp_path, rows, reason):
     (tmp_path / "machines.csv").write_text("\n".join(["name,host,roles", *rows]))
-    done = meridian("init", tmp_path / "site", "--buses", 100, "--machines", tmp_path / "machines.csv", check=False)
+    done = meridian(
+        "init", tmp_path / "site", "--buses", 100, "--machines", tmp_path / "machines.csv", check=False
+    )
     assert done.returncode == 1 and reason in done.stderr, done.stderr
     assert not (tmp_path / "site").exists()

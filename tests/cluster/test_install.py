@@ -1,0 +1,41 @@
+"""What `cmake --install` puts in place works away from the source tree."""
+
+import gzip
+import subprocess
+from pathlib import Path
+
+from harness import BINARY, PATIENCE_S
+
+
+def run(*words: object) -> str:
+    return subprocess.run(
+        list(map(str, words)), check=True, stdout=subprocess.PIPE, text=True, timeout=5 * PATIENCE_S
+    ).stdout
+
+
+def test_the_installed_library_manual_and_completion_work(make_cluster, tmp_path):
+    prefix = tmp_path / "prefix"
+    run("cmake", "--install", BINARY.parent, "--prefix", prefix)
+    assert b'.SS "meridian model stage"' in gzip.decompress(
+        (prefix / "share/man/man1/meridian.1.gz").read_bytes()
+    )
+    complete = f"""source {prefix}/share/bash-completion/completions/meridian
+                   COMP_WORDS=({prefix}/bin/meridian "$@"); COMP_CWORD=$#
+                   _meridian; echo "${{COMPREPLY[@]}}" """
+    assert run("bash", "-c", complete, "bash", "model", "ro") == "rollback\n"
+    assert run("bash", "-c", complete, "bash", "init", "folder", "--mach") == "--machines\n"
+
+    run(
+        "cmake",
+        "-S",
+        Path(__file__).parent / "consumer",
+        "-B",
+        tmp_path / "build",
+        f"-DCMAKE_PREFIX_PATH={prefix}",
+    )
+    run("cmake", "--build", tmp_path / "build")
+    cluster = make_cluster()
+    cluster.up()
+    cluster.simulate()
+    cluster.wait_ready()
+    assert run(tmp_path / "build" / "consumer", cluster.folder).split()[0] == "120"
