@@ -38,7 +38,6 @@ FrameChecker::FrameChecker(const site::SitePtr& site, Proofs proofs)
 
 const frames::Decoder* FrameChecker::find_decoder(const Block& block, wire::ConfigTag tag,
                                                   const grid::ModelPtr& model) {
-  if (prepared_.size() >= decoders_max) prepared_.clear();
   Prepared& prepared = prepared_[{block.key().stream, tag}];
   if (prepared.model != model) {
     const Configuration* configuration = block.find_configuration(tag);
@@ -56,6 +55,7 @@ const frames::Decoder* FrameChecker::find_decoder(const Block& block, wire::Conf
 
 std::span<const CheckedFrame> FrameChecker::check_slot(const Block& block, std::size_t& index,
                                                        const grid::ModelPtr& model) {
+  if (prepared_.size() >= decoders_max) prepared_.clear();
   const std::size_t first = index;
   while (index < block.size() && block.slot_at(index) == block.slot_at(first)) ++index;
   const std::size_t count = index - first;
@@ -75,6 +75,7 @@ std::span<const CheckedFrame> FrameChecker::check_slot(const Block& block, std::
     const std::span values = std::span(values_).subspan(at * channels, channels);
     frame.decoded = decoder->decode(record, values);
     frame.values_pu = values;
+    frame.decoder = decoder;
     if (frame.decoded.unusable == estimation::Reason::undecodable_frame) continue;
 
     const bool can_verify = station->signing == grid::Signing::ed25519 || has_mac_secret_;

@@ -23,6 +23,7 @@ std::string_view to_string(Judgement judgement);
 struct CheckedFrame {
   Item item;
   Judgement judgement{};
+  const frames::Decoder* decoder = nullptr;
   frames::Decoded decoded;
   std::span<const Complex> values_pu;  // By the station's channels; NaN where there is none.
   // Among the slot's readings, from 1. More than one is a conflict: the archive can't tell which is true.

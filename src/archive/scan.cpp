@@ -33,6 +33,7 @@ struct Slice {
 
 void count(std::span<const CheckedFrame> frames, Tally& tally) {
   tally.readings += frames.front().copies;
+  tally.unverified += std::ranges::count(frames, Judgement::unverified, &CheckedFrame::judgement);
   tally.conflicts += frames.front().copies > 1 ? 1 : 0;
   tally.bad_signatures += std::ranges::count(frames, Judgement::bad_signature, &CheckedFrame::judgement);
   tally.undecodable += std::ranges::count(frames, Judgement::undecodable, &CheckedFrame::judgement);
@@ -98,6 +99,7 @@ QueryResult scan(ArchiveReader& reader, const Query& query, ScanOrder order,
     for (Slice& slice : round) {
       slice.part->finish();
       result.tally.readings += slice.tally.readings;
+      result.tally.unverified += slice.tally.unverified;
       result.tally.conflicts += slice.tally.conflicts;
       result.tally.bad_signatures += slice.tally.bad_signatures;
       result.tally.undecodable += slice.tally.undecodable;

@@ -22,6 +22,7 @@ struct Query {
 void validate(const site::Site& site, const Query& query);
 
 struct Tally {
+  std::uint64_t unverified = 0;
   std::uint64_t readings = 0;   // Frames.
   std::uint64_t conflicts = 0;  // Slots of one station.
   std::uint64_t bad_signatures = 0;

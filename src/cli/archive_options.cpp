@@ -20,12 +20,11 @@ void ArchiveOptions::add_site(CLI::App& app) {
       ->check(CLI::Range(1, 256));
 }
 
-void ArchiveOptions::add_span(CLI::App& app, bool required) {
-  auto* from =
-      app.add_option("--from", from_, "The first time: UTC, or before now, as in --from=-10s, -5m or -2h");
-  auto* to = app.add_option("--to", to_, "Up to but not including this time, or 'now'");
-  from->type_name("TIME")->required(required)->needs(to);
-  to->type_name("TIME")->required(required)->needs(from);
+void ArchiveOptions::add_span(CLI::App& app) {
+  app.add_option("--from", from_, "The first time: UTC, or before now, as in --from=-10s, -5m or -2h")
+      ->type_name("TIME")
+      ->required();
+  app.add_option("--to", to_, "Up to but not including this time, or 'now'")->type_name("TIME")->required();
 }
 
 void ArchiveOptions::add_stations(CLI::App& app) {
@@ -84,6 +83,8 @@ int report(const archive::QueryResult& result) {
   const archive::Tally& tally = result.tally;
   if (tally.conflicts > 0)
     fmt::print(stderr, "meridian: {} times a station has conflicting frames\n", tally.conflicts);
+  if (tally.unverified > 0)
+    fmt::print(stderr, "meridian: the signatures of {} frames weren't checked\n", tally.unverified);
   if (tally.bad_signatures + tally.undecodable > 0) {
     fmt::print(stderr,
                "meridian: {} frames with a bad signature and {} undecodable ones count as no readings\n",

@@ -9,14 +9,13 @@ namespace meridian::cli {
 class ArchiveOptions {
  public:
   void add_site(CLI::App& app);
-  void add_span(CLI::App& app, bool required = true);
+  void add_span(CLI::App& app);
   void add_stations(CLI::App& app);
   void add_channels(CLI::App& app);
 
   // Loads the site on the first call.
   archive::ArchiveReader& reader();
   archive::Query query();
-  [[nodiscard]] bool has_span() const { return !from_.empty(); }
 
  private:
   std::string folder_;

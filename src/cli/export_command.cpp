@@ -1,3 +1,6 @@
+#include <fstream>
+
+#include "archive/comtrade.hpp"
 #include "archive/export.hpp"
 #include "cli/archive_options.hpp"
 #include "tables/csv_writer.hpp"
@@ -5,15 +8,20 @@
 namespace meridian::cli {
 namespace {
 
-const std::map<std::string, decltype(&archive::export_readings)> stream_formats{
-    {"csv", archive::export_readings},
-    {"frames", archive::export_frame_list},
-    {"c37118", archive::export_c37118},
-    {"binary", archive::export_binary}};
+archive::FileSink files_in(const std::filesystem::path& folder) {
+  std::error_code ignored;  // The first file names the cause.
+  std::filesystem::create_directories(folder, ignored);
+  return [folder, begun = std::set<std::string>{}](const std::string& name, std::string_view bytes) mutable {
+    std::ofstream file(folder / name,
+                       std::ios::binary | (begun.insert(name).second ? std::ios::trunc : std::ios::app));
+    if (!(file << bytes).flush()) throw Error("{}: {}", (folder / name).string(), std::strerror(errno));
+  };
+}
 
 Command::Run define(CLI::App& app) {
   struct Options : ArchiveOptions {
     std::string format = "csv";
+    std::filesystem::path out;
     bool unverified = false;
   };
   auto options = std::make_shared<Options>();
@@ -23,16 +31,25 @@ Command::Run define(CLI::App& app) {
   options->add_channels(app);
   app.add_option("--format", options->format,
                  "csv: readings.csv; frames: every stored frame in hexadecimal; c37118: the original bytes; "
-                 "binary: tables of floats")
-      ->check(CLI::IsMember({"csv", "frames", "c37118", "binary"}));
+                 "binary: tables of floats; comtrade: two files for each station, in --out")
+      ->check(CLI::IsMember({"csv", "frames", "c37118", "binary", "comtrade"}));
+  app.add_option("--out", options->out, "The folder for COMTRADE files");
   app.add_flag("--unverified", options->unverified,
                "Check signatures only where frames conflict, and mark the rest");
 
   return [options] {
+    const std::string& format = options->format;
+    if (options->out.empty() == (format == "comtrade"))
+      throw Error("--out and --format comtrade go together; the rest go to standard output");
     archive::Query query = options->query();
     if (options->unverified) query.proofs = archive::Proofs::in_conflicts;
-    return report(
-        stream_formats.at(options->format)(options->reader(), query, tables::CsvWriter::standard_output()));
+    if (format == "comtrade")
+      return report(archive::export_comtrade(options->reader(), query, files_in(options->out)));
+    const auto write = format == "csv"      ? archive::export_readings
+                       : format == "frames" ? archive::export_frame_list
+                       : format == "c37118" ? archive::export_c37118
+                                            : archive::export_binary;
+    return report(write(options->reader(), query, tables::CsvWriter::standard_output()));
   };
 }
 

@@ -14,6 +14,7 @@ using archive::Block;
 // A plot of the last hour reads 422 windows. At full size these take about 60 MB.
 constexpr std::size_t cached_indexes_max = 512;
 constexpr std::size_t segments_per_window_max = 6;
+constexpr std::size_t typical_of_windows = 15;
 constexpr std::uint32_t replaces_none = std::numeric_limits<std::uint32_t>::max();
 
 const char* const expired_file = "expired";
@@ -129,6 +130,14 @@ void Shelf::note_damage(Window window, std::uint32_t generation, const std::opti
 void Shelf::publish_totals() {
   oldest_ = windows_.empty() ? archive::window_end : windows_.begin()->first;
   newest_ = windows_.empty() ? 0 : windows_.rbegin()->first;
+  std::vector<std::uint64_t> sizes;
+  for (auto window = windows_.rbegin(); window != windows_.rend() && sizes.size() < typical_of_windows;
+       ++window) {
+    sizes.push_back(0);
+    for (const auto& [generation, bytes] : window->second.segment_bytes) sizes.back() += bytes;
+  }
+  std::ranges::sort(sizes);
+  typical_window_bytes_ = sizes.empty() ? 0 : sizes[sizes.size() / 2];
 }
 
 archive::WindowListing Shelf::list(Window window, std::span<const Stream> streams) {

@@ -52,6 +52,7 @@ class Shelf {
   [[nodiscard]] std::uint64_t damage_standing() const { return damage_standing_; }
   [[nodiscard]] Window oldest() const { return oldest_; }  // window_end if it is empty.
   [[nodiscard]] Window newest() const { return newest_; }  // 0 if it is empty.
+  [[nodiscard]] std::uint64_t typical_window_bytes() const { return typical_window_bytes_; }  // Lately.
 
  private:
   struct Location : IndexEntry {
@@ -103,6 +104,7 @@ class Shelf {
   std::atomic<std::uint64_t> damage_standing_{0};
   std::atomic<Window> oldest_{archive::window_end};
   std::atomic<Window> newest_{0};
+  std::atomic<std::uint64_t> typical_window_bytes_{0};
 };
 
 }  // namespace meridian::store

@@ -108,6 +108,8 @@ class Store final : public node::Node {
     if (const Window oldest = shelf_.oldest(); oldest != archive::window_end) {
       const SlotRate rate = site_->settings.rate;
       status["sealed_from"] = format_time(rate.time_of(archive::first_slot_of(oldest)));
+      status["growth_bytes_per_second"] =
+          shelf_.typical_window_bytes() * rate.per_second / archive::window_slots;
       status["sealed_until"] = format_time(rate.time_of(archive::first_slot_of(shelf_.newest() + 1)));
     }
     return status;

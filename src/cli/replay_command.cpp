@@ -1,0 +1,82 @@
+#include <fmt/format.h>
+
+#include "cli/archive_options.hpp"
+#include "estimation/files/state_tables.hpp"
+#include "grid/case_file.hpp"
+#include "grid/model_tables.hpp"
+#include "replay/replay.hpp"
+
+namespace meridian::cli {
+namespace {
+
+struct Options : ArchiveOptions {
+  std::filesystem::path out;
+  std::filesystem::path grid;
+  grid::TableFiles tables;
+  std::optional<double> model_error;
+};
+
+int confirm(Options& options) {
+  const archive::SlotRange range = options.query().range;
+  const site::SitePtr site = options.reader().site();
+  archive::ArchiveReader estimates(site, archive::dial_with(site, site::user_credential(*site)));
+  tables::CsvWriter table(
+      tables::CsvWriter::standard_output(),
+      {"time", "version", "outcome", "buses_differing", "largest_difference_pu", "stations"});
+  int total = 0;
+  int confirmed = 0;
+  const auto completeness =
+      replay::confirm(estimates, options.reader(), range, [&](const replay::Confirmation& result) {
+        table.row(site->settings.rate.time_of(result.slot), result.version, to_string(result.outcome),
+                  result.buses_differing, tables::Fixed{result.largest_difference_pu, 9},
+                  fmt::format("{}", fmt::join(result.stations, " ")));
+        ++total;
+        confirmed += result.outcome == replay::Confirmation::Outcome::confirmed ? 1 : 0;
+      });
+  table.finish();
+  fmt::print(stderr, "meridian: {} of the span's {} archived estimates are confirmed\n", confirmed, total);
+  const int exit_code = report(completeness);
+  return exit_code == 0 && (total == 0 || confirmed < total) ? 1 : exit_code;
+}
+
+int estimate_afresh(Options& options) {
+  const archive::SlotRange range = options.query().range;
+  const grid::ModelPtr model =
+      options.grid.empty() ? nullptr
+                           : grid::seal(grid::read_model(grid::read_case(options.grid), options.tables));
+  estimation::StateTables tables(options.out);
+  int count = 0;
+  const auto completeness =
+      replay::estimate_afresh(options.reader(), range, model,
+                              options.model_error.value_or(options.reader().site()->settings.model_error),
+                              [&](const grid::Model& used, Instant time, const estimation::State& state) {
+                                tables.write(used, time, state);
+                                ++count;
+                              });
+  const int exit_code = report(completeness);
+  if (count == 0) throw Error("the archive has no frames in that span");
+  tables.finish();
+  fmt::print(stderr, "meridian: {} timestamps estimated, in {}\n", count, options.out.string());
+  return exit_code;
+}
+
+Command::Run define(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  options->add_site(app);
+  options->add_span(app);
+  auto* out = app.add_option("--out", options->out,
+                             "Estimate afresh, into this folder's states.csv and measurements.csv");
+  auto* grid = app.add_option("--grid", options->grid, "With another model: its case")->needs(out);
+  grid->needs(app.add_option("--stations", options->tables.stations, "Its stations.csv")->needs(grid));
+  grid->needs(app.add_option("--channels", options->tables.channels, "Its channels.csv")->needs(grid));
+  app.add_option("--model-error", options->model_error, "In place of the site's")
+      ->check(CLI::Range(0.0, 1.0))
+      ->needs(out);
+  return [options] { return options->out.empty() ? confirm(*options) : estimate_afresh(*options); };
+}
+
+const Command command("replay",
+                      "Confirm published estimates from the archive, or estimate a past span afresh", define);
+
+}  // namespace
+}  // namespace meridian::cli

@@ -1,0 +1,1 @@
+meridian_tests(archive meridian_store simulated_machines)

@@ -1,0 +1,189 @@
+#include <sstream>
+
+#include "archive/comtrade.hpp"
+#include "archive/export.hpp"
+#include "archive/station_report.hpp"
+#include "archive/trend.hpp"
+#include "store/rig.hpp"
+
+namespace meridian::testing {
+namespace {
+
+using Rows = std::vector<std::vector<std::string>>;
+
+Rows split(const std::string& text) {
+  Rows rows;
+  std::istringstream lines(text);
+  for (std::string line; std::getline(lines, line);) {
+    std::istringstream cells(line.substr(0, line.find('\r')) + ",");
+    rows.emplace_back();
+    for (std::string cell; std::getline(cells, cell, ',');) rows.back().push_back(cell);
+  }
+  return rows;
+}
+
+// Thirty slots that straddle two windows. Station 3 misses five, has a conflict and a frame in test mode; the
+// two signed stations each have a forgery beside a genuine frame, and one in place of another.
+class Queries : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    for (Slot slot = first; slot < first + 30; ++slot) {
+      for (const StationId id : {signed_station, mac_station}) {
+        if (slot != first + 2) rig.offer(0, rig.station(id).frame(slot));
+        if (slot == first + 1 || slot == first + 2) rig.offer(1, rig.station(id).frame(slot, 0.5));
+      }
+      SampleFrame frame = rig.station(3).frame(slot, 0, slot == first + 4 ? c37118::status::invalid : 0);
+      frame.delay_ms = slot == first + 29 ? 200 : 10;
+      if (slot < first + 20 || slot >= first + 25) rig.offer(0, frame);
+    }
+    rig.offer(1, rig.station(3).frame(first + 3, 0.5));
+    ASSERT_TRUE(rig.wait_all_saved());
+  }
+
+  std::string run(decltype(archive::export_readings) write, const archive::Query& query) {
+    std::string text;
+    result = write(reader, query, [&](std::string_view bytes) { text += bytes; });
+    EXPECT_TRUE(result.completeness.complete());
+    return text;
+  }
+  [[nodiscard]] std::string time(Slot offset) const {
+    return format_time(rig.site->settings.rate.time_of(first + offset));
+  }
+
+  Rig rig;
+  Slot first = archive::first_slot_of(archive::window_of(rig.first_slot)) - 15;
+  archive::SlotRange all{first, first + 30};
+  archive::ArchiveReader reader = rig.reader();
+  archive::QueryResult result;
+};
+
+TEST_F(Queries, ReadingsComeInOrderWithTheirValuesAndWithoutForgeries) {
+  const Rows rows = split(run(archive::export_readings, {all}));
+  EXPECT_EQ(rows[0],
+            (std::vector<std::string>{"time", "station", "channel", "magnitude", "angle", "quality"}));
+  EXPECT_EQ(rows.size(), 1 + 2 * (29 + 29 + 26U));
+  EXPECT_TRUE(std::is_sorted(rows.begin() + 1, rows.end(), [](const auto& a, const auto& b) {
+    return std::tie(a[0], a[1]) < std::tie(b[0], b[1]);
+  }));
+  std::set<std::string> marks;
+  for (const auto& row : std::span(rows).subspan(1)) {
+    if (!row[5].empty()) marks.insert(row[0] + " " + row[1] + " " + row[5]);
+    if (row[5].starts_with("conflict")) continue;
+    const Complex expected =
+        SampleStation::value_pu(rig.site->settings.rate.nearest(*parse_time(row[0])), row[2] == "V2" ? 1 : 0);
+    EXPECT_NEAR(std::abs(std::polar(std::stod(row[3]), to_radians(std::stod(row[4]))) - expected), 0, 1e-6);
+  }
+  EXPECT_EQ(marks, (std::set{time(3) + " 3 conflict 1 of 2", time(3) + " 3 conflict 2 of 2",
+                             time(4) + " 3 test mode"}));
+  EXPECT_EQ(result.tally.bad_signatures, 4U);
+  EXPECT_EQ(result.tally.conflicts, 1U);
+}
+
+TEST_F(Queries, SpanStationsAndChannelsSelect) {
+  const Rows rows = split(run(archive::export_readings, {{first + 14, first + 16}, {3, 3}, {"v2"}}));
+  ASSERT_EQ(rows.size(), 3U);
+  EXPECT_EQ(rows[1][0] + rows[1][1] + rows[1][2], time(14) + "3V2");
+  EXPECT_EQ(rows[2][0], time(15));
+  EXPECT_EQ(split(run(archive::export_readings, {{first, first}})).size(), 1U);
+  EXPECT_THROW(run(archive::export_readings, {all, {77}}), Error);
+  EXPECT_THROW(run(archive::export_readings, {all, {3}, {"I9"}}), Error);
+}
+
+TEST_F(Queries, AFrameThatWasNotVerifiedSaysSo) {
+  const Rows rows =
+      split(run(archive::export_readings,
+                {{first + 1, first + 3}, {signed_station}, {"V1"}, archive::Proofs::in_conflicts}));
+  ASSERT_EQ(rows.size(), 3U);
+  EXPECT_EQ(rows[1][5], "");
+  EXPECT_EQ(rows[2][5], "unverified");
+}
+
+TEST_F(Queries, RawFormsHoldTheOriginalBytes) {
+  std::set<std::string> listed;
+  for (const auto& row : split(run(archive::export_frame_list, {all}))) listed.insert(row[7]);
+  std::set<std::string> sent{"frame"};
+  for (const auto& [station, slot, bytes] : rig.saved()) sent.insert(to_hex(bytes));
+  EXPECT_EQ(listed, sent);
+
+  const SampleStation& station = rig.station(signed_station);
+  std::string expected(as_text(*station.frame(first).configuration));
+  for (const Slot offset : {0, 1, 3}) expected += as_text(station.frame(first + offset).frame);
+  EXPECT_EQ(run(archive::export_c37118, {{first, first + 4}, {signed_station}}), expected);
+}
+
+TEST_F(Queries, BinaryTablesFollowTheirDocumentedLayout) {
+  const std::string bytes = run(archive::export_binary, {{first + 3, first + 6}, {3}, {"V2"}});
+  Reader in(as_bytes(bytes));
+  EXPECT_EQ(as_text(in.raw(8)), "MRIDNBIN");
+  EXPECT_EQ(in.read<std::uint32_t>(), 1U);
+  EXPECT_EQ(in.read<StationId>(), 3);
+  EXPECT_EQ(in.read<std::vector<std::string>>(), std::vector<std::string>{"V2"});
+  EXPECT_EQ(format_time(in.read<std::vector<Instant>>().back()), time(5));
+  EXPECT_EQ(in.read<std::vector<std::uint16_t>>(), (std::vector<std::uint16_t>{0, 0, 0x8000, 0}));
+  EXPECT_EQ(in.read<Bytes>(), (Bytes{1, 1, 4, 0}));
+  const auto values = in.read<std::vector<float>>();
+  ASSERT_EQ(values.size(), 16U);
+  EXPECT_NEAR(values[13], SampleStation::value_pu(first + 5, 1).imag(), 1e-6);
+  EXPECT_FLOAT_EQ(values[14], 60.01F);
+  EXPECT_TRUE(in.done());
+}
+
+TEST_F(Queries, ComtradeCountsAgreeWithItsSamples) {
+  std::map<std::string, std::string> files;
+  archive::export_comtrade(reader, {all, {3}},
+                           [&](const std::string& name, std::string_view bytes) { files[name] += bytes; });
+  ASSERT_EQ(files.size(), 2U);
+  const Rows header = split(files["station-3.cfg"]);
+  const Rows samples = split(files["station-3.dat"]);
+  EXPECT_EQ(header[0], (std::vector<std::string>{"Station 3", "3", "2013"}));
+  EXPECT_EQ(header[1], (std::vector<std::string>{"25", "6A", "19D"}));
+  EXPECT_EQ(header[2].size(), 13U);
+  EXPECT_EQ(header[2 + 25 + 2], (std::vector<std::string>{"0", "26"}));
+  ASSERT_EQ(samples.size(), 26U);
+  EXPECT_EQ(samples.back().size(), 2 + 25U);
+  EXPECT_EQ(samples.back()[0], "26");
+  EXPECT_NEAR(std::stod(samples.back()[1]), 29e6 / 60, 1);
+  EXPECT_NEAR(std::stod(samples.back()[4]), std::abs(SampleStation::value_pu(first + 29, 1)), 1e-6);
+  EXPECT_EQ(samples[2][8] + samples[3][8] + samples[4][8] + samples[5][10] + samples[5][26], "01111");
+}
+
+TEST_F(Queries, ATrendAgreesWithItsReadings) {
+  const archive::Trend trend = archive::read_trend(reader, {all, {3}}, 6);
+  ASSERT_EQ(trend.series.size(), 5U);
+  EXPECT_EQ(trend.slots_per_point, 5);
+  EXPECT_NEAR(trend.series[0].points[1].mean, 60.01, 1e-5);
+  const auto& magnitudes = trend.series[1].points;
+  EXPECT_EQ(magnitudes[0].count, 3U);
+  EXPECT_EQ(magnitudes[0].left_out, 2U);
+  EXPECT_TRUE(std::isnan(magnitudes[4].mean));
+
+  const archive::Trend whole = archive::read_trend(reader, {{first + 5, first + 20}, {3}, {"V1"}}, 1);
+  std::vector<double> sizes;
+  std::vector<double> angles;
+  for (Slot slot = first + 5; slot < first + 20; ++slot) {
+    sizes.push_back(std::abs(SampleStation::value_pu(slot, 0)));
+    angles.push_back(to_degrees(std::arg(SampleStation::value_pu(slot, 0))));
+  }
+  for (const auto& [point, values] :
+       {std::pair(whole.series[0].points[0], sizes), std::pair(whole.series[1].points[0], angles)}) {
+    const double mean = std::accumulate(values.begin(), values.end(), 0.0) / 15;
+    EXPECT_NEAR(point.minimum, std::ranges::min(values), 1e-4);
+    EXPECT_NEAR(point.maximum, std::ranges::max(values), 1e-4);
+    EXPECT_NEAR(point.mean, mean, mean * 0.005);
+  }
+  EXPECT_THROW(archive::read_trend(reader, {all}, 0), Error);
+}
+
+TEST_F(Queries, TheStationReportCountsGapsConflictsForgeriesAndDelays) {
+  const auto report = archive::report_stations(reader, {all}).stations;
+  ASSERT_EQ(report.size(), 6U);
+  EXPECT_EQ(std::tuple(report[0].due, report[0].present, report[0].forged), std::tuple(30, 29, 2));
+  const archive::StationRecord& third = report[2];
+  EXPECT_EQ(std::tuple(third.present, third.conflicts, third.unusable, third.late), std::tuple(25, 1, 1, 1));
+  EXPECT_EQ(third.longest_gap, 83'333us);
+  EXPECT_EQ(std::tuple(third.delay_median_ms, third.delay_max_ms), std::tuple(10, 200));
+  EXPECT_EQ(std::tuple(report[3].present, report[3].longest_gap), std::tuple(0, 500ms));
+}
+
+}  // namespace
+}  // namespace meridian::testing

@@ -1,0 +1,1 @@
+meridian_tests(store meridian_store simulated_machines)

@@ -1,0 +1,93 @@
+#include "archive/messages.hpp"
+#include "store/rig.hpp"
+
+namespace meridian::testing {
+namespace {
+
+TEST(Admission, OneConcentratorsForgeriesAreCappedAndLeaveRoomForTheOthersFrame) {
+  for (const Duration age : {0s, 60s}) {
+    Rig rig;
+    const Slot slot = rig.slot_now() - rig.site->settings.rate.slots_in(age);
+    EXPECT_EQ(rig.save(0, rig.station(3).frame(slot, 0.1)), Outcome::saved);
+    EXPECT_EQ(rig.save(0, rig.station(3).frame(slot, 0.2)), Outcome::saved);
+    EXPECT_EQ(rig.save(0, rig.station(3).frame(slot, 0.3)), Outcome::over_cap);
+    rig.world.run_for(20s);
+    EXPECT_EQ(rig.save(0, rig.station(3).frame(slot, 0.4)), Outcome::over_cap) << "once sealed";
+    EXPECT_EQ(rig.save(0, rig.station(3).frame(slot, 0.1)), Outcome::saved) << "a repeat";
+    EXPECT_EQ(rig.save(1, rig.station(3).frame(slot)), Outcome::saved);
+    rig.expect_exactly_the_saved();
+  }
+}
+
+TEST(Admission, AGenuineSignedFrameIsTakenAfterForgeriesOnTheSamePath) {
+  Rig rig;
+  const SampleStation& station = rig.station(signed_station);
+  const Slot slot = rig.slot_now();
+  for (const double twist : {0.1, 0.2}) EXPECT_EQ(rig.save(0, station.frame(slot, twist)), Outcome::saved);
+  EXPECT_EQ(rig.save(0, station.frame(slot, 0.3)), Outcome::over_cap);
+  SampleFrame replayed = station.frame(slot - 1);
+  replayed.slot = slot;
+  EXPECT_EQ(rig.save(0, replayed), Outcome::over_cap);
+  EXPECT_EQ(rig.save(0, station.frame(slot)), Outcome::saved);
+}
+
+TEST(Admission, AFloodOfLargeFramesCostsOnlyItsOwnAllowance) {
+  Rig rig;
+  for (Slot slot = rig.first_slot - 2000; slot < rig.first_slot; ++slot) {
+    SampleFrame frame = rig.station(3).frame(slot);
+    frame.frame.resize(8000);
+    rig.offer(0, frame);
+  }
+  rig.world.run_for(3s);
+  const std::size_t allowance_bytes = (60 + 3) * 60 * (1024 + 2 * 32);
+  EXPECT_GT(rig.saved().size(), 0U);
+  EXPECT_LT(rig.saved().size() * 8000, allowance_bytes);
+  EXPECT_EQ(rig.offered.back().outcome, Outcome::try_later);
+  EXPECT_EQ(rig.save(0, rig.station(3).frame(rig.slot_now())), Outcome::saved);
+  EXPECT_EQ(rig.save(0, rig.station(4).frame(rig.first_slot - 1000)), Outcome::saved);
+  EXPECT_EQ(rig.save(1, rig.station(3).frame(rig.first_slot - 1000)), Outcome::saved);
+}
+
+TEST(Admission, FramesOutOfTimeOrOfAnotherConcentratorsStationAreRefused) {
+  Rig rig;
+  EXPECT_EQ(rig.save(0, rig.station(3).frame(rig.slot_now() + 30 * 60 * 60)), Outcome::try_later);
+  EXPECT_EQ(rig.save(0, rig.station(3).frame(rig.slot_now() - Slot{31} * 86400 * 60)), Outcome::too_old);
+  EXPECT_EQ(rig.save(1, rig.station(Rig::station_count).frame(rig.slot_now())), Outcome::try_later);
+  EXPECT_TRUE(rig.read_all().frames.empty());
+
+  rig.change_site([](site::Site& site) {
+    grid::Model model = *site.models.front().model;
+    model.stations.back().concentrators.emplace_back("concentrator-2");
+    site.models = {{0, grid::seal(std::move(model))}};
+  });
+  EXPECT_EQ(rig.save(1, rig.station(Rig::station_count).frame(rig.slot_now())), Outcome::saved);
+}
+
+TEST(Admission, EachRoleMaySayOnlyItsOwnPart) {
+  const Bytes list = encode(archive::ListBlocks{1, {0, 10}, true});
+  const Bytes fetch = encode(archive::FetchBlocks{});
+  const Bytes survey = encode(archive::Survey{.seal_first = true});
+  const Bytes frames = encode(archive::Write{{{1, archive::Content::frames}}});
+  const Bytes item = encode(archive::Item{1, 1});
+  const Bytes estimate = encode(archive::Write{{{1, archive::Content::estimate, 0, {}, item}}});
+  const std::vector<std::pair<Role, std::vector<Bytes>>> forbidden{
+      {Role::concentrator, {list, fetch, survey, estimate}},
+      {Role::estimator, {list, survey, frames}},
+      {Role::viewer, {survey, frames, estimate}},
+      {Role::station, {list, frames}}};
+  for (const auto& [role, messages] : forbidden) {
+    for (const Bytes& message : messages) {
+      Rig rig;
+      SimulatedHost& sender = rig.add_client({role, 99});
+      sender.start();
+      if (!is_node(role)) sender.dial(rig.stores[0]->peer());
+      rig.world.run_for(1s);
+      ASSERT_TRUE(sender.send(rig.stores[0]->peer(), ByteView(message)));
+      rig.world.run_for(100ms);
+      EXPECT_EQ(rig.malformed.size(), 1U) << to_string(role) << " " << int{kind_of(message)};
+    }
+  }
+}
+
+}  // namespace
+}  // namespace meridian::testing

@@ -1,0 +1,246 @@
+#include "store/rig.hpp"
+
+namespace meridian::testing {
+namespace {
+
+// Flips a bit in each of a store's segments, this far through the file.
+void damage_segments(SimulatedHost* store, double share) {
+  for (const std::string& name : store->disk().list()) {
+    if (!name.ends_with(".segment")) continue;
+    const auto file = store->disk().open(name);
+    const auto offset = static_cast<std::uint64_t>(share * static_cast<double>(file->size() - 1));
+    std::array<std::uint8_t, 1> byte{};
+    file->read_at(offset, byte);
+    byte[0] ^= 4;
+    file->write_at(offset, byte);
+    file->sync();
+  }
+}
+
+void flow_and_seal(Rig& rig) {
+  rig.flow(20s, 5);
+  ASSERT_TRUE(rig.wait_all_saved());
+  rig.world.run_for(20s);
+}
+
+TEST(Repair, ThreeCopiesReturnAfterTwoStoresAreDestroyedAndTwoMoreLossesLoseNothing) {
+  Rig rig;
+  flow_and_seal(rig);
+  ASSERT_TRUE(rig.wait_for("three_copies"));
+  for (const int store : {0, 1}) Rig::destroy(rig.stores[store]);
+  rig.flow(3s, 5);
+  EXPECT_EQ(Rig::status(rig.stores[2])["three_copies"], false);
+  ASSERT_TRUE(rig.wait_all_saved());
+  rig.expect_exactly_the_saved();
+  ASSERT_TRUE(rig.wait_for("three_copies"));
+  EXPECT_EQ(rig.count_with_fewer_than_three_copies(), 0U);
+
+  for (const int store : {2, 3}) Rig::destroy(rig.stores[store]);
+  const Rig::Contents left = rig.read_all();
+  EXPECT_TRUE(left.frames == rig.saved());
+  EXPECT_FALSE(left.completeness.complete());
+}
+
+TEST(Repair, AShortAbsenceMakesNoCopies) {
+  Rig rig;
+  flow_and_seal(rig);
+  rig.stores[0]->kill();
+  rig.world.run_for(5s);
+  rig.stores[0]->start();
+  ASSERT_TRUE(rig.wait_for("caught_up"));
+  ASSERT_TRUE(rig.wait_for("three_copies"));
+  for (const SimulatedHost* store : rig.stores)
+    EXPECT_EQ(store->metric_value("meridian_store_repair_bytes_total"), 0);
+}
+
+TEST(Repair, AStandInsFramesAreComparedOnlyOnce) {
+  Rig rig;
+  rig.flow(2s);
+  rig.stores[0]->freeze();
+  rig.flow(300ms);
+  rig.stores[0]->thaw();
+  flow_and_seal(rig);
+  const double copied = rig.stores[1]->metric_value("meridian_store_repair_bytes_total");
+  EXPECT_GT(copied, 0);
+  rig.world.run_for(20s);
+  EXPECT_EQ(rig.stores[1]->metric_value("meridian_store_repair_bytes_total"), copied);
+  EXPECT_TRUE(rig.wait_for("three_copies", 0s));
+}
+
+TEST(CatchUp, TwoPeersAreNotEnoughAndReadsSaySo) {
+  Rig rig;
+  const auto old_disk = rig.stores[0]->disk().image();
+  rig.flow(3s);
+  ASSERT_TRUE(rig.wait_all_saved());
+  for (const int store : {0, 1, 2}) rig.stores[store]->cut_power();
+  rig.stores[0]->disk().restore(old_disk);
+  rig.stores[0]->start();
+  rig.world.run_for(30s);
+  EXPECT_EQ(Rig::status(rig.stores[0])["caught_up"], false);
+  const Rig::Contents partial = rig.read_all();
+  EXPECT_LT(partial.frames.size(), rig.saved().size());
+  EXPECT_FALSE(partial.completeness.complete());
+  EXPECT_EQ(rig.save(0, rig.station(3).frame(rig.slot_now())), Outcome::saved) << "it takes writes meanwhile";
+
+  for (const int store : {1, 2}) rig.stores[store]->start();
+  ASSERT_TRUE(rig.wait_for("caught_up"));
+  for (const int store : {1, 2}) Rig::destroy(rig.stores[store]);
+  rig.expect_exactly_the_saved();
+}
+
+TEST(CatchUp, CoversFramesThatPeersHaveNotSealedYet) {
+  Rig rig;
+  rig.flow(1s);
+  ASSERT_TRUE(rig.wait_all_saved());
+  for (SimulatedHost* store : rig.stores) {
+    Rig::destroy(store);
+    store->start();
+    ASSERT_TRUE(rig.wait_for("caught_up", 3s));
+  }
+  rig.expect_exactly_the_saved();
+}
+
+TEST(CatchUp, TwoPowerCutsInARowLoseNothing) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    Rig rig(seed);
+    rig.flow(rig.world.random().between(1s, 12s), 3);
+    for (int cut = 0; cut < 2; ++cut) {
+      for (SimulatedHost* store : rig.stores) store->cut_power();
+      for (SimulatedHost* store : rig.stores) store->start();
+      rig.world.run_for(rig.world.random().between(1ms, 30ms));
+    }
+    ASSERT_TRUE(rig.wait_for("caught_up", 5s));
+    ASSERT_TRUE(rig.wait_all_saved());
+    rig.expect_exactly_the_saved();
+  }
+}
+
+TEST(Repair, StoresThatJoinTheShardsTakeOverFromThoseThatLeave) {
+  site::Site initial = sample_site(Rig::station_count, {}, 8);
+  const std::vector<NodeId> ids = initial.nodes_with(Role::store);
+  for (site::Shard& shard : initial.shards) shard.stores.assign(ids.begin(), ids.begin() + 5);
+  Rig rig(1, initial);
+  flow_and_seal(rig);
+  for (int place = 0; place < 3; ++place) {
+    rig.change_site([&](site::Site& site) {
+      for (site::Shard& shard : site.shards) shard.stores[place] = ids[5 + place];
+    });
+    rig.flow(1s, 5);
+    ASSERT_TRUE(rig.wait_for("caught_up"));
+    Rig::destroy(rig.stores[place]);
+  }
+  rig.world.run_for(20s);
+  ASSERT_TRUE(rig.wait_for("three_copies"));
+  EXPECT_EQ(rig.count_with_fewer_than_three_copies(), 0U);
+  rig.expect_exactly_the_saved();
+}
+
+TEST(Damage, IsNeverServedAndIsRepaired) {
+  for (const double share : {0.0, 0.4, 0.97, 1.0}) {
+    Rig rig;
+    flow_and_seal(rig);
+    for (const int store : {0, 1}) damage_segments(rig.stores[store], share);
+    rig.expect_exactly_the_saved();
+    rig.world.run_for(40s);
+    EXPECT_TRUE(rig.wait_for("three_copies")) << share;
+    EXPECT_EQ(rig.count_with_fewer_than_three_copies(), 0U) << share;
+  }
+}
+
+TEST(Damage, ScrubbingFindsWhatNobodyReads) {
+  Rig rig;
+  flow_and_seal(rig);
+  damage_segments(rig.stores[2], 0.3);
+  EXPECT_GT(rig.count_with_fewer_than_three_copies(), 0U);
+  rig.world.run_for(40s);
+  EXPECT_EQ(rig.count_with_fewer_than_three_copies(), 0U);
+  EXPECT_EQ(Rig::status(rig.stores[2])["damaged_blocks"], 0);
+}
+
+TEST(Damage, ToEveryCopyKeepsReadsIncomplete) {
+  Rig rig;
+  const SampleFrame frame = rig.station(3).frame(rig.slot_now());
+  ASSERT_EQ(rig.save(0, frame), Outcome::saved);
+  rig.world.run_for(20s);
+  for (SimulatedHost* store : rig.stores) damage_segments(store, 0.1);
+  for (int round = 0; round < 3; ++round) {
+    const Rig::Contents contents = rig.read_all();
+    EXPECT_TRUE(contents.frames.empty());
+    EXPECT_FALSE(contents.completeness.complete());
+    rig.world.run_for(60s);
+  }
+  EXPECT_FALSE(rig.wait_for("three_copies", 0s));
+}
+
+// At most two stores are faulty at once: one stays faulty until it has caught up and mended its damage.
+void run_random_faults(std::uint64_t seed) {
+  Rig rig(seed);
+  world::Random& random = rig.world.random();
+  rig.world.network.stall_chance = 0.002;
+  std::map<SimulatedHost*, world::SimulatedDisk::Image> old_disks;
+  for (int round = 0; round < 4; ++round) {
+    const std::set<SimulatedHost*> chosen{random.pick(rig.stores), random.pick(rig.stores)};
+    for (SimulatedHost* store : rig.stores) {
+      if (random.chance(0.3)) old_disks[store] = store->disk().image();
+      if (!chosen.contains(store)) continue;
+      rig.flow(random.between(100ms, 3s), 6);
+      switch (random.below(7)) {
+        case 0:
+          store->kill();
+          break;
+        case 1:
+          store->cut_power();
+          break;
+        case 2:
+          store->cut_power();
+          store->disk().restore(old_disks[store]);
+          break;
+        case 3:
+          store->cut_power();
+          store->disk().flip_bit();
+          break;
+        case 4:
+          store->freeze();
+          break;
+        case 5:
+          store->disk().sync_failure_chance = 0.3;
+          break;
+        default:
+          store->disk().full = true;
+      }
+    }
+    rig.flow(random.between(100ms, random.chance(0.2) ? 20s : 3s), 6);
+    rig.offer(0, rig.station(4).frame(rig.first_slot - static_cast<Slot>(random.below(2000))),
+              archive::Urgency::backfill);
+    if (random.chance(0.5)) rig.world.break_a_link(*random.pick(rig.stores));
+    for (SimulatedHost* store : rig.stores) {
+      store->thaw();
+      store->disk().sync_failure_chance = 0;
+      store->disk().full = false;
+      if (!store->running()) store->start();
+    }
+    rig.world.run_for(random.between(0s, 500ms));
+    const auto saved = rig.saved();
+    const Rig::Contents contents = rig.read_all();
+    ASSERT_TRUE(!contents.completeness.complete() || std::ranges::includes(contents.frames, saved));
+    ASSERT_TRUE(rig.wait_for("caught_up"));
+    rig.world.run_for(25s);  // A round of scrubbing.
+    ASSERT_TRUE(rig.wait_for("three_copies"));
+  }
+  ASSERT_TRUE(rig.wait_all_saved());
+  EXPECT_EQ(rig.count_with_fewer_than_three_copies(), 0U);
+  rig.expect_exactly_the_saved();
+  EXPECT_EQ(rig.malformed, std::vector<std::string>{});
+}
+
+TEST(Repair, RandomFaultsLoseNothingAndNoReadWronglyClaimsToBeComplete) {
+  const char* count = std::getenv("MERIDIAN_SEEDS");
+  for (std::uint64_t seed = 1; seed <= (count != nullptr ? std::stoull(count) : 12) && !HasFailure();
+       ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    run_random_faults(seed);
+  }
+}
+
+}  // namespace
+}  // namespace meridian::testing

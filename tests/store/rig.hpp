@@ -1,0 +1,279 @@
+#pragma once
+
+// Real stores, replicators and a reader, on simulated machines.
+
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+#include "archive/reader.hpp"
+#include "archive/replicator.hpp"
+#include "archive/sample_frames.hpp"
+#include "base/log.hpp"
+#include "store/shelf.hpp"
+#include "store/store.hpp"
+#include "world/machines/world.hpp"
+
+namespace meridian::testing {
+
+using archive::Outcome;
+using world::SimulatedHost;
+
+// Hands every event to a replicator, or else keeps its messages.
+class Client final : public node::Node {
+ public:
+  Client(node::Host& host, const site::SitePtr& site, archive::Replicator::OnReceipts on_receipts)
+      : replicator(host, site, std::move(on_receipts)) {}
+
+  void on_start(Instant /*now*/) override {}
+  void on_link_up(Instant now, node::Peer peer) override {
+    linked.insert(peer);
+    replicator.on_link_up(now, peer);
+  }
+  void on_link_down(Instant now, node::Peer peer) override {
+    linked.erase(peer);
+    replicator.on_link_down(now, peer);
+  }
+  void on_message(Instant now, node::Peer from, ByteView message) override {
+    if (!replicator.on_message(now, from, message)) inbox[from].emplace_back(message.begin(), message.end());
+  }
+  void on_wake(Instant now) override { replicator.on_wake(now); }
+  void on_site(Instant now, site::SitePtr site) override { replicator.on_site(now, std::move(site)); }
+  [[nodiscard]] nlohmann::json status(Instant /*now*/) const override { return {{"ready", true}}; }
+
+  archive::Replicator replicator;
+  std::set<node::Peer> linked;
+  std::map<node::Peer, std::deque<Bytes>> inbox;
+};
+
+class Rig {
+ public:
+  static constexpr int station_count = 6;
+  using Identity = std::tuple<StationId, Slot, Bytes>;
+
+  struct Offered {
+    Identity identity;
+    Instant at;
+    std::optional<Outcome> outcome;
+    Duration took{};
+  };
+  struct Contents {
+    std::set<Identity> frames;
+    archive::Completeness completeness;
+  };
+
+  explicit Rig(std::uint64_t seed = 1, site::Site initial = sample_site(station_count))
+      : site(std::make_shared<const site::Site>(std::move(initial))), world(seed) {
+    log::configure("test", log::Level::silent);
+    world.on_malformed = [this](auto&, auto, const Malformed& error) {
+      malformed.emplace_back(error.what());
+    };
+    for (StationId id = 1; id <= station_count; ++id) stations.emplace_back(*site, id);
+    for (const NodeId id : site->nodes_with(Role::store)) {
+      stores.push_back(&world.add({Role::store, id},
+                                  [this](SimulatedHost& host) { return store::make_node(host, site); }));
+    }
+    for (const NodeId id : site->nodes_with(Role::concentrator))
+      concentrators.push_back(&add_client({Role::concentrator, id}));
+    for (const NodeId id : site->nodes_with(Role::estimator))
+      estimators.push_back(&add_client({Role::estimator, id}));
+    for (SimulatedHost* host : stores) host->start();
+    for (SimulatedHost* host : {concentrators[0], concentrators[1]}) host->start();
+    EXPECT_TRUE(wait_for("caught_up"));
+    first_slot = slot_now();
+  }
+
+  SimulatedHost& add_client(node::Peer identity) {
+    return world.add(identity, [this](SimulatedHost& host) {
+      return std::make_unique<Client>(host, site,
+                                      [this](Instant, std::span<const archive::Receipt> receipts) {
+                                        for (const auto& [ticket, outcome] : receipts) {
+                                          EXPECT_FALSE(offered.at(ticket).outcome) << "a second receipt";
+                                          offered[ticket].outcome = outcome;
+                                          offered[ticket].took = world.now() - offered[ticket].at;
+                                        }
+                                      });
+    });
+  }
+  static Client& client(SimulatedHost& host) { return dynamic_cast<Client&>(host.node()); }
+
+  [[nodiscard]] Slot slot_now() const { return site->settings.rate.at_or_before(world.now()); }
+  [[nodiscard]] const SampleStation& station(StationId id) const { return stations[id - 1]; }
+
+  archive::Ticket offer(int concentrator, const SampleFrame& frame,
+                        archive::Urgency urgency = archive::Urgency::live) {
+    SimulatedHost& host = *concentrators[concentrator];
+    const archive::Ticket ticket = offered.size();
+    offered.push_back({{frame.station, frame.slot, frame.frame}, world.now()});
+    EXPECT_TRUE(
+        client(host).replicator.add_frame(host.now(), frame.record(), frame.configuration, urgency, ticket));
+    return ticket;
+  }
+
+  std::optional<Outcome> save(int concentrator, const SampleFrame& frame) {
+    const archive::Ticket ticket = offer(concentrator, frame);
+    world.run_until([&] { return offered[ticket].outcome.has_value(); }, 5s);
+    return offered[ticket].outcome;
+  }
+
+  // Every station sends in every `every`th slot, by both paths if it may.
+  void flow(Duration span, Slot every = 1) {
+    const Slot until = slot_now() + site->settings.rate.slots_in(span);
+    for (Slot slot = slot_now() + 1; slot <= until; slot += every) {
+      world.run_for(site->settings.rate.time_of(slot) + 5ms - world.now());
+      for (StationId id = 1; id <= station_count; ++id) {
+        const SampleFrame frame = station(id).frame(slot);
+        offer(0, frame);
+        if (id != station_count) offer(1, frame);
+      }
+    }
+  }
+
+  [[nodiscard]] std::set<Identity> saved() const {
+    std::set<Identity> frames;
+    for (const Offered& frame : offered) {
+      if (frame.outcome == Outcome::saved) frames.insert(frame.identity);
+    }
+    return frames;
+  }
+  bool wait_all_saved(Duration patience = 10s) {
+    return wait_until(
+        [&] {
+          return std::ranges::all_of(offered,
+                                     [](const Offered& frame) { return frame.outcome == Outcome::saved; });
+        },
+        patience);
+  }
+
+  template <class Condition>
+  bool wait_until(const Condition& condition, Duration patience) {
+    for (Duration waited{0}; !condition(); waited += 50ms) {
+      if (waited >= patience) return false;
+      world.run_for(50ms);
+    }
+    return true;
+  }
+  static nlohmann::json status(const SimulatedHost* store) { return store->node().status(store->now()); }
+  // Until every running store says so.
+  bool wait_for(const char* claim, Duration patience = 60s) {
+    const auto says_so = [&](const SimulatedHost* store) {
+      return !store->running() || status(store)[claim] == true;
+    };
+    return wait_until([&] { return std::ranges::all_of(stores, says_so); }, patience);
+  }
+
+  void change_site(const std::function<void(site::Site&)>& change) {
+    auto changed = std::make_shared<site::Site>(*site);
+    change(*changed);
+    site = changed;
+    for (SimulatedHost& host : world.hosts())
+      host.post([&host, changed](Instant now) { host.node().on_site(now, changed); });
+  }
+
+  static void destroy(SimulatedHost* store) {
+    store->cut_power();
+    store->disk().restore({});
+  }
+
+  // Its calls run the world while they wait.
+  archive::ArchiveReader reader(Role role = Role::viewer) {
+    return {site,
+            [this, role](const site::NodeSpec& store) { return std::make_unique<Link>(*this, role, store); }};
+  }
+
+  Contents read_all() {
+    Contents contents;
+    contents.completeness =
+        reader().read_frames({0, slot_now() + 10'000}, {}, [&](std::span<const archive::Block> blocks) {
+          for (const archive::Block& block : blocks) {
+            for (std::size_t index = 0; index < block.size(); ++index) {
+              const wire::FrameRecord record = block.frame(index);
+              EXPECT_NE(block.find_configuration(record.config), nullptr);
+              EXPECT_TRUE(
+                  contents.frames
+                      .emplace(record.station, record.slot, Bytes(record.frame.begin(), record.frame.end()))
+                      .second);
+            }
+          }
+        });
+    return contents;
+  }
+
+  void expect_exactly_the_saved() {
+    const Contents contents = read_all();
+    EXPECT_EQ(contents.completeness.doubts, std::set<std::string>{});
+    EXPECT_EQ(contents.frames.size(), saved().size());
+    EXPECT_TRUE(contents.frames == saved());
+  }
+
+  // Counted from the running stores' segments, whatever they claim.
+  std::map<Identity, int> sealed_copies() {
+    std::map<Identity, int> copies;
+    for (SimulatedHost* host : stores) {
+      if (!host->running()) continue;
+      world::SimulatedDisk disk(world, world.random());
+      disk.restore(host->disk().image());
+      store::Shelf shelf(disk, site->shards.size());
+      shelf.open();
+      for (const archive::Window window : shelf.windows(0, archive::window_end, 1000)) {
+        for (const archive::BlockInfo& info : shelf.list(window).blocks) {
+          const archive::Block block = shelf.load({window, info.stream});
+          for (std::size_t index = 0; index < block.size(); ++index) {
+            ++copies[{info.stream, block[index].slot,
+                      Bytes(block[index].body.begin(), block[index].body.end())}];
+          }
+        }
+      }
+    }
+    return copies;
+  }
+  std::size_t count_with_fewer_than_three_copies() {
+    std::map<Identity, int> copies = sealed_copies();
+    return std::ranges::count_if(saved(), [&](const Identity& frame) { return copies[frame] < 3; });
+  }
+
+  site::SitePtr site;
+  std::vector<SampleStation> stations;
+  std::deque<Offered> offered;  // By ticket.
+  std::vector<std::string> malformed;
+  world::World world;
+  std::vector<SimulatedHost*> stores;
+  std::vector<SimulatedHost*> concentrators;
+  std::vector<SimulatedHost*> estimators;  // Not started.
+  Slot first_slot = 0;
+
+ private:
+  class Link final : public archive::StoreLink {
+   public:
+    Link(Rig& rig, Role role, const site::NodeSpec& store)
+        : rig_(rig), host_(rig.add_client({role, ++rig.last_user_})), store_{Role::store, store.id} {
+      host_.start();
+      host_.dial(store_);
+    }
+    ~Link() override { host_.kill(); }
+    Link(const Link&) = delete;
+    Link& operator=(const Link&) = delete;
+
+    void send(ByteView message, Duration patience) override {
+      rig_.world.run_until([&] { return client(host_).linked.contains(store_); }, patience);
+      if (!host_.send(store_, message)) throw Error("store {} can't be reached", store_.id);
+    }
+    Bytes receive(Duration patience) override {
+      std::deque<Bytes>& inbox = client(host_).inbox[store_];
+      if (!rig_.world.run_until([&] { return !inbox.empty(); }, patience))
+        throw Error("store {} is silent", store_.id);
+      Bytes message = std::move(inbox.front());
+      inbox.pop_front();
+      return message;
+    }
+
+   private:
+    Rig& rig_;
+    SimulatedHost& host_;
+    node::Peer store_;
+  };
+
+  std::uint32_t last_user_ = 1000;
+};
+
+}  // namespace meridian::testing

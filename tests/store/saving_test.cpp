@@ -1,0 +1,212 @@
+#include "archive/messages.hpp"
+#include "store/rig.hpp"
+
+namespace meridian::testing {
+namespace {
+
+Duration slowest_since(const Rig& rig, std::size_t first_ticket) {
+  Duration slowest{0};
+  for (std::size_t ticket = first_ticket; ticket < rig.offered.size(); ++ticket)
+    slowest = std::max(slowest, rig.offered[ticket].took);
+  return slowest;
+}
+
+TEST(Saving, NumberedFramesAcrossSeveralSegmentsComeBackOnceFromExactlyThreeCopies) {
+  Rig rig;
+  rig.flow(27s);
+  ASSERT_TRUE(rig.wait_all_saved());
+  EXPECT_LT(slowest_since(rig, 0), 50ms);
+  rig.expect_exactly_the_saved();
+  rig.world.run_for(15s);
+  rig.expect_exactly_the_saved();
+  const auto copies = rig.sealed_copies();
+  EXPECT_EQ(copies.size(), 27U * 60 * Rig::station_count);
+  for (const auto& [frame, count] : copies) ASSERT_EQ(count, 3);
+  for (SimulatedHost* store : rig.stores) {
+    for (const std::string& name : store->disk().list()) EXPECT_TRUE(name.ends_with(".segment")) << name;
+  }
+}
+
+TEST(Saving, BackfillOfSealedFramesAddsOnlyWhatWasMissing) {
+  Rig rig;
+  rig.flow(10s, 2);
+  rig.world.run_for(20s);
+  const auto new_frames = [&] {
+    double total = 0;
+    for (const SimulatedHost* store : rig.stores)
+      total += store->metric_value("meridian_store_frames_total", R"(outcome="new")");
+    return total;
+  };
+  const double before = new_frames();
+  for (Slot slot = rig.first_slot + 600; slot > rig.first_slot; --slot) {
+    for (const int path : {0, 1}) rig.offer(path, rig.station(3).frame(slot), archive::Urgency::backfill);
+  }
+  ASSERT_TRUE(rig.wait_all_saved());
+  EXPECT_EQ(new_frames() - before, 3 * 300);
+  rig.expect_exactly_the_saved();
+}
+
+TEST(Saving, RepeatedBackfillLeavesFewSegments) {
+  Rig rig;
+  const Slot first = archive::first_slot_of(archive::window_of(rig.slot_now()) - 10);
+  for (Slot slot = first; slot < first + 20; ++slot) {
+    EXPECT_EQ(rig.save(0, rig.station(3).frame(slot)), Outcome::saved);
+    rig.world.run_for(4s);
+  }
+  for (SimulatedHost* store : rig.stores) EXPECT_LE(store->disk().list().size(), 7U);
+  rig.expect_exactly_the_saved();
+}
+
+TEST(Saving, BackfillDoesNotDelayLiveFrames) {
+  Rig rig;
+  for (Slot slot = rig.first_slot - 120 * 60; slot < rig.first_slot; ++slot) {
+    for (const StationId id : {3, 4, 5})
+      rig.offer(0, rig.station(id).frame(slot), archive::Urgency::backfill);
+  }
+  const std::size_t first_live = rig.offered.size();
+  rig.flow(2s);
+  ASSERT_TRUE(rig.wait_all_saved());
+  EXPECT_LT(slowest_since(rig, first_live), 60ms);
+  rig.expect_exactly_the_saved();
+}
+
+TEST(Saving, NothingIsAcknowledgedWithTwoMachines) {
+  Rig rig;
+  for (const int store : {0, 2, 4}) rig.stores[store]->kill();
+  rig.flow(3s);
+  EXPECT_TRUE(rig.saved().empty());
+  EXPECT_FALSE(Rig::client(*rig.concentrators[0]).replicator.can_save());
+  rig.stores[2]->start();
+  EXPECT_TRUE(rig.wait_all_saved());
+}
+
+TEST(Saving, TwoStoresOnOneMachineCountAsOne) {
+  site::Site site = sample_site(Rig::station_count);
+  const auto stores = site.nodes_with(Role::store);
+  for (site::NodeSpec& node : site.nodes) {
+    if (node.id == stores[1]) node.machine = site.find_node(stores[0])->machine;
+  }
+  Rig rig(1, site);
+  for (const int store : {3, 4}) rig.stores[store]->kill();
+  rig.flow(2s);
+  EXPECT_TRUE(rig.saved().empty());
+  rig.stores[4]->start();
+  EXPECT_TRUE(rig.wait_all_saved());
+}
+
+TEST(Saving, AStoreThatIsSlowFrozenOrHalfCutOffIsPassedOver) {
+  const std::vector<std::function<void(Rig&)>> faults{
+      [](Rig& rig) { rig.stores[1]->disk().sync_time = 1s; },
+      [](Rig& rig) { rig.stores[1]->freeze(); },
+      [](Rig& rig) { rig.world.cut(*rig.stores[1], *rig.concentrators[0]); },
+      [](Rig& rig) { rig.stores[1]->cut_power(); },
+      [](Rig& rig) { rig.stores[1]->disk().sync_failure_chance = 1; },
+      [](Rig& rig) { rig.stores[1]->disk().full = true; }};
+  for (std::size_t fault = 0; fault < faults.size(); ++fault) {
+    Rig rig;
+    rig.flow(1s);
+    faults[fault](rig);
+    rig.flow(4s);
+    ASSERT_TRUE(rig.wait_all_saved()) << fault;
+    EXPECT_LT(slowest_since(rig, 0), 100ms) << fault;
+    rig.expect_exactly_the_saved();
+  }
+}
+
+TEST(Saving, ACopyOfAFrameWhoseSyncFailedIsNotTakenForSaved) {
+  Rig rig;
+  for (SimulatedHost* store : rig.stores) store->disk().sync_failure_chance = 1;
+  rig.flow(1s);
+  rig.world.run_for(3s);
+  EXPECT_TRUE(rig.saved().empty());
+  for (SimulatedHost* store : rig.stores) store->disk().sync_failure_chance = 0;
+  ASSERT_TRUE(rig.wait_all_saved());
+  for (SimulatedHost* store : rig.stores) store->cut_power();
+  for (SimulatedHost* store : rig.stores) store->start();
+  ASSERT_TRUE(rig.wait_for("caught_up"));
+  rig.expect_exactly_the_saved();
+}
+
+TEST(Saving, TheCapStopsAcknowledgementsAndDeletesNothing) {
+  constexpr std::uint64_t cap = 150'000;
+  Rig rig(1, sample_site(Rig::station_count, {.disk_cap_bytes = cap}));
+  rig.flow(100s, 2);
+  rig.world.run_for(20s);
+  EXPECT_GT(rig.saved().size(), 1000U);
+  EXPECT_FALSE(rig.offered.back().outcome);
+  for (const SimulatedHost* store : rig.stores) EXPECT_LT(Rig::status(store)["disk_bytes"], cap * 3 / 2);
+  EXPECT_TRUE(std::ranges::includes(rig.read_all().frames, rig.saved()));
+  rig.change_site([](site::Site& site) { site.settings.disk_cap_bytes = 0; });
+  EXPECT_TRUE(rig.wait_all_saved(30s));
+}
+
+TEST(Saving, RetentionDeletesOldWindowsButNotHeldOnesAndReadsSaySo) {
+  Rig rig(1, sample_site(Rig::station_count, {.retention = 20s}));
+  const archive::SlotRange held{rig.first_slot + 900, rig.first_slot + 960};
+  rig.change_site([&](site::Site& site) { site.holds = {{"trip", held.from, held.until}}; });
+  rig.flow(70s, 10);
+  const auto count = [&](archive::SlotRange range, bool complete) {
+    std::size_t frames = 0;
+    const auto result = rig.reader().read_frames(
+        range, std::vector<StationId>{3}, [&](std::span<const archive::Block> blocks) {
+          for (const archive::Block& block : blocks)
+            frames += block.lower_bound(range.until) - block.lower_bound(range.from);
+        });
+    EXPECT_EQ(result.complete(), complete);
+    return frames;
+  };
+  EXPECT_EQ(count({rig.first_slot, rig.first_slot + 60}, false), 0U);
+  EXPECT_EQ(count(held, true), 6U);
+  EXPECT_EQ(count({rig.slot_now() - 19 * 60, rig.slot_now() - 60}, true), 18U * 6);
+  EXPECT_EQ(rig.save(0, rig.station(3).frame(rig.first_slot)), Outcome::too_old);
+}
+
+TEST(Saving, AClockThatJumpsAheadDeletesNothing) {
+  Rig rig(1, sample_site(Rig::station_count, {.retention = 1h}));
+  rig.flow(10s, 10);
+  for (SimulatedHost* store : rig.stores) store->step_clock(48h);
+  rig.world.run_for(30s);
+  rig.expect_exactly_the_saved();
+}
+
+TEST(Saving, EveryVersionOfAnEstimateIsKeptAndSentOnlyWhereItIsLacking) {
+  Rig rig;
+  for (const int replica : {0, 1}) rig.estimators[replica]->start();
+  rig.world.run_for(1s);
+  std::size_t bytes_written = 0;
+  rig.world.on_send = [&](auto&, auto, ByteView message) {
+    bytes_written += kind_of(message) == archive::Write::kind ? message.size() : 0;
+  };
+  const auto content = [](Slot slot, std::uint32_t version) {
+    return Bytes(10'000, static_cast<std::uint8_t>(slot + 100 * version));
+  };
+  const auto offer = [&](int replica, Slot slot, std::uint32_t version, archive::Offer how) {
+    SimulatedHost& host = *rig.estimators[replica];
+    rig.offered.push_back({{}, rig.world.now()});
+    EXPECT_TRUE(Rig::client(host).replicator.add_estimate(
+        host.now(), slot, version, std::make_shared<const Bytes>(content(slot, version)), how,
+        rig.offered.size() - 1));
+  };
+  const Slot first = rig.slot_now();
+  for (Slot slot = first; slot < first + 10; ++slot) {
+    offer(1, slot, 2, archive::Offer::ask_first);
+    offer(0, slot, 1, archive::Offer::send);
+    offer(1, slot, 1, archive::Offer::ask_first);
+  }
+  ASSERT_TRUE(rig.wait_all_saved());
+  EXPECT_LT(bytes_written, 20 * 3 * 10'500U);
+  for (const char* stage : {"open", "sealed"}) {
+    std::vector<std::pair<Slot, std::uint32_t>> found;
+    const auto result = rig.reader().read_estimates(
+        {first + 1, first + 3}, [&](Slot slot, std::uint32_t version, ByteView bytes) {
+          found.emplace_back(slot - first, version);
+          EXPECT_TRUE(std::ranges::equal(bytes, content(slot, version)));
+        });
+    EXPECT_TRUE(result.complete());
+    EXPECT_EQ(found, (decltype(found){{1, 1}, {1, 2}, {2, 1}, {2, 2}})) << stage;
+    rig.world.run_for(15s);
+  }
+}
+
+}  // namespace
+}  // namespace meridian::testing
