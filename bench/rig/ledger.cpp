@@ -11,9 +11,6 @@ namespace {
 
 using simulation::Happening;
 
-// A station's marks for this many slots share a cache line, which no other thread writes.
-constexpr Slot line_slots = 64;
-
 std::uint64_t hash_of(ByteView frame, ByteView proof) {
   return XXH3_64bits_withSeed(frame.data(), frame.size(), XXH3_64bits(proof.data(), proof.size()));
 }
@@ -26,6 +23,8 @@ class Ledger::Clerk final : public simulation::Witness {
  public:
   explicit Clerk(Ledger& ledger) : ledger_(ledger) {}
 
+  std::uint64_t identify(ByteView frame, ByteView proof) override { return ledger_.auditing_ ? hash_of(frame, proof) : 0; }
+
   void see(const simulation::Sighting& sighting) override {
     const auto place = ledger_.place_of(ledger_.model_->find_station(sighting.station), sighting.slot);
     if (!place) return;
@@ -33,8 +32,8 @@ class Ledger::Clerk final : public simulation::Witness {
     const std::uint8_t before = marks.load(std::memory_order_relaxed);
     const std::uint8_t after = before | mark_for(sighting);
     marks.store(after, std::memory_order_relaxed);
-    if (is_audited(after) && !is_audited(before)) {
-      ledger_.saved_hash_sums_[sighting.slot - ledger_.first_] += hash_of(sighting.frame, sighting.proof);
+    if (ledger_.auditing_ && is_audited(after) && !is_audited(before)) {
+      ledger_.saved_hash_sums_[sighting.slot - ledger_.first_] += sighting.content;
     }
   }
 
@@ -65,11 +64,11 @@ class Ledger::Clerk final : public simulation::Witness {
   Ledger& ledger_;
 };
 
-Ledger::Ledger(const site::Site& site, Instant from, Duration span)
-    : model_(site.models.back().model),
+Ledger::Ledger(const site::Site& site, Instant from, Duration span, bool auditing)
+ : auditing_(auditing), model_(site.models.back().model),
       settings_(site.settings),
       first_(settings_.rate.nearest(from)),
-      saved_hash_sums_((settings_.rate.slots_in(span) / line_slots + 1) * line_slots),
+      saved_hash_sums_(settings_.rate.slots_in(span)),
       marks_(saved_hash_sums_.size() * model_->stations.size()),
       broken_(std::numeric_limits<NodeId>::max() + 1) {}
 
@@ -78,7 +77,7 @@ std::unique_ptr<simulation::Witness> Ledger::make_witness() { return std::make_u
 std::optional<std::size_t> Ledger::place_of(grid::StationIndex station, Slot slot) const {
   const Slot index = slot - first_;
   if (station < 0 || index < 0 || index >= std::ssize(saved_hash_sums_)) return std::nullopt;
-  return (index / line_slots * model_->stations.size() + station) * line_slots + index % line_slots;
+  return index * model_->stations.size() + station;
 }
 
 std::uint8_t Ledger::marks(grid::StationIndex station, Slot slot) const {
@@ -87,7 +86,8 @@ std::uint8_t Ledger::marks(grid::StationIndex station, Slot slot) const {
 }
 
 Ledger::Audit Ledger::audit(const site::SitePtr& site, Slot from, Slot until) const {
-  Audit audit;
+  MERIDIAN_CHECK(auditing_);
+Audit audit;
   std::uint64_t found = 0;
   std::vector<std::uint64_t> hash_sums(until - from);
   const auto read_block = [&](const archive::Block& block) {

@@ -18,8 +18,8 @@ class Ledger {
     saved = 16,    // A concentrator acknowledged one.
   };
 
-  // Slots outside the span have no marks.
-  Ledger(const site::Site& site, Instant from, Duration span);
+  // Slots outside the span have no marks. audit() needs `auditing`, which costs a hash of every frame.
+  Ledger(const site::Site& site, Instant from, Duration span, bool auditing);
 
   std::unique_ptr<simulation::Witness> make_witness();
   void set_working(NodeId concentrator, bool working) { broken_.at(concentrator) = !working; }
@@ -40,7 +40,8 @@ class Ledger {
   class Clerk;
   [[nodiscard]] std::optional<std::size_t> place_of(grid::StationIndex station, Slot slot) const;
 
-  grid::ModelPtr model_;
+  bool auditing_;
+grid::ModelPtr model_;
   site::Settings settings_;
   Slot first_;
   std::vector<std::atomic<std::uint64_t>> saved_hash_sums_;  // By slot.

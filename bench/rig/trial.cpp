@@ -39,7 +39,7 @@ Trial::Trial(TrialOptions options)
       children_(fs::read_symlink("/proc/self/exe").replace_filename("meridian")) {
   make_site(options);
   nodes_.emplace(site_, operations::UpOptions{.restart = options.restart, .log_to_files = true}, children_);
-  ledger_.emplace(*site_, wall_clock(), 3 * patience + options.span);
+  ledger_.emplace(*site_, wall_clock(), 3 * patience + options.span, options.keep_every_frame);
   options.fleet.make_witness = [this] { return ledger_->make_witness(); };
   simulation_.emplace(site_, options.world, options.fleet);
   wait_until_ready();

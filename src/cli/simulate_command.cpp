@@ -28,11 +28,11 @@ struct Options {
 
 void report(const FleetFigures& figures, Duration span) {
   log::info(
-      "{} of {} stations heard, {:.0f} frames/s, {} unanswered, {} refused, {} dropped; acknowledged after: "
+      "{} of {} stations heard, {:.0f} frames/s, {} unanswered, {} refused, {} dropped, {} left out; acknowledged after: "
       "{}; "
       "sent late by: {}",
       figures.stations_heard, figures.stations, figures.made / to_seconds(span), figures.unsettled,
-      figures.refused, figures.dropped, figures.acknowledgement_delay.text(), figures.lateness.text());
+      figures.refused, figures.dropped, figures.left_out, figures.acknowledgement_delay.text(), figures.lateness.text());
 }
 
 void play(const site::SitePtr& site, const Options& options, operations::Children& children) {
@@ -102,7 +102,7 @@ const Command simulate("simulate", "Play a site's stations and attackers", [](CL
       ->check(CLI::PositiveNumber);
   app.add_option("--seconds", options->seconds, "Stop after this long")->check(CLI::PositiveNumber);
   app.add_option("--record", options->record, "Write what becomes of every frame to this file");
-  app.add_option("--threads", options->fleet.threads, "Default: one for 250 stations")
+  app.add_option("--threads", options->fleet.threads, "Default: one for 300 stations")
       ->check(CLI::Range(1, 256));
   app.add_flag("!--no-datagrams", options->fleet.datagrams, "Send live frames over TCP too");
   app.add_option("--as-concentrator", options->concentrator,

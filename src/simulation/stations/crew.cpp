@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "base/log.hpp"
 #include "simulation/stations/linked_station.hpp"
 #include "simulation/stations/plain_device.hpp"
 
@@ -17,8 +16,8 @@ constexpr int ticks_per_slot = 16;
 constexpr int first_batch_tick = -10;
 constexpr int batches = 4;
 
-// After a longer pause of this process, or a step of the clock, the frames in between are never made.
-constexpr Duration catch_up_max = 5s;
+// Frames that would be later than this are never made. Catching up would only keep the next ones late.
+constexpr Duration catch_up_max = 200ms;
 
 }  // namespace
 
@@ -27,6 +26,7 @@ void FleetFigures::add(const FleetFigures& later) {
   acknowledged += later.acknowledged;
   refused += later.refused;
   dropped += later.dropped;
+left_out += later.left_out;
   stations = later.stations;
   stations_heard = later.stations_heard;
   unsettled = later.unsettled;
@@ -50,6 +50,11 @@ Crew::Crew(net::Loop& loop, site::SitePtr site, WorldPtr world,
     devices_.push_back(plain ? make_plain_device(*this, station)
                              : make_linked_station(*this, station, sending));
   }
+  hub_.divert = [this](ByteView sealed, const net::Endpoint& to) {
+    Tick& tick = tick_at(holding_.due);
+    tick.datagrams.push_back({holding_.due, holding_.sighting, to, sealed.size()});
+    Writer(tick.bytes).raw(sealed);
+  };
   // Receipts wait for the next tick, rather than wake the thread one by one.
   loop_.nap = [this] { return std::max<Duration>(time_to_next_task(), 0ms); };
   begin_slot(wall_clock(), world_->rate().at_or_after(wall_clock()) + 1);
@@ -70,28 +75,47 @@ FleetFigures Crew::take_figures() {
   return std::exchange(figures_, {});
 }
 
-void Crew::schedule(Instant time, Task task) {
-  const auto [entry, added] = agenda_.try_emplace(ticks_.nearest(Instant{time - epoch_}));
-  entry->second.push_back(std::move(task));
-  if (added && entry == agenda_.begin()) timer_.start_in(time_to_next_task());
+Crew::Tick& Crew::tick_at(Instant time) {
+  const std::int64_t number = ticks_.nearest(Instant{time - epoch_});
+  auto entry = agenda_.lower_bound(number);
+  if (entry != agenda_.end() && entry->first == number) return entry->second;
+  if (spare_ticks_.empty()) {
+    entry = agenda_.emplace_hint(entry, number, Tick{});
+  } else {
+    spare_ticks_.back().key() = number;
+    entry = agenda_.insert(entry, std::move(spare_ticks_.back()));
+    spare_ticks_.pop_back();
+  }
+  if (entry == agenda_.begin()) timer_.start_in(time_to_next_task());
+  return entry->second;
 }
+
+void Crew::schedule(Instant time, Task task) { tick_at(time).tasks.push_back(std::move(task)); }
 
 Duration Crew::time_to_next_task() const {
   return ticks_.time_of(agenda_.begin()->first) + epoch_.time_since_epoch() - wall_clock();
 }
 
-void Crew::tell_made(Instant now, StationId station, const Report& report, ByteView frame, ByteView proof) {
+Sighting Crew::tell_made(Instant now, StationId station, const Report& report, ByteView frame, ByteView proof) {
   ++figures_.made;
   const Happening honest = report.faulty ? Happening::made_faulty : Happening::made_honest;
-  tell({report.forged ? Happening::made_forged : honest, now, station, report.stamp, 0, frame, proof});
+  const Sighting made{report.forged ? Happening::made_forged : honest, now, station, report.stamp, 0, identify(frame, proof)};
+  tell(made);
+  return made;
+}
+
+void Crew::tell_sent(Instant now, Instant due, Sighting sighting) {
+  if (sighting.what == Happening::sent) figures_.lateness.add(now - due);
+  sighting.time = now;
+  tell(sighting);
 }
 
 // All batches are done before the next slot begins, so no Moment outlives `world_`.
 void Crew::begin_slot(Instant now, Slot slot) {
   world_ = next_world_;
   const SlotRate rate = world_->rate();
-  if (const Duration behind = now - rate.time_of(slot); behind > catch_up_max) {
-    log::warn("the simulator fell {:.1f} s behind, and leaves those frames out", to_seconds(behind));
+  if (now - rate.time_of(slot) > catch_up_max) {
+    figures_.left_out += devices_.size() * (rate.at_or_after(now) - slot);
     slot = rate.at_or_after(now);
   }
   const auto moment = std::make_shared<const Moment>(world_->at(slot));
@@ -110,8 +134,18 @@ void Crew::begin_slot(Instant now, Slot slot) {
 // One tick at a time, so that sockets get their turn even when the crew is behind.
 void Crew::run_due_tasks() {
   if (time_to_next_task() <= 0ms) {
-    const auto due = agenda_.extract(agenda_.begin());
-    for (const Task& task : due.mapped()) task(wall_clock());
+    Agenda::node_type entry = agenda_.extract(agenda_.begin());
+    Tick& tick = entry.mapped();
+    Reader bytes(tick.bytes);
+    for (const HeldDatagram& datagram : tick.datagrams) {
+      hub_.socket().send(bytes.raw(datagram.size), datagram.to);
+      if (datagram.sighting) tell_sent(wall_clock(), datagram.due, *datagram.sighting);
+    }
+    for (const Task& task : tick.tasks) task(wall_clock());
+    tick.datagrams.clear();
+    tick.bytes.clear();
+    tick.tasks.clear();
+    spare_ticks_.push_back(std::move(entry));
   }
   timer_.start_in(time_to_next_task());
 }

@@ -14,11 +14,13 @@ struct FleetFigures {
   std::uint64_t acknowledged = 0;  // On every path.
   std::uint64_t refused = 0;
   std::uint64_t dropped = 0;
+ std::uint64_t left_out = 0;  // Never made, because the simulator itself was too far behind.
   std::size_t stations = 0;
   std::size_t stations_heard = 0;  // Those that have ever been acknowledged, or asked for data.
   std::size_t unsettled = 0;
   Histogram lateness;               // The simulator's own: from when a live frame was due until it was sent.
-  Histogram acknowledgement_delay;  // From a frame's first sending on a path until that path's answer.
+  // From when a frame first leaves on a path until that path's answer. Of one slot in seven.
+  Histogram acknowledgement_delay;
 
   // Sums what happened, and takes over the later state.
   void add(const FleetFigures& later);
@@ -60,12 +62,41 @@ class Crew {
   [[nodiscard]] bool measuring() const { return measuring_; }
   // At the nearest sixteenth of a slot, so that many share a wake-up. Tasks for one time keep their order.
   void schedule(Instant time, Task task);
+  // The datagrams that `send` gives to the hub leave at `due`. If there is a `sighting`, it is told then.
+  template <class Send>
+  void hold_datagram(Instant due, const std::optional<Sighting>& sighting, const Send& send) {
+    holding_.due = due;
+    holding_.sighting = sighting;
+    send();
+  }
+  std::uint64_t identify(ByteView frame, ByteView proof) { return witness_ ? witness_->identify(frame, proof) : 0; }
   void tell(const Sighting& sighting) {
     if (witness_) witness_->see(sighting);
   }
-  void tell_made(Instant now, StationId station, const Report& report, ByteView frame, ByteView proof);
+  // Returns the sighting, from which the frame's later ones can be made.
+  Sighting tell_made(Instant now, StationId station, const Report& report, ByteView frame, ByteView proof);
+  void tell_sent(Instant now, Instant due, Sighting sighting);
+  // Shared, so that it stays in the processor's cache.
+  [[nodiscard]] Report& scratch_report() { return report_; }
 
  private:
+  struct HeldDatagram {
+    Instant due;
+    std::optional<Sighting> sighting;
+    net::Endpoint to{};
+    std::size_t size = 0;
+  };
+
+  // Nearly all the work is sending datagrams. They lie sealed and end to end, so that no station's own
+  // memory is touched when they fall due.
+  struct Tick {
+    std::vector<HeldDatagram> datagrams;
+    Bytes bytes;
+    std::vector<Task> tasks;
+  };
+  using Agenda = std::map<std::int64_t, Tick>;
+
+  Tick& tick_at(Instant time);
   void begin_slot(Instant now, Slot slot);
   void run_due_tasks();
   [[nodiscard]] Duration time_to_next_task() const;
@@ -81,7 +112,10 @@ class Crew {
   bool measuring_ = true;
   station::Hub hub_;
   std::vector<std::unique_ptr<Device>> devices_;
-  std::map<Slot, std::vector<Task>> agenda_;  // By tick. Never empty: the next slot is always on it.
+  Agenda agenda_;  // Never empty: the next slot is always on it.
+  std::vector<Agenda::node_type> spare_ticks_;
+  HeldDatagram holding_;
+  Report report_;
   net::Timer timer_;
 };
 

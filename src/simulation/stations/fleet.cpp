@@ -8,7 +8,7 @@ namespace meridian::simulation {
 namespace {
 
 // About half a core's worth at 60 frames/s on two paths, so that a late wake-up is soon made good.
-constexpr std::size_t stations_per_thread = 250;
+constexpr std::size_t stations_per_thread = 300;
 // Real stations have processors of their own. Where the system allows it, these go before other work.
 constexpr int niceness = -5;
 
@@ -41,9 +41,9 @@ Fleet::Fleet(const site::SitePtr& site, const WorldPtr& world, const FleetOption
     thread = std::make_unique<Thread>();
     if (options.make_witness) thread->witness = options.make_witness();
   }
+  // Neighbours in the model share a thread, so that each reads its own stretch of the world's tables.
   for (std::size_t station = options.part - 1; station < count; station += options.parts) {
-    threads_[station / options.parts % threads_.size()]->stations.push_back(
-        static_cast<grid::StationIndex>(station));
+    threads_[station * threads_.size() / count]->stations.push_back(static_cast<grid::StationIndex>(station));
   }
   on_every_thread([&](Thread& own) {
     own.crew.emplace(own.thread.loop(), site, world, own.stations, std::move(own.witness),

@@ -32,8 +32,6 @@ Framer::Framer(const World& world, grid::StationIndex station) : rate_(world.rat
     closed_when_.push_back(breaker.closed_when);
     longest_name = std::max(longest_name, breaker.bit_name.size());
   }
-  block_.phasors.resize(pmu.phasors.size());
-  block_.digitals.resize(pmu.digitals.size());
   configuration_ = frames::parse_configuration(
       spec.id,
       c37118::encode_configuration(
@@ -44,18 +42,21 @@ Framer::Framer(const World& world, grid::StationIndex station) : rate_(world.rat
            .data_rate = static_cast<std::int16_t>(spec.rate > 0 ? spec.rate : rate_.per_second)}));
 }
 
-ByteView Framer::frame(const Report& report) {
+ByteView Framer::frame(const Report& report) const {
+  thread_local c37118::PmuData block;
+  thread_local Bytes frame;
+  block.phasors.resize(from_per_unit_.size());
   for (std::size_t i = 0; i < from_per_unit_.size(); ++i)
-    block_.phasors[i] = report.values_pu[i] * from_per_unit_[i];
-  std::ranges::fill(block_.digitals, 0);
+    block.phasors[i] = report.values_pu[i] * from_per_unit_[i];
+  block.digitals.assign((closed_when_.size() + word_bits - 1) / word_bits, 0);
   for (std::size_t i = 0; i < closed_when_.size(); ++i) {
-    if (report.closed[i] == closed_when_[i]) block_.digitals[i / word_bits] |= 1U << i % word_bits;
+    if (report.closed[i] == closed_when_[i]) block.digitals[i / word_bits] |= 1U << i % word_bits;
   }
-  block_.frequency_hz = report.hz;
-  block_.rocof_hz_s = report.hz_per_s;
+  block.frequency_hz = report.hz;
+  block.rocof_hz_s = report.hz_per_s;
   const c37118::Configuration& parsed = configuration_->parsed;
-  encode_data(frame_, parsed, c37118::stamp_of(rate_.time_of(report.stamp), time_base), {&block_, 1});
-  return frame_;
+  encode_data(frame, parsed, c37118::stamp_of(rate_.time_of(report.stamp), time_base), {&block, 1});
+  return frame;
 }
 
 Slot Framer::slot_of(ByteView frame) const {

@@ -13,8 +13,8 @@ class Framer {
   Framer(const World& world, grid::StationIndex station);
 
   [[nodiscard]] const frames::StationConfiguration& configuration() const { return *configuration_; }
-  // The view lasts until the next call.
-  ByteView frame(const Report& report);
+  // The view lasts until this thread makes its next frame, for any station.
+  [[nodiscard]] ByteView frame(const Report& report) const;
   // The stamp of one of its own frames.
   [[nodiscard]] Slot slot_of(ByteView frame) const;
 
@@ -23,8 +23,6 @@ class Framer {
   frames::ConfigurationPtr configuration_;
   std::vector<Complex> from_per_unit_;  // By channel.
   std::vector<bool> closed_when_;       // By breaker.
-  c37118::PmuData block_;
-  Bytes frame_;
 };
 
 }  // namespace meridian::simulation

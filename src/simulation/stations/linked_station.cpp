@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration spool_span = 150s;
 constexpr Duration key_check_period = 5s;
+// Acknowledgements are timed for one slot in so many: a number that shares no factor with the cluster's rhythms.
+constexpr Slot timing_period = 7;
 
 // Stands between the product's own Sender and its sockets, and plays the wide-area links: it holds each
 // message back by its path's delay, and cuts connections during an outage.
@@ -21,7 +23,7 @@ class LinkedStation final : public Device, private station::Links {
         index_(index),
         id_(crew.world().model().stations[index].id),
         rate_(crew.world().rate()),
-        framer_(crew.world(), index),
+ framer_(crew.world(), index),
         route_(station::route_of(crew.site(), id_)),
         sockets_(crew.hub(),
                  std::make_shared<net::Tls>(crew.site().credential_of(fmt::format("station-{}", id_)))),
@@ -31,7 +33,7 @@ class LinkedStation final : public Device, private station::Links {
                  std::bind_front(&LinkedStation::on_outcome, this)},
                 {sending.datagrams, id_}) {
     if (crew.world().model().stations[index].is_signed())
-      prover_.emplace(site::station_secret(crew.site(), id_));
+      prover_ = std::make_unique<frames::Prover>(site::station_secret(crew.site(), id_));
     sender_.set_configuration(framer_.configuration());
     sockets_.drive(sender_);
   }
@@ -43,16 +45,21 @@ class LinkedStation final : public Device, private station::Links {
     switched_on_ = switched_on_ || !sender_.live_paths().empty();
     if (!switched_on_ || !crew_.measuring() || !crew_.world().reports(index_, slot_)) return;
 
-    crew_.world().report(moment, index_, report_);
-    const ByteView frame = framer_.frame(report_);
-    const Bytes proof = prover_ ? prover_->prove(framer_.configuration(), frame) : Bytes{};
-    if (const Plot* plot = crew_.world().find(What::bad_signatures, index_, slot_)) {
-      send_forgeries(now, plot->event, proof);
-      if (plot->event.genuine_follows) submit(now, report_, framer_.frame(report_), proof);
-    } else {
-      submit(now, report_, frame, proof);
+    Report& report = crew_.scratch_report();
+    crew_.world().report(moment, index_, report);
+    const ByteView frame = framer_.frame(report);
+    if (!prover_) {
+      submit(now, report, frame, {});
+      return;
     }
-    last_proof_ = proof;
+    Bytes proof = prover_->prove(framer_.configuration(), frame);
+    if (const Plot* plot = crew_.world().find(What::bad_signatures, index_, slot_)) {
+      send_forgeries(now, plot->event, report, proof);
+      if (plot->event.genuine_follows) submit(now, report, framer_.frame(report), proof);
+    } else {
+      submit(now, report, frame, proof);
+    }
+    last_proof_ = std::move(proof);
   }
 
   void on_site(Instant now, const site::Site& site) override {
@@ -67,27 +74,40 @@ class LinkedStation final : public Device, private station::Links {
 
  private:
   struct Link {
+    NodeId concentrator = 0;
+    bool wanted = false;  // The Sender has dialled, and not hung up.
     int path = 0;
-    bool wanted = false;                                    // The Sender has dialled, and not hung up.
-    std::uint32_t dials = 0;                                // Messages for an earlier connection are lost.
-    Instant last_due;                                       // Messages keep their order.
-    std::array<std::pair<Slot, Instant>, 64> first_sent{};  // By slot, modulo its size.
-
-    auto& sending_of(Slot slot) { return first_sent[slot % first_sent.size()]; }
+ Slot live_since = std::numeric_limits<Slot>::max();  // Its first live frame on this connection.
+ std::uint32_t dials = 0;  // Messages for an earlier connection are lost.
+    Instant last_due;         // Messages keep their order.
   };
 
+  struct Departure {
+    NodeId concentrator = 0;
+    Slot slot = 0;
+    Instant time;
+  };
+
+  // The reference lasts until a new concentrator is dialled.
+  Link& link_to(NodeId concentrator) {
+    const auto found = std::ranges::find(links_, concentrator, &Link::concentrator);
+    return found != links_.end() ? *found : links_.emplace_back(Link{concentrator});
+  }
+
+  Departure& departure_of(const Link& link, Slot slot) {
+    return departures_[(slot / timing_period * 2 + link.path) % departures_.size()];
+  }
+
   void submit(Instant now, const Report& report, ByteView frame, ByteView proof) {
-    crew_.tell_made(now, id_, report, frame, proof);
-    submitting_ = true;
+    submitting_ = crew_.tell_made(now, id_, report, frame, proof);
     sender_.submit(now, report.stamp, frame, proof);
-    submitting_ = false;
+    submitting_.reset();
   }
 
   // The forger sits between the device and its link, so it has the link's credential but not the key.
-  void send_forgeries(Instant now, const Event& event, const Bytes& genuine_proof) {
+  void send_forgeries(Instant now, const Event& event, Report forgery, const Bytes& genuine_proof) {
     Bytes proof = event.trick == SignatureTrick::swap ? last_proof_ : genuine_proof;
     if (event.trick == SignatureTrick::strip) proof.clear();
-    Report forgery = report_;
     forgery.forged = true;
     for (int copy = 1; copy <= event.copies; ++copy) {
       for (Complex& value : forgery.values_pu) value *= std::polar(1.0, to_radians(event.degrees));
@@ -99,32 +119,34 @@ class LinkedStation final : public Device, private station::Links {
 
   void reload_key() {
     try {
-      prover_ = frames::Prover(site::station_secret(crew_.site(), id_));
+      *prover_ = frames::Prover(site::station_secret(crew_.site(), id_));
     } catch (const Error& error) {
       log::warn("station {} keeps its old key: {}", id_, error.what());
     }
   }
 
   void cut_dead_links(Instant now) {
-    // The Sender may dial from on_disconnected. A std::map keeps its iterators through that.
-    for (auto& [concentrator, link] : links_) {
+    // By position, because the Sender may dial from on_disconnected.
+    for (std::size_t i = 0; i < links_.size(); ++i) {
+      const Link link = links_[i];
       if (!link.wanted || crew_.world().link_up(index_, link.path, slot_)) continue;
-      hang_up(concentrator);
-      sender_.on_disconnected(now, concentrator);
+      hang_up(link.concentrator);
+      sender_.on_disconnected(now, link.concentrator);
     }
   }
 
   void dial(NodeId concentrator) override {
-    Link& link = links_[concentrator];
+    Link& link = link_to(concentrator);
     link.path = static_cast<int>(std::ranges::find(route_.concentrators, concentrator) -
                                  route_.concentrators.begin());
     link.wanted = true;
+link.live_since = std::numeric_limits<Slot>::max();
     ++link.dials;
     if (crew_.world().link_up(index_, link.path, slot_)) {
       sockets_.dial(concentrator);
     } else {
       crew_.schedule(wall_clock(), [this, concentrator, dials = link.dials](Instant now) {
-        if (links_[concentrator].dials != dials) return;
+        if (link_to(concentrator).dials != dials) return;
         hang_up(concentrator);
         sender_.on_disconnected(now, concentrator);
       });
@@ -132,49 +154,70 @@ class LinkedStation final : public Device, private station::Links {
   }
 
   void hang_up(NodeId concentrator) override {
-    Link& link = links_[concentrator];
+    Link& link = link_to(concentrator);
     link.wanted = false;
     ++link.dials;
     sockets_.hang_up(concentrator);
   }
 
-  void send(NodeId concentrator, ByteView message) override { hold_back(concentrator, message, false); }
-  void send_datagram(NodeId concentrator, ByteView message) override {
-    hold_back(concentrator, message, true);
-  }
-
-  void hold_back(NodeId concentrator, ByteView message, bool as_datagram) {
-    Link& link = links_[concentrator];
-    // The greeting tells the Sender how slow the path is. Resent frames only keep their place in line: a
-    // delay of their own would hold up the next live one.
-    const bool delayed = submitting_ || kind_of(message) == wire::LinkHello::kind;
-    const Instant due = (submitting_ ? rate_.time_of(slot_) : wall_clock()) +
-                        (delayed ? crew_.world().delay(index_, link.path, slot_) : 0ms);
-    link.last_due = std::max(link.last_due, due);
-    crew_.schedule(link.last_due, [this, concentrator, &link, dials = link.dials, due = link.last_due,
-                                   as_datagram, bytes = Bytes(message.begin(), message.end())](Instant now) {
-      if (link.dials != dials) return;
-      as_datagram ? sockets_.send_datagram(concentrator, bytes) : sockets_.send(concentrator, bytes);
-      if (kind_of(bytes) == wire::LinkFrame::kind) note_sent(now, due, concentrator, link, bytes);
+  void send(NodeId concentrator, ByteView message) override {
+    Link& link = link_to(concentrator);
+    const Instant due = take_place_in_line(link, message);
+    crew_.schedule(due, [this, concentrator, dials = link.dials, due, sighting = note_departure(link, due, message),
+                         bytes = Bytes(message.begin(), message.end())](Instant now) {
+      if (link_to(concentrator).dials != dials) return;
+      sockets_.send(concentrator, bytes);
+      if (sighting) crew_.tell_sent(now, due, *sighting);
     });
   }
 
-  void note_sent(Instant now, Instant due, NodeId concentrator, Link& link, ByteView message) {
-    const auto sent = decode<wire::LinkFrame>(message);
-    const Slot slot = framer_.slot_of(sent.frame);
-    const bool live = sent.way != wire::FrameWay::resent;
-    if (live) crew_.figures().lateness.add(now - due);
-    if (link.sending_of(slot).first != slot) link.sending_of(slot) = {slot, now};
-    crew_.tell(
-        {live ? Happening::sent : Happening::resent, now, id_, slot, concentrator, sent.frame, sent.proof});
+  void send_datagram(NodeId concentrator, ByteView message) override {
+    Link& link = link_to(concentrator);
+    const Instant due = take_place_in_line(link, message);
+    crew_.hold_datagram(due, note_departure(link, due, message), [&] { sockets_.send_datagram(concentrator, message); });
+  }
+
+  // The greeting tells the Sender how slow the path is. Resent frames only keep their place in line: a delay
+  // of their own would hold up the next live one.
+  Instant take_place_in_line(Link& link, ByteView message) {
+    const bool delayed = submitting_ || kind_of(message) == wire::LinkHello::kind;
+    const Instant due = (submitting_ ? rate_.time_of(slot_) : wall_clock()) +
+                        (delayed ? crew_.world().delay(index_, link.path, slot_) : 0ms);
+    return link.last_due = std::max(link.last_due, due);
+  }
+
+  // Nothing unless the message is a frame.
+  std::optional<Sighting> note_departure(Link& link, Instant due, ByteView message) {
+ if (kind_of(message) != wire::LinkFrame::kind) return std::nullopt;
+    Sighting sighting{Happening::sent, due, id_, 0, link.concentrator};
+    if (submitting_) {
+      sighting.slot = submitting_->slot;
+      sighting.content = submitting_->content;
+link.live_since = std::min(link.live_since, slot_);
+    } else {
+      const auto resent = decode<wire::LinkFrame>(message);
+      sighting.what = Happening::resent;
+      sighting.slot = framer_.slot_of(resent.frame);
+      sighting.content = crew_.identify(resent.frame, resent.proof);
+    }
+    if (submitting_ && sighting.slot % timing_period == 0) {
+      departure_of(link, sighting.slot) = {link.concentrator, sighting.slot, due};
+    }
+    return sighting;
   }
 
   void on_saved(Instant now, const station::SpooledFrame& frame, NodeId concentrator) {
     heard_ = true;
-    // An answer so slow that its sending is forgotten counts from the frame's own time.
-    const auto [slot, sent] = links_[concentrator].sending_of(frame.slot);
-    crew_.figures().acknowledgement_delay.add(now - (slot == frame.slot ? sent : rate_.time_of(frame.slot)));
-    crew_.tell({Happening::saved, now, id_, frame.slot, concentrator, frame.frame, frame.proof});
+    crew_.tell({Happening::saved, now, id_, frame.slot, concentrator, crew_.identify(frame.frame, frame.proof)});
+    if (frame.slot % timing_period != 0) return;
+    // A frame that was never live on this path is backfill, which may take its time. A live one whose
+    // departure has been overwritten is slow indeed, and counts from its own time.
+    const Departure& departure = departure_of(link_to(concentrator), frame.slot);
+    if (departure.slot == frame.slot && departure.concentrator == concentrator) {
+      crew_.figures().acknowledgement_delay.add(now - departure.time);
+    } else if (frame.slot >= link_to(concentrator).live_since) {
+      crew_.figures().acknowledgement_delay.add(now - rate_.time_of(frame.slot));
+    }
   }
 
   void on_outcome(Instant now, const station::SpooledFrame& frame, station::Outcome outcome) {
@@ -185,28 +228,27 @@ class LinkedStation final : public Device, private station::Links {
     }
     const bool refused = outcome == station::Outcome::refused;
     ++(refused ? figures.refused : figures.dropped);
-    crew_.tell({refused ? Happening::refused : Happening::dropped, now, id_, frame.slot, 0, frame.frame,
-                frame.proof});
+    crew_.tell({refused ? Happening::refused : Happening::dropped, now, id_, frame.slot, 0, crew_.identify(frame.frame, frame.proof)});
   }
 
+  // What every frame touches comes first.
   Crew& crew_;
   grid::StationIndex index_;
   StationId id_;
+  bool switched_on_ = false;
+  bool heard_ = false;
   SlotRate rate_;
+  Slot slot_ = 0;
+  std::optional<Sighting> submitting_;
+  std::vector<Link> links_;
+  std::unique_ptr<frames::Prover> prover_;
   Framer framer_;
-  std::optional<frames::Prover> prover_;
   station::Route route_;
-  std::map<NodeId, Link> links_;
   station::NetLinks sockets_;
   station::MemorySpool spool_;
   station::Sender sender_;
-
-  Slot slot_ = 0;
-  Report report_;
   Bytes last_proof_;
-  bool switched_on_ = false;
-  bool submitting_ = false;
-  bool heard_ = false;
+  std::array<Departure, 16> departures_{};
 };
 
 }  // namespace

@@ -4,7 +4,7 @@
 
 #include <regex>
 
-#include "c37118/splitter.hpp"
+#include "devices/server.hpp"
 #include "simulation/stations/framer.hpp"
 
 namespace meridian::simulation {
@@ -37,9 +37,11 @@ class PlainDevice final : public Device {
   void on_slot(Instant now, const Moment& moment) override {
     const World& world = crew_.world();
     if (!heard_ || !crew_.measuring() || !world.reports(index_, moment.slot)) return;
-    world.report(moment, index_, report_);
-    const ByteView view = framer_.frame(report_);
-    crew_.tell_made(now, id_, report_, view, {});
+    Report& report = crew_.scratch_report();
+    world.report(moment, index_, report);
+    const ByteView view = framer_.frame(report);
+    Sighting sighting = crew_.tell_made(now, id_, report, view, {});
+    sighting.what = Happening::sent;
     const auto frame = std::make_shared<const Bytes>(view.begin(), view.end());
     for (int path = 0; path < std::ssize(clients_); ++path) {
       const std::shared_ptr<Client>& client = clients_[path];
@@ -47,12 +49,11 @@ class PlainDevice final : public Device {
       const Instant due =
           std::max(client->last_due, world.rate().time_of(moment.slot) + world.delay(index_, path, moment.slot));
       client->last_due = due;
-      crew_.schedule(due, [this, due, frame, slot = report_.stamp, held = std::weak_ptr(client)](Instant time) {
+      crew_.schedule(due, [this, due, frame, sighting, held = std::weak_ptr(client)](Instant time) {
         const auto receiver = held.lock();
         if (!receiver) return;
         receiver->stream->write(*frame);
-        crew_.figures().lateness.add(time - due);
-        crew_.tell({Happening::sent, time, id_, slot, 0, *frame, {}});
+        crew_.tell_sent(time, due, sighting);
       });
     }
   }
@@ -84,16 +85,9 @@ class PlainDevice final : public Device {
   }
 
   void read_commands(Client& client, ByteView bytes) {
-    client.splitter.feed(bytes, [&](const c37118::Header& header, ByteView frame) {
-      using c37118::Command;
-      const std::optional<Command> command = c37118::decode_command(frame);
-      if (header.stream_id != id_) return;
-      if (command == Command::start) client.streaming = heard_ = true;
-      if (command == Command::stop) client.streaming = false;
-      const bool is_cfg3 = framer_.configuration().parsed.type == c37118::FrameType::cfg3;
-      if (command == (is_cfg3 ? Command::send_cfg3 : Command::send_cfg2)) {
-        client.stream->write(framer_.configuration().frame);
-      }
+    client.splitter.feed(bytes, [&](const c37118::Header&, ByteView frame) {
+      client.stream->write(devices::answer_command(framer_.configuration().parsed, frame, wall_clock(), client.streaming));
+      heard_ = heard_ || client.streaming;
     });
   }
 
@@ -104,7 +98,6 @@ class PlainDevice final : public Device {
   net::Socket socket_;
   net::Event caller_waiting_;
   std::array<std::shared_ptr<Client>, clients_max> clients_;  // By path.
-  Report report_;
   bool heard_ = false;
 };
 

@@ -16,17 +16,16 @@ constexpr std::size_t batches_queued_max = 4096;
 
 }  // namespace
 
-std::uint64_t content_hash(ByteView frame, ByteView proof) {
-  thread_local Bytes content;
-  content.assign(frame.begin(), frame.end());
-  content.insert(content.end(), proof.begin(), proof.end());
-  return Reader(sha256(content)).read<std::uint64_t>();
-}
-
 class RecordFile::Clerk final : public Witness {
  public:
   explicit Clerk(RecordFile& file) : file_(file) {}
   ~Clerk() override { file_.write(std::move(entries_)); }
+
+  std::uint64_t identify(ByteView frame, ByteView proof) override {
+    content_.assign(frame.begin(), frame.end());
+    content_.insert(content_.end(), proof.begin(), proof.end());
+    return Reader(sha256(content_)).read<std::uint64_t>();
+  }
 
   void see(const Sighting& sighting) override {
     constexpr std::int64_t limit = std::numeric_limits<std::int32_t>::max();
@@ -34,7 +33,7 @@ class RecordFile::Clerk final : public Witness {
     Writer{entries_}(sighting.what, std::uint8_t{0}, sighting.station, sighting.concentrator, std::uint16_t{0},
                      static_cast<std::int32_t>(sighting.slot - file_.base_slot_),
                      static_cast<std::int32_t>(std::clamp(after.count(), -limit, limit)),
-                     content_hash(sighting.frame, sighting.proof));
+                     sighting.content);
     if (entries_.size() < batch_bytes && sighting.time - written_ < batch_age_max) return;
     file_.write(std::exchange(entries_, {}));
     written_ = sighting.time;
@@ -42,7 +41,8 @@ class RecordFile::Clerk final : public Witness {
 
  private:
   RecordFile& file_;
-  Bytes entries_;
+  Bytes content_;
+Bytes entries_;
   Instant written_;
 };
 

@@ -13,9 +13,6 @@
 
 namespace meridian::simulation {
 
-// The first eight bytes of the SHA-256 of a frame and then its proof, as a little-endian number.
-std::uint64_t content_hash(ByteView frame, ByteView proof);
-
 // Writes on a thread of its own. If the disk falls too far behind, the stations wait: a late frame can be
 // seen, and a hole in the record could not.
 class RecordFile {

@@ -18,15 +18,13 @@ enum class Happening : std::uint8_t {
   dropped,  // or because its spool is full.
 };
 
-// The views last only for the call.
 struct Sighting {
   Happening what{};
   Instant time;
   StationId station = 0;
   Slot slot = 0;            // Of the frame's stamp.
   NodeId concentrator = 0;  // 0 where there is none, and for a plain device, which doesn't know its clients.
-  ByteView frame;
-  ByteView proof;
+  std::uint64_t content = 0;  // As Witness::identify gave it.
 };
 
 // Is told what becomes of every frame. Each of a fleet's threads has a witness of its own, and a station
@@ -34,6 +32,8 @@ struct Sighting {
 class Witness {
  public:
   virtual ~Witness() = default;
+  // Any number that tells frames apart, as far as this witness cares.
+  virtual std::uint64_t identify(ByteView frame, ByteView proof) = 0;
   virtual void see(const Sighting& sighting) = 0;
 };
 

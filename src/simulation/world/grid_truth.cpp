@@ -153,7 +153,11 @@ std::shared_ptr<const Flow> GridTruth::solve(Slot slot) const {
     }
   }
   for (std::size_t bus = 0; bus < islands.size(); ++bus) flow->buses[bus].solved_pu = flow->voltages_pu[bus];
-  for (const grid::Channel& channel : model_->channels) flow->channels.push_back(signal_of(channel, *flow));
+  for (const grid::Channel& channel : model_->channels) {
+    Flow::Signal& signal = flow->channels.emplace_back(signal_of(channel, *flow));
+    signal.variance = static_cast<float>(channel.sigma_pu * channel.sigma_pu);
+    signal.relative_variance = static_cast<float>(channel.sigma_rel * channel.sigma_rel);
+  }
   for (const grid::Breaker& breaker : model_->breakers) {
     flow->breakers_closed.push_back(flow->network.branches[breaker.branch].in_service ||
                                     unreported.contains(breaker.branch));

@@ -31,7 +31,9 @@ struct Flow {
     Complex solved_pu;
     Modes modes_pu{};
     std::int32_t group = 0;
-  };
+ float variance = 0;  // Of a channel's noise: this, plus so much of the square of its value.
+ float relative_variance = 0;
+};
 
   grid::Network network;
   std::vector<Complex> voltages_pu;  // As solved.
@@ -67,9 +69,6 @@ struct Moment {
   }
   [[nodiscard]] Complex voltage_pu(grid::BusIndex bus) const { return value_of(flow->buses[bus]); }
   [[nodiscard]] std::vector<Complex> voltages_pu() const;  // 0 where the bus is dead.
-  [[nodiscard]] Complex reading_pu(grid::ChannelIndex channel) const {
-    return value_of(flow->channels[channel]);
-  }
 
   [[nodiscard]] Complex value_of(const Flow::Signal& signal) const {
     Complex value = signal.solved_pu;

@@ -93,10 +93,9 @@ void World::measure(const Moment& moment, StationIndex station, Report& report) 
   report.forged = report.faulty = false;
   report.values_pu.resize(spec.channel_count);
   for (std::int32_t i = 0; i < spec.channel_count; ++i) {
-    const grid::Channel& channel = model_->channels[spec.first_channel + i];
-    const Complex truth = moment.reading_pu(spec.first_channel + i);
-    const double variance =
-        channel.sigma_pu * channel.sigma_pu + channel.sigma_rel * channel.sigma_rel * std::norm(truth);
+    const Flow::Signal& signal = moment.flow->channels[spec.first_channel + i];
+    const Complex truth = moment.value_of(signal);
+    const double variance = signal.variance + signal.relative_variance * std::norm(truth);
     report.values_pu[i] = truth + std::sqrt(variance) * dice(i).normal();
   }
   report.closed.clear();
