@@ -5,6 +5,7 @@
 #include "gateway/gateway.hpp"
 #include "node/process.hpp"
 #include "store/store.hpp"
+#include "web/frontend.hpp"
 
 namespace meridian::cli {
 namespace {
@@ -32,7 +33,11 @@ const Command command("node", "Run one node", [](CLI::App& app) -> Command::Run 
   app.add_option("site", *folder, "The site's folder")->required();
   app.add_option("name", *name, "The node's name, such as store-1")->required();
   return [folder, name] {
-    node::run_node(site::open_site(*folder), *name, {make_node});
+    const site::SitePtr site = site::open_site(*folder);
+    node::Program program{make_node};
+    const site::NodeSpec* node = site->find_node(*name);
+    if (node != nullptr && node->role == Role::gateway) program.make_frontend = web::make_frontend;
+    node::run_node(site, *name, program);
     return 0;
   };
 });

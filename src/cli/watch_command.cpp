@@ -3,7 +3,7 @@
 #include <cstdio>
 
 #include "changes/desk.hpp"
-#include "cli/command.hpp"
+#include "cli/bus_option.hpp"
 #include "client/json.hpp"
 #include "client/subscription.hpp"
 
@@ -17,17 +17,6 @@ struct WatchArguments {
   double seconds = 0;
   client::Options options;
 };
-
-void choose_buses(const WatchArguments& arguments, wire::Filter& filter) {
-  const auto is = [&](const char* word) { return arguments.buses == std::vector<std::string>{word}; };
-  filter.all_buses = is("all") || (arguments.buses.empty() && filter.areas.empty() && arguments.json);
-  if (is("all") || is("none")) return;
-  for (const std::string& text : arguments.buses) {
-    if (!CLI::detail::lexical_cast(text, filter.buses.emplace_back())) {
-      throw Error("--buses takes all, none or bus numbers, not \"{}\"", text);
-    }
-  }
-}
 
 std::string to_text(const client::Estimate& estimate) {
   const auto& counts = estimate.counts;
@@ -53,7 +42,9 @@ std::string to_text(const client::Skipped& skipped) {
 
 int watch(WatchArguments& arguments) {
   const site::SitePtr site = changes::open_current_site(arguments.site);
-  choose_buses(arguments, arguments.options.filter);
+  wire::Filter& filter = arguments.options.filter;
+  choose_buses(arguments.buses, filter);
+  filter.all_buses |= arguments.json && arguments.buses.empty() && filter.areas.empty();
   net::Loop loop;
   loop.stop_on_signals();
   const auto print_line = [&](const std::string& line) {

@@ -1,0 +1,1 @@
+meridian_library(web meridian_client meridian_gateway meridian_archive meridian_changes meridian_operations)

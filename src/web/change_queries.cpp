@@ -1,0 +1,60 @@
+#include <ranges>
+
+#include "changes/audit.hpp"
+#include "changes/desk.hpp"
+#include "web/queries.hpp"
+
+namespace meridian::web {
+namespace {
+
+// Null gives the say back to the model.
+template <class T>
+std::optional<T> value_or_null(const Json& value) {
+  return value.is_null() ? std::nullopt : std::optional(value.get<T>());
+}
+
+site::Action action_of(const Json& body, const site::Site& site) {
+  const auto branch = [&] { return site::BranchName{body.at("bus"), body.at("to_bus"), body.value("circuit", "")}; };
+  const auto from_slot = [&] {
+    if (!body.contains("time")) return site::default_effective_slot(site, wall_clock());
+    const auto time = parse_time(body.at("time").get<std::string>());
+    if (!time) throw Error("time takes a time like 2027-01-05T12:00:00Z");
+    return site.settings.rate.at_or_after(*time);
+  };
+  const std::string action = body.at("action");
+  if (action == "acknowledge") return site::AcknowledgeIncident{body.at("incident")};
+  if (action == "switch") return site::SetSwitch{from_slot(), branch(), value_or_null<bool>(body.at("closed"))};
+  if (action == "tap") {
+    const auto shift_deg = value_or_null<double>(body.value("shift_degrees", Json()));
+    return site::SetTap{from_slot(), branch(), value_or_null<double>(body.at("tap")),
+                        shift_deg ? std::optional(to_radians(*shift_deg)) : std::nullopt};
+  }
+  if (action == "drain") return site::SetDraining{body.at("concentrator"), body.value("on", true)};
+  if (action == "ban") return site::SetBanned{body.at("concentrator"), body.value("on", true)};
+  throw Error("action takes acknowledge, switch, tap, drain or ban");
+}
+
+}  // namespace
+
+void get_changes(const Request& request, Answer& answer) {
+  request.allow_only({"last"});
+  const site::History& history = *request.site->history;
+  Json list = Json::array();
+  for (const auto& change : history.changes | std::views::reverse | std::views::take(request.number("last", 100, 1, 10'000))) {
+    list.push_back(changes::audit_entry(*request.site, *change));
+  }
+  answer.write(list);
+}
+
+void post_change(const Request& request, Answer& answer) {
+  if (request.user.role == Role::viewer) throw HttpError(403, "a viewer can't change anything");
+  const Json body = Json::parse(request.body);
+  changes::Desk desk(request.site, answer.credential());
+  const changes::Outcome outcome = desk.submit({{action_of(body, *request.site)}, body.value("note", ""), request.user});
+  if (outcome.result == changes::Result::refused) throw HttpError(409, outcome.reason);
+  if (outcome.result == changes::Result::unavailable) throw HttpError(503, outcome.reason);
+  if (outcome.result == changes::Result::unconfirmed) throw HttpError(504, outcome.reason);
+  answer.write({{"id", to_hex(outcome.id)}});
+}
+
+}  // namespace meridian::web

@@ -1,0 +1,125 @@
+#include "web/frontend.hpp"
+
+#include <regex>
+
+#include "client/subscription.hpp"
+#include "site/history.hpp"
+#include "web/incidents.hpp"
+#include "web/live_streams.hpp"
+#include "web/queries.hpp"
+
+namespace meridian::web {
+namespace {
+
+constexpr Duration incident_sample_interval = 50ms;
+
+std::string header(const net::HttpExchange& exchange, const std::string& name) {
+  const auto found = exchange.headers.find(name);
+  return found != exchange.headers.end() ? found->second : "";
+}
+
+std::optional<Identity> authenticate(const net::HttpExchange& exchange, const site::Site& site) {
+  if (const std::string authorization = header(exchange, "authorization"); !authorization.empty()) {
+    constexpr std::string_view scheme = "Bearer ";
+    if (!authorization.starts_with(scheme)) return std::nullopt;
+    return site::authenticate_token(site, authorization.substr(scheme.size()));
+  }
+  if (const auto& peer = exchange.peer) {
+    return is_user(peer->role) && !site.revoked_serials.contains(peer->serial) ? peer : std::nullopt;
+  }
+  // A trial site is open to this machine, but not to a web page whose own name has been pointed at loopback.
+  static const std::regex loopback(R"((localhost|127\.\d+\.\d+\.\d+)(:\d+)?)");
+  const std::string host = header(exchange, "host");
+  if (site.trial && host.size() < 64 && std::regex_match(host, loopback)) return Identity{Role::operator_, "trial"};
+  return std::nullopt;
+}
+
+class Frontend final : public node::Frontend {
+ public:
+  Frontend(net::Loop& loop, site::SitePtr site, const site::NodeSpec& self, net::TlsPtr tls)
+      : site_(std::move(site)),
+        name_(self.name),
+        queries_(loop, site_->credential_of(name_), 4),
+        exports_(loop, site_->credential_of(name_), 4),
+        changes_(loop, site_->credential_of(name_), 1),
+        subscription_(loop, site_, std::move(tls), {.filter = {.corrections = true}, .first_gateway = name_},
+                      {.on_estimate = [this](const auto& estimate) { on_estimate(estimate); },
+                       .on_skip = [this](const auto& skipped) { streams_.publish(skipped); },
+                       .on_correction = [this](const auto& estimate) { on_estimate(estimate); }}) {}
+
+  void on_request(const ExchangePtr& exchange) override {
+    try {
+      route(exchange);
+    } catch (const std::exception&) {
+      respond_with_error(*exchange, std::current_exception());
+    }
+  }
+
+  void on_site(site::SitePtr site) override {
+    site_ = std::move(site);
+    streams_.close_if([this](const net::HttpExchange& exchange) { return !authenticate(exchange, *site_); });
+  }
+
+ private:
+  void route(const ExchangePtr& exchange) {
+    const std::optional<Identity> user = authenticate(*exchange, *site_);
+    if (!user) throw HttpError(401, "this needs a user's certificate or token");
+    Request request{site_, *user, exchange->query, exchange->body};
+    const std::string call = exchange->method + " " + exchange->path;
+    if (call == "GET /api/v1/session") return respond(*exchange, describe_session(*user));
+    if (call == "GET /api/v1/live") return streams_.open(exchange, request);
+    if (call == "GET /api/v1/incidents") return respond(*exchange, incidents_.describe(*site_));
+    if (call == "GET /api/v1/readings") return exports_.submit(exchange, std::move(request), get_readings);
+    static const std::map<std::string, Query> queries{
+        {"GET /api/v1/model", get_model},         {"GET /api/v1/status", get_status},
+        {"GET /api/v1/estimates", get_estimates}, {"GET /api/v1/trend", get_trend},
+        {"GET /api/v1/changes", get_changes},     {"GET /api/v1/completeness", get_completeness}};
+    if (queries.contains(call)) return queries_.submit(exchange, std::move(request), queries.at(call));
+    if (call != "POST /api/v1/changes") throw HttpError(404, "there is nothing at this address");
+    // No other site's page can send this type without a preflight, which is never granted.
+    if (!header(*exchange, "content-type").starts_with("application/json")) {
+      throw HttpError(415, "the body must be application/json");
+    }
+    changes_.submit(exchange, std::move(request), post_change);
+  }
+
+  [[nodiscard]] Json describe_session(const Identity& user) const {
+    return {{"user", user.name},
+            {"role", to_string(user.role)},
+            {"gateway", name_},
+            {"trial", site_->trial},
+            {"frames_per_second", site_->settings.rate.per_second},
+            {"wait_ms", to_milliseconds(site_->settings.wait)},
+            {"deadline_ms", to_milliseconds(site_->settings.deadline)}};
+  }
+
+  void on_estimate(const client::Estimate& estimate) {
+    const bool first_record = estimate.mark == wire::Mark::first;
+    const grid::ModelPtr model = site_->find_model(estimate.model, estimate.slot);
+    if (!model) {
+      if (first_record) streams_.publish({estimate.slot, estimate.time, name_, "this gateway doesn't have the estimate's model yet"});
+      return;
+    }
+    streams_.publish(estimate, model);
+    if (!first_record || estimate.time < last_sampled_ + incident_sample_interval) return;
+    last_sampled_ = estimate.time;
+    incidents_.observe(estimate, model);
+  }
+
+  site::SitePtr site_;
+  std::string name_;
+  LiveStreams streams_;
+  Incidents incidents_;
+  Instant last_sampled_;
+  QueryPool queries_, exports_, changes_;  // Apart, so that no export holds up a console or an operator.
+  client::Subscription subscription_;
+};
+
+}  // namespace
+
+std::unique_ptr<node::Frontend> make_frontend(net::Loop& loop, site::SitePtr site, const site::NodeSpec& self,
+                                              net::TlsPtr tls) {
+  return std::make_unique<Frontend>(loop, std::move(site), self, std::move(tls));
+}
+
+}  // namespace meridian::web

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "node/process.hpp"
+
+namespace meridian::web {
+
+// A gateway's HTTP interface. It is an ordinary subscriber and reader of the archive, on a thread of its own.
+std::unique_ptr<node::Frontend> make_frontend(net::Loop& loop, site::SitePtr site, const site::NodeSpec& self,
+                                              net::TlsPtr tls);
+
+}  // namespace meridian::web

@@ -1,0 +1,20 @@
+#pragma once
+
+// The requests that block. docs/openapi.yaml describes each.
+
+#include "web/query_pool.hpp"
+
+namespace meridian::web {
+
+void get_model(const Request& request, Answer& answer);
+void get_status(const Request& request, Answer& answer);
+
+void get_estimates(const Request& request, Answer& answer);
+void get_readings(const Request& request, Answer& answer);
+void get_trend(const Request& request, Answer& answer);
+void get_completeness(const Request& request, Answer& answer);
+
+void get_changes(const Request& request, Answer& answer);
+void post_change(const Request& request, Answer& answer);
+
+}  // namespace meridian::web

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "client/derived.hpp"
+#include "client/record.hpp"
+#include "gateway/delivery.hpp"
+#include "web/request.hpp"
+
+namespace meridian::web {
+
+// In a binary answer, follows the delivery that it was derived from.
+struct Flows {
+  static constexpr std::uint8_t kind = 0x90;
+  client::FlowColumns columns;
+  MERIDIAN_FIELDS(columns)
+};
+
+// Writes whole estimates as one request asked for them: filtered, with derived values, and as lines of JSON
+// or as the binary feed's messages. One thread at a time.
+class Rendering {
+ public:
+  // From the filter's parameters, `format`, `flows` and `angles`. Throws Error.
+  explicit Rendering(const Request& request);
+
+  [[nodiscard]] const wire::Filter& filter() const { return filter_; }
+  [[nodiscard]] std::string content_type() const {
+    return binary_ ? "application/octet-stream" : "application/x-ndjson";
+  }
+
+  // What an answer starts with.
+  [[nodiscard]] std::string preamble(const site::Settings& settings) const;
+  // What must come before records of this model, whenever the model changes.
+  std::string bus_list(const grid::ModelPtr& model);
+  std::string render(const client::Estimate& whole, const grid::ModelPtr& model);
+  [[nodiscard]] std::string render(const client::Skipped& skipped, Slot until_slot) const;
+
+ private:
+  void adopt(const grid::ModelPtr& model);
+  [[nodiscard]] Json describe_flows(const client::FlowColumns& flows) const;
+  [[nodiscard]] Json describe_angles(const client::Estimate& whole) const;
+
+  wire::Filter filter_;
+  bool binary_;
+  bool with_flows_;
+  std::vector<std::int32_t> angle_buses_;  // The first is the reference.
+  SlotRate rate_;
+
+  grid::ModelPtr model_;
+  gateway::Selection selection_;
+  std::vector<grid::BusIndex> angle_rows_;  // -1 for a bus that this model lacks.
+  std::optional<client::FlowCalculator> calculator_;
+};
+
+}  // namespace meridian::web

@@ -1,0 +1,101 @@
+#include "grid/geography.hpp"
+#include "operations/status.hpp"
+#include "trust/hex.hpp"
+#include "web/queries.hpp"
+
+namespace meridian::web {
+namespace {
+
+// {"number": [...], "name": [...]}: a fifth of the size of a list of objects.
+template <class Row, class Describe>
+Json as_columns(const std::vector<Row>& rows, Describe describe) {
+  Json columns = Json::object();
+  for (const Row& row : rows) {
+    describe(row, [&](const char* name, Json value) { columns[name].push_back(std::move(value)); });
+  }
+  return columns;
+}
+
+std::string describe_model(const grid::Model& model) {
+  const grid::Network& network = model.network;
+  const std::vector<grid::MapPoint> positions = grid::map_positions(network);
+  const auto rounded = [](double value) { return std::round(value * 1000) / 1000; };
+  return to_text({{"hash", to_hex(model.hash)},
+                  {"base_mva", network.base_mva},
+                  {"nominal_hz", network.nominal_hz},
+                  {"buses", as_columns(network.buses,
+                                       [&](const grid::Bus& bus, auto put) {
+                                         const grid::MapPoint position = positions[&bus - network.buses.data()];
+                                         put("number", bus.number);
+                                         put("name", bus.name);
+                                         put("kv", bus.base_kv);
+                                         put("area", bus.area);
+                                         put("zero_injection", bus.zero_injection);
+                                         put("x", rounded(position.real()));
+                                         put("y", rounded(position.imag()));
+                                       })},
+                  {"branches", as_columns(network.branches,
+                                          [&](const grid::Branch& branch, auto put) {
+                                            put("from", branch.from);
+                                            put("to", branch.to);
+                                            put("circuit", branch.circuit);
+                                            put("transformer", branch.transformer);
+                                            put("in_service", branch.in_service);
+                                            put("rating_mva", rounded(branch.rating_mva));
+                                          })},
+                  {"stations", as_columns(model.stations,
+                                          [](const grid::Station& station, auto put) {
+                                            put("id", station.id);
+                                            put("name", station.name);
+                                            put("signed", station.is_signed());
+                                            put("concentrators", station.concentrators);
+                                          })},
+                  {"channels", as_columns(model.channels, [](const grid::Channel& channel, auto put) {
+                     put("station", channel.station);
+                     put("name", channel.name);
+                     put("bus", channel.bus);
+                     put("branch", channel.branch);
+                   })}});
+}
+
+// Holds the last text made, so that a roomful of consoles costs what one does.
+class Memo {
+ public:
+  std::string get(const std::string& key, const std::function<std::string()>& make) {
+    const std::scoped_lock lock(mutex_);
+    if (key != key_) text_ = make() + "\n";
+    key_ = key;
+    return text_;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::string key_, text_;
+};
+
+}  // namespace
+
+void get_model(const Request& request, Answer& answer) {
+  request.allow_only({"time", "hash"});
+  const Slot slot = request.site->settings.rate.nearest(request.has("time") ? request.time("time") : wall_clock());
+  grid::ModelPtr model = request.site->model_at(slot);
+  if (request.has("hash") && request.text("hash") != to_hex(model->hash)) {
+    const auto hash = trust::parse_key(request.text("hash"));
+    if (!hash) throw Error("hash takes 64 hexadecimal digits");
+    model = request.site->find_model(*hash, slot);
+    if (!model) throw HttpError(404, "no model with that hash was in use at that time");
+  }
+  static Memo memo;
+  answer.write("application/json", memo.get(to_hex(model->hash), [&] { return describe_model(*model); }));
+}
+
+void get_status(const Request& request, Answer& answer) {
+  request.allow_only({});
+  static Memo memo;
+  const auto period = net::steady_clock() / 3s;  // Each refresh is a TLS handshake with every node.
+  answer.write("application/json", memo.get(std::to_string(period), [&] {
+    return to_text(operations::gather_status(*request.site, std::make_shared<net::Tls>(answer.credential())));
+  }));
+}
+
+}  // namespace meridian::web
