@@ -71,7 +71,7 @@ struct Contender {
 };
 
 template <class Solve>
-Contender bare(std::string name, const Rows& rows, Solve solve, bool is_baseline) {
+Contender bare(std::string name, const Rows& rows, const Solve& solve, bool is_baseline) {
   auto voltages = std::make_shared<std::vector<Complex>>(rows.bus_count());
   return {std::move(name), [=](const Timestamp& t) { solve({t.problem, t.used, t.pinned}, *voltages); },
           [=](BusIndex bus) { return (*voltages)[bus]; }, is_baseline};

@@ -14,7 +14,7 @@ constexpr double amplification_max = 1e13;
 // Rounding disturbs a bus's equation by about epsilon times its diagonal entry and its voltage. Weighed by
 // the variances, those add up to an estimate of how many sigmas any result is off. Above this it is refined.
 constexpr double epsilon = std::numeric_limits<double>::epsilon();
-constexpr double rounding_max_sigmas = 2e-3;
+constexpr double rounding_max_sigmas = 3e-4;
 
 // Any positive weight would do for a pin; one like its neighbours' keeps the matrix well scaled.
 constexpr double pin_weight_min = 1e6;
