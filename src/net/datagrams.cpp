@@ -33,7 +33,7 @@ DatagramSocket::DatagramSocket(Loop& loop, const Address& address, Handler handl
 void DatagramSocket::send(ByteView datagram, const Endpoint& to) const {
   sendto(socket_.descriptor(), datagram.data(), datagram.size(), 0, reinterpret_cast<const sockaddr*>(&to),
          sizeof to);
-  Stream::bytes_sent.fetch_add(datagram.size(), std::memory_order_relaxed);
+  traffic_out.add(datagram.size());
 }
 
 void DatagramSocket::read() {
@@ -52,7 +52,7 @@ void DatagramSocket::read() {
   for (int round = 0, count = batch; round < 8 && count == batch; ++round) {
     count = recvmmsg(socket_.descriptor(), headers.data(), batch, 0, nullptr);
     for (int i = 0; i < count; ++i) {
-      Stream::bytes_received.fetch_add(headers[i].msg_len, std::memory_order_relaxed);
+      traffic_in.add(headers[i].msg_len);
       if ((headers[i].msg_hdr.msg_flags & MSG_TRUNC) != 0) continue;
       handler_({&buffer[i * bytes_max_], headers[i].msg_len}, senders[i]);
     }

@@ -151,7 +151,7 @@ class Stream::State : public std::enable_shared_from_this<State> {
     if (count < 0 && errno != EAGAIN && errno != EINTR) return fail(describe_errno(errno));
     if (count > 0) {
       transmitted_ += count;
-      bytes_sent.fetch_add(count, std::memory_order_relaxed);
+      traffic_out.add(count);
     }
     const bool blocked = transmitted_ < out.size();
     if (blocked != std::exchange(blocked_, blocked)) blocked ? writable_->start() : writable_->stop();
@@ -166,7 +166,7 @@ class Stream::State : public std::enable_shared_from_this<State> {
         recv(connection_.socket.descriptor(), loop_.cipher_buffer.data(), read_bytes_max, 0);
     if (count < 0 && (errno == EAGAIN || errno == EINTR)) return;
     if (count <= 0) return fail(count == 0 ? "closed by the other end" : describe_errno(errno));
-    bytes_received.fetch_add(count, std::memory_order_relaxed);
+    traffic_in.add(count);
     wire_.in = ByteView(loop_.cipher_buffer).first(count);
     std::string failure;
     const ByteView plain = connection_.session ? unseal(failure) : wire_.in;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "net/connection.hpp"
+#include "net/traffic.hpp"
 
 namespace meridian::net {
 
@@ -40,9 +41,6 @@ class Stream {
   void flush();
   void close(const std::string& cause);  // Flushes first. on_close follows at the end of the turn.
   [[nodiscard]] std::size_t queued_bytes() const;
-
-  // Bytes through all of this process's streams and datagram sockets.
-  static inline std::atomic<std::uint64_t> bytes_received = 0, bytes_sent = 0;
 
  private:
   class State;

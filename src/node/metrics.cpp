@@ -32,8 +32,8 @@ std::string Metrics::render() {
   using enum MetricType;
   series(counter, "process_cpu_seconds_total", "Processor time used") = double(std::clock()) / CLOCKS_PER_SEC;
   series(gauge, "process_resident_memory_bytes", "Resident memory") = resident_bytes();
-  series(counter, "meridian_received_bytes_total", "Bytes from the network") = net::Stream::bytes_received;
-  series(counter, "meridian_sent_bytes_total", "Bytes to the network") = net::Stream::bytes_sent;
+  series(counter, "meridian_received_bytes_total", "Bytes from the network") = net::traffic_in.bytes();
+  series(counter, "meridian_sent_bytes_total", "Bytes to the network") = net::traffic_out.bytes();
   const std::scoped_lock lock(mutex_);
   std::string text;
   for (const auto& [name, family] : families_) {

@@ -158,8 +158,8 @@ class ProcessHost final : public Host {
                    {"clock", format_time(wall_clock())},
                    {"cluster_clock", format_time(now)},
                    {"links", mesh_.linked_nodes()},
-                   {"bytes_received", net::Stream::bytes_received.load()},
-                   {"bytes_sent", net::Stream::bytes_sent.load()}});
+                   {"bytes_received", net::traffic_in.bytes()},
+                   {"bytes_sent", net::traffic_out.bytes()}});
     return answer;
   }
 
