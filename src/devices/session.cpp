@@ -74,6 +74,8 @@ void Session::on_configuration(Duration now, const c37118::Header& header, ByteV
   const ByteView body = c37118::body_of(frame);
   // The last fragment of a CFG-3 says nothing of the others.
   if (is_first || header.type == FrameType::cfg3 || !std::ranges::equal(body, configuration_frame_)) {
+    changed_while_announced_ =
+        !is_first && changes_announced_ > 0 && !std::ranges::equal(body, configuration_frame_);
     configuration_frame_.assign(body.begin(), body.end());
     configuration_ = std::move(configuration);
     status_offsets_.clear();
@@ -86,7 +88,7 @@ void Session::on_configuration(Duration now, const c37118::Header& header, ByteV
   }
   holding_ = false;
   asks_ = 0;
-  configured_at_ = now;
+
   if (is_first) {
     progress_at_ = now;
     command(Command::start);
@@ -110,9 +112,11 @@ void Session::on_data(Duration now, const c37118::Header& header, ByteView frame
     const std::size_t announced = fits ? changes_announced_in(frame) : 0;
     const std::size_t before = std::exchange(changes_announced_, announced);
     // The standard sets the bit before a change and clears it at the change; some devices set it at the
-    // change. So either edge is a reason to ask. One that can't be asked sends its configuration about then.
+    // change. So either edge is a reason to ask. One that can't be asked must be waited for, unless it has
+    // sent the new configuration already.
     const bool may_have_changed =
-        handlers_.send ? announced != before : announced < before && now - configured_at_ > answer_patience;
+        handlers_.send ? announced != before : announced < before && !changed_while_announced_;
+    if (announced != before) changed_while_announced_ = false;
     if (fits && !may_have_changed) {
       progress_at_ = now;
       handlers_.on_data(header, frame);

@@ -51,12 +51,13 @@ class Session {
   std::vector<std::size_t> status_offsets_;
   std::size_t data_frame_bytes_ = 0;
   std::size_t changes_announced_ = 0;
+  bool changed_while_announced_ = false;
 
   bool holding_ = true;
   std::deque<Bytes> held_;
   std::size_t held_bytes_ = 0;
   std::size_t asks_ = 0;  // Unanswered.
-  Duration asked_at_{}, configured_at_{}, progress_at_{};
+  Duration asked_at_{}, progress_at_{};
 };
 
 }  // namespace meridian::devices

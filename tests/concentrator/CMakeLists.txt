@@ -1,1 +1,1 @@
-meridian_tests(concentrator meridian_concentrator meridian_station meridian_store simulated_machines)
+meridian_tests(concentrator meridian_concentrator meridian_station meridian_store simulated_machines GTest::gtest)

@@ -19,13 +19,19 @@ struct SessionTest : ::testing::Test {
   void start(bool takes_commands) {
     Session::Handlers handlers{
         .on_configuration = [this](const c37118::Configuration& configuration) { known = configuration; },
-        .on_data = [this](const c37118::Header&, ByteView frame) { volts.push_back(std::lround(std::abs(decode_data(known, frame).pmus[0].phasors[0]) / 100)); },
+        .on_data =
+            [this](const c37118::Header&, ByteView frame) {
+              volts.push_back(std::lround(std::abs(decode_data(known, frame).pmus[0].phasors[0]) / 100));
+            },
         .on_trouble = [this](const std::string& cause) { trouble = cause; }};
-    if (takes_commands) handlers.send = [this](ByteView frame) { commands.push_back(c37118::decode_command(frame).value()); };
+    if (takes_commands)
+      handlers.send = [this](ByteView frame) { commands.push_back(c37118::decode_command(frame).value()); };
     session.emplace(7, FrameType::cfg2, handlers);
     session->start(now);
   }
-  void receive(const Bytes& frame) { session->on_frame(now += 17ms, c37118::read_header(frame).value(), frame); }
+  void receive(const Bytes& frame) {
+    session->on_frame(now += 17ms, c37118::read_header(frame).value(), frame);
+  }
   void receive_configuration() { receive(encode_configuration(stream)); }
   void receive_data(int count, std::uint16_t status = 0) {
     for (int i = 0; i < count; ++i) receive(sample_frame(stream, noon, sample_data(status)));
@@ -94,6 +100,21 @@ TEST_F(SessionTest, ADeviceThatSendsUnaskedLosesNothingWhileItsConfigurationIsAw
   EXPECT_EQ(volts, right(3150));
 }
 
+TEST_F(SessionTest, ARoutineConfigurationJustBeforeAChangeIsNotTakenForTheNewOne) {
+  start(false);
+  receive_configuration();
+  receive_data(5, configuration_changing);
+  receive_configuration();
+  stream.pmus[0].phasors[0].scale *= 2;
+  receive_data(5);
+  receive_configuration();
+  receive_data(5, configuration_changing);
+  stream.pmus[0].phasors[0].scale *= 2;
+  receive_configuration();
+  receive_data(5);
+  EXPECT_EQ(volts, right(20));
+}
+
 TEST_F(SessionTest, HeldFramesFromBeforeAChangeAreNeverReadWithTheNewScale) {
   start(false);
   receive_data(5, configuration_changing);
@@ -107,7 +128,8 @@ TEST_F(SessionTest, FallsBackOnOtherConfigurationsAndThenGivesUp) {
   start(true);
   for (; !session->is_stuck(now); now += 500ms) session->on_tick(now);
   commands.resize(6);
-  EXPECT_EQ(commands, (std::vector{Command::send_cfg2, Command::send_cfg2, Command::send_cfg3, Command::send_cfg3, Command::send_cfg1, Command::send_cfg1}));
+  EXPECT_EQ(commands, (std::vector{Command::send_cfg2, Command::send_cfg2, Command::send_cfg3,
+                                   Command::send_cfg3, Command::send_cfg1, Command::send_cfg1}));
 }
 
 TEST_F(SessionTest, WhatADeviceCouldSendNeverReplacesWhatItSends) {
@@ -135,10 +157,12 @@ TEST(StationSplit, GivesEachStationFramesOfItsOwn) {
   EXPECT_EQ(troubles, std::vector<std::string>{"its stream has 0 PMUs with the id 64"});
   const Bytes frame = sample_frame(stream, noon);
   std::vector<StationId> seen;
-  split.split(c37118::read_header(frame).value(), frame, [&](const frames::ConfigurationPtr& configuration, ByteView own) {
-    seen.push_back(configuration->station);
-    EXPECT_EQ(to_hex(own), to_hex(sample_frame(sample_stream(seen.back(), configuration->pmu().format), noon)));
-  });
+  split.split(c37118::read_header(frame).value(), frame,
+              [&](const frames::ConfigurationPtr& configuration, ByteView own) {
+                seen.push_back(configuration->station);
+                EXPECT_EQ(to_hex(own), to_hex(sample_frame(
+                                           sample_stream(seen.back(), configuration->pmu().format), noon)));
+              });
   EXPECT_EQ(seen, (std::vector<StationId>{63, 62}));
 }
 
@@ -147,8 +171,8 @@ TEST(Address, ReadsEveryFormAndSaysWhatIsWrong) {
   EXPECT_EQ(parse_address("udp://10.0.0.1").device.port, 4713);
   const DeviceAddress mixed = parse_address("tcp+udp://h:5?id=60&data_port=9&cfg=3");
   EXPECT_TRUE(mixed.stream_id == 60 && mixed.data_port == 9 && mixed.configuration == FrameType::cfg3);
-  for (const char* wrong : {"h:4712", "http://h", "tcp://", "tcp://h:0", "tcp://h:70000", "tcp://h?id=x", "tcp://h?cfg=4",
-                            "tcp://h?data_port=1", "tcp+udp://h", "push://h:4713"}) {
+  for (const char* wrong : {"h:4712", "http://h", "tcp://", "tcp://h:0", "tcp://h:70000", "tcp://h?id=x",
+                            "tcp://h?cfg=4", "tcp://h?data_port=1", "tcp+udp://h", "push://h:4713"}) {
     EXPECT_THROW(parse_address(wrong), Error) << wrong;
   }
 }

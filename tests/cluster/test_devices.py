@@ -1,0 +1,172 @@
+"""Plain C37.118 devices against a running cluster: read directly, through the agent, and by the probe."""
+
+from __future__ import annotations
+
+import csv
+import io
+import time
+import tomllib
+from datetime import datetime, timezone
+from pathlib import Path
+from typing import Any, Callable, Iterator
+
+import pytest
+from harness import Cluster, Json, end, meridian, wait_for
+from plain_device import PlainDevice
+
+MakeDevice = Callable[..., PlainDevice]
+MakeSite = Callable[[dict[int, Json]], Cluster]
+
+
+@pytest.fixture
+def make_device() -> Iterator[MakeDevice]:
+    made: list[PlainDevice] = []
+
+    def make(*arguments: Any, **options: Any) -> PlainDevice:
+        made.append(PlainDevice(*arguments, **options))
+        return made[-1]
+
+    yield make
+    for device in made:
+        device.close()
+
+
+@pytest.fixture
+def make_site(tmp_path: Path, make_cluster: Callable[..., Cluster]) -> MakeSite:
+    """A chain of buses, where station N measures the voltage of bus N. Takes each one's cells of stations.csv."""
+
+    def make(stations: dict[int, Json]) -> Cluster:
+        buses = range(1, max(stations) + 2)
+        (tmp_path / "case.m").write_text(
+            "mpc.version = '2';\nmpc.baseMVA = 100;\nmpc.bus = [\n"
+            + "".join(f"{bus} {3 if bus == 1 else 1} 10 1 0 0 1 1 0 230 1 1.1 0.9;\n" for bus in buses)
+            + "];\nmpc.gen = [\n1 0 0 99 -99 1 100 1 99 0;\n];\nmpc.branch = [\n"
+            + "".join(f"{bus - 1} {bus} 0.01 0.1 0 0 0 0 0 0 1 -360 360;\n" for bus in buses[1:]) + "];\n")
+        with (tmp_path / "stations.csv").open("w") as file:
+            table = csv.DictWriter(file, ["station", "address", "signed", "rate", "paths", "concentrators"])
+            table.writeheader()
+            order = "concentrator-1 concentrator-2 concentrator-3"
+            table.writerows({"station": id, "concentrators": order, **cells} for id, cells in stations.items())
+        (tmp_path / "channels.csv").write_text(
+            "station,channel,kind,bus\n" + "".join(f"{id},V,V,{id}\n" for id in stations))
+        return make_cluster("--grid", tmp_path / "case.m", "--stations", tmp_path / "stations.csv",
+                            "--channels", tmp_path / "channels.csv")
+
+    return make
+
+
+def valued(record: Json) -> set[int]:
+    return {bus["bus"] for bus in record["buses"] if "vm" in bus}
+
+
+def archived(cluster: Cluster, station: int, rate: int, numbers: list[int]) -> list[int]:
+    """The frames that the archive has from the first of `numbers` to the last. Checks their values."""
+    start, stop = (datetime.fromtimestamp((number - 0.5) / rate, timezone.utc).isoformat()
+                   for number in (numbers[0], numbers[-1] + 1))
+    done = cluster.run("export", "--from", start, "--to", stop, "--stations", station, check=False)
+    rows = list(csv.DictReader(io.StringIO(done.stdout)))
+    for row in rows:
+        assert (float(row["magnitude"]), float(row["angle"])) == pytest.approx((1.02, 10), rel=1e-3)
+    return [round(datetime.fromisoformat(row["time"]).timestamp() * rate) for row in rows]
+
+
+def expect_archived(cluster: Cluster, station: int, rate: int, numbers: list[int]) -> None:
+    assert len(numbers) > rate
+    wait_for(lambda: archived(cluster, station, rate, numbers) == numbers, f"every frame of station {station}")
+
+
+def test_a_mixed_fleet_loses_nothing_to_a_change_or_a_dead_concentrator(make_site: MakeSite,
+                                                                        make_device: MakeDevice) -> None:
+    devices = [make_device(1, [1]), make_device(2, [2], rate=20), make_device(60, [3, 4, 99]),
+               make_device(5, [5], push=True)]
+    by_station = {id: device for device in devices for id in device.stations if id != 99}
+    cluster = make_site({id: {"address": device.address, "rate": device.rate} for id, device in by_station.items()})
+    nodes = tomllib.loads((cluster.folder / "meridian.toml").read_text())["node"]
+    devices[-1].push_to = [node["c37118_port"] for node in nodes if node["role"] == "concentrator"][:2]
+    cluster.up()
+    cluster.wait_ready()
+    watch = cluster.watch("--buses", "all")
+    estimate = watch.next(lambda record: valued(record) == {1, 2, 3, 4, 5})
+    assert [bus["vm"] for bus in estimate["buses"][:5]] == pytest.approx([1.02] * 5, rel=1e-3)
+    wait_for(lambda: cluster.node("concentrator-2")["detail"]["stations"] == 5, "the second path")
+
+    starts = {device: len(device.delivered) for device in devices}
+    for device in devices:
+        device.change_scale()
+    time.sleep(1)
+    cluster.kill("concentrator-1")
+    wait_for(lambda: cluster.node("concentrator-3")["detail"]["stations"] == 4, "a third to stand in")
+    time.sleep(1)
+    for id, device in by_station.items():
+        expect_archived(cluster, id, device.rate, device.delivered[starts[device]:])
+
+    cluster.start("concentrator-1")
+    wait_for(lambda: cluster.node("concentrator-3")["detail"]["stations"] == 0, "the third to stand down")
+
+
+def test_a_device_that_takes_one_client_fails_over(make_site: MakeSite, make_device: MakeDevice) -> None:
+    device = make_device(1, [1], clients_max=1)
+    cluster = make_site({1: {"address": device.address, "paths": 1}})
+    cluster.up()
+    cluster.wait_ready()
+    watch = cluster.watch("--buses", "all")
+    for _ in range(2):
+        watch.next(lambda record: valued(record) == {1})
+        reader = wait_for(lambda: next((node["name"] for node in cluster.status()["nodes"]
+                                        if node["role"] == "concentrator" and node["up"]
+                                        and node["detail"]["stations"] == 1), None), "a reader")
+        cluster.kill(reader)
+        time.sleep(0.5)
+    watch.next(lambda record: valued(record) == {1})
+
+
+def test_bad_status_and_a_clock_that_jumps_are_named(make_site: MakeSite, make_device: MakeDevice) -> None:
+    devices = {id: make_device(id, [id]) for id in (1, 2, 3)}
+    cluster = make_site({id: {"address": device.address} for id, device in devices.items()})
+    cluster.up()
+    cluster.wait_ready()
+    watch = cluster.watch("--buses", "all")
+    devices[2].status = 0xE1F0
+    devices[3].clock_error_s = 1800
+    named = {2: ("excluded", "device error"), 3: ("excluded", "stamp far from now")}
+    estimate = watch.next(lambda record: valued(record) == {1} and named == {
+        entry["station"]: (entry["verdict"], entry["reason"]) for entry in record["measurements"]})
+    assert abs(datetime.fromisoformat(estimate["time"]).timestamp() - time.time()) < 60
+
+
+def test_the_agent_signs_and_outlasts_an_outage_and_its_own_death(make_site: MakeSite,
+                                                                  make_device: MakeDevice) -> None:
+    device = make_device(60, [1, 7])
+    cluster = make_site({1: {"signed": "yes"}})
+    agent = cluster.spawn("agent", 1, device.address)
+    wait_for(lambda: len(device.delivered) > 30, "the agent to read the device")
+    assert "another agent" in cluster.run("agent", 1, device.address, check=False).stderr
+    device.change_scale()
+    wait_for(lambda: len(device.delivered) > 120, "frames to pile up")
+    spooled = device.delivered[:]
+    wait_for(lambda: len(device.delivered) > 180, "the last of them to be read")
+    agent.kill()
+    agent.wait()
+
+    cluster.up()
+    agent = cluster.spawn("agent", 1, device.address)
+    cluster.wait_ready()
+    cluster.watch("--buses", "all").next(lambda record: record["buses"][0]["status"] == "anchored")
+    expect_archived(cluster, 1, 60, spooled)
+    end(agent)
+    assert agent.returncode == 0
+
+
+def test_the_probe_shows_a_device_and_drafts_its_rows(make_device: MakeDevice) -> None:
+    device = make_device(60, [61, 62], rate=30)
+    report = meridian("probe", device.address, "--seconds", 1).stdout
+    for expected in ("30 frames/s stated, 30.00 seen", "0 missing", "59.9800 Hz", "135445.00 V at   10.00°",
+                     f"62,'=Sub 62,{device.address},30\n", "61,V,V,,,\n"):
+        assert expected in report
+
+
+def test_the_probe_says_why_nothing_comes(make_device: MakeDevice) -> None:
+    without_id = make_device(60, [61]).address.partition("?")[0]
+    for address, cause in ((without_id, "?id=1 was tried"), ("localhost:4712", "must begin with tcp://")):
+        done = meridian("probe", address, "--timeout", 1, check=False)
+        assert done.returncode != 0 and cause in done.stderr
