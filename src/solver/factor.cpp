@@ -54,7 +54,7 @@ void Factor::finish_matrix(int task, Pair* by_slot) {
       Pair* const first = matrix + run.first_entry;
       const Offset* const slots = pattern_.row_slots.data() + run.first_row_slot;
       const Offset* const targets = pattern_.targets.data() + run.first_target;
-      prefetch(slots + kernels::targets_ahead);
+      prefetch(slots, kernels::targets_ahead);
       if (run.dense) {
         kernels::factor_dense<width>(matrix, first, run.columns, run.rows_below, targets, scratch);
         kernels::forward_dense<width>(by_slot, run.first_column, first, run.columns, run.rows_below, slots,

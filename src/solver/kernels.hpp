@@ -27,7 +27,7 @@ inline void take_pivot(Pair& diagonal) {
 
 template <int Rows>
 void factor_short(Pair* matrix, Pair* column, const Offset* targets) {
-  prefetch_span(targets + targets_ahead, Rows * (Rows + 1) / 2);
+  prefetch(targets, targets_ahead, Rows * (Rows + 1) / 2);
   take_pivot(column[0]);
   const double reciprocal = column[0][0];
   std::array<Pair, Rows> unscaled;
@@ -159,7 +159,7 @@ void factor_dense(Pair* matrix, Pair* block, int columns, int rows_below, const 
     }
   }
   for_each_tile(rows_below, [&](auto tile) {
-    prefetch(targets + targets_ahead);
+    prefetch(targets, targets_ahead);
     alignas(64) std::array<Pair, tile_size * tile_size> cells;
     multiply_tile<Width, tile_size, tile.columns>(cells.data(), lower(columns + tile.first_row),
                                                   upper(columns + tile.first_column), columns);
