@@ -29,7 +29,8 @@ std::string next_name(const site::Site& site, Role role) {
 }
 
 site::NodeSpec place_new_node(const site::Site& site, Role role, const Place& place) {
-  site::NodeSpec node{.id = static_cast<NodeId>(site.history->last_node_id + 1), .name = next_name(site, role), .role = role};
+  site::NodeSpec node{
+      .id = static_cast<NodeId>(site.history->last_node_id + 1), .name = next_name(site, role), .role = role};
   if (place.machine.empty() && !site.trial) throw Error("say which machine the node is on, with --machine");
   node.machine = place.machine.empty() ? node.name : place.machine;
   node.host = site.trial ? "127.0.0.1" : "";
@@ -63,21 +64,19 @@ site::Fault lack_of_copies(const changes::Desk& desk, NodeId except = 0) {
   return {};
 }
 
-void take_off_paths(changes::Desk& desk, const site::NodeSpec& node, const std::string& note, const Progress& progress) {
+void take_off_paths(changes::Desk& desk, const site::NodeSpec& node, const std::string& note,
+                    const Progress& progress) {
   site::Site without = *desk.site();
   std::erase_if(without.nodes, [&](const site::NodeSpec& other) { return other.id == node.id; });
   if (const auto fault = site::fault_in_layout(without)) throw Error("{}", *fault);
   grid::Model model = *active_model(without);
   for (grid::Station& station : model.stations) std::erase(station.concentrators, node.name);
   assign_paths(model, without, true);
-  const Slot from_slot = stage_model(desk, *finish_candidate(without, std::move(model)), automatic_name(without, "without-" + node.name),
-                                     true, {{site::SetDraining{node.name, true}}, note});
+  const Slot from_slot = stage_model(desk, *finish_candidate(without, std::move(model)),
+                                     automatic_name(without, "without-" + node.name), true,
+                                     {{site::SetDraining{node.name, true}}, note});
   progress(fmt::format("draining {}", node.name));
   std::this_thread::sleep_until(without.settings.rate.time_of(from_slot) + 1s);
-}
-
-bool has_lone_paths(const site::Site& site) {
-  return std::ranges::any_of(site.models.back().model->stations, [](const auto& station) { return station.paths == 1; });
 }
 
 void restart_one(changes::Desk& desk, const site::NodeSpec& node, bool flowing) {
@@ -98,7 +97,8 @@ void restart_one(changes::Desk& desk, const site::NodeSpec& node, bool flowing) 
 
 site::NodeSpec add_node(changes::Desk& desk, Role role, const Place& place, const std::string& note) {
   if (!is_node(role) || role == Role::estimator) {
-    throw Error("a concentrator, store or gateway can be added; a site always has {} estimators", site::estimator_count);
+    throw Error("a concentrator, store or gateway can be added; a site always has {} estimators",
+                site::estimator_count);
   }
   site::NodeSpec node = place_new_node(*desk.site(), role, place);
   site::Site with = *desk.site();
@@ -115,7 +115,8 @@ site::NodeSpec add_node(changes::Desk& desk, Role role, const Place& place, cons
   if (role == Role::concentrator) {
     grid::Model model = *active_model(with);
     add_to_paths(model, with, node);
-    stage_model(desk, *finish_candidate(with, std::move(model)), automatic_name(with, "with-" + node.name), true, draft);
+    stage_model(desk, *finish_candidate(with, std::move(model)), automatic_name(with, "with-" + node.name),
+                true, draft);
   } else {
     desk.commit(draft);
     refresh_bundles(*desk.site());
@@ -123,7 +124,8 @@ site::NodeSpec add_node(changes::Desk& desk, Role role, const Place& place, cons
   return node;
 }
 
-void remove_node(changes::Desk& desk, const std::string& name, const std::string& note, const Progress& progress) {
+void remove_node(changes::Desk& desk, const std::string& name, const std::string& note,
+                 const Progress& progress) {
   const site::NodeSpec node = node_named(*desk.site(), name);
   changes::Draft draft{revocations_for(*desk.site(), name), note};
   if (node.role == Role::concentrator) take_off_paths(desk, node, note, progress);
@@ -140,10 +142,12 @@ void remove_node(changes::Desk& desk, const std::string& name, const std::string
   wait_until_no([&] { return lack_of_copies(desk); }, patience_for_repair);
 }
 
-std::vector<site::NodeSpec> replace_machine(changes::Desk& desk, const Place& place, bool force, const std::string& note) {
+std::vector<site::NodeSpec> replace_machine(changes::Desk& desk, const Place& place, bool force,
+                                            const std::string& note) {
   const site::SitePtr site = desk.site();
   std::vector<site::NodeSpec> nodes;
-  std::ranges::copy_if(site->nodes, std::back_inserter(nodes), [&](const auto& node) { return node.machine == place.machine; });
+  std::ranges::copy_if(site->nodes, std::back_inserter(nodes),
+                       [&](const auto& node) { return node.machine == place.machine; });
   if (nodes.empty()) throw Error("no node is on a machine named {}", place.machine);
   const auto answers = node::query_status(*site, nodes, desk.tls());
   changes::Draft draft{.note = note};
@@ -152,7 +156,8 @@ std::vector<site::NodeSpec> replace_machine(changes::Desk& desk, const Place& pl
   if (site->trial) assign_free_ports(nodes);
   for (std::size_t i = 0; i < nodes.size(); ++i) {
     site::NodeSpec& node = nodes[i];
-    if (!force && !answers[i].contains("error")) throw Error("{} still answers: stop it first, or use --force", node.name);
+    if (!force && !answers[i].contains("error"))
+      throw Error("{} still answers: stop it first, or use --force", node.name);
     if (!place.host.empty()) node.host = place.host;
     if (!place.zone.empty()) node.zone = place.zone;
     if (const auto fault = site::fault_in_host(node.host)) throw Error("{}", *fault);
@@ -168,8 +173,8 @@ std::vector<site::NodeSpec> replace_machine(changes::Desk& desk, const Place& pl
   return nodes;
 }
 
-void restart_nodes(changes::Desk& desk, const std::vector<std::string>& names, Duration pause, const std::string& note,
-                   const Progress& progress) {
+void restart_nodes(changes::Desk& desk, const std::vector<std::string>& names, Duration pause,
+                   const std::string& note, const Progress& progress) {
   std::vector<site::NodeSpec> nodes = names.empty() ? desk.site()->nodes : std::vector<site::NodeSpec>{};
   for (const std::string& name : names) nodes.push_back(node_named(*desk.site(), name));
   changes::Draft record{.note = note};
@@ -178,8 +183,8 @@ void restart_nodes(changes::Desk& desk, const std::vector<std::string>& names, D
   const bool flowing = gather_status(*desk.site(), desk.tls())["ready"];
   for (site::NodeSpec& node : nodes) {
     wait_until_no([&] { return objection_to_sparing(desk, node, flowing); }, patience);
-    // A station with one path would be silent while it looked for another concentrator.
-    const bool drain = node.role == Role::concentrator && !node.draining && !node.banned && has_lone_paths(*desk.site());
+    // Left to find it gone, its stations would all dial their spares in the same instant.
+    const bool drain = node.role == Role::concentrator && !node.draining && !node.banned;
     if (drain) {
       desk.commit({{site::SetDraining{node.name, node.draining = true}}, note});
       std::this_thread::sleep_for(pause);
