@@ -35,6 +35,11 @@ constexpr std::size_t shard_of(Stream stream, std::size_t shards) {
   return stream % estimate_streams % shards;
 }
 
+// For flat hash tables, which take a hash's low bits: ids come in runs and strides.
+struct IdHash {
+  std::size_t operator()(std::uint32_t id) const { return id * 0x9E37'79B9'7F4A'7C15ULL >> 32; }
+};
+
 struct BlockKey {
   Window window = 0;
   Stream stream = 0;
@@ -99,6 +104,19 @@ class Block {
   // The number of items that were new.
   std::size_t merge(const Block& other);
   void reserve(std::size_t items, std::size_t bytes);
+  // Starts loading what adding or finding one of the latest items will touch.
+  void prefetch_end() const {
+    constexpr std::ptrdiff_t line = 64;
+    if (entries_.empty()) return;
+    __builtin_prefetch(configurations_.data());
+    __builtin_prefetch(&entries_.back());
+    __builtin_prefetch(entries_.data() + entries_.size() +
+                       (entries_.size() + 1 < entries_.capacity() ? 1 : 0));
+    const std::ptrdiff_t from = entries_.back().at;
+    const auto until = std::min({2 * std::ssize(data_) - from + line, from + 8 * line,
+                                 static_cast<std::ptrdiff_t>(data_.capacity())});
+    for (std::ptrdiff_t at = from; at < until; at += line) __builtin_prefetch(data_.data() + at);
+  }
 
   [[nodiscard]] const std::vector<Configuration>& configurations() const { return configurations_; }
   [[nodiscard]] const Configuration* find_configuration(wire::ConfigTag tag) const;

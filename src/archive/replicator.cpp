@@ -1,8 +1,9 @@
 #include "archive/replicator.hpp"
 
+#include <tsl/robin_map.h>
+
 #include <array>
 #include <map>
-#include <unordered_map>
 
 #include "archive/deadline.hpp"
 #include "archive/messages.hpp"
@@ -11,18 +12,18 @@
 namespace meridian::archive {
 namespace {
 
-// One message to each store per tick. Acknowledgements have 100 ms, and a message costs as much as a
-// hundred frames in it.
-constexpr Duration tick = 20ms;
-constexpr Duration patience_least = 40ms;  // With a store, before another is sent a live parcel too.
+// One message to each store per tick: acknowledgements have 100 ms, and a message costs as much as a hundred
+// frames in it. All writers tick together, so that a store wakes, and syncs, once for all of them.
+constexpr Duration tick = 25ms;
+constexpr Duration patience_least = 45ms;  // With a store, before another is sent a live parcel too.
 constexpr Duration backfill_patience = 3s;
-constexpr Duration slow_for = 1s;  // After a late answer, a stand-in gets every parcel at once.
+constexpr Duration slow_for = 200ms;  // After a late answer, a stand-in gets every parcel at once.
 constexpr Duration rest_after_unavailable = 500ms;
 constexpr Duration rest_after_busy = 100ms;
+constexpr Duration between_repeats = 500ms;  // Of all configurations.
 constexpr Duration ask_first_delay = 200ms;
 constexpr Duration live_for = 2s;  // A parcel older than this no longer goes ahead of fresh ones.
 constexpr std::size_t parcel_bytes_max = 128 << 10;
-constexpr std::size_t entry_overhead_bytes = 48;
 
 // By Urgency.
 constexpr std::array<std::size_t, 2> backlog_bytes_max{96 << 20, 8 << 20};
@@ -30,12 +31,11 @@ constexpr std::array<std::size_t, 2> unanswered_bytes_max{8 << 20, 512 << 10};
 
 std::size_t index_of(Urgency urgency) { return static_cast<std::size_t>(urgency); }
 
-struct Entry {
-  Ticket ticket = 0;
-  StationId station = 0;
-  wire::ConfigTag tag = 0;
-  SharedBytes configuration;
-};
+Deadline next_tick_after(Instant now) { return {now, tick - now.time_since_epoch() % tick}; }
+
+// Those of one shard's stations. Parcels and links share them, so the usual frame touches none.
+using Configurations = tsl::robin_map<StationId, Configuration, IdHash>;
+using SharedConfigurations = std::shared_ptr<const Configurations>;
 
 struct Attempt {
   NodeId store = 0;
@@ -51,11 +51,28 @@ struct PendingParcel {
   Deadline fresh;
   Bytes items;
   Bytes query;  // Sent in place of `items` until a store says that it wants them.
-  std::vector<Entry> entries;
+  std::vector<Ticket> tickets;
+  SharedConfigurations configurations;  // Set when it stops filling.
   std::vector<Attempt> attempts;
 
-  [[nodiscard]] std::size_t cost_bytes() const {
-    return items.size() + entries.size() * entry_overhead_bytes;
+  [[nodiscard]] std::size_t cost_bytes() const { return items.size() + tickets.size() * sizeof(Ticket); }
+};
+
+struct ShardQueue {
+  std::array<PendingParcel*, 2> filling{};  // By urgency: not yet sent anywhere.
+  std::size_t last_frame_count = 0;         // A guess at the next parcel's size.
+  std::size_t last_bytes = 0;
+  Configurations latest;
+  SharedConfigurations snapshot;  // Of `latest`; null if that has changed since.
+
+  void stop_filling() {
+    for (PendingParcel* parcel : std::exchange(filling, {})) {
+      if (parcel == nullptr) continue;
+      if (!snapshot) snapshot = std::make_shared<const Configurations>(latest);
+      parcel->configurations = snapshot;
+      last_frame_count = parcel->tickets.size();
+      last_bytes = parcel->items.size();
+    }
   }
 };
 
@@ -68,8 +85,9 @@ struct Link {
   };
   std::map<std::uint64_t, Unanswered> unanswered;  // By parcel. It outlives a parcel that others saved.
   std::array<std::size_t, 2> unanswered_bytes{};
-  std::unordered_map<StationId, wire::ConfigTag> configurations_sent;
-  Duration round_trip{0};  // Smoothed, of live parcels.
+  std::vector<SharedConfigurations> configurations_sent;  // By shard.
+  Duration round_trip{0};                                 // Smoothed, of live parcels.
+  Deadline configurations_repeated;
   Deadline slow;
   Deadline unavailable;
   Deadline busy;
@@ -85,23 +103,30 @@ class Replicator::State {
       : host_(host),
         site_(std::move(site)),
         on_receipts_(std::move(on_receipts)),
-        filling_(site_->shards.size()) {}
+        queues_(site_->shards.size()) {}
 
   bool add_frame(Instant now, const wire::FrameRecord& record, const SharedBytes& configuration,
                  Urgency urgency, Ticket ticket) {
     if (is_full(urgency)) return false;
     const std::size_t shard = site_->shard_of(record.station);
-    // A parcel names one configuration for each station.
-    if (const auto [latest, is_new] = latest_tags_.try_emplace(record.station, record.config);
-        !is_new && std::exchange(latest->second, record.config) != record.config) {
-      filling_[shard] = {};
+    ShardQueue& queue = queues_[shard];
+    if (const auto known = queue.latest.find(record.station);
+        known == queue.latest.end() || known->second.tag != record.config) {
+      if (known != queue.latest.end())
+        queue.stop_filling();  // A parcel has one configuration for each station.
+      queue.latest[record.station] = {record.config, configuration};
+      queue.snapshot.reset();
     }
-    PendingParcel*& parcel = filling_[shard][index_of(urgency)];
-    if (parcel == nullptr || parcel->items.size() >= parcel_bytes_max)
+    PendingParcel*& parcel = queue.filling[index_of(urgency)];
+    if (parcel != nullptr && parcel->items.size() >= parcel_bytes_max) queue.stop_filling();
+    if (parcel == nullptr) {
       parcel = &new_parcel(now, shard, urgency);
+      parcel->items.reserve(2 * std::min(queue.last_bytes, parcel_bytes_max / 8));
+      parcel->tickets.reserve(2 * std::min(queue.last_frame_count, parcel_bytes_max / 1024));
+    }
     const std::size_t cost_before = parcel->cost_bytes();
     wire::append(parcel->items, record);
-    parcel->entries.push_back({ticket, record.station, record.config, configuration});
+    parcel->tickets.push_back(ticket);
     backlog_bytes_[index_of(urgency)] += parcel->cost_bytes() - cost_before;
     return true;
   }
@@ -112,7 +137,7 @@ class Replicator::State {
         new_parcel(now, shard_of(estimate_stream(item.slot), site_->shards.size()), Urgency::live);
     parcel.content = Content::estimate;
     parcel.items = encode(item);
-    parcel.entries.push_back({ticket});
+    parcel.tickets.push_back(ticket);
     if (offer == Offer::ask_first) {
       parcel.query = encode(Item{item.slot, item.tag});
       parcel.held_back = {now, ask_first_delay};
@@ -123,7 +148,7 @@ class Replicator::State {
 
   void on_link_up(NodeId store) {
     on_link_down(store);
-    links_.emplace(store, Link{});
+    links_[store].configurations_sent.resize(queues_.size());
   }
 
   // Even its answers are forgotten: it may come back with an old disk.
@@ -135,7 +160,8 @@ class Replicator::State {
   void on_written(Instant now, NodeId store, const Written& written) {
     const auto link = links_.find(store);
     if (link == links_.end()) return;
-    std::vector<Receipt> receipts;
+    std::vector<Receipt>& receipts = receipts_;
+    receipts.clear();
     for (const ParcelAnswer& answer : written.answers) {
       if (!note_answer(now, link->second, answer)) continue;
       const auto parcel = parcels_.find(answer.id);
@@ -152,7 +178,7 @@ class Replicator::State {
     if (!next_tick_) return;
     if (next_tick_->passed(now)) {
       dispatch(now);
-      next_tick_ = parcels_.empty() ? std::nullopt : std::optional(Deadline{now, tick});
+      next_tick_ = parcels_.empty() ? std::nullopt : std::optional(next_tick_after(now));
     }
     if (next_tick_) host_.wake_by(next_tick_->time());
   }
@@ -191,7 +217,7 @@ class Replicator::State {
 
   PendingParcel& new_parcel(Instant now, std::size_t shard, Urgency urgency) {
     if (!next_tick_) {
-      next_tick_ = {now, tick};
+      next_tick_ = next_tick_after(now);
       host_.wake_by(next_tick_->time());
     }
     return parcels_[++last_parcel_id_] = {.shard = shard, .urgency = urgency, .fresh = {now, live_for}};
@@ -214,17 +240,30 @@ class Replicator::State {
                       live_for);
   }
 
+  // When most stores are late, the cause is an overload or lies with this node, and more copies would add to
+  // it.
+  void find_slow_stores(Instant now) {
+    const auto is_late = [&](const Link& link) {
+      return std::ranges::any_of(link.unanswered,
+                                 [&](const auto& waiting) { return waiting.second.patience.passed(now); });
+    };
+    const std::size_t late =
+        std::ranges::count_if(links_, [&](const auto& link) { return is_late(link.second); });
+    for (auto& [store, link] : links_) {
+      const bool stuck = !link.unanswered.empty() &&
+                         Deadline(link.unanswered.begin()->second.sent, backfill_patience).passed(now);
+      if (stuck || (2 * late < links_.size() && is_late(link))) link.slow = {now, slow_for};
+    }
+  }
+
   void dispatch(Instant now) {
     patience_ = live_patience();
-    for (auto& [store, link] : links_) {
-      const auto is_late = [&](const auto& waiting) { return waiting.second.patience.passed(now); };
-      if (std::ranges::any_of(link.unanswered, is_late)) link.slow = {now, slow_for};
-    }
+    find_slow_stores(now);
     std::vector<bool> writable;
     for (std::size_t shard = 0; shard < site_->shards.size(); ++shard) {
       writable.push_back(enough_machines(site_->shards[shard],
                                          [&](const Link& link) { return link.unavailable.passed(now); }));
-      if (writable.back()) filling_[shard] = {};
+      if (writable.back()) queues_[shard].stop_filling();
     }
     for (const Urgency urgency : {Urgency::live, Urgency::backfill}) {
       for (auto& [id, parcel] : parcels_) {
@@ -276,12 +315,13 @@ class Replicator::State {
                                                   static_cast<std::uint32_t>(parcel.shard),
                                                   {},
                                                   as_query ? parcel.query : parcel.items});
-    for (const Entry& entry : parcel.entries) {
-      if (!entry.configuration) continue;
-      const auto [sent, is_new] = link.configurations_sent.try_emplace(entry.station, entry.tag);
-      if (is_new || std::exchange(sent->second, entry.tag) != entry.tag) {
-        out.configurations.push_back({entry.station, *entry.configuration});
+    if (SharedConfigurations& sent = link.configurations_sent[parcel.shard];
+        parcel.configurations && sent != parcel.configurations) {
+      for (const auto& [station, configuration] : *parcel.configurations) {
+        if (sent && sent->contains(station) && sent->at(station).tag == configuration.tag) continue;
+        out.configurations.push_back({station, *configuration.bytes});
       }
+      sent = parcel.configurations;
     }
     link.unanswered[id] = {
         now, {now, urgency == Urgency::live ? patience_ : backfill_patience}, urgency, out.items.size()};
@@ -301,8 +341,11 @@ class Replicator::State {
       link.round_trip += (now - asked.sent - link.round_trip) / 16;
     }
     // It may have dropped a configuration because it didn't know the station yet.
-    if (std::ranges::count(answer.refusals, Outcome::try_later, &Refusal::outcome) > 0)
-      link.configurations_sent.clear();
+    if (std::ranges::count(answer.refusals, Outcome::try_later, &Refusal::outcome) > 0 &&
+        link.configurations_repeated.passed(now)) {
+      std::ranges::fill(link.configurations_sent, nullptr);
+      link.configurations_repeated = {now, between_repeats};
+    }
     return true;
   }
 
@@ -310,7 +353,7 @@ class Replicator::State {
     const auto attempt = std::ranges::find(parcel.attempts, store, &Attempt::store);
     if (attempt == parcel.attempts.end()) return;
     for (const Refusal& refusal : answer.refusals) {
-      if (refusal.index >= parcel.entries.size() || refusal.outcome == Outcome::saved ||
+      if (refusal.index >= parcel.tickets.size() || refusal.outcome == Outcome::saved ||
           refusal.outcome > Outcome::too_old) {
         throw Malformed("a store's refusal makes no sense");
       }
@@ -334,7 +377,7 @@ class Replicator::State {
     }
     if (!holders.enough()) return false;
     const std::size_t first = receipts.size();
-    for (const Entry& entry : parcel.entries) receipts.push_back({entry.ticket, Outcome::saved});
+    for (const Ticket ticket : parcel.tickets) receipts.push_back({ticket, Outcome::saved});
     for (const Refusal& refusal : refusals) receipts[first + refusal.index].outcome = refusal.outcome;
     return true;
   }
@@ -344,10 +387,9 @@ class Replicator::State {
   OnReceipts on_receipts_;
   std::map<NodeId, Link> links_;  // Those that are up.
   std::map<std::uint64_t, PendingParcel> parcels_;
-  std::vector<std::array<PendingParcel*, 2>>
-      filling_;  // By shard and urgency: parcels not yet sent anywhere.
-  std::unordered_map<StationId, wire::ConfigTag> latest_tags_;
+  std::vector<ShardQueue> queues_;
   std::array<std::size_t, 2> backlog_bytes_{};
+  std::vector<Receipt> receipts_;  // Reused.
   std::uint64_t last_parcel_id_ = 0;
   std::optional<Deadline> next_tick_;
   Duration patience_ = patience_least;

@@ -56,7 +56,7 @@ Admission::Admission(site::SitePtr site) : verifier_(site, std::nullopt) { on_si
 void Admission::on_site(site::SitePtr site) {
   site_ = std::move(site);
   verifier_ = {site_, std::nullopt};
-  for (auto& [key, route] : routes_) route.allowed = false;
+  for (auto route = routes_.begin(); route != routes_.end(); ++route) route.value().allowed = false;
   std::unordered_map<std::string_view, NodeId> concentrators;
   for (const site::NodeSpec& node : site_->nodes) {
     if (node.role == Role::concentrator && !node.banned) concentrators[node.name] = node.id;
@@ -67,7 +67,7 @@ void Admission::on_site(site::SitePtr site) {
       for (const std::string& name : station.concentrators) {
         const auto concentrator = concentrators.find(name);
         if (concentrator == concentrators.end()) continue;
-        KnownRoute& route = routes_[route_key(concentrator->second, station.id)];
+        Route& route = routes_[route_key(concentrator->second, station.id)];
         route.allowed = true;
         route.concentrator = concentrator->second;
         route.has_public_key = station.signing == grid::Signing::ed25519;
@@ -80,7 +80,7 @@ void Admission::on_site(site::SitePtr site) {
 
 Admission::Route* Admission::find_route(NodeId concentrator, StationId station) {
   const auto route = routes_.find(route_key(concentrator, station));
-  return route != routes_.end() && route->second.allowed ? &route->second : nullptr;
+  return route != routes_.end() && route->second.allowed ? &route.value() : nullptr;
 }
 
 Outcome Admission::check_time(Instant now, Slot slot) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <tsl/robin_map.h>
+
 #include <unordered_map>
 
 #include "archive/block.hpp"
@@ -26,13 +28,14 @@ class Admission {
   // The rules for one station's frames from one concentrator.
   struct Route {
     NodeId concentrator = 0;
+    bool allowed = false;
     bool has_public_key = false;
-    std::size_t frame_allowance_bytes = 0;
+    std::uint32_t frame_allowance_bytes = 0;
     double credit_bytes = 0;
     Instant credited;
     archive::Configuration configuration;  // The last one sent; null bytes if none.
   };
-  // Null unless the station may use this concentrator. It lasts as long as this object.
+  // Null unless the station may use this concentrator. It lasts until the site changes.
   Route* find_route(NodeId concentrator, StationId station);
 
   // Each of these returns `saved` if it has no objection.
@@ -45,9 +48,6 @@ class Admission {
                                    bool live);
 
  private:
-  struct KnownRoute : Route {
-    bool allowed = false;
-  };
   struct SignatureChecks {
     archive::Deadline second;
     int left = 0;
@@ -59,7 +59,7 @@ class Admission {
 
   site::SitePtr site_;
   frames::Verifier verifier_;
-  std::unordered_map<std::uint32_t, KnownRoute> routes_;
+  tsl::robin_map<std::uint32_t, Route, archive::IdHash> routes_;
   std::unordered_map<NodeId, SignatureChecks> signature_checks_;
 };
 

@@ -11,7 +11,9 @@ namespace {
 using archive::Answer;
 using archive::Outcome;
 
-constexpr Duration between_commits = 8ms;
+// Writers tick together, so a short wait puts all their parcels into one sync.
+constexpr Duration gather_for = 5ms;
+constexpr Duration between_commits = 12ms;
 constexpr std::size_t uncommitted_bytes_max = 64 << 20;
 constexpr std::size_t unanswered_per_writer_max = 16 << 10;
 constexpr std::size_t frame_parcel_bytes_max = 256 << 10;
@@ -106,6 +108,7 @@ void Intake::take_frames(Instant now, node::Peer from, const archive::Parcel& pa
   if (!accepting) return answer_now(from, parcel.id, Answer::unavailable);
 
   parse_frames(now, concentrator, parcel.shard, parcel.items, frames_);
+  warm_up(frames_);
   if (std::ranges::none_of(frames_, [&](const Frame& frame) { return needs_sealed_block(now, frame); })) {
     return admit(now, from, parcel.id, frames_);
   }
@@ -116,6 +119,11 @@ void Intake::take_frames(Instant now, node::Peer from, const archive::Parcel& pa
   auto late = std::make_shared<LateParcel>(
       LateParcel{from, parcel.id, {}, Bytes(parcel.items.begin(), parcel.items.end())});
   parse_frames(now, concentrator, parcel.shard, late->items, late->frames);
+  for (Frame& frame : late->frames) {
+    if (frame.configuration == nullptr) continue;
+    frame.configuration =
+        &late->configurations.try_emplace(frame.record.station, *frame.configuration).first->second;
+  }
   late_.push_back(std::move(late));
 }
 
@@ -123,20 +131,37 @@ void Intake::parse_frames(Instant now, NodeId concentrator, std::size_t shard, B
                           std::vector<Frame>& frames) {
   frames.clear();
   for (Reader reader(items); !reader.done();) {
-    Frame& frame = frames.emplace_back(Frame{wire::read_frame_record(reader)});
+    const Frame& frame = frames.emplace_back(Frame{wire::read_frame_record(reader)});
     if (site_->shard_of(frame.record.station) != shard)
       throw Malformed("a frame is in the wrong shard's parcel");
-    frame.route = admission_.find_route(concentrator, frame.record.station);
-    if (frame.route == nullptr || !frame.route->configuration.bytes ||
-        frame.route->configuration.tag != frame.record.config) {
+  }
+  for (Frame& frame : frames) {
+    const Admission::Route* route = admission_.find_route(concentrator, frame.record.station);
+    if (route != nullptr) frame.configuration = &route->configuration;
+  }
+  for (Frame& frame : frames) {
+    if (frame.configuration == nullptr || !frame.configuration->bytes ||
+        frame.configuration->tag != frame.record.config) {
       frame.outcome = Outcome::try_later;
       continue;
     }
-    frame.configuration = frame.route->configuration.bytes;
     frame.outcome = admission_.check_time(now, frame.record.slot);
     if (frame.outcome == Outcome::saved && !keeper_.is_kept(key_of(frame.record).window))
       frame.outcome = Outcome::too_old;
   }
+}
+
+// Each frame goes to a different block, which has left the cache since its last one. Short loops let the
+// processor wait for many of those at once.
+void Intake::warm_up(std::span<const Frame> frames) {
+  warming_.clear();
+  for (const Frame& frame : frames) warming_.push_back(open_.find(key_of(frame.record)));
+  std::erase(warming_, nullptr);
+  for (const archive::Block* block : warming_) {
+    __builtin_prefetch(block);
+    __builtin_prefetch(reinterpret_cast<const char*>(block + 1) - 1);
+  }
+  for (const archive::Block* block : warming_) block->prefetch_end();
 }
 
 bool Intake::needs_sealed_block(Instant now, const Frame& frame) const {
@@ -150,7 +175,9 @@ void Intake::load_for_next_late(Instant now) {
   std::set<BlockKey> keys;
   for (Frame& frame : late_.front()->frames) {
     if (!needs_sealed_block(now, frame) || keys.contains(key_of(frame.record))) continue;
-    frame.outcome = admission_.charge_for_opening(now, *frame.route);
+    Admission::Route* route =
+        admission_.find_route(static_cast<NodeId>(late_.front()->from.id), frame.record.station);
+    frame.outcome = route != nullptr ? admission_.charge_for_opening(now, *route) : Outcome::try_later;
     if (frame.outcome == Outcome::saved) keys.insert(key_of(frame.record));
   }
   run_job(
@@ -191,19 +218,21 @@ void Intake::admit(Instant now, node::Peer from, std::uint64_t id, std::span<Fra
   archive::ParcelAnswer answer{id, Answer::synced};
   std::size_t duplicates = 0;
   for (std::uint32_t index = 0; index < frames.size(); ++index) {
-    auto& [record, route, configuration_bytes, outcome] = frames[index];
+    auto& [record, configuration, outcome] = frames[index];
     if (outcome == Outcome::saved) {
-      const archive::Item item{record.slot,  record.config,       record.frame,
-                               record.proof, route->concentrator, record.delay_ms};
+      const auto via = static_cast<NodeId>(from.id);
+      const archive::Item item{record.slot, record.config, record.frame, record.proof, via, record.delay_ms};
       const archive::Block* block = open_.find(key_of(record));
       if (block != nullptr && block->contains(item)) {
         ++duplicates;
         continue;
       }
-      const archive::Configuration configuration{record.config, std::move(configuration_bytes)};
-      outcome = admission_.check_new_frame(now, *route, record, configuration, block,
-                                           open_.is_live(now, key_of(record).window));
-      if (outcome == Outcome::saved) insert(now, record.station, item, &configuration);
+      Admission::Route* route = admission_.find_route(via, record.station);
+      const bool live = open_.is_live(now, key_of(record).window);
+      outcome = route != nullptr
+                    ? admission_.check_new_frame(now, *route, record, *configuration, block, live)
+                    : Outcome::try_later;
+      if (outcome == Outcome::saved) insert(now, record.station, item, configuration);
     }
     if (outcome != Outcome::saved) answer.refusals.push_back({index, outcome});
   }
@@ -230,9 +259,16 @@ void Intake::answer_now(node::Peer to, std::uint64_t id, Answer answer) {
 void Intake::on_wake(Instant now) { commit_if_due(now); }
 
 void Intake::commit_if_due(Instant now) {
+  if (log_.uncommitted_bytes() == 0) {
+    gathering_.reset();
+  } else if (!gathering_) {
+    gathering_ = {now, gather_for};
+  }
   if (log_.is_committing()) return;
   if (log_.uncommitted_bytes() == 0) return send(std::exchange(next_commit_, {}), true);
   if (!commit_pause_.passed(now)) return host_.wake_by(commit_pause_.time());
+  if (!gathering_->passed(now)) return host_.wake_by(gathering_->time());
+  gathering_.reset();
   commit_pause_ = {now, between_commits};
   this_commit_ = std::exchange(next_commit_, {});
   log_.commit(now, [this](Instant when, bool synced) {

@@ -20,8 +20,7 @@ class Intake {
  private:
   struct Frame {
     wire::FrameRecord record;
-    Admission::Route* route = nullptr;
-    SharedBytes configuration;
+    const archive::Configuration* configuration = nullptr;
     archive::Outcome outcome = archive::Outcome::saved;
   };
   // A parcel with frames of the past, which waits for their sealed blocks to be read.
@@ -29,7 +28,8 @@ class Intake {
     node::Peer from;
     std::uint64_t id = 0;
     std::vector<Frame> frames;
-    Bytes items;  // The frames point into this.
+    Bytes items;  // The frames point into these two.
+    std::map<StationId, archive::Configuration> configurations;
     bool abandoned = false;
   };
   using Answers = std::map<node::Peer, archive::Written>;
@@ -39,6 +39,7 @@ class Intake {
   void parse_frames(Instant now, NodeId concentrator, std::size_t shard, ByteView items,
                     std::vector<Frame>& frames);
   [[nodiscard]] bool needs_sealed_block(Instant now, const Frame& frame) const;
+  void warm_up(std::span<const Frame> frames);
   void admit(Instant now, node::Peer from, std::uint64_t id, std::span<Frame> frames);
   void insert(Instant now, Stream stream, const archive::Item& item,
               const archive::Configuration* configuration);
@@ -58,11 +59,13 @@ class Intake {
   Admission admission_;
 
   std::vector<Frame> frames_;  // Reused for each parcel.
+  std::vector<const archive::Block*> warming_;
   std::deque<std::shared_ptr<LateParcel>> late_;
   bool loading_ = false;
   Answers next_commit_;
   Answers this_commit_;
   archive::Deadline commit_pause_;
+  std::optional<archive::Deadline> gathering_;
 
   node::Metric& frames_new_;
   node::Metric& frames_duplicate_;

@@ -147,7 +147,8 @@ void Keeper::clean(Instant now) {
   advance_retention(now);
   run_job(
       worker_,
-      [this, site = site_, until = first_retained_, logs = log_.release(now, open_.oldest_log_needed())] {
+      [this, site = site_, until = first_retained_,
+       logs = log_.release(now, open_.oldest_log_needed(), room_bytes() > log_.bytes())] {
         for (const std::string& name : logs) host_.disk().remove(name);
         std::vector<Window> expired = shelf_.windows(0, until, std::numeric_limits<std::size_t>::max());
         std::erase_if(expired, [&](Window window) { return is_held(*site, window); });

@@ -143,11 +143,12 @@ std::vector<Addition> OpenBlocks::begin_sealing(Window window) {
   OpenWindow& open = windows_.at(window);
   open.sealing = std::exchange(open.dirty, {});
   std::vector<Addition> additions;
-  for (auto& [stream, held] : open.blocks) {
+  for (auto at = open.blocks.begin(); at != open.blocks.end(); ++at) {
+    Held& held = at.value();
     if (!held.dirty) continue;
     // The logs that hold its configuration will go once it is sealed.
     held = {.block = held.block, .shared = true, .sealing = true};
-    additions.push_back({stream, held.block});
+    additions.push_back({at.key(), held.block});
   }
   return additions;
 }
@@ -155,17 +156,19 @@ std::vector<Addition> OpenBlocks::begin_sealing(Window window) {
 void OpenBlocks::end_sealing(Instant now, Window window, bool sealed) {
   OpenWindow& open = windows_.at(window);
   const Debt debt = std::exchange(open.sealing, {});
-  for (auto& [stream, held] : open.blocks) {
-    if (std::exchange(held.sealing, false) && !sealed) held.dirty = true;
+  for (auto at = open.blocks.begin(); at != open.blocks.end(); ++at) {
+    if (std::exchange(at.value().sealing, false) && !sealed) at.value().dirty = true;
   }
   if (!sealed) {
     open.dirty = {std::min(open.dirty.first_log, debt.first_log), open.dirty.hurried || debt.hurried};
     open.seal_by = {};
   } else if (!is_live(now, window)) {
-    std::erase_if(open.blocks, [&](const auto& held) {
-      if (!held.second.dirty) open.bytes -= memory_of(*held.second.block);
-      return !held.second.dirty;
-    });
+    open.bytes = 0;
+    for (const auto& [stream, held] : std::exchange(open.blocks, decltype(open.blocks){})) {
+      if (!held.dirty) continue;
+      open.blocks[stream] = held;
+      open.bytes += memory_of(*held.block);
+    }
     open.late = true;
     if (open.blocks.empty()) windows_.erase(window);
   }

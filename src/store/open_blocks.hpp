@@ -1,7 +1,8 @@
 #pragma once
 
+#include <tsl/robin_map.h>
+
 #include <map>
-#include <unordered_map>
 
 #include "archive/deadline.hpp"
 #include "store/shelf.hpp"
@@ -67,7 +68,7 @@ class OpenBlocks {
     explicit operator bool() const { return first_log != no_log; }
   };
   struct OpenWindow {
-    std::unordered_map<Stream, Held> blocks;
+    tsl::robin_map<Stream, Held, archive::IdHash> blocks;
     Debt dirty;
     Debt sealing;
     archive::Deadline seal_by;

@@ -13,7 +13,8 @@ namespace {
 constexpr std::array<std::uint8_t, 4> group_mark{'M', 'L', 'G', '1'};  // The digit is the format.
 constexpr std::size_t checked_from = group_mark.size() + sizeof(std::uint64_t);
 constexpr std::size_t header_bytes = checked_from + sizeof(std::uint32_t);
-constexpr Duration file_span = 2s;
+constexpr Duration file_span = 1s;
+constexpr Duration spare_for = 12s;  // Files come free a window at a time.
 
 enum class EntryType : std::uint8_t { item, configuration };
 
@@ -69,18 +70,12 @@ RecoveredLog recover_log(Disk& disk) {
     const Bytes content = disk.read_whole(name).value_or(Bytes{});
     file->bytes = content.size();
     recovered.files.push_back(*file);
-    std::size_t sound_bytes = 0;
     for (auto at = content.begin();
          (at = std::search(at, content.end(), group_mark.begin(), group_mark.end())) != content.end();) {
       const auto entries = entries_of_group({at, content.end()}, file->salt);
-      if (entries) {
-        replay(*entries, recovered.blocks);
-        sound_bytes += header_bytes + entries->size();
-      }
+      if (entries) replay(*entries, recovered.blocks);
       at += entries ? static_cast<std::ptrdiff_t>(header_bytes + entries->size()) : 1;
     }
-    if (sound_bytes < content.size())
-      log::info("{}: passed over {} torn or damaged bytes", name, content.size() - sound_bytes);
   }
   std::erase_if(recovered.blocks, [](const auto& entry) { return entry.second.size() == 0; });
   return recovered;
@@ -91,7 +86,7 @@ struct WriteLog::Appender {
   Bytes group;
   bool synced = false;
 
-  void append(Disk& disk, const LogFile& log) {
+  void append(Disk& disk, const LogFile& log, std::uint64_t offset, const std::string& reused_name) {
     synced = false;
     const auto size = static_cast<std::uint32_t>(group.size() - header_bytes);
     std::ranges::copy(group_mark, group.begin());
@@ -99,10 +94,12 @@ struct WriteLog::Appender {
     const std::uint64_t sum = checksum(ByteView(group).subspan(checked_from), log.salt);
     std::memcpy(&group[group_mark.size()], &sum, sizeof sum);
     try {
-      if (log.bytes == 0) file = disk.create(log.name());
-      file->write_at(log.bytes, group);
+      if (offset == 0) file = reused_name.empty() ? nullptr : disk.open(reused_name);
+      if (offset == 0 && file) disk.rename(reused_name, log.name());
+      if (!file) file = disk.create(log.name());
+      file->write_at(offset, group);
       file->sync();
-      if (log.bytes == 0) disk.sync_names();
+      if (offset == 0) disk.sync_names();
       synced = true;
     } catch (const DiskError& error) {
       log::warn("writes are stopped: {}", error.what());
@@ -135,34 +132,54 @@ void WriteLog::append(BlockKey key, const archive::Configuration& configuration)
 
 void WriteLog::commit(Instant now, OnCommitted done) {
   MERIDIAN_CHECK(!committing_ && !group_.empty());
-  if (current_.bytes == 0) current_until_ = {now, file_span};
+  std::string reused_name;
+  if (current_end_ == 0) {
+    current_until_ = {now, file_span};
+    if (!spare_.empty()) {
+      reused_name = spare_.front().first.name();
+      current_.bytes = spare_.front().first.bytes;
+      spare_.pop_front();
+    }
+  }
   // The two buffers take turns, so neither is allocated again.
   std::swap(group_, appender_->group);
   group_.clear();
-  const LogFile target = current_;
-  current_.bytes += appender_->group.size();
+  const std::uint64_t offset = std::exchange(current_end_, current_end_ + appender_->group.size());
+  current_.bytes = std::max(current_.bytes, current_end_);
+  current_.reusable = true;
   committing_ = current_.number;
-  worker_.submit([appender = appender_, &disk = host_.disk(), target] { appender->append(disk, target); },
+  worker_.submit([appender = appender_, &disk = host_.disk(), target = current_, offset,
+                  reused_name] { appender->append(disk, target, offset, reused_name); },
                  [this, done = std::move(done)](Instant when) {
                    committing_.reset();
-                   if (!appender_->synced) start_next_file();
+                   if (!appender_->synced) {
+                     start_next_file();
+                     finished_.back().reusable = false;
+                   }
                    done(when, appender_->synced);
                  });
 }
 
 void WriteLog::start_next_file() {
-  if (current_.bytes == 0) return;
+  if (std::exchange(current_end_, 0) == 0) return;
   finished_.push_back(current_);
   current_ = {current_.number + 1, host_.random()};
 }
 
-std::vector<std::string> WriteLog::release(Instant now, LogNumber oldest_needed) {
+std::vector<std::string> WriteLog::release(Instant now, LogNumber oldest_needed, bool keep_spares) {
   if (current_until_.passed(now)) start_next_file();
   std::vector<std::string> names;
   while (!finished_.empty() &&
          finished_.front().number < std::min(oldest_needed, committing_.value_or(no_log))) {
-    names.push_back(finished_.front().name());
+    if (finished_.front().reusable) {
+      spare_.emplace_back(finished_.front(), archive::Deadline{now, spare_for});
+    } else {
+      names.push_back(finished_.front().name());
+    }
     finished_.pop_front();
+  }
+  for (; !spare_.empty() && (!keep_spares || spare_.front().second.passed(now)); spare_.pop_front()) {
+    names.push_back(spare_.front().first.name());
   }
   return names;
 }
@@ -170,6 +187,7 @@ std::vector<std::string> WriteLog::release(Instant now, LogNumber oldest_needed)
 std::uint64_t WriteLog::bytes() const {
   std::uint64_t total = current_.bytes;
   for (const LogFile& file : finished_) total += file.bytes;
+  for (const auto& [file, kept] : spare_) total += file.bytes;
   return total;
 }
 

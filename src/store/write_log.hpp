@@ -1,7 +1,8 @@
 #pragma once
 
-// New items are appended to a log and synced, many at a time, before they are acknowledged. A log file is
-// removed once all its items have been sealed into segments.
+// New items are appended to a log and synced, many at a time, before they are acknowledged. Once all its
+// items have been sealed, a log file is written over, or else removed: a sync of space that a file already
+// has needs no fresh pages and no write of metadata.
 
 #include "node/node.hpp"
 #include "store/open_blocks.hpp"
@@ -11,9 +12,10 @@ namespace meridian::store {
 struct LogFile {
   LogNumber number = 0;
   // Seeds its checksums. Frames are chosen by outsiders, who could otherwise hide a sound-looking group in
-  // one, for recovery to find when it searches past damage.
+  // one, for recovery to find when it searches past damage. It also voids what a reused file held before.
   std::uint64_t salt = 0;
   std::uint64_t bytes = 0;
+  bool reusable = false;
 
   [[nodiscard]] std::string name() const;
 };
@@ -46,8 +48,8 @@ class WriteLog {
   [[nodiscard]] bool is_committing() const { return committing_.has_value(); }
   void discard_uncommitted() { group_.clear(); }
 
-  // Forgets the files before `oldest_needed`, and returns their names for removal.
-  std::vector<std::string> release(Instant now, LogNumber oldest_needed);
+  // Gives up the files before `oldest_needed`, and returns the names of those to remove.
+  std::vector<std::string> release(Instant now, LogNumber oldest_needed, bool keep_spares);
   [[nodiscard]] std::uint64_t bytes() const;
 
  private:
@@ -61,7 +63,9 @@ class WriteLog {
   std::shared_ptr<Appender> appender_;  // Used only on the worker.
   Bytes group_;
   std::deque<LogFile> finished_;
+  std::deque<std::pair<LogFile, archive::Deadline>> spare_;
   LogFile current_;
+  std::uint64_t current_end_ = 0;
   archive::Deadline current_until_;
   std::optional<LogNumber> committing_;
 };

@@ -17,7 +17,7 @@ TEST(Saving, NumberedFramesAcrossSeveralSegmentsComeBackOnceFromExactlyThreeCopi
   ASSERT_TRUE(rig.wait_all_saved());
   EXPECT_LT(slowest_since(rig, 0), 50ms);
   rig.expect_exactly_the_saved();
-  rig.world.run_for(15s);
+  rig.world.run_for(30s);
   rig.expect_exactly_the_saved();
   const auto copies = rig.sealed_copies();
   EXPECT_EQ(copies.size(), 27U * 60 * Rig::station_count);
