@@ -150,16 +150,28 @@ DataFrame decode_data(const Configuration& configuration, ByteView frame) {
   return data;
 }
 
-BlockView::BlockView(const Pmu& pmu, ByteView block)
-    : pmu_(pmu),
+BlockLayout::BlockLayout(const Pmu& pmu)
+    : format(pmu.format),
+      phasors(pmu.phasors.size()),
+      analogs(pmu.analogs.size()),
+      nominal_hz(pmu.nominal_hz) {}
+
+Complex phasor_factor(const Pmu& pmu, std::size_t index) {
+  return pmu.format.float_phasors
+             ? 1
+             : from_polar(pmu.phasors[index].scale, -pmu.phasors[index].angle_offset_rad);
+}
+
+RawBlock::RawBlock(BlockLayout layout, ByteView block)
+    : layout_(layout),
       block_(block.data()),
-      frequency_(block_ + status_bytes + 2 * width(pmu.format.float_phasors) * pmu.phasors.size()),
-      analogs_(frequency_ + 2 * width(pmu.format.float_frequency)) {}
+      frequency_(block_ + status_bytes + 2 * width(layout.format.float_phasors) * layout.phasors),
+      analogs_(frequency_ + 2 * width(layout.format.float_frequency)) {}
 
-std::uint16_t BlockView::status() const { return load<std::uint16_t>(block_); }
+std::uint16_t RawBlock::status() const { return load<std::uint16_t>(block_); }
 
-Complex BlockView::phasor(std::size_t index) const {
-  const Format format = pmu_.format;
+Complex RawBlock::unscaled_phasor(std::size_t index) const {
+  const Format format = layout_.format;
   const std::uint8_t* at = block_ + status_bytes + 2 * width(format.float_phasors) * index;
   Complex value;
   if (format.float_phasors) {
@@ -167,30 +179,28 @@ Complex BlockView::phasor(std::size_t index) const {
     const double second = load<float>(at + 4);
     value = format.polar ? from_polar(first, second) : Complex{first, second};
   } else {
-    const PhasorChannel& channel = pmu_.phasors[index];
     value = format.polar ? from_polar(load<std::uint16_t>(at), load_count(at + 2) / counts_a_radian)
                          : Complex{load_count(at), load_count(at + 2)};
-    value *= from_polar(channel.scale, -channel.angle_offset_rad);
   }
   return std::isfinite(value.real() + value.imag()) ? value : no_phasor;
 }
 
-double BlockView::frequency_hz() const {
-  return pmu_.format.float_frequency ? load<float>(frequency_)
-                                     : pmu_.nominal_hz + load_count(frequency_) / counts_a_hertz;
+double RawBlock::frequency_hz() const {
+  return layout_.format.float_frequency ? load<float>(frequency_)
+                                        : layout_.nominal_hz + load_count(frequency_) / counts_a_hertz;
 }
 
-double BlockView::rocof_hz_s() const {
-  return pmu_.format.float_frequency ? load<float>(frequency_ + 4)
-                                     : load_count(frequency_ + 2) / counts_a_hertz_a_second;
+double RawBlock::rocof_hz_s() const {
+  return layout_.format.float_frequency ? load<float>(frequency_ + 4)
+                                        : load_count(frequency_ + 2) / counts_a_hertz_a_second;
 }
 
-double BlockView::analog(std::size_t index) const {
-  return pmu_.format.float_analogs ? load<float>(analogs_ + 4 * index) : load_count(analogs_ + 2 * index);
+double RawBlock::analog(std::size_t index) const {
+  return layout_.format.float_analogs ? load<float>(analogs_ + 4 * index) : load_count(analogs_ + 2 * index);
 }
 
-std::uint16_t BlockView::digital(std::size_t index) const {
-  return load<std::uint16_t>(analogs_ + width(pmu_.format.float_analogs) * pmu_.analogs.size() + 2 * index);
+std::uint16_t RawBlock::digital(std::size_t index) const {
+  return load<std::uint16_t>(analogs_ + width(layout_.format.float_analogs) * layout_.analogs + 2 * index);
 }
 
 }  // namespace meridian::c37118

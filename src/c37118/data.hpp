@@ -52,24 +52,50 @@ void encode_data(Bytes& out, const Configuration& configuration, Stamp stamp, st
 // Throws Malformed.
 DataFrame decode_data(const Configuration& configuration, ByteView frame);
 
-// Reads single values where they lie. Holds references to both arguments.
-class BlockView {
+// The little of a Pmu that it takes to find the values in its blocks.
+struct BlockLayout {
+  explicit BlockLayout(const Pmu& pmu);
+
+  Format format;
+  std::uint16_t phasors;
+  std::uint16_t analogs;
+  std::uint16_t nominal_hz;
+};
+
+// What turns RawBlock::unscaled_phasor into volts or amperes.
+Complex phasor_factor(const Pmu& pmu, std::size_t index);
+
+// Reads single values where they lie.
+class RawBlock {
  public:
-  // `block` has at least block_bytes(pmu) bytes.
-  BlockView(const Pmu& pmu, ByteView block);
+  // `block` has at least block_bytes(pmu) bytes, and outlives this.
+  RawBlock(BlockLayout layout, ByteView block);
 
   [[nodiscard]] std::uint16_t status() const;
-  [[nodiscard]] Complex phasor(std::size_t index) const;
+  [[nodiscard]] Complex unscaled_phasor(std::size_t index) const;
   [[nodiscard]] double frequency_hz() const;
   [[nodiscard]] double rocof_hz_s() const;
   [[nodiscard]] double analog(std::size_t index) const;
   [[nodiscard]] std::uint16_t digital(std::size_t index) const;
 
  private:
-  const Pmu& pmu_;
+  BlockLayout layout_;
   const std::uint8_t* block_;
   const std::uint8_t* frequency_;
   const std::uint8_t* analogs_;
+};
+
+// The same with phasors in volts and amperes. Holds a reference to `pmu`.
+class BlockView : public RawBlock {
+ public:
+  BlockView(const Pmu& pmu, ByteView block) : RawBlock(BlockLayout(pmu), block), pmu_(pmu) {}
+
+  [[nodiscard]] Complex phasor(std::size_t index) const {
+    return unscaled_phasor(index) * phasor_factor(pmu_, index);
+  }
+
+ private:
+  const Pmu& pmu_;
 };
 
 }  // namespace meridian::c37118

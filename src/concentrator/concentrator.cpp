@@ -7,6 +7,7 @@
 #include "concentrator/plain_devices.hpp"
 #include "concentrator/resend_budget.hpp"
 #include "concentrator/watermark.hpp"
+#include "frames/prefetch.hpp"
 
 namespace meridian::concentrator {
 namespace {
@@ -128,7 +129,7 @@ class Concentrator final : public node::Node {
   // Null unless the station is one of this concentrator's.
   Station* admit(StationId id) {
     if (Station* station = find(id)) {
-      prefetch_object(station);
+      frames::prefetch_bytes(station, sizeof(Station));
       station->prefetch();
       return station;
     }
@@ -227,7 +228,8 @@ class Concentrator final : public node::Node {
     if (receipt_phase_ != 0) return;
 
     if (devices_) devices_->tick(now);
-    resend_budget_.begin_interval(intake_.take_slowest_save(), std::exchange(latest_wake_, {}), intake_.replicator().backlog_bytes());
+    resend_budget_.begin_interval(intake_.take_slowest_save(), std::exchange(latest_wake_, {}),
+                                  intake_.replicator().backlog_bytes());
     std::vector<wire::FeedStation> heard;
     for (const auto& station : stations_) {
       if (station->is_heard(current)) heard.push_back(station->describe(current));
@@ -238,13 +240,16 @@ class Concentrator final : public node::Node {
   }
 
   void send_receipt(Station& station, ConcentratorState state_now) {
-    const int room = state_now == ConcentratorState::not_saving ? 0 : Intake::station_held_max / 2 - station.frames_held;
+    const int room =
+        state_now == ConcentratorState::not_saving ? 0 : Intake::station_held_max / 2 - station.frames_held;
     const int credit = resend_budget_.grant(station.link && station.link->is_resending(), room);
     station.top_up(credit);
     if (station.link) station.link->send_receipt(state_now, credit);
   }
 
-  [[nodiscard]] bool reaches_estimators(Instant now) const { return 2 * feed_.replicas_reached(now) > estimators_; }
+  [[nodiscard]] bool reaches_estimators(Instant now) const {
+    return 2 * feed_.replicas_reached(now) > estimators_;
+  }
 
   [[nodiscard]] ConcentratorState state(Instant now) const {
     if (draining_) return ConcentratorState::draining;

@@ -34,7 +34,7 @@ SlotCopies* Station::copies_of(Slot slot, Slot current) {
 
 void Station::note_live_frame(const frames::StationConfiguration& configuration, Slot slot, Slot current,
                               bool on_time) {
-  data_rate_ = configuration.parsed.data_rate;
+  data_rate_ = configuration.shape.data_rate;
   const Slot period =
       data_rate_ < 0 ? -data_rate_ * rate_.per_second : rate_.per_second / std::max(data_rate_, 1);
   heard_until_ = current + std::max(rate_.slots_in(heard_span), periods_missed_max * period);

@@ -14,8 +14,7 @@ const frames::ConfigurationPtr* StationLink::find_configuration(wire::ConfigTag 
 }
 
 void StationLink::prefetch() const {
-  
-  if (const auto* latest = configurations_[0].configuration.get()) prefetch_object(latest);
+  __builtin_prefetch(configurations_[0].configuration.get());
   __builtin_prefetch(held_.ranges().data());
 }
 

@@ -8,16 +8,6 @@
 
 namespace meridian::concentrator {
 
-// A station's state has left the cache by its next frame, and misses are most of what a frame costs. Asking for
-// all of an object at once makes them overlap.
-template <class T>
-void prefetch_object(const T* object) {
-  constexpr std::size_t cache_line_bytes = 64;
-  const auto* bytes = reinterpret_cast<const char*>(object);
-  for (std::size_t offset = 0; offset < sizeof(T); offset += cache_line_bytes) __builtin_prefetch(bytes + offset);
-  __builtin_prefetch(bytes + sizeof(T) - 1);
-}
-
 // The concentrator's end of one connection of the acknowledged link: its configurations and its receipts.
 class StationLink {
  public:

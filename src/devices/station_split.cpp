@@ -37,7 +37,7 @@ void StationSplit::split(
     if (!untouched_) {
       c37118::begin_frame(frame_, {c37118::FrameType::data, part.configuration->station, header.stamp});
       Writer(frame_).raw(c37118::body_of(frame).subspan(
-          part.offset, part.configuration->data_frame_bytes - c37118::frame_bytes_min));
+          part.offset, part.configuration->shape.bytes - c37118::frame_bytes_min));
       c37118::finish_frame(frame_);
     }
     on_frame(part.configuration, untouched_ ? frame : ByteView(frame_));

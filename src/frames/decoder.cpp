@@ -32,12 +32,12 @@ int find_name(const std::vector<const std::string*>& names, const std::string& w
 
 // An input that isn't wired up can send good status with nothing but zeros, and 0 Hz wrapped to 16 bits. A
 // dead bus's real sensors give noise, or else a frequency that makes sense.
-bool is_idle(const c37118::BlockView& block, const c37118::Pmu& pmu) {
-  if (std::abs(block.frequency_hz() - pmu.nominal_hz) < 5) return false;
-  for (std::size_t i = 0; i < pmu.phasors.size(); ++i) {
-    if (block.phasor(i) != Complex{}) return false;
+bool is_idle(const c37118::RawBlock& block, c37118::BlockLayout layout) {
+  if (std::abs(block.frequency_hz() - layout.nominal_hz) < 5) return false;
+  for (std::size_t i = 0; i < layout.phasors; ++i) {
+    if (block.unscaled_phasor(i) != Complex{}) return false;
   }
-  return !pmu.phasors.empty();
+  return layout.phasors > 0;
 }
 
 }  // namespace
@@ -55,7 +55,11 @@ std::optional<Reason> objection_to(std::uint16_t status, std::uint8_t time_quali
 }
 
 Decoder::Decoder(ConfigurationPtr configuration, const grid::Model& model, SlotRate rate)
-    : configuration_(std::move(configuration)), rate_(rate) {
+    : shape_(configuration->shape),
+      layout_(configuration->pmu()),
+      station_(configuration->station),
+      rate_(rate),
+      configuration_(std::move(configuration)) {
   const grid::StationIndex index = model.find_station(configuration_->station);
   MERIDIAN_CHECK(index >= 0);
   const grid::Station& station = model.stations[index];
@@ -66,10 +70,12 @@ Decoder::Decoder(ConfigurationPtr configuration, const grid::Model& model, SlotR
   for (const c37118::PhasorChannel& phasor : pmu.phasors) names.push_back(&phasor.name);
   for (grid::ChannelIndex i = station.first_channel; i < station.first_channel + station.channel_count; ++i) {
     const grid::Channel& channel = model.channels[i];
-    channels_.push_back(
-        {find_name(names, channel.name), channel.correction / grid::base_value_of(model.network, channel)});
-    if (channels_.back().phasor < 0) absent_channels_.push_back(i);
+    const int phasor = find_name(names, channel.name);
+    const Complex factor = phasor < 0 ? 0 : c37118::phasor_factor(pmu, phasor);
+    sources_.push_back({factor * channel.correction / grid::base_value_of(model.network, channel), phasor});
+    if (phasor < 0) absent_channels_.push_back(i);
   }
+  channel_count_ = sources_.size();
 
   names.clear();
   for (const c37118::DigitalWord& word : pmu.digitals) {
@@ -80,36 +86,38 @@ Decoder::Decoder(ConfigurationPtr configuration, const grid::Model& model, SlotR
     if (breaker.station != index) continue;
     const int bit = find_name(names, breaker.bit_name);
     const bool valid = bit >= 0 && (pmu.digitals[bit / 16].valid_bits >> bit % 16 & 1) != 0;
-    breakers_.push_back({i, valid ? bit : -1, breaker.closed_when});
+    sources_.push_back({{}, valid ? bit : -1, i, breaker.closed_when});
   }
 }
 
 Decoded Decoder::decode(const wire::FrameRecord& record, std::span<Complex> values_pu,
                         std::span<BreakerReading> breakers) const {
-  MERIDIAN_CHECK(values_pu.size() == channels_.size());
-  if (!breakers.empty()) {
-    for (const BreakerSource& source : breakers_) breakers[source.breaker] = BreakerReading::unknown;
-  }
-  const auto placement = place(*configuration_, record.frame, rate_);
-  if (!placement || placement->slot != record.slot || record.station != configuration_->station) {
+  MERIDIAN_CHECK(values_pu.size() == channel_count_);
+  prefetch();
+  const std::span<const Source> breaker_sources =
+      breakers.empty() ? std::span<const Source>{} : std::span(sources_).subspan(channel_count_);
+
+  const auto placement = place(shape_, record.frame, rate_);
+  for (const Source& source : breaker_sources) breakers[source.breaker] = BreakerReading::unknown;
+  if (!placement || placement->slot != record.slot || record.station != station_) {
     std::ranges::fill(values_pu, no_phasor);
     return {Reason::undecodable_frame};
   }
 
-  const c37118::BlockView block(configuration_->pmu(), c37118::body_of(record.frame));
-  for (std::size_t i = 0; i < channels_.size(); ++i) {
-    const ChannelSource& source = channels_[i];
-    values_pu[i] = source.phasor < 0 ? no_phasor : block.phasor(source.phasor) * source.to_per_unit;
+  const c37118::RawBlock block(layout_, c37118::body_of(record.frame));
+  for (std::size_t i = 0; i < channel_count_; ++i) {
+    const Source& source = sources_[i];
+    values_pu[i] = source.index < 0 ? no_phasor : block.unscaled_phasor(source.index) * source.to_per_unit;
   }
   Decoded decoded{objection_to(block.status(), placement->time_quality), block.status(), block.frequency_hz(),
                   block.rocof_hz_s()};
   if (!decoded.unusable && !placement->on_grid) decoded.unusable = Reason::stamp_off_grid;
-  if (!decoded.unusable && is_idle(block, configuration_->pmu())) decoded.unusable = Reason::no_value;
-  if (decoded.unusable || breakers.empty()) return decoded;
+  if (!decoded.unusable && is_idle(block, layout_)) decoded.unusable = Reason::no_value;
+  if (decoded.unusable) return decoded;
 
-  for (const BreakerSource& source : breakers_) {
-    if (source.bit < 0) continue;
-    const bool set = (block.digital(source.bit / 16) >> source.bit % 16 & 1) != 0;
+  for (const Source& source : breaker_sources) {
+    if (source.index < 0) continue;
+    const bool set = (block.digital(source.index / 16) >> source.index % 16 & 1) != 0;
     breakers[source.breaker] = set == source.closed_when ? BreakerReading::closed : BreakerReading::open;
   }
   return decoded;

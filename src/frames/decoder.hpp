@@ -2,7 +2,9 @@
 
 #include <span>
 
+#include "c37118/data.hpp"
 #include "estimation/readings.hpp"
+#include "frames/prefetch.hpp"
 #include "frames/station_configuration.hpp"
 
 namespace meridian::frames {
@@ -29,25 +31,31 @@ class Decoder {
   Decoded decode(const wire::FrameRecord& record, std::span<Complex> values_pu,
                  std::span<estimation::BreakerReading> breakers = {}) const;
 
+  // Starts to fetch what decode() will read, apart from the decoder itself.
+  void prefetch() const { prefetch_bytes(sources_.data(), sources_.size() * sizeof(Source)); }
+
   [[nodiscard]] const StationConfiguration& configuration() const { return *configuration_; }
   // The model's channels that the configuration lacks, or names twice (Reason::channel_not_in_frame).
   [[nodiscard]] const std::vector<grid::ChannelIndex>& absent_channels() const { return absent_channels_; }
 
  private:
-  struct ChannelSource {
-    int phasor = -1;
+  // Where one channel or breaker is in the frame.
+  struct Source {
     Complex to_per_unit;
-  };
-  struct BreakerSource {
-    grid::BreakerIndex breaker = 0;
-    int bit = -1;  // Counted across the digital words.
-    bool closed_when = true;
+    std::int32_t index = -1;  // Of a phasor, or of a bit across the digital words.
+    std::int32_t breaker : 31 = 0;
+    bool closed_when : 1 = true;
   };
 
-  ConfigurationPtr configuration_;
+  // A decoder is cold in the cache at every frame, so decode() reads only these members and one array.
+  FrameShape shape_;
+  c37118::BlockLayout layout_;
+  StationId station_;
   SlotRate rate_;
-  std::vector<ChannelSource> channels_;
-  std::vector<BreakerSource> breakers_;
+  std::uint32_t channel_count_ = 0;
+  std::vector<Source> sources_;  // The channels, then the breakers.
+
+  ConfigurationPtr configuration_;
   std::vector<grid::ChannelIndex> absent_channels_;
 };
 

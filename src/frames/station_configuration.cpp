@@ -15,35 +15,37 @@ ConfigurationPtr parse_configuration(StationId station, ByteView frame) {
     throw Malformed("station {}: its configuration takes {} bytes, and the limit is {}", station,
                     frame.size(), configuration_bytes_max);
   }
-  StationConfiguration configuration{station, {frame.begin(), frame.end()}, sha256(frame)};
+  StationConfiguration configuration{
+      .station = station, .frame = {frame.begin(), frame.end()}, .hash = sha256(frame)};
   configuration.tag = Reader(configuration.hash).read<wire::ConfigTag>();
   configuration.parsed = c37118::decode_configuration(frame);
   const c37118::Configuration& parsed = configuration.parsed;
   if (parsed.pmus.size() != 1 || (parsed.stream_id != station && configuration.pmu().id != station)) {
     throw Malformed("station {}: the configuration is not for that station alone", station);
   }
-  configuration.data_frame_bytes = c37118::data_frame_bytes(parsed);
-  if (configuration.data_frame_bytes > data_frame_bytes_max) {
-    throw Malformed("station {}: its data frames take {} bytes, and the limit is {}", station,
-                    configuration.data_frame_bytes, data_frame_bytes_max);
+  const std::size_t bytes = c37118::data_frame_bytes(parsed);
+  if (bytes > data_frame_bytes_max) {
+    throw Malformed("station {}: its data frames take {} bytes, and the limit is {}", station, bytes,
+                    data_frame_bytes_max);
   }
+  configuration.shape = {parsed.time_base, parsed.stream_id, static_cast<std::uint16_t>(bytes),
+                         parsed.data_rate};
   return std::make_shared<const StationConfiguration>(std::move(configuration));
 }
 
-std::optional<Placement> place(const StationConfiguration& configuration, ByteView frame, SlotRate rate) {
-  if (frame.size() != configuration.data_frame_bytes) return std::nullopt;
+std::optional<Placement> place(FrameShape shape, ByteView frame, SlotRate rate) {
+  if (frame.size() != shape.bytes) return std::nullopt;
   const auto header = c37118::read_header(frame);
-  const std::uint32_t time_base = configuration.parsed.time_base;
-  if (!header || header->type != c37118::FrameType::data ||
-      header->stream_id != configuration.parsed.stream_id || header->stamp.fraction >= time_base) {
+  const std::uint32_t time_base = shape.time_base;
+  if (!header || header->type != c37118::FrameType::data || header->stream_id != shape.stream_id ||
+      header->stamp.fraction >= time_base) {
     return std::nullopt;
   }
   const Instant time = c37118::time_of(header->stamp, time_base);
   const Slot slot = rate.nearest(time);
   const bool on_grid =
       std::chrono::abs(time - rate.time_of(slot)) <= off_grid_max && !c37118::in_leap_second(header->stamp);
-  return Placement{slot, on_grid, header->stamp.quality,
-                   !on_grid && configuration.parsed.data_rate > rate.per_second};
+  return Placement{slot, on_grid, header->stamp.quality, !on_grid && shape.data_rate > rate.per_second};
 }
 
 }  // namespace meridian::frames

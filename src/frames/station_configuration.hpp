@@ -10,14 +10,24 @@ namespace meridian::frames {
 constexpr std::size_t configuration_bytes_max = 32 << 10;
 constexpr std::size_t data_frame_bytes_max = 8 << 10;
 
+// What every data frame of one configuration has in common.
+struct FrameShape {
+  std::uint32_t time_base = 0;
+  std::uint16_t stream_id = 0;
+  std::uint16_t bytes = 0;
+  std::int16_t data_rate = 0;
+};
+
 // A configuration frame that describes one station alone. A stream of many is split before it gets here.
 struct StationConfiguration {
+  // What each data frame needs comes first, in one cache line.
+  wire::ConfigTag tag = 0;
+  FrameShape shape;
   StationId station = 0;
+
   Bytes frame;
   Digest hash{};
-  wire::ConfigTag tag = 0;
   c37118::Configuration parsed;
-  std::size_t data_frame_bytes = 0;
 
   [[nodiscard]] const c37118::Pmu& pmu() const { return parsed.pmus.front(); }
 };
@@ -39,6 +49,10 @@ struct Placement {
 };
 
 // Nothing unless `frame` is a data frame of this configuration, with the right id, size and checksum.
-std::optional<Placement> place(const StationConfiguration& configuration, ByteView frame, SlotRate rate);
+std::optional<Placement> place(FrameShape shape, ByteView frame, SlotRate rate);
+inline std::optional<Placement> place(const StationConfiguration& configuration, ByteView frame,
+                                      SlotRate rate) {
+  return place(configuration.shape, frame, rate);
+}
 
 }  // namespace meridian::frames

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <cstddef>
+
+namespace meridian::frames {
+
+// A station's state has left the cache by its next frame, and misses are most of what a frame costs. Asking
+// for all of it at once makes them overlap.
+inline void prefetch_bytes(const void* start, std::size_t size) {
+  constexpr std::size_t cache_line_bytes = 64;
+  const auto* bytes = static_cast<const char*>(start);
+  for (std::size_t offset = 0; offset < size; offset += cache_line_bytes) __builtin_prefetch(bytes + offset);
+  if (size > 0) __builtin_prefetch(bytes + size - 1);
+}
+
+}  // namespace meridian::frames
