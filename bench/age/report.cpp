@@ -7,9 +7,6 @@
 namespace meridian::bench {
 namespace {
 
-// An estimate owes nothing to a frame that missed W, so a simulator that lags makes the job easier.
-constexpr double tardy_share_max = 0.05;
-
 using Breaches = std::vector<std::string>;
 
 void expect_none(Breaches& breaches, std::uint64_t count, std::string_view what) {
@@ -83,11 +80,9 @@ bool print_report(const Run& run) {
   const std::size_t skipped = print_deliveries(run, breaches);
   const double seconds = static_cast<double>(run.receptions.size()) / run.rate.per_second;
   if (run.fleet) {
-    const double tardy =
-        static_cast<double>(total.frames_tardy) / std::max<std::int64_t>(total.frames_due, 1);
     fmt::print("The stations sent late by: {}. Of the frames due within W, {:.3f}% missed it.\n",
-               run.fleet->lateness.text(), 100 * tardy);
-    if (tardy > tardy_share_max) breaches.emplace_back("the stations were too late for the run to count");
+               run.fleet->lateness.text(), 100 * total.tardy_share());
+    if (total.stations_lagged()) breaches.emplace_back("the stations were too late for the run to count");
     fmt::print("\nframes/s: {:.0f} made, {:.0f} acknowledged; {} refused, {} dropped\n",
                run.fleet->made / seconds, run.fleet->acknowledged / seconds, run.fleet->refused,
                run.fleet->dropped);

@@ -91,6 +91,7 @@ int run_benchmark(Options options) {
   fmt::print("Seed {}.\n", options.seed);
 
   std::vector<Outcome> outcomes;
+  outcomes.reserve(options.scenarios.size());
   std::optional<Campaign> campaign(std::in_place, options);
   for (const std::string& name : options.scenarios) outcomes.push_back(campaign->play(name));
   const simulation::WorldPtr world = campaign->world();

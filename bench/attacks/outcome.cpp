@@ -10,13 +10,14 @@ constexpr double honest_loss_share_max = 0.2;  // Of the forged channels that we
 constexpr double false_alarm_share_max = 0.001;
 constexpr double accusation_s_max = 1;
 constexpr double recovery_s_max = 5;
+constexpr int clean_slots_min = 10;  // In a row.
 
 struct Summary {
   Grade total;  // While the scenario went on.
   std::optional<Grade> first;
   std::optional<double> alarm_s;       // Until an estimate first named something that was really wrong.
   std::optional<double> accusation_s;  // Until one named the owned concentrator.
-  double recovery_s = 0;               // From its end until no honest channel was left out any more.
+  std::optional<double> recovery_s;    // From its end until every honest channel is in use again.
   std::int64_t skipped = 0;
 };
 
@@ -24,11 +25,14 @@ bool has(const Outcome& outcome, What what) { return std::ranges::count(outcome.
 
 Summary summarise(const Outcome& outcome) {
   Summary summary;
+  int clean_slots = 0;
   const auto seconds = [&](Slot slots) { return static_cast<double>(slots) / outcome.rate.per_second; };
   for (const auto& [slot, grade] : outcome.grades) {
     if (slot >= outcome.until) {
-      if (grade.honest_excluded > 0 || grade.unusable_slots > 0)
-        summary.recovery_s = seconds(slot + 1 - outcome.until);
+      const bool clean = grade.frames_tardy + grade.honest_missing + grade.honest_excluded == 0;
+      clean_slots = clean ? clean_slots + 1 : 0;
+      if (clean_slots == clean_slots_min && !summary.recovery_s)
+        summary.recovery_s = seconds(slot - outcome.until);
       continue;
     }
     summary.total.add(grade);
@@ -65,8 +69,9 @@ std::vector<std::string> shortfalls_of(const Outcome& outcome, const Summary& su
   expect(total.outside_bound == 0,
          fmt::format("{} bus values were outside their bound", total.outside_bound));
   expect(summary.skipped == 0, fmt::format("{} timestamps were skipped", summary.skipped));
-  expect(summary.recovery_s <= recovery_s_max,
-         fmt::format("honest channels were still left out after {:.1f} s", summary.recovery_s));
+  expect(summary.recovery_s && *summary.recovery_s <= recovery_s_max,
+         "honest channels were not all back within 5 s");
+  expect(!total.stations_lagged(), "the stations were too late for this to count");
 
   const bool shifted = has(outcome, What::replay) || has(outcome, What::shift_clock);
   if (shifted) {

@@ -58,6 +58,11 @@ struct Grade {
   std::int64_t other_findings = 0;
 
   void add(const Grade& other);
+  [[nodiscard]] double tardy_share() const {
+    return static_cast<double>(frames_tardy) / static_cast<double>(std::max<std::int64_t>(frames_due, 1));
+  }
+  // An estimate owes nothing to a frame that missed W, so a simulator that lags makes the job easier.
+  [[nodiscard]] bool stations_lagged() const { return tardy_share() > 0.05; }
   [[nodiscard]] std::int64_t valued() const { return buses[0] + buses[1] + buses[2] + buses[3]; }
 };
 

@@ -271,6 +271,7 @@ Scenario parse_scenario(std::string_view text, const std::string& name) {
       value.refuse("is not a setting of a scenario, which has: about, links, [[event]]");
     }
   }
+  if (scenario.events.empty() && !scenario.links) throw Error("{}:1: it has no [[event]]", name);
   return scenario;
 }
 

@@ -36,13 +36,17 @@ TEST(Scenario, NamesTheLineAndCauseOfAMistake) {
       {"[[event]]\nwhat = 'trip'", "s.toml:2: what must be one of: silence, delay"},
       {"[[event]]\nwhat = 'silence'", "s.toml:1: event needs stations or region"},
       {"[[event]]\nwhat = 'silence'\nstations = '1,5%'", "s.toml:3: stations must be a count"},
-      {"[[event]]\nwhat = 'silence'\nstations = 3\ndegrees = 2", "s.toml:4: degrees is not a setting of silence"},
+      {"[[event]]\nwhat = 'silence'\nstations = 3\ndegrees = 2",
+       "s.toml:4: degrees is not a setting of silence"},
       {"[[event]]\nwhat = 'fault'\nat_s = nan", "s.toml:3: at_s must be a number"},
-      {"[[event]]\nwhat = 'bend'\nstations = 3\namong = 'signed'", "s.toml:1: event bend works only on unsigned"},
+      {"[[event]]\nwhat = 'bend'\nstations = 3\namong = 'signed'",
+       "s.toml:1: event bend works only on unsigned"},
       {"[[event]]\nwhat = 'line-trip'\nbus = 4", "s.toml:1: event needs both bus and to_bus"},
       {"\n\nabout = unquoted", "s.toml:3: "},
+      {"", "s.toml:1: it has no [[event]]"},
   };
-  for (const auto& [text, expected] : mistakes) EXPECT_EQ(refusal_of(text).substr(0, expected.size()), expected);
+  for (const auto& [text, expected] : mistakes)
+    EXPECT_EQ(refusal_of(text).substr(0, expected.size()), expected);
 }
 
 TEST(Scenario, RefusesTooManyEvents) {
