@@ -186,7 +186,7 @@ class Concentrator final : public node::Node {
     } else if (kind == wire::LinkProbe::kind) {
       if (station->pay_for_extra_frame()) host_.send_datagram({Role::station, id}, encode(wire::LinkProbe{}));
     } else if (kind == wire::LinkConfiguration::kind) {
-      if (!station->pay_for_configuration(now))
+      if (!station->pay_for_configuration())
         throw Malformed("station {} changes its configuration too often", id);
       station->link->add_configuration(decode<wire::LinkConfiguration>(message).frame);
     } else {

@@ -8,7 +8,7 @@ constexpr Duration heard_span = 1s;
 constexpr int periods_missed_max = 3;  // For a station so slow that the spans above hold fewer frames.
 constexpr int allowance_base = 4;      // For each receipt, beyond its credit.
 constexpr int allowance_burst = 128;
-constexpr Duration configuration_cost = 250ms;
+constexpr int configuration_cost = 5;  // In receipts, not in time: the clock can step.
 constexpr int configuration_burst = 16;
 
 }  // namespace
@@ -65,15 +65,13 @@ bool Station::pay_for_extra_frame() {
 }
 
 void Station::top_up(int resend_credit) {
+  configuration_debt_ = std::max(configuration_debt_ - 1, 0);
   allowance_ = std::min(allowance_ + allowance_base + resend_credit, allowance_burst + resend_credit);
 }
 
-bool Station::pay_for_configuration(Instant now) {
-  if (configurations_paid_until_ > now) configurations_paid_until_ = {};  // The clock has stepped back.
-  const Instant paid_until =
-      std::max(configurations_paid_until_, now - configuration_burst * configuration_cost);
-  if (paid_until + configuration_cost > now) return false;
-  configurations_paid_until_ = paid_until + configuration_cost;
+bool Station::pay_for_configuration() {
+  if (configuration_debt_ >= configuration_burst * configuration_cost) return false;
+  configuration_debt_ += configuration_cost;
   return true;
 }
 

@@ -26,7 +26,9 @@ class Station {
 
   // Null outside the span that estimators take frames for.
   SlotCopies* copies_of(Slot slot, Slot current);
-  [[nodiscard]] bool has_frame_for(Slot slot) const { return slot == latest_ || (slot < latest_ && recent_[slot % recent_.size()].slot == slot); }
+  [[nodiscard]] bool has_frame_for(Slot slot) const {
+    return slot == latest_ || (slot < latest_ && recent_[slot % recent_.size()].slot == slot);
+  }
 
   // Punctuality. A station is awaited while one of its last few frames was on time.
   void note_live_frame(const frames::StationConfiguration& configuration, Slot slot, Slot current,
@@ -44,7 +46,7 @@ class Station {
   // other frame is paid for from an allowance that each receipt tops up.
   [[nodiscard]] bool pay_for_extra_frame();
   void top_up(int resend_credit);
-  [[nodiscard]] bool pay_for_configuration(Instant now);
+  [[nodiscard]] bool pay_for_configuration();
 
   StationId id;
   grid::Signing signing = grid::Signing::none;
@@ -63,7 +65,7 @@ class Station {
   Slot trouble_until_ = -1;
   estimation::Reason trouble_{};
   int allowance_ = 0;
-  Instant configurations_paid_until_;
+  int configuration_debt_ = 0;
 };
 
 }  // namespace meridian::concentrator
