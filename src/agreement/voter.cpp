@@ -251,11 +251,16 @@ void Voter::broadcast(ByteView message, bool to_gateways) {
   const auto send = [&](node::Peer peer) {
     if (host_.queued_bytes(peer) <= queued_bytes_max) host_.send(peer, message);
   };
-  // A vote is awaited only by gateways. A proposal has further to go by way of the acceptors.
-  const bool gateways_first = kind_of(message) == Vote::kind;
-  if (to_gateways && gateways_first) std::ranges::for_each(gateways_, send);
-  for (int step = 1; step < replica_count; ++step) send(seats_.peer((peers_.self() + step) % replica_count));
-  if (to_gateways && !gateways_first) std::ranges::for_each(gateways_, send);
+  // Each copy of a proposal takes a tenth of a millisecond to send. A gateway needs its own and two acceptors'
+  // votes, so those go first. Votes go to gateways before anyone.
+  const int ahead_of_gateways = kind_of(message) == Propose::kind ? majority - 1 : 0;
+  std::array<Seat, replica_count - 1> others{};
+  for (int i = 0; i < std::ssize(others); ++i) others[i] = (peers_.self() + 1 + i) % replica_count;
+  std::ranges::partition(others, [this](Seat seat) { return peers_.hears(seat); });
+  for (int i = 0; i < std::ssize(others); ++i) {
+    if (to_gateways && i == ahead_of_gateways) std::ranges::for_each(gateways_, send);
+    send(seats_.peer(others[i]));
+  }
 }
 
 void Voter::forget_old() {

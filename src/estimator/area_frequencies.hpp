@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "estimator/slot_readings.hpp"
 #include "wire/estimate_record.hpp"
 
@@ -7,6 +9,19 @@ namespace meridian::estimator {
 
 // By increasing area. A station counts in the area of its first channel's bus, if any of its channels was
 // used. An area with no such station is left out.
-std::vector<wire::AreaFrequency> area_frequencies(const SlotInput& input, const estimation::State& state);
+class AreaFrequencies {
+ public:
+  explicit AreaFrequencies(const grid::Model& model);
+
+  [[nodiscard]] std::vector<wire::AreaFrequency> of(const SlotInput& input, const estimation::State& state) const;
+
+ private:
+  struct Member {
+    grid::StationIndex station;
+    grid::BusIndex bus;
+  };
+  std::map<std::int32_t, std::vector<Member>> areas_;
+  std::vector<std::int32_t> channel_counts_;  // By station.
+};
 
 }  // namespace meridian::estimator

@@ -99,6 +99,13 @@ const Route* Feed::route(StationId station, wire::ConfigTag tag, const grid::Mod
   return found == known->second.end() ? nullptr : make_route(table, *found, *model);
 }
 
+void Feed::prefetch(ByteView records, const grid::Model& model) {
+Table& table = table_for(model);
+for (Reader reader(records); !reader.done();) {
+if (const Route* route = table.find(wire::read_frame_record(reader).station)) __builtin_prefetch(route->decoder.get());
+}
+}
+
 bool Feed::make_routes(const grid::ModelPtr& model, int count) {
   Table& table = table_for(*model);
   if (table.made_ahead) return false;

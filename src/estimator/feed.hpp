@@ -36,7 +36,9 @@ class Feed {
   // Null if the configuration is unknown, or if the station doesn't list this concentrator in `model`.
   // Valid until the next call.
   const Route* route(StationId station, wire::ConfigTag tag, const grid::ModelPtr& model);
-  // Makes up to `count` routes for a model that will soon be needed. False once all are made.
+  // Starts loading the decoders for these records, so that their cache misses overlap.
+void prefetch(ByteView records, const grid::Model& model);
+// Makes up to `count` routes for a model that will soon be needed. False once all are made.
   bool make_routes(const grid::ModelPtr& model, int count);
 
   [[nodiscard]] bool is_listed_by(const grid::Station& station) const;

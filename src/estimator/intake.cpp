@@ -158,7 +158,8 @@ void Intake::read(Slot slot, OpenSlot& open) {
 
 void Intake::take_frames(NodeId via, Feed& feed, ByteView records, OpenSlot& open) {
   SlotReadings& readings = *open.readings;
-  for (Reader reader(records); !reader.done();) {
+feed.prefetch(records, *open.model);
+for (Reader reader(records); !reader.done();) {
     wire::FrameRecord record = wire::read_frame_record(reader);
     const Route* route = feed.route(record.station, record.config, open.model);
     if (route && route->signing == grid::Signing::none) {

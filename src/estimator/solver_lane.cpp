@@ -6,6 +6,13 @@
 
 namespace meridian::estimator {
 
+struct SolverLane::Engine {
+  Engine(const grid::ModelPtr& model, estimation::EstimatorOptions options) : estimator(model, options), frequencies(*model) {}
+
+  estimation::StateEstimator estimator;
+  AreaFrequencies frequencies;
+};
+
 SolverLane::SolverLane(node::Worker& worker, const Setup& setup, int threads, OnSolved on_solved)
     : worker_(worker),
       builder_(setup.builder), author_(setup.author), options_{.model_error = setup.model_error, .threads = threads},
@@ -30,7 +37,7 @@ void SolverLane::keep_models(const std::vector<grid::ModelPtr>& models) {
     auto built = std::make_shared<EnginePtr>();
     builder_.submit(
         [built, model, options = options_] {
-          *built = std::make_shared<estimation::StateEstimator>(model, options);
+          *built = std::make_shared<Engine>(model, options);
         },
         [this, built, model](Instant) {
           const auto entry = engines_.find(model->hash);
@@ -56,14 +63,14 @@ void SolverLane::solve(agreement::Key key, std::shared_ptr<const SlotInput> inpu
   worker_.submit(
       [this, job, key] {
         const SlotInput& slot = *job->input;
-        if (!job->engine) job->engine = std::make_shared<estimation::StateEstimator>(slot.model, options_);
-        const estimation::State state = job->engine->estimate(slot.readings);
+        if (!job->engine) job->engine = std::make_shared<Engine>(slot.model, options_);
+        const estimation::State state = job->engine->estimator.estimate(slot.readings);
         wire::EstimateRecord record = wire::pack_state(state);
         record.slot = key.slot;
         record.version = key.version;
         record.estimator = author_;
         record.model = slot.model->hash;
-        record.frequencies = area_frequencies(slot, state);
+        record.frequencies = job->engine->frequencies.of(slot, state);
         job->value.record = std::make_shared<const Bytes>(encode(record));
         job->value.digest = sha256(*job->value.record);
       },

@@ -32,7 +32,8 @@ SolverLane(node::Worker& worker, const Setup& setup, int threads, OnSolved on_so
   void solve(agreement::Key key, std::shared_ptr<const SlotInput> input);
 
  private:
-  using EnginePtr = std::shared_ptr<estimation::StateEstimator>;
+  struct Engine;
+using EnginePtr = std::shared_ptr<Engine>;
 
   node::Worker& worker_;
   node::Worker& builder_;

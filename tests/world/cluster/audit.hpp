@@ -15,7 +15,8 @@ class Audit {
  public:
   struct Estimate {
     Digest digest{};
-    std::set<StationId> absent;
+Digest model{};
+std::set<StationId> absent;
     std::string estimator;
     Duration age{};  // When a subscriber first had it.
   };

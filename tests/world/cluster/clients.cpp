@@ -2,28 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "c37118/data.hpp"
-#include "grid/base_values.hpp"
-#include "world/cluster/tiny_grid.hpp"
-
 namespace meridian::world {
-namespace {
-
-std::span<const grid::Channel> channels_of(const grid::Model& model, const grid::Station& station) {
-  return std::span(model.channels).subspan(station.first_channel, station.channel_count);
-}
-
-frames::ConfigurationPtr configure(const grid::Model& model, const grid::Station& station, SlotRate rate) {
-  c37118::Pmu pmu{.name = station.name, .id = station.id};
-  for (const grid::Channel& channel : channels_of(model, station)) {
-    pmu.phasors.push_back({channel.name, channel.kind == grid::ChannelKind::current});
-  }
-  const c37118::Configuration configuration{
-      .stream_id = station.id, .pmus = {pmu}, .data_rate = static_cast<std::int16_t>(rate.per_second)};
-  return frames::parse_configuration(station.id, c37118::encode_configuration(configuration));
-}
-
-}  // namespace
 
 nlohmann::json Client::status(Instant /*now*/) const { return {{"ready", true}}; }
 
@@ -33,7 +12,7 @@ SimulatedStation::SimulatedStation(SimulatedHost& host, site::SitePtr site, Audi
       audit_(audit),
       model_(site_->model_at(0)),
       station_(model_->stations[model_->find_station(host.self())]),
-      configuration_(configure(*model_, station_, site_->settings.rate)),
+      device_(*model_, model_->find_station(station_.id), site_->settings.rate),
       prover_(station_.is_signed() ? site::station_secret(*site_, station_.id) : site::StationSecret{}),
       sender_(station::route_of(*site_, station_.id), *this, spool_,
               {.on_saved =
@@ -42,29 +21,17 @@ SimulatedStation::SimulatedStation(SimulatedHost& host, site::SitePtr site, Audi
                      if (audit_.sent.at(key) == frame.frame) audit_.acknowledged.insert(key);
                    }},
               {.datagrams = host.random() % 4 != 0, .seed = host.random()}) {
-  sender_.set_configuration(*configuration_);
-}
-
-Bytes SimulatedStation::frame_of(Slot stamp, Slot values) const {
-  c37118::PmuData data{.frequency_hz = 60, .rocof_hz_s = 0};
-  for (const grid::Channel& channel : channels_of(*model_, station_)) {
-    data.phasors.push_back(true_reading(*model_, channel, values) * base_value_of(model_->network, channel));
-  }
-  Bytes frame;
-  const c37118::Configuration& configuration = configuration_->parsed;
-  c37118::encode_data(frame, configuration,
-                      c37118::stamp_of(site_->settings.rate.time_of(stamp), configuration.time_base), {&data, 1});
-  return frame;
+  sender_.set_configuration(*device_.configuration);
 }
 
 void SimulatedStation::on_wake(Instant now) {
   const SlotRate rate = site_->settings.rate;
   if (next_slot_ == 0) next_slot_ = rate.at_or_after(now);
   for (; rate.time_of(next_slot_) <= now; ++next_slot_) {
-    if (!measuring) continue;
-    const Bytes& frame = audit_.sent[{station_.id, next_slot_}] = frame_of(next_slot_, next_slot_);
-    const Bytes proof = prover_.prove(*configuration_, frame);
-    if (forges_first) sender_.submit(now, next_slot_, frame_of(next_slot_, next_slot_ + 20), proof);
+    
+    const Bytes& frame = audit_.sent[{station_.id, next_slot_}] = device_.frame(next_slot_, next_slot_);
+    const Bytes proof = prover_.prove(*device_.configuration, frame);
+    if (forges_first) sender_.submit(now, next_slot_, device_.frame(next_slot_, next_slot_ + 20), proof);
     sender_.submit(now, next_slot_, frame, proof);
   }
   if (now >= next_tick_) {

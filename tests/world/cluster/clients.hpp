@@ -5,6 +5,7 @@
 #include "frames/proof.hpp"
 #include "station/sender.hpp"
 #include "world/cluster/audit.hpp"
+#include "world/cluster/tiny_grid.hpp"
 
 namespace meridian::world {
 
@@ -25,9 +26,9 @@ class SimulatedStation final : public Client, station::Links {
   void on_message(Instant now, node::Peer from, ByteView message) override;
   void on_wake(Instant now) override;
 
-  [[nodiscard]] std::size_t unsettled() const { return sender_.unsettled(); }
+  
 
-  bool measuring = true;
+  
   bool forges_first = false;  // A frame with other values and the genuine proof goes before each genuine one.
 
  private:
@@ -35,14 +36,14 @@ class SimulatedStation final : public Client, station::Links {
   void hang_up(NodeId concentrator) override;
   void send(NodeId concentrator, ByteView message) override;
   void send_datagram(NodeId concentrator, ByteView message) override;
-  [[nodiscard]] Bytes frame_of(Slot stamp, Slot values) const;
+  
 
   SimulatedHost& host_;
   site::SitePtr site_;
   Audit& audit_;
   grid::ModelPtr model_;
   const grid::Station& station_;
-  frames::ConfigurationPtr configuration_;
+  RingStation device_;
   frames::Prover prover_;
   station::MemorySpool spool_{100'000};
   station::Sender sender_;

@@ -2,7 +2,22 @@
 
 #include <fmt/core.h>
 
+#include "c37118/data.hpp"
+#include "grid/base_values.hpp"
+
 namespace meridian::world {
+namespace {
+
+Complex true_reading(const grid::Model& model, const grid::Channel& channel, Slot slot) {
+  if (channel.kind == grid::ChannelKind::voltage) return true_voltage(channel.bus, slot);
+  const grid::Branch& branch = model.network.branches[channel.branch];
+  const grid::BranchAdmittance y = admittance_of(branch);
+  const Complex from = true_voltage(branch.from, slot);
+  const Complex to = true_voltage(branch.to, slot);
+  return channel.end == grid::End::from ? y.ff * from + y.ft * to : y.tf * from + y.tt * to;
+}
+
+}  // namespace
 
 grid::Model make_ring(int buses) {
   grid::Model model;
@@ -29,13 +44,23 @@ Complex true_voltage(grid::BusIndex bus, Slot slot) {
   return std::polar(1.0, to_radians(static_cast<double>(slot % 360) - 3.0 * bus));
 }
 
-Complex true_reading(const grid::Model& model, const grid::Channel& channel, Slot slot) {
-  if (channel.kind == grid::ChannelKind::voltage) return true_voltage(channel.bus, slot);
-  const grid::Branch& branch = model.network.branches[channel.branch];
-  const grid::BranchAdmittance y = admittance_of(branch);
-  const Complex from = true_voltage(branch.from, slot);
-  const Complex to = true_voltage(branch.to, slot);
-  return channel.end == grid::End::from ? y.ff * from + y.ft * to : y.tf * from + y.tt * to;
+RingStation::RingStation(const grid::Model& model, grid::StationIndex station, SlotRate rate) : model_(model), rate_(rate) {
+  const grid::Station& spec = model.stations[station];
+  channels_ = std::span(model.channels).subspan(spec.first_channel, spec.channel_count);
+  c37118::Pmu pmu{.name = spec.name, .id = spec.id};
+  for (const grid::Channel& channel : channels_) pmu.phasors.push_back({channel.name, channel.kind == grid::ChannelKind::current});
+  configuration = frames::parse_configuration(spec.id, c37118::encode_configuration({.stream_id = spec.id, .pmus = {pmu}, .data_rate = static_cast<std::int16_t>(rate.per_second)}));
+}
+
+Bytes RingStation::frame(Slot stamp, Slot values, std::uint16_t status) const {
+  c37118::PmuData data{.status = status, .frequency_hz = 60, .rocof_hz_s = 0};
+  for (const grid::Channel& channel : channels_) {
+    data.phasors.push_back(true_reading(model_, channel, values) * base_value_of(model_.network, channel));
+  }
+  Bytes frame;
+  const c37118::Configuration& parsed = configuration->parsed;
+  c37118::encode_data(frame, parsed, c37118::stamp_of(rate_.time_of(stamp), parsed.time_base), {&data, 1});
+  return frame;
 }
 
 }  // namespace meridian::world

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/time.hpp"
+#include "frames/station_configuration.hpp"
 #include "grid/model.hpp"
 
 namespace meridian::world {
@@ -11,6 +11,20 @@ grid::Model make_ring(int buses);
 
 // Every slot's angles differ from its neighbours', so an estimate shows whose frames it was built from.
 Complex true_voltage(grid::BusIndex bus, Slot slot);
-Complex true_reading(const grid::Model& model, const grid::Channel& channel, Slot slot);
+
+// Makes one station's frames, with exact readings. The model must outlive it.
+class RingStation {
+ public:
+  RingStation(const grid::Model& model, grid::StationIndex station, SlotRate rate);
+
+  [[nodiscard]] Bytes frame(Slot stamp, Slot values, std::uint16_t status = 0) const;
+
+  frames::ConfigurationPtr configuration;
+
+ private:
+  const grid::Model& model_;
+  std::span<const grid::Channel> channels_;
+  SlotRate rate_;
+};
 
 }  // namespace meridian::world

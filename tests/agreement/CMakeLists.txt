@@ -1,0 +1,1 @@
+meridian_tests(agreement meridian_agreement meridian_site simulated_cluster)

@@ -1,0 +1,144 @@
+#include <gtest/gtest.h>
+
+#include "agreement/replicas.hpp"
+#include "agreement/timing.hpp"
+
+namespace meridian::agreement {
+namespace {
+
+TEST(Tally, VotesOfDifferentRoundsDoNotAddUp) {
+  const Digest digest = sha256(as_bytes("a"));
+  Tally tally;
+  tally.count(0, 0, digest);
+  tally.count(0, 0, digest);
+  tally.count(1, 0, digest);
+  tally.count(2, 1, digest);
+  EXPECT_FALSE(tally.decision());
+  tally.count(2, 0, digest);
+  EXPECT_EQ(tally.decision(), digest);
+}
+
+TEST(Agreement, TakesTwoCrossingsFromProposalToGateway) {
+  Replicas five;
+  five.world.network = {.within_zone = 5ms, .jitter = 0us};
+  const Key key = five.key_of(2);
+  five.offer(2, key, "state");
+  five.world.run_for(9ms);
+  EXPECT_TRUE(five.learner().decisions.empty());
+  five.world.run_for(1100us);
+  EXPECT_EQ(five.learner().decisions, (Decisions{{key, "state"}}));
+}
+
+TEST(Agreement, FiveRivalsSettleOnOneValue) {
+  for (int seed = 0; seed < 100; ++seed) {
+    Replicas five(seed);
+    five.world.network = {.jitter = 10ms, .stall_chance = 0.01};
+    const Key key = five.key_of(0);
+    for (Seat seat = 0; seat < replica_count; ++seat) five.offer(seat, key, std::to_string(seat));
+    five.world.run_for(3s);
+    ASSERT_EQ(five.learner().decisions.size(), 1U) << seed;
+    for (Seat seat = 0; seat < replica_count; ++seat) {
+      const Decisions& known = five.replica(seat).decisions;
+      EXPECT_TRUE(known.empty() || known == five.learner().decisions) << seed;
+    }
+  }
+}
+
+TEST(Agreement, AnAcceptorFinishesAHalfDecidedSlot) {
+  Replicas five;
+  for (const Seat seat : {1, 2, 4}) five.world.cut(*five.hosts[0], *five.hosts[seat]);
+  five.world.cut(*five.hosts[0], *five.gateway);
+  const Key key = five.key_of(0);
+  five.offer(0, key, "orphan");
+  five.hosts[0]->cut_power();
+  five.world.run_for(150ms);
+  EXPECT_EQ(five.learner().decisions, (Decisions{{key, "orphan"}}));
+}
+
+TEST(Learner, FetchesWhatItMissedAcrossOneWayCuts) {
+  Replicas five;
+  for (const Seat seat : {0, 1, 2}) five.world.cut(*five.hosts[seat], *five.gateway);
+  five.world.cut(*five.gateway, *five.hosts[3]);
+  const Key key = five.key_of(0);
+  five.offer(0, key, "far away");
+  five.world.run_for(60ms);
+  EXPECT_EQ(five.learner().decisions, (Decisions{{key, "far away"}}));
+}
+
+TEST(Learner, SaysWhetherAMajorityCanVote) {
+  Replicas five;
+  five.hosts[0]->cut_power();
+  five.hosts[1]->kill();
+  five.world.run_for(200ms);
+  EXPECT_TRUE(five.learner().learner.majority_reachable(five.world.now()));
+  five.hosts[2]->freeze();
+  five.world.run_for(200ms);
+  EXPECT_FALSE(five.learner().learner.majority_reachable(five.world.now()));
+}
+
+TEST(Agreement, OnlyEstimatorsVoteAndOnlyOperatorsDeclareDeaths) {
+  Replicas five;
+  const Instant now = five.world.now();
+  const Bytes vote = encode(Vote{five.key_of(0)});
+  for (const Role role : {Role::concentrator, Role::store, Role::gateway, Role::administrator}) {
+    EXPECT_THROW(five.replica(0).on_message(now, {role, 2}, vote), Malformed);
+    EXPECT_THROW(five.learner().on_message(now, {role, 2}, vote), Malformed);
+  }
+  EXPECT_THROW(five.replica(0).on_message(now, {Role::viewer, 1}, encode(DeclareDead{{4, 5}})), Malformed);
+  EXPECT_THROW(five.replica(0).on_message(now, {Role::operator_, 1}, encode(DeclareDead{{3, 4, 5}})), Malformed);
+}
+
+TEST(Fence, ANewLifeStartsWhereTheOldOneCouldHaveVoted) {
+  Replicas five;
+  five.world.run_for(2s);
+  const Slot horizon = five.replica(1).member.fence().horizon();
+  ASSERT_GT(horizon, five.present());
+  five.hosts[1]->cut_power();
+  five.hosts[1]->disk().restore({});
+  five.hosts[1]->start();
+  five.world.run_for(horizon_lead + 500ms);
+  EXPECT_GE(five.replica(1).member.fence().floor(), horizon);
+  EXPECT_TRUE(five.replica(1).member.health().voting);
+}
+
+TEST(Fence, TheFloorHoldsWhenEveryClockStepsBack) {
+  Replicas five;
+  const Slot floor = five.replica(0).member.fence().floor();
+  for (auto* host : five.hosts) host->step_clock(-1h);
+  five.world.run_for(2s);
+  EXPECT_GE(five.replica(0).member.fence().floor(), floor);
+  EXPECT_FALSE(five.replica(0).member.health().voting);
+}
+
+TEST(Fence, TwoWildClocksMoveNoHorizon) {
+  Replicas five;
+  for (const Seat seat : {0, 1}) five.hosts[seat]->step_clock(24h);
+  five.world.run_for(2s);
+  for (Seat seat = 0; seat < replica_count; ++seat) {
+    const Fence& fence = five.replica(seat).member.fence();
+    EXPECT_TRUE(fence.covers(five.present()));
+    EXPECT_LE(fence.horizon(), five.present() + SlotRate{}.slots_in(horizon_lead) + 1);
+  }
+}
+
+TEST(LedgerFile, ATornSaveLeavesTheOneBefore) {
+  for (int seed = 0; seed < 50; ++seed) {
+    world::World world(seed);
+    world::SimulatedDisk disk(world, world.random());
+    Ledger first;
+    first.lives[3] = {7, 100};
+    Ledger second = first;
+    second.lives[0] = {9, 200};
+    LedgerFile file(disk);
+    ASSERT_EQ(file.load(), Ledger{});
+    ASSERT_TRUE(file.save(first));
+    world.run_for(disk.take_time_spent());
+    ASSERT_TRUE(file.save(second));
+    disk.cut_power();
+    const Ledger loaded = LedgerFile(disk).load();
+    EXPECT_TRUE(loaded == first || loaded == second) << seed;
+  }
+}
+
+}  // namespace
+}  // namespace meridian::agreement

@@ -1,0 +1,1 @@
+meridian_tests(estimator simulated_cluster)

@@ -1,0 +1,242 @@
+// The estimator among real concentrators, stores and gateways, on simulated machines.
+
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/log.hpp"
+#include "changes/messages.hpp"
+#include "site/change.hpp"
+#include "wire/frame_feed.hpp"
+#include "world/cluster/cluster.hpp"
+#include "world/cluster/faults.hpp"
+
+namespace meridian::world {
+namespace {
+
+class Estimators : public ::testing::Test {
+ protected:
+  void start(Layout layout = {}) {
+    log::configure("test", log::Level::silent);
+    layout.frames_per_second = 60;
+    cluster_.emplace(1, layout);
+    ASSERT_TRUE(cluster_->await_ready(10s));
+    run_for(1s);
+    from_ = cluster_->present();
+  }
+
+  void TearDown() override { EXPECT_EQ(cluster_->audit.violations, std::vector<std::string>{}); }
+
+  void run_for(Duration span) { cluster_->world.run_for(span); }
+  SimulatedHost& host(Role role, std::size_t index) { return *cluster_->with(role).at(index); }
+  SimulatedHost& estimator(std::size_t index) { return host(Role::estimator, index); }
+  const Audit::Estimate& version(Slot slot, std::uint32_t number) { return cluster_->audit.estimates.at({slot, number}); }
+  bool has_version(Slot slot, std::uint32_t number) { return cluster_->audit.estimates.contains({slot, number}); }
+
+  double total(const std::string& metric) {
+    double sum = 0;
+    for (const SimulatedHost* replica : cluster_->with(Role::estimator)) sum += replica->metric_value(metric);
+    return sum;
+  }
+
+  // Over the half second that ended a deadline ago.
+  std::map<std::string, int> recent_authors() {
+    std::map<std::string, int> authors;
+    for (Slot slot = cluster_->present() - 45; slot < cluster_->present() - 15; ++slot) ++authors[version(slot, 1).estimator];
+    return authors;
+  }
+
+  bool estimates_resume_within(Duration span) {
+    const Slot now = cluster_->present();
+    return cluster_->world.run_until([&] { return cluster_->audit.estimates.rbegin()->first.slot > now; }, span);
+  }
+
+  void send_as_administrator(SimulatedHost& to, const Bytes& message) {
+    to.node().on_message(to.now(), {Role::administrator, 99}, message);
+  }
+
+  void change_site(const site::Action& action) {
+    const site::Authorship by{1, cluster_->world.now(), {Role::administrator, "admin"}, "admin", Role::administrator};
+    send_as_administrator(estimator(0), encode(changes::Submit{site::make_change(by, {action}, nullptr)->record}));
+  }
+
+  std::optional<Cluster> cluster_;
+  Slot from_ = 0;
+};
+
+TEST_F(Estimators, TakeTurnsAndCloseAsSoonAsAllHasCome) {
+  start({.wait = 80ms});
+  for (SimulatedHost* station : cluster_->with(Role::station)) station->lag = 10ms;
+  run_for(1s);
+  const auto authors = recent_authors();
+  EXPECT_EQ(authors.size(), 5U);
+  for (const auto& [name, turns] : authors) EXPECT_EQ(turns, 6) << name;
+  EXPECT_LT(version(from_ + 30, 1).age, 25ms);
+  cluster_->expect_no_skips(0, from_);
+}
+
+class EstimatorsApart : public Estimators, public ::testing::WithParamInterface<int> {};
+
+TEST_P(EstimatorsApart, NeitherDuelNorSolveTwice) {
+  start({.wait = 80ms, .between_zones = GetParam() * 1ms});
+  const double proposals = total("meridian_agreement_proposals_total");
+  const double read = total("meridian_estimator_slots_read_total");
+  run_for(2s);
+  EXPECT_NEAR(total("meridian_agreement_proposals_total") - proposals, 120, 2);
+  EXPECT_NEAR(total("meridian_estimator_slots_read_total") - read, 120, 2);
+  cluster_->expect_no_skips(0, from_);
+}
+
+INSTANTIATE_TEST_SUITE_P(Milliseconds, EstimatorsApart, ::testing::Values(0, 4, 8, 30));
+
+class TroubledEstimator : public Estimators, public ::testing::WithParamInterface<Trouble> {};
+
+TEST_P(TroubledEstimator, LosesItsTurnAndLaterGetsItBack) {
+  start({.between_zones = 4ms});
+  const Fault fault = inflict(*cluster_, estimator(2), GetParam());
+  run_for(1600ms);
+  EXPECT_FALSE(recent_authors().contains("estimator-3")) << fault.description;
+  fault.undo();
+  run_for(5s);
+  EXPECT_EQ(recent_authors().size(), 5U) << fault.description;
+  cluster_->expect_no_skips(0, from_);
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, TroubledEstimator,
+                         ::testing::Values(Trouble::killed, Trouble::unpowered, Trouble::frozen, Trouble::slow_cores,
+                                           Trouble::slow_links, Trouble::mute, Trouble::deaf));
+
+TEST_F(Estimators, OneShortOfFramesPublishesNothingThin) {
+  start({.paths = 1});
+  cluster_->world.cut(host(Role::concentrator, 0), estimator(2));
+  run_for(1500ms);
+  EXPECT_FALSE(recent_authors().contains("estimator-3"));
+  cluster_->expect_no_skips(0, from_);
+}
+
+TEST_F(Estimators, AProposerAndItsBackupDieAtAnyMomentAndNothingIsSkipped) {
+  for (Duration moment = 0ms; moment < 84ms; moment += 12ms) {
+    start({.wait = 80ms, .between_zones = 8ms});
+    run_for(moment);
+    estimator(0).cut_power();
+    estimator(1).cut_power();
+    run_for(700ms);
+    cluster_->expect_no_skips(0, from_);
+    ASSERT_EQ(cluster_->audit.violations, std::vector<std::string>{}) << moment.count();
+  }
+}
+
+TEST_F(Estimators, CorrectPromptlyOnceAndThenCoalesce) {
+  start();
+  host(Role::station, 2).lag = 60ms;
+  host(Role::station, 3).lag = 150ms;
+  host(Role::station, 4).lag = 450ms;
+  run_for(3s);
+  for (Slot slot = from_ + 30; slot < from_ + 90; ++slot) {
+    EXPECT_EQ(version(slot, 1).absent, (std::set<StationId>{3, 4, 5}));
+    EXPECT_LT(version(slot, 1).age, 30ms);
+    EXPECT_EQ(version(slot, 2).absent, std::set<StationId>{5});
+    EXPECT_LT(version(slot, 2).age, 250ms);
+    EXPECT_TRUE(version(slot, 3).absent.empty());
+    EXPECT_FALSE(has_version(slot, 4));
+  }
+  cluster_->expect_archive_whole(from_);
+}
+
+TEST_F(Estimators, TheBackupCorrectsForADeadAuthor) {
+  start();
+  host(Role::station, 4).lag = 450ms;
+  run_for(1s);
+  const Slot last = cluster_->present() - 3;
+  estimator(1).cut_power();
+  run_for(3s);
+  for (Slot slot = last - 30; slot < last; ++slot) EXPECT_TRUE(version(slot, 2).absent.empty());
+}
+
+TEST_F(Estimators, WithNoMajoritySubscribersAreToldSoInTime) {
+  start();
+  for (const int index : {0, 2, 4}) estimator(index).cut_power();
+  run_for(1s);
+  cluster_->expect_first_records_in_time(0, from_);
+  for (Slot slot = from_ + 1; slot < from_ + 40; ++slot) {
+    EXPECT_EQ(cluster_->watcher(0).first_records.at(slot).skip_reason, "no majority of estimators reachable");
+  }
+}
+
+TEST_F(Estimators, FourResumeAfterTwoPowerCuts) {
+  start();
+  for (const Duration uptime : {0ms, 700ms}) {
+    run_for(uptime);
+    for (SimulatedHost* node : cluster_->nodes()) node->cut_power();
+    for (SimulatedHost* node : cluster_->nodes()) {
+      if (node != &estimator(3)) node->start();
+    }
+  }
+  EXPECT_TRUE(estimates_resume_within(10s));
+}
+
+TEST_F(Estimators, ThreeResumeOnlyOnTheOperatorsWord) {
+  start();
+  for (SimulatedHost* replica : cluster_->with(Role::estimator)) replica->cut_power();
+  for (const int index : {0, 1, 2}) estimator(index).start();
+  run_for(100ms);
+  EXPECT_FALSE(estimates_resume_within(10s));
+  for (const int index : {0, 1, 2}) {
+    send_as_administrator(estimator(index), encode(agreement::DeclareDead{{estimator(3).self(), estimator(4).self()}}));
+  }
+  EXPECT_TRUE(estimates_resume_within(5s));
+  for (const int index : {3, 4}) {
+    estimator(index).disk().restore({});
+    estimator(index).start();
+  }
+  EXPECT_TRUE(cluster_->await_ready(10s));
+}
+
+TEST_F(Estimators, ANewModelTakesEffectAtItsSlot) {
+  start();
+  const Slot first = from_ + 60;
+  change_site(site::SetTap{first, {1, 2}, 1.0001});
+  run_for(2s);
+  EXPECT_EQ(version(first - 1, 1).model, cluster_->site->model_at(0)->hash);
+  for (Slot slot = first; slot < first + 10; ++slot) EXPECT_NE(version(slot, 1).model, version(first - 1, 1).model);
+  cluster_->expect_no_skips(0, from_);
+}
+
+TEST_F(Estimators, ABannedConcentratorIsNotHeard) {
+  start();
+  change_site(site::SetBanned{"concentrator-1"});
+  run_for(1s);
+  for (const SimulatedHost* replica : cluster_->with(Role::estimator)) {
+    EXPECT_EQ(replica->node().status(replica->now()).at("concentrators_heard"), 2);
+  }
+  cluster_->expect_no_skips(0, from_);
+}
+
+// The liar learns each signed frame as an honest concentrator sends it, and gets in first with a hundred bent ones.
+TEST_F(Estimators, ForgeriesThatComeFirstNeverDisplaceTheGenuineFrame) {
+  start();
+  const node::Peer liar = host(Role::concentrator, 2).peer();
+  cluster_->world.on_send = [&](const SimulatedHost& from, node::Peer to, ByteView message) {
+    if (kind_of(message) != wire::FeedBatch::kind || from.peer() == liar) return;
+    Bytes forged;
+    for (Reader reader(decode<wire::FeedBatch>(message).records); !reader.done();) {
+      wire::FrameRecord record = wire::read_frame_record(reader);
+      Bytes proof(record.proof.begin(), record.proof.end());
+      for (int i = 0; i < 100 && !proof.empty(); ++i) {
+        ++proof.back();
+        record.proof = proof;
+        wire::append(forged, record);
+      }
+    }
+    SimulatedHost& victim = estimator(to.id - 1);
+    cluster_->world.after(0us, [&victim, liar, forged] {
+      victim.node().on_message(victim.now(), liar, encode(wire::FeedBatch{0, 0, forged}));
+    });
+  };
+  run_for(1s);
+  EXPECT_GT(total(R"(meridian_estimator_frames_totalfate="refused_signature")"), 1000);
+  cluster_->expect_no_skips(0, from_);
+}
+
+}  // namespace
+}  // namespace meridian::world
