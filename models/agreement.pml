@@ -11,6 +11,10 @@
  * Any message can be lost or late. A claimant keeps what its answers told it to itself until it acts on them,
  * so an answer taken now stands for one delivered at any later time.
  *
+ * No step of a start reads a vote, and a life that may vote stays so until the slot expires. So any run can be
+ * reordered to put the starts first, and the model does that: it then forgets the ledgers, which saves most of
+ * the states.
+ *
  * Each of these takes a rule out, and Spin then finds two decisions:
  *   WITHOUT_HORIZON       a start doesn't put its floor at the horizon that it reads
  *   WITHOUT_BOOT_IDS      an old life can go on raising its horizon
@@ -34,7 +38,8 @@ byte started = 31;
 byte settled = 31;
 byte below_horizon = 31 - (BIT(RESTARTS) - 1);
 byte below_floor;
-#define MAY_VOTE(life) (HAS(below_horizon, life) && !HAS(below_floor, life))
+bool voting;
+#define MAY_VOTE(life) (voting && HAS(below_horizon, life) && !HAS(below_floor, life))
 
 /* A ledger: bit s says that seat s has claimed a horizon, and bit 2 + s that it has a second life. */
 #define HORIZON(seat) BIT(seat)
@@ -70,9 +75,11 @@ byte value1;
 
 #define DECIDED(v) ((v == 1 && SIZE(votes0[0]) >= 3) || (v == 6 && SIZE(votes0[1]) >= 3) || \
                     (v == value1 && SIZE(votes1) >= 3))
-#define AGREED assert(DECIDED(1) + DECIDED(6) + DECIDED(5) <= 1)
+byte decisions;
+#define AGREED decisions = DECIDED(1) + DECIDED(6) + DECIDED(5); assert(decisions <= 1)
 
 bool expired;
+hidden byte i;
 
 #define me _pid
 
@@ -91,7 +98,7 @@ inline act_on_answers() {
   unsettled[me] = 0
 }
 
-#define MAY_ASK(w) (w < LIVES && HAS(started, w) && !HAS(answered[me], w))
+#define MAY_ASK(w) (HAS(started, w) && !HAS(answered[me], w))
 #define REGISTER(w) \
   d_step { HAS(started & ~settled, me) && SEAT(w) != SEAT(me) && MAY_ASK(w) -> ask(w, REBOOTED(SEAT(me))) }
 #define CLAIM(w) \
@@ -109,7 +116,7 @@ inline act_on_answers() {
 
 active [LIVES] proctype life() {
   do
-  :: d_step { !HAS(started, me) -> started = started | BIT(me); ledger[me] = REBOOTED(SEAT(me)) }
+  :: d_step { !voting && !HAS(started, me) -> started = started | BIT(me); ledger[me] = REBOOTED(SEAT(me)) }
 
   :: REGISTER(0) :: REGISTER(1) :: REGISTER(2) :: REGISTER(3) :: REGISTER(4)
   :: CLAIM(0) :: CLAIM(1) :: CLAIM(2) :: CLAIM(3) :: CLAIM(4) :: REGISTER(5) :: CLAIM(5)
@@ -133,6 +140,16 @@ active [LIVES] proctype life() {
        HAS(settled & ~below_horizon, me) && SIZE(SEATS(COUNTED(me))) >= 3 && !HAS(SUPERSEDED(me), me) ->
        act_on_answers();
        below_horizon = below_horizon | BIT(me)
+     }
+
+  :: d_step {
+       me == 0 && !voting ->
+       voting = true;
+       for (i : 0 .. LIVES - 1) {
+         ledger[i] = 0; told[i] = 0; answered[i] = 0; unsettled[i] = 0
+       }
+       started = 0;
+       settled = 0
      }
 
   :: ACCEPT0(0) :: ACCEPT0(1)
@@ -161,7 +178,7 @@ active [LIVES] proctype life() {
 
   /* The slot leaves seat 2's window. The seats that never restart are alike enough for one to stand for all. */
   :: d_step {
-       me == 2 && !expired ->
+       voting && me == 2 && !expired ->
        expired = true;
        promised1 = promised1 & ~BIT(me);
        accepted0[0] = accepted0[0] & ~BIT(me);

@@ -15,6 +15,7 @@ constexpr Duration hunger_max = 100ms;
 // A turn is lost to a backup, or by being this much slower than the others usually are.
 constexpr Duration age_excess_max = 10ms;
 constexpr std::size_t turns_lost_max = 4;  // Of the last eight.
+constexpr Duration bench_notice = 100ms;
 constexpr Duration bench_span_min = 2s;
 constexpr Duration bench_span_max = 32s;
 
@@ -36,8 +37,8 @@ Member::Member(node::Host& host, const site::Site& site, Events events)
 void Member::advance(Instant now) {
   if (std::chrono::abs(watch_.advance(now)) <= silence_max) return;
   // We were frozen, or the clock stepped. The others may have taken over our turns.
-  troubled_at_ = watch_.steady();
-  correct_clock();
+  stalled_ = true;
+correct_clock();
 }
 
 void Member::correct_clock() {
@@ -100,9 +101,9 @@ void Member::on_declaration(node::Peer from, const DeclareDead& declaration) {
 
 // One replica at a time: if all are slow, fewer of them would be slower still.
 void Member::note_turn(bool won, Duration age) {
-if (!health().fit) return;
+if (health_.benched_until > 0 || slot_at(0s) < health_.fit_from) return;
 age = std::clamp<Duration>(age, 0s, 1s);
-typical_age_ += typical_age_ == 0us ? age : (age - typical_age_) / 4;
+health_.typical_age += health_.typical_age == 0us ? age : (age - health_.typical_age) / 4;
 const Duration usual = peers_.usual_age();
 const bool slow = usual > 0us && age > usual + age_excess_max + peers_.round_trip();
   turns_lost_ = (turns_lost_ << 1).set(0, !won || slow);
@@ -110,24 +111,24 @@ const bool slow = usual > 0us && age > usual + age_excess_max + peers_.round_tri
   const bool relapse = watch_.since(benched_until_) < bench_span_max;
   bench_span_ = relapse ? std::min(2 * bench_span_, bench_span_max) : bench_span_min;
   benched_until_ = watch_.steady() + bench_span_;
-  turns_lost_.reset();
+  health_.benched_from = slot_at(bench_notice);
+health_.benched_until = slot_at(bench_span_);
+turns_lost_.reset();
   log::warn("this replica is slower than the others: giving up its turns for {} s", to_seconds(bench_span_));
-}
-
-bool Member::recovering_or_fit() const {
-  return able_to_solve_ && peers_.hears_majority() && watch_.steady() >= benched_until_ &&
-         watch_.since(well_fed_at_) <= hunger_max;
 }
 
 void Member::judge_health() {
   if (!peers_.short_of_concentrators()) well_fed_at_ = watch_.steady();
-  if (!recovering_or_fit()) troubled_at_ = watch_.steady();
-  peers_.set_own_health({.floor = fence_.floor(),
-                         .horizon = fence_.horizon(),
-                         .voting = peers_.hears_majority() && fence_.covers(rate_.nearest(now())),
-                         .fit = watch_.since(troubled_at_) >= recovery_time,
-                         .benched = watch_.steady() < benched_until_,
-                         .concentrators = static_cast<std::uint16_t>(concentrators_), .typical_age = typical_age_});
+  const bool troubled = std::exchange(stalled_, false) || !able_to_solve_ || !peers_.hears_majority() ||
+                        watch_.since(well_fed_at_) > hunger_max;
+  const Slot recovered = slot_at(recovery_time);
+  health_.fit_from = troubled ? recovered : std::min(health_.fit_from, recovered);
+  if (watch_.since(benched_until_) > recovery_time) health_.benched_from = health_.benched_until = 0;
+  health_.floor = fence_.floor();
+  health_.horizon = fence_.horizon();
+  health_.voting = peers_.hears_majority() && fence_.covers(slot_at(0s));
+  health_.concentrators = static_cast<std::uint16_t>(concentrators_);
+  peers_.set_own_health(health_);
 }
 
 Heartbeat Member::heartbeat() const { return {watch_.clock(), watch_.steady(), peers_.echoes(), health()}; }

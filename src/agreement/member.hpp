@@ -40,9 +40,8 @@ void wake_by(Instant time) const { watch_.wake_at(watch_.steady() + (time - now(
   [[nodiscard]] const Fence& fence() const { return fence_; }
   [[nodiscard]] const Seats& seats() const { return seats_; }
   [[nodiscard]] const Stopwatch& watch() const { return watch_; }
-  [[nodiscard]] const Health& health() const { return peers_.health(peers_.self()); }
-  // Nothing is wrong now, so it will be fit soon if it isn't yet, and should be gathering frames.
-  [[nodiscard]] bool recovering_or_fit() const;
+  [[nodiscard]] const Health& health() const { return health_; }
+  
 
  private:
   void on_heartbeat(Seat from, const Heartbeat& heartbeat);
@@ -68,9 +67,10 @@ void wake_by(Instant time) const { watch_.wake_at(watch_.steady() + (time - now(
   bool able_to_solve_ = false;
   int concentrators_ = 0;
   Duration well_fed_at_{};  // It last heard as many concentrators as most.
-  Duration troubled_at_{};
+  bool stalled_ = false;  // Since the last heartbeat.
+Health health_;
   std::bitset<8> turns_lost_;  // The latest is bit 0.
-  Duration typical_age_{};
+  
 Duration benched_until_{};
   Duration bench_span_{};
 };

@@ -86,12 +86,12 @@ bool Peers::short_of_concentrators() const {
 
 bool Peers::another_is_benched() const {
   for (Seat seat = 0; seat < replica_count; ++seat) {
-    if (seat != self_ && hears(seat) && health(seat).benched) return true;
+    if (seat != self_ && hears(seat) && health(seat).benched_until > 0) return true;
   }
   return false;
 }
 
-int Peers::rank(Slot slot, Seat first, bool as_if_fit) const {
+int Peers::rank(Slot slot, Seat first) const {
   const auto can_vote = [&](Seat seat) {
     return hears(seat) && slot >= health(seat).floor && slot < health(seat).horizon;
   };
@@ -99,7 +99,7 @@ int Peers::rank(Slot slot, Seat first, bool as_if_fit) const {
   for (const bool fit : {true, false}) {
     for (int step = 0; step < replica_count; ++step) {
       const Seat seat = (first + step) % replica_count;
-      if (!can_vote(seat) || (health(seat).fit || (as_if_fit && seat == self_)) != fit) continue;
+      if (!can_vote(seat) || health(seat).is_fit_for(slot) != fit) continue;
       if (seat == self_) return ahead;
       ++ahead;
     }

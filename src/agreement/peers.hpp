@@ -33,7 +33,7 @@ class Peers {
 
   // Our place in the line for a slot: 0 for its proposer, 1 for its first backup. The line starts at the
   // seat `first`, goes round the fit replicas, and then round the others that can vote.
-  [[nodiscard]] int rank(Slot slot, Seat first, bool as_if_fit = false) const;
+  [[nodiscard]] int rank(Slot slot, Seat first) const;
 
  private:
   struct Other {

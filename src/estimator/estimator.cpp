@@ -178,6 +178,7 @@ class Estimator final : public node::Node {
 nlohmann::json Estimator::status(Instant /*now*/) const {
   const agreement::Health& health = member_.health();
   const agreement::Fence& fence = member_.fence();
+  const Slot present = member_.slot_at(0s);
   std::string state = "voting";
   if (!fence.settled()) {
     state =
@@ -188,17 +189,17 @@ nlohmann::json Estimator::status(Instant /*now*/) const {
     state = member_.slot_at(0s) < fence.floor()
                 ? "sitting out the timestamps that it may have voted on before it started"
                 : "waiting for three disks to sync its horizon";
-  } else if (health.benched) {
+  } else if (health.is_benched_at(present)) {
     state = "voting, but too slow to take its turns";
-  } else if (!health.fit) {
+  } else if (!health.is_fit_for(present)) {
     state = "voting, but not taking its turns";
   }
   const bool flowing = latest_decided_ >= member_.slot_at(-1s);
   return {
-      {"ready", health.voting && (health.fit || health.benched) && flowing},
+      {"ready", health.voting && present >= health.fit_from && flowing},
       {"state", state},
       {"voting", health.voting},
-      {"taking_turns", health.voting && health.fit},
+      {"taking_turns", health.voting && health.is_fit_for(present)},
       {"concentrators_heard", health.concentrators},
       {"round_trip_ms", to_milliseconds(member_.peers().round_trip())},
       {"solve_ms", to_milliseconds(first_versions_.typical_solve())},

@@ -13,8 +13,13 @@ constexpr Duration wanting_lead = 120ms;
 constexpr Duration wanting_linger = 500ms;
 // A slot with no proposal this long after it should have closed has lost both holders, though they seem well.
 constexpr Duration third_holder_delay = 90ms;
-// For the proposer's last signatures, its wake-ups, and sending the estimate.
+// For the proposer's wake-ups, and sending the estimate.
 constexpr Duration proposer_slack = 3ms;
+
+// A running mean that one stall can't throw far.
+void follow(Duration& typical, Duration sample) {
+  typical += (std::clamp<Duration>(sample, 0us, 2 * typical + 10ms) - typical) / 4;
+}
 
 }  // namespace
 
@@ -34,9 +39,9 @@ FirstVersions::FirstVersions(node::Host& host, const site::Settings& settings, a
       agreement_time_(host, "agreement"),
       whole_time_(host, "timestamp_to_decision") {}
 
-int FirstVersions::rank(Slot slot, bool as_if_fit) const {
+int FirstVersions::rank(Slot slot) const {
   if (!member_.peers().hears_majority()) return agreement::replica_count;
-  return member_.peers().rank(slot, agreement::seat_of(slot), as_if_fit);
+  return member_.peers().rank(slot, agreement::seat_of(slot));
 }
 
 bool FirstVersions::is_holder(Slot slot, int rank) const {
@@ -48,7 +53,7 @@ bool FirstVersions::is_holder(Slot slot, int rank) const {
 bool FirstVersions::is_needed(const OpenSlot& open, int rank) const {
   if (rank == 0) return true;
   if (!open.frames_in_at) return false;
-  const Instant overdue = *open.frames_in_at + 3 * typical_solve_ / 2 + proposer_slack + member_.peers().round_trip();
+  const Instant overdue = *open.frames_in_at + 3 * typical_work_ / 2 + proposer_slack + member_.peers().round_trip();
   if (member_.now() < overdue) member_.wake_by(overdue);
   return member_.now() >= overdue;
 }
@@ -61,9 +66,7 @@ void FirstVersions::on_tick() {
     if (member_.voter().is_proposed({slot, 1})) continue;
     const int place = rank(slot);
     const bool holder = is_holder(slot, place);
-    if (holder || rank(slot, member_.recovering_or_fit()) < holders) {
-      wanted_until_[slot % wire::feed_turns] = steady + wanting_linger;
-    }
+    if (holder) wanted_until_[slot % wire::feed_turns] = steady + wanting_linger;
     if (!holder || slot > last_opened) continue;
     OpenSlot& open = intake_.open(slot);
     if (place > 0) continue;
@@ -99,11 +102,13 @@ void FirstVersions::on_solved(Instant now, agreement::Key key, const agreement::
   member_.advance(now);
   if (const auto found = slots_.find(key.slot); found != slots_.end() && found->second.solved_version == 1) {
     // A backup has already given the proposer its time.
-    member_.voter().offer(key, value, std::max(rank(key.slot) - 1, 0));
+    const int place = rank(key.slot);
+member_.voter().offer(key, value, std::max(place - 1, 0));
     found->second.solved_at = member_.now();
+if (place == 0) follow(typical_work_, member_.now() - *found->second.frames_in_at);
   }
   const Duration took = member_.watch().since(solve_began_at_);
-  typical_solve_ += (std::min(took, 2 * typical_solve_ + 10ms) - typical_solve_) / 4;
+  follow(typical_solve_, took);
   solve_time_.observe(took);
   advance();
 }

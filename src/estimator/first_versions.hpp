@@ -22,7 +22,7 @@ class FirstVersions {
   [[nodiscard]] Duration typical_solve() const { return typical_solve_; }
 
  private:
-  [[nodiscard]] int rank(Slot slot, bool as_if_fit = false) const;
+  [[nodiscard]] int rank(Slot slot) const;
   [[nodiscard]] bool is_holder(Slot slot, int rank) const;
   [[nodiscard]] bool is_needed(const OpenSlot& open, int rank) const;
   void on_solved(Instant now, agreement::Key key, const agreement::Value& value);
@@ -35,6 +35,7 @@ class FirstVersions {
   SolverLane lane_;
   Duration solve_began_at_{};
   Duration typical_solve_{};
+Duration typical_work_{};  // From the last frame to the value, on our own turns.
   std::array<Duration, wire::feed_turns> wanted_until_{};
 
   StageTime frames_time_;

@@ -9,6 +9,7 @@ using estimation::Reason;
 
 // How long past its time a slot stays open while frames that it needs are known to be on their way.
 constexpr Duration overtime_max = 60ms;
+constexpr Duration proof_batch_delay = 2ms;
 constexpr Duration overtime_step = 2ms;
 // Of the site's frame rate. A replica reads a fifth of the slots, from two paths, so this lets a fifth of all
 // stations be late for ever.
@@ -138,9 +139,13 @@ bool Intake::on_batch(NodeId via, Feed& feed, const wire::FeedBatch& batch) {
       open->unread.push_back({via, Bytes(records.begin(), records.end())});
     }
   }
-  live_proofs_.dispatch(false);
+  const Duration steady = member_.watch().steady();
+  // A part of a job doesn't wait long for the rest, or it would still be unchecked when the slot closes.
+  const bool hurry = steady >= proofs_hurried_at_ + proof_batch_delay;
+  if (hurry) proofs_hurried_at_ = steady;
+  live_proofs_.dispatch(hurry);
   late_proofs_.dispatch(true);
-  return feed.on_batch(batch, member_.watch().steady());
+  return feed.on_batch(batch, steady);
 }
 
 void Intake::read(Slot slot, OpenSlot& open) {

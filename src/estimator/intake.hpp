@@ -39,6 +39,7 @@ class Intake {
   OpenSlots& slots_;
   std::uint64_t openings_ = 0;
   Allowance late_frames_;
+Duration proofs_hurried_at_{};
   Fingerprinter fingerprinter_;
   std::shared_ptr<const frames::Verifier> verifier_;
   ProofChecker live_proofs_;

@@ -35,7 +35,8 @@ grid::Model make_ring(int buses) {
     model.channels.push_back({bus, "I_BACK", current, bus, (bus + buses - 1) % buses, grid::End::to});
   }
   model.network.generators.push_back({.bus = 0, .power_pu = {0.5 * buses, 0}});
-  model.stations[0].signing = grid::Signing::ed25519;
+  model.network.branches[0].transformer = true;
+model.stations[0].signing = grid::Signing::ed25519;
   model.stations[1].signing = grid::Signing::mac;
   return model;
 }
