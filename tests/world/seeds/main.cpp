@@ -1,5 +1,5 @@
-// world_seeds FIRST [LAST] [--verbose] runs the seeded whole-cluster simulation for each seed of a range. Each
-// runs in a process of its own, so that a crash is reported like any other failure.
+// world_seeds FIRST [LAST] [--verbose] runs the seeded whole-cluster simulation for each seed of a range.
+// Each runs in a process of its own, so that a crash is reported like any other failure.
 
 #include <sys/wait.h>
 #include <unistd.h>
@@ -35,11 +35,13 @@ int main(int argc, char** argv) {
   std::uint64_t last = 0;
   std::size_t jobs = 1;
   bool verbose = false;
+  bool stop = false;
   CLI::App app("Runs whole clusters under seeded faults, and checks the promises");
   app.add_option("first", first, "The first seed")->required();
   app.add_option("last", last, "The last seed; by default the first");
   app.add_option("-j,--jobs", jobs, "How many seeds run at once")->check(CLI::PositiveNumber);
   app.add_flag("-v,--verbose", verbose, "Print each fault, and the nodes' logs");
+  app.add_flag("--stop", stop, "Start no more seeds once one has failed");
   CLI11_PARSE(app, argc, argv);
   if (last <= first) return run_and_report(first, verbose) ? 0 : 1;
 
@@ -61,6 +63,7 @@ int main(int argc, char** argv) {
     int status = 0;
     const auto ended = running.extract(wait(&status));
     failures += status != 0;
+    if (stop && failures > 0) last = seed - 1;
     if (WIFSIGNALED(status)) fmt::print("seed {} ended with signal {}\n", ended.mapped(), WTERMSIG(status));
   }
   fmt::print("seeds {} to {}: {} passed, {} failed\n", first, last, last - first + 1 - failures, failures);

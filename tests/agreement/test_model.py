@@ -1,0 +1,27 @@
+"""Spin finds no two decisions in models/agreement.pml, and finds them when any restart rule is taken out."""
+
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+MODEL = Path(__file__).parents[2] / "models" / "agreement.pml"
+
+
+def search(folder: Path, *definitions: str) -> str:
+    shutil.copy(MODEL, folder)
+    command = ["spin", *(f"-D{name}" for name in definitions), "-search", "-O1", "-E", "-DSAFETY", MODEL.name]
+    return subprocess.run(command, cwd=folder, capture_output=True, text=True, check=False).stdout
+
+
+def test_all_three_rules_together_allow_one_decision(tmp_path: Path) -> None:
+    output = search(tmp_path)
+    assert "errors: 0" in output
+    assert "Search not completed" not in output and "too small" not in output
+
+
+@pytest.mark.parametrize("definitions", ["WITHOUT_HORIZON", "WITHOUT_BOOT_IDS", "WITHOUT_RISING_FLOOR",
+                                         "WITHOUT_WITNESS_IDS RESTARTS=2"])
+def test_without_a_rule_two_values_are_decided(tmp_path: Path, definitions: str) -> None:
+    assert "assertion violated (decisions<=1)" in search(tmp_path, *definitions.split())

@@ -1,0 +1,29 @@
+"""Estimator processes that die and come back. How long that takes is checked in the seeded simulation."""
+
+from harness import Cluster, wait_for
+
+
+def test_three_estimators_resume_on_the_operators_word(cluster: Cluster) -> None:
+    watch = cluster.watch("--buses", "none")
+    watch.next()
+    names = cluster.names("estimator")
+    dead = ",".join(names[3:])
+    refusal = cluster.run("resume", "--dead", dead, check=False)
+    assert refusal.returncode != 0 and "is not dead" in refusal.stderr
+
+    cluster.kill(*names)
+    cluster.start(*names[:3])
+    wait_for(lambda: all("2 of the other four" in cluster.node(name)["detail"].get("state", "")
+                         for name in names[:3]), "the three to wait for a fourth")
+    wait_for(lambda: watch.records()[-1].get("reason") == "no majority of estimators reachable", "a skip")
+
+    assert cluster.run("resume", "--dead", dead).stdout.count("will resume without them") == 3
+    assert watch.next()["estimator"] in names[:3]
+    times = [record["time"] for record in watch.records()]
+    assert times == sorted(set(times))
+
+
+def test_resume_names_a_mistaken_argument(idle_cluster: Cluster) -> None:
+    for dead, cause in [("store-1,estimator-1", "no estimator named store-1"), ("estimator-1", "must name two")]:
+        refusal = idle_cluster.run("resume", "--dead", dead, check=False)
+        assert refusal.returncode != 0 and cause in refusal.stderr
