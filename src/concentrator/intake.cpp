@@ -9,7 +9,8 @@ using estimation::Reason;
 
 constexpr int station_rivals_max = 128;  // Waiting for their signatures to be checked.
 constexpr int rivals_max = 2048;
-// It may be the cluster's clock that is wrong, so a frame this far ahead is left to be resent and not refused.
+// It may be the cluster's clock that is wrong, so a frame this far ahead is left to be resent and not
+// refused.
 constexpr Duration early_resent_max = 60s;
 // About 15 s of a full region. Buffers and tickets can double it, and a concentrator must stay under 100 MB.
 constexpr std::size_t backlog_bytes_max = 32 << 20;
@@ -42,8 +43,9 @@ Intake::Intake(node::Host& host, const site::SitePtr& site, Feed& feed,
       settings_(site->settings),
       feed_(feed),
       find_(std::move(find)),
-      replicator_(host, site,
-                  [this](Instant now, std::span<const archive::Receipt> receipts) { on_receipts(now, receipts); }),
+      replicator_(
+          host, site,
+          [this](Instant now, std::span<const archive::Receipt> receipts) { on_receipts(now, receipts); }),
       verifier_(std::make_shared<frames::Verifier>(site, std::nullopt)),
       checker_(host.make_worker("rivals", 1, node::Priority::background)),
       fingerprint_key_{host.random(), host.random()},
@@ -89,7 +91,8 @@ void Intake::take(Instant now, Station& station, const frames::ConfigurationPtr&
     // Its clock is wrong, and time has merely caught up with this stamp.
     save_extra(now, arrival);
   } else if (SlotCopies* copies = station.copies_of(placement->slot, current)) {
-    if (live) station.note_live_frame(*configuration, placement->slot, current, may_be_on_time(placement->slot));
+    if (live)
+      station.note_live_frame(*configuration, placement->slot, current, may_be_on_time(placement->slot));
     take_recent(now, arrival, *copies);
   } else {
     complain(Reason::stamp_far_from_now);
@@ -154,14 +157,14 @@ void Intake::pass_on(Instant now, const Arrival& arrival, SlotCopies& copies) {
   if (copies.passed < wire::feed_copies_max)
     copies.fingerprints[copies.passed] = fingerprint_of(arrival.record);
   ++copies.passed;
-  feed_.add(now, arrival.record, arrival.configuration, arrival.station.announced, may_be_on_time(arrival.record.slot));
+  feed_.add(now, arrival.record, arrival.configuration, arrival.station.announced,
+            may_be_on_time(arrival.record.slot));
 }
 
 void Intake::save_extra(Instant now, const Arrival& arrival) {
   // Half of the station's places stay free for its first copies.
-  const bool allowed =
-      arrival.station.frames_held < station_held_max / 2 && arrival.station.pay_for_extra_frame();
-  allowed ? save(now, arrival) : count(over_limit_);
+  const bool has_share = arrival.origin.link == 0 || arrival.station.frames_held < station_held_max / 2;
+  has_share&& arrival.station.pay_for_extra_frame() ? save(now, arrival) : count(over_limit_);
 }
 
 // A frame that isn't taken goes unmentioned in receipts, and so its station resends it.

@@ -6,9 +6,10 @@ namespace {
 constexpr Duration awaited_span = 250ms;
 constexpr Duration heard_span = 1s;
 constexpr int periods_missed_max = 3;  // For a station so slow that the spans above hold fewer frames.
-constexpr int allowance_base = 4;      // For each receipt, beyond its credit.
+
 constexpr int allowance_burst = 128;
-constexpr int configuration_cost = 5;  // In receipts, not in time: the clock can step.
+constexpr int plain_allowance_burst = 4096;  // A minute of frames that waited for their configuration.
+constexpr int configuration_cost = 5;        // In receipts, not in time: the clock can step.
 constexpr int configuration_burst = 16;
 
 }  // namespace
@@ -17,7 +18,7 @@ Station::Station(StationId station, SlotRate rate)
     : id(station),
       rate_(rate),
       recent_(rate.slots_in(wire::feed_late_max) + rate.slots_in(wire::feed_early_max) + 3),
-      allowance_(allowance_burst) {}
+      allowance_(plain_allowance_burst) {}
 
 void Station::prefetch() const {
   __builtin_prefetch(&recent_[(latest_ + 1) % recent_.size()]);
@@ -66,7 +67,9 @@ bool Station::pay_for_extra_frame() {
 
 void Station::top_up(int resend_credit) {
   configuration_debt_ = std::max(configuration_debt_ - 1, 0);
-  allowance_ = std::min(allowance_ + allowance_base + resend_credit, allowance_burst + resend_credit);
+  const int live_frames = static_cast<int>(rate_.slots_in(wire::link_receipt_interval)) + 1;
+  allowance_ = std::min(allowance_ + live_frames + resend_credit,
+                        link ? allowance_burst + resend_credit : plain_allowance_burst);
 }
 
 bool Station::pay_for_configuration() {

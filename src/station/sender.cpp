@@ -2,30 +2,12 @@
 
 #include <algorithm>
 #include <deque>
-#include <random>
 
-#include "station/path.hpp"
+#include "station/paths.hpp"
 
 namespace meridian::station {
 namespace {
 
-using Phase = Path::Phase;
-using PathSet = std::uint16_t;  // One bit for each place in paths_.
-
-constexpr std::size_t paths_max = 16;
-// After this a first dial no longer keeps the next from being tried. A whole fleet's handshakes take seconds.
-constexpr Duration lone_dial_patience = 2s;
-constexpr Duration dial_patience = 8s;
-constexpr Duration dial_timeout = 15s;
-constexpr Duration hang_up_silence = 10s;
-// When all of a station's paths go bad together the cause is probably shared, and a fleet that dials its
-// spares then makes an overload worse. Each station first waits one to three times this long.
-constexpr Duration shared_silence_patience = 1s;
-constexpr Duration shared_saving_patience = 10s;
-constexpr Duration surplus_linger = 2s;  // Lets the last acknowledgements come in.
-constexpr Duration redial_min = 250ms;
-constexpr int redial_doublings_max = 3;
-constexpr Duration probe_interval = 1s;
 constexpr int datagrams_lost_max = 8;  // In a row, so each after the long wait for a later one.
 // A lone path that is cut off from the estimators goes on acknowledging until it notices. So many settled
 // frames are kept, to be repeated on the next path for corrections.
@@ -40,27 +22,15 @@ bool contains(const std::vector<wire::SequenceRange>& ranges, Sequence sequence)
 
 }  // namespace
 
-Route route_of(const site::Site& site, StationId station) {
-  const grid::Model& model = *site.models.back().model;
-  const grid::StationIndex index = model.find_station(station);
-  if (index < 0) return {};
-  Route route{{}, model.stations[index].paths};
-  for (const std::string& name : model.stations[index].concentrators) {
-    const site::NodeSpec* node = site.find_node(name);
-    if (node != nullptr && node->role == Role::concentrator && !node->banned)
-      route.concentrators.push_back(node->id);
-  }
-  return route;
-}
-
-class Sender::State {
+// Tracks each frame from its submission to its outcome.
+class Sender::State final : Paths::Owner {
  public:
   State(Links& links, Spool& spool, Observer observer, SenderOptions options)
       : links_(links),
         spool_(spool),
         observer_(std::move(observer)),
-        options_(options),
-        random_(options.seed * 2'654'435'761 + 1),
+        datagrams_(options.datagrams),
+        paths_(links, *this, options),
         first_(spool.first()),
         progress_(spool.end() - first_),
         unsettled_(progress_.size()) {}
@@ -68,26 +38,6 @@ class Sender::State {
   void set_configuration(const frames::StationConfiguration& configuration) {
     config_ = configuration.tag;
     spool_.add_configuration(configuration.tag, configuration.frame);
-  }
-
-  void set_route(Route route) {
-    route.concentrators.resize(std::min(route.concentrators.size(), paths_max));
-    for (Path& path : paths_) {
-      if (path.concentrator == 0 || std::ranges::count(route.concentrators, path.concentrator) > 0) continue;
-      hang_up(path);
-      // It may have been banned, so its word no longer counts.
-      for (Progress& progress : progress_) progress.answered &= ~bit_of(path);
-      path = {};
-    }
-    order_.clear();
-    for (const NodeId concentrator : route.concentrators) {
-      if (find(concentrator) == nullptr)
-        (find(0) != nullptr ? *find(0) : paths_.emplace_back()).concentrator = concentrator;
-      const auto place = static_cast<std::size_t>(find(concentrator) - paths_.data());
-      if (std::ranges::count(order_, place) == 0) order_.push_back(place);
-    }
-    required_ = std::max(1, std::min<int>(route.paths, order_.size()));
-    choose_live_paths();
   }
 
   // With fewer paths, a frame may have enough answers already.
@@ -102,7 +52,7 @@ class Sender::State {
     const Sequence sequence = spool_.end();
     progress_.emplace_back();
     ++unsettled_;
-    for (Path& path : paths_) {
+    for (Path& path : paths_.all()) {
       if (path.live) transmit(path, {sequence, wire::FrameWay::live, *config_, frame, proof});
     }
     spool_.append(slot, *config_, frame, proof);
@@ -110,36 +60,11 @@ class Sender::State {
     release_settled(now);
   }
 
-  void on_tick(Instant now) {
-    // Neither a step of the clock nor a pause of this process may look like a silent concentrator.
-    if (last_tick_) clock_ += std::clamp<Duration>(now - *last_tick_, 0ms, 2 * tick_interval);
-    last_tick_ = now;
-    for (Path& path : paths_) watch(path);
-    choose_live_paths();
-    dial_wanted_paths();
-  }
-
-  void on_connected(NodeId concentrator) {
-    Path* path = find(concentrator);
-    if (path == nullptr || path->phase != Phase::dialling) return;
-    enter(*path, Phase::greeting);
-    links_.send(concentrator, encode(wire::LinkHello{}));
-  }
-
-  void on_disconnected(NodeId concentrator) {
-    Path* path = find(concentrator);
-    if (path == nullptr || path->phase == Phase::idle) return;
-    forget_connection(*path);
-    back_off(*path);
-    choose_live_paths();
-    dial_wanted_paths();
-  }
-
   void on_message(Instant now, NodeId concentrator, ByteView message) {
-    Path* path = find(concentrator);
-    if (path == nullptr || path->phase < Phase::greeting) return;
+    Path* path = paths_.find(concentrator);
+    if (path == nullptr || path->phase < Path::Phase::greeting) return;
     if (message.size() == 1 && message[0] == wire::LinkProbe::kind) {
-      path->datagrams_work = options_.datagrams;
+      path->datagrams_work = datagrams_;
       path->datagrams_lost = 0;
       return;
     }
@@ -153,29 +78,16 @@ class Sender::State {
       }
     } catch (const Malformed&) {
       links_.hang_up(concentrator);
-      on_disconnected(concentrator);
+      paths_.on_disconnected(concentrator);
       return;
     }
-    path->last_heard = clock_;
-    path->state = receipt_.state;
-    if (path->phase == Phase::greeting) {
-      path->round_trip = std::min<Duration>(clock_ - path->phase_since, 500ms);
-      enter(*path, Phase::open);
-      choose_live_paths();
-    }
+    paths_.on_receipt(*path, receipt_.state);
     read_receipt(now, *path);
     if (path->live) resend(now, *path, receipt_.resend_credit);
     release_settled(now);
   }
 
-  [[nodiscard]] std::vector<NodeId> live_paths() const {
-    std::vector<NodeId> live;
-    for (const std::size_t place : order_) {
-      if (paths_[place].live) live.push_back(paths_[place].concentrator);
-    }
-    return live;
-  }
-
+  Paths& paths() { return paths_; }
   [[nodiscard]] std::size_t unsettled() const { return unsettled_; }
 
  private:
@@ -187,121 +99,25 @@ class Sender::State {
     bool repeat = false;
   };
 
-  Path* find(NodeId concentrator) {
-    const auto path = std::ranges::find(paths_, concentrator, &Path::concentrator);
-    return path == paths_.end() ? nullptr : &*path;
-  }
-  [[nodiscard]] PathSet bit_of(const Path& path) const {
-    return static_cast<PathSet>(1U << (&path - paths_.data()));
-  }
   // Null once the spool has let go of the frame.
   Progress* progress_of(Sequence sequence) {
     return sequence < first_ ? nullptr : &progress_[sequence - first_];
   }
 
-  // Connections.
-
-  void enter(Path& path, Phase phase) const {
-    path.phase = phase;
-    path.phase_since = clock_;
-  }
-
-  void forget_connection(Path& path) {
+  void on_connection_lost(const Path& path) override {
     for (const Path::InFlight& frame : path.in_flight) give_up(path, frame.sequence);
-    path = {.concentrator = path.concentrator, .failures = path.failures};
   }
 
-  void hang_up(Path& path) {
-    if (path.phase != Phase::idle) links_.hang_up(path.concentrator);
-    forget_connection(path);
+  // It may have been banned, so its word no longer counts.
+  void on_path_removed(const Path& path) override {
+    for (Progress& progress : progress_) progress.answered &= ~paths_.bit_of(path);
   }
 
-  void back_off(Path& path) {
-    const Duration pause = redial_min * (1 << std::min(path.failures, redial_doublings_max));
-    path.redial_at = clock_ + pause / 2 + Duration{random_() % pause.count()};
-    path.failures = std::min(path.failures + 1, redial_doublings_max);
+  void on_lone_path_cut_off() override {
+    const auto kept = static_cast<std::ptrdiff_t>(std::min(progress_.size(), lone_path_frames_kept));
+    for (auto progress = progress_.end() - kept; progress != progress_.end(); ++progress)
+      progress->repeat = true;
   }
-
-  void watch(Path& path) {
-    if (path.phase == Phase::idle) return;
-    const bool open = path.phase == Phase::open;
-    if (open ? clock_ - path.last_heard > hang_up_silence : clock_ - path.phase_since > dial_timeout) {
-      hang_up(path);
-      back_off(path);
-    } else if (open) {
-      if (clock_ - path.phase_since > dial_timeout) path.failures = 0;
-      if (clock_ - path.last_heard > Path::datagram_silence_max + path.round_trip && path.datagrams_work) {
-        path.fall_back_on_stream(clock_);
-      }
-      if (options_.datagrams && !path.datagrams_work && clock_ >= path.probe_at) {
-        links_.send_datagram(path.concentrator, encode(wire::LinkProbe{}));
-        path.probe_at = clock_ + probe_interval;
-      }
-      if (path.unanswered_since && clock_ - *path.unanswered_since > Path::unanswered_forgiven) {
-        path.unanswered_since.reset();
-      }
-    }
-  }
-
-  void choose_live_paths() {
-    PathSet live = 0;
-    PathSet good = 0;
-    for (const Health health : {Health::good, Health::not_saving, Health::not_forwarding, Health::silent}) {
-      for (const std::size_t place : order_) {
-        if (paths_[place].health(clock_) != health) continue;
-        if (health == Health::good) good |= bit_of(paths_[place]);
-        if (std::popcount(live) < required_) live |= bit_of(paths_[place]);
-      }
-    }
-    for (Path& path : paths_) {
-      const bool is_live = (live & bit_of(path)) != 0;
-      if (is_live != path.live || good != good_paths_) path.resend_cursor = 0;
-      if (path.live && !is_live && required_ == 1 && path.health(clock_) >= Health::not_forwarding) {
-        for (std::size_t i = progress_.size() - std::min(progress_.size(), lone_path_frames_kept);
-             i < progress_.size(); ++i) {
-          progress_[i].repeat = true;
-        }
-      }
-      path.live = is_live;
-    }
-    good_paths_ = good;
-  }
-
-  // Goes down the list until enough paths are good. A bad one stays connected, so that it is taken back as
-  // soon as it recovers.
-  void dial_wanted_paths() {
-    const bool shared_trouble = required_ > 1 && std::ranges::none_of(paths_, [&](const Path& path) {
-                                  return path.is_thriving(clock_);
-                                });
-    if (!shared_trouble) thrived_at_ = clock_;
-    const auto is_excused = [&](Health health) {
-      if (!shared_trouble || health == Health::closed) return false;
-      return clock_ - thrived_at_ <
-             (health == Health::not_saving ? shared_saving_patience : shared_silence_patience) *
-                 patience_factor_;
-    };
-    int found = 0;
-    for (const std::size_t place : order_) {
-      Path& path = paths_[place];
-      if (found >= required_ && !path.live) {
-        if (!path.surplus_since) path.surplus_since = clock_;
-        if (path.phase != Phase::idle && clock_ - *path.surplus_since > surplus_linger) hang_up(path);
-        continue;
-      }
-      path.surplus_since.reset();
-      if (path.phase == Phase::idle && clock_ >= path.redial_at) {
-        enter(path, Phase::dialling);
-        links_.dial(path.concentrator);
-      }
-      const bool hopeful = (path.phase == Phase::dialling || path.phase == Phase::greeting) &&
-                           path.failures == 0 &&
-                           clock_ - path.phase_since < (required_ > 1 ? dial_patience : lone_dial_patience);
-      const Health health = path.health(clock_);
-      if (hopeful || health == Health::good || is_excused(health)) ++found;
-    }
-  }
-
-  // Frames.
 
   void transmit(Path& path, wire::LinkFrame frame) {
     constexpr std::size_t datagram_payload_max = 1300;
@@ -314,10 +130,10 @@ class Sender::State {
       path.configurations[0] = frame.config;
       links_.send(path.concentrator, encode(wire::LinkConfiguration{spool_.configuration(frame.config)}));
       // A datagram could overtake the configuration.
-      path.stream_until = clock_ + 200ms + 2 * path.round_trip;
+      path.stream_until = paths_.clock() + 200ms + 2 * path.round_trip;
     }
     const bool as_datagram = path.datagrams_work && frame.way == wire::FrameWay::live &&
-                             clock_ >= path.stream_until &&
+                             paths_.clock() >= path.stream_until &&
                              frame.frame.size() + frame.proof.size() <= datagram_payload_max;
     if (as_datagram) frame.way = wire::FrameWay::live_datagram;
     message_.clear();
@@ -326,16 +142,16 @@ class Sender::State {
     as_datagram ? links_.send_datagram(path.concentrator, message_)
                 : links_.send(path.concentrator, message_);
 
-    progress_of(frame.sequence)->in_flight |= bit_of(path);
-    path.in_flight.push_back({frame.sequence, clock_, ++path.frames_sent, as_datagram});
-    if (!path.unanswered_since) path.unanswered_since = clock_;
+    progress_of(frame.sequence)->in_flight |= paths_.bit_of(path);
+    path.in_flight.push_back({frame.sequence, paths_.clock(), ++path.frames_sent, as_datagram});
+    if (!path.unanswered_since) path.unanswered_since = paths_.clock();
   }
 
   void give_up(const Path& on, Sequence sequence) {
     Progress* progress = progress_of(sequence);
     if (progress == nullptr) return;
-    progress->in_flight &= ~bit_of(on);
-    for (Path& path : paths_) path.resend_cursor = std::min(path.resend_cursor, sequence);
+    progress->in_flight &= ~paths_.bit_of(on);
+    for (Path& path : paths_.all()) path.resend_cursor = std::min(path.resend_cursor, sequence);
   }
 
   // Only frames in flight on this connection can be answered, whatever ranges the concentrator claims.
@@ -350,21 +166,22 @@ class Sender::State {
         if (answered) record_answer(now, path, frame.sequence, saved);
         return answered;
       }
-      if (!path.is_lost(frame, clock_)) return false;
+      if (!path.is_lost(frame, paths_.clock())) return false;
       // Without credit the concentrator may have turned it away, which says nothing of datagrams.
       if (frame.as_datagram && receipt_.resend_credit > 0) ++path.datagrams_lost;
       give_up(path, frame.sequence);
       return true;
     });
-    if (path.datagrams_lost >= datagrams_lost_max && path.datagrams_work) path.fall_back_on_stream(clock_);
+    if (path.datagrams_lost >= datagrams_lost_max && path.datagrams_work)
+      path.fall_back_on_stream(paths_.clock());
   }
 
   void record_answer(Instant now, Path& path, Sequence sequence, bool saved) {
     path.unanswered_since.reset();
     Progress* progress = progress_of(sequence);
     if (progress == nullptr || progress->settled) return;
-    progress->in_flight &= ~bit_of(path);
-    progress->answered |= bit_of(path);
+    progress->in_flight &= ~paths_.bit_of(path);
+    progress->answered |= paths_.bit_of(path);
     progress->refused |= !saved;
     if (saved && observer_.on_saved) {
       if (const SpooledFrame* frame = spool_.read(sequence))
@@ -379,9 +196,10 @@ class Sender::State {
     for (const Sequence end = std::min(spool_.end(), sequence + resend_scan_max); sequence < end;
          ++sequence) {
       Progress& progress = *progress_of(sequence);
-      const PathSet covered = progress.answered | (progress.in_flight & (good_paths_ | bit_of(path)));
-      const bool needed =
-          !progress.settled && (covered & bit_of(path)) == 0 && std::popcount(covered) < required_;
+      const PathSet covered =
+          progress.answered | (progress.in_flight & (paths_.good() | paths_.bit_of(path)));
+      const bool needed = !progress.settled && (covered & paths_.bit_of(path)) == 0 &&
+                          std::popcount(covered) < paths_.required();
       if (!needed && !progress.repeat) continue;
       if (credit-- == 0 || path.in_flight.size() >= in_flight_max) return;
       progress.repeat = false;
@@ -395,7 +213,7 @@ class Sender::State {
 
   void settle_if_answered(Instant now, Sequence sequence) {
     const Progress& progress = *progress_of(sequence);
-    if (std::popcount(progress.answered) < required_) return;
+    if (std::popcount(progress.answered) < paths_.required()) return;
     settle(now, sequence, progress.refused ? Outcome::refused : Outcome::acknowledged);
   }
 
@@ -412,7 +230,7 @@ class Sender::State {
     Sequence first = first_;
     const Sequence fits = spool_.first_that_fits();
     for (Sequence oldest = first; oldest < fits; ++oldest) settle(now, oldest, Outcome::dropped);
-    const std::size_t kept = required_ == 1 ? lone_path_frames_kept : 0;
+    const std::size_t kept = paths_.required() == 1 ? lone_path_frames_kept : 0;
     for (; first < fits || (progress_.size() > kept && progress_.front().settled); ++first) {
       progress_.pop_front();
     }
@@ -422,23 +240,14 @@ class Sender::State {
   Links& links_;
   Spool& spool_;
   Observer observer_;
-  SenderOptions options_;
-  std::minstd_rand random_;
-  double patience_factor_ = 1 + static_cast<double>(random_() % 1000) / 500;
-  Duration thrived_at_{};
-
-  std::vector<Path> paths_;
-  std::vector<std::size_t> order_;  // Places in paths_, best first.
-  int required_ = 1;
-  PathSet good_paths_ = 0;
+  bool datagrams_;
+  Paths paths_;
 
   std::optional<wire::ConfigTag> config_;
   Sequence first_;                 // As in the spool.
   std::deque<Progress> progress_;  // From first_ on.
   std::size_t unsettled_;
 
-  Duration clock_{};  // Never steps.
-  std::optional<Instant> last_tick_;
   // Shared by all of a thread's stations, which keeps them in the cache.
   static inline thread_local Bytes message_;
   static inline thread_local wire::LinkReceipt receipt_;
@@ -446,7 +255,7 @@ class Sender::State {
 
 Sender::Sender(Route route, Links& links, Spool& spool, Observer observer, SenderOptions options)
     : state_(std::make_unique<State>(links, spool, std::move(observer), options)) {
-  state_->set_route(std::move(route));
+  state_->paths().set_route(std::move(route));
 }
 
 Sender::~Sender() = default;
@@ -458,16 +267,20 @@ void Sender::submit(Instant now, Slot slot, ByteView frame, ByteView proof) {
   state_->submit(now, slot, frame, proof);
 }
 void Sender::set_route(Instant now, Route route) {
-  state_->set_route(std::move(route));
+  state_->paths().set_route(std::move(route));
   state_->settle_answered(now);
 }
-void Sender::on_tick(Instant now) { state_->on_tick(now); }
-void Sender::on_connected(Instant /*now*/, NodeId concentrator) { state_->on_connected(concentrator); }
-void Sender::on_disconnected(Instant /*now*/, NodeId concentrator) { state_->on_disconnected(concentrator); }
+void Sender::on_tick(Instant now) { state_->paths().on_tick(now); }
+void Sender::on_connected(Instant /*now*/, NodeId concentrator) {
+  state_->paths().on_connected(concentrator);
+}
+void Sender::on_disconnected(Instant /*now*/, NodeId concentrator) {
+  state_->paths().on_disconnected(concentrator);
+}
 void Sender::on_message(Instant now, NodeId concentrator, ByteView message) {
   state_->on_message(now, concentrator, message);
 }
-std::vector<NodeId> Sender::live_paths() const { return state_->live_paths(); }
+std::vector<NodeId> Sender::live_paths() const { return state_->paths().live_paths(); }
 std::size_t Sender::unsettled() const { return state_->unsettled(); }
 
 }  // namespace meridian::station

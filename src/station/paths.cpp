@@ -1,0 +1,205 @@
+#include "station/paths.hpp"
+
+#include <algorithm>
+
+namespace meridian::station {
+namespace {
+
+using Phase = Path::Phase;
+
+constexpr std::size_t paths_max = 16;
+// After this a first dial no longer keeps the next from being tried. A whole fleet's handshakes take seconds.
+constexpr Duration lone_dial_patience = 2s;
+constexpr Duration dial_patience = 8s;
+constexpr Duration dial_timeout = 15s;
+constexpr Duration redial_timeout = 5s;  // Beyond this TCP retries too seldom to notice that a link is back.
+constexpr Duration hang_up_silence = 10s;
+// When all of a station's paths go bad together the cause is probably shared, and a fleet that dials its
+// spares then makes an overload worse. Each station first waits one to three times this long.
+constexpr Duration shared_silence_patience = 1s;
+constexpr Duration shared_saving_patience = 10s;
+constexpr Duration surplus_linger = 2s;  // Lets the last acknowledgements come in.
+constexpr Duration redial_min = 250ms;
+constexpr int redial_doublings_max = 3;
+constexpr Duration probe_interval = 1s;
+
+}  // namespace
+
+Route route_of(const site::Site& site, StationId station) {
+  const grid::Model& model = *site.models.back().model;
+  const grid::StationIndex index = model.find_station(station);
+  if (index < 0) return {};
+  Route route{{}, model.stations[index].paths};
+  for (const std::string& name : model.stations[index].concentrators) {
+    const site::NodeSpec* node = site.find_node(name);
+    if (node != nullptr && node->role == Role::concentrator && !node->banned)
+      route.concentrators.push_back(node->id);
+  }
+  return route;
+}
+
+void Paths::set_route(Route route) {
+  route.concentrators.resize(std::min(route.concentrators.size(), paths_max));
+  for (Path& path : paths_) {
+    if (path.concentrator == 0 || std::ranges::count(route.concentrators, path.concentrator) > 0) continue;
+    hang_up(path);
+    owner_.on_path_removed(path);
+    path = {};
+  }
+  order_.clear();
+  for (const NodeId concentrator : route.concentrators) {
+    if (find(concentrator) == nullptr)
+      (find(0) != nullptr ? *find(0) : paths_.emplace_back()).concentrator = concentrator;
+    const auto place = static_cast<std::size_t>(find(concentrator) - paths_.data());
+    if (std::ranges::count(order_, place) == 0) order_.push_back(place);
+  }
+  required_ = std::max(1, std::min<int>(route.paths, order_.size()));
+  choose_live_paths();
+}
+
+void Paths::on_tick(Instant now) {
+  // Neither a step of the clock nor a pause of this process may look like a silent concentrator.
+  if (last_tick_) clock_ += std::clamp<Duration>(now - *last_tick_, 0ms, 2 * Sender::tick_interval);
+  last_tick_ = now;
+  for (Path& path : paths_) watch(path);
+  choose_live_paths();
+  dial_wanted_paths();
+}
+
+void Paths::on_connected(NodeId concentrator) {
+  Path* path = find(concentrator);
+  if (path == nullptr || path->phase != Phase::dialling) return;
+  enter(*path, Phase::greeting);
+  links_.send(concentrator, encode(wire::LinkHello{}));
+}
+
+void Paths::on_disconnected(NodeId concentrator) {
+  Path* path = find(concentrator);
+  if (path == nullptr || path->phase == Phase::idle) return;
+  forget_connection(*path);
+  back_off(*path);
+  choose_live_paths();
+  dial_wanted_paths();
+}
+
+std::vector<NodeId> Paths::live_paths() const {
+  std::vector<NodeId> live;
+  for (const std::size_t place : order_) {
+    if (paths_[place].live) live.push_back(paths_[place].concentrator);
+  }
+  return live;
+}
+
+void Paths::on_receipt(Path& path, wire::ConcentratorState state) {
+  path.last_heard = clock_;
+  path.state = state;
+  if (path.phase != Phase::greeting) return;
+  path.round_trip = std::min<Duration>(clock_ - path.phase_since, 500ms);
+  enter(path, Phase::open);
+  choose_live_paths();
+}
+
+Path* Paths::find(NodeId concentrator) {
+  const auto path = std::ranges::find(paths_, concentrator, &Path::concentrator);
+  return path == paths_.end() ? nullptr : &*path;
+}
+
+void Paths::enter(Path& path, Phase phase) const {
+  path.phase = phase;
+  path.phase_since = clock_;
+}
+
+void Paths::forget_connection(Path& path) {
+  owner_.on_connection_lost(path);
+  path = {.concentrator = path.concentrator, .failures = path.failures};
+}
+
+void Paths::hang_up(Path& path) {
+  if (path.phase != Phase::idle) links_.hang_up(path.concentrator);
+  forget_connection(path);
+}
+
+void Paths::back_off(Path& path) {
+  const Duration pause = redial_min * (1 << std::min(path.failures, redial_doublings_max));
+  path.redial_at = clock_ + pause / 2 + Duration{random_() % pause.count()};
+  path.failures = std::min(path.failures + 1, redial_doublings_max);
+}
+
+void Paths::watch(Path& path) {
+  if (path.phase == Phase::idle) return;
+  const bool open = path.phase == Phase::open;
+  if (open ? clock_ - path.last_heard > hang_up_silence
+           : clock_ - path.phase_since > (path.failures == 0 ? dial_timeout : redial_timeout)) {
+    hang_up(path);
+    back_off(path);
+  } else if (open) {
+    if (clock_ - path.phase_since > dial_timeout) path.failures = 0;
+    if (clock_ - path.last_heard > Path::datagram_silence_max + path.round_trip && path.datagrams_work) {
+      path.fall_back_on_stream(clock_);
+    }
+    if (options_.datagrams && !path.datagrams_work && clock_ >= path.probe_at) {
+      links_.send_datagram(path.concentrator, encode(wire::LinkProbe{}));
+      path.probe_at = clock_ + probe_interval;
+    }
+    if (path.unanswered_since && clock_ - *path.unanswered_since > Path::unanswered_forgiven) {
+      path.unanswered_since.reset();
+    }
+  }
+}
+
+void Paths::choose_live_paths() {
+  PathSet live = 0;
+  PathSet good = 0;
+  for (const Health health : {Health::good, Health::not_saving, Health::not_forwarding, Health::silent}) {
+    for (const std::size_t place : order_) {
+      if (paths_[place].health(clock_) != health) continue;
+      if (health == Health::good) good |= bit_of(paths_[place]);
+      if (std::popcount(live) < required_) live |= bit_of(paths_[place]);
+    }
+  }
+  for (Path& path : paths_) {
+    const bool is_live = (live & bit_of(path)) != 0;
+    if (is_live != path.live || good != good_paths_) path.resend_cursor = 0;
+    if (path.live && !is_live && required_ == 1 && path.health(clock_) >= Health::not_forwarding) {
+      owner_.on_lone_path_cut_off();
+    }
+    path.live = is_live;
+  }
+  good_paths_ = good;
+}
+
+// Goes down the list until enough paths are good. A bad one stays connected, so that it is taken back as
+// soon as it recovers.
+void Paths::dial_wanted_paths() {
+  const bool shared_trouble = required_ > 1 && std::ranges::none_of(paths_, [&](const Path& path) {
+                                return path.is_thriving(clock_);
+                              });
+  if (!shared_trouble) thrived_at_ = clock_;
+  const auto is_excused = [&](Health health) {
+    if (!shared_trouble || health == Health::closed) return false;
+    return clock_ - thrived_at_ <
+           (health == Health::not_saving ? shared_saving_patience : shared_silence_patience) *
+               patience_factor_;
+  };
+  int found = 0;
+  for (const std::size_t place : order_) {
+    Path& path = paths_[place];
+    if (found >= required_ && !path.live) {
+      if (!path.surplus_since) path.surplus_since = clock_;
+      if (path.phase != Phase::idle && clock_ - *path.surplus_since > surplus_linger) hang_up(path);
+      continue;
+    }
+    path.surplus_since.reset();
+    if (path.phase == Phase::idle && clock_ >= path.redial_at) {
+      enter(path, Phase::dialling);
+      links_.dial(path.concentrator);
+    }
+    const bool hopeful = (path.phase == Phase::dialling || path.phase == Phase::greeting) &&
+                         path.failures == 0 &&
+                         clock_ - path.phase_since < (required_ > 1 ? dial_patience : lone_dial_patience);
+    const Health health = path.health(clock_);
+    if (hopeful || health == Health::good || is_excused(health)) ++found;
+  }
+}
+
+}  // namespace meridian::station

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <random>
+
+#include "station/path.hpp"
+#include "station/sender.hpp"
+
+namespace meridian::station {
+
+using PathSet = std::uint16_t;  // One bit for each place in Paths::all().
+
+// Decides which of a station's concentrators to dial, and which get its live frames.
+class Paths {
+ public:
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    virtual void on_connection_lost(const Path& path) = 0;
+    virtual void on_path_removed(const Path& path) = 0;
+    // The only live path may have passed nothing on for a while.
+    virtual void on_lone_path_cut_off() = 0;
+  };
+
+  Paths(Links& links, Owner& owner, SenderOptions options)
+      : links_(links), owner_(owner), options_(options), random_(options.seed * 2'654'435'761 + 1) {}
+
+  void set_route(Route route);
+  void on_tick(Instant now);
+  void on_connected(NodeId concentrator);
+  void on_disconnected(NodeId concentrator);
+  void on_receipt(Path& path, wire::ConcentratorState state);
+
+  Path* find(NodeId concentrator);
+  std::vector<Path>& all() { return paths_; }
+  [[nodiscard]] std::vector<NodeId> live_paths() const;
+  [[nodiscard]] PathSet bit_of(const Path& path) const {
+    return static_cast<PathSet>(1U << (&path - paths_.data()));
+  }
+  [[nodiscard]] PathSet good() const { return good_paths_; }
+  [[nodiscard]] int required() const { return required_; }
+  [[nodiscard]] Duration clock() const { return clock_; }  // Never steps.
+
+ private:
+  void enter(Path& path, Path::Phase phase) const;
+  void forget_connection(Path& path);
+  void hang_up(Path& path);
+  void back_off(Path& path);
+  void watch(Path& path);
+  void choose_live_paths();
+  void dial_wanted_paths();
+
+  Links& links_;
+  Owner& owner_;
+  SenderOptions options_;
+  std::minstd_rand random_;
+  double patience_factor_ = 1 + static_cast<double>(random_() % 1000) / 500;
+
+  std::vector<Path> paths_;
+  std::vector<std::size_t> order_;  // Places in paths_, best first.
+  int required_ = 1;
+  PathSet good_paths_ = 0;
+  Duration clock_{};
+  Duration thrived_at_{};
+  std::optional<Instant> last_tick_;
+};
+
+}  // namespace meridian::station
