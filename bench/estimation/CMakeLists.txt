@@ -1,3 +1,5 @@
-add_executable(checks_bench checks_bench.cpp)
-target_include_directories(checks_bench PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(checks_bench PRIVATE meridian_estimation meridian_simulation)
+foreach(program checks_bench fault_sweep)
+  add_executable(${program} ${program}.cpp)
+  target_include_directories(${program} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${program} PRIVATE meridian_estimation meridian_simulation)
+endforeach()

@@ -94,12 +94,6 @@ BranchReader::Ends BranchReader::ends_of(Bits bits, BranchIndex branch) const {
   return ends;
 }
 
-bool BranchReader::shown_closed(Bits bits, BranchIndex branch) const {
-  if (breakers_on_[branch].size() < 2) return false;
-  const Ends ends = ends_of(bits, branch);
-  return !ends.open && ends.closed[0] && ends.closed[1];
-}
-
 void BranchReader::read(Bits bits, std::span<const grid::BreakerIndex> silent, std::span<const Complex> values_pu,
                         Selection& selection) const {
   const auto flow = [&](BranchIndex branch) { return flow_on(layout_, selection, values_pu, branch); };

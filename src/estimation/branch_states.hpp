@@ -44,10 +44,8 @@ class BranchReader {
   void read(Bits bits, std::span<const grid::BreakerIndex> silent, std::span<const Complex> values_pu,
             Selection& selection) const;
 
-  // Whether the bits say so of both ends.
-  [[nodiscard]] bool shown_closed(Bits bits, BranchIndex branch) const;
-
- private:
+  
+private:
   struct Ends {
     bool open = false;
     std::array<bool, 2> closed{};

@@ -20,6 +20,15 @@ bool anchors(const SignedState& solution, BusIndex bus) {
   return solution.variances[bus] <= square(anchored_sigma_max_pu);
 }
 
+// Nothing measures its voltage, and each of its branches reads as an open one would.
+bool may_be_cut_off(const Layout& layout, const Selection& selection, const solver::Problem& problem, BusIndex bus) {
+  const auto viewers = layout.viewers_of[bus];
+  if (viewers.empty() || (layout.sights[viewers[0]].voltage == viewers[0] && selection.in_use(viewers[0]))) return false;
+  return std::ranges::all_of(layout.topology.ends_at(bus), [&](const grid::BranchEnd& end) {
+    return !selection.closed(end.branch) || flow_on(layout, selection, problem.values_pu, end.branch) == Flow::like_open;
+  });
+}
+
 // By the triangle inequality this holds for any value at all, however it was arrived at.
 double bound_from(const SignedState& signed_solution, BusIndex bus, Complex value_pu) {
   return std::sqrt(std::norm(value_pu - signed_solution.voltages_pu[bus])) +
@@ -118,19 +127,20 @@ std::vector<BusState> BusStates::assess(const Evidence& evidence, bool test, Sel
 
   std::vector<BusState> states(layout_.bus_count);
   team.run_ranges(layout_.bus_count, 2048, [&](BusIndex begin, BusIndex end) {
-    for (BusIndex bus = begin; bus < end; ++bus) states[bus] = state_of(evidence, bus);
+    for (BusIndex bus = begin; bus < end; ++bus) states[bus] = state_of(evidence, selection, bus);
   });
   return states;
 }
 
-BusState BusStates::state_of(const Evidence& evidence, BusIndex bus) const {
+BusState BusStates::state_of(const Evidence& evidence, const Selection& selection, BusIndex bus) const {
 const bool has_value = determines(evidence.full, bus) && withheld_[bus] == 0;
     const bool has_signed_value = determines(evidence.signed_only, bus);
     if (dead_[bus] != 0) return {.dead = true};
   if (anchors(evidence.signed_only, bus) || (has_signed_value && !has_value)) return bounded_state(evidence, bus);
   if (!has_value) return {};
 
-  BusState state{.status = witnesses_.checked(bus) ? BusStatus::checked : BusStatus::unchecked,
+  const bool checked = witnesses_.checked(bus) && !may_be_cut_off(layout_, selection, evidence.problem, bus);
+ BusState state{.status = checked ? BusStatus::checked : BusStatus::unchecked,
                  .voltage_pu = evidence.full.voltages_pu[bus],
                  .sigma_pu = std::sqrt(evidence.full.variances[bus])};
   if ((*observable_unflagged_)[bus] == 0) {

@@ -25,7 +25,7 @@ class BusStates {
  private:
   void mark_flagged(const Evidence& evidence, const Selection& selection);
   void mark_dead(const Evidence& evidence, const Selection& selection);
-  [[nodiscard]] BusState state_of(const Evidence& evidence, BusIndex bus) const;
+  [[nodiscard]] BusState state_of(const Evidence& evidence, const Selection& selection, BusIndex bus) const;
 [[nodiscard]] BusState bounded_state(const Evidence& evidence, BusIndex bus) const;
 
   const Layout& layout_;

@@ -1,6 +1,7 @@
 #include "estimation/full_solve.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "estimation/limits.hpp"
 
@@ -8,6 +9,7 @@ namespace meridian::estimation {
 namespace {
 
 constexpr int solves_max = 5;
+constexpr int impatient_from = 3; // From this solve on, one remedy no longer waits to see if another works.
 
 }  // namespace
 
@@ -35,8 +37,7 @@ void FullSolve::convict_station(StationIndex station) {
 }
 
 void FullSolve::blame(const ResidualTest::Suspect& suspect, std::span<const Complex> values_pu,
-                      SignedSolve& anchor, Selection& selection) {
-  if (residual_test_.blame_branch(suspect, values_pu, selection)) return;
+                      const SignedSolve& anchor, Selection& selection) { if (residual_test_.blame_branch(suspect, values_pu, selection)) return;
   if (!layout_.is_channel(suspect.row) || !layout_.meters[suspect.row].is_signed) {
     residual_test_.blame_row(suspect, Standing::excluded, Reason::residual, selection);
     if (suspect.whole_station) {
@@ -44,22 +45,83 @@ void FullSolve::blame(const ResidualTest::Suspect& suspect, std::span<const Comp
     } else {
       convicted_.push_back(suspect.row);
     }
-    return;
+    } else if (!blame_taps(suspect, selection)) {
+    blame_signed(suspect, anchor, selection);
   }
+}
 
+// The signed solve allows for a moved tap and this one doesn't, so a signed row can pass there and fail here.
+bool FullSolve::blame_taps(const ResidualTest::Suspect& suspect, Selection& selection) const {
   const Meter& meter = layout_.meters[suspect.row];
-  if (meter.is_current() && layout_.branches[meter.branch].transformer) {
-    // The signed solve allows for a moved tap and this one doesn't.
+  const auto is_transformer = [&](const grid::BranchEnd& end) { return layout_.branches[end.branch].transformer; };
+  if (meter.is_current()) {
+    if (!layout_.branches[meter.branch].transformer) return false;
     selection.set_branch(meter.branch, BranchState::in_doubt);
-    return;
+    return true;
   }
-  // If other signed data vouches for the row, its unsigned neighbours are wrong. Otherwise nobody can say who is.
-  const bool backed = anchor.is_backed(suspect.row);
+  const auto ends = layout_.topology.ends_at(meter.bus);
+  if (suspect.whole_station || ends.empty() || !std::ranges::all_of(ends, is_transformer)) return false;
+  for (const grid::BranchEnd& end : ends) {
+    if (selection.closed(end.branch)) selection.set_branch(end.branch, BranchState::in_doubt);
+  }
+  selection.demote(suspect.row, Standing::flagged, Reason::model_mismatch);
+  return true;
+}
+
+FullSolve::Offset FullSolve::offset_of(StationIndex station) const {
+  Complex sum;
+  double weight = 0;
+  const auto [first, last] = layout_.channels_of(station);
+  for (ChannelIndex channel = first; channel < last; ++channel) {
+    if (layout_.meters[channel].is_current() || solution_->used[channel] == 0) continue;
+    sum += solution_->residuals_pu[channel] * std::conj(problem_.values_pu[channel]) / problem_.variances[channel];
+    weight += std::norm(problem_.values_pu[channel]) / problem_.variances[channel];
+  }
+  return weight > 0 ? Offset{sum / weight, std::norm(sum) / weight} : Offset{};
+}
+
+// Unsigned liars leave neighbouring signed stations off in the same direction. A signed station's own fault
+// leaves only itself off.
+bool FullSolve::is_backed(StationIndex station) const {
+  constexpr double telling_score = 4;
+  const Offset own = offset_of(station);
+  const auto [first, last] = layout_.channels_of(station);
+  for (ChannelIndex channel = first; channel < last; ++channel) {
+    for (const ChannelIndex viewer : layout_.viewers_of[layout_.meters[channel].seen_bus]) {
+      const Meter& other = layout_.meters[viewer];
+      if (!other.is_signed || other.station == station) continue;
+      const Offset theirs = offset_of(other.station);
+      if (theirs.score > telling_score && (theirs.mean * std::conj(own.mean)).real() > std::norm(own.mean) / 2) return true;
+    }
+  }
+  return false;
+}
+
+// If other signed data vouches for the row, its unsigned neighbours are wrong. Otherwise nobody can say who is.
+void FullSolve::blame_signed(const ResidualTest::Suspect& suspect, const SignedSolve& anchor, Selection& selection) const {
+  const Meter& meter = layout_.meters[suspect.row];
+  const bool backed = meter.is_current() ? anchor.can_check(suspect.row) : is_backed(meter.station);
   if (!backed) residual_test_.blame_row(suspect, Standing::disputed, Reason::contradicts_neighbours, selection);
   if (!backed && meter.is_current()) return;
   for (const StationIndex station : unsigned_stations_near(layout_, selection, meter.seen_bus)) {
     selection.demote_station(station, backed ? Standing::excluded : Standing::flagged, Reason::contradicts_signed);
   }
+}
+
+// A signed station that is off by itself takes the signed solve with it, and no exclusion of others would help.
+bool FullSolve::dispute_stations_at(const std::vector<BusIndex>& far, Selection& selection) const {
+  constexpr double off_score = 9;
+  std::set<StationIndex> stations;
+  for (const BusIndex bus : far) {
+    for (const ChannelIndex viewer : layout_.viewers_of[bus]) {
+      if (layout_.meters[viewer].is_signed) stations.insert(layout_.meters[viewer].station);
+    }
+  }
+  const int changes = selection.changes();
+  for (const StationIndex station : stations) {
+    if (offset_of(station).score > off_score && !is_backed(station)) selection.demote_station(station, Standing::disputed, Reason::contradicts_neighbours);
+  }
+  return selection.changes() != changes;
 }
 
 // The signed solution's sigma is at least that of its distance from this one, as this one has its rows and more.
@@ -102,7 +164,7 @@ void FullSolve::finish(std::span<const Complex> values_pu, SignedSolve& anchor, 
   for (const StationIndex station : neighbour_test_.convicted()) convict_station(station);
   // Flagged is enough, as nothing that contradicts it is left in the solve.
   for (const ChannelIndex accuser : neighbour_test_.sole_accusers()) {
-    if (!anchor.is_backed(accuser)) selection.demote(accuser, Standing::flagged, Reason::sole_witness);
+    if (!anchor.can_check(accuser)) selection.demote(accuser, Standing::flagged, Reason::sole_witness);
   }
 
   for (solves_ = 1;; ++solves_) {
@@ -113,11 +175,13 @@ if (suspects.empty() && far.empty()) return;
     const Selection before = selection;
     if (solves_ < solves_max) {
       for (const ResidualTest::Suspect& suspect : suspects) blame(suspect, values_pu, anchor, selection);
-      for (const BusIndex bus : far) {
-        if (!residual_test_.in_shadow(bus) || solves_ > 2) pull_back(bus, before, selection);
+      std::vector<BusIndex> unexplained = far;
+      if (solves_ < impatient_from) std::erase_if(unexplained, [&](BusIndex bus) { return residual_test_.in_shadow(bus); });
+      if (!dispute_stations_at(unexplained, selection) || solves_ >= impatient_from) {
+        for (const BusIndex bus : unexplained) pull_back(bus, before, selection);
       }
     }
-    if (selection.changes() != before.changes()) {
+if (selection.changes() != before.changes()) {
  solve(values_pu, selection);
  suspects_ = &residual_test_.find(problem_, *solution_, solves_);
  continue;

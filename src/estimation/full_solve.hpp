@@ -24,12 +24,22 @@ class FullSolve {
   [[nodiscard]] int solves() const { return solves_; }
 
  private:
+  // The mean of a station's voltage residuals, relative to the voltages.
+  struct Offset {
+    Complex mean;
+    double score = 0;
+  };
+
   void weigh(std::span<const Complex> values_pu, const Selection& selection);
- void blame(const ResidualTest::Suspect& suspect, std::span<const Complex> values_pu, SignedSolve& anchor,
-             Selection& selection);
+ void blame(const ResidualTest::Suspect& suspect, std::span<const Complex> values_pu, const SignedSolve& anchor, Selection& selection);
+  void blame_signed(const ResidualTest::Suspect& suspect, const SignedSolve& anchor, Selection& selection) const;
+  [[nodiscard]] bool blame_taps(const ResidualTest::Suspect& suspect, Selection& selection) const;
+  [[nodiscard]] Offset offset_of(StationIndex station) const;
+  [[nodiscard]] bool is_backed(StationIndex station) const;
   [[nodiscard]] std::vector<BusIndex> buses_far_from(const SignedState& signed_state) const;
+  bool dispute_stations_at(const std::vector<BusIndex>& far, Selection& selection) const;
   void pull_back(BusIndex bus, const Selection& before, Selection& selection) const;
-  void convict_station(StationIndex station);
+void convict_station(StationIndex station);
 
   const Layout& layout_;
   Weights weights_;

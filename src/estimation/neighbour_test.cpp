@@ -13,12 +13,12 @@ namespace {
 // Honest views agree 399 times in 400. Between this and alarm_score, a pair says nothing either way, so noise
 // can't tie a forged group to an honest one.
 constexpr double agreement_score = 6;
-constexpr double backing_score = 4;
+
 // Views across long, heavily loaded branches agree with anything, and so tie nothing.
 constexpr double view_variance_ratio_max = 4;
 // Each view is compared with this many others at most, which bounds the work at a hub.
 constexpr std::size_t comparisons_per_view = 12;
-constexpr double tap_move_max = 0.06;
+constexpr double tap_move_max = 0.075;
 
 }  // namespace
 
@@ -54,22 +54,34 @@ void NeighbourTest::compare(const solver::Problem& problem) {
   }
 }
 
-template <class Visit>
-void NeighbourTest::for_each_agreement(double score, const Visit& visit) const {
+void NeighbourTest::form_groups(const solver::Problem& problem, const Selection& selection) {
+  // A view across an open line repeats the near bus's voltage. That is the line's fault, not a station's.
+  const auto looks_open = [&](ChannelIndex channel) {
+    const BranchIndex branch = layout_.meters[channel].branch;
+    return branch >= 0 && flow_on(layout_, selection, problem.values_pu, branch) == Flow::like_open;
+  };
+  open_conflicts_.clear();
+  std::erase_if(conflicts_, [&](const Pair& pair) {
+    const std::size_t before = open_conflicts_.size();
+    if (looks_open(pair.first)) open_conflicts_.push_back(pair);
+    if (looks_open(pair.second)) open_conflicts_.push_back({pair.second, pair.first});
+    return open_conflicts_.size() > before;
+  });
+  
+  agreements_.clear();
   for (std::size_t index = 0; index < pairs_.size(); ++index) {
     const auto [first, second] = pairs_[index];
     const float variance = views_[first].variance + views_[second].variance;
-    if (variance < tying_variances_[index] && std::norm(views_[first].voltage_pu - views_[second].voltage_pu) < score * variance) visit(first, second);
+    if (variance < tying_variances_[index] && std::norm(views_[first].voltage_pu - views_[second].voltage_pu) < agreement_score * variance) agreements_.push_back(pairs_[index]);
   }
-}
+  cut_off_distrusted(layout_, conflicts_, agreements_);
 
-void NeighbourTest::form_groups(const solver::Problem& problem, const Selection& selection) {
   std::ranges::fill(confirmed_, 0);
   sets_ = grid::DisjointSets(layout_.channel_count);
-  for_each_agreement(agreement_score, [&](ChannelIndex first, ChannelIndex second) {
+  for (const auto [first, second] : agreements_) {
     confirmed_[first] = confirmed_[second] = 1;
     sets_.join(layout_.sights[first].voltage, layout_.sights[second].voltage);
-  });
+  }
 groups_.clear();
   for (const ChannelIndex voltage : voltages_) {
     if (!views_[voltage].exists()) continue;
@@ -84,18 +96,6 @@ groups_.clear();
     group.tied = group.tied || layout_.meters[voltage].is_signed;
   }
 
-  // A view across an open line repeats the near bus's voltage. That is the line's fault, not a station's.
-  const auto looks_open = [&](ChannelIndex channel) {
-    const BranchIndex branch = layout_.meters[channel].branch;
-    return branch >= 0 && flow_on(layout_, selection, problem.values_pu, branch) == Flow::like_open;
-  };
-  open_conflicts_.clear();
-  std::erase_if(conflicts_, [&](const Pair& pair) {
-    const std::size_t before = open_conflicts_.size();
-    if (looks_open(pair.first)) open_conflicts_.push_back(pair);
-    if (looks_open(pair.second)) open_conflicts_.push_back({pair.second, pair.first});
-    return open_conflicts_.size() > before;
-  });
   describe_conflicts();
 }
 
@@ -256,12 +256,15 @@ void NeighbourTest::blame_branches(const solver::Problem& problem, Selection& se
     return selection.in_use(channel) && selection.in_use(layout_.meters[channel].voltage);
   };
   for (const auto [across, other] : open_conflicts_) {
-    if (in_use(across) && in_use(other) && confirmed_[across] == 0) {
-      selection.set_branch(layout_.meters[across].branch, BranchState::open);
+    if (!in_use(across) || !in_use(other) || confirmed_[across] != 0) continue;
+    selection.set_branch(layout_.meters[across].branch, BranchState::open);
+    // The branch may instead be closed and idle, and a voltage that nobody confirms be wrong.
+    for (const ChannelIndex side : {across, other}) {
+      if (group_of(side).units == 1) selection.demote(layout_.meters[side].voltage, Standing::flagged, Reason::branch_in_doubt);
     }
   }
 
-  std::map<BusIndex, std::set<BusIndex>> spoiled;  // The far buses of each bus's spoiled views.
+std::map<BusIndex, std::set<BusIndex>> spoiled;  // The far buses of each bus's spoiled views.
   std::set<ChannelIndex> suspects;
   for (const auto [first, second] : conflicts_) {
     if (!in_use(first) || !in_use(second)) continue;
@@ -290,16 +293,6 @@ void NeighbourTest::among_signed(const solver::Problem& problem, Selection& sele
     blame_branches(problem, selection);
   }
   }
-
-Flags NeighbourTest::backed_stations(const Selection& selection) const {
-  Flags backed(layout_.model->stations.size());
-  for_each_agreement(backing_score, [&](ChannelIndex first, ChannelIndex second) {
-    if (station_of(first) != station_of(second) && selection.in_use(first) && selection.in_use(second)) {
-      backed[station_of(first)] = backed[station_of(second)] = 1;
-    }
-  });
-  return backed;
-}
 
 void NeighbourTest::among_all(const solver::Problem& problem, Selection& selection) {
   sole_accusers_.clear();

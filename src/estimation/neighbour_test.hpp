@@ -2,6 +2,7 @@
 
 #include "grid/disjoint_sets.hpp"
 #include "estimation/selection.hpp"
+#include "estimation/trust_flow.hpp"
 #include "estimation/views.hpp"
 
 namespace meridian::estimation {
@@ -17,10 +18,8 @@ class NeighbourTest {
 
   // On signed rows alone: the side with more stations outvotes the other.
   void among_signed(const solver::Problem& problem, Selection& selection);
-  // By station, after among_signed: another signed station closely agrees with it.
-  [[nodiscard]] Flags backed_stations(const Selection& selection) const;
-
-  // On all rows: a group that is tied to no signed station loses to one that is.
+  
+// On all rows: a group that is tied to no signed station loses to one that is.
   void among_all(const solver::Problem& problem, Selection& selection);
   // After among_all: signed currents that were the only witness against a group.
   [[nodiscard]] const std::vector<ChannelIndex>& sole_accusers() const { return sole_accusers_; }
@@ -28,10 +27,8 @@ class NeighbourTest {
   [[nodiscard]] const std::vector<StationIndex>& convicted() const { return convicted_; }
 
  private:
-  struct Pair {
-    ChannelIndex first, second;  // Two views of one bus.
-  };
-  struct Group {
+  using Pair = ViewPair;
+struct Group {
     std::int32_t units = 0;
     std::int32_t stations = 0;
     StationIndex last_station = -1;
@@ -48,9 +45,7 @@ class NeighbourTest {
   };
 
   void compare(const solver::Problem& problem);
-  // Calls visit(first, second) for each pair that agrees within this score.
- template <class Visit> void for_each_agreement(double score, const Visit& visit) const;
- void form_groups(const solver::Problem& problem, const Selection& selection);
+  void form_groups(const solver::Problem& problem, const Selection& selection);
   void describe_conflicts();
   void vote_among_signed();
   void vote_by_ties();
@@ -71,7 +66,8 @@ class NeighbourTest {
   std::vector<View> views_;  // By channel.
   std::vector<Pair> pairs_;
  std::vector<float> tying_variances_; // By pair: the most that lets its agreement tie two units.
-  std::vector<Pair> conflicts_;
+  std::vector<Pair> agreements_;
+std::vector<Pair> conflicts_;
   std::vector<Pair> open_conflicts_;  // The first view crosses a branch that looks open.
   Flags confirmed_;                   // By channel: another unit's view agrees with its view.
   grid::DisjointSets sets_{0};

@@ -18,9 +18,9 @@ constexpr double unproven_branch_error = 15;
 
 // An inferred flow this near to zero may be an open line's.
 constexpr double open_flow_score = 16;
-// A reversed current, or a station turned by a degree, would fail a test at these redundancies.
+// A reversed current would fail a test at this redundancy.
 constexpr double backed_current_redundancy = 0.01;
-constexpr double backed_voltage_redundancy = 0.2;
+
 
 SignedState unknown_state(const Layout& whole) {
   return {std::vector<Complex>(whole.bus_count, {no_value, no_value}), std::vector<double>(whole.bus_count, solver::absent)};
@@ -37,7 +37,8 @@ SignedSolve::SignedSolve(const Layout& whole, double model_error, solver::Team& 
       selection_(layout_),
       values_pu_(layout_.channel_count),
       bits_(part_.breakers.size()),
-      weights_(layout_, {model_error, tap_error * model_error, shunt_error * model_error}),
+      view_weights_(layout_, {.flow = model_error}),
+ weights_(layout_, {model_error, tap_error * model_error, shunt_error * model_error}),
       settled_(layout_.branches.size()),
       problem_(*layout_.rows),
       flow_solver_(layout_.rows, {.exact_zero_injections = model_error == 0}, team),
@@ -69,20 +70,25 @@ void SignedSolve::take(std::span<const Complex> values_pu, BranchReader::Bits bi
   }
   branches_.read(bits_, silent, values_pu_, selection_);
 
-  weights_.measure_flows(selection_, values_pu_);
-  weights_.fill(selection_, values_pu_, problem_);
-  neighbour_test_.among_signed(problem_, selection_);
+  // With no allowance for taps, so that one that has moved far is found here, and not blamed on a sensor later.
+  view_weights_.measure_flows(selection_, values_pu_); view_weights_.fill(selection_, values_pu_, problem_); neighbour_test_.among_signed(problem_, selection_);
 }
 
-// An open line reads as no current, and its far bus then seems to have the near bus's voltage.
+// An open line reads as no current, and its far bus then seems to have the near bus's voltage. Only a
+// current shows a branch closed: a breaker bit can be stuck, and says nothing of a broken conductor.
 void SignedSolve::cut_measured_branches() {
   for (BranchIndex branch = 0; branch < std::ssize(settled_); ++branch) {
     const double flow_squared = weights_.measured_flow(branch);
     settled_[branch] = !selection_.closed(branch) || flow_squared >= 0 ? 1 : 0;
     if (!selection_.closed(branch) || flow_squared < 0) continue;
-    if (flow_on(layout_, selection_, values_pu_, branch) != Flow::like_open || branches_.shown_closed(bits_, branch)) continue;
-    weights_.cut(branch, flow_squared + layout_.meters[layout_.currents_on[branch].front()].variance_fixed);
-  }
+    const auto currents = layout_.currents_on[branch];
+    if (flow_on(layout_, selection_, values_pu_, branch) == Flow::like_open) {
+      weights_.cut(branch, flow_squared + layout_.meters[currents.front()].variance_fixed);
+    } else if (layout_.branches[branch].transformer && currents.size() > 1) {
+      // A moved tap is one error in both ends' rows, so they mustn't average it down.
+      weights_.scale_error(branch, std::numbers::sqrt2);
+    }
+}
 }
 
 // Zero injections reach across branches that no signed station measures, and any of those may be open. The
@@ -103,9 +109,9 @@ void SignedSolve::weigh_unmeasured_branches(const solver::Solution& first) {
   for (const BranchIndex branch : balanced_branches_) {
     const BranchModel& model = layout_.branches[branch];
     if (settled_[branch] != 0) continue;
-    const bool shown_closed = branches_.shown_closed(bits_, branch);
+    
     if (first.variances[model.from] == solver::absent || first.variances[model.to] == solver::absent) {
-      weights_.scale_error(branch, shown_closed ? 1 : unproven_branch_error);
+      weights_.scale_error(branch, unproven_branch_error);
       continue;
     }
     if (!balances(model.from) && !balances(model.to)) continue;
@@ -119,10 +125,7 @@ void SignedSolve::weigh_unmeasured_branches(const solver::Solution& first) {
         0.0, std::norm(from.own) * first.variances[model.from] + std::norm(from.mutual) * first.variances[model.to] +
                  2 * (from.own * std::conj(from.mutual) * flow_solver_.covariance(model.from, model.to)).real());
     const double flow_squared = std::max(into_from, into_to) + noise;
-    if (shown_closed) {
-      weights_.set_flow(branch, flow_squared, model_error_);
-      settled_[branch] = 1;
-    } else if (std::min(into_from, into_to) < open_flow_score * noise) {
+    if (std::min(into_from, into_to) < open_flow_score * noise) {
       weights_.cut(branch, flow_squared);
       settled_[branch] = 1;
     } else {
@@ -167,7 +170,7 @@ void SignedSolve::solve() {
   solution_ = &solver_.solve(problem_);
   publish(*solution_, state_);
   disputed_rows_.clear();
-  backed_stations_.clear();
+  
 }
 
 bool SignedSolve::run() {
@@ -204,12 +207,8 @@ void SignedSolve::pass_verdicts_to(Selection& all) const {
   }
 }
 
-bool SignedSolve::is_backed(ChannelIndex channel) {
-  const ChannelIndex own = SignedPart::find(part_.rows, channel);
-  const Meter& meter = layout_.meters[own];
-  if (meter.is_current()) return solution_->redundancies[own] > backed_current_redundancy;
-  if (backed_stations_.empty()) backed_stations_ = neighbour_test_.backed_stations(selection_);
-  return backed_stations_[meter.station] != 0 && solution_->redundancies[own] > backed_voltage_redundancy;
+bool SignedSolve::can_check(ChannelIndex current) const {
+  return solution_->redundancies[SignedPart::find(part_.rows, current)] > backed_current_redundancy;
 }
 
 const SignedState& SignedSolve::undisputed(const Selection& all) {

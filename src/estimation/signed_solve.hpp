@@ -27,8 +27,8 @@ class SignedSolve {
   void pass_verdicts_to(Selection& all) const;
 
   [[nodiscard]] const SignedState& state() const { return state_; }
-  // After run: other signed data can check this signed channel.
-  [[nodiscard]] bool is_backed(ChannelIndex channel);
+  // After run: other signed data can check this signed current.
+ [[nodiscard]] bool can_check(ChannelIndex current) const;
 
   // The state without whatever `all` flags, disputes or excludes, and without the branches that it sees
   // otherwise. This one does depend on unsigned data, so it may widen a bound but never gives one. It is
@@ -51,7 +51,7 @@ class SignedSolve {
   Selection selection_;
   std::vector<Complex> values_pu_;
   std::vector<BreakerReading> bits_;
-  Weights weights_;
+  Weights view_weights_, weights_;
   Flags settled_;  // By branch: open, cut, or shown to be closed.
   solver::Problem problem_;
   // Each of these sees much the same rows at every timestamp, and so rarely has to decide observability afresh.
@@ -60,9 +60,8 @@ class SignedSolve {
   NeighbourTest neighbour_test_;
   ResidualTest residual_test_;
   SignedState state_;
- Flags backed_stations_; // Empty until it is asked for.
-
-  solver::Problem undisputed_problem_;
+ 
+solver::Problem undisputed_problem_;
   std::vector<RowIndex> disputed_rows_;  // What undisputed_state_ was solved without.
   SignedState undisputed_state_;
 };
