@@ -35,6 +35,18 @@ Flow flow_on(const Layout& layout, const Selection& selection, std::span<const C
   return flow;
 }
 
+double idle_flow_squared_max(const Layout& layout, BranchIndex branch) {
+  double most = 0;
+  for (const ChannelIndex channel : layout.currents_on[branch]) {
+    const Meter& meter = layout.meters[channel];
+    const double own_share = 2 * alarm_score * meter.variance_relative;
+    if (own_share >= 1) return std::numeric_limits<double>::infinity();
+    const double charging = (1 + alarm_score * square(charging_error)) * layout.branches[branch].charging_squared;
+    most = std::max(most, 2 * (charging + alarm_score * meter.variance_fixed) / (1 - own_share));
+  }
+  return most;
+}
+
 EndsComparison compare_ends(const Layout& layout, const Selection& selection, std::span<const Complex> values_pu,
                             ChannelIndex current) {
   const Meter& near = layout.meters[current];

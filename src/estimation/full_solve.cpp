@@ -14,12 +14,10 @@ constexpr int impatient_from = 3; // From this solve on, one remedy no longer wa
 }  // namespace
 
 FullSolve::FullSolve(const Layout& layout, double model_error, solver::Team& team)
-    : layout_(layout),
-      weights_(layout, {.flow = model_error}),
+    : layout_(layout), team_(team), weights_(layout, {.flow = model_error}, &team),
       problem_(*layout.rows),
       solver_(layout.rows, {.exact_zero_injections = model_error == 0}, team),
-      neighbour_test_(layout),
-      residual_test_(layout) {}
+      neighbour_test_(layout, team), residual_test_(layout, team) {}
 
 void FullSolve::weigh(std::span<const Complex> values_pu, const Selection& selection) {
   weights_.measure_flows(selection, values_pu);
@@ -150,10 +148,12 @@ void FullSolve::pull_back(BusIndex bus, const Selection& before, Selection& sele
   std::ranges::for_each(layout_.neighbours_of[bus], doubt_balance_at);
 }
 
-void FullSolve::begin(std::span<const Complex> values_pu, Selection& selection) {
+void FullSolve::begin(std::span<const Complex> values_pu, std::span<const RowIndex> quarantined, Selection& selection) {
   weigh(values_pu, selection);
   const int changes = selection.changes();
   neighbour_test_.among_all(problem_, selection);
+  // Only now: a liar that is left out can't show who agrees with it.
+  for (const RowIndex row : quarantined) selection.demote(row, Standing::excluded, Reason::quarantined);
   if (selection.changes() != changes) weigh(values_pu, selection);
   solution_ = &solver_.solve(problem_);
   suspects_ = &residual_test_.find(problem_, *solution_, 0);
@@ -182,8 +182,14 @@ if (suspects.empty() && far.empty()) return;
       }
     }
 if (selection.changes() != before.changes()) {
- solve(values_pu, selection);
- suspects_ = &residual_test_.find(problem_, *solution_, solves_);
+ team_.run(2, [&](int task) {
+        if (task == 0) {
+          solve(values_pu, selection);
+          suspects_ = &residual_test_.find(problem_, *solution_, solves_);
+        } else {
+          anchor.undisputed(selection);
+        }
+      });
  continue;
 }
 

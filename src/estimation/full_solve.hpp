@@ -10,7 +10,7 @@ class FullSolve {
   FullSolve(const Layout& layout, double model_error, solver::Team& team);
 
   // The neighbour test and the first solve, which don't need the signed solve and so can run beside it.
-  void begin(std::span<const Complex> values_pu, Selection& selection);
+  void begin(std::span<const Complex> values_pu, std::span<const RowIndex> quarantined, Selection& selection);
   // Blames and solves again until every test passes. If the rounds run out first, what still fails is flagged as
   // unfinished.
   void finish(std::span<const Complex> values_pu, SignedSolve& anchor, Selection& selection);
@@ -42,6 +42,7 @@ class FullSolve {
 void convict_station(StationIndex station);
 
   const Layout& layout_;
+ solver::Team& team_;
   Weights weights_;
   solver::Problem problem_;
   solver::Solver solver_;

@@ -1,6 +1,7 @@
 #include "estimation/history.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "estimation/limits.hpp"
 
@@ -11,10 +12,12 @@ constexpr Duration frozen_after = 500ms;
 constexpr int convictions_for_quarantine = 3;
 constexpr Duration conviction_memory = 250ms;
 constexpr Duration quarantine = 1500ms;  // And up to as long again, so that not all are retried at once.
+constexpr Duration probation = 1s;
 constexpr Duration jump_flagged_for = 3s;
 constexpr double tracking_gap_max_s = 0.25;
-constexpr double jump_min_pu = 0.01;
-constexpr double swing_pu_per_s2 = 2;  // A 1 Hz swing of three degrees.
+constexpr double jump_min_pu = 0.005;
+constexpr double swing_pu_per_s2 = 1;  // A 0.7 Hz swing of three degrees.
+constexpr double nudge_share = 0.2; // Of a jump. A hidden bend doesn't move signed buses at all.
 constexpr int corroboration_hops = 4;
 
 }  // namespace
@@ -28,7 +31,7 @@ History::History(const Layout& layout)
       records_(layout.rows->size()),
       tracks_(layout.bus_count),
       last_signed_pu_(layout.channel_count, {no_value, no_value}),
-      jumped_at_(layout.model->stations.size(), Instant::min()) {
+      jumped_at_(layout.model->stations.size(), Instant::min()), expelled_at_(jumped_at_) {
   for (ChannelIndex channel = 0; channel < layout.channel_count; ++channel) {
     if (layout.meters[channel].is_signed) signed_channels_.push_back(channel);
   }
@@ -67,10 +70,10 @@ void History::flag_frozen(Selection& selection) const {
   }
 }
 
-void History::apply_quarantine(Selection& selection) const {
-  for (const RowIndex row : quarantined_) {
-    if (now_ > records_[row].last_conviction) selection.demote(row, Standing::excluded, Reason::quarantined);
-  }
+std::vector<RowIndex> History::quarantined() const {
+  std::vector<RowIndex> rows = quarantined_;
+  std::erase_if(rows, [&](RowIndex row) { return now_ <= records_[row].last_conviction; });
+  return rows;
 }
 
 void History::convict(RowIndex row) {
@@ -87,13 +90,14 @@ void History::convict(RowIndex row) {
   quarantined_.push_back(row);
 }
 
-// Returns the buses that are not where their own recent turning would have put them.
-std::vector<BusIndex> History::follow(const solver::Solution& solution) {
+// Compares each bus with where its own recent turning would have put it. True if any has jumped.
+bool History::follow(const solver::Solution& solution) {
   constexpr double smoothing = 0.5;
   const bool tracking = gap_s_ <= tracking_gap_max_s;
   const double jump_squared = square(jump_min_pu + swing_pu_per_s2 * square(gap_s_));
-  std::vector<BusIndex> jumped;
-  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
+  bool any_jumped = false;
+ motions_.assign(layout_.bus_count, Motion::smooth);
+ for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
     Track& track = tracks_[bus];
     const Complex voltage = solution.voltages_pu[bus];
     const double variance = solution.variances[bus];
@@ -106,15 +110,20 @@ std::vector<BusIndex> History::follow(const solver::Solution& solution) {
     const Complex middle = (voltage + track.voltage_pu) * 0.5;
     const double turn_per_s = (step * std::conj(middle)).imag() / ((std::norm(middle) + 1e-6) * gap_s_);
     const double miss = std::norm(step - Complex{0, track.turn_per_s * gap_s_} * middle);
-    if (miss > jump_squared && miss > 2 * alarm_score * (variance + track.variance)) {
-      jumped.push_back(bus);
+    const double noise = variance + track.variance;
+    const bool significant = miss > alarm_score * (noise + track.turn_variance * square(gap_s_));
+    if (significant && miss > jump_squared) {
+      motions_[bus] = Motion::jumped;
+      any_jumped = true;
       track = {voltage, variance, no_value};
-    } else {
-      const double smoothed = track.turn_per_s + smoothing * (turn_per_s - track.turn_per_s);
-      track = {voltage, variance, std::isnan(smoothed) ? turn_per_s : smoothed};
+      continue;
     }
+    if (significant && miss > square(nudge_share) * jump_squared) motions_[bus] = Motion::nudged;
+    const double share = std::isnan(track.turn_per_s) ? 1 : smoothing;
+    track = {voltage, variance, share == 1 ? turn_per_s : std::lerp(track.turn_per_s, turn_per_s, share),
+             square(1 - share) * track.turn_variance + square(share / gap_s_) * noise};
   }
-  return jumped;
+  return any_jumped;
 }
 
 // Relative to the station's own voltage, so that turning doesn't count.
@@ -133,29 +142,26 @@ bool History::signed_current_stepped(BusIndex bus, std::span<const Complex> valu
 
 void History::watch_for_jumps(const solver::Solution& solution, std::span<const Complex> values_pu,
                               const Selection& selection) {
-  const std::vector<BusIndex> jumped = follow(solution);
-  if (!jumped.empty()) {
-    // Spreads from each signed step: freely through buses that jumped, and a few hops through others.
+  if (follow(solution)) {
+    // Spreads from each signed step: freely through buses that moved, and a few hops through others.
     std::vector<int> reach(layout_.bus_count, -1);
-    Flags did_jump(layout_.bus_count);
-    for (const BusIndex bus : jumped) did_jump[bus] = 1;
     std::vector<BusIndex> queue;
     for (const ChannelIndex channel : signed_channels_) {
       const BusIndex bus = layout_.meters[channel].bus;
-      if (layout_.meters[channel].is_current() || !signed_current_stepped(bus, values_pu, selection)) continue;
+      if (layout_.meters[channel].is_current() || !selection.in_use(channel)) continue;
+ if (motions_[bus] == Motion::smooth && !signed_current_stepped(bus, values_pu, selection)) continue;
       reach[bus] = corroboration_hops;
       queue.push_back(bus);
     }
     for (std::size_t next = 0; next < queue.size(); ++next) {
       for (const BusIndex neighbour : layout_.neighbours_of[queue[next]]) {
-        const int left = did_jump[neighbour] != 0 ? corroboration_hops : reach[queue[next]] - 1;
+        const int left = motions_[neighbour] != Motion::smooth ? corroboration_hops : reach[queue[next]] - 1;
         if (left <= reach[neighbour]) continue;
         reach[neighbour] = left;
         queue.push_back(neighbour);
       }
     }
-    for (const BusIndex bus : jumped) {
-      if (reach[bus] >= 0) continue;
+    for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) { if (motions_[bus] != Motion::jumped || reach[bus] >= 0) continue;
       for (const ChannelIndex channel : layout_.channels_touching[bus]) {
         const Meter& meter = layout_.meters[channel];
         if (!meter.is_signed && selection.in_use(channel)) jumped_at_[meter.station] = now_;
@@ -167,8 +173,21 @@ void History::watch_for_jumps(const solver::Solution& solution, std::span<const 
   }
 }
 
-void History::flag_jumps(Selection& selection) const {
-  for (StationIndex station = 0; station < std::ssize(jumped_at_); ++station) {
+void History::note_expulsions(const Selection& selection) {
+  for (StationIndex station = 0; station < std::ssize(expelled_at_); ++station) {
+    const auto [first, last] = layout_.channels_of(station);
+    bool expelled = first < last;
+    for (ChannelIndex channel = first; expelled && channel < last; ++channel) {
+      const Reason reason = selection.reason(channel);
+      expelled = selection.standing(channel) == Standing::excluded && (reason == Reason::contradicts_neighbours || reason == Reason::contradicts_signed);
+    }
+    if (expelled) expelled_at_[station] = now_;
+  }
+}
+
+void History::flag_stations(Selection& selection) const { for (StationIndex station = 0; station < std::ssize(jumped_at_); ++station) {
+  if (now_ > expelled_at_[station] && now_ < expelled_at_[station] + probation) selection.demote_station(station, Standing::flagged, Reason::recently_excluded);
+
     if (now_ >= jumped_at_[station] && now_ < jumped_at_[station] + jump_flagged_for) {
       selection.demote_station(station, Standing::flagged, Reason::sudden_change);
     }

@@ -18,20 +18,23 @@ class History {
   // Before the solve. Only the first is for new timestamps alone.
   void watch_for_frozen(std::span<const Complex> values_pu, const Selection& selection);
   void flag_frozen(Selection& selection) const;
-  void apply_quarantine(Selection& selection) const;
+  [[nodiscard]] std::vector<RowIndex> quarantined() const;
 
   // After it. A station or row that is convicted again and again is left out for a while without a trial,
   // which saves rounds and keeps it out when the neighbour that could check it is missing.
   void convict(RowIndex row);
   // A forgery that passes every test still has to begin. A jump that no signed current near it shares is flagged.
   void watch_for_jumps(const solver::Solution& solution, std::span<const Complex> values_pu, const Selection& selection);
-  void flag_jumps(Selection& selection) const;
+  // A liar near the threshold passes now and then, so a station that was thrown out is flagged when it comes back.
+ void note_expulsions(const Selection& selection);
+ void flag_stations(Selection& selection) const;
 
  private:
   struct Track {
     Complex voltage_pu;
     double variance = solver::absent;
     double turn_per_s = no_value;  // Radians; off-nominal frequency turns every phasor.
+ double turn_variance = 0;
   };
   struct Record {
     int convictions = 0;
@@ -39,7 +42,9 @@ class History {
     Instant release;
   };
 
-  [[nodiscard]] std::vector<BusIndex> follow(const solver::Solution& solution);
+  enum class Motion : std::uint8_t { smooth, nudged, jumped };
+
+ bool follow(const solver::Solution& solution);
   [[nodiscard]] bool signed_current_stepped(BusIndex bus, std::span<const Complex> values_pu,
                                             const Selection& selection) const;
 
@@ -56,9 +61,10 @@ class History {
   std::vector<RowIndex> quarantined_;
 
   std::vector<Track> tracks_;                  // By bus.
-  std::vector<ChannelIndex> signed_channels_;
+  std::vector<Motion> motions_; // By bus.
+ std::vector<ChannelIndex> signed_channels_;
   std::vector<Complex> last_signed_pu_;        // By channel; NaN if it was not in use.
-  std::vector<Instant> jumped_at_;             // By station.
+  std::vector<Instant> jumped_at_, expelled_at_;             // By station.
 };
 
 }  // namespace meridian::estimation

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "estimation/branch_states.hpp"
+#include "estimation/gather.hpp"
 #include "estimation/limits.hpp"
 
 namespace meridian::estimation {
@@ -22,8 +23,7 @@ constexpr double tap_move_max = 0.075;
 
 }  // namespace
 
-NeighbourTest::NeighbourTest(const Layout& layout)
-    : layout_(layout),
+NeighbourTest::NeighbourTest(const Layout& layout, solver::Team& team) : layout_(layout), team_(team),
       views_(layout.channel_count),
       confirmed_(layout.channel_count),
       group_index_(layout.channel_count) {
@@ -45,13 +45,14 @@ NeighbourTest::NeighbourTest(const Layout& layout)
 }
 
 void NeighbourTest::compare(const solver::Problem& problem) {
-  for (ChannelIndex channel = 0; channel < layout_.channel_count; ++channel) views_[channel] = view_from(layout_, problem, channel);
-  conflicts_.clear();
-  for (const Pair& pair : pairs_) {
-    const View& first = views_[pair.first];
-    const View& second = views_[pair.second];
-    if (std::norm(first.voltage_pu - second.voltage_pu) > static_cast<float>(alarm_score) * (first.variance + second.variance)) conflicts_.push_back(pair);
-  }
+  team_.run_ranges(layout_.channel_count, 4096, [&](ChannelIndex begin, ChannelIndex end) {
+    for (ChannelIndex channel = begin; channel < end; ++channel) views_[channel] = view_from(layout_, problem, channel);
+  });
+  gather(team_, static_cast<int>(pairs_.size()), 8192, conflicts_, [&](int index, std::vector<Pair>& found) {
+    const View& first = views_[pairs_[index].first];
+    const View& second = views_[pairs_[index].second];
+    if (std::norm(first.voltage_pu - second.voltage_pu) > alarm_score * (first.variance + second.variance)) found.push_back(pairs_[index]);
+  });
 }
 
 void NeighbourTest::form_groups(const solver::Problem& problem, const Selection& selection) {
@@ -68,12 +69,10 @@ void NeighbourTest::form_groups(const solver::Problem& problem, const Selection&
     return open_conflicts_.size() > before;
   });
   
-  agreements_.clear();
-  for (std::size_t index = 0; index < pairs_.size(); ++index) {
+  gather(team_, static_cast<int>(pairs_.size()), 8192, agreements_, [&](int index, std::vector<Pair>& found) {
     const auto [first, second] = pairs_[index];
     const float variance = views_[first].variance + views_[second].variance;
-    if (variance < tying_variances_[index] && std::norm(views_[first].voltage_pu - views_[second].voltage_pu) < agreement_score * variance) agreements_.push_back(pairs_[index]);
-  }
+    if (variance < tying_variances_[index] && std::norm(views_[first].voltage_pu - views_[second].voltage_pu) < agreement_score * variance) found.push_back(pairs_[index]); });
   cut_off_distrusted(layout_, conflicts_, agreements_);
 
   std::ranges::fill(confirmed_, 0);

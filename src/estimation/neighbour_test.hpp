@@ -14,7 +14,7 @@ namespace meridian::estimation {
 // one large residual after another would instead peel the rim off a coordinated forgery and keep its inside.
 class NeighbourTest {
  public:
-  explicit NeighbourTest(const Layout& layout);
+  NeighbourTest(const Layout& layout, solver::Team& team);
 
   // On signed rows alone: the side with more stations outvotes the other.
   void among_signed(const solver::Problem& problem, Selection& selection);
@@ -62,6 +62,7 @@ struct Group {
   void for_each_side(const Visit& visit);
 
   const Layout& layout_;
+ solver::Team& team_;
   std::vector<ChannelIndex> voltages_;
   std::vector<View> views_;  // By channel.
   std::vector<Pair> pairs_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "estimation/branch_states.hpp"
+#include "estimation/gather.hpp"
 #include "estimation/limits.hpp"
 
 namespace meridian::estimation {
@@ -26,15 +27,14 @@ double score_of(RowIndex row, const solver::Problem& problem, const solver::Solu
 
 }  // namespace
 
-ResidualTest::ResidualTest(const Layout& layout) : layout_(layout), shadows_(layout.bus_count) {}
+ResidualTest::ResidualTest(const Layout& layout, solver::Team& team) : layout_(layout), team_(team), shadows_(layout.bus_count) {}
 
 bool ResidualTest::in_shadow(BusIndex bus) const { return shadows_[bus] > 0; }
 
 // A wrong clock turns all of a station's readings alike, and their residuals add up where no one is large.
 // The sum's variance is taken as if no reading pulled the estimate along, which can only lower the score.
 void ResidualTest::score_station(StationIndex station, const solver::Problem& problem,
-                                 const solver::Solution& solution) {
-  const auto [first, last] = layout_.channels_of(station);
+                                 const solver::Solution& solution, std::vector<Suspect>& found) const { const auto [first, last] = layout_.channels_of(station);
   double across = 0;
   double weight = 0;
   const auto scaled_residual = [&](ChannelIndex channel) { return std::norm(solution.residuals_pu[channel]) / problem.variances[channel]; };
@@ -48,7 +48,7 @@ void ResidualTest::score_station(StationIndex station, const solver::Problem& pr
     weight += std::norm(value) * inverse;
     if (std::norm(residual) * inverse <= candidate_score * std::max(redundancy, 0.0)) continue;
     const bool turned = !layout_.meters[channel].is_current() && std::abs(relative.imag()) > 2 * std::abs(relative.real());
-    candidates_.push_back({channel, scaled_residual(channel) / redundancy, turned});
+    found.push_back({channel, scaled_residual(channel) / redundancy, turned});
   }
   if (square(across) <= turn_score * weight) return;
 
@@ -57,7 +57,7 @@ void ResidualTest::score_station(StationIndex station, const solver::Problem& pr
     if (layout_.meters[channel].is_current() || solution.redundancies[channel] < solver::redundancy_min) continue;
     if (worst < 0 || scaled_residual(channel) > scaled_residual(worst)) worst = channel;
   }
-  if (worst >= 0) candidates_.push_back({worst, square(across) / weight + (alarm_score - turn_score), true});
+  if (worst >= 0) found.push_back({worst, square(across) / weight + (alarm_score - turn_score), true});
 }
 
 void ResidualTest::cast_shadow(RowIndex row, double level, int full_hops, int hops_max) {
@@ -81,12 +81,9 @@ const std::vector<ResidualTest::Suspect>& ResidualTest::find(const solver::Probl
                                                              const solver::Solution& solution, int round) {
   for (const BusIndex bus : shadowed_) shadows_[bus] = 0;
   shadowed_.clear();
-  candidates_.clear();
   blamed_.clear();
-  for (StationIndex station = 0; station < std::ssize(layout_.model->stations); ++station) {
-    score_station(station, problem, solution);
-  }
-  for (RowIndex row = layout_.channel_count; row < layout_.rows->size(); ++row) {
+  gather(team_, static_cast<int>(layout_.model->stations.size()), 400, candidates_, [&](StationIndex station, std::vector<Suspect>& found) { score_station(station, problem, solution, found); });
+for (RowIndex row = layout_.channel_count; row < layout_.rows->size(); ++row) {
     const double score = score_of(row, problem, solution);
     if (score > candidate_score) candidates_.push_back({row, score});
   }

@@ -30,28 +30,28 @@ SignedState unknown_state(const Layout& whole) {
 
 SignedSolve::SignedSolve(const Layout& whole, double model_error, solver::Team& team)
     : model_error_(model_error),
-      part_(whole),
+      team_(team), part_(whole),
       layout_(part_.layout),
       branches_(layout_),
       untouched_(layout_),
       selection_(layout_),
       values_pu_(layout_.channel_count),
       bits_(part_.breakers.size()),
-      view_weights_(layout_, {.flow = model_error}),
- weights_(layout_, {model_error, tap_error * model_error, shunt_error * model_error}),
+      view_weights_(layout_, {.flow = model_error}, &team),
+ weights_(layout_, {model_error, tap_error * model_error, shunt_error * model_error}, &team),
       settled_(layout_.branches.size()),
       problem_(*layout_.rows),
       flow_solver_(layout_.rows, {.exact_zero_injections = model_error == 0}, team),
       solver_(layout_.rows, {.exact_zero_injections = model_error == 0}, team),
       undisputed_solver_(layout_.rows, {.exact_zero_injections = model_error == 0}, team),
-      neighbour_test_(layout_),
-      residual_test_(layout_),
+      neighbour_test_(layout_, team), residual_test_(layout_, team),
       state_(unknown_state(whole)),
       undisputed_problem_(*layout_.rows),
       undisputed_state_(state_) {
   for (BranchIndex branch = 0; branch < std::ssize(layout_.branches); ++branch) {
     const BranchModel& model = layout_.branches[branch];
-    if (layout_.rows->zero_injection_row(model.from) >= 0 || layout_.rows->zero_injection_row(model.to) >= 0) balanced_branches_.push_back(branch);
+ idle_flows_squared_.push_back(idle_flow_squared_max(layout_, branch));
+ if (layout_.rows->zero_injection_row(model.from) >= 0 || layout_.rows->zero_injection_row(model.to) >= 0) balanced_branches_.push_back(branch);
   }
 }
 
@@ -76,13 +76,12 @@ void SignedSolve::take(std::span<const Complex> values_pu, BranchReader::Bits bi
 
 // An open line reads as no current, and its far bus then seems to have the near bus's voltage. Only a
 // current shows a branch closed: a breaker bit can be stuck, and says nothing of a broken conductor.
-void SignedSolve::cut_measured_branches() {
-  for (BranchIndex branch = 0; branch < std::ssize(settled_); ++branch) {
+void SignedSolve::cut_measured_branches(BranchIndex begin, BranchIndex end) { for (BranchIndex branch = begin; branch < end; ++branch) {
     const double flow_squared = weights_.measured_flow(branch);
     settled_[branch] = !selection_.closed(branch) || flow_squared >= 0 ? 1 : 0;
     if (!selection_.closed(branch) || flow_squared < 0) continue;
     const auto currents = layout_.currents_on[branch];
-    if (flow_on(layout_, selection_, values_pu_, branch) == Flow::like_open) {
+    if (flow_squared <= idle_flows_squared_[branch] && flow_on(layout_, selection_, values_pu_, branch) == Flow::like_open) {
       weights_.cut(branch, flow_squared + layout_.meters[currents.front()].variance_fixed);
     } else if (layout_.branches[branch].transformer && currents.size() > 1) {
       // A moved tap is one error in both ends' rows, so they mustn't average it down.
@@ -91,31 +90,15 @@ void SignedSolve::cut_measured_branches() {
 }
 }
 
-// Zero injections reach across branches that no signed station measures, and any of those may be open. The
-// first solve gives their flows. One that is lost in its own noise is cut. One that must carry what the settled
-// branches bring to a zero-injection bus is thereby shown closed. For the rest, the flow may be anything from
-// nothing to more than it seems, which goes into the model's error.
-void SignedSolve::weigh_unmeasured_branches(const solver::Solution& first) {
-  struct Inferred {
-    BranchIndex branch;
-    double flow_squared;
-  };
-  const auto balances = [&](BusIndex bus) {
-    const RowIndex row = layout_.rows->zero_injection_row(bus);
-    return row >= 0 && first.used[row] != 0;
-  };
-
-  std::vector<Inferred> unproven;
-  for (const BranchIndex branch : balanced_branches_) {
-    const BranchModel& model = layout_.branches[branch];
-    if (settled_[branch] != 0) continue;
-    
-    if (first.variances[model.from] == solver::absent || first.variances[model.to] == solver::absent) {
-      weights_.scale_error(branch, unproven_branch_error);
-      continue;
-    }
-    if (!balances(model.from) && !balances(model.to)) continue;
-    const EndModel& from = layout_.end_model(branch, grid::End::from);
+// Returns |I|² of a branch that is still to be shown closed, or deals with it and returns nothing.
+std::optional<double> SignedSolve::infer_flow(BranchIndex branch, const solver::Solution& first) {
+  if (settled_[branch] != 0) return std::nullopt;
+  const BranchModel& model = layout_.branches[branch];
+  if (first.variances[model.from] == solver::absent || first.variances[model.to] == solver::absent) {
+    weights_.scale_error(branch, unproven_branch_error);
+    return std::nullopt;
+  }
+const EndModel& from = layout_.end_model(branch, grid::End::from);
     const EndModel& to = layout_.end_model(branch, grid::End::to);
     const Complex v_from = first.voltages_pu[model.from];
     const Complex v_to = first.voltages_pu[model.to];
@@ -125,15 +108,31 @@ void SignedSolve::weigh_unmeasured_branches(const solver::Solution& first) {
         0.0, std::norm(from.own) * first.variances[model.from] + std::norm(from.mutual) * first.variances[model.to] +
                  2 * (from.own * std::conj(from.mutual) * flow_solver_.covariance(model.from, model.to)).real());
     const double flow_squared = std::max(into_from, into_to) + noise;
-    if (std::min(into_from, into_to) < open_flow_score * noise) {
-      weights_.cut(branch, flow_squared);
-      settled_[branch] = 1;
-    } else {
-      unproven.push_back({branch, flow_squared});
-    }
-  }
+    if (std::min(into_from, into_to) >= open_flow_score * noise) return flow_squared;
+  weights_.cut(branch, flow_squared);
+  settled_[branch] = 1;
+  return std::nullopt;
+}
 
-  const auto is_only_way_out = [&](BranchIndex branch, BusIndex bus) {
+// Zero injections reach across branches that no signed station measures, and any of those may be open. The
+// first solve gives their flows. One that is lost in its own noise is cut. One that must carry what the settled
+// branches bring to a zero-injection bus is thereby shown closed. For the rest, the flow may be anything from
+// nothing to more than it seems, which goes into the model's error.
+void SignedSolve::weigh_unmeasured_branches(const solver::Solution& first) {
+  const auto balances = [&](BusIndex bus) {
+    const RowIndex row = layout_.rows->zero_injection_row(bus);
+    return row >= 0 && first.used[row] != 0;
+  };
+  unproven_.assign(balanced_branches_.size(), {});
+  team_.run_ranges(static_cast<int>(unproven_.size()), 1024, [&](int begin, int end) {
+    for (int index = begin; index < end; ++index) {
+      const BranchIndex branch = balanced_branches_[index];
+      if (const auto flow_squared = infer_flow(branch, first)) unproven_[index] = {branch, *flow_squared};
+    }
+  });
+  std::erase_if(unproven_, [](const Inferred& inferred) { return inferred.branch < 0; });
+
+const auto is_only_way_out = [&](BranchIndex branch, BusIndex bus) {
     return balances(bus) && std::ranges::all_of(layout_.topology.ends_at(bus), [&](const grid::BranchEnd& end) {
              return end.branch == branch || settled_[end.branch] != 0;
            });
@@ -147,9 +146,9 @@ void SignedSolve::weigh_unmeasured_branches(const solver::Solution& first) {
   };
   constexpr int chain_length_max = 4;
   for (int pass = 0; pass < chain_length_max; ++pass) {
-    if (std::erase_if(unproven, prove) == 0) break;
+    if (std::erase_if(unproven_, prove) == 0) break;
   }
-  for (const Inferred& inferred : unproven) {
+  for (const Inferred& inferred : unproven_) {
     weights_.set_flow(inferred.branch, inferred.flow_squared, unproven_branch_error * model_error_);
   }
 }
@@ -163,8 +162,8 @@ void SignedSolve::publish(const solver::Solution& solution, SignedState& state) 
 
 void SignedSolve::solve() {
   weights_.measure_flows(selection_, values_pu_);
-  cut_measured_branches();
-  weights_.fill(selection_, values_pu_, problem_);
+  team_.run_ranges(layout_.rows->branch_count(), 1024, [&](BranchIndex begin, BranchIndex end) { cut_measured_branches(begin, end); });
+ weights_.fill(selection_, values_pu_, problem_);
   weigh_unmeasured_branches(flow_solver_.solve(problem_));
   weights_.fill(selection_, values_pu_, problem_);
   solution_ = &solver_.solve(problem_);
@@ -173,11 +172,11 @@ void SignedSolve::solve() {
   
 }
 
-bool SignedSolve::run() {
+void SignedSolve::solve_and_test() {
   for (int round = 0; round < rounds_max; ++round) {
     solve();
     const auto& suspects = residual_test_.find(problem_, *solution_, round);
-    if (suspects.empty()) return round == 0;
+    if (suspects.empty()) return;
     for (const ResidualTest::Suspect& suspect : suspects) {
       if (round + 1 == rounds_max) {
         selection_.mark_unfinished(suspect.row);
@@ -186,7 +185,21 @@ bool SignedSolve::run() {
       }
     }
   }
-  return false;
+  }
+
+SignedSolve::Verdicts SignedSolve::run(std::span<const Complex> values_pu, BranchReader::Bits bits,
+            std::span<const grid::BreakerIndex> silent_breakers, const Selection& delivered) {
+  take(values_pu, bits, silent_breakers, delivered);
+  solve_and_test();
+  Verdicts verdicts;
+  for (RowIndex row = 0; row < layout_.rows->size(); ++row) {
+    if (selection_.standing(row) == Standing::used || !delivered.in_use(part_.rows[row])) continue;
+    verdicts.rows.emplace_back(part_.rows[row], selection_.standing(row), selection_.reason(row));
+  }
+  for (BranchIndex branch = 0; branch < std::ssize(part_.branches); ++branch) {
+    if (!selection_.as_modelled(branch)) verdicts.branches.emplace_back(part_.branches[branch], selection_.branch(branch));
+  }
+  return verdicts;
 }
 
 void SignedSolve::follow_exclusions(const Selection& all) {
@@ -198,13 +211,12 @@ void SignedSolve::follow_exclusions(const Selection& all) {
   if (selection_.changes() != changes) solve();
 }
 
-void SignedSolve::pass_verdicts_to(Selection& all) const {
-  for (RowIndex row = 0; row < layout_.rows->size(); ++row) {
-    if (selection_.standing(row) != Standing::used) all.demote(part_.rows[row], selection_.standing(row), selection_.reason(row));
+void SignedSolve::Verdicts::apply_to(Selection& all) const {
+  for (const auto& [row, standing, reason] : rows) {
+    all.demote(row, standing, reason);
+    if (reason == Reason::checks_unfinished) all.mark_unfinished(row);
   }
-  for (BranchIndex branch = 0; branch < std::ssize(part_.branches); ++branch) {
-    if (!selection_.as_modelled(branch)) all.set_branch(part_.branches[branch], selection_.branch(branch));
-  }
+  for (const auto& [branch, state] : branches) all.set_branch(branch, state);
 }
 
 bool SignedSolve::can_check(ChannelIndex current) const {

@@ -17,14 +17,21 @@ class SignedSolve {
  public:
   SignedSolve(const Layout& whole, double model_error, solver::Team& team);
 
-  // Takes the signed rows as `delivered` has them, and runs the tests that need no solve.
-  void take(std::span<const Complex> values_pu, BranchReader::Bits bits,
+  // What the signed data holds against its own rows and branches.
+  struct Verdicts {
+    std::vector<std::tuple<RowIndex, Standing, Reason>> rows;
+    std::vector<std::pair<BranchIndex, BranchState>> branches;
+
+    void apply_to(Selection& all) const;
+    bool operator==(const Verdicts&) const = default;
+  };
+
+  // Takes the signed rows as `delivered` has them, and solves and tests until they agree among themselves.
+  Verdicts run(std::span<const Complex> values_pu, BranchReader::Bits bits,
             std::span<const grid::BreakerIndex> silent_breakers, const Selection& delivered);
-  // Solves and tests until the signed data agrees with itself. False if that changed any verdict.
-  bool run();
-  // After run: solves again, without tests, if `all` excludes further signed channels.
+// After run: solves again, without tests, if `all` excludes further signed channels.
   void follow_exclusions(const Selection& all);
-  void pass_verdicts_to(Selection& all) const;
+  
 
   [[nodiscard]] const SignedState& state() const { return state_; }
   // After run: other signed data can check this signed current.
@@ -36,23 +43,31 @@ class SignedSolve {
   const SignedState& undisputed(const Selection& all);
 
  private:
+  void take(std::span<const Complex> values_pu, BranchReader::Bits bits, std::span<const grid::BreakerIndex> silent_breakers, const Selection& delivered);
+  void solve_and_test();
   void solve();
-  void cut_measured_branches();
-  void weigh_unmeasured_branches(const solver::Solution& first);
+  void cut_measured_branches(BranchIndex begin, BranchIndex end);
+  [[nodiscard]] std::optional<double> infer_flow(BranchIndex branch, const solver::Solution& first);
+ void weigh_unmeasured_branches(const solver::Solution& first);
   void publish(const solver::Solution& solution, SignedState& state) const;
 
   double model_error_;
+ solver::Team& team_;
   SignedPart part_;
   const Layout& layout_;  // The part's, as are the indices of all that follows.
   BranchReader branches_;
   std::vector<BranchIndex> balanced_branches_;  // Those with a zero injection at an end.
 
-  const Selection untouched_;
+  std::vector<double> idle_flows_squared_; // By branch: a flow above this is no open line's.
+
+const Selection untouched_;
   Selection selection_;
   std::vector<Complex> values_pu_;
   std::vector<BreakerReading> bits_;
   Weights view_weights_, weights_;
-  Flags settled_;  // By branch: open, cut, or shown to be closed.
+  struct Inferred { BranchIndex branch = -1; double flow_squared = 0; };
+ std::vector<Inferred> unproven_;
+ Flags settled_;  // By branch: open, cut, or shown to be closed.
   solver::Problem problem_;
   // Each of these sees much the same rows at every timestamp, and so rarely has to decide observability afresh.
   solver::Solver flow_solver_, solver_, undisputed_solver_;

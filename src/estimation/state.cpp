@@ -49,6 +49,8 @@ constexpr auto reason_names = std::to_array<std::string_view>({
     "concentrator disagrees",
     "implausible value",
 "sole witness against a neighbour",
+"recently excluded",
+"marked in the file",
 });
 
 }  // namespace

@@ -57,6 +57,8 @@ enum class Reason : std::uint8_t {
   concentrator_disagrees,
   implausible_value,
   sole_witness, // Unsigned data was thrown out on the word of this signed channel alone.
+  recently_excluded,
+  marked_in_file,  // The file of readings gives it a quality other than good.
 };
 
 struct Finding {

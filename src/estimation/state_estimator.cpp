@@ -26,32 +26,27 @@ struct StateEstimator::Parts {
         history(layout),
         bus_states(layout, options.model_error) {}
 
-  void begin_full_solve(std::span<const grid::BreakerIndex> silent_breakers) {
-    history.apply_quarantine(selection);
+  void begin_full_solve(const SignedSolve::Verdicts& verdicts, std::span<const grid::BreakerIndex> silent_breakers) {
+    selection = delivered;
+    verdicts.apply_to(selection);
     branches.read(intake.bits(), silent_breakers, intake.values_pu(), selection);
-    full_solve.begin(intake.values_pu(), selection);
+    full_solve.begin(intake.values_pu(), history.quarantined(), selection);
   }
 
-  // The full solve starts from the signed solve's verdicts. Its rounds seldom add any, so the two start
-  // together, and the full solve starts again if they did. The result is the same either way.
+  // The full solve starts from the signed solve's verdicts. Those seldom change, so it starts at once from the last
+  // ones, and again if they turn out different. The result is the same either way.
   void run_solves(std::span<const grid::BreakerIndex> silent_breakers, bool is_new) {
-    const auto start_from_signed = [&] {
-      selection = delivered;
-      signed_solve.pass_verdicts_to(selection);
-    };
-    signed_solve.take(intake.values_pu(), intake.bits(), silent_breakers, delivered);
-    const bool together = signed_rounds_were_quiet;
-    if (together) start_from_signed();
+    const bool together = verdicts_are_steady && team.threads() > 1;
+    SignedSolve::Verdicts verdicts;
     team.run(3, [&](int task) {
-      if (task == 0 && together) begin_full_solve(silent_breakers);
-      if (task == 1) signed_rounds_were_quiet = signed_solve.run();
+      if (task == 0) verdicts = signed_solve.run(intake.values_pu(), intake.bits(), silent_breakers, delivered);
+      if (task == 1 && together) begin_full_solve(last_verdicts, silent_breakers);
       if (task == 2 && is_new) history.watch_for_frozen(intake.values_pu(), delivered);
     });
-    if (!together || !signed_rounds_were_quiet) {
-      start_from_signed();
-      begin_full_solve(silent_breakers);
-    }
-    history.flag_frozen(selection);
+    verdicts_are_steady = verdicts == last_verdicts;
+    if (!together || !verdicts_are_steady) begin_full_solve(verdicts, silent_breakers);
+    last_verdicts = std::move(verdicts);
+history.flag_frozen(selection);
     full_solve.finish(intake.values_pu(), signed_solve, selection);
   }
 
@@ -72,7 +67,8 @@ struct StateEstimator::Parts {
   FullSolve full_solve;
   History history;
   BusStates bus_states;
-  bool signed_rounds_were_quiet = true;
+  SignedSolve::Verdicts last_verdicts;
+ bool verdicts_are_steady = true;
 };
 
 StateEstimator::StateEstimator(const grid::ModelPtr& model, EstimatorOptions options)
@@ -92,8 +88,9 @@ State StateEstimator::estimate(const Readings& readings) {
     p.branches.remember(p.intake.bits());
     for (const RowIndex row : p.full_solve.convicted()) p.history.convict(row);
     p.history.watch_for_jumps(p.full_solve.solution(), p.intake.values_pu(), p.selection);
-  }
-  p.history.flag_jumps(p.selection);
+  p.history.note_expulsions(p.selection);
+}
+ p.history.flag_stations(p.selection);
 
   State state{.buses = p.assess(true), .findings = p.intake.notes()};
   p.selection.append_findings(state.findings);
@@ -116,10 +113,8 @@ State StateEstimator::recompute(const Readings& readings, const std::vector<Find
 
   // The findings don't say which solve gave up a branch or a zero injection, and the signed solve may only go
   // by its own verdicts. It reaches them again, as they follow from the signed readings alone.
-  p.signed_solve.take(p.intake.values_pu(), p.intake.bits(), silent_breakers, p.selection);
-  p.signed_solve.run();
-  p.signed_solve.pass_verdicts_to(p.selection);
-  for (const Finding& finding : findings) {
+  p.signed_solve.run(p.intake.values_pu(), p.intake.bits(), silent_breakers, p.selection).apply_to(p.selection);
+for (const Finding& finding : findings) {
     if (!concerns_refused_copy(finding)) p.selection.apply(finding);
   }
   p.signed_solve.follow_exclusions(p.selection);

@@ -27,11 +27,12 @@ struct Score {
   int timestamps = 0;
   std::array<int, 5> buses{};  // By BusStatus.
   std::array<int, 5> wrong{};
-  int far_checked = 0;          // Checked, and off by 0.02 pu.
+  int live_lost = 0; // Unobservable or contested, and not dead.
+ int far_checked = 0;          // Checked, and off by 0.02 pu.
   int outside_bound = 0;        // Anchored ones only: a contested bound rests on something flagged.
   int contested_outside = 0;
   int beyond_six_sigmas = 0;
-  double squared_sigmas = 0;    // Of each error over its own sigma.
+  
   int bad_channels = 0;         // Forged or faulty. A faulty one counts only if it is five sigmas off.
   int bad_named = 0;
   int honest_channels = 0;
@@ -55,9 +56,10 @@ struct Score {
     for (std::size_t index = 0; index < state.buses.size(); ++index) {
       const estimation::BusState& bus = state.buses[index];
       ++buses.at(static_cast<int>(bus.status));
-      if (bus.status == unobservable) continue;
+      live_lost += bus.status >= contested && truth.voltages_pu[index] != 0.0 ? 1 : 0;
+ if (bus.status == unobservable) continue;
       const double error = std::abs(bus.voltage_pu - truth.voltages_pu[index]);
-      squared_sigmas += std::norm(error / bus.sigma_pu);
+      
       beyond_six_sigmas += error > 6 * bus.sigma_pu ? 1 : 0;
       wrong.at(static_cast<int>(bus.status)) += error > wrong_pu && error > 6 * bus.sigma_pu ? 1 : 0;
       far_checked += bus.status == checked && error > 0.02 ? 1 : 0;

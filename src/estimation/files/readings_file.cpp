@@ -32,7 +32,7 @@ ReadingsFile::ReadingsFile(grid::ModelPtr model, tables::CsvReader table, Units 
       channel_(table_.column("channel")),
       magnitude_(table_.column("magnitude")),
       angle_(table_.column("angle")),
-      units_(units),
+      quality_(table_.column("quality")), units_(units),
       followed_by_(model_->channels.size()) {
   for (grid::ChannelIndex index = 0; index < std::ssize(followed_by_); ++index) {
     by_name_.emplace(std::pair{model_->channels[index].station, tables::lower_case(model_->channels[index].name)}, index);
@@ -72,7 +72,8 @@ std::optional<ReadingRow> ReadingsFile::parse_row() {
   const grid::ChannelIndex channel = find_channel();
   const double magnitude = measured_number(table_, magnitude_);
   const double angle = to_radians(measured_number(table_, angle_));
-  return ReadingRow{time, channel, magnitude * Complex{std::cos(angle), std::sin(angle)}};
+  const bool marked = table_.has(quality_) && table_.keyword(quality_) != "good" && table_.keyword(quality_) != "ok" && table_.text(quality_) != "0";
+ return ReadingRow{time, channel, marked, magnitude * Complex{std::cos(angle), std::sin(angle)}};
 }
 
 void ReadingsFile::convert_units(Readings& readings) {
@@ -97,7 +98,7 @@ std::optional<Readings> ReadingsFile::next() {
   if (!ahead_) return std::nullopt;
   Readings readings(*model_, ahead_->time);
   Instant latest = readings.time;
-  std::vector<bool> conflicting(model_->channels.size());
+  std::map<grid::ChannelIndex, Reason> excluded;
   for (; ahead_ && ahead_->time <= readings.time + same_timestamp; ahead_ = next_row()) {
     if (ahead_->time < latest - same_timestamp) {
       throw OutOfOrder("{}: the rows are not in order of time, and a pipe can't be read again to sort them", table_.where());
@@ -108,12 +109,13 @@ std::optional<Readings> ReadingsFile::next() {
     Complex& value = readings.values_pu[ahead_->channel];
     if (std::isnan(value.real())) {
       value = ahead_->value;
-    } else if (value != ahead_->value && !std::isnan(ahead_->value.real()) && !conflicting[ahead_->channel]) {
-      conflicting[ahead_->channel] = true;
-      readings.remarks.push_back({Subject::channel, ahead_->channel, Verdict::excluded, Reason::copies_differ});
+    } else if (value != ahead_->value && !std::isnan(ahead_->value.real())) {
+      excluded[ahead_->channel] = Reason::copies_differ;
     }
+    if (ahead_->marked) excluded.emplace(ahead_->channel, Reason::marked_in_file);
   }
-  convert_units(readings);
+  for (const auto& [channel, reason] : excluded) readings.remarks.push_back({Subject::channel, channel, Verdict::excluded, reason});
+convert_units(readings);
   return readings;
 }
 

@@ -25,7 +25,7 @@ class OutOfOrder : public Error {
 // Reads readings.csv one timestamp at a time, in bounded memory. Errors name the file, line and cause.
 //
 // Stamps within a millisecond are one timestamp, as devices round differently. A repeated row is passed over;
-// rows that give one channel two values at one time get it excluded. Each channel's correction is applied.
+// rows that give one channel two values at one time get it excluded, as does any remark but 'good' or 'ok' in a quality column. Each channel's correction is applied.
 class ReadingsFile {
  public:
   enum class Order : std::uint8_t { by_time, any };
@@ -45,7 +45,7 @@ class ReadingsFile {
 
   grid::ModelPtr model_;
   tables::CsvReader table_;
-  tables::Column time_, station_, channel_, magnitude_, angle_;
+  tables::Column time_, station_, channel_, magnitude_, angle_, quality_;
   Units units_;
   std::map<std::pair<grid::StationIndex, std::string>, grid::ChannelIndex> by_name_;
   std::vector<grid::ChannelIndex> followed_by_;  // By channel: the one whose row came next the last time.

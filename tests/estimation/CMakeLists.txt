@@ -1,0 +1,1 @@
+meridian_tests(estimation meridian_estimation meridian_simulation)

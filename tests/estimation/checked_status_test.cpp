@@ -1,0 +1,131 @@
+// Tries to move every bus by 0.02 pu from every one station, through the whole estimator.
+
+#include <random>
+
+#include "estimation/fixtures.hpp"
+#include "estimation/weights.hpp"
+#include "grid/case_file.hpp"
+#include "support/files.hpp"
+
+namespace meridian::estimation {
+namespace {
+
+class BruteForce {
+ public:
+  explicit BruteForce(const grid::ModelPtr& model)
+      : layout_(model), estimator_(model, {}), solver_(layout_.rows, {}, team_), problem_(*layout_.rows),
+        readings_(take_snapshot(testing::world_of(model, ""), testing::trial_start).readings), honest_(estimator_.estimate(readings_)),
+        movable_(layout_.bus_count) {
+    const Selection everything(layout_);
+    Weights weights(layout_, {.flow = 0.02});
+    weights.measure_flows(everything, readings_.values_pu);
+    weights.fill(everything, readings_.values_pu, problem_);
+    for (StationIndex station = 0; station < std::ssize(model->stations); ++station) attack_from(station);
+  }
+
+  int checked = 0;
+  int deserving = 0;
+
+  void count() {
+    for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
+      if (!is_target(bus)) continue;
+      const bool is_checked = honest_.buses[bus].status == BusStatus::checked;
+      EXPECT_FALSE(is_checked && movable_[bus] != 0) << "bus " << bus;
+      checked += is_checked ? 1 : 0;
+      deserving += 1 - movable_[bus];
+    }
+  }
+
+ private:
+  static constexpr double shift_pu = 0.0201;
+
+  [[nodiscard]] bool is_target(BusIndex bus) const {
+    return honest_.buses[bus].status == BusStatus::checked || honest_.buses[bus].status == BusStatus::unchecked;
+  }
+
+  // The forgery that moves a bus most for the residuals that it leaves is what the station would read if the state
+  // moved by that bus's column of the covariance without the station. Variants of it cover tests of other shapes.
+  void attack_from(StationIndex station) {
+    const auto [first, last] = layout_.channels_of(station);
+    solver::Problem without = problem_;
+    for (ChannelIndex channel = first; channel < last; ++channel) without.variances[channel] *= 1e5;
+    const std::vector<double> variances = solver_.solve(without).variances;
+    std::vector<std::pair<BusIndex, std::vector<Complex>>> columns;
+    for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
+      const double sigma = honest_.buses[bus].sigma_pu;
+      // Any less, and the residuals would add up to forty sigmas.
+      if (!is_target(bus) || variances[bus] - sigma * sigma < std::pow(shift_pu / 40, 2)) continue;
+      columns.emplace_back(bus, layout_.bus_count).second[bus] = 1;
+      solver_.multiply_by_covariance(columns.back().second);
+    }
+    solver_.solve(problem_);
+    for (const auto& [bus, column] : columns) {
+      for (int variant = 0; variant < 12 && movable_[bus] == 0; ++variant) {
+        std::vector<Complex> lie;
+        for (ChannelIndex channel = first; channel < last; ++channel) {
+          const double spread = variant < 4 ? 0 : std::normal_distribution(0.0, 0.1)(random_);
+          lie.push_back(layout_.rows->evaluate(channel, column, problem_.branch_open) * (1 + spread));
+        }
+        try_lie(first, lie, bus, std::polar(shift_pu, variant * std::numbers::pi / 2));
+      }
+    }
+  }
+
+  void try_lie(ChannelIndex first, const std::vector<Complex>& lie, BusIndex target, Complex wanted_shift) {
+    std::vector<Complex> shifts(layout_.bus_count);
+    for (ChannelIndex i = 0; i < std::ssize(lie); ++i) {
+      for (const solver::Term& term : layout_.rows->terms(first + i)) {
+        shifts[term.bus] += std::conj(term.coefficient) * lie[i] / problem_.variances[first + i];
+      }
+    }
+    solver_.multiply_by_covariance(shifts);
+    // A forged current changes its own weight, so the first try may fall short.
+    for (const double scale : {1.0, 1.2}) {
+      Readings forged = readings_;
+      for (ChannelIndex i = 0; i < std::ssize(lie); ++i) forged.values_pu[first + i] += lie[i] * scale * wanted_shift / shifts[target];
+      const State state = estimator_.estimate(forged);
+      if (state.findings != honest_.findings) return;
+      for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
+        if (std::abs(state.buses[bus].voltage_pu - honest_.buses[bus].voltage_pu) >= 0.02) movable_[bus] = 1;
+      }
+      if (movable_[target] != 0) return;
+    }
+  }
+
+  Layout layout_;
+  StateEstimator estimator_;
+  solver::Team team_{1};
+  solver::Solver solver_;
+  solver::Problem problem_;
+  Readings readings_;
+  State honest_;
+  Flags movable_;
+  std::mt19937_64 random_{5};
+};
+
+void expect_sound_and_nearly_complete(const std::vector<grid::Network>& networks) {
+  int checked = 0;
+  int deserving = 0;
+  for (std::size_t index = 0; index < networks.size(); ++index) {
+    BruteForce force(testing::trial_model(networks[index], index + 1));
+    force.count();
+    std::printf("%zu buses: %d checked, of %d that deserve it\n", networks[index].buses.size(), force.checked, force.deserving);
+    checked += force.checked;
+    deserving += force.deserving;
+  }
+  EXPECT_GE(checked, 0.9 * deserving);
+}
+
+TEST(CheckedStatus, OnGeneratedGrids) {
+  expect_sound_and_nearly_complete({grid::generate_network(120, 1), grid::generate_network(200, 2), grid::generate_network(300, 3)});
+}
+
+TEST(CheckedStatus, OnPublicGrids) {
+  SKIP_WITHOUT_OUTSIDE_DATA();
+  std::vector<grid::Network> networks;
+  for (const char* name : {"case_ieee30.m", "case57.m", "case118.m", "case300.m"}) networks.push_back(grid::read_case(testing::outside_data() / "grids" / name));
+  expect_sound_and_nearly_complete(networks);
+}
+
+}  // namespace
+}  // namespace meridian::estimation

@@ -1,0 +1,114 @@
+#include "estimation/fixtures.hpp"
+
+namespace meridian::estimation {
+namespace {
+
+using testing::Score;
+using testing::trial_grid;
+using testing::trial_start;
+
+// One replica, which sees two timestamps in five. The scenario files start their trouble at 2 s.
+class Replica {
+ public:
+  explicit Replica(simulation::World world) : world_(std::move(world)), estimator_(trial_grid(), {}) { run_until(2); }
+  explicit Replica(const std::string& file)
+      : Replica(simulation::World(trial_grid(), simulation::read_scenario(MERIDIAN_SOURCE_DIR "/scenarios/" + file + ".toml"), {.start = trial_start})) {}
+
+  Score run_until(double seconds) {
+    Score score;
+    for (; slot_ < trial_start + std::lround(seconds * 60); ++slot_) {
+      if (slot_ % 5 >= 2) continue;
+      const simulation::Snapshot snapshot = take_snapshot(world_, slot_);
+      last = estimator_.estimate(snapshot.readings);
+      score.add(*trial_grid(), snapshot, last);
+    }
+    return score;
+  }
+  Score first_estimate() { return run_until(2 + 1.0 / 60); }
+  [[nodiscard]] const simulation::Plot& plot() const { return *world_.plots().front(); }
+  [[nodiscard]] bool names(Reason reason) const { return std::ranges::count(last.findings, reason, &Finding::reason) > 0; }
+
+  State last;
+
+ private:
+  simulation::World world_;
+  StateEstimator estimator_;
+  Slot slot_ = trial_start + 105;
+};
+
+TEST(Scenario, AReplayedRegionOrShiftedClocksAreNamedInTheFirstEstimate) {
+  for (const char* file : {"replay", "shifted-clocks", "all-unsigned-forged"}) {
+    SCOPED_TRACE(file);
+    const Score score = Replica(file).first_estimate();
+    ASSERT_GT(score.bad_channels, 100);
+    EXPECT_GE(score.bad_named, 0.97 * score.bad_channels);
+    EXPECT_LT(score.honest_excluded + score.honest_flagged, score.bad_named / 5);
+    EXPECT_EQ(score.wrong_with(BusStatus::checked) + score.outside_bound + score.contested_outside, 0);
+  }
+}
+
+TEST(Scenario, ACompromisedConcentratorIsNamedAndMovesNothing) {
+  Replica replica("bent-concentrator");
+  const Score score = replica.first_estimate();
+  EXPECT_EQ(score.alarms, 1);
+  EXPECT_TRUE(testing::has_finding(replica.last, Subject::concentrator, simulation::snapshot_id_of(*trial_grid(), replica.plot().concentrator), Verdict::flagged));
+  EXPECT_EQ(score.beyond_six_sigmas, 0);
+}
+
+TEST(Scenario, AHiddenBendMovesNoBoundedBusAndIsFlaggedIfSudden) {
+  Replica replica("hidden-bend");
+  const Score score = replica.first_estimate();
+  EXPECT_TRUE(replica.names(Reason::sudden_change));
+  EXPECT_GT(score.wrong_with(BusStatus::contested), 10);
+  EXPECT_EQ(score.wrong_with(BusStatus::anchored) + score.far_checked + score.outside_bound, 0);
+}
+
+TEST(Scenario, BendsThatContradictSignedStationsLeaveEveryBoundTrue) {
+  for (const char* file : {"smooth-bend", "blame", "scrambled", "forged-breakers"}) {
+    const Score score = Replica(file).run_until(2.3);
+    EXPECT_GT(score.bad_channels, 0) << file;
+    EXPECT_EQ(score.outside_bound + score.contested_outside, 0) << file;
+  }
+}
+
+TEST(Scenario, AnImperfectModelRaisesFewAlarmsAndStaysWithinItsSigmas) {
+  const Score score = Replica("imperfect-model").run_until(3);
+  EXPECT_LT(score.honest_excluded + score.honest_flagged, score.honest_channels / 1000);
+  EXPECT_EQ(score.beyond_six_sigmas + score.outside_bound, 0);
+}
+
+TEST(Scenario, RealEventsAreFollowed) {
+  for (const char* file : {"line-trip", "generator-trip", "fault", "island", "unreported-trips"}) {
+    SCOPED_TRACE(file);
+    const Score score = Replica(file).run_until(2.5);
+    EXPECT_EQ(score.outside_bound + score.far_checked, 0);
+    EXPECT_LT(score.live_lost, score.timestamps * 15);
+  }
+}
+
+TEST(Scenario, ASignedStationWithABadClockIsNamedAndAnchorsNothingWrong) {
+  for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+    Replica replica(testing::world_of(trial_grid(), "[[event]]\nwhat='clock-drift'\nat_s=2\nstations=1\namong='signed'\nshift_us=139", seed));
+    const Score score = replica.first_estimate();
+    EXPECT_GT(score.bad_channels, 0);
+    EXPECT_EQ(score.bad_named, score.bad_channels);
+    EXPECT_EQ(score.outside_bound + score.wrong_with(BusStatus::anchored), 0);
+  }
+}
+
+TEST(Scenario, AStationThatRecoversIsBackInPlainUseWithinFiveSeconds) {
+  Replica replica(testing::world_of(trial_grid(), "[[event]]\nwhat='scramble'\nat_s=2\nfor_s=0.5\nstations=20\nchannels=1\npercent=30"));
+  replica.run_until(2.4);
+  EXPECT_TRUE(replica.names(Reason::quarantined));
+  replica.run_until(7.4);
+  EXPECT_TRUE(replica.last.findings.empty());
+}
+
+TEST(Scenario, AFrozenChannelIsFlagged) {
+  Replica replica(testing::world_of(trial_grid(), "[[event]]\nwhat='freeze'\nat_s=2\nstations=20\nchannels=1"));
+  replica.run_until(2.7);
+  EXPECT_TRUE(replica.names(Reason::frozen_value));
+}
+
+}  // namespace
+}  // namespace meridian::estimation

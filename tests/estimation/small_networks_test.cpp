@@ -1,0 +1,187 @@
+#include "estimation/fixtures.hpp"
+
+namespace meridian::estimation {
+namespace {
+
+using testing::has_finding;
+using testing::Sketch;
+constexpr auto signing = grid::Signing::ed25519;
+
+std::vector<Complex> sloping(int buses) {
+  std::vector<Complex> voltages(buses);
+  for (int bus = 0; bus < buses; ++bus) voltages[bus] = std::polar(1 - 0.004 * bus, -0.03 * bus);
+  return voltages;
+}
+
+TEST(SmallNetwork, AVoltageDoesNotLinkBuses) {
+  Sketch sketch(sloping(4));
+  for (int bus = 0; bus < 3; ++bus) sketch.line(bus, bus + 1);
+  sketch.station();
+  sketch.voltage(0);
+  sketch.voltage(1);
+  sketch.current(2, 2);
+  const auto model = grid::seal(sketch.draft);
+  const State state = StateEstimator(model, {}).estimate(sketch.read(*model));
+  EXPECT_NEAR(std::abs(state.buses[1].voltage_pu - sketch.voltages_pu[1]), 0, 1e-9);
+  for (const int bus : {2, 3}) {
+    EXPECT_EQ(state.buses[bus].status, BusStatus::unobservable);
+    EXPECT_FALSE(state.buses[bus].dead);
+    EXPECT_TRUE(std::isnan(state.buses[bus].voltage_pu.real()));
+  }
+}
+
+TEST(SmallNetwork, WithNoReadingsEverythingIsMissingAndUnobservable) {
+  const auto& model = testing::trial_grid();
+  const State state = StateEstimator(model, {}).estimate(Readings(*model));
+  EXPECT_EQ(std::ranges::count(state.buses, BusStatus::unobservable, &BusState::status), std::ssize(state.buses));
+  EXPECT_EQ(state.findings.size(), model->stations.size());
+}
+
+// A signed station at bus 0 sees bus 1 across line 0. Bus 1 is also fed from bus 2.
+class Triangle : public ::testing::Test {
+ protected:
+  Triangle() : sketch_(sloping(3)) {
+    sketch_.line(0, 1);
+    sketch_.line(0, 2);
+    sketch_.line(1, 2);
+    sketch_.station(signing);
+    sketch_.voltage(0);
+    sketch_.current(0, 0);
+    sketch_.current(0, 1);
+    sketch_.station();
+    sketch_.voltage(1);
+    sketch_.current(1, 2);
+    sketch_.breaker(1, 0);
+    model_ = grid::seal(sketch_.draft);
+  }
+
+  Sketch sketch_;
+  grid::ModelPtr model_;
+};
+
+TEST_F(Triangle, AnOpenLineCarriesNoAnchorAndIsNamed) {
+  StateEstimator estimator(model_, {});
+  EXPECT_EQ(estimator.estimate(sketch_.read(*model_)).buses[1].status, BusStatus::anchored);
+  const State state = estimator.estimate(sketch_.read(*model_, 1s, 0));
+  EXPECT_EQ(state.buses[1].status, BusStatus::unchecked);
+  EXPECT_NEAR(std::abs(state.buses[1].voltage_pu - sketch_.voltages_pu[1]), 0, 1e-9);
+  EXPECT_TRUE(has_finding(state, Subject::branch, 0, Verdict::flagged));
+}
+
+TEST_F(Triangle, AnUnsignedBitDoesNotOpenALineThatSignedDataShowsClosed) {
+  Readings readings = sketch_.read(*model_);
+  readings.breakers[0] = BreakerReading::open;
+  const State state = StateEstimator(model_, {}).estimate(readings);
+  EXPECT_EQ(state.buses[1].status, BusStatus::anchored);
+  EXPECT_FALSE(has_finding(state, Subject::branch, 0, Verdict::flagged));
+}
+
+TEST_F(Triangle, ALoneSignedStationThatAllContradictKeepsItsValueButIsContested) {
+  Readings readings = sketch_.read(*model_);
+  for (int channel = 0; channel < 3; ++channel) readings.values_pu[channel] *= std::polar(1.0, to_radians(3));
+  const State state = StateEstimator(model_, {}).estimate(readings);
+  EXPECT_TRUE(has_finding(state, Subject::station, 0, Verdict::flagged));
+  EXPECT_EQ(state.buses[0].status, BusStatus::contested);
+  EXPECT_NEAR(std::abs(state.buses[0].voltage_pu - readings.values_pu[0]), 0, 1e-9);
+  EXPECT_GT(state.buses[0].bound_pu, 0);
+}
+
+TEST_F(Triangle, ARefusedForgeryDoesNotCountAgainstTheGenuineFrame) {
+  Readings readings = sketch_.read(*model_);
+  readings.remarks.push_back({Subject::station, 0, Verdict::flagged, Reason::bad_signature});
+  const State state = StateEstimator(model_, {}).estimate(readings);
+  EXPECT_EQ(state.findings, readings.remarks);
+  EXPECT_EQ(state.buses[0].status, BusStatus::anchored);
+}
+
+TEST_F(Triangle, NeighboursSettleCopiesThatDiffer) {
+  Readings readings = sketch_.read(*model_);
+  readings.stations[1].via = 7;
+  readings.rivals.push_back({1, 8, {readings.values_pu[3], readings.values_pu[4]}});
+  for (const int channel : {3, 4}) readings.values_pu[channel] *= std::polar(1.0, to_radians(3));
+  const State state = StateEstimator(model_, {}).estimate(readings);
+  EXPECT_TRUE(has_finding(state, Subject::station, 1, Verdict::flagged));
+  EXPECT_TRUE(has_finding(state, Subject::concentrator, 7, Verdict::flagged));
+  EXPECT_FALSE(has_finding(state, Subject::concentrator, 8, Verdict::flagged));
+  EXPECT_NEAR(std::abs(state.buses[1].voltage_pu - sketch_.voltages_pu[1]), 0, 1e-9);
+}
+
+TEST_F(Triangle, NeitherCopyIsUsedIfNothingTellsThemApart) {
+  Readings readings = sketch_.read(*model_);
+  readings.rivals.push_back({1, 8, {readings.values_pu[3] * 1.0001, readings.values_pu[4]}});
+  EXPECT_TRUE(has_finding(StateEstimator(model_, {}).estimate(readings), Subject::station, 1, Verdict::excluded));
+}
+
+TEST(SmallNetwork, SignedStationsOutvoteOneOfTheirOwn) {
+  Sketch sketch(sloping(3));
+  for (int bus = 0; bus < 3; ++bus) sketch.line(bus, (bus + 1) % 3);
+  for (int bus = 0; bus < 3; ++bus) {
+    sketch.station(signing);
+    sketch.voltage(bus);
+    sketch.current(bus, bus);
+  }
+  const auto model = grid::seal(sketch.draft);
+  Readings readings = sketch.read(*model);
+  for (const int channel : {2, 3}) readings.values_pu[channel] *= std::polar(1.0, to_radians(3));
+  const State state = StateEstimator(model, {}).estimate(readings);
+  EXPECT_EQ(state.findings, (std::vector<Finding>{{Subject::station, 1, Verdict::excluded, Reason::outvoted_by_signed}}));
+  EXPECT_EQ(state.buses[1].status, BusStatus::anchored);
+  EXPECT_NEAR(std::abs(state.buses[1].voltage_pu - sketch.voltages_pu[1]), 0, 1e-9);
+}
+
+TEST(SmallNetwork, WithNoSignedStationTheLargerSideStaysFlagged) {
+  Sketch sketch(sloping(5));
+  for (int bus = 0; bus < 4; ++bus) sketch.line(bus, bus + 1);
+  for (int bus = 0; bus < 5; ++bus) {
+    sketch.station();
+    sketch.voltage(bus);
+    sketch.current(bus, std::min(bus, 3));
+  }
+  const auto model = grid::seal(sketch.draft);
+  Readings readings = sketch.read(*model);
+  for (int channel = 6; channel < 10; ++channel) readings.values_pu[channel] *= std::polar(1.0, to_radians(5));
+  const State state = StateEstimator(model, {}).estimate(readings);
+  for (int station = 0; station < 5; ++station) {
+    EXPECT_TRUE(has_finding(state, Subject::station, station, station < 3 ? Verdict::flagged : Verdict::excluded)) << station;
+  }
+  EXPECT_EQ(state.buses[0].status, BusStatus::contested);
+}
+
+TEST(SmallNetwork, ABusBehindAnOpenBreakerIsDeadUntilItsStationFallsSilent) {
+  Sketch sketch(sloping(2));
+  sketch.line(0, 1);
+  sketch.station();
+  sketch.voltage(0);
+  sketch.breaker(0, 0);
+  const auto model = grid::seal(sketch.draft);
+  StateEstimator estimator(model, {});
+  Readings readings = sketch.read(*model);
+  readings.breakers[0] = BreakerReading::open;
+  EXPECT_TRUE(estimator.estimate(readings).buses[1].dead);
+
+  const State silent = estimator.estimate(Readings(*model, Instant{1s}));
+  EXPECT_FALSE(silent.buses[1].dead);
+  EXPECT_EQ(silent.findings.back(), (Finding{Subject::breaker, 0, Verdict::missing, Reason::branch_in_doubt}));
+  EXPECT_TRUE(has_finding(silent, Subject::branch, 0, Verdict::flagged));
+  EXPECT_TRUE(estimator.estimate(sketch.read(*model, 2s)).findings.empty());
+}
+
+TEST(SmallNetwork, ABusIsNotCheckedIfOneConcentratorCarriesAllItsWitnesses) {
+  Sketch sketch(sloping(2));
+  sketch.line(0, 1);
+  for (int bus = 0; bus < 2; ++bus) {
+    sketch.station();
+    sketch.voltage(bus);
+    sketch.current(bus, 0);
+  }
+  const auto model = grid::seal(sketch.draft);
+  StateEstimator estimator(model, {});
+  Readings readings = sketch.read(*model);
+  readings.stations[0].via = readings.stations[1].via = 3;
+  EXPECT_EQ(estimator.estimate(readings).buses[0].status, BusStatus::unchecked);
+  readings.stations[1].also_via = 4;
+  EXPECT_EQ(estimator.estimate(readings).buses[0].status, BusStatus::checked);
+}
+
+}  // namespace
+}  // namespace meridian::estimation
