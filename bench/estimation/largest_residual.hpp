@@ -1,5 +1,6 @@
 #pragma once
 
+#include "estimation/error_sizes.hpp"
 #include "estimation/limits.hpp"
 #include "estimation/readings.hpp"
 #include "estimation/weights.hpp"
@@ -7,8 +8,8 @@
 namespace meridian::bench {
 
 // The textbook method, as a baseline: solve, remove the largest normalised residual, and repeat. It has
-// Meridian's weights and solver, but takes no account of signatures, breakers or second copies. Every bus that has a
-// value is `unchecked`.
+// Meridian's weights and solver, but takes no account of signatures, breakers or second copies. Every bus
+// that has a value is `unchecked`.
 class LargestResidual {
  public:
   explicit LargestResidual(const grid::ModelPtr& model, double model_error = 0.02, int threads = 1)
@@ -22,7 +23,8 @@ class LargestResidual {
     using namespace estimation;
     Selection selection(layout_);
     for (ChannelIndex channel = 0; channel < layout_.channel_count; ++channel) {
-      if (readings.stations[layout_.meters[channel].station].unusable || !std::isfinite(std::norm(readings.values_pu[channel]))) {
+      if (readings.stations[layout_.meters[channel].station].unusable ||
+          !std::isfinite(std::norm(readings.values_pu[channel]))) {
         selection.demote(channel, Standing::missing, Reason::no_frame);
       }
     }
@@ -44,8 +46,7 @@ class LargestResidual {
     solver::RowIndex worst = -1;
     double worst_score = estimation::alarm_score;
     for (solver::RowIndex row = 0; row < layout_.rows->size(); ++row) {
-      if (solution.redundancies[row] < solver::redundancy_min) continue;
-      const double score = std::norm(solution.residuals_pu[row]) / (solution.redundancies[row] * problem_.variances[row]);
+      const double score = estimation::residual_score(problem_, solution, row);
       if (score <= worst_score) continue;
       worst = row;
       worst_score = score;
@@ -53,12 +54,15 @@ class LargestResidual {
     return worst;
   }
 
-  [[nodiscard]] estimation::State state_of(const solver::Solution& solution, const estimation::Selection& selection) const {
+  [[nodiscard]] estimation::State state_of(const solver::Solution& solution,
+                                           const estimation::Selection& selection) const {
     estimation::State state{.buses = std::vector<estimation::BusState>(layout_.bus_count)};
     for (solver::BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
       const double sigma_pu = std::sqrt(solution.variances[bus]);
       if (sigma_pu > estimation::observable_sigma_max_pu) continue;
-      state.buses[bus] = {.status = estimation::BusStatus::unchecked, .voltage_pu = solution.voltages_pu[bus], .sigma_pu = sigma_pu};
+      state.buses[bus] = {.status = estimation::BusStatus::unchecked,
+                          .voltage_pu = solution.voltages_pu[bus],
+                          .sigma_pu = sigma_pu};
     }
     selection.append_findings(state.findings);
     return state;

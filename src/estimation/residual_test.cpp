@@ -3,13 +3,15 @@
 #include <algorithm>
 
 #include "estimation/branch_states.hpp"
+#include "estimation/error_sizes.hpp"
 #include "estimation/gather.hpp"
 #include "estimation/limits.hpp"
 
 namespace meridian::estimation {
 namespace {
 
-// Scores are log-likelihoods, so a rival within this of the worst is at least 1/400 as likely to be the cause.
+// Scores are log-likelihoods, so a rival within this of the worst is at least 1/400 as likely to be the
+// cause.
 constexpr double tie_margin = 6;
 constexpr double candidate_score = alarm_score - tie_margin;
 // By round: the share of a shadow's level that a suspect needs in order to be blamed.
@@ -19,42 +21,43 @@ constexpr double turn_score = 22.8;
 constexpr double shadow_fade = 0.4;  // For each hop.
 constexpr int failed_channels_max = 2;
 
-double score_of(RowIndex row, const solver::Problem& problem, const solver::Solution& solution) {
-  const double redundancy = solution.redundancies[row];
-  if (redundancy < solver::redundancy_min || problem.variances[row] <= 0) return 0;
-  return std::norm(solution.residuals_pu[row]) / (redundancy * problem.variances[row]);
-}
-
 }  // namespace
 
-ResidualTest::ResidualTest(const Layout& layout, solver::Team& team) : layout_(layout), team_(team), shadows_(layout.bus_count) {}
+ResidualTest::ResidualTest(const Layout& layout, solver::Team& team)
+    : layout_(layout), team_(team), shadows_(layout.bus_count) {}
 
 bool ResidualTest::in_shadow(BusIndex bus) const { return shadows_[bus] > 0; }
 
 // A wrong clock turns all of a station's readings alike, and their residuals add up where no one is large.
 // The sum's variance is taken as if no reading pulled the estimate along, which can only lower the score.
 void ResidualTest::score_station(StationIndex station, const solver::Problem& problem,
-                                 const solver::Solution& solution, std::vector<Suspect>& found) const { const auto [first, last] = layout_.channels_of(station);
+                                 const solver::Solution& solution, std::vector<Suspect>& found) const {
+  const auto [first, last] = layout_.channels_of(station);
   double across = 0;
   double weight = 0;
-  const auto scaled_residual = [&](ChannelIndex channel) { return std::norm(solution.residuals_pu[channel]) / problem.variances[channel]; };
+  const auto scaled_residual = [&](ChannelIndex channel) {
+    return std::norm(solution.residuals_pu[channel]) / problem.variances[channel];
+  };
   for (ChannelIndex channel = first; channel < last; ++channel) {
     const double redundancy = solution.redundancies[channel];
-    const double inverse = static_cast<double>(redundancy >= solver::redundancy_min) / problem.variances[channel];
+    const double inverse =
+        static_cast<double>(redundancy >= solver::redundancy_min) / problem.variances[channel];
     const Complex value = problem.values_pu[channel];
     const Complex residual = solution.residuals_pu[channel];
     const Complex relative = residual * std::conj(value);
     across += relative.imag() * inverse;
     weight += std::norm(value) * inverse;
     if (std::norm(residual) * inverse <= candidate_score * std::max(redundancy, 0.0)) continue;
-    const bool turned = !layout_.meters[channel].is_current() && std::abs(relative.imag()) > 2 * std::abs(relative.real());
+    const bool turned =
+        !layout_.meters[channel].is_current() && std::abs(relative.imag()) > 2 * std::abs(relative.real());
     found.push_back({channel, scaled_residual(channel) / redundancy, turned});
   }
   if (square(across) <= turn_score * weight) return;
 
   ChannelIndex worst = -1;
   for (ChannelIndex channel = first; channel < last; ++channel) {
-    if (layout_.meters[channel].is_current() || solution.redundancies[channel] < solver::redundancy_min) continue;
+    if (layout_.meters[channel].is_current() || solution.redundancies[channel] < solver::redundancy_min)
+      continue;
     if (worst < 0 || scaled_residual(channel) > scaled_residual(worst)) worst = channel;
   }
   if (worst >= 0) found.push_back({worst, square(across) / weight + (alarm_score - turn_score), true});
@@ -82,9 +85,12 @@ const std::vector<ResidualTest::Suspect>& ResidualTest::find(const solver::Probl
   for (const BusIndex bus : shadowed_) shadows_[bus] = 0;
   shadowed_.clear();
   blamed_.clear();
-  gather(team_, static_cast<int>(layout_.model->stations.size()), 400, candidates_, [&](StationIndex station, std::vector<Suspect>& found) { score_station(station, problem, solution, found); });
-for (RowIndex row = layout_.channel_count; row < layout_.rows->size(); ++row) {
-    const double score = score_of(row, problem, solution);
+  gather(team_, static_cast<int>(layout_.model->stations.size()), 400, candidates_,
+         [&](StationIndex station, std::vector<Suspect>& found) {
+           score_station(station, problem, solution, found);
+         });
+  for (RowIndex row = layout_.channel_count; row < layout_.rows->size(); ++row) {
+    const double score = residual_score(problem, solution, row);
     if (score > candidate_score) candidates_.push_back({row, score});
   }
   std::ranges::sort(candidates_, [](const Suspect& a, const Suspect& b) {
@@ -94,7 +100,8 @@ for (RowIndex row = layout_.channel_count; row < layout_.rows->size(); ++row) {
   const double tie_share = tie_shares.at(std::min<std::size_t>(round, tie_shares.size() - 1));
   for (const Suspect& suspect : candidates_) {
     double shadow = 0;
-    for (const solver::Term& term : layout_.rows->terms(suspect.row)) shadow = std::max(shadow, shadows_[term.bus]);
+    for (const solver::Term& term : layout_.rows->terms(suspect.row))
+      shadow = std::max(shadow, shadows_[term.bus]);
     if (suspect.score < tie_share * shadow - tie_margin) {
       cast_shadow(suspect.row, std::min(shadow, 2 * (suspect.score + tie_margin)), 1, 1);
     } else if (std::max(suspect.score, shadow) > alarm_score) {
@@ -124,7 +131,8 @@ bool ResidualTest::blame_branch(const Suspect& suspect, std::span<const Complex>
   return true;
 }
 
-void ResidualTest::blame_row(const Suspect& suspect, Standing standing, Reason reason, Selection& selection) const {
+void ResidualTest::blame_row(const Suspect& suspect, Standing standing, Reason reason,
+                             Selection& selection) const {
   if (!layout_.is_channel(suspect.row)) {
     selection.demote(suspect.row, Standing::excluded, Reason::model_mismatch);
     return;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "estimation/error_sizes.hpp"
 #include "estimation/limits.hpp"
 
 namespace meridian::estimation {
@@ -21,16 +22,17 @@ constexpr double open_flow_score = 16;
 // A reversed current would fail a test at this redundancy.
 constexpr double backed_current_redundancy = 0.01;
 
-
 SignedState unknown_state(const Layout& whole) {
-  return {std::vector<Complex>(whole.bus_count, {no_value, no_value}), std::vector<double>(whole.bus_count, solver::absent)};
+  return {std::vector<Complex>(whole.bus_count, {no_value, no_value}),
+          std::vector<double>(whole.bus_count, solver::absent)};
 }
 
 }  // namespace
 
 SignedSolve::SignedSolve(const Layout& whole, double model_error, solver::Team& team)
     : model_error_(model_error),
-      team_(team), part_(whole),
+      team_(team),
+      part_(whole),
       layout_(part_.layout),
       branches_(layout_),
       untouched_(layout_),
@@ -38,20 +40,22 @@ SignedSolve::SignedSolve(const Layout& whole, double model_error, solver::Team& 
       values_pu_(layout_.channel_count),
       bits_(part_.breakers.size()),
       view_weights_(layout_, {.flow = model_error}, &team),
- weights_(layout_, {model_error, tap_error * model_error, shunt_error * model_error}, &team),
+      weights_(layout_, {model_error, tap_error * model_error, shunt_error * model_error}, &team),
       settled_(layout_.branches.size()),
       problem_(*layout_.rows),
       flow_solver_(layout_.rows, {.exact_zero_injections = model_error == 0}, team),
       solver_(layout_.rows, {.exact_zero_injections = model_error == 0}, team),
       undisputed_solver_(layout_.rows, {.exact_zero_injections = model_error == 0}, team),
-      neighbour_test_(layout_, team), residual_test_(layout_, team),
+      neighbour_test_(layout_, team),
+      residual_test_(layout_, team),
       state_(unknown_state(whole)),
       undisputed_problem_(*layout_.rows),
       undisputed_state_(state_) {
   for (BranchIndex branch = 0; branch < std::ssize(layout_.branches); ++branch) {
     const BranchModel& model = layout_.branches[branch];
- idle_flows_squared_.push_back(idle_flow_squared_max(layout_, branch));
- if (layout_.rows->zero_injection_row(model.from) >= 0 || layout_.rows->zero_injection_row(model.to) >= 0) balanced_branches_.push_back(branch);
+    idle_flows_squared_.push_back(idle_flow_squared_max(layout_, branch));
+    if (layout_.rows->zero_injection_row(model.from) >= 0 || layout_.rows->zero_injection_row(model.to) >= 0)
+      balanced_branches_.push_back(branch);
   }
 }
 
@@ -63,31 +67,37 @@ void SignedSolve::take(std::span<const Complex> values_pu, BranchReader::Bits bi
     values_pu_[channel] = values_pu[row];
     if (!delivered.in_use(row)) selection_.demote(channel, delivered.standing(row), delivered.reason(row));
   }
-  std::ranges::transform(part_.breakers, bits_.begin(), [&](grid::BreakerIndex breaker) { return bits[breaker]; });
+  std::ranges::transform(part_.breakers, bits_.begin(),
+                         [&](grid::BreakerIndex breaker) { return bits[breaker]; });
   std::vector<grid::BreakerIndex> silent;
   for (const grid::BreakerIndex breaker : silent_breakers) {
     if (const auto own = SignedPart::find(part_.breakers, breaker); own >= 0) silent.push_back(own);
   }
   branches_.read(bits_, silent, values_pu_, selection_);
 
-  // With no allowance for taps, so that one that has moved far is found here, and not blamed on a sensor later.
-  view_weights_.measure_flows(selection_, values_pu_); view_weights_.fill(selection_, values_pu_, problem_); neighbour_test_.among_signed(problem_, selection_);
+  // With no allowance for taps, so that one that has moved far is found here, and not blamed on a sensor
+  // later.
+  view_weights_.measure_flows(selection_, values_pu_);
+  view_weights_.fill(selection_, values_pu_, problem_);
+  neighbour_test_.among_signed(problem_, selection_);
 }
 
 // An open line reads as no current, and its far bus then seems to have the near bus's voltage. Only a
 // current shows a branch closed: a breaker bit can be stuck, and says nothing of a broken conductor.
-void SignedSolve::cut_measured_branches(BranchIndex begin, BranchIndex end) { for (BranchIndex branch = begin; branch < end; ++branch) {
+void SignedSolve::cut_measured_branches(BranchIndex begin, BranchIndex end) {
+  for (BranchIndex branch = begin; branch < end; ++branch) {
     const double flow_squared = weights_.measured_flow(branch);
     settled_[branch] = !selection_.closed(branch) || flow_squared >= 0 ? 1 : 0;
     if (!selection_.closed(branch) || flow_squared < 0) continue;
     const auto currents = layout_.currents_on[branch];
-    if (flow_squared <= idle_flows_squared_[branch] && flow_on(layout_, selection_, values_pu_, branch) == Flow::like_open) {
+    if (flow_squared <= idle_flows_squared_[branch] &&
+        flow_on(layout_, selection_, values_pu_, branch) == Flow::like_open) {
       weights_.cut(branch, flow_squared + layout_.meters[currents.front()].variance_fixed);
     } else if (layout_.branches[branch].transformer && currents.size() > 1) {
       // A moved tap is one error in both ends' rows, so they mustn't average it down.
       weights_.scale_error(branch, std::numbers::sqrt2);
     }
-}
+  }
 }
 
 // Returns |I|² of a branch that is still to be shown closed, or deals with it and returns nothing.
@@ -98,26 +108,25 @@ std::optional<double> SignedSolve::infer_flow(BranchIndex branch, const solver::
     weights_.scale_error(branch, unproven_branch_error);
     return std::nullopt;
   }
-const EndModel& from = layout_.end_model(branch, grid::End::from);
-    const EndModel& to = layout_.end_model(branch, grid::End::to);
-    const Complex v_from = first.voltages_pu[model.from];
-    const Complex v_to = first.voltages_pu[model.to];
-    const double into_from = std::norm(from.own * v_from + from.mutual * v_to);
-    const double into_to = std::norm(to.own * v_to + to.mutual * v_from);
-    const double noise = std::max(
-        0.0, std::norm(from.own) * first.variances[model.from] + std::norm(from.mutual) * first.variances[model.to] +
-                 2 * (from.own * std::conj(from.mutual) * flow_solver_.covariance(model.from, model.to)).real());
-    const double flow_squared = std::max(into_from, into_to) + noise;
-    if (std::min(into_from, into_to) >= open_flow_score * noise) return flow_squared;
+  const EndModel& from = layout_.end_model(branch, grid::End::from);
+  const EndModel& to = layout_.end_model(branch, grid::End::to);
+  const Complex v_from = first.voltages_pu[model.from];
+  const Complex v_to = first.voltages_pu[model.to];
+  const double into_from = std::norm(from.own * v_from + from.mutual * v_to);
+  const double into_to = std::norm(to.own * v_to + to.mutual * v_from);
+  const double noise =
+      variance_of_current(from, model.from, model.to, first, flow_solver_.covariance(model.from, model.to));
+  const double flow_squared = std::max(into_from, into_to) + noise;
+  if (std::min(into_from, into_to) >= open_flow_score * noise) return flow_squared;
   weights_.cut(branch, flow_squared);
   settled_[branch] = 1;
   return std::nullopt;
 }
 
 // Zero injections reach across branches that no signed station measures, and any of those may be open. The
-// first solve gives their flows. One that is lost in its own noise is cut. One that must carry what the settled
-// branches bring to a zero-injection bus is thereby shown closed. For the rest, the flow may be anything from
-// nothing to more than it seems, which goes into the model's error.
+// first solve gives their flows. One that is lost in its own noise is cut. One that must carry what the
+// settled branches bring to a zero-injection bus is thereby shown closed. For the rest, the flow may be
+// anything from nothing to more than it seems, which goes into the model's error.
 void SignedSolve::weigh_unmeasured_branches(const solver::Solution& first) {
   const auto balances = [&](BusIndex bus) {
     const RowIndex row = layout_.rows->zero_injection_row(bus);
@@ -132,14 +141,16 @@ void SignedSolve::weigh_unmeasured_branches(const solver::Solution& first) {
   });
   std::erase_if(unproven_, [](const Inferred& inferred) { return inferred.branch < 0; });
 
-const auto is_only_way_out = [&](BranchIndex branch, BusIndex bus) {
-    return balances(bus) && std::ranges::all_of(layout_.topology.ends_at(bus), [&](const grid::BranchEnd& end) {
+  const auto is_only_way_out = [&](BranchIndex branch, BusIndex bus) {
+    return balances(bus) &&
+           std::ranges::all_of(layout_.topology.ends_at(bus), [&](const grid::BranchEnd& end) {
              return end.branch == branch || settled_[end.branch] != 0;
            });
   };
   const auto prove = [&](const Inferred& inferred) {
     const BranchModel& model = layout_.branches[inferred.branch];
-    if (!is_only_way_out(inferred.branch, model.from) && !is_only_way_out(inferred.branch, model.to)) return false;
+    if (!is_only_way_out(inferred.branch, model.from) && !is_only_way_out(inferred.branch, model.to))
+      return false;
     weights_.set_flow(inferred.branch, inferred.flow_squared, model_error_);
     settled_[inferred.branch] = 1;
     return true;
@@ -162,14 +173,14 @@ void SignedSolve::publish(const solver::Solution& solution, SignedState& state) 
 
 void SignedSolve::solve() {
   weights_.measure_flows(selection_, values_pu_);
-  team_.run_ranges(layout_.rows->branch_count(), 1024, [&](BranchIndex begin, BranchIndex end) { cut_measured_branches(begin, end); });
- weights_.fill(selection_, values_pu_, problem_);
+  team_.run_ranges(layout_.rows->branch_count(), 1024,
+                   [&](BranchIndex begin, BranchIndex end) { cut_measured_branches(begin, end); });
+  weights_.fill(selection_, values_pu_, problem_);
   weigh_unmeasured_branches(flow_solver_.solve(problem_));
   weights_.fill(selection_, values_pu_, problem_);
   solution_ = &solver_.solve(problem_);
   publish(*solution_, state_);
   disputed_rows_.clear();
-  
 }
 
 void SignedSolve::solve_and_test() {
@@ -185,10 +196,11 @@ void SignedSolve::solve_and_test() {
       }
     }
   }
-  }
+}
 
 SignedSolve::Verdicts SignedSolve::run(std::span<const Complex> values_pu, BranchReader::Bits bits,
-            std::span<const grid::BreakerIndex> silent_breakers, const Selection& delivered) {
+                                       std::span<const grid::BreakerIndex> silent_breakers,
+                                       const Selection& delivered) {
   take(values_pu, bits, silent_breakers, delivered);
   solve_and_test();
   Verdicts verdicts;
@@ -197,7 +209,8 @@ SignedSolve::Verdicts SignedSolve::run(std::span<const Complex> values_pu, Branc
     verdicts.rows.emplace_back(part_.rows[row], selection_.standing(row), selection_.reason(row));
   }
   for (BranchIndex branch = 0; branch < std::ssize(part_.branches); ++branch) {
-    if (!selection_.as_modelled(branch)) verdicts.branches.emplace_back(part_.branches[branch], selection_.branch(branch));
+    if (!selection_.as_modelled(branch))
+      verdicts.branches.emplace_back(part_.branches[branch], selection_.branch(branch));
   }
   return verdicts;
 }
@@ -206,7 +219,8 @@ void SignedSolve::follow_exclusions(const Selection& all) {
   const int changes = selection_.changes();
   for (ChannelIndex channel = 0; channel < layout_.channel_count; ++channel) {
     const RowIndex row = part_.rows[channel];
-    if (all.standing(row) >= Standing::excluded) selection_.demote(channel, all.standing(row), all.reason(row));
+    if (all.standing(row) >= Standing::excluded)
+      selection_.demote(channel, all.standing(row), all.reason(row));
   }
   if (selection_.changes() != changes) solve();
 }
@@ -233,7 +247,8 @@ const SignedState& SignedSolve::undisputed(const Selection& all) {
   }
   for (BranchIndex branch = 0; branch < std::ssize(settled_); ++branch) {
     const BranchState seen = all.branch(part_.branches[branch]);
-    if (seen == selection_.branch(branch) || (seen == BranchState::open && problem_.branch_open[branch] != 0)) continue;
+    if (seen == selection_.branch(branch) || (seen == BranchState::open && problem_.branch_open[branch] != 0))
+      continue;
     std::ranges::for_each(layout_.currents_on[branch], dispute);
     dispute(layout_.rows->zero_injection_row(layout_.branches[branch].from));
     dispute(layout_.rows->zero_injection_row(layout_.branches[branch].to));

@@ -20,7 +20,8 @@ double measured_number(const tables::CsvReader& table, tables::Column column) {
 
 }  // namespace
 
-const std::vector<std::string_view> ReadingsFile::required_columns{"time", "station", "channel", "magnitude", "angle"};
+const std::vector<std::string_view> ReadingsFile::required_columns{"time", "station", "channel", "magnitude",
+                                                                   "angle"};
 
 tables::CsvReader ReadingsFile::open(const std::filesystem::path& path) { return {path, required_columns}; }
 
@@ -32,10 +33,13 @@ ReadingsFile::ReadingsFile(grid::ModelPtr model, tables::CsvReader table, Units 
       channel_(table_.column("channel")),
       magnitude_(table_.column("magnitude")),
       angle_(table_.column("angle")),
-      quality_(table_.column("quality")), units_(units),
+      quality_(table_.column("quality")),
+      corrected_(table_.column("corrected")),
+      units_(units),
       followed_by_(model_->channels.size()) {
   for (grid::ChannelIndex index = 0; index < std::ssize(followed_by_); ++index) {
-    by_name_.emplace(std::pair{model_->channels[index].station, tables::lower_case(model_->channels[index].name)}, index);
+    by_name_.emplace(
+        std::pair{model_->channels[index].station, tables::lower_case(model_->channels[index].name)}, index);
     followed_by_[index] = (index + 1) % static_cast<grid::ChannelIndex>(followed_by_.size());
   }
   if (order == Order::any) {
@@ -51,17 +55,23 @@ grid::ChannelIndex ReadingsFile::find_channel() {
   const grid::StationIndex station = model_->find_station(id);
   if (station < 0) table_.fail("station {} is not in the table of stations", id);
   const std::string_view name = table_.text(channel_);
-  const auto is_it = [&](const grid::Channel& channel) { return channel.station == station && channel.name == name; };
+  const auto is_it = [&](const grid::Channel& channel) {
+    return channel.station == station && channel.name == name;
+  };
   if (!followed_by_.empty() && is_it(model_->channels[followed_by_[last_channel_]])) {
     return last_channel_ = followed_by_[last_channel_];
   }
 
   const auto found = by_name_.find({station, tables::lower_case(name)});
-  if (found == by_name_.end()) table_.fail("station {} has no channel {} in the table of channels", id, tables::excerpt(name));
+  if (found == by_name_.end())
+    table_.fail("station {} has no channel {} in the table of channels", id, tables::excerpt(name));
   // Two of a station's names may differ only in letter case.
-  const auto rest = std::span(model_->channels).subspan(found->second, model_->stations[station].first_channel + model_->stations[station].channel_count - found->second);
+  const auto rest = std::span(model_->channels)
+                        .subspan(found->second, model_->stations[station].first_channel +
+                                                    model_->stations[station].channel_count - found->second);
   const auto exact = std::ranges::find_if(rest, is_it);
-  const auto index = static_cast<grid::ChannelIndex>(found->second + (exact == rest.end() ? 0 : exact - rest.begin()));
+  const auto index =
+      static_cast<grid::ChannelIndex>(found->second + (exact == rest.end() ? 0 : exact - rest.begin()));
   followed_by_[last_channel_] = index;
   return last_channel_ = index;
 }
@@ -72,8 +82,11 @@ std::optional<ReadingRow> ReadingsFile::parse_row() {
   const grid::ChannelIndex channel = find_channel();
   const double magnitude = measured_number(table_, magnitude_);
   const double angle = to_radians(measured_number(table_, angle_));
-  const bool marked = table_.has(quality_) && table_.keyword(quality_) != "good" && table_.keyword(quality_) != "ok" && table_.text(quality_) != "0";
- return ReadingRow{time, channel, marked, magnitude * Complex{std::cos(angle), std::sin(angle)}};
+  const bool marked = table_.has(quality_) && table_.keyword(quality_) != "good" &&
+                      table_.keyword(quality_) != "ok" && table_.text(quality_) != "0";
+  const bool corrected = table_.has(corrected_) && table_.yes_no(corrected_);
+  const Complex value = magnitude * Complex{std::cos(angle), std::sin(angle)};
+  return ReadingRow{time, channel, marked, corrected ? value : value * model_->channels[channel].correction};
 }
 
 void ReadingsFile::convert_units(Readings& readings) {
@@ -84,14 +97,15 @@ void ReadingsFile::convert_units(Readings& readings) {
       if (channels[index].kind != grid::ChannelKind::voltage) continue;
       const double magnitude = std::abs(readings.values_pu[index]);
       const auto is_near = [&](double nominal) { return magnitude > nominal / 2 && magnitude < nominal * 2; };
-      votes_for_si += is_near(1) ? -1 : is_near(grid::base_value_of(model_->network, channels[index])) ? 1 : 0;
+      votes_for_si += is_near(1)                                                       ? -1
+                      : is_near(grid::base_value_of(model_->network, channels[index])) ? 1
+                                                                                       : 0;
     }
     if (votes_for_si != 0) units_ = votes_for_si > 0 ? Units::si : Units::per_unit;
   }
-  for (std::size_t index = 0; index < channels.size(); ++index) {
-    readings.values_pu[index] *= channels[index].correction;
-    if (units_ == Units::si) readings.values_pu[index] /= grid::base_value_of(model_->network, channels[index]);
-  }
+  if (units_ != Units::si) return;
+  for (std::size_t index = 0; index < channels.size(); ++index)
+    readings.values_pu[index] /= grid::base_value_of(model_->network, channels[index]);
 }
 
 std::optional<Readings> ReadingsFile::next() {
@@ -101,7 +115,8 @@ std::optional<Readings> ReadingsFile::next() {
   std::map<grid::ChannelIndex, Reason> excluded;
   for (; ahead_ && ahead_->time <= readings.time + same_timestamp; ahead_ = next_row()) {
     if (ahead_->time < latest - same_timestamp) {
-      throw OutOfOrder("{}: the rows are not in order of time, and a pipe can't be read again to sort them", table_.where());
+      throw OutOfOrder("{}: the rows are not in order of time, and a pipe can't be read again to sort them",
+                       table_.where());
     }
     readings.time = std::min(readings.time, ahead_->time);
     latest = std::max(latest, ahead_->time);
@@ -114,8 +129,9 @@ std::optional<Readings> ReadingsFile::next() {
     }
     if (ahead_->marked) excluded.emplace(ahead_->channel, Reason::marked_in_file);
   }
-  for (const auto& [channel, reason] : excluded) readings.remarks.push_back({Subject::channel, channel, Verdict::excluded, reason});
-convert_units(readings);
+  for (const auto& [channel, reason] : excluded)
+    readings.remarks.push_back({Subject::channel, channel, Verdict::excluded, reason});
+  convert_units(readings);
   return readings;
 }
 

@@ -25,7 +25,8 @@ class OutOfOrder : public Error {
 // Reads readings.csv one timestamp at a time, in bounded memory. Errors name the file, line and cause.
 //
 // Stamps within a millisecond are one timestamp, as devices round differently. A repeated row is passed over;
-// rows that give one channel two values at one time get it excluded, as does any remark but 'good' or 'ok' in a quality column. Each channel's correction is applied.
+// rows that give one channel two values at one time get it excluded, as does any remark but 'good' or 'ok' in
+// a quality column. Each channel's correction is applied, unless the row's `corrected` column says yes.
 class ReadingsFile {
  public:
   enum class Order : std::uint8_t { by_time, any };
@@ -45,7 +46,7 @@ class ReadingsFile {
 
   grid::ModelPtr model_;
   tables::CsvReader table_;
-  tables::Column time_, station_, channel_, magnitude_, angle_, quality_;
+  tables::Column time_, station_, channel_, magnitude_, angle_, quality_, corrected_;
   Units units_;
   std::map<std::pair<grid::StationIndex, std::string>, grid::ChannelIndex> by_name_;
   std::vector<grid::ChannelIndex> followed_by_;  // By channel: the one whose row came next the last time.
@@ -54,7 +55,8 @@ class ReadingsFile {
   std::optional<ReadingRow> ahead_;
 };
 
-// Calls `work` with the file. If its rows turn out not to be in order of time, calls it afresh with them sorted.
+// Calls `work` with the file. If its rows turn out not to be in order of time, calls it afresh with them
+// sorted.
 void with_readings_file(const grid::ModelPtr& model, const std::filesystem::path& path, Units units,
                         const std::function<void(ReadingsFile&)>& work);
 

@@ -1,0 +1,68 @@
+#include "base/disk.hpp"
+#include "cli/readings_options.hpp"
+#include "estimation/commissioning/wiring_check.hpp"
+
+namespace meridian::cli {
+namespace {
+
+constexpr std::size_t timestamps_max = 5;
+constexpr int faults_found_exit_code = 3;
+
+struct Options : ReadingsOptions {
+  std::filesystem::path out;
+};
+
+// The fullest ones, since a channel is judged by its neighbours.
+std::vector<estimation::Readings> choose_timestamps(const grid::ModelPtr& model, const Options& options) {
+  const auto gaps = [](const estimation::Readings& readings) {
+    return std::ranges::count_if(readings.values_pu, [](Complex value) { return std::isnan(value.real()); });
+  };
+  std::vector<estimation::Readings> chosen;
+  estimation::with_readings_file(
+      model, options.readings, options.units(), [&](estimation::ReadingsFile& file) {
+        chosen.clear();
+        while (std::optional<estimation::Readings> readings = file.next()) {
+          chosen.insert(std::ranges::upper_bound(chosen, gaps(*readings), {}, gaps), std::move(*readings));
+          if (chosen.size() > timestamps_max) chosen.pop_back();
+        }
+      });
+  return chosen;
+}
+
+int run(const Options& options) {
+  std::error_code ignored;
+  if (std::filesystem::equivalent(options.out, options.tables.channels, ignored)) {
+    throw Error("--out must not be {}: the proposal is for you to review first",
+                options.tables.channels.string());
+  }
+  const grid::ModelPtr model = options.load_model();
+  const auto timestamps = choose_timestamps(model, options);
+  const auto faults = estimation::check_wiring(model, timestamps, options.model_error);
+
+  grid::Model mended = *model;
+  for (const estimation::WiringFault& fault : faults) {
+    fmt::print("{}\n", describe(fault, *model));
+    apply_remedy(fault, mended);
+  }
+  fmt::print(
+      "Faults found: {}, of which {} with a remedy. Judged on {} of the file's timestamps; a channel that no "
+      "other checks can't be judged.\n",
+      faults.size(), std::ranges::count_if(faults, &estimation::WiringFault::has_remedy), timestamps.size());
+  if (!options.out.empty()) {
+    write_file(options.out, grid::format_tables(mended).channels);
+    fmt::print("{} is the table of channels with those remedies.\n", options.out.string());
+  }
+  return faults.empty() ? 0 : faults_found_exit_code;
+}
+
+const Command commission("commission", "Check channels against the model for wiring and table mistakes",
+                         [](CLI::App& app) -> Command::Run {
+                           auto options = std::make_shared<Options>();
+                           options->declare(app);
+                           app.add_option("--out", options->out,
+                                          "Write a table of channels with the proposed remedies");
+                           return [options] { return run(*options); };
+                         });
+
+}  // namespace
+}  // namespace meridian::cli

@@ -1,0 +1,112 @@
+#include "estimation/commissioning/wiring_check.hpp"
+
+#include <map>
+#include <set>
+
+#include "estimation/commissioning/misfit.hpp"
+#include "estimation/limits.hpp"
+#include "estimation/state_estimator.hpp"
+
+namespace meridian::estimation {
+namespace {
+
+constexpr int faults_per_station_max = 6;
+
+// The live estimator says where to look. Its suspects are left out, and let back in one station at a time, so
+// that each is judged against readings that fit.
+class Inquiry {
+ public:
+  Inquiry(const Layout& layout, Misfit& misfit, const Readings& readings, const State& state)
+      : layout_(layout), misfit_(misfit) {
+    Selection verdicts(layout);
+    std::set<StationIndex> suspects;
+    for (const Finding& finding : state.findings) {
+      if (finding.subject == Subject::zero_injection) {
+        for (const ChannelIndex channel : layout.channels_touching[finding.index])
+          suspects.insert(layout.meters[channel].station);
+      } else if (finding.subject <= Subject::channel) {
+        verdicts.apply(finding);
+      }
+    }
+    misfit.values_pu = readings.values_pu;
+    usable_.resize(layout.channel_count);
+    for (ChannelIndex channel = 0; channel < layout.channel_count; ++channel) {
+      const Reason reason = verdicts.reason(channel);
+      const bool suspected = verdicts.standing(channel) != Standing::used;
+      const bool undelivered =
+          suspected && (verdicts.standing(channel) == Standing::missing || reason == Reason::copies_differ ||
+                        reason == Reason::marked_in_file);
+      usable_[channel] = !undelivered && std::norm(readings.values_pu[channel]) < square(1e9) ? 1 : 0;
+      misfit.in_use[channel] = suspected ? 0 : 1;
+      if (suspected && usable_[channel] != 0) suspects.insert(layout.meters[channel].station);
+    }
+    // A station that is only near a doubtful zero injection has nothing left out yet.
+    for (const StationIndex station : suspects) {
+      const auto [first, last] = layout.channels_of(station);
+      const auto rows = std::span(misfit.in_use).subspan(first, last - first);
+      if (std::ranges::count(rows, 0) == 0) set_in_use(station, false);
+    }
+    for (const StationIndex station : suspects) examine(station);
+  }
+
+  std::vector<WiringFault> faults;
+
+ private:
+  void set_in_use(StationIndex station, bool in_use) {
+    const auto [first, last] = layout_.channels_of(station);
+    for (ChannelIndex channel = first; channel < last; ++channel)
+      misfit_.in_use[channel] = in_use ? usable_[channel] : 0;
+  }
+
+  void examine(StationIndex station) {
+    set_in_use(station, true);
+    for (int count = 0; count < faults_per_station_max; ++count) {
+      std::optional<WiringFault> fault = misfit_.explain_and_mend(station);
+      if (!fault) return;
+      for (const ChannelIndex channel : fault->channels) usable_[channel] = misfit_.in_use[channel];
+      faults.push_back(std::move(*fault));
+    }
+    set_in_use(station, false);
+  }
+
+  const Layout& layout_;
+  Misfit& misfit_;
+  Flags usable_;
+};
+
+}  // namespace
+
+std::vector<WiringFault> check_wiring(const grid::ModelPtr& model, std::span<const Readings> timestamps,
+                                      double model_error) {
+  const Layout layout(model);
+  Misfit misfit(layout, model_error);
+  std::map<std::tuple<std::vector<ChannelIndex>, WiringCause, BranchIndex>, std::vector<WiringFault>>
+      sightings;
+  std::map<StationIndex, std::size_t> troubled;  // In how many timestamps.
+  for (const Readings& readings : timestamps) {
+    const State state = StateEstimator(model, {.model_error = model_error}).estimate(readings);
+    std::set<StationIndex> stations;
+    for (WiringFault& fault : Inquiry(layout, misfit, readings, state).faults) {
+      stations.insert(layout.meters[fault.channels.front()].station);
+      sightings[{fault.channels, fault.cause, fault.branch}].push_back(std::move(fault));
+    }
+    for (const StationIndex station : stations) ++troubled[station];
+  }
+
+  std::vector<WiringFault> faults;
+  for (auto& [key, seen] : sightings) {
+    if (2 * seen.size() <= timestamps.size()) continue;
+    std::ranges::sort(seen, {}, [](const WiringFault& fault) { return std::abs(fault.factor); });
+    faults.push_back(seen[seen.size() / 2]);
+    troubled.erase(layout.meters[faults.back().channels.front()].station);
+  }
+  for (const auto& [station, count] : troubled) {
+    if (2 * count > timestamps.size())
+      faults.push_back(
+          {WiringCause::undecided, misfit.channels_where(station, [](const Meter&) { return true; })});
+  }
+  std::ranges::stable_sort(faults, {}, [](const WiringFault& fault) { return fault.channels.front(); });
+  return faults;
+}
+
+}  // namespace meridian::estimation
