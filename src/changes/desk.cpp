@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration short_timeout = 700ms;  // So that a frozen node costs little.
 constexpr Duration long_timeout = 3s;
+constexpr std::size_t patient_tries = 4;
 constexpr Duration outcome_timeout = 20s;
 constexpr std::size_t requests_at_once = 32;
 
@@ -21,7 +22,8 @@ site::ChangePtr finish_fetch(node::Session& session, const Bytes& first_message)
   for (Bytes message = first_message;; message = session.receive()) {
     const auto piece = decode<Piece>(message);
     Writer(record).raw(piece.bytes);
-    if (piece.last || record.size() > site::change_bytes_max) return std::make_shared<site::Change>(std::move(record));
+    if (piece.last || record.size() > site::change_bytes_max)
+      return std::make_shared<site::Change>(std::move(record));
     session.send(PieceRequest{piece.id, static_cast<std::uint32_t>(record.size())});
   }
 }
@@ -38,8 +40,10 @@ Desk::Desk(site::SitePtr site, const Credential& credential)
 // Stores first: a large change then spreads from a node that is off the estimate's path.
 std::vector<site::NodeSpec> Desk::nodes_to_try() const {
   std::vector<site::NodeSpec> nodes;
-  std::ranges::copy_if(site_->nodes, std::back_inserter(nodes), [](const auto& node) { return is_source(node.role); });
-  std::ranges::stable_sort(nodes, {}, [&](const auto& node) { return std::pair{node.id != last_helpful_, node.role}; });
+  std::ranges::copy_if(site_->nodes, std::back_inserter(nodes),
+                       [](const auto& node) { return is_source(node.role); });
+  std::ranges::stable_sort(nodes, {},
+                           [&](const auto& node) { return std::pair{node.id != last_helpful_, node.role}; });
   return nodes;
 }
 
@@ -53,11 +57,13 @@ bool Desk::refresh_from(const site::NodeSpec& node, Duration timeout) {
   std::vector<site::ChangePtr> fetched;
   while (!lacking.empty()) {
     std::vector<Bytes> first_pieces(std::min(lacking.size(), requests_at_once));
-    for (std::size_t i = 0; i < first_pieces.size(); ++i) session.send(PieceRequest{lacking.extract(lacking.begin()).value(), 0});
+    for (std::size_t i = 0; i < first_pieces.size(); ++i)
+      session.send(PieceRequest{lacking.extract(lacking.begin()).value(), 0});
     for (Bytes& piece : first_pieces) piece = session.receive();
     for (const Bytes& piece : first_pieces) {
       fetched.push_back(finish_fetch(session, piece));
-      if (!site::is_authentic(*fetched.back(), authority_)) throw Error("{}: it gave a forged change", node.name);
+      if (!site::is_authentic(*fetched.back(), authority_))
+        throw Error("{}: it gave a forged change", node.name);
     }
   }
   keep(fetched);
@@ -67,7 +73,9 @@ bool Desk::refresh_from(const site::NodeSpec& node, Duration timeout) {
 void Desk::refresh() {
   std::string first_cause;
   for (const Duration timeout : {short_timeout, long_timeout}) {
-    for (const site::NodeSpec& node : nodes_to_try()) {
+    std::vector<site::NodeSpec> nodes = nodes_to_try();
+    if (timeout == long_timeout) nodes.resize(std::min(nodes.size(), patient_tries));
+    for (const site::NodeSpec& node : nodes) {
       try {
         if (!refresh_from(node, timeout)) throw Error("{}: it is in touch with too few nodes", node.name);
         last_helpful_ = node.id;
@@ -77,7 +85,8 @@ void Desk::refresh() {
       }
     }
   }
-  throw Error("the cluster is down or out of reach, or it refuses the credential of {} ({})", identity_.name, first_cause);
+  throw Error("the cluster is down or out of reach, or it refuses the credential of {} ({})", identity_.name,
+              first_cause);
 }
 
 bool Desk::try_refresh() {
@@ -104,7 +113,8 @@ void Desk::keep(const std::vector<site::ChangePtr>& changes) {
 Outcome Desk::submit(const Draft& draft) {
   const Identity& user = draft.on_behalf_of ? *draft.on_behalf_of : identity_;
   const site::ChangePtr change = site::make_change(
-      {site_->history->next_sequence(), wall_clock(), identity_, user.name, user.role, draft.note}, draft.actions, &holder_);
+      {site_->history->next_sequence(), wall_clock(), identity_, user.name, user.role, draft.note},
+      draft.actions, &holder_);
   if (const auto fault = site::fault_in_permission(*change)) return {change->id, Result::refused, *fault};
   std::string first_cause;
   bool may_be_taken = false;
@@ -114,7 +124,8 @@ Outcome Desk::submit(const Draft& draft) {
     try {
       node::Session session(*site_, node, tls_);
       session.send(ListRequest{}, long_timeout);
-      if (!decode<Holdings>(session.receive()).current) throw Error("{}: it is in touch with too few nodes", node.name);
+      if (!decode<Holdings>(session.receive()).current)
+        throw Error("{}: it is in touch with too few nodes", node.name);
       sent = true;
       session.send(Submit{change->record}, outcome_timeout);
       auto outcome = decode<Outcome>(session.receive(outcome_timeout));
@@ -135,8 +146,9 @@ void Desk::commit(const Draft& draft) {
   const Outcome outcome = submit(draft);
   if (outcome.result == Result::saved) return;
   if (outcome.result == Result::unconfirmed) {
-    throw Error("the change {} may be in force, but is not yet safe: {}; `meridian audit` shows whether it stands",
-                site::abbreviate(outcome.id), outcome.reason);
+    throw Error(
+        "the change {} may be in force, but is not yet safe: {}; `meridian audit` shows whether it stands",
+        site::abbreviate(outcome.id), outcome.reason);
   }
   throw Error("nothing was changed: {}", outcome.reason);
 }
@@ -144,7 +156,9 @@ void Desk::commit(const Draft& draft) {
 site::SitePtr open_current_site(const std::filesystem::path& folder) {
   site::SitePtr site = site::open_site(folder);
   Desk desk(site, site::user_credential(*site));
-  desk.try_refresh();
+  if (!desk.try_refresh()) {
+    fmt::print(stderr, "No node could confirm that this folder has the site's latest changes.\n");
+  }
   return desk.site();
 }
 

@@ -26,7 +26,8 @@ constexpr Duration wait_for_all = 400ms;
 constexpr Duration pause_after_failed_build = 5s;
 
 bool is_at(const site::NodeSpec* node, const site::NodeSpec& place) {
-  return node != nullptr && node->host == place.host && node->link_port == place.link_port && node->machine == place.machine;
+  return node != nullptr && node->host == place.host && node->link_port == place.link_port &&
+         node->machine == place.machine;
 }
 
 class Keeper final : public node::Node {
@@ -98,9 +99,10 @@ class Keeper final : public node::Node {
   }
 
   [[nodiscard]] nlohmann::json status(Instant now) const override {
-    nlohmann::json answer = role_.started() != nullptr
-                                ? role_.started()->status(now)
-                                : nlohmann::json{{"ready", false}, {"waiting_for", "other nodes, to learn the current model"}};
+    nlohmann::json answer =
+        role_.started() != nullptr
+            ? role_.started()->status(now)
+            : nlohmann::json{{"ready", false}, {"waiting_for", "other nodes, to learn the current model"}};
     const site::Site& origin = *site_->history->origin;
     answer["started"] = format_time(started_);
     answer["machine_id"] = hooks_.machine_id;
@@ -156,13 +158,15 @@ class Keeper final : public node::Node {
     if (self_.role == Role::estimator) {
       if (!current) return;
       const bool heard_all = unheard(Role::estimator) + unheard(Role::store) <= 1;
-      if (!heard_all && now >= started_ && now < started_ + wait_for_all) return host_.wake_by(started_ + wait_for_all);
+      if (!heard_all && now >= started_ && now < started_ + wait_for_all)
+        return host_.wake_by(started_ + wait_for_all);
     }
     role_.start(now, make_role_(host_, site_));
   }
 
   // Building a model takes milliseconds, so every new site is made on the worker.
-  void build(std::function<site::SitePtr()> make, std::function<void(Instant, site::SitePtr, const std::string&)> done) {
+  void build(std::function<site::SitePtr()> make,
+             std::function<void(Instant, site::SitePtr, const std::string&)> done) {
     building_ = true;
     const auto result = std::make_shared<std::pair<site::SitePtr, std::string>>();
     builder_.submit(
@@ -186,7 +190,8 @@ class Keeper final : public node::Node {
     build([site = site_, more, now] { return site::apply_changes(site, more, now); },
           [this, more](Instant then, site::SitePtr next, const std::string& failure) {
             if (next) return adopt(then, std::move(next));
-            log::warn("can't apply the site's changes, perhaps because a newer Meridian made them: {}", failure);
+            log::warn("can't apply the site's changes, perhaps because a newer Meridian made them: {}",
+                      failure);
             unapplied_.insert(unapplied_.end(), more.begin(), more.end());
             build_again_at_ = then + pause_after_failed_build;
           });
@@ -210,7 +215,11 @@ class Keeper final : public node::Node {
     const auto change = std::make_shared<site::Change>(Bytes(submit.record.begin(), submit.record.end()));
     const Identity* sender = host_.identity_of(from);
     site::Fault fault = site::fault_in_permission(*change);
-    if (!fault && sender != nullptr && sender->serial != change->by.signer.serial) fault = "only its signer may submit a change";
+    // Before the signature, so that a viewer can't make this thread check one.
+    const Identity& signer = change->by.signer;
+    if (!fault && sender != nullptr && (sender->serial != signer.serial || sender->role != signer.role)) {
+      fault = "only its signer may submit a change";
+    }
     if (!fault && !is_authentic(*change)) fault = "the change's signature is wrong";
     if (fault) {
       host_.send(from, Outcome{change->id, Result::refused, *fault});
@@ -231,10 +240,11 @@ class Keeper final : public node::Node {
         continue;
       }
       submission.stage = Submission::judging;
-      return build([site = site_, change = submission.change, now] { return site::admit_change(site, change, now); },
-                   [this, &submission](Instant then, site::SitePtr next, const std::string& reason) {
-                     on_judged(then, submission, std::move(next), reason);
-                   });
+      return build(
+          [site = site_, change = submission.change, now] { return site::admit_change(site, change, now); },
+          [this, &submission](Instant then, site::SitePtr next, const std::string& reason) {
+            on_judged(then, submission, std::move(next), reason);
+          });
     }
   }
 
@@ -245,9 +255,11 @@ class Keeper final : public node::Node {
       const auto* revocation = std::get_if<site::RevokeCertificate>(&action);
       return revocation != nullptr && revocation->holder.name == self_.name;
     };
-    if (!next || !is_at(next->find_node(self_.id), self_) || std::ranges::any_of(change->actions, revokes_this_node)) {
-      host_.send(submission.from, next ? Outcome{change->id, Result::unavailable, "the change would cut this node off"}
-                                       : Outcome{change->id, Result::refused, reason});
+    if (!next || !is_at(next->find_node(self_.id), self_) ||
+        std::ranges::any_of(change->actions, revokes_this_node)) {
+      host_.send(submission.from,
+                 next ? Outcome{change->id, Result::unavailable, "the change would cut this node off"}
+                      : Outcome{change->id, Result::refused, reason});
       submissions_.remove_if([&](const Submission& other) { return &other == &submission; });
       return;
     }
@@ -279,16 +291,21 @@ class Keeper final : public node::Node {
     if (submission.stage == Submission::spreading && std::min(stores, estimators) >= site::copies) {
       return Outcome{id, Result::saved, ""};
     }
-    if (submission.stage == Submission::judging || std::chrono::abs(now - submission.since) < submission_patience) return {};
-    if (submission.stage == Submission::waiting) return Outcome{id, Result::unavailable, "it is in touch with too few nodes"};
-    return Outcome{id, Result::unconfirmed, fmt::format("only {} stores and {} estimators have saved it", stores, estimators)};
+    if (submission.stage == Submission::judging ||
+        std::chrono::abs(now - submission.since) < submission_patience)
+      return {};
+    if (submission.stage == Submission::waiting)
+      return Outcome{id, Result::unavailable, "it is in touch with too few nodes"};
+    return Outcome{id, Result::unconfirmed,
+                   fmt::format("only {} stores and {} estimators have saved it", stores, estimators)};
   }
 
   void answer_submissions(Instant now) {
     submissions_.remove_if([&](const Submission& submission) {
       const auto outcome = outcome_of(submission, now);
       if (outcome) host_.send(submission.from, *outcome);
-      if (!outcome && submission.stage != Submission::judging) host_.wake_by(submission.since + submission_patience);
+      if (!outcome && submission.stage != Submission::judging)
+        host_.wake_by(submission.since + submission_patience);
       return outcome.has_value();
     });
   }
@@ -299,11 +316,12 @@ class Keeper final : public node::Node {
       return;
     }
     const auto report = std::make_shared<DiskReport>();
-    disk_worker_.submit([&disk = host_.disk(), clock = hooks_.steady_clock, report] { *report = measure_disk(disk, clock); },
-                        [this, from, report](Instant) {
-                          probing_ = false;
-                          host_.send(from, *report);
-                        });
+    disk_worker_.submit(
+        [&disk = host_.disk(), clock = hooks_.steady_clock, report] { *report = measure_disk(disk, clock); },
+        [this, from, report](Instant) {
+          probing_ = false;
+          host_.send(from, *report);
+        });
   }
 
   node::Host& host_;
@@ -328,7 +346,8 @@ class Keeper final : public node::Node {
 
 }  // namespace
 
-std::unique_ptr<node::Node> make_node(node::Host& host, site::SitePtr site, RoleMaker make_role, ProcessHooks hooks) {
+std::unique_ptr<node::Node> make_node(node::Host& host, site::SitePtr site, RoleMaker make_role,
+                                      ProcessHooks hooks) {
   return std::make_unique<Keeper>(host, std::move(site), std::move(make_role), std::move(hooks));
 }
 

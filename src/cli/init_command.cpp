@@ -7,56 +7,71 @@ namespace meridian::cli {
 
 void add_site_options(CLI::App& app, operations::InitOptions& options) {
   const auto add_milliseconds = [&](const char* name, auto& span, double most, const char* meaning) {
-    app.add_option_function<double>(name, [&span](double value) { span = from_seconds(value / 1e3); }, meaning)
+    app.add_option_function<double>(
+           name, [&span](double value) { span = from_seconds(value / 1e3); }, meaning)
         ->check(CLI::Range(0.0, most));
   };
   auto* buses = app.add_option("--buses", options.buses, "Generate a grid of this size")
                     ->check(CLI::Range(grid::generated_buses_min, grid::generated_buses_max));
   app.add_option("--grid", options.grid, "A MATPOWER or PSS/E RAW case")->excludes(buses);
   app.add_option("--seed", options.settings.seed, "Of whatever is generated");
-  app.add_option("--station-count", options.station_count, "How many stations to place")->check(CLI::Range(1, 65534));
+  app.add_option("--station-count", options.station_count, "How many stations to place")
+      ->check(CLI::Range(1, 65534));
   app.add_option("--signed-share", options.signed_share, "Share of the placed stations that sign (0.1)")
       ->check(CLI::Range(0.0, 1.0));
   app.add_flag("--mac", options.mac, "Signed stations use the keyed MAC in place of Ed25519");
-  app.add_option("--paths", options.paths, "Concentrators that each station streams to (2)")->check(CLI::Range(1, 2));
+  app.add_option("--paths", options.paths, "Concentrators that each station streams to (2)")
+      ->check(CLI::Range(1, 2));
   app.add_option("--concentrators", options.concentrators, "One for about 80 stations, and at least 3")
       ->check(CLI::Range(2, 2000));
-  app.add_option("--stores", options.stores, "One for 800 stations, and at least 5")->check(CLI::Range(5, 500));
+  app.add_option("--stores", options.stores, "One for 800 stations, and at least 5")
+      ->check(CLI::Range(5, 500));
   app.add_option("--gateways", options.gateways, "2, or more on a large grid")->check(CLI::Range(2, 200));
   app.add_option("--rate", options.rate, "Frames a second (the grid's frequency)")->check(CLI::Range(1, 240));
-  add_milliseconds("--wait-ms", options.settings.wait, 180, "W: how late a frame may be for the first version");
-  add_milliseconds("--hop-ms", options.hop, 60, "Allowance from concentrator to estimator (2; between zones 10)");
+  add_milliseconds("--wait-ms", options.settings.wait, 180,
+                   "W: how late a frame may be for the first version");
+  add_milliseconds("--hop-ms", options.hop, 60,
+                   "Allowance from concentrator to estimator (2; between zones 10)");
   app.add_option("--set", options.assignments, "Any setting of meridian.toml, such as retention_s=3600")
       ->allow_extra_args(false);
 }
 
 namespace {
 
-const Command init("init", "Make a site: its configuration, model and credentials", [](CLI::App& app) -> Command::Run {
-  const auto options = std::make_shared<operations::InitOptions>();
-  app.add_option("SITE", options->folder, "The folder to make")->required();
-  add_site_options(app, *options);
-  auto* stations = app.add_option("--stations", options->stations, "stations.csv");
-  auto* channels = app.add_option("--channels", options->channels, "channels.csv")->needs(stations);
-  stations->needs(channels)->excludes("--signed-share")->excludes("--station-count");
-  app.add_option("--breakers", options->breakers, "breakers.csv")->needs(stations);
-  app.add_option("--machines", options->machines, "machines.csv; without it the site is for trials, on this machine");
-  app.add_option("--data", options->data_root, "Where each machine keeps its nodes' data (data/ in the site)");
-  return [options] {
-    const auto [site, notes] = operations::init_site(*options);
-    for (const std::string& note : notes) fmt::print(stderr, "Note: {}\n", note);
-    site::mention_trial(*site);
-    const std::string folder = options->folder.string();
-    fmt::print("Made {}: {}.\n", folder, operations::describe_size(*site));
-    if (site->trial) {
-      fmt::print("Next: `meridian up {0}`, and beside it `meridian simulate {0}`.\n", folder);
-    } else {
-      fmt::print("Next: copy each folder of {0}/bundles/machines to its machine, and run `meridian up` on it there.\n"
-                 "Keep {0} itself off those machines: it holds the authority's key.\n", folder);
-    }
-    return 0;
-  };
-});
+const Command init("init", "Make a site: its configuration, model and credentials",
+                   [](CLI::App& app) -> Command::Run {
+                     const auto options = std::make_shared<operations::InitOptions>();
+                     app.add_option("SITE", options->folder, "The folder to make")->required();
+                     add_site_options(app, *options);
+                     auto* stations = app.add_option("--stations", options->stations, "stations.csv");
+                     auto* channels =
+                         app.add_option("--channels", options->channels, "channels.csv")->needs(stations);
+                     stations->needs(channels)->excludes("--signed-share")->excludes("--station-count");
+                     app.add_option("--breakers", options->breakers, "breakers.csv")->needs(stations);
+                     app.add_option("--machines", options->machines,
+                                    "machines.csv; without it the site is for trials, on this machine");
+                     app.add_option("--data", options->data_root,
+                                    "Where each machine keeps its nodes' data (data/ in the site)");
+                     return [options] {
+                       const auto [site, notes] = operations::init_site(*options);
+                       for (const std::string& note : notes) fmt::print(stderr, "Note: {}\n", note);
+                       site::mention_trial(*site);
+                       const std::string folder = options->folder.string();
+                       fmt::print("Made {}: {}.\n", folder, operations::describe_size(*site));
+                       if (site->trial) {
+                         fmt::print("Next: `meridian up {0}`, and beside it `meridian simulate {0}`.\n",
+                                    folder);
+                       } else {
+                         fmt::print("Machines by zone: {}.\n", operations::describe_zones(*site));
+                         fmt::print(
+                             "Next: copy each folder of {0}/bundles/machines to its machine, and run "
+                             "`meridian up` on it there.\n"
+                             "Keep {0} itself off those machines: it holds the authority's key.\n",
+                             folder);
+                       }
+                       return 0;
+                     };
+                   });
 
 }  // namespace
 }  // namespace meridian::cli

@@ -42,25 +42,29 @@ int buses_for_this_machine() {
   sched_getaffinity(0, sizeof allowed, &allowed);
   const double cores = std::min<double>(CPU_COUNT(&allowed), container_limit("cpu.max"));
   const double gigabytes =
-      std::min(static_cast<double>(sysconf(_SC_PHYS_PAGES)) * getpagesize(), container_limit("memory.max")) / 1e9;
+      std::min(static_cast<double>(sysconf(_SC_PHYS_PAGES)) * getpagesize(), container_limit("memory.max")) /
+      1e9;
   const double fitting = std::min((cores - 1.5) * buses_per_core, gigabytes * buses_per_gigabyte);
   const int buses = std::clamp(static_cast<int>(fitting / 100) * 100, buses_least, buses_most);
-  fmt::print("With {:.0f} cores and {:.0f} GB, this machine holds {} buses; --buses chooses another size.\n", cores,
-             gigabytes, buses);
+  fmt::print("With {:.0f} cores and {:.0f} GB, this machine holds {} buses; --buses chooses another size.\n",
+             cores, gigabytes, buses);
   return buses;
 }
 
 // The cap only stops acknowledgements, so the retention time is set to stay well under it.
 void cap_disk_use(site::Site site, std::optional<double> disk_mb) {
-  const double budget = disk_mb ? *disk_mb * 1e6 : std::min(fs::space(site.folder).available / 2.0, disk_bytes_most);
+  const double budget =
+      disk_mb ? *disk_mb * 1e6 : std::min(fs::space(site.folder).available / 2.0, disk_bytes_most);
   const double bytes_per_second =
       saved_bytes_per_frame * site.models.back().model->stations.size() * site.settings.rate.per_second;
   site::Settings& settings = site.settings;
   if (settings.disk_cap_bytes == 0) {
-    settings.disk_cap_bytes = static_cast<std::uint64_t>(budget / 1e6 / site.nodes_with(Role::store).size()) * 1'000'000;
+    settings.disk_cap_bytes =
+        static_cast<std::uint64_t>(budget / 1e6 / site.nodes_with(Role::store).size()) * 1'000'000;
   }
   if (settings.retention == 0s) {
-    settings.retention = std::clamp(from_seconds(std::floor(0.7 * budget / bytes_per_second)), retention_least, retention_most);
+    settings.retention = std::clamp(from_seconds(std::floor(0.7 * budget / bytes_per_second)),
+                                    retention_least, retention_most);
   }
   write_file(site.folder / site::config_name, site::format_config(site));
   fmt::print("The stores keep the last {:.0f} s, in at most {} MB each.\n", to_seconds(settings.retention),
@@ -76,10 +80,12 @@ site::SitePtr prepare_site(DemoOptions& options) {
     for (const std::string& note : made.notes) fmt::print("Note: {}\n", note);
     cap_disk_use(*made.site, options.disk_mb);
   } else if (options.shaped || options.disk_mb) {
-    throw Error("{} is already a site: name a new folder, or leave out the options that shape one", folder.string());
+    throw Error("{} is already a site: name a new folder, or leave out the options that shape one",
+                folder.string());
   }
   site::SitePtr site = site::open_site(folder);
-  if (!site->trial) throw Error("{} spans several machines, and the demo runs only a trial site", folder.string());
+  if (!site->trial)
+    throw Error("{} spans several machines, and the demo runs only a trial site", folder.string());
   fmt::print("{}.\n", describe_size(*site));
   return site;
 }
@@ -102,16 +108,24 @@ class TemporaryFolder {
 };
 
 void announce(const site::Site& site, const nlohmann::json& status) {
-  fmt::print("\nEstimates flow. Ctrl-C stops everything.\n  Console:  {0}\n  Records:  meridian watch {1}\n"
-             "  Trouble:  meridian disturb {1} line-trip|lost-links|replay|bent-concentrator\n"
-             "  Nodes:    meridian status {1}\n  Logs:     {1}/logs\n\n",
-             status.value("console", ""), site.folder.string());
+  fmt::print(
+      "\nEstimates flow. Ctrl-C stops everything.\n  Console:  {0}\n  Records:  meridian watch {1}\n"
+      "  Trouble:  meridian disturb {1} line-trip|lost-links|replay|bent-concentrator\n"
+      "  Nodes:    meridian status {1}\n  Logs:     {1}/logs\n\n",
+      status.value("console", ""), site.folder.string());
 }
 
 void report_progress(Clock::duration elapsed, const nlohmann::json& status) {
-  const auto up = std::ranges::count_if(status["nodes"], [](const nlohmann::json& node) { return node["up"] == true; });
-  fmt::print("{:5} s: {} of {} nodes up, {}\n", elapsed / 1s, up, status["nodes"].size(),
-             status["ready"] ? "estimates flow" : "waiting for estimates");
+  const auto up =
+      std::ranges::count_if(status["nodes"], [](const nlohmann::json& node) { return node["up"] == true; });
+  std::string flow = "waiting for estimates";
+  for (const nlohmann::json& node : status["nodes"]) {
+    if (node["role"] != "gateway" || node["ready"] != true) continue;
+    flow = fmt::format("{} has published {} estimates and skipped {}", node.value("name", ""),
+                       node["detail"].value("estimates", 0), node["detail"].value("skips", 0));
+    break;
+  }
+  fmt::print("{:5} s: {} of {} nodes up; {}\n", elapsed / 1s, up, status["nodes"].size(), flow);
 }
 
 }  // namespace
@@ -131,11 +145,13 @@ int run_demo(DemoOptions options) {
   const Clock::time_point started = Clock::now();
   Clock::time_point next_report = started + progress_period;
   std::optional<Clock::time_point> flowing_since;
-  while (!(flowing_since && options.seconds && Clock::now() - *flowing_since >= from_seconds(*options.seconds))) {
+  while (!(flowing_since && options.seconds &&
+           Clock::now() - *flowing_since >= from_seconds(*options.seconds))) {
     const auto exits = children.wait(250ms);
     if (children.told_to_stop()) break;
     nodes.tend(exits);
-    if (const auto ended = std::ranges::find(exits, "simulator", &Children::Exit::name); ended != exits.end()) {
+    if (const auto ended = std::ranges::find(exits, "simulator", &Children::Exit::name);
+        ended != exits.end()) {
       if (ended->clean && flowing_since) break;
       throw Error("the simulator {}", ended->how);
     }

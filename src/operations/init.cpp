@@ -1,5 +1,8 @@
 #include "operations/init.hpp"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <algorithm>
 
 #include "base/disk.hpp"
@@ -22,11 +25,19 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration hop_between_zones = 10ms;
-constexpr std::array site_entries{site::config_name,       site::case_name,        site::stations_name,
-                                  site::channels_name,     site::breakers_name,    site::station_keys_name,
-                                  site::certificates_name, site::credentials_name, site::changes_name,
-                                  "bundles",               "data"};
-const std::array first_users{Applicant{Role::administrator, "admin", ""}, Applicant{Role::operator_, "operator", ""},
+constexpr std::array site_entries{site::config_name,
+                                  site::case_name,
+                                  site::stations_name,
+                                  site::channels_name,
+                                  site::breakers_name,
+                                  site::station_keys_name,
+                                  site::certificates_name,
+                                  site::credentials_name,
+                                  site::changes_name,
+                                  "bundles",
+                                  "data"};
+const std::array first_users{Applicant{Role::administrator, "admin", ""},
+                             Applicant{Role::operator_, "operator", ""},
                              Applicant{Role::viewer, "viewer", ""}};
 
 grid::Model make_model(const InitOptions& options, std::vector<std::string>& notes) {
@@ -38,11 +49,12 @@ grid::Model make_model(const InitOptions& options, std::vector<std::string>& not
     network = std::move(imported.network);
     notes = std::move(imported.notes);
   }
-  grid::Model model = options.stations.empty()
-                          ? grid::place_stations(std::move(network), {.stations = options.station_count,
-                                                                      .signed_share = options.signed_share,
-                                                                      .seed = options.settings.seed})
-                          : grid::read_model(std::move(network), {options.stations, options.channels, options.breakers});
+  grid::Model model =
+      options.stations.empty()
+          ? grid::place_stations(std::move(network), {.stations = options.station_count,
+                                                      .signed_share = options.signed_share,
+                                                      .seed = options.settings.seed})
+          : grid::read_model(std::move(network), {options.stations, options.channels, options.breakers});
   for (grid::Station& station : model.stations) {
     station.paths = options.paths.value_or(station.paths);
     if (options.mac && station.is_signed()) station.signing = grid::Signing::mac;
@@ -50,7 +62,8 @@ grid::Model make_model(const InitOptions& options, std::vector<std::string>& not
   return model;
 }
 
-void lay_out(site::Site& site, const grid::Model& model, const std::vector<Machine>& machines, const InitOptions& options) {
+void lay_out(site::Site& site, const grid::Model& model, const std::vector<Machine>& machines,
+             const InitOptions& options) {
   site::NodeCounts counts = site::counts_for(model.network.buses.size(), model.stations.size());
   counts.concentrators = options.concentrators.value_or(counts.concentrators);
   counts.stores = options.stores.value_or(counts.stores);
@@ -66,10 +79,11 @@ void lay_out(site::Site& site, const grid::Model& model, const std::vector<Machi
   if (site.trial) assign_free_ports(site.nodes);
 }
 
-site::Settings choose_settings(const InitOptions& options, const site::Site& site, const grid::Network& network) {
+site::Settings choose_settings(const InitOptions& options, const site::Site& site,
+                               const grid::Network& network) {
   site::Settings settings = options.settings;
-  const bool one_zone =
-      std::ranges::all_of(site.nodes, [&](const site::NodeSpec& node) { return node.zone == site.nodes.front().zone; });
+  const bool one_zone = std::ranges::all_of(
+      site.nodes, [&](const site::NodeSpec& node) { return node.zone == site.nodes.front().zone; });
   settings.hop = options.hop.value_or(one_zone ? settings.hop : hop_between_zones);
   settings.rate.per_second = options.rate.value_or(static_cast<int>(network.nominal_hz));
   for (const std::string& assignment : options.assignments) site::assign_setting(settings, assignment);
@@ -86,7 +100,8 @@ void write_credentials(site::Site& site) {
   for (const grid::Station& station : site.models.front().model->stations) {
     applicants.push_back(applicant_for(station.id));
     if (!station.is_signed()) continue;
-    const auto secret = site::make_station_secret(station.id, station.signing, 1, estimators, trust::random_secret());
+    const auto secret =
+        site::make_station_secret(station.id, station.signing, 1, estimators, trust::random_secret());
     site::write_station_secret(site.folder, station.id, secret);
     site.station_keys.push_back(site::public_part(station.id, secret));
   }
@@ -96,9 +111,18 @@ void write_credentials(site::Site& site) {
   write_file(site.folder / site::default_user_name, first_users.front().name + "\n");
 }
 
+// The authority's key can't be made again, so a real site is on disk before `init` says that it is made.
+void make_durable(const fs::path& folder) {
+  const int handle = open(folder.c_str(), O_RDONLY | O_CLOEXEC);
+  const bool synced = syncfs(handle) == 0;
+  close(handle);
+  if (!synced) throw Error("{}: could not sync it to disk", folder.string());
+}
+
 void write_bundles(const site::Site& site) {
   refresh_bundles(site);
   for (const Applicant& user : first_users) bundle_user(site, user.name);
+  make_durable(site.folder);
 }
 
 }  // namespace
@@ -108,7 +132,8 @@ NewSite init_site(const InitOptions& options) {
     if (!fs::exists(options.folder / entry)) continue;
     throw Error("{} already holds {}; a site needs a new folder", options.folder.string(), entry);
   }
-  site::Site site{.data_root = options.data_root, .trial = options.machines.empty(), .settings = options.settings};
+  site::Site site{
+      .data_root = options.data_root, .trial = options.machines.empty(), .settings = options.settings};
   const std::vector<Machine> machines = site.trial ? std::vector<Machine>{} : read_machines(options.machines);
   NewSite made;
   grid::Model model = make_model(options, made.notes);
@@ -135,10 +160,20 @@ NewSite init_site(const InitOptions& options) {
   return made;
 }
 
+std::string describe_zones(const site::Site& site) {
+  std::map<std::string, std::set<std::string>> machines;
+  for (const site::NodeSpec& node : site.nodes) machines[node.zone].insert(node.machine);
+  std::string text;
+  for (const auto& [zone, names] : machines)
+    text += fmt::format("{}{} in {}", text.empty() ? "" : ", ", names.size(), zone);
+  return text;
+}
+
 std::string describe_size(const site::Site& site) {
   const grid::Model& model = *site.models.back().model;
-  std::string text = fmt::format("{} buses, {} stations ({} signed)", model.network.buses.size(), model.stations.size(),
-                                 std::ranges::count_if(model.stations, &grid::Station::is_signed));
+  std::string text =
+      fmt::format("{} buses, {} stations ({} signed)", model.network.buses.size(), model.stations.size(),
+                  std::ranges::count_if(model.stations, &grid::Station::is_signed));
   for (const Role role : {Role::concentrator, Role::store, Role::estimator, Role::gateway}) {
     text += fmt::format(", {} {}s", site.nodes_with(role).size(), to_string(role));
   }

@@ -16,8 +16,8 @@ struct InitOptions {
   std::filesystem::path machines;
   std::filesystem::path data_root;
   site::Settings settings;
-  std::optional<int> rate;       // Nothing: the grid's nominal frequency.
-  std::optional<Duration> hop;   // Nothing: chosen from the number of zones.
+  std::optional<int> rate;               // Nothing: the grid's nominal frequency.
+  std::optional<Duration> hop;           // Nothing: chosen from the number of zones.
   std::vector<std::string> assignments;  // Of any settings, applied last.
   std::optional<int> concentrators;
   std::optional<int> stores;
@@ -35,6 +35,9 @@ struct NewSite {
 
 // The folder must be new, or hold none of a site's files. Throws Error, and then leaves it as it was.
 NewSite init_site(const InitOptions& options);
+
+// Of the machines in use: "2 in east, 3 in west".
+std::string describe_zones(const site::Site& site);
 
 // "11,000 buses, 3,200 stations (320 signed), 40 concentrators, ..."
 std::string describe_size(const site::Site& site);

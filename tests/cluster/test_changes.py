@@ -152,8 +152,13 @@ def test_a_destroyed_store_and_estimator_are_replaced(cluster):
     cluster.run("doctor")
 
 
-def test_every_node_restarts_in_turn(cluster):
-    before = {node["name"]: node["detail"]["started"] for node in cluster.status()["nodes"]}
-    cluster.run("restart", "--pause", 0.2)
-    assert all(node["detail"]["started"] > before[node["name"]] for node in cluster.status()["nodes"])
+def test_the_chosen_nodes_restart_in_turn(cluster):
+    def starts() -> dict[str, str]:
+        return {node["name"]: node["detail"]["started"] for node in cluster.status()["nodes"]}
+
+    chosen = {"estimator-1", "estimator-2", "store-1", "gateway-1", "concentrator-1"}
+    before = starts()
+    cluster.run("restart", *sorted(chosen), "--pause", 0.2)
+    assert {name for name, started in starts().items() if started != before[name]} == chosen
+    assert not cluster.node("concentrator-1")["draining"]
     cluster.wait_ready()
