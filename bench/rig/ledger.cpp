@@ -49,11 +49,11 @@ class Ledger::Clerk final : public simulation::Witness {
         // An exact copy of a frame from long ago changes nothing about that slot.
         return sighting.time - settings.rate.time_of(sighting.slot) < settings.deadline ? forged : 0;
       case Happening::sent:
-      case Happening::resent:
-        return sighting.time <= settings.rate.time_of(sighting.slot) + settings.wait &&
-                       !ledger_.broken_[sighting.concentrator]
-                   ? on_time
-                   : 0;
+      case Happening::resent: {
+        const bool in_time = sighting.time <= settings.rate.time_of(sighting.slot) + settings.wait;
+        const bool plain_device = sighting.concentrator == 0;
+        return (in_time && !ledger_.broken_[sighting.concentrator] ? on_time : 0) | (plain_device ? saved : 0);
+      }
       case Happening::saved:
         return saved;
       default:

@@ -15,7 +15,7 @@ class Ledger {
     faulty = 2,    // though with a bad sensor or clock.
     forged = 4,    // A forger made one, in its place or as well.
     on_time = 8,   // A frame was on its way to a working concentrator by t + W.
-    saved = 16,    // A concentrator acknowledged one.
+    saved = 16,    // A concentrator acknowledged one. A plain device hears nothing, so all that it sent is owed.
   };
 
   // Slots outside the span have no marks. audit() needs `auditing`, which costs a hash of every frame.
