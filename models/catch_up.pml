@@ -5,6 +5,7 @@
  * one that holds it. So a read that calls itself complete is.
  *
  * Stores restart without limit. At most two at a time have lost data and not yet caught up.
+ * Any number of passes run whole, at one moment each, while one more is spread out over time.
  * A writer, and a store that is catching up, notice a restart before the restarted store catches up.
  *
  * Each of these takes a rule out, and must lead to a violation:
@@ -16,8 +17,8 @@
  *   IGNORE_RESTARTS     a pass goes on although a peer in it has restarted
  */
 
-#ifndef PASSES
-#define PASSES 2 /* How many stores catch up at once. */
+#ifndef SLOW_STORES
+#define SLOW_STORES 1 /* Whose passes may be spread out. 31, for all, takes minutes. */
 #endif
 
 #ifdef TWO_PEERS
@@ -46,16 +47,13 @@ byte has_lost; /* Not known to any store. */
 byte answered;
 bool saved;
 
-typedef Pass {
-  byte owner;   /* 0 if idle. */
-  byte peers;
-  byte unasked;
-  byte holders; /* A count. */
-}
-Pass pass[PASSES];
+/* The pass that is spread out. */
+byte owner; /* 0 if there is none. */
+byte unasked;
+byte holders; /* A count. */
 
-inline end_pass(p) {
-  pass[p].owner = 0; pass[p].peers = 0; pass[p].unasked = 0; pass[p].holders = 0
+inline end_pass() {
+  owner = 0; unasked = 0; holders = 0
 }
 
 inline check() {
@@ -82,12 +80,12 @@ active proctype writer() {
 }
 
 active proctype faults() {
-  byte store, p;
+  byte store;
   do
   :: atomic {
        CHOOSE(store);
        if
-       :: COUNT(has_lost | store) <= 2 -> holds = holds & ~store; has_lost = has_lost | store
+       :: (holds & store) && COUNT(has_lost | store) <= 2 -> holds = holds & ~store; has_lost = has_lost | store
        :: true
        fi;
 #ifndef TRUST_OWN_DISK
@@ -96,59 +94,64 @@ active proctype faults() {
 #ifndef KEEP_OLD_ANSWERS
        answered = answered & ~store;
 #endif
-       for (p : 0 .. PASSES - 1) {
-         if
-         :: pass[p].owner == store -> end_pass(p)
+       if
+       :: owner == store -> end_pass()
 #ifndef IGNORE_RESTARTS
-         :: pass[p].peers & store -> end_pass(p)
+       :: unasked & store -> end_pass()
 #endif
-         :: else
-         fi
-       }
+       :: else
+       fi;
        check();
-       store = 0; p = 0
+       store = 0
      }
   od
 }
 
-#define ME (_pid - 2)
+inline finish(who, count) {
+  if
+  :: count > 0 && count < COPIES_ELSEWHERE -> holds = holds | who
+  :: else
+  fi;
+  caught_up = caught_up | who;
+  has_lost = has_lost & ~who;
+  check()
+}
 
-active [PASSES] proctype catch_up() {
-  byte store, peers;
+active proctype catch_up() {
+  byte store, peers, absent;
   do
-  :: atomic { /* The roll call: any peers may be out of reach. */
-       pass[ME].owner == 0 ->
+  :: atomic { /* The roll call: up to two peers are out of reach. */
+       caught_up != ALL ->
        CHOOSE(store);
-       select(peers : 0 .. ALL);
        if
-       :: !(caught_up & store) && !(peers & store) &&
-          (COUNT(peers & TRUSTED) >= PEERS_NEEDED || COUNT(peers) == 4) ->
-          pass[ME].owner = store; pass[ME].peers = peers; pass[ME].unasked = peers
+       :: !(caught_up & store) && store != owner ->
+          if /* Every set of at most two. */
+          :: absent = 0 :: absent = 1 :: absent = 2 :: absent = 4 :: absent = 8 :: absent = 16
+          :: absent = 3 :: absent = 5 :: absent = 6 :: absent = 9 :: absent = 10
+          :: absent = 12 :: absent = 17 :: absent = 18 :: absent = 20 :: absent = 24
+          fi;
+          peers = ALL & ~(store | absent);
+          if
+          :: COUNT(peers & TRUSTED) >= PEERS_NEEDED || COUNT(peers) == 4 ->
+             if
+             :: finish(store, COUNT(holds & peers))
+             :: (store & SLOW_STORES) && owner == 0 -> owner = store; unasked = peers
+             fi
+          :: else
+          fi
        :: else
        fi;
-       store = 0; peers = 0
+       store = 0; peers = 0; absent = 0
      }
   :: atomic { /* Each peer lists its blocks at a moment of its own. */
-       pass[ME].unasked != 0 ->
+       unasked != 0 ->
        CHOOSE(store);
        if
-       :: pass[ME].unasked & store ->
-          pass[ME].unasked = pass[ME].unasked & ~store;
-          pass[ME].holders = pass[ME].holders + (holds & store -> 1 : 0)
+       :: unasked & store -> unasked = unasked & ~store; holders = holders + (holds & store -> 1 : 0)
        :: else
        fi;
        store = 0
      }
-  :: atomic {
-       pass[ME].owner != 0 && pass[ME].unasked == 0 ->
-       if
-       :: pass[ME].holders > 0 && pass[ME].holders < COPIES_ELSEWHERE -> holds = holds | pass[ME].owner
-       :: else
-       fi;
-       caught_up = caught_up | pass[ME].owner;
-       has_lost = has_lost & ~pass[ME].owner;
-       end_pass(ME);
-       check()
-     }
+  :: atomic { owner != 0 && unasked == 0 -> finish(owner, holders); end_pass() }
   od
 }

@@ -3,6 +3,7 @@
 // The archive is a set of items: frames and estimates. It is cut by time into windows and by source into
 // streams, and one stream's items in one window are a block: the unit of storing, comparing and reading.
 
+#include <algorithm>
 #include <compare>
 
 #include "wire/frame_record.hpp"
@@ -104,18 +105,13 @@ class Block {
   // The number of items that were new.
   std::size_t merge(const Block& other);
   void reserve(std::size_t items, std::size_t bytes);
-  // Starts loading what adding or finding one of the latest items will touch.
-  void prefetch_end() const {
-    constexpr std::ptrdiff_t line = 64;
-    if (entries_.empty()) return;
+  // Starts loading what adding an item of this size, or finding it among the last two, will touch. GCC drops
+  // a call that only prefetches, unless it is inlined.
+  [[gnu::always_inline]] void prefetch_end(std::size_t item_bytes) const {
     __builtin_prefetch(configurations_.data());
-    __builtin_prefetch(&entries_.back());
-    __builtin_prefetch(entries_.data() + entries_.size() +
-                       (entries_.size() + 1 < entries_.capacity() ? 1 : 0));
-    const std::ptrdiff_t from = entries_.back().at;
-    const auto until = std::min({2 * std::ssize(data_) - from + line, from + 8 * line,
-                                 static_cast<std::ptrdiff_t>(data_.capacity())});
-    for (std::ptrdiff_t at = from; at < until; at += line) __builtin_prefetch(data_.data() + at);
+    prefetch_around_end(entries_, 3, 1);
+    prefetch_around_end(data_, 2 * std::min<std::size_t>(item_bytes, 256),
+                        std::min<std::size_t>(item_bytes, 256));
   }
 
   [[nodiscard]] const std::vector<Configuration>& configurations() const { return configurations_; }
@@ -136,6 +132,16 @@ class Block {
     std::uint16_t delay_ms;
     std::uint8_t proof_size;
   };
+
+  template <class T>
+  [[gnu::always_inline]] static void prefetch_around_end(const std::vector<T>& values, std::size_t before,
+                                                         std::size_t after) {
+    constexpr std::size_t step = 64 / sizeof(T);
+    const std::size_t end = std::min(values.size() + after, values.capacity());
+    for (std::size_t at = values.size() - std::min(values.size(), before); at < end; at += step)
+      __builtin_prefetch(values.data() + at);
+    if (end > 0) __builtin_prefetch(values.data() + end - 1);
+  }
 
   // Where the item is or belongs, and whether it is there.
   [[nodiscard]] std::pair<std::size_t, bool> locate(const Item& item) const;

@@ -28,6 +28,11 @@ QueryResult export_table(ArchiveReader& reader, const Query& query, const Sink& 
   return scan(reader, query, ScanOrder::by_time, [&] { return std::make_unique<Rows>(sink, write_rows); });
 }
 
+bool has_corrections(const grid::Model& model) {
+  return std::ranges::any_of(model.channels,
+                             [](const grid::Channel& channel) { return channel.correction != Complex{1}; });
+}
+
 class OriginalFrames final : public Part {
  public:
   OriginalFrames(const Sink& sink, std::map<StationId, wire::ConfigTag>& announced)
@@ -128,23 +133,29 @@ class BinaryTables final : public Part {
 
 QueryResult export_readings(ArchiveReader& reader, const Query& query, const Sink& sink) {
   const SlotRate rate = reader.site()->settings.rate;
-  return export_table(reader, query, sink, {"time", "station", "channel", "magnitude", "angle", "quality"},
-                      [&](CsvWriter& table, const StationSlot& slot) {
-                        const Instant time = rate.time_of(slot.slot());
-                        for (const CheckedFrame& frame : slot.frames) {
-                          if (!frame.is_reading()) continue;
-                          const std::string quality = frame.quality();
-                          for (std::size_t channel = 0; channel < slot.channels.size(); ++channel) {
-                            const Complex value = frame.values_pu[channel];
-                            const double magnitude = std::sqrt(std::norm(value));
-                            if (!std::isfinite(magnitude) || !query.wants(slot.channels[channel])) continue;
-                            // Finer than a 32-bit float on the wire, for any value above 0.02 pu.
-                            table.row(time, slot.station(), slot.channels[channel].name,
-                                      tables::Fixed{magnitude, 9},
-                                      tables::Fixed{to_degrees(std::arg(value)), 7}, quality);
-                          }
-                        }
-                      });
+  std::vector<std::string_view> header{"time", "station", "channel", "magnitude", "angle", "quality"};
+  // So that `meridian estimate` doesn't apply the corrections of channels.csv a second time.
+  const bool says_corrected = has_corrections(*reader.site()->model_at(query.range.from)) ||
+                              has_corrections(*reader.site()->models.back().model);
+  if (says_corrected) header.emplace_back("corrected");
+  return export_table(reader, query, sink, header, [&](CsvWriter& table, const StationSlot& slot) {
+    const Instant time = rate.time_of(slot.slot());
+    for (const CheckedFrame& frame : slot.frames) {
+      if (!frame.is_reading()) continue;
+      const std::string quality = frame.quality();
+      for (std::size_t channel = 0; channel < slot.channels.size(); ++channel) {
+        const Complex value = frame.values_pu[channel];
+        const double magnitude = std::sqrt(std::norm(value));
+        if (!std::isfinite(magnitude) || !query.wants(slot.channels[channel])) continue;
+        // Finer than a 32-bit float on the wire, for any value above 0.02 pu.
+        const auto write = [&](const auto&... more) {
+          table.row(time, slot.station(), slot.channels[channel].name, tables::Fixed{magnitude, 9},
+                    tables::Fixed{to_degrees(std::arg(value)), 7}, quality, more...);
+        };
+        says_corrected ? write("yes") : write();
+      }
+    }
+  });
 }
 
 QueryResult export_frame_list(ArchiveReader& reader, const Query& query, const Sink& sink) {

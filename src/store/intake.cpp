@@ -156,12 +156,15 @@ void Intake::parse_frames(Instant now, NodeId concentrator, std::size_t shard, B
 void Intake::warm_up(std::span<const Frame> frames) {
   warming_.clear();
   for (const Frame& frame : frames) warming_.push_back(open_.find(key_of(frame.record)));
-  std::erase(warming_, nullptr);
   for (const archive::Block* block : warming_) {
+    if (block == nullptr) continue;
     __builtin_prefetch(block);
     __builtin_prefetch(reinterpret_cast<const char*>(block + 1) - 1);
   }
-  for (const archive::Block* block : warming_) block->prefetch_end();
+  for (std::size_t i = 0; i < frames.size(); ++i) {
+    if (warming_[i] != nullptr)
+      warming_[i]->prefetch_end(frames[i].record.frame.size() + frames[i].record.proof.size());
+  }
 }
 
 bool Intake::needs_sealed_block(Instant now, const Frame& frame) const {

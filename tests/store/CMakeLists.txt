@@ -1,1 +1,1 @@
-meridian_tests(store meridian_store simulated_machines)
+meridian_tests(store meridian_store simulated_machines GTest::gtest)

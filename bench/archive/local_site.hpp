@@ -1,0 +1,48 @@
+#pragma once
+
+#include "archive/reader.hpp"
+#include "operations/children.hpp"
+
+namespace meridian::bench {
+
+// A temporary trial site, and the `meridian` commands that run on it. Make it before any thread.
+class LocalSite {
+ public:
+  explicit LocalSite(std::vector<std::string> init_arguments);
+  ~LocalSite();
+
+  // `meridian COMMAND SITE ARGUMENTS`
+  void start(const std::string& command, std::vector<std::string> arguments = {});
+  void wait(Duration span);  // Throws Error if told to stop.
+  [[nodiscard]] archive::ArchiveReader reader(int threads) const;
+  [[nodiscard]] std::vector<site::NodeSpec> stores() const;
+
+  site::SitePtr site;
+
+ private:
+  std::filesystem::path folder_;
+  operations::Children children_;
+  int started_ = 0;
+};
+
+void measure_store_rate(const std::vector<int>& frames_per_second, Duration span);
+
+struct QueryOptions {
+  std::vector<std::string> init_arguments;
+  double fill_s = 25;
+  int threads = 16;
+  bool repair = false;
+};
+void measure_queries(const QueryOptions& options);
+
+// Of one window of all stations.
+void measure_compression(std::span<const archive::Block> blocks);
+
+template <class Work>
+double milliseconds_of(const Work& work) {
+  const auto start = std::chrono::steady_clock::now();
+  work();
+  return std::chrono::duration<double, std::milli>(std::chrono::steady_clock::now() - start).count();
+}
+
+}  // namespace meridian::bench

@@ -1,0 +1,36 @@
+#include "archive/local_site.hpp"
+#include "cli/command.hpp"
+
+int main(int argc, char** argv) {
+  using namespace meridian;
+  CLI::App app("Measures the archive on real processes.");
+  app.require_subcommand(1);
+
+  bench::QueryOptions options;
+  int buses = 11'000;
+  auto* queries =
+      app.add_subcommand("queries", "Queries, export and compression, under a cluster's live load");
+  queries->add_option("--buses", buses)->capture_default_str();
+  queries->add_option("--fill", options.fill_s, "Seconds of load first")
+      ->check(CLI::Range(22.0, 3600.0))
+      ->capture_default_str();
+  queries->add_option("--threads", options.threads, "Of the bulk export")->capture_default_str();
+  queries->add_flag("--repair", options.repair,
+                    "Instead destroy two stores, and time the return of three copies");
+
+  std::vector<int> rates{200'000, 400'000, 600'000, 768'000};
+  double seconds = 8;
+  auto* rate = app.add_subcommand("rate", "How many new frames a second one store takes");
+  rate->add_option("--rates", rates)->delimiter(',')->capture_default_str();
+  rate->add_option("--seconds", seconds, "At each rate")->capture_default_str();
+  CLI11_PARSE(app, argc, argv);
+
+  try {
+    options.init_arguments = {"--buses", std::to_string(buses), "--wait-ms", "20"};
+    *rate ? bench::measure_store_rate(rates, from_seconds(seconds)) : bench::measure_queries(options);
+    return 0;
+  } catch (const Error& error) {
+    fmt::print(stderr, "{}\n", error.what());
+    return 1;
+  }
+}

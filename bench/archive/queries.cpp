@@ -1,0 +1,181 @@
+#include <csignal>
+#include <nlohmann/json.hpp>
+#include <random>
+
+#include "archive/block_codec.hpp"
+#include "archive/export.hpp"
+#include "archive/local_site.hpp"
+#include "archive/parallel.hpp"
+#include "archive/sample_frames.hpp"
+#include "archive/trend.hpp"
+#include "node/session.hpp"
+#include "store/shelf.hpp"
+
+namespace meridian::bench {
+namespace {
+
+using archive::Window;
+
+// A whole hour of a large site doesn't fit a small disk. So two stations get every frame, and each of the
+// others a token block, which gives the segments' indexes their true size.
+void shelve_past_hour(const site::Site& site, Window until, const std::vector<StationId>& full) {
+  const grid::ModelPtr model = site.model_at(0);
+  const auto count = static_cast<std::size_t>(site.settings.rate.slots_in(1h) / archive::window_slots);
+  archive::for_each_index(count, 8, [&](std::size_t index, int /*thread*/) {
+    const Window window = until - 1 - static_cast<Window>(index);
+    std::mt19937_64 random(index);
+    std::normal_distribution<double> noise(0, 0.0015);
+    std::map<NodeId, std::vector<store::Addition>> additions;
+    for (const grid::Station& station : model->stations) {
+      store::Addition addition{station.id, nullptr, {1, 1}, Bytes(1)};
+      if (std::ranges::count(full, station.id) > 0) {
+        const testing::SampleStation source(site, station.id);
+        archive::Block block({window, station.id});
+        for (Slot slot = archive::first_slot_of(window); slot < archive::first_slot_of(window + 1); ++slot) {
+          std::vector<Complex> values(station.channel_count);
+          for (Complex& value : values)
+            value = std::polar(1.0, 1e-3 * static_cast<double>(slot % 100'000)) +
+                    Complex{noise(random), noise(random)};
+          const testing::SampleFrame frame = source.frame_of(slot, values);
+          block.add_configuration({frame.tag, frame.configuration});
+          block.insert(frame.item());
+        }
+        addition = {station.id, nullptr, block.fingerprint(), archive::encode_block(block)};
+      }
+      for (const NodeId id : std::span(site.shards[site.shard_of(station.id)].stores).first(3))
+        additions[id].push_back(addition);
+    }
+    for (auto& [id, blocks] : additions) {
+      const auto disk = open_disk(site.data_folder(*site.find_node(id)));
+      store::Shelf(*disk, site.shards.size()).add(window, std::move(blocks));
+    }
+  });
+}
+
+// Of median size among the signed stations, and among the rest.
+std::vector<StationId> typical_stations(const grid::Model& model) {
+  std::vector<StationId> chosen;
+  for (const bool is_signed : {false, true}) {
+    std::vector<grid::Station> stations = model.stations;
+    std::erase_if(stations, [&](const grid::Station& station) { return station.is_signed() != is_signed; });
+    std::ranges::sort(stations, {}, &grid::Station::channel_count);
+    chosen.push_back(stations[stations.size() / 2].id);
+  }
+  return chosen;
+}
+
+void expect(const archive::QueryResult& result, std::uint64_t frames) {
+  if (!result.completeness.complete()) throw Error("incomplete: {}", *result.completeness.doubts.begin());
+  if (result.tally.readings < frames) fmt::print("  (only {} of {} frames)\n", result.tally.readings, frames);
+}
+
+void time_repeatedly(const std::string& what, const std::function<void()>& query) {
+  const double first = milliseconds_of(query);
+  std::array<double, 9> times{};
+  for (double& time : times) time = milliseconds_of(query);
+  std::ranges::sort(times);
+  fmt::print("{}: first {:.0f} ms, then median {:.0f}, worst {:.0f}\n", what, first, times[times.size() / 2],
+             times.back());
+}
+
+void time_station_queries(const LocalSite& local, StationId id, archive::SlotRange hour) {
+  const SlotRate rate = local.site->settings.rate;
+  const grid::ModelPtr model = local.site->model_at(0);
+  const grid::Station& station = model->stations[model->find_station(id)];
+  const std::string name = fmt::format("{} station of {} channels",
+                                       station.is_signed() ? "signed" : "unsigned", station.channel_count);
+  archive::ArchiveReader reader = local.reader(4);
+  time_repeatedly("last 10 s as CSV, " + name, [&] {
+    const Slot now = rate.nearest(wall_clock());
+    expect(archive::export_readings(reader, {{now - rate.slots_in(10s), now}, {id}}, [](std::string_view) {}),
+           rate.slots_in(9800ms));
+  });
+  time_repeatedly("plot of an hour, " + name, [&] {
+    expect(archive::read_trend(reader, {hour, {id}, {}, archive::Proofs::in_conflicts}, 1000),
+           hour.until - hour.from);
+  });
+}
+
+void time_bulk_export(const LocalSite& local, archive::SlotRange range, int threads) {
+  const grid::ModelPtr model = local.site->model_at(0);
+  const double values_per_frame =
+      2 + 2 * static_cast<double>(model->channels.size()) / static_cast<double>(model->stations.size());
+  for (const archive::Proofs proofs : {archive::Proofs::in_conflicts, archive::Proofs::all}) {
+    archive::ArchiveReader reader = local.reader(threads);
+    archive::QueryResult result;
+    const double ms = milliseconds_of(
+        [&] { result = archive::export_binary(reader, {range, {}, {}, proofs}, [](std::string_view) {}); });
+    expect(result, model->stations.size() * (range.until - range.from));
+    fmt::print("binary export, {} threads, {}: {:.1f} million values/s\n", threads,
+               proofs == archive::Proofs::all ? "every signature checked" : "--unverified",
+               static_cast<double>(result.tally.readings) * values_per_frame / ms / 1e3);
+  }
+}
+
+std::vector<nlohmann::json> status_of(const LocalSite& local, const std::vector<site::NodeSpec>& stores) {
+  return node::query_status(*local.site, stores,
+                            std::make_shared<const net::Tls>(site::user_credential(*local.site)));
+}
+
+double sealed_bytes(const std::vector<nlohmann::json>& statuses) {
+  double total = 0;
+  for (const nlohmann::json& status : statuses) total += status.value("sealed_bytes", 0.0);
+  return total;
+}
+
+void time_repair(LocalSite& local) {
+  std::vector<site::NodeSpec> stores = local.stores();
+  std::vector<nlohmann::json> statuses = status_of(local, stores);
+  const double before = sealed_bytes(statuses);
+  for (int destroyed = 0; destroyed < 2; ++destroyed) {
+    kill(statuses.back()["pid"], SIGKILL);
+    std::filesystem::remove_all(local.site->data_folder(stores.back()));
+    statuses.pop_back();
+    stores.pop_back();
+  }
+  const double lost = before - sealed_bytes(statuses);
+  const double ms = milliseconds_of([&] {
+    do {
+      local.wait(1s);
+      statuses = status_of(local, stores);
+    } while (!std::ranges::all_of(
+        statuses, [](const nlohmann::json& status) { return status.value("three_copies", false); }));
+  });
+  fmt::print("two stores with {:.2f} of {:.2f} GB destroyed: three copies again after {:.0f} s\n", lost / 1e9,
+             before / 1e9, ms / 1e3);
+}
+
+}  // namespace
+
+void measure_queries(const QueryOptions& options) {
+  LocalSite local(options.init_arguments);
+  const SlotRate rate = local.site->settings.rate;
+  const std::vector<StationId> stations = typical_stations(*local.site->model_at(0));
+  const Window seeded_until = archive::window_of(rate.nearest(wall_clock()));
+  if (!options.repair) shelve_past_hour(*local.site, seeded_until, stations);
+  local.start("up");
+  local.wait(3s);
+  local.start("simulate");
+  local.wait(from_seconds(options.fill_s));
+  if (options.repair) return time_repair(local);
+
+  const Window sealed_until = archive::window_of(rate.nearest(wall_clock() - 2s));
+  const Window hour = rate.slots_in(1h) / archive::window_slots;
+  for (const StationId id : stations)
+    time_station_queries(local, id,
+                         {archive::first_slot_of(seeded_until - hour), archive::first_slot_of(seeded_until)});
+  time_bulk_export(local, {archive::first_slot_of(sealed_until - 2), archive::first_slot_of(sealed_until)},
+                   options.threads);
+
+  const archive::SlotRange last{archive::first_slot_of(sealed_until - 1),
+                                archive::first_slot_of(sealed_until)};
+  archive::ArchiveReader reader = local.reader(options.threads);
+  reader.read_frames(last, {}, measure_compression);
+  reader.read_estimates({last.from, last.from + 1}, [](Slot slot, std::uint32_t version, ByteView bytes) {
+    archive::Block block({archive::window_of(slot), archive::estimate_stream(slot)});
+    block.insert({slot, version, bytes});
+    fmt::print("an estimate: {} bytes, stored in {}\n", bytes.size(), archive::encode_block(block).size());
+  });
+}
+
+}  // namespace meridian::bench

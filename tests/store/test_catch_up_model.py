@@ -1,0 +1,28 @@
+"""Spin finds no violation in models/catch_up.pml, and finds one when any of its rules is taken out."""
+
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+MODEL = Path(__file__).parents[2] / "models" / "catch_up.pml"
+
+
+def search(folder: Path, *definitions: str) -> str:
+    shutil.copy(MODEL, folder)
+    command = ["spin", *(f"-D{name}" for name in definitions), "-search", "-O1", "-DSAFETY", "-DNOREDUCE", "-E",
+               "-m2000000", MODEL.name]
+    return subprocess.run(command, cwd=folder, capture_output=True, text=True, check=False).stdout
+
+
+def test_three_stores_that_have_caught_up_hold_every_saved_frame(tmp_path: Path) -> None:
+    output = search(tmp_path)
+    assert "errors: 0" in output
+    assert "Search not completed" not in output and "too small" not in output
+
+
+@pytest.mark.parametrize("definition", ["TRUST_OWN_DISK", "TWO_PEERS", "ANY_THREE_PEERS", "SKIP_ON_TWO",
+                                        "KEEP_OLD_ANSWERS", "IGNORE_RESTARTS"])
+def test_without_a_rule_a_read_can_miss_one(tmp_path: Path, definition: str) -> None:
+    assert "assertion violated" in search(tmp_path, definition)
