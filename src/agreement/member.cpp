@@ -35,10 +35,10 @@ Member::Member(node::Host& host, const site::Site& site, Events events)
       }) {}
 
 void Member::advance(Instant now) {
-  if (std::chrono::abs(watch_.advance(now)) <= silence_max) return;
+  if (std::chrono::abs(watch_.advance(now)) <= peers_.silence_allowed()) return;
   // We were frozen, or the clock stepped. The others may have taken over our turns.
   stalled_ = true;
-correct_clock();
+  correct_clock();
 }
 
 void Member::correct_clock() {
@@ -101,19 +101,19 @@ void Member::on_declaration(node::Peer from, const DeclareDead& declaration) {
 
 // One replica at a time: if all are slow, fewer of them would be slower still.
 void Member::note_turn(bool won, Duration age) {
-if (health_.benched_until > 0 || slot_at(0s) < health_.fit_from) return;
-age = std::clamp<Duration>(age, 0s, 1s);
-health_.typical_age += health_.typical_age == 0us ? age : (age - health_.typical_age) / 4;
-const Duration usual = peers_.usual_age();
-const bool slow = usual > 0us && age > usual + age_excess_max + peers_.round_trip();
+  if (health_.benched_until > 0 || slot_at(0s) < health_.fit_from) return;
+  age = std::clamp<Duration>(age, 0s, 1s);
+  health_.typical_age += health_.typical_age == 0us ? age : (age - health_.typical_age) / 4;
+  const Duration usual = peers_.usual_age();
+  const bool slow = usual > 0us && age > usual + age_excess_max + peers_.round_trip();
   turns_lost_ = (turns_lost_ << 1).set(0, !won || slow);
   if (turns_lost_.count() < turns_lost_max || peers_.another_is_benched()) return;
   const bool relapse = watch_.since(benched_until_) < bench_span_max;
   bench_span_ = relapse ? std::min(2 * bench_span_, bench_span_max) : bench_span_min;
   benched_until_ = watch_.steady() + bench_span_;
   health_.benched_from = slot_at(bench_notice);
-health_.benched_until = slot_at(bench_span_);
-turns_lost_.reset();
+  health_.benched_until = slot_at(bench_span_);
+  turns_lost_.reset();
   log::warn("this replica is slower than the others: giving up its turns for {} s", to_seconds(bench_span_));
 }
 

@@ -1,11 +1,10 @@
 #include "agreement/peers.hpp"
 
-#include "agreement/timing.hpp"
-
 namespace meridian::agreement {
 namespace {
 
 constexpr Duration round_trip_max = 80ms;
+constexpr Duration outage_least = 200ms;  // A longer gap says nothing about how evenly heartbeats come.
 
 template <class T>
 T nth_highest(BySeat<T> values, int n) {
@@ -22,20 +21,30 @@ void check_span(Duration span) {
 void Peers::on_heartbeat(Seat from, const Heartbeat& heartbeat) {
   if (heartbeat.echoes.size() != replica_count) throw Malformed("a heartbeat must echo five replicas");
   const Duration echo = heartbeat.echoes[self_];
-  for (const Duration span : {heartbeat.clock.time_since_epoch(), heartbeat.stamp, echo, heartbeat.health.typical_age}) check_span(span);
+  for (const Duration span :
+       {heartbeat.clock.time_since_epoch(), heartbeat.stamp, echo, heartbeat.health.typical_age})
+    check_span(span);
   Other& other = others_[from];
   if (echo != 0us) {
     other.round_trip += (std::clamp(watch_.since(echo), 0us, round_trip_max) - other.round_trip) / 8;
   }
+  other.longest_gap -= other.longest_gap / 128;
+  if (const Duration gap = silence_of(from); gap < outage_least)
+    other.longest_gap = std::max(other.longest_gap, gap);
+  BySeat<Duration> gaps{};
+  std::ranges::transform(others_, gaps.begin(), &Other::longest_gap);
+  silence_allowed_ = std::clamp(2 * nth_highest(gaps, 2), silence_max, 3 * silence_max);
   other.heard_at = watch_.steady();
   other.clock = heartbeat.clock;
   other.stamp = heartbeat.stamp;
   other.health = heartbeat.health;
 }
 
-Duration Peers::silence_of(Seat seat) const { return seat == self_ ? 0us : watch_.since(others_[seat].heard_at); }
+Duration Peers::silence_of(Seat seat) const {
+  return seat == self_ ? 0us : watch_.since(others_[seat].heard_at);
+}
 
-bool Peers::hears(Seat seat) const { return silence_of(seat) <= silence_max; }
+bool Peers::hears(Seat seat) const { return silence_of(seat) <= silence_allowed_; }
 
 bool Peers::hears_majority() const {
   int heard = 0;
@@ -69,11 +78,11 @@ Duration Peers::round_trip() const {
 }
 
 Duration Peers::usual_age() const {
-BySeat<Duration> ages{};
-for (Seat seat = 0; seat < replica_count; ++seat) {
-if (seat != self_ && hears(seat)) ages[seat] = health(seat).typical_age;
-}
-return nth_highest(ages, 2);
+  BySeat<Duration> ages{};
+  for (Seat seat = 0; seat < replica_count; ++seat) {
+    if (seat != self_ && hears(seat)) ages[seat] = health(seat).typical_age;
+  }
+  return nth_highest(ages, 2);
 }
 
 // Judged against the median, so that a concentrator can't pick the proposer by talking to only one.

@@ -2,6 +2,7 @@
 
 #include "agreement/seats.hpp"
 #include "agreement/stopwatch.hpp"
+#include "agreement/timing.hpp"
 
 namespace meridian::agreement {
 
@@ -16,8 +17,12 @@ class Peers {
   void set_own_health(const Health& health) { others_[self_].health = health; }
 
   [[nodiscard]] Seat self() const { return self_; }
+  // Longer while heartbeats come unevenly. Each false suspicion moves turns and has frames resent, which
+  // would
+  // load an overloaded cluster further.
+  [[nodiscard]] Duration silence_allowed() const { return silence_allowed_; }
   [[nodiscard]] Duration silence_of(Seat seat) const;  // Zero for itself.
-[[nodiscard]] bool hears(Seat seat) const;
+  [[nodiscard]] bool hears(Seat seat) const;
   [[nodiscard]] bool hears_majority() const;
   [[nodiscard]] const Health& health(Seat seat) const { return others_[seat].health; }
   [[nodiscard]] std::vector<Duration> echoes() const;
@@ -27,8 +32,8 @@ class Peers {
   // To the second-furthest replica, so that one slow machine doesn't stretch it.
   [[nodiscard]] Duration round_trip() const;
   // The second-highest typical_age among the others, or zero if too few have one.
-[[nodiscard]] Duration usual_age() const;
-[[nodiscard]] bool short_of_concentrators() const;
+  [[nodiscard]] Duration usual_age() const;
+  [[nodiscard]] bool short_of_concentrators() const;
   [[nodiscard]] bool another_is_benched() const;
 
   // Our place in the line for a slot: 0 for its proposer, 1 for its first backup. The line starts at the
@@ -41,12 +46,14 @@ class Peers {
     Instant clock;
     Duration stamp{};
     Duration round_trip{};
+    Duration longest_gap{};  // Between heartbeats, of late.
     Health health;
   };
 
   Seat self_;
   const Stopwatch& watch_;
   BySeat<Other> others_;
+  Duration silence_allowed_ = silence_max;
 };
 
 }  // namespace meridian::agreement

@@ -5,7 +5,7 @@
 namespace meridian::agreement {
 
 constexpr Duration heartbeat_interval = 20ms;
-// Three heartbeats and a late timer. A false suspicion costs only some extra solving.
+// Three heartbeats and a late timer.
 constexpr Duration silence_max = 70ms;
 
 // Corrections are made for ten seconds; the rest lets the last of them finish.

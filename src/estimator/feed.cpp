@@ -100,10 +100,14 @@ const Route* Feed::route(StationId station, wire::ConfigTag tag, const grid::Mod
 }
 
 void Feed::prefetch(ByteView records, const grid::Model& model) {
-Table& table = table_for(model);
-for (Reader reader(records); !reader.done();) {
-if (const Route* route = table.find(wire::read_frame_record(reader).station)) __builtin_prefetch(route->decoder.get());
-}
+  Table& table = table_for(model);
+  for (Reader reader(records); !reader.done();) {
+    if (const Route* route = table.find(wire::read_frame_record(reader).station))
+      __builtin_prefetch(route->decoder.get());
+  }
+  for (Reader reader(records); !reader.done();) {
+    if (const Route* route = table.find(wire::read_frame_record(reader).station)) route->decoder->prefetch();
+  }
 }
 
 bool Feed::make_routes(const grid::ModelPtr& model, int count) {

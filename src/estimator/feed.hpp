@@ -37,8 +37,8 @@ class Feed {
   // Valid until the next call.
   const Route* route(StationId station, wire::ConfigTag tag, const grid::ModelPtr& model);
   // Starts loading the decoders for these records, so that their cache misses overlap.
-void prefetch(ByteView records, const grid::Model& model);
-// Makes up to `count` routes for a model that will soon be needed. False once all are made.
+  void prefetch(ByteView records, const grid::Model& model);
+  // Makes up to `count` routes for a model that will soon be needed. False once all are made.
   bool make_routes(const grid::ModelPtr& model, int count);
 
   [[nodiscard]] bool is_listed_by(const grid::Station& station) const;
@@ -50,7 +50,7 @@ void prefetch(ByteView records, const grid::Model& model);
   [[nodiscard]] const std::vector<wire::FeedStation>& stations() const { return stations_; }
   [[nodiscard]] const std::vector<wire::FeedStation>& troubled_stations() const { return troubled_; }
 
-  Allowance late_frames;
+  Allowance late_frames{2s};
 
  private:
   // For one model: each station's route under the configuration that it last used.

@@ -79,9 +79,9 @@ int Feeds::count_live() const {
       std::ranges::count_if(feeds_, [&](const auto& entry) { return is_live(entry.second); }));
 }
 
-bool Feeds::all_complete(Slot slot) const {
-  return std::ranges::all_of(
-      feeds_, [&](const auto& entry) { return entry.second.is_complete(slot) || is_gone(entry.second); });
+int Feeds::count_incomplete(Slot slot) const {
+  return static_cast<int>(std::ranges::count_if(
+      feeds_, [&](const auto& entry) { return !entry.second.is_complete(slot) && !is_gone(entry.second); }));
 }
 
 bool Feeds::frames_are_held_up(Slot slot, const SlotReadings& readings, bool awaiting_resend) const {

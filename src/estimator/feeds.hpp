@@ -28,7 +28,7 @@ class Feeds {
   [[nodiscard]] wire::FeedWanted wanted() const { return wanted_; }
 
   [[nodiscard]] int count_live() const;
-  [[nodiscard]] bool all_complete(Slot slot) const;
+  [[nodiscard]] int count_incomplete(Slot slot) const;
   // Whether enough is missing, from stations that no concentrator has given up on, to spoil the estimate.
   // That happens when this replica has stalled, is being cut off, or has only just asked for the slot.
   [[nodiscard]] bool frames_are_held_up(Slot slot, const SlotReadings& readings, bool awaiting_resend) const;

@@ -15,6 +15,9 @@ constexpr Duration wanting_linger = 500ms;
 constexpr Duration third_holder_delay = 90ms;
 // For the proposer's wake-ups, and sending the estimate.
 constexpr Duration proposer_slack = 3ms;
+// For a proposer that is still heard. What is saved up lasts until a slow one has given up its turns; the
+// limit keeps an overloaded cluster from doing all its work twice.
+constexpr double stand_ins_per_second = 2;
 
 // A running mean that one stall can't throw far.
 void follow(Duration& typical, Duration sample) {
@@ -44,18 +47,36 @@ int FirstVersions::rank(Slot slot) const {
   return member_.peers().rank(slot, agreement::seat_of(slot));
 }
 
-bool FirstVersions::is_holder(Slot slot, int rank) const {
-  const Instant overdue = settings_.rate.time_of(slot) + settings_.wait + settings_.hop + third_holder_delay;
-  return rank < holders || (rank == holders && member_.now() >= overdue);
+// When every replica is slow, a slot that is no slower than usual gains nothing from a second solve.
+Instant FirstVersions::overdue_by_others(Slot slot) const {
+  const Duration wait = settings_.wait + settings_.hop;
+  const Duration beyond_wait = member_.peers().usual_age() - wait - member_.peers().round_trip();
+  return settings_.rate.time_of(slot) + (beyond_wait > 0us ? wait + 2 * beyond_wait : 0us);
 }
 
 // The proposer may hear the last frame a crossing later than we do, and its proposal takes another.
-bool FirstVersions::is_needed(const OpenSlot& open, int rank) const {
-  if (rank == 0) return true;
-  if (!open.frames_in_at) return false;
-  const Instant overdue = *open.frames_in_at + 3 * typical_work_ / 2 + proposer_slack + member_.peers().round_trip();
+bool FirstVersions::is_overdue(Slot slot, const OpenSlot& open) const {
+  const Instant overdue =
+      std::max(overdue_by_others(slot),
+               *open.frames_in_at + 3 * typical_work_ / 2 + proposer_slack + member_.peers().round_trip());
   if (member_.now() < overdue) member_.wake_by(overdue);
   return member_.now() >= overdue;
+}
+
+bool FirstVersions::afford_standing_in() {
+  if (!stand_ins_.has_some(member_.watch().steady(), stand_ins_per_second)) return false;
+  stand_ins_.spend(1);
+  return true;
+}
+
+bool FirstVersions::joins_as_third(Slot slot) {
+  const Instant due = settings_.rate.time_of(slot) + settings_.wait + settings_.hop + third_holder_delay;
+  if (slot > joined_as_third_ && member_.now() >= std::max(due, overdue_by_others(slot)) &&
+      afford_standing_in()) {
+    joined_as_third_ = slot;
+    return true;
+  }
+  return false;
 }
 
 void FirstVersions::on_tick() {
@@ -65,7 +86,7 @@ void FirstVersions::on_tick() {
   for (Slot slot = member_.slot_at(-settings_.deadline) + 1; slot <= last_wanted; ++slot) {
     if (member_.voter().is_proposed({slot, 1})) continue;
     const int place = rank(slot);
-    const bool holder = is_holder(slot, place);
+    const bool holder = place < holders || (place == holders && joins_as_third(slot));
     if (holder) wanted_until_[slot % wire::feed_turns] = steady + wanting_linger;
     if (!holder || slot > last_opened) continue;
     OpenSlot& open = intake_.open(slot);
@@ -81,14 +102,17 @@ void FirstVersions::on_tick() {
 
 void FirstVersions::advance() {
   const Slot present = member_.slot_at(0s);
-  for (auto entry = slots_.upper_bound(member_.slot_at(-settings_.deadline)); entry != slots_.end(); ++entry) {
+  for (auto entry = slots_.upper_bound(member_.slot_at(-settings_.deadline)); entry != slots_.end();
+       ++entry) {
     auto& [slot, open] = *entry;
     if (slot > present) return member_.wake_by(settings_.rate.time_of(slot) + settings_.wait + settings_.hop);
     if (open.solved_version > 0 || open.decided.version > 0) continue;
     intake_.try_to_close(slot, open);
     if (!open.frames_in_at || member_.voter().is_proposed({slot, 1})) continue;
-    if (const int place = rank(slot); !is_holder(slot, place) || !is_needed(open, place)) continue;
+    const int place = rank(slot);
+    if (place > holders || (place > 0 && !is_overdue(slot, open))) continue;
     if (!open.readings) {
+      if (place > 0 && !afford_standing_in()) continue;
       intake_.read(slot, open);
       intake_.try_to_close(slot, open);
     }
@@ -103,9 +127,9 @@ void FirstVersions::on_solved(Instant now, agreement::Key key, const agreement::
   if (const auto found = slots_.find(key.slot); found != slots_.end() && found->second.solved_version == 1) {
     // A backup has already given the proposer its time.
     const int place = rank(key.slot);
-member_.voter().offer(key, value, std::max(place - 1, 0));
+    member_.voter().offer(key, value, std::max(place - 1, 0));
     found->second.solved_at = member_.now();
-if (place == 0) follow(typical_work_, member_.now() - *found->second.frames_in_at);
+    if (place == 0) follow(typical_work_, member_.now() - *found->second.frames_in_at);
   }
   const Duration took = member_.watch().since(solve_began_at_);
   follow(typical_solve_, took);

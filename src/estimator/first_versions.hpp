@@ -23,8 +23,10 @@ class FirstVersions {
 
  private:
   [[nodiscard]] int rank(Slot slot) const;
-  [[nodiscard]] bool is_holder(Slot slot, int rank) const;
-  [[nodiscard]] bool is_needed(const OpenSlot& open, int rank) const;
+  [[nodiscard]] Instant overdue_by_others(Slot slot) const;
+  bool afford_standing_in();
+  bool joins_as_third(Slot slot);
+  [[nodiscard]] bool is_overdue(Slot slot, const OpenSlot& open) const;
   void on_solved(Instant now, agreement::Key key, const agreement::Value& value);
 
   site::Settings settings_;
@@ -33,9 +35,11 @@ class FirstVersions {
   Intake& intake_;
   OpenSlots& slots_;
   SolverLane lane_;
+  Allowance stand_ins_{12s};
+  Slot joined_as_third_ = 0;  // The latest.
   Duration solve_began_at_{};
   Duration typical_solve_{};
-Duration typical_work_{};  // From the last frame to the value, on our own turns.
+  Duration typical_work_{};  // From the last frame to the value, on our own turns.
   std::array<Duration, wire::feed_turns> wanted_until_{};
 
   StageTime frames_time_;

@@ -10,6 +10,7 @@ using estimation::Reason;
 // How long past its time a slot stays open while frames that it needs are known to be on their way.
 constexpr Duration overtime_max = 60ms;
 constexpr Duration proof_batch_delay = 2ms;
+constexpr Duration last_chance_lead = 80ms;
 constexpr Duration overtime_step = 2ms;
 // Of the site's frame rate. A replica reads a fifth of the slots, from two paths, so this lets a fifth of all
 // stations be late for ever.
@@ -163,8 +164,8 @@ void Intake::read(Slot slot, OpenSlot& open) {
 
 void Intake::take_frames(NodeId via, Feed& feed, ByteView records, OpenSlot& open) {
   SlotReadings& readings = *open.readings;
-feed.prefetch(records, *open.model);
-for (Reader reader(records); !reader.done();) {
+  feed.prefetch(records, *open.model);
+  for (Reader reader(records); !reader.done();) {
     wire::FrameRecord record = wire::read_frame_record(reader);
     const Route* route = feed.route(record.station, record.config, open.model);
     if (route && route->signing == grid::Signing::none) {
@@ -234,7 +235,7 @@ void Intake::try_to_close(Slot slot, OpenSlot& open) {
     return 2 * (readings.stations_absent() - open.proofs.pending) <= readings.stations_due();
   };
   const bool complete = now >= time && (open.readings ? most_are_in(*open.readings) : !open.unread.empty()) &&
-                        feeds_.all_complete(slot);
+                        feeds_.count_incomplete(slot) == 0;
   if (now < latest && !complete) return member_.wake_by(latest);
   if (!open.frames_in_at) open.frames_in_at = now;
   if (!open.readings) return;
@@ -242,13 +243,16 @@ void Intake::try_to_close(Slot slot, OpenSlot& open) {
   // A slot that we took up late waits for every concentrator's resend.
   const bool taken_up_late = open.opened_at > time;
   const Instant overtime_end = std::max(latest, open.opened_at) + overtime_max;
+  // A late estimate with its frames is better than a prompt one without, but no one concentrator may cause
+  // that.
+  const Instant last_chance = std::max(overtime_end, time + settings.deadline - last_chance_lead);
   if (open.proofs.pending > 0) {
     live_proofs_.dispatch(true);
-    if (now < overtime_end) return member_.wake_by(overtime_end);
+    if (now < last_chance) return member_.wake_by(last_chance);
   } else if (now < latest) {
     // A concentrator takes a forgery for the station's frame, but the genuine one follows.
     if (open.readings->stations_refused() > 0) return member_.wake_by(latest);
-  } else if (now < overtime_end && !complete) {
+  } else if (!complete && now < (feeds_.count_incomplete(slot) > 1 ? last_chance : overtime_end)) {
     if (now >= open.held_open_until && feeds_.frames_are_held_up(slot, *open.readings, taken_up_late)) {
       open.held_open_until = now + overtime_step;
     }

@@ -38,8 +38,8 @@ class Intake {
   Feeds& feeds_;
   OpenSlots& slots_;
   std::uint64_t openings_ = 0;
-  Allowance late_frames_;
-Duration proofs_hurried_at_{};
+  Allowance late_frames_{2s};
+  Duration proofs_hurried_at_{};
   Fingerprinter fingerprinter_;
   std::shared_ptr<const frames::Verifier> verifier_;
   ProofChecker live_proofs_;
