@@ -14,7 +14,7 @@ demo: build
 	$(BUILD)/meridian demo $(ARGS)
 
 test:
-	tools/install-packages build
+	tools/install-packages build test
 	$(call compile,$(BUILD),,all)
 	ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure
 	MERIDIAN_BINARY=$(abspath $(BUILD))/meridian $(PYTEST) tests

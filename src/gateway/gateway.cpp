@@ -29,7 +29,13 @@ class Gateway final : public node::Node {
         corrections_(host.metric(counter, "meridian_gateway_corrections_total", "Later or late versions")),
         age_sum_(
             host.metric(counter, "meridian_gateway_age_seconds_total", "Sum of estimates' ages at release")),
-        subscriber_count_(host.metric(gauge, "meridian_gateway_subscribers", "Running subscriptions")) {}
+        subscriber_count_(host.metric(gauge, "meridian_gateway_subscribers", "Running subscriptions")) {
+    for (std::size_t status = 0; status < bus_counts_.size(); ++status) {
+      bus_counts_[status] =
+          &host.metric(gauge, "meridian_gateway_buses", "Buses in the latest estimate",
+                       fmt::format(R"(status="{}")", to_string(static_cast<estimation::BusStatus>(status))));
+    }
+  }
 
   void on_start(Instant now) override {
     started_ = now;
@@ -143,6 +149,8 @@ class Gateway final : public node::Node {
     }
     last_estimate_ = site_->settings.rate.time_of(slot);
     estimates_ += 1;
+    const auto& counts = sequence_->first_record(slot).estimate->counts();
+    for (std::size_t status = 0; status < counts.size(); ++status) *bus_counts_[status] = counts[status];
     age_sum_ += to_seconds(now - *last_estimate_);
   }
 
@@ -165,6 +173,7 @@ class Gateway final : public node::Node {
   Instant started_, announced_;
   std::optional<Instant> last_estimate_;
   Bytes scratch_;
+  std::array<node::Metric*, 5> bus_counts_{};
   node::Metric &estimates_, &skips_, &corrections_, &age_sum_, &subscriber_count_;
 };
 

@@ -3,7 +3,10 @@
 namespace meridian::gateway {
 
 Publication::Publication(wire::Delivery delivery, grid::ModelPtr model)
-    : slot_(delivery.slot), model_(std::move(model)), buses_(std::move(delivery.buses)) {
+    : slot_(delivery.slot),
+      counts_(delivery.counts),
+      model_(std::move(model)),
+      buses_(std::move(delivery.buses)) {
   constexpr std::size_t bytes_per_bus = 13;
   whole_.reserve(buses_.size() * bytes_per_bus + delivery.findings.size() * 32 + 4096);
   Writer writer(whole_);

@@ -10,6 +10,7 @@ class Publication {
   Publication(wire::Delivery delivery, grid::ModelPtr model);
 
   [[nodiscard]] Slot slot() const { return slot_; }
+  [[nodiscard]] const std::array<std::uint32_t, 5>& counts() const { return counts_; }
   [[nodiscard]] const grid::ModelPtr& model() const { return model_; }
 
   // The Delivery message for one subscriber. It may lie in `scratch`.
@@ -17,6 +18,7 @@ class Publication {
 
  private:
   Slot slot_;
+  std::array<std::uint32_t, 5> counts_;
   grid::ModelPtr model_;
   Bytes whole_;
   std::size_t findings_offset_ = 0;
