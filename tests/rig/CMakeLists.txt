@@ -1,0 +1,3 @@
+if(MERIDIAN_BENCHMARKS)
+  meridian_tests(rig meridian_rig)
+endif()

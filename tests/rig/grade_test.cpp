@@ -1,0 +1,92 @@
+// The benchmarks' verdicts are worth something only if they can fail.
+
+#include <gtest/gtest.h>
+
+#include "grid/generator.hpp"
+#include "grid/placement.hpp"
+#include "rig/ages.hpp"
+
+namespace meridian::bench {
+namespace {
+
+using estimation::BusStatus;
+
+class Grading : public ::testing::Test {
+ protected:
+  static constexpr Slot slot = 1000;
+
+  void play(const std::string& event) {
+    world.add(simulation::parse_scenario("[[event]]\n" + event, "test").events, 0);
+  }
+
+  [[nodiscard]] Answer perfect_answer() const {
+    estimation::State state;
+    for (const Complex voltage : world.at(slot).voltages_pu()) {
+      state.buses.push_back(
+          {.status = BusStatus::anchored, .voltage_pu = voltage, .sigma_pu = 0.001, .bound_pu = 0.005});
+    }
+    return {state, *model};
+  }
+
+  Grade grade(const Answer& answer) { return Grader(*model, 20ms, nullptr).grade(world, slot, answer); }
+
+  grid::ModelPtr model = grid::seal(grid::place_stations(grid::generate_network(400, 2)));
+  simulation::World world{model, {}, {}};
+};
+
+TEST_F(Grading, FindsABusOutsideItsBound) {
+  Answer answer = perfect_answer();
+  EXPECT_EQ(grade(answer).outside_bound, 0);
+  answer.buses[3].voltage_pu += 0.0055;
+  answer.buses[4].voltage_pu += 0.02;
+  answer.buses[5].bound_pu = no_value;
+  answer.buses[6].voltage_pu = no_value;
+  const Grade graded = grade(answer);
+  EXPECT_EQ(graded.outside_bound, 4);
+  EXPECT_EQ(graded.wrong[0], 2);
+}
+
+TEST_F(Grading, ClosingEarlyOrWithholdingBusesIsUnusable) {
+  Answer early = perfect_answer();
+  const std::size_t allowed = early.channels.size() / 100;
+  std::fill_n(early.channels.begin(), allowed, Use::missing);
+  EXPECT_EQ(grade(early).unusable_slots, 0);
+  early.channels[allowed] = Use::excluded;
+  EXPECT_EQ(grade(early).unusable_slots, 1);
+
+  Answer shy = perfect_answer();
+  shy.buses[0] = shy.buses[1] = {};
+  EXPECT_EQ(grade(shy).unusable_slots, 0);
+  shy.buses[2] = {};
+  EXPECT_EQ(grade(shy).unusable_slots, 1);
+}
+
+TEST_F(Grading, OwesNothingToLateOrForgedFrames) {
+  play("what = 'delay'\nstations = 'all'\namong = 'signed'");
+  play("what = 'scramble'\nstations = 'all'");
+  Answer answer = perfect_answer();
+  const Grade gullible = grade(answer);
+  EXPECT_EQ(gullible.honest, 0);
+  EXPECT_GT(gullible.bad, 0);
+  EXPECT_EQ(gullible.bad_kept, gullible.bad);
+
+  std::ranges::fill(answer.channels, Use::excluded);
+  std::ranges::fill(answer.buses, estimation::BusState{});
+  EXPECT_EQ(grade(answer).bad_kept, 0);
+  EXPECT_EQ(grade(answer).unusable_slots, 0);
+}
+
+TEST(Ages, ASkippedUnusableOrUngradedTimestampIsInfinitelyOld) {
+  std::vector<Reception> receptions(1000, {.worst_age = 30ms, .estimates = 2, .expected = 2});
+  std::map<Slot, Grade> grades;
+  for (Slot slot = 0; slot < 1000; ++slot) grades[slot] = {};
+  receptions[1].estimates = 1;
+  EXPECT_EQ(usable_ages(receptions, grades, 0).text(), "median 30.0, p99 30.0, p99.9 30.0, worst inf ms");
+  grades[2].unusable_slots = 1;
+  EXPECT_TRUE(std::isinf(usable_ages(receptions, grades, 0).quantile_ms(0.999)));
+  grades.erase(3);
+  EXPECT_TRUE(std::isinf(usable_ages(receptions, grades, 0).quantile_ms(0.998)));
+}
+
+}  // namespace
+}  // namespace meridian::bench
