@@ -41,14 +41,15 @@ double idle_flow_squared_max(const Layout& layout, BranchIndex branch) {
     const Meter& meter = layout.meters[channel];
     const double own_share = 2 * alarm_score * meter.variance_relative;
     if (own_share >= 1) return std::numeric_limits<double>::infinity();
-    const double charging = (1 + alarm_score * square(charging_error)) * layout.branches[branch].charging_squared;
+    const double charging =
+        (1 + alarm_score * square(charging_error)) * layout.branches[branch].charging_squared;
     most = std::max(most, 2 * (charging + alarm_score * meter.variance_fixed) / (1 - own_share));
   }
   return most;
 }
 
-EndsComparison compare_ends(const Layout& layout, const Selection& selection, std::span<const Complex> values_pu,
-                            ChannelIndex current) {
+EndsComparison compare_ends(const Layout& layout, const Selection& selection,
+                            std::span<const Complex> values_pu, ChannelIndex current) {
   const Meter& near = layout.meters[current];
   if (near.opposite < 0 || !selection.in_use(current) || !selection.in_use(near.opposite)) return {};
   const Meter& far = layout.meters[near.opposite];
@@ -70,7 +71,8 @@ EndsComparison compare_ends(const Layout& layout, const Selection& selection, st
   return {std::norm(values_pu[current] - implied) / variance, std::norm(implied) / variance};
 }
 
-BranchReader::BranchReader(const Layout& layout) : layout_(layout), last_differed_(layout.model->breakers.size()) {
+BranchReader::BranchReader(const Layout& layout)
+    : layout_(layout), last_differed_(layout.model->breakers.size()) {
   const Flags& out_of_service = layout.rows->out_of_service();
   std::vector<std::vector<std::int32_t>> breakers(layout.branches.size());
   for (const grid::Breaker& breaker : layout.model->breakers) {
@@ -93,7 +95,8 @@ std::vector<grid::BreakerIndex> BranchReader::silent_breakers(Bits bits) const {
 
 void BranchReader::remember(Bits bits) {
   for (std::size_t breaker = 0; breaker < bits.size(); ++breaker) {
-    if (bits[breaker] != BreakerReading::unknown) last_differed_[breaker] = bits[breaker] != modelled_[breaker] ? 1 : 0;
+    if (bits[breaker] != BreakerReading::unknown)
+      last_differed_[breaker] = bits[breaker] != modelled_[breaker] ? 1 : 0;
   }
 }
 
@@ -101,13 +104,14 @@ BranchReader::Ends BranchReader::ends_of(Bits bits, BranchIndex branch) const {
   Ends ends;
   for (const grid::BreakerIndex breaker : breakers_on_[branch]) {
     if (bits[breaker] == BreakerReading::open) ends.open = true;
-    if (bits[breaker] == BreakerReading::closed) ends.closed.at(static_cast<int>(layout_.model->breakers[breaker].end)) = true;
+    if (bits[breaker] == BreakerReading::closed)
+      ends.closed.at(static_cast<int>(layout_.model->breakers[breaker].end)) = true;
   }
   return ends;
 }
 
-void BranchReader::read(Bits bits, std::span<const grid::BreakerIndex> silent, std::span<const Complex> values_pu,
-                        Selection& selection) const {
+void BranchReader::read(Bits bits, std::span<const grid::BreakerIndex> silent,
+                        std::span<const Complex> values_pu, Selection& selection) const {
   const auto flow = [&](BranchIndex branch) { return flow_on(layout_, selection, values_pu, branch); };
 
   for (const BranchIndex branch : out_of_service_) {
@@ -125,7 +129,8 @@ void BranchReader::read(Bits bits, std::span<const grid::BreakerIndex> silent, s
     if (bits[breaker] != BreakerReading::open) continue;
     const BranchIndex branch = layout_.model->breakers[breaker].branch;
     // A bit is more easily wrong than a current, so it doesn't open a branch that visibly carries one.
-    if (selection.as_modelled(branch) && flow(branch) != Flow::flowing) selection.set_branch(branch, BranchState::open);
+    if (selection.as_modelled(branch) && flow(branch) != Flow::flowing)
+      selection.set_branch(branch, BranchState::open);
   }
 
   for (const grid::BreakerIndex breaker : silent) {
@@ -134,6 +139,15 @@ void BranchReader::read(Bits bits, std::span<const grid::BreakerIndex> silent, s
     if (!selection.as_modelled(branch) || seen == Flow::flowing) continue;
     const bool open = seen == Flow::like_open || ends_of(bits, branch).open;
     selection.set_branch(branch, open ? BranchState::open : BranchState::in_doubt);
+  }
+}
+
+void BranchReader::append_overruled(Bits bits, const Selection& selection,
+                                    std::vector<Finding>& findings) const {
+  for (grid::BreakerIndex breaker = 0; breaker < std::ssize(bits); ++breaker) {
+    if (bits[breaker] == BreakerReading::open && selection.closed(layout_.model->breakers[breaker].branch)) {
+      findings.push_back({Subject::breaker, breaker, Verdict::excluded, Reason::current_flows});
+    }
   }
 }
 

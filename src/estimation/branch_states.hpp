@@ -25,8 +25,8 @@ struct EndsComparison {
   double score = 0;
   double power = 0;
 };
-EndsComparison compare_ends(const Layout& layout, const Selection& selection, std::span<const Complex> values_pu,
-                            ChannelIndex current);
+EndsComparison compare_ends(const Layout& layout, const Selection& selection,
+                            std::span<const Complex> values_pu, ChannelIndex current);
 
 // Reads branch states from breaker bits and currents. A bit is unknown while its station's frame is unusable.
 //
@@ -47,8 +47,10 @@ class BranchReader {
   void read(Bits bits, std::span<const grid::BreakerIndex> silent, std::span<const Complex> values_pu,
             Selection& selection) const;
 
-  
-private:
+  // Names the bits that read open on a branch that was taken as closed.
+  void append_overruled(Bits bits, const Selection& selection, std::vector<Finding>& findings) const;
+
+ private:
   struct Ends {
     bool open = false;
     std::array<bool, 2> closed{};

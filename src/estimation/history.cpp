@@ -12,12 +12,12 @@ constexpr Duration frozen_after = 500ms;
 constexpr int convictions_for_quarantine = 3;
 constexpr Duration conviction_memory = 250ms;
 constexpr Duration quarantine = 1500ms;  // And up to as long again, so that not all are retried at once.
-constexpr Duration probation = 1s;
+constexpr Duration probation = 2s;
 constexpr Duration jump_flagged_for = 3s;
 constexpr double tracking_gap_max_s = 0.25;
 constexpr double jump_min_pu = 0.005;
 constexpr double swing_pu_per_s2 = 1;  // A 0.7 Hz swing of three degrees.
-constexpr double nudge_share = 0.2; // Of a jump. A hidden bend doesn't move signed buses at all.
+constexpr double nudge_share = 0.2;    // Of a jump. A hidden bend doesn't move signed buses at all.
 constexpr int corroboration_hops = 4;
 
 }  // namespace
@@ -31,7 +31,8 @@ History::History(const Layout& layout)
       records_(layout.rows->size()),
       tracks_(layout.bus_count),
       last_signed_pu_(layout.channel_count, {no_value, no_value}),
-      jumped_at_(layout.model->stations.size(), Instant::min()), expelled_at_(jumped_at_) {
+      jumped_at_(layout.model->stations.size(), Instant::min()),
+      expelled_at_(jumped_at_) {
   for (ChannelIndex channel = 0; channel < layout.channel_count; ++channel) {
     if (layout.meters[channel].is_signed) signed_channels_.push_back(channel);
   }
@@ -56,7 +57,8 @@ void History::watch_for_frozen(std::span<const Complex> values_pu, const Selecti
       last_values_pu_[channel] = values_pu[channel];
       last_change_[channel] = now_;
       ++changing;
-    } else if (now_ - last_change_[channel] >= frozen_after && std::norm(values_pu[channel]) > square(noise_floor_pu)) {
+    } else if (now_ - last_change_[channel] >= frozen_after &&
+               std::norm(values_pu[channel]) > square(noise_floor_pu)) {
       frozen_.push_back(channel);
     }
   }
@@ -96,8 +98,8 @@ bool History::follow(const solver::Solution& solution) {
   const bool tracking = gap_s_ <= tracking_gap_max_s;
   const double jump_squared = square(jump_min_pu + swing_pu_per_s2 * square(gap_s_));
   bool any_jumped = false;
- motions_.assign(layout_.bus_count, Motion::smooth);
- for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
+  motions_.assign(layout_.bus_count, Motion::smooth);
+  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
     Track& track = tracks_[bus];
     const Complex voltage = solution.voltages_pu[bus];
     const double variance = solution.variances[bus];
@@ -132,7 +134,9 @@ bool History::signed_current_stepped(BusIndex bus, std::span<const Complex> valu
   constexpr double step_share = 0.03;
   return std::ranges::any_of(layout_.channels_touching[bus], [&](ChannelIndex channel) {
     const Meter& meter = layout_.meters[channel];
-    if (!meter.is_signed || meter.voltage < 0 || !selection.in_use(channel) || !selection.in_use(meter.voltage)) return false;
+    if (!meter.is_signed || meter.voltage < 0 || !selection.in_use(channel) ||
+        !selection.in_use(meter.voltage))
+      return false;
     const Complex power = values_pu[channel] * std::conj(values_pu[meter.voltage]);
     const Complex before = last_signed_pu_[channel] * std::conj(last_signed_pu_[meter.voltage]);
     return std::norm(power - before) >
@@ -149,7 +153,7 @@ void History::watch_for_jumps(const solver::Solution& solution, std::span<const 
     for (const ChannelIndex channel : signed_channels_) {
       const BusIndex bus = layout_.meters[channel].bus;
       if (layout_.meters[channel].is_current() || !selection.in_use(channel)) continue;
- if (motions_[bus] == Motion::smooth && !signed_current_stepped(bus, values_pu, selection)) continue;
+      if (motions_[bus] == Motion::smooth && !signed_current_stepped(bus, values_pu, selection)) continue;
       reach[bus] = corroboration_hops;
       queue.push_back(bus);
     }
@@ -161,7 +165,8 @@ void History::watch_for_jumps(const solver::Solution& solution, std::span<const 
         queue.push_back(neighbour);
       }
     }
-    for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) { if (motions_[bus] != Motion::jumped || reach[bus] >= 0) continue;
+    for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
+      if (motions_[bus] != Motion::jumped || reach[bus] >= 0) continue;
       for (const ChannelIndex channel : layout_.channels_touching[bus]) {
         const Meter& meter = layout_.meters[channel];
         if (!meter.is_signed && selection.in_use(channel)) jumped_at_[meter.station] = now_;
@@ -179,14 +184,17 @@ void History::note_expulsions(const Selection& selection) {
     bool expelled = first < last;
     for (ChannelIndex channel = first; expelled && channel < last; ++channel) {
       const Reason reason = selection.reason(channel);
-      expelled = selection.standing(channel) == Standing::excluded && (reason == Reason::contradicts_neighbours || reason == Reason::contradicts_signed);
+      expelled = selection.standing(channel) == Standing::excluded &&
+                 (reason == Reason::contradicts_neighbours || reason == Reason::contradicts_signed);
     }
     if (expelled) expelled_at_[station] = now_;
   }
 }
 
-void History::flag_stations(Selection& selection) const { for (StationIndex station = 0; station < std::ssize(jumped_at_); ++station) {
-  if (now_ > expelled_at_[station] && now_ < expelled_at_[station] + probation) selection.demote_station(station, Standing::flagged, Reason::recently_excluded);
+void History::flag_stations(Selection& selection) const {
+  for (StationIndex station = 0; station < std::ssize(jumped_at_); ++station) {
+    if (now_ > expelled_at_[station] && now_ < expelled_at_[station] + probation)
+      selection.demote_station(station, Standing::flagged, Reason::recently_excluded);
 
     if (now_ >= jumped_at_[station] && now_ < jumped_at_[station] + jump_flagged_for) {
       selection.demote_station(station, Standing::flagged, Reason::sudden_change);

@@ -48,9 +48,10 @@ constexpr auto reason_names = std::to_array<std::string_view>({
     "checks unfinished",
     "concentrator disagrees",
     "implausible value",
-"sole witness against a neighbour",
-"recently excluded",
-"marked in the file",
+    "sole witness against a neighbour",
+    "recently excluded",
+    "marked in the file",
+    "open, but current flows",
 });
 
 }  // namespace

@@ -56,9 +56,10 @@ enum class Reason : std::uint8_t {
   checks_unfinished,
   concentrator_disagrees,
   implausible_value,
-  sole_witness, // Unsigned data was thrown out on the word of this signed channel alone.
+  sole_witness,  // Unsigned data was thrown out on the word of this signed channel alone.
   recently_excluded,
   marked_in_file,  // The file of readings gives it a quality other than good.
+  current_flows,   // On a breaker that reads open.
 };
 
 struct Finding {

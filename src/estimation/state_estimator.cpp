@@ -26,27 +26,29 @@ struct StateEstimator::Parts {
         history(layout),
         bus_states(layout, options.model_error) {}
 
-  void begin_full_solve(const SignedSolve::Verdicts& verdicts, std::span<const grid::BreakerIndex> silent_breakers) {
+  void begin_full_solve(const SignedSolve::Verdicts& verdicts,
+                        std::span<const grid::BreakerIndex> silent_breakers) {
     selection = delivered;
     verdicts.apply_to(selection);
     branches.read(intake.bits(), silent_breakers, intake.values_pu(), selection);
     full_solve.begin(intake.values_pu(), history.quarantined(), selection);
   }
 
-  // The full solve starts from the signed solve's verdicts. Those seldom change, so it starts at once from the last
-  // ones, and again if they turn out different. The result is the same either way.
+  // The full solve starts from the signed solve's verdicts. Those seldom change, so it starts at once from
+  // the last ones, and again if they turn out different. The result is the same either way.
   void run_solves(std::span<const grid::BreakerIndex> silent_breakers, bool is_new) {
     const bool together = verdicts_are_steady && team.threads() > 1;
     SignedSolve::Verdicts verdicts;
     team.run(3, [&](int task) {
-      if (task == 0) verdicts = signed_solve.run(intake.values_pu(), intake.bits(), silent_breakers, delivered);
+      if (task == 0)
+        verdicts = signed_solve.run(intake.values_pu(), intake.bits(), silent_breakers, delivered);
       if (task == 1 && together) begin_full_solve(last_verdicts, silent_breakers);
       if (task == 2 && is_new) history.watch_for_frozen(intake.values_pu(), delivered);
     });
     verdicts_are_steady = verdicts == last_verdicts;
     if (!together || !verdicts_are_steady) begin_full_solve(verdicts, silent_breakers);
     last_verdicts = std::move(verdicts);
-history.flag_frozen(selection);
+    history.flag_frozen(selection);
     full_solve.finish(intake.values_pu(), signed_solve, selection);
   }
 
@@ -68,7 +70,7 @@ history.flag_frozen(selection);
   History history;
   BusStates bus_states;
   SignedSolve::Verdicts last_verdicts;
- bool verdicts_are_steady = true;
+  bool verdicts_are_steady = true;
 };
 
 StateEstimator::StateEstimator(const grid::ModelPtr& model, EstimatorOptions options)
@@ -88,12 +90,13 @@ State StateEstimator::estimate(const Readings& readings) {
     p.branches.remember(p.intake.bits());
     for (const RowIndex row : p.full_solve.convicted()) p.history.convict(row);
     p.history.watch_for_jumps(p.full_solve.solution(), p.intake.values_pu(), p.selection);
-  p.history.note_expulsions(p.selection);
-}
- p.history.flag_stations(p.selection);
+    p.history.note_expulsions(p.selection);
+  }
+  p.history.flag_stations(p.selection);
 
   State state{.buses = p.assess(true), .findings = p.intake.notes()};
   p.selection.append_findings(state.findings);
+  p.branches.append_overruled(p.intake.bits(), p.selection, state.findings);
   for (const grid::BreakerIndex breaker : silent_breakers) {
     state.findings.push_back({Subject::breaker, breaker, Verdict::missing, Reason::branch_in_doubt});
   }
@@ -113,8 +116,9 @@ State StateEstimator::recompute(const Readings& readings, const std::vector<Find
 
   // The findings don't say which solve gave up a branch or a zero injection, and the signed solve may only go
   // by its own verdicts. It reaches them again, as they follow from the signed readings alone.
-  p.signed_solve.run(p.intake.values_pu(), p.intake.bits(), silent_breakers, p.selection).apply_to(p.selection);
-for (const Finding& finding : findings) {
+  p.signed_solve.run(p.intake.values_pu(), p.intake.bits(), silent_breakers, p.selection)
+      .apply_to(p.selection);
+  for (const Finding& finding : findings) {
     if (!concerns_refused_copy(finding)) p.selection.apply(finding);
   }
   p.signed_solve.follow_exclusions(p.selection);

@@ -33,7 +33,8 @@ TEST(SmallNetwork, AVoltageDoesNotLinkBuses) {
 TEST(SmallNetwork, WithNoReadingsEverythingIsMissingAndUnobservable) {
   const auto& model = testing::trial_grid();
   const State state = StateEstimator(model, {}).estimate(Readings(*model));
-  EXPECT_EQ(std::ranges::count(state.buses, BusStatus::unobservable, &BusState::status), std::ssize(state.buses));
+  EXPECT_EQ(std::ranges::count(state.buses, BusStatus::unobservable, &BusState::status),
+            std::ssize(state.buses));
   EXPECT_EQ(state.findings.size(), model->stations.size());
 }
 
@@ -73,7 +74,8 @@ TEST_F(Triangle, AnUnsignedBitDoesNotOpenALineThatSignedDataShowsClosed) {
   readings.breakers[0] = BreakerReading::open;
   const State state = StateEstimator(model_, {}).estimate(readings);
   EXPECT_EQ(state.buses[1].status, BusStatus::anchored);
-  EXPECT_FALSE(has_finding(state, Subject::branch, 0, Verdict::flagged));
+  EXPECT_EQ(state.findings,
+            (std::vector<Finding>{{Subject::breaker, 0, Verdict::excluded, Reason::current_flows}}));
 }
 
 TEST_F(Triangle, ALoneSignedStationThatAllContradictKeepsItsValueButIsContested) {
@@ -109,7 +111,8 @@ TEST_F(Triangle, NeighboursSettleCopiesThatDiffer) {
 TEST_F(Triangle, NeitherCopyIsUsedIfNothingTellsThemApart) {
   Readings readings = sketch_.read(*model_);
   readings.rivals.push_back({1, 8, {readings.values_pu[3] * 1.0001, readings.values_pu[4]}});
-  EXPECT_TRUE(has_finding(StateEstimator(model_, {}).estimate(readings), Subject::station, 1, Verdict::excluded));
+  EXPECT_TRUE(
+      has_finding(StateEstimator(model_, {}).estimate(readings), Subject::station, 1, Verdict::excluded));
 }
 
 TEST(SmallNetwork, SignedStationsOutvoteOneOfTheirOwn) {
@@ -124,7 +127,8 @@ TEST(SmallNetwork, SignedStationsOutvoteOneOfTheirOwn) {
   Readings readings = sketch.read(*model);
   for (const int channel : {2, 3}) readings.values_pu[channel] *= std::polar(1.0, to_radians(3));
   const State state = StateEstimator(model, {}).estimate(readings);
-  EXPECT_EQ(state.findings, (std::vector<Finding>{{Subject::station, 1, Verdict::excluded, Reason::outvoted_by_signed}}));
+  EXPECT_EQ(state.findings,
+            (std::vector<Finding>{{Subject::station, 1, Verdict::excluded, Reason::outvoted_by_signed}}));
   EXPECT_EQ(state.buses[1].status, BusStatus::anchored);
   EXPECT_NEAR(std::abs(state.buses[1].voltage_pu - sketch.voltages_pu[1]), 0, 1e-9);
 }
@@ -139,10 +143,13 @@ TEST(SmallNetwork, WithNoSignedStationTheLargerSideStaysFlagged) {
   }
   const auto model = grid::seal(sketch.draft);
   Readings readings = sketch.read(*model);
-  for (int channel = 6; channel < 10; ++channel) readings.values_pu[channel] *= std::polar(1.0, to_radians(5));
+  for (int channel = 6; channel < 10; ++channel)
+    readings.values_pu[channel] *= std::polar(1.0, to_radians(5));
   const State state = StateEstimator(model, {}).estimate(readings);
   for (int station = 0; station < 5; ++station) {
-    EXPECT_TRUE(has_finding(state, Subject::station, station, station < 3 ? Verdict::flagged : Verdict::excluded)) << station;
+    EXPECT_TRUE(
+        has_finding(state, Subject::station, station, station < 3 ? Verdict::flagged : Verdict::excluded))
+        << station;
   }
   EXPECT_EQ(state.buses[0].status, BusStatus::contested);
 }
@@ -161,7 +168,8 @@ TEST(SmallNetwork, ABusBehindAnOpenBreakerIsDeadUntilItsStationFallsSilent) {
 
   const State silent = estimator.estimate(Readings(*model, Instant{1s}));
   EXPECT_FALSE(silent.buses[1].dead);
-  EXPECT_EQ(silent.findings.back(), (Finding{Subject::breaker, 0, Verdict::missing, Reason::branch_in_doubt}));
+  EXPECT_EQ(silent.findings.back(),
+            (Finding{Subject::breaker, 0, Verdict::missing, Reason::branch_in_doubt}));
   EXPECT_TRUE(has_finding(silent, Subject::branch, 0, Verdict::flagged));
   EXPECT_TRUE(estimator.estimate(sketch.read(*model, 2s)).findings.empty());
 }
