@@ -87,24 +87,20 @@ int Feeds::count_incomplete(Slot slot) const {
 bool Feeds::frames_are_held_up(Slot slot, const SlotReadings& readings, bool awaiting_resend) const {
   if (readings.stations_absent() == 0) return false;
   const grid::Model& model = readings.model();
-  constexpr int given_up = -1;
-  std::vector<int> paths_awaiting(model.stations.size());
-  for (const auto& [id, feed] : feeds_) {
-    if (is_gone(feed)) continue;
-    for (const wire::FeedStation& entry : feed.stations()) {
-      const grid::StationIndex station = model.find_station(entry.station);
-      if (entry.awaited && station >= 0 && !readings.has_frame(station) && readings.is_due(station) &&
-          paths_awaiting[station] != given_up && feed.is_listed_by(model.stations[station])) {
-        paths_awaiting[station] = feed.is_complete(slot) ? given_up : paths_awaiting[station] + 1;
-      }
-    }
-  }
+  // One lying concentrator must not hold every slot open, so its lone word counts only where there is no
+  // other.
+  const bool several = awaiting_resend || count_incomplete(slot) > 1;
+  std::vector<bool> counted(model.stations.size());
   std::size_t in_doubt = 0;
-  for (std::size_t station = 0; station < paths_awaiting.size(); ++station) {
-    // It takes the word of both paths, or one lying concentrator could hold every slot open.
-    if (paths_awaiting[station] > 0 &&
-        paths_awaiting[station] >= (awaiting_resend ? 1 : std::min(model.stations[station].paths, 2))) {
-      in_doubt += model.stations[station].channel_count;
+  for (const auto& [id, feed] : feeds_) {
+    if (is_gone(feed) || feed.is_complete(slot)) continue;
+    for (const wire::FeedStation& entry : feed.stations()) {
+      const grid::StationIndex index = model.find_station(entry.station);
+      if (index < 0 || readings.has_frame(index) || !readings.is_due(index) || counted[index]) continue;
+      const grid::Station& station = model.stations[index];
+      if (!(several || (station.paths == 1 && entry.awaited)) || !feed.is_listed_by(station)) continue;
+      counted[index] = true;
+      in_doubt += station.channel_count;
     }
   }
   return static_cast<double>(in_doubt) > channels_in_doubt_max * static_cast<double>(model.channels.size());

@@ -29,8 +29,9 @@ class Feeds {
 
   [[nodiscard]] int count_live() const;
   [[nodiscard]] int count_incomplete(Slot slot) const;
-  // Whether enough is missing, from stations that no concentrator has given up on, to spoil the estimate.
-  // That happens when this replica has stalled, is being cut off, or has only just asked for the slot.
+  // Whether enough is missing to spoil the estimate, from concentrators that have yet to finish the slot.
+  // That happens when they or this replica have stalled, when it is being cut off, or has only just asked for
+  // the slot.
   [[nodiscard]] bool frames_are_held_up(Slot slot, const SlotReadings& readings, bool awaiting_resend) const;
   void explain_absences(SlotReadings& readings) const;
 

@@ -1,3 +1,4 @@
+#include "agreement/timing.hpp"
 #include "world/cluster/faults.hpp"
 #include "world/cluster/trial.hpp"
 
@@ -38,6 +39,7 @@ class Storm {
     // Lost estimator disks, an unreachable witness and a majority of false clocks, all at once, are more than
     // the restart rules cover.
     warps_time_ = random_.chance(0.1);
+    if (warps_time_) world_.run_for(agreement::voting_window);  // So that some decided slots have expired.
 
     blows_.assign(3, [this] { trouble_one(); });
     const auto maybe = [&](double chance, const std::function<void()>& blow) {
@@ -66,7 +68,8 @@ class Storm {
     tell_(fault.description);
     const int number = ++faults_so_far_;
     lasting_[number] = {host, std::move(fault)};
-    world_.after(random_.between(1ms, random_.pick<Duration>({100ms, 2s, 8s})), [this, number] { undo(number); });
+    world_.after(random_.between(1ms, random_.pick<Duration>({100ms, 2s, 8s})),
+                 [this, number] { undo(number); });
   }
 
   void undo(int number) {
@@ -178,9 +181,10 @@ class Storm {
   void warp_time() {
     const Duration step = random_.between(100ms, 15s);
     for (SimulatedHost* host : cluster_.with(Role::estimator)) host->step_clock(-step);
-    keep_for_a_while(nullptr, {fmt::format("every estimator's clock is {} s slow", to_seconds(step)), [this, step] {
-                                 for (SimulatedHost* host : cluster_.with(Role::estimator)) host->step_clock(step);
-                               }});
+    keep_for_a_while(nullptr,
+                     {fmt::format("every estimator's clock is {} s slow", to_seconds(step)), [this, step] {
+                        for (SimulatedHost* host : cluster_.with(Role::estimator)) host->step_clock(step);
+                      }});
   }
 
   void heal() {
@@ -201,9 +205,10 @@ class Storm {
 
     // Every frame is acknowledged in the end, unless a false cluster time put it too far in the future.
     const Slot grace = cluster_.layout.frames_per_second;
-const auto all_acknowledged = [&, until = cluster_.present()] {
+    const auto all_acknowledged = [&, until = cluster_.present()] {
       return std::ranges::all_of(cluster_.audit.sent, [&](const auto& sent) {
-        return sent.first.second > until || (warps_time_ && sent.first.second < healed + grace) || cluster_.audit.acknowledged.contains(sent.first);
+        return sent.first.second > until || (warps_time_ && sent.first.second < healed + grace) ||
+               cluster_.audit.acknowledged.contains(sent.first);
       });
     };
     for (const Instant end = world_.now() + recovery_max; !all_acknowledged(); world_.run_for(250ms)) {
