@@ -4,8 +4,8 @@
 
 namespace meridian::operations {
 
-// Gateways and concentrators have a third port, for C37.118.
-constexpr int ports_of(Role role) { return role == Role::gateway || role == Role::concentrator ? 3 : 2; }
+// A concentrator has a third port, for C37.118.
+constexpr int ports_of(Role role) { return role == Role::concentrator ? 3 : 2; }
 
 // Gives the node its ports, each from a call of `next_port`.
 void assign_ports(site::NodeSpec& node, auto&& next_port) {

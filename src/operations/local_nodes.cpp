@@ -59,7 +59,9 @@ void LocalNodes::tend(const std::vector<Children::Exit>& exits) {
   const auto now = std::chrono::steady_clock::now();
   for (const Children::Exit& exit : exits) {
     if (!started_on_port_.contains(exit.name)) continue;
-    if (options_.restart && !exit.clean) {
+    if (exit.clean) {
+      log::info("{} has stopped", exit.name);
+    } else if (options_.restart) {
       log::warn("{} {}; starting it again", exit.name, exit.how);
       restart_at_[exit.name] = now + pause_before_restart;
     } else {

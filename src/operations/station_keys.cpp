@@ -1,7 +1,9 @@
 #include "operations/station_keys.hpp"
 
 #include <algorithm>
+#include <thread>
 
+#include "archive/frame_checker.hpp"
 #include "archive/reader.hpp"
 #include "operations/bundles.hpp"
 
@@ -9,7 +11,7 @@ namespace meridian::operations {
 namespace {
 
 constexpr Duration evidence_span = 1s;
-constexpr Duration patience = 20s;  // A station looks for a new key file every few seconds.
+constexpr Duration patience = 15s;  // A station looks for a new key file every few seconds.
 
 auto keys_of(const site::Site& site, StationId station) {
   return std::ranges::equal_range(site.station_keys, station, {}, &site::StationKey::station);
@@ -30,27 +32,39 @@ std::vector<grid::Station> signed_stations(const site::Site& site, const std::ve
   return stations;
 }
 
-site::Fault old_key_in_use(archive::ArchiveReader& reader, const std::vector<StationId>& stations) {
+// Silence proves nothing: a station that is cut off may be spooling frames under its old key.
+std::set<StationId> seen_with_newest_key(archive::ArchiveReader& reader, const std::vector<StationId>& stations) {
   const site::Site& site = *reader.site();
   const Instant until = wall_clock() - site.settings.deadline;
   const archive::SlotRange range = archive::slots_between(site.settings.rate, until - evidence_span, until);
-  std::set<StationId> lagging;
-  const auto completeness = reader.read_frames(range, stations, [&](std::span<const archive::Block> blocks) {
+  archive::FrameChecker checker(reader.site(), archive::Proofs::all);
+  const grid::ModelPtr model = site.model_at(range.until);
+  std::set<StationId> seen;
+  reader.read_frames(range, stations, [&](std::span<const archive::Block> blocks) {
     for (const archive::Block& block : blocks) {
-      for (std::size_t i = block.lower_bound(range.from); i < block.lower_bound(range.until); ++i) {
-        const wire::FrameRecord frame = block.frame(i);
-        if (frame.proof.size() < sizeof(std::uint16_t)) continue;
-        if (Reader(frame.proof).read<std::uint16_t>() != keys_of(site, frame.station).back().key_id)
-          lagging.insert(frame.station);
+      const std::size_t end = block.lower_bound(range.until);
+      if (end == block.lower_bound(range.from)) continue;
+      const auto station = static_cast<StationId>(block.key().stream);
+      std::size_t index = block.lower_bound(block.slot_at(end - 1));
+      for (const archive::CheckedFrame& frame : checker.check_slot(block, index, model)) {
+        if (frame.judgement != archive::Judgement::verified) continue;
+        if (Reader(frame.item.proof).read<std::uint16_t>() == keys_of(site, station).back().key_id) seen.insert(station);
       }
     }
   });
-  if (!completeness.complete())
-    return "the archive can't tell which keys are in use: " + *completeness.doubts.begin();
-  if (lagging.empty()) return {};
-  return fmt::format(
-      "{} stations, {} among them, still sign with an old key: copy their key files over, or use --from",
-      lagging.size(), *lagging.begin());
+  return seen;
+}
+
+// Waits a while for the stations to take up their new keys, and returns those that haven't.
+std::vector<StationId> wait_for_new_keys(const site::SitePtr& site, std::vector<StationId> stations) {
+  archive::ArchiveReader reader(site, archive::dial_with(site, site::user_credential(*site)));
+  const auto limit = std::chrono::steady_clock::now() + patience;
+  while (!stations.empty() && std::chrono::steady_clock::now() < limit) {
+    std::this_thread::sleep_for(evidence_span);
+    const std::set<StationId> seen = seen_with_newest_key(reader, stations);
+    std::erase_if(stations, [&](StationId station) { return seen.contains(station); });
+  }
+  return stations;
 }
 
 }  // namespace
@@ -101,16 +115,18 @@ std::size_t retire_keys(changes::Desk& desk, const std::vector<StationId>& stati
     }
   }
   if (endings.empty()) return 0;
-  if (!from) {
-    archive::ArchiveReader reader(site, archive::dial_with(site, site::user_credential(*site)));
-    wait_until_no([&] { return old_key_in_use(reader, affected); }, patience);
-  }
+  const std::vector<StationId> lagging = from ? std::vector<StationId>{} : wait_for_new_keys(site, affected);
+  std::erase_if(endings, [&](const site::EndStationKey& ending) { return std::ranges::count(lagging, ending.station) > 0; });
   changes::Draft draft{.note = note};
   for (site::EndStationKey& ending : endings) {
     ending.until_slot = site->settings.rate.at_or_after(from.value_or(wall_clock()));
     draft.actions.emplace_back(ending);
   }
-  desk.commit(draft);
+  if (!endings.empty()) desk.commit(draft);
+  if (!lagging.empty()) {
+    throw Error("ended {} keys, but kept those of {} stations, {} among them, that aren't seen to sign with a new one: "
+                "copy their key files over, or use --from", endings.size(), lagging.size(), lagging.front());
+  }
   return endings.size();
 }
 

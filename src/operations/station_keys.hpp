@@ -14,8 +14,8 @@ site::StationSecret next_key_into(changes::Draft& draft, const site::Site& site,
 // Returns how many stations have a new key file.
 std::size_t rotate_keys(changes::Desk& desk, const std::vector<StationId>& stations, const std::string& note);
 
-// Ends every key but each station's newest, and returns how many. Without `from`, it first makes sure in the
-// archive that no station still signs with an old one.
+// Ends every key but each station's newest, and returns how many. Without `from`, only for stations that the
+// archive shows signing with the newest; if any others remain, it then throws.
 std::size_t retire_keys(changes::Desk& desk, const std::vector<StationId>& stations, std::optional<Instant> from,
                         const std::string& note);
 

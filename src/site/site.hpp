@@ -23,7 +23,7 @@ struct NodeSpec {
   std::string host;
   std::uint16_t link_port = 0;    // Mutual TLS, for nodes, stations, subscribers and tools. Also as UDP.
   std::uint16_t http_port = 0;    // Metrics; on a gateway also the console and the HTTP interface.
-  std::uint16_t c37118_port = 0;  // Gateways: C37.118 output. Concentrators: plain devices that send unasked.
+  std::uint16_t c37118_port = 0;  // Concentrators: for plain devices that send unasked.
   bool draining = false;          // Concentrators: sends its stations elsewhere.
   bool banned = false;            // Concentrators: no node listens to it.
 };

@@ -116,6 +116,7 @@ bool has(const site::SitePtr& site, const site::ChangePtr& change) {
 TEST(Keeper, SpreadsALargeChangeToEveryNode) {
   Cluster cluster;
   std::vector<site::Action> actions;
+  actions.reserve(2'000);
   for (int i = 0; i < 2'000; ++i) actions.emplace_back(site::AcknowledgeIncident{fmt::format("{:200}", i)});
   const site::ChangePtr change = change_by(Role::operator_, 1, actions);
   ASSERT_GT(change->record.size(), 5 * piece_bytes_max);

@@ -230,3 +230,12 @@ def test_a_users_name_cannot_take_the_place_of_another_file(idle_cluster):
     for name in ("../admin", "admin", "store-9", "authority", ""):
         assert idle_cluster.run("user add", name, check=False).returncode != 0
     assert sorted((idle_cluster.folder / "credentials").iterdir()) == before
+
+
+def test_a_silent_station_keeps_its_old_key(idle_cluster):
+    idle_cluster.run("key rotate")
+    refusal = idle_cluster.run("key retire", check=False)
+    assert refusal.returncode == 1 and "ended 0 keys" in refusal.stderr
+    assert "end key" not in idle_cluster.run("audit").stdout
+    idle_cluster.run("key retire", "--from", "now")
+    assert "end key 1" in idle_cluster.run("audit").stdout

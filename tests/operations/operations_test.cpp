@@ -15,6 +15,7 @@ using namespace meridian::testing;
 
 site::Site laid_out(int machine_count, const site::NodeCounts& counts) {
   std::vector<Machine> machines;
+  machines.reserve(machine_count);
   for (int i = 0; i < machine_count; ++i) machines.push_back({fmt::format("m{}", i), fmt::format("10.0.0.{}", i), std::to_string(i % 3)});
   site::Site site{.nodes = place_nodes(machines, counts)};
   site.shards = site::make_shards(site.nodes);
@@ -88,8 +89,8 @@ TEST(ModelDifference, NamesWhatChanged) {
 
 Examination healthy(const site::Site& site) {
   Examination examination{.authority_expires = test_time + 9000h, .began = test_time, .ended = test_time};
-  std::vector<std::string> names;
-  for (const site::NodeSpec& node : site.nodes) names.push_back(node.name);
+  std::set<std::string> names;
+  for (const site::NodeSpec& node : site.nodes) names.insert(node.name);
   for (const site::NodeSpec& node : site.nodes) {
     examination.answers.push_back({{"ready", true}, {"caught_up", true}, {"three_copies", true}, {"links", names},
                                    {"machine_id", node.name}, {"clock", format_time(test_time)}, {"cluster_clock", format_time(test_time)},

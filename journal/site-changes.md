@@ -1,0 +1,49 @@
+# Changing a site while it runs
+
+## The problem
+
+Models, switches, keys, revocations and the roster must change on every node without a stop. Nodes come back with old or empty
+disks, one concentrator may be in an attacker's hands, and there is no log to order anything: estimates are agreed one by one.
+
+## A set of records, not a configuration with versions
+
+A site is its first files plus a set of signed records, folded in an order that the records themselves give. A union of sets needs no
+agreement, so a node with any disk is right again once it has compared lists. A numbered configuration would have needed a
+second consensus, with its own rules for lost disks. The price is that two administrators can make changes that clash; the fold
+then voids the same one everywhere, and the audit record says so.
+
+Records are ordered by a counter above all that their author has seen, and only then by time. With time alone, an undo from
+a laptop whose clock is behind would lose to what it undoes.
+
+## Records signed by a credential that is later revoked
+
+These were argued, not measured.
+
+| Option | Trouble |
+|---|---|
+| Void all its records | Last year's models vanish when their author leaves |
+| Void those dated after the revocation | The thief chooses the date |
+| The revocation lists the records that stand | A saved change can be voided by a race, and two administrators who revoke each other have no winner that the thief can't pick |
+| **Judge a record once, where it enters** | A node that hasn't heard of the revocation could let one in |
+
+The last was chosen, with two rules to close its gap. Only a node with live links to all but two of the estimators, or of the stores,
+admits anything, and it has then compared lists with a holder of every saved change. And nobody takes a record from a
+concentrator. What is left is the second that a dead link takes to be noticed. A starting estimator waits for the same condition.
+
+## Models are rebuilt from steps
+
+A switching is some 700 bytes with its certificate, and the model that it makes is megabytes. Nodes keep the last few models and
+those to come, and rebuild an older one when a query needs it. An estimator that hadn't yet heard of a change used a model that
+no point of the final history gives, so the search for a hash also tries the history without its latest eight steps.
+
+Switches outlast a new model. The alternative, dropping one when the new model agrees with it, closes an open line on a rollback.
+
+## What went wrong
+
+- The node that took a change was sometimes the one whose certificate it revoked. It applied the change, lost its links, and
+  reported one store and one estimator as holders. A node now hands such a change back, and the command tries the next.
+- With two paths, restarting a concentrator looked free. It wasn't: at 1,000 buses and W = 20 ms, the timestamp of each
+  restart lacked 24, 27, 36 and 104 of 291 stations (one run, on a busy shared machine; up to 285 in another). The likely cause is
+  every station's handshake with its spare in the same instant. Draining first gave at most 8, and doubles the time that
+  a concentrator takes.
+- `init` at 11,000 buses takes 2.9 s, and half its processor time is spent on a lock inside OpenSSL 3.0. It uses four threads at most.
