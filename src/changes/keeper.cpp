@@ -85,6 +85,8 @@ class Keeper final : public node::Node {
     } else if (!exchange_.on_message(from, message)) {
       throw Malformed("its role may not send a message of kind {:#x}", kind);
     }
+    // A summary doesn't say what its sender saved while the link was down.
+    if (kind == Summary::kind && !submissions_.empty()) host_.send(from, ListRequest{});
     advance(now);
   }
 

@@ -139,6 +139,24 @@ TEST(Keeper, SaysSavedOnlyWithThreeStoresAndThreeEstimators) {
   }
 }
 
+TEST(Keeper, CountsHoldersThatGotTheChangeWhileTheirLinkWasDown) {
+  Cluster cluster;
+  for (const char* name : {"store-3", "store-4", "store-5"}) {
+    cluster.world.cut(cluster["store-1"], cluster[name]);
+    cluster.world.cut(cluster[name], cluster["store-1"]);
+  }
+  cluster.world.run_for(2s);
+  const site::ChangePtr change = cluster.next_switching();
+  cluster["user"].dial(cluster["store-1"].peer());
+  cluster.world.run_for(20ms);
+  cluster.send("user", "store-1", encode(Submit{change->record}));
+  cluster.world.run_for(1s);
+  EXPECT_TRUE(cluster.seen["user"].outcomes.empty());
+  cluster.world.mend_all();
+  cluster.world.run_for(5s);
+  EXPECT_EQ(cluster.seen["user"].outcomes.at(change->id).result, Result::saved);
+}
+
 TEST(Keeper, AnEstimatorNeverStartsWithoutASavedChange) {
   for (std::uint64_t seed = 1; seed <= 25; ++seed) {
     Cluster cluster(seed);
