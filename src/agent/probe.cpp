@@ -113,6 +113,12 @@ ProbeResult probe(const std::string& address_text, Duration span, std::optional<
              if (result.stamps.size() == frames_max) return loop.stop();
              if (std::exchange(changed, false)) result.configuration = latest;
              result.latest = c37118::decode_data(latest, frame);
+             result.idle.clear();
+             Reader blocks(c37118::body_of(frame));
+             for (const c37118::Pmu& pmu : latest.pmus) {
+               const c37118::BlockLayout layout(pmu);
+               result.idle.push_back(frames::is_idle({layout, blocks.raw(c37118::block_bytes(pmu))}, layout));
+             }
              result.stamps.push_back(c37118::time_of(header.stamp, latest.time_base));
              result.delays.push_back(wall_clock() - result.stamps.back());
            },
@@ -133,6 +139,7 @@ std::string describe(const ProbeResult& result) {
                                  c37118::data_frame_bytes(stream), describe_timing(result));
   for (std::size_t i = 0; i < stream.pmus.size(); ++i) {
     text += describe_pmu(stream.pmus[i], result.latest.pmus[i], result.latest.stamp.quality);
+    if (result.idle[i]) text += "  This input seems not to be wired up, and is left out of the rows below.\n";
   }
   return text;
 }
@@ -144,7 +151,9 @@ DraftTables draft_tables(const ProbeResult& result) {
   tables::CsvWriter channels(tables::CsvWriter::append_to(drafts.channels),
                              {"station", "channel", "kind", "bus", "to_bus", "circuit"});
   const int rate = result.configuration.data_rate;
-  for (const c37118::Pmu& pmu : result.configuration.pmus) {
+  for (std::size_t i = 0; i < result.idle.size(); ++i) {
+    if (result.idle[i]) continue;
+    const c37118::Pmu& pmu = result.configuration.pmus[i];
     stations.row(pmu.id, printable(pmu.name), result.address, rate > 0 ? std::to_string(rate) : "");
     for (const c37118::PhasorChannel& channel : pmu.phasors) {
       // The estimate is of the positive sequence.

@@ -12,6 +12,7 @@ struct ProbeResult {
   std::string address;  // As it should stand in stations.csv.
   c37118::Configuration configuration;
   c37118::DataFrame latest;
+  std::vector<bool> idle;  // For each PMU: it seems not to be wired up.
   std::vector<Instant> stamps;
   std::vector<Duration> delays;  // From each stamp to the frame's arrival, by this machine's clock.
 };

@@ -30,16 +30,6 @@ int find_name(const std::vector<const std::string*>& names, const std::string& w
   return -1;
 }
 
-// An input that isn't wired up can send good status with nothing but zeros, and 0 Hz wrapped to 16 bits. A
-// dead bus's real sensors give noise, or else a frequency that makes sense.
-bool is_idle(const c37118::RawBlock& block, c37118::BlockLayout layout) {
-  if (std::abs(block.frequency_hz() - layout.nominal_hz) < 5) return false;
-  for (std::size_t i = 0; i < layout.phasors; ++i) {
-    if (block.unscaled_phasor(i) != Complex{}) return false;
-  }
-  return layout.phasors > 0;
-}
-
 }  // namespace
 
 std::optional<Reason> objection_to(std::uint16_t status, std::uint8_t time_quality) {
@@ -52,6 +42,14 @@ std::optional<Reason> objection_to(std::uint16_t status, std::uint8_t time_quali
   }
   if ((status & bits::placed_by_arrival) != 0) return Reason::placed_by_arrival;
   return std::nullopt;
+}
+
+bool is_idle(const c37118::RawBlock& block, c37118::BlockLayout layout) {
+  if (std::abs(block.frequency_hz() - layout.nominal_hz) < 5) return false;
+  for (std::size_t i = 0; i < layout.phasors; ++i) {
+    if (block.unscaled_phasor(i) != Complex{}) return false;
+  }
+  return layout.phasors > 0;
 }
 
 Decoder::Decoder(ConfigurationPtr configuration, const grid::Model& model, SlotRate rate)
