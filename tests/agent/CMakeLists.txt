@@ -1,1 +1,1 @@
-meridian_tests(agent meridian_agent)
+meridian_tests(agent meridian_agent simulated_machines)

@@ -1,13 +1,13 @@
 // A spool whose file is damaged gives back only frames that were put in.
 
 #include "agent/disk_spool.hpp"
-#include "support/files.hpp"
+#include "world/machines/world.hpp"
 
 using namespace meridian;
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  static const meridian::testing::ScratchFolder scratch;
-  static const std::unique_ptr<Disk> disk = open_disk(scratch.path());
+  static world::World world(1);
+  static Disk* const disk = &world.add({Role::station, 7}, nullptr).disk();
   static const Bytes sound = [] {
     agent::DiskSpool spool(*disk, 7, 1 << 20);
     spool.add_configuration(1, Bytes(9));
