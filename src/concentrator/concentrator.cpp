@@ -166,6 +166,7 @@ class Concentrator final : public node::Node {
       }
       if (station->link) host_.disconnect({Role::station, station->id});
       by_id_[station->id] = nullptr;
+      feed_.forget(station->id);
       return true;
     });
     watermark_.restart_slot();

@@ -16,11 +16,15 @@ node::Peer peer_of(NodeId estimator) { return {Role::estimator, estimator}; }
 
 }  // namespace
 
-Feed::Feed(node::Host& host, SlotRate rate) : host_(host), rate_(rate),  recent_(rate.slots_in(wire::feed_resend_span + wire::feed_early_max) + 3) {}
+Feed::Feed(node::Host& host, SlotRate rate)
+    : host_(host), rate_(rate), recent_(rate.slots_in(wire::feed_resend_span + wire::feed_early_max) + 3) {}
 
 void Feed::on_link_up(NodeId estimator) {
   replicas_[estimator] = {};
-  ++epoch_;
+  for (const auto& [station, known] : configurations_) {
+    for (const auto& configuration : known)
+      host_.send(peer_of(estimator), wire::FeedConfiguration{station, configuration->frame});
+  }
   host_.send(peer_of(estimator), stations_);
 }
 
@@ -34,20 +38,16 @@ void Feed::on_wanted(Instant now, NodeId estimator, wire::FeedWanted wanted) {
   const Slot oldest = rate_.at_or_after(now - wire::feed_resend_span);
   for (const RecentSlot& recent : recent_) {
     if (recent.slot < oldest || !wanted.wants(recent.slot) || before.wants(recent.slot)) continue;
-    for (const frames::ConfigurationPtr& configuration : recent.configurations) announce(estimator, replica, *configuration);
     Writer(replica.live).raw(recent.records);
   }
   send(now, estimator, replica, replica.live);
 }
 
-void Feed::add(Instant now, const wire::FrameRecord& record, const frames::ConfigurationPtr& configuration, Announced& announced, bool on_time) {
-  if (announced.epoch != epoch_ || announced.tag != record.config) {
-    for (auto& [estimator, replica] : replicas_) announce(estimator, replica, *configuration);
-    announced = {record.config, epoch_};
-  }
+void Feed::add(Instant now, const wire::FrameRecord& record, bool on_time) {
   if (rate_.time_of(record.slot) < now - wire::feed_resend_span) {
     for (auto& [estimator, replica] : replicas_) {
-      if (replica.wanted.wants(record.slot) && replica.late.size() < late_bytes_max) wire::append(replica.late, record);
+      if (replica.wanted.wants(record.slot) && replica.late.size() < late_bytes_max)
+        wire::append(replica.late, record);
     }
     return;
   }
@@ -56,32 +56,31 @@ void Feed::add(Instant now, const wire::FrameRecord& record, const frames::Confi
   if (recent.slot != record.slot) {
     recent.slot = record.slot;
     recent.records.clear();
-    recent.configurations.clear();
   }
   const std::size_t start = recent.records.size();
   wire::append(recent.records, record);
-  recent.configurations.push_back(configuration);
   for (auto& [estimator, replica] : replicas_) {
     if (!replica.wanted.wants(record.slot)) continue;
     Writer(replica.live).raw(ByteView(recent.records).subspan(start));
     // The replica has been told not to wait for this slot, and closes it any moment now.
-    if (on_time && record.slot <= replica.told_complete && !std::exchange(replica.urgent, true)) host_.wake_by(now);
+    if (on_time && record.slot <= replica.told_complete && !std::exchange(replica.urgent, true))
+      host_.wake_by(now);
   }
 }
 
-void Feed::announce(NodeId estimator, Replica& replica, const frames::StationConfiguration& configuration) {
-  std::deque<wire::ConfigTag>& known = replica.configurations[configuration.station];
-  if (std::ranges::find(known, configuration.tag) != known.end()) return;
-  if (known.size() == wire::feed_configurations_kept) {
-    known.pop_back();
-    ++epoch_;
+void Feed::announce(const frames::ConfigurationPtr& configuration) {
+  std::vector<frames::ConfigurationPtr>& known = configurations_[configuration->station];
+  if (std::ranges::count(known, configuration->tag, &frames::StationConfiguration::tag) > 0) return;
+  if (known.size() == wire::feed_configurations_kept) known.erase(known.begin());
+  known.push_back(configuration);
+  for (const auto& [estimator, replica] : replicas_) {
+    host_.send(peer_of(estimator), wire::FeedConfiguration{configuration->station, configuration->frame});
   }
-  known.push_front(configuration.tag);
-  host_.send(peer_of(estimator), wire::FeedConfiguration{configuration.station, configuration.frame});
 }
 
 std::size_t Feed::replicas_reached(Instant now) const {
-  return std::ranges::count_if(replicas_, [&](const auto& entry) { return now - entry.second.last_heard < replica_silence_max; });
+  return std::ranges::count_if(
+      replicas_, [&](const auto& entry) { return now - entry.second.last_heard < replica_silence_max; });
 }
 
 void Feed::set_stations(std::vector<wire::FeedStation> stations) {

@@ -153,12 +153,20 @@ void Intake::check_rival(const Arrival& arrival) {
       });
 }
 
+void Intake::use_configuration(const Arrival& arrival) {
+  Station& station = arrival.station;
+  if (station.configuration_frame && station.announced == arrival.record.config) return;
+  station.announced = arrival.record.config;
+  station.configuration_frame = SharedBytes(arrival.configuration, &arrival.configuration->frame);
+  feed_.announce(arrival.configuration);
+}
+
 void Intake::pass_on(Instant now, const Arrival& arrival, SlotCopies& copies) {
   if (copies.passed < wire::feed_copies_max)
     copies.fingerprints[copies.passed] = fingerprint_of(arrival.record);
   ++copies.passed;
-  feed_.add(now, arrival.record, arrival.configuration, arrival.station.announced,
-            may_be_on_time(arrival.record.slot));
+  use_configuration(arrival);
+  feed_.add(now, arrival.record, may_be_on_time(arrival.record.slot));
 }
 
 void Intake::save_extra(Instant now, const Arrival& arrival) {
@@ -178,8 +186,8 @@ void Intake::save(Instant now, const Arrival& arrival) {
   }
   const archive::Ticket ticket = free_tickets_.back();
   const bool fresh = arrival.record.delay_ms * 1ms <= wire::feed_resend_span;
-  const SharedBytes configuration(arrival.configuration, &arrival.configuration->frame);
-  if (!replicator_.add_frame(now, arrival.record, configuration,
+  use_configuration(arrival);
+  if (!replicator_.add_frame(now, arrival.record, arrival.station.configuration_frame,
                              fresh ? archive::Urgency::live : archive::Urgency::backfill, ticket)) {
     return count(turned_away_);
   }

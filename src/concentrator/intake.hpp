@@ -46,12 +46,15 @@ class Intake {
 
   void take_recent(Instant now, const Arrival& arrival, SlotCopies& copies);
   void check_rival(const Arrival& arrival);
+  void use_configuration(const Arrival& arrival);
   void pass_on(Instant now, const Arrival& arrival, SlotCopies& copies);
   void save(Instant now, const Arrival& arrival);
   void save_extra(Instant now, const Arrival& arrival);
   void refuse(Station& station, Origin origin);
   void on_receipts(Instant now, std::span<const archive::Receipt> receipts);
-  [[nodiscard]] bool may_be_on_time(Slot slot) const { return sockets_read_at_ < settings_.rate.time_of(slot) + settings_.wait; }
+  [[nodiscard]] bool may_be_on_time(Slot slot) const {
+    return sockets_read_at_ < settings_.rate.time_of(slot) + settings_.wait;
+  }
   [[nodiscard]] std::uint64_t fingerprint_of(const wire::FrameRecord& record) const;
 
   node::Host& host_;

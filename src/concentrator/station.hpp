@@ -2,7 +2,6 @@
 
 #include <optional>
 
-#include "concentrator/feed.hpp"
 #include "concentrator/station_link.hpp"
 #include "wire/frame_feed.hpp"
 
@@ -51,7 +50,9 @@ class Station {
   StationId id;
   grid::Signing signing = grid::Signing::none;
   std::optional<StationLink> link;
-  Feed::Announced announced;
+  // Of its last frame, which the next nearly always shares.
+  wire::ConfigTag announced = 0;
+  SharedBytes configuration_frame;
   int frames_held = 0;      // By the replicator.
   int rivals_in_check = 0;  // By the worker.
 

@@ -6,7 +6,7 @@ import csv
 import io
 import time
 import tomllib
-from datetime import datetime, timezone
+from datetime import datetime, timedelta, timezone
 from pathlib import Path
 from typing import Any, Callable, Iterator
 
@@ -151,8 +151,15 @@ def test_the_agent_signs_and_outlasts_an_outage_and_its_own_death(make_site: Mak
     cluster.up()
     agent = cluster.spawn("agent", 1, device.address)
     cluster.wait_ready()
-    cluster.watch("--buses", "all").next(lambda record: record["buses"][0]["status"] == "anchored")
+    watch = cluster.watch("--buses", "all")
+    watch.next(lambda record: record["buses"][0]["status"] == "anchored")
     expect_archived(cluster, 1, 60, spooled)
+
+    cluster.run("key rotate")
+    cluster.run("key retire")
+    retired = datetime.now(timezone.utc) + timedelta(seconds=6)
+    watch.next(lambda record: datetime.fromisoformat(record["time"]) > retired
+               and record["buses"][0]["status"] == "anchored", "an estimate under the new key")
     end(agent)
     assert agent.returncode == 0
 
