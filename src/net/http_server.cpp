@@ -3,6 +3,7 @@
 #include <event2/buffer.h>
 #include <event2/bufferevent.h>
 #include <event2/bufferevent_ssl.h>
+#include <event2/event.h>
 #include <event2/http.h>
 #include <event2/keyvalq_struct.h>
 #include <netinet/tcp.h>
@@ -28,21 +29,22 @@ HttpFields fields_of(const evkeyvalq& list, bool lower_case) {
   return fields;
 }
 
+bufferevent* new_socket(event_base* base, const TlsPtr& tls) {
+  if (!tls) return bufferevent_socket_new(base, -1, BEV_OPT_CLOSE_ON_FREE);
+  SslPtr session = tls->new_session();
+  SSL_set_verify(session.get(), SSL_VERIFY_PEER, nullptr);
+  return bufferevent_openssl_socket_new(base, -1, session.release(), BUFFEREVENT_SSL_ACCEPTING, BEV_OPT_CLOSE_ON_FREE);
+}
+
 bufferevent* socket_of(evhttp_request* request) {
   return evhttp_connection_get_bufferevent(evhttp_request_get_connection(request));
 }
 
-// libevent refuses a value with a line break in it.
-void add_headers(evhttp_request* request, const HttpFields& headers) {
-  for (const auto& [name, value] : headers) {
-    evhttp_add_header(evhttp_request_get_output_headers(request), name.c_str(), value.c_str());
-  }
-}
-
 }  // namespace
 
-HttpExchange::HttpExchange(evhttp_request* request) : request_(request) {
-  method = evhttp_request_get_command(request) == EVHTTP_REQ_POST ? "POST" : "GET";
+HttpExchange::HttpExchange(evhttp_request* request, HttpDoor& door) : request_(request), door_(door) {
+  const evhttp_cmd_type command = evhttp_request_get_command(request);
+  method = command == EVHTTP_REQ_POST ? "POST" : command == EVHTTP_REQ_GET ? "GET" : "OPTIONS";
   const evhttp_uri* uri = evhttp_request_get_evhttp_uri(request);
   if (const char* raw = evhttp_uri_get_path(uri)) {
     std::size_t size = 0;
@@ -80,9 +82,21 @@ evhttp_request* HttpExchange::release() {
   return std::exchange(request_, nullptr);
 }
 
+void HttpExchange::admit() { admitted_ = is_open() && door_.admit(socket_of(request_)); }
+
+// libevent refuses a value with a line break in it.
+void HttpExchange::add_headers(const HttpFields& reply_headers) {
+  HttpFields all = reply_headers;
+  all.insert(common_reply_headers.begin(), common_reply_headers.end());
+  if (!admitted_) all.emplace("Connection", "close");
+  for (const auto& [name, value] : all) {
+    evhttp_add_header(evhttp_request_get_output_headers(request_), name.c_str(), value.c_str());
+  }
+}
+
 void HttpExchange::respond(int status, const HttpFields& reply_headers, std::string_view content) {
   if (!is_open()) return;
-  add_headers(request_, reply_headers);
+  add_headers(reply_headers);
   evbuffer_add(evhttp_request_get_output_buffer(request_), content.data(), content.size());
   evhttp_send_reply(release(), status, nullptr, nullptr);
 }
@@ -90,7 +104,7 @@ void HttpExchange::respond(int status, const HttpFields& reply_headers, std::str
 void HttpExchange::begin(int status, const HttpFields& reply_headers) {
   if (!is_open()) return;
   begun_ = true;
-  add_headers(request_, reply_headers);
+  add_headers(reply_headers);
   // The client says nothing more, so only a stalled write may time out.
   const timeval timeout{idle_timeout_s, 0};
   bufferevent_set_timeouts(socket_of(request_), nullptr, &timeout);
@@ -114,21 +128,24 @@ std::size_t HttpExchange::queued_bytes() const {
 }
 
 HttpServer::HttpServer(Loop& loop, const Address& address, TlsPtr tls, Handler handler)
-    : tls_(std::move(tls)), handler_(std::move(handler)), http_(evhttp_new(loop.base()), evhttp_free) {
-  evhttp_set_allowed_methods(http_.get(), EVHTTP_REQ_GET | EVHTTP_REQ_POST);
+    : tls_(std::move(tls)), handler_(std::move(handler)), door_(loop), http_(evhttp_new(loop.base()), evhttp_free) {
+  evhttp_set_allowed_methods(http_.get(), EVHTTP_REQ_GET | EVHTTP_REQ_POST | EVHTTP_REQ_OPTIONS);
   evhttp_set_max_headers_size(http_.get(), header_bytes_max);
   evhttp_set_max_body_size(http_.get(), body_bytes_max);
   evhttp_set_timeout(http_.get(), idle_timeout_s);
-  const auto wrap_in_tls = [](event_base* base, void* self) {
-    SslPtr session = static_cast<HttpServer*>(self)->tls_->new_session();
-    SSL_set_verify(session.get(), SSL_VERIFY_PEER, nullptr);
-    return bufferevent_openssl_socket_new(base, -1, session.release(), BUFFEREVENT_SSL_ACCEPTING,
-                                          BEV_OPT_CLOSE_ON_FREE);
+  const auto make_socket = [](event_base* base, void* self) {
+    HttpServer& server = *static_cast<HttpServer*>(self);
+    bufferevent* socket = new_socket(base, server.tls_);
+    // libevent goes on reading while it answers, and would hoard whatever a client sends.
+    bufferevent_setwatermark(socket, EV_READ, 0, 2 * header_bytes_max);
+    server.door_.enter(socket);
+    return socket;
   };
-  if (tls_) evhttp_set_bevcb(http_.get(), wrap_in_tls, this);
+  evhttp_set_bevcb(http_.get(), make_socket, this);
   const auto serve = [](evhttp_request* request, void* self) {
     try {
-      static_cast<HttpServer*>(self)->handler_(std::make_shared<HttpExchange>(request));
+      HttpServer& server = *static_cast<HttpServer*>(self);
+ server.handler_(std::make_shared<HttpExchange>(request, server.door_));
     } catch (const std::exception& error) {
       log::warn("an HTTP request failed: {}", error.what());
     }
@@ -136,7 +153,7 @@ HttpServer::HttpServer(Loop& loop, const Address& address, TlsPtr tls, Handler h
   evhttp_set_gencb(http_.get(), serve, this);
   Socket socket = Socket::listen_tcp(address);
   socket.set_option(IPPROTO_TCP, TCP_NODELAY, 1);  // Accepted sockets inherit it.
-  evhttp_accept_socket(http_.get(), socket.release());
+  door_.guard(evhttp_bound_socket_get_listener(evhttp_accept_socket_with_handle(http_.get(), socket.release())));
 }
 
 }  // namespace meridian::net

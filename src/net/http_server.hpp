@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "net/loop.hpp"
+#include "net/http_door.hpp"
 #include "net/socket.hpp"
 #include "net/tls.hpp"
 
@@ -17,7 +17,7 @@ using HttpFields = std::multimap<std::string, std::string>;
 // An exchange that is dropped unanswered gets a 500, and one dropped half answered is cut off.
 class HttpExchange {
  public:
-  explicit HttpExchange(evhttp_request* request);
+  HttpExchange(evhttp_request* request, HttpDoor& door);
   HttpExchange(const HttpExchange&) = delete;
   HttpExchange& operator=(const HttpExchange&) = delete;
   ~HttpExchange();
@@ -28,6 +28,11 @@ class HttpExchange {
   HttpFields headers;  // Names in lower case.
   std::string body;
   std::optional<Identity> peer;  // If the client showed a certificate. The caller checks for revocation.
+
+  HttpFields common_reply_headers;  // Sent with whatever the answer turns out to be.
+
+  // Says that the client is a known user. Any other connection closes after one answer.
+  void admit();
 
   void respond(int status, const HttpFields& reply_headers, std::string_view content);
 
@@ -40,8 +45,11 @@ class HttpExchange {
 
  private:
   evhttp_request* release();
+  void add_headers(const HttpFields& reply_headers);
 
   evhttp_request* request_;
+  HttpDoor& door_;
+  bool admitted_ = false;
   bool begun_ = false;
 };
 
@@ -58,6 +66,7 @@ class HttpServer {
  private:
   TlsPtr tls_;
   Handler handler_;
+  HttpDoor door_;
   std::unique_ptr<evhttp, void (*)(evhttp*)> http_;
 };
 

@@ -5,6 +5,9 @@
 #include "client/subscription.hpp"
 #include "site/history.hpp"
 #include "web/incidents.hpp"
+#include "web/pages.hpp"
+#include "web/timeliness.hpp"
+#include "operations/status.hpp"
 #include "web/live_streams.hpp"
 #include "web/queries.hpp"
 
@@ -12,6 +15,7 @@ namespace meridian::web {
 namespace {
 
 constexpr Duration incident_sample_interval = 50ms;
+constexpr Duration incident_text_life = 250ms;
 
 std::string header(const net::HttpExchange& exchange, const std::string& name) {
   const auto found = exchange.headers.find(name);
@@ -39,12 +43,13 @@ class Frontend final : public node::Frontend {
   Frontend(net::Loop& loop, site::SitePtr site, const site::NodeSpec& self, net::TlsPtr tls)
       : site_(std::move(site)),
         name_(self.name),
-        queries_(loop, site_->credential_of(name_), 4),
+        overviews_(loop, site_->credential_of(name_), 2),
+ queries_(loop, site_->credential_of(name_), 4),
         exports_(loop, site_->credential_of(name_), 4),
         changes_(loop, site_->credential_of(name_), 1),
         subscription_(loop, site_, std::move(tls), {.filter = {.corrections = true}, .first_gateway = name_},
                       {.on_estimate = [this](const auto& estimate) { on_estimate(estimate); },
-                       .on_skip = [this](const auto& skipped) { streams_.publish(skipped); },
+                       .on_skip = [this](const auto& skipped) { on_skip(skipped); },
                        .on_correction = [this](const auto& estimate) { on_estimate(estimate); }}) {}
 
   void on_request(const ExchangePtr& exchange) override {
@@ -57,50 +62,78 @@ class Frontend final : public node::Frontend {
 
   void on_site(site::SitePtr site) override {
     site_ = std::move(site);
-    streams_.close_if([this](const net::HttpExchange& exchange) { return !authenticate(exchange, *site_); });
+ incidents_text_.clear();
+ streams_.close_if([this](const net::HttpExchange& exchange) { return !authenticate(exchange, *site_); });
   }
 
  private:
   void route(const ExchangePtr& exchange) {
+    allow_other_gateways(*exchange, header(*exchange, "origin"), *site_);
+    if (exchange->method == "OPTIONS") return exchange->respond(204, {}, "");
+    if (serve_page(*exchange, *site_)) return;
     const std::optional<Identity> user = authenticate(*exchange, *site_);
     if (!user) throw HttpError(401, "this needs a user's certificate or token");
-    Request request{site_, *user, exchange->query, exchange->body};
+    exchange->admit();
+ Request request{site_, *user, exchange->query, exchange->body};
     const std::string call = exchange->method + " " + exchange->path;
     if (call == "GET /api/v1/session") return respond(*exchange, describe_session(*user));
     if (call == "GET /api/v1/live") return streams_.open(exchange, request);
-    if (call == "GET /api/v1/incidents") return respond(*exchange, incidents_.describe(*site_));
+    if (call == "GET /api/v1/incidents") return respond_with_incidents(*exchange);
+    if (call == "GET /api/v1/timeliness") return respond(*exchange, timeliness_.describe(wall_clock()));
+    if (call == "GET /api/v1/model") return overviews_.submit(exchange, std::move(request), get_model);
+    if (call == "GET /api/v1/status") return overviews_.submit(exchange, std::move(request), get_status);
     if (call == "GET /api/v1/readings") return exports_.submit(exchange, std::move(request), get_readings);
     static const std::map<std::string, Query> queries{
-        {"GET /api/v1/model", get_model},         {"GET /api/v1/status", get_status},
+        
         {"GET /api/v1/estimates", get_estimates}, {"GET /api/v1/trend", get_trend},
         {"GET /api/v1/changes", get_changes},     {"GET /api/v1/completeness", get_completeness}};
     if (queries.contains(call)) return queries_.submit(exchange, std::move(request), queries.at(call));
     if (call != "POST /api/v1/changes") throw HttpError(404, "there is nothing at this address");
-    // No other site's page can send this type without a preflight, which is never granted.
+    // No other site's page can send this type without a preflight, which only gateways are granted.
     if (!header(*exchange, "content-type").starts_with("application/json")) {
       throw HttpError(415, "the body must be application/json");
     }
     changes_.submit(exchange, std::move(request), post_change);
   }
 
+  // Every console asks every second, and a storm makes the list long.
+  void respond_with_incidents(net::HttpExchange& exchange) {
+    if (incidents_text_.empty() || net::steady_clock() - incidents_described_ > incident_text_life) {
+      incidents_text_ = to_text(incidents_.describe(*site_)) + "\n";
+      incidents_described_ = net::steady_clock();
+    }
+    exchange.respond(200, headers_for("application/json"), incidents_text_);
+  }
+
   [[nodiscard]] Json describe_session(const Identity& user) const {
+    Json gateways = Json::array();
+    for (const site::NodeSpec& node : site_->nodes) {
+      if (node.role == Role::gateway) gateways.push_back(operations::http_address(*site_, node));
+    }
     return {{"user", user.name},
             {"role", to_string(user.role)},
             {"gateway", name_},
+{"gateways", std::move(gateways)},
             {"trial", site_->trial},
             {"frames_per_second", site_->settings.rate.per_second},
             {"wait_ms", to_milliseconds(site_->settings.wait)},
             {"deadline_ms", to_milliseconds(site_->settings.deadline)}};
   }
 
+  void on_skip(const client::Skipped& skipped) {
+    timeliness_.add(skipped);
+    streams_.publish(skipped);
+  }
+
   void on_estimate(const client::Estimate& estimate) {
     const bool first_record = estimate.mark == wire::Mark::first;
     const grid::ModelPtr model = site_->find_model(estimate.model, estimate.slot);
     if (!model) {
-      if (first_record) streams_.publish({estimate.slot, estimate.time, name_, "this gateway doesn't have the estimate's model yet"});
+      if (first_record) on_skip({estimate.slot, estimate.time, name_, "this gateway doesn't have the estimate's model yet"});
       return;
     }
-    streams_.publish(estimate, model);
+    if (first_record) timeliness_.add(estimate.time, wall_clock());
+ streams_.publish(estimate, model);
     if (!first_record || estimate.time < last_sampled_ + incident_sample_interval) return;
     last_sampled_ = estimate.time;
     incidents_.observe(estimate, model);
@@ -111,7 +144,10 @@ class Frontend final : public node::Frontend {
   LiveStreams streams_;
   Incidents incidents_;
   Instant last_sampled_;
-  QueryPool queries_, exports_, changes_;  // Apart, so that no export holds up a console or an operator.
+ std::string incidents_text_;
+ Duration incidents_described_{};
+ Timeliness timeliness_;
+ QueryPool overviews_, queries_, exports_, changes_;  // Apart, so that no export holds up a console or an operator.
   client::Subscription subscription_;
 };
 

@@ -8,28 +8,14 @@ namespace {
 using estimation::Reason;
 using estimation::Subject;
 
-constexpr std::size_t others_max = 1000;
 constexpr std::size_t stations_in_an_attack = 3;  // Fewer are more likely bad sensors.
+constexpr std::uint64_t missed_samples_max = 2;   // While trouble has yet to count.
+constexpr std::array kind_names{"sensor", "clock", "link", "model", "concentrator"};
 
 }  // namespace
 
-std::string Incidents::Place::key() const {
-  constexpr std::array names{"suspect", "clock", "link", "model", "concentrator"};
-  return fmt::format("{}:{}:", names.at(static_cast<std::size_t>(kind)),
-                     concentrator.empty() ? std::to_string(area) : concentrator);
-}
-
-void Incidents::Evidence::add(const wire::NamedFinding& finding) {
-  reasons.insert(finding.reason);
-  if (finding.station != 0) stations.insert(finding.station);
-  if (finding.station == 0 && others.size() < others_max) others.insert(finding.name);
-}
-
-void Incidents::Evidence::merge(Evidence& more) {
-  stations.merge(more.stations);
-  reasons.merge(more.reasons);
-  if (others.size() < others_max) others.merge(more.others);
-  more = {};
+std::string Incidents::Trouble::key() const {
+  return fmt::format("{}:{}:", kind_names.at(static_cast<std::size_t>(kind)), station != 0 ? std::to_string(station) : other);
 }
 
 std::optional<Incidents::Kind> Incidents::kind_of(const wire::NamedFinding& finding) {
@@ -59,14 +45,12 @@ std::optional<Incidents::Kind> Incidents::kind_of(const wire::NamedFinding& find
   }
 }
 
-std::string Incidents::label_of(const Incident& incident) {
-  constexpr std::array labels{"sensor", "clock", "link", "model", "concentrator"};
-  const auto has = [&](Reason reason) { return incident.evidence.reasons.contains(reason); };
-  const bool coordinated = incident.evidence.stations.size() >= stations_in_an_attack &&
+bool Incidents::looks_like_attack(const Incident& incident) {
+  const auto has = [&](Reason reason) { return incident.reasons.contains(reason); };
+  const bool coordinated = incident.troubles.size() >= stations_in_an_attack &&
                            (has(Reason::contradicts_neighbours) || has(Reason::contradicts_signed) ||
                             has(Reason::sudden_change) || has(Reason::checks_unfinished));
-  const bool attack = coordinated || has(Reason::bad_signature) || has(Reason::missing_signature);
-  return incident.kind == Kind::suspect && attack ? "likely attack" : labels.at(static_cast<std::size_t>(incident.kind));
+  return coordinated || has(Reason::bad_signature) || has(Reason::missing_signature);
 }
 
 void Incidents::learn_areas(const grid::ModelPtr& model) {
@@ -75,84 +59,108 @@ void Incidents::learn_areas(const grid::ModelPtr& model) {
   for (const grid::Bus& bus : model->network.buses) area_of_bus_[bus.number] = bus.area;
 }
 
-Incidents::Place Incidents::place_of(const wire::NamedFinding& finding, Kind kind) const {
-  if (finding.subject == Subject::concentrator) return {kind, 0, finding.name};
-  if (const grid::StationIndex index = model_->find_station(finding.station); index >= 0) {
+std::optional<std::int32_t> Incidents::area_of(const Trouble& trouble) const {
+  if (const grid::StationIndex index = model_->find_station(trouble.station); index >= 0) {
     const grid::Station& station = model_->stations[index];
-    if (station.channel_count == 0) return {kind};
-    return {kind, model_->network.buses[model_->channels[station.first_channel].bus].area};
+    if (station.channel_count == 0) return std::nullopt;
+    return model_->network.buses[model_->channels[station.first_channel].bus].area;
   }
+  if (trouble.kind != Kind::model) return std::nullopt;
   // "ZI7" and "7-9/1" both start with their bus.
-  const auto area = area_of_bus_.find(std::atoi(finding.name.c_str() + (finding.name.starts_with("ZI") ? 2 : 0)));
-  return {kind, area != area_of_bus_.end() ? area->second : 0};
+  const auto area = area_of_bus_.find(std::atoi(trouble.other.c_str() + (trouble.other.starts_with("ZI") ? 2 : 0)));
+  return area != area_of_bus_.end() ? std::optional(area->second) : std::nullopt;
 }
 
 void Incidents::observe(const client::Estimate& estimate, const grid::ModelPtr& model) {
   learn_areas(model);
+  // Before the new evidence, which must not revive what ended while no estimates came.
+  std::erase_if(tracks_, [&](const auto& entry) {
+    const Track& track = entry.second;
+    return estimate.time - track.last_seen > quiet_span ||
+           (track.incident == nullptr && samples_ - track.last_sample > missed_samples_max);
+  });
+  for (Incident& incident : incidents_) incident.open = estimate.time - incident.last_seen <= quiet_span;
+  ++samples_;
   for (const wire::NamedFinding& finding : estimate.findings) {
     const auto kind = kind_of(finding);
     if (!kind) continue;
-    Track& track = tracks_.try_emplace(place_of(finding, *kind), Track{estimate.time}).first->second;
+    const Trouble trouble{*kind, finding.station, finding.station == 0 ? finding.name : ""};
+    Track& track = tracks_.try_emplace(trouble, Track{estimate.time}).first->second;
     track.last_seen = estimate.time;
-    track.evidence.add(finding);
+    track.last_sample = samples_;
+    track.reasons.insert(finding.reason);
   }
   settle(estimate.time);
 }
 
-void Incidents::settle(Instant time) {
-  std::erase_if(tracks_, [&](const auto& entry) {
-    const Track& track = entry.second;
-    return time - track.last_seen > (track.incident != nullptr ? quiet_span : debounce / 2);
-  });
-  for (Incident& incident : incidents_) incident.open = time - incident.last_seen <= quiet_span;
-  for (auto& [place, track] : tracks_) {
-    if (track.last_seen - track.first_seen < debounce) continue;
-    if (track.incident == nullptr) track.incident = &incident_for(place, track.first_seen);
-    track.incident->last_seen = std::max(track.incident->last_seen, track.last_seen);
-    track.incident->evidence.merge(track.evidence);
+void Incidents::settle(Instant now) {
+  for (auto& [trouble, track] : tracks_) {
+    if (track.last_sample != samples_ || track.last_seen - track.first_seen < debounce) continue;
+    if (track.incident == nullptr) track.incident = &incident_for(trouble, track.first_seen, now);
+    track.incident->last_seen = now;
+    track.incident->reasons.insert(track.reasons.begin(), track.reasons.end());
   }
-  // An open incident always has a track, and so they are at most one for each kind and area.
+  for (Incident& incident : incidents_) {
+    if (incident.attack || !looks_like_attack(incident)) continue;
+    incident.attack = true;
+    incident.last_grown = now;
+  }
+  // No track points to an incident that has ended.
   for (auto one = incidents_.end(); incidents_.size() > kept_max && one != incidents_.begin();) {
     if (!(--one)->open) one = incidents_.erase(one);
   }
 }
 
-Incidents::Incident& Incidents::incident_for(const Place& place, Instant start) {
+Incidents::Incident& Incidents::incident_for(const Trouble& trouble, Instant start, Instant now) {
+  const std::optional<std::int32_t> area = area_of(trouble);
+  const bool crowded = std::ranges::count_if(incidents_, &Incident::open) >= std::ptrdiff_t{kept_max};
   auto found = std::ranges::find_if(incidents_, [&](const Incident& incident) {
-    return incident.open && incident.kind == place.kind && abs(incident.start - start) <= joining_span;
+    const bool spreading = now - incident.last_grown <= spreading_span && area && incident.areas.contains(*area);
+    return incident.open && incident.kind == trouble.kind &&
+           (abs(incident.start - start) <= joining_span || spreading || crowded);
   });
   if (found == incidents_.end()) {
-    found = incidents_.insert(incidents_.begin(), {place.key() + format_time(start), place.kind, start, start});
+    found = incidents_.insert(incidents_.begin(), {trouble.kind, start});
   }
-  found->places.insert(place);
+  if (found->troubles.insert(trouble).second) found->last_grown = now;
+  if (area) found->areas.insert(*area);
   return *found;
 }
 
-Json Incidents::describe(const site::Site& site) const {
+Json Incidents::acknowledgement_of(const Incident& incident, const site::Site& site) {
   const auto& acknowledged = site.history->acknowledged_incidents;
+  for (const Trouble& trouble : incident.troubles) {
+    const std::string key = trouble.key();
+    for (auto one = acknowledged.lower_bound(key); one != acknowledged.end() && one->first.starts_with(key); ++one) {
+      const site::Authorship& by = one->second->by;
+      const auto meant = parse_time(std::string_view(one->first).substr(key.size()));
+      if (meant && by.issued >= incident.last_grown && *meant <= incident.last_seen &&
+          *meant >= incident.start - joining_span) {
+        return {{"by", by.user}, {"time", format_time(by.issued)}, {"note", by.note}};
+      }
+    }
+  }
+  return nullptr;
+}
+
+Json Incidents::describe(const site::Site& site) const {
   Json list = Json::array();
   for (const Incident& incident : incidents_) {
-    Json entry{{"id", incident.id},
-               {"kind", label_of(incident)},
+    // The id changes as the incident grows, so that it can be acknowledged again.
+    Json entry{{"id", incident.troubles.begin()->key() + format_time(incident.last_grown)},
+               {"kind", incident.attack ? "likely attack" : kind_names.at(static_cast<std::size_t>(incident.kind))},
                {"open", incident.open},
                {"start", format_time(incident.start)},
                {"last_seen", format_time(incident.last_seen)},
-               {"stations", incident.evidence.stations},
-               {"others", incident.evidence.others},
-               {"areas", Json::array()},
+               {"areas", incident.areas},
+               {"stations", Json::array()},
+               {"others", Json::array()},
                {"reasons", Json::array()}};
-    for (const Reason reason : incident.evidence.reasons) entry["reasons"].push_back(to_string(reason));
-    for (const Place& place : incident.places) {
-      if (place.concentrator.empty()) entry["areas"].push_back(place.area);
-      const std::string key = place.key();
-      for (auto one = acknowledged.lower_bound(key); one != acknowledged.end() && one->first.starts_with(key); ++one) {
-        const site::Authorship& by = one->second->by;
-        const auto meant_start = parse_time(std::string_view(one->first).substr(key.size()));
-        if (meant_start && by.issued >= incident.start && *meant_start <= incident.last_seen) {
-          entry["acknowledged"] = {{"by", by.user}, {"time", format_time(by.issued)}, {"note", by.note}};
-        }
-      }
+    for (const Reason reason : incident.reasons) entry["reasons"].push_back(to_string(reason));
+    for (const Trouble& trouble : incident.troubles) {
+      trouble.station != 0 ? entry["stations"].push_back(trouble.station) : entry["others"].push_back(trouble.other);
     }
+    if (Json by = acknowledgement_of(incident, site); !by.is_null()) entry["acknowledged"] = std::move(by);
     list.push_back(std::move(entry));
   }
   return list;

@@ -9,66 +9,64 @@
 
 namespace meridian::web {
 
-// Groups what estimates name into a few incidents. Trouble of one kind in one area counts once it has lasted
-// a moment, and joins any incident of that kind that began at about the same time.
+// Groups what estimates name into a few incidents. Trouble of one kind with one subject (a station, branch,
+// zero injection or concentrator) counts once it has lasted a moment. It joins an incident of that kind that
+// began at about the same time, or one that is still spreading in its area.
 class Incidents {
  public:
   static constexpr Duration debounce = 250ms;
   static constexpr Duration joining_span = 2s;
+  static constexpr Duration spreading_span = 10s;
   static constexpr Duration quiet_span = 5s;  // After this long without evidence an incident has ended.
   static constexpr std::size_t kept_max = 200;
 
   void observe(const client::Estimate& estimate, const grid::ModelPtr& model);
 
-  // Newest first. Gateways group on their own, so an acknowledgement is matched by kind, place and time.
+  // Newest first. Gateways group on their own, so an acknowledgement is matched by kind, subject and time. It
+  // lapses when the incident spreads or turns out to be an attack.
   [[nodiscard]] Json describe(const site::Site& site) const;
 
  private:
   enum class Kind : std::uint8_t { suspect, clock, link, model, concentrator };
 
-  struct Place {
+  struct Trouble {
     Kind kind{};
-    std::int32_t area = 0;
-    std::string concentrator;  // In place of an area.
+    StationId station = 0;
+    std::string other;  // In place of a station.
 
-    auto operator<=>(const Place&) const = default;
+    auto operator<=>(const Trouble&) const = default;
     [[nodiscard]] std::string key() const;
   };
 
-  struct Evidence {
-    std::set<StationId> stations;
-    std::set<std::string> others;  // Branches, zero injections, concentrators.
-    std::set<estimation::Reason> reasons;
-
-    void add(const wire::NamedFinding& finding);
-    void merge(Evidence& more);
-  };
-
   struct Incident {
-    std::string id;
     Kind kind{};
-    Instant start, last_seen;
-    std::set<Place> places;
-    Evidence evidence;
+    Instant start, last_grown, last_seen;
+    std::set<Trouble> troubles;
+    std::set<std::int32_t> areas;
+    std::set<estimation::Reason> reasons;
+    bool attack = false;
     bool open = true;
   };
 
   struct Track {
     Instant first_seen, last_seen;
-    Evidence evidence;
+    std::uint64_t last_sample = 0;
+    std::set<estimation::Reason> reasons;
     Incident* incident = nullptr;
   };
 
   static std::optional<Kind> kind_of(const wire::NamedFinding& finding);
-  static std::string label_of(const Incident& incident);
+  static bool looks_like_attack(const Incident& incident);
+  static Json acknowledgement_of(const Incident& incident, const site::Site& site);
   void learn_areas(const grid::ModelPtr& model);
-  [[nodiscard]] Place place_of(const wire::NamedFinding& finding, Kind kind) const;
-  Incident& incident_for(const Place& place, Instant start);
-  void settle(Instant time);
+  [[nodiscard]] std::optional<std::int32_t> area_of(const Trouble& trouble) const;
+  Incident& incident_for(const Trouble& trouble, Instant start, Instant now);
+  void settle(Instant now);
 
   grid::ModelPtr model_;
   std::map<std::int32_t, std::int32_t> area_of_bus_;
-  std::map<Place, Track> tracks_;
+  std::uint64_t samples_ = 0;
+  std::map<Trouble, Track> tracks_;
   std::list<Incident> incidents_;  // Newest first.
 };
 

@@ -72,7 +72,7 @@ net::HttpFields headers_for(const std::string& content_type) {
   return {{"Content-Type", content_type},
           {"Cache-Control", "no-store"},
           {"X-Content-Type-Options", "nosniff"},
-          {"Content-Security-Policy", "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'"}};
+          {"Content-Security-Policy", "default-src 'none'; frame-ancestors 'none'"}};
 }
 
 std::string to_text(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }

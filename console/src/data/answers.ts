@@ -1,0 +1,89 @@
+// The JSON answers that the console reads. docs/openapi.yaml describes them.
+
+export interface Session {
+  user: string;
+  role: string;
+  gateway: string;
+  gateways: string[];
+  trial: boolean;
+  frames_per_second: number;
+  deadline_ms: number;
+}
+
+export interface Timeliness {
+  now: string;
+  estimates: number;
+  skips: number;
+  age_median_ms?: number;
+  age_worst_ms?: number;
+  last_skip?: { time: string; by: string; reason: string };
+}
+
+export interface ModelTables {
+  hash: string;
+  nominal_hz: number;
+  buses: { number: number[]; name: string[]; kv: number[]; area: number[]; x: number[]; y: number[] };
+  branches: {
+    from: number[];
+    to: number[];
+    circuit: string[];
+    transformer: boolean[];
+    in_service: boolean[];
+    rating_mva: number[];
+  };
+  stations: { id: number[]; name: string[]; signed: boolean[]; concentrators: string[][] };
+  channels: { station: number[]; name: string[]; bus: number[]; branch: number[] };
+}
+
+export interface Incident {
+  id: string;
+  kind: string;
+  open: boolean;
+  start: string;
+  last_seen: string;
+  areas: number[];
+  stations: number[];
+  others: string[];
+  reasons: string[];
+  acknowledged?: { by: string; time: string; note: string };
+}
+
+export interface NodeStatus {
+  name: string;
+  role: string;
+  machine: string;
+  up: boolean;
+  ready: boolean;
+  banned?: boolean;
+  draining?: boolean;
+  detail: {
+    error?: string;
+    state?: string;
+    solve_ms?: number;
+    subscribers?: number;
+    stations?: number;
+    stations_on_time?: number;
+    disk_bytes?: number;
+    room_bytes?: number;
+    accepting?: boolean;
+    caught_up?: boolean;
+    three_copies?: boolean;
+  };
+}
+
+export interface ArchivedEstimate {
+  time: string;
+  buses: { bus: number; vm?: number }[];
+  flows?: { bus: number; to_bus: number; circuit: string; mw?: number; mvar?: number }[];
+  angles?: { degrees?: number }[];
+}
+
+export interface ReadingTrend {
+  from: string;
+  step_s: number;
+  series: { channel: string; quantity: string; mean: (number | null)[] }[];
+}
+
+export interface Completeness {
+  stations: { due: number; present: number; late: number; delay_median_ms: number | null }[];
+}

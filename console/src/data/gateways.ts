@@ -1,0 +1,85 @@
+import type { Session } from "./answers";
+
+export type Parameters = Record<string, string | number | boolean>;
+
+const tokenKey = "meridian-token";
+const answerPatienceMs = 15_000;
+
+export class Refused extends Error {
+  constructor(
+    readonly status: number,
+    message: string,
+  ) {
+    super(message);
+  }
+}
+
+export const messageOf = (error: unknown) => (error instanceof Error ? error.message : String(error));
+
+/** The site's gateways, of which one at a time gets every request. */
+class Gateways {
+  private addresses = [new URL(".", location.href).href];
+  private position = 0;
+  private leaving = new AbortController();
+
+  /** The token lasts as long as the tab, and goes only to the site's gateways. */
+  setToken(token: string) {
+    sessionStorage.setItem(tokenKey, token);
+  }
+
+  async greet(signal: AbortSignal): Promise<Session> {
+    const session = await this.get<Session>("session", {}, signal);
+    this.addresses = [...new Set([...this.addresses, ...session.gateways])];
+    return session;
+  }
+
+  /** Also abandons every request to the present gateway, which may be frozen. */
+  turnToNext() {
+    this.leaving.abort(new Error("the gateway doesn't answer"));
+    this.leaving = new AbortController();
+    this.position = (this.position + 1) % this.addresses.length;
+  }
+
+  async get<Answer>(path: string, parameters: Parameters, signal: AbortSignal): Promise<Answer> {
+    return this.read(path, parameters, signal, (response) => response.json());
+  }
+
+  /** `consume` must be done with the body within the time allowed for an answer. */
+  async read<Answer>(
+    path: string,
+    parameters: Parameters,
+    signal: AbortSignal,
+    consume: (response: Response) => Promise<Answer>,
+    init: RequestInit = {},
+  ): Promise<Answer> {
+    const request = new AbortController();
+    const causes = [signal, this.leaving.signal];
+    const abort = () => request.abort();
+    const timer = setTimeout(() => request.abort(new Error("the gateway doesn't answer")), answerPatienceMs);
+    for (const cause of causes) cause.addEventListener("abort", abort);
+    try {
+      return await consume(await this.open(path, parameters, { ...init, signal: request.signal }));
+    } finally {
+      clearTimeout(timer);
+      for (const cause of causes) cause.removeEventListener("abort", abort);
+    }
+  }
+
+  async change(change: object) {
+    const init = { method: "POST", body: JSON.stringify(change) };
+    await this.read("changes", {}, new AbortController().signal, (response) => response.json(), init);
+  }
+
+  async open(path: string, parameters: Parameters, init: RequestInit): Promise<Response> {
+    const url = new URL(`api/v1/${path}`, this.addresses[this.position]);
+    for (const [name, value] of Object.entries(parameters)) url.searchParams.set(name, String(value));
+    const headers = new Headers(init.body ? { "Content-Type": "application/json" } : {});
+    const token = sessionStorage.getItem(tokenKey);
+    if (token) headers.set("Authorization", `Bearer ${token}`);
+    const response = await fetch(url, { ...init, headers, credentials: "include" });
+    if (!response.ok) throw new Refused(response.status, (await response.json()).error);
+    return response;
+  }
+}
+
+export const gateways = new Gateways();

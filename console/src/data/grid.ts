@@ -1,0 +1,115 @@
+import type { ModelTables } from "./answers";
+import type { Estimate, Finding } from "./feed";
+import { gateways } from "./gateways";
+import { isoTime } from "./words";
+
+/** Names that outlast a change of model, which rows don't. */
+export type Subject =
+  { kind: "bus"; key: number } | { kind: "line"; key: string } | { kind: "station"; key: number };
+
+/** An estimate with the model that its rows belong to. */
+export interface Picture {
+  grid: Grid;
+  estimate: Estimate;
+}
+
+const rowsOf = <Key>(keys: Key[]) => new Map(keys.map((key, row) => [key, row]));
+
+function groupRows(groups: number, ...columns: number[][]) {
+  const rows = Array.from({ length: groups }, (): number[] => []);
+  for (const column of columns) column.forEach((group, row) => rows[group]?.push(row));
+  return rows;
+}
+
+/** One version of the model, with its look-ups. */
+export class Grid {
+  readonly buses;
+  readonly branches;
+  readonly stations;
+  readonly channels;
+  /** As findings name them: "7-9/1". */
+  readonly branchNames: string[];
+  readonly branchesAtBus: number[][];
+  readonly channelsAtBus: number[][];
+  readonly channelsOnBranch: number[][];
+  readonly channelsOfStation: number[][];
+  /** Angles can be compared only within an island. */
+  readonly islandOfBus: Int32Array;
+  private readonly rows: Record<Subject["kind"], Map<number | string, number>>;
+
+  constructor(readonly tables: ModelTables) {
+    const { buses, branches, stations, channels } = tables;
+    this.buses = buses;
+    this.branches = branches;
+    this.stations = stations;
+    this.channels = channels;
+    this.branchNames = branches.from.map(
+      (from, row) => `${buses.number[from]}-${buses.number[branches.to[row]]}/${branches.circuit[row]}`,
+    );
+    this.rows = { bus: rowsOf(buses.number), line: rowsOf(this.branchNames), station: rowsOf(stations.id) };
+    this.branchesAtBus = groupRows(buses.number.length, branches.from, branches.to);
+    this.channelsAtBus = groupRows(buses.number.length, channels.bus);
+    this.channelsOnBranch = groupRows(branches.from.length, channels.branch);
+    this.channelsOfStation = groupRows(stations.id.length, channels.station);
+    this.islandOfBus = this.findIslands();
+  }
+
+  rowOf = (subject: Subject) => this.rows[subject.kind].get(subject.key);
+  bus = (row: number): Subject => ({ kind: "bus", key: this.buses.number[row] });
+  line = (row: number): Subject => ({ kind: "line", key: this.branchNames[row] });
+  station = (row: number): Subject => ({ kind: "station", key: this.stations.id[row] });
+  farEnd = (branch: number, bus: number) => this.branches.from[branch] + this.branches.to[branch] - bus;
+
+  /** "Bus 7 Ashbank" */
+  title(subject: Subject): string {
+    const row = this.rowOf(subject) ?? -1;
+    if (subject.kind === "line")
+      return `${this.branches.transformer[row] ? "Transformer" : "Line"} ${subject.key}`;
+    const [noun, table] = subject.kind === "bus" ? ["Bus", this.buses] : ["Station", this.stations];
+    return `${noun} ${subject.key} ${table.name[row] ?? ""}`.trim();
+  }
+
+  busesOf(subject: Subject): number[] {
+    const row = this.rowOf(subject);
+    if (row === undefined) return [];
+    if (subject.kind === "line") return [this.branches.from[row], this.branches.to[row]];
+    if (subject.kind === "bus") return [row];
+    return [...new Set(this.channelsOfStation[row].map((channel) => this.channels.bus[channel]))];
+  }
+
+  /** What a finding or an incident names. Nothing for a concentrator. */
+  subjectNamed({ station, name }: Pick<Finding, "station" | "name">): Subject | undefined {
+    if (station !== 0) return { kind: "station", key: station };
+    if (/^ZI\d+$/.test(name)) return { kind: "bus", key: Number(name.slice(2)) };
+    return this.rows.line.has(name) ? { kind: "line", key: name } : undefined;
+  }
+
+  private findIslands() {
+    const islands = new Int32Array(this.buses.number.length).fill(-1);
+    for (let first = 0; first < islands.length; first++) {
+      const reached = [first];
+      for (const bus of reached) {
+        if (islands[bus] >= 0) continue;
+        islands[bus] = first;
+        for (const branch of this.branchesAtBus[bus]) {
+          if (this.branches.in_service[branch]) reached.push(this.farEnd(branch, bus));
+        }
+      }
+    }
+    return islands;
+  }
+}
+
+const gridsKept = 3;
+const grids = new Map<string, Grid>();
+
+export async function pictureOf(estimate: Estimate, signal: AbortSignal): Promise<Picture> {
+  const hash = estimate.model;
+  const grid =
+    grids.get(hash) ??
+    new Grid(await gateways.get<ModelTables>("model", { hash, time: isoTime(estimate.timeMs) }, signal));
+  grids.delete(hash);
+  grids.set(hash, grid);
+  if (grids.size > gridsKept) grids.delete([...grids.keys()][0]);
+  return { grid, estimate };
+}

@@ -1,0 +1,132 @@
+import type { Session, Timeliness } from "./answers";
+import { type Estimate, FeedDecoder } from "./feed";
+import { gateways, Refused } from "./gateways";
+import { type Picture, pictureOf } from "./grid";
+
+const picturesPerSecond = 2;
+const silenceMaxMs = 1500; // Beyond the time between pictures. A working gateway sends a skip if nothing else.
+const freshnessMarginMs = 500;
+const retryMs = 200;
+const clockSamplesKept = 20;
+
+export interface LiveState {
+  session?: Session;
+  picture?: Picture;
+  timeliness?: Timeliness;
+  needsToken: boolean;
+  stale: boolean;
+  /** The gateway's time. */
+  nowMs: number;
+}
+
+const sleep = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));
+
+/** Follows the live feed from whichever gateway answers, and says whether its last picture is still fresh. */
+export class Live {
+  state: LiveState = { needsToken: false, stale: true, nowMs: Date.now() };
+  private readonly listeners = new Set<() => void>();
+  private clockOffsetsMs: number[] = [];
+  private intervalMs = 1000 / picturesPerSecond;
+  private receivedAt = -Infinity;
+  private loadingModel = false;
+
+  constructor() {
+    void this.follow();
+    void this.keepTime();
+    setInterval(() => this.update({}), 250);
+    document.addEventListener("visibilitychange", () => this.update({}));
+  }
+
+  subscribe = (listener: () => void) => {
+    this.listeners.add(listener);
+    return () => this.listeners.delete(listener);
+  };
+
+  private update(change: Partial<LiveState>) {
+    const state = { ...this.state, ...change };
+    // The sample that was delayed least is the largest.
+    state.nowMs = Date.now() + (this.clockOffsetsMs.length > 0 ? Math.max(...this.clockOffsetsMs) : 0);
+    // The stamp catches data that comes late; the steady clock catches silence, whatever the wall clocks do.
+    const ageMs = Math.max(
+      state.nowMs - (state.picture?.estimate.timeMs ?? 0),
+      performance.now() - this.receivedAt,
+    );
+    state.stale = ageMs > this.intervalMs + (state.session?.deadline_ms ?? 0) + freshnessMarginMs;
+    this.state = state;
+    for (const listener of this.listeners) listener();
+  }
+
+  private async keepTime() {
+    for (; ; await sleep(1000)) {
+      try {
+        const asking = new AbortController();
+        setTimeout(() => asking.abort(), silenceMaxMs);
+        const timeliness = await gateways.get<Timeliness>("timeliness", {}, asking.signal);
+        this.clockOffsetsMs = [
+          ...this.clockOffsetsMs.slice(-clockSamplesKept),
+          Date.parse(timeliness.now) - Date.now(),
+        ];
+        this.update({ timeliness });
+      } catch {
+        this.update({ timeliness: undefined });
+      }
+    }
+  }
+
+  private async follow() {
+    for (; ; await sleep(retryMs)) {
+      try {
+        await this.followOneGateway();
+      } catch (error) {
+        if (error instanceof Refused && error.status === 401) {
+          this.update({ needsToken: true, picture: undefined });
+          await sleep(1000);
+        }
+      }
+      gateways.turnToNext();
+    }
+  }
+
+  private async followOneGateway() {
+    const stream = new AbortController();
+    let watchdog = 0;
+    const expectMore = () => {
+      clearTimeout(watchdog);
+      watchdog = setTimeout(() => stream.abort(), this.intervalMs + silenceMaxMs);
+    };
+    try {
+      expectMore();
+      const session = await gateways.greet(stream.signal);
+      const every = Math.ceil(session.frames_per_second / picturesPerSecond);
+      this.intervalMs = (1000 * every) / session.frames_per_second;
+      this.update({ session, needsToken: false });
+      const response = await gateways.open(
+        "live",
+        { format: "binary", flows: true, every },
+        { signal: stream.signal },
+      );
+      const reader = response.body!.getReader();
+      const decoder = new FeedDecoder();
+      for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
+        expectMore();
+        const newest = decoder.add(chunk.value).at(-1);
+        if (newest && !this.loadingModel) this.show(newest).catch(() => stream.abort());
+      }
+    } finally {
+      clearTimeout(watchdog);
+      stream.abort();
+    }
+  }
+
+  private async show(estimate: Estimate) {
+    const receivedAt = performance.now();
+    this.loadingModel = true;
+    try {
+      const picture = await pictureOf(estimate, new AbortController().signal);
+      this.receivedAt = receivedAt;
+      this.update({ picture });
+    } finally {
+      this.loadingModel = false;
+    }
+  }
+}

@@ -1,0 +1,36 @@
+import { useEffect, useState } from "react";
+import { messageOf } from "./gateways";
+
+const retryMs = 2000;
+
+/**
+ * Asks whenever `question` changes, again after a failure, and every `repeatMs` if that is given. An answer is
+ * dropped as soon as a later attempt fails, so that nothing old passes for current.
+ */
+export function useAnswer<Answer>(
+  question: string,
+  ask: (signal: AbortSignal) => Promise<Answer>,
+  repeatMs?: number,
+): { answer?: Answer; failure?: string } {
+  const [outcome, setOutcome] = useState<{ question: string; answer?: Answer; failure?: string }>();
+  useEffect(() => {
+    const asking = new AbortController();
+    let timer = 0;
+    const attempt = async () => {
+      const result = await ask(asking.signal).then(
+        (answer) => ({ answer, failure: undefined }),
+        (error) => ({ failure: messageOf(error) }),
+      );
+      if (asking.signal.aborted) return;
+      setOutcome({ question, ...result });
+      const delayMs = result.failure === undefined ? repeatMs : Math.min(retryMs, repeatMs ?? Infinity);
+      if (delayMs !== undefined) timer = setTimeout(attempt, delayMs);
+    };
+    void attempt();
+    return () => {
+      asking.abort();
+      clearTimeout(timer);
+    };
+  }, [question, repeatMs]);
+  return outcome?.question === question ? outcome : {};
+}

@@ -1,0 +1,68 @@
+import { interpolateBrBG, interpolateViridis } from "d3-scale-chromatic";
+import { loadingOf, relativeAngles } from "../data/derived";
+import { statusOf } from "../data/feed";
+import type { Picture } from "../data/grid";
+
+export const modes = ["status", "voltage", "angle", "loading"] as const;
+export type Mode = (typeof modes)[number];
+
+/** By Status. Colour is never the only sign of a status: each also has a shape. */
+export const statusColours = ["#5cb8ff", "#2f9e8a", "#7d8794", "#ffab2e", "#ffffff"];
+export const plainColour = "#46525f";
+
+export interface Ramp {
+  low: number;
+  high: number;
+  unit: string;
+  colours: string[];
+}
+
+export interface Colouring {
+  ramp?: Ramp;
+  bus(row: number): string;
+  line(row: number): string;
+}
+
+const steps = (interpolate: (share: number) => string, from: number, to: number) =>
+  Array.from({ length: 25 }, (_, step) => interpolate(from + ((to - from) * step) / 24));
+
+// The darkest ends would vanish into the background.
+const rising = steps(interpolateViridis, 0.2, 1);
+const diverging = steps(interpolateBrBG, 0.9, 0.1);
+
+function colourOn({ low, high, colours }: Ramp, value: number) {
+  const share = Math.max(0, Math.min(1, (value - low) / (high - low)));
+  return colours[Math.round(share * (colours.length - 1))] ?? plainColour;
+}
+
+export function colouringOf(picture: Picture, mode: Mode): Colouring {
+  const { buses, flows } = picture.estimate;
+  const { from, to } = picture.grid.branches;
+  const byBus = (ramp: Ramp, values: Float32Array): Colouring => ({
+    ramp,
+    bus: (row) => colourOn(ramp, values[row]),
+    line: (row) => colourOn(ramp, (values[from[row]] + values[to[row]]) / 2),
+  });
+  switch (mode) {
+    case "status":
+      return {
+        bus: (row) => statusColours[statusOf(buses.status[row])],
+        line: (row) => statusColours[statusOf(flows.status[row])],
+      };
+    case "voltage":
+      return byBus({ low: 0.95, high: 1.07, unit: " pu", colours: rising }, buses.vm);
+    case "angle": {
+      const angles = relativeAngles(picture);
+      const widest = angles.reduce(
+        (most, degrees) => (Math.abs(degrees) > most ? Math.abs(degrees) : most),
+        1,
+      );
+      const high = 15 * Math.ceil(widest / 15);
+      return byBus({ low: -high, high, unit: "°", colours: diverging }, angles);
+    }
+    case "loading": {
+      const ramp = { low: 0, high: 100, unit: "% of rating", colours: rising };
+      return { ramp, bus: () => plainColour, line: (row) => colourOn(ramp, 100 * loadingOf(picture, row)) };
+    }
+  }
+}

@@ -1,0 +1,153 @@
+import { isOut, Status, statusOf } from "../data/feed";
+import type { Picture } from "../data/grid";
+import { type Colouring, plainColour, statusColours } from "./colouring";
+import type { Projection } from "./projection";
+
+type Pen = CanvasRenderingContext2D;
+
+export interface Scene {
+  picture: Picture;
+  colouring: Colouring;
+  /** Rows of buses to put a ring around. */
+  marked: number[];
+}
+
+const background = "#0a0f15";
+const openColour = "#ff5fa8";
+const ringColour = "#f0e442";
+const labelSpacingPx = 130;
+
+const clamp = (value: number, low: number, high: number) => Math.max(low, Math.min(high, value));
+
+/** Stripes for what is unobservable, and dots for what is contested. */
+function texture(pen: Pen, status: Status) {
+  const tile = Object.assign(document.createElement("canvas"), { width: 8, height: 8 }).getContext("2d")!;
+  tile.fillStyle = status === Status.unobservable ? "#262b33" : "#45290a";
+  tile.fillRect(0, 0, 8, 8);
+  tile.fillStyle = status === Status.unobservable ? "#9aa3ae" : "#d18a1f";
+  if (status === Status.unobservable)
+    for (let step = 0; step < 8; step++) tile.fillRect(step, 7 - step, 1.5, 1);
+  else for (const corner of [1, 5]) tile.fillRect(corner, corner, 2, 2);
+  return pen.createPattern(tile.canvas, "repeat")!;
+}
+
+export class Painter {
+  private readonly textures: [Status, CanvasPattern][];
+
+  constructor(private readonly pen: Pen) {
+    this.textures = [Status.unobservable, Status.contested].map((status) => [status, texture(pen, status)]);
+  }
+
+  paint(scene: Scene, view: Projection) {
+    this.pen.setTransform(devicePixelRatio, 0, 0, devicePixelRatio, 0, 0);
+    this.pen.fillStyle = background;
+    this.pen.fillRect(0, 0, view.width, view.height);
+    const byStatus = statusColours.map((): number[] => []);
+    scene.picture.estimate.buses.status.forEach(
+      (byte, bus) => view.shows(bus) && byStatus[statusOf(byte)].push(bus),
+    );
+    const radius = clamp(view.spacingPx * 0.085, 1.3, 6);
+
+    this.paintDoubtfulAreas(byStatus, view);
+    this.paintLines(scene, view);
+    // The worst go last, on top.
+    byStatus.forEach((buses, status) => {
+      for (const bus of buses) {
+        const colour = status >= Status.contested ? statusColours[status] : scene.colouring.bus(bus);
+        this.paintBus(status, colour, view.x[bus], view.y[bus], radius);
+      }
+    });
+    this.pen.strokeStyle = ringColour;
+    this.pen.lineWidth = scene.marked.length > 20 ? 1 : 2;
+    for (const bus of scene.marked) this.pen.stroke(this.disc(view.x[bus], view.y[bus], 2 * radius + 4));
+    if (view.spacingPx > labelSpacingPx) this.paintLabels(scene, view, byStatus.flat());
+  }
+
+  private disc(x: number, y: number, radius: number) {
+    const path = new Path2D();
+    path.arc(x, y, radius, 0, 2 * Math.PI);
+    return path;
+  }
+
+  private paintDoubtfulAreas(byStatus: number[][], view: Projection) {
+    const radius = clamp(view.spacingPx * 0.6, 9, 36);
+    for (const [status, pattern] of this.textures) {
+      this.pen.fillStyle = pattern;
+      for (const bus of byStatus[status]) this.pen.fill(this.disc(view.x[bus], view.y[bus], radius));
+    }
+  }
+
+  private paintLines({ picture, colouring }: Scene, view: Projection) {
+    const { pen } = this;
+    const { branches, buses } = picture.grid;
+    const zoomWidth = clamp(view.spacingPx / 30, 1, 1.8);
+    const trace = (branch: number) => {
+      pen.beginPath();
+      pen.moveTo(view.x[branches.from[branch]], view.y[branches.from[branch]]);
+      pen.lineTo(view.x[branches.to[branch]], view.y[branches.to[branch]]);
+      pen.stroke();
+    };
+    const dashed: number[] = [];
+    const byColour = new Map<string, [number[], number[]]>();
+    picture.estimate.flows.status.forEach((byte, branch) => {
+      if (!view.shows(branches.from[branch], branches.to[branch])) return;
+      if (isOut(byte) || statusOf(byte) >= Status.contested) {
+        dashed.push(branch);
+        return;
+      }
+      const colour = colouring.line(branch);
+      if (!byColour.has(colour)) byColour.set(colour, [[], []]);
+      const backbone = Math.min(buses.kv[branches.from[branch]], buses.kv[branches.to[branch]]) >= 300;
+      byColour.get(colour)![Number(backbone)].push(branch);
+    });
+    [0.7, 1.5].forEach((width, backbone) => {
+      pen.lineWidth = width * zoomWidth;
+      for (const [colour, groups] of byColour) {
+        pen.strokeStyle = colour;
+        groups[backbone].forEach(trace);
+      }
+    });
+    for (const branch of dashed) {
+      const byte = picture.estimate.flows.status[branch];
+      const tripped = isOut(byte) && branches.in_service[branch];
+      pen.strokeStyle = tripped ? openColour : isOut(byte) ? plainColour : statusColours[statusOf(byte)];
+      pen.lineWidth = (tripped ? 3.5 : 0.8) * zoomWidth;
+      pen.setLineDash(tripped ? [7, 4] : [3, 3]);
+      trace(branch);
+    }
+    pen.setLineDash([]);
+  }
+
+  private paintBus(status: Status, colour: string, x: number, y: number, radius: number) {
+    const { pen } = this;
+    pen.fillStyle = pen.strokeStyle = colour;
+    // Shapes can't be told apart at this size, and squares are the quickest to draw.
+    if (status === Status.anchored || (radius < 2 && status < Status.contested)) {
+      return pen.fillRect(x - radius, y - radius, 2 * radius, 2 * radius);
+    }
+    const reach = Math.max(3, 1.3 * radius);
+    pen.beginPath();
+    if (status === Status.contested) {
+      pen.moveTo(x, y - 1.3 * reach);
+      pen.lineTo(x + 1.2 * reach, y + reach);
+      pen.lineTo(x - 1.2 * reach, y + reach);
+    } else if (status === Status.unobservable) {
+      for (const side of [-reach, reach]) {
+        pen.moveTo(x - side, y - reach);
+        pen.lineTo(x + side, y + reach);
+      }
+    } else {
+      pen.arc(x, y, radius, 0, 2 * Math.PI);
+    }
+    pen.lineWidth = 1.4;
+    if (status === Status.checked || status === Status.contested) pen.fill();
+    else pen.stroke();
+  }
+
+  private paintLabels({ picture }: Scene, view: Projection, buses: number[]) {
+    this.pen.font = "12px sans-serif";
+    this.pen.fillStyle = "#c5ced8";
+    for (const bus of buses)
+      this.pen.fillText(`${picture.grid.buses.number[bus]}`, view.x[bus] + 10, view.y[bus] + 4);
+  }
+}

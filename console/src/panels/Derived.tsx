@@ -1,0 +1,96 @@
+import { type FormEvent, useState } from "react";
+import { angleBetween } from "../data/derived";
+import type { Picture } from "../data/grid";
+import { amount } from "../data/words";
+import { StatusBadge } from "./common";
+
+const pairsKey = "meridian-angle-pairs-1";
+const areasAtFirst = 6;
+
+export function Frequencies({ picture: { grid, estimate } }: { picture: Picture }) {
+  const [showAll, setShowAll] = useState(false);
+  const hidden = estimate.frequencies.length - areasAtFirst;
+  // Rounded, so that noise doesn't shuffle the rows.
+  const deviation = ({ hz }: { hz: number }) => Math.round(20 * Math.abs(hz - middleHz));
+  const middleHz = estimate.frequencies.map(({ hz }) => hz).sort((one, other) => one - other)[
+    estimate.frequencies.length >> 1
+  ];
+  const areas = [...estimate.frequencies].sort((one, other) => deviation(other) - deviation(one));
+  return (
+    <section id="frequencies">
+      <h2>
+        Frequency by area <small>nominal {grid.tables.nominal_hz} Hz</small>
+      </h2>
+      <table>
+        <tbody>
+          {areas.slice(0, showAll ? undefined : areasAtFirst).map(({ area, hz, hzPerS, status }) => (
+            <tr key={area}>
+              <td>Area {area}</td>
+              <td className="number">{amount(hz, 3, " Hz")}</td>
+              <td className="number">{amount(hzPerS, 3, " Hz/s")}</td>
+              <td>
+                <StatusBadge status={status} />
+              </td>
+            </tr>
+          ))}
+        </tbody>
+      </table>
+      {hidden > 0 && (
+        <button className="link" onClick={() => setShowAll(!showAll)}>
+          {showAll ? "Show fewer" : `Show ${hidden} more, all as near the median`}
+        </button>
+      )}
+    </section>
+  );
+}
+
+export function AnglePairs({ picture }: { picture: Picture }) {
+  const [pairs, setPairs] = useState<number[][]>(() => JSON.parse(localStorage.getItem(pairsKey) ?? "[]"));
+  const [text, setText] = useState("");
+  const [failure, setFailure] = useState("");
+  const keep = (kept: number[][]) => {
+    localStorage.setItem(pairsKey, JSON.stringify(kept));
+    setPairs(kept);
+  };
+  const add = (event: FormEvent) => {
+    event.preventDefault();
+    const pair = (text.match(/\d+/g) ?? []).map(Number);
+    const unknown = pair.find((key) => picture.grid.rowOf({ kind: "bus", key }) === undefined);
+    if (pair.length !== 2) return setFailure("Give two bus numbers.");
+    if (unknown !== undefined) return setFailure(`The model has no bus ${unknown}.`);
+    keep([...pairs, pair]);
+    setText("");
+    setFailure("");
+  };
+  return (
+    <section id="angles">
+      <h2>Angle differences</h2>
+      <table>
+        <tbody>
+          {pairs.map((pair, position) => {
+            const { degrees, status } = angleBetween(picture, pair[0], pair[1]);
+            return (
+              <tr key={position}>
+                <td>{pair.join(" less ")}</td>
+                <td className="number">{amount(degrees, 2, "°")}</td>
+                <td>
+                  <StatusBadge status={status} />
+                </td>
+                <td>
+                  <button className="link" onClick={() => keep(pairs.filter((other) => other !== pair))}>
+                    Remove
+                  </button>
+                </td>
+              </tr>
+            );
+          })}
+        </tbody>
+      </table>
+      <form className="actions" onSubmit={add}>
+        <input placeholder="Two bus numbers" value={text} onChange={(event) => setText(event.target.value)} />
+        <button>Add</button>
+      </form>
+      {failure && <p className="warning">{failure}</p>}
+    </section>
+  );
+}

@@ -1,0 +1,185 @@
+import { useContext } from "react";
+import { loadingOf } from "../data/derived";
+import { isOut, Status, statusOf, widen } from "../data/feed";
+import type { Picture, Subject } from "../data/grid";
+import { amount, explain, statusMeanings } from "../data/words";
+import { Facts, Findings, Navigation, StatusBadge, SubjectLink } from "./common";
+import { Trends } from "./Trends";
+
+interface Part {
+  picture: Picture;
+  row: number;
+}
+
+export function Details(props: { picture: Picture; subject: Subject; framesPerSecond: number }) {
+  const { attend } = useContext(Navigation);
+  const { picture, subject } = props;
+  const row = picture.grid.rowOf(subject);
+  const Body = { bus: Bus, line: Line, station: Station }[subject.kind];
+  return (
+    <section id="details">
+      <h2>
+        <span>{picture.grid.title(subject)}</span>
+        <button onClick={() => attend({ subjects: [], closeUp: false })}>Close</button>
+      </h2>
+      {row === undefined ? (
+        <p>It is not in this model.</p>
+      ) : (
+        <>
+          <Body picture={picture} row={row} />
+          <Trends key={subject.kind + subject.key} {...props} row={row} />
+        </>
+      )}
+    </section>
+  );
+}
+
+function Bus({ picture, row }: Part) {
+  const { grid, estimate } = picture;
+  const { status, vm, va, sigma, bound } = estimate.buses;
+  const branches = grid.branchesAtBus[row];
+  const seeing = new Set([
+    ...grid.channelsAtBus[row],
+    ...branches.flatMap((branch) => grid.channelsOnBranch[branch]),
+  ]);
+  return (
+    <>
+      <p>
+        <StatusBadge status={statusOf(status[row])} />{" "}
+        {isOut(status[row]) ? "It is cut off from every source." : statusMeanings[statusOf(status[row])]}
+      </p>
+      <Facts
+        facts={{
+          Voltage: amount(vm[row], 4, " pu"),
+          Angle: amount(va[row], 2, "°"),
+          Base: grid.buses.kv[row] ? `${grid.buses.kv[row]} kV` : "unknown",
+          Sigma: amount(widen(sigma[row]), 4, " pu"),
+          Bound: Number.isNaN(widen(bound[row])) ? "none" : amount(widen(bound[row]), 4, " pu"),
+          Area: grid.buses.area[row],
+        }}
+      />
+      {statusOf(status[row]) >= Status.unchecked && <NamedNearby picture={picture} row={row} />}
+      <Channels picture={picture} channels={[...seeing]} withStation />
+      <h3>Branches</h3>
+      <table>
+        <tbody>
+          {branches.map((branch) => (
+            <tr key={branch}>
+              <td>
+                <SubjectLink grid={grid} subject={grid.line(branch)} />
+              </td>
+              <td className="number">
+                {isOut(estimate.flows.status[branch]) ? "open" : amount(estimate.flows.mw[branch], 1, " MW")}
+              </td>
+              <td>
+                <StatusBadge status={statusOf(estimate.flows.status[branch])} />
+              </td>
+            </tr>
+          ))}
+        </tbody>
+      </table>
+    </>
+  );
+}
+
+/** A status can come from measurements some branches away, through zero injections. */
+function NamedNearby({ picture: { grid, estimate }, row }: Part) {
+  const near = new Set([row]);
+  for (let hop = 0; hop < 3; hop++) {
+    for (const bus of [...near])
+      for (const branch of grid.branchesAtBus[bus]) near.add(grid.farEnd(branch, bus));
+  }
+  const findings = estimate.findings.filter((finding) => {
+    const subject = grid.subjectNamed(finding);
+    return subject && grid.busesOf(subject).some((bus) => near.has(bus));
+  });
+  if (findings.length === 0)
+    return <p className="quiet">Nothing within three branches is missing or in doubt.</p>;
+  return (
+    <>
+      <h3>Named within three branches</h3>
+      <Findings grid={grid} findings={findings} most={8} />
+    </>
+  );
+}
+
+function Line({ picture, row }: Part) {
+  const { grid, estimate } = picture;
+  const { status, mw, mvar } = estimate.flows;
+  const named = estimate.findings.filter(
+    ({ subject, name }) => subject === "branch" && name === grid.branchNames[row],
+  );
+  return (
+    <>
+      <p>
+        <StatusBadge status={statusOf(status[row])} />{" "}
+        {isOut(status[row]) ? "It is open." : "Its flow has the worse status of its two ends."}
+      </p>
+      <Facts
+        facts={{
+          Power: amount(mw[row], 1, " MW"),
+          Reactive: amount(mvar[row], 1, " Mvar"),
+          Loading: amount(100 * loadingOf(picture, row), 0, "%"),
+          From: <SubjectLink grid={grid} subject={grid.bus(grid.branches.from[row])} />,
+          To: <SubjectLink grid={grid} subject={grid.bus(grid.branches.to[row])} />,
+          Rating: grid.branches.rating_mva[row]
+            ? amount(grid.branches.rating_mva[row], 0, " MVA")
+            : "unknown",
+        }}
+      />
+      <Findings grid={grid} findings={named} />
+      <Channels picture={picture} channels={grid.channelsOnBranch[row]} withStation />
+    </>
+  );
+}
+
+function Station({ picture, row }: Part) {
+  const { grid, estimate } = picture;
+  const named = estimate.findings.filter(
+    ({ subject, station }) => subject !== "channel" && station === grid.stations.id[row],
+  );
+  return (
+    <>
+      <p>
+        {grid.stations.signed[row] ? "It signs its frames." : "It doesn't sign its frames."} Its
+        concentrators, in order: {grid.stations.concentrators[row].join(", ")}.
+      </p>
+      <Findings grid={grid} findings={named} />
+      <Channels picture={picture} channels={grid.channelsOfStation[row]} />
+    </>
+  );
+}
+
+function Channels(props: { picture: Picture; channels: number[]; withStation?: boolean }) {
+  const { grid, estimate } = props.picture;
+  const { station, name, bus, branch } = grid.channels;
+  return (
+    <>
+      <h3>Measurements</h3>
+      {props.channels.length === 0 && <p className="quiet">No station measures it directly.</p>}
+      <ul className="findings">
+        {props.channels.map((row) => {
+          const named = estimate.findings.filter(
+            (finding) =>
+              finding.station === grid.stations.id[station[row]] &&
+              (finding.subject === "station" ||
+                (finding.subject === "channel" && finding.name === name[row])),
+          );
+          const measured = branch[row] < 0 ? grid.bus(bus[row]) : grid.line(branch[row]);
+          return (
+            <li key={row} className={named.at(-1)?.verdict ?? "used"}>
+              {name[row]}, {branch[row] < 0 ? "voltage" : "current"} at{" "}
+              <SubjectLink grid={grid} subject={props.withStation ? grid.station(station[row]) : measured} />
+              {props.withStation && grid.stations.signed[station[row]] && ", signed"}.{" "}
+              {named.length > 0 ? (
+                <p>{named.map(explain).join(" ")}</p>
+              ) : (
+                <span className="quiet">Used.</span>
+              )}
+            </li>
+          );
+        })}
+      </ul>
+    </>
+  );
+}

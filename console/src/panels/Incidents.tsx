@@ -1,0 +1,113 @@
+import { useContext, useState } from "react";
+import type { Incident } from "../data/answers";
+import { gateways, messageOf } from "../data/gateways";
+import type { Grid } from "../data/grid";
+import { useAnswer } from "../data/useAnswer";
+import { clockTime, counted, explainReason } from "../data/words";
+import { Navigation } from "./common";
+
+const shownAtFirst = 4;
+const namesMax = 3;
+
+const urgency = ({ open, acknowledged, kind }: Incident) =>
+  4 * Number(open) +
+  2 * Number(!acknowledged) +
+  Number(open && ["likely attack", "concentrator"].includes(kind));
+
+const some = (names: (string | number)[]) =>
+  names.slice(0, namesMax).join(", ") +
+  (names.length > namesMax ? ` and ${names.length - namesMax} more` : "");
+
+export function Incidents({ grid, mayAcknowledge }: { grid: Grid; mayAcknowledge: boolean }) {
+  const { answer, failure } = useAnswer(
+    "",
+    (signal) => gateways.get<Incident[]>("incidents", {}, signal),
+    1000,
+  );
+  const [showAll, setShowAll] = useState(false);
+  const incidents = [...(answer ?? [])].sort((one, other) => urgency(other) - urgency(one));
+  return (
+    <section id="incidents">
+      <h2>
+        Incidents {answer && <small>{answer.filter((incident) => incident.open).length} going on</small>}
+      </h2>
+      {failure && <p className="warning">Unknown: {failure}</p>}
+      {answer?.length === 0 && <p className="quiet">None.</p>}
+      {incidents.slice(0, showAll ? undefined : shownAtFirst).map((incident) => (
+        <Card key={incident.kind + incident.start} {...{ grid, incident, mayAcknowledge }} />
+      ))}
+      {incidents.length > shownAtFirst && (
+        <button className="link" onClick={() => setShowAll(!showAll)}>
+          {showAll ? "Show fewer" : `Show ${incidents.length - shownAtFirst} more`}
+        </button>
+      )}
+    </section>
+  );
+}
+
+function Card({
+  grid,
+  incident,
+  mayAcknowledge,
+}: {
+  grid: Grid;
+  incident: Incident;
+  mayAcknowledge: boolean;
+}) {
+  const { attend, goBack } = useContext(Navigation);
+  const [note, setNote] = useState("");
+  const [failure, setFailure] = useState("");
+  const { acknowledged, areas, stations, others } = incident;
+  const show = () => {
+    const named = [
+      ...stations.map((station) => ({ station, name: "" })),
+      ...others.map((name) => ({ station: 0, name })),
+    ];
+    attend({ subjects: named.flatMap((one) => grid.subjectNamed(one) ?? []), closeUp: true });
+  };
+  const acknowledge = () =>
+    gateways.change({ action: "acknowledge", incident: incident.id, note }).then(
+      () => setFailure(""),
+      (error) => setFailure(messageOf(error)),
+    );
+  const place = [
+    areas.length > 0 && `${areas.length === 1 ? "Area" : "Areas"} ${some(areas)}`,
+    stations.length === 1 && grid.title({ kind: "station", key: stations[0] }),
+    stations.length > 1 && counted(stations.length, "station"),
+    some(others),
+  ];
+  return (
+    <article className={`incident urgency-${urgency(incident)}`} data-kind={incident.kind}>
+      <h3>
+        {incident.kind}
+        <small>
+          {incident.open ? "since" : ""} {clockTime(incident.start)}
+          {!incident.open && ` to ${clockTime(incident.last_seen)}`}
+        </small>
+      </h3>
+      <p>{place.filter(Boolean).join(" · ")}</p>
+      <p className="quiet">Evidence: {incident.reasons.map(explainReason).join("; ")}.</p>
+      {acknowledged && (
+        <p className="acknowledged">
+          Acknowledged by {acknowledged.by} at {clockTime(acknowledged.time)}. {acknowledged.note}
+        </p>
+      )}
+      <div className="actions">
+        <button onClick={show}>Show</button>
+        <button onClick={() => goBack(Date.parse(incident.start))}>Start</button>
+        {mayAcknowledge && !acknowledged && (
+          <>
+            <input
+              placeholder="Note"
+              maxLength={200}
+              value={note}
+              onChange={(event) => setNote(event.target.value)}
+            />
+            <button onClick={acknowledge}>Acknowledge</button>
+          </>
+        )}
+      </div>
+      {failure && <p className="warning">Not acknowledged: {failure}</p>}
+    </article>
+  );
+}

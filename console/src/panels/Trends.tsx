@@ -1,0 +1,160 @@
+import { useEffect, useState } from "react";
+import type { ArchivedEstimate, Completeness, ReadingTrend } from "../data/answers";
+import { angleBetween } from "../data/derived";
+import { gateways, type Parameters } from "../data/gateways";
+import type { Picture, Subject } from "../data/grid";
+import { useAnswer } from "../data/useAnswer";
+import { amount, isoTime, whole } from "../data/words";
+import { Chart, type Point } from "./Chart";
+import { Choice, Facts } from "./common";
+
+const spansMs = { "1 min": 60_000, "10 min": 600_000, "1 h": 3_600_000 };
+const pointCount = 60;
+const readingsRefreshMs = 10_000;
+
+interface Props {
+  picture: Picture;
+  subject: Subject;
+  row: number;
+  framesPerSecond: number;
+}
+
+export function Trends(props: Props) {
+  const [span, setSpan] = useState<keyof typeof spansMs>("1 min");
+  const Charts = props.subject.kind === "station" ? ReadingCharts : EstimateCharts;
+  return (
+    <>
+      <h3>
+        Trends <Choice options={Object.keys(spansMs) as (typeof span)[]} chosen={span} choose={setSpan} />
+      </h3>
+      <Charts key={span} {...props} spanMs={spansMs[span]} />
+    </>
+  );
+}
+
+/** The quantities of a bus or line, and how to read them from the archive and from a picture. */
+interface Quantities {
+  titles: string[];
+  parameters: Parameters;
+  archived(record: ArchivedEstimate): (number | undefined)[];
+  current(): number[];
+}
+
+function busQuantities({ picture, row }: Props): Quantities {
+  const { buses, branchesAtBus, farEnd } = picture.grid;
+  const bus = buses.number[row];
+  const neighbour = branchesAtBus[row].length > 0 ? buses.number[farEnd(branchesAtBus[row][0], row)] : bus;
+  return {
+    titles: ["Voltage, pu", `Angle less that of bus ${neighbour}, degrees`],
+    parameters: { buses: bus, angles: `${neighbour},${bus}` },
+    archived: (record) => [record.buses[0]?.vm, record.angles?.[0].degrees],
+    current: () => [picture.estimate.buses.vm[row], angleBetween(picture, bus, neighbour).degrees],
+  };
+}
+
+function lineQuantities({ picture: { grid, estimate }, subject, row }: Props): Quantities {
+  return {
+    titles: ["MW", "Mvar"],
+    parameters: { buses: grid.buses.number[grid.branches.from[row]], flows: true },
+    archived: (record) => {
+      const flow = record.flows?.find(
+        ({ bus, to_bus, circuit }) => `${bus}-${to_bus}/${circuit}` === subject.key,
+      );
+      return [flow?.mw, flow?.mvar];
+    },
+    current: () => [estimate.flows.mw[row], estimate.flows.mvar[row]],
+  };
+}
+
+/** From the archive up to when it opened, and from the pictures that pass after that. */
+function EstimateCharts(props: Props & { spanMs: number }) {
+  const { picture, subject, spanMs, framesPerSecond } = props;
+  const quantities = (subject.kind === "bus" ? busQuantities : lineQuantities)(props);
+  const toMs = picture.estimate.timeMs;
+  const stepMs = spanMs / pointCount;
+  const stepOf = (timeMs: number) => Math.round(timeMs / stepMs);
+
+  const { answer, failure } = useAnswer("", async (signal) => {
+    const span = {
+      from: isoTime(toMs - spanMs),
+      to: isoTime(toMs),
+      every: (stepMs / 1000) * framesPerSecond,
+    };
+    const parameters = { ...span, ...quantities.parameters, measurements: false, allow_incomplete: true };
+    const text = await gateways.read("estimates", parameters, signal, (response) => response.text());
+    const records = text
+      .split("\n")
+      .flatMap((record): ArchivedEstimate[] => (record ? [JSON.parse(record)] : []));
+    return new Map(records.map((record) => [stepOf(Date.parse(record.time)), quantities.archived(record)]));
+  });
+  const [passed, setPassed] = useState(new Map<number, number[]>());
+  useEffect(() => {
+    setPassed((before) => new Map([...before].slice(-pointCount)).set(stepOf(toMs), quantities.current()));
+  }, [picture]);
+
+  const steps = Array.from({ length: pointCount + 1 }, (_, position) => stepOf(toMs) - pointCount + position);
+  return (
+    <>
+      {failure && <p className="warning">The archive: {failure}</p>}
+      {quantities.titles.map((title, column) => (
+        <Chart
+          key={title}
+          title={title}
+          points={steps.map((step): Point => [
+            step * stepMs,
+            (passed.get(step) ?? answer?.get(step))?.[column] ?? NaN,
+          ])}
+          fromMs={steps[0] * stepMs}
+          toMs={stepOf(toMs) * stepMs}
+        />
+      ))}
+    </>
+  );
+}
+
+function ReadingCharts({ picture, subject, spanMs }: Props & { spanMs: number }) {
+  const { timeMs } = picture.estimate;
+  const [openedMs] = useState(timeMs);
+  // The newest frames are still on their way to the stores.
+  const toMs = timeMs - ((timeMs - openedMs) % readingsRefreshMs) - 1000;
+  const { answer, failure } = useAnswer(isoTime(toMs), (signal) => {
+    const span = { from: isoTime(toMs - spanMs), to: isoTime(toMs), stations: subject.key };
+    return Promise.all([
+      gateways.get<ReadingTrend>("trend", { ...span, points: 2 * pointCount }, signal),
+      gateways.get<Completeness>("completeness", span, signal),
+    ]);
+  });
+  const [shown, setShown] = useState(answer);
+  useEffect(() => setShown((before) => answer ?? before), [answer]);
+  if (failure) return <p className="warning">The archive: {failure}</p>;
+  if (!shown) return <p className="quiet">Reading the archive…</p>;
+  const [trend, { stations }] = shown;
+  const fromMs = Date.parse(trend.from);
+  return (
+    <>
+      {stations.length > 0 && (
+        <Facts
+          facts={{
+            "Frames saved": `${whole(stations[0].present)} of ${whole(stations[0].due)}`,
+            Late: whole(stations[0].late),
+            "Median delay": amount(stations[0].delay_median_ms, 0, " ms"),
+          }}
+        />
+      )}
+      {trend.series
+        .filter(({ quantity }) => quantity !== "angle")
+        .map(({ channel, mean }) => (
+          <Chart
+            key={channel}
+            title={channel ? `${channel} as measured, pu` : "Frequency as measured, Hz"}
+            points={mean.map((value, position): Point => [
+              fromMs + 1000 * position * trend.step_s,
+              value ?? NaN,
+            ])}
+            fromMs={fromMs}
+            toMs={fromMs + spanMs}
+          />
+        ))}
+    </>
+  );
+}
