@@ -1,0 +1,401 @@
+openapi: 3.0.3
+info:
+  title: Meridian
+  version: "1"
+  description: >
+    Every gateway serves this interface. Times are UTC, as in 2027-01-05T12:00:00.016667Z. Lists in a query are
+    separated by commas. An answer that fails after its first 256 kB is cut off without its last chunk, so that it
+    never looks whole. A user's client certificate works in place of a token, and a trial site needs neither.
+servers:
+  - url: /api/v1
+security:
+  - token: []
+paths:
+  /session:
+    get:
+      summary: Who the caller is, the site's pace, and the other gateways
+      responses:
+        "200":
+          description: The session.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [user, role, gateway, gateways, trial, frames_per_second, wait_ms, deadline_ms]
+                properties:
+                  user: {type: string}
+                  role: {type: string, enum: [viewer, operator, administrator]}
+                  gateway: {type: string}
+                  gateways: {type: array, items: {type: string, format: uri}}
+                  trial: {type: boolean}
+                  frames_per_second: {type: integer}
+                  wait_ms: {type: number}
+                  deadline_ms: {type: number}
+        default: {$ref: "#/components/responses/error"}
+  /live:
+    get:
+      summary: The live stream, with one first record for each timestamp asked for
+      parameters:
+        - $ref: "#/components/parameters/buses"
+        - $ref: "#/components/parameters/areas"
+        - $ref: "#/components/parameters/every"
+        - $ref: "#/components/parameters/measurements"
+        - $ref: "#/components/parameters/flows"
+        - $ref: "#/components/parameters/angles"
+        - $ref: "#/components/parameters/format"
+        - name: corrections
+          in: query
+          description: Also later and late versions. The stream ends if the client is too slow to take one.
+          schema: {type: boolean, default: false}
+      responses:
+        "200": {$ref: "#/components/responses/records"}
+        default: {$ref: "#/components/responses/error"}
+  /timeliness:
+    get:
+      summary: The gateway's clock, and the ages and skips of the last minute
+      responses:
+        "200":
+          description: Ages are measured where records reach the gateway's HTTP thread.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [now, estimates, skips]
+                properties:
+                  now: {$ref: "#/components/schemas/time"}
+                  estimates: {type: integer}
+                  skips: {type: integer}
+                  age_median_ms: {type: number}
+                  age_worst_ms: {type: number}
+                  last_skip:
+                    type: object
+                    properties:
+                      time: {$ref: "#/components/schemas/time"}
+                      by: {type: string}
+                      reason: {type: string}
+        default: {$ref: "#/components/responses/error"}
+  /incidents:
+    get:
+      summary: The last 200 incidents that this gateway has seen since it started, newest first
+      responses:
+        "200":
+          description: The incidents.
+          content:
+            application/json:
+              schema: {type: array, items: {$ref: "#/components/schemas/incident"}}
+        default: {$ref: "#/components/responses/error"}
+  /model:
+    get:
+      summary: The model in force, as columns
+      parameters:
+        - $ref: "#/components/parameters/time"
+        - {name: hash, in: query, description: An estimate's model. Give its time too., schema: {type: string}}
+      responses:
+        "200":
+          description: Each table is an object of equally long arrays. Tables refer to each other by row, from 0.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [hash, base_mva, nominal_hz, buses, branches, stations, channels]
+                properties:
+                  hash: {type: string}
+                  base_mva: {type: number}
+                  nominal_hz: {type: number}
+                  buses: {type: object, required: [number, name, kv, area, zero_injection, x, "y"]}
+                  branches: {type: object, required: [from, to, circuit, transformer, in_service, rating_mva]}
+                  stations: {type: object, required: [id, name, signed, concentrators]}
+                  channels:
+                    type: object
+                    description: A voltage has the branch -1.
+                    required: [station, name, bus, branch]
+        default: {$ref: "#/components/responses/error"}
+  /status:
+    get:
+      summary: Every node's health, as `meridian status --json` gives it, up to 3 s old
+      responses:
+        "200":
+          description: The status.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [ready, nodes]
+                properties:
+                  ready: {type: boolean}
+                  nodes: {type: array, items: {type: object, required: [name, role, machine, up, ready, detail]}}
+        default: {$ref: "#/components/responses/error"}
+  /estimates:
+    get:
+      summary: Every version of archived estimates, for one time or for up to 3,600 timestamps
+      parameters:
+        - $ref: "#/components/parameters/time"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/buses"
+        - $ref: "#/components/parameters/areas"
+        - $ref: "#/components/parameters/every"
+        - $ref: "#/components/parameters/measurements"
+        - $ref: "#/components/parameters/flows"
+        - $ref: "#/components/parameters/angles"
+        - $ref: "#/components/parameters/format"
+        - $ref: "#/components/parameters/allow_incomplete"
+      responses:
+        "200": {$ref: "#/components/responses/records"}
+        default: {$ref: "#/components/responses/error"}
+  /readings:
+    get:
+      summary: Archived frames, as `meridian export` gives them
+      parameters:
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/stations"
+        - $ref: "#/components/parameters/channels"
+        - $ref: "#/components/parameters/allow_incomplete"
+        - {name: format, in: query, schema: {type: string, enum: [csv, frames, c37118, binary], default: csv}}
+      responses:
+        "200":
+          description: The export.
+          content:
+            text/csv: {schema: {type: string}}
+            application/octet-stream: {schema: {type: string, format: binary}}
+        default: {$ref: "#/components/responses/error"}
+  /trend:
+    get:
+      summary: The least, mean and greatest of archived readings over equal intervals
+      parameters:
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/stations"
+        - $ref: "#/components/parameters/channels"
+        - {name: points, in: query, schema: {type: integer, minimum: 1, maximum: 100000, default: 600}}
+      responses:
+        "200":
+          description: Magnitudes are per unit, angles in degrees and frequencies in hertz.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [from, step_s, series, doubts]
+                properties:
+                  from: {$ref: "#/components/schemas/time"}
+                  step_s: {type: number}
+                  doubts: {$ref: "#/components/schemas/doubts"}
+                  series:
+                    type: array
+                    items:
+                      type: object
+                      required: [station, channel, quantity, minimum, mean, maximum]
+                      properties:
+                        station: {type: integer}
+                        channel: {type: string, description: Empty for the station's frequency.}
+                        quantity: {type: string, enum: [magnitude, angle, frequency]}
+                        minimum: {$ref: "#/components/schemas/points"}
+                        mean: {$ref: "#/components/schemas/points"}
+                        maximum: {$ref: "#/components/schemas/points"}
+        default: {$ref: "#/components/responses/error"}
+  /completeness:
+    get:
+      summary: How many of each station's frames are in the archive, and how late they came
+      parameters:
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/stations"
+      responses:
+        "200":
+          description: An entry for each station.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [stations, doubts]
+                properties:
+                  doubts: {$ref: "#/components/schemas/doubts"}
+                  stations:
+                    type: array
+                    items:
+                      type: object
+                      required: [station, due, present, unusable, conflicts, late, longest_gap_s,
+                                 delay_median_ms, delay_p99_ms]
+        default: {$ref: "#/components/responses/error"}
+  /changes:
+    get:
+      summary: The audit record, newest first
+      parameters:
+        - {name: last, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
+      responses:
+        "200":
+          description: The changes.
+          content:
+            application/json:
+              schema:
+                type: array
+                items: {type: object, required: [id, time, user, role, signer, serial, note, actions]}
+        default: {$ref: "#/components/responses/error"}
+    post:
+      summary: An operator's action
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [action]
+              properties:
+                action: {type: string, enum: [acknowledge, switch, tap, drain, ban]}
+                note: {type: string}
+                incident: {type: string, description: "acknowledge: the incident's id."}
+                bus: {type: integer, description: "switch and tap: one end of the branch."}
+                to_bus: {type: integer}
+                circuit: {type: string}
+                time: {type: string, description: "switch and tap: when it takes effect. The default is at once."}
+                closed: {type: boolean, nullable: true, description: "switch: null gives the say back to the model."}
+                tap: {type: number, nullable: true}
+                shift_degrees: {type: number, nullable: true}
+                concentrator: {type: string, description: "drain and ban: its name."}
+                "on": {type: boolean, default: true, description: "drain and ban: false undoes it."}
+      responses:
+        "200":
+          description: Three stores and three estimators hold the change.
+          content:
+            application/json:
+              schema: {type: object, required: [id], properties: {id: {type: string}}}
+        "403": {description: A viewer can't change anything.}
+        "409": {description: The site's rules refuse the change.}
+        "415": {description: The body is not application/json.}
+        "503": {description: Too few nodes answer. Nothing has changed.}
+        "504": {description: The change was sent but not confirmed. It may still take effect.}
+        default: {$ref: "#/components/responses/error"}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: From `meridian user add SITE NAME --token`.}
+  parameters:
+    time: {name: time, in: query, description: The nearest timestamp is taken., schema: {type: string}}
+    from: {name: from, in: query, schema: {type: string}}
+    to: {name: to, in: query, description: Not included., schema: {type: string}}
+    buses:
+      {name: buses, in: query, description: "all, none or bus numbers. The default is all, or none with areas.",
+       schema: {type: string}}
+    areas: {name: areas, in: query, description: Adds every bus of these areas., schema: {type: string}}
+    stations: {name: stations, in: query, description: Station ids. The default is all., schema: {type: string}}
+    channels: {name: channels, in: query, description: Channel names. The default is all., schema: {type: string}}
+    every:
+      {name: every, in: query, description: Only slots that are a multiple of this.,
+       schema: {type: integer, minimum: 1, default: 1}}
+    measurements:
+      {name: measurements, in: query, description: Whether to name what was not plainly used.,
+       schema: {type: boolean, default: true}}
+    flows:
+      {name: flows, in: query, description: Adds MW and Mvar on the branches at the chosen buses.,
+       schema: {type: boolean, default: false}}
+    angles:
+      {name: angles, in: query, description: "A reference bus, then the buses to compare with it. JSON only.",
+       schema: {type: string}}
+    format: {name: format, in: query, schema: {type: string, enum: [json, binary], default: json}}
+    allow_incomplete:
+      {name: allow_incomplete, in: query, description: Answer even if too few stores do.,
+       schema: {type: boolean, default: false}}
+  responses:
+    records:
+      description: One JSON record a line, or the messages of the binary feed.
+      content:
+        application/x-ndjson:
+          schema:
+            oneOf: [{$ref: "#/components/schemas/estimate"}, {$ref: "#/components/schemas/skip"}]
+        application/octet-stream: {schema: {type: string, format: binary}}
+    error:
+      description: 400 for a wrong request, 401 without a valid credential, and 503 when busy or short of stores.
+      content:
+        application/json:
+          schema: {type: object, required: [error], properties: {error: {type: string}}}
+  schemas:
+    time: {type: string, format: date-time}
+    status: {type: string, enum: [anchored, checked, unchecked, contested, unobservable]}
+    points: {type: array, items: {type: number, nullable: true}}
+    doubts: {type: array, description: Why the answer may be incomplete., items: {type: string}}
+    skip:
+      type: object
+      required: [type, time, by, reason]
+      properties:
+        type: {type: string, enum: [skipped]}
+        time: {$ref: "#/components/schemas/time"}
+        by: {type: string}
+        reason: {type: string}
+    estimate:
+      type: object
+      required: [type, time, version, digest, estimator, model, counts, frequencies, measurements, buses]
+      properties:
+        type: {type: string, enum: [estimate]}
+        time: {$ref: "#/components/schemas/time"}
+        version: {type: integer}
+        correction: {type: boolean}
+        late: {type: boolean}
+        digest: {type: string}
+        estimator: {type: string}
+        model: {type: string}
+        counts: {type: object, additionalProperties: {type: integer}}
+        frequencies:
+          type: array
+          items:
+            type: object
+            required: [area, status, hz, hz_per_s]
+        measurements:
+          type: array
+          items:
+            type: object
+            required: [verdict, reason]
+            properties:
+              station: {type: integer}
+              channel: {type: string}
+              breaker: {type: string}
+              branch: {type: string}
+              concentrator: {type: string}
+              verdict: {type: string, enum: [excluded, flagged, missing]}
+              reason: {type: string}
+        buses:
+          type: array
+          items:
+            type: object
+            required: [bus, status]
+            properties:
+              bus: {type: integer}
+              status: {$ref: "#/components/schemas/status"}
+              vm: {type: number}
+              va: {type: number}
+              sigma: {type: number}
+              bound: {type: number}
+              dead: {type: boolean}
+        flows:
+          type: array
+          items:
+            type: object
+            description: The power into the branch at `bus`. None if it is open or an end has no value.
+            required: [bus, to_bus, circuit, status]
+            properties:
+              status: {$ref: "#/components/schemas/status"}
+              open: {type: boolean}
+              mw: {type: number}
+              mvar: {type: number}
+        angles:
+          type: array
+          items:
+            type: object
+            required: [bus, reference, status]
+            properties:
+              status: {$ref: "#/components/schemas/status"}
+              degrees: {type: number}
+    incident:
+      type: object
+      required: [id, kind, open, start, last_seen, areas, stations, others, recovered, reasons]
+      properties:
+        id: {type: string, description: It changes when the incident grows.}
+        kind: {type: string, enum: [likely attack, sensor, clock, link, model, concentrator]}
+        open: {type: boolean}
+        start: {$ref: "#/components/schemas/time"}
+        last_seen: {$ref: "#/components/schemas/time"}
+        areas: {type: array, items: {type: integer}}
+        stations: {type: array, description: "While it is open, those still affected.", items: {type: integer}}
+        others: {type: array, description: "Branches, zero injections and concentrators.", items: {type: string}}
+        recovered: {type: integer}
+        reasons: {type: array, items: {type: string}}
+        acknowledged: {type: object, required: [by, time, note]}

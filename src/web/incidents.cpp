@@ -15,7 +15,8 @@ constexpr std::array kind_names{"sensor", "clock", "link", "model", "concentrato
 }  // namespace
 
 std::string Incidents::Trouble::key() const {
-  return fmt::format("{}:{}:", kind_names.at(static_cast<std::size_t>(kind)), station != 0 ? std::to_string(station) : other);
+  return fmt::format("{}:{}:", kind_names.at(static_cast<std::size_t>(kind)),
+                     station != 0 ? std::to_string(station) : other);
 }
 
 std::optional<Incidents::Kind> Incidents::kind_of(const wire::NamedFinding& finding) {
@@ -67,7 +68,8 @@ std::optional<std::int32_t> Incidents::area_of(const Trouble& trouble) const {
   }
   if (trouble.kind != Kind::model) return std::nullopt;
   // "ZI7" and "7-9/1" both start with their bus.
-  const auto area = area_of_bus_.find(std::atoi(trouble.other.c_str() + (trouble.other.starts_with("ZI") ? 2 : 0)));
+  const auto area =
+      area_of_bus_.find(std::atoi(trouble.other.c_str() + (trouble.other.starts_with("ZI") ? 2 : 0)));
   return area != area_of_bus_.end() ? std::optional(area->second) : std::nullopt;
 }
 
@@ -115,23 +117,26 @@ Incidents::Incident& Incidents::incident_for(const Trouble& trouble, Instant sta
   const std::optional<std::int32_t> area = area_of(trouble);
   const bool crowded = std::ranges::count_if(incidents_, &Incident::open) >= std::ptrdiff_t{kept_max};
   auto found = std::ranges::find_if(incidents_, [&](const Incident& incident) {
-    const bool spreading = now - incident.last_grown <= spreading_span && area && incident.areas.contains(*area);
+    const bool spreading =
+        now - incident.last_grown <= spreading_span && area && incident.areas.contains(*area);
     return incident.open && incident.kind == trouble.kind &&
            (abs(incident.start - start) <= joining_span || spreading || crowded);
   });
   if (found == incidents_.end()) {
     found = incidents_.insert(incidents_.begin(), {trouble.kind, start});
   }
-  if (found->troubles.insert(trouble).second) found->last_grown = now;
+  found->troubles.emplace(trouble, area);
+  found->last_grown = now;
   if (area) found->areas.insert(*area);
   return *found;
 }
 
 Json Incidents::acknowledgement_of(const Incident& incident, const site::Site& site) {
   const auto& acknowledged = site.history->acknowledged_incidents;
-  for (const Trouble& trouble : incident.troubles) {
+  for (const auto& [trouble, area] : incident.troubles) {
     const std::string key = trouble.key();
-    for (auto one = acknowledged.lower_bound(key); one != acknowledged.end() && one->first.starts_with(key); ++one) {
+    for (auto one = acknowledged.lower_bound(key); one != acknowledged.end() && one->first.starts_with(key);
+         ++one) {
       const site::Authorship& by = one->second->by;
       const auto meant = parse_time(std::string_view(one->first).substr(key.size()));
       if (meant && by.issued >= incident.last_grown && *meant <= incident.last_seen &&
@@ -143,25 +148,38 @@ Json Incidents::acknowledgement_of(const Incident& incident, const site::Site& s
   return nullptr;
 }
 
+Json Incidents::describe(const Incident& incident) const {
+  std::set<std::int32_t> areas;
+  std::vector<StationId> stations;
+  std::vector<std::string> others;
+  for (const auto& [trouble, area] : incident.troubles) {
+    const auto track = tracks_.find(trouble);
+    if (incident.open && (track == tracks_.end() || track->second.incident != &incident)) continue;
+    if (area) areas.insert(*area);
+    trouble.station != 0 ? stations.push_back(trouble.station) : others.push_back(trouble.other);
+  }
+  std::vector<std::string_view> reasons;
+  for (const Reason reason : incident.reasons) reasons.push_back(to_string(reason));
+  // The id changes as the incident grows, so that it can be acknowledged again.
+  return {
+      {"id", incident.troubles.begin()->first.key() + format_time(incident.last_grown)},
+      {"kind", incident.attack ? "likely attack" : kind_names.at(static_cast<std::size_t>(incident.kind))},
+      {"open", incident.open},
+      {"start", format_time(incident.start)},
+      {"last_seen", format_time(incident.last_seen)},
+      {"areas", areas},
+      {"stations", stations},
+      {"others", others},
+      {"recovered", incident.troubles.size() - stations.size() - others.size()},
+      {"reasons", reasons}};
+}
+
 Json Incidents::describe(const site::Site& site) const {
   Json list = Json::array();
   for (const Incident& incident : incidents_) {
-    // The id changes as the incident grows, so that it can be acknowledged again.
-    Json entry{{"id", incident.troubles.begin()->key() + format_time(incident.last_grown)},
-               {"kind", incident.attack ? "likely attack" : kind_names.at(static_cast<std::size_t>(incident.kind))},
-               {"open", incident.open},
-               {"start", format_time(incident.start)},
-               {"last_seen", format_time(incident.last_seen)},
-               {"areas", incident.areas},
-               {"stations", Json::array()},
-               {"others", Json::array()},
-               {"reasons", Json::array()}};
-    for (const Reason reason : incident.reasons) entry["reasons"].push_back(to_string(reason));
-    for (const Trouble& trouble : incident.troubles) {
-      trouble.station != 0 ? entry["stations"].push_back(trouble.station) : entry["others"].push_back(trouble.other);
-    }
-    if (Json by = acknowledgement_of(incident, site); !by.is_null()) entry["acknowledged"] = std::move(by);
-    list.push_back(std::move(entry));
+    list.push_back(describe(incident));
+    if (Json by = acknowledgement_of(incident, site); !by.is_null())
+      list.back()["acknowledged"] = std::move(by);
   }
   return list;
 }

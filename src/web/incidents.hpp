@@ -41,7 +41,7 @@ class Incidents {
   struct Incident {
     Kind kind{};
     Instant start, last_grown, last_seen;
-    std::set<Trouble> troubles;
+    std::map<Trouble, std::optional<std::int32_t>> troubles;  // All that it ever had, with their areas.
     std::set<std::int32_t> areas;
     std::set<estimation::Reason> reasons;
     bool attack = false;
@@ -58,6 +58,7 @@ class Incidents {
   static std::optional<Kind> kind_of(const wire::NamedFinding& finding);
   static bool looks_like_attack(const Incident& incident);
   static Json acknowledgement_of(const Incident& incident, const site::Site& site);
+  [[nodiscard]] Json describe(const Incident& incident) const;
   void learn_areas(const grid::ModelPtr& model);
   [[nodiscard]] std::optional<std::int32_t> area_of(const Trouble& trouble) const;
   Incident& incident_for(const Trouble& trouble, Instant start, Instant now);

@@ -44,6 +44,7 @@ export interface Incident {
   areas: number[];
   stations: number[];
   others: string[];
+  recovered: number;
   reasons: string[];
   acknowledged?: { by: string; time: string; note: string };
 }

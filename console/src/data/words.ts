@@ -58,4 +58,6 @@ export const counted = (count: number, one: string, many = `${one}s`) =>
   `${whole(count)} ${count === 1 ? one : many}`;
 
 export const amount = (value: number | null | undefined, digits: number, unit = "") =>
-  value == null || Number.isNaN(value) ? "no value" : `${value.toFixed(digits)}${unit}`;
+  value == null || Number.isNaN(value)
+    ? "no value"
+    : `${value.toFixed(digits).replace(/^-(?=[0.]*$)/, "")}${unit}`;

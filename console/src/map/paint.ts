@@ -15,7 +15,7 @@ export interface Scene {
 const background = "#0a0f15";
 const openColour = "#ff5fa8";
 const ringColour = "#f0e442";
-const labelSpacingPx = 130;
+const labelSpacingPx = 400;
 
 const clamp = (value: number, low: number, high: number) => Math.max(low, Math.min(high, value));
 
@@ -46,7 +46,7 @@ export class Painter {
     scene.picture.estimate.buses.status.forEach(
       (byte, bus) => view.shows(bus) && byStatus[statusOf(byte)].push(bus),
     );
-    const radius = clamp(view.spacingPx * 0.085, 1.3, 6);
+    const radius = clamp(0.42 * Math.sqrt(view.spacingPx), 1.3, 6);
 
     this.paintDoubtfulAreas(byStatus, view);
     this.paintLines(scene, view);

@@ -5,7 +5,7 @@ import { extentOf, layoutOf } from "./layout";
 export const zoomMax = 400;
 const busReachPx = 10;
 const lineReachPx = 5;
-const closeUpSpacings = 14;
+const closeUpSpacings = 4;
 
 /** Pan and zoom, which maps side by side share. */
 export class Camera {

@@ -75,6 +75,7 @@ function Card({
     stations.length === 1 && grid.title({ kind: "station", key: stations[0] }),
     stations.length > 1 && counted(stations.length, "station"),
     some(others),
+    incident.recovered > 0 && `${incident.recovered} recovered`,
   ];
   return (
     <article className={`incident urgency-${urgency(incident)}`} data-kind={incident.kind}>
