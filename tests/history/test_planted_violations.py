@@ -1,0 +1,213 @@
+"""The history checker must pass a clean record, and name the right rule for each violation planted in it."""
+
+from __future__ import annotations
+
+import hashlib
+import struct
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from tools.history import feed, frames, phases
+from tools.history.feed import Finding, Record, Subscriber
+from tools.history.observability import Network
+from tools.history.promises import Judge
+from tools.history.site import iso
+from tools.history.verdict import Verdict
+
+RATE = 60
+SLOTS = range(6000, 6600)
+
+
+def broken(verdict: Verdict) -> str:
+    return "; ".join(sorted(verdict.broken))
+
+
+def estimates() -> list[Record]:
+    return [
+        Record(
+            slot,
+            slot / RATE + 0.1,
+            version=1,
+            digest=f"{slot}",
+            counts=(3, 0, 0, 0, 1),
+            content=f"json:{slot}",
+        )
+        for slot in SLOTS
+    ]
+
+
+@pytest.mark.parametrize(
+    "plant, rule",
+    [
+        (lambda r: r.append(replace(r[3], mark=feed.CORRECTION, version=2)), ""),
+        (lambda r: r.pop(5), "P1 one first record a timestamp, in order"),
+        (lambda r: r.insert(5, r[5]), "P1 one first record a timestamp, in order"),
+        (lambda r: r.insert(5, r.pop(6)), "P1 one first record a timestamp, in order"),
+        (lambda r: r.append(replace(r[3], mark=feed.LATE)), "P1 a correction follows, with a higher version"),
+        (lambda r: r.append(Record(SLOTS.stop)), "P5 a skip has a reason"),
+    ],
+)
+def test_order(plant, rule):
+    judge, records = Judge(RATE), estimates()
+    plant(records)
+    judge.order(Subscriber("one", records))
+    assert broken(judge.verdict) == rule
+
+
+@pytest.mark.parametrize(
+    "change", [{}, {"digest": "other"}, {"content": "json:other"}, {"counts": (4, 0, 0, 0, 0)}]
+)
+def test_a_version_that_differs_between_subscribers(change):
+    judge, other = Judge(RATE), estimates()
+    other[9] = replace(other[9], **change)
+    judge.agreement([Subscriber("one", estimates()), Subscriber("other", other)])
+    assert judge.verdict.broken.total() == len(change)
+
+
+def test_only_a_total_power_cut_excuses_a_gap_in_history():
+    cut = [phases.Phase("cut", SLOTS.stop / RATE, SLOTS.stop / RATE + 1, ["power cut"])]
+    judge = Judge(RATE)
+    judge.stored(estimates(), estimates()[1:-1], lambda received: phases.may_be_unstored(cut, received))
+    assert judge.verdict.broken == {"P1 a delivered estimate is in history": 1}
+
+
+GENUINE, FORGED, UNSAVED = (b"\xaa\x01" + word for word in (b"genuine", b"forged", b"unsaved"))
+
+
+@pytest.mark.parametrize(
+    "rows, rule",
+    [
+        ([(GENUINE, "verified")], ""),
+        ([(GENUINE, "verified"), (UNSAVED, "unsigned"), (FORGED, "bad signature")], ""),
+        ([], "P2 an acknowledged frame is in the archive"),
+        ([(GENUINE, "verified")] * 2, "P2 no frame is in the archive twice"),
+        (
+            [(GENUINE, "verified"), (b"\xaa\x01fenuine", "unsigned")],
+            "P2 the archive serves only bytes that were sent",
+        ),
+        ([(GENUINE, "verified"), (FORGED, "verified")], "P3 only genuine frames export as verified"),
+    ],
+)
+def test_archive(tmp_path, rows, rule):
+    events = [
+        (frames.HONEST, GENUINE),
+        (frames.ACKNOWLEDGED, GENUINE),
+        (frames.FORGED, FORGED),
+        (frames.HONEST, UNSAVED),
+    ]
+    (tmp_path / "a.sent").write_bytes(
+        frames.HEADER.pack(b"MRDNSENT", 1, RATE, 5000)
+        + b"".join(
+            struct.pack("<BxHH2xii8s", what, 7, 0, 1001, 0, hashlib.sha256(frame).digest())
+            for what, frame in events
+        )
+    )
+    lines = ["time,station,judgement,frame,proof"]
+    lines += [
+        f"{iso(6001 / RATE)},7,{judgement},{frame[:4].hex()},{frame[4:].hex()}" for frame, judgement in rows
+    ]
+    judge = Judge(RATE)
+    sent = frames.StationRecord(tmp_path / "a.sent").within(SLOTS)
+    judge.saved(sent, frames.read_export(map(str.encode, lines), SLOTS, RATE), SLOTS)
+    assert broken(judge.verdict) == rule
+
+
+@pytest.mark.parametrize(
+    "verdicts, rule",
+    [
+        ({1: feed.MISSING, 2: feed.EXCLUDED}, ""),
+        ({2: feed.EXCLUDED}, "P3 a station that sent nothing is named"),
+        ({1: feed.MISSING, 2: feed.FLAGGED}, "P3 a frame with a bad signature is not used"),
+    ],
+)
+def test_naming(verdicts, rule):
+    judge = Judge(RATE)
+    findings = [Finding(feed.STATION, verdict, station, "") for station, verdict in verdicts.items()]
+    judge.named(estimates()[0], findings, absent={1}, forged={2})
+    assert broken(judge.verdict) == rule
+
+
+TRUTH = np.exp(1j * np.array([0.1, 0.2, 0.3, 0.4]))
+
+
+@pytest.mark.parametrize(
+    "voltage, free, rule",
+    [
+        (TRUTH * [1, 1, 1.009, np.nan], 3, ""),
+        (TRUTH * [1, 1, 1.011, np.nan], 3, "P6 a bus is within its bound"),
+        (TRUTH * [1, 1, 1, np.nan], 2, "P4 an undetermined bus has no value"),
+        (TRUTH, -1, "P4 statuses, values, bounds and counts agree"),
+        (TRUTH * np.exp(-0.005j) * [1, 1, 1, np.nan], 3, "P1 an estimate shows its own timestamp's state"),
+    ],
+)
+def test_values(voltage, free, rule):
+    judge, record = Judge(RATE), estimates()[0]
+    columns = feed.Columns(
+        np.array([0, 0, 0, 4], np.uint8), voltage, np.array([0.01, 0.01, 0.01, np.nan], np.float32)
+    )
+    judge.no_guess(record, columns, np.arange(4) == free)
+    judge.bound(record, columns, TRUTH)
+    judge.fresh(record, columns, TRUTH, TRUTH * np.exp(-0.005j))
+    assert broken(judge.verdict) == rule
+
+
+# Buses 2 and 3 have no load, and each is tied to 1, 4 and 5. Only together do they determine 4 and 5.
+CASE = (
+    "mpc.baseMVA = 100;\nmpc.gen = [1];\n"
+    "mpc.bus = [1 3 0 0 0 0; 2 1 0 0 0 0; 3 1 0 0 0 0; 4 1 9 1 0 0; 5 1 9 1 0 0];\n"
+    "mpc.branch = [%s];"
+    % ";".join(
+        f"{a} {b} 0 {x} 0 0 0 0 0 0 1"
+        for a, b, x in [(1, 2, 1), (1, 3, 1), (2, 4, 1), (2, 5, 2), (3, 4, 3), (3, 5, 1)]
+    )
+)
+CHANNELS = [
+    {"station": "1", "channel": name, "kind": name[0], "bus": "1", "to_bus": name[1:], "circuit": "1"}
+    for name in ("V", "I2", "I3")
+]
+
+
+@pytest.mark.parametrize(
+    "findings, free",
+    [
+        ([], set()),
+        ([Finding(feed.CHANNEL, feed.FLAGGED, 1, "I3")], set()),
+        ([Finding(feed.ZERO_INJECTION, feed.EXCLUDED, 0, "ZI3")], {4, 5}),
+        ([Finding(feed.CHANNEL, feed.EXCLUDED, 1, "I3")], {3, 4, 5}),
+        ([Finding(feed.STATION, feed.MISSING, 1, "")], {1, 2, 3, 4, 5}),
+    ],
+)
+def test_observability(findings, free):
+    assert Network(CASE, CHANNELS).undetermined(findings) == free
+
+
+@pytest.mark.parametrize(
+    "expect, change, ack_s, rule",
+    [
+        (["no skips", "no dark buses", "acks", "resumes"], {}, 0.05, ""),
+        (["no acks"], {}, 20, ""),
+        (
+            [],
+            {"received": 6400 / RATE + 0.251},
+            0.05,
+            "timing: P5 a first record by t + 250 ms, by the client",
+        ),
+        ([], {"mark": feed.LATE}, 0.05, "P5 the client accounts for every timestamp"),
+        (["no skips"], {"version": 0, "reason": "late"}, 0.05, "timing: no timestamp is skipped"),
+        (["no dark buses"], {"counts": (2, 0, 0, 0, 2)}, 0.05, "timing: no bus goes dark"),
+        (["acks"], {}, np.inf, "timing: acknowledgements go on"),
+        (["no acks"], {}, 0.05, "P2 nothing is acknowledged without three stores"),
+        (["no majority"], {}, 0.05, "P1 nothing is decided without a majority"),
+    ],
+)
+def test_phases(expect, change, ack_s, rule):
+    verdict, client = Verdict(), Subscriber("client", estimates())
+    client.records[400] = replace(client.records[400], **change)
+    calm, fault = phases.Phase("calm", 100, 105), phases.Phase("fault", 105, 110, expect)
+    waits = np.full(len(SLOTS), ack_s)
+    acks = phases.Acknowledgements(SLOTS.start, np.ones(len(SLOTS), np.int64), waits, waits)
+    phases.deadline(verdict, client, [calm, fault], RATE)
+    phases.judge(verdict, fault, calm, [client], acks, RATE)
+    assert broken(verdict) == rule

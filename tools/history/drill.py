@@ -1,0 +1,125 @@
+"""Runs a trial site on this machine under attack, and strikes it with one fault after another."""
+
+from __future__ import annotations
+
+import json
+import random
+import shutil
+import signal
+import subprocess
+import time
+from contextlib import contextmanager
+from dataclasses import asdict
+from pathlib import Path
+from typing import Any, Callable, Iterator
+
+from .phases import DEADLINE_S, Phase
+from .recorder import recording
+from .site import Site, iso
+
+SCENARIO = Path(__file__).with_name("attacks.toml")
+PATIENCE_S = 180  # Also the time within which three copies must be restored.
+UNHARMED = ("no skips", "acks")
+
+
+class Drill:
+    def __init__(self, site: Site, folder: Path, hold_s: float, seed: int) -> None:
+        self.site, self.folder, self.hold_s = site, folder, hold_s
+        self.random = random.Random(seed)
+        self.phases: list[Phase] = []
+        self.everyone = [node["name"] for node in site.nodes]
+        self._processes: dict[str, subprocess.Popen[bytes]] = {}
+
+    def __enter__(self) -> Drill:
+        (self.folder / "logs").mkdir(parents=True)
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.kill(*self._processes)
+
+    def run(self, faults: list[Callable[[Drill], None]]) -> None:
+        """Leaves the nodes running, for the check to read the archive."""
+        self.start(*self.everyone)
+        start = iso(time.time())
+        record = self.folder / "stations.sent"
+        self.spawn("simulator", "simulate", "--scenario", SCENARIO, "--start", start, "--record", record)
+        self.wait_until_whole()
+        with recording(self.site, self.folder):
+            time.sleep(3)
+            with self.phase("calm", *UNHARMED):
+                self.hold()
+            for fault in faults:
+                self.let_phase_end()
+                fault(self)
+            time.sleep(2)
+        self.send(signal.SIGINT, "simulator")
+        self._processes.pop("simulator").wait()
+        self.wait_until_whole(estimates=False)
+        run = {"scenario": str(SCENARIO), "start": start, "phases": [asdict(phase) for phase in self.phases]}
+        (self.folder / "run.json").write_text(json.dumps(run, indent=1))
+
+    @contextmanager
+    def phase(self, name: str, *expect: str, struck: list[str] | None = None) -> Iterator[None]:
+        start = time.time()
+        yield
+        self.phases.append(Phase(name, start, time.time(), list(expect), struck or []))
+
+    def pick(self, role: str, count: int = 1) -> list[str]:
+        return self.random.sample([node["name"] for node in self.site.with_role(role)], count)
+
+    def data(self, name: str) -> Path:
+        return self.site.folder / "data" / name
+
+    def hold(self) -> None:
+        time.sleep(self.hold_s)
+
+    def let_phase_end(self) -> None:
+        """The last timestamps of a phase are still on their way, and the next fault must not strike them."""
+        time.sleep(2 * DEADLINE_S)
+
+    def spawn(self, name: str, command: str, *arguments: object) -> None:
+        with (self.folder / "logs" / f"{name}.log").open("ab") as log:
+            words = self.site.command(command, *arguments)
+            self._processes[name] = subprocess.Popen(words, stdout=subprocess.DEVNULL, stderr=log)
+
+    def start(self, *names: str) -> None:
+        for name in names:
+            self.spawn(name, "node", name)
+
+    def send(self, number: signal.Signals, *names: str) -> None:
+        for name in names:
+            self._processes[name].send_signal(number)
+
+    def kill(self, *names: str) -> None:
+        self.send(signal.SIGKILL, *names)
+        for name in names:
+            self._processes.pop(name).wait()
+
+    def destroy(self, *names: str) -> None:
+        self.kill(*names)
+        for name in names:
+            shutil.rmtree(self.data(name), ignore_errors=True)
+
+    def wait_until_whole(self, estimates: bool = True) -> None:
+        """Until every running node is ready, and every running store vouches for three copies."""
+
+        def whole(node: dict[str, Any]) -> bool:
+            if node["role"] == "store":
+                return bool(node["up"] and node["ready"] and node["detail"]["three_copies"])
+            return bool(node["up"] and node["ready"]) or not estimates
+
+        limit = time.monotonic() + PATIENCE_S
+        while True:
+            if ended := [
+                name for name in self.everyone if name in self._processes and self._processes[name].poll()
+            ]:
+                raise RuntimeError(f"{ended} ended unasked; see {self.folder / 'logs'}")
+            status = json.loads(
+                subprocess.run(self.site.command("status", "--json"), capture_output=True).stdout
+            )
+            ailing = [node for node in status["nodes"] if node["name"] in self._processes and not whole(node)]
+            if not ailing and (status["ready"] or not estimates):
+                return
+            if time.monotonic() > limit:
+                raise TimeoutError(f"not whole after {PATIENCE_S} s: {ailing or 'no estimates flow'}")
+            time.sleep(0.5)

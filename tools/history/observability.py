@@ -1,0 +1,104 @@
+"""Which buses a set of measurements leaves free, from the case file and the channel table alone."""
+
+from __future__ import annotations
+
+import re
+from collections import Counter, defaultdict
+from typing import Iterable
+
+import numpy as np
+
+from . import feed
+
+GROUP_MAX = 600  # Unknown buses in one dense decomposition. Larger groups are left unjudged.
+
+Equation = dict[int, complex]  # By bus number.
+
+
+def _matrix(case: str, name: str) -> list[list[float]]:
+    rows = re.split(rf"mpc\.{name} = \[", case)[1].partition("]")[0]
+    return [[float(cell) for cell in row.split()] for row in rows.split(";") if row.strip()]
+
+
+class Network:
+    def __init__(self, case: str, channels: list[dict[str, str]]) -> None:
+        base_mva = float(case.partition("mpc.baseMVA =")[2].partition(";")[0])
+        bus_rows = _matrix(case, "bus")
+        self.buses = [int(row[0]) for row in bus_rows]
+        injections = {int(row[0]): {int(row[0]): complex(row[4], row[5]) / base_mva} for row in bus_rows}
+        currents: dict[tuple[int, int, int], Equation] = {}
+        circuits: Counter[frozenset[int]] = Counter()
+        for row in _matrix(case, "branch"):
+            near, far = int(row[0]), int(row[1])
+            circuits[pair := frozenset((near, far))] += 1
+            series = row[10] / complex(row[2], row[3])
+            own = series + 0.5j * row[4] * row[10]
+            tap = (row[8] or 1.0) * np.exp(1j * np.radians(row[9]))
+            currents[near, far, circuits[pair]] = {near: own / abs(tap) ** 2, far: -series / tap.conjugate()}
+            currents[far, near, circuits[pair]] = {far: own, near: -series / tap}
+        for (bus, _, _), current in currents.items():
+            for other, admittance in current.items():
+                injections[bus][other] = injections[bus].get(other, 0) + admittance
+
+        # By (station, channel). A zero injection has station 0.
+        self._equations: dict[tuple[int, str], Equation] = {}
+        for channel in channels:
+            bus = int(channel["bus"])
+            self._equations[int(channel["station"]), channel["channel"]] = (
+                {bus: 1}
+                if channel["kind"] == "V"
+                else currents[bus, int(channel["to_bus"]), int(channel["circuit"])]
+            )
+        generators = {int(row[0]) for row in _matrix(case, "gen")}
+        for row in bus_rows:
+            if not row[2] and not row[3] and int(row[0]) not in generators:
+                self._equations[0, f"ZI{int(row[0])}"] = injections[int(row[0])]
+
+    def undetermined(self, findings: Iterable[feed.Finding]) -> set[int]:
+        """Buses that can move while every measurement that an estimate doesn't disown stays the same."""
+        unused = [finding for finding in findings if finding.verdict != feed.FLAGGED]
+        stations = {finding.station for finding in unused if finding.subject == feed.STATION}
+        channels = {(f.station, f.name) for f in unused if f.subject in (feed.CHANNEL, feed.ZERO_INJECTION)}
+        equations = [
+            e for key, e in self._equations.items() if key[0] not in stations and key not in channels
+        ]
+        unknown = set(self.buses)
+        while True:
+            equations = [{bus: y for bus, y in e.items() if y and bus in unknown} for e in equations]
+            if not (solved := {bus for equation in equations if len(equation) == 1 for bus in equation}):
+                break
+            unknown -= solved
+            equations = [equation for equation in equations if len(equation) > 1]
+        free = unknown.difference(*equations)
+        for group in _connected([equation for equation in equations if equation]):
+            free |= _in_null_space(group)
+        return free
+
+
+def _connected(equations: list[Equation]) -> Iterable[list[Equation]]:
+    touching = defaultdict(list)
+    for index, equation in enumerate(equations):
+        for bus in equation:
+            touching[bus].append(index)
+    left = set(range(len(equations)))
+    while left:
+        group = [left.pop()]
+        for index in group:
+            reached = {other for bus in equations[index] for other in touching[bus]} & left
+            left -= reached
+            group += reached
+        yield [equations[index] for index in group]
+
+
+def _in_null_space(equations: list[Equation]) -> set[int]:
+    column = {bus: index for index, bus in enumerate(set[int]().union(*equations))}
+    if len(column) > GROUP_MAX:
+        return set()
+    matrix = np.zeros((len(equations), len(column)), complex)
+    for row, equation in zip(matrix, equations):
+        row[[column[bus] for bus in equation]] = list(equation.values())
+        row /= np.linalg.norm(row)
+    _, strengths, directions = np.linalg.svd(matrix)
+    # A direction weaker than this would have a sigma of 10^8 pu, so no estimate may rest on it either.
+    freedom = np.linalg.norm(directions[np.count_nonzero(strengths > 1e-12):], axis=0)
+    return {bus for bus, index in column.items() if freedom[index] > 1e-5}

@@ -1,0 +1,133 @@
+"""What is promised while a particular fault lasts, and the figures seen meanwhile."""
+
+from __future__ import annotations
+
+from collections import Counter
+from dataclasses import dataclass, field
+
+import numpy as np
+from numpy.typing import NDArray
+
+from . import feed
+from .feed import Record, Subscriber
+from .site import iso
+from .verdict import TIMING, Verdict
+
+DEADLINE_S = 0.25
+RESUME_S = 10
+NOTICE_S = 2  # For a gateway to notice that estimators are gone, and for receipts already on their way.
+UNSTORED_S = 2  # Estimates released this shortly before a total power cut may be missing from history.
+NO_MAJORITY = "no majority of estimators reachable"
+EXPECTATIONS = {"no skips", "no dark buses", "acks", "no acks", "no majority", "power cut", "resumes"}
+
+
+@dataclass
+class Phase:
+    name: str
+    start: float  # Seconds since 1970.
+    end: float
+    expect: list[str] = field(default_factory=list)
+    gateways: list[str] = field(default_factory=list)  # Those that the fault strikes.
+
+    def __post_init__(self) -> None:
+        if unknown := set(self.expect) - EXPECTATIONS:
+            raise ValueError(f"{self.name}: {unknown} is not among {EXPECTATIONS}")
+
+    def firsts(self, subscriber: Subscriber, rate: int) -> list[Record]:
+        return [
+            r for r in subscriber.records if r.mark == feed.FIRST and self.start <= r.slot / rate < self.end
+        ]
+
+
+@dataclass
+class Acknowledgements:
+    """For each slot from `first_slot`: frames sent, and seconds until their first acknowledgements."""
+
+    first_slot: int
+    sent: NDArray[np.int64]
+    earliest: NDArray[np.float64]
+    p99: NDArray[np.float64]
+
+    def during(self, start: float, end: float, rate: int) -> NDArray[np.int64]:
+        slots = np.arange(len(self.sent)) + self.first_slot
+        return np.flatnonzero((slots >= start * rate) & (slots < end * rate) & (self.sent > 0))
+
+
+def may_be_unstored(phases: list[Phase], received: float) -> bool:
+    return any("power cut" in p.expect and abs(received - p.start) < UNSTORED_S for p in phases)
+
+
+def deadline(verdict: Verdict, subscriber: Subscriber, phases: list[Phase], rate: int) -> None:
+    if subscriber.stalls:
+        return
+    struck = [phase for phase in phases if subscriber.gateway in phase.gateways]
+    rule = (
+        TIMING
+        + f"P5 a first record by t + 250 ms, {'at a gateway' if subscriber.gateway else 'by the client'}"
+    )
+    for phase in phases:
+        ages = [
+            record.received - record.slot / rate
+            for record in phase.firsts(subscriber, rate)
+            if not record.resumed
+            and not any(p.start - DEADLINE_S <= record.slot / rate < p.end for p in struck)
+        ]
+        late = sum(age > DEADLINE_S for age in ages)
+        worst = 1000 * max(ages, default=0)
+        verdict.tally(rule, len(ages), late, f"{phase.name}: {subscriber.name}: {late}, up to {worst:.0f} ms")
+
+
+def judge(
+    verdict: Verdict, phase: Phase, calm: Phase, everyone: list[Subscriber], acks: Acknowledgements, rate: int
+) -> str:
+    """Holds a phase to what it expects, and returns its row of the table."""
+    clients = [phase.firsts(subscriber, rate) for subscriber in everyone if not subscriber.gateway]
+    due = int((phase.end - phase.start) * rate)
+    for records in clients:
+        verdict.require("P5 the client accounts for every timestamp", len(records) >= due, phase.name)
+    estimates = [record for records in clients for record in records if record.version]
+    skips = max(([record for record in records if not record.version] for records in clients), key=len)
+    dark = max((record.counts[feed.UNOBSERVABLE] for record in estimates), default=0)
+    rows = acks.during(phase.start, phase.end, rate)
+
+    if "no skips" in phase.expect:
+        first = f"from {iso(skips[0].slot / rate)}, {dict(Counter(r.reason for r in skips))}" if skips else ""
+        verdict.tally(TIMING + "no timestamp is skipped", due, len(skips), f"{phase.name}: {first}")
+    if "no dark buses" in phase.expect:
+        usual = max(
+            (r.counts[feed.UNOBSERVABLE] for s in everyone for r in calm.firsts(s, rate) if r.version),
+            default=0,
+        )
+        verdict.require(
+            TIMING + "no bus goes dark", dark <= usual, f"{phase.name}: {dark}, and {usual} in calm"
+        )
+    if "acks" in phase.expect:
+        waits = int((acks.earliest[rows] > NOTICE_S).sum())
+        verdict.tally(
+            TIMING + "acknowledgements go on", len(rows), waits, f"{phase.name}: {waits} slots over 2 s"
+        )
+    if "no acks" in phase.expect:
+        early = int(((rows + acks.first_slot) / rate + acks.earliest[rows] < phase.end).sum())
+        verdict.tally("P2 nothing is acknowledged without three stores", len(rows), early, phase.name)
+    if "no majority" in phase.expect:
+        verdict.tally("P1 nothing is decided without a majority", due, len(estimates), phase.name)
+        noticed = [r for r in skips if r.slot / rate > phase.start + NOTICE_S]
+        other = Counter(record.reason for record in noticed if record.reason != NO_MAJORITY)
+        verdict.tally(TIMING + "skips say that there is no majority", len(noticed), other.total(), f"{other}")
+    first_s = min((record.received for record in estimates), default=np.inf) - phase.start
+    if "resumes" in phase.expect:
+        verdict.require("estimates resume", estimates, phase.name)
+        verdict.require(
+            TIMING + "estimates resume within 10 s", first_s <= RESUME_S, f"{phase.name}: {first_s:.1f} s"
+        )
+
+    ages = [1000 * (record.received - record.slot / rate) for record in estimates] or [np.nan]
+    ack_ms = 1000 * np.median(acks.p99[rows]) if len(rows) else np.nan
+    frames_per_s = acks.sent[rows].sum() / (phase.end - phase.start)
+    return (
+        f"{iso(phase.start)[11:21]} {phase.end - phase.start:5.1f} {frames_per_s:8.0f} {len(skips):6} "
+        f"{first_s:6.1f} {np.median(ages):7.0f} {max(ages):7.0f} {dark:6} {ack_ms:8.0f}"
+    )
+
+
+HEADING = "from           s frames/s  skips  first  age ms   worst   dark  ack p99"

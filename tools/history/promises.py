@@ -1,0 +1,144 @@
+"""The rules that hold whatever fails. Each is a function of the record alone."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass, field
+from typing import Callable, Iterable
+
+import numpy as np
+from numpy.typing import NDArray
+
+from . import feed, frames
+from .feed import Record, Subscriber
+from .frames import Table
+from .site import iso
+from .verdict import Verdict
+
+Voltages = NDArray[np.complex128]
+
+
+@dataclass
+class Judge:
+    rate: int
+    verdict: Verdict = field(default_factory=Verdict)
+
+    def _name(self, record: Record) -> str:
+        return f"{iso(record.slot / self.rate)} v{record.version}"
+
+    def order(self, subscriber: Subscriber) -> None:
+        previous: int | None = None
+        newest: dict[int, int] = {}
+        for record in subscriber.records:
+            where = f"{subscriber.name}: {self._name(record)}"
+            if record.mark == feed.FIRST:
+                step = 1 if previous is None else record.slot - previous
+                self.verdict.require(
+                    "P1 one first record a timestamp, in order", step == 1, f"{where}, {step=}"
+                )
+                previous = record.slot
+            elif previous is not None:
+                follows = record.slot <= previous and record.version > newest.get(record.slot, 0)
+                self.verdict.require("P1 a correction follows, with a higher version", follows, where)
+            newest[record.slot] = record.version
+            if not record.version:
+                self.verdict.require("P5 a skip has a reason", record.reason, where)
+
+    def agreement(self, sources: Iterable[Subscriber]) -> None:
+        seen: dict[tuple[int, int, str], tuple[object, str]] = {}
+        for source in sources:
+            for record in (record for record in source.records if record.version):
+                form, _, content = record.content.partition(":")
+                for aspect, value in ("head", (record.digest, record.estimator, record.counts)), (
+                    form,
+                    content,
+                ):
+                    first, witness = seen.setdefault(
+                        (record.slot, record.version, aspect), (value, source.name)
+                    )
+                    self.verdict.require(
+                        "P1 a version is the same everywhere, history included",
+                        first == value,
+                        f"{self._name(record)}: {aspect} differs between {witness} and {source.name}",
+                    )
+
+    def stored(
+        self, delivered: Iterable[Record], history: list[Record], excused: Callable[[float], bool]
+    ) -> None:
+        kept = {(record.slot, record.version) for record in history}
+        for record in delivered:
+            if not excused(record.received):
+                found = (record.slot, record.version) in kept
+                self.verdict.require("P1 a delivered estimate is in history", found, self._name(record))
+
+    def saved(self, sent: Table, archive: Table, slots: range, forging_concentrator: bool = False) -> None:
+        def tally(rule: str, table: Table, wrong: NDArray[np.bool_]) -> None:
+            bad = table[wrong]
+            example = ""
+            if len(bad):
+                first, last = (iso((slots.start + int(end(bad["slot"]))) / self.rate) for end in (min, max))
+                stations = np.unique(bad["station"])
+                example = f"{len(bad)} from {first} to {last}, at {len(stations)} stations: {stations[:6]}"
+            self.verdict.tally(rule, len(table), len(bad), example)
+
+        held = frames.identities(archive)
+        distinct, first_rows = np.unique(held, return_index=True)
+        repeated = np.ones(len(held), bool)
+        repeated[first_rows] = False
+        tally("P2 no frame is in the archive twice", archive, repeated)
+
+        answers = sent[sent["what"] == frames.ACKNOWLEDGED]
+        saved, rows = np.unique(frames.identities(answers), return_index=True)
+        tally("P2 an acknowledged frame is in the archive", answers[rows], ~np.isin(saved, distinct))
+
+        if not forging_concentrator:
+            made = frames.identities(sent[sent["what"] <= frames.FORGED])
+            tally("P2 the archive serves only bytes that were sent", archive, ~np.isin(held, made))
+        verified = archive[archive["verified"]]
+        genuine = frames.identities(sent[sent["what"] < frames.FORGED])
+        tally(
+            "P3 only genuine frames export as verified",
+            verified,
+            ~np.isin(frames.identities(verified), genuine),
+        )
+
+    def named(self, record: Record, findings: list[feed.Finding], absent: set[int], forged: set[int]) -> None:
+        """Of the stations, `absent` had sent nothing for this timestamp, and `forged` only bad signatures."""
+        unused = {f.station for f in findings if f.subject == feed.STATION and f.verdict != feed.FLAGGED}
+        for rule, stations in (
+            ("P3 a station that sent nothing is named", absent),
+            ("P3 a frame with a bad signature is not used", forged),
+        ):
+            unnamed = sorted(stations - unused)
+            self.verdict.tally(
+                rule, len(stations), len(unnamed), f"{self._name(record)}: stations {unnamed[:6]}"
+            )
+
+    def no_guess(self, record: Record, columns: feed.Columns, undetermined: NDArray[np.bool_]) -> None:
+        valued = ~np.isnan(columns.voltage)
+        consistent = (
+            np.array_equal(valued, columns.status != feed.UNOBSERVABLE)
+            and tuple(np.bincount(columns.status, minlength=5)) == record.counts
+            and not np.isnan(columns.bound[columns.status == feed.ANCHORED]).any()
+        )
+        self.verdict.require("P4 statuses, values, bounds and counts agree", consistent, self._name(record))
+        rows = np.flatnonzero(valued & undetermined)
+        example = f"{self._name(record)}: rows {rows[:6]}"
+        self.verdict.tally("P4 an undetermined bus has no value", int(undetermined.sum()), len(rows), example)
+
+    def bound(self, record: Record, columns: feed.Columns, truth: Voltages) -> None:
+        error = abs(columns.voltage - truth)
+        rows = np.flatnonzero(error > columns.bound)
+        example = (
+            f"{self._name(record)}: rows {rows[:3]}, off by {error[rows[:3]]}, {columns.bound[rows[:3]]}"
+        )
+        bounded = int(np.isfinite(columns.bound).sum())
+        self.verdict.tally("P6 a bus is within its bound", bounded, len(rows), example)
+
+    def fresh(self, record: Record, columns: feed.Columns, truth: Voltages, earlier: Voltages) -> None:
+        """Off nominal frequency every phasor turns, so a state made of old frames is nearer an old truth."""
+        anchored = columns.status == feed.ANCHORED
+        if anchored.any():
+            now, before = (np.median(abs(columns.voltage - state)[anchored]) for state in (truth, earlier))
+            self.verdict.require(
+                "P1 an estimate shows its own timestamp's state", now <= before, self._name(record)
+            )

@@ -1,0 +1,46 @@
+"""What the checker knows of a site: its files, and the output of its commands."""
+
+from __future__ import annotations
+
+import csv
+import subprocess
+import tomllib
+from dataclasses import dataclass
+from datetime import datetime, timezone
+from pathlib import Path
+from typing import Any
+
+
+def iso(seconds: float) -> str:
+    return datetime.fromtimestamp(seconds, timezone.utc).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+
+
+def slot_of(time: str, rate: int) -> int:
+    return round(datetime.fromisoformat(time).timestamp() * rate)
+
+
+@dataclass
+class Site:
+    folder: Path
+    program: Path
+
+    def __post_init__(self) -> None:
+        config = tomllib.loads((self.folder / "meridian.toml").read_text())
+        self.rate: int = config["settings"]["rate"]
+        self.nodes: list[dict[str, Any]] = config["node"]
+
+    def with_role(self, role: str) -> list[dict[str, Any]]:
+        return [node for node in self.nodes if node["role"] == role]
+
+    def table(self, name: str) -> list[dict[str, str]]:
+        with (self.folder / name).open(newline="") as file:
+            return list(csv.DictReader(file))
+
+    def command(self, name: str, *arguments: object) -> list[str]:
+        return [str(self.program), name, str(self.folder), *map(str, arguments)]
+
+    def read(self, name: str, slots: range, *arguments: object) -> subprocess.Popen[bytes]:
+        """Starts a command that reads a span. The ends lie between slots, so rounding can't move them."""
+        first, last = (iso((slot - 0.25) / self.rate) for slot in (slots.start, slots.stop))
+        words = self.command(name, "--from", first, "--to", last, *arguments)
+        return subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.PIPE, bufsize=1 << 20)
