@@ -98,7 +98,10 @@ inline act_on_answers() {
   unsettled[me] = 0
 }
 
-#define MAY_ASK(w) (HAS(started, w) && !HAS(answered[me], w))
+/* Knowledge only ever blocks a life, so answers beyond those that it will count are left out. */
+#define ASKED(life) (SIZE(answered[life]) + SIZE(answered[life] >> 5))
+#define MAY_ASK(w) (HAS(started, w) && !HAS(answered[me], w) && !HAS(SUPERSEDED(me), me) && \
+                    (ASKED(me) < 3 || (ASKED(me) == 3 && unsettled[me])))
 #define REGISTER(w) \
   d_step { HAS(started & ~settled, me) && SEAT(w) != SEAT(me) && MAY_ASK(w) -> ask(w, REBOOTED(SEAT(me))) }
 #define CLAIM(w) \

@@ -12,4 +12,7 @@ target_link_libraries(simulated_cluster PUBLIC simulated_machines meridian_conce
 
 add_executable(world_seeds seeds/main.cpp)
 target_link_libraries(world_seeds PRIVATE simulated_cluster)
+add_executable(world_failover failover/main.cpp)
+target_link_libraries(world_failover PRIVATE simulated_cluster)
+
 meridian_tests(world simulated_cluster)

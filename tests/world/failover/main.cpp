@@ -1,0 +1,65 @@
+// world_failover prints what each fault of one estimator costs a subscriber, in simulated time: 60 frames/s,
+// W = 20 ms, and 2 to 4 ms for each solve and each job of signatures.
+
+#include "base/log.hpp"
+#include "world/cluster/faults.hpp"
+
+namespace {
+
+using namespace meridian;
+using world::Trouble;
+
+constexpr int seeds = 20;
+
+struct Cost {
+  Duration usual{};  // The worst age in the second before the fault.
+  Duration worst{};
+  std::size_t delayed = 0;  // The most timestamps that were 5 ms older than `usual`, in any one run.
+  std::size_t skipped = 0;
+};
+
+// A second victim sits next to the first, so some slots lose both their holders.
+void measure(Cost& cost, std::uint64_t seed, Duration between_zones, Trouble trouble, int victims) {
+  world::Cluster cluster(seed, {.frames_per_second = 60, .between_zones = between_zones});
+  MERIDIAN_CHECK(cluster.await_ready(10s));
+  cluster.world.run_for(cluster.world.random().between(2s, 2100ms));
+  const Slot fault_slot = cluster.present();
+  for (int victim = 0; victim < victims; ++victim) {
+    inflict(cluster, *cluster.with(Role::estimator)[(seed + victim) % agreement::replica_count], trouble);
+  }
+  cluster.world.run_for(3s);
+
+  Duration usual{};
+  std::size_t delayed = 0;
+  for (const auto& [slot, record] : cluster.watcher(0).first_records) {
+    if (slot < fault_slot - 65) continue;
+    if (slot < fault_slot - 5) usual = std::max(usual, record.age);
+    cost.skipped += record.skip_reason.has_value();
+    cost.worst = std::max(cost.worst, record.age);
+    delayed += record.age > usual + 5ms;
+  }
+  cost.usual = std::max(cost.usual, usual);
+  cost.delayed = std::max(cost.delayed, delayed);
+}
+
+}  // namespace
+
+int main() {
+  log::configure("world", log::Level::silent);
+  const std::vector<std::tuple<const char*, Trouble, int>> faults{
+      {"killed", Trouble::killed, 1},          {"frozen", Trouble::frozen, 1},
+      {"slow cores", Trouble::slow_cores, 1},  {"slow links", Trouble::slow_links, 1},
+      {"slow disk", Trouble::slow_disk, 1},    {"can't send", Trouble::mute, 1},
+      {"can't hear", Trouble::deaf, 1},        {"clock stepped", Trouble::clock_stepped, 1},
+      {"two destroyed", Trouble::unpowered, 2}};
+  fmt::print("{:14} {:>8} {:>9} {:>9} {:>8} {:>8}\n", "fault", "zones ms", "usual ms", "worst ms", "delayed",
+             "skipped");
+  for (const Duration between_zones : {Duration{100us}, Duration{8ms}}) {
+    for (const auto& [name, trouble, victims] : faults) {
+      Cost cost;
+      for (int seed = 1; seed <= seeds; ++seed) measure(cost, seed, between_zones, trouble, victims);
+      fmt::print("{:14} {:8} {:9.0f} {:9.0f} {:8} {:8}\n", name, to_milliseconds(between_zones),
+                 to_milliseconds(cost.usual), to_milliseconds(cost.worst), cost.delayed, cost.skipped);
+    }
+  }
+}
