@@ -189,6 +189,7 @@ void Fence::on_wake() {
   try_to_settle();
   if (const std::optional<Instant> time = peers_.majority_time()) {
     floor_ = std::max(floor_, rate_.nearest(*time - voting_window));
+    first_proposable_ = rate_.nearest(*time - proposing_window);
   }
   if (watch_.steady() >= next_claim_at_) send_claims();
 }

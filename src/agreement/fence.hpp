@@ -33,6 +33,7 @@ class Fence {
   [[nodiscard]] Slot floor() const { return floor_; }
   [[nodiscard]] Slot horizon() const { return horizon_; }
   [[nodiscard]] bool covers(Slot slot) const { return slot >= floor_ && slot < horizon_; }
+  [[nodiscard]] bool takes_new_values(Slot slot) const { return slot >= first_proposable_; }
   [[nodiscard]] int answers() const;  // From the others, to this life.
 
  private:
@@ -67,6 +68,7 @@ class Fence {
   bool settled_ = false;
   Slot floor_ = 0;
   Slot horizon_ = 0;
+  Slot first_proposable_ = 0;
 };
 
 }  // namespace meridian::agreement

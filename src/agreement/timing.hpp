@@ -8,8 +8,11 @@ constexpr Duration heartbeat_interval = 20ms;
 // Three heartbeats and a late timer.
 constexpr Duration silence_max = 70ms;
 
-// Corrections are made for ten seconds; the rest lets the last of them finish.
-constexpr Duration voting_window = 12s;
+// Late frames come for ten seconds, and the last correction takes a moment more.
+constexpr Duration proposing_window = 11s;
+// Voting goes on for longer. A gateway may already have seen a value decided, and the replicas must find that
+// out too, so as to store it.
+constexpr Duration voting_window = 16s;
 // How long a gateway can still fetch a decided value.
 constexpr Duration value_retention = 3s;
 

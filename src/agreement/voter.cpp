@@ -98,7 +98,7 @@ void Voter::propose_if_ready(Key key, Instance& instance) {
   Attempt& attempt = instance.attempt;
   if (attempt.proposed || attempt.promises.count() < majority || attempt.round != instance.promised) return;
   const Value value = attempt.best.record ? attempt.best : instance.candidate;
-  if (!value.record) return;
+  if (!value.record || (!attempt.best.record && !fence_.takes_new_values(key.slot))) return;
 
   attempt.proposed = true;
   instance.accepted_round = attempt.round;
@@ -251,8 +251,8 @@ void Voter::broadcast(ByteView message, bool to_gateways) {
   const auto send = [&](node::Peer peer) {
     if (host_.queued_bytes(peer) <= queued_bytes_max) host_.send(peer, message);
   };
-  // Each copy of a proposal takes a tenth of a millisecond to send. A gateway needs its own and two acceptors'
-  // votes, so those go first. Votes go to gateways before anyone.
+  // Each copy of a proposal takes a tenth of a millisecond to send. A gateway needs its own and two
+  // acceptors' votes, so those go first. Votes go to gateways before anyone.
   const int ahead_of_gateways = kind_of(message) == Propose::kind ? majority - 1 : 0;
   std::array<Seat, replica_count - 1> others{};
   for (int i = 0; i < std::ssize(others); ++i) others[i] = (peers_.self() + 1 + i) % replica_count;

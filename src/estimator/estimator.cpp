@@ -104,7 +104,7 @@ class Estimator final : public node::Node {
   void tick() {
     next_tick_at_ = member_.watch().steady() + agreement::heartbeat_interval / 2;
     for (const Slot slot : std::exchange(finished_, {})) slots_.erase(slot);
-    slots_.erase(slots_.begin(), slots_.lower_bound(member_.slot_at(-agreement::voting_window + 200ms)));
+    slots_.erase(slots_.begin(), slots_.lower_bound(member_.slot_at(-agreement::proposing_window)));
     slots_.erase(slots_.upper_bound(member_.slot_at(2 * wire::feed_early_max)), slots_.end());
     member_.set_concentrators_heard(feeds_.count_live());
     keep_models();
@@ -131,7 +131,7 @@ class Estimator final : public node::Node {
     first_versions_.lane().keep_models(current);
     corrections_.prompt_lane().keep_models(current);
     corrections_.late_lane().drop_models_except(
-        models_between(member_.slot_at(-agreement::voting_window), member_.slot_at(0s)));
+        models_between(member_.slot_at(-agreement::proposing_window), member_.slot_at(0s)));
   }
 
   void on_decided(Key key, const Value& value) {

@@ -55,6 +55,25 @@ TEST(Agreement, AnAcceptorFinishesAHalfDecidedSlot) {
   EXPECT_EQ(five.learner().decisions, (Decisions{{key, "orphan"}}));
 }
 
+TEST(Agreement, WhatAGatewayLearnsOfAnOldSlotAReplicaLearnsToo) {
+  int learned = 0;
+  for (Duration age = 10s; age < voting_window + 1s; age += 100ms) {
+    Replicas five;
+    for (auto* host : five.hosts) host->lag = 15ms;
+    five.offer(0, {five.present() - SlotRate{}.slots_in(age), 1}, "last word");
+    five.world.run_for(100ms);
+    for (auto* host : five.hosts) host->freeze();
+    five.world.run_for(900ms);
+    for (auto* host : five.hosts) host->thaw();
+    five.world.run_for(1s);
+    if (five.learner().decisions.empty()) continue;
+    ++learned;
+    EXPECT_LE(age, proposing_window);
+    EXPECT_EQ(five.replica(0).decisions, five.learner().decisions);
+  }
+  EXPECT_GE(learned, 9);
+}
+
 TEST(Learner, FetchesWhatItMissedAcrossOneWayCuts) {
   Replicas five;
   for (const Seat seat : {0, 1, 2}) five.world.cut(*five.hosts[seat], *five.gateway);
@@ -85,7 +104,8 @@ TEST(Agreement, OnlyEstimatorsVoteAndOnlyOperatorsDeclareDeaths) {
     EXPECT_THROW(five.learner().on_message(now, {role, 2}, vote), Malformed);
   }
   EXPECT_THROW(five.replica(0).on_message(now, {Role::viewer, 1}, encode(DeclareDead{{4, 5}})), Malformed);
-  EXPECT_THROW(five.replica(0).on_message(now, {Role::operator_, 1}, encode(DeclareDead{{3, 4, 5}})), Malformed);
+  EXPECT_THROW(five.replica(0).on_message(now, {Role::operator_, 1}, encode(DeclareDead{{3, 4, 5}})),
+               Malformed);
 }
 
 TEST(Fence, ANewLifeStartsWhereTheOldOneCouldHaveVoted) {

@@ -5,8 +5,6 @@
 #include <nlohmann/json.hpp>
 
 #include "base/log.hpp"
-#include "changes/messages.hpp"
-#include "site/change.hpp"
 #include "wire/frame_feed.hpp"
 #include "world/cluster/cluster.hpp"
 #include "world/cluster/faults.hpp"
@@ -30,8 +28,12 @@ class Estimators : public ::testing::Test {
   void run_for(Duration span) { cluster_->world.run_for(span); }
   SimulatedHost& host(Role role, std::size_t index) { return *cluster_->with(role).at(index); }
   SimulatedHost& estimator(std::size_t index) { return host(Role::estimator, index); }
-  const Audit::Estimate& version(Slot slot, std::uint32_t number) { return cluster_->audit.estimates.at({slot, number}); }
-  bool has_version(Slot slot, std::uint32_t number) { return cluster_->audit.estimates.contains({slot, number}); }
+  const Audit::Estimate& version(Slot slot, std::uint32_t number) {
+    return cluster_->audit.estimates.at({slot, number});
+  }
+  bool has_version(Slot slot, std::uint32_t number) {
+    return cluster_->audit.estimates.contains({slot, number});
+  }
 
   double total(const std::string& metric) {
     double sum = 0;
@@ -42,22 +44,15 @@ class Estimators : public ::testing::Test {
   // Over the half second that ended a deadline ago.
   std::map<std::string, int> recent_authors() {
     std::map<std::string, int> authors;
-    for (Slot slot = cluster_->present() - 45; slot < cluster_->present() - 15; ++slot) ++authors[version(slot, 1).estimator];
+    for (Slot slot = cluster_->present() - 45; slot < cluster_->present() - 15; ++slot)
+      ++authors[version(slot, 1).estimator];
     return authors;
   }
 
   bool estimates_resume_within(Duration span) {
     const Slot now = cluster_->present();
-    return cluster_->world.run_until([&] { return cluster_->audit.estimates.rbegin()->first.slot > now; }, span);
-  }
-
-  void send_as_administrator(SimulatedHost& to, const Bytes& message) {
-    to.node().on_message(to.now(), {Role::administrator, 99}, message);
-  }
-
-  void change_site(const site::Action& action) {
-    const site::Authorship by{1, cluster_->world.now(), {Role::administrator, "admin"}, "admin", Role::administrator};
-    send_as_administrator(estimator(0), encode(changes::Submit{site::make_change(by, {action}, nullptr)->record}));
+    return cluster_->world.run_until([&] { return cluster_->audit.estimates.rbegin()->first.slot > now; },
+                                     span);
   }
 
   std::optional<Cluster> cluster_;
@@ -103,8 +98,9 @@ TEST_P(TroubledEstimator, LosesItsTurnAndLaterGetsItBack) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Faults, TroubledEstimator,
-                         ::testing::Values(Trouble::killed, Trouble::unpowered, Trouble::frozen, Trouble::slow_cores,
-                                           Trouble::slow_links, Trouble::mute, Trouble::deaf));
+                         ::testing::Values(Trouble::killed, Trouble::unpowered, Trouble::frozen,
+                                           Trouble::slow_cores, Trouble::slow_links, Trouble::mute,
+                                           Trouble::deaf));
 
 TEST_F(Estimators, OneShortOfFramesPublishesNothingThin) {
   start({.paths = 1});
@@ -182,7 +178,8 @@ TEST_F(Estimators, ThreeResumeOnlyOnTheOperatorsWord) {
   run_for(100ms);
   EXPECT_FALSE(estimates_resume_within(10s));
   for (const int index : {0, 1, 2}) {
-    send_as_administrator(estimator(index), encode(agreement::DeclareDead{{estimator(3).self(), estimator(4).self()}}));
+    Cluster::tell_node(estimator(index),
+                       encode(agreement::DeclareDead{{estimator(3).self(), estimator(4).self()}}));
   }
   EXPECT_TRUE(estimates_resume_within(5s));
   for (const int index : {3, 4}) {
@@ -195,16 +192,17 @@ TEST_F(Estimators, ThreeResumeOnlyOnTheOperatorsWord) {
 TEST_F(Estimators, ANewModelTakesEffectAtItsSlot) {
   start();
   const Slot first = from_ + 60;
-  change_site(site::SetTap{first, {1, 2}, 1.0001});
+  cluster_->change_site(estimator(0), site::SetTap{first, {1, 2}, 1.0001});
   run_for(2s);
   EXPECT_EQ(version(first - 1, 1).model, cluster_->site->model_at(0)->hash);
-  for (Slot slot = first; slot < first + 10; ++slot) EXPECT_NE(version(slot, 1).model, version(first - 1, 1).model);
+  for (Slot slot = first; slot < first + 10; ++slot)
+    EXPECT_NE(version(slot, 1).model, version(first - 1, 1).model);
   cluster_->expect_no_skips(0, from_);
 }
 
 TEST_F(Estimators, ABannedConcentratorIsNotHeard) {
   start();
-  change_site(site::SetBanned{"concentrator-1"});
+  cluster_->change_site(estimator(0), site::SetBanned{"concentrator-1"});
   run_for(1s);
   for (const SimulatedHost* replica : cluster_->with(Role::estimator)) {
     EXPECT_EQ(replica->node().status(replica->now()).at("concentrators_heard"), 2);
@@ -212,7 +210,8 @@ TEST_F(Estimators, ABannedConcentratorIsNotHeard) {
   cluster_->expect_no_skips(0, from_);
 }
 
-// The liar learns each signed frame as an honest concentrator sends it, and gets in first with a hundred bent ones.
+// The liar learns each signed frame as an honest concentrator sends it, and gets in first with a hundred bent
+// ones.
 TEST_F(Estimators, ForgeriesThatComeFirstNeverDisplaceTheGenuineFrame) {
   start();
   const node::Peer liar = host(Role::concentrator, 2).peer();

@@ -3,9 +3,11 @@
 #include <nlohmann/json.hpp>
 
 #include "changes/keeper.hpp"
+#include "changes/messages.hpp"
 #include "concentrator/concentrator.hpp"
 #include "estimator/estimator.hpp"
 #include "gateway/gateway.hpp"
+#include "site/change.hpp"
 #include "site/in_memory.hpp"
 #include "store/store.hpp"
 #include "world/cluster/tiny_grid.hpp"
@@ -31,7 +33,9 @@ site::SitePtr make_site(std::uint64_t seed, const Layout& layout) {
 Cluster::Cluster(std::uint64_t seed, const Layout& its_layout)
     : layout(its_layout), site(make_site(seed, layout)), world(seed), audit(world, site) {
   world.network.between_zones = layout.between_zones;
-  world.on_send = [this](const SimulatedHost& from, node::Peer, ByteView message) { audit.on_send(from, message); };
+  world.on_send = [this](const SimulatedHost& from, node::Peer, ByteView message) {
+    audit.on_send(from, message);
+  };
   world.on_malformed = [this](const SimulatedHost& host, node::Peer from, const Malformed& error) {
     audit.violation("{} {} took {} {} for a liar: {}", to_string(host.peer().role), host.self(),
                     to_string(from.role), from.id, error.what());
@@ -63,7 +67,9 @@ SimulatedHost& Cluster::add_machine(const site::NodeSpec& node) {
                          : node.role == Role::store      ? store::make_node
                          : node.role == Role::estimator  ? estimator::make_node
                                                          : gateway::make_node;
-  SimulatedHost& host = world.add({node.role, node.id}, [=, this](SimulatedHost& self) { return changes::make_node(self, site, make_node); });
+  SimulatedHost& host = world.add({node.role, node.id}, [=, this](SimulatedHost& self) {
+    return changes::make_node(self, site, make_node);
+  });
   host.zone = node.id % zones;
   if (node.role == Role::estimator) host.job_time = layout.solve_time;
   return host;
@@ -85,6 +91,18 @@ SimulatedStation& Cluster::station(std::size_t index) const {
   return dynamic_cast<SimulatedStation&>(with(Role::station).at(index)->node());
 }
 
+void Cluster::tell_node(SimulatedHost& host, Bytes message) {
+  host.post([&host, message = std::move(message)](Instant now) {
+    host.node().on_message(now, {Role::administrator, 99}, message);
+  });
+}
+
+void Cluster::change_site(SimulatedHost& host, const site::Action& action) {
+  const site::Authorship by{
+      ++changes_, world.now(), {Role::administrator, "admin"}, "admin", Role::administrator};
+  tell_node(host, encode(changes::Submit{site::make_change(by, {action}, nullptr)->record}));
+}
+
 bool Cluster::is_ready(const SimulatedHost& host) {
   return host.responsive() && host.node().status(host.now()).at("ready").get<bool>();
 }
@@ -92,7 +110,8 @@ bool Cluster::is_ready(const SimulatedHost& host) {
 bool Cluster::await_ready(Duration limit) {
   const std::vector<SimulatedHost*> all = nodes();
   for (const Instant end = world.now() + limit;; world.run_for(200ms)) {
-    const auto laggard = std::ranges::find_if(all, [](const SimulatedHost* host) { return !is_ready(*host); });
+    const auto laggard =
+        std::ranges::find_if(all, [](const SimulatedHost* host) { return !is_ready(*host); });
     if (laggard == all.end()) return true;
     if (world.now() < end) continue;
     const SimulatedHost& host = **laggard;
@@ -102,15 +121,20 @@ bool Cluster::await_ready(Duration limit) {
   }
 }
 
-Slot Cluster::last_due() const { return site->settings.rate.at_or_before(world.now() - site->settings.deadline); }
+Slot Cluster::last_due() const {
+  return site->settings.rate.at_or_before(world.now() - site->settings.deadline);
+}
 
 void Cluster::expect_first_records_in_time(std::size_t gateway, Slot from) {
   const auto& records = watcher(gateway).first_records;
   for (Slot slot = from; slot <= last_due(); ++slot) {
     const auto record = records.find(slot);
-    if (record == records.end()) return audit.violation("P5: gateway {} gave nothing for {}", gateway + 1, audit.name_of(slot));
-if (record->second.age > site->settings.deadline) {
-      return audit.violation("P5: gateway {} answered for {} after {} ms: {}", gateway + 1, audit.name_of(slot), to_milliseconds(record->second.age), record->second.skip_reason.value_or("an estimate"));
+    if (record == records.end())
+      return audit.violation("P5: gateway {} gave nothing for {}", gateway + 1, audit.name_of(slot));
+    if (record->second.age > site->settings.deadline) {
+      return audit.violation("P5: gateway {} answered for {} after {} ms: {}", gateway + 1,
+                             audit.name_of(slot), to_milliseconds(record->second.age),
+                             record->second.skip_reason.value_or("an estimate"));
     }
   }
 }
@@ -125,7 +149,8 @@ void Cluster::expect_no_skips(std::size_t gateway, Slot from, const std::set<Sta
     }
     const Audit::Estimate& estimate = audit.estimates.at({record->first, 1});
     if (!std::ranges::includes(excused, estimate.absent)) {
-      return audit.violation("{} solved {} without {} stations", estimate.estimator, slot, estimate.absent.size());
+      return audit.violation("{} solved {} without {} stations", estimate.estimator, slot,
+                             estimate.absent.size());
     }
   }
 }

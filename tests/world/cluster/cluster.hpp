@@ -1,5 +1,6 @@
 #pragma once
 
+#include "site/actions.hpp"
 #include "world/cluster/clients.hpp"
 
 namespace meridian::world {
@@ -26,8 +27,14 @@ class Cluster {
   [[nodiscard]] std::vector<SimulatedHost*> nodes() const;
   [[nodiscard]] Watcher& watcher(std::size_t gateway) const;
   [[nodiscard]] SimulatedStation& station(std::size_t index) const;
-  [[nodiscard]] std::string name_of(const SimulatedHost& host) const { return site->find_node(host.self())->name; }
+  [[nodiscard]] std::string name_of(const SimulatedHost& host) const {
+    return site->find_node(host.self())->name;
+  }
   [[nodiscard]] Slot present() const { return site->settings.rate.at_or_before(world.now()); }
+
+  // As an administrator. Nothing comes of it if the node is down.
+  static void tell_node(SimulatedHost& host, Bytes message);
+  void change_site(SimulatedHost& host, const site::Action& action);
 
   [[nodiscard]] static bool is_ready(const SimulatedHost& host);
   // Runs until every node says that it is ready. Notes a violation if that takes longer than `limit`.
@@ -50,6 +57,7 @@ class Cluster {
   [[nodiscard]] Slot last_due() const;
 
   std::map<Role, std::vector<SimulatedHost*>> hosts_;
+  std::uint64_t changes_ = 0;
 };
 
 }  // namespace meridian::world

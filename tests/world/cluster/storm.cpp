@@ -52,6 +52,7 @@ class Storm {
     maybe(0.3, [this] { cut_all_power(); });
     maybe(0.5, [this] { bounce_estimator(); });
     maybe(0.3, [this] { replace_frozen_estimator(); });
+    maybe(0.3, [this] { move_tap(); });
     if (warps_time_) blows_.emplace_back([this] { warp_time(); });
   }
 
@@ -93,6 +94,16 @@ class Storm {
       false_clocks_.insert(&host);
     }
     keep_for_a_while(&host, inflict(cluster_, host, trouble));
+  }
+
+  // Too slightly to matter to the readings, but it is a new model.
+  void move_tap() {
+    SimulatedHost& host = *random_.pick(cluster_.with(random_.chance(0.5) ? Role::store : Role::estimator));
+    const Slot first = cluster_.site->settings.rate.nearest(world_.now() + random_.between(0s, 3s));
+    tell_(fmt::format("{} is given a tap change for {}", cluster_.name_of(host),
+                      cluster_.audit.name_of(first)));
+    cluster_.change_site(host,
+                         site::SetTap{first, {1, 2}, 1 + 1e-7 * static_cast<double>(1 + random_.below(100))});
   }
 
   void break_link() {
@@ -179,7 +190,7 @@ class Storm {
 
   // Back only: after a step forward, nothing is voted on until true time has caught up.
   void warp_time() {
-    const Duration step = random_.between(100ms, 15s);
+    const Duration step = random_.between(100ms, 2 * agreement::voting_window);
     for (SimulatedHost* host : cluster_.with(Role::estimator)) host->step_clock(-step);
     keep_for_a_while(nullptr,
                      {fmt::format("every estimator's clock is {} s slow", to_seconds(step)), [this, step] {
