@@ -12,9 +12,9 @@ int main(int argc, char** argv) {
       app.add_subcommand("queries", "Queries, export and compression, under a cluster's live load");
   queries->add_option("--buses", buses)->capture_default_str();
   queries->add_option("--fill", options.fill_s, "Seconds of load first")
-      ->check(CLI::Range(22.0, 3600.0))
+      ->check(CLI::Range(33.0, 3600.0))
       ->capture_default_str();
-  queries->add_option("--threads", options.threads, "Of the bulk export")->capture_default_str();
+  queries->add_option("--threads", options.threads, "Of the reader")->capture_default_str();
   queries->add_flag("--repair", options.repair,
                     "Instead destroy two stores, and time the return of three copies");
 

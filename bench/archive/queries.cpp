@@ -66,7 +66,8 @@ std::vector<StationId> typical_stations(const grid::Model& model) {
 
 void expect(const archive::QueryResult& result, std::uint64_t frames) {
   if (!result.completeness.complete()) throw Error("incomplete: {}", *result.completeness.doubts.begin());
-  if (result.tally.readings < frames) fmt::print("  (only {} of {} frames)\n", result.tally.readings, frames);
+  if (result.tally.readings < frames - frames / 20)
+    fmt::print("  (only {} of {} frames)\n", result.tally.readings, frames);
 }
 
 void time_repeatedly(const std::string& what, const std::function<void()>& query) {
@@ -78,17 +79,17 @@ void time_repeatedly(const std::string& what, const std::function<void()>& query
              times.back());
 }
 
-void time_station_queries(const LocalSite& local, StationId id, archive::SlotRange hour) {
+void time_station_queries(const LocalSite& local, StationId id, int threads, archive::SlotRange hour) {
   const SlotRate rate = local.site->settings.rate;
   const grid::ModelPtr model = local.site->model_at(0);
   const grid::Station& station = model->stations[model->find_station(id)];
   const std::string name = fmt::format("{} station of {} channels",
                                        station.is_signed() ? "signed" : "unsigned", station.channel_count);
-  archive::ArchiveReader reader = local.reader(4);
+  archive::ArchiveReader reader = local.reader(threads);
   time_repeatedly("last 10 s as CSV, " + name, [&] {
     const Slot now = rate.nearest(wall_clock());
     expect(archive::export_readings(reader, {{now - rate.slots_in(10s), now}, {id}}, [](std::string_view) {}),
-           rate.slots_in(9800ms));
+           rate.slots_in(10s));
   });
   time_repeatedly("plot of an hour, " + name, [&] {
     expect(archive::read_trend(reader, {hour, {id}, {}, archive::Proofs::in_conflicts}, 1000),
@@ -162,7 +163,7 @@ void measure_queries(const QueryOptions& options) {
   const Window sealed_until = archive::window_of(rate.nearest(wall_clock() - 2s));
   const Window hour = rate.slots_in(1h) / archive::window_slots;
   for (const StationId id : stations)
-    time_station_queries(local, id,
+    time_station_queries(local, id, options.threads,
                          {archive::first_slot_of(seeded_until - hour), archive::first_slot_of(seeded_until)});
   time_bulk_export(local, {archive::first_slot_of(sealed_until - 2), archive::first_slot_of(sealed_until)},
                    options.threads);

@@ -71,6 +71,13 @@ void Block::reserve(std::size_t items, std::size_t bytes) {
   data_.reserve(bytes);
 }
 
+Block Block::copy_with_room() const {
+  Block copy;
+  copy.reserve(entries_.capacity(), data_.capacity());
+  copy = *this;
+  return copy;
+}
+
 const Configuration* Block::find_configuration(wire::ConfigTag tag) const {
   const auto found = std::ranges::find(configurations_, tag, &Configuration::tag);
   return found == configurations_.end() ? nullptr : &*found;

@@ -14,7 +14,8 @@ using Window = std::int64_t;
 constexpr Slot window_slots = 512;
 constexpr Window window_of(Slot slot) { return slot / window_slots; }
 constexpr Slot first_slot_of(Window window) { return window * window_slots; }
-constexpr Window window_end = Window{1} << 40;  // After every real window.
+// After every real window, and early enough that its slot's time doesn't overflow.
+constexpr Window window_end = Window{1} << 33;
 
 // From `from` up to but not including `until`.
 struct SlotRange {
@@ -105,6 +106,7 @@ class Block {
   // The number of items that were new.
   std::size_t merge(const Block& other);
   void reserve(std::size_t items, std::size_t bytes);
+  [[nodiscard]] Block copy_with_room() const;  // A plain copy has none to spare.
   // Starts loading what adding an item of this size, or finding it among the last two, will touch. GCC drops
   // a call that only prefetches, unless it is inlined.
   [[gnu::always_inline]] void prefetch_end(std::size_t item_bytes) const {

@@ -102,11 +102,13 @@ class BinaryTables final : public Part {
     }
   }
 
-  void finish() override {
-    for (const BinaryTable& table : tables_) {
-      if (!table.times.empty()) sink_(as_text(encode(table)));
+  void close() override {
+    for (const BinaryTable& table : std::exchange(tables_, {})) {
+      if (!table.times.empty()) Writer{encoded_}(table);
     }
   }
+
+  void finish() override { sink_(as_text(encoded_)); }
 
  private:
   void start_table(const StationSlot& slot) {
@@ -118,6 +120,7 @@ class BinaryTables final : public Part {
       chosen_.push_back(channel);
       table.channels.push_back(slot.channels[channel].name);
     }
+    table.times.reserve(slot.block.size());
     table.values.reserve(slot.block.size() * (2 * chosen_.size() + 2));
   }
 
@@ -127,6 +130,7 @@ class BinaryTables final : public Part {
   const grid::Model* model_ = nullptr;
   std::vector<std::size_t> chosen_;
   std::vector<BinaryTable> tables_;
+  Bytes encoded_;
 };
 
 }  // namespace

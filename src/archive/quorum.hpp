@@ -5,11 +5,11 @@
 
 #include <algorithm>
 
-#include "site/site.hpp"
+#include "site/roster.hpp"
 
 namespace meridian::archive {
 
-constexpr std::size_t copies = 3;
+constexpr std::size_t copies = site::copies;
 
 // Counts machines, not stores: two stores on one machine are lost together.
 class MachineCount {

@@ -17,7 +17,7 @@ namespace {
 constexpr Duration short_patience = 1500ms;
 constexpr Duration long_patience = 6s;
 constexpr Duration rest_after_failure = 10s;
-constexpr std::size_t batch_bytes = 16 << 20;  // Or one window, if that is more.
+constexpr std::size_t batch_bytes = 8 << 20;  // Or one window, if that is more.
 constexpr int fetches_per_store = 3;
 constexpr int attempts_max = 12;  // For one batch. Each failure rules out a store or some damage.
 
@@ -178,21 +178,32 @@ class ArchiveReader::State {
         if (window.window < next) windows[window.window][store] = &window;
       }
     }
-    for (auto window = windows.begin(); window != windows.end();) {
-      const Window first = window->first;
-      std::vector<Version> versions;
-      for (std::size_t bytes = 0; window != windows.end() && bytes < batch_bytes; ++window) {
-        std::set<NodeId> damaged;
-        bytes += add_versions(window->second, versions, damaged);
-        if (covered && !damaged.empty() && !is_covered(listings, damaged)) {
-          completeness.doubts.insert("stores have found damage in this span, and not yet repaired it");
-        }
+    std::vector<std::vector<Version>> batches;
+    std::size_t bytes = batch_bytes;
+    for (const auto& [window, held] : windows) {
+      if (bytes >= batch_bytes) {
+        batches.emplace_back();
+        bytes = 0;
       }
-      if (!fetch(versions)) {
-        if (!last_attempt) return first;
+      std::set<NodeId> damaged;
+      bytes += add_versions(held, batches.back(), damaged);
+      if (covered && !damaged.empty() && !is_covered(listings, damaged)) {
+        completeness.doubts.insert("stores have found damage in this span, and not yet repaired it");
+      }
+    }
+    // Given threads, the next batch is fetched while this one is visited.
+    const auto start_fetching = [&](std::size_t batch) {
+      return std::async(threads_ > 1 ? std::launch::async : std::launch::deferred,
+                        [&, batch] { return batch >= batches.size() || fetch(batches[batch]); });
+    };
+    std::future<bool> fetched = start_fetching(0);
+    for (std::size_t batch = 0; batch < batches.size(); ++batch) {
+      if (!fetched.get()) {
+        if (!last_attempt) return batches[batch].front().key.window;
         completeness.doubts.insert("stores kept failing during the read");
       }
-      const std::vector<Block> blocks = merge(versions);
+      fetched = start_fetching(batch + 1);
+      const std::vector<Block> blocks = merge(batches[batch]);
       if (!blocks.empty()) visit(blocks);
     }
     return next;

@@ -1,12 +1,11 @@
 #include "archive/replicator.hpp"
 
-#include <tsl/robin_map.h>
-
 #include <array>
 #include <map>
 
 #include "archive/deadline.hpp"
 #include "archive/messages.hpp"
+#include "archive/pending_parcel.hpp"
 #include "archive/quorum.hpp"
 
 namespace meridian::archive {
@@ -32,49 +31,6 @@ constexpr std::array<std::size_t, 2> unanswered_bytes_max{8 << 20, 512 << 10};
 std::size_t index_of(Urgency urgency) { return static_cast<std::size_t>(urgency); }
 
 Deadline next_tick_after(Instant now) { return {now, tick - now.time_since_epoch() % tick}; }
-
-// Those of one shard's stations. Parcels and links share them, so the usual frame touches none.
-using Configurations = tsl::robin_map<StationId, Configuration, IdHash>;
-using SharedConfigurations = std::shared_ptr<const Configurations>;
-
-struct Attempt {
-  NodeId store = 0;
-  std::optional<std::vector<Refusal>> synced_but_for;  // Nothing until the store has answered.
-  bool wanted = false;                                 // It lacks the estimate, and hasn't been sent it yet.
-};
-
-struct PendingParcel {
-  Content content = Content::frames;
-  std::size_t shard = 0;
-  Urgency urgency{};
-  Deadline held_back;
-  Deadline fresh;
-  Bytes items;
-  Bytes query;  // Sent in place of `items` until a store says that it wants them.
-  std::vector<Ticket> tickets;
-  SharedConfigurations configurations;  // Set when it stops filling.
-  std::vector<Attempt> attempts;
-
-  [[nodiscard]] std::size_t cost_bytes() const { return items.size() + tickets.size() * sizeof(Ticket); }
-};
-
-struct ShardQueue {
-  std::array<PendingParcel*, 2> filling{};  // By urgency: not yet sent anywhere.
-  std::size_t last_frame_count = 0;         // A guess at the next parcel's size.
-  std::size_t last_bytes = 0;
-  Configurations latest;
-  SharedConfigurations snapshot;  // Of `latest`; null if that has changed since.
-
-  void stop_filling() {
-    for (PendingParcel* parcel : std::exchange(filling, {})) {
-      if (parcel == nullptr) continue;
-      if (!snapshot) snapshot = std::make_shared<const Configurations>(latest);
-      parcel->configurations = snapshot;
-      last_frame_count = parcel->tickets.size();
-      last_bytes = parcel->items.size();
-    }
-  }
-};
 
 struct Link {
   struct Unanswered {

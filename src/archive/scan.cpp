@@ -54,6 +54,7 @@ void run(Slice& slice, FrameChecker& checker) {
           {block, *model, channels_of(*model, static_cast<StationId>(block.key().stream)), frames});
     }
   }
+  slice.part->close();
 }
 
 }  // namespace

@@ -45,12 +45,13 @@ struct StationSlot {
   [[nodiscard]] Slot slot() const { return frames.front().item.slot; }
 };
 
-// Takes in one part of a scan, on any thread. `finish` is then called on the caller's thread, part by part
-// in order.
+// Takes in one part of a scan and is then closed, on any thread. `finish` follows on the caller's thread,
+// part by part in order.
 class Part {
  public:
   virtual ~Part() = default;
   virtual void add(const StationSlot& frames) = 0;
+  virtual void close() {}
   virtual void finish() = 0;
 };
 

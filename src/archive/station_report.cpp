@@ -24,7 +24,8 @@ struct Progress {
   [[nodiscard]] double delay_at(double share) const {
     auto left = static_cast<std::int64_t>(std::ceil(share * static_cast<double>(record.present)));
     for (const auto& [delay_ms, count] : delays) {
-      if ((left -= count) <= 0) return delay_ms;
+      left -= count;
+      if (left <= 0) return delay_ms;
     }
     return no_value;
   }

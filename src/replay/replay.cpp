@@ -42,6 +42,7 @@ struct Job {
   std::shared_ptr<const estimator::SlotInput> input;
   bool has_frames = false;
   std::vector<StationId> not_saved;
+  std::vector<StationId> rival_not_saved;  // No loss, unless that was the copy used.
   std::vector<StationId> conflicting;
 };
 
@@ -67,7 +68,7 @@ void add_station(Job& job, grid::StationIndex station, const Block& block, archi
   }
   std::ranges::stable_sort(copies, {}, [](const CheckedFrame* frame) { return frame->item.delay_ms; });
   if (copies.size() > 1) job.conflicting.push_back(id);
-  if (copies.size() == 1 && had == Had::rival_frames && !job.had.empty()) job.not_saved.push_back(id);
+  if (copies.size() == 1 && had == Had::rival_frames && !job.had.empty()) job.rival_not_saved.push_back(id);
   if (copies.size() > 1 && had == Had::one_frame) copies.resize(1);
   for (const CheckedFrame* frame : copies) {
     const archive::Item& item = frame->item;
@@ -151,10 +152,15 @@ Confirmation judge(const wire::EstimateRecord& record, const Job& job, Solver& s
                       same_claim(before.bound_pu, after.bound_pu);
     result.buses_differing += same ? 0 : 1;
   }
-  result.outcome = result.buses_differing == 0 ? Outcome::confirmed
-                   : job.conflicting.empty()   ? Outcome::differs
-                                               : Outcome::ambiguous;
-  if (result.outcome == Outcome::ambiguous) result.stations = job.conflicting;
+  if (result.buses_differing == 0) {
+    result.outcome = Outcome::confirmed;
+  } else if (!job.rival_not_saved.empty()) {
+    result.outcome = Outcome::frames_not_saved;
+    result.stations = job.rival_not_saved;
+  } else {
+    result.outcome = job.conflicting.empty() ? Outcome::differs : Outcome::ambiguous;
+    result.stations = job.conflicting;
+  }
   return result;
 }
 

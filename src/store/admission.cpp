@@ -3,20 +3,26 @@
 #include <algorithm>
 #include <set>
 
+#include "base/log.hpp"
+
 namespace meridian::store {
 namespace {
 
 using archive::Outcome;
 
-// A route earns one frame allowance a slot, about ten times what its station needs, and can save up this
-// long. The first frame of a live slot is free if it is within the allowance.
-constexpr Duration credit_span = 60s;
-constexpr std::size_t allowance_base_bytes = 1 << 10;
+// The first frame of a live slot is free up to an allowance that suits a three-phase device. All else is paid
+// for twice: by its route, which can just afford the largest frames, and by its concentrator.
+constexpr std::size_t allowance_base_bytes = 256;
 constexpr std::size_t allowance_per_channel_bytes = 32;
+constexpr std::size_t route_bytes_per_slot = frames::data_frame_bytes_max + 256;
+constexpr Duration route_saves_for = 20s;
+constexpr double concentrator_bytes_per_second = 4e6;
+constexpr Duration concentrator_saves_for = 90s;
+constexpr std::size_t item_cost_bytes = 32;  // Even an empty frame takes memory and a place in the log.
 constexpr std::size_t opening_cost_bytes = 32 << 10;
 
 // For each concentrator in one block. Five stores' worth of it still fits in one message.
-constexpr std::size_t block_bytes_max = archive::window_slots * (frames::data_frame_bytes_max + 256);
+constexpr std::size_t block_bytes_max = archive::window_slots * route_bytes_per_slot;
 constexpr std::size_t block_configurations_max = 8;
 
 constexpr int signature_checks_per_second = 1000;  // For each concentrator: 5% of a core.
@@ -90,13 +96,28 @@ Outcome Admission::check_time(Instant now, Slot slot) const {
   return slot < std::max<Slot>(0, current - rate.slots_in(backfill_max)) ? Outcome::too_old : Outcome::saved;
 }
 
-bool Admission::charge(Instant now, Route& route, std::size_t bytes) const {
-  const auto per_second = static_cast<double>(route.frame_allowance_bytes * site_->settings.rate.per_second);
-  const double earned =
-      per_second * to_seconds(std::max(now - std::exchange(route.credited, now), Duration{0}));
-  route.credit_bytes = std::min(route.credit_bytes + earned, per_second * to_seconds(credit_span));
-  if (route.credit_bytes < static_cast<double>(bytes)) return false;
-  route.credit_bytes -= static_cast<double>(bytes);
+void Credit::earn(Instant now, double bytes_per_second, Duration saved_for) {
+  const Duration passed = std::max(now - std::exchange(counted, now), Duration{0});
+  bytes = std::min(bytes + bytes_per_second * to_seconds(passed), bytes_per_second * to_seconds(saved_for));
+}
+
+bool Admission::charge(Instant now, Route& route, std::size_t bytes) {
+  const auto cost = static_cast<double>(bytes);
+  route.credit.earn(now, static_cast<double>(route_bytes_per_slot * site_->settings.rate.per_second),
+                    route_saves_for);
+  if (route.credit.bytes < cost) return false;
+  Sender& sender = senders_[route.concentrator];
+  sender.credit.earn(now, concentrator_bytes_per_second, concentrator_saves_for);
+  if (sender.credit.bytes < cost) {
+    if (sender.warned.passed(now)) {
+      log::warn("node {} is held to {} MB/s of backfill, conflicting and outsize frames", route.concentrator,
+                concentrator_bytes_per_second / 1e6);
+      sender.warned = {now, 60s};
+    }
+    return false;
+  }
+  route.credit.bytes -= cost;
+  sender.credit.bytes -= cost;
   return true;
 }
 
@@ -117,16 +138,21 @@ Outcome Admission::check_new_frame(Instant now, Route& route, const wire::FrameR
     // A live block's first configuration is free as well: there is only one such block in a window.
     const std::size_t configuration_bytes =
         new_configuration && !(live && block == nullptr) ? configuration.bytes->size() : 0;
-    const bool free =
-        live && versions == 0 && bytes <= route.frame_allowance_bytes && configuration_bytes == 0;
-    if (free || charge(now, route, bytes + configuration_bytes)) return Outcome::saved;
+    const std::size_t free_bytes =
+        live && versions == 0 ? std::min<std::size_t>(bytes, route.frame_allowance_bytes) : 0;
+    const std::size_t cost =
+        bytes - free_bytes + configuration_bytes + (free_bytes == 0 ? item_cost_bytes : 0);
+    if (cost == 0 || charge(now, route, cost)) return Outcome::saved;
   }
   if (!route.has_public_key) return capped ? Outcome::over_cap : Outcome::try_later;
 
-  SignatureChecks& checks = signature_checks_[route.concentrator];
-  if (checks.second.passed(now)) checks = {{now, 1s}, signature_checks_per_second};
-  if (checks.left == 0) return Outcome::try_later;
-  --checks.left;
+  Sender& sender = senders_[route.concentrator];
+  if (sender.second.passed(now)) {
+    sender.second = {now, 1s};
+    sender.signature_checks_left = signature_checks_per_second;
+  }
+  if (sender.signature_checks_left == 0) return Outcome::try_later;
+  --sender.signature_checks_left;
   if (is_genuine(record, configuration)) return Outcome::saved;
   return capped ? Outcome::over_cap : Outcome::try_later;
 }

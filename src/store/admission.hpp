@@ -11,11 +11,19 @@
 
 namespace meridian::store {
 
+// Bytes that are earned at a steady rate, and can be saved up for a while.
+struct Credit {
+  double bytes = 0;
+  Instant counted;
+
+  void earn(Instant now, double bytes_per_second, Duration saved_for);
+};
+
 // Decides which frames a store takes from a concentrator, which may be an attacker's.
 //
-// Every allowance belongs to one concentrator and one station, so forgeries use up only the forger's. An
-// honest concentrator can be fed forgeries too, so a frame with a good Ed25519 signature is taken whatever
-// came before it.
+// Every cap and allowance belongs to one concentrator, so its forgeries use up only its own. An honest
+// concentrator can be fed forgeries too, so a frame with a good Ed25519 signature is taken whatever came
+// before it.
 class Admission {
  public:
   static constexpr Duration ahead_max = 10s;
@@ -31,8 +39,7 @@ class Admission {
     bool allowed = false;
     bool has_public_key = false;
     std::uint32_t frame_allowance_bytes = 0;
-    double credit_bytes = 0;
-    Instant credited;
+    Credit credit;
     archive::Configuration configuration;  // The last one sent; null bytes if none.
   };
   // Null unless the station may use this concentrator. It lasts until the site changes.
@@ -48,19 +55,21 @@ class Admission {
                                    bool live);
 
  private:
-  struct SignatureChecks {
+  struct Sender {
+    Credit credit;
     archive::Deadline second;
-    int left = 0;
+    int signature_checks_left = 0;  // In that second.
+    archive::Deadline warned;
   };
 
-  bool charge(Instant now, Route& route, std::size_t bytes) const;
+  bool charge(Instant now, Route& route, std::size_t bytes);
   [[nodiscard]] bool is_genuine(const wire::FrameRecord& record,
                                 const archive::Configuration& configuration) const;
 
   site::SitePtr site_;
   frames::Verifier verifier_;
   tsl::robin_map<std::uint32_t, Route, archive::IdHash> routes_;
-  std::unordered_map<NodeId, SignatureChecks> signature_checks_;
+  std::unordered_map<NodeId, Sender> senders_;
 };
 
 }  // namespace meridian::store

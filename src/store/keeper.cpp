@@ -11,7 +11,7 @@ namespace {
 constexpr Duration retry_after = 1s;
 constexpr Duration clean_every = 500ms;
 constexpr std::size_t expired_per_clean_max = 64;
-constexpr std::size_t open_bytes_max = 768 << 20;
+constexpr std::size_t open_bytes_max = 640 << 20;
 constexpr std::uint64_t spare_bytes = 4 << 20;
 constexpr double scrub_bytes_per_second = 32e6;
 constexpr Duration between_scrubs = 20s;

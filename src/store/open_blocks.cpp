@@ -68,7 +68,7 @@ bool OpenBlocks::insert(Instant now, Stream stream, const archive::Item& item,
         configuration != nullptr && item_bytes <= reserved_item_bytes_max && is_live(now, window);
     if (fills) held.block->reserve(archive::window_slots, archive::window_slots * item_bytes);
   } else if (std::exchange(held.shared, false)) {
-    held.block = std::make_shared<Block>(*held.block);
+    held.block = std::make_shared<Block>(held.block->copy_with_room());
   }
   held.block->insert(item);
   held.dirty = true;

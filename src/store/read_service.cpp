@@ -128,7 +128,8 @@ void ReadService::fetch(const archive::FetchBlocks& request, Reply reply) {
             answer.blocks.push_back(shelf_.read(key));
           }
           answer.blocks.back().damaged = shelf_.is_damaged(key);
-          if ((bytes += answer.blocks.back().bytes.size()) >= archive::fetch_reply_bytes) break;
+          bytes += answer.blocks.back().bytes.size();
+          if (bytes >= archive::fetch_reply_bytes) break;
         }
         return encode(answer);
       },

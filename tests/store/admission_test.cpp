@@ -1,3 +1,5 @@
+#include "store/admission.hpp"
+
 #include "archive/messages.hpp"
 #include "store/rig.hpp"
 
@@ -39,13 +41,42 @@ TEST(Admission, AFloodOfLargeFramesCostsOnlyItsOwnAllowance) {
     rig.offer(0, frame);
   }
   rig.world.run_for(3s);
-  const std::size_t allowance_bytes = (60 + 3) * 60 * (1024 + 2 * 32);
+  const std::size_t allowance_bytes = (20 + 3) * 60 * (8192 + 256);
   EXPECT_GT(rig.saved().size(), 0U);
   EXPECT_LT(rig.saved().size() * 8000, allowance_bytes);
   EXPECT_EQ(rig.offered.back().outcome, Outcome::try_later);
   EXPECT_EQ(rig.save(0, rig.station(3).frame(rig.slot_now())), Outcome::saved);
   EXPECT_EQ(rig.save(0, rig.station(4).frame(rig.first_slot - 1000)), Outcome::saved);
   EXPECT_EQ(rig.save(1, rig.station(3).frame(rig.first_slot - 1000)), Outcome::saved);
+}
+
+TEST(Admission, AStationMaySendTheLargestFramesAtFullRate) {
+  Rig rig;
+  for (int count = 0; count < 30 * 60; ++count) {
+    rig.world.run_for(16'667us);
+    SampleFrame frame = rig.station(3).frame(rig.slot_now());
+    frame.frame.resize(frames::data_frame_bytes_max);
+    rig.offer(0, frame);
+  }
+  EXPECT_TRUE(rig.wait_all_saved());
+}
+
+TEST(Admission, ManyStationsOfOneConcentratorShareOneAllowance) {
+  const auto site = std::make_shared<const site::Site>(sample_site(100));
+  const std::vector<NodeId> concentrators = site->nodes_with(Role::concentrator);
+  store::Admission admission(site);
+  const Instant now = world::World::beginning;
+  std::size_t opened = 0;
+  for (StationId id = 1; id < 100; ++id) {
+    while (admission.charge_for_opening(now, *admission.find_route(concentrators[0], id)) == Outcome::saved)
+      ++opened;
+  }
+  EXPECT_EQ(opened, 90 * 4'000'000 / (32U << 10));
+  EXPECT_EQ(admission.charge_for_opening(now, *admission.find_route(concentrators[1], 99)), Outcome::saved);
+  const SampleFrame live = SampleStation(*site, 3).frame(site->settings.rate.nearest(now));
+  EXPECT_EQ(admission.check_new_frame(now, *admission.find_route(concentrators[0], 3), live.record(),
+                                      {live.tag, live.configuration}, nullptr, true),
+            Outcome::saved);
 }
 
 TEST(Admission, FramesOutOfTimeOrOfAnotherConcentratorsStationAreRefused) {

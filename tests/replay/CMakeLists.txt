@@ -1,0 +1,1 @@
+meridian_tests(replay meridian_replay meridian_store simulated_machines)

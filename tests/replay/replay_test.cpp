@@ -1,0 +1,120 @@
+#include "replay/replay.hpp"
+
+#include "estimation/state_estimator.hpp"
+#include "store/rig.hpp"
+#include "wire/estimate_record.hpp"
+
+namespace meridian::testing {
+namespace {
+
+using Verdict = replay::Confirmation::Outcome;
+
+// Every station measures the site's one bus, each a little differently.
+class Replay : public ::testing::Test {
+ protected:
+  static Complex value_of(StationId id) { return {1 + 0.0004 * id, 0.1}; }
+  SampleFrame frame(StationId id, Slot slot, double twist = 0) {
+    return rig.station(id).frame_of(slot, {value_of(id) + twist, value_of(id)});
+  }
+
+  void archive_frames(Slot slot, const std::set<StationId>& left_out = {}) {
+    for (StationId id = 1; id <= Rig::station_count; ++id) {
+      if (!left_out.contains(id)) rig.offer(0, frame(id, slot));
+    }
+  }
+
+  void publish(Slot slot, std::uint32_t version, const std::set<StationId>& missing = {},
+               float error_pu = 0) {
+    const grid::ModelPtr model = rig.site->model_at(slot);
+    estimation::Readings readings(*model, rig.site->settings.rate.time_of(slot));
+    for (StationId id = 1; id <= Rig::station_count; ++id) {
+      if (missing.contains(id)) continue;
+      readings.stations[id - 1].unusable.reset();
+      readings.values_pu[2 * id - 2] = readings.values_pu[2 * id - 1] = value_of(id);
+    }
+    wire::EstimateRecord record = wire::pack_state(estimation::StateEstimator(model, {}).estimate(readings));
+    record.slot = slot;
+    record.version = version;
+    record.model = model->hash;
+    record.buses.magnitude_pu[0] += error_pu;
+    SimulatedHost& host = *rig.estimators[0];
+    if (!host.running()) host.start();
+    rig.offered.push_back({{}, rig.world.now()});
+    ASSERT_TRUE(Rig::client(host).replicator.add_estimate(host.now(), slot, version,
+                                                          std::make_shared<const Bytes>(encode(record)),
+                                                          archive::Offer::send, rig.offered.size() - 1));
+  }
+
+  std::vector<replay::Confirmation> confirm() {
+    EXPECT_TRUE(rig.wait_all_saved());
+    archive::ArchiveReader estimates = rig.reader();
+    archive::ArchiveReader frames = rig.reader();
+    std::vector<replay::Confirmation> results;
+    EXPECT_TRUE(replay::confirm(estimates, frames, {first - 1000, first + 10}, [&](const auto& result) {
+                  results.push_back(result);
+                }).complete());
+    return results;
+  }
+
+  Rig rig;
+  Slot first = rig.first_slot;
+};
+
+TEST_F(Replay, ConfirmsEachVersionFromTheFramesThatItHad) {
+  archive_frames(first);
+  rig.offer(1, rig.station(signed_station).frame(first, 0.3));
+  publish(first, 1, {6});
+  publish(first, 2);
+  const auto results = confirm();
+  ASSERT_EQ(results.size(), 2U);
+  for (const auto& result : results) EXPECT_EQ(result.outcome, Verdict::confirmed) << result.version;
+}
+
+TEST_F(Replay, NamesFramesThatWereNeverSaved) {
+  publish(first - 900, 1);
+  archive_frames(first, {3, 5});
+  publish(first, 1, {5});
+  const auto results = confirm();
+  ASSERT_EQ(results.size(), 2U);
+  EXPECT_EQ(results[0].stations.size(), 6U);
+  EXPECT_EQ(results[1].outcome, Verdict::frames_not_saved);
+  EXPECT_EQ(results[1].stations, std::vector<StationId>{3});
+}
+
+TEST_F(Replay, NoticesAnEstimateThatDoesNotFollowFromItsFrames) {
+  archive_frames(first);
+  publish(first, 1, {}, 1e-5F);
+  archive_frames(first + 1);
+  SampleFrame rival = frame(4, first + 1, 0.001);
+  rival.delay_ms = 1;
+  rig.offer(1, rival);
+  publish(first + 1, 1);
+  const auto results = confirm();
+  ASSERT_EQ(results.size(), 2U);
+  EXPECT_EQ(results[0].outcome, Verdict::differs);
+  EXPECT_EQ(results[1].outcome, Verdict::ambiguous);
+  EXPECT_EQ(results[1].stations, std::vector<StationId>{4});
+}
+
+TEST_F(Replay, EstimatesAfreshWithAnotherModelAndWithoutForgeries) {
+  archive_frames(first, {signed_station});
+  rig.offer(1, rig.station(signed_station).frame(first, 0.3));
+  ASSERT_TRUE(rig.wait_all_saved());
+  grid::Model other = *rig.site->model_at(first);
+  other.network.buses[0].base_kv *= 1.01;
+  archive::ArchiveReader frames = rig.reader();
+  std::vector<estimation::State> states;
+  for (const grid::ModelPtr& model : {grid::ModelPtr{}, grid::seal(other)}) {
+    replay::estimate_afresh(frames, {first - 5, first + 5}, model, 0.02,
+                            [&](auto&, Instant, const auto& state) { states.push_back(state); });
+  }
+  ASSERT_EQ(states.size(), 2U);
+  EXPECT_NEAR(std::abs(states[0].buses[0].voltage_pu - value_of(4)), 0, 1e-5);
+  EXPECT_NEAR(std::abs(states[1].buses[0].voltage_pu * 1.01 - value_of(4)), 0, 1e-5);
+  const estimation::Finding refused{estimation::Subject::station, 0, estimation::Verdict::excluded,
+                                    estimation::Reason::bad_signature};
+  EXPECT_EQ(states[0].findings, std::vector{refused});
+}
+
+}  // namespace
+}  // namespace meridian::testing
