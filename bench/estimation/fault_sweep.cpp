@@ -1,4 +1,5 @@
-// Tries every single fault of each kind in turn, none of them reported, and counts what the estimator gets wrong.
+// Tries every single fault of each kind in turn, none of them reported, and counts what the estimator gets
+// wrong.
 
 #include <fmt/format.h>
 
@@ -29,13 +30,18 @@ struct Options {
 class Sweep {
  public:
   Sweep(const grid::ModelPtr& model, const Options& options)
-      : model_(model), options_(options), estimator_(model, {}), quiet_(model, {}, {.seed = options.seed, .start = testing::trial_start}) {}
+      : model_(model),
+        options_(options),
+        estimator_(model, {}),
+        quiet_(model, {}, {.seed = options.seed, .start = testing::trial_start}) {}
 
   void run() {
-    fmt::print("{:30} {:>6} {:>8} | {:>17} {:>8} | {:>13} | {:>10}\n", "fault", "cases", "named", "anchored outside", "unseen", "checked wrong", "honest out");
+    fmt::print("{:30} {:>6} {:>8} | {:>17} {:>8} | {:>13} | {:>10}\n", "fault", "cases", "named",
+               "anchored outside", "unseen", "checked wrong", "honest out");
     sweep("line or transformer trips", [&] { change_branches(simulation::What::line_trip, 0); });
     for (const double percent : {1.25, 2.5, 5.0}) {
-      sweep(fmt::format("tap moves {}%", percent), [&] { change_branches(simulation::What::tap_move, percent); });
+      sweep(fmt::format("tap moves {}%", percent),
+            [&] { change_branches(simulation::What::tap_move, percent); });
     }
     for (const bool is_signed : {true, false}) {
       const std::string kind = is_signed ? "signed" : "unsigned";
@@ -57,8 +63,9 @@ class Sweep {
     if (name.find(options_.only) == std::string::npos) return;
     tally_ = {};
     cases();
-    fmt::print("{:30} {:6} {:8} | {:17} {:8} | {:13} | {:10.2f}\n", name, tally_.cases, tally_.named, tally_.outside, tally_.outside_unseen,
-               tally_.checked_wrong, static_cast<double>(tally_.honest_out) / std::max(tally_.cases, 1));
+    fmt::print("{:30} {:6} {:8} | {:17} {:8} | {:13} | {:10.2f}\n", name, tally_.cases, tally_.named,
+               tally_.outside, tally_.outside_unseen, tally_.checked_wrong,
+               static_cast<double>(tally_.honest_out) / std::max(tally_.cases, 1));
     std::fflush(stdout);
   }
 
@@ -76,8 +83,13 @@ class Sweep {
       if (!branch.in_service || (what == simulation::What::tap_move && !branch.transformer)) continue;
       simulation::World world = quiet_;
       try {
-        world.add({{.what = what, .bus = network.buses[branch.from].number, .to_bus = network.buses[branch.to].number,
-                    .circuit = branch.circuit, .percent = percent, .reported = false}}, testing::trial_start - 600);
+        world.add({{.what = what,
+                    .bus = network.buses[branch.from].number,
+                    .to_bus = network.buses[branch.to].number,
+                    .circuit = branch.circuit,
+                    .percent = percent,
+                    .reported = false}},
+                  testing::trial_start - 600);
         judge(snapshot_of(world), {Subject::branch, index});
       } catch (const Error&) {
         continue;  // The grid doesn't survive this one.
@@ -90,7 +102,8 @@ class Sweep {
       const grid::Station& station = model_->stations[index];
       if (station.is_signed() != is_signed) continue;
       Snapshot snapshot = snapshot_of(quiet_);
-      for (Complex& value : std::span(snapshot.readings.values_pu).subspan(station.first_channel, station.channel_count)) {
+      for (Complex& value :
+           std::span(snapshot.readings.values_pu).subspan(station.first_channel, station.channel_count)) {
         value *= std::polar(1.0, to_radians(degrees));
       }
       snapshot.honesty[index] = simulation::Honesty::forged;
@@ -135,10 +148,14 @@ class Sweep {
     for (std::size_t bus = 0; bus < state.buses.size(); ++bus) {
       const BusState& value = state.buses[bus];
       const double error = std::abs(value.voltage_pu - snapshot.voltages_pu[bus]);
-      if (value.status > BusStatus::checked || !(error > (value.status == BusStatus::anchored ? value.bound_pu : 0.02))) continue;
-      fmt::print(" bus {} off {:.4f} (bound {:.4f});", model_->network.buses[bus].number, error, value.bound_pu);
+      if (value.status > BusStatus::checked ||
+          !(error > (value.status == BusStatus::anchored ? value.bound_pu : 0.02)))
+        continue;
+      fmt::print(" bus {} off {:.4f} (bound {:.4f});", model_->network.buses[bus].number, error,
+                 value.bound_pu);
     }
-    for (const Finding& finding : state.findings) fmt::print(" [{} {}: {}]", describe(finding), to_string(finding.verdict), to_string(finding.reason));
+    for (const Finding& finding : state.findings)
+      fmt::print(" [{} {}: {}]", describe(finding), to_string(finding.verdict), to_string(finding.reason));
     fmt::print("\n");
   }
 
@@ -156,7 +173,8 @@ class Sweep {
 int main(int argc, char** argv) {
   using namespace meridian;
   bench::Options options;
-  CLI::App app("Tries every single unreported fault in turn. Counts are of cases; unseen ones left no finding at all");
+  CLI::App app(
+      "Tries every single unreported fault in turn. Counts are of cases; unseen ones left no finding at all");
   app.add_option("--grid", options.grid, "A case, in place of a generated grid");
   app.add_option("--buses", options.buses);
   app.add_option("--seed", options.seed);
@@ -164,7 +182,8 @@ int main(int argc, char** argv) {
   app.add_flag("--verbose", options.verbose, "Describe each case that went wrong");
   CLI11_PARSE(app, argc, argv);
   try {
-    grid::Network network = options.grid.empty() ? grid::generate_network(options.buses, options.seed) : grid::read_case(options.grid);
+    grid::Network network = options.grid.empty() ? grid::generate_network(options.buses, options.seed)
+                                                 : grid::read_case(options.grid);
     bench::Sweep(testing::trial_model(std::move(network), options.seed), options).run();
   } catch (const Error& error) {
     fmt::print(stderr, "{}\n", error.what());

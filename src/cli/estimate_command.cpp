@@ -12,26 +12,31 @@ struct Options : ReadingsOptions {
 };
 
 int run(const Options& options) {
-  const estimation::FileSummary summary =
-      estimation::estimate_file(options.load_model(), options.readings, options.units(),
-                                {.model_error = options.model_error, .threads = options.threads}, options.out);
-  fmt::print("Estimated {} timestamp{}{} into {}.\nBuses, on average:", summary.timestamps, summary.timestamps == 1 ? "" : "s",
-             summary.units == estimation::Units::si ? " of readings in volts and amperes" : "", options.out.string());
+  const estimation::FileSummary summary = estimation::estimate_file(
+      options.load_model(), options.readings, options.units(),
+      {.model_error = options.model_error, .threads = options.threads}, options.out);
+  fmt::print("Estimated {} timestamp{}{} into {}.\nBuses, on average:", summary.timestamps,
+             summary.timestamps == 1 ? "" : "s",
+             summary.units == estimation::Units::si ? " of readings in volts and amperes" : "",
+             options.out.string());
   for (std::size_t status = 0; status < summary.buses.size(); ++status) {
-    fmt::print("{} {:.1f} {}", status == 0 ? "" : ",", static_cast<double>(summary.buses.at(status)) / static_cast<double>(summary.timestamps),
+    fmt::print("{} {:.1f} {}", status == 0 ? "" : ",",
+               static_cast<double>(summary.buses.at(status)) / static_cast<double>(summary.timestamps),
                to_string(static_cast<estimation::BusStatus>(status)));
   }
   fmt::print(".\n");
   return 0;
 }
 
-const Command estimate("estimate", "Run the live estimator on a file of readings", [](CLI::App& app) -> Command::Run {
-  auto options = std::make_shared<Options>();
-  options->declare(app);
-  app.add_option("--out", options->out, "A folder for states.csv and measurements.csv")->required();
-  app.add_option("--threads", options->threads, "For the solver; the result is the same")->check(CLI::Range(1, 64));
-  return [options] { return run(*options); };
-});
+const Command estimate(
+    "estimate", "Run the live estimator on a file of readings", [](CLI::App& app) -> Command::Run {
+      auto options = std::make_shared<Options>();
+      options->declare(app);
+      app.add_option("--out", options->out, "A folder for states.csv and measurements.csv")->required();
+      app.add_option("--threads", options->threads, "For the solver; the result is the same")
+          ->check(CLI::Range(1, 64));
+      return [options] { return run(*options); };
+    });
 
 }  // namespace
 }  // namespace meridian::cli

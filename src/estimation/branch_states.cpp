@@ -7,17 +7,16 @@
 namespace meridian::estimation {
 namespace {
 
-constexpr double charging_error = 0.03;  // As a sigma.
-
 bool looks_open(const Layout& layout, const Selection& selection, std::span<const Complex> values_pu,
                 ChannelIndex channel) {
-  const Meter& meter = layout.meters[channel];
   const Complex current = values_pu[channel];
-  const double charging_squared = layout.branches[meter.branch].charging_squared;
+  if (std::norm(current) > layout.idle_limits[channel]) return false;
+  const Meter& meter = layout.meters[channel];
   const double noise = alarm_score * meter.variance_of(current);
   if (std::norm(current) <= noise) return true;
+  const double charging_squared = layout.branches[meter.branch].charging_squared;
   const double slack = noise + alarm_score * square(charging_error) * charging_squared;
-  if (std::norm(current) > 2 * (charging_squared + slack)) return false;
+
   if (meter.voltage < 0 || !selection.in_use(meter.voltage)) return true;
   return std::norm(current - layout.end_model(meter).when_far_open * values_pu[meter.voltage]) <= slack;
 }
@@ -35,17 +34,15 @@ Flow flow_on(const Layout& layout, const Selection& selection, std::span<const C
   return flow;
 }
 
-double idle_flow_squared_max(const Layout& layout, BranchIndex branch) {
-  double most = 0;
-  for (const ChannelIndex channel : layout.currents_on[branch]) {
-    const Meter& meter = layout.meters[channel];
-    const double own_share = 2 * alarm_score * meter.variance_relative;
-    if (own_share >= 1) return std::numeric_limits<double>::infinity();
-    const double charging =
-        (1 + alarm_score * square(charging_error)) * layout.branches[branch].charging_squared;
-    most = std::max(most, 2 * (charging + alarm_score * meter.variance_fixed) / (1 - own_share));
+bool may_be_cut_off(const Layout& layout, const Selection& selection, std::span<const Complex> values_pu,
+                    BusIndex bus) {
+  for (const ChannelIndex viewer : layout.viewers_of[bus]) {
+    if (selection.in_use(viewer) && std::norm(values_pu[viewer]) > layout.idle_limits[viewer]) return false;
   }
-  return most;
+  return std::ranges::all_of(layout.topology.ends_at(bus), [&](const grid::BranchEnd& end) {
+    return !selection.closed(end.branch) ||
+           flow_on(layout, selection, values_pu, end.branch) == Flow::like_open;
+  });
 }
 
 EndsComparison compare_ends(const Layout& layout, const Selection& selection,

@@ -15,8 +15,9 @@ enum class Flow : std::uint8_t {
 Flow flow_on(const Layout& layout, const Selection& selection, std::span<const Complex> values_pu,
              BranchIndex branch);
 
-// No |I|² above this looks like an open line's. It spares most branches the closer look.
-double idle_flow_squared_max(const Layout& layout, BranchIndex branch);
+// Nothing measures the bus's voltage, and each of its branches is open or reads as if it were.
+bool may_be_cut_off(const Layout& layout, const Selection& selection, std::span<const Complex> values_pu,
+                    BusIndex bus);
 
 // How far a current is from what the channel at the branch's other end implies, as a score. This doesn't
 // depend on the series impedance or the tap, so it tells a bad sensor from a bad model. `power` is the score

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "estimation/limits.hpp"
+#include "grid/disjoint_sets.hpp"
 
 namespace meridian::estimation {
 namespace {
@@ -20,15 +21,6 @@ bool anchors(const SignedState& solution, BusIndex bus) {
   return solution.variances[bus] <= square(anchored_sigma_max_pu);
 }
 
-// Nothing measures its voltage, and each of its branches reads as an open one would.
-bool may_be_cut_off(const Layout& layout, const Selection& selection, const solver::Problem& problem, BusIndex bus) {
-  const auto viewers = layout.viewers_of[bus];
-  if (viewers.empty() || (layout.sights[viewers[0]].voltage == viewers[0] && selection.in_use(viewers[0]))) return false;
-  return std::ranges::all_of(layout.topology.ends_at(bus), [&](const grid::BranchEnd& end) {
-    return !selection.closed(end.branch) || flow_on(layout, selection, problem.values_pu, end.branch) == Flow::like_open;
-  });
-}
-
 // By the triangle inequality this holds for any value at all, however it was arrived at.
 double bound_from(const SignedState& signed_solution, BusIndex bus, Complex value_pu) {
   return std::sqrt(std::norm(value_pu - signed_solution.voltages_pu[bus])) +
@@ -37,10 +29,15 @@ double bound_from(const SignedState& signed_solution, BusIndex bus, Complex valu
 
 }  // namespace
 
-BusStates::BusStates(const Layout& layout, double model_error) : layout_(layout), witnesses_(layout, model_error), observability_(layout.rows), wanted_(layout.bus_count) {
+BusStates::BusStates(const Layout& layout, double model_error)
+    : layout_(layout),
+      witnesses_(layout, model_error),
+      observability_(layout.rows),
+      wanted_(layout.bus_count) {
   Flags sourced(layout.bus_count);
   for (BusIndex bus = 0; bus < layout.bus_count; ++bus) sourced[layout.island[bus]] |= layout.has_source[bus];
-  has_dead_buses_as_modelled_ = std::ranges::any_of(layout.island, [&](std::int32_t i) { return sourced[i] == 0; });
+  has_dead_buses_as_modelled_ =
+      std::ranges::any_of(layout.island, [&](std::int32_t i) { return sourced[i] == 0; });
 }
 
 void BusStates::mark_flagged(const Evidence& evidence, const Selection& selection) {
@@ -71,7 +68,9 @@ void BusStates::mark_flagged(const Evidence& evidence, const Selection& selectio
   if (!any_flagged) return;
   Flags present(layout_.rows->size());
   for (RowIndex row = 0; row < layout_.rows->size(); ++row) {
-    present[row] = selection.standing(row) == Standing::used && evidence.problem.variances[row] != solver::absent ? 1 : 0;
+    present[row] =
+        selection.standing(row) == Standing::used && evidence.problem.variances[row] != solver::absent ? 1
+                                                                                                       : 0;
   }
   observable_unflagged_ = &observability_.analyse(present, evidence.problem.branch_open);
 }
@@ -87,14 +86,16 @@ void BusStates::mark_dead(const Evidence& evidence, const Selection& selection) 
 
   grid::DisjointSets islands(layout_.bus_count);
   for (BranchIndex branch = 0; branch < std::ssize(layout_.branches); ++branch) {
-    if (selection.branch(branch) != BranchState::open) islands.join(layout_.branches[branch].from, layout_.branches[branch].to);
+    if (selection.branch(branch) != BranchState::open)
+      islands.join(layout_.branches[branch].from, layout_.branches[branch].to);
   }
   const auto shows_life = [](const auto& solution, BusIndex bus) {
     return determines(solution, bus) && std::norm(solution.voltages_pu[bus]) > square(live_voltage_min_pu);
   };
   Flags live(layout_.bus_count);
   for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
-    if (layout_.has_source[bus] != 0 || shows_life(evidence.full, bus) || shows_life(evidence.signed_only, bus)) {
+    if (layout_.has_source[bus] != 0 || shows_life(evidence.full, bus) ||
+        shows_life(evidence.signed_only, bus)) {
       live[islands.find(bus)] = 1;
     }
   }
@@ -104,11 +105,13 @@ void BusStates::mark_dead(const Evidence& evidence, const Selection& selection) 
 // For a bus that the signed solve anchors, or determines only with the help of something disputed.
 BusState BusStates::bounded_state(const Evidence& evidence, BusIndex bus) const {
   const bool anchored = anchors(evidence.undisputed, bus);
-  const bool use_signed = !determines(evidence.full, bus) || withheld_[bus] != 0 || (!anchored && keeps_signed_value_[bus] != 0);
-  BusState state{.status = anchored ? BusStatus::anchored : BusStatus::contested,
- .voltage_pu = (use_signed ? evidence.signed_only.voltages_pu : evidence.full.voltages_pu)[bus],
- .sigma_pu = std::sqrt((use_signed ? evidence.signed_only.variances : evidence.full.variances)[bus])};
-state.bound_pu = bound_from(evidence.signed_only, bus, state.voltage_pu);
+  const bool use_signed =
+      !determines(evidence.full, bus) || withheld_[bus] != 0 || (!anchored && keeps_signed_value_[bus] != 0);
+  BusState state{
+      .status = anchored ? BusStatus::anchored : BusStatus::contested,
+      .voltage_pu = (use_signed ? evidence.signed_only.voltages_pu : evidence.full.voltages_pu)[bus],
+      .sigma_pu = std::sqrt((use_signed ? evidence.signed_only.variances : evidence.full.variances)[bus])};
+  state.bound_pu = bound_from(evidence.signed_only, bus, state.voltage_pu);
   // It must hold whichever side of a dispute is right.
   if (anchored && &evidence.undisputed != &evidence.signed_only) {
     state.bound_pu = std::max(state.bound_pu, bound_from(evidence.undisputed, bus, state.voltage_pu));
@@ -116,14 +119,18 @@ state.bound_pu = bound_from(evidence.signed_only, bus, state.voltage_pu);
   return state;
 }
 
-std::vector<BusState> BusStates::assess(const Evidence& evidence, bool test, Selection& selection, solver::Team& team) {
+std::vector<BusState> BusStates::assess(const Evidence& evidence, bool test, Selection& selection,
+                                        solver::Team& team) {
   for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
     wanted_[bus] = determines(evidence.full, bus) && !anchors(evidence.signed_only, bus) ? 1 : 0;
   }
-  witnesses_.examine(evidence.problem, evidence.full, selection, evidence.sole_paths, wanted_, team);
-  if (test) witnesses_.flag_contradicted(selection);
-  mark_flagged(evidence, selection);
-  mark_dead(evidence, selection);
+  team.run(3, [&](int task) {
+    if (task == 0)
+      witnesses_.examine(evidence.problem, evidence.full, selection, evidence.sole_paths, wanted_, team);
+    if (task == 1) mark_flagged(evidence, selection);
+    if (task == 2) mark_dead(evidence, selection);
+  });
+  if (test && witnesses_.flag_contradicted(selection)) mark_flagged(evidence, selection);
 
   std::vector<BusState> states(layout_.bus_count);
   team.run_ranges(layout_.bus_count, 2048, [&](BusIndex begin, BusIndex end) {
@@ -133,14 +140,16 @@ std::vector<BusState> BusStates::assess(const Evidence& evidence, bool test, Sel
 }
 
 BusState BusStates::state_of(const Evidence& evidence, const Selection& selection, BusIndex bus) const {
-const bool has_value = determines(evidence.full, bus) && withheld_[bus] == 0;
-    const bool has_signed_value = determines(evidence.signed_only, bus);
-    if (dead_[bus] != 0) return {.dead = true};
-  if (anchors(evidence.signed_only, bus) || (has_signed_value && !has_value)) return bounded_state(evidence, bus);
+  const bool has_value = determines(evidence.full, bus) && withheld_[bus] == 0;
+  const bool has_signed_value = determines(evidence.signed_only, bus);
+  if (dead_[bus] != 0) return {.dead = true};
+  if (anchors(evidence.signed_only, bus) || (has_signed_value && !has_value))
+    return bounded_state(evidence, bus);
   if (!has_value) return {};
 
-  const bool checked = witnesses_.checked(bus) && !may_be_cut_off(layout_, selection, evidence.problem, bus);
- BusState state{.status = checked ? BusStatus::checked : BusStatus::unchecked,
+  const bool checked =
+      witnesses_.checked(bus) && !may_be_cut_off(layout_, selection, evidence.problem.values_pu, bus);
+  BusState state{.status = checked ? BusStatus::checked : BusStatus::unchecked,
                  .voltage_pu = evidence.full.voltages_pu[bus],
                  .sigma_pu = std::sqrt(evidence.full.variances[bus])};
   if ((*observable_unflagged_)[bus] == 0) {

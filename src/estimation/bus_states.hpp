@@ -13,7 +13,7 @@ class BusStates {
     const solver::Problem& problem;  // The full solve's.
     const solver::Solution& full;
     const SignedState& signed_only;
- const SignedState& undisputed;
+    const SignedState& undisputed;
     const std::vector<NodeId>& sole_paths;
   };
 
@@ -26,7 +26,7 @@ class BusStates {
   void mark_flagged(const Evidence& evidence, const Selection& selection);
   void mark_dead(const Evidence& evidence, const Selection& selection);
   [[nodiscard]] BusState state_of(const Evidence& evidence, const Selection& selection, BusIndex bus) const;
-[[nodiscard]] BusState bounded_state(const Evidence& evidence, BusIndex bus) const;
+  [[nodiscard]] BusState bounded_state(const Evidence& evidence, BusIndex bus) const;
 
   const Layout& layout_;
   Witnesses witnesses_;

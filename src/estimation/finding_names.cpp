@@ -6,7 +6,8 @@ namespace meridian::estimation {
 
 FindingName name_of(const grid::Model& model, const Finding& finding) {
   const auto entry = [&](const auto& table) -> const auto& {
-    if (static_cast<std::size_t>(finding.index) >= table.size()) throw Malformed("a finding is not in its model");
+    if (static_cast<std::size_t>(finding.index) >= table.size())
+      throw Malformed("a finding is not in its model");
     return table[finding.index];
   };
   const auto& buses = model.network.buses;
@@ -22,7 +23,8 @@ FindingName name_of(const grid::Model& model, const Finding& finding) {
       return {-1, fmt::format("ZI{}", entry(buses).number)};
     case Subject::branch: {
       const grid::Branch& branch = entry(model.network.branches);
-      return {-1, fmt::format("{}-{}/{}", buses[branch.from].number, buses[branch.to].number, branch.circuit)};
+      return {-1,
+              fmt::format("{}-{}/{}", buses[branch.from].number, buses[branch.to].number, branch.circuit)};
     }
     case Subject::concentrator:
       return {-1, fmt::format("node {}", finding.index)};

@@ -9,15 +9,18 @@ namespace meridian::estimation {
 namespace {
 
 constexpr int solves_max = 5;
-constexpr int impatient_from = 3; // From this solve on, one remedy no longer waits to see if another works.
+constexpr int impatient_from = 3;  // From this solve on, one remedy no longer waits to see if another works.
 
 }  // namespace
 
 FullSolve::FullSolve(const Layout& layout, double model_error, solver::Team& team)
-    : layout_(layout), team_(team), weights_(layout, {.flow = model_error}, &team),
+    : layout_(layout),
+      team_(team),
+      weights_(layout, {.flow = model_error}, &team),
       problem_(*layout.rows),
       solver_(layout.rows, {.exact_zero_injections = model_error == 0}, team),
-      neighbour_test_(layout, team), residual_test_(layout, team) {}
+      neighbour_test_(layout, team),
+      residual_test_(layout, team) {}
 
 void FullSolve::weigh(std::span<const Complex> values_pu, const Selection& selection) {
   weights_.measure_flows(selection, values_pu);
@@ -26,7 +29,7 @@ void FullSolve::weigh(std::span<const Complex> values_pu, const Selection& selec
 
 void FullSolve::solve(std::span<const Complex> values_pu, const Selection& selection) {
   weigh(values_pu, selection);
-solution_ = &solver_.solve(problem_);
+  solution_ = &solver_.solve(problem_);
 }
 
 void FullSolve::convict_station(StationIndex station) {
@@ -35,7 +38,8 @@ void FullSolve::convict_station(StationIndex station) {
 }
 
 void FullSolve::blame(const ResidualTest::Suspect& suspect, std::span<const Complex> values_pu,
-                      const SignedSolve& anchor, Selection& selection) { if (residual_test_.blame_branch(suspect, values_pu, selection)) return;
+                      const SignedSolve& anchor, Selection& selection) {
+  if (residual_test_.blame_branch(suspect, values_pu, selection)) return;
   if (!layout_.is_channel(suspect.row) || !layout_.meters[suspect.row].is_signed) {
     residual_test_.blame_row(suspect, Standing::excluded, Reason::residual, selection);
     if (suspect.whole_station) {
@@ -43,7 +47,7 @@ void FullSolve::blame(const ResidualTest::Suspect& suspect, std::span<const Comp
     } else {
       convicted_.push_back(suspect.row);
     }
-    } else if (!blame_taps(suspect, selection)) {
+  } else if (!blame_taps(suspect, selection)) {
     blame_signed(suspect, anchor, selection);
   }
 }
@@ -51,7 +55,9 @@ void FullSolve::blame(const ResidualTest::Suspect& suspect, std::span<const Comp
 // The signed solve allows for a moved tap and this one doesn't, so a signed row can pass there and fail here.
 bool FullSolve::blame_taps(const ResidualTest::Suspect& suspect, Selection& selection) const {
   const Meter& meter = layout_.meters[suspect.row];
-  const auto is_transformer = [&](const grid::BranchEnd& end) { return layout_.branches[end.branch].transformer; };
+  const auto is_transformer = [&](const grid::BranchEnd& end) {
+    return layout_.branches[end.branch].transformer;
+  };
   if (meter.is_current()) {
     if (!layout_.branches[meter.branch].transformer) return false;
     selection.set_branch(meter.branch, BranchState::in_doubt);
@@ -72,7 +78,8 @@ FullSolve::Offset FullSolve::offset_of(StationIndex station) const {
   const auto [first, last] = layout_.channels_of(station);
   for (ChannelIndex channel = first; channel < last; ++channel) {
     if (layout_.meters[channel].is_current() || solution_->used[channel] == 0) continue;
-    sum += solution_->residuals_pu[channel] * std::conj(problem_.values_pu[channel]) / problem_.variances[channel];
+    sum += solution_->residuals_pu[channel] * std::conj(problem_.values_pu[channel]) /
+           problem_.variances[channel];
     weight += std::norm(problem_.values_pu[channel]) / problem_.variances[channel];
   }
   return weight > 0 ? Offset{sum / weight, std::norm(sum) / weight} : Offset{};
@@ -89,24 +96,31 @@ bool FullSolve::is_backed(StationIndex station) const {
       const Meter& other = layout_.meters[viewer];
       if (!other.is_signed || other.station == station) continue;
       const Offset theirs = offset_of(other.station);
-      if (theirs.score > telling_score && (theirs.mean * std::conj(own.mean)).real() > std::norm(own.mean) / 2) return true;
+      if (theirs.score > telling_score &&
+          (theirs.mean * std::conj(own.mean)).real() > std::norm(own.mean) / 2)
+        return true;
     }
   }
   return false;
 }
 
-// If other signed data vouches for the row, its unsigned neighbours are wrong. Otherwise nobody can say who is.
-void FullSolve::blame_signed(const ResidualTest::Suspect& suspect, const SignedSolve& anchor, Selection& selection) const {
+// If other signed data vouches for the row, its unsigned neighbours are wrong. Otherwise nobody can say who
+// is.
+void FullSolve::blame_signed(const ResidualTest::Suspect& suspect, const SignedSolve& anchor,
+                             Selection& selection) const {
   const Meter& meter = layout_.meters[suspect.row];
   const bool backed = meter.is_current() ? anchor.can_check(suspect.row) : is_backed(meter.station);
-  if (!backed) residual_test_.blame_row(suspect, Standing::disputed, Reason::contradicts_neighbours, selection);
+  if (!backed)
+    residual_test_.blame_row(suspect, Standing::disputed, Reason::contradicts_neighbours, selection);
   if (!backed && meter.is_current()) return;
   for (const StationIndex station : unsigned_stations_near(layout_, selection, meter.seen_bus)) {
-    selection.demote_station(station, backed ? Standing::excluded : Standing::flagged, Reason::contradicts_signed);
+    selection.demote_station(station, backed ? Standing::excluded : Standing::flagged,
+                             Reason::contradicts_signed);
   }
 }
 
-// A signed station that is off by itself takes the signed solve with it, and no exclusion of others would help.
+// A signed station that is off by itself takes the signed solve with it, and no exclusion of others would
+// help.
 bool FullSolve::dispute_stations_at(const std::vector<BusIndex>& far, Selection& selection) const {
   constexpr double off_score = 9;
   std::set<StationIndex> stations;
@@ -117,18 +131,21 @@ bool FullSolve::dispute_stations_at(const std::vector<BusIndex>& far, Selection&
   }
   const int changes = selection.changes();
   for (const StationIndex station : stations) {
-    if (offset_of(station).score > off_score && !is_backed(station)) selection.demote_station(station, Standing::disputed, Reason::contradicts_neighbours);
+    if (offset_of(station).score > off_score && !is_backed(station))
+      selection.demote_station(station, Standing::disputed, Reason::contradicts_neighbours);
   }
   return selection.changes() != changes;
 }
 
-// The signed solution's sigma is at least that of its distance from this one, as this one has its rows and more.
+// The signed solution's sigma is at least that of its distance from this one, as this one has its rows and
+// more.
 std::vector<BusIndex> FullSolve::buses_far_from(const SignedState& signed_state) const {
   std::vector<BusIndex> far;
   for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
     const double variance = signed_state.variances[bus];
     if (variance > square(observable_sigma_max_pu)) continue;
-    if (std::norm(solution_->voltages_pu[bus] - signed_state.voltages_pu[bus]) > alarm_score * variance) far.push_back(bus);
+    if (std::norm(solution_->voltages_pu[bus] - signed_state.voltages_pu[bus]) > alarm_score * variance)
+      far.push_back(bus);
   }
   return far;
 }
@@ -138,7 +155,9 @@ void FullSolve::pull_back(BusIndex bus, const Selection& before, Selection& sele
     selection.demote_station(station, Standing::excluded, Reason::contradicts_signed);
   }
   // Where only zero injections carry the signed value, a trip that nobody saw would look just the same.
-  const auto is_signed = [&](ChannelIndex channel) { return layout_.meters[channel].is_signed && before.in_use(channel); };
+  const auto is_signed = [&](ChannelIndex channel) {
+    return layout_.meters[channel].is_signed && before.in_use(channel);
+  };
   if (std::ranges::any_of(layout_.viewers_of[bus], is_signed)) return;
   const auto doubt_balance_at = [&](BusIndex at) {
     const RowIndex row = layout_.rows->zero_injection_row(at);
@@ -148,7 +167,8 @@ void FullSolve::pull_back(BusIndex bus, const Selection& before, Selection& sele
   std::ranges::for_each(layout_.neighbours_of[bus], doubt_balance_at);
 }
 
-void FullSolve::begin(std::span<const Complex> values_pu, std::span<const RowIndex> quarantined, Selection& selection) {
+void FullSolve::begin(std::span<const Complex> values_pu, std::span<const RowIndex> quarantined,
+                      Selection& selection) {
   weigh(values_pu, selection);
   const int changes = selection.changes();
   neighbour_test_.among_all(problem_, selection);
@@ -170,19 +190,20 @@ void FullSolve::finish(std::span<const Complex> values_pu, SignedSolve& anchor, 
   for (solves_ = 1;; ++solves_) {
     const auto& suspects = *suspects_;
     const std::vector<BusIndex> far = buses_far_from(anchor.undisputed(selection));
-if (suspects.empty() && far.empty()) return;
+    if (suspects.empty() && far.empty()) return;
 
     const Selection before = selection;
     if (solves_ < solves_max) {
       for (const ResidualTest::Suspect& suspect : suspects) blame(suspect, values_pu, anchor, selection);
       std::vector<BusIndex> unexplained = far;
-      if (solves_ < impatient_from) std::erase_if(unexplained, [&](BusIndex bus) { return residual_test_.in_shadow(bus); });
+      if (solves_ < impatient_from)
+        std::erase_if(unexplained, [&](BusIndex bus) { return residual_test_.in_shadow(bus); });
       if (!dispute_stations_at(unexplained, selection) || solves_ >= impatient_from) {
         for (const BusIndex bus : unexplained) pull_back(bus, before, selection);
       }
     }
-if (selection.changes() != before.changes()) {
- team_.run(2, [&](int task) {
+    if (selection.changes() != before.changes()) {
+      team_.run(2, [&](int task) {
         if (task == 0) {
           solve(values_pu, selection);
           suspects_ = &residual_test_.find(problem_, *solution_, solves_);
@@ -190,8 +211,8 @@ if (selection.changes() != before.changes()) {
           anchor.undisputed(selection);
         }
       });
- continue;
-}
+      continue;
+    }
 
     for (const ResidualTest::Suspect& suspect : suspects) selection.mark_unfinished(suspect.row);
     for (const BusIndex bus : far) {

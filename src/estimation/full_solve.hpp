@@ -11,15 +11,16 @@ class FullSolve {
 
   // The neighbour test and the first solve, which don't need the signed solve and so can run beside it.
   void begin(std::span<const Complex> values_pu, std::span<const RowIndex> quarantined, Selection& selection);
-  // Blames and solves again until every test passes. If the rounds run out first, what still fails is flagged as
-  // unfinished.
+  // Blames and solves again until every test passes. If the rounds run out first, what still fails is flagged
+  // as unfinished.
   void finish(std::span<const Complex> values_pu, SignedSolve& anchor, Selection& selection);
-// Without tests.
+  // Without tests.
   void solve(std::span<const Complex> values_pu, const Selection& selection);
 
   [[nodiscard]] const solver::Problem& problem() const { return problem_; }
   [[nodiscard]] const solver::Solution& solution() const { return *solution_; }
-  // After finish: unsigned rows and zero injections whose guilt was clear enough to count towards a quarantine.
+  // After finish: unsigned rows and zero injections whose guilt was clear enough to count towards a
+  // quarantine.
   [[nodiscard]] const std::vector<RowIndex>& convicted() const { return convicted_; }
   [[nodiscard]] int solves() const { return solves_; }
 
@@ -31,26 +32,28 @@ class FullSolve {
   };
 
   void weigh(std::span<const Complex> values_pu, const Selection& selection);
- void blame(const ResidualTest::Suspect& suspect, std::span<const Complex> values_pu, const SignedSolve& anchor, Selection& selection);
-  void blame_signed(const ResidualTest::Suspect& suspect, const SignedSolve& anchor, Selection& selection) const;
+  void blame(const ResidualTest::Suspect& suspect, std::span<const Complex> values_pu,
+             const SignedSolve& anchor, Selection& selection);
+  void blame_signed(const ResidualTest::Suspect& suspect, const SignedSolve& anchor,
+                    Selection& selection) const;
   [[nodiscard]] bool blame_taps(const ResidualTest::Suspect& suspect, Selection& selection) const;
   [[nodiscard]] Offset offset_of(StationIndex station) const;
   [[nodiscard]] bool is_backed(StationIndex station) const;
   [[nodiscard]] std::vector<BusIndex> buses_far_from(const SignedState& signed_state) const;
   bool dispute_stations_at(const std::vector<BusIndex>& far, Selection& selection) const;
   void pull_back(BusIndex bus, const Selection& before, Selection& selection) const;
-void convict_station(StationIndex station);
+  void convict_station(StationIndex station);
 
   const Layout& layout_;
- solver::Team& team_;
+  solver::Team& team_;
   Weights weights_;
   solver::Problem problem_;
   solver::Solver solver_;
   const solver::Solution* solution_ = nullptr;
   NeighbourTest neighbour_test_;
   ResidualTest residual_test_;
-  const std::vector<ResidualTest::Suspect>* suspects_ = nullptr; // Of the last solve.
- std::vector<RowIndex> convicted_;
+  const std::vector<ResidualTest::Suspect>* suspects_ = nullptr;  // Of the last solve.
+  std::vector<RowIndex> convicted_;
   int solves_ = 0;
 };
 

@@ -6,8 +6,8 @@
 
 namespace meridian::estimation {
 
-// Calls examine(index, list) for each index below `size`, on the team's threads. `found` gets what they add to their
-// lists, in the order of the indices.
+// Calls examine(index, list) for each index below `size`, on the team's threads. `found` gets what they add
+// to their lists, in the order of the indices.
 template <class Item, class Examine>
 void gather(solver::Team& team, int size, int grain, std::vector<Item>& found, const Examine& examine) {
   found.clear();

@@ -22,8 +22,9 @@ constexpr int corroboration_hops = 4;
 
 }  // namespace
 
-History::History(const Layout& layout)
+History::History(const Layout& layout, solver::Team& team)
     : layout_(layout),
+      team_(team),
       now_(Instant::min()),
       latest_(Instant::min()),
       last_values_pu_(layout.channel_count, {no_value, no_value}),
@@ -92,14 +93,12 @@ void History::convict(RowIndex row) {
   quarantined_.push_back(row);
 }
 
-// Compares each bus with where its own recent turning would have put it. True if any has jumped.
-bool History::follow(const solver::Solution& solution) {
+// Compares each bus with where its own recent turning would have put it.
+void History::follow(const solver::Solution& solution, BusIndex begin, BusIndex end) {
   constexpr double smoothing = 0.5;
   const bool tracking = gap_s_ <= tracking_gap_max_s;
   const double jump_squared = square(jump_min_pu + swing_pu_per_s2 * square(gap_s_));
-  bool any_jumped = false;
-  motions_.assign(layout_.bus_count, Motion::smooth);
-  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
+  for (BusIndex bus = begin; bus < end; ++bus) {
     Track& track = tracks_[bus];
     const Complex voltage = solution.voltages_pu[bus];
     const double variance = solution.variances[bus];
@@ -116,16 +115,15 @@ bool History::follow(const solver::Solution& solution) {
     const bool significant = miss > alarm_score * (noise + track.turn_variance * square(gap_s_));
     if (significant && miss > jump_squared) {
       motions_[bus] = Motion::jumped;
-      any_jumped = true;
+
       track = {voltage, variance, no_value};
       continue;
     }
     if (significant && miss > square(nudge_share) * jump_squared) motions_[bus] = Motion::nudged;
     const double share = std::isnan(track.turn_per_s) ? 1 : smoothing;
-    track = {voltage, variance, share == 1 ? turn_per_s : std::lerp(track.turn_per_s, turn_per_s, share),
+    track = {voltage, variance, share == 1 ? turn_per_s : (1 - share) * track.turn_per_s + share * turn_per_s,
              square(1 - share) * track.turn_variance + square(share / gap_s_) * noise};
   }
-  return any_jumped;
 }
 
 // Relative to the station's own voltage, so that turning doesn't count.
@@ -146,7 +144,10 @@ bool History::signed_current_stepped(BusIndex bus, std::span<const Complex> valu
 
 void History::watch_for_jumps(const solver::Solution& solution, std::span<const Complex> values_pu,
                               const Selection& selection) {
-  if (follow(solution)) {
+  motions_.assign(layout_.bus_count, Motion::smooth);
+  team_.run_ranges(layout_.bus_count, 1024,
+                   [&](BusIndex begin, BusIndex end) { follow(solution, begin, end); });
+  if (std::ranges::find(motions_, Motion::jumped) != motions_.end()) {
     // Spreads from each signed step: freely through buses that moved, and a few hops through others.
     std::vector<int> reach(layout_.bus_count, -1);
     std::vector<BusIndex> queue;

@@ -10,7 +10,7 @@ namespace meridian::estimation {
 // never takes a signed reading out. It goes by time, not by count, since a replica sees only some timestamps.
 class History {
  public:
-  explicit History(const Layout& layout);
+  History(const Layout& layout, solver::Team& team);
 
   // False for a correction, which may be judged by this memory but must leave it alone.
   bool advance_to(Instant time);
@@ -23,18 +23,21 @@ class History {
   // After it. A station or row that is convicted again and again is left out for a while without a trial,
   // which saves rounds and keeps it out when the neighbour that could check it is missing.
   void convict(RowIndex row);
-  // A forgery that passes every test still has to begin. A jump that no signed current near it shares is flagged.
-  void watch_for_jumps(const solver::Solution& solution, std::span<const Complex> values_pu, const Selection& selection);
-  // A liar near the threshold passes now and then, so a station that was thrown out is flagged when it comes back.
- void note_expulsions(const Selection& selection);
- void flag_stations(Selection& selection) const;
+  // A forgery that passes every test still has to begin. A jump that no signed current near it shares is
+  // flagged.
+  void watch_for_jumps(const solver::Solution& solution, std::span<const Complex> values_pu,
+                       const Selection& selection);
+  // A liar near the threshold passes now and then, so a station that was thrown out is flagged when it comes
+  // back.
+  void note_expulsions(const Selection& selection);
+  void flag_stations(Selection& selection) const;
 
  private:
   struct Track {
     Complex voltage_pu;
     double variance = solver::absent;
     double turn_per_s = no_value;  // Radians; off-nominal frequency turns every phasor.
- double turn_variance = 0;
+    double turn_variance = 0;
   };
   struct Record {
     int convictions = 0;
@@ -44,11 +47,12 @@ class History {
 
   enum class Motion : std::uint8_t { smooth, nudged, jumped };
 
- bool follow(const solver::Solution& solution);
+  void follow(const solver::Solution& solution, BusIndex begin, BusIndex end);
   [[nodiscard]] bool signed_current_stepped(BusIndex bus, std::span<const Complex> values_pu,
                                             const Selection& selection) const;
 
   const Layout& layout_;
+  solver::Team& team_;
   Instant now_;
   Instant latest_;
   double gap_s_ = 0;
@@ -60,11 +64,11 @@ class History {
   std::vector<Record> records_;  // By row.
   std::vector<RowIndex> quarantined_;
 
-  std::vector<Track> tracks_;                  // By bus.
-  std::vector<Motion> motions_; // By bus.
- std::vector<ChannelIndex> signed_channels_;
-  std::vector<Complex> last_signed_pu_;        // By channel; NaN if it was not in use.
-  std::vector<Instant> jumped_at_, expelled_at_;             // By station.
+  std::vector<Track> tracks_;    // By bus.
+  std::vector<Motion> motions_;  // By bus.
+  std::vector<ChannelIndex> signed_channels_;
+  std::vector<Complex> last_signed_pu_;           // By channel; NaN if it was not in use.
+  std::vector<Instant> jumped_at_, expelled_at_;  // By station.
 };
 
 }  // namespace meridian::estimation

@@ -38,17 +38,25 @@ struct Intake::Dispute {
 };
 
 Intake::Intake(const Layout& layout, double model_error)
-    : layout_(layout), model_error_(model_error), weights_(layout, {.flow = model_error}), problem_(*layout.rows), sole_paths_(layout.model->stations.size()) {
+    : layout_(layout),
+      model_error_(model_error),
+      weights_(layout, {.flow = model_error}),
+      problem_(*layout.rows),
+      sole_paths_(layout.model->stations.size()) {
   std::vector<std::vector<std::int32_t>> breakers(sole_paths_.size());
   for (grid::BreakerIndex breaker = 0; breaker < std::ssize(layout.model->breakers); ++breaker) {
     breakers[layout.model->breakers[breaker].station].push_back(breaker);
   }
   breakers_of_ = Lists(breakers);
- for (const Meter& meter : layout.meters) limits_squared_.push_back(static_cast<float>(square(meter.is_current() ? current_max_pu : voltage_max_pu)));
+  for (const Meter& meter : layout.meters)
+    limits_squared_.push_back(
+        static_cast<float>(square(meter.is_current() ? current_max_pu : voltage_max_pu)));
 }
 
 void Intake::screen(StationIndex station, Selection& selection) const {
-  const auto [first, last] = layout_.channels_of(station); for (ChannelIndex channel = first; channel < last; ++channel) { const Complex value = values_pu_[channel];
+  const auto [first, last] = layout_.channels_of(station);
+  for (ChannelIndex channel = first; channel < last; ++channel) {
+    const Complex value = values_pu_[channel];
     if (std::norm(value) <= limits_squared_[channel]) continue;
     if (std::isnan(value.real()) || std::isnan(value.imag())) {
       selection.demote(channel, Standing::missing, Reason::no_value);
@@ -59,17 +67,18 @@ void Intake::screen(StationIndex station, Selection& selection) const {
 }
 
 void Intake::take(const Readings& readings, Selection& selection) {
-  MERIDIAN_CHECK(readings.values_pu.size() == layout_.meters.size() && readings.stations.size() == sole_paths_.size() &&
+  MERIDIAN_CHECK(readings.values_pu.size() == layout_.meters.size() &&
+                 readings.stations.size() == sole_paths_.size() &&
                  readings.breakers.size() == layout_.model->breakers.size());
   values_pu_ = readings.values_pu;
   bits_ = readings.breakers;
- notes_.clear();
+  notes_.clear();
   for (StationIndex station = 0; station < std::ssize(sole_paths_); ++station) {
     const StationReading& reading = readings.stations[station];
     const bool lone = reading.also_via == 0 || reading.also_via == reading.via;
     sole_paths_[station] = lone && !reading.unusable && !layout_.is_signed(station) ? reading.via : 0;
     if (!reading.unusable) continue;
- for (const grid::BreakerIndex breaker : breakers_of_[station]) bits_[breaker] = BreakerReading::unknown;
+    for (const grid::BreakerIndex breaker : breakers_of_[station]) bits_[breaker] = BreakerReading::unknown;
     const bool absent = *reading.unusable == Reason::no_frame || *reading.unusable == Reason::not_due;
     selection.demote_station(station, absent ? Standing::missing : Standing::excluded, *reading.unusable);
   }
@@ -89,20 +98,23 @@ void Intake::take(const Readings& readings, Selection& selection) {
 
 void Intake::withdraw(const Finding& finding, Selection& selection) {
   selection.apply(finding);
-  if (finding.subject != Subject::station || static_cast<std::size_t>(finding.index) >= sole_paths_.size()) return;
+  if (finding.subject != Subject::station || static_cast<std::size_t>(finding.index) >= sole_paths_.size())
+    return;
   if (finding.reason == Reason::no_value || finding.reason == Reason::channel_not_in_frame) return;
-  for (const grid::BreakerIndex breaker : breakers_of_[finding.index]) bits_[breaker] = BreakerReading::unknown;
+  for (const grid::BreakerIndex breaker : breakers_of_[finding.index])
+    bits_[breaker] = BreakerReading::unknown;
 }
 
-// A copy is believed if undisputed stations' views support it and none contradicts it, while each of the others
-// is contradicted.
-void Intake::ask_neighbours(std::vector<Dispute>& disputes, const Selection& selection) { Selection undisputed = selection;
+// A copy is believed if undisputed stations' views support it and none contradicts it, while each of the
+// others is contradicted.
+void Intake::ask_neighbours(std::vector<Dispute>& disputes, const Selection& selection) {
+  Selection undisputed = selection;
   for (const Dispute& dispute : disputes) undisputed.demote_station(dispute.station, Standing::excluded, {});
   for (StationIndex station = 0; station < std::ssize(sole_paths_); ++station) screen(station, undisputed);
   weights_.measure_flows(undisputed, values_pu_);
- weights_.fill(undisputed, values_pu_, problem_);
+  weights_.fill(undisputed, values_pu_, problem_);
 
-for (Dispute& dispute : disputes) {
+  for (Dispute& dispute : disputes) {
     if (dispute.settled()) continue;
     const auto [first, last] = layout_.channels_of(dispute.station);
     std::size_t contradicted = 0;
@@ -112,7 +124,8 @@ for (Dispute& dispute : disputes) {
       for (ChannelIndex channel = first; channel < last; ++channel) {
         const Meter& meter = layout_.meters[channel];
         const Complex value = copy.values_pu[channel - first];
-        const bool usable = std::norm(value) <= limits_squared_[channel] && (!meter.is_current() || selection.closed(meter.branch));
+        const bool usable = std::norm(value) <= limits_squared_[channel] &&
+                            (!meter.is_current() || selection.closed(meter.branch));
         const double model_variance = meter.is_current() ? square(model_error_) * std::norm(value) : 0;
         problem_.values_pu[channel] = usable ? value : Complex{};
         problem_.variances[channel] = usable ? meter.variance_of(value) + model_variance : solver::absent;
@@ -172,8 +185,10 @@ void Intake::settle(const Readings& readings, Selection& selection) {
   std::set<NodeId> alarms = suspects;
   for (const Dispute& dispute : disputes) {
     const bool settled = dispute.settled();
-    const bool explained = std::ranges::any_of(dispute.copies, [&](const auto& c) { return suspects.contains(c.via); });
-    selection.demote_station(dispute.station, settled ? Standing::flagged : Standing::excluded, Reason::copies_differ);
+    const bool explained =
+        std::ranges::any_of(dispute.copies, [&](const auto& c) { return suspects.contains(c.via); });
+    selection.demote_station(dispute.station, settled ? Standing::flagged : Standing::excluded,
+                             Reason::copies_differ);
     for (const Dispute::Copy& copy : dispute.copies) {
       if (settled && copy.believed) {
         std::ranges::copy(copy.values_pu, values_pu_.begin() + layout_.channels_of(dispute.station).first);

@@ -14,11 +14,12 @@ class Intake {
   void take(const Readings& readings, Selection& selection);
 
   // Takes back a frame or channel that a finding says was never there to use, its breaker bits too.
- void withdraw(const Finding& finding, Selection& selection);
+  void withdraw(const Finding& finding, Selection& selection);
 
-[[nodiscard]] std::span<const Complex> values_pu() const { return values_pu_; }
+  [[nodiscard]] std::span<const Complex> values_pu() const { return values_pu_; }
   [[nodiscard]] std::span<const BreakerReading> bits() const { return bits_; }
-  // By station: the concentrator that alone vouches for its values, or 0 if none could have changed them alone.
+  // By station: the concentrator that alone vouches for its values, or 0 if none could have changed them
+  // alone.
   [[nodiscard]] const std::vector<NodeId>& sole_paths() const { return sole_paths_; }
   // Findings that the selection doesn't hold: alarms on concentrators, and remarks that bear on no value.
   [[nodiscard]] const std::vector<Finding>& notes() const { return notes_; }
@@ -32,9 +33,9 @@ class Intake {
 
   const Layout& layout_;
   double model_error_;
-  std::vector<float> limits_squared_; // By channel.
-  Lists breakers_of_; // By station.
-  Weights weights_; // These two are for asking neighbours.
+  std::vector<float> limits_squared_;  // By channel.
+  Lists breakers_of_;                  // By station.
+  Weights weights_;                    // These two are for asking neighbours.
   solver::Problem problem_;
 
   std::vector<Complex> values_pu_;

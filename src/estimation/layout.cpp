@@ -36,15 +36,16 @@ std::vector<double> stored_flows_pu(const grid::Network& network) {
   flows.reserve(network.branches.size());
   for (const grid::Branch& branch : network.branches) {
     const bool known = solved && branch.in_service;
-    flows.push_back(known ? std::abs(grid::current_into(branch, grid::End::from, voltages)) : unknown_flow_pu);
+    flows.push_back(known ? std::abs(grid::current_into(branch, grid::End::from, voltages))
+                          : unknown_flow_pu);
   }
   return flows;
 }
 
 void describe_branches(Layout& layout, std::span<const double> flows) {
-constexpr double voltage_max_pu = 1.15;
+  constexpr double voltage_max_pu = 1.15;
   const grid::Network& network = layout.model->network;
-  
+
   Nested neighbours(network.buses.size());
   for (const grid::Branch& branch : network.branches) {
     const grid::BranchAdmittance y = grid::admittance_of(branch);
@@ -79,6 +80,16 @@ Sight sight_of(const Layout& layout, const Meter& meter) {
   return {per_current, per_voltage, gain(per_current), gain(per_voltage), meter.voltage};
 }
 
+// (a + b)² is at most 2a² + 2b², for the charging current a and five sigmas b of error.
+float idle_limit_of(const Layout& layout, const Meter& meter) {
+  if (!meter.is_current()) return -1;
+  const double own_share = 2 * alarm_score * meter.variance_relative;
+  if (own_share >= 1) return std::numeric_limits<float>::infinity();
+  const double charging =
+      (1 + alarm_score * square(charging_error)) * layout.branches[meter.branch].charging_squared;
+  return static_cast<float>(2 * (charging + alarm_score * meter.variance_fixed) / (1 - own_share));
+}
+
 void describe_channels(Layout& layout) {
   const grid::Model& model = *layout.model;
   Nested currents(model.network.branches.size());
@@ -104,7 +115,6 @@ void describe_channels(Layout& layout) {
       viewers[meter.bus].push_back(index);
     }
     layout.meters.push_back(meter);
-    
   }
 
   for (ChannelIndex index = 0; index < layout.channel_count; ++index) {
@@ -115,13 +125,18 @@ void describe_channels(Layout& layout) {
     }
     for (const ChannelIndex other : viewers[meter.bus]) {
       const Meter& candidate = layout.meters[other];
-      if (!candidate.is_current() && candidate.station == meter.station && meter.voltage < 0) meter.voltage = other;
+      if (!candidate.is_current() && candidate.station == meter.station && meter.voltage < 0)
+        meter.voltage = other;
     }
     if (meter.voltage >= 0) viewers[meter.seen_bus].push_back(index);
   }
-  for (const Meter& meter : layout.meters) layout.sights.push_back(sight_of(layout, meter));
+  for (const Meter& meter : layout.meters) {
+    layout.sights.push_back(sight_of(layout, meter));
+    layout.idle_limits.push_back(idle_limit_of(layout, meter));
+  }
   layout.first_channels.push_back(0);
-  for (const grid::Station& station : model.stations) layout.first_channels.push_back(layout.first_channels.back() + station.channel_count);
+  for (const grid::Station& station : model.stations)
+    layout.first_channels.push_back(layout.first_channels.back() + station.channel_count);
   layout.currents_on = Lists(currents);
   layout.viewers_of = Lists(viewers);
   layout.channels_touching = Lists(touching);
@@ -138,13 +153,15 @@ Lists::Lists(const Nested& lists) {
 
 Layout::Layout(const grid::ModelPtr& sealed) : Layout(sealed, stored_flows_pu(sealed->network)) {}
 
-Layout::Layout(grid::ModelPtr part, std::span<const double> usual_flows_pu) : model(std::move(part)),
+Layout::Layout(grid::ModelPtr part, std::span<const double> usual_flows_pu)
+    : model(std::move(part)),
       rows(std::make_shared<solver::Rows>(*model)),
       topology(model->network),
       bus_count(rows->bus_count()),
       channel_count(rows->channel_count()),
       island(grid::find_islands(model->network)),
-      has_source(bus_count) { describe_branches(*this, usual_flows_pu);
+      has_source(bus_count) {
+  describe_branches(*this, usual_flows_pu);
   describe_channels(*this);
   for (const grid::Generator& generator : model->network.generators) {
     if (generator.in_service) has_source[generator.bus] = 1;

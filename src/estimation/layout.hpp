@@ -58,8 +58,8 @@ struct EndModel {
   Complex when_far_open;  // I = when_far_open·V if no current passes the far end.
 };
 
-// How a channel gives a voltage for its seen_bus: per_reading·z + per_voltage·z[voltage]. The gains multiply the
-// two variances. One is infinite for a current whose station has no voltage at that bus.
+// How a channel gives a voltage for its seen_bus: per_reading·z + per_voltage·z[voltage]. The gains multiply
+// the two variances. One is infinite for a current whose station has no voltage at that bus.
 struct Sight {
   std::complex<float> per_reading, per_voltage;
   float reading_gain = 0;
@@ -87,22 +87,26 @@ struct Layout {
   BusIndex bus_count;
   ChannelIndex channel_count;
 
-  std::vector<Meter> meters;          // By channel.
-  std::vector<Sight> sights; // By channel.
-  std::vector<BranchModel> branches;  // By branch.
-  std::vector<EndModel> end_models;   // Two for each branch.
-  Lists currents_on;                  // By branch: channels at either end.
-  Lists viewers_of;                   // By bus: channels whose seen_bus it is, voltages first.
-  Lists channels_touching;            // By bus: channels whose equation has it.
-  Lists neighbours_of;                // By bus.
-  std::vector<std::int32_t> island;   // By bus, with the branches as the model has them.
-  Flags has_source;                   // By bus: a generator in service.
-  std::vector<ChannelIndex> first_channels; // By station, and one more.
+  std::vector<Meter> meters;  // By channel.
+  std::vector<Sight> sights;  // By channel.
+  std::vector<float>
+      idle_limits;  // By channel: no |z|² above this is an open line's. Negative for a voltage.
+  std::vector<BranchModel> branches;         // By branch.
+  std::vector<EndModel> end_models;          // Two for each branch.
+  Lists currents_on;                         // By branch: channels at either end.
+  Lists viewers_of;                          // By bus: channels whose seen_bus it is, voltages first.
+  Lists channels_touching;                   // By bus: channels whose equation has it.
+  Lists neighbours_of;                       // By bus.
+  std::vector<std::int32_t> island;          // By bus, with the branches as the model has them.
+  Flags has_source;                          // By bus: a generator in service.
+  std::vector<ChannelIndex> first_channels;  // By station, and one more.
 
-[[nodiscard]] const EndModel& end_model(BranchIndex branch, grid::End end) const {
+  [[nodiscard]] const EndModel& end_model(BranchIndex branch, grid::End end) const {
     return end_models[2 * branch + static_cast<int>(end)];
   }
-  [[nodiscard]] const EndModel& end_model(const Meter& meter) const { return end_model(meter.branch, meter.end); }
+  [[nodiscard]] const EndModel& end_model(const Meter& meter) const {
+    return end_model(meter.branch, meter.end);
+  }
   [[nodiscard]] bool is_channel(RowIndex row) const { return row < channel_count; }
   [[nodiscard]] bool is_signed(StationIndex station) const { return model->stations[station].is_signed(); }
 

@@ -9,6 +9,8 @@ constexpr double square(double x) { return x * x; }
 constexpr double alarm_sigmas = 5;
 constexpr double alarm_score = square(alarm_sigmas);  // A score is |error|² over its variance.
 
+constexpr double charging_error = 0.03;  // Of a line's charging current, as a sigma.
+
 constexpr double observable_sigma_max_pu = 0.05;
 constexpr double anchored_sigma_max_pu = 0.01;
 constexpr double checked_shift_max_pu = 0.02;

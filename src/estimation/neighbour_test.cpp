@@ -7,6 +7,7 @@
 #include "estimation/branch_states.hpp"
 #include "estimation/gather.hpp"
 #include "estimation/limits.hpp"
+#include "grid/disjoint_sets.hpp"
 
 namespace meridian::estimation {
 namespace {
@@ -23,13 +24,17 @@ constexpr double tap_move_max = 0.075;
 
 }  // namespace
 
-NeighbourTest::NeighbourTest(const Layout& layout, solver::Team& team) : layout_(layout), team_(team),
-      views_(layout.channel_count),
-      confirmed_(layout.channel_count),
-      group_index_(layout.channel_count) {
+NeighbourTest::NeighbourTest(const Layout& layout, solver::Team& team)
+    : layout_(layout), team_(team), views_(layout.channel_count), confirmed_(layout.channel_count) {
   for (ChannelIndex channel = 0; channel < layout.channel_count; ++channel) {
-    if (!layout.meters[channel].is_current()) voltages_.push_back(channel);
+    if (layout.meters[channel].is_current()) continue;
+    voltages_.push_back(channel);
+    signed_units_.push_back(layout.meters[channel].is_signed ? 1 : 0);
   }
+  for (const Meter& meter : layout.meters)
+    unit_of_.push_back(
+        static_cast<std::int32_t>(std::ranges::lower_bound(voltages_, meter.voltage) - voltages_.begin()));
+
   for (BusIndex bus = 0; bus < layout.bus_count; ++bus) {
     const auto viewers = layout.viewers_of[bus];
     for (std::size_t i = 0; i < viewers.size(); ++i) {
@@ -38,7 +43,8 @@ NeighbourTest::NeighbourTest(const Layout& layout, solver::Team& team) : layout_
         const Meter& second = layout.meters[layout.meters[viewers[j]].voltage];
         if (&first == &second) continue;
         pairs_.push_back({viewers[i], viewers[j]});
-        tying_variances_.push_back(static_cast<float>(view_variance_ratio_max * (first.variance_of(1) + second.variance_of(1))));
+        tying_variances_.push_back(
+            static_cast<float>(view_variance_ratio_max * (first.variance_of(1) + second.variance_of(1))));
       }
     }
   }
@@ -46,18 +52,21 @@ NeighbourTest::NeighbourTest(const Layout& layout, solver::Team& team) : layout_
 
 void NeighbourTest::compare(const solver::Problem& problem) {
   team_.run_ranges(layout_.channel_count, 4096, [&](ChannelIndex begin, ChannelIndex end) {
-    for (ChannelIndex channel = begin; channel < end; ++channel) views_[channel] = view_from(layout_, problem, channel);
+    for (ChannelIndex channel = begin; channel < end; ++channel)
+      views_[channel] = view_from(layout_, problem, channel);
   });
   gather(team_, static_cast<int>(pairs_.size()), 8192, conflicts_, [&](int index, std::vector<Pair>& found) {
     const View& first = views_[pairs_[index].first];
     const View& second = views_[pairs_[index].second];
-    if (std::norm(first.voltage_pu - second.voltage_pu) > alarm_score * (first.variance + second.variance)) found.push_back(pairs_[index]);
+    if (std::norm(first.voltage_pu - second.voltage_pu) > alarm_score * (first.variance + second.variance))
+      found.push_back(pairs_[index]);
   });
 }
 
 void NeighbourTest::form_groups(const solver::Problem& problem, const Selection& selection) {
   // A view across an open line repeats the near bus's voltage. That is the line's fault, not a station's.
   const auto looks_open = [&](ChannelIndex channel) {
+    if (std::norm(problem.values_pu[channel]) > layout_.idle_limits[channel]) return false;
     const BranchIndex branch = layout_.meters[channel].branch;
     return branch >= 0 && flow_on(layout_, selection, problem.values_pu, branch) == Flow::like_open;
   };
@@ -68,34 +77,43 @@ void NeighbourTest::form_groups(const solver::Problem& problem, const Selection&
     if (looks_open(pair.second)) open_conflicts_.push_back({pair.second, pair.first});
     return open_conflicts_.size() > before;
   });
-  
+
   gather(team_, static_cast<int>(pairs_.size()), 8192, agreements_, [&](int index, std::vector<Pair>& found) {
     const auto [first, second] = pairs_[index];
     const float variance = views_[first].variance + views_[second].variance;
-    if (variance < tying_variances_[index] && std::norm(views_[first].voltage_pu - views_[second].voltage_pu) < agreement_score * variance) found.push_back(pairs_[index]); });
-  cut_off_distrusted(layout_, conflicts_, agreements_);
+    if (variance < tying_variances_[index] &&
+        std::norm(views_[first].voltage_pu - views_[second].voltage_pu) < agreement_score * variance)
+      found.push_back(pairs_[index]);
+  });
+  join_agreeing();
 
+  // Distrust need only be traced where a station that a signed one contradicts is itself tied to one.
+  std::vector<Pair> among_tied = conflicts_;
+  std::erase_if(among_tied,
+                [&](const Pair& pair) { return !group_of(pair.first).tied || !group_of(pair.second).tied; });
+  if (cut_off_distrusted(layout_, among_tied, agreements_)) join_agreeing();
+  describe_conflicts();
+}
+
+void NeighbourTest::join_agreeing() {
   std::ranges::fill(confirmed_, 0);
-  sets_ = grid::DisjointSets(layout_.channel_count);
+  grid::DisjointSets sets(voltages_.size());
   for (const auto [first, second] : agreements_) {
     confirmed_[first] = confirmed_[second] = 1;
-    sets_.join(layout_.sights[first].voltage, layout_.sights[second].voltage);
+    sets.join(unit_of_[first], unit_of_[second]);
   }
-groups_.clear();
-  for (const ChannelIndex voltage : voltages_) {
-    if (!views_[voltage].exists()) continue;
-    if (sets_.find(voltage) == voltage) {
-      group_index_[voltage] = static_cast<std::int32_t>(groups_.size());
-      groups_.emplace_back();
-    }
-    Group& group = group_of(voltage);
+  group_index_ = sets.labels();
+  groups_.assign(voltages_.size(), {});
+  const auto& first_channels = layout_.first_channels;
+  StationIndex station = 0;
+  for (std::size_t unit = 0; unit < voltages_.size(); ++unit) {
+    while (first_channels[station + 1] <= voltages_[unit]) ++station;
+    Group& group = groups_[group_index_[unit]];
     ++group.units;
-    group.stations += group.last_station != station_of(voltage) ? 1 : 0;
-    group.last_station = station_of(voltage);
-    group.tied = group.tied || layout_.meters[voltage].is_signed;
+    group.stations += group.last_station != station ? 1 : 0;
+    group.last_station = station;
+    group.tied = group.tied || signed_units_[unit] != 0;
   }
-
-  describe_conflicts();
 }
 
 template <class Visit>
@@ -119,7 +137,8 @@ void NeighbourTest::describe_conflicts() {
 
     const double variance = views_[own].variance + views_[other].variance;
     const double gap = std::norm(views_[own].voltage_pu - views_[other].voltage_pu);
-    const double radial = square(std::abs(views_[own].voltage_pu) - std::abs(views_[other].voltage_pu));
+    const double radial =
+        square(std::sqrt(std::norm(views_[own].voltage_pu)) - std::sqrt(std::norm(views_[other].voltage_pu)));
     group.only_rotated &= radial < alarm_score / 2 * variance;
     group.only_taps &= (crosses_transformer(own) || crosses_transformer(other)) &&
                        gap - radial < alarm_score / 2 * variance && radial < square(tap_move_max);
@@ -127,7 +146,9 @@ void NeighbourTest::describe_conflicts() {
 }
 
 void NeighbourTest::vote_among_signed() {
-  const auto size = [](const Group& group) { return std::pair{group.stations, group.stations == 1 ? group.units : 0}; };
+  const auto size = [](const Group& group) {
+    return std::pair{group.stations, group.stations == 1 ? group.units : 0};
+  };
   // First those that are outnumbered, then the sides of any draw that this leaves.
   for_each_side([&](ChannelIndex own, ChannelIndex other) {
     const bool one_station = station_of(own) == station_of(other);
@@ -148,10 +169,10 @@ void NeighbourTest::vote_by_ties() {
     if (!group.tied && group_of(other).tied) group.lost = group.lost_to_tied = true;
   });
 
-  std::set<std::int32_t> signed_islands;
-  for (const ChannelIndex voltage : voltages_) {
-    const Meter& meter = layout_.meters[voltage];
-    if (meter.is_signed && views_[voltage].exists()) signed_islands.insert(layout_.island[meter.bus]);
+  Flags signed_islands(layout_.bus_count);
+  for (std::size_t unit = 0; unit < voltages_.size(); ++unit) {
+    if (signed_units_[unit] != 0 && views_[voltages_[unit]].exists())
+      signed_islands[layout_.island[layout_.meters[voltages_[unit]].bus]] = 1;
   }
   for_each_side([&](ChannelIndex own, ChannelIndex other) {
     Group& group = group_of(own);
@@ -164,7 +185,7 @@ void NeighbourTest::vote_by_ties() {
     } else if (station_of(own) == station_of(other)) {
       group.lost |= std::pair{group.stations, group.units} <= std::pair{rival.stations, rival.units};
     } else {
-      const bool island_unsigned = !signed_islands.contains(layout_.island[layout_.meters[own].bus]);
+      const bool island_unsigned = signed_islands[layout_.island[layout_.meters[own].bus]] == 0;
       group.lost |= !clear && !(island_unsigned && group.stations > rival.stations);
       group.flagged |= !clear || rival.stations > 1;
     }
@@ -182,14 +203,15 @@ void NeighbourTest::dispute_signed(Selection& selection) {
   for_each_side([&](ChannelIndex own, ChannelIndex other) {
     const Meter& meter = layout_.meters[own];
     const Group& rival = group_of(other);
-    if (!meter.is_signed || layout_.meters[other].is_signed || rival.only_taps || group_of(own).only_taps) return;
+    if (!meter.is_signed || layout_.meters[other].is_signed || rival.only_taps || group_of(own).only_taps)
+      return;
     if (!supported(meter.station)) {
       selection.demote_station(meter.station, Standing::disputed, Reason::contradicts_neighbours);
     } else if (group_of(own).stations == 1) {
       selection.demote(meter.voltage, Standing::disputed, Reason::contradicts_neighbours);
     } else if (meter.is_current() && confirmed_[own] == 0 && !rival.several_opponents) {
- sole_accusers_.push_back(own);
-}
+      sole_accusers_.push_back(own);
+    }
   });
 }
 
@@ -239,7 +261,8 @@ void NeighbourTest::carry_out(const solver::Problem& problem, Reason reason, Sel
       lone_voltages.push_back(voltage);
     } else if (group.lost) {
       stations.push_back(station_of(voltage));
-      if (group.lost_to_tied && group.stations == 1 && group.several_opponents) convicted_.push_back(stations.back());
+      if (group.lost_to_tied && group.stations == 1 && group.several_opponents)
+        convicted_.push_back(stations.back());
     } else if (group.flagged) {
       selection.demote_station(station_of(voltage), Standing::flagged, reason);
     }
@@ -259,11 +282,12 @@ void NeighbourTest::blame_branches(const solver::Problem& problem, Selection& se
     selection.set_branch(layout_.meters[across].branch, BranchState::open);
     // The branch may instead be closed and idle, and a voltage that nobody confirms be wrong.
     for (const ChannelIndex side : {across, other}) {
-      if (group_of(side).units == 1) selection.demote(layout_.meters[side].voltage, Standing::flagged, Reason::branch_in_doubt);
+      if (group_of(side).units == 1)
+        selection.demote(layout_.meters[side].voltage, Standing::flagged, Reason::branch_in_doubt);
     }
   }
 
-std::map<BusIndex, std::set<BusIndex>> spoiled;  // The far buses of each bus's spoiled views.
+  std::map<BusIndex, std::set<BusIndex>> spoiled;  // The far buses of each bus's spoiled views.
   std::set<ChannelIndex> suspects;
   for (const auto [first, second] : conflicts_) {
     if (!in_use(first) || !in_use(second)) continue;
@@ -276,8 +300,8 @@ std::map<BusIndex, std::set<BusIndex>> spoiled;  // The far buses of each bus's 
   }
   for (const ChannelIndex channel : suspects) {
     const Meter& meter = layout_.meters[channel];
-    if (suspects.contains(meter.opposite) && spoiled[meter.bus].size() == 1 && spoiled[meter.seen_bus].size() == 1 &&
-        problem.branch_open[meter.branch] == 0) {
+    if (suspects.contains(meter.opposite) && spoiled[meter.bus].size() == 1 &&
+        spoiled[meter.seen_bus].size() == 1 && problem.branch_open[meter.branch] == 0) {
       selection.set_branch(meter.branch, BranchState::in_doubt);
     }
   }
@@ -291,11 +315,11 @@ void NeighbourTest::among_signed(const solver::Problem& problem, Selection& sele
     carry_out(problem, Reason::outvoted_by_signed, selection);
     blame_branches(problem, selection);
   }
-  }
+}
 
 void NeighbourTest::among_all(const solver::Problem& problem, Selection& selection) {
   sole_accusers_.clear();
-convicted_.clear();
+  convicted_.clear();
   compare(problem);
   if (conflicts_.empty()) return;
   form_groups(problem, selection);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "grid/disjoint_sets.hpp"
 #include "estimation/selection.hpp"
 #include "estimation/trust_flow.hpp"
 #include "estimation/views.hpp"
@@ -18,17 +17,17 @@ class NeighbourTest {
 
   // On signed rows alone: the side with more stations outvotes the other.
   void among_signed(const solver::Problem& problem, Selection& selection);
-  
-// On all rows: a group that is tied to no signed station loses to one that is.
+
+  // On all rows: a group that is tied to no signed station loses to one that is.
   void among_all(const solver::Problem& problem, Selection& selection);
   // After among_all: signed currents that were the only witness against a group.
   [[nodiscard]] const std::vector<ChannelIndex>& sole_accusers() const { return sole_accusers_; }
-// After among_all: lone stations that lost to a group with a signed station in it.
+  // After among_all: lone stations that lost to a group with a signed station in it.
   [[nodiscard]] const std::vector<StationIndex>& convicted() const { return convicted_; }
 
  private:
   using Pair = ViewPair;
-struct Group {
+  struct Group {
     std::int32_t units = 0;
     std::int32_t stations = 0;
     StationIndex last_station = -1;
@@ -46,6 +45,7 @@ struct Group {
 
   void compare(const solver::Problem& problem);
   void form_groups(const solver::Problem& problem, const Selection& selection);
+  void join_agreeing();
   void describe_conflicts();
   void vote_among_signed();
   void vote_by_ties();
@@ -55,28 +55,31 @@ struct Group {
                                            const Selection& selection);
   void blame_branches(const solver::Problem& problem, Selection& selection);
 
-  Group& group_of(ChannelIndex channel) { return groups_[group_index_[sets_.find(layout_.meters[channel].voltage)]]; }
-  [[nodiscard]] StationIndex station_of(ChannelIndex channel) const { return layout_.meters[channel].station; }
+  Group& group_of(ChannelIndex channel) { return groups_[group_index_[unit_of_[channel]]]; }
+  [[nodiscard]] StationIndex station_of(ChannelIndex channel) const {
+    return layout_.meters[channel].station;
+  }
   // Calls visit(own view, opposing view) both ways round, for each conflict between two groups.
   template <class Visit>
   void for_each_side(const Visit& visit);
 
   const Layout& layout_;
- solver::Team& team_;
-  std::vector<ChannelIndex> voltages_;
+  solver::Team& team_;
+  std::vector<ChannelIndex> voltages_;  // By unit.
+  std::vector<std::int32_t> unit_of_;   // By channel.
+  Flags signed_units_;
   std::vector<View> views_;  // By channel.
   std::vector<Pair> pairs_;
- std::vector<float> tying_variances_; // By pair: the most that lets its agreement tie two units.
+  std::vector<float> tying_variances_;  // By pair: the most that lets its agreement tie two units.
   std::vector<Pair> agreements_;
-std::vector<Pair> conflicts_;
-  std::vector<Pair> open_conflicts_;  // The first view crosses a branch that looks open.
-  Flags confirmed_;                   // By channel: another unit's view agrees with its view.
-  grid::DisjointSets sets_{0};
-  std::vector<std::int32_t> group_index_;  // By the channel that names a set.
+  std::vector<Pair> conflicts_;
+  std::vector<Pair> open_conflicts_;       // The first view crosses a branch that looks open.
+  Flags confirmed_;                        // By channel: another unit's view agrees with its view.
+  std::vector<std::int32_t> group_index_;  // By unit.
   std::vector<Group> groups_;
-  
+
   std::vector<StationIndex> convicted_;
- std::vector<ChannelIndex> sole_accusers_;
+  std::vector<ChannelIndex> sole_accusers_;
 };
 
 }  // namespace meridian::estimation

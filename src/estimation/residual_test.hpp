@@ -21,7 +21,8 @@ class ResidualTest {
   ResidualTest(const Layout& layout, solver::Team& team);
 
   // Each round is less patient than the last, so that a few are enough.
-  const std::vector<Suspect>& find(const solver::Problem& problem, const solver::Solution& solution, int round);
+  const std::vector<Suspect>& find(const solver::Problem& problem, const solver::Solution& solution,
+                                   int round);
   // After find: a suspect may have moved this bus.
   [[nodiscard]] bool in_shadow(BusIndex bus) const;
 
@@ -31,11 +32,12 @@ class ResidualTest {
   void blame_row(const Suspect& suspect, Standing standing, Reason reason, Selection& selection) const;
 
  private:
-  void score_station(StationIndex station, const solver::Problem& problem, const solver::Solution& solution, std::vector<Suspect>& found) const;
- void cast_shadow(RowIndex row, double level, int full_hops, int hops_max);
+  void score_station(StationIndex station, const solver::Problem& problem, const solver::Solution& solution,
+                     std::vector<Suspect>& found) const;
+  void cast_shadow(RowIndex row, double level, int full_hops, int hops_max);
 
   const Layout& layout_;
- solver::Team& team_;
+  solver::Team& team_;
   std::vector<Suspect> candidates_;
   std::vector<Suspect> blamed_;
   std::vector<double> shadows_;  // By bus.

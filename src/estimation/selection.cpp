@@ -13,14 +13,16 @@ Verdict verdict_of(Standing standing) {
 Standing standing_of(const Finding& finding, bool is_signed) {
   if (finding.verdict == Verdict::missing) return Standing::missing;
   if (finding.verdict == Verdict::excluded) return Standing::excluded;
-  return is_signed && finding.reason == Reason::contradicts_neighbours ? Standing::disputed : Standing::flagged;
+  return is_signed && finding.reason == Reason::contradicts_neighbours ? Standing::disputed
+                                                                       : Standing::flagged;
 }
 
 }  // namespace
 
 Selection::Selection(const Layout& layout)
     : layout_(&layout), standings_(layout.rows->size()), reasons_(layout.rows->size()) {
-  for (BranchIndex branch = 0; branch < layout.rows->branch_count(); ++branch) branches_.push_back(modelled(branch));
+  for (BranchIndex branch = 0; branch < layout.rows->branch_count(); ++branch)
+    branches_.push_back(modelled(branch));
 }
 
 void Selection::demote(RowIndex row, Standing standing, Reason reason) {
@@ -96,10 +98,12 @@ void Selection::append_findings(std::vector<Finding>& findings) const {
   }
   for (BranchIndex branch = 0; branch < std::ssize(branches_); ++branch) {
     if (closed(branch)) {
-      if (!as_modelled(branch)) findings.push_back({Subject::branch, branch, Verdict::flagged, Reason::branch_closed});
+      if (!as_modelled(branch))
+        findings.push_back({Subject::branch, branch, Verdict::flagged, Reason::branch_closed});
       continue;
     }
-    const Reason reason = branches_[branch] == BranchState::open ? Reason::branch_open : Reason::branch_in_doubt;
+    const Reason reason =
+        branches_[branch] == BranchState::open ? Reason::branch_open : Reason::branch_in_doubt;
     if (!as_modelled(branch)) findings.push_back({Subject::branch, branch, Verdict::flagged, reason});
     for (const ChannelIndex channel : layout_->currents_on[branch]) {
       if (standings_[channel] != Standing::used) continue;
@@ -110,7 +114,8 @@ void Selection::append_findings(std::vector<Finding>& findings) const {
   }
 }
 
-std::vector<StationIndex> unsigned_stations_near(const Layout& layout, const Selection& selection, BusIndex bus) {
+std::vector<StationIndex> unsigned_stations_near(const Layout& layout, const Selection& selection,
+                                                 BusIndex bus) {
   constexpr std::size_t buses_max = 64;
   std::vector<StationIndex> stations;
   std::vector<BusIndex> reached{bus};
@@ -121,7 +126,8 @@ std::vector<StationIndex> unsigned_stations_near(const Layout& layout, const Sel
         if (!meter.is_signed && selection.in_use(channel)) stations.push_back(meter.station);
       }
       for (const BusIndex neighbour : layout.neighbours_of[reached[next]]) {
-        if (reached.size() < buses_max && std::ranges::find(reached, neighbour) == reached.end()) reached.push_back(neighbour);
+        if (reached.size() < buses_max && std::ranges::find(reached, neighbour) == reached.end())
+          reached.push_back(neighbour);
       }
     }
   }

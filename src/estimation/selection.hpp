@@ -58,6 +58,7 @@ class Selection {
 };
 
 // The unsigned stations in use whose rows are nearest to a bus, up to a few branches away.
-std::vector<StationIndex> unsigned_stations_near(const Layout& layout, const Selection& selection, BusIndex bus);
+std::vector<StationIndex> unsigned_stations_near(const Layout& layout, const Selection& selection,
+                                                 BusIndex bus);
 
 }  // namespace meridian::estimation

@@ -18,7 +18,8 @@ std::vector<std::int32_t> marked(const Flags& flags) {
 // A zero injection that is of no use with every signed channel present is of no use with fewer.
 Flags signed_rows_of(const Layout& whole) {
   Flags rows(whole.rows->size(), 1);
-  for (ChannelIndex channel = 0; channel < whole.channel_count; ++channel) rows[channel] = whole.meters[channel].is_signed ? 1 : 0;
+  for (ChannelIndex channel = 0; channel < whole.channel_count; ++channel)
+    rows[channel] = whole.meters[channel].is_signed ? 1 : 0;
   solver::Observability observability(whole.rows);
   observability.analyse(rows, whole.rows->out_of_service());
   std::copy(observability.useful_rows().begin() + whole.channel_count, observability.useful_rows().end(),
@@ -32,7 +33,8 @@ SignedPart::SignedPart(const Layout& whole) : layout(extract(whole)) {}
 
 std::int32_t SignedPart::find(const std::vector<std::int32_t>& indices, std::int32_t in_whole) {
   const auto found = std::ranges::lower_bound(indices, in_whole);
-  return found != indices.end() && *found == in_whole ? static_cast<std::int32_t>(found - indices.begin()) : -1;
+  return found != indices.end() && *found == in_whole ? static_cast<std::int32_t>(found - indices.begin())
+                                                      : -1;
 }
 
 Layout SignedPart::extract(const Layout& whole) {

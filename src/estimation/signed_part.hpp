@@ -4,8 +4,8 @@
 
 namespace meridian::estimation {
 
-// The part of a model that signed stations can speak for: their channels and breakers, the zero injections that
-// are of use with those, and the buses and branches in these equations. No unsigned station is in it.
+// The part of a model that signed stations can speak for: their channels and breakers, the zero injections
+// that are of use with those, and the buses and branches in these equations. No unsigned station is in it.
 struct SignedPart {
   explicit SignedPart(const Layout& whole);
 

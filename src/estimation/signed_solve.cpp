@@ -53,7 +53,7 @@ SignedSolve::SignedSolve(const Layout& whole, double model_error, solver::Team& 
       undisputed_state_(state_) {
   for (BranchIndex branch = 0; branch < std::ssize(layout_.branches); ++branch) {
     const BranchModel& model = layout_.branches[branch];
-    idle_flows_squared_.push_back(idle_flow_squared_max(layout_, branch));
+
     if (layout_.rows->zero_injection_row(model.from) >= 0 || layout_.rows->zero_injection_row(model.to) >= 0)
       balanced_branches_.push_back(branch);
   }
@@ -90,8 +90,7 @@ void SignedSolve::cut_measured_branches(BranchIndex begin, BranchIndex end) {
     settled_[branch] = !selection_.closed(branch) || flow_squared >= 0 ? 1 : 0;
     if (!selection_.closed(branch) || flow_squared < 0) continue;
     const auto currents = layout_.currents_on[branch];
-    if (flow_squared <= idle_flows_squared_[branch] &&
-        flow_on(layout_, selection_, values_pu_, branch) == Flow::like_open) {
+    if (flow_on(layout_, selection_, values_pu_, branch) == Flow::like_open) {
       weights_.cut(branch, flow_squared + layout_.meters[currents.front()].variance_fixed);
     } else if (layout_.branches[branch].transformer && currents.size() > 1) {
       // A moved tap is one error in both ends' rows, so they mustn't average it down.

@@ -10,9 +10,9 @@ namespace meridian::estimation {
 
 // The solve that every bound comes from: signed readings and zero injections, and nothing else.
 //
-// It works on a model that has no unsigned station in it, and copies in only that model's values and bits. So its
-// rows, weights, exclusions and topology are the same to the bit whatever unsigned stations say. Its members take
-// and give the whole model's indices.
+// It works on a model that has no unsigned station in it, and copies in only that model's values and bits. So
+// its rows, weights, exclusions and topology are the same to the bit whatever unsigned stations say. Its
+// members take and give the whole model's indices.
 class SignedSolve {
  public:
   SignedSolve(const Layout& whole, double model_error, solver::Team& team);
@@ -28,14 +28,13 @@ class SignedSolve {
 
   // Takes the signed rows as `delivered` has them, and solves and tests until they agree among themselves.
   Verdicts run(std::span<const Complex> values_pu, BranchReader::Bits bits,
-            std::span<const grid::BreakerIndex> silent_breakers, const Selection& delivered);
-// After run: solves again, without tests, if `all` excludes further signed channels.
+               std::span<const grid::BreakerIndex> silent_breakers, const Selection& delivered);
+  // After run: solves again, without tests, if `all` excludes further signed channels.
   void follow_exclusions(const Selection& all);
-  
 
   [[nodiscard]] const SignedState& state() const { return state_; }
   // After run: other signed data can check this signed current.
- [[nodiscard]] bool can_check(ChannelIndex current) const;
+  [[nodiscard]] bool can_check(ChannelIndex current) const;
 
   // The state without whatever `all` flags, disputes or excludes, and without the branches that it sees
   // otherwise. This one does depend on unsigned data, so it may widen a bound but never gives one. It is
@@ -43,40 +42,43 @@ class SignedSolve {
   const SignedState& undisputed(const Selection& all);
 
  private:
-  void take(std::span<const Complex> values_pu, BranchReader::Bits bits, std::span<const grid::BreakerIndex> silent_breakers, const Selection& delivered);
+  void take(std::span<const Complex> values_pu, BranchReader::Bits bits,
+            std::span<const grid::BreakerIndex> silent_breakers, const Selection& delivered);
   void solve_and_test();
   void solve();
   void cut_measured_branches(BranchIndex begin, BranchIndex end);
   [[nodiscard]] std::optional<double> infer_flow(BranchIndex branch, const solver::Solution& first);
- void weigh_unmeasured_branches(const solver::Solution& first);
+  void weigh_unmeasured_branches(const solver::Solution& first);
   void publish(const solver::Solution& solution, SignedState& state) const;
 
   double model_error_;
- solver::Team& team_;
+  solver::Team& team_;
   SignedPart part_;
   const Layout& layout_;  // The part's, as are the indices of all that follows.
   BranchReader branches_;
   std::vector<BranchIndex> balanced_branches_;  // Those with a zero injection at an end.
 
-  std::vector<double> idle_flows_squared_; // By branch: a flow above this is no open line's.
-
-const Selection untouched_;
+  const Selection untouched_;
   Selection selection_;
   std::vector<Complex> values_pu_;
   std::vector<BreakerReading> bits_;
   Weights view_weights_, weights_;
-  struct Inferred { BranchIndex branch = -1; double flow_squared = 0; };
- std::vector<Inferred> unproven_;
- Flags settled_;  // By branch: open, cut, or shown to be closed.
+  struct Inferred {
+    BranchIndex branch = -1;
+    double flow_squared = 0;
+  };
+  std::vector<Inferred> unproven_;
+  Flags settled_;  // By branch: open, cut, or shown to be closed.
   solver::Problem problem_;
-  // Each of these sees much the same rows at every timestamp, and so rarely has to decide observability afresh.
+  // Each of these sees much the same rows at every timestamp, and so rarely has to decide observability
+  // afresh.
   solver::Solver flow_solver_, solver_, undisputed_solver_;
   const solver::Solution* solution_ = nullptr;
   NeighbourTest neighbour_test_;
   ResidualTest residual_test_;
   SignedState state_;
- 
-solver::Problem undisputed_problem_;
+
+  solver::Problem undisputed_problem_;
   std::vector<RowIndex> disputed_rows_;  // What undisputed_state_ was solved without.
   SignedState undisputed_state_;
 };

@@ -23,7 +23,7 @@ struct StateEstimator::Parts {
         branches(layout),
         signed_solve(layout, options.model_error, team),
         full_solve(layout, options.model_error, team),
-        history(layout),
+        history(layout, team),
         bus_states(layout, options.model_error) {}
 
   void begin_full_solve(const SignedSolve::Verdicts& verdicts,

@@ -26,16 +26,18 @@ std::vector<Accusation> accusations_in(const Layout& layout, std::span<const Vie
     const Meter& first = layout.meters[pair.first];
     const Meter& second = layout.meters[pair.second];
     if (first.is_signed == second.is_signed) continue;
-    accusations.push_back(first.is_signed ? Accusation{second.voltage, first.station} : Accusation{first.voltage, second.station});
+    accusations.push_back(first.is_signed ? Accusation{second.voltage, first.station}
+                                          : Accusation{first.voltage, second.station});
   }
   return accusations;
 }
 
 }  // namespace
 
-void cut_off_distrusted(const Layout& layout, std::span<const ViewPair> conflicts, std::vector<ViewPair>& agreements) {
+bool cut_off_distrusted(const Layout& layout, std::span<const ViewPair> conflicts,
+                        std::vector<ViewPair>& agreements) {
   std::vector<Accusation> accusations = accusations_in(layout, conflicts);
-  if (accusations.size() < 2) return;
+  if (accusations.size() < 2) return false;
 
   std::vector<Arrival> arrivals(layout.channel_count, unreached);
   for (StationIndex station = 0; station < std::ssize(layout.model->stations); ++station) {
@@ -52,13 +54,15 @@ void cut_off_distrusted(const Layout& layout, std::span<const ViewPair> conflict
   }
   // One that agrees with a signed station has a quarrel with another, which is for other tests to settle.
   std::erase_if(accusations, [&](const Accusation& accusation) { return arrivals[accusation.unit] == 3; });
-  if (accusations.size() < 2) return;
+  if (accusations.size() < 2) return false;
   for (const Accusation& accusation : accusations) arrivals[accusation.unit] = 2;
 
   std::vector<ViewPair> open = ties;
   for (int hop = 1; hop < hops_max; ++hop) {
     const int settled = 2 * hop + 1;
-    std::erase_if(open, [&](const ViewPair& tie) { return std::max(arrivals[tie.first], arrivals[tie.second]) <= settled; });
+    std::erase_if(open, [&](const ViewPair& tie) {
+      return std::max(arrivals[tie.first], arrivals[tie.second]) <= settled;
+    });
     for (const auto [first, second] : open) {
       const int earlier = std::min(arrivals[first], arrivals[second]);
       Arrival& later = arrivals[first] == earlier ? arrivals[second] : arrivals[first];
@@ -77,12 +81,16 @@ void cut_off_distrusted(const Layout& layout, std::span<const ViewPair> conflict
     if (first_accusers.emplace(patch, accuser).first->second != accuser) condemned[patch] = 1;
   }
 
-  const auto is_condemned = [&](ChannelIndex unit) { return is_distrust(arrivals[unit]) && condemned[patches.find(unit)] != 0; };
+  const auto is_condemned = [&](ChannelIndex unit) {
+    return is_distrust(arrivals[unit]) && condemned[patches.find(unit)] != 0;
+  };
   std::size_t kept = 0;
   for (std::size_t index = 0; index < ties.size(); ++index) {
-    if (is_condemned(ties[index].first) == is_condemned(ties[index].second)) agreements[kept++] = agreements[index];
+    if (is_condemned(ties[index].first) == is_condemned(ties[index].second))
+      agreements[kept++] = agreements[index];
   }
   agreements.resize(kept);
+  return kept < ties.size();
 }
 
 }  // namespace meridian::estimation

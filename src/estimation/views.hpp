@@ -18,7 +18,8 @@ struct View {
 inline View view_from(const Layout& layout, const solver::Problem& problem, ChannelIndex channel) {
   const Sight& sight = layout.sights[channel];
   using Narrow = std::complex<float>;
-  return {sight.per_reading * Narrow(problem.values_pu[channel]) + sight.per_voltage * Narrow(problem.values_pu[sight.voltage]),
+  return {sight.per_reading * Narrow(problem.values_pu[channel]) +
+              sight.per_voltage * Narrow(problem.values_pu[sight.voltage]),
           sight.reading_gain * static_cast<float>(problem.variances[channel]) +
               sight.voltage_gain * static_cast<float>(problem.variances[sight.voltage])};
 }

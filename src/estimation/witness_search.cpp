@@ -15,8 +15,8 @@ ChannelIndex WitnessSearch::best_viewer(BusIndex bus) const {
   return best;
 }
 
-// The zero injection at a bus, with measured currents in place of the model's wherever they can be had. A current
-// worked out from two voltages would be far noisier.
+// The zero injection at a bus, with measured currents in place of the model's wherever they can be had. A
+// current worked out from two voltages would be far noisier.
 void WitnessSearch::add_balance(BusIndex bus) {
   const RowIndex row = layout_.rows->zero_injection_row(bus);
   if (row < 0 || !allowed(row) || equations_.size() == equations_max) return;
@@ -29,7 +29,8 @@ void WitnessSearch::add_balance(BusIndex bus) {
     if (problem_.branch_open[end.branch] != 0) continue;
     const EndModel& near = layout_.end_model(end.branch, end.end);
     const auto currents = layout_.currents_on[end.branch];
-    const auto measured = std::ranges::find_if(currents, [&](ChannelIndex channel) { return allowed(channel); });
+    const auto measured =
+        std::ranges::find_if(currents, [&](ChannelIndex channel) { return allowed(channel); });
     if (measured == currents.end()) {
       equation.buses.terms.front().factor += near.own;
       equation.buses.add(end.far_bus, near.mutual);
@@ -50,14 +51,16 @@ bool WitnessSearch::gather_equations(BusIndex target) {
   balanced_.clear();
   unknowns_.assign(1, target);
   std::size_t scanned = 0;
-  for (std::size_t next = 0; next < unknowns_.size() && (next == 0 || equations_.size() < unknowns_.size()); ++next) {
+  for (std::size_t next = 0; next < unknowns_.size() && (next == 0 || equations_.size() < unknowns_.size());
+       ++next) {
     add_balance(unknowns_[next]);
     for (const BusIndex neighbour : layout_.neighbours_of[unknowns_[next]]) {
       if (balanced_.size() < equations_max) add_balance(neighbour);
     }
     for (; scanned < equations_.size(); ++scanned) {
       for (const Summand& term : equations_[scanned].buses.terms) {
-        if (std::ranges::find(unknowns_, term.index) != unknowns_.end() || best_viewer(term.index) >= 0) continue;
+        if (std::ranges::find(unknowns_, term.index) != unknowns_.end() || best_viewer(term.index) >= 0)
+          continue;
         if (unknowns_.size() == unknowns_max) {
           equations_.resize(scanned);
           return scanned > 0;
@@ -89,7 +92,8 @@ std::span<const Summand> WitnessSearch::derive(BusIndex target, Speaker suspect)
   for (std::size_t e = 0; e < count; ++e) {
     double variance = 1e-12;
     for (std::size_t u = 0; u < unknowns_.size(); ++u) columns[u][e] = 0;
-    for (const Summand& term : equations_[e].rows.terms) variance += std::norm(term.factor) * problem_.variances[term.index];
+    for (const Summand& term : equations_[e].rows.terms)
+      variance += std::norm(term.factor) * problem_.variances[term.index];
     for (const Summand& term : equations_[e].buses.terms) {
       const std::size_t u = std::ranges::find(unknowns_, term.index) - unknowns_.begin();
       if (u < unknowns_.size()) {
@@ -121,7 +125,7 @@ std::span<const Summand> WitnessSearch::derive(BusIndex target, Speaker suspect)
   if (weight < weight_min) return {};
 
   sum_.terms.clear();
- sum_.overflowed = false;
+  sum_.overflowed = false;
   for (std::size_t e = 0; e < count; ++e) {
     const Complex mix = std::conj(columns[0][e]) * (scales[e] / weight);
     if (std::norm(columns[0][e]) < 1e-16 * weight) continue;

@@ -36,31 +36,32 @@ class WitnessSearch {
   static constexpr std::size_t unknowns_max = 8;
   static constexpr std::size_t terms_max = 64;
 
-// A short sparse sum. Once it overflows it is of no use, and says so.
-template <std::size_t Capacity>
-struct Sum {
-  Few<Summand, Capacity> terms;
-  bool overflowed = false;
+  // A short sparse sum. Once it overflows it is of no use, and says so.
+  template <std::size_t Capacity>
+  struct Sum {
+    Few<Summand, Capacity> terms;
+    bool overflowed = false;
 
-  void add(std::int32_t index, Complex factor) {
-    for (Summand& term : terms) {
-      if (term.index != index) continue;
-      term.factor += factor;
-      return;
+    void add(std::int32_t index, Complex factor) {
+      for (Summand& term : terms) {
+        if (term.index != index) continue;
+        term.factor += factor;
+        return;
+      }
+      overflowed = overflowed || terms.size() == Capacity;
+      if (!overflowed) terms.push_back({index, factor});
     }
-    overflowed = overflowed || terms.size() == Capacity;
-    if (!overflowed) terms.push_back({index, factor});
+  };
+
+  // Σ buses·V = Σ rows·z, but for the errors of the rows.
+  struct Equation {
+    Sum<16> buses;
+    Sum<16> rows;
+  };
+
+  [[nodiscard]] bool allowed(RowIndex row) const {
+    return speakers_[row] != unusable && speakers_[row] != suspect_;
   }
-};
-
-// Σ buses·V = Σ rows·z, but for the errors of the rows.
-struct Equation {
-  Sum<16> buses;
-  Sum<16> rows;
-};
-
-
-  [[nodiscard]] bool allowed(RowIndex row) const { return speakers_[row] != unusable && speakers_[row] != suspect_; }
   [[nodiscard]] ChannelIndex best_viewer(BusIndex bus) const;
   void add_balance(BusIndex bus);
   bool gather_equations(BusIndex target);

@@ -21,8 +21,8 @@ class Witnesses {
                const std::vector<NodeId>& sole_paths, const Flags& wanted, solver::Team& team);
 
   [[nodiscard]] bool checked(BusIndex bus) const { return outcomes_[bus] == Outcome::checked; }
-  // Flags the unsigned stations at buses where the estimate failed a test.
-  void flag_contradicted(Selection& selection) const;
+  // Flags the unsigned stations at buses where the estimate failed a test. True if there were any.
+  bool flag_contradicted(Selection& selection) const;
 
  private:
   enum class Outcome : std::uint8_t { unchecked, checked, contradicted };

@@ -13,8 +13,14 @@ namespace {
 class BruteForce {
  public:
   explicit BruteForce(const grid::ModelPtr& model)
-      : layout_(model), estimator_(model, {}), solver_(layout_.rows, {}, team_), problem_(*layout_.rows),
-        readings_(take_snapshot(testing::world_of(model, ""), testing::trial_start).readings), honest_(estimator_.estimate(readings_)),
+      : layout_(model),
+        estimator_(model, {}),
+        solver_(layout_.rows, {}, team_),
+        problem_(*layout_.rows),
+        readings_(
+            take_snapshot(simulation::World(model, {}, {.start = testing::trial_start}), testing::trial_start)
+                .readings),
+        honest_(estimator_.estimate(readings_)),
         movable_(layout_.bus_count) {
     const Selection everything(layout_);
     Weights weights(layout_, {.flow = 0.02});
@@ -40,11 +46,13 @@ class BruteForce {
   static constexpr double shift_pu = 0.0201;
 
   [[nodiscard]] bool is_target(BusIndex bus) const {
-    return honest_.buses[bus].status == BusStatus::checked || honest_.buses[bus].status == BusStatus::unchecked;
+    return honest_.buses[bus].status == BusStatus::checked ||
+           honest_.buses[bus].status == BusStatus::unchecked;
   }
 
-  // The forgery that moves a bus most for the residuals that it leaves is what the station would read if the state
-  // moved by that bus's column of the covariance without the station. Variants of it cover tests of other shapes.
+  // The forgery that moves a bus most for the residuals that it leaves is what the station would read if the
+  // state moved by that bus's column of the covariance without the station. Variants of it cover tests of
+  // other shapes.
   void attack_from(StationIndex station) {
     const auto [first, last] = layout_.channels_of(station);
     solver::Problem without = problem_;
@@ -82,7 +90,8 @@ class BruteForce {
     // A forged current changes its own weight, so the first try may fall short.
     for (const double scale : {1.0, 1.2}) {
       Readings forged = readings_;
-      for (ChannelIndex i = 0; i < std::ssize(lie); ++i) forged.values_pu[first + i] += lie[i] * scale * wanted_shift / shifts[target];
+      for (ChannelIndex i = 0; i < std::ssize(lie); ++i)
+        forged.values_pu[first + i] += lie[i] * scale * wanted_shift / shifts[target];
       const State state = estimator_.estimate(forged);
       if (state.findings != honest_.findings) return;
       for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
@@ -109,7 +118,8 @@ void expect_sound_and_nearly_complete(const std::vector<grid::Network>& networks
   for (std::size_t index = 0; index < networks.size(); ++index) {
     BruteForce force(testing::trial_model(networks[index], index + 1));
     force.count();
-    std::printf("%zu buses: %d checked, of %d that deserve it\n", networks[index].buses.size(), force.checked, force.deserving);
+    std::printf("%zu buses: %d checked, of %d that deserve it\n", networks[index].buses.size(), force.checked,
+                force.deserving);
     checked += force.checked;
     deserving += force.deserving;
   }
@@ -117,13 +127,15 @@ void expect_sound_and_nearly_complete(const std::vector<grid::Network>& networks
 }
 
 TEST(CheckedStatus, OnGeneratedGrids) {
-  expect_sound_and_nearly_complete({grid::generate_network(120, 1), grid::generate_network(200, 2), grid::generate_network(300, 3)});
+  expect_sound_and_nearly_complete(
+      {grid::generate_network(120, 1), grid::generate_network(200, 2), grid::generate_network(300, 3)});
 }
 
 TEST(CheckedStatus, OnPublicGrids) {
   SKIP_WITHOUT_OUTSIDE_DATA();
   std::vector<grid::Network> networks;
-  for (const char* name : {"case_ieee30.m", "case57.m", "case118.m", "case300.m"}) networks.push_back(grid::read_case(testing::outside_data() / "grids" / name));
+  for (const char* name : {"case_ieee30.m", "case57.m", "case118.m", "case300.m"})
+    networks.push_back(grid::read_case(testing::outside_data() / "grids" / name));
   expect_sound_and_nearly_complete(networks);
 }
 

@@ -13,11 +13,13 @@ inline const grid::ModelPtr& trial_grid() {
   return model;
 }
 
-inline simulation::World world_of(const grid::ModelPtr& model, std::string_view scenario, std::uint64_t seed = 1) {
+inline simulation::World world_of(const grid::ModelPtr& model, std::string_view scenario,
+                                  std::uint64_t seed = 1) {
   return {model, simulation::parse_scenario(scenario, "test"), {.seed = seed, .start = trial_start}};
 }
 
-inline bool has_finding(const estimation::State& state, estimation::Subject subject, std::int32_t index, estimation::Verdict verdict) {
+inline bool has_finding(const estimation::State& state, estimation::Subject subject, std::int32_t index,
+                        estimation::Verdict verdict) {
   return std::ranges::any_of(state.findings, [&](const estimation::Finding& finding) {
     return finding.subject == subject && finding.index == index && finding.verdict == verdict;
   });
@@ -33,8 +35,10 @@ inline void expect_same_buses(const estimation::State& a, const estimation::Stat
   for (std::size_t bus = 0; bus < a.buses.size(); ++bus) {
     const estimation::BusState& x = a.buses[bus];
     const estimation::BusState& y = b.buses[bus];
-    ASSERT_TRUE(x.status == y.status && x.dead == y.dead && same_bits(x.voltage_pu, y.voltage_pu) && same_bits(x.sigma_pu, y.sigma_pu) && same_bits(x.bound_pu, y.bound_pu))
-        << "bus " << bus << ": " << to_string(x.status) << " " << x.voltage_pu << " " << x.bound_pu << " against " << to_string(y.status) << " " << y.voltage_pu << " " << y.bound_pu;
+    ASSERT_TRUE(x.status == y.status && x.dead == y.dead && same_bits(x.voltage_pu, y.voltage_pu) &&
+                same_bits(x.sigma_pu, y.sigma_pu) && same_bits(x.bound_pu, y.bound_pu))
+        << "bus " << bus << ": " << to_string(x.status) << " " << x.voltage_pu << " " << x.bound_pu
+        << " against " << to_string(y.status) << " " << y.voltage_pu << " " << y.bound_pu;
   }
 }
 
@@ -61,18 +65,23 @@ class Sketch {
     add({.kind = grid::ChannelKind::current, .bus = bus, .branch = branch, .end = end_at(bus, branch)});
   }
   void breaker(grid::BusIndex bus, grid::BranchIndex branch) {
-    draft.breakers.push_back({last_station(), "B" + std::to_string(draft.breakers.size()), branch, end_at(bus, branch)});
+    draft.breakers.push_back(
+        {last_station(), "B" + std::to_string(draft.breakers.size()), branch, end_at(bus, branch)});
   }
 
   // Breakers read closed, and the current is zero on `open`.
-  [[nodiscard]] estimation::Readings read(const grid::Model& model, Duration at = {}, grid::BranchIndex open = -1) const {
+  [[nodiscard]] estimation::Readings read(const grid::Model& model, Duration at = {},
+                                          grid::BranchIndex open = -1) const {
     estimation::Readings readings(model, Instant{at});
     for (estimation::StationReading& station : readings.stations) station.unusable.reset();
     std::ranges::fill(readings.breakers, estimation::BreakerReading::closed);
     for (std::size_t index = 0; index < model.channels.size(); ++index) {
       const grid::Channel& channel = model.channels[index];
-      readings.values_pu[index] = channel.branch < 0 ? voltages_pu[channel.bus]
-                                  : channel.branch == open ? 0 : current_into(model.network.branches[channel.branch], channel.end, voltages_pu);
+      readings.values_pu[index] =
+          channel.branch < 0 ? voltages_pu[channel.bus]
+          : channel.branch == open
+              ? 0
+              : current_into(model.network.branches[channel.branch], channel.end, voltages_pu);
     }
     return readings;
   }
@@ -81,7 +90,9 @@ class Sketch {
   grid::Model draft;
 
  private:
-  [[nodiscard]] grid::StationIndex last_station() const { return static_cast<grid::StationIndex>(draft.stations.size()) - 1; }
+  [[nodiscard]] grid::StationIndex last_station() const {
+    return static_cast<grid::StationIndex>(draft.stations.size()) - 1;
+  }
   [[nodiscard]] grid::End end_at(grid::BusIndex bus, grid::BranchIndex branch) const {
     return draft.network.branches[branch].from == bus ? grid::End::from : grid::End::to;
   }

@@ -21,12 +21,14 @@ class Forger {
       const auto own_manner = manner == 7 ? random_() % 7 : manner;
       if (own_manner == 5) readings.stations[index].unusable = Reason::no_frame;
       if (own_manner == 6) {
-        readings.rivals.push_back({index, static_cast<NodeId>(1 + random_() % 3), {values.begin(), values.end()}});
+        readings.rivals.push_back(
+            {index, static_cast<NodeId>(1 + random_() % 3), {values.begin(), values.end()}});
       }
       for (Complex& value : values) value = forged(value, own_manner, common_turn);
     }
     for (std::size_t breaker = 0; breaker < model_.breakers.size(); ++breaker) {
-      if (!model_.stations[model_.breakers[breaker].station].is_signed() && chance(share / 2)) readings.breakers[breaker] = BreakerReading::open;
+      if (!model_.stations[model_.breakers[breaker].station].is_signed() && chance(share / 2))
+        readings.breakers[breaker] = BreakerReading::open;
     }
   }
 
@@ -35,7 +37,9 @@ class Forger {
     constexpr double infinity = std::numeric_limits<double>::infinity();
     switch (manner) {
       case 1:
-        return chance(0.3) ? Complex{pick({no_value, infinity, -infinity, 1e30, 1e300, 9000, 2.9, 1e-300}), pick({0, 0, no_value})} : value;
+        return chance(0.3) ? Complex{pick({no_value, infinity, -infinity, 1e30, 1e300, 9000, 2.9, 1e-300}),
+                                     pick({0, 0, no_value})}
+                           : value;
       case 2:
         return chance(0.5) ? 0 : value;
       case 3:
@@ -47,7 +51,9 @@ class Forger {
     }
   }
   bool chance(double probability) { return static_cast<double>(random_() % 10'000) < probability * 10'000; }
-  double pick(std::initializer_list<double> choices) { return std::data(choices)[random_() % choices.size()]; }
+  double pick(std::initializer_list<double> choices) {
+    return std::data(choices)[random_() % choices.size()];
+  }
 
   const grid::Model& model_;
   std::mt19937_64 random_{11};
@@ -58,8 +64,9 @@ class Forgeries : public ::testing::Test {
   // Calls check(honest readings, forged snapshot) on a grid whose impedances and sensors are a little off.
   template <class Check>
   void for_many(int count, const Check& check) {
-    const simulation::World world = testing::world_of(model_, "[[event]]\nwhat='wrong-impedances'\npercent=2\n"
-                                                              "[[event]]\nwhat='bias'\nstations='all'\npercent=0.2");
+    const simulation::World world = testing::world_of(model_,
+                                                      "[[event]]\nwhat='wrong-impedances'\npercent=2\n"
+                                                      "[[event]]\nwhat='bias'\nstations='all'\npercent=0.2");
     Forger forger(*model_);
     for (int trial = 0; trial < count && !HasFailure(); ++trial) {
       SCOPED_TRACE(trial);
@@ -81,7 +88,8 @@ TEST_F(Forgeries, NoBusLeavesItsBoundAndNoValueIsNonsense) {
     int bounded = 0;
     for (std::size_t index = 0; index < state.buses.size(); ++index) {
       const BusState& bus = state.buses[index];
-      ASSERT_EQ(std::isfinite(std::abs(bus.voltage_pu) + bus.sigma_pu), bus.status != BusStatus::unobservable);
+      ASSERT_EQ(std::isfinite(std::abs(bus.voltage_pu) + bus.sigma_pu),
+                bus.status != BusStatus::unobservable);
       ASSERT_FALSE(bus.status == BusStatus::anchored && std::isnan(bus.bound_pu));
       ASSERT_FALSE(std::abs(bus.voltage_pu - snapshot.voltages_pu[index]) > bus.bound_pu) << "bus " << index;
       bounded += bus.bound_pu > 0 ? 1 : 0;
@@ -95,7 +103,8 @@ TEST_F(Forgeries, TheSignedSolveIsTheSameToTheBitAndNoSignedReadingIsExcluded) {
     other_.estimate(honest);
     for (const Finding& finding : estimator_.estimate(snapshot.readings).findings) {
       if (finding.verdict != Verdict::excluded || finding.subject > Subject::channel) continue;
-      const auto station = finding.subject == Subject::station ? finding.index : model_->channels[finding.index].station;
+      const auto station =
+          finding.subject == Subject::station ? finding.index : model_->channels[finding.index].station;
       ASSERT_FALSE(model_->stations[station].is_signed()) << to_string(finding.reason);
     }
     const SignedState& a = estimator_.signed_state();

@@ -10,9 +10,13 @@ using testing::trial_start;
 // One replica, which sees two timestamps in five. The scenario files start their trouble at 2 s.
 class Replica {
  public:
-  explicit Replica(simulation::World world) : world_(std::move(world)), estimator_(trial_grid(), {}) { run_until(2); }
+  explicit Replica(simulation::World world) : world_(std::move(world)), estimator_(trial_grid(), {}) {
+    run_until(2);
+  }
   explicit Replica(const std::string& file)
-      : Replica(simulation::World(trial_grid(), simulation::read_scenario(MERIDIAN_SOURCE_DIR "/scenarios/" + file + ".toml"), {.start = trial_start})) {}
+      : Replica(simulation::World(
+            trial_grid(), simulation::read_scenario(MERIDIAN_SOURCE_DIR "/scenarios/" + file + ".toml"),
+            {.start = trial_start})) {}
 
   Score run_until(double seconds) {
     Score score;
@@ -26,7 +30,9 @@ class Replica {
   }
   Score first_estimate() { return run_until(2 + 1.0 / 60); }
   [[nodiscard]] const simulation::Plot& plot() const { return *world_.plots().front(); }
-  [[nodiscard]] bool names(Reason reason) const { return std::ranges::count(last.findings, reason, &Finding::reason) > 0; }
+  [[nodiscard]] bool names(Reason reason) const {
+    return std::ranges::count(last.findings, reason, &Finding::reason) > 0;
+  }
 
   State last;
 
@@ -51,7 +57,9 @@ TEST(Scenario, ACompromisedConcentratorIsNamedAndMovesNothing) {
   Replica replica("bent-concentrator");
   const Score score = replica.first_estimate();
   EXPECT_EQ(score.alarms, 1);
-  EXPECT_TRUE(testing::has_finding(replica.last, Subject::concentrator, simulation::snapshot_id_of(*trial_grid(), replica.plot().concentrator), Verdict::flagged));
+  EXPECT_TRUE(testing::has_finding(replica.last, Subject::concentrator,
+                                   simulation::snapshot_id_of(*trial_grid(), replica.plot().concentrator),
+                                   Verdict::flagged));
   EXPECT_EQ(score.beyond_six_sigmas, 0);
 }
 
@@ -88,7 +96,9 @@ TEST(Scenario, RealEventsAreFollowed) {
 
 TEST(Scenario, ASignedStationWithABadClockIsNamedAndAnchorsNothingWrong) {
   for (std::uint64_t seed = 1; seed <= 5; ++seed) {
-    Replica replica(testing::world_of(trial_grid(), "[[event]]\nwhat='clock-drift'\nat_s=2\nstations=1\namong='signed'\nshift_us=139", seed));
+    Replica replica(testing::world_of(
+        trial_grid(), "[[event]]\nwhat='clock-drift'\nat_s=2\nstations=1\namong='signed'\nshift_us=139",
+        seed));
     const Score score = replica.first_estimate();
     EXPECT_GT(score.bad_channels, 0);
     EXPECT_EQ(score.bad_named, score.bad_channels);
@@ -97,7 +107,8 @@ TEST(Scenario, ASignedStationWithABadClockIsNamedAndAnchorsNothingWrong) {
 }
 
 TEST(Scenario, AStationThatRecoversIsBackInPlainUseWithinFiveSeconds) {
-  Replica replica(testing::world_of(trial_grid(), "[[event]]\nwhat='scramble'\nat_s=2\nfor_s=0.5\nstations=20\nchannels=1\npercent=30"));
+  Replica replica(testing::world_of(
+      trial_grid(), "[[event]]\nwhat='scramble'\nat_s=2\nfor_s=0.5\nstations=20\nchannels=1\npercent=30"));
   replica.run_until(2.4);
   EXPECT_TRUE(replica.names(Reason::quarantined));
   replica.run_until(7.4);
@@ -105,7 +116,8 @@ TEST(Scenario, AStationThatRecoversIsBackInPlainUseWithinFiveSeconds) {
 }
 
 TEST(Scenario, AFrozenChannelIsFlagged) {
-  Replica replica(testing::world_of(trial_grid(), "[[event]]\nwhat='freeze'\nat_s=2\nstations=20\nchannels=1"));
+  Replica replica(
+      testing::world_of(trial_grid(), "[[event]]\nwhat='freeze'\nat_s=2\nstations=20\nchannels=1"));
   replica.run_until(2.7);
   EXPECT_TRUE(replica.names(Reason::frozen_value));
 }

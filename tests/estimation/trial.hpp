@@ -14,8 +14,10 @@ constexpr Slot trial_start = 1'800'000'000LL * 60;
 
 inline grid::ModelPtr trial_model(grid::Network network, std::uint64_t seed) {
   grid::Model model = grid::place_stations(std::move(network), {.seed = seed});
-  std::vector<std::string> concentrators(grid::concentrator_count_for(static_cast<int>(model.stations.size())));
-  for (std::size_t i = 0; i < concentrators.size(); ++i) concentrators[i] = "concentrator-" + std::to_string(i + 1);
+  std::vector<std::string> concentrators(
+      grid::concentrator_count_for(static_cast<int>(model.stations.size())));
+  for (std::size_t i = 0; i < concentrators.size(); ++i)
+    concentrators[i] = "concentrator-" + std::to_string(i + 1);
   grid::assign_concentrators(model, concentrators, seed);
   return grid::seal(std::move(model));
 }
@@ -27,22 +29,24 @@ struct Score {
   int timestamps = 0;
   std::array<int, 5> buses{};  // By BusStatus.
   std::array<int, 5> wrong{};
-  int live_lost = 0; // Unobservable or contested, and not dead.
- int far_checked = 0;          // Checked, and off by 0.02 pu.
-  int outside_bound = 0;        // Anchored ones only: a contested bound rests on something flagged.
+  int live_lost = 0;      // Unobservable or contested, and not dead.
+  int far_checked = 0;    // Checked, and off by 0.02 pu.
+  int outside_bound = 0;  // Anchored ones only: a contested bound rests on something flagged.
   int contested_outside = 0;
   int beyond_six_sigmas = 0;
-  
-  int bad_channels = 0;         // Forged or faulty. A faulty one counts only if it is five sigmas off.
+
+  int bad_channels = 0;  // Forged or faulty. A faulty one counts only if it is five sigmas off.
   int bad_named = 0;
   int honest_channels = 0;
   int honest_excluded = 0;
   int honest_flagged = 0;
-  int model_findings = 0;       // Branches and zero injections.
-  int alarms = 0;               // On concentrators.
+  int model_findings = 0;  // Branches and zero injections.
+  int alarms = 0;          // On concentrators.
 
   [[nodiscard]] int count(estimation::BusStatus status) const { return buses.at(static_cast<int>(status)); }
-  [[nodiscard]] int wrong_with(estimation::BusStatus status) const { return wrong.at(static_cast<int>(status)); }
+  [[nodiscard]] int wrong_with(estimation::BusStatus status) const {
+    return wrong.at(static_cast<int>(status));
+  }
 
   void add(const grid::Model& model, const simulation::Snapshot& truth, const estimation::State& state) {
     ++timestamps;
@@ -57,9 +61,9 @@ struct Score {
       const estimation::BusState& bus = state.buses[index];
       ++buses.at(static_cast<int>(bus.status));
       live_lost += bus.status >= contested && truth.voltages_pu[index] != 0.0 ? 1 : 0;
- if (bus.status == unobservable) continue;
+      if (bus.status == unobservable) continue;
       const double error = std::abs(bus.voltage_pu - truth.voltages_pu[index]);
-      
+
       beyond_six_sigmas += error > 6 * bus.sigma_pu ? 1 : 0;
       wrong.at(static_cast<int>(bus.status)) += error > wrong_pu && error > 6 * bus.sigma_pu ? 1 : 0;
       far_checked += bus.status == checked && error > 0.02 ? 1 : 0;
@@ -67,7 +71,8 @@ struct Score {
     }
   }
 
-  void add_findings(const grid::Model& model, const simulation::Snapshot& truth, const estimation::State& state) {
+  void add_findings(const grid::Model& model, const simulation::Snapshot& truth,
+                    const estimation::State& state) {
     using namespace estimation;
     std::vector<const Finding*> named(model.channels.size());
     for (const Finding& finding : state.findings) {

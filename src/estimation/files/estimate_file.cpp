@@ -33,7 +33,8 @@ FileSummary estimate_file(const grid::ModelPtr& model, const std::filesystem::pa
       for (const Readings& timestamp : batch) {
         states.emplace_back(timestamp.time, estimator.estimate(timestamp));
         ++summary.timestamps;
-        for (const BusState& bus : states.back().second.buses) ++summary.buses.at(static_cast<int>(bus.status));
+        for (const BusState& bus : states.back().second.buses)
+          ++summary.buses.at(static_cast<int>(bus.status));
       }
       writing.get();
       writing = std::async(std::launch::async, [&tables, &model, done = std::move(states)] {

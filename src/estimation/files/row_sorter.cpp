@@ -11,7 +11,8 @@ namespace {
 constexpr std::size_t buffer_rows = 1 << 13;
 
 void require(bool worked) {
-  if (!worked) throw Error("can't sort the readings in a temporary file: {}", std::generic_category().message(errno));
+  if (!worked)
+    throw Error("can't sort the readings in a temporary file: {}", std::generic_category().message(errno));
 }
 
 }  // namespace
@@ -40,7 +41,8 @@ void RowSorter::queue_head(std::size_t index) {
     if (run.unread == run.end) return;
     run.buffer.resize(std::min(buffer_rows, run.end - run.unread));
     require(std::fseek(file_.get(), static_cast<long>(run.unread * sizeof(ReadingRow)), SEEK_SET) == 0 &&
-            std::fread(run.buffer.data(), sizeof(ReadingRow), run.buffer.size(), file_.get()) == run.buffer.size());
+            std::fread(run.buffer.data(), sizeof(ReadingRow), run.buffer.size(), file_.get()) ==
+                run.buffer.size());
     run.unread += run.buffer.size();
     run.taken = 0;
   }

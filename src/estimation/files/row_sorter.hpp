@@ -14,8 +14,8 @@ namespace meridian::estimation {
 struct ReadingRow {
   Instant time;
   grid::ChannelIndex channel = 0;
-  bool marked = false; // Its quality is not good.
- Complex value;
+  bool marked = false;  // Its quality is not good.
+  Complex value;
 };
 
 // Puts any number of rows in order of time, in bounded memory: sorted runs go to a nameless temporary file,

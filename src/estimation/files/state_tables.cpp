@@ -41,8 +41,9 @@ void StateTables::write(const grid::Model& model, Instant time, const State& sta
   for (std::size_t index = 0; index < state.buses.size(); ++index) {
     const BusState& bus = state.buses[index];
     states_.row(time, model.network.buses[index].number, to_string(bus.status),
-                Fixed{std::sqrt(std::norm(bus.voltage_pu)), 9}, Fixed{to_degrees(std::arg(bus.voltage_pu)), 7},
-                rounded_up(bus.sigma_pu), rounded_up(bus.bound_pu));
+                Fixed{std::sqrt(std::norm(bus.voltage_pu)), 9},
+                Fixed{to_degrees(std::arg(bus.voltage_pu)), 7}, rounded_up(bus.sigma_pu),
+                rounded_up(bus.bound_pu));
   }
   for (const Finding& finding : state.findings) {
     const FindingName name = name_of(model, finding);
@@ -58,7 +59,8 @@ void StateTables::write(const grid::Model& model, Instant time, const State& sta
       write_row(station.id, name.channel);
       continue;
     }
-    for (const auto& channel : std::span(model.channels).subspan(station.first_channel, station.channel_count)) {
+    for (const auto& channel :
+         std::span(model.channels).subspan(station.first_channel, station.channel_count)) {
       write_row(station.id, channel.name);
     }
   }
