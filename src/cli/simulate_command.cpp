@@ -28,22 +28,27 @@ struct Options {
 
 void report(const FleetFigures& figures, Duration span) {
   log::info(
-      "{} of {} stations heard, {:.0f} frames/s, {} unanswered, {} refused, {} dropped, {} left out; acknowledged after: "
+      "{} of {} stations heard, {:.0f} frames/s, {} unanswered, {} refused, {} dropped, {} left out; "
+      "acknowledged after: "
       "{}; "
       "sent late by: {}",
       figures.stations_heard, figures.stations, figures.made / to_seconds(span), figures.unsettled,
-      figures.refused, figures.dropped, figures.left_out, figures.acknowledgement_delay.text(), figures.lateness.text());
+      figures.refused, figures.dropped, figures.left_out, figures.acknowledgement_delay.text(),
+      figures.lateness.text());
 }
 
-void play(const site::SitePtr& site, const Options& options, operations::Children& children) {
+// False if an attacker's process failed, so that the scenario was not played as written.
+bool play(const site::SitePtr& site, const Options& options, operations::Children& children) {
   simulation::Simulation simulation(site, options.world, options.fleet);
   const Duration began = net::steady_clock();
   Duration reported = began;
   FleetFigures recent;
+  bool attacks_ran = true;
   while (!children.told_to_stop() &&
          !(options.seconds && to_seconds(net::steady_clock() - began) >= *options.seconds)) {
     for (const operations::Children::Exit& exit : children.wait(200ms)) {
       log::warn("the attacker's process for {} {}", exit.name, exit.how);
+      attacks_ran = attacks_ran && (exit.clean || exit.how.starts_with("was killed"));
     }
     const bool report_due = net::steady_clock() - reported >= report_period;
     if (report_due || !simulation.script().start()) {
@@ -64,6 +69,7 @@ void play(const site::SitePtr& site, const Options& options, operations::Childre
   const Duration span = net::steady_clock() - reported;
   recent.add(simulation.fleet().finish(patience_for_answers));
   report(recent, span);
+  return attacks_ran;
 }
 
 int run(Options options) {
@@ -86,9 +92,9 @@ int run(Options options) {
     record.emplace(options.record, site->settings.rate);
     options.fleet.make_witness = [&record] { return record->make_witness(); };
   }
-  play(site, options, children);
+  const bool as_written = play(site, options, children);
   if (record) record->close();
-  return 0;
+  return as_written ? 0 : 1;
 }
 
 const Command simulate("simulate", "Play a site's stations and attackers", [](CLI::App& app) -> Command::Run {

@@ -96,7 +96,8 @@ class TamperingHost final : public node::Host {
     if (plot == nullptr || !plot->event.treachery.acknowledge_unsaved) return message;
     if (to.role == Role::store) return std::nullopt;
     if (to.role != Role::station || kind_of(message) != wire::LinkReceipt::kind) return message;
-    message_ = encode(wire::LinkReceipt{.resend_credit = 100, .saved = {{0, std::numeric_limits<wire::Sequence>::max()}}});
+    message_ = encode(
+        wire::LinkReceipt{.resend_credit = 100, .saved = {{0, std::numeric_limits<wire::Sequence>::max()}}});
     return message_;
   }
 
@@ -113,7 +114,8 @@ class TamperingHost final : public node::Host {
         } else if (does.bend || does.equivocate) {
           // Five replicas in a row are told 1, -1.25, 1.5, ... times the bend.
           const int replica = does.equivocate ? static_cast<int>(estimator.id % wire::feed_turns) : 0;
-          record.frame = bent_frame(world, *plot, station, record.slot, (replica % 2 == 0 ? 1 : -1) * (1 + replica / 4.0));
+          record.frame = bent_frame(world, *plot, station, record.slot,
+                                    (replica % 2 == 0 ? 1 : -1) * (1 + replica / 4.0));
         }
       }
       wire::append(records, record);
@@ -124,7 +126,8 @@ class TamperingHost final : public node::Host {
   }
 
   // The attacker knows the truth, so it makes the frame afresh, where it could also have edited it.
-  ByteView bent_frame(const World& world, const Plot& plot, grid::StationIndex station, Slot slot, double scale) {
+  ByteView bent_frame(const World& world, const Plot& plot, grid::StationIndex station, Slot slot,
+                      double scale) {
     const Moment moment = world.at(slot);
     world.report(moment, station, report_);
     world.bend(plot, moment, station, scale, report_);
@@ -139,22 +142,37 @@ class TamperingHost final : public node::Host {
   Bytes message_;
 };
 
-// The node itself says which process it is, over a link that proves that it is this site's.
+bool port_is_free(const site::NodeSpec& node) {
+  try {
+    const net::Address address = net::listening_address(node.host, node.link_port);
+    net::Socket::listen_tcp(address);
+    net::Socket::bind_udp(address);
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+// The node itself says which process it is, over a link that proves that it is this site's. On a busy machine
+// it can be slow to answer, and slow to die.
 void end_honest_process(const site::Site& site, const site::NodeSpec& node) {
-  const nlohmann::json status =
-      node::query_status(site, {node}, std::make_shared<net::Tls>(site::user_credential(site))).front();
-  const pid_t pid = status.value("pid", 0);
-  if (pid <= 0) return;
+  constexpr Duration patience = 30s;
+  const auto tls = std::make_shared<net::Tls>(site::user_credential(site));
   log::info("taking the place of {}", node.name);
-  kill(pid, SIGKILL);
-  for (int tries = 0; tries < 100 && kill(pid, 0) == 0; ++tries) std::this_thread::sleep_for(10ms);
+  for (const Duration give_up = net::steady_clock() + patience; !port_is_free(node);) {
+    if (net::steady_clock() > give_up) throw Error("{} won't make way", node.name);
+    if (const pid_t pid = node::query_status(site, {node}, tls).front().value("pid", 0); pid > 0)
+      kill(pid, SIGKILL);
+    std::this_thread::sleep_for(50ms);
+  }
 }
 
 }  // namespace
 
 void run_owned_concentrator(const site::SitePtr& site, const std::string& name, const WorldChoice& choice) {
   const site::NodeSpec* node = site->find_node(name);
-  if (node == nullptr || node->role != Role::concentrator) throw Error("the site has no concentrator named {}", name);
+  if (node == nullptr || node->role != Role::concentrator)
+    throw Error("the site has no concentrator named {}", name);
   const LiveScript script(choice.script_for(*site, wall_clock()));
   if (site->trial) end_honest_process(*site, *node);
 
@@ -163,7 +181,8 @@ void run_owned_concentrator(const site::SitePtr& site, const std::string& name, 
     return concentrator::make_node(tampering.emplace(host, name, script), std::move(current));
   };
   node::run_node(site, name, {[&](node::Host& host, site::SitePtr current) {
-                   return changes::make_node(host, std::move(current), make_role, changes::hooks_of_this_process());
+                   return changes::make_node(host, std::move(current), make_role,
+                                             changes::hooks_of_this_process());
                  }});
 }
 
