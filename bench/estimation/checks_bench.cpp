@@ -17,7 +17,6 @@
 namespace meridian::bench {
 namespace {
 
-using estimation::BusStatus;
 using testing::Score;
 
 struct Options {

@@ -34,7 +34,15 @@ void FullSolve::solve(std::span<const Complex> values_pu, const Selection& selec
 
 void FullSolve::convict_station(StationIndex station) {
   const auto [first, last] = layout_.channels_of(station);
-  for (ChannelIndex channel = first; channel < last; ++channel) convicted_.push_back(channel);
+  for (ChannelIndex channel = first; channel < last; ++channel) convicted_.rows.push_back(channel);
+}
+
+void FullSolve::convict_branches(const Selection& before, const Selection& after) {
+  for (BranchIndex branch = 0; branch < std::ssize(layout_.branches); ++branch) {
+    if (after.branch(branch) == before.branch(branch)) continue;
+    (after.branch(branch) == BranchState::open ? convicted_.open_branches : convicted_.doubtful_branches)
+        .push_back(branch);
+  }
 }
 
 void FullSolve::blame(const ResidualTest::Suspect& suspect, std::span<const Complex> values_pu,
@@ -45,7 +53,7 @@ void FullSolve::blame(const ResidualTest::Suspect& suspect, std::span<const Comp
     if (suspect.whole_station) {
       convict_station(layout_.meters[suspect.row].station);
     } else {
-      convicted_.push_back(suspect.row);
+      convicted_.rows.push_back(suspect.row);
     }
   } else if (!blame_taps(suspect, selection)) {
     blame_signed(suspect, anchor, selection);
@@ -167,20 +175,26 @@ void FullSolve::pull_back(BusIndex bus, const Selection& before, Selection& sele
   std::ranges::for_each(layout_.neighbours_of[bus], doubt_balance_at);
 }
 
-void FullSolve::begin(std::span<const Complex> values_pu, std::span<const RowIndex> quarantined,
-                      Selection& selection) {
+void FullSolve::begin(std::span<const Complex> values_pu, const Culprits& quarantined, Selection& selection) {
   weigh(values_pu, selection);
   const int changes = selection.changes();
   neighbour_test_.among_all(problem_, selection);
   // Only now: a liar that is left out can't show who agrees with it.
-  for (const RowIndex row : quarantined) selection.demote(row, Standing::excluded, Reason::quarantined);
+  for (const RowIndex row : quarantined.rows) selection.demote(row, Standing::excluded, Reason::quarantined);
+  for (const BranchIndex branch : quarantined.open_branches) {
+    if (flow_on(layout_, selection, values_pu, branch) == Flow::like_open)
+      selection.set_branch(branch, BranchState::open);
+  }
+  for (const BranchIndex branch : quarantined.doubtful_branches) {
+    if (selection.closed(branch)) selection.set_branch(branch, BranchState::in_doubt);
+  }
   if (selection.changes() != changes) weigh(values_pu, selection);
   solution_ = &solver_.solve(problem_);
   suspects_ = &residual_test_.find(problem_, *solution_, 0);
 }
 
 void FullSolve::finish(std::span<const Complex> values_pu, SignedSolve& anchor, Selection& selection) {
-  convicted_.clear();
+  convicted_ = {};
   for (const StationIndex station : neighbour_test_.convicted()) convict_station(station);
   // Flagged is enough, as nothing that contradicts it is left in the solve.
   for (const ChannelIndex accuser : neighbour_test_.sole_accusers()) {
@@ -203,6 +217,7 @@ void FullSolve::finish(std::span<const Complex> values_pu, SignedSolve& anchor, 
       }
     }
     if (selection.changes() != before.changes()) {
+      convict_branches(before, selection);
       team_.run(2, [&](int task) {
         if (task == 0) {
           solve(values_pu, selection);

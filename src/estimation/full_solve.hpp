@@ -10,7 +10,7 @@ class FullSolve {
   FullSolve(const Layout& layout, double model_error, solver::Team& team);
 
   // The neighbour test and the first solve, which don't need the signed solve and so can run beside it.
-  void begin(std::span<const Complex> values_pu, std::span<const RowIndex> quarantined, Selection& selection);
+  void begin(std::span<const Complex> values_pu, const Culprits& quarantined, Selection& selection);
   // Blames and solves again until every test passes. If the rounds run out first, what still fails is flagged
   // as unfinished.
   void finish(std::span<const Complex> values_pu, SignedSolve& anchor, Selection& selection);
@@ -19,9 +19,8 @@ class FullSolve {
 
   [[nodiscard]] const solver::Problem& problem() const { return problem_; }
   [[nodiscard]] const solver::Solution& solution() const { return *solution_; }
-  // After finish: unsigned rows and zero injections whose guilt was clear enough to count towards a
-  // quarantine.
-  [[nodiscard]] const std::vector<RowIndex>& convicted() const { return convicted_; }
+  // After finish: those whose guilt was clear enough to count towards a quarantine.
+  [[nodiscard]] const Culprits& convicted() const { return convicted_; }
   [[nodiscard]] int solves() const { return solves_; }
 
  private:
@@ -43,6 +42,7 @@ class FullSolve {
   bool dispute_stations_at(const std::vector<BusIndex>& far, Selection& selection) const;
   void pull_back(BusIndex bus, const Selection& before, Selection& selection) const;
   void convict_station(StationIndex station);
+  void convict_branches(const Selection& before, const Selection& after);
 
   const Layout& layout_;
   solver::Team& team_;
@@ -53,7 +53,7 @@ class FullSolve {
   NeighbourTest neighbour_test_;
   ResidualTest residual_test_;
   const std::vector<ResidualTest::Suspect>* suspects_ = nullptr;  // Of the last solve.
-  std::vector<RowIndex> convicted_;
+  Culprits convicted_;
   int solves_ = 0;
 };
 

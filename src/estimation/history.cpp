@@ -9,9 +9,6 @@ namespace meridian::estimation {
 namespace {
 
 constexpr Duration frozen_after = 500ms;
-constexpr int convictions_for_quarantine = 3;
-constexpr Duration conviction_memory = 250ms;
-constexpr Duration quarantine = 1500ms;  // And up to as long again, so that not all are retried at once.
 constexpr Duration probation = 2s;
 constexpr Duration jump_flagged_for = 3s;
 constexpr double tracking_gap_max_s = 0.25;
@@ -29,7 +26,9 @@ History::History(const Layout& layout, solver::Team& team)
       latest_(Instant::min()),
       last_values_pu_(layout.channel_count, {no_value, no_value}),
       last_change_(layout.channel_count),
-      records_(layout.rows->size()),
+      rows_(layout.rows->size()),
+      open_branches_(layout.branches.size()),
+      doubtful_branches_(layout.branches.size()),
       tracks_(layout.bus_count),
       last_signed_pu_(layout.channel_count, {no_value, no_value}),
       jumped_at_(layout.model->stations.size(), Instant::min()),
@@ -44,7 +43,7 @@ bool History::advance_to(Instant time) {
   if (time <= latest_) return false;
   gap_s_ = latest_ == Instant::min() ? solver::absent : to_seconds(time - latest_);
   latest_ = time;
-  std::erase_if(quarantined_, [&](RowIndex row) { return records_[row].release <= time; });
+  for (Quarantine* quarantine : {&rows_, &open_branches_, &doubtful_branches_}) quarantine->release_due(time);
   return true;
 }
 
@@ -73,24 +72,14 @@ void History::flag_frozen(Selection& selection) const {
   }
 }
 
-std::vector<RowIndex> History::quarantined() const {
-  std::vector<RowIndex> rows = quarantined_;
-  std::erase_if(rows, [&](RowIndex row) { return now_ <= records_[row].last_conviction; });
-  return rows;
+Culprits History::quarantined() const {
+  return {rows_.held_at(now_), open_branches_.held_at(now_), doubtful_branches_.held_at(now_)};
 }
 
-void History::convict(RowIndex row) {
-  Record& record = records_[row];
-  if (record.last_conviction == now_ || record.release > now_) return;
-  const bool again = now_ - std::max(record.last_conviction, record.release) <= conviction_memory;
-  record.convictions = again ? std::min(record.convictions + 1, convictions_for_quarantine) : 1;
-  record.last_conviction = now_;
-  if (record.convictions < convictions_for_quarantine) return;
-  // Releases fall on a few shared instants: each retry costs a round, however many rows are in it.
-  constexpr int batches = 2;
-  const Instant earliest = now_ + quarantine;
-  record.release = earliest + (quarantine / batches - earliest.time_since_epoch() % (quarantine / batches));
-  quarantined_.push_back(row);
+void History::convict(const Culprits& culprits) {
+  for (const RowIndex row : culprits.rows) rows_.convict(row, now_);
+  for (const BranchIndex branch : culprits.open_branches) open_branches_.convict(branch, now_);
+  for (const BranchIndex branch : culprits.doubtful_branches) doubtful_branches_.convict(branch, now_);
 }
 
 // Compares each bus with where its own recent turning would have put it.

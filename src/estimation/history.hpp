@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/time.hpp"
+#include "estimation/quarantine.hpp"
 #include "estimation/selection.hpp"
 #include "solver/solver.hpp"
 
@@ -18,11 +19,10 @@ class History {
   // Before the solve. Only the first is for new timestamps alone.
   void watch_for_frozen(std::span<const Complex> values_pu, const Selection& selection);
   void flag_frozen(Selection& selection) const;
-  [[nodiscard]] std::vector<RowIndex> quarantined() const;
+  [[nodiscard]] Culprits quarantined() const;
 
-  // After it. A station or row that is convicted again and again is left out for a while without a trial,
-  // which saves rounds and keeps it out when the neighbour that could check it is missing.
-  void convict(RowIndex row);
+  // After it.
+  void convict(const Culprits& culprits);
   // A forgery that passes every test still has to begin. A jump that no signed current near it shares is
   // flagged.
   void watch_for_jumps(const solver::Solution& solution, std::span<const Complex> values_pu,
@@ -38,11 +38,6 @@ class History {
     double variance = solver::absent;
     double turn_per_s = no_value;  // Radians; off-nominal frequency turns every phasor.
     double turn_variance = 0;
-  };
-  struct Record {
-    int convictions = 0;
-    Instant last_conviction;
-    Instant release;
   };
 
   enum class Motion : std::uint8_t { smooth, nudged, jumped };
@@ -61,8 +56,7 @@ class History {
   std::vector<Instant> last_change_;
   std::vector<ChannelIndex> frozen_;
 
-  std::vector<Record> records_;  // By row.
-  std::vector<RowIndex> quarantined_;
+  Quarantine rows_, open_branches_, doubtful_branches_;
 
   std::vector<Track> tracks_;    // By bus.
   std::vector<Motion> motions_;  // By bus.

@@ -18,7 +18,9 @@ constexpr double candidate_score = alarm_score - tie_margin;
 constexpr std::array<double, 4> tie_shares{0.97, 0.9, 0.4, 0};
 // An error along one real direction reaches this as rarely as a complex one reaches alarm_score.
 constexpr double turn_score = 22.8;
-constexpr double shadow_fade = 0.4;  // For each hop.
+// For each hop. A zero current on a stiff line that is really open can bend a whole region.
+constexpr double shadow_fade = 0.6;
+constexpr int shadow_hops_max = 30;
 constexpr int failed_channels_max = 2;
 
 }  // namespace
@@ -106,7 +108,7 @@ const std::vector<ResidualTest::Suspect>& ResidualTest::find(const solver::Probl
       cast_shadow(suspect.row, std::min(shadow, 2 * (suspect.score + tie_margin)), 1, 1);
     } else if (std::max(suspect.score, shadow) > alarm_score) {
       blamed_.push_back(suspect);
-      cast_shadow(suspect.row, suspect.score, 2, 6);
+      cast_shadow(suspect.row, suspect.score, 2, shadow_hops_max);
     }
   }
   return blamed_;

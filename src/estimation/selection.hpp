@@ -17,6 +17,13 @@ enum class Standing : std::uint8_t {
 // Nothing is assumed of a branch in doubt, so the zero injections at its ends say nothing either.
 enum class BranchState : std::uint8_t { closed, open, in_doubt };
 
+// What a timestamp's tests found at fault, or what is held against a later one for that.
+struct Culprits {
+  std::vector<RowIndex> rows;  // Never a signed channel.
+  std::vector<BranchIndex> open_branches;
+  std::vector<BranchIndex> doubtful_branches;
+};
+
 // What a solve may use. Every check speaks by changing one of these, and the findings are read off it.
 class Selection {
  public:

@@ -88,7 +88,7 @@ State StateEstimator::estimate(const Readings& readings) {
 
   if (is_new) {
     p.branches.remember(p.intake.bits());
-    for (const RowIndex row : p.full_solve.convicted()) p.history.convict(row);
+    p.history.convict(p.full_solve.convicted());
     p.history.watch_for_jumps(p.full_solve.solution(), p.intake.values_pu(), p.selection);
     p.history.note_expulsions(p.selection);
   }

@@ -115,6 +115,19 @@ TEST(Scenario, AStationThatRecoversIsBackInPlainUseWithinFiveSeconds) {
   EXPECT_TRUE(replica.last.findings.empty());
 }
 
+TEST(Scenario, BranchesThatComeBackAreInPlainUseWithinFiveSeconds) {
+  Replica replica(
+      testing::world_of(trial_grid(),
+                        "[[event]]\nwhat='tap-move'\nat_s=2\nfor_s=0.5\nbranches=10\npercent=1.25\n"
+                        "[[event]]\nwhat='line-trip'\nat_s=2\nfor_s=0.5\nbranches=5\nreported=false"));
+  replica.run_until(2.4);
+  EXPECT_TRUE(replica.names(Reason::branch_open) && replica.names(Reason::branch_in_doubt));
+  replica.run_until(2.6);
+  EXPECT_FALSE(replica.names(Reason::branch_open));
+  replica.run_until(7.4);
+  EXPECT_TRUE(replica.last.findings.empty());
+}
+
 TEST(Scenario, AFrozenChannelIsFlagged) {
   Replica replica(
       testing::world_of(trial_grid(), "[[event]]\nwhat='freeze'\nat_s=2\nstations=20\nchannels=1"));

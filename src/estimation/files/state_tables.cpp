@@ -15,7 +15,7 @@ constexpr std::array table_names{"states.csv", "measurements.csv"};
 
 fs::path draft_of(const fs::path& folder, const char* name) { return (folder / name).concat(".unfinished"); }
 
-const fs::path& made(const fs::path& folder) {
+fs::path made(const fs::path& folder) {
   std::error_code error;
   fs::create_directories(folder, error);
   if (error) throw Error("{}: {}", folder.string(), error.message());

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <vector>
+
+#include "base/time.hpp"
+
+namespace meridian::estimation {
+
+// Holds whatever is convicted at timestamp after timestamp out for about two seconds, and then lets it be
+// tried again. That saves the rounds it would take to find it each time.
+class Quarantine {
+ public:
+  explicit Quarantine(std::size_t size) : records_(size) {}
+
+  // Both only for a timestamp later than all before it.
+  void release_due(Instant now);
+  void convict(std::int32_t index, Instant now);
+
+  [[nodiscard]] std::vector<std::int32_t> held_at(Instant time) const;
+
+ private:
+  struct Record {
+    int convictions = 0;
+    Instant last_conviction;
+    Instant release;
+  };
+
+  std::vector<Record> records_;
+  std::vector<std::int32_t> held_;
+};
+
+}  // namespace meridian::estimation
