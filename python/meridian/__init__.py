@@ -1,0 +1,19 @@
+"""Subscribes to Meridian's checked grid states. See docs/python.md."""
+
+from .records import Estimate, Finding, Frequency, Skipped, Status
+from .site import Gateway, Site
+from .subscription import Subscription
+from .wire import Filter, Refused
+
+__all__ = [
+    "Estimate",
+    "Filter",
+    "Finding",
+    "Frequency",
+    "Gateway",
+    "Refused",
+    "Site",
+    "Skipped",
+    "Status",
+    "Subscription",
+]

@@ -1,0 +1,81 @@
+"""One connection to a gateway. Apart from looking up its name, nothing here blocks."""
+
+from __future__ import annotations
+
+import socket
+import ssl
+import struct
+import time
+from typing import Any
+
+from .site import Gateway
+
+MESSAGE_BYTES_MAX = 32 << 20
+READ_BYTES_MAX = 1 << 20  # At a time, so that a backlog stays in the gateway, which bounds it.
+WOULD_BLOCK = (ssl.SSLWantReadError, ssl.SSLWantWriteError)
+
+
+class Link:
+    """Every method raises OSError once the link is of no more use."""
+
+    def __init__(self, gateway: Gateway, tls: ssl.SSLContext) -> None:
+        self.gateway = gateway
+        self.last_heard = time.monotonic()
+        self._tls = tls
+        self._secure = False
+        self._incoming = bytearray()
+        self._outgoing = bytearray()
+        address = socket.gethostbyname(gateway.host), gateway.port
+        self.socket = socket.socket()
+        self.socket.setblocking(False)
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.socket.connect_ex(address)
+
+    def wants_to_write(self) -> bool:
+        return not isinstance(self.socket, ssl.SSLSocket) or bool(self._outgoing)
+
+    def send(self, message: bytes) -> None:
+        self._outgoing += struct.pack("<I", len(message)) + message
+
+    def serve(self) -> list[bytes]:
+        """To be called when the socket is ready. Returns the messages that are complete."""
+        try:
+            if not self._secure:
+                self._shake_hands()
+            while self._outgoing:
+                del self._outgoing[: self.socket.send(self._outgoing)]
+            limit = len(self._incoming) + READ_BYTES_MAX
+            while len(self._incoming) < limit:
+                chunk = self.socket.recv(1 << 16)
+                if not chunk:
+                    raise ConnectionError("closed by the other end")
+                self._incoming += chunk
+                self.last_heard = time.monotonic()
+        except WOULD_BLOCK:
+            pass
+        return self._split()
+
+    def _shake_hands(self) -> None:
+        if not isinstance(self.socket, ssl.SSLSocket):
+            self.socket.getpeername()  # Raises if connecting failed.
+            self.socket = self._tls.wrap_socket(self.socket, do_handshake_on_connect=False)
+        self.socket.do_handshake()
+        certificate: Any = self.socket.getpeercert()
+        subject = dict(part[0] for part in certificate["subject"])
+        # Concentrators and stations have certificates from the same authority, and are not trusted.
+        holder = subject.get("organizationalUnitName"), subject.get("commonName")
+        if holder != ("gateway", self.gateway.name):
+            raise ConnectionError("the certificate is not this gateway's")
+        self._secure = True
+
+    def _split(self) -> list[bytes]:
+        messages = []
+        while len(self._incoming) >= 4:
+            end = 4 + int.from_bytes(self._incoming[:4], "little")
+            if end > MESSAGE_BYTES_MAX:
+                raise ConnectionError("a message is too long")
+            if end > len(self._incoming):
+                break
+            messages.append(bytes(self._incoming[4:end]))
+            del self._incoming[:end]
+        return messages

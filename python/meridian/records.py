@@ -1,0 +1,81 @@
+"""What a subscriber is handed."""
+
+from __future__ import annotations
+
+import enum
+from dataclasses import dataclass
+from datetime import UTC, datetime
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+
+class Status(enum.IntEnum):
+    """From most trusted to least, so the worse of two is the larger."""
+
+    ANCHORED = 0
+    CHECKED = 1
+    UNCHECKED = 2
+    CONTESTED = 3
+    UNOBSERVABLE = 4
+
+
+class Finding(NamedTuple):
+    """A measurement that was not plainly used."""
+
+    subject: str  # station, channel, zero injection, branch, breaker or concentrator.
+    verdict: str  # excluded, flagged or missing.
+    reason: str
+    station: int | None
+    name: str  # Empty for a whole station.
+
+
+class Frequency(NamedTuple):
+    area: int
+    status: Status
+    hz: float
+    hz_per_s: float
+
+
+@dataclass(frozen=True, eq=False)
+class Record:
+    slot: int  # Frames since 1970.
+    time: datetime
+
+    def age_s(self) -> float:
+        """By this machine's clock. A slow reader gets old records: check before acting."""
+        return (datetime.now(UTC) - self.time).total_seconds()
+
+
+@dataclass(frozen=True, eq=False)
+class Skipped(Record):
+    by: str  # A gateway's name, or "client".
+    reason: str
+
+
+@dataclass(frozen=True, eq=False)
+class Estimate(Record):
+    """The arrays have a row for each bus subscribed to, in the model's order. NaN means no value."""
+
+    version: int
+    digest: str
+    estimator: str
+    model: str
+    counts: dict[Status, int]  # Of the whole grid.
+    frequencies: list[Frequency]
+    findings: list[Finding]
+    bus: NDArray[np.int32]
+    status: NDArray[np.uint8]
+    dead: NDArray[np.bool_]
+    vm: NDArray[np.float32]  # Per unit, as are sigma and bound.
+    va: NDArray[np.float32]  # Degrees.
+    sigma: NDArray[np.float32]
+    bound: NDArray[np.float32]
+
+    def row(self, bus: int) -> int:
+        """Raises KeyError if the bus is not among these. Rows can move when the model changes."""
+        rows = np.flatnonzero(self.bus == bus)
+        if len(rows) == 0:
+            raise KeyError(bus)
+        return int(rows[0])

@@ -1,0 +1,216 @@
+"""Follows the feed from whichever gateway delivers."""
+
+from __future__ import annotations
+
+import itertools
+import logging
+import random
+import selectors
+import struct
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+import numpy as np
+from numpy.typing import NDArray
+
+from . import wire
+from .link import Link
+from .merger import Merger
+from .records import Estimate, Skipped
+from .site import Site
+from .wire import Filter, Kind
+
+REDIAL_S = 0.2
+SILENCE_MAX_S = 1.5  # A gateway speaks four times a second.
+FIRST_CHOICE_GRACE_S = 0.3
+FIRST_RECORD_WAIT_S = 2.0
+READING_SPAN_S = 0.008  # Records may still be on their way this long after the last one.
+CLOCK_SAMPLE_LIFE_S = 2.0
+HEDGE_SPAN_MAX_S = 1.0  # If two gateways bring nothing for this long, a third is tried.
+TICK_S = 0.004
+
+log = logging.getLogger("meridian")
+
+
+@dataclass(eq=False)
+class Source:
+    """One of the two links, and what has been said on it."""
+
+    link: Link | None = None
+    dial_at: float = 0
+    reasons: list[str] | None = None  # None until the welcome.
+    subscribed: bool = False
+    bus: NDArray[np.int32] = field(default_factory=lambda: np.empty(0, np.int32))
+    clock_offset_s: float | None = None  # The gateway's time less our steady clock.
+    clock_sampled: float = 0
+
+
+class Subscription:
+    """Iterates over exactly one first record for each timestamp, in order: an Estimate or a Skipped.
+
+    It holds links to two gateways and subscribes on one. As soon as a record is overdue it subscribes on the
+    other too, and stays with whichever delivers. With `two_gateways` it always takes the first of two copies.
+
+    Later versions, and first ones that come after a skip, go only to `on_correction`. All work is done in the
+    thread that iterates.
+    """
+
+    def __init__(
+        self,
+        site: Site,
+        wanted: Filter = Filter(),
+        *,
+        on_correction: Callable[[Estimate], object] | None = None,
+        two_gateways: bool = False,
+        first_gateway: str | None = None,
+    ) -> None:
+        if not site.gateways or first_gateway not in (None, *(gateway.name for gateway in site.gateways)):
+            raise ValueError(f"the site has no gateway {first_gateway or ''}".strip())
+        self.missed_corrections = 0  # Those that a gateway dropped because they were read too slowly.
+        self._site = site
+        self._tls = site.tls()
+        self._wanted = wanted
+        self._corrections = on_correction is not None
+        self._two_gateways = two_gateways
+        self._merger = Merger(site.frames_per_second, site.deadline_s, wanted.every, on_correction)
+        shuffled = random.sample(site.gateways, len(site.gateways))
+        self._gateways = itertools.cycle(sorted(shuffled, key=lambda gateway: gateway.name != first_gateway))
+        self._sources = [Source() for _ in site.gateways[:2]]
+        self._active = self._sources[0]
+        self._expected_age_s = site.deadline_s
+        self._started: float | None = None
+        self._last_read = 0.0
+        self._hedging_since: float | None = None
+
+    def __enter__(self) -> Subscription:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def __iter__(self) -> Subscription:
+        return self
+
+    def __next__(self) -> Estimate | Skipped:
+        """Raises Refused if the filter names a bus or area that the model lacks."""
+        if self._started is None:
+            self._started = time.monotonic()
+        # The caller may have been away for long, so nothing is given up before the sockets have been read.
+        idle, wait_s = False, 0.0
+        while not (record := self._merger.release(self._now_s(), idle)):
+            self._serve_links(wait_s)
+            wait_s = TICK_S
+            self._steer(time.monotonic() - self._started)
+            idle = time.monotonic() - self._last_read > READING_SPAN_S
+        return record
+
+    def close(self) -> None:
+        for source in self._sources:
+            self._hang_up(source)
+
+    def _now_s(self) -> float:
+        """The median of this machine's clock and the gateways', so that no one clock causes skips."""
+        steady = time.monotonic()
+        offsets = [s.clock_offset_s for s in self._sources if s.clock_offset_s is not None]
+        return steady + sorted([time.time() - steady, *offsets])[len(offsets) // 2]
+
+    def _hang_up(self, source: Source, cause: object = None) -> None:
+        if source.link:
+            source.link.socket.close()
+            if cause:
+                log.warning("%s: %s", source.link.gateway.name, cause)
+        source.link, source.reasons, source.subscribed = None, None, False
+
+    def _dial(self, source: Source) -> None:
+        taken = [other.link.gateway for other in self._sources if other.link]
+        gateway = next(gateway for gateway in self._gateways if gateway not in taken)
+        source.dial_at = time.monotonic() + REDIAL_S
+        try:
+            source.link = Link(gateway, self._tls)
+        except OSError as error:
+            log.warning("%s: %s", gateway.name, error)
+
+    def _serve_links(self, wait_s: float) -> None:
+        with selectors.PollSelector() as selector:
+            for source in self._sources:
+                if source.link:
+                    writing = selectors.EVENT_WRITE if source.link.wants_to_write() else 0
+                    selector.register(source.link.socket, selectors.EVENT_READ | writing, source)
+            ready = selector.select(wait_s)
+        for key, _ in ready:
+            try:
+                for message in key.data.link.serve():
+                    self._on_message(key.data, wire.Reader(message))
+            except (OSError, ValueError, IndexError, OverflowError, struct.error) as error:
+                self._hang_up(key.data, error)
+
+    def _on_message(self, source: Source, read: wire.Reader) -> None:
+        match read.kind:
+            case Kind.WELCOME:
+                protocol, rate, expected_age_us, _deadline_us, now_us = read.take("<IIqqq")
+                if (protocol, rate) != (wire.PROTOCOL, self._site.frames_per_second):
+                    raise wire.Refused(f"the gateway speaks protocol {protocol} at {rate} frames a second")
+                source.reasons = [read.text() for _ in range(read.count())]
+                self._expected_age_s = expected_age_us / 1e6
+                self._sample_clock(source, now_us)
+            case Kind.TIME:
+                self._sample_clock(source, *read.take("<q"))
+            case Kind.BUS_LIST:
+                source.bus = read.array("<i4")
+            case Kind.DELIVERY:
+                estimate = read.estimate(self._site.frames_per_second, source.reasons or [], source.bus)
+                if source.subscribed and (estimate.slot, estimate.version) == (self._merger.next_slot, 1):
+                    self._active, self._hedging_since = source, None
+                self._merger.add(estimate)
+                self._last_read = time.monotonic()
+            case Kind.SKIP:
+                slot, until_slot = read.take("<qq")
+                self._merger.add(wire.Skip(slot, until_slot, read.text(), read.text()))
+                self._last_read = time.monotonic()
+            case Kind.MISSED_CORRECTIONS:
+                self.missed_corrections += read.take("<Q")[0]
+            case Kind.REFUSAL:
+                raise wire.Refused(read.text())
+
+    @staticmethod
+    def _sample_clock(source: Source, gateway_us: int) -> None:
+        """The sample that was delayed least is the largest."""
+        steady = time.monotonic()
+        offset_s = gateway_us / 1e6 - steady
+        expired = steady - source.clock_sampled > CLOCK_SAMPLE_LIFE_S
+        if source.clock_offset_s is None or offset_s > source.clock_offset_s or expired:
+            source.clock_offset_s, source.clock_sampled = offset_s, steady
+
+    def _is_overdue(self, running_s: float) -> bool:
+        rate = self._site.frames_per_second
+        if running_s > FIRST_RECORD_WAIT_S:
+            self._merger.start_at(int(self._now_s() * rate))
+        if self._merger.next_slot is None:
+            return running_s > FIRST_CHOICE_GRACE_S
+        # While records still come, it is we who are behind, and a second copy would only add to that.
+        starved = time.monotonic() - self._last_read > READING_SPAN_S
+        return starved and self._now_s() > self._merger.next_slot / rate + self._expected_age_s
+
+    def _steer(self, running_s: float) -> None:
+        steady = time.monotonic()
+        if self._is_overdue(running_s) and self._hedging_since is None:
+            self._hedging_since = steady
+        if self._hedging_since and steady - self._hedging_since > HEDGE_SPAN_MAX_S:
+            self._hedging_since = steady
+            if len(self._site.gateways) > len(self._sources):
+                self._hang_up(self._active, "it brings no estimates")
+        for source in self._sources:
+            if source.link and steady - source.link.last_heard > SILENCE_MAX_S:
+                self._hang_up(source, "it has gone silent")
+            if not source.link and steady >= source.dial_at:
+                self._dial(source)
+            if source.reasons and not self._active.reasons and self._merger.next_slot is not None:
+                self._active = source
+            wanted = source is self._active or self._hedging_since is not None or self._two_gateways
+            if source.link and source.reasons and wanted != source.subscribed:
+                source.subscribed = wanted
+                request = wire.subscribe(self._wanted, self._corrections, self._merger.next_slot or 0)
+                source.link.send(request if wanted else bytes([Kind.UNSUBSCRIBE]))
+                if wanted:
+                    self._last_read = steady  # It gets a moment to answer.

@@ -1,0 +1,141 @@
+"""The messages of the binary feed, as docs/subscribing.md lays them out."""
+
+from __future__ import annotations
+
+import enum
+import struct
+from collections.abc import Sequence
+from dataclasses import dataclass
+from datetime import UTC, datetime, timedelta
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from .records import Estimate, Finding, Frequency, Status
+
+PROTOCOL = 1
+EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
+SUBJECTS = ("station", "channel", "zero injection", "branch", "breaker", "concentrator")
+VERDICTS = ("excluded", "flagged", "missing")
+DEAD_BIT = 0x80
+FILTER_ENTRIES_MAX = 100_000
+
+
+class Kind(enum.IntEnum):
+    WELCOME = 0x80
+    SUBSCRIBE = 0x81
+    UNSUBSCRIBE = 0x82
+    TIME = 0x83
+    BUS_LIST = 0x84
+    DELIVERY = 0x85
+    SKIP = 0x86
+    REFUSAL = 0x87
+    MISSED_CORRECTIONS = 0x88
+
+
+class Refused(Exception):
+    """No gateway can serve this subscription."""
+
+
+@dataclass(frozen=True)
+class Filter:
+    """The listed buses and all those of the listed areas; every bus if neither is given."""
+
+    buses: Sequence[int] | None = None
+    areas: Sequence[int] | None = None
+    every: int = 1  # Only slots that are a multiple of this.
+    findings: bool = True
+
+    def __post_init__(self) -> None:
+        if self.every < 1:
+            raise ValueError("every must be at least 1")
+        if sum(len(part) for part in (self.buses, self.areas) if part is not None) > FILTER_ENTRIES_MAX:
+            raise ValueError(f"a filter takes at most {FILTER_ENTRIES_MAX} buses and areas")
+
+
+class Skip(NamedTuple):
+    slot: int
+    until_slot: int  # Not included.
+    by: str
+    reason: str
+
+
+def time_of(slot: int, frames_per_second: int) -> datetime:
+    return EPOCH + timedelta(microseconds=(slot * 1_000_000 + frames_per_second // 2) // frames_per_second)
+
+
+def subscribe(wanted: Filter, corrections: bool, from_slot: int) -> bytes:
+    message = struct.pack("<B?", Kind.SUBSCRIBE, wanted.buses is None and wanted.areas is None)
+    for part in (wanted.buses, wanted.areas):
+        numbers = () if part is None else part
+        message += struct.pack(f"<I{len(numbers)}i", len(numbers), *numbers)
+    return message + struct.pack("<I??q", wanted.every, wanted.findings, corrections, from_slot)
+
+
+class Reader:
+    """Takes one message apart. Raises ValueError, IndexError or struct.error if it is malformed."""
+
+    def __init__(self, message: bytes) -> None:
+        self.kind = message[0]
+        self._message = message
+        self._offset = 1
+
+    def take(self, layout: str) -> tuple[Any, ...]:
+        values = struct.unpack_from(layout, self._message, self._offset)
+        self._offset += struct.calcsize(layout)
+        return values
+
+    def count(self) -> int:
+        return int(self.take("<I")[0])
+
+    def text(self) -> str:
+        size = self.count()
+        self._offset += size
+        return self._message[self._offset - size:self._offset].decode(errors="replace")
+
+    def array(self, layout: str) -> NDArray[Any]:
+        size = self.count()
+        values = np.frombuffer(self._message, layout, size, self._offset)
+        self._offset += values.nbytes
+        return values
+
+    def _top_halves(self) -> NDArray[np.float32]:
+        return (self.array("<u2").astype(np.uint32) << 16).view(np.float32)
+
+    def _frequency(self) -> Frequency:
+        area, status, hz, hz_per_s = self.take("<iBff")
+        return Frequency(area, Status(status), hz, hz_per_s)
+
+    def _finding(self, reasons: list[str]) -> Finding:
+        subject, verdict, reason, station = self.take("<BBBH")
+        return Finding(SUBJECTS[subject], VERDICTS[verdict], reasons[reason], station or None, self.text())
+
+    def estimate(self, frames_per_second: int, reasons: list[str], bus: NDArray[np.int32]) -> Estimate:
+        _mark, slot, version, digest = self.take("<BqI32s")
+        estimator = self.text()
+        model, *counts = self.take("<32s5I")
+        frequencies = [self._frequency() for _ in range(self.count())]
+        findings = [self._finding(reasons) for _ in range(self.count())]
+        status, vm, va = self.array("u1"), self.array("<f4"), self.array("<f4")
+        sigma, bound = self._top_halves(), self._top_halves()
+        if any(len(column) != len(bus) for column in (status, vm, va, sigma, bound)):
+            raise ValueError("an estimate doesn't fit the list of buses")
+        return Estimate(
+            slot=slot,
+            time=time_of(slot, frames_per_second),
+            version=version,
+            digest=digest.hex(),
+            estimator=estimator,
+            model=model.hex(),
+            counts=dict(zip(Status, counts)),
+            frequencies=frequencies,
+            findings=findings,
+            bus=bus,
+            status=status & np.uint8(DEAD_BIT - 1),
+            dead=status >= DEAD_BIT,
+            vm=vm,
+            va=va,
+            sigma=sigma,
+            bound=bound,
+        )
