@@ -40,7 +40,10 @@ declare module "d3-scale" {
 
 declare module "d3-scale-chromatic" {
   export function interpolateViridis(share: number): string;
-  export function interpolateBrBG(share: number): string;
+}
+
+declare module "d3-interpolate" {
+  export function interpolateRgbBasis(colours: string[]): (share: number) => string;
 }
 
 declare module "d3-shape" {

@@ -46,7 +46,7 @@ function Console({ feed }: { feed: Live }) {
         <h1>Meridian</h1>
         <Choice options={views} chosen={view} choose={choose} />
         {picture && <Search grid={picture.grid} />}
-        <Banner live={live} />
+        <Banner live={live} archive={view === "history"} />
       </header>
       <main className={stale ? "stale" : ""}>
         {view === "live" && picture && session && <LiveView {...{ picture, session, attention }} />}

@@ -90,9 +90,7 @@ class Reader:
         return int(self.take("<I")[0])
 
     def text(self) -> str:
-        size = self.count()
-        self._offset += size
-        return self._message[self._offset - size:self._offset].decode(errors="replace")
+        return str(self.take(f"{self.count()}s")[0], errors="replace")
 
     def array(self, layout: str) -> NDArray[Any]:
         size = self.count()

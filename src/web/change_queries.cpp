@@ -13,8 +13,27 @@ std::optional<T> value_or_null(const Json& value) {
   return value.is_null() ? std::nullopt : std::optional(value.get<T>());
 }
 
+// A plain conversion would take 7.5 or 2^32 + 7 for bus 7.
+std::int32_t bus_number(const Json& body, const char* name) {
+  const Json& value = body.at(name);
+  if (!value.is_number_unsigned() || value.get<std::uint64_t>() > std::numeric_limits<std::int32_t>::max()) {
+    throw Error("{} takes a bus number", name);
+  }
+  return value;
+}
+
+// Copying a deeply nested value would overflow the stack, and no change has any nesting.
+Json parse_flat(const std::string& text) {
+  return Json::parse(text, [](int depth, Json::parse_event_t, Json&) {
+    if (depth > 1) throw Error("the body must be an object of plain values");
+    return true;
+  });
+}
+
 site::Action action_of(const Json& body, const site::Site& site) {
-  const auto branch = [&] { return site::BranchName{body.at("bus"), body.at("to_bus"), body.value("circuit", "")}; };
+  const auto branch = [&] {
+    return site::BranchName{bus_number(body, "bus"), bus_number(body, "to_bus"), body.value("circuit", "")};
+  };
   const auto from_slot = [&] {
     if (!body.contains("time")) return site::default_effective_slot(site, wall_clock());
     const auto time = parse_time(body.at("time").get<std::string>());
@@ -23,7 +42,8 @@ site::Action action_of(const Json& body, const site::Site& site) {
   };
   const std::string action = body.at("action");
   if (action == "acknowledge") return site::AcknowledgeIncident{body.at("incident")};
-  if (action == "switch") return site::SetSwitch{from_slot(), branch(), value_or_null<bool>(body.at("closed"))};
+  if (action == "switch")
+    return site::SetSwitch{from_slot(), branch(), value_or_null<bool>(body.at("closed"))};
   if (action == "tap") {
     const auto shift_deg = value_or_null<double>(body.value("shift_degrees", Json()));
     return site::SetTap{from_slot(), branch(), value_or_null<double>(body.at("tap")),
@@ -40,7 +60,8 @@ void get_changes(const Request& request, Answer& answer) {
   request.allow_only({"last"});
   const site::History& history = *request.site->history;
   Json list = Json::array();
-  for (const auto& change : history.changes | std::views::reverse | std::views::take(request.number("last", 100, 1, 10'000))) {
+  for (const auto& change :
+       history.changes | std::views::reverse | std::views::take(request.number("last", 100, 1, 10'000))) {
     list.push_back(changes::audit_entry(*request.site, *change));
   }
   answer.write(list);
@@ -48,9 +69,10 @@ void get_changes(const Request& request, Answer& answer) {
 
 void post_change(const Request& request, Answer& answer) {
   if (request.user.role == Role::viewer) throw HttpError(403, "a viewer can't change anything");
-  const Json body = Json::parse(request.body);
+  const Json body = parse_flat(request.body);
   changes::Desk desk(request.site, answer.credential());
-  const changes::Outcome outcome = desk.submit({{action_of(body, *request.site)}, body.value("note", ""), request.user});
+  const changes::Outcome outcome =
+      desk.submit({{action_of(body, *request.site)}, body.value("note", ""), request.user});
   if (outcome.result == changes::Result::refused) throw HttpError(409, outcome.reason);
   if (outcome.result == changes::Result::unavailable) throw HttpError(503, outcome.reason);
   if (outcome.result == changes::Result::unconfirmed) throw HttpError(504, outcome.reason);

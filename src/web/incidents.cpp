@@ -12,6 +12,11 @@ constexpr std::size_t stations_in_an_attack = 3;  // Fewer are more likely bad s
 constexpr std::uint64_t missed_samples_max = 2;   // While trouble has yet to count.
 constexpr std::array kind_names{"sensor", "clock", "link", "model", "concentrator"};
 
+bool is_contradiction(Reason reason) {
+  return reason == Reason::contradicts_neighbours || reason == Reason::contradicts_signed ||
+         reason == Reason::sudden_change;
+}
+
 }  // namespace
 
 std::string Incidents::Trouble::key() const {
@@ -36,6 +41,7 @@ std::optional<Incidents::Kind> Incidents::kind_of(const wire::NamedFinding& find
     case Reason::branch_open:
     case Reason::branch_in_doubt:
     case Reason::model_mismatch:
+    case Reason::current_flows:
     case Reason::channel_not_in_frame:
       return Kind::model;
     case Reason::copies_differ:
@@ -47,11 +53,8 @@ std::optional<Incidents::Kind> Incidents::kind_of(const wire::NamedFinding& find
 }
 
 bool Incidents::looks_like_attack(const Incident& incident) {
-  const auto has = [&](Reason reason) { return incident.reasons.contains(reason); };
-  const bool coordinated = incident.troubles.size() >= stations_in_an_attack &&
-                           (has(Reason::contradicts_neighbours) || has(Reason::contradicts_signed) ||
-                            has(Reason::sudden_change) || has(Reason::checks_unfinished));
-  return coordinated || has(Reason::bad_signature) || has(Reason::missing_signature);
+  return incident.contradicted >= stations_in_an_attack || incident.reasons.contains(Reason::bad_signature) ||
+         incident.reasons.contains(Reason::missing_signature);
 }
 
 void Incidents::learn_areas(const grid::ModelPtr& model) {
@@ -96,10 +99,12 @@ void Incidents::observe(const client::Estimate& estimate, const grid::ModelPtr& 
 }
 
 void Incidents::settle(Instant now) {
+  for (Incident& incident : incidents_) incident.contradicted = 0;
   for (auto& [trouble, track] : tracks_) {
     if (track.last_sample != samples_ || track.last_seen - track.first_seen < debounce) continue;
     if (track.incident == nullptr) track.incident = &incident_for(trouble, track.first_seen, now);
     track.incident->last_seen = now;
+    if (std::ranges::any_of(track.reasons, is_contradiction)) ++track.incident->contradicted;
     track.incident->reasons.insert(track.reasons.begin(), track.reasons.end());
   }
   for (Incident& incident : incidents_) {

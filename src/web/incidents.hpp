@@ -44,6 +44,7 @@ class Incidents {
     std::map<Trouble, std::optional<std::int32_t>> troubles;  // All that it ever had, with their areas.
     std::set<std::int32_t> areas;
     std::set<estimation::Reason> reasons;
+    std::size_t contradicted = 0;  // Stations that were, at the latest sample.
     bool attack = false;
     bool open = true;
   };

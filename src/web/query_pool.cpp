@@ -26,7 +26,9 @@ class QueryPool::Reply final : public Answer {
 
   archive::ArchiveReader& archive() override {
     thread_local std::optional<archive::ArchiveReader> reader;  // Keeps its connections between queries.
-    if (!reader || reader->site() != site_) reader.emplace(site_, archive::dial_with(site_, credential()));
+    const int threads = std::clamp<int>(std::thread::hardware_concurrency() / 2, 1, 8);
+    if (!reader || reader->site() != site_)
+      reader.emplace(site_, archive::dial_with(site_, credential()), threads);
     return *reader;
   }
 
@@ -40,8 +42,10 @@ class QueryPool::Reply final : public Answer {
   }
 
   void finish(const std::exception_ptr& error) {
-    on_loop([error, begun = begun_, type = content_type_, rest = std::move(pending_)](net::HttpExchange& exchange) {
-      if (!begun) return error ? respond_with_error(exchange, error) : exchange.respond(200, headers_for(type), rest);
+    on_loop([error, begun = begun_, type = content_type_,
+             rest = std::move(pending_)](net::HttpExchange& exchange) {
+      if (!begun)
+        return error ? respond_with_error(exchange, error) : exchange.respond(200, headers_for(type), rest);
       if (error) return;
       exchange.write(rest);
       exchange.end();
@@ -52,7 +56,8 @@ class QueryPool::Reply final : public Answer {
  private:
   void on_loop(std::function<void(net::HttpExchange&)> task) {
     shared_->loop.post([shared = shared_, number = number_, task = std::move(task)] {
-      if (const auto found = shared->exchanges.find(number); found != shared->exchanges.end()) task(*found->second);
+      if (const auto found = shared->exchanges.find(number); found != shared->exchanges.end())
+        task(*found->second);
     });
   }
 

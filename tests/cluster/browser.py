@@ -20,7 +20,8 @@ COUNT_PIXELS = """
 const canvas = document.querySelector("canvas"), [red, green, blue] = arguments;
 const data = canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height).data;
 let count = 0;
-for (let i = 0; i < data.length; i += 4) count += data[i] == red && data[i + 1] == green && data[i + 2] == blue;
+for (let i = 0; i < data.length; i += 4)
+  count += data[i] == red && data[i + 1] == green && data[i + 2] == blue;
 return count;
 """
 

@@ -36,6 +36,8 @@ const reasonMeanings: Record<string, string> = {
   "frozen value": "its value has stopped changing",
   "clock error": "all its angles are turned, as by a wrong clock",
   quarantined: "it was wrong lately, and is held out for now",
+  "recently excluded": "it was excluded a moment ago",
+  "sole witness against a neighbour": "it alone speaks against a neighbour",
   "branch open": "it is open, although the model has it closed",
   "branch closed": "it is closed, although the model has it open",
   "branch in doubt": "the data doesn't show whether it is open",

@@ -3,7 +3,7 @@ import { zoom, zoomIdentity } from "d3-zoom";
 import { type MouseEvent, useEffect, useLayoutEffect, useMemo, useRef, useState } from "react";
 import type { Picture, Subject } from "../data/grid";
 import { colouringOf, type Mode, type Ramp } from "./colouring";
-import { Painter } from "./paint";
+import { type Callout, Painter } from "./paint";
 import { type Camera, Projection, zoomMax } from "./projection";
 
 /** What the operator is looking at. A new object moves the camera there, if `closeUp` is set. */
@@ -16,11 +16,12 @@ interface Props {
   picture: Picture;
   mode: Mode;
   camera: Camera;
+  callouts?: Callout[];
   attention: Attention;
   attend: (attention: Attention) => void;
 }
 
-export function GridMap({ picture, mode, camera, attention, attend }: Props) {
+export function GridMap({ picture, mode, camera, callouts = [], attention, attend }: Props) {
   const canvas = useRef<HTMLCanvasElement>(null);
   const [hover, setHover] = useState<{ subject: Subject; left: number; top: number }>();
   const { grid } = picture;
@@ -28,9 +29,10 @@ export function GridMap({ picture, mode, camera, attention, attend }: Props) {
     () => ({
       picture,
       colouring: colouringOf(picture, mode),
+      callouts,
       marked: attention.subjects.flatMap((one) => grid.busesOf(one)),
     }),
-    [picture, mode, attention],
+    [picture, mode, attention], // New callouts wait for the next picture, which saves a painting.
   );
   const latest = useRef(scene);
   const repaint = useRef(() => {});

@@ -1,4 +1,5 @@
-import { interpolateBrBG, interpolateViridis } from "d3-scale-chromatic";
+import { interpolateRgbBasis } from "d3-interpolate";
+import { interpolateViridis } from "d3-scale-chromatic";
 import { loadingOf, relativeAngles } from "../data/derived";
 import { statusOf } from "../data/feed";
 import type { Picture } from "../data/grid";
@@ -26,9 +27,10 @@ export interface Colouring {
 const steps = (interpolate: (share: number) => string, from: number, to: number) =>
   Array.from({ length: 25 }, (_, step) => interpolate(from + ((to - from) * step) / 24));
 
-// The darkest ends would vanish into the background.
+// The darkest end would vanish into the background.
 const rising = steps(interpolateViridis, 0.2, 1);
-const diverging = steps(interpolateBrBG, 0.9, 0.1);
+// Dim in the middle, so that the unusual stands out.
+const diverging = steps(interpolateRgbBasis(["#ffc2b0", "#ff5a45", "#3d4855", "#2f9dff", "#c4f0ff"]), 0, 1);
 
 function colourOn({ low, high, colours }: Ramp, value: number) {
   const share = Math.max(0, Math.min(1, (value - low) / (high - low)));
@@ -50,7 +52,7 @@ export function colouringOf(picture: Picture, mode: Mode): Colouring {
         line: (row) => statusColours[statusOf(flows.status[row])],
       };
     case "voltage":
-      return byBus({ low: 0.95, high: 1.07, unit: " pu", colours: rising }, buses.vm);
+      return byBus({ low: 0.96, high: 1.08, unit: " pu", colours: diverging }, buses.vm);
     case "angle": {
       const angles = relativeAngles(picture);
       const widest = angles.reduce(

@@ -1,21 +1,29 @@
 import { isOut, Status, statusOf } from "../data/feed";
 import type { Picture } from "../data/grid";
 import { type Colouring, plainColour, statusColours } from "./colouring";
+import { extentOf } from "./layout";
 import type { Projection } from "./projection";
 
 type Pen = CanvasRenderingContext2D;
+
+/** A caption over some rows of buses. */
+export interface Callout {
+  text: string;
+  buses: number[];
+}
 
 export interface Scene {
   picture: Picture;
   colouring: Colouring;
   /** Rows of buses to put a ring around. */
   marked: number[];
+  callouts: Callout[];
 }
 
 const background = "#0a0f15";
 const openColour = "#ff5fa8";
 const ringColour = "#f0e442";
-const labelSpacingPx = 400;
+const labelSpacingPx = 200;
 
 const clamp = (value: number, low: number, high: number) => Math.max(low, Math.min(high, value));
 
@@ -61,6 +69,7 @@ export class Painter {
     this.pen.lineWidth = scene.marked.length > 20 ? 1 : 2;
     for (const bus of scene.marked) this.pen.stroke(this.disc(view.x[bus], view.y[bus], 2 * radius + 4));
     if (view.spacingPx > labelSpacingPx) this.paintLabels(scene, view, byStatus.flat());
+    for (const callout of scene.callouts) this.paintCallout(callout, view);
   }
 
   private disc(x: number, y: number, radius: number) {
@@ -114,6 +123,11 @@ export class Painter {
       pen.lineWidth = (tripped ? 3.5 : 0.8) * zoomWidth;
       pen.setLineDash(tripped ? [7, 4] : [3, 3]);
       trace(branch);
+      if (!tripped) continue;
+      // A short line would be lost among its buses.
+      const [x, y] = [view.x, view.y].map((at) => (at[branches.from[branch]] + at[branches.to[branch]]) / 2);
+      pen.setLineDash([]);
+      pen.stroke(this.disc(x, y, 10));
     }
     pen.setLineDash([]);
   }
@@ -142,6 +156,22 @@ export class Painter {
     pen.lineWidth = 1.4;
     if (status === Status.checked || status === Status.contested) pen.fill();
     else pen.stroke();
+  }
+
+  private paintCallout({ text, buses }: Callout, view: Projection) {
+    const { pen } = this;
+    const [across, down] = [view.x, view.y].map((column) => extentOf(buses.map((bus) => column[bus])));
+    const [width, height] = [across.size + 28, down.size + 28];
+    const [left, top] = [across.middle - width / 2, down.middle - height / 2];
+    const size = parseFloat(getComputedStyle(document.documentElement).fontSize);
+    pen.font = `bold ${size}px sans-serif`;
+    pen.strokeStyle = pen.fillStyle = ringColour;
+    pen.lineWidth = 1.5;
+    pen.strokeRect(left, top, width, height);
+    const captionTop = top < 1.5 * size && top > -size ? top + height : top - 1.5 * size;
+    pen.fillRect(left - 1, captionTop, pen.measureText(text).width + size, 1.5 * size);
+    pen.fillStyle = background;
+    pen.fillText(text, left + size / 2, captionTop + 1.1 * size);
   }
 
   private paintLabels({ picture }: Scene, view: Projection, buses: number[]) {

@@ -1,13 +1,14 @@
 import type { LiveState } from "../data/live";
 import { amount, clockTime, whole } from "../data/words";
 
-export function Banner({ live }: { live: LiveState }) {
+/** While the archive is on show, nothing may say "live". */
+export function Banner({ live, archive }: { live: LiveState; archive: boolean }) {
   const { picture, timeliness, session, stale, nowMs } = live;
   const skipping = timeliness !== undefined && timeliness.skips > 0;
   return (
     <div className="banner">
-      <div id="freshness" role="status" className={stale ? "alarm" : "good"}>
-        {!picture ? "NO DATA" : stale ? "STALE" : "LIVE"}
+      <div id="freshness" role="status" className={archive ? "past" : stale ? "alarm" : "good"}>
+        {archive ? "ARCHIVE" : !picture ? "NO DATA" : stale ? "STALE" : "LIVE"}
       </div>
       <div>
         <small>State age, last minute</small>

@@ -37,7 +37,7 @@ export function Frequencies({ picture: { grid, estimate } }: { picture: Picture 
       </table>
       {hidden > 0 && (
         <button className="link" onClick={() => setShowAll(!showAll)}>
-          {showAll ? "Show fewer" : `Show ${hidden} more, all as near the median`}
+          {showAll ? "Show fewer" : `Show ${hidden} more, none further off`}
         </button>
       )}
     </section>

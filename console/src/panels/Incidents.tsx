@@ -2,12 +2,14 @@ import { useContext, useState } from "react";
 import type { Incident } from "../data/answers";
 import { gateways, messageOf } from "../data/gateways";
 import type { Grid } from "../data/grid";
-import { useAnswer } from "../data/useAnswer";
+
 import { clockTime, counted, explainReason } from "../data/words";
+import type { Callout } from "../map/paint";
 import { Navigation } from "./common";
 
 const shownAtFirst = 4;
 const namesMax = 3;
+const calloutAreasMax = 4;
 
 const urgency = ({ open, acknowledged, kind }: Incident) =>
   4 * Number(open) +
@@ -18,12 +20,31 @@ const some = (names: (string | number)[]) =>
   names.slice(0, namesMax).join(", ") +
   (names.length > namesMax ? ` and ${names.length - namesMax} more` : "");
 
-export function Incidents({ grid, mayAcknowledge }: { grid: Grid; mayAcknowledge: boolean }) {
-  const { answer, failure } = useAnswer(
-    "",
-    (signal) => gateways.get<Incident[]>("incidents", {}, signal),
-    1000,
-  );
+function subjectsOf(grid: Grid, { stations, others }: Incident) {
+  const named = [
+    ...stations.map((station) => ({ station, name: "" })),
+    ...others.map((name) => ({ station: 0, name })),
+  ];
+  return named.flatMap((one) => grid.subjectNamed(one) ?? []);
+}
+
+/** For incidents that go on in one part of the grid. A frame around scattered trouble would say nothing. */
+export function calloutsFor(grid: Grid, incidents: Incident[] = []): Callout[] {
+  return incidents
+    .filter(({ open, areas }) => open && areas.length > 0 && areas.length <= calloutAreasMax)
+    .map((incident) => ({
+      text: incident.kind,
+      buses: subjectsOf(grid, incident).flatMap((one) => grid.busesOf(one)),
+    }));
+}
+
+export function Incidents(props: {
+  grid: Grid;
+  answer?: Incident[];
+  failure?: string;
+  mayAcknowledge: boolean;
+}) {
+  const { grid, answer, failure, mayAcknowledge } = props;
   const [showAll, setShowAll] = useState(false);
   const incidents = [...(answer ?? [])].sort((one, other) => urgency(other) - urgency(one));
   return (
@@ -58,13 +79,7 @@ function Card({
   const [note, setNote] = useState("");
   const [failure, setFailure] = useState("");
   const { acknowledged, areas, stations, others } = incident;
-  const show = () => {
-    const named = [
-      ...stations.map((station) => ({ station, name: "" })),
-      ...others.map((name) => ({ station: 0, name })),
-    ];
-    attend({ subjects: named.flatMap((one) => grid.subjectNamed(one) ?? []), closeUp: true });
-  };
+  const show = () => attend({ subjects: subjectsOf(grid, incident), closeUp: true });
   const acknowledge = () =>
     gateways.change({ action: "acknowledge", incident: incident.id, note }).then(
       () => setFailure(""),

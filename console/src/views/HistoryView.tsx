@@ -111,7 +111,6 @@ function MomentPicker({ timeMs, frameMs }: { timeMs: number; frameMs: number }) 
     ));
   return (
     <form className="actions moment" onSubmit={go}>
-      <b>ARCHIVE</b>
       {steps(-1, "−").reverse()}
       <input aria-label="Moment, UTC" value={text} onChange={(event) => setText(event.target.value)} />
       <button disabled={Number.isNaN(typedMs)}>Go</button>

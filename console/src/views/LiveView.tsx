@@ -1,6 +1,8 @@
 import { memo, useContext, useState } from "react";
-import type { Session } from "../data/answers";
+import type { Incident, Session } from "../data/answers";
+import { gateways } from "../data/gateways";
 import type { Picture } from "../data/grid";
+import { useAnswer } from "../data/useAnswer";
 import { type Mode, modes } from "../map/colouring";
 import { type Attention, GridMap } from "../map/GridMap";
 import { Camera } from "../map/projection";
@@ -8,7 +10,7 @@ import { Choice, Navigation } from "../panels/common";
 import { Counts } from "../panels/Counts";
 import { AnglePairs, Frequencies } from "../panels/Derived";
 import { Details } from "../panels/Details";
-import { Incidents } from "../panels/Incidents";
+import { calloutsFor, Incidents } from "../panels/Incidents";
 
 export const LiveView = memo(function LiveView(props: {
   picture: Picture;
@@ -19,6 +21,7 @@ export const LiveView = memo(function LiveView(props: {
   const { attend } = useContext(Navigation);
   const [mode, setMode] = useState<Mode>("status");
   const [camera] = useState(() => new Camera());
+  const incidents = useAnswer("", (signal) => gateways.get<Incident[]>("incidents", {}, signal), 1000);
   return (
     <>
       <div className="stage">
@@ -26,7 +29,10 @@ export const LiveView = memo(function LiveView(props: {
           <Counts estimate={picture.estimate} />
           <Choice options={modes} chosen={mode} choose={setMode} />
         </div>
-        <GridMap {...{ picture, mode, camera, attention, attend }} />
+        <GridMap
+          {...{ picture, mode, camera, attention, attend }}
+          callouts={calloutsFor(picture.grid, incidents.answer)}
+        />
       </div>
       {attention.subjects.length === 1 && (
         <aside>
@@ -38,7 +44,7 @@ export const LiveView = memo(function LiveView(props: {
         </aside>
       )}
       <aside>
-        <Incidents grid={picture.grid} mayAcknowledge={session.role !== "viewer"} />
+        <Incidents grid={picture.grid} {...incidents} mayAcknowledge={session.role !== "viewer"} />
         <Frequencies picture={picture} />
         <AnglePairs picture={picture} />
       </aside>

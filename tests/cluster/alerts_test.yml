@@ -1,0 +1,37 @@
+# For `promtool test rules`.
+rule_files: [../../monitoring/alerts.yml]
+evaluation_interval: 5s
+tests:
+  - name: healthy for a minute, and then every gateway only skips
+    interval: 5s
+    input_series:
+      - {series: 'meridian_gateway_estimates_total{node="gateway-1"}', values: 0+300x12 3600x24}
+      - {series: 'meridian_gateway_age_seconds_total{node="gateway-1"}', values: 0+9x12 108x24}
+      - {series: 'meridian_gateway_skips_total{node="gateway-1"}', values: 0x12 300+300x24}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 1m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="NoEstimates"}', value: 1}
+          - {labels: '{alertname="TimestampsSkipped"}', value: 1}
+  - name: two estimators and every gateway are gone, and a concentrator can't save
+    interval: 5s
+    input_series:
+      - {series: 'up{job="meridian", role="estimator", node="estimator-1"}', values: 1x36}
+      - {series: 'up{job="meridian", role="estimator", node="estimator-2"}', values: 1x36}
+      - {series: 'up{job="meridian", role="estimator", node="estimator-3"}', values: 1x36}
+      - {series: 'up{job="meridian", role="estimator", node="estimator-4"}', values: 0x36}
+      - {series: 'up{job="meridian", role="estimator", node="estimator-5"}', values: 0x36}
+      - {series: 'meridian_store_three_copies{node="store-1"}', values: 0x36}
+      - {series: 'meridian_concentrator_frames_total{node="c", arrival="on_time"}', values: 0+900x36}
+      - {series: 'meridian_concentrator_outcomes_total{node="c", outcome="saved"}', values: 50x36}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="NoEstimates"}', value: 1}
+          - {labels: '{alertname="NodeDown"}', value: 2}
+          - {labels: '{alertname="NoEstimatorToSpare"}', value: 1}
+          - {labels: '{alertname="FewerThanThreeCopies"}', value: 1}
+          - {labels: '{alertname="FramesNotSaved"}', value: 1}

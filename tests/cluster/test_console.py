@@ -1,0 +1,146 @@
+"""The console in Chromium, against a live cluster."""
+
+import pytest
+from browser import Browser
+from harness import read_rows, wait_for, write_rows
+from http_client import Api, start_real_site
+
+ANCHORED_BLUE, STRIPES_GREY, TRIPPED_PINK = "5cb8ff", "9aa3ae", "ff5fa8"
+SCRIPT = "<img src=x onerror=alert(1)></b>=1+1"
+SMALL = "--buses", 300, "--rate", 10
+
+
+@pytest.fixture
+def browser():
+    with Browser() as opened:
+        yield opened
+        assert opened.script_errors() == []
+
+
+def start(cluster):
+    cluster.up()
+    cluster.simulate()
+    cluster.wait_ready()
+    return cluster
+
+
+def wait_live_on(browser, gateway):
+    browser.wait_text("#gateway", gateway)
+    browser.wait_text("#freshness", "LIVE")
+
+
+def test_through_an_attack_and_the_death_of_every_gateway(make_cluster, browser):
+    cluster = start(make_cluster(*SMALL))
+    browser.open(Api(cluster).address)
+    wait_live_on(browser, "gateway-1")
+    wait_for(lambda: browser.count_pixels(ANCHORED_BLUE) > 500, "anchored buses on the map")
+
+    cluster.run("disturb", "replay")
+    attack = "[data-kind='likely attack']"
+    browser.wait_text(attack, "say otherwise")
+    wait_for(lambda: browser.count_pixels(STRIPES_GREY) > 100, "an unobservable area on the map")
+    assert int(browser.text("[data-status=unobservable] b")) > 0
+
+    cluster.kill("gateway-1")
+    wait_live_on(browser, "gateway-2")
+    browser.wait_text(attack, "stations")
+    browser.type(f"{attack} input", SCRIPT)
+    browser.click("Acknowledge", attack)
+    browser.wait_text(attack, SCRIPT)
+    assert Api(cluster, "gateway-2").get("changes")[0]["note"] == SCRIPT
+
+    browser.click("health")
+    browser.wait_text("[data-node=gateway-1]", "down")
+    browser.wait_text("#copies", "has its three copies")
+    cluster.kill("store-1", "store-2", "store-3")
+    browser.wait_text("#copies", "may lack")
+    browser.click("live")
+
+    cluster.kill("gateway-2")
+    browser.wait_text("#freshness", "STALE")
+    browser.wait_text(".stale-notice", "No gateway answers")
+    assert "grayscale" in browser.run("return getComputedStyle(document.querySelector('.stage')).filter")
+    cluster.start("gateway-1")
+    wait_live_on(browser, "gateway-1")
+    assert browser.text(".stale-notice") == ""
+
+
+def test_a_frozen_gateway_is_left_and_skips_are_not_shown_as_live(make_cluster, browser):
+    cluster = start(make_cluster(*SMALL))
+    browser.open(Api(cluster).address)
+    cluster.pause("gateway-1")
+    wait_live_on(browser, "gateway-2")
+    cluster.resume("gateway-1")
+    cluster.kill("estimator-1", "estimator-2", "estimator-3")
+    browser.wait_text("#freshness", "STALE")
+    browser.wait_text(".stale-notice", "no majority of estimators")
+    assert browser.text("#skips.warning")
+
+
+def test_search_details_and_history(make_cluster, browser, tmp_path):
+    source = make_cluster(*SMALL).folder
+    stations = read_rows(source / "stations.csv")
+    stations[4]["name"] = SCRIPT
+    write_rows(tmp_path / "stations.csv", stations)
+    tables = "--stations", tmp_path / "stations.csv", "--channels", source / "channels.csv"
+    cluster = start(make_cluster("--grid", source / "grid.m", *tables, "--rate", 10))
+    api = Api(cluster)
+    corrections = cluster.watch("--corrections")
+    browser.open(api.address)
+
+    browser.type(".search input", "onerror\n")
+    browser.wait_text("#details h2", SCRIPT)
+    browser.wait_text("#details", "Frequency as measured, Hz")
+    assert browser.run("return document.images.length") == 0
+
+    browser.click("Whole grid")
+    cluster.run("disturb", "line-trip")
+    wait_for(lambda: browser.count_pixels(TRIPPED_PINK) > 0, "the tripped line on the map")
+    opened = corrections.next(lambda r: any(m["reason"] == "branch open" for m in r["measurements"]))
+    [line] = (entry["branch"] for entry in opened["measurements"] if entry["reason"] == "branch open")
+    browser.wait_text("[data-kind=model]", line)
+    browser.type(".search input", f"{line}\n")
+    browser.wait_text("#details", "It is open")
+
+    scenario = tmp_path / "late.toml"
+    scenario.write_text('[[event]]\nwhat = "delay"\nstations = "20%"\ndelay_ms = 130\nfor_s = 10\n')
+    cluster.run("disturb", scenario)
+    corrected = corrections.next(lambda record: record["version"] == 2, "a correction")
+    wait_for(lambda: len(api.open("estimates", time=corrected["time"]).readlines()) > 1, "both versions")
+    browser.click("history")
+    browser.type(".moment input", corrected["time"] + "\n")
+    browser.wait_text("#difference", "From version 1")
+    browser.click("version 2", ".version:last-child")
+    browser.wait_text(".version:last-child", corrected["digest"][:12])
+
+    # The page decodes the binary feed, and `watch` printed this record by other means.
+    bus = next(bus for bus in corrected["buses"] if "bound" in bus)
+    browser.type(".search input", f"bus {bus['bus']}\n")
+    browser.wait_text("#details h2", f"Bus {bus['bus']}")
+    shown = [float(text.split()[0].rstrip("°")) for text in browser.text("#details dd").split("\n")[:5]]
+    assert shown[1] == pytest.approx(bus["va"], abs=0.0051)
+    assert [shown[0], *shown[3:]] == pytest.approx([bus["vm"], bus["sigma"], bus["bound"]], abs=0.000051)
+    browser.wait_text("#details", bus["status"])
+
+
+def test_a_real_site_asks_for_a_token_and_keeps_it_through_a_failover(make_cluster, browser):
+    cluster = start_real_site(make_cluster, *SMALL)
+    token = cluster.run("user add", "wall", "--role", "viewer", "--token").stdout.split()[-1]
+    # The browser doesn't know this site's authority.
+    browser.driver.execute_cdp_cmd("Security.setIgnoreCertificateErrors", {"ignore": True})
+    browser.driver.get(Api(cluster).address)
+    browser.type("input[type=password]", "guess\n")
+    browser.wait_text(".sign-in", "Not signed in")
+    browser.type("input[type=password]", token + "\n")
+    browser.wait_text("#freshness", "LIVE")
+
+    serving = browser.text("#gateway").split()[-1]
+    cluster.kill(serving)
+    wait_live_on(browser, ({"gateway-1", "gateway-2"} - {serving}).pop())
+    cluster.run("disturb", "lost-links")
+    browser.wait_text("[data-kind=link]", "no frame")
+    assert "Acknowledge" not in browser.text("#incidents")
+
+    cluster.run("user remove", "wall")
+    browser.wait_text(".sign-in", "Enter a token")
+    assert browser.run("return document.querySelector('canvas')") is None

@@ -1,0 +1,137 @@
+"""The Python client, and the example that rests on it."""
+
+import dataclasses
+import importlib.util
+import itertools
+import math
+import subprocess
+import sys
+from datetime import UTC, datetime, timedelta
+
+import numpy as np
+import pytest
+from harness import PATIENCE_S, ROOT, wait_for
+
+sys.path.insert(0, str(ROOT / "python"))
+
+from meridian import Estimate, Filter, Refused, Site, Skipped, Status, Subscription  # noqa: E402
+from meridian.merger import Merger  # noqa: E402
+from meridian.wire import Skip  # noqa: E402
+
+EXAMPLE = ROOT / "examples" / "angle_guard.py"
+
+
+def until(feed, wanted, seen=None):
+    for record in itertools.islice(feed, int(60 * PATIENCE_S)):
+        if seen is not None:
+            seen.append(record)
+        if wanted(record):
+            return record
+    raise AssertionError("the record never came")
+
+
+def is_whole(record):
+    return isinstance(record, Estimate) and record.counts[Status.UNOBSERVABLE] == 0
+
+
+def assert_consecutive(records, every=1):
+    assert [one.slot for one in records] == list(range(records[0].slot, records[-1].slot + 1, every))
+
+
+def made_up(slot=0, version=1, status=(0, 0), va=(10, 0), bound=(0.01, 0.01), age_s=0.05):
+    arrays = map(np.array, ((1, 2), status, (False, False), (1, 1), va, (0, 0), bound))
+    return Estimate(
+        slot, datetime.now(UTC) - timedelta(seconds=age_s), version, "", "", "", {}, [], [], *arrays
+    )
+
+
+def test_it_reads_what_watch_prints_and_keeps_corrections_apart(cluster, tmp_path):
+    watch = cluster.watch("--corrections")
+    watch.next()
+    scenario = tmp_path / "late.toml"
+    scenario.write_text('[[event]]\nwhat = "delay"\nstations = "20%"\ndelay_ms = 130\nfor_s = 10\n')
+    cluster.run("disturb", scenario)
+    corrections, firsts = [], []
+    with Subscription(Site.load(cluster.folder), on_correction=corrections.append) as feed:
+        until(feed, lambda _: any(one.version > 1 for one in corrections), firsts)
+    assert_consecutive(firsts)
+    estimates = [one for one in firsts if isinstance(one, Estimate)]
+    assert {one.version for one in estimates} == {1}
+
+    for ours in (next(one for one in estimates if one.findings), corrections[-1]):
+        theirs = wait_for(lambda: [r for r in watch.records() if r.get("digest") == ours.digest], "watch")[0]
+        assert (datetime.fromisoformat(theirs["time"]), theirs["version"]) == (ours.time, ours.version)
+        assert [bus["bus"] for bus in theirs["buses"]] == ours.bus.tolist()
+        assert [bus["status"] for bus in theirs["buses"]] == [Status(one).name.lower() for one in ours.status]
+        for column in ("vm", "va", "sigma", "bound"):
+            printed = np.array([bus.get(column, np.nan) for bus in theirs["buses"]], np.float32)
+            np.testing.assert_array_equal(getattr(ours, column), printed)
+        named = [(one.get("station"), one["verdict"], one["reason"]) for one in theirs["measurements"]]
+        assert named == [(one.station, one.verdict, one.reason) for one in ours.findings]
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_it_fails_over_and_then_reports_its_own_skips(cluster, fault):
+    seen = []
+    wanted = Filter(buses=[7, 8], every=2)
+    with Subscription(Site.load(cluster.folder), wanted, first_gateway="gateway-1") as feed:
+        assert until(feed, is_whole, seen).bus.tolist() == [7, 8]
+        getattr(cluster, fault)("gateway-1")
+        later = datetime.now(UTC) + timedelta(seconds=2)
+        until(feed, lambda record: record.time > later and isinstance(record, Estimate), seen)
+        cluster.kill("gateway-2")
+        until(feed, lambda record: isinstance(record, Skipped) and record.by == "client", seen)
+        cluster.spawn("node", "gateway-2")
+        until(feed, lambda record: isinstance(record, Estimate), seen)
+    assert_consecutive(seen, every=2)
+
+
+def test_it_refuses_an_unknown_bus_and_a_gateway_under_another_name(cluster):
+    site = Site.load(cluster.folder)
+    with Subscription(site, Filter(buses=[99999])) as feed, pytest.raises(Refused, match="no bus 99999"):
+        next(feed)
+    impostors = [gateway._replace(name="gateway-9") for gateway in site.gateways]
+    with Subscription(dataclasses.replace(site, gateways=impostors)) as feed:
+        assert next(feed).by == "client"
+
+
+def test_the_merger_prefers_an_estimate_to_one_gateways_skip_and_repeats_nothing():
+    corrections = []
+    merger = Merger(10, 0.25, 1, corrections.append)
+    merger.add(Skip(100, 102, "gateway-1", "cut off"))
+    assert merger.release(10.1, True) is None
+    merger.add(made_up(100))
+    assert isinstance(merger.release(10.1, True), Estimate)
+    assert merger.release(10.34, True).by == "gateway-1"
+    assert merger.release(10.5, False) is None
+    assert merger.release(10.5, True).by == "client"
+    for slot, version in ((100, 1), (100, 2), (101, 1), (100, 2), (101, 1)):
+        merger.add(made_up(slot, version))
+        assert merger.release(10.3, True) is None
+    assert [(one.slot, one.version) for one in corrections] == [(100, 2), (101, 1)]
+
+
+def test_the_example_claims_an_angle_only_from_fresh_anchored_buses():
+    specification = importlib.util.spec_from_file_location("angle_guard", EXAMPLE)
+    example = importlib.util.module_from_spec(specification)
+    specification.loader.exec_module(example)
+    least = 10 - 2 * math.degrees(math.asin(0.01))
+    assert example.least_angle_degrees(made_up()) == pytest.approx(least)
+    assert example.least_angle_degrees(made_up(va=(175, -175))) == pytest.approx(least)
+    for doubtful in (made_up(status=(0, 1)), made_up(status=(3, 0)), made_up(age_s=1), made_up(bound=(2, 0))):
+        assert example.least_angle_degrees(doubtful) is None
+    assert example.least_angle_degrees(Skipped(0, datetime.now(UTC), "client", "")) is None
+
+
+def test_the_example_trips_on_a_running_cluster(make_cluster):
+    cluster = make_cluster("--rate", 10, "--signed-share", 1)
+    cluster.up()
+    cluster.simulate()
+    with Subscription(Site.load(cluster.folder)) as feed:
+        estimate = until(feed, is_whole)
+    anchored = estimate.status == Status.ANCHORED
+    angles = (estimate.va[anchored] - estimate.va[0] + 180) % 360
+    ends = estimate.bus[anchored][[angles.argmin(), angles.argmax()]]
+    words = [sys.executable, EXAMPLE, cluster.folder, *map(str, ends), "0.5"]
+    done = subprocess.run(words, env={"PYTHONPATH": ROOT / "python"}, capture_output=True, timeout=PATIENCE_S)
+    assert b"TRIP" in done.stdout, done.stderr

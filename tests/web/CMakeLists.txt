@@ -1,0 +1,1 @@
+meridian_tests(web meridian_web)

@@ -1,0 +1,65 @@
+#include <gtest/gtest.h>
+
+#include "client/derived.hpp"
+#include "site/small_site.hpp"
+
+namespace meridian::client {
+namespace {
+
+using estimation::BusStatus;
+
+// Branch 0 is a bare reactance of 0.1 pu, whose from end leads its other end by 30 degrees.
+class Flows : public ::testing::Test {
+ protected:
+  Flows() {
+    auto model = std::make_shared<grid::Model>(*testing::small_site().models.front().model);
+    branch = {model->network.branches[0].from, model->network.branches[0].to, "1", {0, 0.1}};
+    model->network.branches[0] = branch;
+    name = fmt::format("{}-{}/1", model->network.buses[branch.from].number,
+                       model->network.buses[branch.to].number);
+    state.buses.resize(model->network.buses.size());
+    state.buses[branch.from] = {BusStatus::anchored, false, std::polar(1.0, to_radians(-170.0)), 0.001};
+    state.buses[branch.to] = {BusStatus::unchecked, false, std::polar(1.0, to_radians(160.0)), 0.001};
+    estimate.model = model->hash;
+    calculator.emplace(model);
+  }
+
+  FlowColumns flows(std::optional<estimation::Reason> reason = {}) {
+    estimate.buses = wire::pack_state(state).buses;
+    if (reason)
+      estimate.findings = {{estimation::Subject::branch, estimation::Verdict::flagged, *reason, 0, name}};
+    return calculator->flows(estimate);
+  }
+
+  grid::Branch branch;
+  std::string name;
+  estimation::State state;
+  wire::Delivery estimate;
+  std::optional<FlowCalculator> calculator;
+};
+
+TEST_F(Flows, FollowThePowerAngleEquationAndTakeTheWorseStatus) {
+  EXPECT_NEAR(flows().mw[0], 500, 0.01);         // 100 sin 30° / 0.1
+  EXPECT_NEAR(flows().mvar[0], 133.9746, 0.01);  // 100 (1 - cos 30°) / 0.1
+  EXPECT_EQ(BusStatus{flows().status[0]}, BusStatus::unchecked);
+  const AngleDifference angle = angle_between(state.buses[branch.from], state.buses[branch.to]);
+  EXPECT_NEAR(angle.degrees, 30, 1e-9);
+  EXPECT_EQ(angle.status, BusStatus::unchecked);
+}
+
+TEST_F(Flows, HaveNoValueWithoutBothEnds) {
+  state.buses[branch.to] = {};
+  EXPECT_TRUE(std::isnan(flows().mw[0]));
+  EXPECT_EQ(BusStatus{flows().status[0]}, BusStatus::unobservable);
+  EXPECT_TRUE(std::isnan(angle_between(state.buses[branch.from], state.buses[branch.to]).degrees));
+}
+
+TEST_F(Flows, HeedWhatTheEstimateSaysOfTheBranch) {
+  EXPECT_EQ(BusStatus{flows(estimation::Reason::branch_in_doubt).status[0]}, BusStatus::contested);
+  const FlowColumns opened = flows(estimation::Reason::branch_open);
+  EXPECT_NE(opened.status[0] & FlowColumns::open_bit, 0);
+  EXPECT_TRUE(std::isnan(opened.mw[0]));
+}
+
+}  // namespace
+}  // namespace meridian::client

@@ -1,0 +1,148 @@
+#include "web/incidents.hpp"
+
+#include <gtest/gtest.h>
+
+#include "site/small_site.hpp"
+
+namespace meridian::web {
+namespace {
+
+using namespace meridian::testing;
+using estimation::Reason;
+using Findings = std::vector<wire::NamedFinding>;
+
+Findings stations_with(Reason reason, std::initializer_list<StationId> ids) {
+  Findings findings;
+  for (const StationId id : ids)
+    findings.push_back({estimation::Subject::station, estimation::Verdict::excluded, reason, id});
+  return findings;
+}
+
+Findings operator+(Findings some, const Findings& more) {
+  some.insert(some.end(), more.begin(), more.end());
+  return some;
+}
+
+class IncidentsTest : public ::testing::Test {
+ protected:
+  void play(Duration span, const Findings& findings = {}) {
+    client::Estimate estimate;
+    estimate.findings = findings;
+    for (const Instant end = now + span; now < end; now += 50ms) {
+      estimate.time = now;
+      incidents.observe(estimate, site->models.front().model);
+    }
+  }
+
+  void acknowledge(const Json& incident) {
+    changes.push_back(
+        change_by(Role::operator_, changes.size() + 1, {site::AcknowledgeIncident{incident["id"]}}, now));
+    site = site::apply_changes(origin, changes, now);
+  }
+
+  [[nodiscard]] Json list() const { return incidents.describe(*site); }
+
+  Instant now = test_time;
+  site::SitePtr origin = std::make_shared<site::Site>(small_site());
+  std::vector<site::ChangePtr> changes;
+  site::SitePtr site = site::apply_changes(origin, {}, now);
+  Incidents incidents;
+};
+
+TEST_F(IncidentsTest, BlipsAndSlowStationsAreNoIncident) {
+  for (StationId id = 1; id < 20; ++id) play(150ms, stations_with(Reason::residual, {id}));
+  play(2s, stations_with(Reason::not_due, {1, 2, 3}));
+  EXPECT_EQ(list(), Json::array());
+}
+
+TEST_F(IncidentsTest, EachKindIsOneIncidentWithItsStartAndEvidence) {
+  play(1s, stations_with(Reason::contradicts_neighbours, {1, 2, 3, 4}) +
+               stations_with(Reason::no_frame, {5, 6}) + stations_with(Reason::clock_unlocked, {7}) +
+               stations_with(Reason::copies_differ, {8}) +
+               Findings{{estimation::Subject::branch, {}, Reason::branch_open, 0, "1-2/1"}});
+  std::map<std::string, Json> by_kind;
+  for (const Json& incident : list()) by_kind[incident["kind"]] = incident;
+  EXPECT_EQ(list().size(), 5U);
+  EXPECT_EQ(by_kind["likely attack"]["stations"], Json({1, 2, 3, 4}));
+  EXPECT_EQ(by_kind["likely attack"]["start"], format_time(test_time));
+  EXPECT_EQ(by_kind["link"]["reasons"], Json({"no frame"}));
+  EXPECT_EQ(by_kind["clock"]["stations"], Json({7}));
+  EXPECT_EQ(by_kind["concentrator"]["stations"], Json({8}));
+  EXPECT_EQ(by_kind["model"]["others"], Json({"1-2/1"}));
+  EXPECT_EQ(by_kind["model"]["areas"], Json({1}));
+}
+
+TEST_F(IncidentsTest, AFewBadSensorsAreNoAttackButOneFalseSignatureIs) {
+  play(1s, stations_with(Reason::residual, {1, 2, 3}) + stations_with(Reason::contradicts_neighbours, {4}));
+  EXPECT_EQ(list()[0]["kind"], "sensor");
+  play(1s, stations_with(Reason::bad_signature, {1}));
+  EXPECT_EQ(list()[0]["kind"], "likely attack");
+}
+
+TEST_F(IncidentsTest, AFlappingLinkIsOneIncidentThatEnds) {
+  for (int flap = 0; flap < 30; ++flap) {
+    play(500ms, stations_with(Reason::no_frame, {1}));
+    play(1500ms);
+  }
+  ASSERT_EQ(list().size(), 1U);
+  EXPECT_EQ(list()[0]["open"], true);
+  play(Incidents::quiet_span);
+  EXPECT_EQ(list()[0]["open"], false);
+}
+
+TEST_F(IncidentsTest, AnOpenIncidentListsOnlyWhatIsStillAffected) {
+  play(1s, stations_with(Reason::no_frame, {1, 2, 3}));
+  play(6s, stations_with(Reason::no_frame, {2}));
+  EXPECT_EQ(list()[0]["stations"], Json({2}));
+  EXPECT_EQ(list()[0]["recovered"], 2);
+}
+
+TEST_F(IncidentsTest, AnAcknowledgedIncidentHidesNoNewTroubleInItsArea) {
+  const Findings old = stations_with(Reason::residual, {1});
+  play(20s, old);
+  acknowledge(list()[0]);
+  play(1s, old + stations_with(Reason::contradicts_signed, {2, 3, 4}));
+  ASSERT_EQ(list().size(), 2U);
+  EXPECT_EQ(list()[0]["kind"], "likely attack");
+  EXPECT_FALSE(list()[0].contains("acknowledged"));
+  EXPECT_EQ(list()[1]["acknowledged"]["by"], "operator");
+}
+
+TEST_F(IncidentsTest, AnAcknowledgementLapsesWhenTroubleSpreadsOrReturns) {
+  play(1s, stations_with(Reason::no_frame, {1}));
+  acknowledge(list()[0]);
+  EXPECT_TRUE(list()[0].contains("acknowledged"));
+  play(1s, stations_with(Reason::no_frame, {1, 2}));
+  EXPECT_FALSE(list()[0].contains("acknowledged"));
+  acknowledge(list()[0]);
+  EXPECT_TRUE(list()[0].contains("acknowledged"));
+  play(10s);
+  play(1s, stations_with(Reason::no_frame, {1}));
+  EXPECT_FALSE(list()[0].contains("acknowledged"));
+  EXPECT_TRUE(list()[1].contains("acknowledged"));
+}
+
+TEST_F(IncidentsTest, AnotherGatewayHonoursTheAcknowledgement) {
+  Incidents other;
+  play(100ms, stations_with(Reason::no_frame, {1, 2}));
+  std::swap(incidents, other);
+  play(1s, stations_with(Reason::no_frame, {1, 2}));
+  const Json seen_here = list()[0];
+  std::swap(incidents, other);
+  now -= 1s;
+  play(1s, stations_with(Reason::no_frame, {1, 2}));
+  ASSERT_NE(list()[0]["id"], seen_here["id"]);
+  acknowledge(seen_here);
+  EXPECT_TRUE(list()[0].contains("acknowledged"));
+}
+
+TEST_F(IncidentsTest, TheListIsBounded) {
+  for (std::size_t round = 0; round < Incidents::kept_max + 20; ++round) {
+    play(500ms, stations_with(Reason::no_frame, {1}));
+    now += 1min;
+  }
+  EXPECT_EQ(list().size(), Incidents::kept_max);
+}
+
+}  // namespace
+}  // namespace meridian::web
