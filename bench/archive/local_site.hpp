@@ -29,9 +29,8 @@ void measure_store_rate(const std::vector<int>& frames_per_second, Duration span
 
 struct QueryOptions {
   std::vector<std::string> init_arguments;
-  double fill_s = 33;
   int threads = 16;
-  bool repair = false;
+  double repair_minutes = 0;
 };
 void measure_queries(const QueryOptions& options);
 

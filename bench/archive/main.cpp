@@ -11,12 +11,10 @@ int main(int argc, char** argv) {
   auto* queries =
       app.add_subcommand("queries", "Queries, export and compression, under a cluster's live load");
   queries->add_option("--buses", buses)->capture_default_str();
-  queries->add_option("--fill", options.fill_s, "Seconds of load first")
-      ->check(CLI::Range(33.0, 3600.0))
-      ->capture_default_str();
   queries->add_option("--threads", options.threads, "Of the reader")->capture_default_str();
-  queries->add_flag("--repair", options.repair,
-                    "Instead destroy two stores, and time the return of three copies");
+  queries->add_option(
+      "--repair", options.repair_minutes,
+      "Instead destroy two stores of an archive of this many minutes, and time the return of three copies");
 
   std::vector<int> rates{200'000, 400'000, 600'000, 768'000};
   double seconds = 8;

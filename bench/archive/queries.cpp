@@ -16,40 +16,66 @@ namespace {
 
 using archive::Window;
 
-// A whole hour of a large site doesn't fit a small disk. So two stations get every frame, and each of the
-// others a token block, which gives the segments' indexes their true size.
-void shelve_past_hour(const site::Site& site, Window until, const std::vector<StationId>& full) {
-  const grid::ModelPtr model = site.model_at(0);
-  const auto count = static_cast<std::size_t>(site.settings.rate.slots_in(1h) / archive::window_slots);
+// Writes segments into the stores' folders before they start. `blocks_of(window)` gives one window's blocks.
+void shelve_past(const site::Site& site, Window until, Duration span,
+                 const std::function<std::vector<store::Addition>(Window)>& blocks_of) {
+  const auto count = static_cast<std::size_t>(site.settings.rate.slots_in(span) / archive::window_slots);
   archive::for_each_index(count, 8, [&](std::size_t index, int /*thread*/) {
     const Window window = until - 1 - static_cast<Window>(index);
-    std::mt19937_64 random(index);
-    std::normal_distribution<double> noise(0, 0.0015);
     std::map<NodeId, std::vector<store::Addition>> additions;
-    for (const grid::Station& station : model->stations) {
-      store::Addition addition{station.id, nullptr, {1, 1}, Bytes(1)};
-      if (std::ranges::count(full, station.id) > 0) {
-        const testing::SampleStation source(site, station.id);
-        archive::Block block({window, station.id});
-        for (Slot slot = archive::first_slot_of(window); slot < archive::first_slot_of(window + 1); ++slot) {
-          std::vector<Complex> values(station.channel_count);
-          for (Complex& value : values)
-            value = std::polar(1.0, 1e-3 * static_cast<double>(slot % 100'000)) +
-                    Complex{noise(random), noise(random)};
-          const testing::SampleFrame frame = source.frame_of(slot, values);
-          block.add_configuration({frame.tag, frame.configuration});
-          block.insert(frame.item());
-        }
-        addition = {station.id, nullptr, block.fingerprint(), archive::encode_block(block)};
-      }
-      for (const NodeId id : std::span(site.shards[site.shard_of(station.id)].stores).first(3))
-        additions[id].push_back(addition);
+    for (const store::Addition& block : blocks_of(window)) {
+      const site::Shard& shard = site.shards[archive::shard_of(block.stream, site.shards.size())];
+      for (const NodeId id : std::span(shard.stores).first(3)) additions[id].push_back(block);
     }
     for (auto& [id, blocks] : additions) {
       const auto disk = open_disk(site.data_folder(*site.find_node(id)));
       store::Shelf(*disk, site.shards.size()).add(window, std::move(blocks));
     }
   });
+}
+
+// A whole hour of a large site doesn't fit a small disk. So some stations get every frame, and each of the
+// others a token block, which gives the segments' indexes their true size.
+std::vector<store::Addition> few_full_blocks(const site::Site& site, Window window,
+                                             const std::vector<StationId>& full) {
+  std::mt19937_64 random(window);
+  std::normal_distribution<double> noise(0, 0.0015);
+  std::vector<store::Addition> blocks;
+  for (const grid::Station& station : site.models.front().model->stations) {
+    blocks.push_back({station.id, nullptr, {1, 1}, Bytes(1)});
+    if (std::ranges::count(full, station.id) == 0) continue;
+    const testing::SampleStation source(site, station.id);
+    archive::Block block({window, station.id});
+    for (Slot slot = archive::first_slot_of(window); slot < archive::first_slot_of(window + 1); ++slot) {
+      std::vector<Complex> values(station.channel_count);
+      for (Complex& value : values)
+        value = std::polar(1.0, 1e-3 * static_cast<double>(slot % 100'000)) +
+                Complex{noise(random), noise(random)};
+      const testing::SampleFrame frame = source.frame_of(slot, values);
+      block.add_configuration({frame.tag, frame.configuration});
+      block.insert(frame.item());
+    }
+    blocks.back() = {station.id, nullptr, block.fingerprint(), archive::encode_block(block)};
+  }
+  return blocks;
+}
+
+// Repair copies a block that a store lacks without decoding it, so random bytes of the true size will do.
+std::vector<store::Addition> opaque_blocks(const grid::Model& model, Window window) {
+  constexpr std::size_t stored_bytes_per_frame = 64;
+  constexpr std::size_t stored_bytes_per_bus = 8;
+  std::mt19937_64 random(window);
+  std::vector<store::Addition> blocks;
+  const auto add = [&](archive::Stream stream, std::size_t size) {
+    std::vector<std::uint64_t> words(size / sizeof(std::uint64_t));
+    std::ranges::generate(words, std::ref(random));
+    blocks.push_back({stream, nullptr, {1, 1}, encode(words)});
+  };
+  for (const grid::Station& station : model.stations)
+    add(station.id, archive::window_slots * stored_bytes_per_frame);
+  for (Slot place = 0; place < archive::window_slots; ++place)
+    add(archive::estimate_stream(place), model.network.buses.size() * stored_bytes_per_bus);
+  return blocks;
 }
 
 // Of median size among the signed stations, and among the rest.
@@ -153,12 +179,17 @@ void measure_queries(const QueryOptions& options) {
   const SlotRate rate = local.site->settings.rate;
   const std::vector<StationId> stations = typical_stations(*local.site->model_at(0));
   const Window seeded_until = archive::window_of(rate.nearest(wall_clock()));
-  if (!options.repair) shelve_past_hour(*local.site, seeded_until, stations);
+  const bool repair = options.repair_minutes > 0;
+  shelve_past(*local.site, seeded_until, repair ? from_seconds(60 * options.repair_minutes) : 1h,
+              [&](Window window) {
+                return repair ? opaque_blocks(*local.site->model_at(0), window)
+                              : few_full_blocks(*local.site, window, stations);
+              });
   local.start("up");
   local.wait(3s);
   local.start("simulate");
-  local.wait(from_seconds(options.fill_s));
-  if (options.repair) return time_repair(local);
+  local.wait(repair ? 8s : 33s);  // Queries need two whole windows.
+  if (repair) return time_repair(local);
 
   const Window sealed_until = archive::window_of(rate.nearest(wall_clock() - 2s));
   const Window hour = rate.slots_in(1h) / archive::window_slots;

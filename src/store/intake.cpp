@@ -19,7 +19,9 @@ constexpr std::size_t unanswered_per_writer_max = 16 << 10;
 constexpr std::size_t frame_parcel_bytes_max = 256 << 10;
 constexpr std::size_t estimate_bytes_max = 4 << 20;
 constexpr std::size_t late_parcels_per_writer_max = 32;
-constexpr std::size_t loaded_bytes_max = 32 << 20;  // For one parcel.
+// For one parcel.
+constexpr std::size_t loaded_bytes_max = 32 << 20;
+constexpr std::size_t loaded_windows_max = 64;
 
 BlockKey key_of(const wire::FrameRecord& record) { return {archive::window_of(record.slot), record.station}; }
 
@@ -176,12 +178,18 @@ void Intake::load_for_next_late(Instant now) {
   if (loading_ || late_.empty()) return;
   loading_ = true;
   std::set<BlockKey> keys;
+  std::set<Window> windows;
   for (Frame& frame : late_.front()->frames) {
     if (!needs_sealed_block(now, frame) || keys.contains(key_of(frame.record))) continue;
     Admission::Route* route =
         admission_.find_route(static_cast<NodeId>(late_.front()->from.id), frame.record.station);
-    frame.outcome = route != nullptr ? admission_.charge_for_opening(now, *route) : Outcome::try_later;
-    if (frame.outcome == Outcome::saved) keys.insert(key_of(frame.record));
+    const BlockKey key = key_of(frame.record);
+    const bool fits = windows.size() < loaded_windows_max || windows.contains(key.window);
+    frame.outcome =
+        route != nullptr && fits ? admission_.charge_for_opening(now, *route) : Outcome::try_later;
+    if (frame.outcome != Outcome::saved) continue;
+    keys.insert(key);
+    windows.insert(key.window);
   }
   run_job(
       loader_,

@@ -13,7 +13,8 @@ constexpr Duration roll_patience = 3s;
 constexpr Duration patience = 60s;
 constexpr Duration grace = 15s;        // A store that is away for less than this is waited for, not replaced.
 constexpr Duration sealed_after = 6s;  // By then every working store has sealed a window.
-constexpr Duration between_damage_checks = 30s;
+constexpr Duration between_sealings_least = 250ms;
+constexpr Duration between_sealings_max = 30s;
 constexpr int fetches_per_store = 4;
 constexpr std::size_t fetched_bytes_max = 64 << 20;
 
@@ -129,7 +130,7 @@ void Repair::on_roll(Instant now, const std::vector<NodeId>& asked, const std::v
     }
     const std::vector<NodeId> keepers = keepers_of(now, members);
     duty.keeps_copy = std::ranges::count(keepers, host_.self()) > 0;
-    duty.catching_up = !standing_[shard].caught_up && covers(shard, {});
+    duty.catching_up = !standing_[shard].caught_up && next_sealing_.passed(now) && covers(shard, {});
     pass.seals_first |= duty.catching_up;
     three_copies_ &= keepers.size() == archive::copies && std::ranges::all_of(keepers, [&](NodeId store) {
                        return pass.present.contains(store) &&
@@ -138,9 +139,12 @@ void Repair::on_roll(Instant now, const std::vector<NodeId>& asked, const std::v
   }
   pass.damage_count = shelf_.damage_count();
   if (pass.damage_count != damage_checked_) settled_.clear();
-  if (shelf_.damage_standing() > 0 &&
-      (pass.damage_count != damage_checked_ || next_damage_check_.passed(now))) {
-    pass.seals_first = true;
+  pass.seals_first |= shelf_.damage_standing() > 0 && next_sealing_.passed(now);
+  if (pass.seals_first) {
+    between_sealings_ = std::clamp(2 * between_sealings_, between_sealings_least, between_sealings_max);
+    next_sealing_ = {now, between_sealings_};
+  } else if (is_caught_up() && shelf_.damage_standing() == 0) {
+    between_sealings_ = {};
   }
   survey_page(now);
 }
@@ -331,7 +335,10 @@ void Repair::shelve_fetched(Instant now) {
                 [this, same = pass_](Instant when, std::optional<bool> changed) {
                   shelving_ = false;
                   if (pass_ != same) return;
-                  if (!changed) return abandon_pass();
+                  if (!changed) {
+                    next_pass_ = {when, between_passes};
+                    return abandon_pass();
+                  }
                   for (const auto& [shard, compared] : pass_->differences.front().shards) {
                     if (*changed) standing_[shard].whole_among = 0;
                   }
@@ -363,11 +370,9 @@ void Repair::finish_pass(Instant now) {
     changed |= std::exchange(standing_[shard].whole_among, whole_among) != whole_among;
   }
   if (!was_caught_up && is_caught_up()) log::info("caught up with the other stores");
-  if (pass_->seals_first) next_damage_check_ = {now, between_damage_checks};
   damage_checked_ = pass_->damage_count;
   settled_.erase(settled_.begin(), settled_.lower_bound({shelf_.oldest(), 0}));
-  // A pass that sealed and still fell short would only make the others seal again.
-  const bool hurry = changed || (!pass_->seals_first && !(is_caught_up() && three_copies_));
+  const bool hurry = changed || !is_caught_up() || !three_copies_;
   next_pass_ = {now, hurry ? between_passes_when_behind : between_passes};
   pass_.reset();
 }

@@ -91,7 +91,9 @@ class Repair {
   std::shared_ptr<Pass> pass_;
   bool shelving_ = false;
   archive::Deadline next_pass_;
-  archive::Deadline next_damage_check_;
+  // Sealing early is costly for the others, so a store that keeps falling short asks ever more rarely.
+  archive::Deadline next_sealing_;
+  Duration between_sealings_{0};
   std::uint64_t damage_checked_ = 0;
   // Where the stores differ for good, because a stand-in holds a few frames: what was last compared.
   std::map<std::pair<Window, std::size_t>, Fingerprint> settled_;

@@ -40,7 +40,7 @@ std::optional<Bytes> read_exactly(File& file, std::uint64_t offset, std::size_t 
 
 std::string SegmentId::name() const { return fmt::format("{:012}-{:08}.segment", window, generation); }
 
-std::optional<SegmentId> SegmentId::parse(std::string_view name) {
+std::optional<SegmentId> SegmentId::parse(const std::string& name) {
   const std::size_t dash = name.find('-');
   if (dash == std::string_view::npos) return std::nullopt;
   SegmentId id;

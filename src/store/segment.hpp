@@ -19,7 +19,7 @@ struct SegmentId {
   MERIDIAN_FIELDS(window, generation)
 
   [[nodiscard]] std::string name() const;
-  static std::optional<SegmentId> parse(std::string_view name);
+  static std::optional<SegmentId> parse(const std::string& name);
 };
 
 constexpr std::string_view unfinished_suffix = ".unfinished";

@@ -18,7 +18,7 @@ constexpr Duration spare_for = 12s;  // Files come free a window at a time.
 
 enum class EntryType : std::uint8_t { item, configuration };
 
-std::optional<LogFile> parse_name(std::string_view name) {
+std::optional<LogFile> parse_name(const std::string& name) {
   const std::size_t dash = name.find('-');
   if (dash == std::string_view::npos) return std::nullopt;
   LogFile file;

@@ -79,6 +79,14 @@ TEST(Admission, ManyStationsOfOneConcentratorShareOneAllowance) {
             Outcome::saved);
 }
 
+TEST(Admission, OneParcelOpensOnlySoManyWindows) {
+  Rig rig;
+  for (Slot back = 1; back <= 200; ++back) rig.offer(0, rig.station(3).frame(rig.first_slot - 1000 * back));
+  rig.world.run_for(2s);
+  EXPECT_EQ(rig.saved().size(), 64U);
+  EXPECT_EQ(rig.offered.back().outcome, Outcome::try_later);
+}
+
 TEST(Admission, FramesOutOfTimeOrOfAnotherConcentratorsStationAreRefused) {
   Rig rig;
   EXPECT_EQ(rig.save(0, rig.station(3).frame(rig.slot_now() + 30 * 60 * 60)), Outcome::try_later);

@@ -1,3 +1,4 @@
+#include "archive/messages.hpp"
 #include "store/rig.hpp"
 
 namespace meridian::testing {
@@ -98,6 +99,25 @@ TEST(CatchUp, CoversFramesThatPeersHaveNotSealedYet) {
     ASSERT_TRUE(rig.wait_for("caught_up", 3s));
   }
   rig.expect_exactly_the_saved();
+}
+
+TEST(CatchUp, AStoreThatCannotFinishSeldomMakesTheOthersSeal) {
+  Rig rig;
+  rig.flow(2s);
+  Rig::destroy(rig.stores[0]);
+  // No store has room for a third copy.
+  rig.change_site([](site::Site& site) { site.settings.disk_cap_bytes = 1; });
+  rig.stores[0]->start();
+  int requests = 0;
+  rig.world.on_send = [&](auto&, node::Peer to, ByteView message) {
+    requests += to == rig.stores[1]->peer() && kind_of(message) == archive::Survey::kind &&
+                decode<archive::Survey>(message).seal_first;
+  };
+  rig.world.run_for(120s);
+  EXPECT_EQ(Rig::status(rig.stores[0])["caught_up"], false);
+  EXPECT_LE(requests, 11);
+  rig.change_site([](site::Site& site) { site.settings.disk_cap_bytes = 0; });
+  EXPECT_TRUE(rig.wait_for("caught_up", 35s));
 }
 
 TEST(CatchUp, TwoPowerCutsInARowLoseNothing) {
