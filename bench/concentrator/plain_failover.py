@@ -1,4 +1,4 @@
-"""Makes every station a plain device, kills a concentrator, and counts the frames that the archive then lacks.
+"""Makes every station a plain device, kills a concentrator, and counts the frames that the archive lacks.
 
     /usr/bin/python3 bench/concentrator/plain_failover.py [options of meridian init]
 """
@@ -13,8 +13,8 @@ import time
 from datetime import datetime, timezone
 from pathlib import Path
 
-sys.path.append(str(Path(__file__).resolve().parents[2] / "tests" / "cluster"))
-from harness import Cluster, wait_for  # noqa: E402
+sys.path.append(str(Path(__file__).resolve().parents[2]))
+from tests.cluster.harness import Cluster, wait_for  # noqa: E402
 
 SECONDS = 4
 RATE = 60
@@ -31,6 +31,11 @@ def make_plain(table: Path) -> int:
     return len(rows)
 
 
+def paths_heard(cluster: Cluster) -> int:
+    return sum(int(node["detail"].get("stations", 0))
+               for node in cluster.status()["nodes"] if node["role"] == "concentrator")
+
+
 def main() -> None:
     with tempfile.TemporaryDirectory() as scratch:
         cluster = Cluster(Path(scratch), "--signed-share", 0, "--rate", RATE, *sys.argv[1:])
@@ -38,13 +43,13 @@ def main() -> None:
             stations = make_plain(cluster.folder / "stations.csv")
             cluster.simulate()
             cluster.up()
-            wait_for(lambda: sum(node["detail"].get("stations", 0) for node in cluster.status()["nodes"]
-                                 if node["role"] == "concentrator") == 2 * stations, "both paths of every station")
+            wait_for(lambda: paths_heard(cluster) == 2 * stations, "both paths of every station")
             start = int(time.time()) + 2
             time.sleep(start + 1 - time.time())
             cluster.kill("concentrator-1")
             time.sleep(SECONDS + 1)
-            span = [datetime.fromtimestamp(second, timezone.utc).isoformat() for second in (start, start + SECONDS)]
+            span = [datetime.fromtimestamp(second, timezone.utc).isoformat()
+                    for second in (start, start + SECONDS)]
             frames = cluster.run("export", "--format", "frames", "--from", span[0], "--to", span[1]).stdout
             keys = [(row["station"], row["time"]) for row in csv.DictReader(frames.splitlines())]
             made = stations * SECONDS * RATE

@@ -46,7 +46,7 @@ void DeviceReader::connect() {
   attempt_ = std::make_shared<DeviceReader*>(this);
   attempt_began_ = net::steady_clock();
   loop_.helper().post([&loop = loop_, attempt = std::weak_ptr(attempt_), device = address_.device] {
-    const auto finish = [&](auto step) {
+    const auto finish = [&](const auto& step) {
       loop.post([attempt, step] {
         if (const auto reader = attempt.lock()) step(**reader);
       });

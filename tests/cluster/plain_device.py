@@ -33,7 +33,8 @@ class PlainDevice:
         self.delivered: list[int] = []  # The frames that went to someone, counted from the epoch.
         self._scale = 500_000
         self._change_at: int | None = None
-        self._socket = socket.socket(type=socket.SOCK_DGRAM) if push else socket.create_server(("127.0.0.1", 0))
+        self._socket = (socket.socket(type=socket.SOCK_DGRAM) if push
+                        else socket.create_server(("127.0.0.1", 0)))
         place = "push://127.0.0.1" if push else f"tcp://127.0.0.1:{self._socket.getsockname()[1]}"
         self.address = f"{place}?id={stream}"
         self._clients: dict[socket.socket, bool] = {}
@@ -58,8 +59,8 @@ class PlainDevice:
         return frame + struct.pack(">H", binascii.crc_hqx(frame, 0xFFFF))
 
     def _configuration(self, number: int) -> bytes:
-        blocks = b"".join(struct.pack(">16s5H16sIHH", f"=Sub {station}".encode().ljust(16), station, 1, 1, 0, 0,
-                                      b"V".ljust(16), self._scale, 0, 0) for station in self.stations)
+        blocks = b"".join(struct.pack(">16s5H16sIHH", f"=Sub {id}".encode().ljust(16), id, 1, 1, 0, 0,
+                                      b"V".ljust(16), self._scale, 0, 0) for id in self.stations)
         head = struct.pack(">IH", TIME_BASE, len(self.stations))
         return self._frame(CFG2, number, head + blocks + struct.pack(">h", self.rate))
 

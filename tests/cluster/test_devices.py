@@ -33,7 +33,7 @@ def make_device() -> Iterator[MakeDevice]:
 
 @pytest.fixture
 def make_site(tmp_path: Path, make_cluster: Callable[..., Cluster]) -> MakeSite:
-    """A chain of buses, where station N measures the voltage of bus N. Takes each one's cells of stations.csv."""
+    """A chain of buses, where station N measures bus N's voltage. Takes their cells of stations.csv."""
 
     def make(stations: dict[int, Json]) -> Cluster:
         buses = range(1, max(stations) + 2)
@@ -46,7 +46,8 @@ def make_site(tmp_path: Path, make_cluster: Callable[..., Cluster]) -> MakeSite:
             table = csv.DictWriter(file, ["station", "address", "signed", "rate", "paths", "concentrators"])
             table.writeheader()
             order = "concentrator-1 concentrator-2 concentrator-3"
-            table.writerows({"station": id, "concentrators": order, **cells} for id, cells in stations.items())
+            table.writerows({"station": id, "concentrators": order, **cells}
+                            for id, cells in stations.items())
         (tmp_path / "channels.csv").write_text(
             "station,channel,kind,bus\n" + "".join(f"{id},V,V,{id}\n" for id in stations))
         return make_cluster("--grid", tmp_path / "case.m", "--stations", tmp_path / "stations.csv",
@@ -72,7 +73,7 @@ def archived(cluster: Cluster, station: int, rate: int, numbers: list[int]) -> l
 
 def expect_archived(cluster: Cluster, station: int, rate: int, numbers: list[int]) -> None:
     assert len(numbers) > rate
-    wait_for(lambda: archived(cluster, station, rate, numbers) == numbers, f"every frame of station {station}")
+    wait_for(lambda: archived(cluster, station, rate, numbers) == numbers, f"station {station}'s frames")
 
 
 def test_a_mixed_fleet_loses_nothing_to_a_change_or_a_dead_concentrator(make_site: MakeSite,
@@ -80,7 +81,8 @@ def test_a_mixed_fleet_loses_nothing_to_a_change_or_a_dead_concentrator(make_sit
     devices = [make_device(1, [1]), make_device(2, [2], rate=20), make_device(60, [3, 4, 99]),
                make_device(5, [5], push=True)]
     by_station = {id: device for device in devices for id in device.stations if id != 99}
-    cluster = make_site({id: {"address": device.address, "rate": device.rate} for id, device in by_station.items()})
+    cluster = make_site({id: {"address": device.address, "rate": device.rate}
+                         for id, device in by_station.items()})
     nodes = tomllib.loads((cluster.folder / "meridian.toml").read_text())["node"]
     devices[-1].push_to = [node["c37118_port"] for node in nodes if node["role"] == "concentrator"][:2]
     cluster.up()
