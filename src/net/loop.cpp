@@ -4,6 +4,7 @@
 #include <pthread.h>
 #include <sys/eventfd.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -145,8 +146,25 @@ void LoopThread::join() {
 void describe_thread(const std::string& name, int niceness) {
   constexpr std::size_t name_bytes_max = 15;
   pthread_setname_np(pthread_self(), name.substr(0, name_bytes_max).c_str());
+  if (niceness == 0) return;
   // On Linux, niceness belongs to the thread.
-  if (niceness != 0) setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + niceness);
+  setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + niceness);
+  if (niceness > 0) request_time_slice(0us);
+}
+
+void request_time_slice(Duration slice) {
+  // The first version of the kernel's sched_attr, which this C library doesn't declare.
+  struct {
+    std::uint32_t size = 48, policy = 0;
+    std::uint64_t flags = 0;
+    std::int32_t nice = 0;
+    std::uint32_t priority = 0;
+    std::uint64_t runtime_ns = 0, deadline_ns = 0, period_ns = 0;
+  } attributes;
+  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0) return;
+  if (attributes.policy != SCHED_OTHER) return;  // The operator has chosen.
+  attributes.runtime_ns = std::chrono::nanoseconds(slice).count();
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 }  // namespace meridian::net

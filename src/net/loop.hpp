@@ -104,6 +104,11 @@ class LoopThread {
 // Names the calling thread and adds to its niceness.
 void describe_thread(const std::string& name, int niceness);
 
+// For the calling thread and those that it starts. On a busy machine, a thread with a short time slice runs as
+// soon as it wakes, rather than after another's slice of 3 ms; its share of the processor stays the same.
+// Kernels before 6.12 ignore it. Zero is the default slice.
+void request_time_slice(Duration slice);
+
 // Time that never steps, from an arbitrary start.
 inline Duration steady_clock() {
   return std::chrono::floor<Duration>(std::chrono::steady_clock::now().time_since_epoch());

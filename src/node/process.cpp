@@ -21,6 +21,7 @@ constexpr Duration concentrator_nap = 10ms;
 // The cluster's time may step while a timer runs on the steady clock.
 constexpr Duration sleep_max = 50ms;
 constexpr int http_niceness = 5;
+constexpr int store_niceness = 4;
 
 // The HTTP port, on a thread of its own so that no request can delay the node.
 class HttpPort {
@@ -176,6 +177,12 @@ class ProcessHost final : public Host {
   std::unique_ptr<Node> node_;
 };
 
+// Matters where roles share a machine. A store has 100 ms to answer, and an estimate has none to spare.
+void set_priority(Role role) {
+  if (role == Role::store) return net::describe_thread("meridian", store_niceness);
+  net::request_time_slice(role == Role::concentrator ? 1ms : 400us);
+}
+
 }  // namespace
 
 void run_node(const site::SitePtr& site, const std::string& name, const Program& program) {
@@ -187,6 +194,7 @@ void run_node(const site::SitePtr& site, const std::string& name, const Program&
   // page, and unmapped.
   mallopt(M_MMAP_THRESHOLD, 4 << 20);
   mallopt(M_TRIM_THRESHOLD, 16 << 20);
+  set_priority(self->role);
   ProcessHost(site, *self, program).run();
 }
 
