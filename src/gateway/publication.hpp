@@ -10,6 +10,7 @@ class Publication {
   Publication(wire::Delivery delivery, grid::ModelPtr model);
 
   [[nodiscard]] Slot slot() const { return slot_; }
+  [[nodiscard]] wire::Mark mark() const { return mark_; }
   [[nodiscard]] const std::array<std::uint32_t, 5>& counts() const { return counts_; }
   [[nodiscard]] const grid::ModelPtr& model() const { return model_; }
 
@@ -18,6 +19,7 @@ class Publication {
 
  private:
   Slot slot_;
+  wire::Mark mark_;
   std::array<std::uint32_t, 5> counts_;
   grid::ModelPtr model_;
   Bytes whole_;

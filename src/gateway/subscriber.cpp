@@ -4,6 +4,7 @@ namespace meridian::gateway {
 namespace {
 
 constexpr std::size_t queued_bytes_max = 256 << 10;
+constexpr std::size_t skipped_ranges_max = 1024;  // More than the slots that can still be decided.
 
 }  // namespace
 
@@ -34,16 +35,15 @@ bool Subscriber::send_first_records(const Sequencer& sequence, Bytes& scratch) {
   for (; running_ && next_slot_ < sequence.next_slot(); ++next_slot_) {
     if (!has_room()) return false;
     if (next_slot_ < sequence.oldest_slot()) {
-      host_.send(peer_, wire::Skip{next_slot_, sequence.oldest_slot(), gateway_name_,
-                                   sent_any_ ? "the subscriber read too slowly"
-                                             : "it is older than what this gateway holds"});
+      send_skip(sequence.oldest_slot(),
+                sent_any_ ? "the subscriber read too slowly" : "it is older than what this gateway holds");
       next_slot_ = sequence.oldest_slot() - 1;
     } else if (const auto& record = sequence.first_record(next_slot_); !wants(next_slot_)) {
       continue;
     } else if (record.estimate) {
       send(*record.estimate, scratch);
     } else {
-      host_.send(peer_, wire::Skip{next_slot_, next_slot_ + 1, gateway_name_, record.skip_reason});
+      send_skip(next_slot_ + 1, record.skip_reason);
     }
     sent_any_ = true;
   }
@@ -57,11 +57,25 @@ bool Subscriber::send_corrections(const Sequencer& sequence, Bytes& scratch) {
     if (next_correction_ < sequence.oldest_correction()) {
       host_.send(peer_, wire::MissedCorrections{sequence.oldest_correction() - next_correction_});
       next_correction_ = sequence.oldest_correction() - 1;
-    } else if (const Publication& estimate = sequence.correction(next_correction_); wants(estimate.slot())) {
+    } else if (const Publication& estimate = sequence.correction(next_correction_); wants(estimate)) {
       send(estimate, scratch);
     }
   }
   return true;
+}
+
+// Version 1 is news only to whom this gateway told "skipped": any other may have had it from another gateway.
+bool Subscriber::wants(const Publication& correction) const {
+  const Slot slot = correction.slot();
+  const auto covers = [slot](const auto& range) { return range.first <= slot && slot < range.second; };
+  return wants(slot) && (correction.mark() != wire::Mark::late || std::ranges::any_of(skipped_, covers));
+}
+
+void Subscriber::send_skip(Slot until_slot, const char* reason) {
+  host_.send(peer_, wire::Skip{next_slot_, until_slot, gateway_name_, reason});
+  if (skipped_.empty() || skipped_.back().second != next_slot_) skipped_.emplace_back(next_slot_, until_slot);
+  skipped_.back().second = until_slot;
+  if (skipped_.size() > skipped_ranges_max) skipped_.pop_front();
 }
 
 bool Subscriber::has_room() const { return host_.queued_bytes(peer_) < queued_bytes_max; }

@@ -23,6 +23,8 @@ class Subscriber {
  private:
   [[nodiscard]] bool wants(Slot slot) const { return slot % filter_.every == 0; }
   [[nodiscard]] bool has_room() const;
+  [[nodiscard]] bool wants(const Publication& correction) const;
+  void send_skip(Slot until_slot, const char* reason);
   void send(const Publication& estimate, Bytes& scratch);
 
   node::Host& host_;
@@ -35,6 +37,7 @@ class Subscriber {
   Slot next_slot_ = 0;
   std::uint64_t next_correction_ = 0;
   bool sent_any_ = false;
+  std::deque<std::pair<Slot, Slot>> skipped_;  // The latest ranges that it was told are skipped.
 };
 
 }  // namespace meridian::gateway

@@ -90,6 +90,19 @@ TEST_F(Sequence, AStuckSlotDoesNotHoldItsSuccessorsToTheirDeadlinesAndComesLate)
   EXPECT_EQ(mark(1), wire::Mark::late);
 }
 
+TEST_F(Sequence, SendsALateEstimateOnlyToWhomItWasSkippedFor) {
+  Subscriber skipped = subscribe({.corrections = true});
+  sequence.advance(at(start, 235ms), true);
+  skipped.send_first_records(sequence, scratch);
+  Subscriber resumed = subscribe({.corrections = true}, start + 1);
+  decide(start, 240ms);
+  link.sent.clear();
+  resumed.send_corrections(sequence, scratch);
+  EXPECT_TRUE(link.sent.empty());
+  skipped.send_corrections(sequence, scratch);
+  EXPECT_EQ(decode<wire::Delivery>(link.sent.at(0)).mark, wire::Mark::late);
+}
+
 TEST_F(Sequence, NeverReadsAnEstimateWithAnotherModel) {
   decide(start, 30ms, 1, Digest{1});
   EXPECT_EQ(sequence.next_slot(), start);
