@@ -82,7 +82,7 @@ void Loop::run() {
 }
 
 void Loop::run_turn() {
-  const bool had_work = !deferred_.empty();
+  const bool had_work = !deferred_.empty() || !outputs_.empty();
   run_deferred();
   Loop* outer = std::exchange(running_loop, this);
   event_base_loop(base(), had_work ? EVLOOP_ONCE | EVLOOP_NONBLOCK : EVLOOP_ONCE);
@@ -125,8 +125,22 @@ void Loop::run_posted() {
   for (const auto& task : tasks) task();
 }
 
+void Loop::flush() {
+  // A system call costs about what encrypting and copying 20 KB does, and waking a thread ten times that.
+  constexpr std::size_t call_cost_bytes = 20 << 10;
+  std::size_t cost_bytes = 0;
+  for (const auto& output : outputs_) cost_bytes += call_cost_bytes + output->unsent_bytes();
+  if (in_parallel && cost_bytes > 20 * call_cost_bytes) {
+    in_parallel(static_cast<int>(outputs_.size()), [this](int index) { outputs_[index]->transmit(); });
+  } else {
+    for (const auto& output : outputs_) output->transmit();
+  }
+  for (const auto& output : outputs_) output->settle();
+  outputs_.clear();
+}
+
 void Loop::run_deferred() {
-  while (!deferred_.empty()) {
+  for (flush(); !deferred_.empty(); flush()) {
     for (const auto& task : std::exchange(deferred_, {})) task();
   }
 }

@@ -56,8 +56,23 @@ class Loop {
   void stop_on_signals();                 // SIGINT and SIGTERM; for one loop of a process.
   void post(std::function<void()> task);  // From any thread.
 
-  // Runs at the end of this turn, which lets several messages share a system call.
+  // Runs at the end of this turn.
   void defer(std::function<void()> task) { deferred_.push_back(std::move(task)); }
+
+  // What has been written and not yet sent. It waits until flush() or the end of the turn, so that several
+  // messages share a system call and several streams can be served side by side.
+  class Output {
+   public:
+    virtual ~Output() = default;
+    [[nodiscard]] virtual std::size_t unsent_bytes() const = 0;
+    virtual void transmit() = 0;  // Touches nothing but its own state, so any thread may call it.
+    virtual void settle() = 0;    // Afterwards, on the loop's thread.
+  };
+  void add_output(std::shared_ptr<Output> output) { outputs_.push_back(std::move(output)); }
+  void flush();
+
+  // Optional: calls the task with every index below the count, on several threads, and waits for them all.
+  std::function<void(int count, const std::function<void(int)>& task)> in_parallel;
 
   // run() sleeps this long after each turn, so that one wake-up serves many sockets.
   std::function<Duration()> nap;
@@ -81,6 +96,7 @@ class Loop {
   std::mutex posted_mutex_;
   std::vector<std::function<void()>> posted_;
   std::vector<std::function<void()>> deferred_;
+  std::vector<std::shared_ptr<Output>> outputs_;
   std::atomic<bool> stopping_ = false;
   std::exception_ptr failure_;
   std::unique_ptr<LoopThread> helper_;
@@ -104,8 +120,8 @@ class LoopThread {
 // Names the calling thread and adds to its niceness.
 void describe_thread(const std::string& name, int niceness);
 
-// For the calling thread and those that it starts. On a busy machine, a thread with a short time slice runs as
-// soon as it wakes, rather than after another's slice of 3 ms; its share of the processor stays the same.
+// For the calling thread and those that it starts. On a busy machine, a thread with a short time slice runs
+// as soon as it wakes, rather than after another's slice of 3 ms; its share of the processor stays the same.
 // Kernels before 6.12 ignore it. Zero is the default slice.
 void request_time_slice(Duration slice);
 

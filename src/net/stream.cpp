@@ -57,7 +57,7 @@ void empty_out(Bytes& buffer) {
 }  // namespace
 
 // Outlives its Stream while a callback or a deferred task is using it.
-class Stream::State : public std::enable_shared_from_this<State> {
+class Stream::State final : public Loop::Output, public std::enable_shared_from_this<State> {
  public:
   State(Loop& loop, Handlers handlers, Limits limits)
       : loop_(loop), handlers_(std::move(handlers)), limits_(limits) {}
@@ -72,7 +72,10 @@ class Stream::State : public std::enable_shared_from_this<State> {
     }
     const int descriptor = connection_.socket.descriptor();
     readable_.emplace(loop_, Event::On::readable, descriptor, [this] { shared_from_this()->read(); });
-    writable_.emplace(loop_, Event::On::writable, descriptor, [this] { transmit(); });
+    writable_.emplace(loop_, Event::On::writable, descriptor, [this] {
+      blocked_ = false;
+      flush();
+    });
     readable_->start();
   }
 
@@ -100,24 +103,45 @@ class Stream::State : public std::enable_shared_from_this<State> {
     if (queued_bytes() + body.size() > limits_.queued_bytes) return fail("too much is waiting to be sent");
     Writer writer(unsealed_);
     writer.raw(head);
-    if (body.size() >= tls_record_bytes) {
+    if (body.size() >= tls_record_bytes && !loop_.in_parallel) {
+      // Sealing it where it lies saves a copy.
       seal(unsealed_);
       unsealed_.clear();
       seal(body);
       return flush();
     }
     writer.raw(body);
-    if (std::exchange(flush_deferred_, true)) return;
-    loop_.defer([self = shared_from_this()] {
-      self->flush_deferred_ = false;
-      self->flush();
-    });
+    if (!std::exchange(listed_, true)) loop_.add_output(shared_from_this());
   }
 
   void flush() {
+    transmit();
+    watch_socket();
+  }
+
+  [[nodiscard]] std::size_t unsent_bytes() const override { return unsealed_.size(); }
+
+  void transmit() override {
     seal(unsealed_);
     empty_out(unsealed_);
-    if (is_open() && !blocked_) transmit();
+    Bytes& out = wire_.out;
+    if (!is_open() || blocked_ || out.empty() || !send_failure_.empty()) return;
+    const ssize_t count =
+        ::send(connection_.socket.descriptor(), &out[transmitted_], out.size() - transmitted_, MSG_NOSIGNAL);
+    if (count < 0 && errno != EAGAIN && errno != EINTR) send_failure_ = describe_errno(errno);
+    if (count > 0) {
+      transmitted_ += count;
+      traffic_out.add(count);
+    }
+    blocked_ = transmitted_ < out.size();
+    if (transmitted_ < out.size() / 2) return;
+    out.erase(out.begin(), out.begin() + std::exchange(transmitted_, 0));
+    if (out.empty()) empty_out(out);
+  }
+
+  void settle() override {
+    listed_ = false;
+    watch_socket();
   }
 
   void fail(const std::string& cause) {
@@ -139,25 +163,15 @@ class Stream::State : public std::enable_shared_from_this<State> {
     if (!connection_.session) return Writer(wire_.out).raw(plain);
     std::size_t written = 0;
     if (SSL_write_ex(connection_.session.get(), plain.data(), plain.size(), &written) != 1) {
-      fail(take_tls_error());
+      send_failure_ = take_tls_error();
     }
   }
 
-  void transmit() {
-    Bytes& out = wire_.out;
-    if (out.empty()) return;
-    const ssize_t count =
-        ::send(connection_.socket.descriptor(), &out[transmitted_], out.size() - transmitted_, MSG_NOSIGNAL);
-    if (count < 0 && errno != EAGAIN && errno != EINTR) return fail(describe_errno(errno));
-    if (count > 0) {
-      transmitted_ += count;
-      traffic_out.add(count);
-    }
-    const bool blocked = transmitted_ < out.size();
-    if (blocked != std::exchange(blocked_, blocked)) blocked ? writable_->start() : writable_->stop();
-    if (transmitted_ < out.size() / 2) return;
-    out.erase(out.begin(), out.begin() + std::exchange(transmitted_, 0));
-    if (out.empty()) empty_out(out);
+  void watch_socket() {
+    if (!is_open()) return;
+    if (!send_failure_.empty()) return fail(send_failure_);
+    if (std::exchange(awaiting_room_, blocked_) != blocked_)
+      blocked_ ? writable_->start() : writable_->stop();
   }
 
   void read() {
@@ -234,7 +248,9 @@ class Stream::State : public std::enable_shared_from_this<State> {
   Bytes unsealed_;
   std::size_t transmitted_ = 0;  // Of wire_.out.
   bool blocked_ = false;
-  bool flush_deferred_ = false;
+  bool awaiting_room_ = false;
+  bool listed_ = false;  // Among the loop's outputs.
+  std::string send_failure_;
   bool abandoned_ = false;  // No callback may run any more.
 };
 

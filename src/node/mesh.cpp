@@ -183,6 +183,8 @@ void Mesh::on_message(Link& link, ByteView message) {
   const std::uint8_t kind = kind_of(message);
   if (kind > link_kind_max) {
     node_->on_message(now(), link.peer, message);
+    // Votes and deliveries can't wait while the turn's other sockets are read.
+    if (link.peer.role == Role::estimator) loop_.flush();
   } else if (kind == Ping::kind) {
     link.stream->send(encode(Pong{decode<Ping>(message).sent, wall_clock()}));
   } else if (kind == Pong::kind && link.peer.role == Role::estimator) {

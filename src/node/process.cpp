@@ -12,6 +12,7 @@
 #include "node/mesh.hpp"
 #include "node/metrics.hpp"
 #include "node/thread_worker.hpp"
+#include "solver/team.hpp"
 
 namespace meridian::node {
 namespace {
@@ -22,6 +23,13 @@ constexpr Duration concentrator_nap = 10ms;
 constexpr Duration sleep_max = 50ms;
 constexpr int http_niceness = 5;
 constexpr int store_niceness = 4;
+
+// An estimate goes out many times over, and the last copy sets its age.
+int sending_threads(Role role, const site::Site& site) {
+  if (role != Role::gateway && role != Role::estimator) return 1;
+  const int cores = static_cast<int>(std::thread::hardware_concurrency()) / (site.trial ? 8 : 1);
+  return std::min(cores, role == Role::gateway ? 4 : 3);
+}
 
 // The HTTP port, on a thread of its own so that no request can delay the node.
 class HttpPort {
@@ -89,6 +97,10 @@ class ProcessHost final : public Host {
         http_(site, self, tls_, metrics_, program),
         disk_(open_disk(site->data_folder(self))),
         node_(program.make_node(*this, site)) {
+    if (const int threads = sending_threads(self.role, *site); threads > 1) {
+      senders_.emplace(threads);
+      loop_.in_parallel = [this](int count, const auto& task) { senders_->run(count, task); };
+    }
     if (self.role == Role::concentrator) {
       loop_.nap = [this] {
         return wake_time_ ? std::min(concentrator_nap, *wake_time_ - mesh_.now()) : concentrator_nap;
@@ -167,6 +179,7 @@ class ProcessHost final : public Host {
   NodeId self_;
   net::TlsPtr tls_;
   Metrics metrics_;
+  std::optional<solver::Team> senders_;
   net::Loop loop_;
   net::Timer wake_timer_;
   std::optional<Instant> wake_time_;

@@ -33,7 +33,11 @@ void ThreadWorker::serve(const std::stop_token& stop) {
     jobs_.pop_front();
     lock.unlock();
     std::exchange(job.work, nullptr)();
-    if (job.done) loop_.post([this, done = std::move(job.done)] { done(clock_()); });
+    if (job.done)
+      loop_.post([this, done = std::move(job.done)] {
+        done(clock_());
+        loop_.flush();
+      });
   }
 }
 
