@@ -6,12 +6,14 @@ namespace meridian::gateway {
 namespace {
 
 constexpr std::size_t waiting_max = 256;
+constexpr Duration correction_span = 30s;  // Longer than replicas vote on a slot and gateways fetch it.
 
 }  // namespace
 
 Sequencer::Sequencer(site::SitePtr site, Slot first_slot) : site_(std::move(site)), next_slot_(first_slot) {}
 
 void Sequencer::add(Instant now, const agreement::Decision& decision) {
+  if (decision.slot < next_slot_ - site_->settings.rate.slots_in(correction_span)) return;
   waiting_.try_emplace({decision.slot, decision.version}, Waiting{decision, now});
   if (waiting_.size() > waiting_max) waiting_.erase(waiting_.begin());
 }
@@ -74,12 +76,21 @@ void Sequencer::release_first(FirstRecord record) {
 void Sequencer::release_corrections(Instant now) {
   for (auto one = waiting_.begin(); one != waiting_.end() && one->first.first < next_slot_;) {
     const agreement::Decision& decision = one->second.decision;
+    // Decisions can overtake each other, and whoever applies corrections as they come must end on the newest.
+    std::uint32_t& newest = corrected_to_[decision.slot];
+    if (decision.version <= newest) {
+      one = waiting_.erase(one);
+      continue;
+    }
     auto estimate = publish(decision, decision.version == 1 ? wire::Mark::late : wire::Mark::correction);
+    if (estimate) newest = decision.version;
     one = estimate || now - one->second.since > history ? waiting_.erase(one) : std::next(one);
     if (!estimate) continue;
     corrections_.push_back({std::move(estimate), now});
     ++next_correction_;
   }
+  const Slot oldest_open = next_slot_ - site_->settings.rate.slots_in(correction_span);
+  corrected_to_.erase(corrected_to_.begin(), corrected_to_.lower_bound(oldest_open));
   while (!corrections_.empty() &&
          (corrections_.front().released < now - history || corrections_.size() > waiting_max)) {
     corrections_.pop_front();

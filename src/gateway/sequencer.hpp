@@ -62,6 +62,8 @@ class Sequencer {
   Slot next_slot_;
   std::uint64_t next_correction_ = 0;
   std::map<std::pair<Slot, std::uint32_t>, Waiting> waiting_;
+  std::map<Slot, std::uint32_t>
+      corrected_to_;  // The newest version in the log, for slots that can still change.
   std::deque<FirstRecord> firsts_;
   std::deque<Correction> corrections_;
 };

@@ -103,6 +103,13 @@ TEST_F(Sequence, SendsALateEstimateOnlyToWhomItWasSkippedFor) {
   EXPECT_EQ(decode<wire::Delivery>(link.sent.at(0)).mark, wire::Mark::late);
 }
 
+TEST_F(Sequence, NeverReleasesAnOlderVersionAfterANewerOne) {
+  sequence.advance(at(start, 235ms), true);
+  for (const std::uint32_t version : {3, 1, 2, 4}) decide(start, 240ms, version);
+  ASSERT_EQ(sequence.next_correction(), 2);
+  EXPECT_EQ(decode<wire::Delivery>(sequence.correction(1).message_for({}, {}, scratch)).version, 4);
+}
+
 TEST_F(Sequence, NeverReadsAnEstimateWithAnotherModel) {
   decide(start, 30ms, 1, Digest{1});
   EXPECT_EQ(sequence.next_slot(), start);
