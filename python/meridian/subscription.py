@@ -28,6 +28,8 @@ FIRST_RECORD_WAIT_S = 2.0
 READING_SPAN_S = 0.008  # Records may still be on their way this long after the last one.
 CLOCK_SAMPLE_LIFE_S = 2.0
 HEDGE_SPAN_MAX_S = 1.0  # If two gateways bring nothing for this long, a third is tried.
+HEDGE_LEAD_MIN_S = 0.1  # Before the deadline.
+PATIENCE_DECAY_S = 0.0002  # For each punctual record.
 TICK_S = 0.004
 
 log = logging.getLogger("meridian")
@@ -79,6 +81,7 @@ class Subscription:
         self._sources = [Source() for _ in site.gateways[:2]]
         self._active = self._sources[0]
         self._expected_age_s = site.deadline_s
+        self._patience_s = 0.0  # The age at which a record is overdue, if that is later than expected.
         self._started: float | None = None
         self._last_read = 0.0
         self._hedging_since: float | None = None
@@ -161,6 +164,7 @@ class Subscription:
             case Kind.DELIVERY:
                 estimate = read.estimate(self._site.frames_per_second, source.reasons or [], source.bus)
                 if source.subscribed and (estimate.slot, estimate.version) == (self._merger.next_slot, 1):
+                    self._adapt_patience(self._now_s() - estimate.time.timestamp())
                     self._active, self._hedging_since = source, None
                 self._merger.add(estimate)
                 self._last_read = time.monotonic()
@@ -182,6 +186,13 @@ class Subscription:
         if source.clock_offset_s is None or offset_s > source.clock_offset_s or expired:
             source.clock_offset_s, source.clock_sampled = offset_s, steady
 
+    def _adapt_patience(self, age_s: float) -> None:
+        """If a record was late although both gateways were asked, asking both again would only add load."""
+        if self._hedging_since is None:
+            self._patience_s -= PATIENCE_DECAY_S
+        else:
+            self._patience_s = min(age_s + READING_SPAN_S, self._site.deadline_s - HEDGE_LEAD_MIN_S)
+
     def _is_overdue(self, running_s: float) -> bool:
         rate = self._site.frames_per_second
         if running_s > FIRST_RECORD_WAIT_S:
@@ -190,7 +201,8 @@ class Subscription:
             return running_s > FIRST_CHOICE_GRACE_S
         # While records still come, it is we who are behind, and a second copy would only add to that.
         starved = time.monotonic() - self._last_read > READING_SPAN_S
-        return starved and self._now_s() > self._merger.next_slot / rate + self._expected_age_s
+        age_s = self._now_s() - self._merger.next_slot / rate
+        return starved and age_s > max(self._expected_age_s, self._patience_s)
 
     def _steer(self, running_s: float) -> None:
         steady = time.monotonic()

@@ -3,13 +3,13 @@
 #include <regex>
 
 #include "client/subscription.hpp"
+#include "operations/status.hpp"
 #include "site/history.hpp"
 #include "web/incidents.hpp"
-#include "web/pages.hpp"
-#include "web/timeliness.hpp"
-#include "operations/status.hpp"
 #include "web/live_streams.hpp"
+#include "web/pages.hpp"
 #include "web/queries.hpp"
+#include "web/timeliness.hpp"
 
 namespace meridian::web {
 namespace {
@@ -34,7 +34,8 @@ std::optional<Identity> authenticate(const net::HttpExchange& exchange, const si
   // A trial site is open to this machine, but not to a web page whose own name has been pointed at loopback.
   static const std::regex loopback(R"((localhost|127\.\d+\.\d+\.\d+)(:\d+)?)");
   const std::string host = header(exchange, "host");
-  if (site.trial && host.size() < 64 && std::regex_match(host, loopback)) return Identity{Role::operator_, "trial"};
+  if (site.trial && host.size() < 64 && std::regex_match(host, loopback))
+    return Identity{Role::operator_, "trial"};
   return std::nullopt;
 }
 
@@ -43,8 +44,9 @@ class Frontend final : public node::Frontend {
   Frontend(net::Loop& loop, site::SitePtr site, const site::NodeSpec& self, net::TlsPtr tls)
       : site_(std::move(site)),
         name_(self.name),
-        overviews_(loop, site_->credential_of(name_), 2),
- queries_(loop, site_->credential_of(name_), 4),
+        models_(loop, site_->credential_of(name_), 1),
+        statuses_(loop, site_->credential_of(name_), 1),
+        queries_(loop, site_->credential_of(name_), 4),
         exports_(loop, site_->credential_of(name_), 4),
         changes_(loop, site_->credential_of(name_), 1),
         subscription_(loop, site_, std::move(tls), {.filter = {.corrections = true}, .first_gateway = name_},
@@ -62,8 +64,8 @@ class Frontend final : public node::Frontend {
 
   void on_site(site::SitePtr site) override {
     site_ = std::move(site);
- incidents_text_.clear();
- streams_.close_if([this](const net::HttpExchange& exchange) { return !authenticate(exchange, *site_); });
+    incidents_text_.clear();
+    streams_.close_if([this](const net::HttpExchange& exchange) { return !authenticate(exchange, *site_); });
   }
 
  private:
@@ -74,19 +76,21 @@ class Frontend final : public node::Frontend {
     const std::optional<Identity> user = authenticate(*exchange, *site_);
     if (!user) throw HttpError(401, "this needs a user's certificate or token");
     exchange->admit();
- Request request{site_, *user, exchange->query, exchange->body};
+    Request request{site_, *user, exchange->query, exchange->body};
     const std::string call = exchange->method + " " + exchange->path;
     if (call == "GET /api/v1/session") return respond(*exchange, describe_session(*user));
     if (call == "GET /api/v1/live") return streams_.open(exchange, request);
     if (call == "GET /api/v1/incidents") return respond_with_incidents(*exchange);
     if (call == "GET /api/v1/timeliness") return respond(*exchange, timeliness_.describe(wall_clock()));
-    if (call == "GET /api/v1/model") return overviews_.submit(exchange, std::move(request), get_model);
-    if (call == "GET /api/v1/status") return overviews_.submit(exchange, std::move(request), get_status);
+    if (call == "GET /api/v1/model") return models_.submit(exchange, std::move(request), get_model);
+    if (call == "GET /api/v1/status") return statuses_.submit(exchange, std::move(request), get_status);
     if (call == "GET /api/v1/readings") return exports_.submit(exchange, std::move(request), get_readings);
     static const std::map<std::string, Query> queries{
-        
-        {"GET /api/v1/estimates", get_estimates}, {"GET /api/v1/trend", get_trend},
-        {"GET /api/v1/changes", get_changes},     {"GET /api/v1/completeness", get_completeness}};
+
+        {"GET /api/v1/estimates", get_estimates},
+        {"GET /api/v1/trend", get_trend},
+        {"GET /api/v1/changes", get_changes},
+        {"GET /api/v1/completeness", get_completeness}};
     if (queries.contains(call)) return queries_.submit(exchange, std::move(request), queries.at(call));
     if (call != "POST /api/v1/changes") throw HttpError(404, "there is nothing at this address");
     // No other site's page can send this type without a preflight, which only gateways are granted.
@@ -113,7 +117,7 @@ class Frontend final : public node::Frontend {
     return {{"user", user.name},
             {"role", to_string(user.role)},
             {"gateway", name_},
-{"gateways", std::move(gateways)},
+            {"gateways", std::move(gateways)},
             {"trial", site_->trial},
             {"frames_per_second", site_->settings.rate.per_second},
             {"wait_ms", to_milliseconds(site_->settings.wait)},
@@ -129,11 +133,12 @@ class Frontend final : public node::Frontend {
     const bool first_record = estimate.mark == wire::Mark::first;
     const grid::ModelPtr model = site_->find_model(estimate.model, estimate.slot);
     if (!model) {
-      if (first_record) on_skip({estimate.slot, estimate.time, name_, "this gateway doesn't have the estimate's model yet"});
+      if (first_record)
+        on_skip({estimate.slot, estimate.time, name_, "this gateway doesn't have the estimate's model yet"});
       return;
     }
     if (first_record) timeliness_.add(estimate.time, wall_clock());
- streams_.publish(estimate, model);
+    streams_.publish(estimate, model);
     if (!first_record || estimate.time < last_sampled_ + incident_sample_interval) return;
     last_sampled_ = estimate.time;
     incidents_.observe(estimate, model);
@@ -144,10 +149,11 @@ class Frontend final : public node::Frontend {
   LiveStreams streams_;
   Incidents incidents_;
   Instant last_sampled_;
- std::string incidents_text_;
- Duration incidents_described_{};
- Timeliness timeliness_;
- QueryPool overviews_, queries_, exports_, changes_;  // Apart, so that no export holds up a console or an operator.
+  std::string incidents_text_;
+  Duration incidents_described_{};
+  Timeliness timeliness_;
+  // Apart, so that no export and no frozen node holds up a console or an operator.
+  QueryPool models_, statuses_, queries_, exports_, changes_;
   client::Subscription subscription_;
 };
 

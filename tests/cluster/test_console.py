@@ -96,8 +96,11 @@ def test_search_details_and_history(make_cluster, browser, tmp_path):
     browser.click("Whole grid")
     cluster.run("disturb", "line-trip")
     wait_for(lambda: browser.count_pixels(TRIPPED_PINK) > 0, "the tripped line on the map")
-    opened = corrections.next(lambda r: any(m["reason"] == "branch open" for m in r["measurements"]))
-    [line] = (entry["branch"] for entry in opened["measurements"] if entry["reason"] == "branch open")
+
+    def open_lines(record):
+        return [m["branch"] for m in record["measurements"] if "branch" in m and m["reason"] == "branch open"]
+
+    [line] = open_lines(corrections.next(open_lines))
     browser.wait_text("[data-kind=model]", line)
     browser.type(".search input", f"{line}\n")
     browser.wait_text("#details", "It is open")
