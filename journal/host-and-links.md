@@ -1,0 +1,56 @@
+# The host: links, time and scheduling
+
+## The problem
+
+Protocol code must run unchanged in a seeded simulation, and the real thing must carry 384,000 frame copies a second
+and an estimate of 145 KB to 150 subscribers within a few milliseconds.
+
+## Choices made from reading, not from measurements
+
+- **libevent, with OpenSSL reading and writing memory.** OpenSSL on a socket makes a system call for each 16 KB record,
+  nine for an estimate. Asio was not tried; prototypes had found it slow to compile.
+- **Handshakes on other threads.** A full one costs about 4 ms at both ends together (28 core-seconds for 6,400 at
+  start-up), which would be a quarter of a frame interval on the node's thread.
+- **The cluster's time is a veto, not an average.** A node keeps its own clock, which is normally disciplined far better
+  than a ping can measure, until three estimators contradict it. Their clocks are remembered against the steady clock,
+  so a step of one's own clock is seen through at once. Otherwise a gateway stepped 30 minutes ahead would skip 108,000
+  timestamps before its next ping.
+
+## Where the time went
+
+We guessed that system calls would dominate a concentrator, and that datagrams would bring a frame to 2 or 3 µs. The first
+profile showed 19 µs a frame, with 40% in our own look-ups and a third in the kernel. On these virtual machines a process
+wakes with cold caches. A chain of dependent loads, after a 1 ms sleep, cost per load:
+
+| | Small pages | Huge pages | Huge pages, pinned |
+|---|---|---|---|
+| Crowded 32-core machine | 537 ns | 324 ns | 235 ns |
+| Quiet 8-core machine | 104 ns | 98 ns | 117 ns |
+
+So a frame costs the cache lines that it touches, and a wake-up costs all of them again. Five concentrators at 1,400 buses
+on the quiet machine, one 5 s run each:
+
+| Option | Cores |
+|---|---|
+| Look at the sockets every 1 ms | 0.64 |
+| Every 4 ms | 0.46 |
+| Every 4 ms, malloc on huge pages | 0.55 |
+| Every 4 ms, jemalloc on huge pages | 0.55 |
+
+Neither allocator helped, so neither is used. Concentrators now choose their own few wake-ups for each slot, and the link
+tables are flat.
+
+## Scheduling
+
+With every role on one machine, a woken solver or gateway thread waited out another thread's 3 ms slice, at each of about
+six hand-overs. Niceness doesn't change that. A short slice does, and needs no privilege. At 11,000 buses on a crowded
+machine, in alternating 14 s runs, usable state age in ms:
+
+| | Median | p99 | p99.9 |
+|---|---|---|---|
+| Default slices | 50.8, 43.7 | 113, 68 | 150, 85 |
+| 0.4 ms for estimators and gateways, stores niced | 42.7, 41.8 | 67, 58 | 86, 66 |
+
+In the same runs the last subscriber was served 5 ms after the first. Sealing and sending an estimate's copies on several
+threads is aimed at that. Its own comparison with one thread was lost to a mistake in the command and not repeated, so its
+gain is known only as part of the figures in docs/performance.md.
