@@ -19,6 +19,7 @@ constexpr std::size_t receipt_phases = 5;
 constexpr Duration tick_interval = wire::link_receipt_interval / receipt_phases;
 
 constexpr int frames_a_look_max = 200;
+constexpr Duration look_under_attack = 500us;
 
 class Concentrator final : public node::Node {
  public:
@@ -89,7 +90,7 @@ class Concentrator final : public node::Node {
     if (overdue >= (completed ? tick_interval : 0ms) || overdue < -2 * tick_interval) tick(now);
     // A burst must not overflow the sockets.
     const bool busy = std::exchange(frames_since_wake_, 0) > frames_a_look_max;
-    wake_asked_ = std::min(pacer_.next_look(now, next_slot_time), now + (busy ? 0ms : tick_interval));
+    wake_asked_ = std::min(pacer_.next_look(now, next_slot_time), now + (busy ? 0ms : intake_.is_under_attack(now) ? look_under_attack : tick_interval));
     host_.wake_by(wake_asked_);
   }
 

@@ -7,8 +7,6 @@ namespace {
 
 using estimation::Reason;
 
-constexpr int station_rivals_max = 128;  // Waiting for their signatures to be checked.
-constexpr int rivals_max = 2048;
 // It may be the cluster's clock that is wrong, so a frame this far ahead is left to be resent and not
 // refused.
 constexpr Duration early_resent_max = 60s;
@@ -31,7 +29,7 @@ void count(node::Metric& metric) {
   metric.store(metric.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
 }
 
-StationLink* link_of(Station& station, Intake::Origin origin) {
+StationLink* link_of(Station& station, Origin origin) {
   return station.link && station.link->number() == origin.link ? &*station.link : nullptr;
 }
 
@@ -46,8 +44,7 @@ Intake::Intake(node::Host& host, const site::SitePtr& site, Feed& feed,
       replicator_(
           host, site,
           [this](Instant now, std::span<const archive::Receipt> receipts) { on_receipts(now, receipts); }),
-      verifier_(std::make_shared<frames::Verifier>(site, std::nullopt)),
-      checker_(host.make_worker("rivals", 1, node::Priority::background)),
+      rivals_(host, site, [this](Instant now, const RivalChecker::Rival& rival, bool genuine) { on_verdict(now, rival, genuine); }),
       fingerprint_key_{host.random(), host.random()},
       on_time_(arrivals(host, "on_time")),
       late_(arrivals(host, "late")),
@@ -58,8 +55,13 @@ Intake::Intake(node::Host& host, const site::SitePtr& site, Feed& feed,
       turned_away_(outcomes(host, "backlog_full")) {}
 
 void Intake::on_site(Instant now, const site::SitePtr& site) {
-  verifier_ = std::make_shared<frames::Verifier>(site, std::nullopt);
+  rivals_.on_site(site);
   replicator_.on_site(now, site);
+}
+
+void Intake::note_sockets_read(Instant now) {
+  sockets_read_at_ = now;
+  rivals_.start_checks();
 }
 
 void Intake::take(Instant now, Station& station, const frames::ConfigurationPtr& configuration,
@@ -108,7 +110,7 @@ void Intake::take_recent(Instant now, const Arrival& arrival, SlotCopies& copies
   }
   const std::uint64_t fingerprint = fingerprint_of(arrival.record);
   if (std::ranges::count(copies.fingerprints, fingerprint) == 0) {
-    if (arrival.station.signing == grid::Signing::ed25519) return check_rival(arrival);
+    if (arrival.station.signing == grid::Signing::ed25519) return check_rival(now, arrival, copies);
     const bool has_mac = arrival.station.signing == grid::Signing::mac;
     if (copies.passed < (has_mac ? wire::feed_mac_copies_max : wire::feed_copies_max))
       pass_on(now, arrival, copies);
@@ -116,41 +118,29 @@ void Intake::take_recent(Instant now, const Arrival& arrival, SlotCopies& copies
   save_extra(now, arrival);
 }
 
-// Forgeries that come first must not use up the places for a slot's copies, so a signed station's second copy
-// is passed on only if it is genuine. This only spares the estimators, which check everything themselves.
-void Intake::check_rival(const Arrival& arrival) {
-  if (arrival.station.rivals_in_check >= station_rivals_max || rivals_in_check_ >= rivals_max)
-    return count(over_limit_);
-  ++arrival.station.rivals_in_check;
-  ++rivals_in_check_;
-  struct Rival {
-    Bytes record;
-    frames::ConfigurationPtr configuration;
-    bool genuine = false;
+void Intake::check_rival(Instant now, const Arrival& arrival, const SlotCopies& copies) {
+  if (copies.proved) return refuse(arrival.station, arrival.origin);
+  last_rival_at_ = now;
+  if (!rivals_.add(arrival.origin, arrival.configuration, arrival.record)) count(over_limit_);
+  host_.wake_by(now);
+}
 
-    [[nodiscard]] wire::FrameRecord read() const {
-      Reader reader(record);
-      return wire::read_frame_record(reader);
-    }
-  };
-  const auto rival = std::make_shared<Rival>(Rival{{}, arrival.configuration});
-  wire::append(rival->record, arrival.record);
-  checker_.submit(
-      [rival, verifier = verifier_] {
-        rival->genuine = !verifier->verify(*rival->configuration, rival->read());
-      },
-      [this, rival, origin = arrival.origin](Instant now) {
-        --rivals_in_check_;
-        Station* station = find_(origin.station);
-        if (station == nullptr) return;
-        station->rivals_in_check = std::max(station->rivals_in_check - 1, 0);
-        if (!rival->genuine) return refuse(*station, origin);
-        const Arrival checked{*station, rival->configuration, rival->read(), origin};
-        SlotCopies* copies = station->copies_of(checked.record.slot, settings_.rate.at_or_before(now));
-        if (copies == nullptr || copies->passed >= wire::feed_copies_max) return save_extra(now, checked);
-        pass_on(now, checked, *copies);
-        save(now, checked);
-      });
+void Intake::on_verdict(Instant now, const RivalChecker::Rival& rival, bool genuine) {
+  Station* station = find_(rival.origin.station);
+  if (station == nullptr) return;
+  const Arrival arrival{*station, rival.configuration, rival.record(), rival.origin};
+  SlotCopies* copies = station->copies_of(rival.slot, settings_.rate.at_or_before(now));
+  if (copies != nullptr && std::ranges::count(copies->fingerprints, fingerprint_of(arrival.record)) > 0) {
+    save_extra(now, arrival);  // A repeat of the genuine one, which came while that was in check.
+  } else if (!genuine) {
+    refuse(*station, rival.origin);
+  } else if (copies == nullptr || copies->passed >= wire::feed_copies_max) {
+    save_extra(now, arrival);
+  } else {
+    copies->proved = true;
+    pass_on(now, arrival, *copies);
+    save(now, arrival);
+  }
 }
 
 void Intake::use_configuration(const Arrival& arrival) {
@@ -192,8 +182,7 @@ void Intake::save(Instant now, const Arrival& arrival) {
     return count(turned_away_);
   }
   free_tickets_.pop_back();
-  tickets_[ticket] = arrival.origin;
-  tickets_[ticket].taken = now;
+  tickets_[ticket] = {arrival.origin, now};
   ++arrival.station.frames_held;
   if (StationLink* link = link_of(arrival.station, arrival.origin)) link->hold(arrival.origin.sequence);
 }
@@ -206,9 +195,9 @@ void Intake::refuse(Station& station, Origin origin) {
 // The only place that acknowledges a frame.
 void Intake::on_receipts(Instant now, std::span<const archive::Receipt> receipts) {
   for (const archive::Receipt& receipt : receipts) {
-    const Origin origin = tickets_[receipt.ticket];
+    const auto [origin, taken] = tickets_[receipt.ticket];
     free_tickets_.push_back(receipt.ticket);
-    slowest_save_ = std::max(slowest_save_, now - origin.taken);
+    slowest_save_ = std::max(slowest_save_, now - taken);
     Station* station = find_(origin.station);
     if (station == nullptr) continue;
     station->frames_held = std::max(station->frames_held - 1, 0);

@@ -2,22 +2,15 @@
 
 #include "archive/replicator.hpp"
 #include "concentrator/feed.hpp"
+#include "concentrator/rival_checker.hpp"
 #include "concentrator/station.hpp"
-#include "frames/proof.hpp"
+
 
 namespace meridian::concentrator {
 
 // Decides where each frame goes: to the estimators, to the stores, to both or to neither.
 class Intake {
  public:
-  // A frame's name on the connection that brought it. `link` is 0 for a plain device.
-  struct Origin {
-    StationId station = 0;
-    std::uint64_t link = 0;
-    wire::Sequence sequence = 0;
-    Instant taken;
-  };
-
   // Beyond this many frames of one station on their way to the stores, more are left to be resent.
   static constexpr int station_held_max = 600;
 
@@ -27,7 +20,9 @@ class Intake {
   void take(Instant now, Station& station, const frames::ConfigurationPtr& configuration, ByteView frame,
             ByteView proof, bool live, Origin origin);
   // Sockets are read in turns, so a frame may have waited in one since the last.
-  void note_sockets_read(Instant now) { sockets_read_at_ = now; }
+  void note_sockets_read(Instant now);
+  // Rivals have come lately, and a genuine one has no time to wait in a socket.
+  [[nodiscard]] bool is_under_attack(Instant now) const { return std::chrono::abs(now - last_rival_at_) < 1s; }
   void on_site(Instant now, const site::SitePtr& site);
 
   // The longest that the stores have taken over a frame since the last call.
@@ -45,7 +40,8 @@ class Intake {
   };
 
   void take_recent(Instant now, const Arrival& arrival, SlotCopies& copies);
-  void check_rival(const Arrival& arrival);
+  void check_rival(Instant now, const Arrival& arrival, const SlotCopies& copies);
+  void on_verdict(Instant now, const RivalChecker::Rival& rival, bool genuine);
   void use_configuration(const Arrival& arrival);
   void pass_on(Instant now, const Arrival& arrival, SlotCopies& copies);
   void save(Instant now, const Arrival& arrival);
@@ -62,14 +58,13 @@ class Intake {
   Feed& feed_;
   std::function<Station*(StationId)> find_;
   archive::Replicator replicator_;
-  std::shared_ptr<const frames::Verifier> verifier_;
-  node::Worker& checker_;
-  int rivals_in_check_ = 0;
+  RivalChecker rivals_;
+  Instant last_rival_at_;
   Instant sockets_read_at_;
   Duration slowest_save_{};
   std::array<std::uint64_t, 2> fingerprint_key_;
 
-  std::vector<Origin> tickets_;  // The frames that the replicator holds; it bounds their number.
+  std::vector<std::pair<Origin, Instant>> tickets_;  // The frames that the replicator holds; it bounds their number.
   std::vector<archive::Ticket> free_tickets_;
 
   node::Metric &on_time_, &late_, &resent_, &saved_, &refused_, &over_limit_, &turned_away_;

@@ -12,6 +12,7 @@ struct SlotCopies {
   Slot slot = -1;
   std::array<std::uint64_t, wire::feed_copies_max> fingerprints{};  // Of the first that were passed on.
   int passed = 0;
+  bool proved = false;  // A rival has been found genuine.
 };
 
 // What a concentrator knows of one of its stations. It outlasts the station's connections, and so do its
@@ -54,7 +55,7 @@ class Station {
   wire::ConfigTag announced = 0;
   SharedBytes configuration_frame;
   int frames_held = 0;      // By the replicator.
-  int rivals_in_check = 0;  // By the worker.
+  
 
  private:
   SlotRate rate_;
