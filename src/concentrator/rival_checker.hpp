@@ -5,6 +5,7 @@
 
 #include "frames/proof.hpp"
 #include "node/node.hpp"
+#include "wire/station_link.hpp"
 
 namespace meridian::concentrator {
 
@@ -15,12 +16,12 @@ struct Origin {
   wire::Sequence sequence = 0;
 };
 
-// Finds the genuine frame among the copies that come for a signed station's slot after the first. Forgeries must
-// not use up the places for a slot's copies, so only a genuine one is passed on. This only spares the estimators,
-// which check everything themselves.
+// Finds the genuine frame among the copies that come for a signed station's slot after the first. Forgeries
+// must not use up the places for a slot's copies, so only a genuine one is passed on. This only spares the
+// estimators, which check everything themselves.
 //
-// A forgery displaces nothing unless it comes first, so the newest is checked first. Stations take turns, a few
-// signatures at a time, so that one's flood doesn't hold up another.
+// A forgery displaces nothing unless it comes first, so the newest is checked first. Stations take turns, a
+// few signatures at a time, so that one's flood doesn't hold up another.
 class RivalChecker {
  public:
   struct Rival {
@@ -36,7 +37,9 @@ class RivalChecker {
 
   RivalChecker(node::Host& host, const site::SitePtr& site, OnVerdict on_verdict);
 
-  void on_site(const site::SitePtr& site) { verifier_ = std::make_shared<frames::Verifier>(site, std::nullopt); }
+  void on_site(const site::SitePtr& site) {
+    verifier_ = std::make_shared<frames::Verifier>(site, std::nullopt);
+  }
   // False if the station's oldest rival had to be dropped with no verdict.
   bool add(Origin origin, const frames::ConfigurationPtr& configuration, const wire::FrameRecord& record);
   // Call it once the sockets have been read.
