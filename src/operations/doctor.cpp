@@ -152,9 +152,11 @@ class Doctor {
 
   std::string configuration() {
     const site::Site& origin = *site_.history->origin;
+    const grid::Model& first = *origin.models.front().model;
+    const std::set first_models{site::abbreviate(first.hash), site::abbreviate(site::only_stations(first.stations)->hash)};
     for (const auto& [node, answer] : up_) {
       const json held = answer.value("site", json::object());
-      if (held.value("first_model", "") != site::abbreviate(origin.models.front().model->hash)) {
+      if (!first_models.contains(held.value("first_model", ""))) {
         note(Severity::failure,
              "{} started from other model files than this folder's; change models with `meridian model`",
              node.name);

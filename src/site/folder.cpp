@@ -43,6 +43,40 @@ void write_station_keys(const fs::path& file, const std::vector<StationKey>& key
   table.finish();
 }
 
+bool is_concentrator(const std::string& name, const Site& first, const std::vector<ChangePtr>& changes) {
+  if (const NodeSpec* node = first.find_node(name)) return node->role == Role::concentrator;
+  for (const ChangePtr& change : changes) {
+    for (const Action& action : change->actions) {
+      const auto* put = std::get_if<PutNode>(&action);
+      if (put != nullptr && put->node.name == name) return put->node.role == Role::concentrator;
+    }
+  }
+  return false;
+}
+
+grid::ModelPtr read_only_stations(const fs::path& folder) {
+  return only_stations(grid::parse_model({}, {read_file(folder / stations_name), "station,channel,kind,bus", ""}).stations);
+}
+
+SitePtr load(const fs::path& folder, const std::string& for_node) {
+  const fs::path config = folder / config_name;
+  if (!fs::exists(config)) {
+    throw Error("{} is not a site: it has no {}; `meridian init` makes one", folder.string(), config_name);
+  }
+  Site site = parse_config(read_file(config), config.string());
+  site.folder = fs::canonical(folder);
+  if (const char* data = std::getenv(data_folder_variable)) site.data_root = fs::absolute(data);
+  const auto changes = fs::exists(folder / changes_name) ? read_changes(*open_disk(folder / changes_name)) : std::vector<ChangePtr>{};
+  site.models.push_back({0, is_concentrator(for_node, site, changes) ? read_only_stations(folder) : grid::seal(read_model_files(folder))});
+  if (const auto fault = fault_in(*site.models.front().model, site)) {
+    throw Error("{}: {}", (folder / stations_name).string(), *fault);
+  }
+  site.station_keys = read_station_keys(folder / station_keys_name);
+  SitePtr current = apply_changes(std::make_shared<Site>(std::move(site)), changes, wall_clock());
+  malloc_trim(0);  // Parsing takes several times the memory that the model keeps.
+  return current;
+}
+
 }  // namespace
 
 std::string read_marker(const fs::path& file) {
@@ -67,24 +101,7 @@ void write_site(const Site& site) {
   write_file(site.folder / config_name, format_config(site));  // Last: it is what makes the folder a site.
 }
 
-SitePtr load_site(const fs::path& folder) {
-  const fs::path config = folder / config_name;
-  if (!fs::exists(config)) {
-    throw Error("{} is not a site: it has no {}; `meridian init` makes one", folder.string(), config_name);
-  }
-  Site site = parse_config(read_file(config), config.string());
-  site.folder = fs::canonical(folder);
-  if (const char* data = std::getenv(data_folder_variable)) site.data_root = fs::absolute(data);
-  site.models.push_back({0, grid::seal(read_model_files(folder))});
-  if (const auto fault = fault_in(*site.models.front().model, site)) {
-    throw Error("{}: {}", (folder / stations_name).string(), *fault);
-  }
-  site.station_keys = read_station_keys(folder / station_keys_name);
-  const auto changes = fs::exists(folder / changes_name) ? read_changes(*open_disk(folder / changes_name)) : std::vector<ChangePtr>{};
-  SitePtr current = apply_changes(std::make_shared<Site>(std::move(site)), changes, wall_clock());
-  malloc_trim(0);  // Parsing takes several times the memory that the model keeps.
-  return current;
-}
+SitePtr load_site(const fs::path& folder) { return load(folder, ""); }
 
 void mention_trial(const Site& site) {
   if (!site.trial) return;
@@ -93,6 +110,12 @@ void mention_trial(const Site& site) {
 
 SitePtr open_site(const fs::path& folder) {
   SitePtr site = load_site(folder);
+  mention_trial(*site);
+  return site;
+}
+
+SitePtr open_site_for_node(const fs::path& folder, const std::string& name) {
+  SitePtr site = load(folder, name);
   mention_trial(*site);
   return site;
 }

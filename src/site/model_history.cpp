@@ -35,6 +35,17 @@ grid::ModelPtr unpack_model(ByteView packed) {
   return grid::decode_model(plain);
 }
 
+grid::ModelPtr only_stations(std::vector<grid::Station> stations) {
+  grid::Model model{.stations = std::move(stations)};
+  model.by_id.assign(model.stations.empty() ? 0 : model.stations.back().id + 1, -1);
+  for (grid::StationIndex index = 0; index < std::ssize(model.stations); ++index) {
+    model.stations[index].first_channel = model.stations[index].channel_count = 0;
+    model.by_id[model.stations[index].id] = index;
+  }
+  model.hash = sha256(grid::encode_model(model));
+  return std::make_shared<const grid::Model>(std::move(model));
+}
+
 ModelHistory::ModelHistory(grid::ModelPtr first, const std::vector<const Action*>& actions, const ModelHistory* before)
     : first_(std::move(first)),
       staged_{{std::string(first_model_name), first_->hash, {}}},
@@ -42,7 +53,9 @@ ModelHistory::ModelHistory(grid::ModelPtr first, const std::vector<const Action*
   for (const Action* action : actions) {
     if (const auto* stage = std::get_if<StageModel>(action)) staged_.push_back(*stage);
     const auto* activation = std::get_if<ActivateModel>(action);
-    if (activation != nullptr && std::ranges::count(staged_, activation->hash, &StageModel::hash) == 0) continue;
+    const bool is_staged = activation == nullptr || std::ranges::count(staged_, activation->hash, &StageModel::hash) > 0;
+    // With only its stations, the first model's hash is unknown, and any that isn't staged stands for it.
+    if (has_only_stations(*first_) ? activation == nullptr : !is_staged) continue;
     if (const auto slot = effective_slot(*action)) steps_.push_back({*slot, steps_.size(), action});
   }
   std::ranges::stable_sort(steps_, {}, &Step::slot);
@@ -61,7 +74,9 @@ std::span<const ModelHistory::Step> ModelHistory::steps_until(Slot slot) const {
 grid::ModelPtr ModelHistory::staged_model(const Digest& hash) const {
   if (hash == first_->hash) return first_;
   const auto stage = std::ranges::find(staged_, hash, &StageModel::hash);
-  return stage == staged_.end() ? nullptr : unpack_model(stage->packed);
+  if (stage == staged_.end()) return has_only_stations(*first_) ? first_ : nullptr;
+  grid::ModelPtr model = unpack_model(stage->packed);
+  return has_only_stations(*first_) ? only_stations(model->stations) : model;
 }
 
 grid::ModelPtr ModelHistory::edit(grid::ModelPtr base, std::span<const Step> steps) {

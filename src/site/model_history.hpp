@@ -13,6 +13,10 @@ constexpr std::string_view first_model_name = "initial";
 Bytes pack_model(const grid::Model& model);
 grid::ModelPtr unpack_model(ByteView packed);  // Throws Malformed.
 
+// A model with no network, channels or breakers. A history that starts from one gives only such models.
+grid::ModelPtr only_stations(std::vector<grid::Station> stations);
+inline bool has_only_stations(const grid::Model& model) { return model.network.buses.empty(); }
+
 // Every model that a site has had. A model is megabytes and a switching is a few bytes, so only the steps
 // are kept, and a model is built when it is asked for. Safe to share between threads.
 class ModelHistory {

@@ -124,6 +124,9 @@ SitePtr load_site(const std::filesystem::path& folder);
 
 // For commands: also says on standard error if the site is only for trials.
 SitePtr open_site(const std::filesystem::path& folder);
+// The same for running one node. A concentrator gets models that have nothing but their stations, which
+// saves it most of its memory.
+SitePtr open_site_for_node(const std::filesystem::path& folder, const std::string& name);
 void mention_trial(const Site& site);
 
 // The credential that commands use: the one that $MERIDIAN_USER names, or else the site's default user's.

@@ -63,6 +63,23 @@ TEST_F(Changes, ASwitchHoldsFromItsSlotThroughNewModelsUntilReleased) {
   EXPECT_EQ(site->model_at(now + 30)->hash, next->hash);
 }
 
+TEST_F(Changes, AViewOfOnlyTheStationsFollowsActivationsAndRollbacks) {
+  const grid::ModelPtr first = site->model_at(now);
+  grid::Model edited = *first;
+  edited.stations[0].paths = 1;
+  const grid::ModelPtr next = grid::seal(edited);
+  const Bytes packed = pack_model(*next);
+  admit({StageModel{"next", next->hash, packed}, ActivateModel{now + 10, next->hash}});
+  admit({SetSwitch{now + 15, name_of_branch(*site, 0), false}, ActivateModel{now + 20, first->hash}});
+  Site slim = small_site();
+  slim.models = {{0, only_stations(first->stations)}};
+  const SitePtr view = apply_changes(with_history(slim), site->history->changes, test_time);
+  for (const Slot slot : {now, now + 10, now + 15, now + 20}) {
+    EXPECT_EQ(view->model_at(slot)->hash, only_stations(site->model_at(slot)->stations)->hash);
+  }
+  EXPECT_EQ(view->model_at(now + 10)->find_station(first->stations[3].id), 3);
+}
+
 TEST_F(Changes, OldModelsLeaveMemoryAndCanStillBeFound) {
   std::vector<Digest> hashes;
   for (int i = 0; i < 12; ++i) {
