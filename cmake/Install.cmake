@@ -7,7 +7,8 @@ install(FILES packaging/completion.bash RENAME meridian
         DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)
 install(DIRECTORY docs/ DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(FILES README.md DESTINATION ${CMAKE_INSTALL_DOCDIR} OPTIONAL)
-install(DIRECTORY scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/meridian)
+install(DIRECTORY scenarios monitoring examples DESTINATION ${CMAKE_INSTALL_DATADIR}/meridian OPTIONAL)
+install(DIRECTORY python/meridian DESTINATION lib/python3/dist-packages OPTIONAL PATTERN __pycache__ EXCLUDE)
 install(DIRECTORY packaging/systemd/ DESTINATION lib/systemd/system)
 
 # The manual page is made from the program's own help, so the two can't differ.
@@ -50,8 +51,8 @@ set(CPACK_DEBIAN_PACKAGE_SECTION science)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "passwd")
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "chrony | time-daemon")
-# For programs that link the subscriber library.
+# For programs that use the subscriber libraries.
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "libevent-dev, libfmt-dev, libsodium-dev, libspdlog-dev, libssl-dev, \
-libsuitesparse-dev, libtomlplusplus-dev, libxxhash-dev, libzstd-dev, nlohmann-json3-dev, pkg-config")
+libsuitesparse-dev, libtomlplusplus-dev, libxxhash-dev, libzstd-dev, nlohmann-json3-dev, pkg-config, python3-numpy")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/postinst ${PROJECT_SOURCE_DIR}/packaging/prerm)
 include(CPack)

@@ -38,8 +38,13 @@ no point of the final history gives, so the search for a hash also tries the his
 
 Switches outlast a new model. The alternative, dropping one when the new model agrees with it, closes an open line on a rollback.
 
+A concentrator uses only a model's stations, so it loads nothing else. Idle at 82,000 buses, that took it from 84 MB (196 MB while
+loading, 1.8 s of processor time) to 31 MB (35 MB, 0.16 s). It still unpacks a staged model whole, for a moment.
+
 ## What went wrong
 
+- Nodes whose lists were equal skipped exchanging them, and so never learned what the other had saved while their link was down. A
+  change on all five stores was reported as being on two. A node with a change under way now always asks for the list.
 - The node that took a change was sometimes the one whose certificate it revoked. It applied the change, lost its links, and
   reported one store and one estimator as holders. A node now hands such a change back, and the command tries the next.
 - With two paths, restarting a concentrator looked free. It wasn't: at 1,000 buses and W = 20 ms, the timestamp of each
