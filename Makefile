@@ -2,6 +2,8 @@
 
 BUILD ?= build
 JOBS ?= $(shell nproc)
+# Each test cluster is 15 processes that keep time.
+CLUSTERS ?= $(shell echo $$(( ($(JOBS) + 7) / 8 )))
 PYTEST = /usr/bin/python3 -m pytest
 
 .PHONY: build demo test test-sanitized bench lint package clean
@@ -17,7 +19,7 @@ test:
 	tools/install-packages build test
 	$(call compile,$(BUILD),,all)
 	ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure
-	MERIDIAN_BINARY=$(abspath $(BUILD))/meridian $(PYTEST) tests
+	MERIDIAN_BINARY=$(abspath $(BUILD))/meridian $(PYTEST) --numprocesses $(CLUSTERS) --dist loadfile tests
 
 test-sanitized:
 	tools/install-packages build

@@ -33,7 +33,7 @@ const Command command("node", "Run one node", [](CLI::App& app) -> Command::Run 
   app.add_option("site", *folder, "The site's folder")->required();
   app.add_option("name", *name, "The node's name, such as store-1")->required();
   return [folder, name] {
-    const site::SitePtr site = site::open_site(*folder);
+    const site::SitePtr site = site::open_site_for_node(*folder, *name);
     node::Program program{make_node};
     const site::NodeSpec* node = site->find_node(*name);
     if (node != nullptr && node->role == Role::gateway) program.make_frontend = web::make_frontend;

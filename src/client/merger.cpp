@@ -22,7 +22,8 @@ Merger::Merger(SlotRate rate, Duration deadline, const wire::Filter& filter, Han
 void Merger::add(Estimate estimate) {
   if (!next_slot_ && estimate.mark != wire::Mark::first) return;
   if (!next_slot_) start_at(estimate.slot);
-  waiting_.try_emplace({estimate.slot, estimate.version}, std::move(estimate));
+  const std::pair key{estimate.slot, estimate.version};
+  if (!waiting_.contains(key)) waiting_[key] = std::move(estimate);
   if (waiting_.size() > waiting_max) waiting_.erase(std::prev(waiting_.end()));
 }
 

@@ -92,10 +92,8 @@ void dial(Loop& loop, const Address& address, TlsPtr tls, Handshake::Done done) 
     thread_local std::list<std::unique_ptr<Handshake>> handshakes;
     const auto entry = handshakes.emplace(handshakes.end());
     const auto report = [&loop, entry, done](const ConnectionPtr& connection, const std::string& failure) {
-      const std::string cause = failure;
-      ConnectionPtr result = connection;
-      handshakes.erase(entry);
-      loop.post([done, result = std::move(result), cause] { done(result, cause); });
+      handshakes.erase(entry);  // First: its events must be gone before another thread has the socket.
+      loop.post([done, connection, failure] { done(connection, failure); });
     };
     try {
       *entry = std::make_unique<Handshake>(helper, Socket::start_connecting(resolve(address)), tls,

@@ -69,6 +69,7 @@ class Host {
   // Null if the link is down.
   [[nodiscard]] virtual const Identity* identity_of(Peer /*peer*/) const { return nullptr; }
   // Tells the host of a new roster and revocations, so that it makes and drops links to match.
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): overrides keep it.
   virtual void adopt_site(site::SitePtr /*site*/) {}
 
   // Asks for on_wake no later than `time`. It may come sooner. Only the earliest request is kept, and
