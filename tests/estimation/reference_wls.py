@@ -1,4 +1,4 @@
-"""Weighted least squares and exact observability on a MATPOWER case, sharing no code or method with Meridian."""
+"""Weighted least squares and exact observability on a MATPOWER case, sharing no code with Meridian."""
 
 from __future__ import annotations
 
@@ -58,19 +58,22 @@ class Case:
         self.numbers = [int(bus[0]) for bus in buses]
         index = {number: i for i, number in enumerate(self.numbers)}
         self.stored = np.array([cmath.rect(bus[7], math.radians(bus[8])) for bus in buses])
-        self.currents: dict[int, list[tuple[int, Row]]] = defaultdict(list)  # Branch's row in the case, equation.
+        # By bus: each branch's row in the case, and the current into it.
+        self.currents: dict[int, list[tuple[int, Row]]] = defaultdict(list)
         for position, branch in enumerate(table("branch"), 1):
             if branch[10]:
                 f, t = index[int(branch[0])], index[int(branch[1])]
                 ratio = cmath.rect(branch[8] or 1, math.radians(branch[9]))
-                for bus, row in zip((f, t), branch_rows(f, t, complex(branch[2], branch[3]), branch[4], ratio)):
+                rows = branch_rows(f, t, complex(branch[2], branch[3]), branch[4], ratio)
+                for bus, row in zip((f, t), rows):
                     self.currents[bus].append((position, row))
         generators = {index[int(generator[0])] for generator in table("gen")}
         self.balances: dict[int, Row] = {}
         for i, bus in enumerate(buses):
             if bus[2] == 0 and bus[3] == 0 and i not in generators:
                 shunt = complex(bus[4], bus[5]) / base
-                self.balances[i] = sum((row for _, row in self.currents[i]), Row({i: shunt}, {i: exact(shunt)}))
+                to_ground = Row({i: shunt}, {i: exact(shunt)})
+                self.balances[i] = sum((row for _, row in self.currents[i]), to_ground)
 
     def matrix(self, rows: list[Row]) -> sparse.csc_matrix:
         values, at, buses = zip(*((v, i, b) for i, row in enumerate(rows) for b, v in row.floats.items()))

@@ -50,12 +50,14 @@ def write(path, header, lines):
 def test_the_worked_example(tmp_path):
     done = run("estimate", DATA / "grids/case118.m", DATA / "example", "--out", tmp_path, "--model-error", 0)
     assert done.returncode == 0, done.stderr
-    for state, expected in zip(rows_of(tmp_path / "states.csv"), rows_of(DATA / "example/expected.csv"), strict=True):
+    states = rows_of(tmp_path / "states.csv")
+    for state, expected in zip(states, rows_of(DATA / "example/expected.csv"), strict=True):
         assert (state["time"], state["bus"]) == (expected["time"], expected["bus"])
         assert (state["status"] != "unobservable") == (expected["observable"] == "yes") == bool(state["vm"])
         assert (state["status"] == "anchored") == (expected["signed_alone"] == "yes") == bool(state["bound"])
         assert not state["vm"] or abs(phasor(state) - phasor(expected)) < 1e-7
-    named = [(m["channel"], m["verdict"]) for m in rows_of(tmp_path / "measurements.csv") if m["verdict"] != "missing"]
+    measurements = rows_of(tmp_path / "measurements.csv")
+    named = [(m["channel"], m["verdict"]) for m in measurements if m["verdict"] != "missing"]
     assert named == [("V49", "excluded")]
 
 
@@ -118,8 +120,8 @@ def test_large_grids_match_an_independent_solver(name, tmp_path):
         anchored = {bus for bus in valued if states[bus]["status"] == "anchored"}
         assert anchored and anchored <= signed_observable
         assert all(abs(phasor(states[b]) - truth[b]) <= float(states[b]["bound"]) for b in anchored)
-        print(f"{name} {i}: {len(valued)} of {len(reference.observable)} observable buses valued, within {gap:.1e} "
-              f"sigma; errors {math.sqrt(np.mean(errors**2)):.2f} sigma rms; "
+        print(f"{name} {i}: {len(valued)} of {len(reference.observable)} observable buses valued, "
+              f"within {gap:.1e} sigma; errors {math.sqrt(np.mean(errors**2)):.2f} sigma rms; "
               f"{len(anchored)} of {len(signed_observable)} anchored")
 
 
@@ -131,7 +133,8 @@ class Ring:
         self.grid = folder / "ring.m"
         buses = "".join(f"{b} {3 if b == 1 else 1} 10 2 0 0 1 1 0 230 1 1.1 0.9;\n" for b in range(1, 5))
         branches = "".join(f"{b} {b % 4 + 1} 0.005 0.05 0.02 0 0 0 0 0 1 -360 360;\n" for b in range(1, 5))
-        self.grid.write_text(f"function mpc = ring\nmpc.version = '2';\nmpc.baseMVA = 100;\nmpc.bus = [\n{buses}];\n"
+        self.grid.write_text("function mpc = ring\nmpc.version = '2';\nmpc.baseMVA = 100;\n"
+                             f"mpc.bus = [\n{buses}];\n"
                              f"mpc.gen = [\n1 40 0 99 -99 1 100 1 99 0;\n];\nmpc.branch = [\n{branches}];\n")
         case = Case(self.grid)
         channels = [(bus + 1, f"I{branch}" if branch else "V", branch, row) for bus in range(4)
@@ -142,7 +145,8 @@ class Ring:
         self.readings = []
         for step in range(3):
             voltages = np.exp(1j * (np.array([0, -0.04, -0.11, -0.02]) + 0.001 * step))
-            for (station, name, _, _), value in zip(channels, case.matrix([c[3] for c in channels]) @ voltages):
+            values = case.matrix([channel[3] for channel in channels]) @ voltages
+            for (station, name, _, _), value in zip(channels, values):
                 self.readings.append((f"2027-01-05T12:00:00.{2 * step:02}Z", station, name, complex(value)))
         self.lines = [reading(*entry) for entry in self.readings]
 
@@ -198,7 +202,8 @@ def test_unfit_readings_are_named_and_the_rest_used(ring):
 
 @pytest.mark.parametrize("line, cause", [("2027-01-05T12:00:01Z,9,V,1,0", "station 9"),
                                          ("2027-01-05T12:00:01Z,1,I7,1,0", "I7"),
-                                         ("2027-01-05T12:00:01Z,1,V,one,0", "magnitude"), ("noon,1,V,1,0", "time")])
+                                         ("2027-01-05T12:00:01Z,1,V,one,0", "magnitude"),
+                                         ("noon,1,V,1,0", "time")])
 def test_a_bad_row_is_refused_by_line_and_earlier_results_stay(ring, line, cause):
     clean = ring.states(ring.lines)
     done = ring.estimate([*ring.lines, line])

@@ -1,0 +1,37 @@
+# Keeping the bound true
+
+## The problem
+
+The bound is only as good as the signed solve. Forgery can't reach that solve, but the real grid can: a line that has tripped reads
+as zero current, and its far bus then seems to have the near bus's voltage. To find such holes, `fault_sweep` tries every single
+trip, tap move, clock error and bad channel of a grid, and counts anchored buses outside their bounds.
+
+## Isolation
+
+The first version ran the signed solve on the whole model with the unsigned rows masked. That left every later change free to leak
+through a weight or a breaker bit, and walked 32,000 channels to use 9,000. It now has a model of its own, with no unsigned station
+in it. With flat tables for the weights, that took a timestamp from 40 ms to 16 ms of processor time.
+
+## What the sweep found, on 1,000 buses
+
+| Belief | Cases outside their bound | Change |
+|---|---|---|
+| Signed bits at both ends show a branch closed. | 6 of 1,268 trips: the bits were stuck. | Only a current shows it. |
+| A sigma of 0.5% covers a tap. | 59 of 290 moves of 2.5%. The two ends' rows averaged one error down, and the voltage sensor behind the tap was outvoted. | The error counts once, and signed neighbours are compared with no allowance for taps, so the branch is blamed. |
+| A zero current and two different voltages mean an open branch. | 24 of 797 bad signed channels: the branch was idle and the voltage wrong. | A voltage that nobody confirms is flagged too. |
+
+All are now 0. What remains is a reversed signed current that nothing else checks.
+
+## Unmeasured branches
+
+A zero injection reaches across branches that no signed station measures. Dropping all such zero injections would give up the anchors
+that they are there for. Trusting them is wrong when one of two parallel lines trips, which no signed reading shows. So their flows get
+a sigma of 30%, unless the zero injection itself proves the branch closed. That needs the flows first, so the signed solve runs twice.
+Taking them from the last timestamp would save that, but would miss a trip at its first timestamp and make an estimate impossible to
+recompute.
+
+## A silent breaker
+
+If a breaker's station falls silent, remembering "open" is a guess, and so is falling back on the model. Only the doubt is
+remembered: the branch and the zero injections at its ends are left out until something settles it. That can cost buses, but can't
+give a wrong one, and replicas need not agree on it.

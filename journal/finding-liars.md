@@ -1,0 +1,31 @@
+# Finding liars
+
+## The problem
+
+A coordinated forgery agrees with itself, so only its rim has residuals. Removing the largest residual again and again peels the
+rim off and keeps the inside. With the product's own weights and solver it named 3 to 28% of the forged channels of three attacks
+at 11,000 buses, in 100 to 738 solves. There is time for about five.
+
+## What was built
+
+Stations are compared with their neighbours before any solve, and groups are judged whole; residual rounds deal with what is left.
+Replay and shifted clocks are then named in full, usually in one solve.
+
+- **The unit is one voltage channel with its currents**, not a station. A bad voltage sensor spoils every view through it, just as a
+  wrong clock does, and a station-sized unit would have thrown out a whole substation for one sensor.
+- **Agreement is under 2.4 sigmas, and conflict over 5.** With one threshold, noise would now and then tie a forged group to an
+  honest one, and one tie is enough.
+
+## What failed on the way
+
+| First attempt | What happened | Now |
+|---|---|---|
+| Groups by agreement alone | A smooth bend agrees at its rim, so it was tied to the signed stations: 5.8 `checked` and 59 `unchecked` buses wrong. | Distrust spreads from what two signed stations contradict: 1.6 and 38. |
+| Judging each timestamp afresh | Stations near the threshold passed at some timestamps. I blamed the quarantine for hiding them from the comparison, and moved it after; nothing changed. | A station that was thrown out is flagged for 2 s: 0 and 6. |
+| A signed station is backed if a signed neighbour agrees with it | Two stations agree through a clock error of 0.3°. The error was then put on the unsigned side, ring after ring: 141 honest channels lost on average, and at 0.5° anchored buses outside their bounds. | It is backed only if a signed neighbour is off in the same direction: none lost at 0.3°, none outside. |
+| A suspect's shadow fades by 0.4 a hop, for six hops | One open stiff line bent a whole region, and 587 honest channels went out at an islanding. | 0.6 a hop, for 30 hops: 34. It costs up to half a solve more under scattered forgeries. |
+| Quarantine for rows only | Three lasting trips cost up to 3.3 solves a timestamp. | Branches too: 1.4. |
+| A jump is forged unless a signed current near it steps | Generator trips got 22 to 253 honest channels flagged. | A nudge of a signed bus counts too. One seed in six still flags 151. |
+
+History compares each bus with its own last turning, so it sees only steps. A longer memory would slow the attacker from 0.3 s to a
+few seconds and no more, since real load also drifts. It was not built.
