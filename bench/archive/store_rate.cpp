@@ -27,9 +27,12 @@ Outcome offer(const site::Site& site, const site::NodeSpec& concentrator, const 
   std::vector<testing::SampleFrame> frames;
   frames.reserve(ids.size());
   for (const StationId id : ids) frames.push_back(testing::SampleStation(site, id).frame(range.from));
-  node::Session session(site, store, std::make_shared<const net::Tls>(site.credential_of(concentrator.name)));
+  const auto tls = std::make_shared<const net::Tls>(site.credential_of(concentrator.name));
+  std::this_thread::sleep_until(site.settings.rate.time_of(range.from) - 200ms);  // A silent link is dropped.
+  node::Session session(site, store, tls);
   std::minstd_rand random(concentrator.id);
   Outcome outcome;
+  session.send(archive::Write{});  // Completes the handshake.
   for (Slot first = range.from; first < range.until; first += slots_per_write) {
     std::vector<Bytes> items(site.shards.size());
     std::vector<std::uint64_t> counts(site.shards.size());
@@ -56,7 +59,9 @@ Outcome offer(const site::Site& site, const site::NodeSpec& concentrator, const 
     std::this_thread::sleep_until(due);
     session.send(write, 30s);
     for (std::size_t answered = 0; answered < items.size();) {
-      for (const archive::ParcelAnswer& answer : decode<archive::Written>(session.receive(30s)).answers) {
+      const Bytes message = session.receive(30s);
+      if (kind_of(message) != archive::Written::kind) continue;
+      for (const archive::ParcelAnswer& answer : decode<archive::Written>(message).answers) {
         const std::uint64_t refused =
             answer.answer == archive::Answer::synced ? answer.refusals.size() : counts[answer.id];
         outcome.refused += refused;

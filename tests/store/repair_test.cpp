@@ -106,6 +106,7 @@ TEST(CatchUp, AStoreThatCannotFinishSeldomMakesTheOthersSeal) {
   rig.flow(2s);
   Rig::destroy(rig.stores[0]);
   // No store has room for a third copy.
+  rig.stores[0]->disk().full = true;
   rig.change_site([](site::Site& site) { site.settings.disk_cap_bytes = 1; });
   rig.stores[0]->start();
   int requests = 0;
@@ -116,6 +117,7 @@ TEST(CatchUp, AStoreThatCannotFinishSeldomMakesTheOthersSeal) {
   rig.world.run_for(120s);
   EXPECT_EQ(Rig::status(rig.stores[0])["caught_up"], false);
   EXPECT_LE(requests, 11);
+  rig.stores[0]->disk().full = false;
   rig.change_site([](site::Site& site) { site.settings.disk_cap_bytes = 0; });
   EXPECT_TRUE(rig.wait_for("caught_up", 35s));
 }

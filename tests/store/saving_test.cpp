@@ -80,6 +80,19 @@ TEST(Saving, NothingIsAcknowledgedWithTwoMachines) {
   EXPECT_TRUE(rig.wait_all_saved());
 }
 
+TEST(Saving, NeitherPathIsAcknowledgedBeforeTheThirdSyncEnds) {
+  Rig rig;
+  for (const int store : {0, 1}) rig.stores[store]->kill();
+  rig.stores[2]->disk().sync_time = 2s;
+  const SampleFrame frame = rig.station(3).frame(rig.slot_now());
+  for (const int path : {0, 1}) {
+    rig.offer(path, frame);
+    rig.world.run_for(400ms);
+  }
+  EXPECT_TRUE(rig.saved().empty());
+  EXPECT_TRUE(rig.wait_all_saved());
+}
+
 TEST(Saving, TwoStoresOnOneMachineCountAsOne) {
   site::Site site = sample_site(Rig::station_count);
   const auto stores = site.nodes_with(Role::store);
