@@ -72,7 +72,7 @@ bool Script::read_disturbances() {
   const std::set<fs::path> files(fs::directory_iterator(folder_, no_folder), {});
   const WorldPtr before = world_;
   for (const fs::path& file : files) {
-    static const std::regex form(R"((\d{1,12})-(\d{1,12})\.toml)");
+    static const std::regex form(R"((\d{1,12})-(\d{1,12})-\w+\.toml)");
     const std::string name = file.filename();
     std::smatch parts;
     if (!seen_.insert(file).second || !std::regex_match(name, parts, form)) continue;
@@ -102,7 +102,7 @@ std::vector<std::shared_ptr<const Plot>> disturb(const site::Site& site, const s
   World world = *script.world();
   world.add(as_disturbance(scenario.events, start, end, rate), start);
   open_disk(site.folder / disturbances_name)
-      ->replace_whole(fmt::format("{}-{}.toml", start, end), as_bytes(scenario_text));
+      ->replace_whole(fmt::format("{}-{}-{:.8}.toml", start, end, to_hex(sha256(as_bytes(scenario_text)))), as_bytes(scenario_text));
   return world.plots();
 }
 

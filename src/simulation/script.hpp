@@ -1,8 +1,8 @@
 #pragma once
 
 // What happens in a site's simulated world: a scenario, and the disturbances that people set off meanwhile.
-// A disturbance is a scenario file in SITE/disturbances, named START-END.toml: the slots that its times
-// count from, and that cut it short.
+// A disturbance is a scenario file in SITE/disturbances, named START-END-HASH.toml: the slots that its times
+// count from and that cut it short, and a hash of its text, since several may begin together.
 // Every process that reads the same files arrives at the same world.
 
 #include <set>

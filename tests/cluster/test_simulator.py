@@ -64,6 +64,13 @@ def test_a_disturbance_changes_the_truth_that_estimates_follow(cluster: Cluster)
     assert_true(cluster, tripped)
 
 
+def test_disturbances_in_one_second_are_all_kept(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster()
+    for name in ("line-trip", "lost-links", "replay"):
+        cluster.run("disturb", name)
+    assert len(list((cluster.folder / "disturbances").iterdir())) == 3
+
+
 def test_an_owned_concentrator_is_a_process_and_is_named(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster("--buses", 300)
     cluster.up()
