@@ -117,6 +117,7 @@ Audience::Audience(const site::SitePtr& site, const AudienceOptions& options, Ju
     }
     Thread& own = *threads_[number == 0 ? 0 : 1 + number % shared];
     simulation::run_on(own.thread.loop(), [&] {
+      net::request_time_slice(400us);
       own.subscribers.push_back(
           std::make_unique<Subscriber>(*this, own.thread.loop(), site, tls, number, subscription, judge));
     }).get();

@@ -46,6 +46,7 @@ Fleet::Fleet(const site::SitePtr& site, const WorldPtr& world, const FleetOption
     threads_[station * threads_.size() / count]->stations.push_back(static_cast<grid::StationIndex>(station));
   }
   on_every_thread([&](Thread& own) {
+    net::request_time_slice(400us);
     own.crew.emplace(own.thread.loop(), site, world, own.stations, std::move(own.witness),
                      station::SenderOptions{.datagrams = options.datagrams});
   });
