@@ -13,6 +13,7 @@ struct Options : ChangeOptions {
   std::vector<std::string> holders;
   std::vector<StationId> stations;
   std::string from;
+  double wait_s = 15;  // A station looks for a new key file every few seconds.
 };
 
 void add_user(const Options& options) {
@@ -22,7 +23,8 @@ void add_user(const Options& options) {
     print_line(operations::grant_token(desk, options.name, role, options.note));
     fmt::print(stderr, "This is the only time that the token is shown.\n");
   } else {
-    fmt::print("Hand {} to {}.\n", operations::add_user(desk, options.name, role, options.note).string(), options.name);
+    fmt::print("Hand {} to {}.\n", operations::add_user(desk, options.name, role, options.note).string(),
+               options.name);
   }
 }
 
@@ -32,17 +34,21 @@ void list_credentials(const Options& options, bool users_only) {
   fmt::print(row, "HOLDER", "ROLE", "SERIAL", "EXPIRES");
   for (const auto& [identity, expires] : operations::live_certificates(*site)) {
     if (users_only && !is_user(identity.role)) continue;
-    fmt::print(row, operations::holder_name(identity), to_string(identity.role), identity.serial, format_time(expires).substr(0, 10));
+    fmt::print(row, operations::holder_name(identity), to_string(identity.role), identity.serial,
+               format_time(expires).substr(0, 10));
   }
-  for (const auto& [name, grant] : site->history->tokens) fmt::print(row, name, to_string(grant.role), "(token)", "never");
+  for (const auto& [name, grant] : site->history->tokens)
+    fmt::print(row, name, to_string(grant.role), "(token)", "never");
 }
 
-void add_revoking(Verbs& verbs, const std::shared_ptr<Options>& options, const char* verb, const char* holders) {
-  CLI::App& revoking = verbs.add(verb, "Revoke every certificate and token of these holders, at once", [options] {
-    changes::Desk desk = changes::open_desk(options->folder);
-    operations::revoke(desk, options->holders, options->note);
-    print_line("Revoked, at every node that answers.");
-  });
+void add_revoking(Verbs& verbs, const std::shared_ptr<Options>& options, const char* verb,
+                  const char* holders) {
+  CLI::App& revoking =
+      verbs.add(verb, "Revoke every certificate and token of these holders, at once", [options] {
+        changes::Desk desk = changes::open_desk(options->folder);
+        operations::revoke(desk, options->holders, options->note);
+        print_line("Revoked, at every node that answers.");
+      });
   options->add_site_and_note(revoking);
   revoking.add_option("HOLDERS", options->holders, holders)->required();
 }
@@ -53,10 +59,14 @@ const Command user("user", "Add, list and remove users", [](CLI::App& app) {
   CLI::App& adding = verbs.add("add", "Issue a credential", [options] { add_user(*options); });
   options->add_site_and_note(adding);
   adding.add_option("NAME", options->name, "As the audit record will show it")->required();
-  adding.add_option("--role", options->role, "A viewer reads, an operator also switches, an administrator does all")
+  adding
+      .add_option("--role", options->role,
+                  "A viewer reads, an operator also switches, an administrator does all")
       ->transform(CLI::IsMember({"viewer", "operator", "administrator"}, CLI::ignore_case));
-  adding.add_flag("--token", options->token, "Print a token for the gateways' HTTP ports, in place of a certificate");
-  options->add_site(verbs.add("list", "Users and tokens in force", [options] { list_credentials(*options, true); }));
+  adding.add_flag("--token", options->token,
+                  "Print a token for the gateways' HTTP ports, in place of a certificate");
+  options->add_site(
+      verbs.add("list", "Users and tokens in force", [options] { list_credentials(*options, true); }));
   add_revoking(verbs, options, "remove", "Users' names");
   return verbs.chosen();
 });
@@ -64,17 +74,23 @@ const Command user("user", "Add, list and remove users", [](CLI::App& app) {
 const Command credential("credential", "List, renew and revoke certificates", [](CLI::App& app) {
   const auto options = std::make_shared<Options>();
   Verbs verbs(app);
-  options->add_site(verbs.add("list", "Certificates and tokens in force", [options] { list_credentials(*options, false); }));
+  options->add_site(verbs.add("list", "Certificates and tokens in force",
+                              [options] { list_credentials(*options, false); }));
   CLI::App& renewing = verbs.add("renew", "Issue new certificates, leaving the old ones in force", [options] {
     changes::Desk desk = changes::open_desk(options->folder);
-    fmt::print("Issued {}. Once their holders have the new files, `meridian credential retire` ends the old ones.\n",
-               operations::renew_certificates(desk, options->holders, options->note));
+    fmt::print(
+        "Issued {}. Once their holders have the new files, `meridian credential retire` ends the old ones.\n",
+        operations::renew_certificates(desk, options->holders, options->note));
   });
   options->add_site_and_note(renewing);
-  renewing.add_option("HOLDERS", options->holders, "Names such as store-2, station-17 or admin; or nodes, or stations")->required();
+  renewing
+      .add_option("HOLDERS", options->holders,
+                  "Names such as store-2, station-17 or admin; or nodes, or stations")
+      ->required();
   CLI::App& retiring = verbs.add("retire", "Revoke renewed certificates, a few at a time", [options] {
     changes::Desk desk = changes::open_desk(options->folder);
-    fmt::print("Retired {}.\n", operations::retire_certificates(desk, options->holders, options->note, print_line));
+    fmt::print("Retired {}.\n",
+               operations::retire_certificates(desk, options->holders, options->note, print_line));
   });
   options->add_site_and_note(retiring);
   retiring.add_option("HOLDERS", options->holders, "As for renew; all of them if none is named");
@@ -87,32 +103,45 @@ const Command key("key", "Rotate the keys that stations sign with", [](CLI::App&
   Verbs verbs(app);
   CLI::App& rotating = verbs.add("rotate", "Make new keys, leaving the old ones valid", [options] {
     changes::Desk desk = changes::open_desk(options->folder);
-    fmt::print("Made {} keys. Once the stations have the new files, `meridian key retire` ends the old ones.\n",
-               operations::rotate_keys(desk, options->stations, options->note));
+    fmt::print(
+        "Made {} keys. Once the stations have the new files, `meridian key retire` ends the old ones.\n",
+        operations::rotate_keys(desk, options->stations, options->note));
   });
-  CLI::App& retiring = verbs.add("retire", "End every key but the newest, once the stations use that", [options] {
-    changes::Desk desk = changes::open_desk(options->folder);
-    fmt::print("Ended {} keys.\n", operations::retire_keys(desk, options->stations, optional_time(options->from), options->note));
-  });
+  CLI::App& retiring =
+      verbs.add("retire", "End every key but the newest, once the stations use that", [options] {
+        changes::Desk desk = changes::open_desk(options->folder);
+        fmt::print("Ended {} keys.\n",
+                   operations::retire_keys(desk, options->stations, optional_time(options->from),
+                                           from_seconds(options->wait_s), options->note));
+      });
   for (CLI::App* verb : {&rotating, &retiring}) {
     options->add_site_and_note(*verb);
-    verb->add_option("STATIONS", options->stations, "Their ids; every signed one if none is named")->delimiter(',');
+    verb->add_option("STATIONS", options->stations, "Their ids; every signed one if none is named")
+        ->delimiter(',');
   }
-  retiring.add_option("--from", options->from, "For a stolen key: it proves nothing from this time, or from now, whoever still uses it");
+  retiring
+      .add_option("--wait", options->wait_s, "Seconds to wait for stations to take up their new keys (15)")
+      ->check(CLI::Range(1.0, 86'400.0));
+  retiring.add_option(
+      "--from", options->from,
+      "For a stolen key: it proves nothing from this time, or from now, whoever still uses it");
   return verbs.chosen();
 });
 
-const Command bundle("bundle", "Bring the site's bundles up to date, or make one for some stations", [](CLI::App& app) -> Command::Run {
-  const auto options = std::make_shared<Options>();
-  app.add_option("SITE", options->folder, "The folder that init made")->required();
-  app.add_option("--stations", options->stations, "Those that one agent serves")->delimiter(',');
-  return [options] {
-    const site::SitePtr site = changes::open_current_site(options->folder);
-    operations::refresh_bundles(*site);
-    print_line(options->stations.empty() ? site->folder / "bundles" : operations::bundle_stations(*site, options->stations));
-    return 0;
-  };
-});
+const Command bundle(
+    "bundle", "Bring the site's bundles up to date, or make one for some stations",
+    [](CLI::App& app) -> Command::Run {
+      const auto options = std::make_shared<Options>();
+      app.add_option("SITE", options->folder, "The folder that init made")->required();
+      app.add_option("--stations", options->stations, "Those that one agent serves")->delimiter(',');
+      return [options] {
+        const site::SitePtr site = changes::open_current_site(options->folder);
+        operations::refresh_bundles(*site);
+        print_line(options->stations.empty() ? site->folder / "bundles"
+                                             : operations::bundle_stations(*site, options->stations));
+        return 0;
+      };
+    });
 
 }  // namespace
 }  // namespace meridian::cli

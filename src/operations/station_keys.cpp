@@ -11,7 +11,6 @@ namespace meridian::operations {
 namespace {
 
 constexpr Duration evidence_span = 1s;
-constexpr Duration patience = 15s;  // A station looks for a new key file every few seconds.
 
 auto keys_of(const site::Site& site, StationId station) {
   return std::ranges::equal_range(site.station_keys, station, {}, &site::StationKey::station);
@@ -33,7 +32,8 @@ std::vector<grid::Station> signed_stations(const site::Site& site, const std::ve
 }
 
 // Silence proves nothing: a station that is cut off may be spooling frames under its old key.
-std::set<StationId> seen_with_newest_key(archive::ArchiveReader& reader, const std::vector<StationId>& stations) {
+std::set<StationId> seen_with_newest_key(archive::ArchiveReader& reader,
+                                         const std::vector<StationId>& stations) {
   const site::Site& site = *reader.site();
   const Instant until = wall_clock() - site.settings.deadline;
   const archive::SlotRange range = archive::slots_between(site.settings.rate, until - evidence_span, until);
@@ -48,7 +48,8 @@ std::set<StationId> seen_with_newest_key(archive::ArchiveReader& reader, const s
       std::size_t index = block.lower_bound(block.slot_at(end - 1));
       for (const archive::CheckedFrame& frame : checker.check_slot(block, index, model)) {
         if (frame.judgement != archive::Judgement::verified) continue;
-        if (Reader(frame.item.proof).read<std::uint16_t>() == keys_of(site, station).back().key_id) seen.insert(station);
+        if (Reader(frame.item.proof).read<std::uint16_t>() == keys_of(site, station).back().key_id)
+          seen.insert(station);
       }
     }
   });
@@ -56,7 +57,8 @@ std::set<StationId> seen_with_newest_key(archive::ArchiveReader& reader, const s
 }
 
 // Waits a while for the stations to take up their new keys, and returns those that haven't.
-std::vector<StationId> wait_for_new_keys(const site::SitePtr& site, std::vector<StationId> stations) {
+std::vector<StationId> wait_for_new_keys(const site::SitePtr& site, std::vector<StationId> stations,
+                                         Duration patience) {
   archive::ArchiveReader reader(site, archive::dial_with(site, site::user_credential(*site)));
   const auto limit = std::chrono::steady_clock::now() + patience;
   while (!stations.empty() && std::chrono::steady_clock::now() < limit) {
@@ -101,7 +103,7 @@ std::size_t rotate_keys(changes::Desk& desk, const std::vector<StationId>& stati
 }
 
 std::size_t retire_keys(changes::Desk& desk, const std::vector<StationId>& stations,
-                        std::optional<Instant> from, const std::string& note) {
+                        std::optional<Instant> from, Duration patience, const std::string& note) {
   const site::SitePtr site = desk.site();
   std::vector<site::EndStationKey> endings;
   std::vector<StationId> affected;
@@ -115,8 +117,11 @@ std::size_t retire_keys(changes::Desk& desk, const std::vector<StationId>& stati
     }
   }
   if (endings.empty()) return 0;
-  const std::vector<StationId> lagging = from ? std::vector<StationId>{} : wait_for_new_keys(site, affected);
-  std::erase_if(endings, [&](const site::EndStationKey& ending) { return std::ranges::count(lagging, ending.station) > 0; });
+  const std::vector<StationId> lagging =
+      from ? std::vector<StationId>{} : wait_for_new_keys(site, affected, patience);
+  std::erase_if(endings, [&](const site::EndStationKey& ending) {
+    return std::ranges::count(lagging, ending.station) > 0;
+  });
   changes::Draft draft{.note = note};
   for (site::EndStationKey& ending : endings) {
     ending.until_slot = site->settings.rate.at_or_after(from.value_or(wall_clock()));
@@ -124,8 +129,11 @@ std::size_t retire_keys(changes::Desk& desk, const std::vector<StationId>& stati
   }
   if (!endings.empty()) desk.commit(draft);
   if (!lagging.empty()) {
-    throw Error("ended {} keys, but kept those of {} stations, {} among them, that aren't seen to sign with a new one: "
-                "copy their key files over, or use --from", endings.size(), lagging.size(), lagging.front());
+    throw Error(
+        "ended {} keys, but kept those of {} stations, {} among them, that aren't seen to sign with a new "
+        "one: "
+        "copy their key files over, or use --from",
+        endings.size(), lagging.size(), lagging.front());
   }
   return endings.size();
 }

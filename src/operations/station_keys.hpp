@@ -9,14 +9,15 @@
 namespace meridian::operations {
 
 // Makes the station's next key, and adds its record to the draft. Save it once that is committed.
-site::StationSecret next_key_into(changes::Draft& draft, const site::Site& site, const grid::Station& station);
+site::StationSecret next_key_into(changes::Draft& draft, const site::Site& site,
+                                  const grid::Station& station);
 
 // Returns how many stations have a new key file.
 std::size_t rotate_keys(changes::Desk& desk, const std::vector<StationId>& stations, const std::string& note);
 
 // Ends every key but each station's newest, and returns how many. Without `from`, only for stations that the
 // archive shows signing with the newest; if any others remain, it then throws.
-std::size_t retire_keys(changes::Desk& desk, const std::vector<StationId>& stations, std::optional<Instant> from,
-                        const std::string& note);
+std::size_t retire_keys(changes::Desk& desk, const std::vector<StationId>& stations,
+                        std::optional<Instant> from, Duration patience, const std::string& note);
 
 }  // namespace meridian::operations

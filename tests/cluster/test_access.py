@@ -178,7 +178,7 @@ def test_keys_and_certificates_rotate_with_every_signed_station_still_used(clust
     watch.next(lambda record: record["measurements"] == [])
     old_files = {path.name: path.read_bytes() for path in (cluster.folder / "credentials").iterdir()}
     cluster.run("key rotate")
-    cluster.run("key retire")
+    cluster.run("key retire", "--wait", 60)
     holders = ("store-1", "estimator-1", "gateway-1", "concentrator-1", "station-1", "admin")
     cluster.run("credential renew", *holders)
     assert "Retired 6." in cluster.run("credential retire").stdout
@@ -232,7 +232,7 @@ def test_a_users_name_cannot_take_the_place_of_another_file(idle_cluster):
 
 def test_a_silent_station_keeps_its_old_key(idle_cluster):
     idle_cluster.run("key rotate")
-    refusal = idle_cluster.run("key retire", check=False)
+    refusal = idle_cluster.run("key retire", "--wait", 1, check=False)
     assert refusal.returncode == 1 and "ended 0 keys" in refusal.stderr
     assert "end key" not in idle_cluster.run("audit").stdout
     idle_cluster.run("key retire", "--from", "now")

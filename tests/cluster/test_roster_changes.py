@@ -1,0 +1,60 @@
+"""Nodes are drained, added, removed, replaced and restarted while estimates flow."""
+
+import shutil
+
+from harness import wait_for
+
+
+def test_a_concentrator_is_drained_and_another_banned(cluster):
+    cluster.run("drain", "concentrator-1", user="operator")
+    wait_for(lambda: cluster.node("concentrator-1")["detail"]["stations"] == 0, "its stations to leave")
+    cluster.run("drain", "concentrator-1", "--undo")
+    cluster.run("ban", "concentrator-2", user="operator")
+    wait_for(lambda: cluster.node("concentrator-2")["detail"]["links"] == [], "its links to drop")
+    cluster.watch("--buses", "none").next(lambda record: record["measurements"] == [], "a whole estimate")
+    cluster.run("ban", "concentrator-2", "--undo")
+    wait_for(lambda: cluster.node("concentrator-2")["ready"], "it to work again")
+
+
+def test_nodes_join_and_leave(cluster):
+    start = cluster.watch("--buses", "none").next()["time"]
+    for role in ("store", "gateway", "concentrator"):
+        cluster.run("roster add", role)
+    wait_for(lambda: all(node["ready"] for node in cluster.status()["nodes"]), "the new nodes to work")
+    wait_for(lambda: cluster.node("concentrator-4")["detail"]["stations"] > 0, "stations to move over")
+    end = cluster.watch("--buses", "none").next()["time"]
+    before = cluster.run("export", "--from", start, "--to", end).stdout
+
+    leaving = {"store-1", "gateway-1", "concentrator-1"}
+    for name in sorted(leaving):
+        cluster.run("roster remove", name)
+    assert not leaving & {node["name"] for node in cluster.status()["nodes"]}
+    cluster.watch("--buses", "none").next(lambda record: record["measurements"] == [], "a whole estimate")
+    assert set(before.splitlines()) <= set(
+        cluster.run("export", "--from", start, "--to", end).stdout.splitlines()
+    )
+    assert len(before.splitlines()) > 1000
+
+
+def test_a_destroyed_store_and_estimator_are_replaced(cluster):
+    destroyed = ("store-2", "estimator-3")
+    cluster.kill(*destroyed)
+    for name in destroyed:
+        shutil.rmtree(cluster.data_folder(name))
+        cluster.run("roster replace", name)
+    wait_for(lambda: all(node["ready"] for node in cluster.status()["nodes"]), "the replacements to work")
+    wait_for(lambda: cluster.node("store-2")["detail"]["three_copies"], "three copies")
+    cluster.watch("--buses", "none").next(lambda record: record["estimator"] == "estimator-3")
+    cluster.run("doctor")
+
+
+def test_the_chosen_nodes_restart_in_turn(cluster):
+    def starts() -> dict[str, str]:
+        return {node["name"]: node["detail"]["started"] for node in cluster.status()["nodes"]}
+
+    chosen = {"estimator-1", "estimator-2", "store-1", "gateway-1", "concentrator-1"}
+    before = starts()
+    cluster.run("restart", *sorted(chosen), "--pause", 0.2)
+    assert {name for name, started in starts().items() if started != before[name]} == chosen
+    assert not cluster.node("concentrator-1")["draining"]
+    cluster.wait_ready()
