@@ -197,6 +197,13 @@ def test_observability(findings, free):
         ([], {"mark": feed.LATE}, 0.05, "P5 the client accounts for every timestamp"),
         (["no skips"], {"version": 0, "reason": "late"}, 0.05, "timing: no timestamp is skipped"),
         (["no dark buses"], {"counts": (2, 0, 0, 0, 2)}, 0.05, "timing: no bus goes dark"),
+        (["dark buses return"], {}, 0.05, ""),
+        (
+            ["dark buses return"],
+            {"counts": (2, 0, 0, 0, 2)},
+            0.05,
+            "timing: corrections fill the gap; timing: dark buses are back within a second",
+        ),
         (["acks"], {}, np.inf, "timing: acknowledgements go on"),
         (["no acks"], {}, 0.05, "P2 nothing is acknowledged without three stores"),
         (["no majority"], {}, 0.05, "P1 nothing is decided without a majority"),

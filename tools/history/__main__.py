@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 from .check import Check
-from .drill import Drill
+from .drill import SCENARIO, Drill
 from .faults import FAULTS
 from .recorder import recording
 from .site import Site
@@ -26,6 +26,7 @@ def _parser() -> argparse.ArgumentParser:
     drill.add_argument("--faults", nargs="*", choices=FAULTS, default=list(FAULTS))
     drill.add_argument("--hold", type=float, default=5, help="seconds that a fault lasts")
     drill.add_argument("--seed", type=int, default=int(time.time()), help="of the site and the victims")
+    drill.add_argument("--scenario", type=Path, default=SCENARIO, help="what attackers do meanwhile")
     record = commands.add_parser("record", help="subscribe to a running site")
     record.add_argument("--seconds", type=float, required=True)
     check = commands.add_parser(
@@ -53,7 +54,7 @@ def main() -> int:
         folder.mkdir(parents=True)
         subprocess.run([program, "init", folder / "site", "--seed", str(options.seed), *for_init], check=True)
         site = Site(folder / "site", program)
-        with Drill(site, folder, options.hold, options.seed) as drill:
+        with Drill(site, folder, options.hold, options.seed, options.scenario.resolve()) as drill:
             drill.run([FAULTS[name] for name in options.faults])
             return _check(site, folder, options.jobs)
     site = Site(_parser().parse_args().site, program)

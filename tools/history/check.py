@@ -16,7 +16,7 @@ from . import feed, frames, phases
 from .observability import Network
 from .promises import Judge, Voltages
 from .recorder import watched_buses
-from .site import Site, iso
+from .site import Site, iso, owns_concentrator
 from .verdict import Verdict
 
 SPAN_S = 4
@@ -35,7 +35,7 @@ class Check:
         run = json.loads((folder / "run.json").read_text())
         self.phases = [phases.Phase(**phase) for phase in run["phases"]]
         self.scenario = ["--scenario", run["scenario"], "--start", run["start"]]
-        self.forging_concentrator = bool(run.get("forging_concentrator"))
+        self.forging_concentrator = owns_concentrator(Path(run["scenario"]))
         self.sent = [frames.StationRecord(file) for file in sorted(folder.glob("*.sent"))]
         self.subscribers = [feed.read_feed(file, site.rate) for file in sorted(folder.glob("*.feed"))]
         self.subscribers += [feed.read_watch(file, site.rate) for file in sorted(folder.glob("*.watch"))]

@@ -15,7 +15,7 @@ from typing import Any, Callable, Iterator
 
 from .phases import DEADLINE_S, Phase
 from .recorder import recording
-from .site import Site, iso
+from .site import Site, iso, owns_concentrator
 
 SCENARIO = Path(__file__).with_name("attacks.toml")
 PATIENCE_S = 180  # Also the time within which three copies must be restored.
@@ -23,8 +23,9 @@ UNHARMED = ("no skips", "acks")
 
 
 class Drill:
-    def __init__(self, site: Site, folder: Path, hold_s: float, seed: int) -> None:
+    def __init__(self, site: Site, folder: Path, hold_s: float, seed: int, scenario: Path = SCENARIO) -> None:
         self.site, self.folder, self.hold_s = site, folder, hold_s
+        self.scenario = scenario
         self.random = random.Random(seed)
         self.phases: list[Phase] = []
         self.everyone = [node["name"] for node in site.nodes]
@@ -42,7 +43,9 @@ class Drill:
         self.start(*self.everyone)
         start = iso(time.time())
         record = self.folder / "stations.sent"
-        self.spawn("simulator", "simulate", "--scenario", SCENARIO, "--start", start, "--record", record)
+        self.spawn("simulator", "simulate", "--scenario", self.scenario, "--start", start, "--record", record)
+        if owns_concentrator(self.scenario):
+            self._give_up_concentrator()
         self.wait_until_whole()
         with recording(self.site, self.folder):
             time.sleep(3)
@@ -55,8 +58,23 @@ class Drill:
         self.send(signal.SIGINT, "simulator")
         self._processes.pop("simulator").wait()
         self.wait_until_whole(estimates=False)
-        run = {"scenario": str(SCENARIO), "start": start, "phases": [asdict(phase) for phase in self.phases]}
+        run = {
+            "scenario": str(self.scenario),
+            "start": start,
+            "phases": [asdict(phase) for phase in self.phases],
+        }
         (self.folder / "run.json").write_text(json.dumps(run, indent=1))
+
+    def _give_up_concentrator(self) -> None:
+        """The simulator kills an honest concentrator, and runs the attacker's in its place."""
+        for _ in range(PATIENCE_S):
+            time.sleep(1)
+            for node in self.site.with_role("concentrator"):
+                if self._processes[node["name"]].poll():
+                    self.kill(node["name"])
+                    self.everyone.remove(node["name"])
+                    return
+        raise TimeoutError("the attacker never took a concentrator")
 
     @contextmanager
     def phase(self, name: str, *expect: str, struck: list[str] | None = None) -> Iterator[None]:
@@ -65,7 +83,7 @@ class Drill:
         self.phases.append(Phase(name, start, time.time(), list(expect), struck or []))
 
     def pick(self, role: str, count: int = 1) -> list[str]:
-        return self.random.sample([node["name"] for node in self.site.with_role(role)], count)
+        return self.random.sample([name for name in self.everyone if name.startswith(role)], count)
 
     def data(self, name: str) -> Path:
         return self.site.folder / "data" / name

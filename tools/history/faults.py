@@ -17,6 +17,11 @@ def _machine(drill: Drill) -> list[str]:
     return [drill.pick(role)[0] for role in ("estimator", "store", "concentrator", "gateway")]
 
 
+def _coverage(drill: Drill) -> str:
+    one_path = any(station["paths"] == "1" for station in drill.site.table("stations.csv"))
+    return "dark buses return" if one_path else "no dark buses"
+
+
 def _recover(drill: Drill, what: str, names: list[str], *expect: str) -> None:
     with drill.phase(f"{what}: {' '.join(names) if len(names) < 6 else 'all'}", *expect, struck=names):
         drill.start(*names)
@@ -26,7 +31,7 @@ def _recover(drill: Drill, what: str, names: list[str], *expect: str) -> None:
 
 def kill(drill: Drill) -> None:
     names = _machine(drill)
-    with drill.phase(f"killed: {' '.join(names)}", *UNHARMED, "no dark buses", struck=names):
+    with drill.phase(f"killed: {' '.join(names)}", *UNHARMED, _coverage(drill), struck=names):
         drill.kill(*names)
         drill.hold()
     _recover(drill, "restarted", names, *UNHARMED)
@@ -34,7 +39,7 @@ def kill(drill: Drill) -> None:
 
 def freeze(drill: Drill) -> None:
     names = _machine(drill)
-    with drill.phase(f"frozen and woken: {' '.join(names)}", *UNHARMED, "no dark buses", struck=names):
+    with drill.phase(f"frozen and woken: {' '.join(names)}", *UNHARMED, _coverage(drill), struck=names):
         drill.send(signal.SIGSTOP, *names)
         drill.hold()
         drill.send(signal.SIGCONT, *names)

@@ -69,7 +69,9 @@ class Record:
             at += 4 + lists[-1].nbytes
         status, magnitude, degrees, _, bound = lists
         voltage = magnitude * np.exp(1j * np.radians(degrees.astype(float)))
-        return findings, Columns((status & 127).astype(np.uint8), voltage, (bound.astype("<u4") << 16).view("<f4"))
+        return findings, Columns(
+            (status & 127).astype(np.uint8), voltage, (bound.astype("<u4") << 16).view("<f4")
+        )
 
 
 @dataclass

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections import Counter
 from dataclasses import dataclass, field
+from typing import Iterable
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,7 +19,16 @@ RESUME_S = 10
 NOTICE_S = 2  # For a gateway to notice that estimators are gone, and for receipts already on their way.
 UNSTORED_S = 2  # Estimates released this shortly before a total power cut may be missing from history.
 NO_MAJORITY = "no majority of estimators reachable"
-EXPECTATIONS = {"no skips", "no dark buses", "acks", "no acks", "no majority", "power cut", "resumes"}
+EXPECTATIONS = {
+    "no skips",
+    "no dark buses",
+    "dark buses return",
+    "acks",
+    "no acks",
+    "no majority",
+    "power cut",
+    "resumes",
+}
 
 
 @dataclass
@@ -77,6 +87,10 @@ def deadline(verdict: Verdict, subscriber: Subscriber, phases: list[Phase], rate
         verdict.tally(rule, len(ages), late, f"{phase.name}: {subscriber.name}: {late}, up to {worst:.0f} ms")
 
 
+def _darkest(records: Iterable[Record]) -> int:
+    return max((record.counts[feed.UNOBSERVABLE] for record in records if record.version), default=0)
+
+
 def judge(
     verdict: Verdict, phase: Phase, calm: Phase, everyone: list[Subscriber], acks: Acknowledgements, rate: int
 ) -> str:
@@ -87,20 +101,24 @@ def judge(
         verdict.require("P5 the client accounts for every timestamp", len(records) >= due, phase.name)
     estimates = [record for records in clients for record in records if record.version]
     skips = max(([record for record in records if not record.version] for records in clients), key=len)
-    dark = max((record.counts[feed.UNOBSERVABLE] for record in estimates), default=0)
+    dark = _darkest(estimates)
     rows = acks.during(phase.start, phase.end, rate)
 
     if "no skips" in phase.expect:
         first = f"from {iso(skips[0].slot / rate)}, {dict(Counter(r.reason for r in skips))}" if skips else ""
         verdict.tally(TIMING + "no timestamp is skipped", due, len(skips), f"{phase.name}: {first}")
+    usual = _darkest(record for subscriber in everyone for record in calm.firsts(subscriber, rate))
     if "no dark buses" in phase.expect:
-        usual = max(
-            (r.counts[feed.UNOBSERVABLE] for s in everyone for r in calm.firsts(s, rate) if r.version),
-            default=0,
-        )
-        verdict.require(
-            TIMING + "no bus goes dark", dark <= usual, f"{phase.name}: {dark}, and {usual} in calm"
-        )
+        example = f"{phase.name}: {dark}, and {usual} in calm"
+        verdict.require(TIMING + "no bus goes dark", dark <= usual, example)
+    if "dark buses return" in phase.expect:
+        later = _darkest(record for record in estimates if record.slot / rate > phase.start + 1)
+        example = f"{phase.name}: {later}, and {usual} in calm"
+        verdict.require(TIMING + "dark buses are back within a second", later <= usual, example)
+        slots = {record.slot for record in estimates}
+        newest = {r.slot: r for s in everyone if not s.gateway for r in s.records if r.slot in slots}
+        unfilled = sum(_darkest([record]) > usual for record in newest.values())
+        verdict.tally(TIMING + "corrections fill the gap", len(newest), unfilled, phase.name)
     if "acks" in phase.expect:
         waits = int((acks.earliest[rows] > NOTICE_S).sum())
         verdict.tally(

@@ -19,6 +19,10 @@ def slot_of(time: str, rate: int) -> int:
     return round(datetime.fromisoformat(time).timestamp() * rate)
 
 
+def owns_concentrator(scenario: Path) -> bool:
+    return any(event["what"] == "own-concentrator" for event in tomllib.loads(scenario.read_text())["event"])
+
+
 @dataclass
 class Site:
     folder: Path
