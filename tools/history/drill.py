@@ -48,7 +48,7 @@ class Drill:
             self._give_up_concentrator()
         self.wait_until_whole()
         with recording(self.site, self.folder):
-            time.sleep(3)
+            time.sleep(3 + self.hold_s)  # Estimates flow before the last stations have connected.
             with self.phase("calm", *UNHARMED):
                 self.hold()
             for fault in faults:
