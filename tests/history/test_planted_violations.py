@@ -46,6 +46,15 @@ def estimates() -> list[Record]:
         (lambda r: r.insert(5, r[5]), "P1 one first record a timestamp, in order"),
         (lambda r: r.insert(5, r.pop(6)), "P1 one first record a timestamp, in order"),
         (lambda r: r.append(replace(r[3], mark=feed.LATE)), "P1 a correction follows, with a higher version"),
+        (lambda r: r.extend([replace(r[3], mark=feed.CORRECTION, version=2, resumed=True)] * 2), ""),
+        (
+            lambda r: r.extend([replace(r[3], mark=feed.CORRECTION, version=2)] * 2),
+            "P1 a correction follows, with a higher version",
+        ),
+        (
+            lambda r: r.extend(replace(r[3], mark=feed.CORRECTION, version=v, resumed=True) for v in (3, 2)),
+            "P1 a correction follows, with a higher version",
+        ),
         (lambda r: r.append(Record(SLOTS.stop)), "P5 a skip has a reason"),
     ],
 )
@@ -198,6 +207,7 @@ def test_observability(findings, free):
         (["no skips"], {"version": 0, "reason": "late"}, 0.05, "timing: no timestamp is skipped"),
         (["no dark buses"], {"counts": (2, 0, 0, 0, 2)}, 0.05, "timing: no bus goes dark"),
         (["dark buses return"], {}, 0.05, ""),
+        (["no skips"], {"counts": (0, 0, 0, 0, 4)}, 0.05, "timing: no estimate is blank"),
         (
             ["dark buses return"],
             {"counts": (2, 0, 0, 0, 2)},

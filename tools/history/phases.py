@@ -91,6 +91,11 @@ def _darkest(records: Iterable[Record]) -> int:
     return max((record.counts[feed.UNOBSERVABLE] for record in records if record.version), default=0)
 
 
+def _is_blank(record: Record) -> bool:
+    """An estimate that leaves most buses without a value is no more use than a skip."""
+    return 2 * record.counts[feed.UNOBSERVABLE] > sum(record.counts)
+
+
 def judge(
     verdict: Verdict, phase: Phase, calm: Phase, everyone: list[Subscriber], acks: Acknowledgements, rate: int
 ) -> str:
@@ -108,6 +113,9 @@ def judge(
         first = f"from {iso(skips[0].slot / rate)}, {dict(Counter(r.reason for r in skips))}" if skips else ""
         verdict.tally(TIMING + "no timestamp is skipped", due, len(skips), f"{phase.name}: {first}")
     usual = _darkest(record for subscriber in everyone for record in calm.firsts(subscriber, rate))
+    if "no skips" in phase.expect:
+        blank = sum(map(_is_blank, estimates))
+        verdict.tally(TIMING + "no estimate is blank", len(estimates), blank, f"{phase.name}: {blank}")
     if "no dark buses" in phase.expect:
         example = f"{phase.name}: {dark}, and {usual} in calm"
         verdict.require(TIMING + "no bus goes dark", dark <= usual, example)
@@ -132,9 +140,9 @@ def judge(
         noticed = [r for r in skips if r.slot / rate > phase.start + NOTICE_S]
         other = Counter(record.reason for record in noticed if record.reason != NO_MAJORITY)
         verdict.tally(TIMING + "skips say that there is no majority", len(noticed), other.total(), f"{other}")
-    first_s = min((record.received for record in estimates), default=np.inf) - phase.start
+    first_s = min((r.received for r in estimates if not _is_blank(r)), default=np.inf) - phase.start
     if "resumes" in phase.expect:
-        verdict.require("estimates resume", estimates, phase.name)
+        verdict.require("estimates resume", np.isfinite(first_s), phase.name)
         verdict.require(
             TIMING + "estimates resume within 10 s", first_s <= RESUME_S, f"{phase.name}: {first_s:.1f} s"
         )

@@ -37,7 +37,9 @@ class Judge:
                 )
                 previous = record.slot
             elif previous is not None:
-                follows = record.slot <= previous and record.version > newest.get(record.slot, 0)
+                # A raw feed that resumes may be sent a correction again, as docs/subscribing.md says.
+                again = record.resumed and record.version == newest.get(record.slot) and record.version > 1
+                follows = again or (record.slot <= previous and record.version > newest.get(record.slot, 0))
                 self.verdict.require("P1 a correction follows, with a higher version", follows, where)
             newest[record.slot] = record.version
             if not record.version:
