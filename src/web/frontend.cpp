@@ -44,7 +44,7 @@ class Frontend final : public node::Frontend {
   Frontend(net::Loop& loop, site::SitePtr site, const site::NodeSpec& self, net::TlsPtr tls)
       : site_(std::move(site)),
         name_(self.name),
-        models_(loop, site_->credential_of(name_), 1),
+        models_(loop, site_->credential_of(name_), 1, node::Priority::normal),
         statuses_(loop, site_->credential_of(name_), 1),
         queries_(loop, site_->credential_of(name_), 4),
         exports_(loop, site_->credential_of(name_), 4),

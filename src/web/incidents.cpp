@@ -164,6 +164,7 @@ Json Incidents::describe(const Incident& incident) const {
     trouble.station != 0 ? stations.push_back(trouble.station) : others.push_back(trouble.other);
   }
   std::vector<std::string_view> reasons;
+  reasons.reserve(incident.reasons.size());
   for (const Reason reason : incident.reasons) reasons.push_back(to_string(reason));
   // The id changes as the incident grows, so that it can be acknowledged again.
   return {

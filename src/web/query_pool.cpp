@@ -86,9 +86,9 @@ class QueryPool::Reply final : public Answer {
   bool begun_ = false;
 };
 
-QueryPool::QueryPool(net::Loop& loop, Credential credential, int threads)
+QueryPool::QueryPool(net::Loop& loop, Credential credential, int threads, node::Priority priority)
     : shared_(new Shared{loop, std::move(credential)}),
-      worker_(loop, wall_clock, "query", threads, node::Priority::background) {}
+      worker_(loop, wall_clock, "query", threads, priority) {}
 
 QueryPool::~QueryPool() {
   shared_->stopping = true;

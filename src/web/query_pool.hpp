@@ -20,13 +20,14 @@ class Answer {
 
 using Query = std::function<void(const Request&, Answer&)>;
 
-// Runs queries that block, at low priority. One that throws gets an error status if it has written less
-// than a chunk, and is otherwise cut off, so that a partial answer never looks whole.
+// Runs queries that block, by default at low priority. One that throws gets an error status if it has written
+// less than a chunk, and is otherwise cut off, so that a partial answer never looks whole.
 class QueryPool {
  public:
   static constexpr int waiting_max = 256;  // Beyond that the answer is a 503.
 
-  QueryPool(net::Loop& loop, Credential credential, int threads);
+  QueryPool(net::Loop& loop, Credential credential, int threads,
+            node::Priority priority = node::Priority::background);
   ~QueryPool();
 
   void submit(const ExchangePtr& exchange, Request request, Query query);

@@ -29,13 +29,15 @@ def wait_live_on(browser, gateway):
     browser.wait_text("#freshness", "LIVE")
 
 
-def test_through_an_attack_and_the_death_of_every_gateway(make_cluster, browser):
+def test_through_an_attack_and_the_death_of_every_gateway(make_cluster, browser, tmp_path):
     cluster = start(make_cluster(*SMALL))
     browser.open(Api(cluster).address)
     wait_live_on(browser, "gateway-1")
     wait_for(lambda: browser.count_pixels(ANCHORED_BLUE) > 500, "anchored buses on the map")
 
-    cluster.run("disturb", "replay")
+    scenario = tmp_path / "replay.toml"
+    scenario.write_text('[[event]]\nwhat = "replay"\nregion = "any"\n')
+    cluster.run("disturb", scenario, "--for", 600)
     attack = "[data-kind='likely attack']"
     browser.wait_text(attack, "say otherwise")
     wait_for(lambda: browser.count_pixels(STRIPES_GREY) > 100, "an unobservable area on the map")

@@ -9,7 +9,6 @@ import math
 import os
 import re
 import socket
-import struct
 import time
 from contextlib import ExitStack, suppress
 from datetime import datetime, timedelta
@@ -232,12 +231,15 @@ def test_a_slow_reader_is_told_what_it_missed(cluster):
     address = urlsplit(api.address)
     connection = http.client.HTTPConnection(address.hostname, address.port, timeout=60)
     connection.sock = socket.socket()
-    connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, struct.pack("i", 4096))
+    connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 65536)
     connection.sock.connect((address.hostname, address.port))
     connection.request("GET", "/api/v1/live?flows=true")
     stream = connection.getresponse()
-    time.sleep(8)
-    records = [json.loads(stream.readline()) for _ in range(600)]
+    with api.open("live", flows="true") as prompt_stream:
+        passed = []
+        while sum(passed) < 12e6:  # More than the gateway and the kernel hold for one reader.
+            passed.append(len(prompt_stream.readline()))
+    records = [json.loads(stream.readline()) for _ in passed]
     slots = [round(60 * datetime.fromisoformat(record["time"]).timestamp()) for record in records]
     assert slots == list(range(slots[0], slots[0] + len(slots)))
     assert any(record.get("reason") == "the subscriber read too slowly" for record in records)

@@ -55,7 +55,13 @@ def test_tshark_reads_chosen_buses_and_sees_what_is_invalid(cluster, tmp_path):
 
     with socket.create_connection(("127.0.0.1", port), PATIENCE_S) as link, link.makefile("rb") as stream:
         link.sendall(command(SEND_CONFIGURATION) + command(START))
-        frames = [read_frame(stream) for _ in range(21)]
+        frames = [read_frame(stream)]
+
+        def enough_are_valid():
+            frames.extend(read_frame(stream) for _ in range(10))
+            return sum(frame[14] >> 6 == 0 for frame in frames[1:]) >= 20
+
+        wait_for(enough_are_valid, "valid frames")
         cluster.kill("estimator-1", "estimator-2", "estimator-3")
         killed_s = time.time()
         while struct.unpack_from(">I", frames[-1], 6)[0] < killed_s + 1:

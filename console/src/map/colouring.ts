@@ -63,8 +63,21 @@ export function colouringOf(picture: Picture, mode: Mode): Colouring {
       return byBus({ low: -high, high, unit: "°", colours: diverging }, angles);
     }
     case "loading": {
-      const ramp = { low: 0, high: 100, unit: "% of rating", colours: rising };
-      return { ramp, bus: () => plainColour, line: (row) => colourOn(ramp, 100 * loadingOf(picture, row)) };
+      const rated = picture.grid.branches.rating_mva.some(Boolean);
+      const ramp = rated
+        ? { low: 0, high: 100, unit: "% of rating", colours: rising }
+        : { low: 0, high: 500, unit: " MVA (the model has no ratings)", colours: rising };
+      const loadings = flows.mw.map((mw, row) =>
+        rated ? 100 * loadingOf(picture, row) : Math.hypot(mw, flows.mvar[row]),
+      );
+      // A bus takes its most loaded branch's colour, since transformers are too short to see.
+      const worstAt = (bus: number) =>
+        Math.max(...picture.grid.branchesAtBus[bus].map((row) => loadings[row] || 0));
+      return {
+        ramp,
+        bus: (row) => colourOn(ramp, worstAt(row)),
+        line: (row) => colourOn(ramp, loadings[row]),
+      };
     }
   }
 }

@@ -23,9 +23,22 @@ export interface Scene {
 const background = "#0a0f15";
 const openColour = "#ff5fa8";
 const ringColour = "#f0e442";
+const framesMax = 4; // For one incident. Frames around scattered trouble would say nothing.
+const hiddenLengthPx = 4; // A shorter line lies under its own buses.
+const backboneKv = 300;
 const labelSpacingPx = 200;
 
 const clamp = (value: number, low: number, high: number) => Math.max(low, Math.min(high, value));
+
+/** Changing a pen's colour costs more than drawing a bus does. */
+function groupBy(rows: number[], colourOf: (row: number) => string) {
+  const groups = new Map<string, number[]>();
+  for (const row of rows) {
+    const colour = colourOf(row);
+    if (!groups.get(colour)?.push(row)) groups.set(colour, [row]);
+  }
+  return groups;
+}
 
 /** Stripes for what is unobservable, and dots for what is contested. */
 function texture(pen: Pen, status: Status) {
@@ -37,6 +50,31 @@ function texture(pen: Pen, status: Status) {
     for (let step = 0; step < 8; step++) tile.fillRect(step, 7 - step, 1.5, 1);
   else for (const corner of [1, 5]) tile.fillRect(corner, corner, 2, 2);
   return pen.createPattern(tile.canvas, "repeat")!;
+}
+
+/** Groups buses that lie in touching cells of a coarse mesh. */
+function clustersOf(buses: number[], view: Projection): number[][] {
+  const cellPx = 5 * view.spacingPx;
+  const cells = new Map<string, { column: number; row: number; buses: number[] }>();
+  for (const bus of buses) {
+    const [column, row] = [view.x, view.y].map((at) => Math.floor(at[bus] / cellPx));
+    if (!cells.has(`${column} ${row}`)) cells.set(`${column} ${row}`, { column, row, buses: [] });
+    cells.get(`${column} ${row}`)!.buses.push(bus);
+  }
+  const clusters = [];
+  for (const [firstKey, first] of cells) {
+    cells.delete(firstKey);
+    const reached = [first];
+    for (const cell of reached) {
+      for (const [key, other] of cells) {
+        if (Math.abs(other.column - cell.column) > 1 || Math.abs(other.row - cell.row) > 1) continue;
+        cells.delete(key);
+        reached.push(other);
+      }
+    }
+    clusters.push(reached.flatMap((cell) => cell.buses));
+  }
+  return clusters;
 }
 
 export class Painter {
@@ -60,16 +98,21 @@ export class Painter {
     this.paintLines(scene, view);
     // The worst go last, on top.
     byStatus.forEach((buses, status) => {
-      for (const bus of buses) {
-        const colour = status >= Status.contested ? statusColours[status] : scene.colouring.bus(bus);
-        this.paintBus(status, colour, view.x[bus], view.y[bus], radius);
+      const colourOf = status >= Status.contested ? () => statusColours[status] : scene.colouring.bus;
+      for (const [colour, alike] of groupBy(buses, colourOf)) {
+        this.pen.fillStyle = this.pen.strokeStyle = colour;
+        for (const bus of alike) this.paintBus(status, view.x[bus], view.y[bus], radius);
       }
     });
     this.pen.strokeStyle = ringColour;
     this.pen.lineWidth = scene.marked.length > 20 ? 1 : 2;
     for (const bus of scene.marked) this.pen.stroke(this.disc(view.x[bus], view.y[bus], 2 * radius + 4));
     if (view.spacingPx > labelSpacingPx) this.paintLabels(scene, view, byStatus.flat());
-    for (const callout of scene.callouts) this.paintCallout(callout, view);
+    for (const { text, buses } of scene.callouts) {
+      const clusters = clustersOf(buses, view);
+      if (clusters.length <= framesMax)
+        for (const cluster of clusters) this.paintCallout({ text, buses: cluster }, view);
+    }
   }
 
   private disc(x: number, y: number, radius: number) {
@@ -96,26 +139,25 @@ export class Painter {
       pen.lineTo(view.x[branches.to[branch]], view.y[branches.to[branch]]);
       pen.stroke();
     };
-    const dashed: number[] = [];
-    const byColour = new Map<string, [number[], number[]]>();
+    const [dashed, local, backbone]: number[][] = [[], [], []];
     picture.estimate.flows.status.forEach((byte, branch) => {
-      if (!view.shows(branches.from[branch], branches.to[branch])) return;
-      if (isOut(byte) || statusOf(byte) >= Status.contested) {
-        dashed.push(branch);
-        return;
+      const [from, to] = [branches.from[branch], branches.to[branch]];
+      if (!view.shows(from, to)) return;
+      if (isOut(byte) || statusOf(byte) >= Status.contested) dashed.push(branch);
+      else if (Math.abs(view.x[from] - view.x[to]) + Math.abs(view.y[from] - view.y[to]) > hiddenLengthPx) {
+        (Math.min(buses.kv[from], buses.kv[to]) >= backboneKv ? backbone : local).push(branch);
       }
-      const colour = colouring.line(branch);
-      if (!byColour.has(colour)) byColour.set(colour, [[], []]);
-      const backbone = Math.min(buses.kv[branches.from[branch]], buses.kv[branches.to[branch]]) >= 300;
-      byColour.get(colour)![Number(backbone)].push(branch);
     });
-    [0.7, 1.5].forEach((width, backbone) => {
+    for (const [rows, width] of [
+      [local, 0.7],
+      [backbone, 1.5],
+    ] as const) {
       pen.lineWidth = width * zoomWidth;
-      for (const [colour, groups] of byColour) {
+      for (const [colour, alike] of groupBy(rows, colouring.line)) {
         pen.strokeStyle = colour;
-        groups[backbone].forEach(trace);
+        for (const branch of alike) trace(branch);
       }
-    });
+    }
     for (const branch of dashed) {
       const byte = picture.estimate.flows.status[branch];
       const tripped = isOut(byte) && branches.in_service[branch];
@@ -132,12 +174,13 @@ export class Painter {
     pen.setLineDash([]);
   }
 
-  private paintBus(status: Status, colour: string, x: number, y: number, radius: number) {
+  private paintBus(status: Status, x: number, y: number, radius: number) {
     const { pen } = this;
-    pen.fillStyle = pen.strokeStyle = colour;
-    // Shapes can't be told apart at this size, and squares are the quickest to draw.
+
+    // Shapes can't be told apart at this size, and squares on whole pixels are the quickest to draw.
     if (status === Status.anchored || (radius < 2 && status < Status.contested)) {
-      return pen.fillRect(x - radius, y - radius, 2 * radius, 2 * radius);
+      const side = Math.round(2 * radius);
+      return pen.fillRect(Math.round(x - radius), Math.round(y - radius), side, side);
     }
     const reach = Math.max(3, 1.3 * radius);
     pen.beginPath();

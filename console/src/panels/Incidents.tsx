@@ -9,7 +9,6 @@ import { Navigation } from "./common";
 
 const shownAtFirst = 4;
 const namesMax = 3;
-const calloutAreasMax = 4;
 
 const urgency = ({ open, acknowledged, kind }: Incident) =>
   4 * Number(open) +
@@ -28,10 +27,9 @@ function subjectsOf(grid: Grid, { stations, others }: Incident) {
   return named.flatMap((one) => grid.subjectNamed(one) ?? []);
 }
 
-/** For incidents that go on in one part of the grid. A frame around scattered trouble would say nothing. */
 export function calloutsFor(grid: Grid, incidents: Incident[] = []): Callout[] {
   return incidents
-    .filter(({ open, areas }) => open && areas.length > 0 && areas.length <= calloutAreasMax)
+    .filter(({ open }) => open)
     .map((incident) => ({
       text: incident.kind,
       buses: subjectsOf(grid, incident).flatMap((one) => grid.busesOf(one)),
