@@ -106,9 +106,8 @@ void FirstVersions::advance() {
        ++entry) {
     auto& [slot, open] = *entry;
     if (slot > present) return member_.wake_by(settings_.rate.time_of(slot) + settings_.wait + settings_.hop);
-    if (open.solved_version > 0 || open.decided.version > 0) continue;
     intake_.try_to_close(slot, open);
-    if (!open.frames_in_at || member_.voter().is_proposed({slot, 1})) continue;
+    if (!open.frames_in_at || open.solved_version > 0 || member_.voter().is_proposed({slot, 1})) continue;
     const int place = rank(slot);
     if (place > holders || (place > 0 && !is_overdue(slot, open))) continue;
     if (!open.readings) {

@@ -11,6 +11,8 @@ using estimation::Reason;
 constexpr Duration overtime_max = 60ms;
 constexpr Duration proof_batch_delay = 2ms;
 constexpr Duration last_chance_lead = 80ms;
+// Of the stations. An estimate is usable with 99% of the channels that came in time.
+constexpr double unusual_absence_max = 0.002;
 constexpr Duration overtime_step = 2ms;
 // Of the site's frame rate. A replica reads a fifth of the slots, from two paths, so this lets a fifth of all
 // stations be late for ever.
@@ -224,18 +226,30 @@ void Intake::refuse(OpenSlot& open, grid::StationIndex station, Reason reason) {
   open.readings->refuse(station, reason);
 }
 
+void Intake::note_absences(OpenSlot& open, Instant latest) {
+  if (open.absences_noted) return;
+  if (member_.now() < latest && open.readings->stations_absent() > 0) return member_.wake_by(latest);
+  open.absences_noted = true;
+  absences_[absences_noted_++ % absences_.size()] = std::max(open.readings->stations_absent() - open.proofs.pending, 0);
+}
+
+// Concentrators stop awaiting a station that has been late, as many are after one hiccup, and know of none
+// when they have just started. So their word alone doesn't close a slot that lacks more stations than usual.
+bool Intake::has_usual_attendance(const OpenSlot& open) const {
+  const int absent = open.readings->stations_absent() - open.proofs.pending;
+  const int due = open.readings->stations_due();
+  return 2 * absent <= due && absent <= std::ranges::min(absences_) + unusual_absence_max * due;
+}
+
 void Intake::try_to_close(Slot slot, OpenSlot& open) {
-  if (open.closed_at || (open.frames_in_at && !open.readings)) return;
   const site::Settings& settings = site_->settings;
   const Instant now = member_.now();
   const Instant time = settings.rate.time_of(slot);
   const Instant latest = time + settings.wait + settings.hop;
-  // With most stations absent the concentrators have only just started, and don't yet know whom to await.
-  const auto most_are_in = [&](const SlotReadings& readings) {
-    return 2 * (readings.stations_absent() - open.proofs.pending) <= readings.stations_due();
-  };
-  const bool complete = now >= time && (open.readings ? most_are_in(*open.readings) : !open.unread.empty()) &&
-                        feeds_.count_incomplete(slot) == 0;
+  if (open.closed_at) return note_absences(open, latest);
+  if (!open.readings && open.frames_in_at) return;
+  const bool complete = now >= time && feeds_.count_incomplete(slot) == 0 &&
+                        (open.readings ? has_usual_attendance(open) : !open.unread.empty());
   if (now < latest && !complete) return member_.wake_by(latest);
   if (!open.frames_in_at) open.frames_in_at = now;
   if (!open.readings) return;

@@ -30,7 +30,9 @@ class Intake {
   bool afford_late_frames(Feed& feed, int count);
   void take_frames(NodeId via, Feed& feed, ByteView records, OpenSlot& open);
   void take_signed(NodeId via, const Route& route, const wire::FrameRecord& record, OpenSlot& open);
-  void on_checked(std::span<const Unproven> frames);
+  void note_absences(OpenSlot& open, Instant latest);
+[[nodiscard]] bool has_usual_attendance(const OpenSlot& open) const;
+void on_checked(std::span<const Unproven> frames);
   void refuse(OpenSlot& open, grid::StationIndex station, estimation::Reason reason);
 
   site::SitePtr site_;
@@ -40,6 +42,9 @@ class Intake {
   std::uint64_t openings_ = 0;
   Allowance late_frames_{2s};
   Duration proofs_hurried_at_{};
+// How many stations were absent at t + W + hop, in the slots that we last read.
+std::array<int, 12> absences_{};
+std::size_t absences_noted_ = 0;
   Fingerprinter fingerprinter_;
   std::shared_ptr<const frames::Verifier> verifier_;
   ProofChecker live_proofs_;

@@ -67,7 +67,9 @@ struct OpenSlot {
   std::optional<Instant> frames_in_at;  // No more frames were awaited.
   std::optional<Instant> closed_at;     // And they were read, and their signatures checked.
 
-  // Our latest solve, running or finished.
+  bool absences_noted = false;
+
+// Our latest solve, running or finished.
   std::uint32_t solved_version = 0;
   int solved_revision = 0;
   std::optional<Instant> solved_at;

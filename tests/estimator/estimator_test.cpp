@@ -70,6 +70,21 @@ TEST_F(Estimators, TakeTurnsAndCloseAsSoonAsAllHasCome) {
   cluster_->expect_no_skips(0, from_);
 }
 
+TEST_F(Estimators, StationsThatWereLateForAMomentAreStillAwaited) {
+  start({.wait = 80ms, .stations = 9});
+  for (SimulatedHost* station : cluster_->with(Role::station)) station->lag = 5ms;
+  host(Role::station, 4).lag = 120ms;
+  run_for(500ms);
+  host(Role::station, 4).lag = 60ms;
+  const Slot punctual = cluster_->present() + 1;
+  run_for(1s);
+  cluster_->expect_no_skips(0, punctual + 2);
+
+  host(Role::station, 4).lag = 400ms;
+  run_for(3s);
+  EXPECT_LT(version(cluster_->present() - 20, 1).age, 20ms);
+}
+
 class EstimatorsApart : public Estimators, public ::testing::WithParamInterface<int> {};
 
 TEST_P(EstimatorsApart, NeitherDuelNorSolveTwice) {

@@ -88,7 +88,7 @@ void World::dial(SimulatedHost& from, node::Peer to) {
 void World::hang_up(SimulatedHost& host, node::Peer peer) {
   const auto entry = host.links_.extract(peer);
   if (!entry) return;
-  const std::shared_ptr<Link> link = entry.mapped();
+  const std::shared_ptr<Link>& link = entry.mapped();
   const int side = link->side_of(host);
   enqueue(link, side, std::nullopt);
   after(0us, [this, link, side] { receive(link, side, std::nullopt); });
