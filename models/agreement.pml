@@ -100,7 +100,9 @@ inline act_on_answers() {
 
 /* Knowledge only ever blocks a life, so answers beyond those that it will count are left out. */
 #define ASKED(life) (SIZE(answered[life]) + SIZE(answered[life] >> 5))
-#define MAY_ASK(w) (HAS(started, w) && !HAS(answered[me], w) && !HAS(SUPERSEDED(me), me) && \
+/* Seats 2 to 4 are alike until they vote, so they are first asked in that order. */
+#define IN_ORDER(w) ((w != 3 || ledger[2]) && (w != 4 || ledger[3]))
+#define MAY_ASK(w) (HAS(started, w) && IN_ORDER(w) && !HAS(answered[me], w) && !HAS(SUPERSEDED(me), me) && \
                     (ASKED(me) < 3 || (ASKED(me) == 3 && unsettled[me])))
 #define REGISTER(w) \
   d_step { HAS(started & ~settled, me) && SEAT(w) != SEAT(me) && MAY_ASK(w) -> ask(w, REBOOTED(SEAT(me))) }

@@ -17,7 +17,7 @@ HISTOGRAM = "meridian_estimator_stage_seconds"
 
 
 def sample(nodes: list[dict[str, Any]]) -> Counter[str]:
-    """Every series, and every thread name's CPU microseconds, summed over the nodes, in millionths."""
+    """Every series, and each thread name's CPU seconds: summed over the nodes, in millionths."""
     totals: Counter[str] = Counter()
     for node in nodes:
         with urllib.request.urlopen(node["metrics"], timeout=5) as response:
@@ -48,7 +48,10 @@ def main() -> None:
     args = parser.parse_args()
 
     status = subprocess.run([args.meridian, "status", args.site, "--json"], capture_output=True, check=True)
-    nodes = [node for node in json.loads(status.stdout)["nodes"] if node["role"] == "estimator" and node["up"]]
+    everyone = json.loads(status.stdout)["nodes"]
+    nodes = [node for node in everyone if node["role"] == "estimator" and node["up"]]
+    if not nodes:
+        parser.exit(1, f"{args.site}: no estimator is up\n")
     before, began = sample(nodes), time.monotonic()
     time.sleep(args.seconds)
     change, millionths = sample(nodes) - before, (time.monotonic() - began) * 1e6

@@ -170,7 +170,7 @@ void Fence::try_to_settle() {
   declared_dead_.reset();
   answers_ = {};
   log::info("registered with {} replicas; voting from {}", answered,
-            floor_ == 0 ? "now" : format_time(rate_.time_of(floor_)));
+            rate_.time_of(floor_) <= watch_.clock() ? "now" : format_time(rate_.time_of(floor_)));
   send_claims();
 }
 

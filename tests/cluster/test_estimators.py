@@ -24,6 +24,7 @@ def test_three_estimators_resume_on_the_operators_word(cluster: Cluster) -> None
 
 
 def test_resume_names_a_mistaken_argument(idle_cluster: Cluster) -> None:
-    for dead, cause in [("store-1,estimator-1", "no estimator named store-1"), ("estimator-1", "must name two")]:
+    mistakes = {"store-1,estimator-1": "no estimator named store-1", "estimator-1": "must name two"}
+    for dead, cause in mistakes.items():
         refusal = idle_cluster.run("resume", "--dead", dead, check=False)
         assert refusal.returncode != 0 and cause in refusal.stderr

@@ -1,0 +1,35 @@
+# Agreement without a log or a disk
+
+## The problem
+
+A (timestamp, version) must have one content everywhere, for ever, while any two of five replicas die, and the age of an estimate leaves room for about two crossings between sites. Replicas can come back with an old or empty disk, or wake from a freeze beside their replacement.
+
+## What was ruled out first
+
+Throwaway prototypes on three nodes at 60 records/s, not measured again:
+
+| | p99 at 130 KB | at 1 MB | With a bad disk |
+|---|---|---|---|
+| libraft 0.15 | 54 ms | 111 ms | A stale replica voted: 190 entries committed, and it resumed at 66 |
+| etcd 3.4 | 8.6 ms | 73 ms | Panics on an empty one |
+| Send, sync and a majority's reply, with no protocol | 1.9 ms | 3.9 ms | |
+
+Timestamps don't depend on each other, so a log would only add elections, snapshots, and one stuck entry holding up the rest. Each (timestamp, version) is an instance of single-decree Paxos with votes in memory. Round 0 belongs to the timestamp's own replica and needs no first phase; a stand-in prepares 60 ms ahead.
+
+## Making forgotten votes safe
+
+The plan was to carry boot ids in ballots and votes, so that no quorum mixes two lives of a replica. We instead give the lives disjoint ranges of timestamps: a new life registers its boot id with three others in the same exchange that reads its old horizon, and the old life needs one of those three to extend its own. Votes then need no boot id, and gateways know nothing of lives. Boot ids are needed in one more place: the answer of a *witness* that has restarted since must not count, as it may have lost the claim with its disk. Spin finds two decisions without that, but only with two restarts.
+
+The horizon was to be synced on the replica's own disk and two others. Any three disks meet any three of the other four just as well, and a replica whose own disk takes a second to sync then loses nothing.
+
+Four replicas must resume after a power cut, though any disk may be old, and the one that stays down may be the only one that knew a horizon. Disks alone can't settle that, so a start that hears from fewer than three settled replicas also waits out a full lead by the majority's clock. The lead is 4 s: on one machine all five ledgers share a disk with the stores, and a shorter lead would turn a stall of that disk into skips.
+
+## The model
+
+The first model interleaved starts and votes freely: 6.5 million states and 36 s for one restart. Starts never read votes, so they can all be put first and their ledgers then forgotten, which left 26,000 states. Two restarts remain too many: that search was stopped at 48 million states, with no violation.
+
+## What went wrong
+
+- **A decision at the edge of the window.** Proposing and voting both ended at t + 12 s. On an overloaded machine a last correction reached the gateways at t + 12.13 s, the replicas forgot it before they had counted the votes, and it never reached history: 1 estimate in 6,753, found by the history checker and not by the seeded simulation. Proposing now ends 5 s before voting.
+- **Giving up a turn in mid-timestamp.** With sites 30 ms apart, a replica benched itself just as its timestamp closed. Its successor had to prepare first, and the timestamp was skipped. Turns now change hands at a slot announced ahead.
+- **Overload fed on itself.** At 11,000 buses on a machine with a load of 92, false suspicions and stand-ins doubled the frames taken (1.6 million a second against 0.77) and the timestamps solved (117 a second against 60), and 390 of 840 were skipped. Timeouts now stretch with what is usual, and standing in is rationed. A later run at a load of 151, with 300 late stations besides, took 0.80 million frames and read 66 timestamps a second, and still skipped 75 of 840 for want of cores.
