@@ -130,17 +130,13 @@ void Intake::on_verdict(Instant now, const RivalChecker::Rival& rival, bool genu
   if (station == nullptr) return;
   const Arrival arrival{*station, rival.configuration, rival.record(), rival.origin};
   SlotCopies* copies = station->copies_of(rival.slot, settings_.rate.at_or_before(now));
-  if (copies != nullptr && std::ranges::count(copies->fingerprints, fingerprint_of(arrival.record)) > 0) {
-    save_extra(now, arrival);  // A repeat of the genuine one, which came while that was in check.
-  } else if (!genuine) {
-    refuse(*station, rival.origin);
-  } else if (copies == nullptr || copies->passed >= wire::feed_copies_max) {
-    save_extra(now, arrival);
-  } else {
-    copies->proved = true;
-    pass_on(now, arrival, *copies);
-    save(now, arrival);
-  }
+  // A repeat of the genuine frame may have come while that was in check.
+  const bool repeat = copies != nullptr && std::ranges::count(copies->fingerprints, fingerprint_of(arrival.record)) > 0;
+  if (!genuine && !repeat) return refuse(*station, rival.origin);
+  if (repeat || copies == nullptr || copies->passed >= wire::feed_copies_max) return save_extra(now, arrival);
+  copies->proved = true;
+  pass_on(now, arrival, *copies);
+  save(now, arrival);
 }
 
 void Intake::use_configuration(const Arrival& arrival) {
