@@ -44,7 +44,10 @@ Intake::Intake(node::Host& host, const site::SitePtr& site, Feed& feed,
       replicator_(
           host, site,
           [this](Instant now, std::span<const archive::Receipt> receipts) { on_receipts(now, receipts); }),
-      rivals_(host, site, [this](Instant now, const RivalChecker::Rival& rival, bool genuine) { on_verdict(now, rival, genuine); }),
+      rivals_(host, site,
+              [this](Instant now, const RivalChecker::Rival& rival, bool genuine) {
+                on_verdict(now, rival, genuine);
+              }),
       fingerprint_key_{host.random(), host.random()},
       on_time_(arrivals(host, "on_time")),
       late_(arrivals(host, "late")),
@@ -131,7 +134,8 @@ void Intake::on_verdict(Instant now, const RivalChecker::Rival& rival, bool genu
   const Arrival arrival{*station, rival.configuration, rival.record(), rival.origin};
   SlotCopies* copies = station->copies_of(rival.slot, settings_.rate.at_or_before(now));
   // A repeat of the genuine frame may have come while that was in check.
-  const bool repeat = copies != nullptr && std::ranges::count(copies->fingerprints, fingerprint_of(arrival.record)) > 0;
+  const bool repeat =
+      copies != nullptr && std::ranges::count(copies->fingerprints, fingerprint_of(arrival.record)) > 0;
   if (!genuine && !repeat) return refuse(*station, rival.origin);
   if (repeat || copies == nullptr || copies->passed >= wire::feed_copies_max) return save_extra(now, arrival);
   copies->proved = true;
