@@ -4,7 +4,7 @@ import json
 import shutil
 from datetime import datetime, timedelta, timezone
 
-from harness import Cluster, Watch, read_rows, wait_for, write_rows
+from harness import Cluster, Watch, read_rows, write_rows
 
 
 def some_branch(cluster: Cluster) -> list[str]:
