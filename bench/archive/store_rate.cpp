@@ -6,6 +6,7 @@
 #include "archive/messages.hpp"
 #include "archive/parallel.hpp"
 #include "archive/sample_frames.hpp"
+#include "node/link_messages.hpp"
 #include "node/session.hpp"
 
 namespace meridian::bench {
@@ -30,9 +31,9 @@ Outcome offer(const site::Site& site, const site::NodeSpec& concentrator, const 
   const auto tls = std::make_shared<const net::Tls>(site.credential_of(concentrator.name));
   std::this_thread::sleep_until(site.settings.rate.time_of(range.from) - 200ms);  // A silent link is dropped.
   node::Session session(site, store, tls);
+  session.send(node::Join{});
   std::minstd_rand random(concentrator.id);
   Outcome outcome;
-  session.send(archive::Write{});  // Completes the handshake.
   for (Slot first = range.from; first < range.until; first += slots_per_write) {
     std::vector<Bytes> items(site.shards.size());
     std::vector<std::uint64_t> counts(site.shards.size());

@@ -11,8 +11,8 @@ MODEL = Path(__file__).parents[2] / "models" / "catch_up.pml"
 
 def search(folder: Path, *definitions: str) -> str:
     shutil.copy(MODEL, folder)
-    command = ["spin", *(f"-D{name}" for name in definitions), "-search", "-O1", "-DSAFETY", "-DNOREDUCE", "-E",
-               "-m2000000", MODEL.name]
+    command = ["spin", *(f"-D{name}" for name in definitions), "-search", "-O1", "-DSAFETY",
+               "-DNOREDUCE", "-E", "-m2000000", MODEL.name]
     return subprocess.run(command, cwd=folder, capture_output=True, text=True, check=False).stdout
 
 

@@ -1,0 +1,60 @@
+# The archive's layout
+
+## The problem
+
+A store takes 115,000 new frames a second and as many duplicates, in order of time. People read them by station. Backfill
+comes days late and must be deduplicated exactly, and stores must find their differences without listing frames.
+[docs/stores.md](../docs/stores.md) has the current figures.
+
+## One unit for everything
+
+A block is one station's frames in 512 slots, with their configurations. It is what a store deduplicates against, compresses,
+checksums, compares, copies and serves. No index has an entry for a frame, so the overhead is 40 bytes for 512 frames.
+Every change is a union, so sealing, backfill, recovery and repair can run in any order, or twice.
+
+The other layouts were ruled out on paper, and not built:
+
+- A key-value store with a key for each frame: the key would be a fifth of the frame, and frames couldn't be compressed against
+  their neighbours in time.
+- One file for each window, rewritten on change: one station's backfill of an hour would rewrite 30 GB.
+- Configurations in a table of their own: a second thing to replicate, repair and expire, to save about 1%.
+- A sum of fast hashes as the fingerprint: a concentrator chooses content, and could make a block that lacks a genuine frame look
+  like one that has it.
+
+## Compression
+
+`archive_bench queries` tries these on the same simulated frames, in bytes for each frame of 117.9:
+
+| zstd 3 | zstd 19 | Byte columns, then zstd 3 | Prediction, then zstd 1 | Noise and signatures alone |
+|---|---|---|---|---|
+| 99.2 | 97.5 | 75.3 | 63.3 | 58.5 |
+
+We aimed at half of zstd's result, 49.6, and the last column shows that it can't be had. It is the Gaussian entropy of each
+series' noise, estimated from fourth differences, plus 64 bytes for each signature. Prediction runs at 126 MB/s and decodes at
+274 MB/s, which is quick enough to compress every block as it is sealed. So there is no second, cold format.
+
+## Catch-up without five copies
+
+The plain rule, "copy all that three peers have", would turn three copies into five at the first rolling restart. So a store
+skips a block that three others hold. We doubted that this was safe while those others restart in turn, and
+`models/catch_up.pml` says that it is: 1.3 million states in the tests, and 6.5 million in one run where any store's pass could be
+spread over time. Skipping on two holders fails, as do five other weakenings. Two passes both spread over time were too many
+states to finish.
+
+## What we got wrong
+
+- **Stand-ins fed an overload.** At first any store that was 40 ms late got a stand-in for a second. When the machine was saturated
+  all were late, every frame went to all five, and the stores took 7 cores. Now a store is slow only if most others aren't.
+- **The cost was in waking and in cache misses**, not in compression, which was 6% of the first profile. Writers now tick together,
+  log files are written over, and look-ups are flat: 3.1 cores at full size. Prefetching then seemed to do nothing, because GCC had
+  dropped a call that only prefetched. With it inlined, 2.2. These were single runs on a crowded machine.
+- **An allowance for each station was both too tight and too loose.** It refused an honest device with many unmodelled channels,
+  and let one concentrator's 320 stations add 50 MB/s. The concentrator now has one too.
+- **Two planted bugs passed the first tests**: answering after two copies, and answering a duplicate before its sync. Repair
+  covered for both. One test now holds the third sync back.
+
+## Not done
+
+A trend decodes every frame, so an hour of a large station misses 200 ms. Sums kept in each block would make that a hundred
+times less work, at a resolution of 8.5 s. Checking signatures is more than half of a bulk
+export's time.
