@@ -92,7 +92,7 @@ void Sequencer::release_corrections(Instant now) {
   const Slot oldest_open = next_slot_ - site_->settings.rate.slots_in(correction_span);
   corrected_to_.erase(corrected_to_.begin(), corrected_to_.lower_bound(oldest_open));
   while (!corrections_.empty() &&
-         (corrections_.front().released < now - history || corrections_.size() > waiting_max)) {
+         (corrections_.front().released < now - 2 * history || corrections_.size() > waiting_max)) {
     corrections_.pop_front();
   }
 }

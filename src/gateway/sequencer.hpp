@@ -9,7 +9,7 @@
 namespace meridian::gateway {
 
 // Turns decisions, which come in any order or never, into one first record for each slot, in order and by
-// the deadline, and into a log of corrections. Both are kept for two seconds.
+// the deadline, and into a log of corrections. Those are kept for two seconds, and these for four.
 class Sequencer {
  public:
   struct FirstRecord {

@@ -4,6 +4,9 @@ namespace meridian::gateway {
 namespace {
 
 constexpr std::size_t queued_bytes_max = 256 << 10;
+// Hundreds of corrections come at once when a partition heals. The sockets would take them all, and the next
+// first records would wait behind them, so they are spread between first records.
+constexpr Slot corrections_per_slot = 2;
 constexpr std::size_t skipped_ranges_max = 1024;  // More than the slots that can still be decided.
 
 }  // namespace
@@ -51,14 +54,18 @@ bool Subscriber::send_first_records(const Sequencer& sequence, Bytes& scratch) {
 }
 
 bool Subscriber::send_corrections(const Sequencer& sequence, Bytes& scratch) {
+  const Slot slots_passed = sequence.next_slot() - std::exchange(credited_until_, sequence.next_slot());
+  correction_credit_ = std::min(correction_credit_ + slots_passed * corrections_per_slot, corrections_per_slot);
   for (; running_ && filter_.corrections && next_correction_ < sequence.next_correction();
        ++next_correction_) {
+    if (correction_credit_ <= 0) break;  // The next slot brings more, and another call.
     if (!has_room()) return false;
     if (next_correction_ < sequence.oldest_correction()) {
       host_.send(peer_, wire::MissedCorrections{sequence.oldest_correction() - next_correction_});
       next_correction_ = sequence.oldest_correction() - 1;
     } else if (const Publication& estimate = sequence.correction(next_correction_); wants(estimate)) {
       send(estimate, scratch);
+      --correction_credit_;
     }
   }
   return true;

@@ -36,6 +36,8 @@ class Subscriber {
   bool running_ = false;
   Slot next_slot_ = 0;
   std::uint64_t next_correction_ = 0;
+  Slot correction_credit_ = 0;
+  Slot credited_until_ = 0;
   bool sent_any_ = false;
   std::deque<std::pair<Slot, Slot>> skipped_;  // The latest ranges that it was told are skipped.
 };

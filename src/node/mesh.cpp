@@ -13,7 +13,9 @@ constexpr Duration tick_interval = 250ms;
 constexpr Duration node_silence_max = 1s;
 constexpr Duration station_silence_max = 60s;
 
-net::Stream::Limits limits_for(Role peer) {
+net::Stream::Limits limits_for(Role self, Role peer) {
+  // An estimator reads a message in one go, so no concentrator may make that take long.
+  if (self == Role::estimator && peer == Role::concentrator) return {4 << 20, message_bytes_max};
   if (peer == Role::station) return {station_message_bytes_max, 256 << 10};
   if (peer == Role::viewer) return {1 << 20, 2 * message_bytes_max};
   return {message_bytes_max, 2 * message_bytes_max};
@@ -146,7 +148,7 @@ void Mesh::dial(const site::NodeSpec& node) {
   link.peer = {node.role, node.id};
   link.dialled = true;
   link.stream = std::make_unique<net::Stream>(loop_, net::Address{node.host, node.link_port}, tls_,
-                                              handlers_for(link), limits_for(node.role));
+                                              handlers_for(link), limits_for(self_.role, node.role));
   dialled_[node.id] = link.id;
 }
 
@@ -156,7 +158,7 @@ void Mesh::on_accepted(const net::ConnectionPtr& connection) {
   if (is_user(peer->role) && users_ >= users_max) return;
   Link& link = add_link();
   link.peer = *peer;
-  link.stream = std::make_unique<net::Stream>(loop_, connection, handlers_for(link), limits_for(peer->role));
+  link.stream = std::make_unique<net::Stream>(loop_, connection, handlers_for(link), limits_for(self_.role, peer->role));
   if (!is_node(peer->role)) bring_up(link);
 }
 

@@ -110,6 +110,22 @@ TEST_F(Sequence, NeverReleasesAnOlderVersionAfterANewerOne) {
   EXPECT_EQ(decode<wire::Delivery>(sequence.correction(1).message_for({}, {}, scratch)).version, 4);
 }
 
+TEST_F(Sequence, SpreadsABurstOfCorrectionsBetweenFirstRecords) {
+  Subscriber subscriber = subscribe({.corrections = true});
+  decide(start, 30ms);
+  for (std::uint32_t version = 2; version <= 6; ++version) decide(start, 40ms, version);
+  link.sent.clear();
+  for (Slot slot = start + 1; slot <= start + 3; ++slot) {
+    subscriber.send_first_records(sequence, scratch);
+    subscriber.send_corrections(sequence, scratch);
+    subscriber.send_corrections(sequence, scratch);
+    decide(slot, 30ms);
+  }
+  std::vector<std::uint32_t> versions(link.sent.size());
+  std::ranges::transform(link.sent, versions.begin(), [](const Bytes& m) { return decode<wire::Delivery>(m).version; });
+  EXPECT_EQ(versions, (std::vector<std::uint32_t>{1, 2, 3, 1, 4, 5, 1, 6}));
+}
+
 TEST_F(Sequence, NeverReadsAnEstimateWithAnotherModel) {
   decide(start, 30ms, 1, Digest{1});
   EXPECT_EQ(sequence.next_slot(), start);
