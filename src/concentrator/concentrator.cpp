@@ -90,7 +90,10 @@ class Concentrator final : public node::Node {
     if (overdue >= (completed ? tick_interval : 0ms) || overdue < -2 * tick_interval) tick(now);
     // A burst must not overflow the sockets.
     const bool busy = std::exchange(frames_since_wake_, 0) > frames_a_look_max;
-    wake_asked_ = std::min(pacer_.next_look(now, next_slot_time), now + (busy ? 0ms : intake_.is_under_attack(now) ? look_under_attack : tick_interval));
+    wake_asked_ = std::min(pacer_.next_look(now, next_slot_time),
+                           now + (busy                           ? 0ms
+                                  : intake_.is_under_attack(now) ? look_under_attack
+                                                                 : tick_interval));
     host_.wake_by(wake_asked_);
   }
 
@@ -230,8 +233,8 @@ class Concentrator final : public node::Node {
     if (receipt_phase_ != 0) return;
 
     if (devices_) devices_->tick(now);
-    resend_budget_.begin_interval(intake_.take_slowest_save(), std::exchange(latest_wake_, {}),
-                                  intake_.replicator().backlog_bytes());
+    resend_budget_.begin_interval(intake_.take_late_majority(), intake_.take_slowest_save(),
+                                  std::exchange(latest_wake_, {}), intake_.replicator().backlog_bytes());
     std::vector<wire::FeedStation> heard;
     for (const auto& station : stations_) {
       if (station->is_heard(current)) heard.push_back(station->describe(current));

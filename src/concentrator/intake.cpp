@@ -74,6 +74,7 @@ void Intake::take(Instant now, Station& station, const frames::ConfigurationPtr&
   const auto placement = frames::place(*configuration, frame, rate);
   const Duration delay = placement ? now - rate.time_of(placement->slot) : 0ms;
   count(!live ? resent_ : placement && may_be_on_time(placement->slot) ? on_time_ : late_);
+  if (live && placement) late_balance_ += may_be_on_time(placement->slot) ? -1 : 1;
   const auto complain = [&](Reason reason) {
     if (live) station.note_trouble(reason, current);
   };

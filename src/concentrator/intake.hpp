@@ -5,7 +5,6 @@
 #include "concentrator/rival_checker.hpp"
 #include "concentrator/station.hpp"
 
-
 namespace meridian::concentrator {
 
 // Decides where each frame goes: to the estimators, to the stores, to both or to neither.
@@ -22,11 +21,16 @@ class Intake {
   // Sockets are read in turns, so a frame may have waited in one since the last.
   void note_sockets_read(Instant now);
   // Rivals have come lately, and a genuine one has no time to wait in a socket.
-  [[nodiscard]] bool is_under_attack(Instant now) const { return std::chrono::abs(now - last_rival_at_) < 1s; }
+  [[nodiscard]] bool is_under_attack(Instant now) const {
+    return std::chrono::abs(now - last_rival_at_) < 1s;
+  }
   void on_site(Instant now, const site::SitePtr& site);
 
   // The longest that the stores have taken over a frame since the last call.
   Duration take_slowest_save() { return std::exchange(slowest_save_, {}); }
+
+  // Whether most live frames since the last call came after t + W.
+  bool take_late_majority() { return std::exchange(late_balance_, 0) > 0; }
 
   archive::Replicator& replicator() { return replicator_; }
   [[nodiscard]] const archive::Replicator& replicator() const { return replicator_; }
@@ -62,9 +66,11 @@ class Intake {
   Instant last_rival_at_;
   Instant sockets_read_at_;
   Duration slowest_save_{};
+  int late_balance_ = 0;
   std::array<std::uint64_t, 2> fingerprint_key_;
 
-  std::vector<std::pair<Origin, Instant>> tickets_;  // The frames that the replicator holds; it bounds their number.
+  std::vector<std::pair<Origin, Instant>>
+      tickets_;  // The frames that the replicator holds; it bounds their number.
   std::vector<archive::Ticket> free_tickets_;
 
   node::Metric &on_time_, &late_, &resent_, &saved_, &refused_, &over_limit_, &turned_away_;

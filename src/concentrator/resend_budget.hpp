@@ -8,16 +8,20 @@
 
 namespace meridian::concentrator {
 
-// How many frames stations may resend in each receipt interval. Backfill gets only spare capacity: the budget grows
-// slowly while the stores and this machine keep up, and halves as soon as either lags. A fixed budget turns a
-// moment's overload into a lasting one.
+// How many frames stations may resend in each receipt interval. Backfill gets only spare capacity: the budget
+// grows slowly while the stores and this machine keep up, and halves as soon as either lags. A fixed budget
+// turns a moment's overload into a lasting one.
 class ResendBudget {
  public:
-  void begin_interval(Duration slowest_save, Duration latest_wake, std::size_t backlog_bytes) {
-    const bool lagging = slowest_save > save_max || latest_wake > wake_lateness_max || backlog_bytes > backlog_bytes_max;
+  // `live_frames_late`: most were, as when resending saturates the links or machines that they come over.
+  void begin_interval(bool live_frames_late, Duration slowest_save, Duration latest_wake,
+                      std::size_t backlog_bytes) {
+    const bool lagging = live_frames_late || slowest_save > save_max || latest_wake > wake_lateness_max ||
+                         backlog_bytes > backlog_bytes_max;
     const bool used = resenders_counted_ > 0;
     // Unused, it settles where a failover's resends are quick and a whole fleet's are harmless.
-    budget_ = lagging ? std::max(budget_ / 2, budget_min) : std::min(budget_ + growth, used ? budget_max : budget_idle);
+    budget_ = lagging ? std::max(budget_ / 2, budget_min)
+                      : std::min(budget_ + growth, used ? budget_max : budget_idle);
     left_ = budget_;
     resenders_ = std::exchange(resenders_counted_, 0);
   }
