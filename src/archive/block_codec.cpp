@@ -13,7 +13,7 @@ namespace {
 
 constexpr std::uint8_t current_format = 1;
 // Far above what admission lets a block grow to. They keep a damaged count from claiming all memory.
-constexpr std::size_t items_max = 1 << 16;
+constexpr std::size_t items_max = 1 << 20;
 constexpr std::size_t content_bytes_max = 256 << 20;
 
 // Items of one shape line up as the rows of a table. Most blocks have one shape.

@@ -30,6 +30,7 @@ struct PendingParcel {
   std::vector<Ticket> tickets;
   SharedConfigurations configurations;  // Set when it stops filling.
   std::vector<Attempt> attempts;
+  std::vector<NodeId> dissenters;  // They refused items that others took, so they are now asked last.
 
   [[nodiscard]] std::size_t cost_bytes() const { return items.size() + tickets.size() * sizeof(Ticket); }
 };

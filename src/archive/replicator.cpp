@@ -2,6 +2,8 @@
 
 #include <array>
 #include <map>
+#include <ranges>
+#include <set>
 
 #include "archive/deadline.hpp"
 #include "archive/messages.hpp"
@@ -19,6 +21,7 @@ constexpr Duration backfill_patience = 3s;
 constexpr Duration slow_for = 200ms;  // After a late answer, a stand-in gets every parcel at once.
 constexpr Duration rest_after_unavailable = 500ms;
 constexpr Duration rest_after_busy = 100ms;
+constexpr Duration asked_last_for = 5s;      // After a store refused most of a parcel that others took.
 constexpr Duration between_repeats = 500ms;  // Of all configurations.
 constexpr Duration ask_first_delay = 200ms;
 constexpr Duration live_for = 2s;  // A parcel older than this no longer goes ahead of fresh ones.
@@ -32,6 +35,8 @@ std::size_t index_of(Urgency urgency) { return static_cast<std::size_t>(urgency)
 
 Deadline next_tick_after(Instant now) { return {now, tick - now.time_since_epoch() % tick}; }
 
+using RefusalsByItem = std::map<std::uint32_t, std::map<NodeId, Outcome>>;
+
 struct Link {
   struct Unanswered {
     Instant sent;
@@ -44,6 +49,7 @@ struct Link {
   std::vector<SharedConfigurations> configurations_sent;  // By shard.
   Duration round_trip{0};                                 // Smoothed, of live parcels.
   Deadline configurations_repeated;
+  Deadline dissenting;
   Deadline slow;
   Deadline unavailable;
   Deadline busy;
@@ -123,7 +129,7 @@ class Replicator::State {
       const auto parcel = parcels_.find(answer.id);
       if (parcel == parcels_.end()) continue;
       record_answer(parcel->second, store, answer);
-      if (!settle(parcel->second, receipts)) continue;
+      if (!settle(now, parcel->second, receipts)) continue;
       backlog_bytes_[index_of(parcel->second.urgency)] -= parcel->second.cost_bytes();
       parcels_.erase(parcel);
     }
@@ -235,11 +241,24 @@ class Replicator::State {
     }
   }
 
+  const std::vector<NodeId>& order_for(Instant now, const PendingParcel& parcel) {
+    order_.clear();
+    for (const bool last : {false, true}) {
+      for (const NodeId store : site_->shards[parcel.shard].stores) {
+        const auto link = links_.find(store);
+        const bool dissents = std::ranges::count(parcel.dissenters, store) > 0 ||
+                              (link != links_.end() && !link->second.dissenting.passed(now));
+        if (dissents == last) order_.push_back(store);
+      }
+    }
+    return order_;
+  }
+
   // Goes down the shard's list until three machines have the parcel or can be expected to. A slow store is
   // still sent it, so that a short stall leaves it nothing to repair, but isn't counted on.
   void place(Instant now, std::uint64_t id, PendingParcel& parcel, Urgency urgency) {
     MachineCount expected(*site_);
-    for (const NodeId store : site_->shards[parcel.shard].stores) {
+    for (const NodeId store : order_for(now, parcel)) {
       const auto found = links_.find(store);
       if (found == links_.end() || !expected.would_count(store)) continue;
       Link& link = found->second;
@@ -323,19 +342,50 @@ class Replicator::State {
     }
   }
 
-  // The only place that says "saved": three machines have synced the parcel, and none refused the item.
-  bool settle(const PendingParcel& parcel, std::vector<Receipt>& receipts) const {
+  // The only place that says "saved": three machines have synced the parcel, and none of them refused the
+  // item. A refusal is final only if all three give one that is.
+  bool settle(Instant now, PendingParcel& parcel, std::vector<Receipt>& receipts) {
     MachineCount holders(*site_);
-    std::vector<Refusal> refusals;
+    RefusalsByItem refusals;
     for (const Attempt& attempt : parcel.attempts) {
       if (!attempt.synced_but_for || holders.enough() || !holders.add(attempt.store)) continue;
-      refusals.insert(refusals.end(), attempt.synced_but_for->begin(), attempt.synced_but_for->end());
+      for (const Refusal& refusal : *attempt.synced_but_for)
+        refusals[refusal.index][attempt.store] = refusal.outcome;
     }
     if (!holders.enough()) return false;
+    // A stand-in may have answered already.
+    if (!refusals.empty() && appeal(now, parcel, refusals)) return settle(now, parcel, receipts);
     const std::size_t first = receipts.size();
     for (const Ticket ticket : parcel.tickets) receipts.push_back({ticket, Outcome::saved});
-    for (const Refusal& refusal : refusals) receipts[first + refusal.index].outcome = refusal.outcome;
+    for (const auto& [index, by_store] : refusals) {
+      const bool is_final = by_store.size() == copies &&
+                            std::ranges::count(by_store | std::views::values, Outcome::try_later) == 0;
+      receipts[first + index].outcome = is_final ? by_store.begin()->second : Outcome::try_later;
+    }
     return true;
+  }
+
+  // A store that refuses what another takes may have a wrong clock or an old site. True if the parcel will
+  // now go to a stand-in instead. Allowances run out at slightly different moments, so a few try_later are no
+  // dissent.
+  bool appeal(Instant now, PendingParcel& parcel, const RefusalsByItem& refusals) {
+    std::map<NodeId, std::size_t> disputed_items;
+    std::set<NodeId> dissenters;
+    for (const auto& [index, by_store] : refusals) {
+      if (by_store.size() == copies) continue;
+      for (const auto& [store, outcome] : by_store) {
+        const bool refuses_most = 2 * ++disputed_items[store] > parcel.tickets.size();
+        if (refuses_most) links_.at(store).dissenting = {now, asked_last_for};
+        if (refuses_most || outcome != Outcome::try_later) dissenters.insert(store);
+      }
+    }
+    const std::size_t before = parcel.dissenters.size();
+    for (const NodeId store : dissenters) {
+      if (std::ranges::count(parcel.dissenters, store) > 0) continue;
+      parcel.dissenters.push_back(store);
+      forget_attempt(parcel, store);
+    }
+    return parcel.dissenters.size() > before;
   }
 
   node::Host& host_;
@@ -346,6 +396,7 @@ class Replicator::State {
   std::vector<ShardQueue> queues_;
   std::array<std::size_t, 2> backlog_bytes_{};
   std::vector<Receipt> receipts_;  // Reused.
+  std::vector<NodeId> order_;      // Reused.
   std::uint64_t last_parcel_id_ = 0;
   std::optional<Deadline> next_tick_;
   Duration patience_ = patience_least;

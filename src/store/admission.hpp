@@ -22,13 +22,12 @@ struct Credit {
 // Decides which frames a store takes from a concentrator, which may be an attacker's.
 //
 // Every cap and allowance belongs to one concentrator, so its forgeries use up only its own. An honest
-// concentrator can be fed forgeries too, so a frame with a good Ed25519 signature is taken whatever came
+// concentrator can be fed forgeries too, so a frame with a good signature or MAC is taken whatever came
 // before it.
 class Admission {
  public:
   static constexpr Duration ahead_max = 10s;
   static constexpr Duration backfill_max = std::chrono::days{30};
-  static constexpr std::size_t versions_per_slot_max = 2;  // From each concentrator.
 
   explicit Admission(site::SitePtr site);
   void on_site(site::SitePtr site);
@@ -37,7 +36,8 @@ class Admission {
   struct Route {
     NodeId concentrator = 0;
     bool allowed = false;
-    bool has_public_key = false;
+    bool verifiable = false;
+    std::uint8_t versions_per_slot_max = 0;
     std::uint32_t frame_allowance_bytes = 0;
     Credit credit;
     archive::Configuration configuration;  // The last one sent; null bytes if none.
@@ -67,6 +67,7 @@ class Admission {
                                 const archive::Configuration& configuration) const;
 
   site::SitePtr site_;
+  std::optional<trust::Secret> mac_secret_;  // Not every store's machine is trusted with it.
   frames::Verifier verifier_;
   tsl::robin_map<std::uint32_t, Route, archive::IdHash> routes_;
   std::unordered_map<NodeId, Sender> senders_;

@@ -22,15 +22,57 @@ TEST(Admission, OneConcentratorsForgeriesAreCappedAndLeaveRoomForTheOthersFrame)
 }
 
 TEST(Admission, AGenuineSignedFrameIsTakenAfterForgeriesOnTheSamePath) {
+  for (const StationId id : {signed_station, mac_station}) {
+    Rig rig;
+    const SampleStation& station = rig.station(id);
+    const Slot slot = rig.slot_now();
+    for (const double twist : {0.1, 0.2}) EXPECT_EQ(rig.save(0, station.frame(slot, twist)), Outcome::saved);
+    EXPECT_EQ(rig.save(0, station.frame(slot, 0.3)), Outcome::over_cap);
+    SampleFrame replayed = station.frame(slot - 1);
+    replayed.slot = slot;
+    EXPECT_EQ(rig.save(0, replayed), Outcome::over_cap);
+    EXPECT_EQ(rig.save(0, station.frame(slot)), Outcome::saved);
+  }
+}
+
+TEST(Admission, WithoutTheSecretAMacStationMayHaveMoreFramesInASlot) {
+  site::Site site = sample_site(3);
+  const SampleStation station(site, mac_station);
+  site.secrets.reset();
+  site.folder = "/nonexistent";
+  const NodeId via = site.nodes_with(Role::concentrator).front();
+  const Instant now = world::World::beginning;
+  const Slot slot = site.settings.rate.nearest(now);
+  store::Admission admission(std::make_shared<const site::Site>(site));
+  archive::Block block({archive::window_of(slot), mac_station});
+  for (int count = 1; count <= 40; ++count) {
+    const SampleFrame frame = station.frame(slot, 0.01 * count);
+    archive::Item item = frame.item();
+    item.via = via;
+    if (admission.check_new_frame(now, *admission.find_route(via, mac_station), frame.record(),
+                                  {frame.tag, frame.configuration}, &block, true) == Outcome::saved) {
+      block.insert(item);
+    }
+  }
+  EXPECT_EQ(block.size(), 32U);
+}
+
+TEST(Admission, StoresWithWrongClocksArePassedOver) {
+  for (const Duration error : {Duration{-1h}, Duration{40 * 24h}}) {
+    Rig rig;
+    rig.stores[0]->step_clock(error);
+    rig.stores[2]->step_clock(error);
+    rig.flow(7s, 3);
+    EXPECT_TRUE(rig.wait_all_saved());
+    rig.expect_exactly_the_saved();
+  }
+}
+
+TEST(Admission, OneStoresRefusalIsNeverFinal) {
   Rig rig;
-  const SampleStation& station = rig.station(signed_station);
-  const Slot slot = rig.slot_now();
-  for (const double twist : {0.1, 0.2}) EXPECT_EQ(rig.save(0, station.frame(slot, twist)), Outcome::saved);
-  EXPECT_EQ(rig.save(0, station.frame(slot, 0.3)), Outcome::over_cap);
-  SampleFrame replayed = station.frame(slot - 1);
-  replayed.slot = slot;
-  EXPECT_EQ(rig.save(0, replayed), Outcome::over_cap);
-  EXPECT_EQ(rig.save(0, station.frame(slot)), Outcome::saved);
+  rig.stores[0]->step_clock(40 * 24h);
+  for (const int store : {1, 2}) rig.stores[store]->kill();
+  EXPECT_EQ(rig.save(0, rig.station(3).frame(rig.slot_now())), Outcome::try_later);
 }
 
 TEST(Admission, AFloodOfLargeFramesCostsOnlyItsOwnAllowance) {
