@@ -6,9 +6,9 @@ install(TARGETS meridian)
 install(FILES packaging/completion.bash RENAME meridian
         DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)
 install(DIRECTORY docs/ DESTINATION ${CMAKE_INSTALL_DOCDIR})
-install(FILES README.md DESTINATION ${CMAKE_INSTALL_DOCDIR} OPTIONAL)
-install(DIRECTORY scenarios monitoring examples DESTINATION ${CMAKE_INSTALL_DATADIR}/meridian OPTIONAL)
-install(DIRECTORY python/meridian DESTINATION lib/python3/dist-packages OPTIONAL PATTERN __pycache__ EXCLUDE)
+install(FILES README.md DESTINATION ${CMAKE_INSTALL_DOCDIR})
+install(DIRECTORY scenarios monitoring examples DESTINATION ${CMAKE_INSTALL_DATADIR}/meridian)
+install(DIRECTORY python/meridian DESTINATION lib/python3/dist-packages PATTERN __pycache__ EXCLUDE)
 install(DIRECTORY packaging/systemd/ DESTINATION lib/systemd/system)
 
 # The manual page is made from the program's own help, so the two can't differ.

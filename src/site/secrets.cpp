@@ -37,7 +37,11 @@ StationSecret read_key_file(const fs::path& file) {
 void write_secret(const fs::path& file, std::string_view content) {
   const fs::path draft = file.string() + ".draft";
   write_file(draft, content, true);
-  fs::rename(draft, file);
+  if (!fs::exists(file)) return fs::rename(draft, file);
+  const auto folder = open_disk(fs::absolute(file).parent_path());
+  folder->open(draft.filename())->sync();
+  folder->rename(draft.filename(), file.filename());
+  folder->sync_names();
 }
 
 fs::path station_secret_file(const fs::path& folder, StationId station) {

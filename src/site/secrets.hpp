@@ -34,7 +34,8 @@ StationKey public_part(StationId station, const StationSecret& secret);
 StationSecret make_station_secret(StationId station, grid::Signing signing, std::uint16_t key_id,
                                   const trust::Secret& estimators, const trust::Secret& fresh);
 
-// Readable by its owner only. A reader sees the old content or the new, never a part.
+// Readable by its owner only. A reader sees the old content or the new, never a part. Replacing a secret is
+// durable on return; new ones come by the thousand, and `init` syncs them together.
 void write_secret(const std::filesystem::path& file, std::string_view content);
 void write_station_secret(const std::filesystem::path& folder, StationId station,
                           const StationSecret& secret);
