@@ -64,7 +64,7 @@ class LargestResidual {
                           .voltage_pu = solution.voltages_pu[bus],
                           .sigma_pu = sigma_pu};
     }
-    selection.append_findings(state.findings);
+    selection.append_findings([](solver::RowIndex) { return false; }, state.findings);
     return state;
   }
 

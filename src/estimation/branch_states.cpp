@@ -45,6 +45,28 @@ bool may_be_cut_off(const Layout& layout, const Selection& selection, std::span<
   });
 }
 
+void doubt_idle_branches_beside_open(const Layout& layout, std::span<const Complex> values_pu,
+                                     Selection& selection) {
+  const auto shows_bus = [&](ChannelIndex viewer) {
+    const BranchIndex branch = layout.meters[viewer].branch;
+    return selection.in_use(viewer) && (branch < 0 || selection.closed(branch));
+  };
+  const auto shows_bus_surely = [&](ChannelIndex viewer) {
+    const BranchIndex branch = layout.meters[viewer].branch;
+    return shows_bus(viewer) &&
+           (branch < 0 || flow_on(layout, selection, values_pu, branch) == Flow::flowing);
+  };
+  for (BranchIndex branch = 0; branch < std::ssize(layout.branches); ++branch) {
+    if (selection.branch(branch) != BranchState::open || selection.as_modelled(branch)) continue;
+    for (const BusIndex bus : {layout.branches[branch].from, layout.branches[branch].to}) {
+      if (std::ranges::any_of(layout.viewers_of[bus], shows_bus_surely)) continue;
+      for (const ChannelIndex viewer : layout.viewers_of[bus]) {
+        if (shows_bus(viewer)) selection.set_branch(layout.meters[viewer].branch, BranchState::in_doubt);
+      }
+    }
+  }
+}
+
 EndsComparison compare_ends(const Layout& layout, const Selection& selection,
                             std::span<const Complex> values_pu, ChannelIndex current) {
   const Meter& near = layout.meters[current];

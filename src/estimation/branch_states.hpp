@@ -19,6 +19,11 @@ Flow flow_on(const Layout& layout, const Selection& selection, std::span<const C
 bool may_be_cut_off(const Layout& layout, const Selection& selection, std::span<const Complex> values_pu,
                     BusIndex bus);
 
+// Branches open together, as when an island parts. Where a bus has lost one, and is seen only across others
+// that read as if open, its value would be a guess that those are closed and idle. This puts them in doubt.
+void doubt_idle_branches_beside_open(const Layout& layout, std::span<const Complex> values_pu,
+                                     Selection& selection);
+
 // How far a current is from what the channel at the branch's other end implies, as a score. This doesn't
 // depend on the series impedance or the tap, so it tells a bad sensor from a bad model. `power` is the score
 // that an error of 100% would get. Both are 0 if there is nothing to compare with.

@@ -188,6 +188,7 @@ void FullSolve::begin(std::span<const Complex> values_pu, const Culprits& quaran
   for (const BranchIndex branch : quarantined.doubtful_branches) {
     if (selection.closed(branch)) selection.set_branch(branch, BranchState::in_doubt);
   }
+  doubt_idle_branches_beside_open(layout_, values_pu, selection);
   if (selection.changes() != changes) weigh(values_pu, selection);
   solution_ = &solver_.solve(problem_);
   suspects_ = &residual_test_.find(problem_, *solution_, 0);

@@ -65,6 +65,31 @@ void ResidualTest::score_station(StationIndex station, const solver::Problem& pr
   if (worst >= 0) found.push_back({worst, square(across) / weight + (alarm_score - turn_score), true});
 }
 
+// The zero currents at the two ends of an open branch vouch for each other, so each scores low, and the
+// honest rows round the loop score high. This scores the two as one reading of the flow. Their sum, which the
+// estimate can't follow, accounts for a redundancy of 1, and the flow has the rest.
+void ResidualTest::score_idle_branch(BranchIndex branch, const solver::Problem& problem,
+                                     const solver::Solution& solution) {
+  const auto currents = layout_.currents_on[branch];
+  if (currents.size() != 2) return;
+  Complex pull;
+  double weight = 0;
+  double redundancy = -1;
+  for (const ChannelIndex channel : currents) {
+    const Meter& meter = layout_.meters[channel];
+    const Complex value = problem.values_pu[channel];
+    if (solution.used[channel] == 0 || std::norm(value) > alarm_score * meter.variance_of(value)) return;
+    const EndModel& end = layout_.end_model(meter);
+    const Complex per_from_voltage = meter.end == grid::End::from ? end.own : end.mutual;
+    pull += std::conj(per_from_voltage) * solution.residuals_pu[channel] / problem.variances[channel];
+    weight += std::norm(per_from_voltage) / problem.variances[channel];
+    redundancy += solution.redundancies[channel];
+  }
+  if (redundancy < solver::redundancy_min) return;
+  const double score = std::norm(pull) / (weight * redundancy);
+  if (score > alarm_score) candidates_.push_back({currents.front(), score});
+}
+
 void ResidualTest::cast_shadow(RowIndex row, double level, int full_hops, int hops_max) {
   std::size_t next = shadowed_.size();
   const auto reach = [&](BusIndex bus) {
@@ -94,6 +119,10 @@ const std::vector<ResidualTest::Suspect>& ResidualTest::find(const solver::Probl
   for (RowIndex row = layout_.channel_count; row < layout_.rows->size(); ++row) {
     const double score = residual_score(problem, solution, row);
     if (score > candidate_score) candidates_.push_back({row, score});
+  }
+  if (!candidates_.empty()) {
+    for (BranchIndex branch = 0; branch < std::ssize(layout_.branches); ++branch)
+      score_idle_branch(branch, problem, solution);
   }
   std::ranges::sort(candidates_, [](const Suspect& a, const Suspect& b) {
     return std::tie(b.score, a.row, a.whole_station) < std::tie(a.score, b.row, b.whole_station);

@@ -13,6 +13,8 @@ Verdict verdict_of(Standing standing) {
 Standing standing_of(const Finding& finding, bool is_signed) {
   if (finding.verdict == Verdict::missing) return Standing::missing;
   if (finding.verdict == Verdict::excluded) return Standing::excluded;
+  if (finding.subject == Subject::zero_injection && finding.reason == Reason::contradicts_neighbours)
+    return Standing::excluded;  // From the full solve: see append_findings.
   return is_signed && finding.reason == Reason::contradicts_neighbours ? Standing::disputed
                                                                        : Standing::flagged;
 }
@@ -87,14 +89,18 @@ void Selection::append_station(StationIndex station, std::vector<Finding>& findi
   }
 }
 
-void Selection::append_findings(std::vector<Finding>& findings) const {
+void Selection::append_findings(const std::function<bool(RowIndex)>& in_signed_solve,
+                                std::vector<Finding>& findings) const {
   for (StationIndex station = 0; station < std::ssize(layout_->model->stations); ++station) {
     append_station(station, findings);
   }
   for (RowIndex row = layout_->channel_count; row < layout_->rows->size(); ++row) {
     if (standings_[row] == Standing::used) continue;
-    findings.push_back(
-        {Subject::zero_injection, layout_->rows->bus_of(row), verdict_of(standings_[row]), reasons_[row]});
+    // Unsigned data can't take a zero injection from the signed solve, whose values and bounds are published.
+    const bool still_used = !in_use(row) && in_signed_solve(row);
+    findings.push_back({Subject::zero_injection, layout_->rows->bus_of(row),
+                        still_used ? Verdict::flagged : verdict_of(standings_[row]),
+                        still_used ? Reason::contradicts_neighbours : reasons_[row]});
   }
   for (BranchIndex branch = 0; branch < std::ssize(branches_); ++branch) {
     if (closed(branch)) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "estimation/layout.hpp"
 #include "estimation/state.hpp"
 
@@ -49,7 +51,9 @@ class Selection {
   // Does what a finding says. It may come from outside, so one that is out of range is passed over.
   void apply(const Finding& finding);
   // Everything that was not plainly used: one entry for a station whose channels all stand alike.
-  void append_findings(std::vector<Finding>& findings) const;
+  // A zero injection that only the signed solve uses is flagged, with a reason that tells apply() so.
+  void append_findings(const std::function<bool(RowIndex)>& in_signed_solve,
+                       std::vector<Finding>& findings) const;
 
  private:
   [[nodiscard]] BranchState modelled(BranchIndex branch) const {

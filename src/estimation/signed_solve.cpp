@@ -232,6 +232,11 @@ void SignedSolve::Verdicts::apply_to(Selection& all) const {
   for (const auto& [branch, state] : branches) all.set_branch(branch, state);
 }
 
+bool SignedSolve::uses(RowIndex row) const {
+  const RowIndex own = SignedPart::find(part_.rows, row);
+  return own >= 0 && solution_->used[own] != 0;
+}
+
 bool SignedSolve::can_check(ChannelIndex current) const {
   return solution_->redundancies[SignedPart::find(part_.rows, current)] > backed_current_redundancy;
 }

@@ -33,6 +33,8 @@ class SignedSolve {
   void follow_exclusions(const Selection& all);
 
   [[nodiscard]] const SignedState& state() const { return state_; }
+  // After run: state() comes in part from this row.
+  [[nodiscard]] bool uses(RowIndex row) const;
   // After run: other signed data can check this signed current.
   [[nodiscard]] bool can_check(ChannelIndex current) const;
 

@@ -95,7 +95,7 @@ State StateEstimator::estimate(const Readings& readings) {
   p.history.flag_stations(p.selection);
 
   State state{.buses = p.assess(true), .findings = p.intake.notes()};
-  p.selection.append_findings(state.findings);
+  p.selection.append_findings([&](RowIndex row) { return p.signed_solve.uses(row); }, state.findings);
   p.branches.append_overruled(p.intake.bits(), p.selection, state.findings);
   for (const grid::BreakerIndex breaker : silent_breakers) {
     state.findings.push_back({Subject::breaker, breaker, Verdict::missing, Reason::branch_in_doubt});

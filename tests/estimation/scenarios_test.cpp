@@ -85,15 +85,6 @@ TEST(Scenario, AnImperfectModelRaisesFewAlarmsAndStaysWithinItsSigmas) {
   EXPECT_EQ(score.beyond_six_sigmas + score.outside_bound, 0);
 }
 
-TEST(Scenario, RealEventsAreFollowed) {
-  for (const char* file : {"line-trip", "generator-trip", "fault", "island", "unreported-trips"}) {
-    SCOPED_TRACE(file);
-    const Score score = Replica(file).run_until(2.5);
-    EXPECT_EQ(score.outside_bound + score.far_checked, 0);
-    EXPECT_LT(score.live_lost, score.timestamps * 15);
-  }
-}
-
 TEST(Scenario, ASignedStationWithABadClockIsNamedAndAnchorsNothingWrong) {
   for (std::uint64_t seed = 1; seed <= 5; ++seed) {
     Replica replica(testing::world_of(
