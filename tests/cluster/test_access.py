@@ -115,9 +115,21 @@ def test_a_concentrators_credential_cannot_speak_for_another(make_cluster):
         return float(counts[f'meridian_estimator_frames_total{{fate="{fate}"}}'])
 
     metrics = cluster.node("estimator-1")["metrics"]
-    wait_for(lambda: count_after_sending(own, "taken") > 20, "the estimator to take its own station's frames")
-    assert count_after_sending(own, "not_its_station") == 0
-    wait_for(lambda: count_after_sending(foreign, "not_its_station"), "the estimator to turn the others away")
+    watch = cluster.watch("--buses", "none")
+    watch.next()
+
+    def reasons(station: int) -> list[set[str]]:
+        named = [record["measurements"] for record in watch.records() if record["type"] == "estimate"]
+        return [{one["reason"] for one in entries if one.get("station") == station} for entries in named]
+
+    def own_frame_shows() -> bool:
+        assert count_after_sending(own, "not_its_station") == 0
+        return {"unknown configuration"} in reasons(own)
+
+    wait_for(own_frame_shows, "its own station's frame to show in an estimate")
+    wait_for(lambda: count_after_sending(foreign, "not_its_station") > 20, "foreign frames to be turned away")
+    watch.next()
+    assert all(found == {"no frame"} for found in reasons(foreign))
 
 
 def test_a_viewer_changes_nothing_and_an_operator_only_the_grid(idle_cluster):
@@ -175,14 +187,19 @@ def test_a_revoked_credential_stops_working_at_once_and_for_good(idle_cluster):
 
 def test_keys_and_certificates_rotate_with_every_signed_station_still_used(cluster):
     watch = cluster.watch("--buses", "none")
-    watch.next(lambda record: record["measurements"] == [])
+    anchored = watch.next(lambda record: record["measurements"] == [])["counts"]["anchored"]
+    assert anchored > 0
     old_files = {path.name: path.read_bytes() for path in (cluster.folder / "credentials").iterdir()}
     cluster.run("key rotate")
     cluster.run("key retire", "--wait", 60)
     holders = ("store-1", "estimator-1", "gateway-1", "concentrator-1", "station-1", "admin")
     cluster.run("credential renew", *holders)
     assert "Retired 6." in cluster.run("credential retire").stdout
-    watch.next(lambda record: record["measurements"] == [], "an estimate that uses every station")
+    # Noise moves the count by a bus or so from one timestamp to the next.
+    watch.next(
+        lambda record: record["measurements"] == [] and record["counts"]["anchored"] >= anchored,
+        "an estimate that uses every station, and anchors as much as before",
+    )
     assert "signature" not in json.dumps(watch.records())
 
     # A station that goes back to its old key is refused.
