@@ -32,7 +32,7 @@ bench:
 	$(BUILD)/age_bench $(ARGS)
 
 lint:
-	tools/install-packages build lint
+	tools/install-packages build test lint
 	$(call compile,$(BUILD),,meridian)
 	tools/lint $(BUILD)
 
