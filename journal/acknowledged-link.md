@@ -45,4 +45,8 @@ that suit one station are wrong for a fleet:
 | Any bad path dials a spare, at several ms a handshake. | If both paths go bad together, the station waits a random time first. |
 | Each concentrator takes 10,000 resent frames a second. | The credit halves when a save takes 150 ms or a wake-up is 15 ms late, and grows slowly. |
 
-They were changed together, along with the other roles' costs, so no figure separates them.
+A restart drill then showed live frames leaving 86 ms late for 7 s: four concentrators' credit together saturated the one thread that played 291
+stations. Cutting credit when most live frames are late still left a p99 of 82 ms. Giving resends only the thread's spare time left 10 to 35 ms and no extra
+dark bus in one run, at the price of a slow backfill there, about 2,000 frames a second.
+
+The first four were changed together, along with the other roles' costs, so no figure separates them.

@@ -7,6 +7,16 @@ namespace {
 
 // Stations take turns, so that thousands never tick at once.
 constexpr std::size_t tick_phases = 5;
+constexpr double busy_share_max = 0.8;
+constexpr int resends_min = 10;   // For each tick: 1,000 a second,
+constexpr int resends_max = 100;  // and 10,000.
+
+Duration thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds{time.tv_sec} + Duration{time.tv_nsec / 1000};
+}
+
 constexpr net::Stream::Limits stream_limits{.message_bytes = 4 << 10, .queued_bytes = 4 << 20};
 
 }  // namespace
@@ -38,11 +48,29 @@ void Hub::on_datagram(ByteView datagram) {
   if (found == sessions_.end()) return;
   Connection& connection = *found->second;
   if (const auto message = connection.seal->open(datagram, opened_)) {
-    connection.owner.sender_->on_message(wall_clock(), connection.concentrator, *message);
+    deliver(*connection.owner.sender_, connection.concentrator, *message);
   }
 }
 
+void Hub::deliver(Sender& sender, NodeId concentrator, ByteView message) {
+  sender.allow_resends(resends_left_ > 0);
+  const std::uint64_t before = sender.frames_resent();
+  sender.on_message(wall_clock(), concentrator, message);
+  resends_left_ -= static_cast<int>(sender.frames_resent() - before);
+}
+
 void Hub::tick() {
+  // Backfill gets only this thread's spare time. Each concentrator's credit knows nothing of the others', nor
+  // of how many stations share the thread.
+  const Duration span = net::steady_clock() - last_tick_;
+  const Duration worked = thread_cpu_time() - cpu_at_last_tick_;
+  last_tick_ += span;
+  cpu_at_last_tick_ += worked;
+  busy_share_ += (to_seconds(worked) / to_seconds(span + 1us) - busy_share_) / 4;
+  resend_budget_ = std::clamp(busy_share_ > busy_share_max ? resend_budget_ * 3 / 4 : resend_budget_ + 1,
+                              resends_min, resends_max);
+  resends_left_ = std::min(resends_left_, 0) + resend_budget_;
+
   timer_.start_in(Sender::tick_interval / tick_phases);
   tick_phase_ = (tick_phase_ + 1) % tick_phases;
   const Instant now = wall_clock();
@@ -72,8 +100,7 @@ void NetLinks::dial(NodeId concentrator) {
   Hub::Connection& connection = *connections_.emplace_back(new Hub::Connection{*this, concentrator});
   net::Stream::Handlers handlers{
       .on_open = [this, &connection, name = node->name] { on_open(connection, name); },
-      .on_message = [this, concentrator](
-                        ByteView message) { sender_->on_message(wall_clock(), concentrator, message); },
+      .on_message = [this, concentrator](ByteView message) { hub_.deliver(*sender_, concentrator, message); },
       .on_close = [this, concentrator](const std::string& cause) { on_close(concentrator, cause); }};
   connection.stream.emplace(hub_.loop_, net::Address{node->host, node->link_port}, tls_, std::move(handlers),
                             stream_limits);

@@ -29,6 +29,7 @@ class Hub {
   struct Connection;
 
   void on_datagram(ByteView datagram);
+  void deliver(Sender& sender, NodeId concentrator, ByteView message);
   void tick();
 
   net::Loop& loop_;
@@ -37,6 +38,10 @@ class Hub {
   net::Timer timer_;
   std::vector<NetLinks*> stations_;
   std::size_t tick_phase_ = 0;
+  int resend_budget_ = 0;  // For each tick, of all stations together.
+  int resends_left_ = 0;
+  double busy_share_ = 0;
+  Duration last_tick_{}, cpu_at_last_tick_{};
   tsl::robin_map<std::uint64_t, Connection*> sessions_;
   Bytes opened_, sealed_;
 };

@@ -83,9 +83,12 @@ class Sender::State final : Paths::Owner {
     }
     paths_.on_receipt(*path, receipt_.state);
     read_receipt(now, *path);
-    if (path->live) resend(now, *path, receipt_.resend_credit);
+    if (path->live && resends_allowed) resend(now, *path, receipt_.resend_credit);
     release_settled(now);
   }
+
+  bool resends_allowed = true;
+  std::uint64_t frames_resent = 0;
 
   Paths& paths() { return paths_; }
   [[nodiscard]] std::size_t unsettled() const { return unsettled_; }
@@ -203,6 +206,7 @@ class Sender::State final : Paths::Owner {
       if (!needed && !progress.repeat) continue;
       if (credit-- == 0 || path.in_flight.size() >= in_flight_max) return;
       progress.repeat = false;
+      ++frames_resent;
       if (const SpooledFrame* frame = spool_.read(sequence)) {
         transmit(path, {sequence, wire::FrameWay::resent, frame->config, frame->frame, frame->proof});
       } else {
@@ -270,6 +274,7 @@ void Sender::set_route(Instant now, Route route) {
   state_->paths().set_route(std::move(route));
   state_->settle_answered(now);
 }
+void Sender::allow_resends(bool allowed) { state_->resends_allowed = allowed; }
 void Sender::on_tick(Instant now) { state_->paths().on_tick(now); }
 void Sender::on_connected(Instant /*now*/, NodeId concentrator) {
   state_->paths().on_connected(concentrator);
@@ -281,6 +286,7 @@ void Sender::on_message(Instant now, NodeId concentrator, ByteView message) {
   state_->on_message(now, concentrator, message);
 }
 std::vector<NodeId> Sender::live_paths() const { return state_->paths().live_paths(); }
+std::uint64_t Sender::frames_resent() const { return state_->frames_resent; }
 std::size_t Sender::unsettled() const { return state_->unsettled(); }
 
 }  // namespace meridian::station

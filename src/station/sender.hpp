@@ -68,6 +68,9 @@ class Sender {
   void submit(Instant now, Slot slot, ByteView frame, ByteView proof);
   void set_route(Instant now, Route route);
 
+  // While this is false it sends only live frames. For an owner that has no time to spare.
+  void allow_resends(bool allowed);
+
   // Every tick_interval or so. The first dials.
   void on_tick(Instant now);
   void on_connected(Instant now, NodeId concentrator);
@@ -79,6 +82,7 @@ class Sender {
   [[nodiscard]] std::vector<NodeId> live_paths() const;
   // Frames with no outcome yet.
   [[nodiscard]] std::size_t unsettled() const;
+  [[nodiscard]] std::uint64_t frames_resent() const;
 
  private:
   class State;
