@@ -99,7 +99,7 @@ void Member::on_declaration(node::Peer from, const DeclareDead& declaration) {
   fence_.declare_dead(dead);
 }
 
-// One replica at a time: if all are slow, fewer of them would be slower still.
+// One replica at a time, and never down to two: if all are slow, fewer of them would be slower still.
 void Member::note_turn(bool won, Duration age) {
   if (health_.benched_until > 0 || slot_at(0s) < health_.fit_from) return;
   age = std::clamp<Duration>(age, 0s, 1s);
@@ -107,7 +107,9 @@ void Member::note_turn(bool won, Duration age) {
   const Duration usual = peers_.usual_age();
   const bool slow = usual > 0us && age > usual + age_excess_max + peers_.round_trip();
   turns_lost_ = (turns_lost_ << 1).set(0, !won || slow);
-  if (turns_lost_.count() < turns_lost_max || peers_.another_is_benched()) return;
+  if (turns_lost_.count() < turns_lost_max || peers_.another_is_benched() ||
+      !peers_.can_do_without_us(slot_at(bench_notice)))
+    return;
   const bool relapse = watch_.since(benched_until_) < bench_span_max;
   bench_span_ = relapse ? std::min(2 * bench_span_, bench_span_max) : bench_span_min;
   benched_until_ = watch_.steady() + bench_span_;
@@ -123,6 +125,10 @@ void Member::judge_health() {
                         watch_.since(well_fed_at_) > hunger_max;
   const Slot recovered = slot_at(recovery_time);
   health_.fit_from = troubled ? recovered : std::min(health_.fit_from, recovered);
+  if (benched_until_ > watch_.steady() + bench_notice && !peers_.can_do_without_us(slot_at(bench_notice))) {
+    benched_until_ = watch_.steady() + bench_notice;
+    health_.benched_until = slot_at(bench_notice);
+  }
   if (watch_.since(benched_until_) > recovery_time) health_.benched_from = health_.benched_until = 0;
   health_.floor = fence_.floor();
   health_.horizon = fence_.horizon();

@@ -100,6 +100,14 @@ bool Peers::another_is_benched() const {
   return false;
 }
 
+bool Peers::can_do_without_us(Slot slot) const {
+  int fit = 0;
+  for (Seat seat = 0; seat < replica_count; ++seat) {
+    fit += seat != self_ && hears(seat) && health(seat).voting && health(seat).is_fit_for(slot);
+  }
+  return fit >= majority;
+}
+
 int Peers::rank(Slot slot, Seat first) const {
   const auto can_vote = [&](Seat seat) {
     return hears(seat) && slot >= health(seat).floor && slot < health(seat).horizon;

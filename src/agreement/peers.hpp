@@ -35,6 +35,8 @@ class Peers {
   [[nodiscard]] Duration usual_age() const;
   [[nodiscard]] bool short_of_concentrators() const;
   [[nodiscard]] bool another_is_benched() const;
+  // Whether three others are there to take the turns of this slot and those after.
+  [[nodiscard]] bool can_do_without_us(Slot slot) const;
 
   // Our place in the line for a slot: 0 for its proposer, 1 for its first backup. The line starts at the
   // seat `first`, goes round the fit replicas, and then round the others that can vote.

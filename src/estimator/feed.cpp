@@ -10,6 +10,11 @@ constexpr std::size_t unlisted_bytes_max = 1 << 20;
 // The model in use, one that corrections still need, and the next.
 constexpr std::size_t tables_max = 3;
 
+constexpr double records_per_second_least = 20'000;
+// What building a decoder costs, in records.
+constexpr double decoder_cost = 20;
+constexpr double decoder_bytes_per_record = 32;
+
 bool is_feed_trouble(estimation::Reason reason) {
   using enum estimation::Reason;
   return reason == stamp_far_from_now || reason == stamp_off_grid || reason == undecodable_frame ||
@@ -40,10 +45,10 @@ void Feed::on_configuration(const wire::FeedConfiguration& message, const grid::
     if (unlisted_bytes_ > unlisted_bytes_max) return;
   }
   frames::ConfigurationPtr parsed = frames::parse_configuration(message.station, message.frame);
-  std::vector<frames::ConfigurationPtr>& known = configurations_[message.station];
-  std::erase_if(known, [&](const auto& old) { return old->tag == parsed->tag; });
+  std::vector<Configuration>& known = configurations_[message.station];
+  std::erase_if(known, [&](const auto& old) { return old.parsed->tag == parsed->tag; });
   if (known.size() == wire::feed_configurations_kept) known.pop_back();
-  make_route(table_for(*model), *known.insert(known.begin(), std::move(parsed)), *model);
+  make_route(table_for(*model), *known.insert(known.begin(), {std::move(parsed), {}}), *model);
 }
 
 void Feed::on_stations(wire::FeedStations message) {
@@ -75,19 +80,34 @@ Feed::Table& Feed::table_for(const grid::Model& model) {
   return *tables_.insert(tables_.begin(), {model.hash, std::vector<std::uint16_t>(model.by_id.size())});
 }
 
-const Route* Feed::make_route(Table& table, const frames::ConfigurationPtr& configuration,
-                              const grid::Model& model) {
-  const grid::StationIndex station = model.find_station(configuration->station);
+const Route* Feed::make_route(Table& table, Configuration& configuration, const grid::Model& model) {
+  const frames::StationConfiguration& parsed = *configuration.parsed;
+  const grid::StationIndex station = model.find_station(parsed.station);
   if (station < 0 || !is_listed_by(model.stations[station])) return nullptr;
-  Route* route = table.find(configuration->station);
+
+  auto& decoders = configuration.decoders;
+  auto decoder = std::ranges::find(decoders, model.hash, &std::pair<Digest, DecoderPtr>::first);
+  if (decoder == decoders.end()) {
+    if (decoders.size() == tables_max) decoders.erase(decoders.begin());
+    decoder = decoders.emplace(decoders.end(), model.hash,
+                               std::make_shared<const frames::Decoder>(configuration.parsed, model, rate_));
+    work_.spend(decoder_cost + static_cast<double>(parsed.frame.size()) / decoder_bytes_per_record);
+  }
+  Route* route = table.find(parsed.station);
   if (!route) {
     route = &table.routes.emplace_back();
-    table.place_by_id[configuration->station] = static_cast<std::uint16_t>(table.routes.size());
+    table.place_by_id[parsed.station] = static_cast<std::uint16_t>(table.routes.size());
   }
-  *route = {configuration->tag, Reader(ByteView(configuration->hash).subspan(8)).read<std::uint64_t>(),
-            std::make_shared<const frames::Decoder>(configuration, model, rate_), station,
-            model.stations[station].signing};
+  *route = {parsed.tag, Reader(ByteView(parsed.hash).subspan(8)).read<std::uint64_t>(), decoder->second,
+            station, model.stations[station].signing};
   return route;
+}
+
+void Feed::charge(double records, Duration steady) {
+  if (!work_.has_some(steady, records_per_second_least + 4.0 * stations_listed * rate_.per_second)) {
+    throw Malformed("{} sends far more than its stations could", name_);
+  }
+  work_.spend(records);
 }
 
 const Route* Feed::route(StationId station, wire::ConfigTag tag, const grid::ModelPtr& model) {
@@ -95,7 +115,7 @@ const Route* Feed::route(StationId station, wire::ConfigTag tag, const grid::Mod
   if (const Route* route = table.find(station); route && route->tag == tag) return route;
   const auto known = configurations_.find(station);
   if (known == configurations_.end()) return nullptr;
-  const auto found = std::ranges::find(known->second, tag, &frames::StationConfiguration::tag);
+  const auto found = std::ranges::find(known->second, tag, [](const auto& kept) { return kept.parsed->tag; });
   return found == known->second.end() ? nullptr : make_route(table, *found, *model);
 }
 
@@ -113,7 +133,7 @@ void Feed::prefetch(ByteView records, const grid::Model& model) {
 bool Feed::make_routes(const grid::ModelPtr& model, int count) {
   Table& table = table_for(*model);
   if (table.made_ahead) return false;
-  for (const auto& [station, known] : configurations_) {
+  for (auto& [station, known] : configurations_) {
     if (!table.find(station) && make_route(table, known.front(), *model) && --count == 0) return true;
   }
   table.made_ahead = true;

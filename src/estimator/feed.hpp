@@ -50,9 +50,22 @@ class Feed {
   [[nodiscard]] const std::vector<wire::FeedStation>& stations() const { return stations_; }
   [[nodiscard]] const std::vector<wire::FeedStation>& troubled_stations() const { return troubled_; }
 
+  // Counts work that it has caused, in records. Throws Malformed once that is several times what its stations
+  // could need, so that no concentrator can take up a replica's thread.
+  void charge(double records, Duration steady);
+  // What it may send for one slot, repeats and forgeries included.
+  [[nodiscard]] int records_per_slot_max() const { return 4 * stations_listed + 256; }
+
+  int stations_listed = 0;  // That have it among their concentrators.
   Allowance late_frames{2s};
 
  private:
+  // Its decoders are kept, or going to and fro between two configurations would build one for every frame.
+  struct Configuration {
+    frames::ConfigurationPtr parsed;
+    std::vector<std::pair<Digest, DecoderPtr>> decoders;  // By model, oldest first.
+  };
+
   // For one model: each station's route under the configuration that it last used.
   struct Table {
     Digest model{};
@@ -67,8 +80,7 @@ class Feed {
   };
 
   Table& table_for(const grid::Model& model);
-  const Route* make_route(Table& table, const frames::ConfigurationPtr& configuration,
-                          const grid::Model& model);
+  const Route* make_route(Table& table, Configuration& configuration, const grid::Model& model);
 
   std::string name_;
   SlotRate rate_;
@@ -77,8 +89,9 @@ class Feed {
   std::array<Slot, wire::feed_turns> complete_through_{};
   std::vector<wire::FeedStation> stations_;
   std::vector<wire::FeedStation> troubled_;
-  std::unordered_map<StationId, std::vector<frames::ConfigurationPtr>> configurations_;  // Newest first.
+  std::unordered_map<StationId, std::vector<Configuration>> configurations_;  // Newest first.
   std::size_t unlisted_bytes_ = 0;
+  Allowance work_{2s};         // It outlasts the link.
   std::vector<Table> tables_;  // Newest first.
 };
 

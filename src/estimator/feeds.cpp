@@ -28,6 +28,17 @@ Feeds::Feeds(node::Host& host, site::SitePtr site, const agreement::Stopwatch& w
 void Feeds::on_site(site::SitePtr site) {
   site_ = std::move(site);
   cover_.set_site(*site_);
+  stations_listed_.clear();
+  for (const site::ModelVersion* version : {&site_->models.front(), &site_->models.back()}) {
+    std::map<std::string_view, int> counts;
+    for (const grid::Station& station : version->model->stations) {
+      for (const std::string& name : station.concentrators) ++counts[name];
+    }
+    for (const site::NodeSpec& node : site_->nodes) {
+      stations_listed_[node.id] = std::max(stations_listed_[node.id], counts[node.name]);
+    }
+  }
+  for (auto& [id, feed] : feeds_) feed.stations_listed = stations_listed_[id];
   std::erase_if(feeds_, [&](const auto& entry) {
     const site::NodeSpec* node = site_->find_node(entry.first);
     if (node && !node->banned) return false;
@@ -41,7 +52,9 @@ Feed* Feeds::find(NodeId concentrator) {
   if (const auto found = feeds_.find(concentrator); found != feeds_.end()) return &found->second;
   const site::NodeSpec* node = site_->find_node(concentrator);
   if (!node || node->banned) return nullptr;
-  return &feeds_.try_emplace(concentrator, node->name, site_->settings.rate).first->second;
+  Feed& feed = feeds_.try_emplace(concentrator, node->name, site_->settings.rate).first->second;
+  feed.stations_listed = stations_listed_[concentrator];
+  return &feed;
 }
 
 void Feeds::on_link_up(NodeId concentrator) {

@@ -45,6 +45,7 @@ class Feeds {
   site::SitePtr site_;
   const agreement::Stopwatch& watch_;
   std::map<NodeId, Feed> feeds_;
+  std::map<NodeId, int> stations_listed_;
   wire::FeedWanted wanted_;
   Duration wanted_repeated_at_{};
   frames::Cover cover_;

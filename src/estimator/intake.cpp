@@ -13,6 +13,8 @@ constexpr Duration proof_batch_delay = 2ms;
 constexpr Duration last_chance_lead = 80ms;
 // Of the stations. An estimate is usable with 99% of the channels that came in time.
 constexpr double unusual_absence_max = 0.002;
+constexpr double message_cost = 10;  // In records.
+constexpr int run_records_max = 64;  // Limits are applied to this many at a time.
 constexpr Duration overtime_step = 2ms;
 // Of the site's frame rate. A replica reads a fifth of the slots, from two paths, so this lets a fifth of all
 // stations be late for ever.
@@ -56,6 +58,7 @@ Intake::Intake(node::Host& host, site::SitePtr site, const agreement::Member& me
       frames_taken_(frame_counter(host, "taken")),
       frames_unwanted_(frame_counter(host, "slot_not_open")),
       frames_shed_(frame_counter(host, "too_many_late")),
+      frames_surplus_(frame_counter(host, "too_many_for_slot")),
       frames_foreign_(frame_counter(host, "not_its_station")),
       frames_refused_(frame_counter(host, "refused_signature")),
       slots_read_(host.metric(node::MetricType::counter, "meridian_estimator_slots_read_total",
@@ -73,6 +76,10 @@ void Intake::on_site(site::SitePtr site) {
 bool Intake::on_message(NodeId concentrator, ByteView message) {
   Feed* feed = feeds_.find(concentrator);
   if (!feed) return false;
+  // A batch also pays for each record.
+  const double bytes_per_record = kind_of(message) == wire::FeedBatch::kind ? 1024 : 32;
+  feed->charge(message_cost + static_cast<double>(message.size()) / bytes_per_record,
+               member_.watch().steady());
   switch (kind_of(message)) {
     case wire::FeedBatch::kind:
       return on_batch(concentrator, *feed, decode<wire::FeedBatch>(message));
@@ -126,11 +133,17 @@ bool Intake::on_batch(NodeId via, Feed& feed, const wire::FeedBatch& batch) {
     const ByteView rest = reader.rest();
     const Slot slot = wire::read_frame_record(reader).slot;
     int count = 1;
-    for (Reader ahead = reader; !ahead.done() && wire::read_frame_record(ahead).slot == slot; ++count)
+    for (Reader ahead = reader;
+         count < run_records_max && !ahead.done() && wire::read_frame_record(ahead).slot == slot; ++count)
       reader = ahead;
     const ByteView records = rest.first(rest.size() - reader.rest().size());
 
+    feed.charge(count, member_.watch().steady());
     OpenSlot* open = slot_for_frame(slot);
+    if (open && open->count_records(via, count) > feed.records_per_slot_max()) {
+      frames_surplus_ += count;
+      continue;
+    }
     const bool shed = open && open->readings && slot <= last_late && !afford_late_frames(feed, count);
     (shed ? frames_shed_ : open ? frames_taken_ : frames_unwanted_) += count;
     if (!open || shed) continue;
@@ -196,6 +209,9 @@ void Intake::take_signed(NodeId via, const Route& route, const wire::FrameRecord
   if (!placement || placement->slot != record.slot) {
     // Perhaps a well-signed frame of another time. It must not take the place of this slot's.
     refuse(open, route.station, Reason::bad_signature);
+  } else if (!placement->on_grid) {
+    // Nor may one from between two slots, which a device faster than the site signs too.
+    open.readings->explain_absence(route.station, Reason::stamp_off_grid);
   } else if (!has_mac) {
     ProofChecker& checker = open.closed_at || open.decided.version > 0 ? late_proofs_ : live_proofs_;
     open.proofs.pending += checker.add({open.number, route, record, fingerprint, via});
@@ -230,7 +246,8 @@ void Intake::note_absences(OpenSlot& open, Instant latest) {
   if (open.absences_noted) return;
   if (member_.now() < latest && open.readings->stations_absent() > 0) return member_.wake_by(latest);
   open.absences_noted = true;
-  absences_[absences_noted_++ % absences_.size()] = std::max(open.readings->stations_absent() - open.proofs.pending, 0);
+  absences_[absences_noted_++ % absences_.size()] =
+      std::max(open.readings->stations_absent() - open.proofs.pending, 0);
 }
 
 // Concentrators stop awaiting a station that has been late, as many are after one hiccup, and know of none

@@ -31,8 +31,8 @@ class Intake {
   void take_frames(NodeId via, Feed& feed, ByteView records, OpenSlot& open);
   void take_signed(NodeId via, const Route& route, const wire::FrameRecord& record, OpenSlot& open);
   void note_absences(OpenSlot& open, Instant latest);
-[[nodiscard]] bool has_usual_attendance(const OpenSlot& open) const;
-void on_checked(std::span<const Unproven> frames);
+  [[nodiscard]] bool has_usual_attendance(const OpenSlot& open) const;
+  void on_checked(std::span<const Unproven> frames);
   void refuse(OpenSlot& open, grid::StationIndex station, estimation::Reason reason);
 
   site::SitePtr site_;
@@ -42,9 +42,9 @@ void on_checked(std::span<const Unproven> frames);
   std::uint64_t openings_ = 0;
   Allowance late_frames_{2s};
   Duration proofs_hurried_at_{};
-// How many stations were absent at t + W + hop, in the slots that we last read.
-std::array<int, 12> absences_{};
-std::size_t absences_noted_ = 0;
+  // How many stations were absent at t + W + hop, in the slots that we last read.
+  std::array<int, 12> absences_{};
+  std::size_t absences_noted_ = 0;
   Fingerprinter fingerprinter_;
   std::shared_ptr<const frames::Verifier> verifier_;
   ProofChecker live_proofs_;
@@ -53,6 +53,7 @@ std::size_t absences_noted_ = 0;
   node::Metric& frames_taken_;
   node::Metric& frames_unwanted_;
   node::Metric& frames_shed_;
+  node::Metric& frames_surplus_;
   node::Metric& frames_foreign_;
   node::Metric& frames_refused_;
   node::Metric& slots_read_;

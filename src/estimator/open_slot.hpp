@@ -59,6 +59,7 @@ struct OpenSlot {
   };
   std::vector<Unread> unread;
   std::size_t unread_bytes = 0;
+  std::vector<int> records_by_concentrator;  // By NodeId.
 
   std::optional<SlotReadings> readings;
   ProofsTried proofs;
@@ -69,13 +70,19 @@ struct OpenSlot {
 
   bool absences_noted = false;
 
-// Our latest solve, running or finished.
+  // Our latest solve, running or finished.
   std::uint32_t solved_version = 0;
   int solved_revision = 0;
   std::optional<Instant> solved_at;
 
   DecidedVersion decided;
   int revision_examined = -1;  // At this revision there was nothing to correct.
+
+  // Returns the concentrator's total for this slot.
+  int count_records(NodeId via, int count) {
+    if (via >= records_by_concentrator.size()) records_by_concentrator.resize(via + 1);
+    return records_by_concentrator[via] += count;
+  }
 
   std::shared_ptr<const SlotInput> begin_solve(std::uint32_t version) {
     solved_version = version;

@@ -225,6 +225,65 @@ TEST_F(Estimators, ABannedConcentratorIsNotHeard) {
   cluster_->expect_no_skips(0, from_);
 }
 
+TEST_F(Estimators, TheLastThreeKeepTheirTurnsThoughOneIsSlow) {
+  start();
+  estimator(3).job_time = 40ms;
+  run_for(1500ms);
+  ASSERT_FALSE(recent_authors().contains("estimator-4"));
+  estimator(0).cut_power();
+  estimator(2).cut_power();
+  run_for(400ms);
+  for (int look = 0; look < 30; ++look, run_for(100ms)) {
+    for (const int index : {1, 3, 4}) {
+      EXPECT_EQ(estimator(index).node().status(estimator(index).now()).at("taking_turns"), true) << index;
+    }
+  }
+  cluster_->expect_no_skips(0, from_);
+}
+
+TEST_F(Estimators, AFloodingConcentratorIsIgnoredAndThenRefused) {
+  start();
+  const node::Peer liar = host(Role::concentrator, 2).peer();
+  cluster_->world.on_malformed = [&](const SimulatedHost&, node::Peer from, const Malformed&) {
+    EXPECT_EQ(from, liar);
+  };
+  const auto send = [&](const auto& message) {
+    estimator(0).node().on_message(estimator(0).now(), liar, encode(message));
+  };
+  const Slot its_turn = from_ + 5 - from_ % 5;
+  Bytes records;
+  for (int i = 0; i < 1000; ++i) wire::append(records, {3, its_turn});
+  send(wire::FeedBatch{0, 0, records});
+  EXPECT_GE(total(R"(meridian_estimator_frames_totalfate="too_many_for_slot")"), 1000 - (4 * 5 + 256));
+  EXPECT_THROW(for (int i = 0; i < 100; ++i) send(wire::FeedBatch{0, 0, records}), Malformed);
+
+  run_for(3s);
+  const Bytes configuration = RingStation(*cluster_->site->model_at(0), 2, {30}).configuration->frame;
+  EXPECT_THROW(for (int i = 0; i < 5000; ++i) send(wire::FeedConfiguration{3, configuration}), Malformed);
+  cluster_->expect_no_skips(0, from_);
+}
+
+TEST_F(Estimators, ASignedFrameFromBetweenTwoSlotsDisplacesNothing) {
+  start();
+  const grid::ModelPtr model = cluster_->site->model_at(0);
+  const Slot slot = from_ + 2;
+  for (const StationId station : {1, 2}) {
+    const RingStation device(*model, station - 1, {120});
+    const Bytes frame = device.frame(2 * slot, slot, 0, 5ms);
+    const Bytes proof =
+        frames::Prover(site::station_secret(*cluster_->site, station)).prove(*device.configuration, frame);
+    Bytes records;
+    wire::append(records, {station, slot, device.configuration->tag, 0, frame, proof});
+    for (const Bytes& message : {encode(wire::FeedConfiguration{station, device.configuration->frame}),
+                                 encode(wire::FeedBatch{0, 0, records})}) {
+      SimulatedHost& proposer = estimator(slot % 5);
+      proposer.node().on_message(proposer.now(), host(Role::concentrator, 2).peer(), message);
+    }
+  }
+  run_for(500ms);
+  cluster_->expect_no_skips(0, from_);
+}
+
 // The liar learns each signed frame as an honest concentrator sends it, and gets in first with a hundred bent
 // ones.
 TEST_F(Estimators, ForgeriesThatComeFirstNeverDisplaceTheGenuineFrame) {

@@ -26,15 +26,18 @@ grid::ModelPtr make_model() {
 class SlotReadingsTest : public ::testing::Test {
  protected:
   // `bend` picks other values than the true ones.
-  void add(grid::StationIndex station, NodeId via, int bend = 0, std::uint16_t status = 0, Slot stamp = slot) {
+  void add(grid::StationIndex station, NodeId via, int bend = 0, std::uint16_t status = 0,
+           Slot stamp = slot) {
     const world::RingStation device(*model_, station, {});
     const Bytes frame = device.frame(stamp, slot + bend, status);
     const wire::FrameRecord record{model_->stations[station].id, slot, device.configuration->tag, 0, frame};
-    readings_.add(station, frames::Decoder(device.configuration, *model_, {}), record, Fingerprinter(1, 2).of(record), via);
+    readings_.add(station, frames::Decoder(device.configuration, *model_, {}), record,
+                  Fingerprinter(1, 2).of(record), via);
   }
   const estimation::Readings& seen() { return (input_ = readings_.snapshot())->readings; }
   double error_of(grid::StationIndex station) {
-    return std::abs(seen().values_pu[model_->stations[station].first_channel] - world::true_voltage(station, slot));
+    return std::abs(seen().values_pu[model_->stations[station].first_channel] -
+                    world::true_voltage(station, slot));
   }
 
   grid::ModelPtr model_ = make_model();
@@ -83,8 +86,9 @@ TEST_F(SlotReadingsTest, ARefusedForgeryIsNamedWithOrWithoutTheGenuineFrame) {
   add(signed_station, 7);
   EXPECT_TRUE(readings_.has_usable_frame(signed_station));
   EXPECT_EQ(readings_.stations_refused(), 0);
-  EXPECT_EQ(seen().remarks, (std::vector<estimation::Finding>{{estimation::Subject::station, signed_station,
-                                                               estimation::Verdict::flagged, Reason::bad_signature}}));
+  EXPECT_EQ(seen().remarks,
+            (std::vector<estimation::Finding>{{estimation::Subject::station, signed_station,
+                                               estimation::Verdict::flagged, Reason::bad_signature}}));
 }
 
 TEST_F(SlotReadingsTest, ASnapshotNeverChanges) {
@@ -103,8 +107,9 @@ TEST_F(SlotReadingsTest, AStationAtHalfRateIsNotDueInOddSlots) {
 TEST_F(SlotReadingsTest, AnAreasFrequencyIsTheMedianOfTheStationsUsed) {
   SlotInput input = *readings_.snapshot();
   input.frequencies = {{59.5, 1}, {60, 2}, {60.25, 4}, {75, 9}, {}};
-  estimation::State state{std::vector<estimation::BusState>(5, {estimation::BusStatus::checked}),
-                          {{estimation::Subject::station, 3, estimation::Verdict::excluded, Reason::residual}}};
+  estimation::State state{
+      std::vector<estimation::BusState>(5, {estimation::BusStatus::checked}),
+      {{estimation::Subject::station, 3, estimation::Verdict::excluded, Reason::residual}}};
   state.buses[3].status = estimation::BusStatus::unobservable;
   const auto areas = AreaFrequencies(*model_).of(input, state);
   ASSERT_EQ(areas.size(), 1U);
@@ -121,6 +126,16 @@ TEST_F(SlotReadingsTest, AConcentratorIsHeardOnlyForStationsThatListIt) {
     EXPECT_EQ(feed.route(4, configuration->tag, model_) != nullptr, name == "concentrator-2");
     EXPECT_EQ(feed.route(4, configuration->tag + 1, model_), nullptr);
   }
+}
+
+TEST_F(SlotReadingsTest, GoingBetweenTwoConfigurationsBuildsNoMoreDecoders) {
+  const frames::ConfigurationPtr first = world::RingStation(*model_, 3, {60}).configuration;
+  const frames::ConfigurationPtr second = world::RingStation(*model_, 3, {30}).configuration;
+  Feed feed("concentrator-1", {});
+  for (const auto& configuration : {first, second}) feed.on_configuration({4, configuration->frame}, model_);
+  const DecoderPtr before = feed.route(4, first->tag, model_)->decoder;
+  EXPECT_NE(feed.route(4, second->tag, model_)->decoder, before);
+  EXPECT_EQ(feed.route(4, first->tag, model_)->decoder, before);
 }
 
 }  // namespace

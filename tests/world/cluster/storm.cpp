@@ -8,6 +8,7 @@ namespace {
 constexpr std::size_t disks_lost_max = 2;
 constexpr Duration resumption_max = 10s;
 constexpr Duration recovery_max = 40s;
+constexpr Duration early_frame_max = 60s;  // Concentrators refuse for good what is stamped further ahead.
 
 class Storm {
  public:
@@ -192,8 +193,10 @@ class Storm {
   void warp_time() {
     const Duration step = random_.between(100ms, 2 * agreement::voting_window);
     for (SimulatedHost* host : cluster_.with(Role::estimator)) host->step_clock(-step);
+    greatest_warp_ = std::max(greatest_warp_, warp_ += step);
     keep_for_a_while(nullptr,
                      {fmt::format("every estimator's clock is {} s slow", to_seconds(step)), [this, step] {
+                        warp_ -= step;
                         for (SimulatedHost* host : cluster_.with(Role::estimator)) host->step_clock(step);
                       }});
   }
@@ -215,10 +218,11 @@ class Storm {
     if (!cluster_.await_ready(recovery_max)) return;
 
     // Every frame is acknowledged in the end, unless a false cluster time put it too far in the future.
-    const Slot grace = cluster_.layout.frames_per_second;
+    const bool refusals = greatest_warp_ >= early_frame_max;
     const auto all_acknowledged = [&, until = cluster_.present()] {
       return std::ranges::all_of(cluster_.audit.sent, [&](const auto& sent) {
-        return sent.first.second > until || (warps_time_ && sent.first.second < healed + grace) ||
+        return sent.first.second > until ||
+               (refusals && sent.first.second <= healed + cluster_.layout.frames_per_second) ||
                cluster_.audit.acknowledged.contains(sent.first);
       });
     };
@@ -239,6 +243,8 @@ class Storm {
 
   std::vector<std::function<void()>> blows_;
   bool warps_time_ = false;
+  Duration warp_{};
+  Duration greatest_warp_{};
   int faults_so_far_ = 0;
   std::map<int, std::pair<SimulatedHost*, Fault>> lasting_;
   std::map<const SimulatedHost*, SimulatedDisk::Image> old_images_;

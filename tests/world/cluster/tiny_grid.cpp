@@ -36,7 +36,7 @@ grid::Model make_ring(int buses) {
   }
   model.network.generators.push_back({.bus = 0, .power_pu = {0.5 * buses, 0}});
   model.network.branches[0].transformer = true;
-model.stations[0].signing = grid::Signing::ed25519;
+  model.stations[0].signing = grid::Signing::ed25519;
   model.stations[1].signing = grid::Signing::mac;
   return model;
 }
@@ -45,22 +45,28 @@ Complex true_voltage(grid::BusIndex bus, Slot slot) {
   return std::polar(1.0, to_radians(static_cast<double>(slot % 360) - 3.0 * bus));
 }
 
-RingStation::RingStation(const grid::Model& model, grid::StationIndex station, SlotRate rate) : model_(model), rate_(rate) {
+RingStation::RingStation(const grid::Model& model, grid::StationIndex station, SlotRate rate)
+    : model_(model), rate_(rate) {
   const grid::Station& spec = model.stations[station];
   channels_ = std::span(model.channels).subspan(spec.first_channel, spec.channel_count);
   c37118::Pmu pmu{.name = spec.name, .id = spec.id};
-  for (const grid::Channel& channel : channels_) pmu.phasors.push_back({channel.name, channel.kind == grid::ChannelKind::current});
-  configuration = frames::parse_configuration(spec.id, c37118::encode_configuration({.stream_id = spec.id, .pmus = {pmu}, .data_rate = static_cast<std::int16_t>(rate.per_second)}));
+  for (const grid::Channel& channel : channels_)
+    pmu.phasors.push_back({channel.name, channel.kind == grid::ChannelKind::current});
+  configuration = frames::parse_configuration(
+      spec.id,
+      c37118::encode_configuration(
+          {.stream_id = spec.id, .pmus = {pmu}, .data_rate = static_cast<std::int16_t>(rate.per_second)}));
 }
 
-Bytes RingStation::frame(Slot stamp, Slot values, std::uint16_t status) const {
+Bytes RingStation::frame(Slot stamp, Slot values, std::uint16_t status, Duration off_grid) const {
   c37118::PmuData data{.status = status, .frequency_hz = 60, .rocof_hz_s = 0};
   for (const grid::Channel& channel : channels_) {
     data.phasors.push_back(true_reading(model_, channel, values) * base_value_of(model_.network, channel));
   }
   Bytes frame;
   const c37118::Configuration& parsed = configuration->parsed;
-  c37118::encode_data(frame, parsed, c37118::stamp_of(rate_.time_of(stamp), parsed.time_base), {&data, 1});
+  c37118::encode_data(frame, parsed, c37118::stamp_of(rate_.time_of(stamp) + off_grid, parsed.time_base),
+                      {&data, 1});
   return frame;
 }
 

@@ -17,7 +17,7 @@ class RingStation {
  public:
   RingStation(const grid::Model& model, grid::StationIndex station, SlotRate rate);
 
-  [[nodiscard]] Bytes frame(Slot stamp, Slot values, std::uint16_t status = 0) const;
+  [[nodiscard]] Bytes frame(Slot stamp, Slot values, std::uint16_t status = 0, Duration off_grid = {}) const;
 
   frames::ConfigurationPtr configuration;
 
