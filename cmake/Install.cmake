@@ -10,6 +10,7 @@ install(FILES README.md DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(DIRECTORY scenarios monitoring examples DESTINATION ${CMAKE_INSTALL_DATADIR}/meridian)
 install(DIRECTORY python/meridian DESTINATION lib/python3/dist-packages PATTERN __pycache__ EXCLUDE)
 install(DIRECTORY packaging/systemd/ DESTINATION lib/systemd/system)
+install(FILES packaging/30-meridian.conf DESTINATION lib/sysctl.d)
 
 # The manual page is made from the program's own help, so the two can't differ.
 install(CODE "execute_process(COMMAND_ERROR_IS_FATAL ANY

@@ -13,7 +13,6 @@ namespace {
 constexpr Duration connect_timeout = 1500ms;
 // Long, because thousands of stations may shake hands at once.
 constexpr Duration handshake_timeout = 10s;
-constexpr int listener_niceness = 5;
 
 }  // namespace
 
@@ -110,7 +109,8 @@ Listener::Listener(Loop& loop, const Address& address, TlsPtr tls,
       tls_(std::move(tls)),
       accepted_(std::make_shared<std::function<void(ConnectionPtr)>>(std::move(accepted))),
       socket_(Socket::listen_tcp(address)),
-      thread_("listener", listener_niceness),
+      // Not niced: it shares the allocator's and OpenSSL's locks with the loop, and a failover waits for it.
+      thread_("listener"),
       readable_(thread_.loop(), Event::On::readable, socket_.descriptor(), [this] { accept_one(); }),
       pause_(thread_.loop(), [this] { readable_.start(); }) {
   thread_.loop().post([this] { readable_.start(); });
