@@ -26,7 +26,7 @@ void FleetFigures::add(const FleetFigures& later) {
   acknowledged += later.acknowledged;
   refused += later.refused;
   dropped += later.dropped;
-left_out += later.left_out;
+  left_out += later.left_out;
   stations = later.stations;
   stations_heard = later.stations_heard;
   unsettled = later.unsettled;
@@ -96,10 +96,12 @@ Duration Crew::time_to_next_task() const {
   return ticks_.time_of(agenda_.begin()->first) + epoch_.time_since_epoch() - wall_clock();
 }
 
-Sighting Crew::tell_made(Instant now, StationId station, const Report& report, ByteView frame, ByteView proof) {
+Sighting Crew::tell_made(Instant now, StationId station, const Report& report, ByteView frame,
+                         ByteView proof) {
   ++figures_.made;
   const Happening honest = report.faulty ? Happening::made_faulty : Happening::made_honest;
-  const Sighting made{report.forged ? Happening::made_forged : honest, now, station, report.stamp, 0, identify(frame, proof)};
+  const Sighting made{
+      report.forged ? Happening::made_forged : honest, now, station, report.stamp, 0, identify(frame, proof)};
   tell(made);
   return made;
 }
@@ -131,9 +133,10 @@ void Crew::begin_slot(Instant now, Slot slot) {
            [this, slot](Instant time) { begin_slot(time, slot + 1); });
 }
 
-// One tick at a time, so that sockets get their turn even when the crew is behind.
+// Frames that are due go before receipts, which invite backfill. Sockets still get a turn after each slot's
+// worth, however far behind the crew is.
 void Crew::run_due_tasks() {
-  if (time_to_next_task() <= 0ms) {
+  for (int ticks = 0; ticks < ticks_per_slot && time_to_next_task() <= 0ms; ++ticks) {
     Agenda::node_type entry = agenda_.extract(agenda_.begin());
     Tick& tick = entry.mapped();
     Reader bytes(tick.bytes);
