@@ -32,5 +32,6 @@ The first model interleaved starts and votes freely: 6.5 million states and 36 s
 
 - **A decision at the edge of the window.** Proposing and voting both ended at t + 12 s. On an overloaded machine a last correction reached the gateways at t + 12.13 s, the replicas forgot it before they had counted the votes, and it never reached history: 1 estimate in 6,753, found by the history checker and not by the seeded simulation. Proposing now ends 5 s before voting.
 - **Giving up a turn in mid-timestamp.** With sites 30 ms apart, a replica benched itself just as its timestamp closed. Its successor had to prepare first, and the timestamp was skipped. Turns now change hands at a slot announced ahead.
+- **Two that took over ten thousand seeds.** After a clock step a replica dropped a timestamp and gathered it afresh, and then corrected its own version from fewer frames; an author now checks station by station, as a backup does. And a replica on a slow link dropped frames for a turn that it had just given up, got the turn back, and believed the concentrators' word that it had them all; it now keeps frames for a second after it stops asking.
 - **Benching down to two.** On 25 machines, two lost power, and the three surviving replicas, slowed by the stores' repair beside them, benched themselves one after another. About 75 timestamps were skipped during the bench that left one replica four turns in five. A replica now sits out only while three others are fit.
 - **Overload fed on itself.** At 11,000 buses on a machine with a load of 92, false suspicions and stand-ins doubled the frames taken (1.6 million a second against 0.77) and the timestamps solved (117 a second against 60), and 390 of 840 were skipped. Timeouts now stretch with what is usual, and standing in is rationed. A later run at a load of 151, with 300 late stations besides, took 0.80 million frames and read 66 timestamps a second, and still skipped 75 of 840 for want of cores.

@@ -44,14 +44,13 @@ Corrections::Corrections(node::Host& host, const site::Settings& settings, agree
                    late_rests_until_ = member_.watch().steady() + late_rest_factor * took;
                  }) {}
 
-bool Corrections::on_decided(OpenSlot& open, const wire::EstimateRecord& record, agreement::Seat author) const {
+bool Corrections::on_decided(OpenSlot& open, const wire::EstimateRecord& record,
+                             agreement::Seat author) const {
   if (record.version <= open.decided.version) return true;
   open.decided = {.version = record.version, .known_at = member_.now(), .author = author};
   open.revision_examined = -1;
-  if (author == member_.peers().self() && open.solved_version == record.version) {
-    open.decided.revision = open.solved_revision;
-    return true;
-  }
+  const bool ours = author == member_.peers().self() && open.solved_version == record.version;
+  if (ours) open.decided.revision = open.solved_revision;
   if (record.model != open.model->hash) return false;
 
   std::vector<bool>& absent = open.decided.absent;
@@ -62,7 +61,7 @@ bool Corrections::on_decided(OpenSlot& open, const wire::EstimateRecord& record,
     absent[finding.index] = true;
     lacks_a_frame = lacks_a_frame || finding.reason != estimation::Reason::not_due;
   }
-  return lacks_a_frame;
+  return ours || lacks_a_frame;
 }
 
 bool Corrections::is_ours_to_correct(Slot slot, const OpenSlot& open) const {
@@ -78,13 +77,14 @@ bool Corrections::is_ours_to_correct(Slot slot, const OpenSlot& open) const {
 bool Corrections::has_more(Slot slot, OpenSlot& open) {
   const DecidedVersion& decided = open.decided;
   const SlotReadings& readings = *open.readings;
-  if (readings.revision() == decided.revision.value_or(open.revision_examined) ||
+  if (readings.revision() == open.revision_examined || readings.revision() == decided.revision ||
       member_.voter().is_proposed({slot, decided.version + 1})) {
     return false;
   }
-  if (decided.revision) return true;
 
-  bool more = false;
+  // Even our own version is checked station by station: a clock step may have dropped the slot since, and we
+  // then gathered it afresh.
+  bool more = decided.revision && readings.revision() > *decided.revision;
   bool all = true;
   for (grid::StationIndex station = 0; all && station < std::ssize(decided.absent); ++station) {
     const bool here = readings.has_usable_frame(station);
@@ -98,7 +98,8 @@ bool Corrections::has_more(Slot slot, OpenSlot& open) {
 void Corrections::advance_prompt() {
   if (prompt_lane_.busy()) return;
   const Instant now = member_.now();
-  for (auto entry = slots_.upper_bound(member_.slot_at(-settings_.deadline)); entry != slots_.end(); ++entry) {
+  for (auto entry = slots_.upper_bound(member_.slot_at(-settings_.deadline)); entry != slots_.end();
+       ++entry) {
     auto& [slot, open] = *entry;
     if (open.decided.version != 1 || !open.readings || !is_ours_to_correct(slot, open)) continue;
     const Instant cutoff = settings_.rate.time_of(slot) + settings_.deadline - prompt_lead + settings_.hop;
@@ -119,12 +120,14 @@ bool Corrections::is_late_version_due(Slot slot, OpenSlot& open) {
   }
   const Instant time = settings_.rate.time_of(slot);
   const auto next = std::ranges::upper_bound(late_times, open.decided.known_at - time);
-  if (next == late_times.end() || member_.now() < time + *next || !is_ours_to_correct(slot, open)) return false;
+  if (next == late_times.end() || member_.now() < time + *next || !is_ours_to_correct(slot, open))
+    return false;
   return !open.readings || (open.proofs.pending == 0 && has_more(slot, open));
 }
 
 void Corrections::advance_late() {
-  if (late_lane_.busy() || member_.watch().steady() < late_rests_until_ || !member_.peers().hears_majority()) return;
+  if (late_lane_.busy() || member_.watch().steady() < late_rests_until_ || !member_.peers().hears_majority())
+    return;
   const Slot last = member_.slot_at(-settings_.deadline);
   for (auto& [slot, open] : slots_) {  // Oldest first: they expire first.
     if (slot > last) return;
@@ -148,7 +151,8 @@ void Corrections::solve_next(SolverLane& lane, Slot slot, OpenSlot& open) {
 void Corrections::offer(Instant now, Key key, const Value& value) {
   member_.advance(now);
   const auto found = slots_.find(key.slot);
-  if (found != slots_.end() && found->second.solved_version == key.version) member_.voter().offer(key, value, 0);
+  if (found != slots_.end() && found->second.solved_version == key.version)
+    member_.voter().offer(key, value, 0);
 }
 
 }  // namespace meridian::estimator

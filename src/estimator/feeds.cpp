@@ -9,6 +9,7 @@ constexpr Duration silence_max = 3 * wire::feed_heartbeat;
 // A concentrator that has gone quiet here may still be heard by the other replicas. By this time we would
 // have noticed, and given up our turns.
 constexpr Duration doubt_span = 500ms;
+constexpr Duration round_trip_max = 1s;  // A slower link is dropped.
 // An estimate is usable with 99% of the measurements that came in time. Half of that slack may go here.
 constexpr double channels_in_doubt_max = 0.005;
 // Repeats tell a concentrator that it is heard. Without them it sends its stations elsewhere.
@@ -76,7 +77,14 @@ void Feeds::on_stations(NodeId concentrator, wire::FeedStations stations) {
   covering_.erase(concentrator);
 }
 
+bool Feeds::is_wanted(Slot slot) const {
+  return wanted_.wants(slot) || watch_.since(last_wanted_at_[slot % wire::feed_turns]) < round_trip_max;
+}
+
 void Feeds::set_wanted(wire::FeedWanted wanted) {
+  for (int turn = 0; turn < wire::feed_turns; ++turn) {
+    if (wanted_.wants(turn)) last_wanted_at_[turn] = watch_.steady();
+  }
   if (wanted.turns == wanted_.turns) return;
   wanted_ = wanted;
   for (const auto& [id, feed] : feeds_) host_.send(peer_of(id), wanted_);

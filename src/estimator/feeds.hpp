@@ -25,7 +25,9 @@ class Feeds {
   // Null for a concentrator that is banned or unknown.
   Feed* find(NodeId concentrator);
   void set_wanted(wire::FeedWanted wanted);
-  [[nodiscard]] wire::FeedWanted wanted() const { return wanted_; }
+  // Or was until lately. A concentrator that hasn't yet heard otherwise counts what it sends as delivered, so
+  // that must be kept in case the turn comes back.
+  [[nodiscard]] bool is_wanted(Slot slot) const;
 
   [[nodiscard]] int count_live() const;
   [[nodiscard]] int count_incomplete(Slot slot) const;
@@ -47,6 +49,7 @@ class Feeds {
   std::map<NodeId, Feed> feeds_;
   std::map<NodeId, int> stations_listed_;
   wire::FeedWanted wanted_;
+  std::array<Duration, wire::feed_turns> last_wanted_at_{};
   Duration wanted_repeated_at_{};
   frames::Cover cover_;
   std::set<NodeId> covering_;  // The live feeds whose present stations `cover_` has been told.

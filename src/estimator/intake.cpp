@@ -107,8 +107,7 @@ OpenSlot* Intake::slot_for_frame(Slot slot) {
   const SlotRate rate = site_->settings.rate;
   const bool current = slot > rate.at_or_before(member_.now() - site_->settings.deadline) &&
                        slot <= rate.nearest(member_.now() + wire::feed_early_max);
-  return current && feeds_.wanted().wants(slot) && !member_.voter().is_proposed({slot, 1}) ? &open(slot)
-                                                                                           : nullptr;
+  return current && feeds_.is_wanted(slot) && !member_.voter().is_proposed({slot, 1}) ? &open(slot) : nullptr;
 }
 
 // Frames past their deadline can only make late corrections, so they are the first work to be shed. The

@@ -43,7 +43,7 @@ struct DecidedVersion {
   Instant known_at;
   agreement::Seat author = 0;
   std::optional<int> revision;  // If it is ours: of the readings that it was built from.
-  std::vector<bool> absent;     // If not, and it is of our model: the stations that it had no frame of.
+  std::vector<bool> absent;     // The stations that it had no frame of.
 };
 
 // A slot whose frames this replica gathers: from just before its time until corrections end.
