@@ -32,7 +32,7 @@ class Member {
   // The host's time, unless it is far from the majority's.
   [[nodiscard]] Instant now() const { return watch_.clock() + clock_correction_; }
   [[nodiscard]] Slot slot_at(Duration from_now) const { return rate_.at_or_before(now() + from_now); }
-void wake_by(Instant time) const { watch_.wake_at(watch_.steady() + (time - now())); }
+  void wake_by(Instant time) const { watch_.wake_at(watch_.steady() + (time - now())); }
 
   [[nodiscard]] Voter& voter() { return voter_; }
   [[nodiscard]] const Voter& voter() const { return voter_; }
@@ -41,7 +41,6 @@ void wake_by(Instant time) const { watch_.wake_at(watch_.steady() + (time - now(
   [[nodiscard]] const Seats& seats() const { return seats_; }
   [[nodiscard]] const Stopwatch& watch() const { return watch_; }
   [[nodiscard]] const Health& health() const { return health_; }
-  
 
  private:
   void on_heartbeat(Seat from, const Heartbeat& heartbeat);
@@ -67,11 +66,11 @@ void wake_by(Instant time) const { watch_.wake_at(watch_.steady() + (time - now(
   bool able_to_solve_ = false;
   int concentrators_ = 0;
   Duration well_fed_at_{};  // It last heard as many concentrators as most.
-  bool stalled_ = false;  // Since the last heartbeat.
-Health health_;
+  bool stalled_ = false;    // Since the last heartbeat.
+  Health health_;
   std::bitset<8> turns_lost_;  // The latest is bit 0.
-  
-Duration benched_until_{};
+
+  Duration benched_until_{};
   Duration bench_span_{};
 };
 

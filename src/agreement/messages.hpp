@@ -126,14 +126,14 @@ struct Fetched {
 // How a replica is doing, in its own opinion.
 // Turns change hands at a slot announced ahead, so that all five agree on whose turn it is.
 struct Health {
-  Slot floor = 0;    // It votes on slots from here
-  Slot horizon = 0;  // up to but not including here.
-  bool voting = false;  // The present lies in that range, and it hears a majority.
-  Slot fit_from = 0;  // Always a little ahead while it is in trouble.
+  Slot floor = 0;         // It votes on slots from here
+  Slot horizon = 0;       // up to but not including here.
+  bool voting = false;    // The present lies in that range, and it hears a majority.
+  Slot fit_from = 0;      // Always a little ahead while it is in trouble.
   Slot benched_from = 0;  // It gives up these turns for being slow.
   Slot benched_until = 0;
   std::uint16_t concentrators = 0;  // How many it hears.
-  Duration typical_age{};  // Of its own turns, when decided. Zero until it has had one.
+  Duration typical_age{};           // Of its own turns, when decided. Zero until it has had one.
   MERIDIAN_FIELDS(floor, horizon, voting, fit_from, benched_from, benched_until, concentrators, typical_age)
 
   [[nodiscard]] bool is_benched_at(Slot slot) const { return slot >= benched_from && slot < benched_until; }

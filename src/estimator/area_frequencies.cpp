@@ -25,12 +25,14 @@ AreaFrequencies::AreaFrequencies(const grid::Model& model) {
   }
 }
 
-std::vector<wire::AreaFrequency> AreaFrequencies::of(const SlotInput& input, const estimation::State& state) const {
+std::vector<wire::AreaFrequency> AreaFrequencies::of(const SlotInput& input,
+                                                     const estimation::State& state) const {
   std::vector<std::int32_t> channels_used = channel_counts_;
   for (const estimation::Finding& finding : state.findings) {
     if (finding.verdict == estimation::Verdict::flagged) continue;
     if (finding.subject == estimation::Subject::station) channels_used[finding.index] = 0;
-    if (finding.subject == estimation::Subject::channel) --channels_used[input.model->channels[finding.index].station];
+    if (finding.subject == estimation::Subject::channel)
+      --channels_used[input.model->channels[finding.index].station];
   }
 
   std::vector<wire::AreaFrequency> frequencies;

@@ -13,7 +13,8 @@ class AreaFrequencies {
  public:
   explicit AreaFrequencies(const grid::Model& model);
 
-  [[nodiscard]] std::vector<wire::AreaFrequency> of(const SlotInput& input, const estimation::State& state) const;
+  [[nodiscard]] std::vector<wire::AreaFrequency> of(const SlotInput& input,
+                                                    const estimation::State& state) const;
 
  private:
   struct Member {

@@ -6,8 +6,9 @@
 
 namespace meridian::estimator {
 
-// Makes new versions from late frames. Version v + 1 is built by the author of v, which has all of v's frames.
-// If the author is gone the slot's other holder steps in, once v's findings show that it has them too.
+// Makes new versions from late frames. Version v + 1 is built by the author of v, which has all of v's
+// frames. If the author is gone the slot's other holder steps in, once v's findings show that it has them
+// too.
 //
 // There are two lanes, so that a correction never delays a first version, nor a late one a prompt one.
 class Corrections {
@@ -16,7 +17,8 @@ class Corrections {
               OpenSlots& slots, const SolverLane::Setup& setup);
 
   // False if this replica can never correct the slot, and so may drop it.
-  [[nodiscard]] bool on_decided(OpenSlot& open, const wire::EstimateRecord& record, agreement::Seat author) const;
+  [[nodiscard]] bool on_decided(OpenSlot& open, const wire::EstimateRecord& record,
+                                agreement::Seat author) const;
 
   // The one correction that is to be delivered by the slot's deadline.
   void advance_prompt();

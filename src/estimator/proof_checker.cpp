@@ -12,7 +12,9 @@ constexpr std::size_t queued_bytes_max = 32 << 20;
 
 Unproven::Unproven(std::uint64_t slot_opening, const Route& route, const wire::FrameRecord& its_record,
                    std::uint64_t its_fingerprint, NodeId concentrator)
-    : opening(slot_opening), station(route.station), decoder(route.decoder),
+    : opening(slot_opening),
+      station(route.station),
+      decoder(route.decoder),
       fingerprint(its_fingerprint),
       via(concentrator) {
   encoded.reserve(sizeof its_record + its_record.frame.size() + its_record.proof.size());

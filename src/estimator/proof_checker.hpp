@@ -38,7 +38,7 @@ class ProofChecker {
   [[nodiscard]] bool add(Unproven frame);
   // Starts jobs on idle threads: only full ones, unless a slot is waiting.
   void dispatch(bool hurry);
-[[nodiscard]] bool has_full_job() const;
+  [[nodiscard]] bool has_full_job() const;
 
  private:
   node::Worker& worker_;

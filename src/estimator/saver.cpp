@@ -33,7 +33,8 @@ void Saver::on_decided(Key key, const SharedBytes& record, bool ours) {
     hand_over(key, waiting);
   } else {
     const int places_after =
-        (member_.peers().self() - agreement::seat_of(key.slot) + agreement::replica_count) % agreement::replica_count;
+        (member_.peers().self() - agreement::seat_of(key.slot) + agreement::replica_count) %
+        agreement::replica_count;
     waiting.offer = archive::Offer::ask_first;
     waiting.due_at = member_.watch().steady() + step_in_delay + places_after * step_in_delay / 2;
   }
@@ -45,8 +46,8 @@ void Saver::on_decided(Key key, const SharedBytes& record, bool ours) {
 
 void Saver::hand_over(Key key, Waiting& waiting) {
   waiting.due_at = member_.watch().steady() + step_in_delay;
-  waiting.handed_over = replicator_.add_estimate(member_.watch().clock(), key.slot, key.version, waiting.record,
-                                                 waiting.offer, ticket_of(key));
+  waiting.handed_over = replicator_.add_estimate(member_.watch().clock(), key.slot, key.version,
+                                                 waiting.record, waiting.offer, ticket_of(key));
 }
 
 void Saver::on_receipts(std::span<const archive::Receipt> receipts) {

@@ -24,15 +24,16 @@ std::uint64_t Fingerprinter::of(const wire::FrameRecord& record, std::uint64_t m
   return key[0];
 }
 
-SlotReadings::SlotReadings(grid::ModelPtr model, Slot slot, SlotRate rate)
-    : copies_(model->stations.size()) {
+SlotReadings::SlotReadings(grid::ModelPtr model, Slot slot, SlotRate rate) : copies_(model->stations.size()) {
   estimation::Readings readings(*model, rate.time_of(slot));
   input_ = std::make_shared<SlotInput>(
       SlotInput{std::move(model), std::move(readings), std::vector<StationFrequency>(copies_.size())});
   for (grid::StationIndex station = 0; station < std::ssize(copies_); ++station) {
     const grid::Station& spec = input_->model->stations[station];
-    copies_[station] = {.first_channel = spec.first_channel, .channel_count = spec.channel_count, .is_signed = spec.is_signed(),
-      .due = slot * spec.rate % rate.per_second == 0};
+    copies_[station] = {.first_channel = spec.first_channel,
+                        .channel_count = spec.channel_count,
+                        .is_signed = spec.is_signed(),
+                        .due = slot * spec.rate % rate.per_second == 0};
     if (is_due(station)) {
       ++stations_due_;
     } else {
@@ -76,15 +77,19 @@ void SlotReadings::add(grid::StationIndex station, const frames::Decoder& decode
   Copies& copies = copies_[station];
   if (!copies.present) {
     copies.fingerprint = fingerprint;
-copies.present = true;
+    copies.present = true;
     stations_absent_ -= is_due(station);
     decode_as_main(station, decoder, record, via);
-if (copies.refusal) { --stations_refused_; remark_on_refusal(station); }
-} else if (copies.is_signed) {
+    if (copies.refusal) {
+      --stations_refused_;
+      remark_on_refusal(station);
+    }
+  } else if (copies.is_signed) {
     return;
   } else if (fingerprint != copies.fingerprint) {
     add_rival(station, decoder, record, fingerprint, via);
-  } else if (const auto& known = input_->readings.stations[station]; known.via != via && known.also_via == 0) {
+  } else if (const auto& known = input_->readings.stations[station];
+             known.via != via && known.also_via == 0) {
     writable().readings.stations[station].also_via = via;
   }
 }
@@ -93,12 +98,13 @@ void SlotReadings::decode_as_main(grid::StationIndex station, const frames::Deco
                                   const wire::FrameRecord& record, NodeId via) {
   SlotInput& input = writable();
   const Copies& spec = copies_[station];
-  const frames::Decoded decoded =
-      decoder.decode(record, std::span(input.readings.values_pu).subspan(spec.first_channel, spec.channel_count),
-                     input.readings.breakers);
+  const frames::Decoded decoded = decoder.decode(
+      record, std::span(input.readings.values_pu).subspan(spec.first_channel, spec.channel_count),
+      input.readings.breakers);
   input.readings.stations[station] = {decoded.unusable, via, 0};
   if (decoded.unusable) return;
-  input.frequencies[station] = {static_cast<float>(decoded.frequency_hz), static_cast<float>(decoded.rocof_hz_s)};
+  input.frequencies[station] = {static_cast<float>(decoded.frequency_hz),
+                                static_cast<float>(decoded.rocof_hz_s)};
   for (const grid::ChannelIndex channel : decoder.absent_channels()) {
     input.readings.remarks.push_back(
         {estimation::Subject::channel, channel, estimation::Verdict::missing, Reason::channel_not_in_frame});

@@ -12,7 +12,7 @@ class Fingerprinter {
   Fingerprinter(std::uint64_t secret_a, std::uint64_t secret_b) : key_{secret_a, secret_b} {}
 
   // `more_of_hash` continues record.config, so that 128 bits stand for the configuration.
-[[nodiscard]] std::uint64_t of(const wire::FrameRecord& record, std::uint64_t more_of_hash = 0) const;
+  [[nodiscard]] std::uint64_t of(const wire::FrameRecord& record, std::uint64_t more_of_hash = 0) const;
 
  private:
   std::array<std::uint64_t, 2> key_;
@@ -53,13 +53,12 @@ class SlotReadings {
     return has_frame(station) && copies_[station].fingerprint == fingerprint;
   }
   [[nodiscard]] bool is_due(grid::StationIndex station) const { return copies_[station].due; }
-  [[nodiscard]] int stations_absent() const { return stations_absent_; }  // Of those that are due.
+  [[nodiscard]] int stations_absent() const { return stations_absent_; }    // Of those that are due.
   [[nodiscard]] int stations_refused() const { return stations_refused_; }  // With only bad frames so far.
-[[nodiscard]] int stations_due() const { return stations_due_; }
+  [[nodiscard]] int stations_due() const { return stations_due_; }
   // Grows with every frame that could change the estimate's values or verdicts.
   [[nodiscard]] int revision() const { return revision_; }
   [[nodiscard]] const grid::Model& model() const { return *input_->model; }
-  
 
   // Never changes afterwards, so any thread may read it. Costs a copy only if more frames follow.
   std::shared_ptr<const SlotInput> snapshot();
@@ -69,10 +68,10 @@ class SlotReadings {
     std::uint64_t fingerprint = 0;
     std::int32_t last_rival = -1;
     grid::ChannelIndex first_channel = 0;  // These four repeat the model, to spare a cache miss a frame.
-std::int32_t channel_count = 0;
-bool is_signed = false;
-bool due = false;
-bool present = false;
+    std::int32_t channel_count = 0;
+    bool is_signed = false;
+    bool due = false;
+    bool present = false;
     std::optional<estimation::Reason> refusal;
   };
   struct Rival {  // In step with Readings::rivals.
@@ -87,7 +86,6 @@ bool present = false;
   void add_rival(grid::StationIndex station, const frames::Decoder& decoder, const wire::FrameRecord& record,
                  std::uint64_t fingerprint, NodeId via);
 
-  
   std::shared_ptr<SlotInput> input_;
   bool shared_ = false;
   std::vector<Copies> copies_;  // By station.

@@ -7,7 +7,8 @@
 namespace meridian::estimator {
 
 struct SolverLane::Engine {
-  Engine(const grid::ModelPtr& model, estimation::EstimatorOptions options) : estimator(model, options), frequencies(*model) {}
+  Engine(const grid::ModelPtr& model, estimation::EstimatorOptions options)
+      : estimator(model, options), frequencies(*model) {}
 
   estimation::StateEstimator estimator;
   AreaFrequencies frequencies;
@@ -15,7 +16,9 @@ struct SolverLane::Engine {
 
 SolverLane::SolverLane(node::Worker& worker, const Setup& setup, int threads, OnSolved on_solved)
     : worker_(worker),
-      builder_(setup.builder), author_(setup.author), options_{.model_error = setup.model_error, .threads = threads},
+      builder_(setup.builder),
+      author_(setup.author),
+      options_{.model_error = setup.model_error, .threads = threads},
       on_solved_(std::move(on_solved)) {}
 
 void SolverLane::drop_models_except(const std::vector<grid::ModelPtr>& models) {
@@ -35,14 +38,11 @@ void SolverLane::keep_models(const std::vector<grid::ModelPtr>& models) {
   for (const grid::ModelPtr& model : models) {
     if (!engines_.try_emplace(model->hash).second) continue;
     auto built = std::make_shared<EnginePtr>();
-    builder_.submit(
-        [built, model, options = options_] {
-          *built = std::make_shared<Engine>(model, options);
-        },
-        [this, built, model](Instant) {
-          const auto entry = engines_.find(model->hash);
-          if (entry != engines_.end() && !entry->second) entry->second = std::move(*built);
-        });
+    builder_.submit([built, model, options = options_] { *built = std::make_shared<Engine>(model, options); },
+                    [this, built, model](Instant) {
+                      const auto entry = engines_.find(model->hash);
+                      if (entry != engines_.end() && !entry->second) entry->second = std::move(*built);
+                    });
   }
 }
 

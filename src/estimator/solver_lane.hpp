@@ -15,12 +15,12 @@ class SolverLane {
   using OnSolved = std::function<void(Instant now, agreement::Key, const agreement::Value&)>;
 
   struct Setup {
-node::Worker& builder;  // Analyses models ahead of need.
-std::string author;  // This replica's name.
-double model_error;
-};
+    node::Worker& builder;  // Analyses models ahead of need.
+    std::string author;     // This replica's name.
+    double model_error;
+  };
 
-SolverLane(node::Worker& worker, const Setup& setup, int threads, OnSolved on_solved);
+  SolverLane(node::Worker& worker, const Setup& setup, int threads, OnSolved on_solved);
 
   // Keeps StateEstimators for exactly these models, and starts building those that it lacks.
   void keep_models(const std::vector<grid::ModelPtr>& models);
@@ -33,7 +33,7 @@ SolverLane(node::Worker& worker, const Setup& setup, int threads, OnSolved on_so
 
  private:
   struct Engine;
-using EnginePtr = std::shared_ptr<Engine>;
+  using EnginePtr = std::shared_ptr<Engine>;
 
   node::Worker& worker_;
   node::Worker& builder_;

@@ -16,8 +16,10 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     five.offer(1, five.key_of(0), "a backup's value", 3);
     for (Reader reader({data, size}); !reader.done();) {
       const auto choice = reader.read<std::uint8_t>();
-      const ByteView message = reader.raw(std::min<std::size_t>(reader.read<std::uint8_t>(), reader.rest().size()));
-      const Role role = std::array{Role::estimator, Role::estimator, Role::gateway, Role::operator_}[choice >> 3 & 3];
+      const ByteView message =
+          reader.raw(std::min<std::size_t>(reader.read<std::uint8_t>(), reader.rest().size()));
+      const Role role =
+          std::array{Role::estimator, Role::estimator, Role::gateway, Role::operator_}[choice >> 3 & 3];
       world::SimulatedHost& host = (choice & 0x20) != 0 ? *five.gateway : *five.hosts[1];
       host.node().on_message(host.now(), {role, choice & 7U}, message);
       five.world.run_for((choice >> 6) * 2ms);

@@ -16,7 +16,9 @@ using Decisions = std::map<Key, std::string>;
 class MemberNode final : public world::Client {
  public:
   MemberNode(node::Host& host, const site::Site& site)
-      : member(host, site, {[this](Key key, const Value& value) { decisions[key] = as_text(*value.record); }, [](Key) {}}) {}
+      : member(
+            host, site,
+            {[this](Key key, const Value& value) { decisions[key] = as_text(*value.record); }, [](Key) {}}) {}
 
   void on_start(Instant now) override {
     at(now).start();
@@ -24,7 +26,9 @@ class MemberNode final : public world::Client {
   }
   void on_link_up(Instant now, node::Peer peer) override { at(now).on_link_up(peer); }
   void on_link_down(Instant now, node::Peer peer) override { at(now).on_link_down(peer); }
-  void on_message(Instant now, node::Peer from, ByteView message) override { at(now).on_message(from, message); }
+  void on_message(Instant now, node::Peer from, ByteView message) override {
+    at(now).on_message(from, message);
+  }
   void on_wake(Instant now) override { at(now).on_wake(); }
 
   Member& at(Instant now) {
@@ -41,12 +45,15 @@ class LearnerNode final : public world::Client {
   LearnerNode(node::Host& host, const site::SitePtr& site)
       : learner(host, site, [this](Instant, const Decision& decision) {
           MERIDIAN_CHECK(sha256(*decision.record) == decision.digest);
-          MERIDIAN_CHECK(decisions.emplace(Key{decision.slot, decision.version}, as_text(*decision.record)).second);
+          MERIDIAN_CHECK(
+              decisions.emplace(Key{decision.slot, decision.version}, as_text(*decision.record)).second);
         }) {}
 
   void on_link_up(Instant now, node::Peer peer) override { learner.on_link_up(now, peer); }
   void on_link_down(Instant now, node::Peer peer) override { learner.on_link_down(now, peer); }
-  void on_message(Instant now, node::Peer from, ByteView message) override { learner.on_message(now, from, message); }
+  void on_message(Instant now, node::Peer from, ByteView message) override {
+    learner.on_message(now, from, message);
+  }
   void on_wake(Instant now) override { learner.on_wake(now); }
 
   Decisions decisions;
@@ -56,10 +63,12 @@ class LearnerNode final : public world::Client {
 // Five replicas and a gateway that do nothing but agree on what they are offered.
 struct Replicas {
   explicit Replicas(std::uint64_t seed = 1) : world(seed) {
-    static const site::SitePtr site = std::make_shared<const site::Site>(site::make_in_memory(world::make_ring(4)));
+    static const site::SitePtr site =
+        std::make_shared<const site::Site>(site::make_in_memory(world::make_ring(4)));
     log::configure("test", log::Level::silent);
     for (Seat seat = 0; seat < replica_count; ++seat) {
-      hosts[seat] = &world.add(Seats(*site).peer(seat), [](auto& host) { return std::make_unique<MemberNode>(host, *site); });
+      hosts[seat] = &world.add(Seats(*site).peer(seat),
+                               [](auto& host) { return std::make_unique<MemberNode>(host, *site); });
     }
     gateway = &world.add({Role::gateway, site->nodes_with(Role::gateway).front()},
                          [](auto& host) { return std::make_unique<LearnerNode>(host, site); });
@@ -73,7 +82,10 @@ struct Replicas {
   [[nodiscard]] Key key_of(Seat owner) const { return {present() - (present() - owner) % replica_count, 1}; }
 
   void offer(Seat seat, Key key, std::string_view text, int rank = 0) {
-    replica(seat).at(hosts[seat]->now()).voter().offer(key, copy_value(sha256(as_bytes(text)), as_bytes(text)), rank);
+    replica(seat)
+        .at(hosts[seat]->now())
+        .voter()
+        .offer(key, copy_value(sha256(as_bytes(text)), as_bytes(text)), rank);
   }
 
   world::World world;

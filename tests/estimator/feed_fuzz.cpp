@@ -56,7 +56,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const node::Peer liar = cluster->with(Role::concentrator).front()->peer();
   for (world::SimulatedHost* host : cluster->with(Role::estimator)) {
     try {
-      host->node().on_message(host->now(), liar, (data[0] & 1) != 0 ? ByteView(bend_last_record(input, data[0] >> 5)) : input);
+      host->node().on_message(host->now(), liar,
+                              (data[0] & 1) != 0 ? ByteView(bend_last_record(input, data[0] >> 5)) : input);
     } catch (const Malformed&) {  // NOLINT(bugprone-empty-catch): that is the refusal.
     }
   }

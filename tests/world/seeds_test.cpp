@@ -20,8 +20,9 @@ TEST_P(Seeds, KeepEveryPromise) {
   log::configure("world", log::Level::silent);
   for (int seed = GetParam() * seeds_per_batch + 1; seed <= (GetParam() + 1) * seeds_per_batch; ++seed) {
     const Trial trial = run_trial(seed);
-    EXPECT_TRUE(trial.violations.empty()) << fmt::format("world_seeds {} --verbose\n{}\n{}", seed,
-                                                         fmt::join(trial.story, "\n"), fmt::join(trial.violations, "\n"));
+    EXPECT_TRUE(trial.violations.empty())
+        << fmt::format("world_seeds {} --verbose\n{}\n{}", seed, fmt::join(trial.story, "\n"),
+                       fmt::join(trial.violations, "\n"));
     EXPECT_GT(trial.estimates, 10U);
     EXPECT_GT(trial.acknowledged, 40U);
   }

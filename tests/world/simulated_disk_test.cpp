@@ -27,7 +27,8 @@ std::set<std::string> outcomes(const std::function<void(SimulatedDisk&)>& use, D
 using Outcomes = std::set<std::string>;
 
 TEST(SimulatedDisk, KeepsTearsOrDropsAnUnsyncedWrite) {
-  EXPECT_EQ(outcomes([](auto& disk) { disk.open("a")->write_at(0, as_bytes("NE")); }, 1s), (Outcomes{"ol", "Nl", "NE"}));
+  EXPECT_EQ(outcomes([](auto& disk) { disk.open("a")->write_at(0, as_bytes("NE")); }, 1s),
+            (Outcomes{"ol", "Nl", "NE"}));
 }
 
 TEST(SimulatedDisk, ASyncCountsOnlyOnceItHasReturned) {
@@ -52,7 +53,8 @@ TEST(SimulatedDisk, AFailedSyncLosesItsWritesForGood) {
 
 TEST(SimulatedDisk, AnUnsyncedNameMayComeBack) {
   EXPECT_EQ(outcomes([](auto& disk) { disk.remove("a"); }, 1s), (Outcomes{"ol", "missing"}));
-  EXPECT_EQ(outcomes([](auto& disk) { disk.replace_whole("a", as_bytes("NEW")); }, 2ms), (Outcomes{"ol", "NEW"}));
+  EXPECT_EQ(outcomes([](auto& disk) { disk.replace_whole("a", as_bytes("NEW")); }, 2ms),
+            (Outcomes{"ol", "NEW"}));
 }
 
 }  // namespace

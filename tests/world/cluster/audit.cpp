@@ -19,10 +19,15 @@ void Audit::on_delivery(const wire::Delivery& delivery) {
   const auto [entry, is_new] = estimates.try_emplace(key);
   Estimate& estimate = entry->second;
   if (!is_new) {
-    if (estimate.digest != delivery.digest) violation("P1: two contents for {} v{}", name_of(key.slot), key.version);
+    if (estimate.digest != delivery.digest)
+      violation("P1: two contents for {} v{}", name_of(key.slot), key.version);
     return;
   }
-  estimate = {delivery.digest, delivery.model, {}, delivery.estimator, world_.now() - site_->settings.rate.time_of(key.slot)};
+  estimate = {delivery.digest,
+              delivery.model,
+              {},
+              delivery.estimator,
+              world_.now() - site_->settings.rate.time_of(key.slot)};
   for (const wire::NamedFinding& finding : delivery.findings) {
     if (finding.subject == estimation::Subject::station && finding.verdict != estimation::Verdict::flagged &&
         finding.reason <= estimation::Reason::stamp_far_from_now) {

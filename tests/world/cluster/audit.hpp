@@ -15,8 +15,8 @@ class Audit {
  public:
   struct Estimate {
     Digest digest{};
-Digest model{};
-std::set<StationId> absent;
+    Digest model{};
+    std::set<StationId> absent;
     std::string estimator;
     Duration age{};  // When a subscriber first had it.
   };
@@ -42,7 +42,8 @@ std::set<StationId> absent;
   std::set<FrameKey> acknowledged;
 
  private:
-  void count_vote(const SimulatedHost& from, agreement::Key key, agreement::Round round, const Digest& digest);
+  void count_vote(const SimulatedHost& from, agreement::Key key, agreement::Round round,
+                  const Digest& digest);
 
   const World& world_;
   site::SitePtr site_;

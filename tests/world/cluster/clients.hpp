@@ -26,9 +26,6 @@ class SimulatedStation final : public Client, station::Links {
   void on_message(Instant now, node::Peer from, ByteView message) override;
   void on_wake(Instant now) override;
 
-  
-
-  
   bool forges_first = false;  // A frame with other values and the genuine proof goes before each genuine one.
 
  private:
@@ -36,7 +33,6 @@ class SimulatedStation final : public Client, station::Links {
   void hang_up(NodeId concentrator) override;
   void send(NodeId concentrator, ByteView message) override;
   void send_datagram(NodeId concentrator, ByteView message) override;
-  
 
   SimulatedHost& host_;
   site::SitePtr site_;

@@ -33,7 +33,8 @@ class Drill {
  private:
   SimulatedHost& pick_machine() {
     while (true) {
-      SimulatedHost* host = random_.pick(random_.chance(0.5) ? cluster_.with(Role::estimator) : cluster_.nodes());
+      SimulatedHost* host =
+          random_.pick(random_.chance(0.5) ? cluster_.with(Role::estimator) : cluster_.nodes());
       if (host != cluster_.with(Role::gateway).front()) return *host;
     }
   }
@@ -65,7 +66,8 @@ class Drill {
     SimulatedHost& first = pick_machine();
     SimulatedHost* second = &first;
     // A station's two paths are its protection against one lost concentrator only.
-    while (second == &first || (first.peer().role == Role::concentrator && second->peer().role == first.peer().role)) {
+    while (second == &first ||
+           (first.peer().role == Role::concentrator && second->peer().role == first.peer().role)) {
       second = &pick_machine();
     }
     tell_(fmt::format("{} and {} are destroyed", cluster_.name_of(first), cluster_.name_of(*second)));

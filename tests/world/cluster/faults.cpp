@@ -60,14 +60,17 @@ Fault inflict(Cluster& cluster, SimulatedHost& host, Trouble trouble) {
     case Trouble::deaf:
       return fault("can't hear", cut(world, host, everyone, false));
     case Trouble::mute_to_one_role:
-      return fault(fmt::format("can't send to any {}", to_string(role)), cut(world, host, cluster.with(role), true));
+      return fault(fmt::format("can't send to any {}", to_string(role)),
+                   cut(world, host, cluster.with(role), true));
     case Trouble::deaf_to_one_role:
-      return fault(fmt::format("can't hear any {}", to_string(role)), cut(world, host, cluster.with(role), false));
+      return fault(fmt::format("can't hear any {}", to_string(role)),
+                   cut(world, host, cluster.with(role), false));
     case Trouble::cut_from_one_node:
       return fault(fmt::format("can't {} {}", outward ? "send to" : "hear", cluster.name_of(*one)),
                    cut(world, host, {one}, outward));
     case Trouble::clock_stepped: {
-      const Duration step = (outward ? 1 : -1) * random.between(1ms, random.pick<Duration>({100ms, 20s, 100h}));
+      const Duration step =
+          (outward ? 1 : -1) * random.between(1ms, random.pick<Duration>({100ms, 20s, 100h}));
       host.step_clock(step);
       return fault(fmt::format("has its clock stepped by {} s", to_seconds(step)),
                    [&host, step] { host.step_clock(-step); });

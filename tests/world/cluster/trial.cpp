@@ -23,7 +23,8 @@ Trial run_trial(std::uint64_t seed) {
   Cluster cluster(seed, choose_layout(random, drill));
   Trial trial;
   const Story tell = [&](const std::string& line) {
-    trial.story.push_back(fmt::format("at {:.3f} s: {}", to_seconds(cluster.world.now() - World::beginning), line));
+    trial.story.push_back(
+        fmt::format("at {:.3f} s: {}", to_seconds(cluster.world.now() - World::beginning), line));
   };
   const Layout& layout = cluster.layout;
   tell(fmt::format("a {}: {} frames/s, W {} ms, zones {} ms apart, solves {} ms, {} paths, {} stores",

@@ -19,8 +19,8 @@ Trial run_trial(std::uint64_t seed);
 
 using Story = std::function<void(const std::string& line)>;
 
-// Faults that must go unnoticed, one after another: any one machine troubled in any way, any two destroyed, or
-// every estimator restarted in turn.
+// Faults that must go unnoticed, one after another: any one machine troubled in any way, any two destroyed,
+// or every estimator restarted in turn.
 void run_drill(Cluster& cluster, const Story& tell);
 
 // Many faults at once, which may cost time but no promise. It harms no more disks than the promises allow.

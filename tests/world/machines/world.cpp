@@ -140,8 +140,9 @@ void World::enqueue(const std::shared_ptr<Link>& link, int side, std::optional<B
   Link::End& end = link->ends[side];
   end.bytes += message ? message->size() : 0;
   end.sent.push_back(std::move(message));
-  const Duration stall =
-      !is_user(link->ends[0].host->peer().role) && random_.chance(network.stall_chance) ? random_.between(10ms, 200ms) : 0us;
+  const Duration stall = !is_user(link->ends[0].host->peer().role) && random_.chance(network.stall_chance)
+                             ? random_.between(10ms, 200ms)
+                             : 0us;
   end.last_arrival = std::max(end.last_arrival, now() + stall + delay(*end.host, *link->ends[1 - side].host));
   at(end.last_arrival, [this, link, side] {
     ++link->ends[side].arrived;
