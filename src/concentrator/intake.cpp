@@ -2,6 +2,8 @@
 
 #include <sodium.h>
 
+#include "site/roster.hpp"
+
 namespace meridian::concentrator {
 namespace {
 
@@ -10,6 +12,7 @@ using estimation::Reason;
 // It may be the cluster's clock that is wrong, so a frame this far ahead is left to be resent and not
 // refused.
 constexpr Duration early_resent_max = 60s;
+constexpr Duration clock_comparison_time = 1s;
 // About 15 s of a full region. Buffers and tickets can double it, and a concentrator must stay under 100 MB.
 constexpr std::size_t backlog_bytes_max = 32 << 20;
 
@@ -64,6 +67,8 @@ void Intake::on_site(Instant now, const site::SitePtr& site) {
 
 void Intake::note_sockets_read(Instant now) {
   sockets_read_at_ = now;
+  const bool in_touch = 2 * feed_.replicas_reached(now) > site::estimator_count;
+  out_of_touch_at_ = in_touch ? std::min(out_of_touch_at_.value_or(now), now) : now;
   rivals_.start_checks();
 }
 
@@ -80,7 +85,9 @@ void Intake::take(Instant now, Station& station, const frames::ConfigurationPtr&
   };
   if (!placement || delay < -wire::feed_early_max) {
     complain(placement ? Reason::stamp_far_from_now : Reason::undecodable_frame);
-    if (!placement || delay < -early_resent_max) refuse(station, origin);
+    // Until we have compared clocks with a majority of estimators, it may be ours that is wrong.
+    const bool sure_of_time = now - out_of_touch_at_.value_or(now) >= clock_comparison_time;
+    if (!placement || (delay < -early_resent_max && sure_of_time)) refuse(station, origin);
     return;
   }
 

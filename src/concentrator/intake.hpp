@@ -65,6 +65,7 @@ class Intake {
   RivalChecker rivals_;
   Instant last_rival_at_;
   Instant sockets_read_at_;
+  std::optional<Instant> out_of_touch_at_;  // When it last reached no majority of estimators.
   Duration slowest_save_{};
   int late_balance_ = 0;
   std::array<std::uint64_t, 2> fingerprint_key_;
