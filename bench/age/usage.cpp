@@ -29,8 +29,10 @@ double cpu_s_of(const std::vector<std::string>& stat) { return seconds_of(stat, 
 }  // namespace
 
 Usage take_usage(const site::Site& site) {
-  const auto answers = node::query_status(site, site.nodes, std::make_shared<net::Tls>(site::user_credential(site)));
-  Usage usage{.taken = net::steady_clock(), .machine_cpu_s = seconds_of(words_of("/proc/stat"), {1, 2, 3, 6, 7, 8})};
+  const auto answers =
+      node::query_status(site, site.nodes, std::make_shared<net::Tls>(site::user_credential(site)));
+  Usage usage{.taken = net::steady_clock(),
+              .machine_cpu_s = seconds_of(words_of("/proc/stat"), {1, 2, 3, 6, 7, 8})};
   for (std::size_t i = 0; i < answers.size(); ++i) {
     if (answers[i].contains("error")) continue;
     Usage::Process& node = usage.nodes[site.nodes[i].name];
@@ -74,18 +76,20 @@ double print_usage(const Usage& before, const Usage& after) {
   fmt::print("role          nodes   cores  busiest  largest MB: start    end  Mbit/s: in     out\n");
   double cores = 0;
   for (const auto& [role, row] : rows) {
-    fmt::print("{:<13} {:5} {:7.2f} {:8.2f} {:18.0f} {:6.0f} {:11.0f} {:7.0f}\n", role, row.nodes, row.cores, row.busiest,
-               row.first_mb, row.last_mb, row.in_mbit_s, row.out_mbit_s);
+    fmt::print("{:<13} {:5} {:7.2f} {:8.2f} {:18.0f} {:6.0f} {:11.0f} {:7.0f}\n", role, row.nodes, row.cores,
+               row.busiest, row.first_mb, row.last_mb, row.in_mbit_s, row.out_mbit_s);
     cores += row.cores;
   }
   const auto own_cores = [&](const std::string& threads) {
     const bool known = before.own_cpu_s.contains(threads) && after.own_cpu_s.contains(threads);
     return known ? (after.own_cpu_s.at(threads) - before.own_cpu_s.at(threads)) / span_s : 0;
   };
-  fmt::print("The benchmark's own cores: stations {:.2f}, subscribers {:.2f}, checking {:.2f}. Busy on this machine: "
-             "{:.1f} of {}.\n",
-             own_cores("stations"), own_cores("subscribers"), own_cores("judge"),
-             (after.machine_cpu_s - before.machine_cpu_s) / span_s, std::thread::hardware_concurrency());
+  fmt::print(
+      "The benchmark's own cores: stations {:.2f}, subscribers {:.2f}, checking {:.2f}. Busy on this "
+      "machine: "
+      "{:.1f} of {}.\n",
+      own_cores("stations"), own_cores("subscribers"), own_cores("judge"),
+      (after.machine_cpu_s - before.machine_cpu_s) / span_s, std::thread::hardware_concurrency());
   return cores;
 }
 

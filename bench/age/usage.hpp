@@ -18,9 +18,9 @@ struct Usage {
   };
 
   Duration taken{};
-  std::map<std::string, Process> nodes;         // By name; only those that answer.
-  std::map<std::string, double> own_cpu_s;      // By the threads' name.
-  double machine_cpu_s = 0;                     // Of everything that runs here.
+  std::map<std::string, Process> nodes;     // By name; only those that answer.
+  std::map<std::string, double> own_cpu_s;  // By the threads' name.
+  double machine_cpu_s = 0;                 // Of everything that runs here.
 };
 
 Usage take_usage(const site::Site& site);

@@ -71,7 +71,8 @@ std::vector<std::string> shortfalls_of(const Outcome& outcome, const Summary& su
   expect(summary.skipped == 0, fmt::format("{} timestamps were skipped", summary.skipped));
   // With a shorter pause between scenarios, a slow recovery can't be told.
   const Slot watched_slots = outcome.grades.rbegin()->first - outcome.until;
-  expect(summary.recovery_s.value_or(static_cast<double>(watched_slots) / outcome.rate.per_second) <= recovery_s_max,
+  expect(summary.recovery_s.value_or(static_cast<double>(watched_slots) / outcome.rate.per_second) <=
+             recovery_s_max,
          "honest channels were not all back within 5 s");
   expect(!total.stations_lagged(), "the stations were too late for this to count");
 

@@ -73,9 +73,9 @@ Answer::Answer(const estimation::State& state, const grid::Model& model)
 
 void Grade::add(const Grade& other) {
   for (const auto count :
-       {&Grade::slots, &Grade::unusable_slots, &Grade::outside_bound, &Grade::excused, &Grade::beyond_six_sigmas,
-        &Grade::determined, &Grade::frames_due, &Grade::frames_tardy, &Grade::lost, &Grade::honest,
-        &Grade::honest_missing, &Grade::honest_excluded, &Grade::honest_flagged, &Grade::bad,
+       {&Grade::slots, &Grade::unusable_slots, &Grade::outside_bound, &Grade::excused,
+        &Grade::beyond_six_sigmas, &Grade::determined, &Grade::frames_due, &Grade::frames_tardy, &Grade::lost,
+        &Grade::honest, &Grade::honest_missing, &Grade::honest_excluded, &Grade::honest_flagged, &Grade::bad,
         &Grade::bad_kept, &Grade::accusations, &Grade::other_findings}) {
     this->*count += other.*count;
   }
@@ -112,7 +112,7 @@ bool Grader::due_in_time(const World& world, grid::StationIndex station, Slot sl
 void Grader::grade_channels(const World& world, const Moment& moment, const Answer& answer, Grade& grade) {
   const grid::Model& model = world.model();
   signed_station_faulty_ = false;
-present_.assign(rows_->size(), 1);
+  present_.assign(rows_->size(), 1);
   std::fill_n(present_.begin(), model.channels.size(), 0);
   for (grid::StationIndex station = 0; station < std::ssize(model.stations); ++station) {
     const std::uint8_t marks = marks_of(world, moment, station);
@@ -132,7 +132,7 @@ present_.assign(rows_->size(), 1);
                            simulation::shift_sigmas(model.channels[spec.first_channel + i],
                                                     sent_.values_pu[i], sound_.values_pu[i]) > bad_sigmas;
       signed_station_faulty_ = signed_station_faulty_ || (far_off && spec.is_signed());
- if ((marks & Ledger::genuine) == 0 || far_off) {
+      if ((marks & Ledger::genuine) == 0 || far_off) {
         ++grade.bad;
         grade.bad_kept += use == Use::used ? 1 : 0;
         continue;

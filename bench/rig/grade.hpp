@@ -89,7 +89,7 @@ class Grader {
   solver::RowsPtr rows_;
   solver::Observability observability_;
   solver::Flags present_;
-bool signed_station_faulty_ = false;
+  bool signed_station_faulty_ = false;
   simulation::Report sent_, sound_;
 };
 

@@ -45,14 +45,17 @@ void Judge::submit_sample(const client::Estimate& estimate) {
 std::map<Slot, Grade> Judge::grades(Slot from, Slot until) {
   std::unique_lock lock(mutex_);
   changed_.wait(lock, [&] {
-    return (waiting_.empty() || waiting_.front().slot >= until) && (in_hand_.empty() || *in_hand_.begin() >= until);
+    return (waiting_.empty() || waiting_.front().slot >= until) &&
+           (in_hand_.empty() || *in_hand_.begin() >= until);
   });
   return {grades_.lower_bound(from), grades_.lower_bound(until)};
 }
 
-void Judge::compare(const client::Estimate& sample, const client::Estimate& whole, const grid::Topology& topology) {
+void Judge::compare(const client::Estimate& sample, const client::Estimate& whole,
+                    const grid::Topology& topology) {
   std::vector<std::int32_t> rows;
-  for (const std::int32_t number : *sample.bus_numbers) rows.push_back(std::max(topology.find_bus(number), 0));
+  for (const std::int32_t number : *sample.bus_numbers)
+    rows.push_back(std::max(topology.find_bus(number), 0));
   ++samples_compared_;
   if (encode(whole.buses.take(rows)) != encode(sample.buses)) ++samples_differing_;
 }

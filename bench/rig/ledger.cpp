@@ -23,7 +23,9 @@ class Ledger::Clerk final : public simulation::Witness {
  public:
   explicit Clerk(Ledger& ledger) : ledger_(ledger) {}
 
-  std::uint64_t identify(ByteView frame, ByteView proof) override { return ledger_.auditing_ ? hash_of(frame, proof) : 0; }
+  std::uint64_t identify(ByteView frame, ByteView proof) override {
+    return ledger_.auditing_ ? hash_of(frame, proof) : 0;
+  }
 
   void see(const simulation::Sighting& sighting) override {
     const auto place = ledger_.place_of(ledger_.model_->find_station(sighting.station), sighting.slot);
@@ -52,7 +54,8 @@ class Ledger::Clerk final : public simulation::Witness {
       case Happening::resent: {
         const bool in_time = sighting.time <= settings.rate.time_of(sighting.slot) + settings.wait;
         const bool plain_device = sighting.concentrator == 0;
-        return (in_time && !ledger_.broken_[sighting.concentrator] ? on_time : 0) | (plain_device ? saved : 0);
+        return (in_time && !ledger_.broken_[sighting.concentrator] ? on_time : 0) |
+               (plain_device ? saved : 0);
       }
       case Happening::saved:
         return saved;
@@ -65,7 +68,8 @@ class Ledger::Clerk final : public simulation::Witness {
 };
 
 Ledger::Ledger(const site::Site& site, Instant from, Duration span, bool auditing)
- : auditing_(auditing), model_(site.models.back().model),
+    : auditing_(auditing),
+      model_(site.models.back().model),
       settings_(site.settings),
       first_(settings_.rate.nearest(from)),
       saved_hash_sums_(settings_.rate.slots_in(span)),
@@ -87,7 +91,7 @@ std::uint8_t Ledger::marks(grid::StationIndex station, Slot slot) const {
 
 Ledger::Audit Ledger::audit(const site::SitePtr& site, Slot from, Slot until) const {
   MERIDIAN_CHECK(auditing_);
-Audit audit;
+  Audit audit;
   std::uint64_t found = 0;
   std::vector<std::uint64_t> hash_sums(until - from);
   const auto read_block = [&](const archive::Block& block) {

@@ -11,11 +11,12 @@ namespace meridian::bench {
 class Ledger {
  public:
   enum Mark : std::uint8_t {
-    genuine = 1,   // The station itself made a frame,
-    faulty = 2,    // though with a bad sensor or clock.
-    forged = 4,    // A forger made one, in its place or as well.
-    on_time = 8,   // A frame was on its way to a working concentrator by t + W.
-    saved = 16,    // A concentrator acknowledged one. A plain device hears nothing, so all that it sent is owed.
+    genuine = 1,  // The station itself made a frame,
+    faulty = 2,   // though with a bad sensor or clock.
+    forged = 4,   // A forger made one, in its place or as well.
+    on_time = 8,  // A frame was on its way to a working concentrator by t + W.
+    saved =
+        16,  // A concentrator acknowledged one. A plain device hears nothing, so all that it sent is owed.
   };
 
   // Slots outside the span have no marks. audit() needs `auditing`, which costs a hash of every frame.
@@ -41,7 +42,7 @@ class Ledger {
   [[nodiscard]] std::optional<std::size_t> place_of(grid::StationIndex station, Slot slot) const;
 
   bool auditing_;
-grid::ModelPtr model_;
+  grid::ModelPtr model_;
   site::Settings settings_;
   Slot first_;
   std::vector<std::atomic<std::uint64_t>> saved_hash_sums_;  // By slot.

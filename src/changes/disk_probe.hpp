@@ -8,7 +8,8 @@
 
 namespace meridian::changes {
 
-// The median of a few writes and syncs about the size of a store's. It blocks. Without a clock, no time is given.
+// The median of a few writes and syncs about the size of a store's. It blocks. Without a clock, no time is
+// given.
 inline DiskReport measure_disk(Disk& disk, const std::function<Duration()>& clock) {
   DiskReport report;
   try {

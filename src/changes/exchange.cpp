@@ -70,7 +70,8 @@ void Exchange::save_next() {
 
 void Exchange::on_wake(Instant now) {
   if (!save_again_at_) return;
-  if (now < *save_again_at_ && *save_again_at_ <= now + pause_after_failed_save) return host_.wake_by(*save_again_at_);
+  if (now < *save_again_at_ && *save_again_at_ <= now + pause_after_failed_save)
+    return host_.wake_by(*save_again_at_);
   save_again_at_.reset();
   save_next();
 }
@@ -105,7 +106,8 @@ bool Exchange::on_message(node::Peer from, ByteView message) {
   const std::uint8_t kind = kind_of(message);
   if (kind == ListRequest::kind || kind == PieceRequest::kind) {
     if (from.role == Role::station || !is_source_) throw Malformed("it may not read site changes here");
-    if (host_.queued_bytes(from) > backlog_bytes_max) throw Malformed("it asks for site changes faster than it reads");
+    if (host_.queued_bytes(from) > backlog_bytes_max)
+      throw Malformed("it asks for site changes faster than it reads");
     kind == ListRequest::kind ? send_list(from) : send_piece(from, decode<PieceRequest>(message));
     return true;
   }
@@ -125,7 +127,8 @@ bool Exchange::on_message(node::Peer from, ByteView message) {
 
 void Exchange::send_list(node::Peer to) {
   Holdings holdings{.complete = true, .current = handlers_.is_current()};
-  for (const auto& [id, change] : held_) (unsaved_.contains(id) ? holdings.unsaved : holdings.saved).push_back(id);
+  for (const auto& [id, change] : held_)
+    (unsaved_.contains(id) ? holdings.unsaved : holdings.saved).push_back(id);
   host_.send(to, holdings);
 }
 
@@ -161,7 +164,8 @@ void Exchange::fetch_more() {
 
 void Exchange::on_piece(node::Peer from, const Piece& piece) {
   const auto fetch = fetches_.find(piece.id);
-  if (fetch == fetches_.end() || fetch->second.from != from || fetch->second.so_far.size() != piece.offset) return;
+  if (fetch == fetches_.end() || fetch->second.from != from || fetch->second.so_far.size() != piece.offset)
+    return;
   Bytes& so_far = fetch->second.so_far;
   if (so_far.size() + piece.bytes.size() > site::change_bytes_max) throw Malformed("a change has no end");
   Writer(so_far).raw(piece.bytes);

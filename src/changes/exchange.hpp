@@ -9,7 +9,9 @@
 namespace meridian::changes {
 
 // Concentrators may be in an attacker's hands, so nobody takes a change, or word of one, from them.
-constexpr bool is_source(Role role) { return role == Role::store || role == Role::estimator || role == Role::gateway; }
+constexpr bool is_source(Role role) {
+  return role == Role::store || role == Role::estimator || role == Role::gateway;
+}
 
 // Keeps one node's set of changes, on its disk too, and equal to its neighbours'. Nodes tell each other
 // what they hold, and each pulls what it lacks, a piece at a time.

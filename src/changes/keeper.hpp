@@ -20,6 +20,7 @@ ProcessHooks hooks_of_this_process();
 // on the host's disk, passes them on, takes new ones from users, and calls Host::adopt_site and the role's
 // on_site. The role is made in on_start; an estimator, once it has compared changes with enough other nodes
 // to know the current model. A site made in memory takes unsigned changes.
-std::unique_ptr<node::Node> make_node(node::Host& host, site::SitePtr site, RoleMaker make_role, ProcessHooks hooks = {});
+std::unique_ptr<node::Node> make_node(node::Host& host, site::SitePtr site, RoleMaker make_role,
+                                      ProcessHooks hooks = {});
 
 }  // namespace meridian::changes

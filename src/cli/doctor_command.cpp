@@ -13,7 +13,8 @@ struct Options {
 int run(const Options& options) {
   const site::SitePtr site = changes::open_current_site(options.folder);
   bool failed = false;
-  for (const auto& [check, severity, finding] : operations::diagnose(*site, operations::examine(*site, site::user_credential(*site)))) {
+  for (const auto& [check, severity, finding] :
+       operations::diagnose(*site, operations::examine(*site, site::user_credential(*site)))) {
     const char* verdict = std::array{"ok", "warning", "failure"}.at(static_cast<std::size_t>(severity));
     failed = failed || severity == operations::Severity::failure;
     if (options.json) {
@@ -25,12 +26,13 @@ int run(const Options& options) {
   return failed ? 1 : 0;
 }
 
-const Command doctor("doctor", "Check clocks, links, certificates, disks and the separation of copies", [](CLI::App& app) -> Command::Run {
-  const auto options = std::make_shared<Options>();
-  app.add_option("SITE", options->folder, "A site, or a user's bundle")->required();
-  app.add_flag("--json", options->json, "One JSON object a line");
-  return [options] { return run(*options); };
-});
+const Command doctor("doctor", "Check clocks, links, certificates, disks and the separation of copies",
+                     [](CLI::App& app) -> Command::Run {
+                       const auto options = std::make_shared<Options>();
+                       app.add_option("SITE", options->folder, "A site, or a user's bundle")->required();
+                       app.add_flag("--json", options->json, "One JSON object a line");
+                       return [options] { return run(*options); };
+                     });
 
 }  // namespace
 }  // namespace meridian::cli

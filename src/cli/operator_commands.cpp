@@ -35,7 +35,8 @@ struct Options : ChangeOptions {
   }
 };
 
-Command::Run committing(const std::shared_ptr<Options>& options, site::Action (*make)(const Options&, const site::Site&)) {
+Command::Run committing(const std::shared_ptr<Options>& options,
+                        site::Action (*make)(const Options&, const site::Site&)) {
   return [options, make] {
     changes::Desk desk = changes::open_desk(options->folder);
     const site::Action action = make(*options, *desk.site());
@@ -76,11 +77,15 @@ Command::Run define_flagging(CLI::App& app) {
   options->add_site_and_note(app);
   app.add_option("CONCENTRATOR", options->name, "Its name")->required();
   app.add_flag("--undo", options->undo, "Put it back to work");
-  return committing(options, [](const Options& given, const site::Site&) -> site::Action { return Flagging{given.name, !given.undo}; });
+  return committing(options, [](const Options& given, const site::Site&) -> site::Action {
+    return Flagging{given.name, !given.undo};
+  });
 }
 
-const Command drain("drain", "Have a concentrator send its stations elsewhere", define_flagging<site::SetDraining>);
-const Command ban("ban", "Stop every node from listening to a concentrator", define_flagging<site::SetBanned>);
+const Command drain("drain", "Have a concentrator send its stations elsewhere",
+                    define_flagging<site::SetDraining>);
+const Command ban("ban", "Stop every node from listening to a concentrator",
+                  define_flagging<site::SetBanned>);
 
 const Command hold("hold", "Keep a span of the archive past the retention time", [](CLI::App& app) {
   const auto options = std::make_shared<Options>();
@@ -93,22 +98,26 @@ const Command hold("hold", "Keep a span of the archive past the retention time",
     if (given.undo) return site::ReleaseHold{given.name};
     if (given.from.empty() || given.to.empty()) throw Error("give --from and --to, or --release");
     const SlotRate rate = site.settings.rate;
-    return site::SetHold{{given.name, rate.at_or_after(*optional_time(given.from)), rate.at_or_after(*optional_time(given.to))}};
+    return site::SetHold{{given.name, rate.at_or_after(*optional_time(given.from)),
+                          rate.at_or_after(*optional_time(given.to))}};
   });
 });
 
 // JSON's escapes keep a user's text from moving the cursor, or passing for a line of the record.
 std::string harmless(const std::string& text) {
-  const std::string quoted = nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  const std::string quoted =
+      nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
   return quoted.substr(1, quoted.size() - 2);
 }
 
 void print_entry(const nlohmann::json& entry) {
   constexpr std::size_t lines_max = 8;
-  fmt::print("{}  {}  {} {}{}\n", entry.value("time", ""), entry.value("id", "").substr(0, 12), entry.value("role", ""),
-             harmless(entry["user"]), entry["signer"] == entry["user"] ? "" : " through " + harmless(entry["signer"]));
+  fmt::print("{}  {}  {} {}{}\n", entry.value("time", ""), entry.value("id", "").substr(0, 12),
+             entry.value("role", ""), harmless(entry["user"]),
+             entry["signer"] == entry["user"] ? "" : " through " + harmless(entry["signer"]));
   const nlohmann::json& actions = entry["actions"];
-  for (std::size_t i = 0; i < std::min(actions.size(), lines_max); ++i) fmt::print("    {}\n", harmless(actions[i]));
+  for (std::size_t i = 0; i < std::min(actions.size(), lines_max); ++i)
+    fmt::print("    {}\n", harmless(actions[i]));
   if (actions.size() > lines_max) fmt::print("    and {} more\n", actions.size() - lines_max);
   for (const char* key : {"note", "void"}) {
     if (!entry.value(key, "").empty()) fmt::print("    {}: {}\n", key, harmless(entry[key]));
@@ -121,10 +130,12 @@ const Command audit("audit", "List who changed what, oldest first", [](CLI::App&
   app.add_flag("--json", options->json, "One JSON object a line");
   app.add_flag("--offline", options->offline, "Only the changes that this folder has; don't ask the cluster");
   return [options] {
-    const site::SitePtr site = options->offline ? site::open_site(options->folder) : changes::open_desk(options->folder).site();
+    const site::SitePtr site =
+        options->offline ? site::open_site(options->folder) : changes::open_desk(options->folder).site();
     for (const site::ChangePtr& change : site->history->changes) {
       const nlohmann::json entry = changes::audit_entry(*site, *change);
-      options->json ? print_line(entry.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)) : print_entry(entry);
+      options->json ? print_line(entry.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace))
+                    : print_entry(entry);
     }
     return 0;
   };

@@ -18,7 +18,8 @@ agreement::DeclareDead declaration_of(const site::Site& site, const std::vector<
   agreement::DeclareDead declaration;
   for (const std::string& name : std::set(names.begin(), names.end())) {
     const site::NodeSpec* node = site.find_node(name);
-    if (!node || node->role != Role::estimator) throw Error("--dead: this site has no estimator named {}", name);
+    if (!node || node->role != Role::estimator)
+      throw Error("--dead: this site has no estimator named {}", name);
     declaration.replicas.push_back(node->id);
   }
   if (declaration.replicas.size() != 2) {
@@ -45,7 +46,8 @@ int run(const Options& options) {
     node::Session session(*site, survivor, tls);
     session.send(declaration);
     const bool was_waiting = decode<agreement::DeclarationHeard>(session.receive()).was_waiting;
-    fmt::print("{} {}\n", survivor.name, was_waiting ? "will resume without them" : "was not waiting for them");
+    fmt::print("{} {}\n", survivor.name,
+               was_waiting ? "will resume without them" : "was not waiting for them");
   }
   return 0;
 }
@@ -54,7 +56,8 @@ const Command resume("resume", "Let three estimators start again without the oth
                      [](CLI::App& app) -> Command::Run {
                        const auto options = std::make_shared<Options>();
                        app.add_option("SITE", options->folder, "A site, or an operator's bundle")->required();
-                       app.add_option("--dead", options->dead, "The two dead estimators, with a comma between")
+                       app.add_option("--dead", options->dead,
+                                      "The two dead estimators, with a comma between")
                            ->delimiter(',')
                            ->required();
                        return [options] { return run(*options); };

@@ -15,16 +15,19 @@ struct Options : ChangeOptions {
   void add_place(CLI::App& app) {
     app.add_option("--host", place.host, "The machine's name or address");
     app.add_option("--zone", place.zone, "Its data centre");
-    app.add_option("--first-port", place.first_port, "The first of the ports to use")->check(CLI::Range(1024, 65000));
+    app.add_option("--first-port", place.first_port, "The first of the ports to use")
+        ->check(CLI::Range(1024, 65000));
   }
 };
 
 void say_how_to_start(const site::Site& site, const site::NodeSpec& node) {
   if (site.trial) {
-    fmt::print("Saved: {} is on port {}, and a running `meridian up` starts it.\n", node.name, node.link_port);
+    fmt::print("Saved: {} is on port {}, and a running `meridian up` starts it.\n", node.name,
+               node.link_port);
   } else {
-    fmt::print("Saved: {0} is at {1}:{2}. Copy {3}/bundles/machines/{4} there, and run `meridian up` on it.\n", node.name,
-               node.host, node.link_port, site.folder.string(), node.machine);
+    fmt::print(
+        "Saved: {0} is at {1}:{2}. Copy {3}/bundles/machines/{4} there, and run `meridian up` on it.\n",
+        node.name, node.host, node.link_port, site.folder.string(), node.machine);
   }
 }
 
@@ -33,46 +36,55 @@ const Command roster("roster", "Add and remove nodes, and replace machines", [](
   Verbs verbs(app);
   CLI::App& adding = verbs.add("add", "Add a node, and give it its share of the work", [options] {
     changes::Desk desk = changes::open_desk(options->folder);
-    const site::NodeSpec node = operations::add_node(desk, *parse_role(options->role), options->place, options->note);
+    const site::NodeSpec node =
+        operations::add_node(desk, *parse_role(options->role), options->place, options->note);
     say_how_to_start(*desk.site(), node);
   });
   options->add_site_and_note(adding);
-  adding.add_option("ROLE", options->role)->required()->transform(CLI::IsMember({"concentrator", "store", "gateway"}, CLI::ignore_case));
+  adding.add_option("ROLE", options->role)
+      ->required()
+      ->transform(CLI::IsMember({"concentrator", "store", "gateway"}, CLI::ignore_case));
   adding.add_option("--machine", options->place.machine, "One of the site's, or a new one");
   options->add_place(adding);
 
-  CLI::App& removing = verbs.add("remove", "Move a node's work to the others, and revoke its credential", [options] {
-    changes::Desk desk = changes::open_desk(options->folder);
-    operations::remove_node(desk, options->name, options->note, print_line);
-    fmt::print("Removed {}.\n", options->name);
-  });
+  CLI::App& removing =
+      verbs.add("remove", "Move a node's work to the others, and revoke its credential", [options] {
+        changes::Desk desk = changes::open_desk(options->folder);
+        operations::remove_node(desk, options->name, options->note, print_line);
+        fmt::print("Removed {}.\n", options->name);
+      });
   options->add_site_and_note(removing);
   removing.add_option("NODE", options->name, "Its name")->required();
 
   CLI::App& replacing = verbs.add("replace", "Put a dead machine's nodes on a new one", [options] {
     changes::Desk desk = changes::open_desk(options->folder);
-    for (const auto& node : operations::replace_machine(desk, options->place, options->force, options->note)) {
+    for (const auto& node :
+         operations::replace_machine(desk, options->place, options->force, options->note)) {
       say_how_to_start(*desk.site(), node);
     }
   });
   options->add_site_and_note(replacing);
-  replacing.add_option("MACHINE", options->place.machine, "Its name, which the new one takes over")->required();
+  replacing.add_option("MACHINE", options->place.machine, "Its name, which the new one takes over")
+      ->required();
   options->add_place(replacing);
   replacing.add_flag("--force", options->force, "Even though its nodes still answer");
   return verbs.chosen();
 });
 
-const Command restart("restart", "Restart nodes one at a time, without a gap in the estimates", [](CLI::App& app) -> Command::Run {
-  const auto options = std::make_shared<Options>();
-  options->add_site_and_note(app);
-  app.add_option("NODES", options->names, "Their names; every node if none is named");
-  app.add_option("--pause", options->pause_s, "Seconds to rest after each (2)")->check(CLI::Range(0.0, 3600.0));
-  return [options] {
-    changes::Desk desk = changes::open_desk(options->folder);
-    operations::restart_nodes(desk, options->names, from_seconds(options->pause_s), options->note, print_line);
-    return 0;
-  };
-});
+const Command restart("restart", "Restart nodes one at a time, without a gap in the estimates",
+                      [](CLI::App& app) -> Command::Run {
+                        const auto options = std::make_shared<Options>();
+                        options->add_site_and_note(app);
+                        app.add_option("NODES", options->names, "Their names; every node if none is named");
+                        app.add_option("--pause", options->pause_s, "Seconds to rest after each (2)")
+                            ->check(CLI::Range(0.0, 3600.0));
+                        return [options] {
+                          changes::Desk desk = changes::open_desk(options->folder);
+                          operations::restart_nodes(desk, options->names, from_seconds(options->pause_s),
+                                                    options->note, print_line);
+                          return 0;
+                        };
+                      });
 
 }  // namespace
 }  // namespace meridian::cli

@@ -27,14 +27,16 @@ int run(const Options& options) {
   return options.wait_s > 0 && !status["ready"] ? 1 : 0;
 }
 
-const Command status("status", "Show which nodes are up, and whether estimates flow", [](CLI::App& app) -> Command::Run {
-  const auto options = std::make_shared<Options>();
-  app.add_option("SITE", options->folder, "A site, or a user's bundle")->required();
-  app.add_flag("--json", options->json, "One JSON object");
-  app.add_option("--wait", options->wait_s, "Wait up to this many seconds for estimates, and fail if none flow")
-      ->check(CLI::Range(0.0, 86'400.0));
-  return [options] { return run(*options); };
-});
+const Command status("status", "Show which nodes are up, and whether estimates flow",
+                     [](CLI::App& app) -> Command::Run {
+                       const auto options = std::make_shared<Options>();
+                       app.add_option("SITE", options->folder, "A site, or a user's bundle")->required();
+                       app.add_flag("--json", options->json, "One JSON object");
+                       app.add_option("--wait", options->wait_s,
+                                      "Wait up to this many seconds for estimates, and fail if none flow")
+                           ->check(CLI::Range(0.0, 86'400.0));
+                       return [options] { return run(*options); };
+                     });
 
 }  // namespace
 }  // namespace meridian::cli

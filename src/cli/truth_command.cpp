@@ -31,23 +31,26 @@ int run(const Options& options) {
     }
     const std::string time = format_time(rate.time_of(slot));
     for (std::size_t bus = 0; bus < voltages.size(); ++bus) {
-      fmt::print("{},{},{:.9f},{:.7f}\n", time, world->model().network.buses[bus].number, std::abs(voltages[bus]),
-                 to_degrees(std::arg(voltages[bus])));
+      fmt::print("{},{},{:.9f},{:.7f}\n", time, world->model().network.buses[bus].number,
+                 std::abs(voltages[bus]), to_degrees(std::arg(voltages[bus])));
     }
   }
   return 0;
 }
 
-const Command truth("truth", "Print the simulated world's true bus voltages", [](CLI::App& app) -> Command::Run {
-  const auto options = std::make_shared<Options>();
-  app.add_option("SITE", options->folder, "A site")->required();
-  add_time_option(app, "--from", options->from, "The first time")->required();
-  add_time_option(app, "--to", options->to, "Up to but not including this time")->required();
-  add_world_options(app, options->world);
-  app.add_option("--every", options->every, "Only slots that are a multiple of this")->check(CLI::PositiveNumber);
-  app.add_flag("--binary", options->binary, "For each slot: int64 slot, uint32 count, then complex doubles");
-  return [options] { return run(*options); };
-});
+const Command truth(
+    "truth", "Print the simulated world's true bus voltages", [](CLI::App& app) -> Command::Run {
+      const auto options = std::make_shared<Options>();
+      app.add_option("SITE", options->folder, "A site")->required();
+      add_time_option(app, "--from", options->from, "The first time")->required();
+      add_time_option(app, "--to", options->to, "Up to but not including this time")->required();
+      add_world_options(app, options->world);
+      app.add_option("--every", options->every, "Only slots that are a multiple of this")
+          ->check(CLI::PositiveNumber);
+      app.add_flag("--binary", options->binary,
+                   "For each slot: int64 slot, uint32 count, then complex doubles");
+      return [options] { return run(*options); };
+    });
 
 }  // namespace
 }  // namespace meridian::cli

@@ -27,15 +27,18 @@ int run(const Options& options) {
   return 0;
 }
 
-const Command up("up", "Run this machine's nodes, each in its own process", [](CLI::App& app) -> Command::Run {
-  const auto options = std::make_shared<Options>();
-  app.add_option("SITE", options->folder, "A site, or a machine's bundle")->required();
-  app.add_option("--machine", options->up.machine, "Which machine this is; a bundle knows");
-  app.add_option("--data", options->data_root, "Where the nodes' data folders are");
-  app.add_flag("--restart", options->up.restart, "Start a node again a second after it fails");
-  app.add_flag("--log-files", options->up.log_to_files, "Log to SITE/logs/NODE.log, not to standard error");
-  return [options] { return run(*options); };
-});
+const Command up("up", "Run this machine's nodes, each in its own process",
+                 [](CLI::App& app) -> Command::Run {
+                   const auto options = std::make_shared<Options>();
+                   app.add_option("SITE", options->folder, "A site, or a machine's bundle")->required();
+                   app.add_option("--machine", options->up.machine, "Which machine this is; a bundle knows");
+                   app.add_option("--data", options->data_root, "Where the nodes' data folders are");
+                   app.add_flag("--restart", options->up.restart,
+                                "Start a node again a second after it fails");
+                   app.add_flag("--log-files", options->up.log_to_files,
+                                "Log to SITE/logs/NODE.log, not to standard error");
+                   return [options] { return run(*options); };
+                 });
 
 }  // namespace
 }  // namespace meridian::cli

@@ -21,13 +21,15 @@ struct WatchArguments {
 std::string to_text(const client::Estimate& estimate) {
   const auto& counts = estimate.counts;
   std::string text = fmt::format(
-      "{} v{}{}  {} anchored, {} checked, {} unchecked, {} contested, {} unobservable; {} named; {:.0f} ms old",
-      format_time(estimate.time), estimate.version, estimate.mark == wire::Mark::late ? " (late)" : "", counts[0],
-      counts[1], counts[2], counts[3], counts[4], estimate.findings.size(),
+      "{} v{}{}  {} anchored, {} checked, {} unchecked, {} contested, {} unobservable; {} named; {:.0f} ms "
+      "old",
+      format_time(estimate.time), estimate.version, estimate.mark == wire::Mark::late ? " (late)" : "",
+      counts[0], counts[1], counts[2], counts[3], counts[4], estimate.findings.size(),
       to_milliseconds(wall_clock() - estimate.time));
   for (std::size_t row = 0; row < estimate.buses.size(); ++row) {
     const estimation::BusState bus = estimate.buses.at(row);
-    text += fmt::format("\n  bus {:<7} {:<12}", (*estimate.bus_numbers)[row], bus.dead ? "dead" : to_string(bus.status));
+    text += fmt::format("\n  bus {:<7} {:<12}", (*estimate.bus_numbers)[row],
+                        bus.dead ? "dead" : to_string(bus.status));
     if (bus.status == estimation::BusStatus::unobservable) continue;
     text += fmt::format(" {:.4f} pu {:8.2f}°  sigma {:.4f}", estimate.buses.magnitude_pu[row],
                         estimate.buses.angle_deg[row], bus.sigma_pu);
@@ -51,12 +53,15 @@ int watch(WatchArguments& arguments) {
     // A reader that has gone, such as `head`, ends the watch.
     if (std::puts(line.c_str()) == EOF || std::fflush(stdout) != 0) loop.stop();
   };
-  const auto print = [&](const auto& record) { print_line(arguments.json ? to_json(record) : to_text(record)); };
+  const auto print = [&](const auto& record) {
+    print_line(arguments.json ? to_json(record) : to_text(record));
+  };
   const auto print_missed = [&](std::uint64_t count) {
     print_line(arguments.json ? fmt::format(R"({{"type":"missed_corrections","count":{}}})", count)
                               : fmt::format("{} corrections missed by reading too slowly", count));
   };
-  const client::Subscription subscription(loop, site, std::make_shared<net::Tls>(site::user_credential(*site)),
+  const client::Subscription subscription(loop, site,
+                                          std::make_shared<net::Tls>(site::user_credential(*site)),
                                           arguments.options, {print, print, print, print_missed});
   net::Timer end(loop, [&] { loop.stop(); });
   if (arguments.seconds > 0) end.start_in(from_seconds(arguments.seconds));
@@ -64,21 +69,28 @@ int watch(WatchArguments& arguments) {
   return 0;
 }
 
-const Command command("watch", "Print the live estimates, failing over between gateways", [](CLI::App& app) -> Command::Run {
-  const auto arguments = std::make_shared<WatchArguments>();
-  wire::Filter& filter = arguments->options.filter;
-  app.add_option("site", arguments->site, "The site's folder")->required();
-  app.add_flag("--json", arguments->json, "One JSON record a line");
-  app.add_option("--buses", arguments->buses, "all, none or numbers (default: all with --json, otherwise none)")
-      ->delimiter(',')->allow_extra_args(false);
-  app.add_option("--areas", filter.areas, "Also every bus of these areas")->delimiter(',')->allow_extra_args(false);
-  app.add_option("--every", filter.every, "Only every Nth timestamp")->check(CLI::Range(1, 1'000'000));
-  app.add_flag("--corrections", filter.corrections, "Also later versions, and estimates that missed the deadline");
-  app.add_option("--gateway", arguments->options.first_gateway, "The gateway to try first");
-  app.add_flag("--two-gateways", arguments->options.hold_two_gateways, "Take each record from two, using the first copy");
-  app.add_option("--seconds", arguments->seconds, "Stop after this long");
-  return [arguments] { return watch(*arguments); };
-});
+const Command command(
+    "watch", "Print the live estimates, failing over between gateways", [](CLI::App& app) -> Command::Run {
+      const auto arguments = std::make_shared<WatchArguments>();
+      wire::Filter& filter = arguments->options.filter;
+      app.add_option("site", arguments->site, "The site's folder")->required();
+      app.add_flag("--json", arguments->json, "One JSON record a line");
+      app.add_option("--buses", arguments->buses,
+                     "all, none or numbers (default: all with --json, otherwise none)")
+          ->delimiter(',')
+          ->allow_extra_args(false);
+      app.add_option("--areas", filter.areas, "Also every bus of these areas")
+          ->delimiter(',')
+          ->allow_extra_args(false);
+      app.add_option("--every", filter.every, "Only every Nth timestamp")->check(CLI::Range(1, 1'000'000));
+      app.add_flag("--corrections", filter.corrections,
+                   "Also later versions, and estimates that missed the deadline");
+      app.add_option("--gateway", arguments->options.first_gateway, "The gateway to try first");
+      app.add_flag("--two-gateways", arguments->options.hold_two_gateways,
+                   "Take each record from two, using the first copy");
+      app.add_option("--seconds", arguments->seconds, "Stop after this long");
+      return [arguments] { return watch(*arguments); };
+    });
 
 }  // namespace
 }  // namespace meridian::cli

@@ -16,11 +16,13 @@ inline CLI::Option* add_time_option(CLI::App& app, const std::string& name, std:
 
 // The options that `simulate`, `truth` and the benchmarks share.
 inline void add_world_options(CLI::App& app, simulation::WorldChoice& world) {
-  app.add_option("--scenario", world.scenario, "A scenario file, or the name of one that comes with the program");
+  app.add_option("--scenario", world.scenario,
+                 "A scenario file, or the name of one that comes with the program");
   const auto set_links = [&world](const std::string& name) {
     world.links = name == "field" ? simulation::Links::field : simulation::Links::lab;
   };
-  app.add_option_function<std::string>("--links", set_links, "Link delays: lab (up to 20 ms) or field (80 ms)")
+  app.add_option_function<std::string>("--links", set_links,
+                                       "Link delays: lab (up to 20 ms) or field (80 ms)")
       ->check(CLI::IsMember({"lab", "field"}));
   add_time_option(app, "--start", world.start, "When the scenario's times count from");
 }

@@ -6,20 +6,23 @@
 
 namespace meridian::concentrator {
 
-// Chooses when a concentrator looks at its sockets, which in a process it does only when it is woken. Waking up
-// costs as much as ten frames, and only a slot's last frame is urgent. So it learns when that one usually comes,
-// looks every millisecond from then on, and before that only often enough for estimators to get the earlier frames
-// in time to check their signatures.
+// Chooses when a concentrator looks at its sockets, which in a process it does only when it is woken. Waking
+// up costs as much as ten frames, and only a slot's last frame is urgent. So it learns when that one usually
+// comes, looks every millisecond from then on, and before that only often enough for estimators to get the
+// earlier frames in time to check their signatures.
 class Pacer {
  public:
   static constexpr Duration coarse_step = 6500us;
 
   explicit Pacer(Duration wait) : wait_(wait), usual_(wait) {}
 
-  // A slot was seen to be complete this long after its time. Tracks the median, and drops fast if that is far off.
+  // A slot was seen to be complete this long after its time. Tracks the median, and drops fast if that is far
+  // off.
   void note_completion(Duration offset) {
     constexpr Duration step = 100us;
-    const Duration change = offset < usual_ ? (offset - usual_) / 8 : offset < usual_ + fine_step / 2 ? -step : 2 * step;
+    const Duration change = offset < usual_                   ? (offset - usual_) / 8
+                            : offset < usual_ + fine_step / 2 ? -step
+                                                              : 2 * step;
     usual_ = std::clamp<Duration>(usual_ + change, 0ms, wait_);
   }
 

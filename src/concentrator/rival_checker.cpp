@@ -16,13 +16,16 @@ wire::FrameRecord RivalChecker::Rival::record() const {
 }
 
 RivalChecker::RivalChecker(node::Host& host, const site::SitePtr& site, OnVerdict on_verdict)
-    : worker_(host.make_worker("rivals", threads, node::Priority::normal)), on_verdict_(std::move(on_verdict)) {
+    : worker_(host.make_worker("rivals", threads, node::Priority::normal)),
+      on_verdict_(std::move(on_verdict)) {
   on_site(site);
 }
 
-bool RivalChecker::add(Origin origin, const frames::ConfigurationPtr& configuration, const wire::FrameRecord& record) {
+bool RivalChecker::add(Origin origin, const frames::ConfigurationPtr& configuration,
+                       const wire::FrameRecord& record) {
   std::deque<Rival>& waiting = queues_[origin.station].waiting;
-  const bool full = waiting.size() >= station_waiting_max || (waiting_bytes_ > waiting_bytes_max && !waiting.empty());
+  const bool full =
+      waiting.size() >= station_waiting_max || (waiting_bytes_ > waiting_bytes_max && !waiting.empty());
   if (full) {
     waiting_bytes_ -= waiting.front().bytes.size();
     waiting.pop_front();
@@ -33,7 +36,8 @@ bool RivalChecker::add(Origin origin, const frames::ConfigurationPtr& configurat
 }
 
 void RivalChecker::start_checks() {
-  std::erase_if(queues_, [](const auto& entry) { return !entry.second.in_check && entry.second.waiting.empty(); });
+  std::erase_if(queues_,
+                [](const auto& entry) { return !entry.second.in_check && entry.second.waiting.empty(); });
   for (auto& [station, queue] : queues_) {
     if (!queue.in_check) start_check(station, queue);
   }
@@ -56,13 +60,16 @@ void RivalChecker::start_check(StationId station, Queue& queue) {
   queue.in_check = true;
 
   const auto check = [turn, verifier = verifier_] {
-    const auto is_genuine = [&](const Rival& rival) { return !verifier->verify(*rival.configuration, rival.record()); };
+    const auto is_genuine = [&](const Rival& rival) {
+      return !verifier->verify(*rival.configuration, rival.record());
+    };
     turn->genuine = std::ranges::find_if(turn->rivals, is_genuine) - turn->rivals.begin();
   };
   worker_.submit(check, [this, station, slot, turn](Instant now) {
     Queue& own = queues_.at(station);
     own.in_check = false;
-    for (std::size_t i = 0; i < turn->rivals.size(); ++i) on_verdict_(now, turn->rivals[i], i == turn->genuine);
+    for (std::size_t i = 0; i < turn->rivals.size(); ++i)
+      on_verdict_(now, turn->rivals[i], i == turn->genuine);
     if (turn->genuine < turn->rivals.size()) {
       std::erase_if(own.waiting, [&](const Rival& rival) {
         if (rival.slot != slot) return false;

@@ -54,8 +54,7 @@ class Station {
   // Of its last frame, which the next nearly always shares.
   wire::ConfigTag announced = 0;
   SharedBytes configuration_frame;
-  int frames_held = 0;      // By the replicator.
-  
+  int frames_held = 0;  // By the replicator.
 
  private:
   SlotRate rate_;

@@ -62,8 +62,8 @@ class Decoder {
 // What a status word and a time quality byte say against using their frame.
 std::optional<estimation::Reason> objection_to(std::uint16_t status, std::uint8_t time_quality);
 
-// An input that isn't wired up can send good status with nothing but zeros, and 0 Hz wrapped to 16 bits. A dead
-// bus's real sensors give noise, or else a frequency that makes sense.
+// An input that isn't wired up can send good status with nothing but zeros, and 0 Hz wrapped to 16 bits. A
+// dead bus's real sensors give noise, or else a frequency that makes sense.
 bool is_idle(const c37118::RawBlock& block, c37118::BlockLayout layout);
 
 }  // namespace meridian::frames

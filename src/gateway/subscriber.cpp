@@ -55,7 +55,8 @@ bool Subscriber::send_first_records(const Sequencer& sequence, Bytes& scratch) {
 
 bool Subscriber::send_corrections(const Sequencer& sequence, Bytes& scratch) {
   const Slot slots_passed = sequence.next_slot() - std::exchange(credited_until_, sequence.next_slot());
-  correction_credit_ = std::min(correction_credit_ + slots_passed * corrections_per_slot, corrections_per_slot);
+  correction_credit_ =
+      std::min(correction_credit_ + slots_passed * corrections_per_slot, corrections_per_slot);
   for (; running_ && filter_.corrections && next_correction_ < sequence.next_correction();
        ++next_correction_) {
     if (correction_credit_ <= 0) break;  // The next slot brings more, and another call.

@@ -27,7 +27,8 @@ class HttpDoor {
 
  private:
   struct Guest {
-    std::unique_ptr<bufferevent, int (*)(bufferevent*)> socket;  // Its descriptor stays open while we hold it.
+    std::unique_ptr<bufferevent, int (*)(bufferevent*)>
+        socket;  // Its descriptor stays open while we hold it.
     Duration entered;
   };
 

@@ -33,7 +33,8 @@ bufferevent* new_socket(event_base* base, const TlsPtr& tls) {
   if (!tls) return bufferevent_socket_new(base, -1, BEV_OPT_CLOSE_ON_FREE);
   SslPtr session = tls->new_session();
   SSL_set_verify(session.get(), SSL_VERIFY_PEER, nullptr);
-  return bufferevent_openssl_socket_new(base, -1, session.release(), BUFFEREVENT_SSL_ACCEPTING, BEV_OPT_CLOSE_ON_FREE);
+  return bufferevent_openssl_socket_new(base, -1, session.release(), BUFFEREVENT_SSL_ACCEPTING,
+                                        BEV_OPT_CLOSE_ON_FREE);
 }
 
 bufferevent* socket_of(evhttp_request* request) {
@@ -128,7 +129,10 @@ std::size_t HttpExchange::queued_bytes() const {
 }
 
 HttpServer::HttpServer(Loop& loop, const Address& address, TlsPtr tls, Handler handler)
-    : tls_(std::move(tls)), handler_(std::move(handler)), door_(loop), http_(evhttp_new(loop.base()), evhttp_free) {
+    : tls_(std::move(tls)),
+      handler_(std::move(handler)),
+      door_(loop),
+      http_(evhttp_new(loop.base()), evhttp_free) {
   evhttp_set_allowed_methods(http_.get(), EVHTTP_REQ_GET | EVHTTP_REQ_POST | EVHTTP_REQ_OPTIONS);
   evhttp_set_max_headers_size(http_.get(), header_bytes_max);
   evhttp_set_max_body_size(http_.get(), body_bytes_max);
@@ -145,7 +149,7 @@ HttpServer::HttpServer(Loop& loop, const Address& address, TlsPtr tls, Handler h
   const auto serve = [](evhttp_request* request, void* self) {
     try {
       HttpServer& server = *static_cast<HttpServer*>(self);
- server.handler_(std::make_shared<HttpExchange>(request, server.door_));
+      server.handler_(std::make_shared<HttpExchange>(request, server.door_));
     } catch (const std::exception& error) {
       log::warn("an HTTP request failed: {}", error.what());
     }
@@ -153,7 +157,8 @@ HttpServer::HttpServer(Loop& loop, const Address& address, TlsPtr tls, Handler h
   evhttp_set_gencb(http_.get(), serve, this);
   Socket socket = Socket::listen_tcp(address);
   socket.set_option(IPPROTO_TCP, TCP_NODELAY, 1);  // Accepted sockets inherit it.
-  door_.guard(evhttp_bound_socket_get_listener(evhttp_accept_socket_with_handle(http_.get(), socket.release())));
+  door_.guard(
+      evhttp_bound_socket_get_listener(evhttp_accept_socket_with_handle(http_.get(), socket.release())));
 }
 
 }  // namespace meridian::net

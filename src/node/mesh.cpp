@@ -158,7 +158,8 @@ void Mesh::on_accepted(const net::ConnectionPtr& connection) {
   if (is_user(peer->role) && users_ >= users_max) return;
   Link& link = add_link();
   link.peer = *peer;
-  link.stream = std::make_unique<net::Stream>(loop_, connection, handlers_for(link), limits_for(self_.role, peer->role));
+  link.stream = std::make_unique<net::Stream>(loop_, connection, handlers_for(link),
+                                              limits_for(self_.role, peer->role));
   if (!is_node(peer->role)) bring_up(link);
 }
 

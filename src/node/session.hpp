@@ -40,7 +40,8 @@ class Session {
 bool identifies(const Identity& peer, const site::NodeSpec& node, const site::Site& site);
 
 // Asks the nodes side by side. Each answer is Node::status plus "pid", "clock" (the machine's),
-// "cluster_clock", "serial", "links", "bytes_received" and "bytes_sent"; or {"error": cause} if there is none.
+// "cluster_clock", "serial", "links", "bytes_received" and "bytes_sent"; or {"error": cause} if there is
+// none.
 std::vector<nlohmann::json> query_status(const site::Site& site, const std::vector<site::NodeSpec>& nodes,
                                          const net::TlsPtr& tls, Duration timeout = 2s);
 

@@ -17,18 +17,22 @@ constexpr Duration pause_between_batches = 1s;
 constexpr Duration patience = 60s;
 
 bool is_meant(const Identity& identity, const std::string& holder) {
-  return holder == holder_name(identity) || holder == identity.serial || (holder == "nodes" && is_node(identity.role)) ||
+  return holder == holder_name(identity) || holder == identity.serial ||
+         (holder == "nodes" && is_node(identity.role)) ||
          (holder == "stations" && identity.role == Role::station);
 }
 
 std::vector<Facts> certificates_of(const site::Site& site, const std::vector<std::string>& holders) {
   std::vector<Facts> live = live_certificates(site);
   for (const std::string& holder : holders) {
-    if (std::ranges::any_of(live, [&](const Facts& facts) { return is_meant(facts.identity, holder); })) continue;
+    if (std::ranges::any_of(live, [&](const Facts& facts) { return is_meant(facts.identity, holder); }))
+      continue;
     throw Error("{} has no credential in force", holder);
   }
   std::erase_if(live, [&](const Facts& facts) {
-    return !holders.empty() && std::ranges::none_of(holders, [&](const auto& holder) { return is_meant(facts.identity, holder); });
+    return !holders.empty() && std::ranges::none_of(holders, [&](const auto& holder) {
+      return is_meant(facts.identity, holder);
+    });
   });
   return live;
 }
@@ -36,9 +40,14 @@ std::vector<Facts> certificates_of(const site::Site& site, const std::vector<std
 void require_free_user_name(const site::Site& site, const std::string& name, Role role) {
   if (const auto fault = site::fault_in_name("user name", name)) throw Error("{}", *fault);
   if (!is_user(role)) throw Error("a user's role is viewer, operator or administrator");
-  const auto is_role_prefix = [&](Role other) { return name.starts_with(std::string(to_string(other)) + "-"); };
-  if (name == "nodes" || name == "stations" || name == "authority" || name.ends_with(".pem") || site.find_node(name) != nullptr ||
-      std::ranges::any_of(std::array{Role::concentrator, Role::store, Role::estimator, Role::gateway, Role::station}, is_role_prefix)) {
+  const auto is_role_prefix = [&](Role other) {
+    return name.starts_with(std::string(to_string(other)) + "-");
+  };
+  if (name == "nodes" || name == "stations" || name == "authority" || name.ends_with(".pem") ||
+      site.find_node(name) != nullptr ||
+      std::ranges::any_of(
+          std::array{Role::concentrator, Role::store, Role::estimator, Role::gateway, Role::station},
+          is_role_prefix)) {
     throw Error("a user can't be named {}", name);
   }
 }
@@ -54,15 +63,21 @@ void retire_node_certificate(changes::Desk& desk, const Identity& old, const std
   desk.commit({{site::RevokeCertificate{old}}, note});
   if (!at_work) return;
   std::this_thread::sleep_for(pause_between_batches);  // Its links drop, and are made again.
-  wait_until_no([&] { return ask(desk, node).value("ready", false) ? site::Fault{} : node.name + " is not ready again"; }, patience);
+  wait_until_no(
+      [&] {
+        return ask(desk, node).value("ready", false) ? site::Fault{} : node.name + " is not ready again";
+      },
+      patience);
 }
 
 }  // namespace
 
 std::vector<Facts> live_certificates(const site::Site& site) {
   std::vector<Facts> certificates = read_first_certificates(site);
-  for (const site::NoteCertificate& noted : site.history->certificates) certificates.push_back({noted.holder, noted.expires});
-  std::erase_if(certificates, [&](const Facts& facts) { return site.revoked_serials.contains(facts.identity.serial); });
+  for (const site::NoteCertificate& noted : site.history->certificates)
+    certificates.push_back({noted.holder, noted.expires});
+  std::erase_if(certificates,
+                [&](const Facts& facts) { return site.revoked_serials.contains(facts.identity.serial); });
   return certificates;
 }
 
@@ -70,12 +85,14 @@ std::vector<site::Action> revocations_for(const site::Site& site, const std::str
   std::vector<site::Action> actions;
   for (const Facts& facts : live_certificates(site)) {
     const Identity& identity = facts.identity;
-    if (holder == holder_name(identity) || holder == identity.serial) actions.emplace_back(site::RevokeCertificate{identity});
+    if (holder == holder_name(identity) || holder == identity.serial)
+      actions.emplace_back(site::RevokeCertificate{identity});
   }
   return actions;
 }
 
-std::vector<trust::IssuedCredential> issue_into(changes::Draft& draft, const site::Site& site, const std::vector<Applicant>& applicants) {
+std::vector<trust::IssuedCredential> issue_into(changes::Draft& draft, const site::Site& site,
+                                                const std::vector<Applicant>& applicants) {
   if (applicants.empty()) return {};
   std::vector<trust::IssuedCredential> issued = issue_credentials(site, applicants);
   for (const auto& credential : issued) {
@@ -84,9 +101,11 @@ std::vector<trust::IssuedCredential> issue_into(changes::Draft& draft, const sit
   return issued;
 }
 
-std::filesystem::path add_user(changes::Desk& desk, const std::string& name, Role role, const std::string& note) {
+std::filesystem::path add_user(changes::Desk& desk, const std::string& name, Role role,
+                               const std::string& note) {
   require_free_user_name(*desk.site(), name, role);
-  if (!revocations_for(*desk.site(), name).empty()) throw Error("{} already has a credential: renew it, or revoke it first", name);
+  if (!revocations_for(*desk.site(), name).empty())
+    throw Error("{} already has a credential: renew it, or revoke it first", name);
   changes::Draft draft{.note = note};
   const auto issued = issue_into(draft, *desk.site(), {{role, name, ""}});
   desk.commit(draft);
@@ -114,7 +133,8 @@ void revoke(changes::Desk& desk, const std::vector<std::string>& holders, const 
   wait_until_spread(desk);
 }
 
-std::size_t renew_certificates(changes::Desk& desk, const std::vector<std::string>& holders, const std::string& note) {
+std::size_t renew_certificates(changes::Desk& desk, const std::vector<std::string>& holders,
+                               const std::string& note) {
   std::map<std::string, Applicant> by_holder;
   for (const Facts& facts : certificates_of(*desk.site(), holders)) {
     const Identity& identity = facts.identity;
@@ -132,15 +152,16 @@ std::size_t renew_certificates(changes::Desk& desk, const std::vector<std::strin
   return issued.size();
 }
 
-std::size_t retire_certificates(changes::Desk& desk, const std::vector<std::string>& holders, const std::string& note,
-                                const Progress& progress) {
+std::size_t retire_certificates(changes::Desk& desk, const std::vector<std::string>& holders,
+                                const std::string& note, const Progress& progress) {
   std::map<std::string, Identity> newest;
   std::vector<Identity> old;
   for (const Facts& facts : certificates_of(*desk.site(), holders)) {
     const auto [entry, first] = newest.emplace(holder_name(facts.identity), facts.identity);
     if (!first) old.push_back(std::exchange(entry->second, facts.identity));
   }
-  const std::size_t batch_size = std::max<std::size_t>(desk.site()->models.back().model->stations.size() / station_batches, 1);
+  const std::size_t batch_size =
+      std::max<std::size_t>(desk.site()->models.back().model->stations.size() / station_batches, 1);
   changes::Draft batch{.note = note};
   for (const Identity& identity : old) {
     if (is_node(identity.role)) {

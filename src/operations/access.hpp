@@ -18,7 +18,8 @@ std::vector<trust::IssuedCredential> issue_into(changes::Draft& draft, const sit
                                                 const std::vector<Applicant>& applicants);
 
 // Returns the user's bundle.
-std::filesystem::path add_user(changes::Desk& desk, const std::string& name, Role role, const std::string& note);
+std::filesystem::path add_user(changes::Desk& desk, const std::string& name, Role role,
+                               const std::string& note);
 
 // Returns the token, of which the site keeps only a digest. It takes the place of any under that name.
 std::string grant_token(changes::Desk& desk, const std::string& name, Role role, const std::string& note);
@@ -27,11 +28,12 @@ std::string grant_token(changes::Desk& desk, const std::string& name, Role role,
 void revoke(changes::Desk& desk, const std::vector<std::string>& holders, const std::string& note);
 
 // New certificates beside the old ones. A holder may also be "nodes" or "stations". Returns how many.
-std::size_t renew_certificates(changes::Desk& desk, const std::vector<std::string>& holders, const std::string& note);
+std::size_t renew_certificates(changes::Desk& desk, const std::vector<std::string>& holders,
+                               const std::string& note);
 
 // Revokes certificates that have a successor: one node at a time, and only once it shows the new one.
 // With no holders named, all of them.
-std::size_t retire_certificates(changes::Desk& desk, const std::vector<std::string>& holders, const std::string& note,
-                                const Progress& progress);
+std::size_t retire_certificates(changes::Desk& desk, const std::vector<std::string>& holders,
+                                const std::string& note, const Progress& progress);
 
 }  // namespace meridian::operations

@@ -22,7 +22,8 @@ fs::path make_bundle(const site::Site& site, const fs::path& name, const std::se
   fs::permissions(bundle / site::credentials_name, fs::perms::owner_all);
   for (const auto& old : fs::directory_iterator(bundle / site::credentials_name)) {
     const bool is_secret = old.path().extension() == ".pem" || old.path().extension() == ".key";
-    if (is_secret && !secrets.contains(site.folder / site::credentials_name / old.path().filename())) fs::remove(old);
+    if (is_secret && !secrets.contains(site.folder / site::credentials_name / old.path().filename()))
+      fs::remove(old);
   }
   for (const fs::path& secret : secrets) {
     const fs::path copy = bundle / site::credentials_name / secret.filename();
@@ -35,7 +36,8 @@ fs::path make_bundle(const site::Site& site, const fs::path& name, const std::se
   // These never change, and as links a thousand bundles take the room of one.
   for (const char* file : {site::case_name, site::stations_name, site::channels_name, site::breakers_name,
                            site::station_keys_name, site::certificates_name}) {
-    if (fs::exists(site.folder / file) && !fs::exists(bundle / file)) fs::create_hard_link(site.folder / file, bundle / file);
+    if (fs::exists(site.folder / file) && !fs::exists(bundle / file))
+      fs::create_hard_link(site.folder / file, bundle / file);
   }
   if (fs::exists(site.folder / site::changes_name)) {
     fs::copy(site.folder / site::changes_name, bundle / site::changes_name,
@@ -98,11 +100,13 @@ void refresh_bundles(const site::Site& site) {
     for (const std::string& machine : machines) bundle_machine(site, machine);
     bundle_stations(site, {});
   }
-  for (const fs::path& bundle : entries_of(site.folder / "bundles" / "users")) bundle_user(site, bundle.filename());
+  for (const fs::path& bundle : entries_of(site.folder / "bundles" / "users"))
+    bundle_user(site, bundle.filename());
   for (const fs::path& bundle : entries_of(site.folder / "bundles" / "agents")) {
     std::vector<StationId> stations;
     for (const grid::Station& station : site.models.back().model->stations) {
-      if (fs::exists(bundle / site::credentials_name / fmt::format("station-{}.pem", station.id))) stations.push_back(station.id);
+      if (fs::exists(bundle / site::credentials_name / fmt::format("station-{}.pem", station.id)))
+        stations.push_back(station.id);
     }
     if (!stations.empty()) make_bundle(site, "agents" / bundle.filename(), secrets_of(site, stations));
   }

@@ -43,7 +43,8 @@ Children::Children(std::filesystem::path program) : program_(std::move(program))
 
 Children::~Children() { stop_all(); }
 
-void Children::start(const std::string& name, const std::vector<std::string>& arguments, const std::filesystem::path& log) {
+void Children::start(const std::string& name, const std::vector<std::string>& arguments,
+                     const std::filesystem::path& log) {
   std::vector<std::string> words{program_.string()};
   words.insert(words.end(), arguments.begin(), arguments.end());
   std::vector<char*> pointers(words.size() + 1, nullptr);

@@ -28,7 +28,8 @@ class Children {
   ~Children();
 
   // The child's output goes to the end of `log`, or if that is empty to this process's.
-  void start(const std::string& name, const std::vector<std::string>& arguments, const std::filesystem::path& log = {});
+  void start(const std::string& name, const std::vector<std::string>& arguments,
+             const std::filesystem::path& log = {});
 
   // Returns at once when a child ends or this process is told to stop.
   std::vector<Exit> wait(Duration at_most);

@@ -23,7 +23,8 @@ void wait_until_no(const std::function<site::Fault()>& objection, Duration patie
 site::Fault objection_to_sparing(const changes::Desk& desk, const site::NodeSpec& node, bool ready) {
   std::vector<site::NodeSpec> others;
   for (const site::NodeSpec& other : desk.site()->nodes) {
-    if (other.role == node.role && other.id != node.id && !other.banned && !other.draining) others.push_back(other);
+    if (other.role == node.role && other.id != node.id && !other.banned && !other.draining)
+      others.push_back(other);
   }
   const std::vector<json> answers = node::query_status(*desk.site(), others, desk.tls());
   for (std::size_t i = 0; i < others.size(); ++i) {
@@ -31,7 +32,8 @@ site::Fault objection_to_sparing(const changes::Desk& desk, const site::NodeSpec
                           : ready && !answers[i].value("ready", false) ? "is not ready"
                           : !answers[i].value("caught_up", true)       ? "has not caught up"
                                                                        : nullptr;
-    if (trouble != nullptr) return fmt::format("{} {}, so {} can't be spared", others[i].name, trouble, node.name);
+    if (trouble != nullptr)
+      return fmt::format("{} {}, so {} can't be spared", others[i].name, trouble, node.name);
   }
   return {};
 }
@@ -44,7 +46,8 @@ void wait_until_spread(const changes::Desk& desk) {
         for (std::size_t i = 0; i < answers.size(); ++i) {
           if (site.nodes[i].banned || !answers[i].contains("site")) continue;
           if (answers[i]["site"].value("changes", std::size_t{0}) >= site.history->changes.size()) continue;
-          return fmt::format("{} is up but lacks the change, which is saved all the same", site.nodes[i].name);
+          return fmt::format("{} is up but lacks the change, which is saved all the same",
+                             site.nodes[i].name);
         }
         return {};
       },

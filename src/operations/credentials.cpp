@@ -25,10 +25,12 @@ void create_authority(const fs::path& folder) {
   write_file(folder / site::authority_name, load_holder(folder / site::authority_key_name).certificate_pem());
 }
 
-std::vector<trust::IssuedCredential> issue_credentials(const site::Site& site, const std::vector<Applicant>& applicants) {
+std::vector<trust::IssuedCredential> issue_credentials(const site::Site& site,
+                                                       const std::vector<Applicant>& applicants) {
   const fs::path key_file = site.folder / site::authority_key_name;
   if (!fs::exists(key_file)) {
-    throw Error("{} is missing: credentials are issued in the folder that `meridian init` made", key_file.string());
+    throw Error("{} is missing: credentials are issued in the folder that `meridian init` made",
+                key_file.string());
   }
   const trust::Holder authority = load_holder(key_file);
   const Instant now = wall_clock();
@@ -51,7 +53,8 @@ void save_credential(const site::Site& site, const trust::IssuedCredential& cred
   site::write_secret(site.credential_of(holder_name(credential.facts.identity)).holder_file, credential.pem);
 }
 
-void write_first_certificates(const site::Site& site, const std::vector<trust::IssuedCredential>& credentials) {
+void write_first_certificates(const site::Site& site,
+                              const std::vector<trust::IssuedCredential>& credentials) {
   tables::CsvWriter table(site.folder / site::certificates_name, {"name", "role", "serial", "expires"});
   for (const trust::IssuedCredential& credential : credentials) {
     const Identity& identity = credential.facts.identity;

@@ -22,14 +22,16 @@ std::string holder_name(const Identity& identity);
 void create_authority(const std::filesystem::path& folder);
 
 // In the applicants' order. Throws Error if the folder lacks the authority's key.
-std::vector<trust::IssuedCredential> issue_credentials(const site::Site& site, const std::vector<Applicant>& applicants);
+std::vector<trust::IssuedCredential> issue_credentials(const site::Site& site,
+                                                       const std::vector<Applicant>& applicants);
 
 void save_credential(const site::Site& site, const trust::IssuedCredential& credential);
 
 trust::Holder load_holder(const std::filesystem::path& file);
 
 // The table of what `init` issued.
-void write_first_certificates(const site::Site& site, const std::vector<trust::IssuedCredential>& credentials);
+void write_first_certificates(const site::Site& site,
+                              const std::vector<trust::IssuedCredential>& credentials);
 std::vector<trust::CertificateFacts> read_first_certificates(const site::Site& site);
 
 }  // namespace meridian::operations

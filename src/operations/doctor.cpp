@@ -153,7 +153,8 @@ class Doctor {
   std::string configuration() {
     const site::Site& origin = *site_.history->origin;
     const grid::Model& first = *origin.models.front().model;
-    const std::set first_models{site::abbreviate(first.hash), site::abbreviate(site::only_stations(first.stations)->hash)};
+    const std::set first_models{site::abbreviate(first.hash),
+                                site::abbreviate(site::only_stations(first.stations)->hash)};
     for (const auto& [node, answer] : up_) {
       const json held = answer.value("site", json::object());
       if (!first_models.contains(held.value("first_model", ""))) {

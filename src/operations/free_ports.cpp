@@ -17,7 +17,8 @@ constexpr std::uint32_t first_port = 15'000;
 constexpr std::uint32_t port_count = 17'000;
 
 bool is_free(std::uint16_t port) {
-  const sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(port), .sin_addr{htonl(INADDR_LOOPBACK)}};
+  const sockaddr_in address{
+      .sin_family = AF_INET, .sin_port = htons(port), .sin_addr{htonl(INADDR_LOOPBACK)}};
   bool free = true;
   for (const int type : {SOCK_STREAM, SOCK_DGRAM}) {
     const int probe = socket(AF_INET, type | SOCK_CLOEXEC, 0);

@@ -25,10 +25,14 @@ fs::file_time_type last_change(const site::Site& site) {
 }  // namespace
 
 LocalNodes::LocalNodes(site::SitePtr site, UpOptions options, Children& children)
-    : site_(std::move(site)), options_(std::move(options)), children_(children), changes_seen_(last_change(*site_)) {
+    : site_(std::move(site)),
+      options_(std::move(options)),
+      children_(children),
+      changes_seen_(last_change(*site_)) {
   if (options_.machine.empty()) options_.machine = site::read_marker(site_->folder / site::machine_name);
   if (options_.machine.empty() && !site_->trial) {
-    throw Error("this site spans several machines: run a machine's bundle, or say which this is with --machine");
+    throw Error(
+        "this site spans several machines: run a machine's bundle, or say which this is with --machine");
   }
   if (options_.machine.empty()) {
     lock_ = open((site_->folder / site::config_name).c_str(), O_RDONLY | O_CLOEXEC);
@@ -65,7 +69,8 @@ void LocalNodes::tend(const std::vector<Children::Exit>& exits) {
       log::warn("{} {}; starting it again", exit.name, exit.how);
       restart_at_[exit.name] = now + pause_before_restart;
     } else {
-      log::warn("{0} {1}; `meridian node {2} {0}` starts it again", exit.name, exit.how, site_->folder.string());
+      log::warn("{0} {1}; `meridian node {2} {0}` starts it again", exit.name, exit.how,
+                site_->folder.string());
     }
   }
   std::erase_if(restart_at_, [&](const auto& entry) {

@@ -6,8 +6,8 @@
 namespace meridian::operations {
 
 struct UpOptions {
-  std::string machine;   // Empty: the bundle's machine, or on a trial site every node.
-  bool restart = false;  // Start a node again when it fails.
+  std::string machine;        // Empty: the bundle's machine, or on a trial site every node.
+  bool restart = false;       // Start a node again when it fails.
   bool log_to_files = false;  // logs/NAME.log in the site's folder.
 };
 

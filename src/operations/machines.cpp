@@ -26,7 +26,8 @@ std::vector<Role> read_roles(const tables::CsvReader& table, tables::Column colu
     const bool found = std::regex_search(rest, match, entry, std::regex_constants::match_continuous);
     const auto role = found ? parse_role(match.str(1)) : std::nullopt;
     if (!role || !is_node(*role)) {
-      table.fail("roles has '{}'; write concentrator, store, estimator, gateway or none, and *N for several", rest);
+      table.fail("roles has '{}'; write concentrator, store, estimator, gateway or none, and *N for several",
+                 rest);
     }
     roles.insert(roles.end(), match[2].matched ? std::stoi(match.str(2)) : 1, *role);
   }
@@ -38,10 +39,12 @@ std::vector<Role> read_roles(const tables::CsvReader& table, tables::Column colu
 std::optional<std::size_t> best_machine(const std::vector<Machine>& machines,
                                         const std::vector<std::vector<Role>>& placed, Role role) {
   std::map<std::string_view, std::ptrdiff_t> in_zone;
-  for (std::size_t i = 0; i < machines.size(); ++i) in_zone[machines[i].zone] += std::ranges::count(placed[i], role);
+  for (std::size_t i = 0; i < machines.size(); ++i)
+    in_zone[machines[i].zone] += std::ranges::count(placed[i], role);
   const auto cost = [&](std::size_t i) {
     const bool shares_machine = !placed[i].empty() && !(role == Role::estimator || role == Role::store);
-    return std::tuple{std::ranges::count(placed[i], role), shares_machine, in_zone[machines[i].zone], placed[i].size()};
+    return std::tuple{std::ranges::count(placed[i], role), shares_machine, in_zone[machines[i].zone],
+                      placed[i].size()};
   };
   std::optional<std::size_t> best;
   for (std::size_t i = 0; i < machines.size(); ++i) {
@@ -63,8 +66,9 @@ std::vector<Machine> read_machines(const std::filesystem::path& file) {
     Machine machine{.name = std::string(table.text(table.column("name"))),
                     .host = table.keyword(table.column("host")),
                     .zone = table.has(zone) ? table.keyword(zone) : "main"};
-    for (const site::Fault& fault : {site::fault_in_name("machine name", machine.name),
-                                     site::fault_in_name("zone", machine.zone), site::fault_in_host(machine.host)}) {
+    for (const site::Fault& fault :
+         {site::fault_in_name("machine name", machine.name), site::fault_in_name("zone", machine.zone),
+          site::fault_in_host(machine.host)}) {
       if (fault) table.fail("{}", *fault);
     }
     for (const Machine& other : machines) {
@@ -74,13 +78,15 @@ std::vector<Machine> read_machines(const std::filesystem::path& file) {
       }
     }
     if (table.has(roles)) machine.roles = read_roles(table, roles);
-    if (table.has(first_port)) machine.first_port = static_cast<std::uint16_t>(table.integer(first_port, 1024, 65000));
+    if (table.has(first_port))
+      machine.first_port = static_cast<std::uint16_t>(table.integer(first_port, 1024, 65000));
     machines.push_back(std::move(machine));
   }
   return machines;
 }
 
-std::vector<site::NodeSpec> place_nodes(const std::vector<Machine>& machines, const site::NodeCounts& counts) {
+std::vector<site::NodeSpec> place_nodes(const std::vector<Machine>& machines,
+                                        const site::NodeCounts& counts) {
   std::vector<std::vector<Role>> placed;
   std::vector<int> next_port;
   for (const Machine& machine : machines) {
@@ -128,7 +134,8 @@ void assign_paths(grid::Model& model, const site::Site& site, bool may_reorder) 
     std::vector<std::string>& list = model.stations[i].concentrators;
     if ((chosen_by_user[i] >= 2 && !may_reorder) || list.size() < 2) continue;
     std::vector<std::string> candidates = list;
-    for (std::size_t step = 0; step < names.size(); ++step) candidates.push_back(names[(i + step) % names.size()]);
+    for (std::size_t step = 0; step < names.size(); ++step)
+      candidates.push_back(names[(i + step) % names.size()]);
     const auto second = std::ranges::find_if(
         candidates, [&](const std::string& name) { return machine_of[name] != machine_of[list.front()]; });
     if (second == candidates.end()) continue;
@@ -143,15 +150,18 @@ std::vector<std::string> layout_warnings(const site::Site& site) {
   std::vector<std::string> warnings;
   if (in_zone.size() < 2) return warnings;
   for (auto& [zone, count] : in_zone) {
-    if (count[Role::estimator] > site::estimator_count / 2 || count[Role::gateway] == site.nodes_with(Role::gateway).size()) {
+    if (count[Role::estimator] > site::estimator_count / 2 ||
+        count[Role::gateway] == site.nodes_with(Role::gateway).size()) {
       warnings.push_back(fmt::format("losing the zone {} would stop estimates", zone));
     }
     const std::string& name = zone;
     const auto mostly_here = [&](const site::Shard& shard) {
-      return std::ranges::count_if(shard.stores, [&](NodeId id) { return site.find_node(id)->zone == name; }) >= site::copies;
+      return std::ranges::count_if(
+                 shard.stores, [&](NodeId id) { return site.find_node(id)->zone == name; }) >= site::copies;
     };
     if (std::ranges::any_of(site.shards, mostly_here)) {
-      warnings.push_back(fmt::format("losing the zone {} would stop acknowledgements, and could lose saved frames", zone));
+      warnings.push_back(
+          fmt::format("losing the zone {} would stop acknowledgements, and could lose saved frames", zone));
     }
   }
   return warnings;

@@ -16,7 +16,8 @@ constexpr std::size_t hash_digits_least = 6;
 constexpr Duration time_to_spread = 2s;
 
 Slot soon(const site::Site& site, Duration extra = 0s) {
-  return std::max(site::default_effective_slot(site, wall_clock() + extra), site.history->models->activations().back().from_slot);
+  return std::max(site::default_effective_slot(site, wall_clock() + extra),
+                  site.history->models->activations().back().from_slot);
 }
 
 bool has_fitting_key(const site::Site& site, const grid::Station& station) {
@@ -26,7 +27,8 @@ bool has_fitting_key(const site::Site& site, const grid::Station& station) {
 }
 
 // The chosen stations of several models on one network, as one model.
-grid::Model gather_stations(const grid::Network& network, const std::vector<std::pair<const grid::Model*, grid::StationIndex>>& chosen) {
+grid::Model gather_stations(const grid::Network& network,
+                            const std::vector<std::pair<const grid::Model*, grid::StationIndex>>& chosen) {
   std::map<StationId, std::pair<const grid::Model*, grid::StationIndex>> by_id;
   for (const auto& source : chosen) {
     const StationId id = source.first->stations[source.second].id;
@@ -65,7 +67,8 @@ grid::ModelPtr active_model(const site::Site& site) {
 
 site::StageModel find_staged(const site::Site& site, const std::string& name) {
   for (const site::StageModel& staged : site.history->models->staged()) {
-    if (staged.name == name || (name.size() >= hash_digits_least && to_hex(staged.hash).starts_with(name))) return staged;
+    if (staged.name == name || (name.size() >= hash_digits_least && to_hex(staged.hash).starts_with(name)))
+      return staged;
   }
   throw Error("no model is staged as {}; `meridian model list` shows those that are", name);
 }
@@ -81,7 +84,8 @@ grid::ModelPtr read_candidate(const site::Site& site, const std::filesystem::pat
   return finish_candidate(site, site::read_model_files(folder));
 }
 
-Slot stage_model(changes::Desk& desk, const grid::Model& model, const std::string& name, bool activate, changes::Draft draft) {
+Slot stage_model(changes::Desk& desk, const grid::Model& model, const std::string& name, bool activate,
+                 changes::Draft draft) {
   const site::SitePtr site = desk.site();
   std::set<std::string> certified;
   for (const auto& facts : live_certificates(*site)) certified.insert(holder_name(facts.identity));
@@ -91,8 +95,10 @@ Slot stage_model(changes::Desk& desk, const grid::Model& model, const std::strin
   for (const grid::Station& station : model.stations) {
     // A station of the active model that has no certificate had it revoked, and must not get one in passing.
     const bool is_new = active->find_station(station.id) < 0;
-    if (is_new && !certified.contains(fmt::format("station-{}", station.id))) applicants.push_back(applicant_for(station.id));
-    if (station.is_signed() && !has_fitting_key(*site, station)) secrets[station.id] = next_key_into(draft, *site, station);
+    if (is_new && !certified.contains(fmt::format("station-{}", station.id)))
+      applicants.push_back(applicant_for(station.id));
+    if (station.is_signed() && !has_fitting_key(*site, station))
+      secrets[station.id] = next_key_into(draft, *site, station);
   }
   const auto issued = issue_into(draft, *site, applicants);
   const Bytes packed = site::pack_model(model);
@@ -106,7 +112,8 @@ Slot stage_model(changes::Desk& desk, const grid::Model& model, const std::strin
   return from_slot;
 }
 
-Slot activate_model(changes::Desk& desk, const Digest& hash, std::optional<Instant> at, const std::string& note) {
+Slot activate_model(changes::Desk& desk, const Digest& hash, std::optional<Instant> at,
+                    const std::string& note) {
   const Slot from_slot = at ? desk.site()->settings.rate.at_or_after(*at) : soon(*desk.site());
   desk.commit({{site::ActivateModel{from_slot, hash}}, note});
   refresh_bundles(*desk.site());
@@ -139,10 +146,12 @@ Slot remove_stations(changes::Desk& desk, const std::vector<StationId>& stations
   changes::Draft draft{.note = note};
   for (const StationId id : leaving) {
     if (active->find_station(id) < 0) throw Error("the model has no station {}", id);
-    for (const site::StationKey& key : std::ranges::equal_range(site->station_keys, id, {}, &site::StationKey::station)) {
+    for (const site::StationKey& key :
+         std::ranges::equal_range(site->station_keys, id, {}, &site::StationKey::station)) {
       draft.actions.emplace_back(site::EndStationKey{id, key.key_id, soon(*site, time_to_spread)});
     }
-    std::ranges::move(revocations_for(*site, fmt::format("station-{}", id)), std::back_inserter(draft.actions));
+    std::ranges::move(revocations_for(*site, fmt::format("station-{}", id)),
+                      std::back_inserter(draft.actions));
   }
   std::vector<std::pair<const grid::Model*, grid::StationIndex>> chosen;
   for (grid::StationIndex i = 0; i < std::ssize(active->stations); ++i) {

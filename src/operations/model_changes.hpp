@@ -22,10 +22,12 @@ grid::ModelPtr finish_candidate(const site::Site& site, grid::Model model);
 
 // Also makes credentials and keys for stations that lack them. `draft` may bring other actions along.
 // With `activate`, the model takes effect in a few seconds, at the slot returned.
-Slot stage_model(changes::Desk& desk, const grid::Model& model, const std::string& name, bool activate, changes::Draft draft);
+Slot stage_model(changes::Desk& desk, const grid::Model& model, const std::string& name, bool activate,
+                 changes::Draft draft);
 
 // Without a time, in a few seconds, and after any activation that is still waiting.
-Slot activate_model(changes::Desk& desk, const Digest& hash, std::optional<Instant> at, const std::string& note);
+Slot activate_model(changes::Desk& desk, const Digest& hash, std::optional<Instant> at,
+                    const std::string& note);
 
 // The model that the last activation displaced.
 Digest previous_model(const site::Site& site);

@@ -17,7 +17,8 @@ std::string yes_no(bool flag) { return flag ? "yes" : "no"; }
 
 std::string branch_name(const grid::Network& network, grid::BranchIndex index) {
   const grid::Branch& branch = network.branches[index];
-  return fmt::format("{}-{} circuit {}", network.buses[branch.from].number, network.buses[branch.to].number, branch.circuit);
+  return fmt::format("{}-{} circuit {}", network.buses[branch.from].number, network.buses[branch.to].number,
+                     branch.circuit);
 }
 
 Things things_of(const grid::Model& model) {
@@ -25,25 +26,33 @@ Things things_of(const grid::Model& model) {
   Things things;
   things[{0, 0, "grid"}] = {{"base MVA", text(network.base_mva)}, {"frequency", text(network.nominal_hz)}};
   for (const grid::Bus& bus : network.buses) {
-    things[{1, bus.number, fmt::format("bus {}", bus.number)}] = {{"name", bus.name},
-                                                                  {"base kV", text(bus.base_kv)},
-                                                                  {"shunt", text(bus.shunt_pu)},
-                                                                  {"zero injection", yes_no(bus.zero_injection)},
-                                                                  {"area", text(bus.area)}};
+    things[{1, bus.number, fmt::format("bus {}", bus.number)}] = {
+        {"name", bus.name},
+        {"base kV", text(bus.base_kv)},
+        {"shunt", text(bus.shunt_pu)},
+        {"zero injection", yes_no(bus.zero_injection)},
+        {"area", text(bus.area)}};
   }
   for (grid::BranchIndex i = 0; i < std::ssize(network.branches); ++i) {
     const grid::Branch& branch = network.branches[i];
     things[{2, network.buses[branch.from].number, "branch " + branch_name(network, i)}] = {
-        {"impedance", text(branch.impedance_pu)}, {"charging", text(branch.charging_pu)},
-        {"from shunt", text(branch.from_shunt_pu)}, {"to shunt", text(branch.to_shunt_pu)},
-        {"tap", text(branch.tap)}, {"shift", text(to_degrees(branch.shift_rad))},
-        {"in service", yes_no(branch.in_service)}, {"rating", text(branch.rating_mva)}};
+        {"impedance", text(branch.impedance_pu)},
+        {"charging", text(branch.charging_pu)},
+        {"from shunt", text(branch.from_shunt_pu)},
+        {"to shunt", text(branch.to_shunt_pu)},
+        {"tap", text(branch.tap)},
+        {"shift", text(to_degrees(branch.shift_rad))},
+        {"in service", yes_no(branch.in_service)},
+        {"rating", text(branch.rating_mva)}};
   }
   for (const grid::Station& station : model.stations) {
     constexpr std::array signings{"no", "ed25519", "mac"};
     things[{3, station.id, fmt::format("station {}", station.id)}] = {
-        {"name", station.name}, {"signed", signings.at(static_cast<std::size_t>(station.signing))},
-        {"address", station.address}, {"rate", text(station.rate)}, {"paths", text(station.paths)},
+        {"name", station.name},
+        {"signed", signings.at(static_cast<std::size_t>(station.signing))},
+        {"address", station.address},
+        {"rate", text(station.rate)},
+        {"paths", text(station.paths)},
         {"concentrators", fmt::to_string(fmt::join(station.concentrators, " "))}};
   }
   for (const grid::Channel& channel : model.channels) {
@@ -51,7 +60,9 @@ Things things_of(const grid::Model& model) {
     things[{4, station, fmt::format("channel {} of station {}", channel.name, station)}] = {
         {"bus", text(network.buses[channel.bus].number)},
         {"measures", channel.branch < 0 ? "voltage" : "current in " + branch_name(network, channel.branch)},
-        {"sigma", text(channel.sigma_pu)}, {"sigma_rel", text(channel.sigma_rel)}, {"correction", text(channel.correction)}};
+        {"sigma", text(channel.sigma_pu)},
+        {"sigma_rel", text(channel.sigma_rel)},
+        {"correction", text(channel.correction)}};
   }
   for (const grid::Breaker& breaker : model.breakers) {
     const StationId station = model.stations[breaker.station].id;
@@ -80,7 +91,8 @@ std::vector<std::string> model_difference(const grid::Model& before, const grid:
     std::vector<std::string> changed;
     for (std::size_t i = 0; i < fields.size(); ++i) {
       const std::string& now = new_things.at(key)[i].second;
-      if (now != fields[i].second) changed.push_back(fmt::format("{} {} -> {}", fields[i].first, fields[i].second, now));
+      if (now != fields[i].second)
+        changed.push_back(fmt::format("{} {} -> {}", fields[i].first, fields[i].second, now));
     }
     if (!changed.empty()) lines.push_back(fmt::format("~ {}: {}", name, fmt::join(changed, ", ")));
   }

@@ -16,14 +16,16 @@ struct Place {
 
 site::NodeSpec add_node(changes::Desk& desk, Role role, const Place& place, const std::string& note);
 
-void remove_node(changes::Desk& desk, const std::string& name, const std::string& note, const Progress& progress);
+void remove_node(changes::Desk& desk, const std::string& name, const std::string& note,
+                 const Progress& progress);
 
 // Every node of place.machine keeps its name and id, and gets a new credential; the old ones are revoked.
 // Without `force`, none of them may still answer.
-std::vector<site::NodeSpec> replace_machine(changes::Desk& desk, const Place& place, bool force, const std::string& note);
+std::vector<site::NodeSpec> replace_machine(changes::Desk& desk, const Place& place, bool force,
+                                            const std::string& note);
 
 // One at a time, each only when the others of its role are at work. No names means every node.
-void restart_nodes(changes::Desk& desk, const std::vector<std::string>& names, Duration pause, const std::string& note,
-                   const Progress& progress);
+void restart_nodes(changes::Desk& desk, const std::vector<std::string>& names, Duration pause,
+                   const std::string& note, const Progress& progress);
 
 }  // namespace meridian::operations

@@ -36,7 +36,8 @@ std::string state_of(const json& node) {
 
 std::string http_address(const site::Site& site, const site::NodeSpec& node) {
   const bool ipv6 = node.host.find(':') != std::string::npos;
-  return fmt::format("{}://{}:{}/", site.trial ? "http" : "https", ipv6 ? "[" + node.host + "]" : node.host, node.http_port);
+  return fmt::format("{}://{}:{}/", site.trial ? "http" : "https", ipv6 ? "[" + node.host + "]" : node.host,
+                     node.http_port);
 }
 
 json gather_status(const site::Site& site, const net::TlsPtr& tls, Duration timeout) {
@@ -45,7 +46,8 @@ json gather_status(const site::Site& site, const net::TlsPtr& tls, Duration time
   int best_gateway = -1;
   for (std::size_t i = 0; i < site.nodes.size(); ++i) {
     const json entry = describe_node(site, site.nodes[i], answers[i]);
-    const int health = static_cast<int>(entry["up"].get<bool>()) + static_cast<int>(entry["ready"].get<bool>());
+    const int health =
+        static_cast<int>(entry["up"].get<bool>()) + static_cast<int>(entry["ready"].get<bool>());
     if (site.nodes[i].role == Role::gateway && health > best_gateway) {
       best_gateway = health;
       status["ready"] = entry["ready"];  // A gateway is ready while estimates reach it.
@@ -59,7 +61,8 @@ json gather_status(const site::Site& site, const net::TlsPtr& tls, Duration time
 json gather_current_status(changes::Desk& desk) {
   json status = gather_status(*desk.site(), desk.tls());
   const auto knows_more = [&](const json& node) {
-    return node.value("/detail/site/changes"_json_pointer, std::size_t{0}) > desk.site()->history->changes.size();
+    return node.value("/detail/site/changes"_json_pointer, std::size_t{0}) >
+           desk.site()->history->changes.size();
   };
   if (std::ranges::none_of(status["nodes"], knows_more)) return status;
   desk.try_refresh();
@@ -76,7 +79,8 @@ std::string format_status(const json& status) {
                         node["up"] ? node["pid"].dump() : "-", state_of(node));
   }
   return text + fmt::format("\n{} of {} nodes are up, and {}.\nConsole: {}\n", up, status["nodes"].size(),
-                            status["ready"] ? "estimates flow" : "no estimates flow", status.value("console", ""));
+                            status["ready"] ? "estimates flow" : "no estimates flow",
+                            status.value("console", ""));
 }
 
 }  // namespace meridian::operations

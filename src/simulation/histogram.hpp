@@ -40,8 +40,9 @@ class Histogram {
 
   // "median 1.2, p99 3.4, p99.9 5.6, worst 7.8 ms"
   [[nodiscard]] std::string text() const {
-    return fmt::format("median {:.1f}, p99 {:.1f}, p99.9 {:.1f}, worst {:.1f} ms", to_milliseconds(quantile(0.5)),
-                       to_milliseconds(quantile(0.99)), to_milliseconds(quantile(0.999)), to_milliseconds(worst_));
+    return fmt::format("median {:.1f}, p99 {:.1f}, p99.9 {:.1f}, worst {:.1f} ms",
+                       to_milliseconds(quantile(0.5)), to_milliseconds(quantile(0.99)),
+                       to_milliseconds(quantile(0.999)), to_milliseconds(worst_));
   }
 
  private:

@@ -102,7 +102,8 @@ std::vector<std::shared_ptr<const Plot>> disturb(const site::Site& site, const s
   World world = *script.world();
   world.add(as_disturbance(scenario.events, start, end, rate), start);
   open_disk(site.folder / disturbances_name)
-      ->replace_whole(fmt::format("{}-{}-{:.8}.toml", start, end, to_hex(sha256(as_bytes(scenario_text)))), as_bytes(scenario_text));
+      ->replace_whole(fmt::format("{}-{}-{:.8}.toml", start, end, to_hex(sha256(as_bytes(scenario_text)))),
+                      as_bytes(scenario_text));
   return world.plots();
 }
 

@@ -30,7 +30,8 @@ bool in_range(const T& action) {
     if constexpr (std::is_same_v<Field, Slot>) good = good && field >= 0 && field < slot_max;
     if constexpr (std::is_same_v<Field, Role>) good = good && field <= Role::administrator;
     if constexpr (std::is_same_v<Field, std::string>) good = good && field.size() <= 256;
-    if constexpr (std::is_same_v<Field, Instant>) good = good && field >= Instant{} && field < Instant{slot_max * 4ms};
+    if constexpr (std::is_same_v<Field, Instant>)
+      good = good && field >= Instant{} && field < Instant{slot_max * 4ms};
   };
   std::apply([&](const auto&... fields) { (check(fields), ...); }, action.fields());
   return good;
@@ -41,7 +42,8 @@ struct Describer {
 
   [[nodiscard]] std::string time(Slot slot) const { return format_time(rate.time_of(slot)); }
   static std::string name(const BranchName& branch) {
-    return fmt::format("{}-{}{}", branch.bus, branch.to_bus, branch.circuit.empty() ? "" : " circuit " + branch.circuit);
+    return fmt::format("{}-{}{}", branch.bus, branch.to_bus,
+                       branch.circuit.empty() ? "" : " circuit " + branch.circuit);
   }
   static std::string name(const Identity& holder) {
     return fmt::format("certificate {} of {} {}", holder.serial, to_string(holder.role), holder.name);
@@ -54,7 +56,9 @@ struct Describer {
   std::string operator()(const SetTap& action) const {
     return fmt::format("set the tap of {} to {}{} from {}", name(action.branch),
                        action.tap ? fmt::to_string(*action.tap) : "the model's",
-                       action.shift_rad ? fmt::format(" and its shift to {:.6g} degrees", to_degrees(*action.shift_rad)) : "",
+                       action.shift_rad
+                           ? fmt::format(" and its shift to {:.6g} degrees", to_degrees(*action.shift_rad))
+                           : "",
                        time(action.from_slot));
   }
   std::string operator()(const StageModel& action) const {
@@ -81,7 +85,8 @@ struct Describer {
     return fmt::format("add key {} of station {}", action.key.key_id, action.key.station);
   }
   std::string operator()(const EndStationKey& action) const {
-    return fmt::format("end key {} of station {} at {}", action.key_id, action.station, time(action.until_slot));
+    return fmt::format("end key {} of station {} at {}", action.key_id, action.station,
+                       time(action.until_slot));
   }
   std::string operator()(const NoteCertificate& action) const { return "issue " + name(action.holder); }
   std::string operator()(const RevokeCertificate& action) const { return "revoke " + name(action.holder); }
@@ -89,9 +94,12 @@ struct Describer {
     return fmt::format("grant a token to {} {}", to_string(action.role), action.name);
   }
   std::string operator()(const RevokeToken& action) const { return "revoke the token of " + action.name; }
-  std::string operator()(const AcknowledgeIncident& action) const { return "acknowledge the incident " + action.incident; }
+  std::string operator()(const AcknowledgeIncident& action) const {
+    return "acknowledge the incident " + action.incident;
+  }
   std::string operator()(const SetHold& action) const {
-    return fmt::format("hold {} to {} as {}", time(action.hold.from_slot), time(action.hold.until_slot), action.hold.name);
+    return fmt::format("hold {} to {} as {}", time(action.hold.from_slot), time(action.hold.until_slot),
+                       action.hold.name);
   }
   std::string operator()(const ReleaseHold& action) const { return "release the hold " + action.name; }
   std::string operator()(const NoteRestart& action) const { return "restart " + action.node; }
@@ -114,8 +122,8 @@ Action decode_action(ByteView bytes) {
 Role role_needed(const Action& action) {
   return std::visit(
       []<class T>(const T&) {
-        constexpr bool routine =
-            is_one_of<T, SetSwitch, SetTap, ActivateModel, SetDraining, SetBanned, AcknowledgeIncident, SetHold>;
+        constexpr bool routine = is_one_of<T, SetSwitch, SetTap, ActivateModel, SetDraining, SetBanned,
+                                           AcknowledgeIncident, SetHold>;
         return routine ? Role::operator_ : Role::administrator;
       },
       action);

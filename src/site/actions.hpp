@@ -56,8 +56,8 @@ struct ActivateModel {
 struct PutNode {
   static constexpr std::uint8_t kind = 5;
   NodeSpec node;
-  MERIDIAN_FIELDS(node.id, node.name, node.role, node.machine, node.zone, node.host, node.link_port, node.http_port,
-                  node.c37118_port)
+  MERIDIAN_FIELDS(node.id, node.name, node.role, node.machine, node.zone, node.host, node.link_port,
+                  node.http_port, node.c37118_port)
 };
 
 struct RemoveNode {
@@ -157,9 +157,10 @@ struct NoteRestart {
   MERIDIAN_FIELDS(node)
 };
 
-using Action = std::variant<SetSwitch, SetTap, StageModel, ActivateModel, PutNode, RemoveNode, SetShard, SetDraining,
-                            SetBanned, AddStationKey, EndStationKey, NoteCertificate, RevokeCertificate, GrantToken,
-                            RevokeToken, AcknowledgeIncident, SetHold, ReleaseHold, NoteRestart>;
+using Action =
+    std::variant<SetSwitch, SetTap, StageModel, ActivateModel, PutNode, RemoveNode, SetShard, SetDraining,
+                 SetBanned, AddStationKey, EndStationKey, NoteCertificate, RevokeCertificate, GrantToken,
+                 RevokeToken, AcknowledgeIncident, SetHold, ReleaseHold, NoteRestart>;
 
 Bytes encode_action(const Action& action);
 Action decode_action(ByteView bytes);  // Throws Malformed.

@@ -33,8 +33,10 @@ class Judge {
   void operator()(const SetTap& action) const {
     require(find_branch(action.branch, action.from_slot).transformer, "the branch {}-{} is not a transformer",
             action.branch.bus, action.branch.to_bus);
-    require(action.tap.value_or(1) >= tap_least && action.tap.value_or(1) <= tap_most, "a tap is from {} to {}", tap_least, tap_most);
-    require(std::abs(action.shift_rad.value_or(0)) <= std::numbers::pi, "a shift is from -180 to 180 degrees");
+    require(action.tap.value_or(1) >= tap_least && action.tap.value_or(1) <= tap_most,
+            "a tap is from {} to {}", tap_least, tap_most);
+    require(std::abs(action.shift_rad.value_or(0)) <= std::numbers::pi,
+            "a shift is from -180 to 180 degrees");
   }
   void operator()(const StageModel& action) const {
     require_none(fault_in_name("model name", action.name));
@@ -54,10 +56,12 @@ class Judge {
   void operator()(const SetDraining& action) const { require_concentrator(action.concentrator); }
   void operator()(const SetBanned& action) const { require_concentrator(action.concentrator); }
   void operator()(const AddStationKey& action) const {
-    require(!has_key(action.key.station, action.key.key_id), "station {} already has a key {}", action.key.station, action.key.key_id);
+    require(!has_key(action.key.station, action.key.key_id), "station {} already has a key {}",
+            action.key.station, action.key.key_id);
   }
   void operator()(const EndStationKey& action) const {
-    require(has_key(action.station, action.key_id), "station {} has no key {}", action.station, action.key_id);
+    require(has_key(action.station, action.key_id), "station {} has no key {}", action.station,
+            action.key_id);
   }
   void operator()(const RevokeCertificate& action) const {
     require(action.holder.serial != change_.by.signer.serial,
@@ -65,7 +69,8 @@ class Judge {
   }
   void operator()(const GrantToken& action) const {
     require_none(fault_in_name("token name", action.name));
-    require(action.role == Role::viewer || action.role == Role::operator_, "a token is a viewer's or an operator's");
+    require(action.role == Role::viewer || action.role == Role::operator_,
+            "a token is a viewer's or an operator's");
   }
   void operator()(const RevokeToken& action) const {
     require(site_.history->tokens.contains(action.name), "no token is named {}", action.name);
@@ -75,7 +80,8 @@ class Judge {
     require(action.hold.from_slot < action.hold.until_slot, "a hold must end after it starts");
   }
   void operator()(const ReleaseHold& action) const {
-    require(std::ranges::count(site_.holds, action.name, &Hold::name) > 0, "no hold is named {}", action.name);
+    require(std::ranges::count(site_.holds, action.name, &Hold::name) > 0, "no hold is named {}",
+            action.name);
   }
   void operator()(const auto& /*other*/) const {}
 
@@ -83,10 +89,13 @@ class Judge {
   grid::Branch find_branch(const BranchName& name, Slot slot) const {
     const grid::ModelPtr model = site_.model_at(slot);
     const grid::Topology topology(model->network);
-    for (const auto bus : {name.bus, name.to_bus}) require(topology.find_bus(bus) >= 0, "the model has no bus {}", bus);
-    const auto end = topology.find_end(topology.find_bus(name.bus), topology.find_bus(name.to_bus), name.circuit);
+    for (const auto bus : {name.bus, name.to_bus})
+      require(topology.find_bus(bus) >= 0, "the model has no bus {}", bus);
+    const auto end =
+        topology.find_end(topology.find_bus(name.bus), topology.find_bus(name.to_bus), name.circuit);
     require(end.has_value(), "{} joins the buses {} and {}",
-            name.circuit.empty() ? "no branch, or more than one," : "no circuit " + name.circuit, name.bus, name.to_bus);
+            name.circuit.empty() ? "no branch, or more than one," : "no circuit " + name.circuit, name.bus,
+            name.to_bus);
     return model->network.branches[end->branch];
   }
   void require_concentrator(const std::string& name) const {
@@ -94,8 +103,9 @@ class Judge {
     require(node != nullptr && node->role == Role::concentrator, "no concentrator is named {}", name);
   }
   [[nodiscard]] bool has_key(StationId station, std::uint16_t key_id) const {
-    return std::ranges::any_of(std::ranges::equal_range(site_.station_keys, station, {}, &StationKey::station),
-                               [&](const StationKey& key) { return key.key_id == key_id; });
+    return std::ranges::any_of(
+        std::ranges::equal_range(site_.station_keys, station, {}, &StationKey::station),
+        [&](const StationKey& key) { return key.key_id == key_id; });
   }
 
   const Site& site_;
@@ -103,13 +113,18 @@ class Judge {
 };
 
 void require_workable(const Site& site, Slot now) {
-  require(std::ranges::count_if(site.models, [&](const ModelVersion& version) { return version.from_slot > now; }) <= pending_models_max,
+  require(std::ranges::count_if(site.models,
+                                [&](const ModelVersion& version) { return version.from_slot > now; }) <=
+              pending_models_max,
           "at most {} model changes can wait for their time", pending_models_max);
   for (std::size_t i = 0; i < site.models.size(); ++i) {
     const bool over = i + 1 < site.models.size() && site.models[i + 1].from_slot <= now;
     if (!over) require_none(fault_in(*site.models[i].model, site));
   }
-  require(std::ranges::any_of(site.nodes, [](const NodeSpec& node) { return node.role == Role::concentrator && !node.banned && !node.draining; }),
+  require(std::ranges::any_of(site.nodes,
+                              [](const NodeSpec& node) {
+                                return node.role == Role::concentrator && !node.banned && !node.draining;
+                              }),
           "no concentrator would be left at work");
 }
 
@@ -118,21 +133,28 @@ void require_workable(const Site& site, Slot now) {
 SitePtr admit_change(const SitePtr& site, const ChangePtr& change, Instant now) {
   const Authorship& by = change->by;
   require_none(fault_in_permission(*change));
-  require(!site->revoked_serials.contains(by.signer.serial), "the credential of {} is revoked", by.signer.name);
-  require(std::chrono::abs(by.issued - now) <= clock_difference_max, "the change is dated {}, and the cluster's time is {}",
-          format_time(by.issued), format_time(now));
-  require(by.sequence <= site->history->next_sequence() + sequence_gap_max, "the change is numbered far past the last one");
-  const bool revokes = std::ranges::all_of(change->actions, [](const Action& action) { return std::holds_alternative<RevokeCertificate>(action); });
-  require(revokes || site->history->changes.size() < changes_max, "a site holds at most {} changes", changes_max);
+  require(!site->revoked_serials.contains(by.signer.serial), "the credential of {} is revoked",
+          by.signer.name);
+  require(std::chrono::abs(by.issued - now) <= clock_difference_max,
+          "the change is dated {}, and the cluster's time is {}", format_time(by.issued), format_time(now));
+  require(by.sequence <= site->history->next_sequence() + sequence_gap_max,
+          "the change is numbered far past the last one");
+  const bool revokes = std::ranges::all_of(change->actions, [](const Action& action) {
+    return std::holds_alternative<RevokeCertificate>(action);
+  });
+  require(revokes || site->history->changes.size() < changes_max, "a site holds at most {} changes",
+          changes_max);
   const SlotRate rate = site->settings.rate;
   for (const Action& action : change->actions) {
     const auto slot = effective_slot(action);
-    require(!slot || rate.time_of(*slot) >= now - lateness_max, "{} has passed, and published estimates are never rebuilt on another model",
+    require(!slot || rate.time_of(*slot) >= now - lateness_max,
+            "{} has passed, and published estimates are never rebuilt on another model",
             format_time(rate.time_of(slot.value_or(0))));
     std::visit(Judge(*site, *change), action);
   }
   SitePtr next = apply_changes(site, {change}, now);
-  for (const auto& [id, reason] : next->history->void_changes) require(site->history->void_changes.contains(id), "{}", reason);
+  for (const auto& [id, reason] : next->history->void_changes)
+    require(site->history->void_changes.contains(id), "{}", reason);
   if (!revokes) require_workable(*next, rate.nearest(now));
   return next;
 }

@@ -36,7 +36,8 @@ std::string statement_for(const Digest& id) { return "meridian change " + to_hex
 }  // namespace
 
 Change::Change(Bytes bytes) : record(std::move(bytes)) {
-  if (record.size() > change_bytes_max) throw Malformed("a change is larger than {} MB", change_bytes_max >> 20);
+  if (record.size() > change_bytes_max)
+    throw Malformed("a change is larger than {} MB", change_bytes_max >> 20);
   const auto envelope = decode<Envelope>(record);
   if (kind_of(envelope.body) != change_format) throw Malformed("a change is of an unknown format");
   const auto body = decode<Body>(envelope.body);
@@ -62,7 +63,8 @@ ChangePtr make_change(const Authorship& by, const std::vector<Action>& actions, 
 }
 
 bool is_authentic(const Change& change, const trust::Verifier& authority) {
-  const auto facts = authority.signer_of(as_bytes(statement_for(change.id)), change.certificate, change.signature);
+  const auto facts =
+      authority.signer_of(as_bytes(statement_for(change.id)), change.certificate, change.signature);
   const Identity& claimed = change.by.signer;
   return facts && facts->identity.role == claimed.role && facts->identity.name == claimed.name &&
          facts->identity.serial == claimed.serial;
@@ -70,16 +72,19 @@ bool is_authentic(const Change& change, const trust::Verifier& authority) {
 
 Fault fault_in_permission(const Change& change) {
   const Authorship& by = change.by;
-  const bool for_self = is_user(by.signer.role) && by.signer.role == by.user_role && by.signer.name == by.user;
+  const bool for_self =
+      is_user(by.signer.role) && by.signer.role == by.user_role && by.signer.name == by.user;
   const bool through_gateway = by.signer.role == Role::gateway && is_user(by.user_role);
   if (!for_self && !through_gateway) return fmt::format("{} may not sign for {}", by.signer.name, by.user);
   if (change.actions.empty()) return "the change does nothing";
   for (const Action& action : change.actions) {
     const Role needed = role_needed(action);
     if (by.user_role < needed) {
-      return fmt::format("{} has the role {}, and this takes an {}", by.user, to_string(by.user_role), to_string(needed));
+      return fmt::format("{} has the role {}, and this takes an {}", by.user, to_string(by.user_role),
+                         to_string(needed));
     }
-    if (through_gateway && needed > Role::operator_) return "an administrator's change can't go through a gateway";
+    if (through_gateway && needed > Role::operator_)
+      return "an administrator's change can't go through a gateway";
   }
   return {};
 }
@@ -100,7 +105,8 @@ std::vector<ChangePtr> read_changes(Disk& disk) {
 }
 
 void write_change(Disk& disk, const Change& change) {
-  disk.replace_whole(std::string(file_prefix) + to_hex(change.id), encode(ChangeFile{sha256(change.record), change.record}));
+  disk.replace_whole(std::string(file_prefix) + to_hex(change.id),
+                     encode(ChangeFile{sha256(change.record), change.record}));
 }
 
 }  // namespace meridian::site

@@ -27,11 +27,15 @@ struct SettingKey {
 
 std::vector<SettingKey> keys_of(Settings& settings) {
   return {
-      {"rate", &settings.rate.per_second, 1, 240, 1, "Frames a second. Never change it once frames are saved."},
-      {"wait_ms", &settings.wait, 0, 180, 1e3, "W: how late a frame may be, and still be in the first version."},
+      {"rate", &settings.rate.per_second, 1, 240, 1,
+       "Frames a second. Never change it once frames are saved."},
+      {"wait_ms", &settings.wait, 0, 180, 1e3,
+       "W: how late a frame may be, and still be in the first version."},
       {"hop_ms", &settings.hop, 0, 60, 1e3, "Allowance for the way from a concentrator to an estimator."},
-      {"deadline_ms", &settings.deadline, 50, 10'000, 1e3, "A timestamp with no estimate by then is skipped."},
-      {"model_error", &settings.model_error, 0, 0.5, 1, "Share of each branch flow that the model may be off."},
+      {"deadline_ms", &settings.deadline, 50, 10'000, 1e3,
+       "A timestamp with no estimate by then is skipped."},
+      {"model_error", &settings.model_error, 0, 0.5, 1,
+       "Share of each branch flow that the model may be off."},
       {"solver_threads", &settings.solver_threads, 0, 64, 1, "For each estimator. 0: chosen from its cores."},
       {"retention_s", &settings.retention, 0, 4e9, 1e6, "Stores delete what is older. 0: never."},
       {"disk_cap_mb", &settings.disk_cap_bytes, 0, 1e10, 1e6, "For each store. 0: the whole disk."},
@@ -123,8 +127,9 @@ void read_settings(const toml::node& table, Settings& settings) {
 }
 
 NodeSpec read_node(const toml::node& table) {
-  const Section section(table, "[[node]]",
-                        {"id", "name", "role", "machine", "zone", "host", "link_port", "http_port", "c37118_port"});
+  const Section section(
+      table, "[[node]]",
+      {"id", "name", "role", "machine", "zone", "host", "link_port", "http_port", "c37118_port"});
   const auto role = parse_role(section.text("role"));
   if (!role || !is_node(*role)) {
     fail(section.at("role").source(), "role must be concentrator, store, estimator or gateway");

@@ -55,7 +55,8 @@ bool is_concentrator(const std::string& name, const Site& first, const std::vect
 }
 
 grid::ModelPtr read_only_stations(const fs::path& folder) {
-  return only_stations(grid::parse_model({}, {read_file(folder / stations_name), "station,channel,kind,bus", ""}).stations);
+  return only_stations(
+      grid::parse_model({}, {read_file(folder / stations_name), "station,channel,kind,bus", ""}).stations);
 }
 
 SitePtr load(const fs::path& folder, const std::string& for_node) {
@@ -66,8 +67,10 @@ SitePtr load(const fs::path& folder, const std::string& for_node) {
   Site site = parse_config(read_file(config), config.string());
   site.folder = fs::canonical(folder);
   if (const char* data = std::getenv(data_folder_variable)) site.data_root = fs::absolute(data);
-  const auto changes = fs::exists(folder / changes_name) ? read_changes(*open_disk(folder / changes_name)) : std::vector<ChangePtr>{};
-  site.models.push_back({0, is_concentrator(for_node, site, changes) ? read_only_stations(folder) : grid::seal(read_model_files(folder))});
+  const auto changes = fs::exists(folder / changes_name) ? read_changes(*open_disk(folder / changes_name))
+                                                         : std::vector<ChangePtr>{};
+  site.models.push_back({0, is_concentrator(for_node, site, changes) ? read_only_stations(folder)
+                                                                     : grid::seal(read_model_files(folder))});
   if (const auto fault = fault_in(*site.models.front().model, site)) {
     throw Error("{}: {}", (folder / stations_name).string(), *fault);
   }
@@ -105,7 +108,8 @@ SitePtr load_site(const fs::path& folder) { return load(folder, ""); }
 
 void mention_trial(const Site& site) {
   if (!site.trial) return;
-  fmt::print(stderr, "This site is for trials: its nodes share one machine, and would all be lost with it.\n");
+  fmt::print(stderr,
+             "This site is for trials: its nodes share one machine, and would all be lost with it.\n");
 }
 
 SitePtr open_site(const fs::path& folder) {
@@ -129,7 +133,8 @@ Credential user_credential(const Site& site) {
   }
   Credential credential = site.credential_of(user);
   if (user.ends_with(".pem")) credential.holder_file = user;
-  if (!fs::exists(credential.holder_file)) throw Error("{}: there is no such credential", credential.holder_file);
+  if (!fs::exists(credential.holder_file))
+    throw Error("{}: there is no such credential", credential.holder_file);
   return credential;
 }
 

@@ -41,7 +41,8 @@ class Fold {
     const auto before = std::tuple{site_.nodes, site_.shards, history_.last_node_id};
     Fault fault;
     for (const Action& action : change.actions) {
-      if (!fault) fault = std::visit([&](const auto& chosen) { return attempt(chosen, std::get<1>(before)); }, action);
+      if (!fault)
+        fault = std::visit([&](const auto& chosen) { return attempt(chosen, std::get<1>(before)); }, action);
     }
     // Only now, since the nodes of one machine move together.
     for (const Action& action : change.actions) {
@@ -59,12 +60,14 @@ class Fold {
   Fault attempt(const PutNode& action, const std::vector<Shard>& /*before*/) {
     const NodeSpec& node = action.node;
     if (const NodeSpec* old = site_.find_node(node.id)) {
-      if (old->name != node.name || old->role != node.role) return fmt::format("{} has the id of {}", node.name, old->name);
+      if (old->name != node.name || old->role != node.role)
+        return fmt::format("{} has the id of {}", node.name, old->name);
       std::erase_if(site_.nodes, [&](const NodeSpec& other) { return other.id == node.id; });
     } else if (node.id <= history_.last_node_id) {
       return fmt::format("the id {} has been used before", node.id);
     }
-    site_.nodes.insert(std::ranges::find_if(site_.nodes, [&](const NodeSpec& other) { return other.id > node.id; }), node);
+    site_.nodes.insert(
+        std::ranges::find_if(site_.nodes, [&](const NodeSpec& other) { return other.id > node.id; }), node);
     history_.last_node_id = std::max(history_.last_node_id, node.id);
     return {};
   }
@@ -77,7 +80,9 @@ class Fold {
   }
   Fault attempt(const SetShard& action, const std::vector<Shard>& before) {
     if (action.shard >= before.size()) return fmt::format("there is no shard {}", action.shard);
-    const auto is_new = [&](NodeId store) { return std::ranges::count(before[action.shard].stores, store) == 0; };
+    const auto is_new = [&](NodeId store) {
+      return std::ranges::count(before[action.shard].stores, store) == 0;
+    };
     if (std::ranges::count_if(action.stores, is_new) > 1) return "a shard takes one new store at a time";
     site_.shards[action.shard].stores = action.stores;
     return {};
@@ -89,7 +94,9 @@ class Fold {
       if (node.name == concentrator && node.role == Role::concentrator) node.*flag = value;
     }
   }
-  void apply(const SetDraining& action) { set_flag(action.concentrator, &NodeSpec::draining, action.draining); }
+  void apply(const SetDraining& action) {
+    set_flag(action.concentrator, &NodeSpec::draining, action.draining);
+  }
   void apply(const SetBanned& action) { set_flag(action.concentrator, &NodeSpec::banned, action.banned); }
   void apply(const AddStationKey& action) {
     auto& keys = site_.station_keys;
@@ -97,7 +104,8 @@ class Fold {
     if (place == keys.end() || key_order(*place) != key_order(action.key)) keys.insert(place, action.key);
   }
   void apply(const EndStationKey& action) {
-    for (StationKey& key : std::ranges::equal_range(site_.station_keys, std::pair{action.station, action.key_id}, {}, key_order)) {
+    for (StationKey& key : std::ranges::equal_range(
+             site_.station_keys, std::pair{action.station, action.key_id}, {}, key_order)) {
       key.until_slot = std::min(key.until_slot, action.until_slot);
     }
   }
@@ -124,7 +132,9 @@ SitePtr apply_changes(const SitePtr& site, const std::vector<ChangePtr>& more, I
   std::vector<ChangePtr>& changes = history->changes;
   if (before != nullptr) changes = before->changes;
   changes.insert(changes.end(), more.begin(), more.end());
-  std::ranges::sort(changes, {}, [](const ChangePtr& change) { return std::tie(change->by.sequence, change->by.issued, change->id); });
+  std::ranges::sort(changes, {}, [](const ChangePtr& change) {
+    return std::tie(change->by.sequence, change->by.issued, change->id);
+  });
   changes.erase(std::ranges::unique(changes, {}, &Change::id).begin(), changes.end());
 
   const auto next = std::make_shared<Site>(*history->origin);
@@ -132,9 +142,11 @@ SitePtr apply_changes(const SitePtr& site, const std::vector<ChangePtr>& more, I
   Fold fold(*next, *history);
   for (const ChangePtr& change : changes) fold.add(change);
 
-  history->models.emplace(next->models.front().model, fold.actions, before != nullptr ? &*before->models : nullptr);
+  history->models.emplace(next->models.front().model, fold.actions,
+                          before != nullptr ? &*before->models : nullptr);
   // A site put together in code may come with later versions of its own, and no steps that lead to them.
-  if (std::ranges::any_of(fold.actions, [](const Action* action) { return effective_slot(*action).has_value(); })) {
+  if (std::ranges::any_of(fold.actions,
+                          [](const Action* action) { return effective_slot(*action).has_value(); })) {
     const SlotRate rate = next->settings.rate;
     next->models = history->models->versions_from(rate.nearest(now - models_kept_for), rate.nearest(now));
   }

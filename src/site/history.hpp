@@ -7,16 +7,19 @@ namespace meridian::site {
 
 // What the changes add up to, beyond the fields of Site.
 struct History {
-  SitePtr origin;                   // As the folder's files give it.
-  std::vector<ChangePtr> changes;   // By sequence, then time, then id.
-  std::map<Digest, std::string> void_changes;  // With the reason: each clashed with one made at the same time.
-  std::map<std::string, GrantToken> tokens;    // By name.
+  SitePtr origin;                  // As the folder's files give it.
+  std::vector<ChangePtr> changes;  // By sequence, then time, then id.
+  std::map<Digest, std::string>
+      void_changes;                          // With the reason: each clashed with one made at the same time.
+  std::map<std::string, GrantToken> tokens;  // By name.
   std::map<std::string, ChangePtr> acknowledged_incidents;
   std::vector<NoteCertificate> certificates;  // Issued since `init`, oldest first.
   NodeId last_node_id = 0;                    // Removed nodes too.
   std::optional<ModelHistory> models;
 
-  [[nodiscard]] std::uint64_t next_sequence() const { return changes.empty() ? 1 : changes.back()->by.sequence + 1; }
+  [[nodiscard]] std::uint64_t next_sequence() const {
+    return changes.empty() ? 1 : changes.back()->by.sequence + 1;
+  }
 };
 
 // `site` with these changes too. `now` decides only which models are built at once.
@@ -31,6 +34,8 @@ std::optional<Identity> authenticate_token(const Site& site, std::string_view to
 
 // When a model change takes effect unless its author says otherwise: every estimator has then had the time
 // to prepare.
-inline Slot default_effective_slot(const Site& site, Instant now) { return site.settings.rate.at_or_after(now + 3s); }
+inline Slot default_effective_slot(const Site& site, Instant now) {
+  return site.settings.rate.at_or_after(now + 3s);
+}
 
 }  // namespace meridian::site

@@ -27,7 +27,8 @@ Bytes pack_model(const grid::Model& model) {
 
 grid::ModelPtr unpack_model(ByteView packed) {
   const auto size = ZSTD_getFrameContentSize(packed.data(), packed.size());
-  if (size > model_bytes_max) throw Malformed("a packed model is damaged, or over {} MB", model_bytes_max >> 20);
+  if (size > model_bytes_max)
+    throw Malformed("a packed model is damaged, or over {} MB", model_bytes_max >> 20);
   Bytes plain(size);
   if (ZSTD_decompress(plain.data(), plain.size(), packed.data(), packed.size()) != size) {
     throw Malformed("a packed model is damaged");
@@ -46,14 +47,16 @@ grid::ModelPtr only_stations(std::vector<grid::Station> stations) {
   return std::make_shared<const grid::Model>(std::move(model));
 }
 
-ModelHistory::ModelHistory(grid::ModelPtr first, const std::vector<const Action*>& actions, const ModelHistory* before)
+ModelHistory::ModelHistory(grid::ModelPtr first, const std::vector<const Action*>& actions,
+                           const ModelHistory* before)
     : first_(std::move(first)),
       staged_{{std::string(first_model_name), first_->hash, {}}},
       cache_(before != nullptr ? before->cache_ : std::make_shared<Cache>()) {
   for (const Action* action : actions) {
     if (const auto* stage = std::get_if<StageModel>(action)) staged_.push_back(*stage);
     const auto* activation = std::get_if<ActivateModel>(action);
-    const bool is_staged = activation == nullptr || std::ranges::count(staged_, activation->hash, &StageModel::hash) > 0;
+    const bool is_staged =
+        activation == nullptr || std::ranges::count(staged_, activation->hash, &StageModel::hash) > 0;
     // With only its stations, the first model's hash is unknown, and any that isn't staged stands for it.
     if (has_only_stations(*first_) ? activation == nullptr : !is_staged) continue;
     if (const auto slot = effective_slot(*action)) steps_.push_back({*slot, steps_.size(), action});

@@ -27,7 +27,8 @@ class ModelHistory {
 
   [[nodiscard]] grid::ModelPtr at(Slot slot) const;
 
-  // An estimator that hadn't yet heard of the latest changes used a model without them, so those are tried too.
+  // An estimator that hadn't yet heard of the latest changes used a model without them, so those are tried
+  // too.
   [[nodiscard]] grid::ModelPtr find(const Digest& hash, Slot used_at) const;
 
   // Those in force from `slot` on.
@@ -35,7 +36,7 @@ class ModelHistory {
 
   [[nodiscard]] const std::vector<StageModel>& staged() const { return staged_; }  // The first model too.
   [[nodiscard]] grid::ModelPtr staged_model(const Digest& hash) const;             // Null if there is none.
-  [[nodiscard]] std::vector<ActivateModel> activations() const;                    // By slot; the first model's too.
+  [[nodiscard]] std::vector<ActivateModel> activations() const;  // By slot; the first model's too.
 
   // `base` with every switch and tap that is set at `slot`.
   [[nodiscard]] grid::ModelPtr with_settings(grid::ModelPtr base, Slot slot) const;

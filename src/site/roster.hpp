@@ -16,7 +16,10 @@ struct NodeCounts {
 
   // In the order in which nodes get their ids.
   [[nodiscard]] std::array<std::pair<Role, int>, 4> by_role() const {
-    return {{{Role::estimator, estimators}, {Role::store, stores}, {Role::gateway, gateways}, {Role::concentrator, concentrators}}};
+    return {{{Role::estimator, estimators},
+             {Role::store, stores},
+             {Role::gateway, gateways},
+             {Role::concentrator, concentrators}}};
   }
 };
 

@@ -27,9 +27,10 @@ std::size_t machines_with(const Site& site, Role role) {
 }  // namespace
 
 Fault fault_in_name(std::string_view what, std::string_view name) {
-  if (is_spelt_with(name, "-_.@", 64) && std::isalnum(static_cast<unsigned char>(name.front())) != 0) return {};
-  return fmt::format("the {} '{}' must be 1 to 64 of a-z, A-Z, 0-9 and -_.@, and start with a letter or digit",
-                     what, name);
+  if (is_spelt_with(name, "-_.@", 64) && std::isalnum(static_cast<unsigned char>(name.front())) != 0)
+    return {};
+  return fmt::format(
+      "the {} '{}' must be 1 to 64 of a-z, A-Z, 0-9 and -_.@, and start with a letter or digit", what, name);
 }
 
 Fault fault_in_host(std::string_view host) {
@@ -44,8 +45,9 @@ Fault fault_in(const Settings& settings) {
 }
 
 Fault fault_in(const NodeSpec& node, const Site& site) {
-  for (const Fault& fault : {fault_in_name("node name", node.name), fault_in_name("machine name", node.machine),
-                             fault_in_name("zone", node.zone), fault_in_host(node.host)}) {
+  for (const Fault& fault :
+       {fault_in_name("node name", node.name), fault_in_name("machine name", node.machine),
+        fault_in_name("zone", node.zone), fault_in_host(node.host)}) {
     if (fault) return fault;
   }
   if (node.id == 0 || !is_node(node.role)) return fmt::format("{} has no valid id and role", node.name);
@@ -64,7 +66,8 @@ Fault fault_in(const NodeSpec& node, const Site& site) {
     }
     if (other.host != node.host) continue;
     if (!site.trial && other.machine != node.machine) {
-      return fmt::format("{} and {} are both at {}, so they are one machine", other.machine, node.machine, node.host);
+      return fmt::format("{} and {} are both at {}, so they are one machine", other.machine, node.machine,
+                         node.host);
     }
     for (const std::uint16_t port : {other.link_port, other.http_port, other.c37118_port}) {
       if (port != 0 && std::ranges::count(ports, port) > 0) {
@@ -83,17 +86,19 @@ Fault fault_in(const Shard& shard, const Site& site) {
     machines.insert(store->machine);
   }
   if (shard.stores.size() == stores_per_shard && machines.size() == stores_per_shard) return {};
-  return fmt::format("a shard needs {0} stores on {0} machines, to keep three copies with two machines lost; "
-                     "this has {1} on {2}",
-                     stores_per_shard, shard.stores.size(), machines.size());
+  return fmt::format(
+      "a shard needs {0} stores on {0} machines, to keep three copies with two machines lost; "
+      "this has {1} on {2}",
+      stores_per_shard, shard.stores.size(), machines.size());
 }
 
 Fault fault_in_layout(const Site& site) {
   const std::size_t estimators = site.nodes_with(Role::estimator).size();
   if (estimators != estimator_count || machines_with(site, Role::estimator) != estimator_count) {
-    return fmt::format("a site needs {0} estimators on {0} machines, to keep a majority with two machines lost; "
-                       "this has {1} on {2}",
-                       estimator_count, estimators, machines_with(site, Role::estimator));
+    return fmt::format(
+        "a site needs {0} estimators on {0} machines, to keep a majority with two machines lost; "
+        "this has {1} on {2}",
+        estimator_count, estimators, machines_with(site, Role::estimator));
   }
   for (const Role role : {Role::gateway, Role::concentrator}) {
     if (machines_with(site, role) >= 2) continue;
@@ -114,8 +119,8 @@ Fault fault_in(const grid::Model& model, const Site& site) {
   const int site_rate = site.settings.rate.per_second;
   for (const grid::Station& station : model.stations) {
     if (station.rate != 0 && site_rate % station.rate != 0) {
-      return fmt::format("station {} sends {} frames a second, which doesn't divide the site's {}", station.id,
-                         station.rate, site_rate);
+      return fmt::format("station {} sends {} frames a second, which doesn't divide the site's {}",
+                         station.id, station.rate, site_rate);
     }
     if (std::ssize(station.concentrators) < station.paths) {
       return fmt::format("station {} has {} paths but {} concentrators", station.id, station.paths,
@@ -127,7 +132,8 @@ Fault fault_in(const grid::Model& model, const Site& site) {
         return fmt::format("station {} names {}, which is not a concentrator of this site", station.id, name);
       }
       if (std::ssize(machines) < station.paths && !machines.insert(concentrators[name]->machine).second) {
-        return fmt::format("two paths of station {} end on the machine {}", station.id, concentrators[name]->machine);
+        return fmt::format("two paths of station {} end on the machine {}", station.id,
+                           concentrators[name]->machine);
       }
     }
   }

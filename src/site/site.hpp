@@ -72,7 +72,7 @@ struct Secrets;
 struct Site {
   std::filesystem::path folder;
   std::filesystem::path data_root;  // Holds the nodes' data folders. Empty: "data" in the site's folder.
-  bool trial = false;  // All nodes on one machine, on loopback.
+  bool trial = false;               // All nodes on one machine, on loopback.
   Settings settings;
   std::vector<NodeSpec> nodes;
   std::vector<Shard> shards;             // Their number never changes.

@@ -23,7 +23,8 @@ struct Path {
     bool as_datagram = false;
   };
 
-  // The stream costs more than datagrams do, so a concentrator that is merely overloaded must not be sent back to it.
+  // The stream costs more than datagrams do, so a concentrator that is merely overloaded must not be sent
+  // back to it.
   static constexpr Duration datagram_silence_max = 2s;
   static constexpr Duration silence_max = 500ms;
   static constexpr Duration unanswered_max = 1500ms;
@@ -45,7 +46,7 @@ struct Path {
   std::vector<InFlight> in_flight;
   std::uint64_t frames_sent = 0;
   std::array<std::uint64_t, 2> latest_mentioned{};  // The order of a frame: on the stream, and as a datagram.
-  wire::Sequence resend_cursor = 0;  // Nothing before it needs resending here.
+  wire::Sequence resend_cursor = 0;                 // Nothing before it needs resending here.
   std::array<std::optional<wire::ConfigTag>, wire::link_configurations_kept> configurations;  // Latest first.
 
   bool datagrams_work = false;  // A probe has come back.
@@ -69,8 +70,8 @@ struct Path {
            clock - unanswered_since.value_or(clock) < unanswered_max / 3;
   }
 
-  // For a frame that receipts don't mention. Resending what is only delayed would feed the overload that delays it,
-  // so it takes a later frame's arrival, or a long time.
+  // For a frame that receipts don't mention. Resending what is only delayed would feed the overload that
+  // delays it, so it takes a later frame's arrival, or a long time.
   [[nodiscard]] bool is_lost(const InFlight& frame, Duration clock) const {
     const bool overtaken = latest_mentioned[frame.as_datagram ? 1 : 0] > frame.order;
     return clock - frame.sent > (overtaken ? 50ms : 2s + round_trip);

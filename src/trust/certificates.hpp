@@ -37,8 +37,8 @@ class Holder {
 
   // For an authority. The credential serves as client and as server; `host`, if not empty, is the name or
   // address at which clients may expect it.
-  [[nodiscard]] IssuedCredential issue(Role role, const std::string& name, const std::string& host, Instant now,
-                                       Duration life = credential_life) const;
+  [[nodiscard]] IssuedCredential issue(Role role, const std::string& name, const std::string& host,
+                                       Instant now, Duration life = credential_life) const;
 
  private:
   struct Parts;

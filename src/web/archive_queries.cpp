@@ -34,13 +34,14 @@ void require_complete(const Request& request, const archive::Completeness& compl
 }  // namespace
 
 void get_estimates(const Request& request, Answer& answer) {
-  request.allow_only({"time", "from", "to", "buses", "areas", "every", "measurements", "flows", "angles", "format",
-                      "allow_incomplete"});
+  request.allow_only({"time", "from", "to", "buses", "areas", "every", "measurements", "flows", "angles",
+                      "format", "allow_incomplete"});
   const site::Site& site = *request.site;
   Rendering rendering(request);
   const auto [from, until] = range_of(request);
   const Slot every = rendering.filter().every;
-  if ((until - from) / every > timestamps_max) throw Error("at most {} timestamps a request: raise every", timestamps_max);
+  if ((until - from) / every > timestamps_max)
+    throw Error("at most {} timestamps a request: raise every", timestamps_max);
 
   const auto write = [&](const std::string& bytes) { answer.write(rendering.content_type(), bytes); };
   write(rendering.preamble(site.settings));
@@ -53,7 +54,8 @@ void get_estimates(const Request& request, Answer& answer) {
       write(rendering.bus_list(model));
     }
     const Instant time = site.settings.rate.time_of(slot);
-    write(rendering.render({gateway::make_delivery(std::move(record), sha256(bytes), *model, site), time}, model));
+    write(rendering.render({gateway::make_delivery(std::move(record), sha256(bytes), *model, site), time},
+                           model));
   };
   const Slot span = every == 1 ? until - from : 1;
   for (Slot slot = (from + every - 1) / every * every; slot < until; slot += std::max(span, every)) {
@@ -78,13 +80,14 @@ void get_readings(const Request& request, Answer& answer) {
 
 void get_trend(const Request& request, Answer& answer) {
   request.allow_only({"from", "to", "stations", "channels", "points"});
-  const archive::Trend trend = archive::read_trend(answer.archive(), query_of(request, archive::Proofs::in_conflicts),
-                                                   request.number("points", 600, 1, archive::trend_points_max));
+  const archive::Trend trend =
+      archive::read_trend(answer.archive(), query_of(request, archive::Proofs::in_conflicts),
+                          request.number("points", 600, 1, archive::trend_points_max));
   const SlotRate rate = request.site->settings.rate;
   Json list = Json::array();
   for (const archive::TrendSeries& series : trend.series) {
-    Json& entry = list.emplace_back(
-        Json{{"station", series.station}, {"channel", series.channel}, {"quantity", to_string(series.quantity)}});
+    Json& entry = list.emplace_back(Json{
+        {"station", series.station}, {"channel", series.channel}, {"quantity", to_string(series.quantity)}});
     for (const archive::TrendPoint& point : series.points) {
       entry["minimum"].push_back(point.minimum);
       entry["mean"].push_back(point.mean);
@@ -103,9 +106,15 @@ void get_completeness(const Request& request, Answer& answer) {
       archive::report_stations(answer.archive(), query_of(request, archive::Proofs::in_conflicts));
   Json list = Json::array();
   for (const archive::StationRecord& one : report.stations) {
-    list.push_back({{"station", one.station}, {"due", one.due}, {"present", one.present}, {"unusable", one.unusable},
-                    {"conflicts", one.conflicts}, {"late", one.late}, {"longest_gap_s", to_seconds(one.longest_gap)},
-                    {"delay_median_ms", one.delay_median_ms}, {"delay_p99_ms", one.delay_p99_ms}});
+    list.push_back({{"station", one.station},
+                    {"due", one.due},
+                    {"present", one.present},
+                    {"unusable", one.unusable},
+                    {"conflicts", one.conflicts},
+                    {"late", one.late},
+                    {"longest_gap_s", to_seconds(one.longest_gap)},
+                    {"delay_median_ms", one.delay_median_ms},
+                    {"delay_p99_ms", one.delay_p99_ms}});
   }
   answer.write({{"stations", std::move(list)}, {"doubts", report.completeness.doubts}});
 }

@@ -25,11 +25,13 @@ void LiveStreams::publish(const client::Estimate& whole, const grid::ModelPtr& m
   const bool first_record = whole.mark == wire::Mark::first;
   for (auto& [query, audience] : audiences_) {
     Rendering& rendering = audience.rendering;
-    if (whole.slot % rendering.filter().every != 0 || !(first_record || rendering.filter().corrections)) continue;
+    if (whole.slot % rendering.filter().every != 0 || !(first_record || rendering.filter().corrections))
+      continue;
     std::string record;
     for (Stream& stream : audience.streams) {
       if (!has_room(stream, rendering, whole.slot, first_record)) continue;
-      if (std::exchange(stream.model, model->hash) != model->hash) stream.exchange->write(rendering.bus_list(model));
+      if (std::exchange(stream.model, model->hash) != model->hash)
+        stream.exchange->write(rendering.bus_list(model));
       if (record.empty()) record = rendering.render(whole, model);
       stream.exchange->write(record);
     }
@@ -49,7 +51,8 @@ void LiveStreams::publish(const client::Skipped& skipped) {
 
 void LiveStreams::close_if(const std::function<bool(const net::HttpExchange&)>& condition) {
   for (auto& [query, audience] : audiences_) {
-    audience.streams.remove_if([&](const Stream& stream) { return !stream.exchange || condition(*stream.exchange); });
+    audience.streams.remove_if(
+        [&](const Stream& stream) { return !stream.exchange || condition(*stream.exchange); });
   }
   std::erase_if(audiences_, [](const auto& entry) { return entry.second.streams.empty(); });
 }

@@ -20,7 +20,7 @@ class LiveStreams {
  private:
   struct Stream {
     ExchangePtr exchange;
-    Digest model{};                  // The one whose buses it has been told.
+    Digest model{};                   // The one whose buses it has been told.
     std::optional<Slot> missed_from;  // While its queue is full.
   };
   struct Audience {

@@ -5,7 +5,7 @@
 #include "operations/status.hpp"
 
 // The assembler reads the file; the build makes this object depend on it.
-#define MERIDIAN_EMBED(symbol, file)                                                        \
+#define MERIDIAN_EMBED(symbol, file)                                                    \
   asm(".pushsection .rodata\n" #symbol ": .incbin \"" file "\"\n.byte 0\n.popsection"); \
   extern "C" const char symbol[]  // NOLINT(bugprone-macro-parentheses,modernize-avoid-c-arrays)
 
@@ -42,9 +42,10 @@ bool serve_page(net::HttpExchange& exchange, const site::Site& site) {
   const auto file = files.find(exchange.path);
   if (exchange.method != "GET" || file == files.end()) return false;
   net::HttpFields headers = headers_for(file->second.first);
-  headers.find("Content-Security-Policy")->second +=
-      fmt::format("; script-src 'self'; style-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; "
-                  "connect-src 'self' {}", fmt::join(gateway_origins(site), " "));
+  headers.find("Content-Security-Policy")->second += fmt::format(
+      "; script-src 'self'; style-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; "
+      "connect-src 'self' {}",
+      fmt::join(gateway_origins(site), " "));
   exchange.respond(200, headers, file->second.second);
   return true;
 }

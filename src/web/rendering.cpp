@@ -20,9 +20,12 @@ Rendering::Rendering(const Request& request)
       angle_buses_(request.numbers("angles", 0, std::numeric_limits<std::int32_t>::max())),
       rate_(request.site->settings.rate) {
   if (!binary_ && request.text("format", "json") != "json") throw Error("format takes json or binary");
-  if (angle_buses_.size() == 1) throw Error("angles takes a reference bus, then the buses to compare with it");
+  if (angle_buses_.size() == 1)
+    throw Error("angles takes a reference bus, then the buses to compare with it");
   if (binary_ && !angle_buses_.empty()) throw Error("angles needs format=json");
-  const Instant time = request.has("from") ? request.time("from") : request.has("time") ? request.time("time") : wall_clock();
+  const Instant time = request.has("from")   ? request.time("from")
+                       : request.has("time") ? request.time("time")
+                                             : wall_clock();
   adopt(request.site->model_at(rate_.nearest(time)));
   if (!selection_.unknown.empty()) throw Error("{}", selection_.unknown);
   for (std::size_t i = 0; i < angle_rows_.size(); ++i) {
@@ -53,12 +56,13 @@ std::string Rendering::bus_list(const grid::ModelPtr& model) {
 std::string Rendering::render(const client::Estimate& whole, const grid::ModelPtr& model) {
   adopt(model);
   if (with_flows_ && !calculator_) calculator_.emplace(model);
-  const client::Estimate part{
-      {static_cast<const wire::Summary&>(whole), filter_.findings ? whole.findings : std::vector<wire::NamedFinding>{},
-       whole.buses.take(selection_.rows)},
-      whole.time,
-      std::make_shared<std::vector<std::int32_t>>(selection_.numbers)};
-  if (binary_) return framed<wire::Delivery>(part) + (with_flows_ ? framed(Flows{calculator_->flows(whole)}) : "");
+  const client::Estimate part{{static_cast<const wire::Summary&>(whole),
+                               filter_.findings ? whole.findings : std::vector<wire::NamedFinding>{},
+                               whole.buses.take(selection_.rows)},
+                              whole.time,
+                              std::make_shared<std::vector<std::int32_t>>(selection_.numbers)};
+  if (binary_)
+    return framed<wire::Delivery>(part) + (with_flows_ ? framed(Flows{calculator_->flows(whole)}) : "");
   std::string line = client::to_json(part);
   line.pop_back();
   if (with_flows_) line += R"(,"flows":)" + to_text(describe_flows(calculator_->flows(whole)));
@@ -84,7 +88,8 @@ Json Rendering::describe_flows(const client::FlowColumns& flows) const {
   for (std::size_t index = 0; index < network.branches.size(); ++index) {
     const grid::Branch& branch = network.branches[index];
     if (!selected[branch.from] && !selected[branch.to]) continue;
-    const auto status = static_cast<estimation::BusStatus>(flows.status[index] & ~client::FlowColumns::open_bit);
+    const auto status =
+        static_cast<estimation::BusStatus>(flows.status[index] & ~client::FlowColumns::open_bit);
     Json& entry = list.emplace_back(Json{{"bus", network.buses[branch.from].number},
                                          {"to_bus", network.buses[branch.to].number},
                                          {"circuit", branch.circuit},

@@ -10,7 +10,8 @@ namespace meridian::web {
 
 void Request::allow_only(std::initializer_list<std::string_view> names) const {
   for (const auto& [name, value] : query) {
-    if (std::ranges::find(names, name) == names.end()) throw Error("unknown parameter {}", tables::excerpt(name));
+    if (std::ranges::find(names, name) == names.end())
+      throw Error("unknown parameter {}", tables::excerpt(name));
     if (query.count(name) > 1) throw Error("{} is given twice", name);
   }
 }
@@ -38,7 +39,8 @@ std::vector<std::string> Request::list(const std::string& name) const {
   return items;
 }
 
-std::vector<std::int32_t> Request::numbers(const std::string& name, std::int32_t least, std::int32_t most) const {
+std::vector<std::int32_t> Request::numbers(const std::string& name, std::int32_t least,
+                                           std::int32_t most) const {
   std::vector<std::int32_t> values;
   for (const std::string& item : list(name)) {
     const double value = tables::parse_number(item).value_or(no_value);
@@ -60,12 +62,13 @@ std::int32_t Request::number(const std::string& name, std::int32_t otherwise, st
 wire::Filter Request::filter() const {
   constexpr auto most = std::numeric_limits<std::int32_t>::max();
   const std::string buses = text("buses", has("areas") ? "none" : "all");
-  return {.all_buses = buses == "all",
-          .buses = buses == "all" || buses == "none" ? std::vector<std::int32_t>{} : numbers("buses", 0, most),
-          .areas = numbers("areas", 0, most),
-          .every = static_cast<std::uint32_t>(number("every", 1, 1, most)),
-          .findings = flag("measurements", true),
-          .corrections = flag("corrections")};
+  return {
+      .all_buses = buses == "all",
+      .buses = buses == "all" || buses == "none" ? std::vector<std::int32_t>{} : numbers("buses", 0, most),
+      .areas = numbers("areas", 0, most),
+      .every = static_cast<std::uint32_t>(number("every", 1, 1, most)),
+      .findings = flag("measurements", true),
+      .corrections = flag("corrections")};
 }
 
 net::HttpFields headers_for(const std::string& content_type) {

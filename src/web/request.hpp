@@ -30,7 +30,8 @@ struct Request {
   [[nodiscard]] bool flag(const std::string& name, bool otherwise = false) const;
   [[nodiscard]] Instant time(const std::string& name) const;
   [[nodiscard]] std::vector<std::string> list(const std::string& name) const;  // Separated by commas.
-  [[nodiscard]] std::vector<std::int32_t> numbers(const std::string& name, std::int32_t least, std::int32_t most) const;
+  [[nodiscard]] std::vector<std::int32_t> numbers(const std::string& name, std::int32_t least,
+                                                  std::int32_t most) const;
   [[nodiscard]] std::int32_t number(const std::string& name, std::int32_t otherwise, std::int32_t least,
                                     std::int32_t most) const;
   // From `buses`, `areas`, `every`, `measurements` and `corrections`.

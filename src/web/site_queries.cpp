@@ -25,7 +25,8 @@ std::string describe_model(const grid::Model& model) {
                   {"nominal_hz", network.nominal_hz},
                   {"buses", as_columns(network.buses,
                                        [&](const grid::Bus& bus, auto put) {
-                                         const grid::MapPoint position = positions[&bus - network.buses.data()];
+                                         const grid::MapPoint position =
+                                             positions[&bus - network.buses.data()];
                                          put("number", bus.number);
                                          put("name", bus.name);
                                          put("kv", bus.base_kv);
@@ -77,7 +78,8 @@ class Memo {
 
 void get_model(const Request& request, Answer& answer) {
   request.allow_only({"time", "hash"});
-  const Slot slot = request.site->settings.rate.nearest(request.has("time") ? request.time("time") : wall_clock());
+  const Slot slot =
+      request.site->settings.rate.nearest(request.has("time") ? request.time("time") : wall_clock());
   grid::ModelPtr model = request.site->model_at(slot);
   if (request.has("hash") && request.text("hash") != to_hex(model->hash)) {
     const auto hash = trust::parse_key(request.text("hash"));

@@ -19,14 +19,17 @@ Json Timeliness::describe(Instant now) const {
   for (const Record& record : records_) {
     if (record.age) ages.push_back(*record.age);
   }
-  Json answer{{"now", format_time(now)}, {"estimates", ages.size()}, {"skips", records_.size() - ages.size()}};
+  Json answer{
+      {"now", format_time(now)}, {"estimates", ages.size()}, {"skips", records_.size() - ages.size()}};
   if (!ages.empty()) {
     const auto middle = ages.begin() + std::ssize(ages) / 2;
     std::ranges::nth_element(ages, middle);
-    answer.update({{"age_median_ms", to_milliseconds(*middle)}, {"age_worst_ms", to_milliseconds(std::ranges::max(ages))}});
+    answer.update({{"age_median_ms", to_milliseconds(*middle)},
+                   {"age_worst_ms", to_milliseconds(std::ranges::max(ages))}});
   }
   if (last_skip_) {
-    answer["last_skip"] = {{"time", format_time(last_skip_->time)}, {"by", last_skip_->by}, {"reason", last_skip_->reason}};
+    answer["last_skip"] = {
+        {"time", format_time(last_skip_->time)}, {"by", last_skip_->by}, {"reason", last_skip_->reason}};
   }
   return answer;
 }

@@ -55,7 +55,8 @@ struct LinkFrame {
   MERIDIAN_FIELDS(sequence, way, config, frame, proof)
 };
 
-// A datagram from the station, which the concentrator sends back as one. Until it returns, frames keep to the stream.
+// A datagram from the station, which the concentrator sends back as one. Until it returns, frames keep to the
+// stream.
 struct LinkProbe {
   static constexpr std::uint8_t kind = 0x24;
   MERIDIAN_FIELDS()

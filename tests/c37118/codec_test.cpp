@@ -1,6 +1,7 @@
+#include "base/codec.hpp"
+
 #include <random>
 
-#include "base/codec.hpp"
 #include "base/disk.hpp"
 #include "c37118/samples.hpp"
 #include "c37118/splitter.hpp"
@@ -56,7 +57,8 @@ TEST(Frame, AZeroFractionIsAStampLikeAnyOther) {
 
 TEST(Data, EveryFormatCarriesTheSameValues) {
   for (int bits = 0; bits < 32; ++bits) {
-    Configuration stream = sample_stream(7, {(bits & 1) != 0, (bits & 2) != 0, (bits & 4) != 0, (bits & 8) != 0});
+    Configuration stream =
+        sample_stream(7, {(bits & 1) != 0, (bits & 2) != 0, (bits & 4) != 0, (bits & 8) != 0});
     if (bits >= 16) {
       stream.type = FrameType::cfg3;
       stream.pmus[0].phasors[0].angle_offset_rad = 0.25;
@@ -91,8 +93,9 @@ TEST(Data, AFloatFrequencyIsActualAndAnIntegerIsADeviation) {
 
 TEST(Data, FlagsAreToldInWords) {
   EXPECT_EQ(describe_status(0), "good");
-  EXPECT_EQ(describe_status(0xE1F0),
-            "device error; not synchronised to UTC; time error over 10 ms or unknown; unlocked for over 1000 s");
+  EXPECT_EQ(
+      describe_status(0xE1F0),
+      "device error; not synchronised to UTC; time error over 10 ms or unknown; unlocked for over 1000 s");
   EXPECT_EQ(describe_status(0x8804), "test mode or filler; trigger (frequency)");
   EXPECT_EQ(describe_time_quality(0x16), "unlocked, within 1e-4 s; a leap second is about to be added");
 }
@@ -177,7 +180,9 @@ TEST(Splitter, NamesVersion3) {
 TEST(Splitter, NamesIeee1344) {
   SKIP_WITHOUT_OUTSIDE_DATA();
   Splitter splitter;
-  EXPECT_TRUE(split_in_pieces(splitter, as_bytes(read_file(outside_data() / "captures/Sample1344.PmuCapture")), 36).empty());
+  EXPECT_TRUE(
+      split_in_pieces(splitter, as_bytes(read_file(outside_data() / "captures/Sample1344.PmuCapture")), 36)
+          .empty());
   EXPECT_EQ(splitter.foreign_protocol(), "IEEE 1344");
 }
 

@@ -18,7 +18,8 @@ std::string output_of(const std::string& command) {
   std::string output;
   FILE* pipe = popen((command + " 2>/dev/null").c_str(), "r");
   std::array<char, 65536> buffer{};
-  while (const std::size_t size = std::fread(buffer.data(), 1, buffer.size(), pipe)) output.append(buffer.data(), size);
+  while (const std::size_t size = std::fread(buffer.data(), 1, buffer.size(), pipe))
+    output.append(buffer.data(), size);
   EXPECT_EQ(pclose(pipe), 0) << command;
   return output;
 }
@@ -37,9 +38,11 @@ std::vector<double> numbers_shown(const std::string& dissection) {
       const std::size_t at = line.rfind(label);
       if (at != std::string::npos) numbers.push_back(std::strtod(&line[at + label.size()], nullptr));
     };
-    if (line.find("Frame Type: ") != std::string::npos) in_data = line.find("Data Frame") != std::string::npos;
+    if (line.find("Frame Type: ") != std::string::npos)
+      in_data = line.find("Data Frame") != std::string::npos;
     if (!in_data) continue;
-    for (const char* label : {"Fraction of second (raw): ", "ctual frequency value: ", "(actual frequency: ", "Rate of change of frequency: "}) {
+    for (const char* label : {"Fraction of second (raw): ", "ctual frequency value: ", "(actual frequency: ",
+                              "Rate of change of frequency: "}) {
       take_after(label);
     }
     if (line.find("Phasor #") != std::string::npos) {
@@ -81,24 +84,28 @@ std::size_t expect_same_numbers(ByteView stream, const std::string& dissection) 
 }
 
 Bytes payload_of(const std::filesystem::path& capture) {
-  const std::string digits = output_of(fmt::format(
-      "tshark -r '{}' -Y '(tcp.srcport == 4712 && !tcp.analysis.retransmission) || udp.srcport == 4713' -T fields "
-      "-e tcp.payload -e udp.payload | tr -d '\\t\\n'",
-      capture.string()));
+  const std::string digits =
+      output_of(fmt::format("tshark -r '{}' -Y '(tcp.srcport == 4712 && !tcp.analysis.retransmission) || "
+                            "udp.srcport == 4713' -T fields "
+                            "-e tcp.payload -e udp.payload | tr -d '\\t\\n'",
+                            capture.string()));
   Bytes bytes;
-  for (std::size_t i = 0; i < digits.size(); i += 2) bytes.push_back(std::stoi(digits.substr(i, 2), nullptr, 16));
+  for (std::size_t i = 0; i < digits.size(); i += 2)
+    bytes.push_back(std::stoi(digits.substr(i, 2), nullptr, 16));
   return bytes;
 }
 
 TEST(Tshark, ShowsWhatWeReadFromRealDevices) {
   SKIP_WITHOUT_OUTSIDE_DATA();
   const std::filesystem::path captures = outside_data() / "captures";
-  for (const auto& [name, frames] : {std::pair{"1PMU_TCP", 252U}, {"1PMU_UDP", 356U}, {"4in1PMU_TCP", 1342U}}) {
+  for (const auto& [name, frames] :
+       {std::pair{"1PMU_TCP", 252U}, {"1PMU_UDP", 356U}, {"4in1PMU_TCP", 1342U}}) {
     const std::filesystem::path capture = captures / fmt::format("C37.118_{}.pcap", name);
     const std::string dissection = dissection_of(capture);
     EXPECT_EQ(expect_same_numbers(payload_of(capture), dissection), frames) << name;
     if (frames == 1342) {
-      EXPECT_EQ(expect_same_numbers(as_bytes(read_file(captures / "phasortoolbox_stream.bin")), dissection), frames);
+      EXPECT_EQ(expect_same_numbers(as_bytes(read_file(captures / "phasortoolbox_stream.bin")), dissection),
+                frames);
     }
   }
 }
@@ -131,7 +138,8 @@ TEST(Tshark, FindsNoFaultInWhatWeSend) {
   EXPECT_EQ(dissection.find("Expert Info"), std::string::npos);
   EXPECT_EQ(dissection.find("Malformed"), std::string::npos);
   std::size_t good = 0;
-  for (std::size_t at = 0; (at = dissection.find("Checksum Status: Good", at + 1)) != std::string::npos;) ++good;
+  for (std::size_t at = 0; (at = dissection.find("Checksum Status: Good", at + 1)) != std::string::npos;)
+    ++good;
   EXPECT_EQ(good, frames.size());
 }
 

@@ -25,7 +25,8 @@ struct Merging {
                {[this](const Estimate& one) { log += fmt::format("{} ", one.slot); },
                 [this](const Skipped& one) { log += fmt::format("{}:{} ", one.slot, one.by); },
                 [this](const Estimate& one) {
-                  log += fmt::format("{}v{}{} ", one.slot, one.version, one.mark == wire::Mark::late ? "late" : "");
+                  log += fmt::format("{}v{}{} ", one.slot, one.version,
+                                     one.mark == wire::Mark::late ? "late" : "");
                 }}) {}
 
   std::string release(Slot slot, Duration age, bool may_give_up = true) {
@@ -70,15 +71,18 @@ TEST(Merger, SkipsInItsOwnNameBeforeTheDeadlineAndPassesOnTheLateEstimate) {
 TEST(Json, GivesAnUnobservableBusNoValueAndKeepsNamesAsText) {
   using enum estimation::BusStatus;
   Estimate one = estimate(600);
-  one.buses = wire::pack_state({{{anchored, false, {0, 1}, 0.001, 0.004}, {unobservable, true, {1, 0}}}, {}}).buses;
+  one.buses =
+      wire::pack_state({{{anchored, false, {0, 1}, 0.001, 0.004}, {unobservable, true, {1, 0}}}, {}}).buses;
   one.bus_numbers = std::make_shared<std::vector<std::int32_t>>(std::vector{7, 8});
-  one.findings = {{estimation::Subject::channel, estimation::Verdict::flagged, estimation::Reason::residual, 40, "\"\n"}};
+  one.findings = {
+      {estimation::Subject::channel, estimation::Verdict::flagged, estimation::Reason::residual, 40, "\"\n"}};
   const auto json = nlohmann::json::parse(to_json(one));
   EXPECT_EQ(json["buses"][0]["va"], 90);
   EXPECT_GE(json["buses"][0]["bound"], 0.004);
   EXPECT_LT(json["buses"][0]["bound"], 0.00404);
   EXPECT_EQ(json["buses"][1], R"({"bus":8,"status":"unobservable","dead":true})"_json);
-  EXPECT_EQ(json["measurements"], R"([{"station":40,"channel":"\"\n","verdict":"flagged","reason":"residual"}])"_json);
+  EXPECT_EQ(json["measurements"],
+            R"([{"station":40,"channel":"\"\n","verdict":"flagged","reason":"residual"}])"_json);
 }
 
 }  // namespace

@@ -46,7 +46,8 @@ TEST(Failover, WithOnePathAStationIsBackWithinASecondAndFillsTheGap) {
     fault(region);
     const std::vector<Slot> slots = region.run(3s);
     EXPECT_LE(region.count_late(1, slots), 60U);
-    for (const Slot slot : slots) ASSERT_FALSE((region.estimator().copies[{1, slot}].empty())) << slot - slots[0];
+    for (const Slot slot : slots)
+      ASSERT_FALSE((region.estimator().copies[{1, slot}].empty())) << slot - slots[0];
     region.expect_all_acknowledged(1);
   }
 }

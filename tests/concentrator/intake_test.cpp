@@ -20,7 +20,8 @@ TEST(Concentrator, FeedsOnlyWantedSlotsAndAcknowledgesSoon) {
     for (const StationId id : {1, 2}) {
       EXPECT_EQ((region.estimator(0).copies[{id, slot}].size()), 2U);
       EXPECT_EQ((region.estimator(1).copies[{id, slot}].size()), slot % 5 == 0 ? 2U : 0U);
-      EXPECT_LT(region.station(id).outcomes[Outcome::acknowledged].find(slot)->second, rate.time_of(slot) + 100ms);
+      EXPECT_LT(region.station(id).outcomes[Outcome::acknowledged].find(slot)->second,
+                rate.time_of(slot) + 100ms);
     }
   }
 }
@@ -29,15 +30,18 @@ TEST(Concentrator, ResendsRecentSlotsToAReplicaThatTakesOver) {
   Region region({Signing::none});
   const Slot current = rate.at_or_before(region.world.now() - 20ms);
   region.estimator(1).wanted.turns = 0b11111;
-  region.estimator(1).host.send({Role::concentrator, region.concentrator(0).self()}, wire::FeedWanted{0b11111});
+  region.estimator(1).host.send({Role::concentrator, region.concentrator(0).self()},
+                                wire::FeedWanted{0b11111});
   region.world.run_for(2ms);
-  for (Slot slot = current - 15; slot <= current; ++slot) EXPECT_FALSE((region.estimator(1).copies[{1, slot}].empty()));
+  for (Slot slot = current - 15; slot <= current; ++slot)
+    EXPECT_FALSE((region.estimator(1).copies[{1, slot}].empty()));
 }
 
 TEST(Concentrator, ASlotIsCompleteWithItsLastPunctualFrame) {
   Region region({Signing::none, Signing::none, Signing::none});
   const auto completion_of = [&](Slot slot) {
-    return region.estimator().completed[region.concentrator(0).self()].lower_bound(slot)->second - rate.time_of(slot);
+    return region.estimator().completed[region.concentrator(0).self()].lower_bound(slot)->second -
+           rate.time_of(slot);
   };
   region.station(3).delay = 30ms;
   region.world.run_for(100ms);
@@ -64,7 +68,8 @@ TEST(Concentrator, ASlowerStationIsAwaitedOnlyWhenItIsDue) {
   slow.measuring = false;
   for (Slot slot = rate.at_or_after(region.world.now()), end = slot + 120; slot < end; ++slot) {
     if (slot % 3 != 0) continue;
-    region.world.at(rate.time_of(slot) + 10ms, [&, slot] { slow.sender.submit(region.world.now(), slot, slow.frame_of(slot), {}); });
+    region.world.at(rate.time_of(slot) + 10ms,
+                    [&, slot] { slow.sender.submit(region.world.now(), slot, slow.frame_of(slot), {}); });
   }
   region.world.run_for(500ms);
   for (const Slot slot : region.run(500ms)) {
@@ -80,13 +85,16 @@ TEST(Concentrator, AClockThatJumpsIsNamedAndMovesNothing) {
     const std::vector<Slot> slots = region.run(1s);
     const NodeId first = region.concentrator(0).self();
     const auto& stations = region.estimator().stations[first];
-    EXPECT_EQ(std::ranges::find(stations, 2, &wire::FeedStation::station)->trouble, Reason::stamp_far_from_now);
+    EXPECT_EQ(std::ranges::find(stations, 2, &wire::FeedStation::station)->trouble,
+              Reason::stamp_far_from_now);
     EXPECT_LE(region.estimator().completed[first].rbegin()->first, rate.at_or_before(region.world.now()));
     for (const auto& [key, copies] : region.estimator().copies) {
       EXPECT_LT(std::chrono::abs(rate.time_of(key.second) - region.world.now()), 10s);
     }
     EXPECT_EQ(region.count_late(1, slots), 0U);
-    EXPECT_EQ(region.station(2).outcomes[error > 0s ? Outcome::refused : Outcome::acknowledged].count(slots[5]), 1U);
+    EXPECT_EQ(
+        region.station(2).outcomes[error > 0s ? Outcome::refused : Outcome::acknowledged].count(slots[5]),
+        1U);
   }
 }
 
@@ -105,7 +113,8 @@ TEST(Concentrator, ForgeriesThatComeFirstDoNotDisplaceTheGenuineFrame) {
       const auto genuine = std::ranges::find(copies, station.frame_of(slot), &NotingEstimator::Copy::frame);
       ASSERT_NE(genuine, copies.end());
       EXPECT_LT(genuine->arrived, rate.time_of(slot) + 20ms);
-      EXPECT_LE(std::ssize(copies), signing == Signing::mac ? wire::feed_mac_copies_max : wire::feed_copies_max);
+      EXPECT_LE(std::ssize(copies),
+                signing == Signing::mac ? wire::feed_mac_copies_max : wire::feed_copies_max);
     }
   }
 }
@@ -119,7 +128,8 @@ TEST(Concentrator, FindsTheGenuineFrameAmidForgeriesAndAcknowledgesIt) {
   const Bytes proof = station.prover.prove(*station.configuration, station.frame_of(slot));
   for (int i = 0; i < 60; ++i) {
     const bool genuine = i == 20 || i == 21;
-    station.sender.submit(region.world.now(), genuine ? slot : 0, genuine ? station.frame_of(slot) : forgery(station, slot, i), proof);
+    station.sender.submit(region.world.now(), genuine ? slot : 0,
+                          genuine ? station.frame_of(slot) : forgery(station, slot, i), proof);
   }
   region.world.run_for(3s);
   EXPECT_EQ((region.estimator().copies[{1, slot}].back().frame), station.frame_of(slot));
@@ -134,13 +144,16 @@ TEST(Concentrator, AFloodCostsOnlyItsStation) {
   flooder.before_frame = [&](Instant, Slot slot) {
     for (int i = 0; i < 300; ++i) {
       const Bytes frame = forgery(flooder, slot - 1000 * (i % 2) * i, i);
-      flooder.send(region.concentrator(0).self(), encode(wire::LinkFrame{++sequence, wire::FrameWay::resent, flooder.configuration->tag, frame}));
+      flooder.send(region.concentrator(0).self(), encode(wire::LinkFrame{++sequence, wire::FrameWay::resent,
+                                                                         flooder.configuration->tag, frame}));
     }
   };
   const std::vector<Slot> slots = region.run(1s);
   EXPECT_EQ(region.count_late(2, slots), 0U);
   EXPECT_EQ((region.estimator().copies[{1, slots[9]}].size()), 2U);
-  EXPECT_GT(region.concentrator(0).metric_value("meridian_concentrator_outcomes_total", R"(outcome="over_station_limit")"), 30'000);
+  EXPECT_GT(region.concentrator(0).metric_value("meridian_concentrator_outcomes_total",
+                                                R"(outcome="over_station_limit")"),
+            30'000);
   region.expect_all_acknowledged(2);
 }
 

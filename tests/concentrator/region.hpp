@@ -1,6 +1,7 @@
 #pragma once
 
-// Real stations' senders, concentrators and stores on simulated machines, with estimators that only take notes.
+// Real stations' senders, concentrators and stores on simulated machines, with estimators that only take
+// notes.
 
 #include <gtest/gtest.h>
 
@@ -51,8 +52,10 @@ struct NotingEstimator : QuietNode {
       for (Reader records(batch.records); !records.done();) {
         const wire::FrameRecord record = wire::read_frame_record(records);
         EXPECT_TRUE(tags.contains({from.id, record.config}));
-        copies[{record.station, record.slot}].push_back(
-            {static_cast<NodeId>(from.id), now, {record.frame.begin(), record.frame.end()}, {record.proof.begin(), record.proof.end()}});
+        copies[{record.station, record.slot}].push_back({static_cast<NodeId>(from.id),
+                                                         now,
+                                                         {record.frame.begin(), record.frame.end()},
+                                                         {record.proof.begin(), record.proof.end()}});
       }
       completed[from.id].emplace(batch.complete_through, now);
     }
@@ -70,11 +73,14 @@ struct TestStation : QuietNode, station::Links {
   TestStation(world::SimulatedHost& own_host, const site::Site& site, station::Route route)
       : host(own_host),
         configuration(configuration_of(sample_stream(host.self()))),
-        prover(site.models[0].model->stations[host.self() - 1].is_signed() ? site::station_secret(site, host.self()) : site::StationSecret{}),
-        sender(std::move(route), *this, spool,
-               {.on_outcome = [this](Instant now, const station::SpooledFrame& frame, station::Outcome outcome) {
-                 outcomes[outcome].emplace(frame.slot, now);
-               }}) {
+        prover(site.models[0].model->stations[host.self() - 1].is_signed()
+                   ? site::station_secret(site, host.self())
+                   : site::StationSecret{}),
+        sender(
+            std::move(route), *this, spool,
+            {.on_outcome = [this](Instant now, const station::SpooledFrame& frame, station::Outcome outcome) {
+              outcomes[outcome].emplace(frame.slot, now);
+            }}) {
     sender.set_configuration(*configuration);
   }
 
@@ -86,7 +92,9 @@ struct TestStation : QuietNode, station::Links {
   }
   void on_link_up(Instant now, node::Peer peer) override { sender.on_connected(now, peer.id); }
   void on_link_down(Instant now, node::Peer peer) override { sender.on_disconnected(now, peer.id); }
-  void on_message(Instant now, node::Peer from, ByteView message) override { sender.on_message(now, from.id, message); }
+  void on_message(Instant now, node::Peer from, ByteView message) override {
+    sender.on_message(now, from.id, message);
+  }
 
   void on_wake(Instant now) override {
     if (now >= next_tick) {
@@ -127,7 +135,8 @@ struct TestStation : QuietNode, station::Links {
 
 // Every station lists the three concentrators in the same order. The first estimator wants every slot.
 struct Region {
-  explicit Region(const std::vector<grid::Signing>& signings, int paths = 2, std::uint64_t seed = 1) : world(seed) {
+  explicit Region(const std::vector<grid::Signing>& signings, int paths = 2, std::uint64_t seed = 1)
+      : world(seed) {
     log::configure("test", log::Level::silent);
     grid::Model model = sample_model(signings);
     for (grid::Station& station : model.stations) {
@@ -137,24 +146,31 @@ struct Region {
     site = std::make_shared<site::Site>(site::make_in_memory(model, {}, {.concentrators = 4}));
     for (const site::NodeSpec& node : site->nodes) {
       if (node.role == Role::gateway) continue;
-      hosts[node.role].push_back(&world.add({node.role, node.id}, [this, node](world::SimulatedHost& host) -> std::unique_ptr<node::Node> {
-        if (node.role == Role::estimator) return std::make_unique<NotingEstimator>(host, node.name == "estimator-1" ? 0b11111 : 0b00001);
-        return (node.role == Role::store ? store::make_node : concentrator::make_node)(host, site);
-      }));
+      hosts[node.role].push_back(&world.add(
+          {node.role, node.id}, [this, node](world::SimulatedHost& host) -> std::unique_ptr<node::Node> {
+            if (node.role == Role::estimator)
+              return std::make_unique<NotingEstimator>(host, node.name == "estimator-1" ? 0b11111 : 0b00001);
+            return (node.role == Role::store ? store::make_node : concentrator::make_node)(host, site);
+          }));
       hosts[node.role].back()->start();
     }
     world.run_for(2s);
     for (const grid::Station& station : model.stations) {
-      hosts[Role::station].push_back(&world.add({Role::station, station.id}, [this](world::SimulatedHost& host) {
-        return std::make_unique<TestStation>(host, *site, station::route_of(*site, host.self()));
-      }));
+      hosts[Role::station].push_back(
+          &world.add({Role::station, station.id}, [this](world::SimulatedHost& host) {
+            return std::make_unique<TestStation>(host, *site, station::route_of(*site, host.self()));
+          }));
       hosts[Role::station].back()->start();
     }
     world.run_for(2s);
   }
 
-  NotingEstimator& estimator(int index = 0) { return dynamic_cast<NotingEstimator&>(hosts[Role::estimator][index]->node()); }
-  TestStation& station(StationId id) { return dynamic_cast<TestStation&>(hosts[Role::station][id - 1]->node()); }
+  NotingEstimator& estimator(int index = 0) {
+    return dynamic_cast<NotingEstimator&>(hosts[Role::estimator][index]->node());
+  }
+  TestStation& station(StationId id) {
+    return dynamic_cast<TestStation&>(hosts[Role::station][id - 1]->node());
+  }
   world::SimulatedHost& concentrator(int index) { return *hosts[Role::concentrator][index]; }
   std::vector<NodeId> concentrators(const std::vector<int>& indices) {
     std::vector<NodeId> ids;
@@ -166,7 +182,8 @@ struct Region {
   // Runs for `span` and a second more, and returns the slots of `span`.
   std::vector<Slot> run(Duration span) {
     std::vector<Slot> slots;
-    for (Slot slot = rate.at_or_after(world.now()); rate.time_of(slot) < world.now() + span; ++slot) slots.push_back(slot);
+    for (Slot slot = rate.at_or_after(world.now()); rate.time_of(slot) < world.now() + span; ++slot)
+      slots.push_back(slot);
     world.run_for(span + 1s);
     return slots;
   }

@@ -13,9 +13,10 @@ using namespace meridian::testing;
 struct ReaderTest : ::testing::Test {
   void read(const std::string& address) {
     readers.emplace_back(loop, ports, parse_address(address),
-                         DeviceReader::Handlers{[](const c37118::Configuration&) {},
-                                                [this](const c37118::Header& header, ByteView) { ++received[header.stream_id]; },
-                                                [](const std::string&) {}});
+                         DeviceReader::Handlers{
+                             [](const c37118::Configuration&) {},
+                             [this](const c37118::Header& header, ByteView) { ++received[header.stream_id]; },
+                             [](const std::string&) {}});
   }
   // Calls `device` every few milliseconds meanwhile.
   void run_until(const std::function<bool()>& done, const std::function<void()>& device) {
@@ -24,7 +25,8 @@ struct ReaderTest : ::testing::Test {
       timer.start_in(5ms);
     });
     timer.start_in(0ms);
-    for (const Duration limit = net::steady_clock() + 30s; !done() && net::steady_clock() < limit;) loop.run_turn();
+    for (const Duration limit = net::steady_clock() + 30s; !done() && net::steady_clock() < limit;)
+      loop.run_turn();
     EXPECT_TRUE(done());
   }
   std::uint16_t free_port() { return net::Socket::bind_udp(anywhere).local_port(); }
@@ -60,7 +62,10 @@ TEST_F(ReaderTest, UdpAloneAndItIsToldToStop) {
     device.send(ByteView(answer).subspan(answer.size() / 2), from);
   });
   read(fmt::format("udp://127.0.0.1:{}?id=7", device.port()));
-  run_until([&] { return received[7] >= 5; }, [&] { if (streaming) device.send(frame, client); });
+  run_until([&] { return received[7] >= 5; },
+            [&] {
+              if (streaming) device.send(frame, client);
+            });
   readers.clear();
   run_until([&] { return !streaming; }, [] {});
 }
@@ -70,7 +75,10 @@ TEST_F(ReaderTest, CommandsOverTcpAndDataOverUdp) {
   const net::DatagramSocket device(loop, anywhere, {});
   const std::uint16_t data_port = free_port();
   read(fmt::format("tcp+udp://127.0.0.1:{}?id=7&data_port={}", server.port(), data_port));
-  run_until([&] { return received[7] >= 5; }, [&] { if (server.clients_streaming() > 0) device.send(frame, local(data_port)); });
+  run_until([&] { return received[7] >= 5; },
+            [&] {
+              if (server.clients_streaming() > 0) device.send(frame, local(data_port));
+            });
 }
 
 TEST_F(ReaderTest, UnaskedStreamsShareAPortAndOtherHostsAreIgnored) {

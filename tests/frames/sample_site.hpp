@@ -12,12 +12,14 @@ inline grid::Model sample_model(const std::vector<grid::Signing>& signings) {
   const auto count = static_cast<int>(signings.size());
   for (int i = 0; i <= count; ++i) {
     model.network.buses.push_back({.number = i + 1, .base_kv = 230, .substation = i});
-    model.network.branches.push_back({.from = i, .to = (i + 1) % (count + 1), .circuit = std::to_string(i), .impedance_pu = {0.01, 0.1}});
+    model.network.branches.push_back(
+        {.from = i, .to = (i + 1) % (count + 1), .circuit = std::to_string(i), .impedance_pu = {0.01, 0.1}});
   }
   for (int i = 0; i < count; ++i) {
     model.stations.push_back({.id = static_cast<StationId>(i + 1), .signing = signings[i]});
     model.channels.push_back({.station = i, .name = "V", .bus = i});
-    model.channels.push_back({.station = i, .name = "I", .kind = grid::ChannelKind::current, .bus = i, .branch = i});
+    model.channels.push_back(
+        {.station = i, .name = "I", .kind = grid::ChannelKind::current, .bus = i, .branch = i});
     model.breakers.push_back({.station = i, .bit_name = "B2", .branch = i});
   }
   return model;

@@ -122,7 +122,8 @@ TEST_F(Sequence, SpreadsABurstOfCorrectionsBetweenFirstRecords) {
     decide(slot, 30ms);
   }
   std::vector<std::uint32_t> versions(link.sent.size());
-  std::ranges::transform(link.sent, versions.begin(), [](const Bytes& m) { return decode<wire::Delivery>(m).version; });
+  std::ranges::transform(link.sent, versions.begin(),
+                         [](const Bytes& m) { return decode<wire::Delivery>(m).version; });
   EXPECT_EQ(versions, (std::vector<std::uint32_t>{1, 2, 3, 1, 4, 5, 1, 6}));
 }
 

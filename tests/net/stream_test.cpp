@@ -11,10 +11,11 @@ class Streams : public ::testing::Test {
  protected:
   void listen(const TlsPtr& tls, Stream::Limits limits = {}) {
     listener.emplace(loop, Address{"127.0.0.1", 0}, tls, [this, limits](const ConnectionPtr& connection) {
-      server.emplace(loop, connection,
-                     Stream::Handlers{.on_message = [this](ByteView m) { received.emplace_back(m.begin(), m.end()); },
-                                      .on_close = [this](const std::string& cause) { server_closed = cause; }},
-                     limits);
+      server.emplace(
+          loop, connection,
+          Stream::Handlers{.on_message = [this](ByteView m) { received.emplace_back(m.begin(), m.end()); },
+                           .on_close = [this](const std::string& cause) { server_closed = cause; }},
+          limits);
     });
   }
 
@@ -91,7 +92,8 @@ TEST_F(Streams, CloseRatherThanQueueWithoutBound) {
 TEST_F(Streams, AdmitNobodyFromAnotherAuthority) {
   listen(credentials.tls(Role::store, "store-1"));
   const testing::Credentials other;
-  dial(std::make_shared<Tls>(Credential{credentials.authority_file(), other.issue(Role::viewer, "eve").holder_file}));
+  dial(std::make_shared<Tls>(
+      Credential{credentials.authority_file(), other.issue(Role::viewer, "eve").holder_file}));
   run_until([&] { return !client_closed.empty(); });
   EXPECT_FALSE(server);
 }
@@ -120,10 +122,12 @@ TEST_F(Streams, HttpExchangeOutlivesAClientThatLeaves) {
   std::shared_ptr<HttpExchange> held;
   const HttpServer http(loop, {"127.0.0.1", port}, nullptr, [&](const auto& exchange) { held = exchange; });
   std::string answer;
-  client.emplace(loop, Address{"127.0.0.1", port}, nullptr,
-                 Stream::Handlers{.on_open = [&] { client->write(as_bytes("GET /a%20b?x=1%2C2 HTTP/1.1\r\nX-Y: z\r\n\r\n")); },
-                                  .on_bytes = [&](ByteView bytes) { answer += as_text(bytes); }},
-                 Stream::Limits{});
+  client.emplace(
+      loop, Address{"127.0.0.1", port}, nullptr,
+      Stream::Handlers{
+          .on_open = [&] { client->write(as_bytes("GET /a%20b?x=1%2C2 HTTP/1.1\r\nX-Y: z\r\n\r\n")); },
+          .on_bytes = [&](ByteView bytes) { answer += as_text(bytes); }},
+      Stream::Limits{});
   run_until([&] { return held != nullptr; });
   EXPECT_EQ(held->path, "/a b");
   EXPECT_EQ(held->query, (HttpFields{{"x", "1,2"}}));

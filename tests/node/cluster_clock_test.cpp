@@ -8,7 +8,8 @@ namespace {
 constexpr Instant boot{1'800'000'000s};  // True time when the steady clock read zero.
 
 void hear(ClusterClock& clock, Duration steady, std::array<Duration, 5> errors) {
-  for (NodeId id = 1; id <= 5; ++id) clock.observe(id, steady - 2ms, boot + steady - 1ms + errors[id - 1], steady);
+  for (NodeId id = 1; id <= 5; ++id)
+    clock.observe(id, steady - 2ms, boot + steady - 1ms + errors[id - 1], steady);
 }
 
 TEST(ClusterClock, IgnoresTwoWrongEstimators) {

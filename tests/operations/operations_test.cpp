@@ -16,7 +16,8 @@ using namespace meridian::testing;
 site::Site laid_out(int machine_count, const site::NodeCounts& counts) {
   std::vector<Machine> machines;
   machines.reserve(machine_count);
-  for (int i = 0; i < machine_count; ++i) machines.push_back({fmt::format("m{}", i), fmt::format("10.0.0.{}", i), std::to_string(i % 3)});
+  for (int i = 0; i < machine_count; ++i)
+    machines.push_back({fmt::format("m{}", i), fmt::format("10.0.0.{}", i), std::to_string(i % 3)});
   site::Site site{.nodes = place_nodes(machines, counts)};
   site.shards = site::make_shards(site.nodes);
   return site;
@@ -38,7 +39,8 @@ TEST(Machines, AnyFiveOrMoreInThreeZonesSurviveTheLossOfAZone) {
 
 TEST(Machines, RolesAreReadAsPeopleWriteThem) {
   const ScratchFolder folder;
-  write_file(folder.path() / "m.csv", "Name;Host;Roles\na;A.example;Store, Concentrators * 2\nb;b.example;none\nc;c.example;\n");
+  write_file(folder.path() / "m.csv",
+             "Name;Host;Roles\na;A.example;Store, Concentrators * 2\nb;b.example;none\nc;c.example;\n");
   const std::vector<Machine> machines = read_machines(folder.path() / "m.csv");
   EXPECT_EQ(machines[0].roles, (std::vector{Role::store, Role::concentrator, Role::concentrator}));
   EXPECT_EQ(machines[1].roles, std::vector<Role>{});
@@ -54,7 +56,8 @@ TEST(Rebalance, ANewStoreGetsWorkAndDisplacesNoHolder) {
   for (const auto& [shard, stores] : changes) {
     EXPECT_EQ(site::fault_in(site::Shard{stores}, site), std::nullopt);
     EXPECT_EQ(std::ranges::count(std::span(stores).first(3), store.id), 1);
-    for (const NodeId holder : std::span(site.shards[shard].stores).first(3)) EXPECT_EQ(std::ranges::count(stores, holder), 1);
+    for (const NodeId holder : std::span(site.shards[shard].stores).first(3))
+      EXPECT_EQ(std::ranges::count(stores, holder), 1);
   }
 }
 
@@ -69,7 +72,8 @@ TEST(Rebalance, ANewConcentratorTakesItsShareAndOldPathsStayListed) {
   for (std::size_t i = 0; i < after.stations.size(); ++i) {
     const auto& list = after.stations[i].concentrators;
     paths += std::ranges::count(std::span(list).first(2), added.name);
-    for (const std::string& old : std::span(before.stations[i].concentrators).first(2)) EXPECT_EQ(std::ranges::count(list, old), 1);
+    for (const std::string& old : std::span(before.stations[i].concentrators).first(2))
+      EXPECT_EQ(std::ranges::count(list, old), 1);
   }
   EXPECT_EQ(paths, 2 * after.stations.size() / 4);
   EXPECT_EQ(site::fault_in(after, site), std::nullopt);
@@ -83,7 +87,8 @@ TEST(ModelDifference, NamesWhatChanged) {
   after.stations[0].paths = 1;
   after.channels[0].name = "renamed";
   EXPECT_EQ(model_difference(*before, after),
-            (std::vector<std::string>{"~ station 1: paths 2 -> 1", fmt::format("- channel {} of station 1", before->channels[0].name),
+            (std::vector<std::string>{"~ station 1: paths 2 -> 1",
+                                      fmt::format("- channel {} of station 1", before->channels[0].name),
                                       "+ channel renamed of station 1"}));
 }
 
@@ -92,10 +97,16 @@ Examination healthy(const site::Site& site) {
   std::set<std::string> names;
   for (const site::NodeSpec& node : site.nodes) names.insert(node.name);
   for (const site::NodeSpec& node : site.nodes) {
-    examination.answers.push_back({{"ready", true}, {"caught_up", true}, {"three_copies", true}, {"links", names},
-                                   {"machine_id", node.name}, {"clock", format_time(test_time)}, {"cluster_clock", format_time(test_time)},
-                                   {"site", {{"first_model", site::abbreviate(site.models.front().model->hash)},
-                                             {"settings", site::abbreviate(site::digest_of(site.settings))}}}});
+    examination.answers.push_back({{"ready", true},
+                                   {"caught_up", true},
+                                   {"three_copies", true},
+                                   {"links", names},
+                                   {"machine_id", node.name},
+                                   {"clock", format_time(test_time)},
+                                   {"cluster_clock", format_time(test_time)},
+                                   {"site",
+                                    {{"first_model", site::abbreviate(site.models.front().model->hash)},
+                                     {"settings", site::abbreviate(site::digest_of(site.settings))}}}});
     examination.disks[node.id] = {100'000'000'000, 1ms, ""};
     examination.certificates.push_back({{node.role, node.name, node.name}, test_time + 9000h});
   }

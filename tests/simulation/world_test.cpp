@@ -67,9 +67,11 @@ TEST(World, DependsOnlyOnSeedScenarioAndSlot) {
   const World first = world_of("shifted-clocks");
   take_snapshot(first, during + 7);
   const Snapshot snapshot = take_snapshot(first, during);
-  EXPECT_EQ(snapshot.readings.values_pu, take_snapshot(world_of("shifted-clocks"), during).readings.values_pu);
+  EXPECT_EQ(snapshot.readings.values_pu,
+            take_snapshot(world_of("shifted-clocks"), during).readings.values_pu);
   EXPECT_NE(snapshot.honesty, take_snapshot(world_of("shifted-clocks", 6), during).honesty);
-  EXPECT_EQ(std::ranges::count(snapshot.honesty, Honesty::forged), std::lround(0.1 * model()->stations.size()));
+  EXPECT_EQ(std::ranges::count(snapshot.honesty, Honesty::forged),
+            std::lround(0.1 * model()->stations.size()));
 }
 
 TEST(World, EventsAddedLaterLeaveThePastAlone) {
@@ -88,9 +90,10 @@ TEST(World, NoiseMatchesTheChannelsSigmas) {
     const Snapshot snapshot = take_snapshot(world, slot);
     for (std::size_t i = 0; i < model()->channels.size(); ++i) {
       const grid::Channel& channel = model()->channels[i];
-      const Complex truth = channel.kind == grid::ChannelKind::voltage
-                                ? snapshot.voltages_pu[channel.bus]
-                                : current_into(model()->network.branches[channel.branch], channel.end, snapshot.voltages_pu);
+      const Complex truth =
+          channel.kind == grid::ChannelKind::voltage
+              ? snapshot.voltages_pu[channel.bus]
+              : current_into(model()->network.branches[channel.branch], channel.end, snapshot.voltages_pu);
       sum += std::norm((snapshot.readings.values_pu[i] - truth) /
                        std::hypot(channel.sigma_pu, channel.sigma_rel * std::abs(truth)));
     }
@@ -157,7 +160,8 @@ TEST(Framer, FramesDecodeToTheReport) {
     Framer framer(world, station);
     Report report;
     world.report(world.at(during), station, report);
-    const frames::Decoder decoder(frames::parse_configuration(spec.id, framer.configuration().frame), *model(), {});
+    const frames::Decoder decoder(frames::parse_configuration(spec.id, framer.configuration().frame),
+                                  *model(), {});
     ASSERT_FALSE(decoder
                      .decode({.station = spec.id, .slot = during, .frame = framer.frame(report)},
                              std::span(decoded.values_pu).subspan(spec.first_channel, spec.channel_count),

@@ -7,7 +7,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   static const site::SitePtr site = with_history(small_site());
   static const trust::Verifier authority(trust::make_authority_pem(test_time), "authority");
   const ByteView bytes(data, size);
-  error_of([&] { MERIDIAN_CHECK(!site::is_authentic(site::Change({bytes.begin(), bytes.end()}), authority)); });
+  error_of(
+      [&] { MERIDIAN_CHECK(!site::is_authentic(site::Change({bytes.begin(), bytes.end()}), authority)); });
   error_of([&] {
     const site::Action action = site::decode_action(bytes);
     site::describe(action, site->settings.rate);

@@ -11,7 +11,8 @@ using namespace meridian::testing;
 TEST(Config, ReadsBackWhatItWrote) {
   Site site = small_site();
   site.data_root = "/srv/a \"b\"";
-  for (const char* assignment : {"wait_ms=20.5", "retention_s=86400", "disk_cap_mb=2000", "seed=123456789012"}) {
+  for (const char* assignment :
+       {"wait_ms=20.5", "retention_s=86400", "disk_cap_mb=2000", "seed=123456789012"}) {
     assign_setting(site.settings, assignment);
   }
   const Site read = parse_config(format_config(site), "meridian.toml");
@@ -39,7 +40,9 @@ TEST(Config, NamesTheLineAndCause) {
     text.replace(place, from.size(), to);
     const std::string error = error_of([&] { parse_config(text, "meridian.toml"); });
     const auto line = std::count(text.begin(), text.begin() + place, '\n') + 1;
-    EXPECT_TRUE(error.starts_with(fmt::format("meridian.toml:{}: ", line)) && error.find(cause) != std::string::npos) << error;
+    EXPECT_TRUE(error.starts_with(fmt::format("meridian.toml:{}: ", line)) &&
+                error.find(cause) != std::string::npos)
+        << error;
   }
 }
 

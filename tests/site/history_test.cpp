@@ -17,12 +17,22 @@ class Changes : public ::testing::Test {
     return error_of([&] { admit_change(site, change, test_time); });
   }
   void admit(const std::vector<Action>& actions) {
-    site = admit_change(site, change_by(Role::administrator, site->history->next_sequence(), actions), test_time);
+    site = admit_change(site, change_by(Role::administrator, site->history->next_sequence(), actions),
+                        test_time);
   }
-  [[nodiscard]] bool closed_at(Slot slot, grid::BranchIndex branch) const { return site->model_at(slot)->network.branches[branch].in_service; }
+  [[nodiscard]] bool closed_at(Slot slot, grid::BranchIndex branch) const {
+    return site->model_at(slot)->network.branches[branch].in_service;
+  }
   [[nodiscard]] NodeSpec new_gateway(const std::string& name) const {
     const auto id = static_cast<NodeId>(site->history->last_node_id + 1);
-    return {id, name, Role::gateway, name, "main", "127.0.0.1", static_cast<std::uint16_t>(3000 + id), static_cast<std::uint16_t>(4000 + id)};
+    return {id,
+            name,
+            Role::gateway,
+            name,
+            "main",
+            "127.0.0.1",
+            static_cast<std::uint16_t>(3000 + id),
+            static_cast<std::uint16_t>(4000 + id)};
   }
 
   SitePtr site = with_history(small_site());
@@ -30,21 +40,27 @@ class Changes : public ::testing::Test {
 };
 
 TEST_F(Changes, GiveOneSiteInAnyOrderOfArrival) {
-  std::vector<ChangePtr> changes{change_by(Role::administrator, 1, {PutNode{new_gateway("one")}}),
-                                 change_by(Role::administrator, 1, {PutNode{new_gateway("other")}, SetBanned{"concentrator-3"}}),
-                                 change_by(Role::operator_, 2, {SetDraining{"concentrator-1", true}}, test_time + 1min),
-                                 change_by(Role::operator_, 3, {SetDraining{"concentrator-1", false}})};
-  for (int i = 0; i < 6; ++i) changes.push_back(change_by(Role::operator_, 4 + i, {SetSwitch{now + i % 3, name_of_branch(*site, i % 2), i % 4 == 0}}));
+  std::vector<ChangePtr> changes{
+      change_by(Role::administrator, 1, {PutNode{new_gateway("one")}}),
+      change_by(Role::administrator, 1, {PutNode{new_gateway("other")}, SetBanned{"concentrator-3"}}),
+      change_by(Role::operator_, 2, {SetDraining{"concentrator-1", true}}, test_time + 1min),
+      change_by(Role::operator_, 3, {SetDraining{"concentrator-1", false}})};
+  for (int i = 0; i < 6; ++i)
+    changes.push_back(change_by(Role::operator_, 4 + i,
+                                {SetSwitch{now + i % 3, name_of_branch(*site, i % 2), i % 4 == 0}}));
   const SitePtr expected = apply_changes(site, changes, test_time);
   EXPECT_EQ(expected->history->void_changes.size(), 1);
   EXPECT_EQ(expected->find_node("concentrator-3")->banned, expected->find_node("other") != nullptr);
-  EXPECT_FALSE(expected->find_node("concentrator-1")->draining) << "the later change wins, whatever the clocks said";
+  EXPECT_FALSE(expected->find_node("concentrator-1")->draining)
+      << "the later change wins, whatever the clocks said";
   for (std::mt19937::result_type seed = 0; seed < 20; ++seed) {
     std::shuffle(changes.begin(), changes.end(), std::mt19937(seed));
     SitePtr grown = site;
-    for (const ChangePtr& change : changes) grown = apply_changes(grown, {change, changes.front()}, test_time);
+    for (const ChangePtr& change : changes)
+      grown = apply_changes(grown, {change, changes.front()}, test_time);
     EXPECT_EQ(format_config(*grown), format_config(*expected));
-    for (Slot slot = now - 1; slot < now + 4; ++slot) EXPECT_EQ(grown->model_at(slot)->hash, expected->model_at(slot)->hash);
+    for (Slot slot = now - 1; slot < now + 4; ++slot)
+      EXPECT_EQ(grown->model_at(slot)->hash, expected->model_at(slot)->hash);
   }
 }
 
@@ -59,7 +75,8 @@ TEST_F(Changes, ASwitchHoldsFromItsSlotThroughNewModelsUntilReleased) {
   EXPECT_TRUE(closed_at(now + 9, 0));
   EXPECT_FALSE(closed_at(now + 10, 0));
   EXPECT_FALSE(closed_at(now + 29, 0));
-  EXPECT_EQ(site->model_at(now + 20)->network.branches[5].impedance_pu, next->network.branches[5].impedance_pu);
+  EXPECT_EQ(site->model_at(now + 20)->network.branches[5].impedance_pu,
+            next->network.branches[5].impedance_pu);
   EXPECT_EQ(site->model_at(now + 30)->hash, next->hash);
 }
 
@@ -92,7 +109,8 @@ TEST_F(Changes, OldModelsLeaveMemoryAndCanStillBeFound) {
     EXPECT_EQ(site->model_at(now + i)->hash, hashes[i]);
     EXPECT_EQ(site->find_model(hashes[i], now + i)->hash, hashes[i]);
   }
-  EXPECT_NE(site->find_model(hashes[3], now + 5), nullptr) << "as used by an estimator that was two changes behind";
+  EXPECT_NE(site->find_model(hashes[3], now + 5), nullptr)
+      << "as used by an estimator that was two changes behind";
   EXPECT_EQ(site->find_model(Digest{}, now + 5), nullptr);
 }
 
@@ -118,17 +136,21 @@ TEST_F(Changes, ARevokedSignersOldChangesStandAndNewOnesAreRefusedHoweverDated) 
   site = admit_change(site, change_by(Role::operator_, 1, {SetBanned{"concentrator-1"}}), test_time);
   admit({RevokeCertificate{{Role::operator_, "operator", "SERIAL-operator"}}});
   EXPECT_TRUE(site->find_node("concentrator-1")->banned);
-  EXPECT_EQ(refusal(change_by(Role::operator_, 1, {SetBanned{"concentrator-2"}}, test_time - 1min)), "the credential of operator is revoked");
+  EXPECT_EQ(refusal(change_by(Role::operator_, 1, {SetBanned{"concentrator-2"}}, test_time - 1min)),
+            "the credential of operator is revoked");
 }
 
 TEST_F(Changes, AreRefusedIfTheyWouldBreakAPromise) {
-  const auto refuses = [&](const std::vector<Action>& actions) { return refusal(change_by(Role::administrator, 1, actions)) != "no error"; };
+  const auto refuses = [&](const std::vector<Action>& actions) {
+    return refusal(change_by(Role::administrator, 1, actions)) != "no error";
+  };
   NodeSpec moved = *site->find_node("store-1");
   moved.machine = "store-2";
   EXPECT_TRUE(refuses({PutNode{moved}}));
   EXPECT_TRUE(refuses({RemoveNode{"store-1"}}));
   EXPECT_TRUE(refuses({RemoveNode{"concentrator-1"}})) << "stations still list it";
-  EXPECT_TRUE(refuses({SetBanned{"concentrator-1"}, SetBanned{"concentrator-2"}, SetDraining{"concentrator-3"}}));
+  EXPECT_TRUE(
+      refuses({SetBanned{"concentrator-1"}, SetBanned{"concentrator-2"}, SetDraining{"concentrator-3"}}));
   EXPECT_TRUE(refuses({SetSwitch{now - 600, name_of_branch(*site, 0), false}}));
   EXPECT_TRUE(refuses({ActivateModel{now + 60, Digest{}}}));
   EXPECT_TRUE(refuses({StageModel{"junk", Digest{}, as_bytes("junk")}}));
@@ -162,7 +184,8 @@ TEST(ChangeRecord, IsAuthenticOnlyUnderTheIdentityThatItsCertificateHas) {
 TEST(ChangeRecord, ADamagedFileIsPassedOver) {
   const ScratchFolder folder;
   const auto disk = open_disk(folder.path());
-  for (const std::uint64_t sequence : {1, 2}) write_change(*disk, *change_by(Role::operator_, sequence, {SetBanned{"concentrator-1"}}));
+  for (const std::uint64_t sequence : {1, 2})
+    write_change(*disk, *change_by(Role::operator_, sequence, {SetBanned{"concentrator-1"}}));
   disk->open(disk->list().front())->write_at(60, as_bytes("?"));
   EXPECT_EQ(read_changes(*disk).size(), 1);
 }

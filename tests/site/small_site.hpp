@@ -24,9 +24,11 @@ inline site::SitePtr with_history(site::Site site) {
   return site::apply_changes(std::make_shared<site::Site>(std::move(site)), {}, test_time);
 }
 
-inline site::ChangePtr change_by(Role role, std::uint64_t sequence, const std::vector<site::Action>& actions, Instant time = test_time) {
+inline site::ChangePtr change_by(Role role, std::uint64_t sequence, const std::vector<site::Action>& actions,
+                                 Instant time = test_time) {
   const std::string name(to_string(role));
-  return site::make_change({sequence, time, {role, name, "SERIAL-" + name}, name, role, ""}, actions, nullptr);
+  return site::make_change({sequence, time, {role, name, "SERIAL-" + name}, name, role, ""}, actions,
+                           nullptr);
 }
 
 inline site::BranchName name_of_branch(const site::Site& site, grid::BranchIndex index) {

@@ -15,7 +15,8 @@ struct SenderTest : ::testing::Test, Links {
   void dial(NodeId concentrator) override { dialled.insert(concentrator); }
   void hang_up(NodeId concentrator) override { connected.erase(concentrator); }
   void send(NodeId concentrator, ByteView message) override {
-    if (kind_of(message) == wire::LinkFrame::kind) received[concentrator].insert(decode<wire::LinkFrame>(message).sequence);
+    if (kind_of(message) == wire::LinkFrame::kind)
+      received[concentrator].insert(decode<wire::LinkFrame>(message).sequence);
   }
 
   // Every concentrator that isn't `withholding` claims to have saved every frame there will ever be.
@@ -43,8 +44,12 @@ struct SenderTest : ::testing::Test, Links {
   std::map<NodeId, std::set<Sequence>> received;
   std::map<Outcome, std::vector<Slot>> outcomes;
   MemorySpool spool{100};
-  Sender sender{{{1, 2, 3}, 2}, *this, spool,
-                {.on_outcome = [this](Instant, const SpooledFrame& frame, Outcome outcome) { outcomes[outcome].push_back(frame.slot); }}};
+  Sender sender{{{1, 2, 3}, 2},
+                *this,
+                spool,
+                {.on_outcome = [this](Instant, const SpooledFrame& frame, Outcome outcome) {
+                  outcomes[outcome].push_back(frame.slot);
+                }}};
 };
 
 TEST_F(SenderTest, OneConcentratorsWordIsNotEnough) {

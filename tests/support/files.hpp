@@ -13,9 +13,10 @@ inline std::filesystem::path outside_data() {
   return folder != nullptr ? folder : MERIDIAN_SOURCE_DIR "/../shared/data";
 }
 
-#define SKIP_WITHOUT_OUTSIDE_DATA()                                                                     \
-  if (!std::filesystem::exists(::meridian::testing::outside_data())) GTEST_SKIP() << "no outside data " \
-                                                                                     "folder"
+#define SKIP_WITHOUT_OUTSIDE_DATA()                                  \
+  if (!std::filesystem::exists(::meridian::testing::outside_data())) \
+  GTEST_SKIP() << "no outside data "                                 \
+                  "folder"
 
 class ScratchFolder {
  public:

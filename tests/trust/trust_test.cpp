@@ -53,7 +53,8 @@ TEST(Certificates, NameTheirHolderOnlyUnderTheirOwnAuthority) {
   EXPECT_EQ(signer->expires, now + credential_life);
   EXPECT_FALSE(verifier.signer_of(other_message, ana.certificate_der(), ana.sign(message)));
   EXPECT_FALSE(verifier.signer_of(message, message, ana.sign(message)));
-  EXPECT_FALSE(Verifier(make_authority_pem(now), "other").signer_of(message, ana.certificate_der(), ana.sign(message)));
+  EXPECT_FALSE(Verifier(make_authority_pem(now), "other")
+                   .signer_of(message, ana.certificate_der(), ana.sign(message)));
 
   const Holder promoted(ana.issue(Role::administrator, "ana", "", now).pem, "promoted");
   EXPECT_FALSE(verifier.signer_of(message, promoted.certificate_der(), promoted.sign(message)));

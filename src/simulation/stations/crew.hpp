@@ -14,11 +14,11 @@ struct FleetFigures {
   std::uint64_t acknowledged = 0;  // On every path.
   std::uint64_t refused = 0;
   std::uint64_t dropped = 0;
- std::uint64_t left_out = 0;  // Never made, because the simulator itself was too far behind.
+  std::uint64_t left_out = 0;  // Never made, because the simulator itself was too far behind.
   std::size_t stations = 0;
   std::size_t stations_heard = 0;  // Those that have ever been acknowledged, or asked for data.
   std::size_t unsettled = 0;
-  Histogram lateness;               // The simulator's own: from when a live frame was due until it was sent.
+  Histogram lateness;  // The simulator's own: from when a live frame was due until it was sent.
   // From when a frame first leaves on a path until that path's answer. Of one slot in seven.
   Histogram acknowledgement_delay;
 
@@ -69,7 +69,9 @@ class Crew {
     holding_.sighting = sighting;
     send();
   }
-  std::uint64_t identify(ByteView frame, ByteView proof) { return witness_ ? witness_->identify(frame, proof) : 0; }
+  std::uint64_t identify(ByteView frame, ByteView proof) {
+    return witness_ ? witness_->identify(frame, proof) : 0;
+  }
   void tell(const Sighting& sighting) {
     if (witness_) witness_->see(sighting);
   }

@@ -11,7 +11,8 @@ namespace {
 
 constexpr Duration spool_span = 150s;
 constexpr Duration key_check_period = 5s;
-// Acknowledgements are timed for one slot in so many: a number that shares no factor with the cluster's rhythms.
+// Acknowledgements are timed for one slot in so many: a number that shares no factor with the cluster's
+// rhythms.
 constexpr Slot timing_period = 7;
 
 // Stands between the product's own Sender and its sockets, and plays the wide-area links: it holds each
@@ -23,7 +24,7 @@ class LinkedStation final : public Device, private station::Links {
         index_(index),
         id_(crew.world().model().stations[index].id),
         rate_(crew.world().rate()),
- framer_(crew.world(), index),
+        framer_(crew.world(), index),
         route_(station::route_of(crew.site(), id_)),
         sockets_(crew.hub(),
                  std::make_shared<net::Tls>(crew.site().credential_of(fmt::format("station-{}", id_)))),
@@ -77,9 +78,9 @@ class LinkedStation final : public Device, private station::Links {
     NodeId concentrator = 0;
     bool wanted = false;  // The Sender has dialled, and not hung up.
     int path = 0;
- Slot live_since = std::numeric_limits<Slot>::max();  // Its first live frame on this connection.
- std::uint32_t dials = 0;  // Messages for an earlier connection are lost.
-    Instant last_due;         // Messages keep their order.
+    Slot live_since = std::numeric_limits<Slot>::max();  // Its first live frame on this connection.
+    std::uint32_t dials = 0;                             // Messages for an earlier connection are lost.
+    Instant last_due;                                    // Messages keep their order.
   };
 
   struct Departure {
@@ -140,7 +141,7 @@ class LinkedStation final : public Device, private station::Links {
     link.path = static_cast<int>(std::ranges::find(route_.concentrators, concentrator) -
                                  route_.concentrators.begin());
     link.wanted = true;
-link.live_since = std::numeric_limits<Slot>::max();
+    link.live_since = std::numeric_limits<Slot>::max();
     ++link.dials;
     if (crew_.world().link_up(index_, link.path, slot_)) {
       sockets_.dial(concentrator);
@@ -163,18 +164,20 @@ link.live_since = std::numeric_limits<Slot>::max();
   void send(NodeId concentrator, ByteView message) override {
     Link& link = link_to(concentrator);
     const Instant due = take_place_in_line(link, message);
-    crew_.schedule(due, [this, concentrator, dials = link.dials, due, sighting = note_departure(link, due, message),
-                         bytes = Bytes(message.begin(), message.end())](Instant now) {
-      if (link_to(concentrator).dials != dials) return;
-      sockets_.send(concentrator, bytes);
-      if (sighting) crew_.tell_sent(now, due, *sighting);
-    });
+    crew_.schedule(
+        due, [this, concentrator, dials = link.dials, due, sighting = note_departure(link, due, message),
+              bytes = Bytes(message.begin(), message.end())](Instant now) {
+          if (link_to(concentrator).dials != dials) return;
+          sockets_.send(concentrator, bytes);
+          if (sighting) crew_.tell_sent(now, due, *sighting);
+        });
   }
 
   void send_datagram(NodeId concentrator, ByteView message) override {
     Link& link = link_to(concentrator);
     const Instant due = take_place_in_line(link, message);
-    crew_.hold_datagram(due, note_departure(link, due, message), [&] { sockets_.send_datagram(concentrator, message); });
+    crew_.hold_datagram(due, note_departure(link, due, message),
+                        [&] { sockets_.send_datagram(concentrator, message); });
   }
 
   // The greeting tells the Sender how slow the path is. Resent frames only keep their place in line: a delay
@@ -188,12 +191,12 @@ link.live_since = std::numeric_limits<Slot>::max();
 
   // Nothing unless the message is a frame.
   std::optional<Sighting> note_departure(Link& link, Instant due, ByteView message) {
- if (kind_of(message) != wire::LinkFrame::kind) return std::nullopt;
+    if (kind_of(message) != wire::LinkFrame::kind) return std::nullopt;
     Sighting sighting{Happening::sent, due, id_, 0, link.concentrator};
     if (submitting_) {
       sighting.slot = submitting_->slot;
       sighting.content = submitting_->content;
-link.live_since = std::min(link.live_since, slot_);
+      link.live_since = std::min(link.live_since, slot_);
     } else {
       const auto resent = decode<wire::LinkFrame>(message);
       sighting.what = Happening::resent;
@@ -208,7 +211,8 @@ link.live_since = std::min(link.live_since, slot_);
 
   void on_saved(Instant now, const station::SpooledFrame& frame, NodeId concentrator) {
     heard_ = true;
-    crew_.tell({Happening::saved, now, id_, frame.slot, concentrator, crew_.identify(frame.frame, frame.proof)});
+    crew_.tell(
+        {Happening::saved, now, id_, frame.slot, concentrator, crew_.identify(frame.frame, frame.proof)});
     if (frame.slot % timing_period != 0) return;
     // A frame that was never live on this path is backfill, which may take its time. A live one whose
     // departure has been overwritten is slow indeed, and counts from its own time.
@@ -228,7 +232,8 @@ link.live_since = std::min(link.live_since, slot_);
     }
     const bool refused = outcome == station::Outcome::refused;
     ++(refused ? figures.refused : figures.dropped);
-    crew_.tell({refused ? Happening::refused : Happening::dropped, now, id_, frame.slot, 0, crew_.identify(frame.frame, frame.proof)});
+    crew_.tell({refused ? Happening::refused : Happening::dropped, now, id_, frame.slot, 0,
+                crew_.identify(frame.frame, frame.proof)});
   }
 
   // What every frame touches comes first.

@@ -17,7 +17,8 @@ net::Address address_to_listen_at(const grid::Station& station) {
   static const std::regex form(R"(tcp://([^:/]+):(\d{1,5}))");
   std::smatch parts;
   if (!std::regex_match(station.address, parts, form)) {
-    throw Error("station {}: the simulator plays only tcp://host:port devices, not {}", station.id, station.address);
+    throw Error("station {}: the simulator plays only tcp://host:port devices, not {}", station.id,
+                station.address);
   }
   return net::listening_address(parts[1], static_cast<std::uint16_t>(std::stoi(parts[2])));
 }
@@ -30,7 +31,8 @@ class PlainDevice final : public Device {
         id_(crew.world().model().stations[index].id),
         framer_(crew.world(), index),
         socket_(net::Socket::listen_tcp(address_to_listen_at(crew.world().model().stations[index]))),
-        caller_waiting_(crew.loop(), net::Event::On::readable, socket_.descriptor(), [this] { accept_one(); }) {
+        caller_waiting_(crew.loop(), net::Event::On::readable, socket_.descriptor(),
+                        [this] { accept_one(); }) {
     caller_waiting_.start();
   }
 
@@ -46,8 +48,8 @@ class PlainDevice final : public Device {
     for (int path = 0; path < std::ssize(clients_); ++path) {
       const std::shared_ptr<Client>& client = clients_[path];
       if (!client || !client->streaming || !world.link_up(index_, path, moment.slot)) continue;
-      const Instant due =
-          std::max(client->last_due, world.rate().time_of(moment.slot) + world.delay(index_, path, moment.slot));
+      const Instant due = std::max(
+          client->last_due, world.rate().time_of(moment.slot) + world.delay(index_, path, moment.slot));
       client->last_due = due;
       crew_.schedule(due, [this, due, frame, sighting, held = std::weak_ptr(client)](Instant time) {
         const auto receiver = held.lock();
@@ -77,16 +79,17 @@ class PlainDevice final : public Device {
     socket.set_option(IPPROTO_TCP, TCP_NODELAY, 1);
     *place = std::make_shared<Client>();
     Client& client = **place;
-    client.stream.emplace(crew_.loop(), std::make_shared<net::Connection>(net::Connection{std::move(socket)}),
-                          net::Stream::Handlers{
-                              .on_bytes = [this, &client](ByteView bytes) { read_commands(client, bytes); },
+    client.stream.emplace(
+        crew_.loop(), std::make_shared<net::Connection>(net::Connection{std::move(socket)}),
+        net::Stream::Handlers{.on_bytes = [this, &client](ByteView bytes) { read_commands(client, bytes); },
                               .on_close = [place](const std::string&) { place->reset(); }},
-                          client_limits);
+        client_limits);
   }
 
   void read_commands(Client& client, ByteView bytes) {
     client.splitter.feed(bytes, [&](const c37118::Header&, ByteView frame) {
-      client.stream->write(devices::answer_command(framer_.configuration().parsed, frame, wall_clock(), client.streaming));
+      client.stream->write(
+          devices::answer_command(framer_.configuration().parsed, frame, wall_clock(), client.streaming));
       heard_ = heard_ || client.streaming;
     });
   }

@@ -30,10 +30,9 @@ class RecordFile::Clerk final : public Witness {
   void see(const Sighting& sighting) override {
     constexpr std::int64_t limit = std::numeric_limits<std::int32_t>::max();
     const Duration after = sighting.time - file_.rate_.time_of(sighting.slot);
-    Writer{entries_}(sighting.what, std::uint8_t{0}, sighting.station, sighting.concentrator, std::uint16_t{0},
-                     static_cast<std::int32_t>(sighting.slot - file_.base_slot_),
-                     static_cast<std::int32_t>(std::clamp(after.count(), -limit, limit)),
-                     sighting.content);
+    Writer{entries_}(sighting.what, std::uint8_t{0}, sighting.station, sighting.concentrator,
+                     std::uint16_t{0}, static_cast<std::int32_t>(sighting.slot - file_.base_slot_),
+                     static_cast<std::int32_t>(std::clamp(after.count(), -limit, limit)), sighting.content);
     if (entries_.size() < batch_bytes && sighting.time - written_ < batch_age_max) return;
     file_.write(std::exchange(entries_, {}));
     written_ = sighting.time;
@@ -42,7 +41,7 @@ class RecordFile::Clerk final : public Witness {
  private:
   RecordFile& file_;
   Bytes content_;
-Bytes entries_;
+  Bytes entries_;
   Instant written_;
 };
 

@@ -31,9 +31,9 @@ struct Flow {
     Complex solved_pu;
     Modes modes_pu{};
     std::int32_t group = 0;
- float variance = 0;  // Of a channel's noise: this, plus so much of the square of its value.
- float relative_variance = 0;
-};
+    float variance = 0;  // Of a channel's noise: this, plus so much of the square of its value.
+    float relative_variance = 0;
+  };
 
   grid::Network network;
   std::vector<Complex> voltages_pu;  // As solved.

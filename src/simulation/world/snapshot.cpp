@@ -81,7 +81,8 @@ void grade_copy(const World& world, const Moment& moment, StationIndex station, 
   const grid::ChannelIndex first = world.model().stations[station].first_channel;
   for (std::size_t i = 0; i < sound.values_pu.size(); ++i) {
     double& shift = snapshot.shift_sigmas[first + i];
-    shift = std::max(shift, shift_sigmas(world.model().channels[first + i], report.values_pu[i], sound.values_pu[i]));
+    shift = std::max(
+        shift, shift_sigmas(world.model().channels[first + i], report.values_pu[i], sound.values_pu[i]));
   }
 }
 
