@@ -31,3 +31,17 @@ Median age 34.8; acknowledgement p99 120; 11.0 cores.
 | Delivered later than 50 ms | 1,890 | 99 | 15 | 7 | 5 | 9 | 7 | 13 | 10 | 15 |
 
 The guest had just been started. Its processors waited 290 s for the host's during this run, and 147 s during the 85 s of runs before it, which also skipped. In the four jobs after it they waited under 14 s each, and nothing was skipped. One guess is that the host had to supply each page of memory and disk as it was first touched. That wasn't tested.
+
+## Against `66be2eb`
+
+Alternately, 30 s each, at 11,000 buses. Nothing was skipped or unusable, although this guest was newly started too; it waited at most 19 s a run for the host.
+
+| Seed | Baseline: median, p99, p99.9; cores | `66be2eb` |
+|---|---|---|
+| 1 | 37.3, 48.6, 59.4; 11.6 | 35.7, 45.0, 52.8; 11.1 |
+| 2 | 35.1, 46.5, 71.6; 10.8 | 35.2, 43.9, 58.3; 11.0 |
+| 3 | 34.8, 44.3, 58.9; 10.6 | 35.1, 44.4, 52.6; 10.9 |
+
+The medians and cores are the same, so the features in between cost nothing that shows. The p99.9 was lower in each pair, but over 1,800 timestamps it is only the second-worst one.
+
+`66be2eb` then ran for ten minutes with no skip; see [performance](../docs/performance.md). That doesn't show that the baseline's bad first minute is cured, because this host was not contended.
