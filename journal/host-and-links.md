@@ -51,6 +51,12 @@ machine, in alternating 14 s runs, usable state age in ms:
 | Default slices | 50.8, 43.7 | 113, 68 | 150, 85 |
 | 0.4 ms for estimators and gateways, stores niced | 42.7, 41.8 | 67, 58 | 86, 66 |
 
-In the same runs the last subscriber was served 5 ms after the first. Sealing and sending an estimate's copies on several
+Nicing the stores was a mistake. After a total restart at full size on one machine, they were starved until their links
+timed out (527 silent links in 150 s), and the resends kept the machine saturated: 82% of the last two minutes' timestamps
+were skipped. Without it, a drill with another seed had 51 silent links and skipped 28% of all its timestamps. So stores keep
+their share, and recovery on a machine with so little room is still unsolved. The ages in docs/performance.md predate this
+change.
+
+In the table's runs the last subscriber was served 5 ms after the first. Sealing and sending an estimate's copies on several
 threads is aimed at that. Its own comparison with one thread was lost to a mistake in the command and not repeated, so its
 gain is known only as part of the figures in docs/performance.md.

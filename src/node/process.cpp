@@ -22,7 +22,6 @@ constexpr Duration concentrator_nap = 10ms;
 // The cluster's time may step while a timer runs on the steady clock.
 constexpr Duration sleep_max = 50ms;
 constexpr int http_niceness = 5;
-constexpr int store_niceness = 4;
 
 // An estimate goes out many times over, and the last copy sets its age.
 int sending_threads(Role role, const site::Site& site) {
@@ -191,8 +190,9 @@ class ProcessHost final : public Host {
 };
 
 // Matters where roles share a machine. A store has 100 ms to answer, and an estimate has none to spare.
+// Stores keep their full share all the same: a starved one loses its links, and the resends add to the load.
 void set_priority(Role role) {
-  if (role == Role::store) return net::describe_thread("meridian", store_niceness);
+  if (role == Role::store) return;
   net::request_time_slice(role == Role::concentrator ? 1ms : 400us);
 }
 
