@@ -33,8 +33,10 @@ CHANGES = (
 
 
 def span_before(record, seconds=1):
-    start = datetime.fromisoformat(record["time"]) - timedelta(seconds=seconds)
-    return {"from": start.strftime("%Y-%m-%dT%H:%M:%S.%fZ"), "to": record["time"]}
+    """Ends just after the record, whose timestamp may be the first that has any frames."""
+    end = datetime.fromisoformat(record["time"]) + timedelta(milliseconds=1)
+    start = end - timedelta(seconds=seconds)
+    return {"from": start.strftime("%Y-%m-%dT%H:%M:%S.%fZ"), "to": end.strftime("%Y-%m-%dT%H:%M:%S.%fZ")}
 
 
 def as_json_schema(node):
