@@ -1,5 +1,7 @@
 """The console in Chromium, against a live cluster."""
 
+import time
+
 import pytest
 from browser import Browser
 from harness import read_rows, wait_for, write_rows
@@ -96,12 +98,18 @@ def test_search_details_and_history(make_cluster, browser, tmp_path):
     assert browser.run("return document.images.length") == 0
 
     browser.click("Whole grid")
-    cluster.run("disturb", "line-trip")
-    wait_for(lambda: browser.count_pixels(TRIPPED_PINK) > 0, "the tripped line on the map")
 
     def open_lines(record):
         return [m["branch"] for m in record["measurements"] if "branch" in m and m["reason"] == "branch open"]
 
+    def trip_is_named():
+        """Each call strikes another line, and the estimator can't name every one (docs/security.md)."""
+        cluster.run("disturb", "line-trip")
+        time.sleep(6)
+        return any(open_lines(record) for record in corrections.records() if record["type"] == "estimate")
+
+    wait_for(trip_is_named, "a line to be named as open")
+    wait_for(lambda: browser.count_pixels(TRIPPED_PINK) > 0, "the tripped line on the map")
     [line] = open_lines(corrections.next(open_lines))
     browser.wait_text("[data-kind=model]", line)
     browser.type(".search input", f"{line}\n")
