@@ -69,7 +69,7 @@ class LargestResidual {
   }
 
   estimation::Layout layout_;
-  solver::Team team_;
+  Team team_;
   estimation::Weights weights_;
   solver::Problem problem_;
   solver::Solver solver_;

@@ -120,7 +120,7 @@ BusState BusStates::bounded_state(const Evidence& evidence, BusIndex bus) const 
 }
 
 std::vector<BusState> BusStates::assess(const Evidence& evidence, bool test, Selection& selection,
-                                        solver::Team& team) {
+                                        Team& team) {
   for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
     wanted_[bus] = determines(evidence.full, bus) && !anchors(evidence.signed_only, bus) ? 1 : 0;
   }

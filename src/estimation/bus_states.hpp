@@ -20,7 +20,7 @@ class BusStates {
   BusStates(const Layout& layout, double model_error);
 
   // With `test`, stations whose buses contradict their witnesses are flagged in `selection`.
-  std::vector<BusState> assess(const Evidence& evidence, bool test, Selection& selection, solver::Team& team);
+  std::vector<BusState> assess(const Evidence& evidence, bool test, Selection& selection, Team& team);
 
  private:
   void mark_flagged(const Evidence& evidence, const Selection& selection);

@@ -13,7 +13,7 @@ constexpr int impatient_from = 3;  // From this solve on, one remedy no longer w
 
 }  // namespace
 
-FullSolve::FullSolve(const Layout& layout, double model_error, solver::Team& team)
+FullSolve::FullSolve(const Layout& layout, double model_error, Team& team)
     : layout_(layout),
       team_(team),
       weights_(layout, {.flow = model_error}, &team),

@@ -7,7 +7,7 @@ namespace meridian::estimation {
 // The solve from all readings, and the rounds of tests that decide what it may use.
 class FullSolve {
  public:
-  FullSolve(const Layout& layout, double model_error, solver::Team& team);
+  FullSolve(const Layout& layout, double model_error, Team& team);
 
   // The neighbour test and the first solve, which don't need the signed solve and so can run beside it.
   void begin(std::span<const Complex> values_pu, const Culprits& quarantined, Selection& selection);
@@ -45,7 +45,7 @@ class FullSolve {
   void convict_branches(const Selection& before, const Selection& after);
 
   const Layout& layout_;
-  solver::Team& team_;
+  Team& team_;
   Weights weights_;
   solver::Problem problem_;
   solver::Solver solver_;

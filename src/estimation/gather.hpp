@@ -2,14 +2,14 @@
 
 #include <vector>
 
-#include "solver/team.hpp"
+#include "base/team.hpp"
 
 namespace meridian::estimation {
 
 // Calls examine(index, list) for each index below `size`, on the team's threads. `found` gets what they add
 // to their lists, in the order of the indices.
 template <class Item, class Examine>
-void gather(solver::Team& team, int size, int grain, std::vector<Item>& found, const Examine& examine) {
+void gather(Team& team, int size, int grain, std::vector<Item>& found, const Examine& examine) {
   found.clear();
   if (team.threads() == 1) {
     for (int index = 0; index < size; ++index) examine(index, found);

@@ -19,7 +19,7 @@ constexpr int corroboration_hops = 4;
 
 }  // namespace
 
-History::History(const Layout& layout, solver::Team& team)
+History::History(const Layout& layout, Team& team)
     : layout_(layout),
       team_(team),
       now_(Instant::min()),

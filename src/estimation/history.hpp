@@ -11,7 +11,7 @@ namespace meridian::estimation {
 // never takes a signed reading out. It goes by time, not by count, since a replica sees only some timestamps.
 class History {
  public:
-  History(const Layout& layout, solver::Team& team);
+  History(const Layout& layout, Team& team);
 
   // False for a correction, which may be judged by this memory but must leave it alone.
   bool advance_to(Instant time);
@@ -47,7 +47,7 @@ class History {
                                             const Selection& selection) const;
 
   const Layout& layout_;
-  solver::Team& team_;
+  Team& team_;
   Instant now_;
   Instant latest_;
   double gap_s_ = 0;

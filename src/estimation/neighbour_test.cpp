@@ -24,7 +24,7 @@ constexpr double tap_move_max = 0.075;
 
 }  // namespace
 
-NeighbourTest::NeighbourTest(const Layout& layout, solver::Team& team)
+NeighbourTest::NeighbourTest(const Layout& layout, Team& team)
     : layout_(layout), team_(team), views_(layout.channel_count), confirmed_(layout.channel_count) {
   for (ChannelIndex channel = 0; channel < layout.channel_count; ++channel) {
     if (layout.meters[channel].is_current()) continue;

@@ -13,7 +13,7 @@ namespace meridian::estimation {
 // one large residual after another would instead peel the rim off a coordinated forgery and keep its inside.
 class NeighbourTest {
  public:
-  NeighbourTest(const Layout& layout, solver::Team& team);
+  NeighbourTest(const Layout& layout, Team& team);
 
   // On signed rows alone: the side with more stations outvotes the other.
   void among_signed(const solver::Problem& problem, Selection& selection);
@@ -64,7 +64,7 @@ class NeighbourTest {
   void for_each_side(const Visit& visit);
 
   const Layout& layout_;
-  solver::Team& team_;
+  Team& team_;
   std::vector<ChannelIndex> voltages_;  // By unit.
   std::vector<std::int32_t> unit_of_;   // By channel.
   Flags signed_units_;

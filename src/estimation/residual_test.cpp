@@ -25,7 +25,7 @@ constexpr int failed_channels_max = 2;
 
 }  // namespace
 
-ResidualTest::ResidualTest(const Layout& layout, solver::Team& team)
+ResidualTest::ResidualTest(const Layout& layout, Team& team)
     : layout_(layout), team_(team), shadows_(layout.bus_count) {}
 
 bool ResidualTest::in_shadow(BusIndex bus) const { return shadows_[bus] > 0; }

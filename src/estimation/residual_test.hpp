@@ -18,7 +18,7 @@ class ResidualTest {
     bool whole_station = false;  // Its station is turned, as by a wrong clock.
   };
 
-  ResidualTest(const Layout& layout, solver::Team& team);
+  ResidualTest(const Layout& layout, Team& team);
 
   // Each round is less patient than the last, so that a few are enough.
   const std::vector<Suspect>& find(const solver::Problem& problem, const solver::Solution& solution,
@@ -39,7 +39,7 @@ class ResidualTest {
   void cast_shadow(RowIndex row, double level, int full_hops, int hops_max);
 
   const Layout& layout_;
-  solver::Team& team_;
+  Team& team_;
   std::vector<Suspect> candidates_;
   std::vector<Suspect> blamed_;
   std::vector<double> shadows_;  // By bus.

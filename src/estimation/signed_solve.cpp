@@ -29,7 +29,7 @@ SignedState unknown_state(const Layout& whole) {
 
 }  // namespace
 
-SignedSolve::SignedSolve(const Layout& whole, double model_error, solver::Team& team)
+SignedSolve::SignedSolve(const Layout& whole, double model_error, Team& team)
     : model_error_(model_error),
       team_(team),
       part_(whole),

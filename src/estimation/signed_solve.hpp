@@ -15,7 +15,7 @@ namespace meridian::estimation {
 // members take and give the whole model's indices.
 class SignedSolve {
  public:
-  SignedSolve(const Layout& whole, double model_error, solver::Team& team);
+  SignedSolve(const Layout& whole, double model_error, Team& team);
 
   // What the signed data holds against its own rows and branches.
   struct Verdicts {
@@ -54,7 +54,7 @@ class SignedSolve {
   void publish(const solver::Solution& solution, SignedState& state) const;
 
   double model_error_;
-  solver::Team& team_;
+  Team& team_;
   SignedPart part_;
   const Layout& layout_;  // The part's, as are the indices of all that follows.
   BranchReader branches_;

@@ -59,7 +59,7 @@ struct StateEstimator::Parts {
   }
 
   Layout layout;
-  solver::Team team;
+  Team team;
   const Selection untouched;
   Selection delivered;  // Before any test on values.
   Selection selection;

@@ -6,7 +6,7 @@
 
 namespace meridian::estimation {
 
-Weights::Weights(const Layout& layout, ModelErrors errors, solver::Team* team)
+Weights::Weights(const Layout& layout, ModelErrors errors, Team* team)
     : layout_(layout),
       errors_(errors),
       team_(team),

@@ -19,7 +19,7 @@ struct ModelErrors {
 class Weights {
  public:
   // Without a team it all runs on the caller.
-  Weights(const Layout& layout, ModelErrors errors, solver::Team* team = nullptr);
+  Weights(const Layout& layout, ModelErrors errors, Team* team = nullptr);
 
   // Takes each branch's flow from the currents in use, and guesses it where there are none.
   void measure_flows(const Selection& selection, std::span<const Complex> values_pu);
@@ -69,7 +69,7 @@ class Weights {
 
   const Layout& layout_;
   ModelErrors errors_;
-  solver::Team* team_;
+  Team* team_;
   std::vector<Sensor> sensors_;  // By channel.
   std::vector<Limits> limits_;   // By slot.
   std::vector<Leg> legs_;

@@ -167,7 +167,7 @@ void Witnesses::prepare_sums(double model_error) {
   solver::Problem problem(*layout_.rows);
   weights.measure_flows(everything, usual_pu);
   weights.fill(everything, usual_pu, problem);
-  solver::Team alone(1);
+  Team alone(1);
   find_speakers(problem, everything, std::vector<NodeId>(layout_.model->stations.size()), alone);
 
   WitnessSearch search(layout_, speakers_, views_, problem);
@@ -197,7 +197,7 @@ void Witnesses::prepare_sums(double model_error) {
 }
 
 void Witnesses::find_speakers(const solver::Problem& problem, const Selection& selection,
-                              const std::vector<NodeId>& sole_paths, solver::Team& team) {
+                              const std::vector<NodeId>& sole_paths, Team& team) {
   // A flag with this reason comes from this very test, and a recomputation must find the same witnesses.
   const auto trusted = [&](RowIndex row) {
     return problem.variances[row] != solver::absent &&
@@ -230,7 +230,7 @@ void Witnesses::find_speakers(const solver::Problem& problem, const Selection& s
 
 void Witnesses::examine(const solver::Problem& problem, const solver::Solution& solution,
                         const Selection& selection, const std::vector<NodeId>& sole_paths,
-                        const Flags& wanted, solver::Team& team) {
+                        const Flags& wanted, Team& team) {
   find_speakers(problem, selection, sole_paths, team);
   team.run_ranges(layout_.bus_count, 256, [&](BusIndex begin, BusIndex end) {
     // Other cores wrote the views, so they are all fetched at once.

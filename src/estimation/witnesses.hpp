@@ -18,7 +18,7 @@ class Witnesses {
 
   // `wanted` goes by bus. The estimate is tested at all buses that it marks.
   void examine(const solver::Problem& problem, const solver::Solution& solution, const Selection& selection,
-               const std::vector<NodeId>& sole_paths, const Flags& wanted, solver::Team& team);
+               const std::vector<NodeId>& sole_paths, const Flags& wanted, Team& team);
 
   [[nodiscard]] bool checked(BusIndex bus) const { return outcomes_[bus] == Outcome::checked; }
   // Flags the unsigned stations at buses where the estimate failed a test. True if there were any.
@@ -33,7 +33,7 @@ class Witnesses {
   };
 
   void find_speakers(const solver::Problem& problem, const Selection& selection,
-                     const std::vector<NodeId>& sole_paths, solver::Team& team);
+                     const std::vector<NodeId>& sole_paths, Team& team);
   void prepare_sums(double model_error);
 
   const Layout& layout_;

@@ -1,1 +1,1 @@
-meridian_library(node meridian_site meridian_net meridian_solver nlohmann_json::nlohmann_json)
+meridian_library(node meridian_site meridian_net nlohmann_json::nlohmann_json)

@@ -9,10 +9,10 @@
 #include <nlohmann/json.hpp>
 
 #include "base/log.hpp"
+#include "base/team.hpp"
 #include "node/mesh.hpp"
 #include "node/metrics.hpp"
 #include "node/thread_worker.hpp"
-#include "solver/team.hpp"
 
 namespace meridian::node {
 namespace {
@@ -178,7 +178,7 @@ class ProcessHost final : public Host {
   NodeId self_;
   net::TlsPtr tls_;
   Metrics metrics_;
-  std::optional<solver::Team> senders_;
+  std::optional<Team> senders_;
   net::Loop loop_;
   net::Timer wake_timer_;
   std::optional<Instant> wake_time_;

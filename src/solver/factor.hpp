@@ -3,8 +3,8 @@
 #include <span>
 #include <vector>
 
+#include "base/team.hpp"
 #include "solver/pattern.hpp"
-#include "solver/team.hpp"
 #include "solver/vectors.hpp"
 
 namespace meridian::solver {

@@ -5,8 +5,8 @@
 #include <span>
 #include <vector>
 
+#include "base/team.hpp"
 #include "solver/rows.hpp"
-#include "solver/team.hpp"
 
 namespace meridian::solver {
 

@@ -103,7 +103,7 @@ class BruteForce {
 
   Layout layout_;
   StateEstimator estimator_;
-  solver::Team team_{1};
+  Team team_{1};
   solver::Solver solver_;
   solver::Problem problem_;
   Readings readings_;

@@ -40,7 +40,7 @@ solver::Solution textbook_solution(const Snapshot& snapshot) {
     problem.values_pu[i] = snapshot.readings.values_pu[i];
     problem.variances[i] = 1e-5;
   }
-  solver::Team team(1);
+  Team team(1);
   return solver::Solver(rows, {.exact_zero_injections = true}, team).solve(problem);
 }
 

@@ -60,7 +60,7 @@ class Misfit {
 
   const Layout& layout_;
   double model_error_;
-  solver::Team team_{1};
+  Team team_{1};
   Weights weights_;
   solver::Problem problem_;
   solver::Solver solver_;

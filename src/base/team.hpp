@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <memory>
 
-namespace meridian::solver {
+namespace meridian {
 
 // Fork and join. The caller works too, and takes every task that no helper has started, so helpers that
 // wake late cost nothing. Helpers sleep between bursts of work.
@@ -38,4 +38,4 @@ class Team {
   std::unique_ptr<Parts> parts_;
 };
 
-}  // namespace meridian::solver
+}  // namespace meridian

@@ -1,4 +1,4 @@
-#include "solver/team.hpp"
+#include "base/team.hpp"
 
 #include <linux/futex.h>
 #include <sys/syscall.h>
@@ -11,7 +11,7 @@
 #include <utility>
 #include <vector>
 
-namespace meridian::solver {
+namespace meridian {
 namespace {
 
 // Waking a thread costs tens of microseconds, so one with nothing to do looks for work about that long
@@ -159,4 +159,4 @@ void Team::run_erased(int count, const void* task, void (*call)(const void*, int
   job->taken = false;
 }
 
-}  // namespace meridian::solver
+}  // namespace meridian

@@ -1,4 +1,4 @@
-#include "solver/team.hpp"
+#include "base/team.hpp"
 
 #include <gtest/gtest.h>
 
@@ -6,7 +6,7 @@
 #include <thread>
 #include <vector>
 
-namespace meridian::solver {
+namespace meridian {
 namespace {
 
 TEST(Team, RunsEveryTaskOnceHoweverTheyNest) {
@@ -51,4 +51,4 @@ TEST(Team, UsesNoProcessorTimeWhileIdle) {
 }
 
 }  // namespace
-}  // namespace meridian::solver
+}  // namespace meridian
