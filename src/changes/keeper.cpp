@@ -12,6 +12,7 @@
 #include "site/config_file.hpp"
 #include "site/history.hpp"
 #include "site/roster.hpp"
+#include "site/secrets.hpp"
 
 namespace meridian::changes {
 namespace {
@@ -108,6 +109,7 @@ class Keeper final : public node::Node {
     const site::Site& origin = *site_->history->origin;
     answer["started"] = format_time(started_);
     answer["machine_id"] = hooks_.machine_id;
+    answer["mac_secret"] = site::mac_secrets_fingerprint(*site_, self_.role);
     answer["data"] = site_->data_folder(self_).string();
     answer["site"] = {{"changes", site_->history->changes.size()},
                       {"unsaved", exchange_.unsaved_count()},

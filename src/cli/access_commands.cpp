@@ -114,6 +114,13 @@ const Command key("key", "Rotate the keys that stations sign with", [](CLI::App&
                    operations::retire_keys(desk, options->stations, optional_time(options->from),
                                            from_seconds(options->wait_s), options->note));
       });
+  options->add_site_and_note(
+      verbs.add("renew-secret", "Make a new secret for later MAC keys to derive from", [options] {
+        changes::Desk desk = changes::open_desk(options->folder);
+        operations::renew_mac_secret(desk, options->note);
+        print_line(
+            "Made. Once the machines have their new bundles, run `meridian key rotate` and `key retire`.");
+      }));
   for (CLI::App* verb : {&rotating, &retiring}) {
     options->add_site_and_note(*verb);
     verb->add_option("STATIONS", options->stations, "Their ids; every signed one if none is named")

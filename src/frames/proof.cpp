@@ -39,13 +39,12 @@ Bytes Prover::prove(const StationConfiguration& configuration, ByteView frame) c
   return proof;
 }
 
-Verifier::Verifier(site::SitePtr site, std::optional<trust::Secret> estimators_secret)
-    : site_(std::move(site)), estimators_secret_(estimators_secret) {
-  if (!estimators_secret_) return;
+Verifier::Verifier(site::SitePtr site, const std::optional<site::MacSecrets>& estimators_secret)
+    : site_(std::move(site)) {
   for (const site::StationKey& key : site_->station_keys) {
-    mac_keys_.push_back(key.public_key.empty()
-                            ? trust::derive_mac_key(*estimators_secret_, key.station, key.key_id)
-                            : trust::Secret{});
+    mac_keys_.push_back(estimators_secret && key.public_key.empty()
+                            ? estimators_secret->key_for(key.station, key.key_id)
+                            : std::nullopt);
   }
 }
 
@@ -66,10 +65,9 @@ std::optional<estimation::Reason> Verifier::verify(const StationConfiguration& c
     return Reason::bad_signature;
   }
   const ByteView message = proved_bytes(configuration, key->key_id, record.frame);
-  const bool good =
-      key->public_key.empty()
-          ? estimators_secret_ && trust::verify_mac(mac_keys_[key - keys.begin()], message, proof.rest())
-          : trust::verify_signature(key->public_key, message, proof.rest());
+  const auto& mac_key = mac_keys_[key - keys.begin()];
+  const bool good = key->public_key.empty() ? mac_key && trust::verify_mac(*mac_key, message, proof.rest())
+                                            : trust::verify_signature(key->public_key, message, proof.rest());
   return good ? std::nullopt : std::optional{Reason::bad_signature};
 }
 

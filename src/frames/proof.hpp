@@ -27,7 +27,7 @@ class Prover {
 class Verifier {
  public:
   // Without the estimators' secret (site::estimators_secret), every MAC is a bad signature.
-  Verifier(site::SitePtr site, std::optional<trust::Secret> estimators_secret);
+  Verifier(site::SitePtr site, const std::optional<site::MacSecrets>& estimators_secret);
 
   // Nothing if the record is proved by a key of its station that is valid at record.slot; otherwise
   // missing_signature or bad_signature. That record.slot is the frame's own is for the Decoder to check.
@@ -36,8 +36,7 @@ class Verifier {
 
  private:
   site::SitePtr site_;
-  std::optional<trust::Secret> estimators_secret_;
-  std::vector<trust::Secret> mac_keys_;  // In the order of Site::station_keys.
+  std::vector<std::optional<trust::Secret>> mac_keys_;  // In the order of Site::station_keys.
 };
 
 }  // namespace meridian::frames

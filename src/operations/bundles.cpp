@@ -72,7 +72,8 @@ fs::path bundle_machine(const site::Site& site, const std::string& machine) {
   for (const site::NodeSpec& node : site.nodes) {
     if (node.machine != machine) continue;
     secrets.insert(site.credential_of(node.name).holder_file);
-    if (node.role == Role::estimator) secrets.insert(site::estimators_secret_file(site.folder));
+    if (const fs::path file = site::mac_secrets_file(site.folder, node.role); !file.empty())
+      secrets.insert(file);
   }
   if (secrets.empty()) throw Error("no node is on a machine named {}", machine);
   fs::path bundle = make_bundle(site, fs::path("machines") / machine, secrets);

@@ -9,6 +9,7 @@
 #include "operations/access.hpp"
 #include "operations/machines.hpp"
 #include "site/config_file.hpp"
+#include "site/secrets.hpp"
 
 namespace meridian::operations {
 namespace {
@@ -155,6 +156,7 @@ class Doctor {
     const grid::Model& first = *origin.models.front().model;
     const std::set first_models{site::abbreviate(first.hash),
                                 site::abbreviate(site::only_stations(first.stations)->hash)};
+    const std::string secret = site::mac_secrets_fingerprint(site_, Role::estimator);
     for (const auto& [node, answer] : up_) {
       const json held = answer.value("site", json::object());
       if (!first_models.contains(held.value("first_model", ""))) {
@@ -169,6 +171,8 @@ class Doctor {
         note(Severity::failure, "{} has {} of the site's {} changes", node.name, held.value("changes", 0),
              site_.history->changes.size());
       }
+      if (!secret.empty() && node.role != Role::gateway && answer.value("mac_secret", secret) != secret)
+        note(Severity::warning, "{} holds another MAC secret than this folder", node.name);
       if (held.value("unsaved", 0) > 0)
         note(Severity::warning, "{} has changes that aren't on its disk", node.name);
     }

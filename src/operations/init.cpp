@@ -93,8 +93,8 @@ site::Settings choose_settings(const InitOptions& options, const site::Site& sit
 
 void write_credentials(site::Site& site) {
   create_authority(site.folder);
-  const trust::Secret estimators = trust::random_secret();
-  site::write_estimators_secret(site.folder, estimators);
+  const site::MacSecrets estimators{{trust::random_secret()}};
+  site::write_mac_secrets(site.folder, estimators);
   std::vector<Applicant> applicants(first_users.begin(), first_users.end());
   for (const site::NodeSpec& node : site.nodes) applicants.push_back(applicant_for(node));
   for (const grid::Station& station : site.models.front().model->stations) {

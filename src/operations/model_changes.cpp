@@ -105,6 +105,7 @@ Slot stage_model(changes::Desk& desk, const grid::Model& model, const std::strin
   draft.actions.emplace_back(site::StageModel{name, model.hash, packed});
   const Slot from_slot = soon(*site, time_to_spread);
   if (activate) draft.actions.emplace_back(site::ActivateModel{from_slot, model.hash});
+  require_newest_secret_at_nodes(desk, draft);
   desk.commit(draft);
   for (const auto& credential : issued) save_credential(*site, credential);
   for (const auto& [station, secret] : secrets) site::write_station_secret(site->folder, station, secret);

@@ -5,6 +5,7 @@
 
 #include "archive/frame_checker.hpp"
 #include "archive/reader.hpp"
+#include "node/session.hpp"
 #include "operations/bundles.hpp"
 
 namespace meridian::operations {
@@ -69,22 +70,62 @@ std::vector<StationId> wait_for_new_keys(const site::SitePtr& site, std::vector<
   return stations;
 }
 
+site::MacSecrets issuers_secrets(const site::Site& site) {
+  if (auto secrets = site::estimators_secret(site)) return std::move(*secrets);
+  throw Error("{} is missing: keys are made in the folder that `meridian init` made",
+              site::mac_secrets_file(site.folder, Role::estimator).string());
+}
+
 }  // namespace
 
 site::StationSecret next_key_into(changes::Draft& draft, const site::Site& site,
                                   const grid::Station& station) {
   const auto keys = keys_of(site, station.id);
-  const int key_id = keys.empty() ? 1 : keys.back().key_id + 1;
+  const site::MacSecrets estimators = issuers_secrets(site);
+  int key_id = keys.empty() ? 1 : keys.back().key_id + 1;
+  if (station.signing == grid::Signing::mac) key_id = std::max(key_id, estimators.first_key_id_of_newest());
   if (key_id > 0xFFFF) throw Error("station {} has used all its key ids", station.id);
-  const auto estimators = site::estimators_secret(site);
-  if (!estimators) {
-    throw Error("{} is missing: keys are made in the folder that `meridian init` made",
-                site::estimators_secret_file(site.folder).string());
-  }
   const auto secret = site::make_station_secret(
-      station.id, station.signing, static_cast<std::uint16_t>(key_id), *estimators, trust::random_secret());
+      station.id, station.signing, static_cast<std::uint16_t>(key_id), estimators, trust::random_secret());
   draft.actions.emplace_back(site::AddStationKey{site::public_part(station.id, secret)});
   return secret;
+}
+
+void require_newest_secret_at_nodes(const changes::Desk& desk, const changes::Draft& draft) {
+  const auto adds_mac_key = [](const site::Action& action) {
+    const auto* addition = std::get_if<site::AddStationKey>(&action);
+    return addition != nullptr && addition->key.public_key.empty();
+  };
+  if (std::ranges::none_of(draft.actions, adds_mac_key)) return;
+  const site::Site& site = *desk.site();
+  const std::string newest = site::mac_secrets_fingerprint(site, Role::estimator);
+  const std::vector<nlohmann::json> answers = node::query_status(site, site.nodes, desk.tls());
+  for (std::size_t i = 0; i < answers.size(); ++i) {
+    const site::NodeSpec& node = site.nodes[i];
+    if (node.role == Role::gateway || node.banned || answers[i].value("mac_secret", newest) == newest)
+      continue;
+    throw Error(
+        "nothing was changed: {} holds another MAC secret than this folder: copy the bundle of {} over",
+        node.name, node.machine);
+  }
+}
+
+void renew_mac_secret(changes::Desk& desk, const std::string& note) {
+  const site::SitePtr site = desk.site();
+  site::MacSecrets secrets = issuers_secrets(*site);
+  // A folder from an old backup lacks generations that are in use, and must not give their numbers again.
+  const std::size_t generation = secrets.generations.size();
+  for (const site::StationKey& key : site->station_keys) {
+    if (!key.public_key.empty() || site::MacSecrets::generation_of(key.key_id) < generation) continue;
+    throw Error("{} is older than the keys in use: copy it back from an estimator's machine",
+                site::mac_secrets_file(site->folder, Role::estimator).string());
+  }
+  if (generation == site::MacSecrets::generations_max)
+    throw Error("a site has at most {} MAC secrets", site::MacSecrets::generations_max);
+  desk.commit({{site::NoteMacSecret{static_cast<std::uint8_t>(generation)}}, note});
+  secrets.generations.push_back(trust::random_secret());
+  site::write_mac_secrets(site->folder, secrets);
+  refresh_bundles(*desk.site());
 }
 
 std::size_t rotate_keys(changes::Desk& desk, const std::vector<StationId>& stations,
@@ -94,6 +135,7 @@ std::size_t rotate_keys(changes::Desk& desk, const std::vector<StationId>& stati
   for (const grid::Station& station : signed_stations(*desk.site(), stations)) {
     secrets[station.id] = next_key_into(draft, *desk.site(), station);
   }
+  require_newest_secret_at_nodes(desk, draft);
   desk.commit(draft);
   wait_until_spread(desk);  // No station may sign with a key that an estimator lacks.
   for (const auto& [station, secret] : secrets)

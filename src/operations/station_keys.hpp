@@ -12,6 +12,12 @@ namespace meridian::operations {
 site::StationSecret next_key_into(changes::Draft& draft, const site::Site& site,
                                   const grid::Station& station);
 
+// If the draft adds a MAC key, every node that answers must be able to derive it.
+void require_newest_secret_at_nodes(const changes::Desk& desk, const changes::Draft& draft);
+
+// Adds a secret for MAC keys made from now on. The machines need their bundles before any such key is made.
+void renew_mac_secret(changes::Desk& desk, const std::string& note);
+
 // Returns how many stations have a new key file.
 std::size_t rotate_keys(changes::Desk& desk, const std::vector<StationId>& stations, const std::string& note);
 

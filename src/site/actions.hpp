@@ -157,10 +157,17 @@ struct NoteRestart {
   MERIDIAN_FIELDS(node)
 };
 
+// Only a record: the secret itself travels in bundles.
+struct NoteMacSecret {
+  static constexpr std::uint8_t kind = 20;
+  std::uint8_t generation = 0;
+  MERIDIAN_FIELDS(generation)
+};
+
 using Action =
     std::variant<SetSwitch, SetTap, StageModel, ActivateModel, PutNode, RemoveNode, SetShard, SetDraining,
                  SetBanned, AddStationKey, EndStationKey, NoteCertificate, RevokeCertificate, GrantToken,
-                 RevokeToken, AcknowledgeIncident, SetHold, ReleaseHold, NoteRestart>;
+                 RevokeToken, AcknowledgeIncident, SetHold, ReleaseHold, NoteRestart, NoteMacSecret>;
 
 Bytes encode_action(const Action& action);
 Action decode_action(ByteView bytes);  // Throws Malformed.

@@ -10,7 +10,7 @@ Site make_in_memory(grid::Model model, const Settings& settings, const NodeCount
   Site site{.trial = true, .settings = settings, .nodes = make_nodes(counts)};
   site.shards = make_shards(site.nodes);
   const auto secrets = std::make_shared<Secrets>();
-  secrets->estimators = seeded(-1);
+  secrets->estimators = {{seeded(-1)}};
   int turn = 0;
   for (grid::Station& station : model.stations) {
     if (station.concentrators.empty()) {

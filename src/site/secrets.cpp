@@ -1,5 +1,6 @@
 #include "site/secrets.hpp"
 
+#include <algorithm>
 #include <sstream>
 
 #include "base/disk.hpp"
@@ -10,26 +11,55 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// A key file is one line: this tag, the key's kind, its id, and the secret in hexadecimal.
-constexpr std::string_view key_file_tag = "meridian-key-1";
+// A key file is one line: this tag, the key's kind, its id, and secrets in hexadecimal. An Ed25519 key has
+// one, a MAC key one for each role in mac_roles, and a role's file, whose id is 0, one for each generation.
+constexpr std::string_view key_file_tag = "meridian-key-2";
+constexpr std::array mac_roles{Role::estimator, Role::store, Role::concentrator};
 
-void write_key_file(const fs::path& file, const StationSecret& key) {
-  const char* kind = key.signing == grid::Signing::mac ? "mac" : "ed25519";
-  write_secret(file, fmt::format("{} {} {} {}\n", key_file_tag, kind, key.key_id, to_hex(key.secret)));
+struct KeyFile {
+  std::string kind;
+  std::uint16_t key_id = 0;
+  std::vector<trust::Secret> secrets;
+};
+
+void write_key_file(const fs::path& file, const KeyFile& key) {
+  std::string line = fmt::format("{} {} {}", key_file_tag, key.kind, key.key_id);
+  for (const trust::Secret& secret : key.secrets) line += " " + to_hex(secret);
+  write_secret(file, line + "\n");
 }
 
-StationSecret read_key_file(const fs::path& file) {
+[[noreturn]] void refuse(const fs::path& file) {
+  throw Error("{}:1: not a Meridian key file of the right kind", file.string());
+}
+
+KeyFile read_key_file(const fs::path& file) {
   std::istringstream line(read_file(file));
   std::string tag;
-  std::string kind;
-  std::string hex;
-  std::uint16_t key_id = 0;
-  line >> tag >> kind >> key_id >> hex;
-  const auto secret = trust::parse_key(hex);
-  if (tag != key_file_tag || !secret || (kind != "mac" && kind != "ed25519")) {
-    throw Error("{}:1: not a Meridian key file", file.string());
+  KeyFile key;
+  line >> tag >> key.kind >> key.key_id;
+  for (std::string hex; line >> hex;) {
+    const auto secret = trust::parse_key(hex);
+    if (!secret) refuse(file);
+    key.secrets.push_back(*secret);
   }
-  return {kind == "mac" ? grid::Signing::mac : grid::Signing::ed25519, key_id, *secret};
+  if (tag != key_file_tag || key.secrets.empty()) refuse(file);
+  return key;
+}
+
+StationSecret read_station_secret(const fs::path& file) {
+  const auto [kind, key_id, secrets] = read_key_file(file);
+  if (kind == "ed25519" && secrets.size() == 1) return {grid::Signing::ed25519, key_id, secrets[0]};
+  if (kind != "mac" || secrets.size() != mac_roles.size()) refuse(file);
+  return {grid::Signing::mac, key_id, secrets[0], secrets[1], secrets[2]};
+}
+
+std::optional<MacSecrets> own_mac_secrets(const Site& site, Role role) {
+  if (site.secrets) return role == Role::estimator ? std::optional{site.secrets->estimators} : std::nullopt;
+  const fs::path file = mac_secrets_file(site.folder, role);
+  if (!fs::exists(file)) return std::nullopt;
+  KeyFile key = read_key_file(file);
+  if (key.kind != to_string(role)) refuse(file);
+  return MacSecrets{std::move(key.secrets)};
 }
 
 }  // namespace
@@ -48,20 +78,38 @@ fs::path station_secret_file(const fs::path& folder, StationId station) {
   return folder / "credentials" / fmt::format("station-{}.key", station);
 }
 
-fs::path estimators_secret_file(const fs::path& folder) { return folder / "credentials" / "estimators.key"; }
+fs::path mac_secrets_file(const fs::path& folder, Role role) {
+  if (std::ranges::count(mac_roles, role) == 0) return {};
+  return folder / "credentials" / fmt::format("{}s.key", to_string(role));
+}
 
 StationSecret station_secret(const Site& site, StationId station) {
-  if (!site.secrets) return read_key_file(station_secret_file(site.folder, station));
+  if (!site.secrets) return read_station_secret(station_secret_file(site.folder, station));
   const auto found = site.secrets->stations.find(station);
   if (found == site.secrets->stations.end()) throw Error("station {} has no key", station);
   return found->second;
 }
 
-std::optional<trust::Secret> estimators_secret(const Site& site) {
-  if (site.secrets) return site.secrets->estimators;
-  const fs::path file = estimators_secret_file(site.folder);
-  if (!fs::exists(file)) return std::nullopt;
-  return read_key_file(file).secret;
+std::optional<MacSecrets> mac_secrets(const Site& site, Role role) {
+  std::optional<MacSecrets> secrets;
+  for (const Role holder : mac_roles) {
+    if (secrets) secrets = secrets->for_next_role();
+    if (auto own = own_mac_secrets(site, holder)) secrets = std::move(own);
+    if (holder == role) return secrets;
+  }
+  return std::nullopt;
+}
+
+std::string mac_secrets_fingerprint(const Site& site, Role role) {
+  try {
+    auto secrets = mac_secrets(site, role);
+    if (!secrets) return "";
+    for (const auto* holder = std::ranges::find(mac_roles, role); holder != mac_roles.end(); ++holder)
+      secrets = secrets->for_next_role();
+    return to_hex(secrets->generations.back()).substr(0, 12);
+  } catch (const Error&) {
+    return "";
+  }
 }
 
 StationKey public_part(StationId station, const StationSecret& secret) {
@@ -74,17 +122,31 @@ StationKey public_part(StationId station, const StationSecret& secret) {
 }
 
 StationSecret make_station_secret(StationId station, grid::Signing signing, std::uint16_t key_id,
-                                  const trust::Secret& estimators, const trust::Secret& fresh) {
-  const bool derived = signing == grid::Signing::mac;
-  return {signing, key_id, derived ? trust::derive_mac_key(estimators, station, key_id) : fresh};
+                                  const MacSecrets& estimators, const trust::Secret& fresh) {
+  if (signing != grid::Signing::mac) return {signing, key_id, fresh};
+  const auto key_from = [&](const MacSecrets& secrets) {
+    if (const auto key = secrets.key_for(station, key_id)) return *key;
+    throw Error("key {} of station {} needs a newer MAC secret: run `meridian key renew-secret`", key_id,
+                station);
+  };
+  const MacSecrets stores = estimators.for_next_role();
+  return {signing, key_id, key_from(estimators), key_from(stores), key_from(stores.for_next_role())};
 }
 
 void write_station_secret(const fs::path& folder, StationId station, const StationSecret& secret) {
-  write_key_file(station_secret_file(folder, station), secret);
+  write_key_file(
+      station_secret_file(folder, station),
+      secret.signing == grid::Signing::mac
+          ? KeyFile{"mac", secret.key_id, {secret.secret, secret.for_stores, secret.for_concentrators}}
+          : KeyFile{"ed25519", secret.key_id, {secret.secret}});
 }
 
-void write_estimators_secret(const fs::path& folder, const trust::Secret& secret) {
-  write_key_file(estimators_secret_file(folder), {grid::Signing::mac, 0, secret});
+void write_mac_secrets(const fs::path& folder, const MacSecrets& estimators) {
+  MacSecrets secrets = estimators;
+  for (const Role role : mac_roles) {
+    write_key_file(mac_secrets_file(folder, role), {std::string(to_string(role)), 0, secrets.generations});
+    secrets = secrets.for_next_role();
+  }
 }
 
 }  // namespace meridian::site

@@ -3,8 +3,8 @@
 #include <map>
 #include <optional>
 
+#include "site/mac_secrets.hpp"
 #include "site/site.hpp"
-#include "trust/signing.hpp"
 
 namespace meridian::site {
 
@@ -12,36 +12,48 @@ namespace meridian::site {
 struct StationSecret {
   grid::Signing signing = grid::Signing::none;
   std::uint16_t key_id = 0;
-  trust::Secret secret{};  // The seed of a trust::SigningKey, or the key for trust::compute_mac.
+  trust::Secret secret{};      // The seed of a trust::SigningKey, or the key for trust::compute_mac.
+  trust::Secret for_stores{};  // With a MAC: the keys that these roles derive for the station.
+  trust::Secret for_concentrators{};
 };
 
 // The secrets of a site that has no folder.
 struct Secrets {
   std::map<StationId, StationSecret> stations;
-  trust::Secret estimators{};
+  MacSecrets estimators;
 };
 
 // Reads credentials/station-N.key, which a rotation replaces whole: a long-lived station calls this again
 // every few seconds. The old key stays valid meanwhile. Throws Error if the file is missing or damaged.
 StationSecret station_secret(const Site& site, StationId station);
 
-// The argument of trust::derive_mac_key. Nothing on a machine that doesn't hold it.
-std::optional<trust::Secret> estimators_secret(const Site& site);
+// A role's secrets, from its own file or derived from that of a role before it. Nothing on a machine that
+// holds neither. A renewal replaces the files, so a node calls this again whenever the site changes.
+std::optional<MacSecrets> mac_secrets(const Site& site, Role role);
+inline std::optional<MacSecrets> estimators_secret(const Site& site) {
+  return mac_secrets(site, Role::estimator);
+}
+
+// The same text on all machines that hold the same newest generation, whatever their roles. It is no secret.
+// Empty if the machine holds none, or a damaged file.
+std::string mac_secrets_fingerprint(const Site& site, Role role);
 
 // The entry of Site::station_keys that goes with a secret.
 StationKey public_part(StationId station, const StationSecret& secret);
 
+// Throws Error if a MAC key's generation is missing.
 StationSecret make_station_secret(StationId station, grid::Signing signing, std::uint16_t key_id,
-                                  const trust::Secret& estimators, const trust::Secret& fresh);
+                                  const MacSecrets& estimators, const trust::Secret& fresh);
 
 // Readable by its owner only. A reader sees the old content or the new, never a part. Replacing a secret is
 // durable on return; new ones come by the thousand, and `init` syncs them together.
 void write_secret(const std::filesystem::path& file, std::string_view content);
 void write_station_secret(const std::filesystem::path& folder, StationId station,
                           const StationSecret& secret);
-void write_estimators_secret(const std::filesystem::path& folder, const trust::Secret& secret);
+void write_mac_secrets(const std::filesystem::path& folder, const MacSecrets& estimators);  // Every role's.
 
 std::filesystem::path station_secret_file(const std::filesystem::path& folder, StationId station);
-std::filesystem::path estimators_secret_file(const std::filesystem::path& folder);
+// Empty for a role that checks no MAC.
+std::filesystem::path mac_secrets_file(const std::filesystem::path& folder, Role role);
 
 }  // namespace meridian::site

@@ -68,6 +68,7 @@ Admission::Admission(site::SitePtr site)
 
 void Admission::on_site(site::SitePtr site) {
   site_ = std::move(site);
+  mac_secret_ = site::estimators_secret(*site_);
   verifier_ = {site_, mac_secret_};
   for (auto route = routes_.begin(); route != routes_.end(); ++route) route.value().allowed = false;
   std::unordered_map<std::string_view, NodeId> concentrators;

@@ -67,7 +67,7 @@ class Admission {
                                 const archive::Configuration& configuration) const;
 
   site::SitePtr site_;
-  std::optional<trust::Secret> mac_secret_;  // Not every store's machine is trusted with it.
+  std::optional<site::MacSecrets> mac_secret_;  // Not every store's machine is trusted with it.
   frames::Verifier verifier_;
   tsl::robin_map<std::uint32_t, Route, archive::IdHash> routes_;
   std::unordered_map<NodeId, Sender> senders_;

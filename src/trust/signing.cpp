@@ -47,6 +47,13 @@ Secret derive_mac_key(const Secret& estimators_secret, StationId station, std::u
   return key;
 }
 
+Secret derive_lesser_secret(const Secret& secret) {
+  start_sodium();
+  Secret lesser;
+  crypto_kdf_derive_from_key(lesser.data(), lesser.size(), 0, "nextrole", secret.data());
+  return lesser;
+}
+
 Mac compute_mac(const Secret& key, ByteView message) {
   start_sodium();
   Mac mac;

@@ -35,6 +35,9 @@ bool verify_signature(ByteView public_key, ByteView message, ByteView signature)
 // A station holds only its own key, which tells nothing of the estimators' secret or of any other key.
 Secret derive_mac_key(const Secret& estimators_secret, StationId station, std::uint16_t key_id);
 
+// For a holder who is trusted less: it tells nothing of `secret`, nor of the keys derived from that.
+Secret derive_lesser_secret(const Secret& secret);
+
 // Keyed BLAKE2b.
 Mac compute_mac(const Secret& key, ByteView message);
 

@@ -91,7 +91,7 @@ def test_bundles_hold_only_their_own_secrets_and_make_a_cluster(tmp_path):
             machines[name] = start_machine(name)
             nodes = [node for node in nodes_of(site) if node["machine"] == name]
             expected = {"authority.crt", *(node["name"] + ".pem" for node in nodes)}
-            expected |= {"estimators.key" for node in nodes if node["role"] == "estimator"}
+            expected |= {node["role"] + "s.key" for node in nodes if node["role"] != "gateway"}
             assert {file.name for file in (tmp_path / name / "credentials").iterdir()} == expected
         start("simulate", site / "bundles" / "stations")
         viewer = site / "bundles" / "users" / "viewer"
