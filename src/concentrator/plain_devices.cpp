@@ -11,6 +11,8 @@ namespace {
 constexpr Duration stand_in_stagger = 400ms;
 // Long enough for the concentrator that takes over to connect.
 constexpr Duration hand_over_time = 2s;
+// Twice as long as the other nodes wait before they give this one up.
+constexpr Duration freeze_max = 2s;
 
 }  // namespace
 
@@ -47,6 +49,8 @@ void PlainDevices::set_roster(const site::Site& site, const std::vector<const gr
     Stream& stream = streams_[name];
     stream.place = stream.stations.empty() ? place : std::min(stream.place, place);
     stream.hands_over = (self->draining || self->banned) && address.transport != devices::Transport::push;
+    stream.may_shut_others_out = station->paths == 1 && (address.transport == devices::Transport::tcp ||
+                                                         address.transport == devices::Transport::tcp_udp);
     stream.address = std::move(address);
     stream.stations.push_back(station->id);
   }
@@ -86,6 +90,20 @@ void PlainDevices::tick(Instant now) {
     if (now - *stream.wish_changed_at < patience) continue;
     wanted ? start_reading(name, stream) : stream.reader.reset();
   }
+  arm_watchdog();
+}
+
+// A frozen process's kernel keeps its connections open, and the device would turn every stand-in away.
+void PlainDevices::arm_watchdog() {
+  const bool needed = std::ranges::any_of(streams_, [](const auto& entry) {
+    const Stream& stream = entry.second;
+    return stream.may_shut_others_out && stream.reader && stream.reader->is_connected();
+  });
+  if (!needed) return watchdog_.reset();
+  if (watchdog_) return;
+  watchdog_.emplace(loop_, freeze_max);
+  log::info("holds a device's only connection, so it will be killed if it freezes for {} s",
+            to_seconds(freeze_max));
 }
 
 void PlainDevices::start_reading(const std::string& name, Stream& stream) {

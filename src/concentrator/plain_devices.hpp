@@ -4,6 +4,7 @@
 
 #include "devices/reader.hpp"
 #include "devices/station_split.hpp"
+#include "devices/watchdog.hpp"
 #include "node/node.hpp"
 #include "wire/frame_feed.hpp"
 
@@ -35,6 +36,7 @@ class PlainDevices {
     std::vector<StationId> stations;
     int place = 0;  // How far past the first `paths` this concentrator is on their lists: 0 if among them.
     bool hands_over = false;
+    bool may_shut_others_out = false;  // Over TCP with one path, as a device that takes one client is set.
     std::optional<Instant> wish_changed_at;
     std::optional<c37118::Configuration> configuration;
     std::optional<devices::StationSplit> split;
@@ -44,6 +46,7 @@ class PlainDevices {
 
   void start_reading(const std::string& name, Stream& stream);
   static void bind_stations(const std::string& name, Stream& stream);
+  void arm_watchdog();
   [[nodiscard]] bool is_asked_for(const Stream& stream) const;
 
   net::Loop& loop_;
@@ -53,6 +56,7 @@ class PlainDevices {
   std::map<std::string, Stream> streams_;
   std::map<StationId, std::string> bad_addresses_;
   std::map<NodeId, std::vector<StationId>> stand_ins_;
+  std::optional<devices::Watchdog> watchdog_;
 };
 
 }  // namespace meridian::concentrator

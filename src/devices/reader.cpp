@@ -10,6 +10,8 @@ constexpr Duration connect_timeout = 5s;
 constexpr Duration redial_min = 100ms;
 constexpr int redial_doublings_max = 4;
 constexpr Duration trouble_remembered = 2s;
+constexpr std::string_view turned_away_cause =
+    "it hangs up without a word; it may take only one client, and have one (then set its paths to 1)";
 
 }  // namespace
 
@@ -85,7 +87,11 @@ void DeviceReader::on_resolved(const net::Endpoint& device) {
       loop_, resolved, nullptr,
       net::Stream::Handlers{.on_open = [this] { start_session(); },
                             .on_bytes = [this](ByteView bytes) { on_bytes(stream_splitter_, bytes); },
-                            .on_close = [this](const std::string& cause) { disconnect(cause); }},
+                            .on_close =
+                                [this](const std::string& cause) {
+                                  const bool turned_away = session_ && !session_->is_configured();
+                                  disconnect(turned_away ? std::string(turned_away_cause) : cause);
+                                }},
       net::Stream::Limits{.queued_bytes = 64 << 10});
 }
 

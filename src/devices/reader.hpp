@@ -25,6 +25,7 @@ class DeviceReader {
   DeviceReader& operator=(const DeviceReader&) = delete;
   ~DeviceReader();
 
+  [[nodiscard]] bool is_connected() const { return session_ && session_->is_configured(); }
   // Why no data comes, as far as it can tell. Empty while all is well.
   [[nodiscard]] std::string trouble() const;
 

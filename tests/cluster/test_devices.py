@@ -122,6 +122,19 @@ def test_a_device_that_takes_one_client_fails_over(make_site: MakeSite, make_dev
     watch.next(lambda record: valued(record) == {1})
 
 
+def test_a_frozen_concentrator_lets_go_of_a_device_that_takes_one_client(make_site: MakeSite,
+                                                                         make_device: MakeDevice) -> None:
+    device = make_device(1, [1], clients_max=1)
+    cluster = make_site({1: {"address": device.address, "paths": 1}})
+    cluster.up()
+    cluster.wait_ready()
+    watch = cluster.watch("--buses", "all")
+    wait_for(lambda: cluster.node("concentrator-1")["detail"]["stations"] == 1, "the first to read it")
+    cluster.pause("concentrator-1")
+    watch.next(lambda record: not valued(record))
+    watch.next(lambda record: valued(record) == {1})
+
+
 def test_bad_status_and_a_clock_that_jumps_are_named(make_site: MakeSite, make_device: MakeDevice) -> None:
     devices = {id: make_device(id, [id]) for id in (1, 2, 3)}
     cluster = make_site({id: {"address": device.address} for id, device in devices.items()})
