@@ -1,5 +1,6 @@
 #include "web/incidents.hpp"
 
+#include "grid/disjoint_sets.hpp"
 #include "site/history.hpp"
 
 namespace meridian::web {
@@ -8,13 +9,39 @@ namespace {
 using estimation::Reason;
 using estimation::Subject;
 
-constexpr std::size_t stations_in_an_attack = 3;  // Fewer are more likely bad sensors.
-constexpr std::uint64_t missed_samples_max = 2;   // While trouble has yet to count.
+// Sensors fail a channel at a time and far apart, though one may take its station and a neighbour out with
+// it.
+constexpr std::size_t neighbours_in_an_attack = 4;
+constexpr std::size_t scattered_in_an_attack_min = 3;
+constexpr double scattered_share_in_an_attack = 0.03;
+constexpr std::uint64_t missed_samples_max = 2;  // While trouble has yet to count.
 constexpr std::array kind_names{"sensor", "clock", "link", "model", "concentrator"};
 
 bool is_contradiction(Reason reason) {
   return reason == Reason::contradicts_neighbours || reason == Reason::contradicts_signed ||
          reason == Reason::sudden_change;
+}
+
+// Stations are neighbours if they see the same bus, by its voltage or through a current.
+std::size_t largest_neighbourhood(const grid::Model& model, const std::vector<grid::StationIndex>& stations) {
+  grid::DisjointSets groups(stations.size());
+  std::map<grid::BusIndex, std::int32_t> first_to_see;
+  for (std::int32_t i = 0; i < std::ssize(stations); ++i) {
+    const grid::Station& station = model.stations[stations[i]];
+    for (const grid::Channel& channel :
+         std::span(model.channels).subspan(station.first_channel, station.channel_count)) {
+      grid::BusIndex seen = channel.bus;
+      if (channel.branch >= 0) {
+        const grid::Branch& branch = model.network.branches[channel.branch];
+        seen = channel.end == grid::End::from ? branch.to : branch.from;
+      }
+      groups.join(i, first_to_see.try_emplace(seen, i).first->second);
+    }
+  }
+  std::vector<std::size_t> sizes(stations.size());
+  std::size_t largest = 0;
+  for (const std::int32_t group : groups.labels()) largest = std::max(largest, ++sizes[group]);
+  return largest;
 }
 
 }  // namespace
@@ -52,9 +79,14 @@ std::optional<Incidents::Kind> Incidents::kind_of(const wire::NamedFinding& find
   }
 }
 
-bool Incidents::looks_like_attack(const Incident& incident) {
-  return incident.contradicted >= stations_in_an_attack || incident.reasons.contains(Reason::bad_signature) ||
-         incident.reasons.contains(Reason::missing_signature);
+bool Incidents::looks_like_attack(const Incident& incident) const {
+  if (incident.reasons.contains(Reason::bad_signature) ||
+      incident.reasons.contains(Reason::missing_signature))
+    return true;
+  const std::size_t count = incident.contradicted.size();
+  const double share = static_cast<double>(count) / static_cast<double>(model_->stations.size());
+  return (count >= scattered_in_an_attack_min && share >= scattered_share_in_an_attack) ||
+         largest_neighbourhood(*model_, incident.contradicted) >= neighbours_in_an_attack;
 }
 
 void Incidents::learn_areas(const grid::ModelPtr& model) {
@@ -94,17 +126,21 @@ void Incidents::observe(const client::Estimate& estimate, const grid::ModelPtr& 
     track.last_seen = estimate.time;
     track.last_sample = samples_;
     track.reasons.insert(finding.reason);
+    if (finding.subject == Subject::station && is_contradiction(finding.reason))
+      track.contradicted_at_sample = samples_;
   }
   settle(estimate.time);
 }
 
 void Incidents::settle(Instant now) {
-  for (Incident& incident : incidents_) incident.contradicted = 0;
+  for (Incident& incident : incidents_) incident.contradicted.clear();
   for (auto& [trouble, track] : tracks_) {
     if (track.last_sample != samples_ || track.last_seen - track.first_seen < debounce) continue;
     if (track.incident == nullptr) track.incident = &incident_for(trouble, track.first_seen, now);
     track.incident->last_seen = now;
-    if (std::ranges::any_of(track.reasons, is_contradiction)) ++track.incident->contradicted;
+    const grid::StationIndex station = model_->find_station(trouble.station);
+    if (track.contradicted_at_sample == samples_ && station >= 0)
+      track.incident->contradicted.push_back(station);
     track.incident->reasons.insert(track.reasons.begin(), track.reasons.end());
   }
   for (Incident& incident : incidents_) {

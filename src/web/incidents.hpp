@@ -44,7 +44,7 @@ class Incidents {
     std::map<Trouble, std::optional<std::int32_t>> troubles;  // All that it ever had, with their areas.
     std::set<std::int32_t> areas;
     std::set<estimation::Reason> reasons;
-    std::size_t contradicted = 0;  // Stations that were, at the latest sample.
+    std::vector<grid::StationIndex> contradicted;  // As a whole, at the latest sample.
     bool attack = false;
     bool open = true;
   };
@@ -52,12 +52,13 @@ class Incidents {
   struct Track {
     Instant first_seen, last_seen;
     std::uint64_t last_sample = 0;
+    std::uint64_t contradicted_at_sample = 0;
     std::set<estimation::Reason> reasons;
     Incident* incident = nullptr;
   };
 
   static std::optional<Kind> kind_of(const wire::NamedFinding& finding);
-  static bool looks_like_attack(const Incident& incident);
+  [[nodiscard]] bool looks_like_attack(const Incident& incident) const;
   static Json acknowledgement_of(const Incident& incident, const site::Site& site);
   [[nodiscard]] Json describe(const Incident& incident) const;
   void learn_areas(const grid::ModelPtr& model);

@@ -1,1 +1,1 @@
-meridian_tests(web meridian_web)
+meridian_tests(web meridian_web meridian_simulation)
