@@ -6,6 +6,7 @@
 #include "changes/exchange.hpp"
 #include "node/session.hpp"
 #include "site/folder.hpp"
+#include "site/gateway_list.hpp"
 
 namespace meridian::changes {
 namespace {
@@ -105,6 +106,8 @@ void Desk::keep(const std::vector<site::ChangePtr>& changes) {
   try {
     const auto disk = open_disk(site_->folder / site::changes_name);
     for (const site::ChangePtr& change : changes) site::write_change(*disk, *change);
+    site::replace_file(site_->folder / site::gateways_name,
+                       site::format_gateway_list(site::list_gateways(*site_)));
   } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
     // The folder may be read-only. The nodes have the changes, and the next command asks them again.
   }

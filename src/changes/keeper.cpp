@@ -63,11 +63,14 @@ class Keeper final : public node::Node {
   }
 
   void on_link_up(Instant now, Peer peer) override {
+    if (const Identity* station = peer.role == Role::station ? host_.identity_of(peer) : nullptr)
+      station_serials_[peer.id] = station->serial;
     exchange_.on_link_up(peer);
     role_.on_link_up(now, peer);
   }
 
   void on_link_down(Instant now, Peer peer) override {
+    if (peer.role == Role::station) station_serials_.erase(peer.id);
     exchange_.on_link_down(peer);
     role_.on_link_down(now, peer);
     if (is_source(peer.role)) advance(now);
@@ -83,6 +86,8 @@ class Keeper final : public node::Node {
     } else if (kind == RestartRequest::kind && from.role == Role::administrator) {
       log::info("restarting, as an administrator asks");
       if (hooks_.restart) hooks_.restart();
+    } else if (kind == RetireRequest::kind && from.role == Role::administrator) {
+      retire();
     } else if (!exchange_.on_message(from, message)) {
       throw Malformed("its role may not send a message of kind {:#x}", kind);
     }
@@ -110,6 +115,7 @@ class Keeper final : public node::Node {
     answer["started"] = format_time(started_);
     answer["machine_id"] = hooks_.machine_id;
     answer["mac_secret"] = site::mac_secrets_fingerprint(*site_, self_.role);
+    for (const auto& [station, serial] : station_serials_) answer[station_serials_key].push_back(serial);
     answer["data"] = site_->data_folder(self_).string();
     answer["site"] = {{"changes", site_->history->changes.size()},
                       {"unsaved", exchange_.unsaved_count()},
@@ -201,12 +207,16 @@ class Keeper final : public node::Node {
           });
   }
 
+  void retire() {
+    if (std::exchange(retired_, true)) return;
+    log::warn("this node has been removed from the site, or replaced");
+    if (hooks_.retire) hooks_.retire();
+  }
+
   void adopt(Instant now, site::SitePtr site) {
     if (!is_at(site->find_node(self_.id), self_)) {
-      log::warn("this node has been removed from the site, or replaced");
       if (!site_->history) site_ = site::apply_changes(site_, {}, now);
-      if (!std::exchange(retired_, true) && hooks_.retire) hooks_.retire();
-      return;
+      return retire();
     }
     site_ = std::move(site);
     count_metric_ = static_cast<double>(site_->history->changes.size());
@@ -340,6 +350,7 @@ class Keeper final : public node::Node {
   WaitingRole role_;
   Exchange exchange_;
   Instant started_;
+  std::map<decltype(Peer::id), std::string> station_serials_;
   std::vector<site::ChangePtr> unapplied_;
   std::optional<Instant> build_again_at_;
   std::list<Submission> submissions_;

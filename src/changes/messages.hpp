@@ -8,6 +8,9 @@ constexpr bool is_change_message(std::uint8_t kind) { return kind >= 0x10 && kin
 
 constexpr std::size_t piece_bytes_max = 64 << 10;  // Small, since estimates share the link.
 
+// In a concentrator's status: the serial numbers of the certificates that its stations' links were made with.
+constexpr const char* station_serials_key = "station_serials";
+
 // First on every link between nodes. Equal digests save listing.
 struct Summary {
   static constexpr std::uint8_t kind = 0x10;
@@ -71,6 +74,13 @@ struct Outcome {
 // From an administrator. The only answer is that the link closes.
 struct RestartRequest {
   static constexpr std::uint8_t kind = 0x17;
+  MERIDIAN_FIELDS()
+};
+
+// From an administrator, to a node that has been removed or replaced: the others close their links to it
+// before it can fetch the change that says so.
+struct RetireRequest {
+  static constexpr std::uint8_t kind = 0x1A;
   MERIDIAN_FIELDS()
 };
 

@@ -13,7 +13,13 @@ struct Options : ChangeOptions {
   std::vector<std::string> holders;
   std::vector<StationId> stations;
   std::string from;
-  double wait_s = 15;  // A station looks for a new key file every few seconds.
+  bool force = false;
+  double wait_s = 40;  // A station takes up to 20 s to move its links to a new certificate.
+
+  void add_wait(CLI::App& app) {
+    app.add_option("--wait", wait_s, "Seconds to wait for stations to take up their new files (40)")
+        ->check(CLI::Range(1.0, 86'400.0));
+  }
 };
 
 void add_user(const Options& options) {
@@ -87,13 +93,19 @@ const Command credential("credential", "List, renew and revoke certificates", []
       .add_option("HOLDERS", options->holders,
                   "Names such as store-2, station-17 or admin; or nodes, or stations")
       ->required();
-  CLI::App& retiring = verbs.add("retire", "Revoke renewed certificates, a few at a time", [options] {
-    changes::Desk desk = changes::open_desk(options->folder);
-    fmt::print("Retired {}.\n",
-               operations::retire_certificates(desk, options->holders, options->note, print_line));
-  });
+  CLI::App& retiring =
+      verbs.add("retire", "Revoke renewed certificates, once they are out of use", [options] {
+        changes::Desk desk = changes::open_desk(options->folder);
+        fmt::print("Retired {}.\n",
+                   operations::retire_certificates(
+                       desk, options->holders,
+                       options->force ? std::nullopt : std::optional{from_seconds(options->wait_s)},
+                       options->note, print_line));
+      });
   options->add_site_and_note(retiring);
   retiring.add_option("HOLDERS", options->holders, "As for renew; all of them if none is named");
+  options->add_wait(retiring);
+  retiring.add_flag("--force", options->force, "Even a station's that is in use, or whose station is silent");
   add_revoking(verbs, options, "revoke", "Names such as store-2, station-17 or admin, or serial numbers");
   return verbs.chosen();
 });
@@ -126,9 +138,7 @@ const Command key("key", "Rotate the keys that stations sign with", [](CLI::App&
     verb->add_option("STATIONS", options->stations, "Their ids; every signed one if none is named")
         ->delimiter(',');
   }
-  retiring
-      .add_option("--wait", options->wait_s, "Seconds to wait for stations to take up their new keys (15)")
-      ->check(CLI::Range(1.0, 86'400.0));
+  options->add_wait(retiring);
   retiring.add_option(
       "--from", options->from,
       "For a stolen key: it proves nothing from this time, or from now, whoever still uses it");

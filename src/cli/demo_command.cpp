@@ -15,6 +15,8 @@ const Command demo("demo", "Make a trial site, run it, and feed it from simulate
                          app.get_options([](CLI::Option* option) { return option->nonpositional(); });
                      app.add_option("--scenario", options->scenario,
                                     "Events and attacks to play: a file, or one that comes with the program");
+                     app.add_option("--record", options->record,
+                                    "Write what becomes of every frame to this file");
                      app.add_option("--seconds", options->seconds, "Stop this long after estimates begin")
                          ->check(CLI::Range(0.001, 1e8));
                      app.add_option("--disk-mb", options->disk_mb,

@@ -4,7 +4,8 @@
 #include <random>
 
 #include "client/merger.hpp"
-#include "node/session.hpp"
+#include "net/stream.hpp"
+#include "site/gateway_list.hpp"
 
 namespace meridian::client {
 namespace {
@@ -32,24 +33,22 @@ class Subscription::Links {
         site_(std::move(site)),
         tls_(std::move(tls)),
         options_(std::move(options)),
-        gateways_(site_->nodes_with(Role::gateway)),
+
         merger_(site_->settings.rate, site_->settings.deadline, options_.filter, std::move(handlers)),
         timer_(loop, [this] { on_timer(); }) {
+    learn(site::list_gateways(*site_));
     if (gateways_.empty()) throw Error("the site has no gateway");
-    std::ranges::shuffle(gateways_, std::random_device{});
     if (!options_.first_gateway.empty()) {
-      const site::NodeSpec* node = site_->find_node(options_.first_gateway);
-      if (node == nullptr || node->role != Role::gateway) {
-        throw Error("the site has no gateway named {}", options_.first_gateway);
-      }
-      std::iter_swap(gateways_.begin(), std::ranges::find(gateways_, node->id));
+      const auto first = std::ranges::find(gateways_, options_.first_gateway, &site::GatewayAddress::name);
+      if (first == gateways_.end()) throw Error("the site has no gateway named {}", options_.first_gateway);
+      std::iter_swap(gateways_.begin(), first);
     }
     timer_.start_in(0ms);
   }
 
  private:
   struct Link {
-    NodeId gateway = 0;
+    site::GatewayAddress gateway;
     std::unique_ptr<net::Stream> stream;
     Duration dial_at{};
     Duration last_heard{};
@@ -81,22 +80,37 @@ class Subscription::Links {
     link.clock_sampled = link.last_heard;
   }
 
+  void learn(site::GatewayList list) {
+    if (list.changes < changes_known_ || list.gateways.empty()) return;
+    changes_known_ = list.changes;
+    revoked_serials_.insert(list.revoked_serials.begin(), list.revoked_serials.end());
+    if (std::ranges::is_permutation(gateways_, list.gateways)) return;
+    gateways_ = std::move(list.gateways);
+    std::ranges::shuffle(gateways_, std::random_device{});
+  }
+
+  // Whether an open link's other end is a gateway of the site, and the one that was dialled.
+  [[nodiscard]] bool is_wanted(const Link& link) const {
+    const Identity& peer = link.stream->peer();
+    return peer.role == Role::gateway && peer.name == link.gateway.name &&
+           !revoked_serials_.contains(peer.serial) && std::ranges::count(gateways_, link.gateway) > 0;
+  }
+
   void dial(std::size_t index) {
     Link& link = links_[index];
     const Link& other = links_[1 - index];
-    const NodeId gateway = gateways_[next_gateway_++ % gateways_.size()];
+    const site::GatewayAddress& gateway = gateways_[next_gateway_++ % gateways_.size()];
     if (other.stream && gateway == other.gateway) {
       if (gateways_.size() > 1) dial(index);
       return;
     }
-    const site::NodeSpec& node = *site_->find_node(gateway);
     link.gateway = gateway;
     link.last_heard = net::steady_clock();
     link.dial_at = link.last_heard + redial_interval;
     net::Stream::Handlers handlers{
         .on_open =
-            [this, &link, &node] {
-              if (!node::identifies(link.stream->peer(), node, *site_)) hang_up(link);
+            [this, &link] {
+              if (!is_wanted(link)) hang_up(link);
             },
         .on_message = [this, index](ByteView message) { on_message(index, message); },
         .on_close =
@@ -104,7 +118,7 @@ class Subscription::Links {
               hang_up(link);
               advance();
             }};
-    link.stream = std::make_unique<net::Stream>(loop_, net::Address{node.host, node.link_port}, tls_,
+    link.stream = std::make_unique<net::Stream>(loop_, net::Address{gateway.host, gateway.port}, tls_,
                                                 std::move(handlers), net::Stream::Limits{});
   }
 
@@ -136,6 +150,12 @@ class Subscription::Links {
         return;
       case wire::MissedCorrections::kind:
         return merger_.report_missed_corrections(decode<wire::MissedCorrections>(message).count);
+      case site::GatewayList::kind:
+        learn(decode<site::GatewayList>(message));
+        for (Link& one : links_) {
+          if (one.stream && one.stream->is_open() && !is_wanted(one)) hang_up(one);
+        }
+        return advance();
       case wire::Refusal::kind:
         throw Error("{}: {}", link.stream->peer().name, decode<wire::Refusal>(message).reason);
       default:
@@ -231,7 +251,9 @@ class Subscription::Links {
   site::SitePtr site_;
   net::TlsPtr tls_;
   Options options_;
-  std::vector<NodeId> gateways_;
+  std::vector<site::GatewayAddress> gateways_;
+  std::set<std::string> revoked_serials_;
+  std::uint64_t changes_known_ = 0;
   std::size_t next_gateway_ = 0;
   Merger merger_;
   std::array<Link, Merger::sources> links_;

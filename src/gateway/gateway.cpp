@@ -1,9 +1,11 @@
 #include "gateway/gateway.hpp"
 
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "base/log.hpp"
 #include "gateway/subscriber.hpp"
+#include "site/gateway_list.hpp"
 
 namespace meridian::gateway {
 namespace {
@@ -79,8 +81,11 @@ class Gateway final : public node::Node {
   }
 
   void on_site(Instant now, site::SitePtr site) override {
-    site_ = std::move(site);
+    const site::GatewayList before = site::list_gateways(*std::exchange(site_, std::move(site)));
     if (!sequence_) return;
+    if (const site::GatewayList list = site::list_gateways(*site_); !list.says_the_same_as(before)) {
+      for (const auto& [user, subscriber] : subscribers_) host_.send(user, list);
+    }
     sequence_->set_site(site_);
     serve(now);
   }
@@ -114,7 +119,10 @@ class Gateway final : public node::Node {
     for (const auto& [user, subscriber] : subscribers_) welcome(now, user);
   }
 
-  void welcome(Instant now, node::Peer user) { host_.send(user, make_welcome(site_->settings, now)); }
+  void welcome(Instant now, node::Peer user) {
+    host_.send(user, make_welcome(site_->settings, now));
+    host_.send(user, site::list_gateways(*site_));
+  }
 
   void announce_time(Instant now) {
     announced_ = now;

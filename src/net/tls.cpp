@@ -48,6 +48,8 @@ Tls::Tls(Credential credential)
       loaded_version_(version_of(credential_)),
       context_(load_context(credential_)) {}
 
+std::filesystem::file_time_type Tls::version() const { return version_of(credential_); }
+
 SslPtr Tls::new_session() const {
   const std::scoped_lock lock(mutex_);
   if (const auto version = version_of(credential_); version != loaded_version_) {

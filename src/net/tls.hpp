@@ -21,6 +21,8 @@ class Tls {
   explicit Tls(Credential credential);  // Throws Error.
 
   [[nodiscard]] SslPtr new_session() const;
+  // Changes when the credential file is replaced.
+  [[nodiscard]] std::filesystem::file_time_type version() const;
 
  private:
   Credential credential_;

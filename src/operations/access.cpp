@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "node/session.hpp"
 #include "operations/bundles.hpp"
 #include "trust/signing.hpp"
 
@@ -11,9 +12,7 @@ namespace {
 
 using Facts = trust::CertificateFacts;
 
-// A station whose certificate is revoked redials, so only a few at a time are.
-constexpr std::size_t station_batches = 50;
-constexpr Duration pause_between_batches = 1s;
+constexpr Duration time_to_relink = 1s;
 constexpr Duration patience = 60s;
 
 bool is_meant(const Identity& identity, const std::string& holder) {
@@ -62,12 +61,53 @@ void retire_node_certificate(changes::Desk& desk, const Identity& old, const std
   if (at_work) wait_until_no([&] { return objection_to_sparing(desk, node, true); }, patience);
   desk.commit({{site::RevokeCertificate{old}}, note});
   if (!at_work) return;
-  std::this_thread::sleep_for(pause_between_batches);  // Its links drop, and are made again.
+  std::this_thread::sleep_for(time_to_relink);  // Its links drop, and are made again.
   wait_until_no(
       [&] {
         return ask(desk, node).value("ready", false) ? site::Fault{} : node.name + " is not ready again";
       },
       patience);
+}
+
+struct Renewal {
+  Identity old;
+  std::string newest_serial;
+};
+
+std::set<std::string> serials_on_station_links(const changes::Desk& desk) {
+  const site::Site& site = *desk.site();
+  std::vector<site::NodeSpec> concentrators;
+  for (const NodeId id : site.nodes_with(Role::concentrator)) concentrators.push_back(*site.find_node(id));
+  std::set<std::string> serials;
+  for (const nlohmann::json& answer : node::query_status(site, concentrators, desk.tls())) {
+    for (const nlohmann::json& serial : answer.value(changes::station_serials_key, nlohmann::json::array())) {
+      if (serial.is_string()) serials.insert(serial);
+    }
+  }
+  return serials;
+}
+
+// Waits a while for the stations to move their links to their new certificates, and takes those that haven't
+// out of `renewals`. Silence proves nothing: a station that is cut off may have only its old one.
+std::vector<Renewal> take_lagging(const changes::Desk& desk, std::vector<Renewal>& renewals, Duration wait) {
+  const grid::Model& model = *desk.site()->models.back().model;
+  const auto limit = std::chrono::steady_clock::now() + wait;
+  while (true) {
+    const std::set<std::string> in_use = serials_on_station_links(desk);
+    const auto lagging = std::ranges::stable_partition(renewals, [&](const Renewal& renewal) {
+      if (renewal.old.role != Role::station) return true;
+      const grid::StationIndex index =
+          model.find_station(static_cast<StationId>(std::stoi(renewal.old.name)));
+      const bool never_dials = index < 0 || !model.stations[index].address.empty();
+      return !in_use.contains(renewal.old.serial) && (never_dials || in_use.contains(renewal.newest_serial));
+    });
+    if (lagging.empty() || std::chrono::steady_clock::now() >= limit) {
+      std::vector<Renewal> taken(lagging.begin(), lagging.end());
+      renewals.erase(lagging.begin(), lagging.end());
+      return taken;
+    }
+    std::this_thread::sleep_for(time_to_relink);
+  }
 }
 
 }  // namespace
@@ -153,30 +193,36 @@ std::size_t renew_certificates(changes::Desk& desk, const std::vector<std::strin
 }
 
 std::size_t retire_certificates(changes::Desk& desk, const std::vector<std::string>& holders,
-                                const std::string& note, const Progress& progress) {
-  std::map<std::string, Identity> newest;
-  std::vector<Identity> old;
-  for (const Facts& facts : certificates_of(*desk.site(), holders)) {
-    const auto [entry, first] = newest.emplace(holder_name(facts.identity), facts.identity);
-    if (!first) old.push_back(std::exchange(entry->second, facts.identity));
+                                std::optional<Duration> wait_for_stations, const std::string& note,
+                                const Progress& progress) {
+  const std::vector<Facts> certificates = certificates_of(*desk.site(), holders);
+  std::map<std::string, std::string> newest;
+  for (const Facts& facts : live_certificates(*desk.site()))
+    newest[holder_name(facts.identity)] = facts.identity.serial;
+  std::vector<Renewal> renewals;
+  for (const auto& [identity, expires] : certificates) {
+    const std::string& serial = newest.at(holder_name(identity));
+    if (identity.serial != serial) renewals.push_back({identity, serial});
   }
-  const std::size_t batch_size =
-      std::max<std::size_t>(desk.site()->models.back().model->stations.size() / station_batches, 1);
-  changes::Draft batch{.note = note};
-  for (const Identity& identity : old) {
-    if (is_node(identity.role)) {
-      retire_node_certificate(desk, identity, note);
-      progress(fmt::format("{} uses only its new certificate", identity.name));
-      continue;
-    }
-    batch.actions.emplace_back(site::RevokeCertificate{identity});
-    if (batch.actions.size() < batch_size) continue;
-    desk.commit(std::exchange(batch, {.note = note}));
-    progress(fmt::format("retired those up to {}", holder_name(identity)));
-    std::this_thread::sleep_for(pause_between_batches);
+  const std::vector<Renewal> lagging =
+      wait_for_stations ? take_lagging(desk, renewals, *wait_for_stations) : std::vector<Renewal>{};
+  changes::Draft others{.note = note};
+  for (const Renewal& renewal : renewals) {
+    if (!is_node(renewal.old.role)) others.actions.emplace_back(site::RevokeCertificate{renewal.old});
   }
-  if (!batch.actions.empty()) desk.commit(batch);
-  return old.size();
+  if (!others.actions.empty()) desk.commit(others);
+  for (const Renewal& renewal : renewals) {
+    if (!is_node(renewal.old.role)) continue;
+    retire_node_certificate(desk, renewal.old, note);
+    progress(fmt::format("{} uses only its new certificate", renewal.old.name));
+  }
+  if (!lagging.empty()) {
+    throw Error(
+        "retired {}, but kept those of {} stations, {} among them, that aren't seen to use only a new one: "
+        "copy their bundles over, or use --force",
+        renewals.size(), lagging.size(), lagging.front().old.name);
+  }
+  return renewals.size();
 }
 
 }  // namespace meridian::operations

@@ -32,8 +32,10 @@ std::size_t renew_certificates(changes::Desk& desk, const std::vector<std::strin
                                const std::string& note);
 
 // Revokes certificates that have a successor: one node at a time, and only once it shows the new one.
-// With no holders named, all of them.
+// With no holders named, all of them. With `wait_for_stations`, a station's only once its links use the new
+// one; if any others remain, it then throws.
 std::size_t retire_certificates(changes::Desk& desk, const std::vector<std::string>& holders,
-                                const std::string& note, const Progress& progress);
+                                std::optional<Duration> wait_for_stations, const std::string& note,
+                                const Progress& progress);
 
 }  // namespace meridian::operations

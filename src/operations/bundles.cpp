@@ -30,8 +30,8 @@ fs::path make_bundle(const site::Site& site, const fs::path& name, const std::se
     const std::string content = read_file(secret);
     if (!fs::exists(copy) || read_file(copy) != content) site::write_secret(copy, content);
   }
-  for (const char* file : {site::config_name, site::authority_name}) {
-    fs::copy_file(site.folder / file, bundle / file, fs::copy_options::overwrite_existing);
+  for (const char* file : {site::config_name, site::authority_name, site::gateways_name}) {
+    if (fs::exists(site.folder / file)) site::replace_file(bundle / file, read_file(site.folder / file));
   }
   // These never change, and as links a thousand bundles take the room of one.
   for (const char* file : {site::case_name, site::stations_name, site::channels_name, site::breakers_name,

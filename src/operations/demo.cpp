@@ -139,6 +139,7 @@ int run_demo(DemoOptions options) {
   LocalNodes nodes(site, {.log_to_files = true}, children);
   std::vector<std::string> simulate{"simulate", site->folder};
   if (!options.scenario.empty()) simulate.insert(simulate.end(), {"--scenario", options.scenario});
+  if (!options.record.empty()) simulate.insert(simulate.end(), {"--record", options.record});
   children.start("simulator", simulate);
 
   const auto tls = std::make_shared<net::Tls>(site::user_credential(*site));

@@ -9,6 +9,7 @@ struct DemoOptions {
   bool sized = false;   // The user chose the grid.
   bool shaped = false;  // The user gave an option that only a new site can follow.
   std::filesystem::path scenario;
+  std::filesystem::path record;  // For the simulator.
   std::optional<double> seconds;
   std::optional<double> disk_mb;
 };

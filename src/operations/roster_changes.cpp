@@ -79,6 +79,17 @@ void take_off_paths(changes::Desk& desk, const site::NodeSpec& node, const std::
   std::this_thread::sleep_until(without.settings.rate.time_of(from_slot) + 1s);
 }
 
+// `before` is the site in which the node still had its place and its certificate.
+void tell_to_exit(const site::Site& before, const std::string& name, const net::TlsPtr& tls) {
+  try {
+    node::Session session(before, node_named(before, name), tls);
+    session.send(changes::RetireRequest{});
+    session.receive();      // Until it closes the link, so that the request isn't lost with ours.
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
+    // It has gone, now or earlier. If it is only out of reach, no node listens to it any more.
+  }
+}
+
 void restart_one(changes::Desk& desk, const site::NodeSpec& node, bool flowing) {
   const std::string started = ask(desk, node).value("started", "");
   node::Session session(*desk.site(), node, desk.tls());
@@ -126,7 +137,8 @@ site::NodeSpec add_node(changes::Desk& desk, Role role, const Place& place, cons
 
 void remove_node(changes::Desk& desk, const std::string& name, const std::string& note,
                  const Progress& progress) {
-  const site::NodeSpec node = node_named(*desk.site(), name);
+  const site::SitePtr before = desk.site();
+  const site::NodeSpec node = node_named(*before, name);
   changes::Draft draft{revocations_for(*desk.site(), name), note};
   if (node.role == Role::concentrator) take_off_paths(desk, node, note, progress);
   if (node.role == Role::store) {
@@ -135,6 +147,7 @@ void remove_node(changes::Desk& desk, const std::string& name, const std::string
   }
   draft.actions.emplace_back(site::RemoveNode{name});
   desk.commit(draft);
+  tell_to_exit(*before, name, desk.tls());
   refresh_bundles(*desk.site());
   if (node.role != Role::store) return;
   progress(fmt::format("{} has left; keep its disk until the others have three copies again ...", name));
@@ -169,6 +182,12 @@ std::vector<site::NodeSpec> replace_machine(changes::Desk& desk, const Place& pl
   const auto issued = issue_into(draft, *site, applicants);
   desk.commit(draft);
   for (const auto& credential : issued) save_credential(*site, credential);
+  for (std::size_t i = 0; i < nodes.size(); ++i) {
+    // At the same address, the one that answers next may be the replacement.
+    const site::NodeSpec& old = *site->find_node(nodes[i].id);
+    const bool moved = old.host != nodes[i].host || old.link_port != nodes[i].link_port;
+    if (moved && !answers[i].contains("error")) tell_to_exit(*site, old.name, desk.tls());
+  }
   refresh_bundles(*desk.site());
   return nodes;
 }

@@ -21,6 +21,7 @@ json describe_node(const site::Site& site, const site::NodeSpec& node, const jso
              {"data", answer.value("data", site.data_folder(node).string())},
              {"metrics", http_address(site, node) + "metrics"},
              {"detail", answer}};
+  entry["detail"].erase(changes::station_serials_key);
   if (node.role == Role::concentrator) entry.update({{"draining", node.draining}, {"banned", node.banned}});
   return entry;
 }

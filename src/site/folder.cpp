@@ -1,6 +1,7 @@
 #include "site/folder.hpp"
 
 #include <malloc.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -85,6 +86,12 @@ SitePtr load(const fs::path& folder, const std::string& for_node) {
 std::string read_marker(const fs::path& file) {
   const std::string text = fs::exists(file) ? read_file(file) : "";
   return text.substr(0, text.find_first_of("\r\n"));
+}
+
+void replace_file(const fs::path& file, std::string_view content) {
+  const fs::path draft = fmt::format("{}.{}.draft", file.string(), gettid());
+  write_file(draft, content);
+  fs::rename(draft, file);
 }
 
 grid::Model read_model_files(const fs::path& folder) {

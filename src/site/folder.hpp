@@ -14,6 +14,7 @@ constexpr const char* breakers_name = "breakers.csv";
 constexpr const char* station_keys_name = "station_keys.csv";
 constexpr const char* certificates_name = "certificates.csv";  // Those that `init` issued.
 constexpr const char* changes_name = "changes";
+constexpr const char* gateways_name = "gateways.json";  // Only once there are changes.
 constexpr const char* credentials_name = "credentials";
 constexpr const char* authority_name = "credentials/authority.crt";
 constexpr const char* authority_key_name = "credentials/authority.key";
@@ -25,6 +26,9 @@ constexpr const char* data_folder_variable = "MERIDIAN_DATA_FOLDER";
 
 // The first line of a small file, or nothing if there is no such file.
 std::string read_marker(const std::filesystem::path& file);
+
+// A reader sees the old content or the new, never a part, even if several processes write.
+void replace_file(const std::filesystem::path& file, std::string_view content);
 
 // The case and tables of a folder. The model is not yet sealed.
 grid::Model read_model_files(const std::filesystem::path& folder);

@@ -110,7 +110,10 @@ class Fold {
     }
   }
   void apply(const NoteCertificate& action) { history_.certificates.push_back(action); }
-  void apply(const RevokeCertificate& action) { site_.revoked_serials.insert(action.holder.serial); }
+  void apply(const RevokeCertificate& action) {
+    site_.revoked_serials.insert(action.holder.serial);
+    if (action.holder.role == Role::gateway) history_.revoked_gateway_serials.push_back(action.holder.serial);
+  }
   void apply(const GrantToken& action) { history_.tokens[action.name] = action; }
   void apply(const RevokeToken& action) { history_.tokens.erase(action.name); }
   void apply(const SetHold& action) { site_.holds.push_back(action.hold); }

@@ -14,7 +14,8 @@ struct History {
   std::map<std::string, GrantToken> tokens;  // By name.
   std::map<std::string, ChangePtr> acknowledged_incidents;
   std::vector<NoteCertificate> certificates;  // Issued since `init`, oldest first.
-  NodeId last_node_id = 0;                    // Removed nodes too.
+  std::vector<std::string> revoked_gateway_serials;
+  NodeId last_node_id = 0;  // Removed nodes too.
   std::optional<ModelHistory> models;
 
   [[nodiscard]] std::uint64_t next_sequence() const {

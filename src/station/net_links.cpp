@@ -1,12 +1,14 @@
 #include "station/net_links.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace meridian::station {
 namespace {
 
 // Stations take turns, so that thousands never tick at once.
 constexpr std::size_t tick_phases = 5;
+constexpr std::size_t ticks_a_credential_check = 2s / Sender::tick_interval;
 constexpr double busy_share_max = 0.8;
 constexpr int resends_min = 10;   // For each tick: 1,000 a second,
 constexpr int resends_max = 100;  // and 10,000.
@@ -75,17 +77,29 @@ void Hub::tick() {
   tick_phase_ = (tick_phase_ + 1) % tick_phases;
   const Instant now = wall_clock();
   for (std::size_t i = tick_phase_; i < stations_.size(); i += tick_phases) {
-    if (stations_[i]->sender_ != nullptr) stations_[i]->sender_->on_tick(now);
+    if (stations_[i]->sender_ != nullptr) stations_[i]->tick(now);
   }
 }
 
-NetLinks::NetLinks(Hub& hub, net::TlsPtr tls) : hub_(hub), tls_(std::move(tls)) {
+NetLinks::NetLinks(Hub& hub, net::TlsPtr tls)
+    : hub_(hub),
+      tls_(std::move(tls)),
+      credential_version_(tls_->version()),
+      ticks_(hub.stations_.size() / tick_phases) {
   hub_.stations_.push_back(this);
 }
 
 NetLinks::~NetLinks() {
   while (!connections_.empty()) hang_up(connections_.back()->concentrator);
   std::erase(hub_.stations_, this);
+}
+
+void NetLinks::tick(Instant now) {
+  if (++ticks_ % ticks_a_credential_check == 0) {
+    const auto version = tls_->version();
+    if (std::exchange(credential_version_, version) != version) sender_->renew_connections();
+  }
+  sender_->on_tick(now);
 }
 
 Hub::Connection* NetLinks::find(NodeId concentrator) {

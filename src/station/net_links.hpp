@@ -68,12 +68,15 @@ class NetLinks final : public Links {
  private:
   friend class Hub;
 
+  void tick(Instant now);
   Hub::Connection* find(NodeId concentrator);
   void on_open(Hub::Connection& connection, const std::string& expected_name);
   void on_close(NodeId concentrator, const std::string& cause);
 
   Hub& hub_;
   net::TlsPtr tls_;
+  std::filesystem::file_time_type credential_version_;
+  std::size_t ticks_ = 0;
   Sender* sender_ = nullptr;
   std::vector<std::unique_ptr<Hub::Connection>> connections_;
 };

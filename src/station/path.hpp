@@ -37,6 +37,8 @@ struct Path {
   Duration redial_at{};
   bool live = false;
   std::optional<Duration> surplus_since;
+  bool outdated = false;  // The connection was made with a credential that has since been replaced.
+  std::optional<Duration> leaving_since;  // It is outdated, and its frames are being moved to a spare.
 
   Duration round_trip{};
   Duration last_heard{};
@@ -60,6 +62,7 @@ struct Path {
     if (phase != Phase::open) return Health::closed;
     if (clock - last_heard > silence_max + round_trip) return Health::silent;
     if (state > ConcentratorState::not_saving) return Health::not_forwarding;
+    if (leaving_since) return Health::not_saving;
     const bool unanswered = unanswered_since && clock - *unanswered_since > unanswered_max + round_trip;
     return unanswered || state == ConcentratorState::not_saving ? Health::not_saving : Health::good;
   }

@@ -22,6 +22,8 @@ constexpr Duration surplus_linger = 2s;  // Lets the last acknowledgements come 
 constexpr Duration redial_min = 250ms;
 constexpr int redial_doublings_max = 3;
 constexpr Duration probe_interval = 1s;
+constexpr Duration renewal_spread = 10s;  // A fleet gets its new credentials all at once.
+constexpr Duration pause_between_renewals = 1s;
 
 }  // namespace
 
@@ -57,11 +59,17 @@ void Paths::set_route(Route route) {
   choose_live_paths();
 }
 
+void Paths::renew_connections() {
+  for (Path& path : paths_) path.outdated = path.phase != Phase::idle;
+  renew_at_ = clock_ + Duration{random_() % renewal_spread.count()};
+}
+
 void Paths::on_tick(Instant now) {
   // Neither a step of the clock nor a pause of this process may look like a silent concentrator.
   if (last_tick_) clock_ += std::clamp<Duration>(now - *last_tick_, 0ms, 2 * Sender::tick_interval);
   last_tick_ = now;
   for (Path& path : paths_) watch(path);
+  if (renew_at_ && clock_ >= *renew_at_) renew_one_path();
   choose_live_paths();
   dial_wanted_paths();
 }
@@ -145,6 +153,22 @@ void Paths::watch(Path& path) {
       path.unanswered_since.reset();
     }
   }
+}
+
+// A path that is leaving counts as bad, so a spare is dialled and takes its frames. It is hung up only once
+// another has been carrying them for a while, and is then dialled again like any other.
+void Paths::renew_one_path() {
+  const auto path = std::ranges::max_element(
+      paths_, {}, [](const Path& one) { return std::pair{one.leaving_since.has_value(), one.outdated}; });
+  if (path == paths_.end() || !path->outdated) return renew_at_.reset();
+  if (!path->leaving_since && std::popcount(good_paths_) < required_) return;
+  const bool covered = order_.size() == 1 || std::ranges::any_of(paths_, [&](const Path& other) {
+                         return other.live && other.health(clock_) == Health::good;
+                       });
+  if (!path->leaving_since || !covered) path->leaving_since = clock_;
+  if (clock_ - *path->leaving_since < surplus_linger) return;
+  hang_up(*path);
+  renew_at_ = clock_ + pause_between_renewals;
 }
 
 void Paths::choose_live_paths() {

@@ -25,6 +25,7 @@ class Paths {
       : links_(links), owner_(owner), options_(options), random_(options.seed * 2'654'435'761 + 1) {}
 
   void set_route(Route route);
+  void renew_connections();
   void on_tick(Instant now);
   void on_connected(NodeId concentrator);
   void on_disconnected(NodeId concentrator);
@@ -46,6 +47,7 @@ class Paths {
   void hang_up(Path& path);
   void back_off(Path& path);
   void watch(Path& path);
+  void renew_one_path();
   void choose_live_paths();
   void dial_wanted_paths();
 
@@ -61,6 +63,7 @@ class Paths {
   PathSet good_paths_ = 0;
   Duration clock_{};
   Duration thrived_at_{};
+  std::optional<Duration> renew_at_;
   std::optional<Instant> last_tick_;
 };
 

@@ -67,6 +67,9 @@ class Sender {
   // Sends a new frame at once on every path. It needn't be sound or in order. `proof` may be empty.
   void submit(Instant now, Slot slot, ByteView frame, ByteView proof);
   void set_route(Instant now, Route route);
+  // For a new credential: dials every path afresh, one at a time over the next seconds, with no gap in the
+  // live frames unless the route has a single concentrator.
+  void renew_connections();
 
   // While this is false it sends only live frames. For an owner that has no time to spare.
   void allow_resends(bool allowed);

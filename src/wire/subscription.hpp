@@ -1,6 +1,7 @@
 #pragma once
 
-// Between a gateway and a subscriber. docs/subscribing.md is the reference.
+// Between a gateway and a subscriber. docs/subscribing.md is the reference. One more message is
+// site::GatewayList.
 
 #include "wire/estimate_record.hpp"
 

@@ -25,6 +25,7 @@ FETCH_BLOCKS = 0x45, struct.pack("<Q?I", 1, False, 0)
 SURVEY = 0x47, struct.pack("<Qqq?", 1, 0, 1, False)
 OFFER_CHANGE = 0x12, struct.pack("<??II", False, False, 0, 1) + DIGEST
 RESTART = 0x17, b""
+RETIRE = 0x1A, b""
 PROBE_DISK = 0x18, b""
 WRITE, WRITTEN, SUBMIT, OUTCOME = 0x40, 0x41, 0x15, 0x16
 
@@ -69,6 +70,7 @@ def test_a_concentrators_credential_is_good_for_nothing_but_its_job(idle_cluster
         SAVE_ESTIMATE,
         OFFER_CHANGE,
         RESTART,
+        RETIRE,
         PROBE_DISK,
         change,
     ):
@@ -155,6 +157,7 @@ def test_a_viewer_changes_nothing_and_an_operator_only_the_grid(idle_cluster):
         ("store-1", write(0, b"")),
         ("store-1", OFFER_CHANGE),
         ("store-1", RESTART),
+        ("store-1", RETIRE),
         ("store-1", PROBE_DISK),
         ("estimator-1", VOTE),
         ("estimator-1", DECLARE_DEAD),
@@ -192,9 +195,9 @@ def test_keys_and_certificates_rotate_with_every_signed_station_still_used(clust
     old_files = {path.name: path.read_bytes() for path in (cluster.folder / "credentials").iterdir()}
     cluster.run("key rotate")
     cluster.run("key retire", "--wait", 60)
-    holders = ("store-1", "estimator-1", "gateway-1", "concentrator-1", "station-1", "admin")
+    holders = ("store-1", "estimator-1", "gateway-1", "concentrator-1", "admin")
     cluster.run("credential renew", *holders)
-    assert "Retired 6." in cluster.run("credential retire").stdout
+    assert "Retired 5." in cluster.run("credential retire").stdout
     # Noise moves the count by a bus or so from one timestamp to the next.
     watch.next(
         lambda record: record["measurements"] == [] and record["counts"]["anchored"] >= anchored,

@@ -1,8 +1,9 @@
 """Nodes are drained, added, removed, replaced and restarted while estimates flow."""
 
+import json
 import shutil
 
-from harness import wait_for
+from harness import is_running, wait_for
 
 
 def test_a_concentrator_is_drained_and_another_banned(cluster):
@@ -34,6 +35,24 @@ def test_nodes_join_and_leave(cluster):
         cluster.run("export", "--from", start, "--to", end).stdout.splitlines()
     )
     assert len(before.splitlines()) > 1000
+
+
+def test_a_subscriber_outlives_every_gateway_that_it_started_with(cluster):
+    watch = cluster.watch("--buses", "none")
+    watch.next()
+    first = cluster.names("gateway")
+    for _ in first:
+        cluster.run("roster add", "gateway")
+    wait_for(lambda: all(node["ready"] for node in cluster.status()["nodes"]), "the new gateways to work")
+    pids = [cluster.node(name)["pid"] for name in first]
+    for name in first:
+        cluster.run("roster remove", name)
+    wait_for(lambda: not any(map(is_running, pids)), "the first gateways to exit")
+    since = cluster.watch("--buses", "none").next()["time"]
+    watch.next(lambda record: record["time"] > since)
+    listed = json.loads((cluster.folder / "gateways.json").read_text())
+    assert [gateway["name"] for gateway in listed["gateways"]] == cluster.names("gateway")
+    assert len(listed["revoked_serials"]) == len(first)
 
 
 def test_a_destroyed_store_and_estimator_are_replaced(cluster):

@@ -2,8 +2,10 @@
 
 import json
 import shutil
+import subprocess
 
-from harness import Cluster, Json, meridian, read_rows
+from harness import BINARY, Cluster, Json, end, meridian
+from link import Link
 
 
 def is_whole(record: Json) -> bool:
@@ -22,8 +24,8 @@ def test_a_new_mac_secret_makes_the_old_one_worthless(make_cluster, tmp_path):
     watch = cluster.watch("--buses", "none")
     began = watch.next(is_whole)["time"]
     credentials = cluster.folder / "credentials"
-    station = next(row["station"] for row in read_rows(cluster.folder / "stations.csv") if row["signed"] != "no")
-    old_key = (credentials / f"station-{station}.key").read_text()
+    key_file = next(credentials.glob("station-*.key"))
+    old_key = key_file.read_text()
 
     # The nodes don't run from this copy, so they lack the secret that it makes.
     elsewhere = shutil.copytree(cluster.folder, tmp_path / "elsewhere", ignore=shutil.ignore_patterns("data"))
@@ -47,5 +49,35 @@ def test_a_new_mac_secret_makes_the_old_one_worthless(make_cluster, tmp_path):
     assert ",verified," not in meridian("export", elsewhere, *span).stdout
     assert "older than the keys in use" in meridian("key", "renew-secret", elsewhere, check=False).stderr
 
-    (credentials / f"station-{station}.key").write_text(old_key)
+    key_file.write_text(old_key)
     watch.next(lambda record: any(entry["reason"] == "bad signature" for entry in record["measurements"]))
+
+
+def test_stations_leave_their_old_certificates_before_those_are_revoked(make_cluster, tmp_path):
+    cluster = make_cluster()
+    cluster.up()
+    stations = shutil.copytree(cluster.folder, tmp_path / "stations", ignore=shutil.ignore_patterns("data"))
+    old = shutil.copy(stations / "credentials" / "station-1.pem", tmp_path / "old.pem")
+    count = len(list(stations.glob("credentials/station-*.pem")))
+    cluster.run("credential renew", "stations")
+
+    def assert_none_is_retired() -> None:
+        refusal = cluster.run("credential retire", "--wait", 1, check=False)
+        assert refusal.returncode == 1 and f"retired 0, but kept those of {count} stations" in refusal.stderr
+
+    assert_none_is_retired()  # They are silent.
+    simulator = subprocess.Popen([BINARY, "simulate", stations])
+    try:
+        cluster.wait_ready()
+        watch = cluster.watch("--buses", "none")
+        watch.next(is_whole)
+        assert_none_is_retired()  # They use the old ones.
+        for new in cluster.folder.glob("credentials/station-*.pem"):
+            shutil.copy(new, stations / "draft").replace(stations / "credentials" / new.name)
+        assert f"Retired {count}." in cluster.run("credential retire", "--wait", 100).stdout
+        watch.next(is_whole)
+    finally:
+        end(simulator)
+    for credential, is_heard in ((old, False), ("station-1", True)):
+        with Link(cluster, "concentrator-1", credential) as link:
+            assert link.is_heard() == is_heard

@@ -12,7 +12,10 @@ namespace {
 using namespace meridian::testing;
 
 struct SenderTest : ::testing::Test, Links {
-  void dial(NodeId concentrator) override { dialled.insert(concentrator); }
+  void dial(NodeId concentrator) override {
+    dialled.insert(concentrator);
+    outdated.erase(concentrator);
+  }
   void hang_up(NodeId concentrator) override { connected.erase(concentrator); }
   void send(NodeId concentrator, ByteView message) override {
     if (kind_of(message) == wire::LinkFrame::kind)
@@ -40,7 +43,7 @@ struct SenderTest : ::testing::Test, Links {
   void SetUp() override { sender.set_configuration(*configuration_of(sample_stream(1))); }
 
   Instant now = noon;
-  std::set<NodeId> dialled, connected, withholding;
+  std::set<NodeId> dialled, connected, withholding, outdated;
   std::map<NodeId, std::set<Sequence>> received;
   std::map<Outcome, std::vector<Slot>> outcomes;
   MemorySpool spool{100};
@@ -88,6 +91,27 @@ TEST_F(SenderTest, ABannedConcentratorsAcknowledgementsNoLongerCount) {
   withholding.clear();
   run(1s, false);
   EXPECT_EQ(outcomes[Outcome::acknowledged].size(), 20U);
+}
+
+TEST_F(SenderTest, RenewsEveryConnectionAndNeverLacksALivePath) {
+  // With a spare it keeps all its paths. Without, it keeps one.
+  for (const auto& [route, least] :
+       {std::pair{Route{{1, 2, 3}, 2}, 2U}, {Route{{1, 2, 3}, 1}, 1U}, {Route{{1, 2}, 2}, 1U}}) {
+    sender.set_route(now, route);
+    run(4s);
+    const std::vector<NodeId> before = sender.live_paths();
+    outdated = connected;
+    sender.renew_connections();
+    for (const Instant end = now + 20s; now < end;) {
+      sender.on_tick(now);
+      ASSERT_GE(sender.live_paths().size(), least);
+      run(Sender::tick_interval);
+    }
+    EXPECT_TRUE(outdated.empty());
+    EXPECT_EQ(sender.live_paths(), before);
+    EXPECT_EQ(connected, std::set(before.begin(), before.end()));
+  }
+  EXPECT_EQ(outcomes.size(), 1U) << "every frame was acknowledged";
 }
 
 TEST_F(SenderTest, HangsUpOnNonsense) {

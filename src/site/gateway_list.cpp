@@ -1,0 +1,28 @@
+#include "site/gateway_list.hpp"
+
+#include <nlohmann/json.hpp>
+
+#include "site/history.hpp"
+
+namespace meridian::site {
+
+GatewayList list_gateways(const Site& site) {
+  GatewayList list;
+  for (const NodeSpec& node : site.nodes) {
+    if (node.role == Role::gateway) list.gateways.push_back({node.name, node.host, node.link_port});
+  }
+  if (!site.history) return list;
+  list.changes = site.history->changes.size();
+  list.revoked_serials = site.history->revoked_gateway_serials;
+  return list;
+}
+
+std::string format_gateway_list(const GatewayList& list) {
+  nlohmann::json document{
+      {"format", 1}, {"changes", list.changes}, {"revoked_serials", list.revoked_serials}};
+  for (const auto& [name, host, port] : list.gateways)
+    document["gateways"].push_back({{"name", name}, {"host", host}, {"port", port}});
+  return document.dump(2) + "\n";
+}
+
+}  // namespace meridian::site

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "base/codec.hpp"
+#include "site/site.hpp"
+
+namespace meridian::site {
+
+struct GatewayAddress {
+  std::string name;
+  std::string host;
+  std::uint16_t port = 0;
+  MERIDIAN_FIELDS(name, host, port)
+
+  bool operator==(const GatewayAddress&) const = default;
+};
+
+// All that a subscriber needs to know of a site's changes. It is also a message of the binary feed, which a
+// gateway sends after its welcome and whenever the list changes.
+struct GatewayList {
+  static constexpr std::uint8_t kind = 0x89;
+  std::uint64_t changes = 0;  // How many its maker knew of: a gateway may be behind its subscriber.
+  std::vector<GatewayAddress> gateways;
+  std::vector<std::string> revoked_serials;  // Of gateways' certificates.
+  MERIDIAN_FIELDS(changes, gateways, revoked_serials)
+
+  [[nodiscard]] bool says_the_same_as(const GatewayList& other) const {
+    return gateways == other.gateways && revoked_serials == other.revoked_serials;
+  }
+};
+
+GatewayList list_gateways(const Site& site);
+
+// The content of gateways.json, for clients that can't read changes.
+std::string format_gateway_list(const GatewayList& list);
+
+}  // namespace meridian::site
