@@ -79,9 +79,8 @@ Decoder::Decoder(ConfigurationPtr configuration, const grid::Model& model, SlotR
   for (const c37118::DigitalWord& word : pmu.digitals) {
     for (const std::string& name : word.names) names.push_back(&name);
   }
-  for (grid::BreakerIndex i = 0; i < std::ssize(model.breakers); ++i) {
+  for (const grid::BreakerIndex i : model.breakers_of(index)) {
     const grid::Breaker& breaker = model.breakers[i];
-    if (breaker.station != index) continue;
     const int bit = find_name(names, breaker.bit_name);
     const bool valid = bit >= 0 && (pmu.digitals[bit / 16].valid_bits >> bit % 16 & 1) != 0;
     sources_.push_back({{}, valid ? bit : -1, i, breaker.closed_when});

@@ -1,6 +1,7 @@
 #include "grid/model.hpp"
 
 #include <cmath>
+#include <numeric>
 #include <set>
 #include <unordered_set>
 
@@ -125,6 +126,9 @@ ModelPtr seal(Model model) {
       throw Error("breaker bit {} has no station or no branch end", breaker.bit_name);
     }
   }
+  model.breakers_by_station.resize(model.breakers.size());
+  std::iota(model.breakers_by_station.begin(), model.breakers_by_station.end(), 0);
+  std::ranges::stable_sort(model.breakers_by_station, {}, [&](BreakerIndex i) { return model.breakers[i].station; });
   model.hash = sha256(encode_model(model));
   return std::make_shared<const Model>(std::move(model));
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 
 #include "base/bytes.hpp"
@@ -74,12 +75,19 @@ struct Model {
   [[nodiscard]] StationIndex find_station(StationId id) const { return id < by_id.size() ? by_id[id] : -1; }
   std::vector<StationIndex> by_id;
 
+  // In the model's order.
+  [[nodiscard]] std::span<const BreakerIndex> breakers_of(StationIndex station) const {
+    const auto station_of = [this](BreakerIndex breaker) { return breakers[breaker].station; };
+    return std::ranges::equal_range(breakers_by_station, station, {}, station_of);
+  }
+  std::vector<BreakerIndex> breakers_by_station;
+
   MERIDIAN_FIELDS(network, stations, channels, breakers)
 };
 
 using ModelPtr = std::shared_ptr<const Model>;
 
-// Checks the model, and fills in its channel ranges, look-up table and hash. Channels must already be
+// Checks the model, and fills in its channel ranges, look-up tables and hash. Channels must already be
 // grouped in the order of their stations. Throws Error.
 ModelPtr seal(Model model);
 
