@@ -32,19 +32,20 @@ wire::Filter uneven_filter(const grid::Network& network, Dice dice) {
 class Audience::Subscriber {
  public:
   Subscriber(Audience& audience, net::Loop& loop, const site::SitePtr& site, const net::TlsPtr& tls,
-             int number, const client::Options& options, Judge& judge)
+             int number, const client::Options& options, Judge* judge)
       : audience_(audience),
         every_(options.filter.every),
         subscription_(loop, site, tls, options,
                       {.on_estimate =
-                           [this, number, &judge,
+                           [this, number, judge,
                             filters = !options.filter.all_buses](const client::Estimate& estimate) {
                              note({estimate.slot, wall_clock() - estimate.time,
                                    Reader(estimate.digest).read<std::uint64_t>()});
                              if (!std::exchange(served_, true)) ++audience_.served_;
-                             if (number == 0) judge.submit(estimate);
+                             if (judge == nullptr) return;
+                             if (number == 0) judge->submit(estimate);
                              if (filters && (estimate.slot + number) % sample_period == 0)
-                               judge.submit_sample(estimate);
+                               judge->submit_sample(estimate);
                            },
                        .on_skip =
                            [this](const client::Skipped& skipped) {
@@ -53,7 +54,7 @@ class Audience::Subscriber {
                            },
                        .on_correction = [](const client::Estimate&) {}}) {}
 
-  void add_to(std::vector<Reception>& receptions, std::vector<std::uint64_t>& digests, Slot from) const {
+  void add_to(std::vector<Reception>& receptions, Slot from) const {
     for (Slot i = 0; i < std::ssize(receptions); ++i)
       receptions[i].expected += (from + i) % every_ == 0 ? 1 : 0;
     for (const Arrival& arrival : arrivals_) {
@@ -64,9 +65,8 @@ class Audience::Subscriber {
         reception.skip_reason = skip_reasons_.at(arrival.slot);
         continue;
       }
-      std::uint64_t& digest = digests[arrival.slot - from];
-      if (reception.estimates++ == 0) digest = arrival.digest;
-      reception.digests_differ |= digest != arrival.digest;
+      if (reception.estimates++ == 0) reception.digest = arrival.digest;
+      reception.digests_differ |= reception.digest != arrival.digest;
       reception.best_age = std::min(reception.best_age, arrival.age);
       reception.worst_age = std::max(reception.worst_age, arrival.age);
     }
@@ -99,23 +99,24 @@ struct Audience::Thread {
   ~Thread() { thread.join(); }
 };
 
-Audience::Audience(const site::SitePtr& site, const AudienceOptions& options, Judge& judge)
-    : subscribers_(options.subscribers) {
+Audience::Audience(const site::SitePtr& site, const AudienceOptions& options, Judge* judge) {
   // Real subscribers have machines of their own. These share a few threads, whose queueing counts as age.
-  const int load = std::min(options.taking_everything, subscribers_) / 12 + subscribers_ / 40 + 1;
+  const int load =
+      std::min(options.taking_everything, options.subscribers) / 12 + options.subscribers / 40 + 1;
   const int shared =
       options.threads > 0 ? options.threads : std::min<int>(load, std::thread::hardware_concurrency());
   while (std::ssize(threads_) <= shared) threads_.push_back(std::make_unique<Thread>());
 
   const auto tls = std::make_shared<net::Tls>(site::user_credential(*site));
   const std::vector<NodeId> gateways = site->nodes_with(Role::gateway);
-  for (int number = 0; number < subscribers_; ++number) {
+  for (int number = options.part - 1; number < options.subscribers; number += options.parts) {
+    ++subscribers_;
     client::Options subscription{.first_gateway = site->find_node(gateways[number % gateways.size()])->name};
     if (number >= std::max(options.taking_everything, 1)) {
       subscription.filter =
           uneven_filter(site->models.back().model->network, Dice(site->settings.seed)(number));
     }
-    Thread& own = *threads_[number == 0 ? 0 : 1 + number % shared];
+    Thread& own = *threads_[number == 0 ? 0 : 1 + number / options.parts % shared];
     simulation::run_on(own.thread.loop(), [&] {
       net::request_time_slice(400us);
       own.subscribers.push_back(
@@ -136,10 +137,9 @@ void Audience::wait_until_served(const std::function<void()>& pause) const {
 
 std::vector<Reception> Audience::receptions(Slot from, Slot until) {
   std::vector<Reception> receptions(until - from);
-  std::vector<std::uint64_t> digests(receptions.size());
   for (const auto& own : threads_) {
     simulation::run_on(own->thread.loop(), [&] {
-      for (const auto& subscriber : own->subscribers) subscriber->add_to(receptions, digests, from);
+      for (const auto& subscriber : own->subscribers) subscriber->add_to(receptions, from);
     }).get();
   }
   return receptions;

@@ -9,6 +9,8 @@ struct AudienceOptions {
   int subscribers = 150;
   int taking_everything = 20;
   int threads = 0;  // 0: chosen from the subscribers and cores.
+  // Of an audience on several machines, this one has every Nth subscriber, from the Ith.
+  int part = 1, parts = 1;
 };
 
 // How one timestamp reached all who subscribe to it.
@@ -18,6 +20,7 @@ struct Reception {
   int estimates = 0;
   int skips = 0;
   int expected = 0;
+  std::uint64_t digest = 0;  // Its first eight bytes.
   bool digests_differ = false;
   std::string skip_reason;
 
@@ -29,7 +32,10 @@ struct Reception {
 // hands its estimates to the judge.
 class Audience {
  public:
-  Audience(const site::SitePtr& site, const AudienceOptions& options, Judge& judge);
+  // Only the first part needs a judge.
+  Audience(const site::SitePtr& site, const AudienceOptions& options, Judge* judge);
+  Audience(const site::SitePtr& site, const AudienceOptions& options, Judge& judge)
+      : Audience(site, options, &judge) {}
   ~Audience();
 
   // Calls `pause` until every subscriber has had an estimate. Throws Error if that takes too long.
@@ -43,7 +49,7 @@ class Audience {
   class Subscriber;
   struct Thread;
 
-  int subscribers_;
+  int subscribers_ = 0;
   std::atomic<int> served_ = 0;
   std::atomic<std::int64_t> out_of_order_ = 0;
   std::vector<std::unique_ptr<Thread>> threads_;

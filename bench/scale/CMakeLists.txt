@@ -1,0 +1,2 @@
+add_executable(audience_bench audience_part.cpp)
+target_link_libraries(audience_bench PRIVATE meridian_rig)

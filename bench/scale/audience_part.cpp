@@ -1,0 +1,106 @@
+// One machine's share of the subscribers of a site that runs elsewhere. summary.py merges the shares, and
+// docs/scale.md is the reference.
+
+#include "base/disk.hpp"
+#include "base/log.hpp"
+#include "cli/world_options.hpp"
+#include "rig/audience.hpp"
+
+namespace meridian::bench {
+namespace {
+
+constexpr Duration settling = 1s;  // For the last timestamp's records, after its deadline.
+
+struct Options {
+  std::filesystem::path site, file;
+  std::optional<Instant> from;
+  double seconds = 60;
+  std::vector<int> part{1, 1};
+  simulation::WorldChoice world;
+  AudienceOptions audience;
+};
+
+// Whether it is usable, and how many bus values break a promise. Empty where there is no grade.
+std::string grade_columns(const std::map<Slot, Grade>& grades, Slot slot) {
+  const auto found = grades.find(slot);
+  if (found == grades.end()) return ",,,";
+  const Grade& grade = found->second;
+  return fmt::format("{},{},{},{}", 1 - grade.unusable_slots, grade.honest_missing,
+                     grade.outside_bound - grade.excused, grade.beyond_six_sigmas);
+}
+
+int run(Options options) {
+  options.audience.part = options.part[0];
+  options.audience.parts = options.part[1];
+  if (options.part[0] > std::min(options.part[1], options.audience.subscribers))
+    throw Error("--part I/N needs I from 1 to N, and a subscriber for each part");
+  if (!options.world.scenario.empty() && !options.world.start)
+    throw Error("--scenario needs the simulator's --start");
+  const site::SitePtr site = site::load_site(options.site);
+  std::optional<Judge> judge;
+  if (options.audience.part == 1)
+    judge.emplace(options.world.script_for(*site, wall_clock()).world(), site->settings.wait, nullptr);
+  Audience audience(site, options.audience, judge ? &*judge : nullptr);
+  if (wall_clock() > *options.from) throw Error("--from has passed before the subscribers were made");
+
+  const SlotRate rate = site->settings.rate;
+  const Slot from = rate.at_or_after(*options.from);
+  const Slot until = from + rate.slots_in(from_seconds(options.seconds));
+  std::this_thread::sleep_until(rate.time_of(until) + site->settings.deadline + settling);
+  const std::vector<Reception> receptions = audience.receptions(from, until);
+  const std::map<Slot, Grade> grades = judge ? judge->grades(from, until) : std::map<Slot, Grade>{};
+
+  std::string text =
+      "slot,first_ms,last_ms,expected,estimates,skips,digest,usable,missing,outside_bound,beyond_six_"
+      "sigmas\n";
+  Slot slot = from;
+  for (const Reception& reception : receptions) {
+    const bool any = reception.estimates > 0;
+    text += fmt::format(
+        "{},{:.2f},{:.2f},{},{},{},{},{}\n", slot, any ? to_milliseconds(reception.best_age) : no_value,
+        any ? to_milliseconds(reception.worst_age) : no_value, reception.expected, reception.estimates,
+        reception.skips, reception.digests_differ ? "differs" : fmt::format("{:x}", reception.digest),
+        grade_columns(grades, slot));
+    ++slot;
+  }
+  write_file(options.file, text);
+  const std::int64_t differing = judge ? judge->samples_differing() : 0;
+  if (audience.out_of_order() == 0 && differing == 0) return 0;
+  fmt::print("BROKEN: {} records out of order, {} filtered copies that differ from the whole estimate\n",
+             audience.out_of_order(), differing);
+  return 1;
+}
+
+}  // namespace
+}  // namespace meridian::bench
+
+int main(int argc, char** argv) {
+  using namespace meridian;
+  CLI::App app("Plays one share of a site's subscribers, and writes when each timestamp reached them.");
+  bench::Options options;
+  app.add_option("SITE", options.site, "A user's bundle")->required();
+  app.add_option("FILE", options.file, "Gets a CSV row for each timestamp")->required();
+  cli::add_time_option(app, "--from", options.from, "The first timestamp; the same for every part")
+      ->required();
+  app.add_option("--seconds", options.seconds)->check(CLI::Range(1.0, 7200.0))->capture_default_str();
+  app.add_option("--part", options.part, "I/N. Part 1 also holds the estimates against the truth")
+      ->delimiter('/')
+      ->expected(2)
+      ->allow_extra_args(false)
+      ->check(CLI::PositiveNumber);
+  app.add_option("--subscribers", options.audience.subscribers, "In all parts")
+      ->check(CLI::Range(1, 100'000))
+      ->capture_default_str();
+  app.add_option("--taking-everything", options.audience.taking_everything, "The rest filter")
+      ->capture_default_str();
+  app.add_option("--threads", options.audience.threads)->check(CLI::Range(1, 256));
+  cli::add_world_options(app, options.world);
+  CLI11_PARSE(app, argc, argv);
+  log::configure("bench");
+  try {
+    return bench::run(options);
+  } catch (const Error& error) {
+    fmt::print(stderr, "{}: {}\n", argv[0], error.what());
+    return 2;
+  }
+}
