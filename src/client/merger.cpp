@@ -1,5 +1,7 @@
 #include "client/merger.hpp"
 
+#include <ranges>
+
 namespace meridian::client {
 namespace {
 
@@ -18,6 +20,13 @@ Merger::Merger(SlotRate rate, Duration deadline, const wire::Filter& filter, Han
       every_(std::max<Slot>(filter.every, 1)),
       corrections_(filter.corrections && handlers.on_correction),
       handlers_(std::move(handlers)) {}
+
+Bytes Merger::request(const wire::Filter& filter) const {
+  const wire::Subscribe subscribe{filter, next_slot_.value_or(0)};
+  if (!corrections_ || !next_slot_) return encode(subscribe);
+  const auto held = std::views::values(versions_);
+  return encode(wire::Resume{subscribe, {held.begin(), held.end()}});
+}
 
 void Merger::add(Estimate estimate) {
   if (!next_slot_ && estimate.mark != wire::Mark::first) return;

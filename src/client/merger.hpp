@@ -18,6 +18,9 @@ class Merger {
   [[nodiscard]] std::optional<Slot> next_slot() const { return next_slot_; }
   void start_at(Slot slot) { next_slot_ = subscribed_from(slot); }
 
+  // What to ask of a gateway, so that it goes on from here.
+  [[nodiscard]] Bytes request(const wire::Filter& filter) const;
+
   void add(Estimate estimate);
   void add(std::size_t source, wire::Skip skip);
   void report_missed_corrections(std::uint64_t count) const;

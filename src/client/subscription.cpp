@@ -242,8 +242,7 @@ class Subscription::Links {
       const bool wanted = index == active_ || overdue || options_.hold_two_gateways;
       if (!link.welcomed || wanted == link.subscribed) continue;
       link.subscribed = wanted;
-      link.stream->send(wanted ? encode(wire::Subscribe{options_.filter, merger_.next_slot().value_or(0)})
-                               : encode(wire::Unsubscribe{}));
+      link.stream->send(wanted ? merger_.request(options_.filter) : encode(wire::Unsubscribe{}));
     }
   }
 

@@ -63,9 +63,11 @@ class Gateway final : public node::Node {
     const auto found = subscribers_.find(from);
     if (found == subscribers_.end()) return;
     if (kind == wire::Unsubscribe::kind) return found->second.unsubscribe();
-    auto request = decode<wire::Subscribe>(message);
+    const bool resuming = kind == wire::Resume::kind;
+    auto request = resuming ? decode<wire::Resume>(message) : wire::Resume{decode<wire::Subscribe>(message)};
     try {
-      found->second.subscribe(std::move(request), *site_, *sequence_);
+      resuming ? found->second.resume(std::move(request), *site_, *sequence_)
+               : found->second.subscribe(std::move(request), *site_, *sequence_);
     } catch (const Error& error) {
       host_.send(from, wire::Refusal{error.what()});
     }

@@ -4,6 +4,7 @@ namespace meridian::gateway {
 
 Publication::Publication(wire::Delivery delivery, grid::ModelPtr model)
     : slot_(delivery.slot),
+      version_(delivery.version),
       mark_(delivery.mark),
       counts_(delivery.counts),
       model_(std::move(model)),

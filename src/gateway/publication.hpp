@@ -10,6 +10,7 @@ class Publication {
   Publication(wire::Delivery delivery, grid::ModelPtr model);
 
   [[nodiscard]] Slot slot() const { return slot_; }
+  [[nodiscard]] std::uint32_t version() const { return version_; }
   [[nodiscard]] wire::Mark mark() const { return mark_; }
   [[nodiscard]] const std::array<std::uint32_t, 5>& counts() const { return counts_; }
   [[nodiscard]] const grid::ModelPtr& model() const { return model_; }
@@ -19,6 +20,7 @@ class Publication {
 
  private:
   Slot slot_;
+  std::uint32_t version_;
   wire::Mark mark_;
   std::array<std::uint32_t, 5> counts_;
   grid::ModelPtr model_;

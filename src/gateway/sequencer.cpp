@@ -6,6 +6,7 @@ namespace meridian::gateway {
 namespace {
 
 constexpr std::size_t waiting_max = 256;
+constexpr std::size_t corrections_kept_max = 256;
 constexpr Duration correction_span = 30s;  // Longer than replicas vote on a slot and gateways fetch it.
 
 }  // namespace
@@ -92,7 +93,7 @@ void Sequencer::release_corrections(Instant now) {
   const Slot oldest_open = next_slot_ - site_->settings.rate.slots_in(correction_span);
   corrected_to_.erase(corrected_to_.begin(), corrected_to_.lower_bound(oldest_open));
   while (!corrections_.empty() &&
-         (corrections_.front().released < now - 2 * history || corrections_.size() > waiting_max)) {
+         (corrections_.front().released < now - 2 * history || corrections_.size() > corrections_kept_max)) {
     corrections_.pop_front();
   }
 }

@@ -30,8 +30,16 @@ void Subscriber::subscribe(wire::Subscribe request, const site::Site& site, cons
   next_slot_ = resuming ? request.from_slot : sequence.next_slot();
   const Instant since = site.settings.rate.time_of(std::min(next_slot_, sequence.next_slot()));
   next_correction_ = resuming ? sequence.first_correction_since(since) : sequence.next_correction();
+  resumed_at_ = 0;
   sent_any_ = false;
   running_ = true;
+}
+
+void Subscriber::resume(wire::Resume request, const site::Site& site, const Sequencer& sequence) {
+  subscribe({std::move(request.filter), request.from_slot}, site, sequence);
+  resumed_at_ = next_slot_;
+  versions_held_ = std::move(request.versions);
+  next_correction_ = sequence.oldest_correction();
 }
 
 bool Subscriber::send_first_records(const Sequencer& sequence, Bytes& scratch) {
@@ -72,9 +80,14 @@ bool Subscriber::send_corrections(const Sequencer& sequence, Bytes& scratch) {
   return true;
 }
 
-// Version 1 is news only to whom this gateway told "skipped": any other may have had it from another gateway.
 bool Subscriber::wants(const Publication& correction) const {
   const Slot slot = correction.slot();
+  if (slot < resumed_at_) {
+    const Slot back = (resumed_at_ - 1 - slot) / filter_.every;
+    return wants(slot) && back < std::ssize(versions_held_) &&
+           correction.version() > versions_held_.rbegin()[back];
+  }
+  // Version 1 is news only to whom this gateway told "skipped": any other may have had it from another.
   const auto covers = [slot](const auto& range) { return range.first <= slot && slot < range.second; };
   return wants(slot) && (correction.mark() != wire::Mark::late || std::ranges::any_of(skipped_, covers));
 }

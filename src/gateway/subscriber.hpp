@@ -13,6 +13,7 @@ class Subscriber {
 
   // Throws Error, and stops the feed, if the filter can't be served.
   void subscribe(wire::Subscribe request, const site::Site& site, const Sequencer& sequence);
+  void resume(wire::Resume request, const site::Site& site, const Sequencer& sequence);
   void unsubscribe() { running_ = false; }
   [[nodiscard]] bool is_running() const { return running_; }
 
@@ -38,6 +39,8 @@ class Subscriber {
   std::uint64_t next_correction_ = 0;
   Slot correction_credit_ = 0;
   Slot credited_until_ = 0;
+  Slot resumed_at_ = 0;
+  std::vector<std::uint32_t> versions_held_;  // As in wire::Resume.
   bool sent_any_ = false;
   std::deque<std::pair<Slot, Slot>> skipped_;  // The latest ranges that it was told are skipped.
 };

@@ -45,6 +45,18 @@ struct Subscribe {
   MERIDIAN_FIELDS(filter, from_slot)
 };
 
+// A Subscribe from one who takes corrections and has had a feed before, here or elsewhere. It says what the
+// subscriber holds, so that no correction is left out or sent again.
+struct Resume : Subscribe {
+  static constexpr std::uint8_t kind = 0x8A;
+  // The newest version of each subscribed slot just before from_slot, oldest first; 0 after a skip. Earlier
+  // slots get no corrections.
+  std::vector<std::uint32_t> versions;
+
+  auto fields() { return std::tuple_cat(Subscribe::fields(), std::tie(versions)); }
+  [[nodiscard]] auto fields() const { return std::tuple_cat(Subscribe::fields(), std::tie(versions)); }
+};
+
 // Stops the feed and keeps the link, as a standby.
 struct Unsubscribe {
   static constexpr std::uint8_t kind = 0x82;

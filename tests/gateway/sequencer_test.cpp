@@ -103,6 +103,28 @@ TEST_F(Sequence, SendsALateEstimateOnlyToWhomItWasSkippedFor) {
   EXPECT_EQ(decode<wire::Delivery>(link.sent.at(0)).mark, wire::Mark::late);
 }
 
+TEST_F(Sequence, ResumesWithExactlyTheCorrectionsThatTheSubscriberLacks) {
+  for (Slot slot = start; slot < start + 3; ++slot) decide(slot, 30ms);
+  sequence.advance(at(start + 3, 235ms), true);
+  for (Slot slot = start; slot < start + 3; ++slot) decide(slot, 290ms, 2);
+  decide(start + 3, 250ms);
+  for (Slot slot = start + 4; slot < start + 60; ++slot) decide(slot, 30ms);
+
+  // It began at start + 1, has that slot's correction, and was told elsewhere that start + 3 is skipped.
+  std::vector<std::uint32_t> versions(59, 1);
+  versions[0] = 2;
+  versions[2] = 0;
+  Subscriber subscriber(link, {}, "gateway-1");
+  subscriber.resume({{{.corrections = true}, start + 60}, versions}, *site, sequence);
+  link.sent.clear();
+  subscriber.send_corrections(sequence, scratch);
+  decide(start + 60, 30ms);
+  subscriber.send_corrections(sequence, scratch);
+  ASSERT_EQ(link.sent.size(), 2);
+  EXPECT_EQ(decode<wire::Delivery>(link.sent[0]).slot, start + 2);
+  EXPECT_EQ(decode<wire::Delivery>(link.sent[1]).mark, wire::Mark::late);
+}
+
 TEST_F(Sequence, NeverReleasesAnOlderVersionAfterANewerOne) {
   sequence.advance(at(start, 235ms), true);
   for (const std::uint32_t version : {3, 1, 2, 4}) decide(start, 240ms, version);
