@@ -148,6 +148,11 @@ void Loop::run_deferred() {
 LoopThread::LoopThread(const std::string& name, int niceness)
     : thread_([this, name, niceness] {
         describe_thread(name, niceness);
+        // A TLS handshake writes to its socket without MSG_NOSIGNAL, and the program may be a subscriber's own.
+        sigset_t broken_pipe;
+        sigemptyset(&broken_pipe);
+        sigaddset(&broken_pipe, SIGPIPE);
+        pthread_sigmask(SIG_BLOCK, &broken_pipe, nullptr);
         loop_.run();
       }) {}
 

@@ -98,6 +98,19 @@ TEST_F(Streams, AdmitNobodyFromAnotherAuthority) {
   EXPECT_FALSE(server);
 }
 
+TEST_F(Streams, AWriteToABrokenLinkOnTheHandshakesThreadDoesNotKillTheProgram) {
+  bool written = false;
+  loop.helper().post([&] {
+    std::array<int, 2> ends{};
+    socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data());
+    const Socket near(ends[0]);
+    close(ends[1]);
+    EXPECT_EQ(write(near.descriptor(), "x", 1), -1);
+    loop.post([&] { written = true; });
+  });
+  run_until([&] { return written; });
+}
+
 TEST_F(Streams, SealedDatagramsOpenOnceInAnyOrderAndNeverWhenAltered) {
   connect();
   DatagramSeal sender(*client, DatagramSeal::Side::dialer);
