@@ -397,5 +397,5 @@ components:
         stations: {type: array, description: "While it is open, those still affected.", items: {type: integer}}
         others: {type: array, description: "Branches, zero injections and concentrators.", items: {type: string}}
         recovered: {type: integer}
-        reasons: {type: array, items: {type: string}}
+        reasons: {type: array, description: The commonest first., items: {type: string}}
         acknowledged: {type: object, required: [by, time, note]}

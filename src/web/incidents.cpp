@@ -141,7 +141,7 @@ void Incidents::settle(Instant now) {
     const grid::StationIndex station = model_->find_station(trouble.station);
     if (track.contradicted_at_sample == samples_ && station >= 0)
       track.incident->contradicted.push_back(station);
-    track.incident->reasons.insert(track.reasons.begin(), track.reasons.end());
+    for (const Reason reason : track.reasons) ++track.incident->reasons[reason];
   }
   for (Incident& incident : incidents_) {
     if (incident.attack || !looks_like_attack(incident)) continue;
@@ -199,9 +199,10 @@ Json Incidents::describe(const Incident& incident) const {
     if (area) areas.insert(*area);
     trouble.station != 0 ? stations.push_back(trouble.station) : others.push_back(trouble.other);
   }
-  std::vector<std::string_view> reasons;
-  reasons.reserve(incident.reasons.size());
-  for (const Reason reason : incident.reasons) reasons.push_back(to_string(reason));
+  std::multimap<std::uint64_t, std::string_view, std::greater<>> commonest_first;
+  for (const auto& [reason, count] : incident.reasons) commonest_first.emplace(count, to_string(reason));
+  Json reasons = Json::array();
+  for (const auto& [count, reason] : commonest_first) reasons.push_back(reason);
   // The id changes as the incident grows, so that it can be acknowledged again.
   return {
       {"id", incident.troubles.begin()->first.key() + format_time(incident.last_grown)},

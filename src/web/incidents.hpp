@@ -43,7 +43,8 @@ class Incidents {
     Instant start, last_grown, last_seen;
     std::map<Trouble, std::optional<std::int32_t>> troubles;  // All that it ever had, with their areas.
     std::set<std::int32_t> areas;
-    std::set<estimation::Reason> reasons;
+    std::map<estimation::Reason, std::uint64_t>
+        reasons;                                   // How often each was given, over subjects and samples.
     std::vector<grid::StationIndex> contradicted;  // As a whole, at the latest sample.
     bool attack = false;
     bool open = true;

@@ -75,6 +75,8 @@ TEST_F(IncidentsTest, EachKindIsOneIncidentWithItsStartAndEvidence) {
 TEST_F(IncidentsTest, AFewBadSensorsAreNoAttackButOneFalseSignatureIs) {
   play(1s, stations_with(Reason::residual, {1, 2, 3}) + stations_with(Reason::contradicts_neighbours, {4}));
   EXPECT_EQ(list()[0]["kind"], "sensor");
+  play(1s, stations_with(Reason::frozen_value, {1, 2}));
+  EXPECT_EQ(list()[0]["reasons"], Json({"residual", "frozen value", "contradicts neighbours"}));
   play(1s, stations_with(Reason::bad_signature, {1}));
   EXPECT_EQ(list()[0]["kind"], "likely attack");
 }

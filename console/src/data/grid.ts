@@ -103,7 +103,18 @@ export class Grid {
 const gridsKept = 3;
 const grids = new Map<string, Grid>();
 
+let prefetching: Promise<unknown> | undefined;
+
+/** Loads the present model while the first estimate is on its way. If that fails, pictureOf() asks again. */
+export function prefetchGrid(signal: AbortSignal) {
+  prefetching ??= gateways.get<ModelTables>("model", {}, signal).then(
+    (tables) => grids.set(tables.hash, new Grid(tables)),
+    () => {},
+  );
+}
+
 export async function pictureOf(estimate: Estimate, signal: AbortSignal): Promise<Picture> {
+  await prefetching;
   const hash = estimate.model;
   const grid =
     grids.get(hash) ??

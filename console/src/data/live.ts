@@ -1,7 +1,7 @@
 import type { Session, Timeliness } from "./answers";
 import { type Estimate, FeedDecoder } from "./feed";
 import { gateways, Refused } from "./gateways";
-import { type Picture, pictureOf } from "./grid";
+import { type Picture, pictureOf, prefetchGrid } from "./grid";
 
 const picturesPerSecond = 2;
 const silenceMaxMs = 1500; // Beyond the time between pictures. A working gateway sends a skip if nothing else.
@@ -97,6 +97,7 @@ export class Live {
     try {
       expectMore();
       const session = await gateways.greet(stream.signal);
+      prefetchGrid(stream.signal);
       const every = Math.ceil(session.frames_per_second / picturesPerSecond);
       this.intervalMs = (1000 * every) / session.frames_per_second;
       this.update({ session, needsToken: false });

@@ -27,6 +27,7 @@ const framesMax = 4; // For one incident. Frames around scattered trouble would 
 const hiddenLengthPx = 4; // A shorter line lies under its own buses.
 const backboneKv = 300;
 const labelSpacingPx = 200;
+const labelHeightPx = 13;
 
 const clamp = (value: number, low: number, high: number) => Math.max(low, Math.min(high, value));
 
@@ -107,7 +108,7 @@ export class Painter {
     this.pen.strokeStyle = ringColour;
     this.pen.lineWidth = scene.marked.length > 20 ? 1 : 2;
     for (const bus of scene.marked) this.pen.stroke(this.disc(view.x[bus], view.y[bus], 2 * radius + 4));
-    if (view.spacingPx > labelSpacingPx) this.paintLabels(scene, view, byStatus.flat());
+    if (view.spacingPx > labelSpacingPx) this.paintLabels(scene, view, byStatus.flat().reverse());
     for (const { text, buses } of scene.callouts) {
       const clusters = clustersOf(buses, view);
       if (clusters.length <= framesMax)
@@ -205,6 +206,7 @@ export class Painter {
     const { pen } = this;
     const [across, down] = [view.x, view.y].map((column) => extentOf(buses.map((bus) => column[bus])));
     const [width, height] = [across.size + 28, down.size + 28];
+    if (width > view.width || height > view.height) return; // From inside, a frame is only a stray line.
     const [left, top] = [across.middle - width / 2, down.middle - height / 2];
     const size = parseFloat(getComputedStyle(document.documentElement).fontSize);
     pen.font = `bold ${size}px sans-serif`;
@@ -217,10 +219,23 @@ export class Painter {
     pen.fillText(text, left + size / 2, captionTop + 1.1 * size);
   }
 
-  private paintLabels({ picture }: Scene, view: Projection, buses: number[]) {
-    this.pen.font = "12px sans-serif";
-    this.pen.fillStyle = "#c5ced8";
-    for (const bus of buses)
-      this.pen.fillText(`${picture.grid.buses.number[bus]}`, view.x[bus] + 10, view.y[bus] + 4);
+  /** A label that would touch another is left out until the map is zoomed in further. */
+  private paintLabels({ picture, marked }: Scene, view: Projection, worstFirst: number[]) {
+    const { pen } = this;
+    pen.font = `${labelHeightPx - 1}px sans-serif`;
+    pen.fillStyle = "#c5ced8";
+    pen.strokeStyle = background;
+    pen.lineWidth = 3;
+    const placed: { x: number; y: number; width: number }[] = [];
+    for (const bus of [...marked.filter((row) => view.shows(row)), ...worstFirst]) {
+      const text = `${picture.grid.buses.number[bus]}`;
+      const [x, y, width] = [view.x[bus] + 10, view.y[bus] + 4, pen.measureText(text).width + 3];
+      const touches = (other: (typeof placed)[number]) =>
+        Math.abs(other.y - y) < labelHeightPx && x < other.x + other.width && other.x < x + width;
+      if (placed.some(touches)) continue;
+      placed.push({ x, y, width });
+      pen.strokeText(text, x, y);
+      pen.fillText(text, x, y);
+    }
   }
 }

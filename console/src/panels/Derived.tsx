@@ -1,5 +1,6 @@
 import { type FormEvent, useState } from "react";
 import { angleBetween } from "../data/derived";
+import { Status } from "../data/feed";
 import type { Picture } from "../data/grid";
 import { amount } from "../data/words";
 import { StatusBadge } from "./common";
@@ -12,10 +13,13 @@ export function Frequencies({ picture: { grid, estimate } }: { picture: Picture 
   const hidden = estimate.frequencies.length - areasAtFirst;
   // Rounded, so that noise doesn't shuffle the rows.
   const deviation = ({ hz }: { hz: number }) => Math.round(20 * Math.abs(hz - middleHz));
+  const doubt = ({ status }: { status: Status }) => Number(status >= Status.contested);
   const middleHz = estimate.frequencies.map(({ hz }) => hz).sort((one, other) => one - other)[
     estimate.frequencies.length >> 1
   ];
-  const areas = [...estimate.frequencies].sort((one, other) => deviation(other) - deviation(one));
+  const areas = [...estimate.frequencies].sort(
+    (one, other) => deviation(other) - deviation(one) || doubt(other) - doubt(one),
+  );
   return (
     <section id="frequencies">
       <h2>

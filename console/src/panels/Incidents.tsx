@@ -2,13 +2,14 @@ import { useContext, useState } from "react";
 import type { Incident } from "../data/answers";
 import { gateways, messageOf } from "../data/gateways";
 import type { Grid } from "../data/grid";
-
 import { clockTime, counted, explainReason } from "../data/words";
 import type { Callout } from "../map/paint";
 import { Navigation } from "./common";
 
 const shownAtFirst = 4;
+const openShownMax = 12;
 const namesMax = 3;
+const reasonsMax = 2;
 
 const urgency = ({ open, acknowledged, kind }: Incident) =>
   4 * Number(open) +
@@ -45,19 +46,19 @@ export function Incidents(props: {
   const { grid, answer, failure, mayAcknowledge } = props;
   const [showAll, setShowAll] = useState(false);
   const incidents = [...(answer ?? [])].sort((one, other) => urgency(other) - urgency(one));
+  const going = incidents.filter(({ open }) => open).length;
+  const shown = Math.max(shownAtFirst, Math.min(going, openShownMax));
   return (
     <section id="incidents">
-      <h2>
-        Incidents {answer && <small>{answer.filter((incident) => incident.open).length} going on</small>}
-      </h2>
+      <h2>Incidents {answer && <small>{going} going on</small>}</h2>
       {failure && <p className="warning">Unknown: {failure}</p>}
       {answer?.length === 0 && <p className="quiet">None.</p>}
-      {incidents.slice(0, showAll ? undefined : shownAtFirst).map((incident) => (
+      {incidents.slice(0, showAll ? undefined : shown).map((incident) => (
         <Card key={incident.kind + incident.start} {...{ grid, incident, mayAcknowledge }} />
       ))}
-      {incidents.length > shownAtFirst && (
+      {incidents.length > shown && (
         <button className="link" onClick={() => setShowAll(!showAll)}>
-          {showAll ? "Show fewer" : `Show ${incidents.length - shownAtFirst} more`}
+          {showAll ? "Show fewer" : `Show ${incidents.length - shown} more`}
         </button>
       )}
     </section>
@@ -74,6 +75,7 @@ function Card({
   mayAcknowledge: boolean;
 }) {
   const { attend, goBack } = useContext(Navigation);
+  const [allReasons, setAllReasons] = useState(false);
   const [note, setNote] = useState("");
   const [failure, setFailure] = useState("");
   const { acknowledged, areas, stations, others } = incident;
@@ -99,8 +101,20 @@ function Card({
           {!incident.open && ` to ${clockTime(incident.last_seen)}`}
         </small>
       </h3>
-      <p>{place.filter(Boolean).join(" · ")}</p>
-      <p className="quiet">Evidence: {incident.reasons.map(explainReason).join("; ")}.</p>
+      <p className="place">{place.map((part, position) => part && <span key={position}>{part}</span>)}</p>
+      <p className="quiet">
+        Evidence:{" "}
+        {incident.reasons
+          .slice(0, allReasons ? undefined : reasonsMax)
+          .map(explainReason)
+          .join("; ")}
+        .{" "}
+        {!allReasons && incident.reasons.length > reasonsMax && (
+          <button className="link" onClick={() => setAllReasons(true)}>
+            {incident.reasons.length - reasonsMax} more
+          </button>
+        )}
+      </p>
       {acknowledged && (
         <p className="acknowledged">
           Acknowledged by {acknowledged.by} at {clockTime(acknowledged.time)}. {acknowledged.note}

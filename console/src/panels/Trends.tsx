@@ -135,7 +135,8 @@ function ReadingCharts({ picture, subject, spanMs }: Props & { spanMs: number })
       {stations.length > 0 && (
         <Facts
           facts={{
-            "Frames saved": `${whole(stations[0].present)} of ${whole(stations[0].due)}`,
+            "Frames saved": whole(stations[0].present),
+            "Not saved": whole(Math.max(0, stations[0].due - stations[0].present)),
             Late: whole(stations[0].late),
             "Median delay": amount(stations[0].delay_median_ms, 0, " ms"),
           }}
