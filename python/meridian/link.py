@@ -20,9 +20,9 @@ class Link:
 
     def __init__(self, gateway: Gateway, tls: ssl.SSLContext) -> None:
         self.gateway = gateway
+        self.serial: str | None = None  # Of its certificate, once that has been checked.
         self.last_heard = time.monotonic()
         self._tls = tls
-        self._secure = False
         self._incoming = bytearray()
         self._outgoing = bytearray()
         address = socket.gethostbyname(gateway.host), gateway.port
@@ -40,7 +40,7 @@ class Link:
     def serve(self) -> list[bytes]:
         """To be called when the socket is ready. Returns the messages that are complete."""
         try:
-            if not self._secure:
+            if self.serial is None:
                 self._shake_hands()
             while self._outgoing:
                 del self._outgoing[: self.socket.send(self._outgoing)]
@@ -66,7 +66,7 @@ class Link:
         holder = subject.get("organizationalUnitName"), subject.get("commonName")
         if holder != ("gateway", self.gateway.name):
             raise ConnectionError("the certificate is not this gateway's")
-        self._secure = True
+        self.serial = certificate["serialNumber"]
 
     def _split(self) -> list[bytes]:
         messages = []

@@ -2,12 +2,15 @@
 
 from __future__ import annotations
 
+import json
 import os
 import ssl
 import tomllib
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import NamedTuple
+
+GATEWAYS_FORMAT = 1
 
 
 class Gateway(NamedTuple):
@@ -23,6 +26,8 @@ class Site:
     credential: Path  # A user's certificate and key.
     frames_per_second: int
     deadline_s: float = 0.25
+    revoked_serials: frozenset[str] = frozenset()  # Of gateways' certificates, in upper-case hexadecimal.
+    changes: int = 0  # How many changes to the site the gateways and serials take in.
 
     @staticmethod
     def load(folder: str | Path, user: str | None = None) -> Site:
@@ -31,12 +36,24 @@ class Site:
         credentials = Path(folder) / "credentials"
         user = user or os.environ.get("MERIDIAN_USER") or (credentials / "default_user").read_text().strip()
         nodes, settings = configuration["node"], configuration["settings"]
-        return Site(
+        site = Site(
             [Gateway(n["name"], n["host"], n["link_port"]) for n in nodes if n["role"] == "gateway"],
             credentials / "authority.crt",
             Path(user) if user.endswith(".pem") else credentials / f"{user}.pem",
             settings["rate"],
             settings.get("deadline_ms", 250) / 1e3,
+        )
+        changed = Path(folder) / "gateways.json"
+        if not changed.exists():
+            return site
+        latest = json.loads(changed.read_text(encoding="utf-8-sig"))
+        if latest["format"] != GATEWAYS_FORMAT:
+            raise ValueError(f"{changed}: its format is {latest['format']}, not {GATEWAYS_FORMAT}")
+        return replace(
+            site,
+            gateways=[Gateway(one["name"], one["host"], one["port"]) for one in latest["gateways"]],
+            revoked_serials=frozenset(latest["revoked_serials"]),
+            changes=latest["changes"],
         )
 
     def tls(self) -> ssl.SSLContext:

@@ -2,11 +2,8 @@
 
 from __future__ import annotations
 
-import itertools
 import logging
-import random
 import selectors
-import struct
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -18,6 +15,7 @@ from . import wire
 from .link import Link
 from .merger import Merger
 from .records import Estimate, Skipped
+from .roster import Roster
 from .site import Site
 from .wire import Filter, Kind
 
@@ -76,9 +74,8 @@ class Subscription:
         self._corrections = on_correction is not None
         self._two_gateways = two_gateways
         self._merger = Merger(site.frames_per_second, site.deadline_s, wanted.every, on_correction)
-        shuffled = random.sample(site.gateways, len(site.gateways))
-        self._gateways = itertools.cycle(sorted(shuffled, key=lambda gateway: gateway.name != first_gateway))
-        self._sources = [Source() for _ in site.gateways[:2]]
+        self._roster = Roster(site, first_gateway)
+        self._sources = [Source(), Source()]
         self._active = self._sources[0]
         self._expected_age_s = site.deadline_s
         self._patience_s = 0.0  # The age at which a record is overdue, if that is later than expected.
@@ -126,9 +123,10 @@ class Subscription:
         source.link, source.reasons, source.subscribed = None, None, False
 
     def _dial(self, source: Source) -> None:
-        taken = [other.link.gateway for other in self._sources if other.link]
-        gateway = next(gateway for gateway in self._gateways if gateway not in taken)
         source.dial_at = time.monotonic() + REDIAL_S
+        gateway = self._roster.next_apart_from([other.link.gateway for other in self._sources if other.link])
+        if gateway is None:
+            return
         try:
             source.link = Link(gateway, self._tls)
         except OSError as error:
@@ -144,9 +142,15 @@ class Subscription:
         for key, _ in ready:
             try:
                 for message in key.data.link.serve():
+                    self._require_admitted(key.data.link)
                     self._on_message(key.data, wire.Reader(message))
-            except (OSError, ValueError, IndexError, OverflowError, struct.error) as error:
+            except (OSError, *wire.MALFORMED) as error:
                 self._hang_up(key.data, error)
+
+    def _require_admitted(self, link: Link) -> None:
+        """Before each message, as the one before may have revoked it."""
+        if not self._roster.admits(link.gateway, link.serial):
+            raise ConnectionError("it has left the roster, or its certificate has been revoked")
 
     def _on_message(self, source: Source, read: wire.Reader) -> None:
         match read.kind:
@@ -174,6 +178,8 @@ class Subscription:
                 self._last_read = time.monotonic()
             case Kind.MISSED_CORRECTIONS:
                 self.missed_corrections += read.take("<Q")[0]
+            case Kind.GATEWAYS:
+                self._roster.learn(*read.gateways())
             case Kind.REFUSAL:
                 raise wire.Refused(read.text())
 
@@ -210,7 +216,7 @@ class Subscription:
             self._hedging_since = steady
         if self._hedging_since and steady - self._hedging_since > HEDGE_SPAN_MAX_S:
             self._hedging_since = steady
-            if len(self._site.gateways) > len(self._sources):
+            if len(self._roster) > len(self._sources):
                 self._hang_up(self._active, "it brings no estimates")
         for source in self._sources:
             if source.link and steady - source.link.last_heard > SILENCE_MAX_S:

@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from .records import Estimate, Finding, Frequency, Status
+from .site import Gateway
 
 PROTOCOL = 1
 EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
@@ -20,6 +21,7 @@ SUBJECTS = ("station", "channel", "zero injection", "branch", "breaker", "concen
 VERDICTS = ("excluded", "flagged", "missing")
 DEAD_BIT = 0x80
 FILTER_ENTRIES_MAX = 100_000
+MALFORMED = (ValueError, IndexError, OverflowError, struct.error)
 
 
 class Kind(enum.IntEnum):
@@ -32,6 +34,7 @@ class Kind(enum.IntEnum):
     SKIP = 0x86
     REFUSAL = 0x87
     MISSED_CORRECTIONS = 0x88
+    GATEWAYS = 0x89
 
 
 class Refused(Exception):
@@ -74,7 +77,7 @@ def subscribe(wanted: Filter, corrections: bool, from_slot: int) -> bytes:
 
 
 class Reader:
-    """Takes one message apart. Raises ValueError, IndexError or struct.error if it is malformed."""
+    """Takes one message apart. Raises one of MALFORMED if it can't."""
 
     def __init__(self, message: bytes) -> None:
         self.kind = message[0]
@@ -108,6 +111,12 @@ class Reader:
     def _finding(self, reasons: list[str]) -> Finding:
         subject, verdict, reason, station = self.take("<BBBH")
         return Finding(SUBJECTS[subject], VERDICTS[verdict], reasons[reason], station or None, self.text())
+
+    def gateways(self) -> tuple[int, list[Gateway], list[str]]:
+        """The count of changes, the gateways, and the revoked serials."""
+        changes = self.take("<Q")[0]
+        gateways = [Gateway(self.text(), self.text(), self.take("<H")[0]) for _ in range(self.count())]
+        return changes, gateways, [self.text() for _ in range(self.count())]
 
     def estimate(self, frames_per_second: int, reasons: list[str], bus: NDArray[np.int32]) -> Estimate:
         _mark, slot, version, digest = self.take("<BqI32s")

@@ -4,6 +4,8 @@ import dataclasses
 import importlib.util
 import itertools
 import math
+import random
+import struct
 import subprocess
 import sys
 from datetime import UTC, datetime, timedelta
@@ -14,9 +16,10 @@ from harness import PATIENCE_S, ROOT, wait_for
 
 sys.path.insert(0, str(ROOT / "python"))
 
-from meridian import Estimate, Filter, Refused, Site, Skipped, Status, Subscription  # noqa: E402
+from meridian import Estimate, Filter, Gateway, Refused, Site, Skipped, Status, Subscription  # noqa: E402
 from meridian.merger import Merger  # noqa: E402
-from meridian.wire import Skip  # noqa: E402
+from meridian.roster import Roster  # noqa: E402
+from meridian.wire import MALFORMED, Reader, Skip  # noqa: E402
 
 EXAMPLE = ROOT / "examples" / "angle_guard.py"
 
@@ -93,6 +96,58 @@ def test_it_refuses_an_unknown_bus_and_a_gateway_under_another_name(cluster):
     impostors = [gateway._replace(name="gateway-9") for gateway in site.gateways]
     with Subscription(dataclasses.replace(site, gateways=impostors)) as feed:
         assert next(feed).by == "client"
+
+
+def test_it_learns_of_a_new_gateway_and_shuns_a_revoked_one(cluster, caplog):
+    def is_fresh(record):
+        return isinstance(record, Estimate) and record.time > since
+
+    seen = []
+    with Subscription(Site.load(cluster.folder), Filter(buses=[7], every=6)) as feed:
+        until(feed, is_whole, seen)
+        cluster.run("roster add", "gateway")
+        wait_for(lambda: cluster.node("gateway-3")["ready"], "the new gateway")
+        since = datetime.now(UTC) + timedelta(seconds=2)
+        until(feed, is_fresh, seen)
+        cluster.kill("gateway-1", "gateway-2")
+        since = datetime.now(UTC)
+        until(feed, is_fresh, seen)
+    assert_consecutive(seen, every=6)
+
+    # The gateway is alive and well, as a thief's would be: only the folder says that it is revoked.
+    serial = cluster.node("gateway-3")["detail"]["serial"]
+    site = dataclasses.replace(Site.load(cluster.folder), revoked_serials={serial})
+    with Subscription(site) as feed:
+        assert {record.by for record in itertools.islice(feed, 30)} == {"client"}
+        until(feed, lambda _: "gateway-3: it has left the roster, or its certificate" in caplog.text)
+    cluster.run("credential revoke", "gateway-3")
+    assert serial in Site.load(cluster.folder).revoked_serials
+
+
+def test_the_roster_keeps_revocations_and_ignores_an_older_list():
+    one, two = Gateway("one", "host", 1), Gateway("two", "host", 2)
+    roster = Roster(Site([one], None, None, 60), None)
+    roster.learn(5, [two], ["AB"])
+    roster.learn(4, [one], [])
+    assert [roster.next_apart_from([]), roster.next_apart_from([two])] == [two, None]
+    assert roster.admits(two, "CD") and not roster.admits(two, "AB") and not roster.admits(one, "CD")
+
+
+def test_bent_messages_are_read_or_refused():
+    text, column = struct.Struct("<I1s").pack(1, b"x"), struct.Struct("<I")
+    sound = (struct.pack("<BBqI32s", 0x85, 0, 9, 1, b"") + text + bytes(52) + column.pack(1) + bytes(13)
+             + column.pack(1) + bytes(5) + text
+             + b"".join(column.pack(1) + bytes(n) for n in (1, 4, 4, 2, 2)))
+    assert Reader(sound).estimate(60, ["why"], np.array([7])).findings[0].reason == "why"
+    dice, refused = random.Random(1), 0
+    for _ in range(20_000):
+        bent = bytearray(sound[: dice.choice([len(sound), dice.randrange(1, len(sound))])])
+        bent[dice.randrange(len(bent))] = dice.randrange(256)
+        try:
+            Reader(bytes(bent)).estimate(60, ["why"], np.array([7]))
+        except MALFORMED:
+            refused += 1
+    assert 0 < refused < 20_000
 
 
 def test_the_merger_prefers_an_estimate_to_one_gateways_skip_and_repeats_nothing():
