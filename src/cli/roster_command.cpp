@@ -26,7 +26,8 @@ void say_how_to_start(const site::Site& site, const site::NodeSpec& node) {
                node.link_port);
   } else {
     fmt::print(
-        "Saved: {0} is at {1}:{2}. Copy {3}/bundles/machines/{4} there, and run `meridian up` on it.\n",
+        "Saved: {0} is at {1}:{2}. Copy {3}/bundles/machines/{4} there, and start it if none of its nodes "
+        "runs yet.\n",
         node.name, node.host, node.link_port, site.folder.string(), node.machine);
   }
 }

@@ -165,9 +165,10 @@ class ProcessHost final : public Host {
 
   [[nodiscard]] nlohmann::json status() const {
     const Instant now = mesh_.now();
+    const Instant machine_time = wall_clock();  // At once: doctor takes the difference for an error.
     nlohmann::json answer = node_->status(now);
     answer.update({{"pid", getpid()},
-                   {"clock", format_time(wall_clock())},
+                   {"clock", format_time(machine_time)},
                    {"cluster_clock", format_time(now)},
                    {"links", mesh_.linked_nodes()},
                    {"bytes_received", net::traffic_in.bytes()},

@@ -24,6 +24,7 @@ constexpr Duration sync_warning = 20ms;
 constexpr Duration sync_failure = 100ms;  // Acknowledgements are due within this.
 constexpr std::uint64_t room_failure = 100'000'000;
 constexpr std::uint64_t store_room_warning = 5'000'000'000;
+constexpr double paths_heard_warning = 0.95;
 constexpr std::size_t findings_max = 12;  // For each check.
 
 Instant time_in(const json& answer, const char* key) {
@@ -48,6 +49,7 @@ class Doctor {
     check("disks", &Doctor::disks);
     check("machines", &Doctor::machines);
     check("archive", &Doctor::archive);
+    check("stations", &Doctor::stations);
     check("estimates", &Doctor::estimates);
     return diagnoses_;
   }
@@ -243,6 +245,20 @@ class Doctor {
       }
     }
     return "every store that answers has caught up, and vouches for three copies";
+  }
+
+  // Estimates flow even if no station is heard: they then leave every bus without a value.
+  std::string stations() {
+    int paths = 0;
+    for (const grid::Station& station : site_.models.back().model->stations) paths += station.paths;
+    int heard = 0;
+    for (const auto& [node, answer] : up_) {
+      if (node.role == Role::concentrator && !node.banned) heard += answer.value("stations", 0);
+    }
+    std::string finding =
+        fmt::format("frames come on {} of the stations' {} paths", std::min(heard, paths), paths);
+    if (heard < paths_heard_warning * paths) note(Severity::warning, "{}", finding);
+    return finding;
   }
 
   std::string estimates() {

@@ -1,6 +1,7 @@
 #include "site/change.hpp"
 
 #include <algorithm>
+#include <functional>
 
 #include "base/log.hpp"
 
@@ -32,6 +33,22 @@ struct ChangeFile {
 
 // The same key signs TLS handshakes, which never start with these words.
 std::string statement_for(const Digest& id) { return "meridian change " + to_hex(id); }
+
+std::vector<ChangePtr> read_change_files(const std::vector<std::string>& names,
+                                         const std::function<Bytes(const std::string&)>& read) {
+  std::vector<ChangePtr> changes;
+  for (const std::string& name : names) {
+    if (!name.starts_with(file_prefix) || name.size() != file_prefix.size() + 2 * sizeof(Digest)) continue;
+    try {
+      auto file = decode<ChangeFile>(read(name));
+      if (sha256(file.record) != file.checksum) throw Malformed("its checksum is wrong");
+      changes.push_back(std::make_shared<Change>(std::move(file.record)));
+    } catch (const Error& error) {
+      log::warn("passing over {}, which other nodes hold too: {}", name, error.what());
+    }
+  }
+  return changes;
+}
 
 }  // namespace
 
@@ -90,18 +107,19 @@ Fault fault_in_permission(const Change& change) {
 }
 
 std::vector<ChangePtr> read_changes(Disk& disk) {
-  std::vector<ChangePtr> changes;
-  for (const std::string& name : disk.list()) {
-    if (!name.starts_with(file_prefix) || name.size() != file_prefix.size() + 2 * sizeof(Digest)) continue;
-    try {
-      auto file = decode<ChangeFile>(disk.read_whole(name).value_or(Bytes{}));
-      if (sha256(file.record) != file.checksum) throw Malformed("its checksum is wrong");
-      changes.push_back(std::make_shared<Change>(std::move(file.record)));
-    } catch (const Error& error) {
-      log::warn("passing over {}, which other nodes hold too: {}", name, error.what());
-    }
-  }
-  return changes;
+  return read_change_files(disk.list(),
+                           [&](const std::string& name) { return disk.read_whole(name).value_or(Bytes{}); });
+}
+
+std::vector<ChangePtr> read_changes(const std::filesystem::path& folder) {
+  if (!std::filesystem::exists(folder)) return {};
+  std::vector<std::string> names;
+  for (const auto& entry : std::filesystem::directory_iterator(folder))
+    names.push_back(entry.path().filename());
+  return read_change_files(names, [&](const std::string& name) {
+    const std::string content = read_file(folder / name);
+    return Bytes(content.begin(), content.end());
+  });
 }
 
 void write_change(Disk& disk, const Change& change) {

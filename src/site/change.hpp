@@ -53,6 +53,8 @@ Fault fault_in_permission(const Change& change);
 
 // Each change is a file of its own, among whatever else the disk holds. A damaged one is passed over.
 std::vector<ChangePtr> read_changes(Disk& disk);
+// Needs no right to write: a service sees its bundle read-only.
+std::vector<ChangePtr> read_changes(const std::filesystem::path& folder);
 void write_change(Disk& disk, const Change& change);
 
 }  // namespace meridian::site

@@ -68,8 +68,7 @@ SitePtr load(const fs::path& folder, const std::string& for_node) {
   Site site = parse_config(read_file(config), config.string());
   site.folder = fs::canonical(folder);
   if (const char* data = std::getenv(data_folder_variable)) site.data_root = fs::absolute(data);
-  const auto changes = fs::exists(folder / changes_name) ? read_changes(*open_disk(folder / changes_name))
-                                                         : std::vector<ChangePtr>{};
+  const auto changes = read_changes(folder / changes_name);
   site.models.push_back({0, is_concentrator(for_node, site, changes) ? read_only_stations(folder)
                                                                      : grid::seal(read_model_files(folder))});
   if (const auto fault = fault_in(*site.models.front().model, site)) {

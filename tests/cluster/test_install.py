@@ -1,6 +1,7 @@
 """What `cmake --install` puts in place works away from the source tree."""
 
 import gzip
+import os
 import subprocess
 from pathlib import Path
 
@@ -39,3 +40,13 @@ def test_the_installed_library_manual_and_completion_work(make_cluster, tmp_path
     cluster.simulate()
     cluster.wait_ready()
     assert run(tmp_path / "build" / "consumer", cluster.folder).split()[0] == "120"
+
+
+def test_a_folder_that_cannot_be_written_still_gives_its_changes(idle_cluster):
+    """The service sees its bundle read-only, and learns from it of the nodes that it has gained."""
+    idle_cluster.run("roster add", "gateway")
+    idle_cluster.close()
+    for change in (idle_cluster.folder / "changes").iterdir():
+        change.chmod(0o444)
+    heeding_modes = ["setpriv", "--bounding-set", "-dac_override"] if os.geteuid() == 0 else []
+    assert "gateway-3" in run(*heeding_modes, BINARY, "status", idle_cluster.folder)

@@ -99,6 +99,7 @@ Examination healthy(const site::Site& site) {
   for (const site::NodeSpec& node : site.nodes) {
     examination.answers.push_back({{"ready", true},
                                    {"caught_up", true},
+                                   {"stations", site.models.front().model->stations.size()},
                                    {"three_copies", true},
                                    {"links", names},
                                    {"machine_id", node.name},
@@ -141,6 +142,10 @@ TEST(Doctor, FindsEachFaultAndNothingElse) {
     }
     EXPECT_EQ(raised, check);
   }
+  Examination unheard = healthy(*site);
+  for (nlohmann::json& answer : unheard.answers) answer["stations"] = 0;
+  for (const Diagnosis& diagnosis : diagnose(*site, unheard))
+    EXPECT_EQ(diagnosis.severity != Severity::good, diagnosis.check == "stations");
 }
 
 }  // namespace
