@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Callable
 
 from .records import Estimate, Skipped
-from .wire import Skip, time_of
+from .wire import Filter, Skip, subscribe, time_of
 
 # Both count back from the deadline. One gateway's skip is passed on only at the last moment, because the
 # other may still have the estimate.
@@ -30,6 +30,11 @@ class Merger:
     def start_at(self, slot: int) -> None:
         if self.next_slot is None:
             self.next_slot = -(-slot // self._every) * self._every
+
+    def request(self, wanted: Filter) -> bytes:
+        """What to ask of a gateway, so that it goes on from here."""
+        corrections = self._on_correction is not None
+        return subscribe(wanted, corrections, self.next_slot or 0, list(self._versions.values()))
 
     def add(self, record: Estimate | Skip) -> None:
         if isinstance(record, Skip):

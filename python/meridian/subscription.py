@@ -71,7 +71,6 @@ class Subscription:
         self._site = site
         self._tls = site.tls()
         self._wanted = wanted
-        self._corrections = on_correction is not None
         self._two_gateways = two_gateways
         self._merger = Merger(site.frames_per_second, site.deadline_s, wanted.every, on_correction)
         self._roster = Roster(site, first_gateway)
@@ -228,7 +227,6 @@ class Subscription:
             wanted = source is self._active or self._hedging_since is not None or self._two_gateways
             if source.link and source.reasons and wanted != source.subscribed:
                 source.subscribed = wanted
-                request = wire.subscribe(self._wanted, self._corrections, self._merger.next_slot or 0)
-                source.link.send(request if wanted else bytes([Kind.UNSUBSCRIBE]))
+                source.link.send(self._merger.request(self._wanted) if wanted else bytes([Kind.UNSUBSCRIBE]))
                 if wanted:
                     self._last_read = steady  # It gets a moment to answer.

@@ -35,6 +35,7 @@ class Kind(enum.IntEnum):
     REFUSAL = 0x87
     MISSED_CORRECTIONS = 0x88
     GATEWAYS = 0x89
+    RESUME = 0x8A
 
 
 class Refused(Exception):
@@ -68,12 +69,15 @@ def time_of(slot: int, frames_per_second: int) -> datetime:
     return EPOCH + timedelta(microseconds=(slot * 1_000_000 + frames_per_second // 2) // frames_per_second)
 
 
-def subscribe(wanted: Filter, corrections: bool, from_slot: int) -> bytes:
-    message = struct.pack("<B?", Kind.SUBSCRIBE, wanted.buses is None and wanted.areas is None)
+def subscribe(wanted: Filter, corrections: bool, from_slot: int, held: Sequence[int]) -> bytes:
+    """`held` is the newest version of each slot just before `from_slot`, oldest first, and 0 after a skip."""
+    kind = Kind.RESUME if corrections and from_slot else Kind.SUBSCRIBE
+    message = struct.pack("<B?", kind, wanted.buses is None and wanted.areas is None)
     for part in (wanted.buses, wanted.areas):
         numbers = () if part is None else part
         message += struct.pack(f"<I{len(numbers)}i", len(numbers), *numbers)
-    return message + struct.pack("<I??q", wanted.every, wanted.findings, corrections, from_slot)
+    message += struct.pack("<I??q", wanted.every, wanted.findings, corrections, from_slot)
+    return message + struct.pack(f"<I{len(held)}I", len(held), *held) if kind == Kind.RESUME else message
 
 
 class Reader:

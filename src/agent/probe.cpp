@@ -99,16 +99,20 @@ ProbeResult probe(const std::string& address_text, Duration span, std::optional<
   end.start_in(patience.value_or(is_push ? 70s : 8s));
   c37118::Configuration latest;
   bool changed = false;
+  bool were_held =
+      false;  // Frames that come with a configuration have waited for it, and not in the network.
   devices::DataPorts ports(loop);
   const devices::DeviceReader reader(
       loop, ports, address,
       {.on_configuration =
            [&](const c37118::Configuration& configuration) {
              latest = configuration;
-             changed = true;
+             changed = were_held = true;
+             loop.defer([&] { were_held = false; });
            },
        .on_data =
            [&](const c37118::Header& header, ByteView frame) {
+             if (were_held && result.stamps.empty()) return;
              if (result.stamps.empty()) end.start_in(span);
              if (result.stamps.size() == frames_max) return loop.stop();
              if (std::exchange(changed, false)) result.configuration = latest;
@@ -120,7 +124,7 @@ ProbeResult probe(const std::string& address_text, Duration span, std::optional<
                result.idle.push_back(frames::is_idle({layout, blocks.raw(c37118::block_bytes(pmu))}, layout));
              }
              result.stamps.push_back(c37118::time_of(header.stamp, latest.time_base));
-             result.delays.push_back(wall_clock() - result.stamps.back());
+             if (!were_held) result.delays.push_back(wall_clock() - result.stamps.back());
            },
        .on_trouble = [](const std::string&) {}});
   loop.run();
@@ -155,9 +159,12 @@ DraftTables draft_tables(const ProbeResult& result) {
     if (result.idle[i]) continue;
     const c37118::Pmu& pmu = result.configuration.pmus[i];
     stations.row(pmu.id, printable(pmu.name), result.address, rate > 0 ? std::to_string(rate) : "");
+    // The estimate is of the positive sequence. Where a device has none, phase A is the nearest thing.
+    const bool has_positive =
+        std::ranges::count(pmu.phasors, Component::positive, &c37118::PhasorChannel::component) > 0;
+    const Component wanted = has_positive ? Component::positive : Component::phase_a;
     for (const c37118::PhasorChannel& channel : pmu.phasors) {
-      // The estimate is of the positive sequence.
-      if (channel.component != Component::positive && channel.component != Component::unknown) continue;
+      if (channel.component != wanted && channel.component != Component::unknown) continue;
       channels.row(pmu.id, printable(channel.name), channel.is_current ? "I" : "V", "", "", "");
     }
   }

@@ -77,7 +77,9 @@ def test_it_reads_what_watch_prints_and_keeps_corrections_apart(cluster, tmp_pat
 def test_it_fails_over_and_then_reports_its_own_skips(cluster, fault):
     seen = []
     wanted = Filter(buses=[7, 8], every=2)
-    with Subscription(Site.load(cluster.folder), wanted, first_gateway="gateway-1") as feed:
+    corrections = [].append if fault == "kill" else None  # With them, it resumes by another message.
+    site = Site.load(cluster.folder)
+    with Subscription(site, wanted, first_gateway="gateway-1", on_correction=corrections) as feed:
         assert until(feed, is_whole, seen).bus.tolist() == [7, 8]
         getattr(cluster, fault)("gateway-1")
         later = datetime.now(UTC) + timedelta(seconds=2)

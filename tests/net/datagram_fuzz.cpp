@@ -9,38 +9,44 @@
 using namespace meridian;
 using net::DatagramSeal;
 
-extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  constexpr std::size_t window = 64;
-  static const std::array<DatagramSeal, 2> fresh = [] {
-    net::Loop loop;
-    const meridian::testing::Credentials credentials;
-    const meridian::testing::LinkedPair pair(loop, credentials.tls(Role::station, "7"));
-    return std::array{DatagramSeal({loop, pair.dialled, {}, {}}, DatagramSeal::Side::dialer),
-                      DatagramSeal({loop, pair.accepted, {}, {}}, DatagramSeal::Side::listener)};
-  }();
-  auto [sender, receiver] = fresh;
+namespace {
 
+constexpr std::size_t window = 64;
+
+Bytes message_at(std::size_t index) { return Bytes(index % 40, index % 256); }
+
+// All that is ever sealed under these keys, since the fuzzer picks sound datagrams up from comparisons.
+std::vector<Bytes> datagrams(400);
+
+DatagramSeal make_receiver() {
+  net::Loop loop;
+  const meridian::testing::Credentials credentials;
+  const meridian::testing::LinkedPair pair(loop, credentials.tls(Role::station, "7"));
+  DatagramSeal sender({loop, pair.dialled, {}, {}}, DatagramSeal::Side::dialer);
+  for (std::size_t index = 0; index < datagrams.size(); ++index)
+    sender.seal(message_at(index), datagrams[index]);
+  return {{loop, pair.accepted, {}, {}}, DatagramSeal::Side::listener};
+}
+
+}  // namespace
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  static const DatagramSeal fresh = make_receiver();
+  DatagramSeal receiver = fresh;
   FuzzedDataProvider input(data, size);
-  std::vector<Bytes> messages, datagrams;
   std::set<std::size_t> opened;
   Bytes buffer;
-  while (input.remaining_bytes() > 0 && messages.size() < 1000) {
-    for (int count = input.ConsumeIntegralInRange(datagrams.empty() ? 1 : 0, 70); count > 0; --count) {
-      messages.push_back(count == 1 ? meridian::testing::take_bytes(input, 40) : Bytes{});
-      sender.seal(messages.back(), datagrams.emplace_back());
-    }
-    const Bytes arrived =
-        input.ConsumeBool()
-            ? meridian::testing::take_bytes(input, 80)
-            : meridian::testing::bend(datagrams[input.ConsumeIntegral<std::uint16_t>() % datagrams.size()],
-                                      input);
+  while (input.remaining_bytes() > 0) {
+    const Bytes& sound = datagrams[input.ConsumeIntegral<std::uint16_t>() % datagrams.size()];
+    const Bytes arrived = input.ConsumeBool() ? meridian::testing::take_bytes(input, 80)
+                                              : meridian::testing::bend(sound, input);
     const std::size_t index = std::ranges::find(datagrams, arrived) - datagrams.begin();
     const bool due = index < datagrams.size() && !opened.contains(index) &&
                      (opened.empty() || index + window > *opened.rbegin());
     const auto message = receiver.open(arrived, buffer);
     MERIDIAN_CHECK(message.has_value() == due);
     if (!message) continue;
-    MERIDIAN_CHECK(std::ranges::equal(*message, messages[index]));
+    MERIDIAN_CHECK(std::ranges::equal(*message, message_at(index)));
     opened.insert(index);
   }
   return 0;

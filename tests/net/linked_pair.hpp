@@ -9,11 +9,15 @@ namespace meridian::testing {
 struct LinkedPair {
   LinkedPair(net::Loop& loop, const net::TlsPtr& tls) {
     const net::Listener listener(loop, {"127.0.0.1", 0}, tls, [&](const auto& made) { accepted = made; });
-    net::dial(loop, {"127.0.0.1", listener.port()}, tls, [&](const auto& made, const std::string&) {
-      MERIDIAN_CHECK(made != nullptr);
-      dialled = made;
-    });
-    while (!accepted || !dialled) loop.run_turn();
+    // On a starved machine a handshake can run out of time.
+    for (bool failed = true; !accepted || !dialled; loop.run_turn()) {
+      if (!std::exchange(failed, false)) continue;
+      accepted = nullptr;
+      net::dial(loop, {"127.0.0.1", listener.port()}, tls, [&](const auto& made, const std::string&) {
+        dialled = made;
+        failed = made == nullptr;
+      });
+    }
   }
 
   net::ConnectionPtr dialled, accepted;

@@ -63,6 +63,9 @@ class MatpowerReader {
     for_each_row("dcline", 7, [&](const Row& row) { read_dc_line(row); });
 
     ImportedCase imported = builder_.finish("MATPOWER");
+    if (!fields_.contains("nominal_hz"))
+      imported.notes.emplace_back(
+          "the grid is taken to run at 60 Hz; for 50, add the line mpc.nominal_hz = 50;");
     for (const auto& [bus, substation] : substations_)
       imported.network.buses[bus].substation = -1 - substation;
     renumber_substations(imported.network);
