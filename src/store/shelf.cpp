@@ -11,8 +11,8 @@ namespace {
 
 using archive::Block;
 
-// A plot of the last hour reads 422 windows. At full size these take about 60 MB.
-constexpr std::size_t cached_indexes_max = 512;
+// Enough for every reader and writer to be in a window of its own. At full size each takes 120 KB.
+constexpr std::size_t cached_indexes_max = 16;
 constexpr std::size_t segments_per_window_max = 6;
 constexpr std::size_t typical_of_windows = 15;
 constexpr std::uint32_t replaces_none = std::numeric_limits<std::uint32_t>::max();
@@ -28,29 +28,12 @@ auto find_stream(const Index& index, Stream stream) -> decltype(index.data()) {
 
 }  // namespace
 
-bool Shelf::Shelved::is_damaged() const { return std::ranges::any_of(damage, &Damage::standing); }
-
-bool Shelf::Shelved::hides(std::uint32_t generation, std::optional<Stream> stream) const {
-  return std::ranges::any_of(damage, [&](const Damage& known) {
-    return known.generation == generation && (!known.block || known.block->stream == stream);
-  });
-}
-
 void Shelf::open() {
   // A process that was killed may have left names that a power cut would still take back.
   disk_.sync_names();
   const std::scoped_lock lock(mutex_);
-  windows_.clear();
-  bytes_ = 0;
-  for (const std::string& name : disk_.list()) {
-    if (name.ends_with(unfinished_suffix)) disk_.remove(name);
-    const auto id = SegmentId::parse(name);
-    const auto file = id ? disk_.open(name) : nullptr;
-    if (!file) continue;
-    Shelved& shelved = windows_[id->window];
-    bytes_ += shelved.segment_bytes[id->generation] = file->size();
-    shelved.last_generation = id->generation;
-  }
+  indexes_.clear();
+  bytes_ = catalogue_.open();
   if (const auto content = disk_.read_whole(expired_file);
       content && content->size() > sizeof(std::uint64_t)) {
     Reader reader(*content);
@@ -63,12 +46,7 @@ void Shelf::open() {
 
 std::vector<Window> Shelf::windows(Window from, Window until, std::size_t count_max) const {
   const std::scoped_lock lock(mutex_);
-  std::vector<Window> found;
-  for (auto at = windows_.lower_bound(from);
-       at != windows_.end() && at->first < until && found.size() < count_max; ++at) {
-    found.push_back(at->first);
-  }
-  return found;
+  return catalogue_.windows(from, until, count_max);
 }
 
 bool Shelf::has_expired(Window from, Window until) const {
@@ -78,10 +56,12 @@ bool Shelf::has_expired(Window from, Window until) const {
 }
 
 std::shared_ptr<const Shelf::Index> Shelf::index_of(Window window) {
-  const auto found = windows_.find(window);
-  if (found == windows_.end()) return std::make_shared<const Index>();
-  Shelved& shelved = found->second;
-  if (shelved.index) return shelved.index;
+  for (const auto& [cached, index] : indexes_) {
+    if (cached == window) return index;
+  }
+  const Shelved* found = catalogue_.find(window);
+  if (found == nullptr) return std::make_shared<const Index>();
+  const Shelved& shelved = *found;
 
   Index index;
   for (const auto& [generation, bytes] : shelved.segment_bytes) {
@@ -98,43 +78,47 @@ std::shared_ptr<const Shelf::Index> Shelf::index_of(Window window) {
     for (const IndexEntry& entry : *entries) {
       if (!shelved.hides(generation, entry.stream)) later.push_back({entry, generation});
     }
+    if (index.empty()) {
+      index = std::move(later);
+      continue;
+    }
     Index both;
     both.reserve(std::max(later.size(), index.size()));
     std::ranges::set_union(later, index, std::back_inserter(both), {}, &Location::stream, &Location::stream);
     index = std::move(both);
   }
-  std::erase(cached_, window);
-  if (cached_.size() >= cached_indexes_max) {
-    if (const auto oldest = windows_.find(cached_.front()); oldest != windows_.end())
-      oldest->second.index.reset();
-    cached_.pop_front();
-  }
-  cached_.push_back(window);
-  return shelved.index = std::make_shared<const Index>(std::move(index));
+  if (indexes_.size() == cached_indexes_max) indexes_.pop_front();
+  return indexes_.emplace_back(window, std::make_shared<const Index>(std::move(index))).second;
+}
+
+void Shelf::forget_index(Window window) {
+  std::erase_if(indexes_, [&](const auto& cached) { return cached.first == window; });
 }
 
 void Shelf::note_damage(Window window, std::uint32_t generation, const std::optional<IndexEntry>& block) {
-  const auto found = windows_.find(window);
+  Shelved* found = catalogue_.find(window);
   // A segment that was replaced while it was being read is no loss.
-  if (found == windows_.end() || !found->second.segment_bytes.contains(generation)) return;
-  Shelved& shelved = found->second;
+  if (found == nullptr || !found->segment_bytes.contains(generation)) return;
+  Shelved& shelved = *found;
   if (shelved.hides(generation, block ? std::optional(block->stream) : std::nullopt)) return;
   log::warn("{} is damaged, in {}", SegmentId{window, generation}.name(),
             block ? fmt::format("the block of stream {}", block->stream) : "its index");
   shelved.damage.push_back({generation, block, ++damage_count_});
   ++damage_standing_;
-  shelved.index.reset();
+  forget_index(window);
   shelved.summary.clear();
 }
 
 void Shelf::publish_totals() {
-  oldest_ = windows_.empty() ? archive::window_end : windows_.begin()->first;
-  newest_ = windows_.empty() ? 0 : windows_.rbegin()->first;
+  const std::vector<Window> first = catalogue_.windows(0, archive::window_end, 1);
+  const std::vector<Window> latest = catalogue_.latest(typical_of_windows);
+  oldest_ = first.empty() ? archive::window_end : first.front();
+  newest_ = latest.empty() ? 0 : latest.front();
   std::vector<std::uint64_t> sizes;
-  for (auto window = windows_.rbegin(); window != windows_.rend() && sizes.size() < typical_of_windows;
-       ++window) {
+  for (const Window window : latest) {
     sizes.push_back(0);
-    for (const auto& [generation, bytes] : window->second.segment_bytes) sizes.back() += bytes;
+    for (const auto& [generation, bytes] : catalogue_.find_or_add(window).segment_bytes)
+      sizes.back() += bytes;
   }
   std::ranges::sort(sizes);
   typical_window_bytes_ = sizes.empty() ? 0 : sizes[sizes.size() / 2];
@@ -143,7 +127,8 @@ void Shelf::publish_totals() {
 archive::WindowListing Shelf::list(Window window, std::span<const Stream> streams) {
   const std::scoped_lock lock(mutex_);
   const auto index = index_of(window);
-  archive::WindowListing listing{window, windows_.contains(window) && windows_[window].is_damaged()};
+  const Shelved* shelved = catalogue_.find(window);
+  archive::WindowListing listing{window, shelved != nullptr && shelved->is_damaged()};
   const auto include = [&](const Location& at) {
     listing.blocks.push_back({at.stream, at.fingerprint, at.size});
   };
@@ -156,9 +141,9 @@ archive::WindowListing Shelf::list(Window window, std::span<const Stream> stream
 
 archive::WindowSummary Shelf::summarize(Window window) {
   const std::scoped_lock lock(mutex_);
-  const auto found = windows_.find(window);
-  if (found == windows_.end()) return {window, false, std::vector<Fingerprint>(shard_count_)};
-  Shelved& shelved = found->second;
+  Shelved* found = catalogue_.find(window);
+  if (found == nullptr) return {window, false, std::vector<Fingerprint>(shard_count_)};
+  Shelved& shelved = *found;
   if (shelved.summary.empty()) {
     std::vector<Bytes> contents(shard_count_);
     const auto index = index_of(window);
@@ -203,8 +188,8 @@ Block Shelf::load(BlockKey key) {
 
 bool Shelf::is_damaged(BlockKey key) const {
   const std::scoped_lock lock(mutex_);
-  const auto found = windows_.find(key.window);
-  return found != windows_.end() && std::ranges::any_of(found->second.damage, [&](const Damage& known) {
+  const Shelved* shelved = catalogue_.find(key.window);
+  return shelved != nullptr && std::ranges::any_of(shelved->damage, [&](const Damage& known) {
            return known.standing && (!known.block || known.block->stream == key.stream);
          });
 }
@@ -213,7 +198,7 @@ std::uint64_t Shelf::scrub(Window window) {
   std::shared_ptr<const Index> index;
   {
     const std::scoped_lock lock(mutex_);
-    if (windows_.contains(window)) windows_[window].index.reset();
+    forget_index(window);
     index = index_of(window);
   }
   std::uint64_t checked = 0;
@@ -223,7 +208,7 @@ std::uint64_t Shelf::scrub(Window window) {
 
 SegmentId Shelf::next_segment(Window window) {
   const std::scoped_lock lock(mutex_);
-  return {window, ++windows_[window].last_generation};
+  return {window, ++catalogue_.find_or_add(window).last_generation};
 }
 
 bool Shelf::add(Window window, std::vector<Addition> additions) {
@@ -266,18 +251,18 @@ void Shelf::install(SegmentId id, std::uint64_t bytes, std::uint32_t replaces_fr
   std::vector<SegmentId> replaced;
   {
     const std::scoped_lock lock(mutex_);
-    Shelved& shelved = windows_[id.window];
+    Shelved& shelved = catalogue_.find_or_add(id.window);
     for (auto old = shelved.segment_bytes.lower_bound(replaces_from); old != shelved.segment_bytes.end();) {
       replaced.push_back({id.window, old->first});
       bytes_ -= old->second;
       old = shelved.segment_bytes.erase(old);
     }
     if (bytes > 0) bytes_ += shelved.segment_bytes[id.generation] = bytes;
-    shelved.index.reset();
+    forget_index(id.window);
     shelved.summary.clear();
     if (shelved.segment_bytes.empty()) {
       damage_standing_ -= std::ranges::count_if(shelved.damage, &Damage::standing);
-      windows_.erase(id.window);
+      catalogue_.erase(id.window);
     } else {
       std::erase_if(shelved.damage, [&](const Damage& known) {
         return !known.standing && known.generation >= replaces_from;
@@ -295,7 +280,7 @@ void Shelf::tidy(Window window) {
   std::uint64_t damage_before = 0;
   {
     const std::scoped_lock lock(mutex_);
-    Shelved& shelved = windows_[window];
+    Shelved& shelved = catalogue_.find_or_add(window);
     if (shelved.damage.empty() && shelved.segment_bytes.size() <= segments_per_window_max) return;
     index = index_of(window);
     for (Damage& known : shelved.damage) {
@@ -330,8 +315,9 @@ void Shelf::tidy(Window window) {
 void Shelf::write_off(Window window, std::uint64_t damage_count) {
   {
     const std::scoped_lock lock(mutex_);
-    if (!windows_.contains(window)) return;
-    for (Damage& known : windows_[window].damage) {
+    Shelved* shelved = catalogue_.find(window);
+    if (shelved == nullptr) return;
+    for (Damage& known : shelved->damage) {
       if (known.number <= damage_count && std::exchange(known.standing, false)) --damage_standing_;
     }
   }
@@ -345,8 +331,8 @@ void Shelf::expire(std::span<const Window> windows) {
     const std::scoped_lock lock(mutex_);
     for (const Window window : windows) {
       // One span grows for as long as nothing is kept in between.
-      const auto kept = expired_.empty() ? windows_.end() : windows_.lower_bound(expired_.back().until);
-      if (kept != windows_.end() && kept->first == window) {
+      if (!expired_.empty() &&
+          catalogue_.windows(expired_.back().until, window + 1, 1) == std::vector{window}) {
         expired_.back().until = window + 1;
       } else if (expired_.empty() || window < expired_.back().from || window >= expired_.back().until) {
         expired_.push_back({window, window + 1});

@@ -2,10 +2,9 @@
 
 #include <atomic>
 #include <deque>
-#include <map>
 #include <mutex>
 
-#include "store/segment.hpp"
+#include "store/catalogue.hpp"
 
 namespace meridian::store {
 
@@ -24,7 +23,7 @@ struct Addition {
 // block has been added again or `write_off` is called, and only then are the bad bytes removed.
 class Shelf {
  public:
-  Shelf(Disk& disk, std::size_t shard_count) : disk_(disk), shard_count_(shard_count) {}
+  Shelf(Disk& disk, std::size_t shard_count) : disk_(disk), shard_count_(shard_count), catalogue_(disk) {}
 
   // Reading.
   [[nodiscard]] std::vector<Window> windows(Window from, Window until, std::size_t count_max) const;
@@ -60,22 +59,6 @@ class Shelf {
   };
   using Index = std::vector<Location>;  // By stream: the latest sound block of each.
 
-  struct Damage {
-    std::uint32_t generation = 0;
-    std::optional<IndexEntry> block;  // Nothing if the segment's own index is lost.
-    std::uint64_t number = 0;
-    bool standing = true;
-  };
-  struct Shelved {
-    std::map<std::uint32_t, std::uint64_t> segment_bytes;  // By generation.
-    std::uint32_t last_generation = 0;
-    std::vector<Damage> damage;
-    std::shared_ptr<const Index> index;  // Cached.
-    std::vector<Fingerprint> summary;    // Cached.
-
-    [[nodiscard]] bool is_damaged() const;
-    [[nodiscard]] bool hides(std::uint32_t generation, std::optional<Stream> stream) const;
-  };
   struct Expired {
     Window from = 0;
     Window until = 0;
@@ -84,6 +67,7 @@ class Shelf {
 
   // With the mutex held.
   std::shared_ptr<const Index> index_of(Window window);
+  void forget_index(Window window);
   void note_damage(Window window, std::uint32_t generation, const std::optional<IndexEntry>& block);
   void publish_totals();
 
@@ -96,8 +80,8 @@ class Shelf {
   Disk& disk_;
   std::size_t shard_count_;
   mutable std::mutex mutex_;
-  std::map<Window, Shelved> windows_;
-  std::deque<Window> cached_;  // Oldest first.
+  mutable Catalogue catalogue_;
+  std::deque<std::pair<Window, std::shared_ptr<const Index>>> indexes_;  // Those last read, the oldest first.
   std::vector<Expired> expired_;
   std::atomic<std::uint64_t> bytes_{0};
   std::atomic<std::uint64_t> damage_count_{0};
