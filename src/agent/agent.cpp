@@ -107,7 +107,7 @@ class Agent {
                     if (std::exchange(config_, configuration->tag) != configuration->tag)
                       sender_.set_configuration(*configuration);
                     sender_.submit(wall_clock(), placement ? placement->slot : 0, frame,
-                                   prover_.prove(*configuration, frame));
+                                   prover_.prove_next(*configuration, frame, last_link_));
                   });
   }
 
@@ -164,6 +164,7 @@ class Agent {
   const StationId id_;
   site::SitePtr site_;
   frames::Prover prover_;
+  frames::ChainLink last_link_{};
   std::filesystem::path folder_;
   std::unique_ptr<Disk> disk_;
   net::Socket lock_;

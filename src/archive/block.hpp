@@ -120,6 +120,10 @@ class Block {
   [[nodiscard]] const Configuration* find_configuration(wire::ConfigTag tag) const;
   void add_configuration(const Configuration& configuration);
 
+  // A reader's note that it has found an item's proof good. It is never stored or sent.
+  void mark_proved(std::size_t index) { entries_[index].proved = true; }
+  [[nodiscard]] bool is_proved(std::size_t index) const { return entries_[index].proved; }
+
   [[nodiscard]] std::size_t content_bytes() const { return data_.size(); }
   // Equal for blocks with the same items, whoever delivered them and when.
   [[nodiscard]] Fingerprint fingerprint() const;
@@ -133,6 +137,7 @@ class Block {
     NodeId via;
     std::uint16_t delay_ms;
     std::uint8_t proof_size;
+    bool proved = false;
   };
 
   template <class T>

@@ -12,6 +12,18 @@ bool says_the_same(const CheckedFrame& left, const CheckedFrame& right) {
          std::ranges::equal(std::as_bytes(left.values_pu), std::as_bytes(right.values_pu));
 }
 
+// Null if it is missing or malformed: a concentrator can store any bytes as a configuration.
+frames::ConfigurationPtr parse_stored(const Block& block, wire::ConfigTag tag) {
+  const Configuration* stored = block.find_configuration(tag);
+  try {
+    return stored == nullptr
+               ? nullptr
+               : frames::parse_configuration(static_cast<StationId>(block.key().stream), *stored->bytes);
+  } catch (const Malformed&) {
+    return nullptr;
+  }
+}
+
 }  // namespace
 
 std::string_view to_string(Judgement judgement) {
@@ -30,25 +42,30 @@ std::string CheckedFrame::quality() const {
 }
 
 FrameChecker::FrameChecker(const site::SitePtr& site, Proofs proofs)
-    : rate_(site->settings.rate), proofs_(proofs) {
-  const auto secret = site::estimators_secret(*site);
-  has_mac_secret_ = secret.has_value();
-  verifier_.emplace(site, secret);
+    : rate_(site->settings.rate), proofs_(proofs), verifier_(site, site::estimators_secret(*site)) {}
+
+void FrameChecker::follow_chain(Block& block, SlotRange range) const {
+  if (proofs_ != Proofs::all) return;
+  frames::ConfigurationPtr configuration;
+  frames::Verifier::Voucher voucher;
+  for (std::size_t first = block.lower_bound(range.from), index = block.lower_bound(range.until);
+       index-- > first;) {
+    const wire::FrameRecord record = block.frame(index);
+    if (!frames::Verifier::is_chained(record.proof)) continue;
+    if (!configuration || configuration->tag != record.config)
+      configuration = parse_stored(block, record.config);
+    if (configuration && verifier_.verify_earlier(*configuration, record, voucher)) block.mark_proved(index);
+  }
 }
 
 const frames::Decoder* FrameChecker::find_decoder(const Block& block, wire::ConfigTag tag,
                                                   const grid::ModelPtr& model) {
   Prepared& prepared = prepared_[{block.key().stream, tag}];
   if (prepared.model != model) {
-    const Configuration* configuration = block.find_configuration(tag);
-    if (configuration == nullptr) return nullptr;
+    if (block.find_configuration(tag) == nullptr) return nullptr;
     prepared = {model};
-    try {
-      const auto station = static_cast<StationId>(block.key().stream);
-      prepared.decoder.emplace(frames::parse_configuration(station, *configuration->bytes), *model, rate_);
-    } catch (const Malformed&) {
-      return nullptr;  // A concentrator can store any bytes as a configuration.
-    }
+    if (auto configuration = parse_stored(block, tag))
+      prepared.decoder.emplace(std::move(configuration), *model, rate_);
   }
   return prepared.decoder ? &*prepared.decoder : nullptr;
 }
@@ -78,14 +95,16 @@ std::span<const CheckedFrame> FrameChecker::check_slot(const Block& block, std::
     frame.decoder = decoder;
     if (frame.decoded.unusable == estimation::Reason::undecodable_frame) continue;
 
-    const bool can_verify = station->signing == grid::Signing::ed25519 || has_mac_secret_;
     if (!station->is_signed()) {
       frame.judgement = Judgement::unsigned_station;
-    } else if (!record.proof.empty() && (!can_verify || (proofs_ == Proofs::in_conflicts && count == 1))) {
+    } else if (block.is_proved(first + at)) {
+      frame.judgement = Judgement::verified;
+    } else if (verifier_.lacks_key_for(record) ||
+               (!record.proof.empty() && proofs_ == Proofs::in_conflicts && count == 1)) {
       frame.judgement = Judgement::unverified;
     } else {
-      frame.judgement = verifier_->verify(decoder->configuration(), record) ? Judgement::bad_signature
-                                                                            : Judgement::verified;
+      frame.judgement =
+          verifier_.verify(decoder->configuration(), record) ? Judgement::bad_signature : Judgement::verified;
     }
     const auto repeats = [&](const CheckedFrame& earlier) {
       return earlier.is_reading() && says_the_same(earlier, frame);

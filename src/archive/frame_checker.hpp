@@ -37,13 +37,16 @@ struct CheckedFrame {
 
 enum class Proofs : std::uint8_t {
   all,
-  in_conflicts,  // A lone frame is taken unverified. For plots: a signature takes 50 us.
+  in_conflicts,  // A lone frame is taken unverified. A signature that isn't chained takes 50 us.
 };
 
 // One thread at a time.
 class FrameChecker {
  public:
   FrameChecker(const site::SitePtr& site, Proofs proofs);
+
+  // Proves the chained frames of the range for about one signature check, which spares `check_slot` one each.
+  void follow_chain(Block& block, SlotRange range) const;
 
   // All the frames of the slot that starts at `index` in the block, and moves `index` past them. `model` is
   // the model of that slot. The result lasts until the next call.
@@ -60,8 +63,7 @@ class FrameChecker {
 
   SlotRate rate_;
   Proofs proofs_;
-  bool has_mac_secret_ = false;
-  std::optional<frames::Verifier> verifier_;
+  frames::Verifier verifier_;
   std::map<std::pair<Stream, wire::ConfigTag>, Prepared> prepared_;
   std::vector<CheckedFrame> frames_;
   std::vector<Complex> values_;

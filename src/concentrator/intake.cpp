@@ -122,11 +122,21 @@ void Intake::take_recent(Instant now, const Arrival& arrival, SlotCopies& copies
   const std::uint64_t fingerprint = fingerprint_of(arrival.record);
   if (std::ranges::count(copies.fingerprints, fingerprint) == 0) {
     if (arrival.station.signing == grid::Signing::ed25519) return check_rival(now, arrival, copies);
-    const bool has_mac = arrival.station.signing == grid::Signing::mac;
-    if (copies.passed < (has_mac ? wire::feed_mac_copies_max : wire::feed_copies_max))
-      pass_on(now, arrival, copies);
+    if (arrival.station.signing == grid::Signing::mac) return sift_mac_rival(now, arrival, copies);
+    if (copies.passed < wire::feed_copies_max) pass_on(now, arrival, copies);
   }
   save_extra(now, arrival);
+}
+
+// A bad tag proves a forgery. A good one proves nothing, as every concentrator could have made it, so it
+// shuts no later frame out.
+void Intake::sift_mac_rival(Instant now, const Arrival& arrival, SlotCopies& copies) {
+  const frames::Verifier& verifier = rivals_.verifier();
+  const bool checkable = !verifier.lacks_key_for(arrival.record);
+  if (checkable && verifier.verify(*arrival.configuration, arrival.record))
+    return refuse(arrival.station, arrival.origin);
+  if (copies.passed < wire::feed_mac_copies_max) pass_on(now, arrival, copies);
+  checkable && !std::exchange(copies.proved, true) ? save(now, arrival) : save_extra(now, arrival);
 }
 
 void Intake::check_rival(Instant now, const Arrival& arrival, const SlotCopies& copies) {

@@ -45,6 +45,7 @@ class Intake {
 
   void take_recent(Instant now, const Arrival& arrival, SlotCopies& copies);
   void check_rival(Instant now, const Arrival& arrival, const SlotCopies& copies);
+  void sift_mac_rival(Instant now, const Arrival& arrival, SlotCopies& copies);
   void on_verdict(Instant now, const RivalChecker::Rival& rival, bool genuine);
   void use_configuration(const Arrival& arrival);
   void pass_on(Instant now, const Arrival& arrival, SlotCopies& copies);

@@ -38,8 +38,10 @@ class RivalChecker {
   RivalChecker(node::Host& host, const site::SitePtr& site, OnVerdict on_verdict);
 
   void on_site(const site::SitePtr& site) {
-    verifier_ = std::make_shared<frames::Verifier>(site, std::nullopt);
+    verifier_ = std::make_shared<frames::Verifier>(site, site::mac_secrets(*site, Role::concentrator),
+                                                   Role::concentrator);
   }
+  [[nodiscard]] const frames::Verifier& verifier() const { return *verifier_; }
   // False if the station's oldest rival had to be dropped with no verdict.
   bool add(Origin origin, const frames::ConfigurationPtr& configuration, const wire::FrameRecord& record);
   // Call it once the sockets have been read.

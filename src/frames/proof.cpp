@@ -5,70 +5,150 @@
 namespace meridian::frames {
 namespace {
 
-// Every part but the last has a fixed size, so no two different sets of parts give the same bytes.
-// The view lasts until this thread's next call.
-ByteView proved_bytes(const StationConfiguration& configuration, std::uint16_t key_id, ByteView frame) {
+using estimation::Reason;
+
+constexpr std::size_t key_id_size = sizeof(std::uint16_t);
+constexpr std::size_t chained_size = key_id_size + sizeof(ChainLink) + sizeof(trust::Signature);
+constexpr std::size_t mac_proof_size = key_id_size + sizeof(trust::Mac) + 2 * sizeof(trust::Tag);
+
+// Every part but the frame has a size that the label fixes, so no two different sets of parts give the same
+// bytes. The buffer is this thread's, and lasts until its next call.
+Bytes& proved_bytes(const StationConfiguration& configuration, std::uint16_t key_id, ByteView frame,
+                    ByteView link = {}) {
   thread_local Bytes bytes;
   bytes.clear();
   Writer writer(bytes);
-  writer.raw(as_bytes("meridian frame 1"));
+  writer.raw(as_bytes(link.empty() ? "meridian frame 1" : "meridian chain 1"));
   writer(configuration.station, key_id, configuration.hash);
+  writer.raw(link);
   writer.raw(frame);
   return bytes;
 }
 
+// It covers the configuration, which gives the frame's bytes their meaning.
+ChainLink link_to(const StationConfiguration& configuration, ByteView frame, ByteView proof) {
+  thread_local Bytes bytes;
+  bytes.assign(proof.begin(), proof.end());
+  Writer(bytes).raw(frame);
+  return trust::compute_mac(configuration.hash, bytes);
+}
+
+ByteView link_in(ByteView chained_proof) { return chained_proof.subspan(key_id_size, sizeof(ChainLink)); }
+
 }  // namespace
 
-Prover::Prover(const site::StationSecret& secret) : key_id_(secret.key_id) {
-  if (secret.signing == grid::Signing::ed25519) key_ = trust::SigningKey(secret.secret);
-  if (secret.signing == grid::Signing::mac) key_ = secret.secret;
+Prover::Prover(const site::StationSecret& secret) : secret_(secret) {
+  if (secret.signing == grid::Signing::ed25519) signing_key_.emplace(secret.secret);
 }
 
 Bytes Prover::prove(const StationConfiguration& configuration, ByteView frame) const {
   Bytes proof;
-  if (std::holds_alternative<std::monostate>(key_)) return proof;
-  proof.reserve(sizeof key_id_ + sizeof(trust::Signature));
-  Writer writer(proof);
-  writer(key_id_);
-  const ByteView message = proved_bytes(configuration, key_id_, frame);
-  if (const auto* key = std::get_if<trust::SigningKey>(&key_)) {
-    writer.raw(key->sign(message));
+  if (secret_.signing == grid::Signing::none) return proof;
+  proof.reserve(key_id_size + sizeof(trust::Signature));
+  Writer{proof}(secret_.key_id);
+  Bytes& message = proved_bytes(configuration, secret_.key_id, frame);
+  const auto append = [&](ByteView part) {
+    Writer(proof).raw(part);
+    Writer(message).raw(part);
+  };
+  if (signing_key_) {
+    append(signing_key_->sign(message));
   } else {
-    writer.raw(trust::compute_mac(std::get<trust::Secret>(key_), message));
+    append(trust::compute_mac(secret_.secret, message));
+    append(trust::compute_tag(secret_.for_stores, message));
+    append(trust::compute_tag(secret_.for_concentrators, message));
   }
   return proof;
 }
 
-Verifier::Verifier(site::SitePtr site, const std::optional<site::MacSecrets>& estimators_secret)
-    : site_(std::move(site)) {
-  for (const site::StationKey& key : site_->station_keys) {
-    mac_keys_.push_back(estimators_secret && key.public_key.empty()
-                            ? estimators_secret->key_for(key.station, key.key_id)
-                            : std::nullopt);
+Bytes Prover::prove_next(const StationConfiguration& configuration, ByteView frame, ChainLink& last) const {
+  if (!signing_key_) return prove(configuration, frame);
+  Bytes proof;
+  proof.reserve(chained_size);
+  Writer writer(proof);
+  writer(secret_.key_id);
+  writer.raw(last);
+  writer.raw(signing_key_->sign(proved_bytes(configuration, secret_.key_id, frame, last)));
+  last = link_to(configuration, frame, proof);
+  return proof;
+}
+
+Verifier::Verifier(site::SitePtr site, const std::optional<site::MacSecrets>& secrets, Role role)
+    : site_(std::move(site)), mac_keys_(site_->station_keys.size()) {
+  std::optional<site::MacSecrets> of_role;
+  for (const auto& [holder, member] :
+       {std::pair(Role::estimator, &MacKeys::estimators), std::pair(Role::store, &MacKeys::stores),
+        std::pair(Role::concentrator, &MacKeys::concentrators)}) {
+    if (of_role) of_role = of_role->for_next_role();
+    if (holder == role) of_role = secrets;
+    for (std::size_t index = 0; of_role && index < mac_keys_.size(); ++index) {
+      const site::StationKey& key = site_->station_keys[index];
+      if (key.public_key.empty()) mac_keys_[index].*member = of_role->key_for(key.station, key.key_id);
+    }
   }
 }
 
-std::optional<estimation::Reason> Verifier::verify(const StationConfiguration& configuration,
-                                                   const wire::FrameRecord& record) const {
-  using estimation::Reason;
-  if (record.proof.empty()) return Reason::missing_signature;
-  if (record.proof.size() < sizeof(std::uint16_t) || configuration.station != record.station) {
-    return Reason::bad_signature;
-  }
-  Reader proof(record.proof);
-  const std::pair name{record.station, proof.read<std::uint16_t>()};
+const site::StationKey* Verifier::find_key(const wire::FrameRecord& record) const {
+  if (record.proof.size() < key_id_size) return nullptr;
+  const std::pair name{record.station, Reader(record.proof).read<std::uint16_t>()};
   const auto name_of = [](const site::StationKey& key) { return std::pair{key.station, key.key_id}; };
   const auto& keys = site_->station_keys;
   const auto key = std::ranges::lower_bound(keys, name, {}, name_of);
-  if (key == keys.end() || name_of(*key) != name || record.slot < key->from_slot ||
-      record.slot >= key->until_slot) {
-    return Reason::bad_signature;
-  }
-  const ByteView message = proved_bytes(configuration, key->key_id, record.frame);
-  const auto& mac_key = mac_keys_[key - keys.begin()];
-  const bool good = key->public_key.empty() ? mac_key && trust::verify_mac(*mac_key, message, proof.rest())
-                                            : trust::verify_signature(key->public_key, message, proof.rest());
+  const bool valid = key != keys.end() && name_of(*key) == name && key->from_slot <= record.slot &&
+                     record.slot < key->until_slot;
+  return valid ? &*key : nullptr;
+}
+
+std::optional<Reason> Verifier::verify(const StationConfiguration& configuration,
+                                       const wire::FrameRecord& record) const {
+  if (record.proof.empty()) return Reason::missing_signature;
+  const site::StationKey* key = find_key(record);
+  if (key == nullptr || configuration.station != record.station) return Reason::bad_signature;
+  const ByteView link = is_chained(record.proof) ? link_in(record.proof) : ByteView{};
+  const bool good = key->public_key.empty()
+                        ? verify_mac(configuration, record, *key)
+                        : trust::verify_signature(
+                              key->public_key, proved_bytes(configuration, key->key_id, record.frame, link),
+                              record.proof.subspan(key_id_size + link.size()));
   return good ? std::nullopt : std::optional{Reason::bad_signature};
+}
+
+// A role checks the tags of the roles after it too. Otherwise anyone could make a genuine frame into many.
+bool Verifier::verify_mac(const StationConfiguration& configuration, const wire::FrameRecord& record,
+                          const site::StationKey& key) const {
+  const MacKeys& keys = mac_keys_of(key);
+  if (record.proof.size() != mac_proof_size || !keys.concentrators) return false;
+  Bytes& message = proved_bytes(configuration, key.key_id, record.frame);
+  Reader proof(record.proof.subspan(key_id_size));
+  const auto holds = [&](const std::optional<trust::Secret>& secret, std::size_t size, const auto& verify) {
+    const ByteView part = proof.raw(size);
+    const bool good = !secret || verify(*secret, message, part);
+    Writer(message).raw(part);
+    return good;
+  };
+  return holds(keys.estimators, sizeof(trust::Mac), trust::verify_mac) &&
+         holds(keys.stores, sizeof(trust::Tag), trust::verify_tag) &&
+         holds(keys.concentrators, sizeof(trust::Tag), trust::verify_tag);
+}
+
+bool Verifier::lacks_key_for(const wire::FrameRecord& record) const {
+  const site::StationKey* key = find_key(record);
+  return key != nullptr && key->public_key.empty() && !mac_keys_of(*key).concentrators;
+}
+
+bool Verifier::is_chained(ByteView proof) { return proof.size() == chained_size; }
+
+// Only the holder of a key can vouch, and only for frames that it could as well have signed.
+bool Verifier::verify_earlier(const StationConfiguration& configuration, const wire::FrameRecord& record,
+                              Voucher& voucher) const {
+  const site::StationKey* key = is_chained(record.proof) ? find_key(record) : nullptr;
+  if (key == nullptr) return false;
+  const bool vouched =
+      key == voucher.key && link_to(configuration, record.frame, record.proof) == voucher.link;
+  if (!vouched && verify(configuration, record)) return false;
+  voucher.key = key;
+  std::ranges::copy(link_in(record.proof), voucher.link.begin());
+  return true;
 }
 
 }  // namespace meridian::frames

@@ -1,9 +1,16 @@
 #pragma once
 
-// A proof is a key id (16 bits, little-endian) and then an Ed25519 signature or a MAC. It covers a label, the
-// station id, the key id, the SHA-256 of the station's configuration frame, and the whole data frame.
-
-#include <variant>
+// A proof shows that a frame is its station's. It starts with a key id, and covers a label, the station id,
+// the key id, the SHA-256 of the station's configuration frame, and the whole data frame. Then comes one of:
+//
+//   - An Ed25519 signature.
+//   - A link to the station's frame before, and a signature that covers the link too. A reader of the archive
+//     then checks one signature for a whole run of frames.
+//   - A MAC for the estimators, a tag for the stores and a tag for the concentrators, each under that role's
+//     key and covering those before it. So every role can tell forgeries from the genuine frame, and none can
+//     forge for a role before it.
+//
+// docs/acknowledged-link.md has the bytes.
 
 #include "estimation/state.hpp"
 #include "frames/station_configuration.hpp"
@@ -11,32 +18,63 @@
 
 namespace meridian::frames {
 
+// A hash of one frame with its configuration and proof. All zero before a station's first frame.
+using ChainLink = trust::Mac;
+
 class Prover {
  public:
   explicit Prover(const site::StationSecret& secret);
 
   // Safe on any thread. Empty for Signing::none.
   [[nodiscard]] Bytes prove(const StationConfiguration& configuration, ByteView frame) const;
+  // For a station's frames in their order. It links a signature to `last`, which then becomes this frame's.
+  [[nodiscard]] Bytes prove_next(const StationConfiguration& configuration, ByteView frame,
+                                 ChainLink& last) const;
 
  private:
-  std::uint16_t key_id_;
-  std::variant<std::monostate, trust::SigningKey, trust::Secret> key_;
+  site::StationSecret secret_;
+  std::optional<trust::SigningKey> signing_key_;
 };
 
 // Immutable, and so safe on any thread. Make a new one when the site changes.
 class Verifier {
  public:
-  // Without the estimators' secret (site::estimators_secret), every MAC is a bad signature.
-  Verifier(site::SitePtr site, const std::optional<site::MacSecrets>& estimators_secret);
+  // `secrets` are those of `role` (site::mac_secrets). Without them, every MAC is a bad signature. Only an
+  // estimator's check of a MAC proves it: the other roles' is good for sifting.
+  Verifier(site::SitePtr site, const std::optional<site::MacSecrets>& secrets, Role role = Role::estimator);
 
   // Nothing if the record is proved by a key of its station that is valid at record.slot; otherwise
   // missing_signature or bad_signature. That record.slot is the frame's own is for the Decoder to check.
   [[nodiscard]] std::optional<estimation::Reason> verify(const StationConfiguration& configuration,
                                                          const wire::FrameRecord& record) const;
+  // It names a valid MAC key that this machine lacks, so that failing `verify` says nothing about it.
+  [[nodiscard]] bool lacks_key_for(const wire::FrameRecord& record) const;
+
+  // What the last proved frame says of the one before it.
+  struct Voucher {
+    const site::StationKey* key = nullptr;
+    ChainLink link{};
+  };
+  static bool is_chained(ByteView proof);
+  // For one station's chained frames, from the latest to the earliest. A frame that is vouched for takes a
+  // hash, and any other a signature check.
+  [[nodiscard]] bool verify_earlier(const StationConfiguration& configuration,
+                                    const wire::FrameRecord& record, Voucher& voucher) const;
 
  private:
+  struct MacKeys {
+    std::optional<trust::Secret> estimators, stores, concentrators;
+  };
+
+  [[nodiscard]] const site::StationKey* find_key(const wire::FrameRecord& record) const;
+  [[nodiscard]] const MacKeys& mac_keys_of(const site::StationKey& key) const {
+    return mac_keys_[&key - site_->station_keys.data()];
+  }
+  [[nodiscard]] bool verify_mac(const StationConfiguration& configuration, const wire::FrameRecord& record,
+                                const site::StationKey& key) const;
+
   site::SitePtr site_;
-  std::vector<std::optional<trust::Secret>> mac_keys_;  // In the order of Site::station_keys.
+  std::vector<MacKeys> mac_keys_;  // In the order of Site::station_keys.
 };
 
 }  // namespace meridian::frames

@@ -21,9 +21,7 @@ constexpr Duration concentrator_saves_for = 90s;
 constexpr std::size_t item_cost_bytes = 32;  // Even an empty frame takes memory and a place in the log.
 constexpr std::size_t opening_cost_bytes = 32 << 10;
 
-// For each concentrator in one slot. Where the genuine frame can't be told from the rest, more are kept.
-constexpr std::uint8_t versions_max = 2;
-constexpr std::uint8_t unverifiable_versions_max = 32;
+constexpr std::size_t versions_max = 2;  // For each concentrator in one slot.
 
 // For each concentrator in one block. Five stores' worth of it still fits in one message.
 constexpr std::size_t block_bytes_max = archive::window_slots * route_bytes_per_slot;
@@ -61,15 +59,11 @@ bool has_filled(const archive::Block& block, NodeId concentrator, bool new_confi
 
 }  // namespace
 
-Admission::Admission(site::SitePtr site)
-    : mac_secret_(site::estimators_secret(*site)), verifier_(site, mac_secret_) {
-  on_site(std::move(site));
-}
+Admission::Admission(site::SitePtr site) : verifier_(site, std::nullopt) { on_site(std::move(site)); }
 
 void Admission::on_site(site::SitePtr site) {
   site_ = std::move(site);
-  mac_secret_ = site::estimators_secret(*site_);
-  verifier_ = {site_, mac_secret_};
+  verifier_ = {site_, site::mac_secrets(*site_, Role::store), Role::store};
   for (auto route = routes_.begin(); route != routes_.end(); ++route) route.value().allowed = false;
   std::unordered_map<std::string_view, NodeId> concentrators;
   for (const site::NodeSpec& node : site_->nodes) {
@@ -84,9 +78,7 @@ void Admission::on_site(site::SitePtr site) {
         Route& route = routes_[route_key(concentrator->second, station.id)];
         route.allowed = true;
         route.concentrator = concentrator->second;
-        route.verifiable = station.signing == grid::Signing::ed25519 || (station.is_signed() && mac_secret_);
-        route.versions_per_slot_max =
-            station.is_signed() && !route.verifiable ? unverifiable_versions_max : versions_max;
+        route.is_signed |= station.is_signed();
         route.frame_allowance_bytes =
             allowance_base_bytes + allowance_per_channel_bytes * station.channel_count;
       }
@@ -141,7 +133,7 @@ Outcome Admission::check_new_frame(Instant now, Route& route, const wire::FrameR
   if (record.frame.size() > frames::data_frame_bytes_max) return Outcome::over_cap;
   const std::size_t versions = block != nullptr ? versions_from(*block, route.concentrator, record.slot) : 0;
   const bool new_configuration = block == nullptr || block->find_configuration(record.config) == nullptr;
-  const bool capped = versions >= route.versions_per_slot_max ||
+  const bool capped = versions >= versions_max ||
                       (block != nullptr && has_filled(*block, route.concentrator, new_configuration));
   if (!capped) {
     const std::size_t bytes = record.frame.size() + record.proof.size();
@@ -154,7 +146,9 @@ Outcome Admission::check_new_frame(Instant now, Route& route, const wire::FrameR
         bytes - free_bytes + configuration_bytes + (free_bytes == 0 ? item_cost_bytes : 0);
     if (cost == 0 || charge(now, route, cost)) return Outcome::saved;
   }
-  if (!route.verifiable) return capped ? Outcome::over_cap : Outcome::try_later;
+  if (!route.is_signed) return capped ? Outcome::over_cap : Outcome::try_later;
+  // It may be the genuine frame, so its station must keep it until this machine has been given the secret.
+  if (verifier_.lacks_key_for(record)) return Outcome::try_later;
 
   Sender& sender = senders_[route.concentrator];
   if (sender.second.passed(now)) {

@@ -36,8 +36,7 @@ class Admission {
   struct Route {
     NodeId concentrator = 0;
     bool allowed = false;
-    bool verifiable = false;
-    std::uint8_t versions_per_slot_max = 0;
+    bool is_signed = false;
     std::uint32_t frame_allowance_bytes = 0;
     Credit credit;
     archive::Configuration configuration;  // The last one sent; null bytes if none.
@@ -67,7 +66,6 @@ class Admission {
                                 const archive::Configuration& configuration) const;
 
   site::SitePtr site_;
-  std::optional<site::MacSecrets> mac_secret_;  // Not every store's machine is trusted with it.
   frames::Verifier verifier_;
   tsl::robin_map<std::uint32_t, Route, archive::IdHash> routes_;
   std::unordered_map<NodeId, Sender> senders_;

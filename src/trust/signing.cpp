@@ -66,4 +66,15 @@ bool verify_mac(const Secret& key, ByteView message, ByteView mac) {
          crypto_verify_16(compute_mac(key, message).data(), mac.data()) == 0;
 }
 
+Tag compute_tag(const Secret& key, ByteView message) {
+  Tag tag;
+  crypto_shorthash(tag.data(), message.data(), message.size(), key.data());
+  return tag;
+}
+
+bool verify_tag(const Secret& key, ByteView message, ByteView tag) {
+  return tag.size() == sizeof(Tag) &&
+         sodium_memcmp(compute_tag(key, message).data(), tag.data(), tag.size()) == 0;
+}
+
 }  // namespace meridian::trust

@@ -13,6 +13,7 @@ using Secret = std::array<std::uint8_t, 32>;
 using PublicKey = std::array<std::uint8_t, 32>;
 using Signature = std::array<std::uint8_t, 64>;
 using Mac = std::array<std::uint8_t, 16>;
+using Tag = std::array<std::uint8_t, 8>;
 
 Secret random_secret();
 
@@ -43,5 +44,9 @@ Mac compute_mac(const Secret& key, ByteView message);
 
 // Takes the same time wherever the bytes differ. False too for a MAC of the wrong size.
 bool verify_mac(const Secret& key, ByteView message, ByteView mac);
+
+// SipHash-2-4 under the key's first half: a short and quick MAC, for sifting forgeries out of the way.
+Tag compute_tag(const Secret& key, ByteView message);
+bool verify_tag(const Secret& key, ByteView message, ByteView tag);
 
 }  // namespace meridian::trust

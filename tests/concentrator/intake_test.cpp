@@ -137,6 +137,21 @@ TEST(Concentrator, FindsTheGenuineFrameAmidForgeriesAndAcknowledgesIt) {
   EXPECT_EQ(station.sender.unsettled(), 0U);
 }
 
+TEST(Concentrator, AMacStationsFrameIsPassedOnAndSavedAfterAnyNumberOfForgeries) {
+  Region region({Signing::mac}, 1);
+  TestStation& station = region.station(1);
+  station.measuring = false;
+  region.world.run_for(100ms);
+  const Slot slot = rate.at_or_before(region.world.now());
+  const Bytes proof = station.prover.prove(*station.configuration, station.frame_of(slot));
+  for (int i = 0; i < 60; ++i) station.sender.submit(region.world.now(), 0, forgery(station, slot, i), proof);
+  station.sender.submit(region.world.now(), slot, station.frame_of(slot), proof);
+  region.world.run_for(3s);
+  EXPECT_EQ((region.estimator().copies[{1, slot}].back().frame), station.frame_of(slot));
+  EXPECT_EQ(station.outcomes[Outcome::acknowledged].count(slot), 1U);
+  EXPECT_EQ(station.sender.unsettled(), 0U);
+}
+
 TEST(Concentrator, AFloodCostsOnlyItsStation) {
   Region region({Signing::none, Signing::none}, 1);
   TestStation& flooder = region.station(1);

@@ -160,6 +160,67 @@ TEST(Proof, CoversStationConfigurationFrameAndKeyLife) {
   }
 }
 
+TEST(Proof, EachRoleChecksAMacAndCannotForgeItForTheRolesBefore) {
+  const auto site = std::make_shared<site::Site>(site::make_in_memory(sample_model({Signing::mac})));
+  const ConfigurationPtr configuration = configuration_of(sample_stream(1));
+  const Bytes frame = sample_frame(sample_stream(1), noon);
+  const auto accepted_by = [&](ByteView proof) {
+    std::vector<Role> roles;
+    for (const Role role : {Role::estimator, Role::store, Role::concentrator}) {
+      if (!Verifier(site, site::mac_secrets(*site, role), role)
+               .verify(*configuration, {1, slot, 0, 0, frame, proof}))
+        roles.push_back(role);
+    }
+    return roles;
+  };
+  site::StationSecret known = site::station_secret(*site, 1);
+  Bytes genuine = Prover(known).prove(*configuration, frame);
+  EXPECT_EQ(accepted_by(genuine).size(), 3U);
+  for (std::uint8_t& byte : genuine) {
+    byte ^= 1;
+    EXPECT_EQ(accepted_by(genuine).size(), 0U);
+    byte ^= 1;
+  }
+  known.secret = {};
+  EXPECT_EQ(accepted_by(Prover(known).prove(*configuration, frame)),
+            (std::vector{Role::store, Role::concentrator}));
+  known.for_stores = {};
+  EXPECT_EQ(accepted_by(Prover(known).prove(*configuration, frame)), std::vector{Role::concentrator});
+}
+
+TEST(Proof, ALinkVouchesOnlyForTheVeryFrameBefore) {
+  const auto site = std::make_shared<site::Site>(site::make_in_memory(sample_model({Signing::ed25519})));
+  const Verifier verifier(site, std::nullopt);
+  const Prover prover(site::station_secret(*site, 1));
+  c37118::Configuration stream = sample_stream(1);
+  const ConfigurationPtr configuration = configuration_of(stream);
+  Bytes frame = sample_frame(stream, noon);
+  const Bytes later_frame = sample_frame(stream, noon + 50ms);
+  ChainLink last{};
+  Bytes proof = prover.prove_next(*configuration, frame, last);
+  const Bytes later_proof = prover.prove_next(*configuration, later_frame, last);
+  Verifier::Voucher later;
+  ASSERT_TRUE(verifier.verify_earlier(*configuration, {1, slot + 3, 0, 0, later_frame, later_proof}, later));
+  const auto is_vouched_for = [&](const StationConfiguration& under) {
+    Verifier::Voucher voucher = later;
+    return verifier.verify_earlier(under, {1, slot, 0, 0, frame, proof}, voucher);
+  };
+  EXPECT_EQ(verifier.verify(*configuration, {1, slot, 0, 0, frame, proof}), std::nullopt);
+  for (Bytes* bytes : {&frame, &proof}) {
+    for (std::uint8_t& byte : *bytes) {
+      byte ^= 1;
+      EXPECT_FALSE(is_vouched_for(*configuration));
+      byte ^= 1;
+    }
+  }
+  std::swap(stream.pmus[0].phasors[0].name, stream.pmus[0].phasors[1].name);
+  EXPECT_FALSE(is_vouched_for(*configuration_of(stream)));
+  site->station_keys[0].public_key[0] ^= 1;
+  EXPECT_TRUE(is_vouched_for(*configuration)) << "with no signature check";
+  site->station_keys[0].from_slot = slot + 1;
+  EXPECT_FALSE(is_vouched_for(*configuration));
+}
+
 TEST(Cover, AsksLaterConcentratorsOnlyWhileEarlierOnesDoNotDeliver) {
   grid::Model model = sample_model({Signing::none});
   model.stations[0].address = "tcp://device";

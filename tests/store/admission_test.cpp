@@ -35,26 +35,54 @@ TEST(Admission, AGenuineSignedFrameIsTakenAfterForgeriesOnTheSamePath) {
   }
 }
 
-TEST(Admission, WithoutTheSecretAMacStationMayHaveMoreFramesInASlot) {
-  site::Site site = sample_site(3);
-  const SampleStation station(site, mac_station);
-  site.secrets.reset();
-  site.folder = "/nonexistent";
-  const NodeId via = site.nodes_with(Role::concentrator).front();
-  const Instant now = world::World::beginning;
-  const Slot slot = site.settings.rate.nearest(now);
-  store::Admission admission(std::make_shared<const site::Site>(site));
-  archive::Block block({archive::window_of(slot), mac_station});
-  for (int count = 1; count <= 40; ++count) {
-    const SampleFrame frame = station.frame(slot, 0.01 * count);
+// One store's admission, on a machine that has only some of the site's secrets.
+class MacAtAStore : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    std::filesystem::create_directories(folder / "credentials");
+    site::write_mac_secrets(folder, site.secrets->estimators);
+    std::filesystem::remove(site::mac_secrets_file(folder, Role::estimator));
+    site.secrets.reset();
+    site.folder = folder;
+  }
+  void TearDown() override { std::filesystem::remove_all(folder); }
+
+  Outcome offer(store::Admission& admission, const SampleFrame& frame) {
+    const NodeId via = site.nodes_with(Role::concentrator).front();
+    const Outcome outcome =
+        admission.check_new_frame(now, *admission.find_route(via, mac_station), frame.record(),
+                                  {frame.tag, frame.configuration}, &block, true);
     archive::Item item = frame.item();
     item.via = via;
-    if (admission.check_new_frame(now, *admission.find_route(via, mac_station), frame.record(),
-                                  {frame.tag, frame.configuration}, &block, true) == Outcome::saved) {
-      block.insert(item);
-    }
+    if (outcome == Outcome::saved) block.insert(item);
+    return outcome;
   }
-  EXPECT_EQ(block.size(), 32U);
+
+  const std::filesystem::path folder = ::testing::TempDir() + fmt::format("mac-at-a-store-{}", getpid());
+  site::Site site = sample_site(3);
+  const SampleStation station{site, mac_station};
+  const Instant now = world::World::beginning;
+  const Slot slot = site.settings.rate.nearest(now);
+  archive::Block block{{archive::window_of(slot), mac_station}};
+};
+
+TEST_F(MacAtAStore, TheGenuineFrameIsTakenAfterAnyNumberOfForgeries) {
+  store::Admission admission(std::make_shared<const site::Site>(site));
+  for (int count = 1; count <= 100; ++count) offer(admission, station.frame(slot, 0.01 * count));
+  EXPECT_EQ(offer(admission, station.frame(slot)), Outcome::saved);
+  EXPECT_EQ(block.size(), 3U);
+}
+
+TEST_F(MacAtAStore, WithoutItsSecretItRefusesNothingForGood) {
+  const std::filesystem::path secret = site::mac_secrets_file(folder, Role::store);
+  std::filesystem::rename(secret, folder / "away");
+  store::Admission admission(std::make_shared<const site::Site>(site));
+  for (int count = 1; count <= 100; ++count) offer(admission, station.frame(slot, 0.01 * count));
+  EXPECT_EQ(block.size(), 2U);
+  EXPECT_EQ(offer(admission, station.frame(slot)), Outcome::try_later);
+  std::filesystem::rename(folder / "away", secret);
+  admission.on_site(std::make_shared<const site::Site>(site));
+  EXPECT_EQ(offer(admission, station.frame(slot)), Outcome::saved);
 }
 
 TEST(Admission, StoresWithWrongClocksArePassedOver) {

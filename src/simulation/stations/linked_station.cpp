@@ -53,7 +53,7 @@ class LinkedStation final : public Device, private station::Links {
       submit(now, report, frame, {});
       return;
     }
-    Bytes proof = prover_->prove(framer_.configuration(), frame);
+    Bytes proof = prover_->prove_next(framer_.configuration(), frame, last_link_);
     if (const Plot* plot = crew_.world().find(What::bad_signatures, index_, slot_)) {
       send_forgeries(now, plot->event, report, proof);
       if (plot->event.genuine_follows) submit(now, report, framer_.frame(report), proof);
@@ -247,6 +247,7 @@ class LinkedStation final : public Device, private station::Links {
   std::optional<Sighting> submitting_;
   std::vector<Link> links_;
   std::unique_ptr<frames::Prover> prover_;
+  frames::ChainLink last_link_{};
   Framer framer_;
   station::Route route_;
   station::NetLinks sockets_;
