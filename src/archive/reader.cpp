@@ -17,7 +17,7 @@ namespace {
 constexpr Duration short_patience = 1500ms;
 constexpr Duration long_patience = 6s;
 constexpr Duration rest_after_failure = 10s;
-constexpr std::size_t batch_bytes = 8 << 20;  // Or one window, if that is more.
+constexpr std::size_t batch_bytes = 8 << 20;
 constexpr int fetches_per_store = 3;
 constexpr int attempts_max = 12;  // For one batch. Each failure rules out a store or some damage.
 
@@ -43,6 +43,12 @@ struct Version {
 
 }  // namespace
 
+Block FetchedBlock::decode() const {
+  Block block = decode_block(versions.front());
+  for (const Bytes& version : std::span(versions).subspan(1)) block.merge(decode_block(version));
+  return block;
+}
+
 Dial dial_with(const site::SitePtr& site, const Credential& credential) {
   return [site, tls = std::make_shared<const net::Tls>(credential)](const site::NodeSpec& store) {
     return std::make_unique<TlsLink>(*site, store, tls);
@@ -54,7 +60,7 @@ class ArchiveReader::State {
   State(site::SitePtr site, Dial dial, int threads)
       : site_(std::move(site)), dial_(std::move(dial)), threads_(threads) {}
 
-  Completeness read(ListBlocks request, const OnBlocks& visit) {
+  Completeness read(ListBlocks request, Batches batches, const OnFetched& visit) {
     Completeness completeness;
     request.range.from = std::max<Slot>(request.range.from, 0);
     request.range.until = std::min(request.range.until, first_slot_of(window_end));
@@ -63,6 +69,8 @@ class ArchiveReader::State {
     for (std::size_t shard = 0; request.stations.empty() && shard < site_->shards.size(); ++shard)
       shards_.insert(shard);
     patience_ = short_patience;
+    batches_ = batches;
+    visited_.reset();
 
     for (int attempt = 1; request.range.from < request.range.until; ++attempt) {
       const Listings listings = list(request);
@@ -167,7 +175,7 @@ class ArchiveReader::State {
   // Visits the windows before `next`. Returns `next`, or the window from which they must be listed again
   // because a store or a block has failed.
   Window read_listed(const Listings& listings, Window next, bool last_attempt, Completeness& completeness,
-                     const OnBlocks& visit) {
+                     const OnFetched& visit) {
     const bool covered = is_covered(listings, {});
     if (!covered) explain_shortfall(listings, completeness);
     std::map<Window, std::map<NodeId, const WindowListing*>> windows;
@@ -178,19 +186,15 @@ class ArchiveReader::State {
         if (window.window < next) windows[window.window][store] = &window;
       }
     }
-    std::vector<std::vector<Version>> batches;
-    std::size_t bytes = batch_bytes;
+    std::vector<Version> versions;
     for (const auto& [window, held] : windows) {
-      if (bytes >= batch_bytes) {
-        batches.emplace_back();
-        bytes = 0;
-      }
       std::set<NodeId> damaged;
-      bytes += add_versions(held, batches.back(), damaged);
+      add_versions(held, versions, damaged);
       if (covered && !damaged.empty() && !is_covered(listings, damaged)) {
         completeness.doubts.insert("stores have found damage in this span, and not yet repaired it");
       }
     }
+    const std::vector<std::span<Version>> batches = cut_into_batches(versions);
     // Given threads, the next batch is fetched while this one is visited.
     const auto start_fetching = [&](std::size_t batch) {
       return std::async(threads_ > 1 ? std::launch::async : std::launch::deferred,
@@ -203,14 +207,15 @@ class ArchiveReader::State {
         completeness.doubts.insert("stores kept failing during the read");
       }
       fetched = start_fetching(batch + 1);
-      const std::vector<Block> blocks = merge(batches[batch]);
-      if (!blocks.empty()) visit(blocks);
+      visited_ = batches[batch].back().key;
+      if (std::vector<FetchedBlock> blocks = take_blocks(batches[batch]); !blocks.empty())
+        visit(std::move(blocks));
     }
     return next;
   }
 
-  static std::size_t add_versions(const std::map<NodeId, const WindowListing*>& listings,
-                                  std::vector<Version>& versions, std::set<NodeId>& damaged) {
+  void add_versions(const std::map<NodeId, const WindowListing*>& listings, std::vector<Version>& versions,
+                    std::set<NodeId>& damaged) const {
     std::map<std::tuple<Stream, Fingerprint, NodeId>, Version> found;
     for (const auto& [store, listing] : listings) {
       if (listing->damaged) damaged.insert(store);
@@ -222,13 +227,31 @@ class ArchiveReader::State {
         version.damage_known = listing->damaged;
       }
     }
-    std::size_t bytes = 0;
-    for (auto& [identity, version] : found) bytes += versions.emplace_back(std::move(version)).info.bytes;
-    return bytes;
+    for (auto& [identity, version] : found) {
+      if (version.key > visited_) versions.push_back(std::move(version));
+    }
+  }
+
+  [[nodiscard]] std::vector<std::span<Version>> cut_into_batches(std::span<Version> versions) const {
+    const auto belong_together = [&](BlockKey left, BlockKey right) {
+      return batches_ == Batches::whole_windows ? left.window == right.window : left == right;
+    };
+    std::vector<std::span<Version>> batches;
+    while (!versions.empty()) {
+      std::size_t count = 0;
+      for (std::size_t bytes = 0;
+           count < versions.size() &&
+           (bytes < batch_bytes || belong_together(versions[count - 1].key, versions[count].key));) {
+        bytes += versions[count++].info.bytes;
+      }
+      batches.push_back(versions.first(count));
+      versions = versions.subspan(count);
+    }
+    return batches;
   }
 
   // Takes each version from one of its holders. False if any didn't come.
-  bool fetch(std::vector<Version>& versions) {
+  bool fetch(std::span<Version> versions) {
     struct Queue {
       std::deque<Version*> waiting;
       std::map<std::uint64_t, std::vector<Version*>> asked;  // By request.
@@ -284,20 +307,13 @@ class ArchiveReader::State {
     return whole;
   }
 
-  [[nodiscard]] std::vector<Block> merge(std::vector<Version>& versions) const {
-    std::erase_if(versions, [](const Version& version) { return version.encoded.empty(); });
-    std::vector<std::size_t> starts;
-    for (std::size_t at = 0; at < versions.size(); ++at) {
-      if (at == 0 || versions[at].key != versions[at - 1].key) starts.push_back(at);
+  static std::vector<FetchedBlock> take_blocks(std::span<Version> versions) {
+    std::vector<FetchedBlock> blocks;
+    for (Version& version : versions) {
+      if (version.encoded.empty()) continue;
+      if (blocks.empty() || blocks.back().key != version.key) blocks.push_back({version.key});
+      blocks.back().versions.push_back(std::move(version.encoded));
     }
-    std::vector<Block> blocks(starts.size());
-    starts.push_back(versions.size());
-    for_each_index(blocks.size(), threads_, [&](std::size_t index, int /*thread*/) {
-      blocks[index] = decode_block(std::exchange(versions[starts[index]].encoded, {}));
-      for (std::size_t at = starts[index] + 1; at < starts[index + 1]; ++at) {
-        blocks[index].merge(decode_block(std::exchange(versions[at].encoded, {})));
-      }
-    });
     return blocks;
   }
 
@@ -309,6 +325,8 @@ class ArchiveReader::State {
   // Of the read in progress.
   std::set<std::size_t> shards_;
   Duration patience_ = short_patience;
+  Batches batches_{};
+  std::optional<BlockKey> visited_;  // A window that is listed again is taken up after this.
 };
 
 ArchiveReader::ArchiveReader(site::SitePtr site, Dial dial, int threads)
@@ -316,22 +334,38 @@ ArchiveReader::ArchiveReader(site::SitePtr site, Dial dial, int threads)
 
 ArchiveReader::~ArchiveReader() = default;
 
-Completeness ArchiveReader::read_frames(SlotRange range, std::span<const StationId> stations,
-                                        const OnBlocks& visit) {
+ArchiveReader::OnFetched ArchiveReader::decoding_for(OnBlocks visit) const {
+  return [visit = std::move(visit), threads = threads()](std::vector<FetchedBlock> fetched) {
+    std::vector<Block> blocks(fetched.size());
+    for_each_index(blocks.size(), threads, [&](std::size_t index, int /*thread*/) {
+      blocks[index] = std::exchange(fetched[index], {}).decode();
+    });
+    visit(blocks);
+  };
+}
+
+Completeness ArchiveReader::fetch_frames(SlotRange range, std::span<const StationId> stations,
+                                         Batches batches, const OnFetched& visit) {
   const std::set<StationId> distinct(stations.begin(), stations.end());
   return state_->read({.range = range, .frames = true, .stations = {distinct.begin(), distinct.end()}},
-                      visit);
+                      batches, visit);
+}
+
+Completeness ArchiveReader::read_frames(SlotRange range, std::span<const StationId> stations,
+                                        const OnBlocks& visit) {
+  return fetch_frames(range, stations, Batches::whole_windows, decoding_for(visit));
 }
 
 Completeness ArchiveReader::read_estimates(SlotRange range, const OnEstimate& visit) {
-  return state_->read({.range = range, .estimates = true}, [&](std::span<const Block> blocks) {
+  const auto visit_items = [&](std::span<const Block> blocks) {
     for (const Block& block : blocks) {
       for (std::size_t index = 0; index < block.size(); ++index) {
         const Item item = block[index];
         visit(item.slot, static_cast<std::uint32_t>(item.tag), item.body);
       }
     }
-  });
+  };
+  return state_->read({.range = range, .estimates = true}, Batches::small, decoding_for(visit_items));
 }
 
 const site::SitePtr& ArchiveReader::site() const { return state_->site(); }

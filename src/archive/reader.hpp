@@ -32,6 +32,16 @@ using Dial = std::function<std::unique_ptr<StoreLink>(const site::NodeSpec& stor
 // Over TLS, as a user or a gateway.
 Dial dial_with(const site::SitePtr& site, const Credential& credential);
 
+// A block as it came from the stores: in more than one version if they differ.
+struct FetchedBlock {
+  BlockKey key;
+  std::vector<Bytes> versions;
+
+  [[nodiscard]] Block decode() const;  // Their union.
+};
+
+enum class Batches : std::uint8_t { whole_windows, small };
+
 // Merges what the stores hold. It blocks, and serves one thread at a time. It keeps its connections
 // between reads, so keep it for as long as the site stays the same. A store that fails is a doubt at
 // worst, never an exception. A visitor may throw to stop the read.
@@ -46,6 +56,11 @@ class ArchiveReader {
   using OnBlocks = std::function<void(std::span<const Block> blocks)>;
   Completeness read_frames(SlotRange range, std::span<const StationId> stations, const OnBlocks& visit);
 
+  // The same blocks in the same order, left for the caller to decode.
+  using OnFetched = std::function<void(std::vector<FetchedBlock> blocks)>;
+  Completeness fetch_frames(SlotRange range, std::span<const StationId> stations, Batches batches,
+                            const OnFetched& visit);
+
   // Every version of every estimate, by slot and then version, as an encoded wire::EstimateRecord.
   using OnEstimate = std::function<void(Slot slot, std::uint32_t version, ByteView estimate)>;
   Completeness read_estimates(SlotRange range, const OnEstimate& visit);
@@ -54,6 +69,8 @@ class ArchiveReader {
   [[nodiscard]] int threads() const;
 
  private:
+  [[nodiscard]] OnFetched decoding_for(OnBlocks visit) const;
+
   class State;
   std::unique_ptr<State> state_;
 };

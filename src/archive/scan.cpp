@@ -2,15 +2,12 @@
 
 #include <strings.h>
 
-#include <deque>
-
-#include "archive/parallel.hpp"
+#include "archive/pipeline.hpp"
 
 namespace meridian::archive {
 namespace {
 
 constexpr std::size_t frames_per_part = 8 << 10;
-constexpr std::size_t frames_per_thread_and_round = 32 << 10;
 
 bool same_name(const std::string& left, const std::string& right) {
   return strcasecmp(left.c_str(), right.c_str()) == 0;
@@ -26,9 +23,10 @@ std::span<const grid::Channel> channels_of(const grid::Model& model, StationId i
 struct Slice {
   std::span<const Block> blocks;
   SlotRange range;
-  const WindowModels* models = nullptr;
+  std::shared_ptr<const WindowModels> models;
   std::unique_ptr<Part> part;
   Tally tally;
+  Block own_block{BlockKey{}};  // In a scan by block.
 };
 
 void count(std::span<const CheckedFrame> frames, Tally& tally) {
@@ -56,6 +54,98 @@ void run(Slice& slice, FrameChecker& checker) {
   }
   slice.part->close();
 }
+
+class Scanner {
+ public:
+  Scanner(const ArchiveReader& reader, const Query& query, const MakePart& make_part)
+      : site_(reader.site()),
+        query_(query),
+        make_part_(make_part),
+        checkers_(reader.threads(), FrameChecker(site_, query.proofs)),
+        pipeline_(reader.threads()) {}
+
+  // One job takes a block from its stored bytes to the part, while it is in one processor's cache.
+  void add_by_block(std::vector<FetchedBlock> batch) {
+    for (FetchedBlock& fetched : batch) {
+      const std::shared_ptr<Slice> slice = make_slice(fetched.key.window);
+      slice->blocks = {&slice->own_block, 1};
+      pipeline_.add(
+          [this, slice, fetched = std::move(fetched)](int thread) {
+            slice->own_block = decode(fetched, thread);
+            run(*slice, checkers_[thread]);
+          },
+          [this, slice] { finish(*slice); });
+    }
+  }
+
+  void add_by_time(std::vector<FetchedBlock> batch) {
+    blocks_.resize(batch.size());
+    for (std::size_t index = 0; index < batch.size(); ++index) {
+      pipeline_.add([this, index, fetched = std::move(batch[index])](int thread) {
+        blocks_[index] = decode(fetched, thread);
+      });
+    }
+    pipeline_.finish_all();
+    for (std::span<const Block> rest = blocks_; !rest.empty();) {
+      const std::span<const Block> blocks = take_window(rest);
+      const Window window = blocks.front().key().window;
+      const SlotRange range = range_in(window);
+      // A few stations are cut finely too, so that their signatures are checked side by side.
+      const auto step =
+          std::clamp<Slot>(static_cast<Slot>(frames_per_part / blocks.size()), 1, window_slots / 8);
+      for (Slot from = range.from; from < range.until; from += step) {
+        const std::shared_ptr<Slice> slice = make_slice(window);
+        slice->blocks = blocks;
+        slice->range = {from, std::min(from + step, range.until)};
+        pipeline_.add([this, slice](int thread) { run(*slice, checkers_[thread]); },
+                      [this, slice] { finish(*slice); });
+      }
+    }
+    pipeline_.finish_all();
+  }
+
+  Tally finish_all() {
+    pipeline_.finish_all();
+    return tally_;
+  }
+
+ private:
+  [[nodiscard]] SlotRange range_in(Window window) const {
+    return {std::max(query_.range.from, first_slot_of(window)),
+            std::min(query_.range.until, first_slot_of(window + 1))};
+  }
+
+  std::shared_ptr<Slice> make_slice(Window window) {
+    if (std::exchange(window_, window) != window)
+      models_ = std::make_shared<const WindowModels>(*site_, window);
+    return std::make_shared<Slice>(Slice{{}, range_in(window), models_, make_part_()});
+  }
+
+  Block decode(const FetchedBlock& fetched, int thread) {
+    Block block = fetched.decode();
+    checkers_[thread].follow_chain(block, query_.range);
+    return block;
+  }
+
+  void finish(Slice& slice) {
+    slice.part->finish();
+    tally_.readings += slice.tally.readings;
+    tally_.unverified += slice.tally.unverified;
+    tally_.conflicts += slice.tally.conflicts;
+    tally_.bad_signatures += slice.tally.bad_signatures;
+    tally_.undecodable += slice.tally.undecodable;
+  }
+
+  site::SitePtr site_;
+  const Query& query_;
+  const MakePart& make_part_;
+  std::vector<FrameChecker> checkers_;  // By thread.
+  std::optional<Window> window_;
+  std::shared_ptr<const WindowModels> models_;  // Of that window.
+  std::vector<Block> blocks_;                   // In a scan by time.
+  Tally tally_;
+  Pipeline pipeline_;  // Last, so that its jobs end before what they use.
+};
 
 }  // namespace
 
@@ -87,54 +177,16 @@ void validate(const site::Site& site, const Query& query) {
   }
 }
 
-QueryResult scan(ArchiveReader& reader, const Query& query, ScanOrder order,
-                 const std::function<std::unique_ptr<Part>()>& make_part) {
+QueryResult scan(ArchiveReader& reader, const Query& query, ScanOrder order, const MakePart& make_part) {
   validate(*reader.site(), query);
-  QueryResult result;
-  std::vector<FrameChecker> checkers(reader.threads(), FrameChecker(reader.site(), query.proofs));
-  std::vector<Slice> round;
-  std::size_t round_frames = 0;
-  const auto run_round = [&] {
-    for_each_index(round.size(), reader.threads(),
-                   [&](std::size_t index, int thread) { run(round[index], checkers[thread]); });
-    for (Slice& slice : round) {
-      slice.part->finish();
-      result.tally.readings += slice.tally.readings;
-      result.tally.unverified += slice.tally.unverified;
-      result.tally.conflicts += slice.tally.conflicts;
-      result.tally.bad_signatures += slice.tally.bad_signatures;
-      result.tally.undecodable += slice.tally.undecodable;
-    }
-    round.clear();
-    round_frames = 0;
-  };
-  const auto add = [&](std::span<const Block> blocks, SlotRange range, const WindowModels& models) {
-    round.push_back({blocks, range, &models, make_part()});
-    round_frames += blocks.size() * (range.until - range.from);
-    if (round_frames >= frames_per_thread_and_round * checkers.size()) run_round();
-  };
-
-  result.completeness = reader.read_frames(query.range, query.stations, [&](std::span<const Block> batch) {
-    std::deque<WindowModels> models;
-    while (!batch.empty()) {
-      const std::span<const Block> blocks = take_window(batch);
-      const Window window = blocks.front().key().window;
-      models.emplace_back(*reader.site(), window);
-      const SlotRange range{std::max(query.range.from, first_slot_of(window)),
-                            std::min(query.range.until, first_slot_of(window + 1))};
-      if (order == ScanOrder::by_block) {
-        for (const Block& block : blocks) add({&block, 1}, range, models.back());
-        continue;
-      }
-      // A few stations are cut finely too, so that their signatures are checked side by side.
-      const auto step =
-          std::clamp<Slot>(static_cast<Slot>(frames_per_part / blocks.size()), 1, window_slots / 8);
-      for (Slot from = range.from; from < range.until; from += step)
-        add(blocks, {from, std::min(from + step, range.until)}, models.back());
-    }
-    run_round();
-  });
-  return result;
+  Scanner scanner(reader, query, make_part);
+  const bool by_block = order == ScanOrder::by_block;
+  Completeness completeness = reader.fetch_frames(
+      query.range, query.stations, by_block ? Batches::small : Batches::whole_windows,
+      [&](std::vector<FetchedBlock> batch) {
+        by_block ? scanner.add_by_block(std::move(batch)) : scanner.add_by_time(std::move(batch));
+      });
+  return {std::move(completeness), scanner.finish_all()};
 }
 
 }  // namespace meridian::archive

@@ -60,8 +60,8 @@ enum class ScanOrder : std::uint8_t {
   by_block,  // Each part is one block: by window, then station, then time.
 };
 
-// Memory is bounded by one window of the chosen stations.
-QueryResult scan(ArchiveReader& reader, const Query& query, ScanOrder order,
-                 const std::function<std::unique_ptr<Part>()>& make_part);
+// A scan by time holds a window of the chosen stations, and one by block only a few megabytes.
+using MakePart = std::function<std::unique_ptr<Part>()>;
+QueryResult scan(ArchiveReader& reader, const Query& query, ScanOrder order, const MakePart& make_part);
 
 }  // namespace meridian::archive

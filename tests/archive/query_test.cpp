@@ -98,6 +98,30 @@ TEST_F(Queries, AFrameThatWasNotVerifiedSaysSo) {
   EXPECT_EQ(rows[2][5], "unverified");
 }
 
+TEST_F(Queries, ChainedFramesAreJudgedAsIfEachSignatureWereChecked) {
+  const SampleStation& station = rig.station(signed_station);
+  const archive::SlotRange range{first - 600, first - 10};
+  frames::ChainLink last{};
+  std::map<std::string, std::string> expected{{"frame", "judgement"}};
+  for (Slot slot = range.from; slot < range.until; ++slot) {
+    const SampleFrame genuine = station.chained(station.frame(slot), last);
+    SampleFrame forged = station.frame(slot, 0.5);
+    forged.proof = genuine.proof;
+    if (slot % 7 != 0) {
+      rig.offer(0, genuine);
+      expected[to_hex(genuine.frame)] = "verified";
+    }
+    if (slot % 5 == 0) {
+      rig.offer(1, forged);
+      expected[to_hex(forged.frame)] = "bad signature";
+    }
+  }
+  ASSERT_TRUE(rig.wait_all_saved());
+  std::map<std::string, std::string> judged;
+  for (const auto& row : split(run(archive::export_frame_list, {range}))) judged[row[7]] = row[2];
+  EXPECT_EQ(judged, expected);
+}
+
 TEST_F(Queries, RawFormsHoldTheOriginalBytes) {
   std::set<std::string> listed;
   for (const auto& row : split(run(archive::export_frame_list, {all}))) listed.insert(row[7]);

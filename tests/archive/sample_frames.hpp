@@ -78,6 +78,12 @@ class SampleStation {
     return made;
   }
 
+  // Proves it again, as the frame that follows `last`.
+  [[nodiscard]] SampleFrame chained(SampleFrame made, frames::ChainLink& last) const {
+    if (prover_) made.proof = prover_->prove_next(*configuration_, made.frame, last);
+    return made;
+  }
+
   [[nodiscard]] SampleFrame frame_of(Slot slot, std::vector<Complex> values_pu,
                                      std::uint16_t status = 0) const {
     for (Complex& value : values_pu) value *= volts_;
