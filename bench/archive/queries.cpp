@@ -46,12 +46,13 @@ std::vector<store::Addition> few_full_blocks(const site::Site& site, Window wind
     if (std::ranges::count(full, station.id) == 0) continue;
     const testing::SampleStation source(site, station.id);
     archive::Block block({window, station.id});
+    frames::ChainLink last{};
     for (Slot slot = archive::first_slot_of(window); slot < archive::first_slot_of(window + 1); ++slot) {
       std::vector<Complex> values(station.channel_count);
       for (Complex& value : values)
         value = std::polar(1.0, 1e-3 * static_cast<double>(slot % 100'000)) +
                 Complex{noise(random), noise(random)};
-      const testing::SampleFrame frame = source.frame_of(slot, values);
+      const testing::SampleFrame frame = source.chained(source.frame_of(slot, values), last);
       block.add_configuration({frame.tag, frame.configuration});
       block.insert(frame.item());
     }
@@ -90,10 +91,34 @@ std::vector<StationId> typical_stations(const grid::Model& model) {
   return chosen;
 }
 
-void expect(const archive::QueryResult& result, std::uint64_t frames) {
+// The newest frames of a live span are still on their way.
+void expect(const archive::QueryResult& result, std::uint64_t frames, std::uint64_t on_their_way = 0) {
   if (!result.completeness.complete()) throw Error("incomplete: {}", *result.completeness.doubts.begin());
-  if (result.tally.readings < frames - frames / 20)
-    fmt::print("  (only {} of {} frames)\n", result.tally.readings, frames);
+  const archive::Tally& tally = result.tally;
+  if (tally.bad_signatures + tally.undecodable + tally.conflicts + tally.unverified > 0 ||
+      tally.readings > frames)
+    throw Error("the answer has frames that no station sent, or unverified ones");
+  if (tally.readings + on_their_way < frames)
+    fmt::print("  (only {} of {} frames)\n", tally.readings, frames);
+}
+
+// Against what few_full_blocks wrote.
+void expect_plot(const archive::Trend& trend) {
+  for (const archive::TrendSeries& series : trend.series) {
+    const archive::TrendPoint& first = series.points.front();
+    const double middle =
+        static_cast<double>(2 * (trend.from_slot % 100'000) + trend.slots_per_point - 1) / 2;
+    const bool wraps = trend.from_slot % 100'000 + trend.slots_per_point > 100'000;
+    const auto is_right = [&](const archive::TrendPoint& point) {
+      return point.count > 0 && point.left_out == 0 &&
+             (series.quantity != archive::Quantity::magnitude || std::abs(point.mean - 1) < 0.005);
+    };
+    if (!std::ranges::all_of(series.points, is_right) ||
+        (series.quantity == archive::Quantity::angle && !wraps &&
+         std::abs(std::remainder(first.mean - to_degrees(1e-3 * middle), 360)) > 0.1)) {
+      throw Error("the plot of {} is wrong", series.channel);
+    }
+  }
 }
 
 void time_repeatedly(const std::string& what, const std::function<void()>& query) {
@@ -115,11 +140,12 @@ void time_station_queries(const LocalSite& local, StationId id, int threads, arc
   time_repeatedly("last 10 s as CSV, " + name, [&] {
     const Slot now = rate.nearest(wall_clock());
     expect(archive::export_readings(reader, {{now - rate.slots_in(10s), now}, {id}}, [](std::string_view) {}),
-           rate.slots_in(10s));
+           rate.slots_in(10s), rate.slots_in(200ms));
   });
   time_repeatedly("plot of an hour, " + name, [&] {
-    expect(archive::read_trend(reader, {hour, {id}, {}, archive::Proofs::in_conflicts}, 1000),
-           hour.until - hour.from);
+    const archive::Trend trend = archive::read_trend(reader, {hour, {id}}, 1000);
+    expect(trend, hour.until - hour.from);
+    expect_plot(trend);
   });
 }
 
@@ -127,14 +153,13 @@ void time_bulk_export(const LocalSite& local, archive::SlotRange range, int thre
   const grid::ModelPtr model = local.site->model_at(0);
   const double values_per_frame =
       2 + 2 * static_cast<double>(model->channels.size()) / static_cast<double>(model->stations.size());
-  for (const archive::Proofs proofs : {archive::Proofs::in_conflicts, archive::Proofs::all}) {
-    archive::ArchiveReader reader = local.reader(threads);
+  for (const int count : {1, 4, threads}) {
+    archive::ArchiveReader reader = local.reader(count);
     archive::QueryResult result;
-    const double ms = milliseconds_of(
-        [&] { result = archive::export_binary(reader, {range, {}, {}, proofs}, [](std::string_view) {}); });
+    const double ms =
+        milliseconds_of([&] { result = archive::export_binary(reader, {range}, [](std::string_view) {}); });
     expect(result, model->stations.size() * (range.until - range.from));
-    fmt::print("binary export, {} threads, {}: {:.1f} million values/s\n", threads,
-               proofs == archive::Proofs::all ? "every signature checked" : "--unverified",
+    fmt::print("binary export, {} threads: {:.1f} million values/s\n", count,
                static_cast<double>(result.tally.readings) * values_per_frame / ms / 1e3);
   }
 }

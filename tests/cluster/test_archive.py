@@ -5,6 +5,7 @@ from __future__ import annotations
 import csv
 import io
 import json
+import math
 import shutil
 import subprocess
 import time
@@ -13,6 +14,7 @@ from datetime import datetime, timezone
 from operator import itemgetter
 from pathlib import Path
 
+from comtrade_reader import read_record
 from harness import BINARY, Cluster, wait_for
 
 Row = dict[str, str]
@@ -72,7 +74,14 @@ def test_every_form_of_export_holds_each_frame_once(cluster: Cluster, tmp_path: 
 
     for _ in range(2):  # The second run replaces the first one's files.
         cluster.run("export", *span, "--stations", station, "--format", "comtrade", "--out", tmp_path)
-    assert len((tmp_path / f"station-{station}.dat").read_text().splitlines()) == slots
+    samples = {sample.time: sample for sample in read_record(tmp_path / f"station-{station}.cfg")}
+    assert len(samples) == len((tmp_path / f"station-{station}.dat").read_text().splitlines()) == slots
+    for row in (row for row in readings if row["station"] == station):
+        sample = samples[datetime.fromisoformat(row["time"])]
+        for quantity in ("magnitude", "angle"):
+            assert math.isclose(sample.analogs[f"{row['channel']} {quantity}"], float(row[quantity]),
+                                rel_tol=1e-6, abs_tol=1e-7)
+        assert not sample.statuses["conflict"] and abs(sample.analogs["frequency"] - 60) < 0.1
 
     for wrong, cause in ((["--stations", "60000"], "no station 60000"), (["--channels", "nope"], "'nope'")):
         done = cluster.run("export", *span, *wrong, check=False)
