@@ -140,12 +140,20 @@ class ArchiveReader::State {
     for (const NodeId store : stores) send(store, request);
     for (const NodeId store : stores) {
       auto listing = receive<Listing>(store);
-      if (listing && listing->caught_up.size() == site_->shards.size()) listings[store] = std::move(*listing);
+      if (listing && makes_sense(*listing, window_of(request.range.from)))
+        listings[store] = std::move(*listing);
     }
     if (patience_ == long_patience || is_covered(listings, {})) return listings;
     patience_ = long_patience;
     for (auto& [store, source] : sources_) source.resting = {};
     return list(request);
+  }
+
+  [[nodiscard]] bool makes_sense(const Listing& listing, Window from) const {
+    const auto is_covered_by_it = [&](Window window) { return from <= window && window < listing.next; };
+    return listing.caught_up.size() == site_->shards.size() && from < listing.next &&
+           listing.next <= window_end &&
+           std::ranges::all_of(listing.windows, is_covered_by_it, &WindowListing::window);
   }
 
   [[nodiscard]] bool is_covered(const Listings& listings, const std::set<NodeId>& damaged) const {
