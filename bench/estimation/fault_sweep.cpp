@@ -1,4 +1,4 @@
-// Tries every single fault of each kind in turn, none of them reported, and counts what the estimator gets
+// Tries every single fault of each kind in turn, and counts what the estimator gets
 // wrong.
 
 #include <fmt/format.h>
@@ -7,9 +7,12 @@
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
 
+#include "estimation/branch_states.hpp"
 #include "estimation/finding_names.hpp"
+#include "estimation/limits.hpp"
 #include "estimation/state_estimator.hpp"
 #include "estimation/trial.hpp"
+#include "estimation/weights.hpp"
 #include "grid/case_file.hpp"
 #include "grid/power_flow.hpp"
 
@@ -32,13 +35,16 @@ class Sweep {
   Sweep(const grid::ModelPtr& model, const Options& options)
       : model_(model),
         options_(options),
+        layout_(model),
         estimator_(model, {}),
+        solver_(layout_.rows, {}, team_),
         quiet_(model, {}, {.seed = options.seed, .start = testing::trial_start}) {}
 
   void run() {
-    fmt::print("{:30} {:>6} {:>8} | {:>17} {:>8} | {:>13} | {:>10}\n", "fault", "cases", "named",
-               "anchored outside", "unseen", "checked wrong", "honest out");
-    sweep("line or transformer trips", [&] { change_branches(simulation::What::line_trip, 0); });
+    fmt::print(row_format, "fault", "cases", "named", "beside", "no trace", "missed", "anchored", "contested",
+               "checked", "unchecked", "others too");
+    sweep("unreported trips", [&] { change_branches(simulation::What::line_trip, 0); });
+    sweep("trips that a breaker reports", [&] { change_branches(simulation::What::line_trip, 0, true); });
     for (const double percent : {1.25, 2.5, 5.0}) {
       sweep(fmt::format("tap moves {}%", percent),
             [&] { change_branches(simulation::What::tap_move, percent); });
@@ -54,8 +60,12 @@ class Sweep {
   }
 
  private:
+  static constexpr std::string_view row_format =
+      "{:28} {:>5} | {:>5} {:>6} {:>8} {:>6} | {:>8} {:>9} {:>7} {:>9} | {:>10}\n";
+
   struct Tally {
-    int cases = 0, named = 0, outside = 0, outside_unseen = 0, checked_wrong = 0, honest_out = 0;
+    int cases = 0, named = 0, beside = 0, traceless = 0, missed = 0;
+    int outside = 0, contested_outside = 0, checked_wrong = 0, unchecked_wrong = 0, others_named = 0;
   };
 
   template <class Cases>
@@ -63,24 +73,81 @@ class Sweep {
     if (name.find(options_.only) == std::string::npos) return;
     tally_ = {};
     cases();
-    fmt::print("{:30} {:6} {:8} | {:17} {:8} | {:13} | {:10.2f}\n", name, tally_.cases, tally_.named,
-               tally_.outside, tally_.outside_unseen, tally_.checked_wrong,
-               static_cast<double>(tally_.honest_out) / std::max(tally_.cases, 1));
+    fmt::print(row_format, name, tally_.cases, tally_.named, tally_.beside, tally_.traceless, tally_.missed,
+               tally_.outside, tally_.contested_outside, tally_.checked_wrong, tally_.unchecked_wrong,
+               tally_.others_named);
     std::fflush(stdout);
   }
 
-  // Far apart, so that history plays no part.
+  // A grid event follows two quiet timestamps. A bad sensor has always been so, and history can't help.
   Snapshot snapshot_of(const simulation::World& world) {
-    Snapshot snapshot = take_snapshot(world, testing::trial_start + 1 + tally_.cases % 30);
-    snapshot.readings.time = time_ += 10s;
+    const Slot slot = testing::trial_start + 2 + tally_.cases % 30;
+    const auto snapshot_after = [&](Duration gap, const simulation::World& of, Slot at) {
+      Snapshot snapshot = take_snapshot(of, at);
+      snapshot.readings.time = time_ += gap;
+      return snapshot;
+    };
+    constexpr Duration long_gap = 200s;
+    const Duration gap = &world == &quiet_ ? long_gap : from_seconds(1.0 / 60);
+    if (gap != long_gap) estimator_.estimate(snapshot_after(long_gap, quiet_, slot - 2).readings);
+    estimator_.estimate(snapshot_after(gap, quiet_, slot - 1).readings);
+    Snapshot snapshot = snapshot_after(gap, world, slot);
+    exact_pu_.clear();
+    const simulation::Moment moment = world.at(slot);
+    for (const simulation::Flow::Signal& signal : moment.flow->channels)
+      exact_pu_.push_back(moment.value_of(signal));
     return snapshot;
   }
 
-  void change_branches(simulation::What what, double percent) {
+  // The squared distance, in sigmas, from the readings without their noise to the nearest that a sound grid
+  // could give. No test, even one that knew what to look for, can expect a higher score.
+  double trace_of_fault() {
+    const Selection everything(layout_);
+    Weights weights(layout_, {.flow = EstimatorOptions{}.model_error});
+    solver::Problem problem(*layout_.rows);
+    weights.measure_flows(everything, exact_pu_);
+    weights.fill(everything, exact_pu_, problem);
+    const solver::Solution& solution = solver_.solve(problem);
+    double sum = 0;
+    for (RowIndex row = 0; row < layout_.rows->size(); ++row)
+      sum += std::norm(solution.residuals_pu[row]) / problem.variances[row];
+    return sum;
+  }
+
+  // A meter that saw a flow on the branch sees it go, whether or not any equation fails.
+  [[nodiscard]] bool lost_a_measured_flow(BranchIndex branch) const {
+    const simulation::Moment moment = quiet_.at(testing::trial_start);
+    return std::ranges::any_of(layout_.currents_on[branch], [&](ChannelIndex channel) {
+      return exact_pu_[channel] == 0.0 &&
+             clearly_flows(layout_, channel, moment.value_of(moment.flow->channels[channel]),
+                           moment.voltage_pu(layout_.meters[channel].bus));
+    });
+  }
+
+  // Something is named that has one of the culprit branch's buses in it.
+  [[nodiscard]] bool is_beside(const Finding& finding, BranchIndex culprit) const {
+    const auto is_end = [&](BusIndex bus) {
+      return bus == layout_.branches[culprit].from || bus == layout_.branches[culprit].to;
+    };
+    const std::int32_t index = finding.index;
+    switch (finding.subject) {
+      case Subject::zero_injection:
+        return is_end(index);
+      case Subject::branch:
+        return is_end(layout_.branches[index].from) || is_end(layout_.branches[index].to);
+      case Subject::channel:
+        return is_end(layout_.meters[index].bus) || is_end(layout_.meters[index].seen_bus);
+      default:
+        return false;
+    }
+  }
+
+  void change_branches(simulation::What what, double percent, bool reported = false) {
     const grid::Network& network = model_->network;
     for (grid::BranchIndex index = 0; index < std::ssize(network.branches); ++index) {
       const grid::Branch& branch = network.branches[index];
       if (!branch.in_service || (what == simulation::What::tap_move && !branch.transformer)) continue;
+      if (reported && std::ranges::count(model_->breakers, index, &grid::Breaker::branch) == 0) continue;
       simulation::World world = quiet_;
       try {
         world.add({{.what = what,
@@ -88,7 +155,7 @@ class Sweep {
                     .to_bus = network.buses[branch.to].number,
                     .circuit = branch.circuit,
                     .percent = percent,
-                    .reported = false}},
+                    .reported = reported}},
                   testing::trial_start - 600);
         judge(snapshot_of(world), {Subject::branch, index});
       } catch (const Error&) {
@@ -97,15 +164,19 @@ class Sweep {
     }
   }
 
+  void scale(Snapshot& snapshot, ChannelIndex channel, Complex factor) {
+    snapshot.readings.values_pu[channel] *= factor;
+    exact_pu_[channel] *= factor;
+  }
+
   void turn_stations(bool is_signed, double degrees) {
     for (grid::StationIndex index = 0; index < std::ssize(model_->stations); ++index) {
       const grid::Station& station = model_->stations[index];
       if (station.is_signed() != is_signed) continue;
       Snapshot snapshot = snapshot_of(quiet_);
-      for (Complex& value :
-           std::span(snapshot.readings.values_pu).subspan(station.first_channel, station.channel_count)) {
-        value *= std::polar(1.0, to_radians(degrees));
-      }
+      const auto [first, last] = layout_.channels_of(index);
+      for (ChannelIndex channel = first; channel < last; ++channel)
+        scale(snapshot, channel, std::polar(1.0, to_radians(degrees)));
       snapshot.honesty[index] = simulation::Honesty::forged;
       judge(snapshot, {Subject::station, index});
     }
@@ -115,7 +186,7 @@ class Sweep {
     for (grid::ChannelIndex index = 0; index < std::ssize(model_->channels); ++index) {
       if (model_->stations[model_->channels[index].station].is_signed() != is_signed) continue;
       Snapshot snapshot = snapshot_of(quiet_);
-      snapshot.readings.values_pu[index] *= factor;
+      scale(snapshot, index, factor);
       snapshot.shift_sigmas[index] = 100;
       judge(snapshot, {Subject::channel, index});
     }
@@ -134,25 +205,47 @@ class Sweep {
     score.add(*model_, snapshot, state);
     const FindingName culprit_name = name_of(*model_, culprit);
     ++tally_.cases;
-    tally_.named += std::ranges::any_of(state.findings, [&](const Finding& finding) {
+    const bool of_branch = culprit.subject == Subject::branch;
+    const auto any_finding = [&](const auto& fits) { return std::ranges::any_of(state.findings, fits); };
+    const auto names_culprit = [&](const Finding& finding) {
       return (finding.subject == culprit.subject && finding.index == culprit.index) ||
-             (finding.subject == Subject::station && finding.index == culprit_name.station);
+             (finding.subject == Subject::station && finding.index == culprit_name.station) ||
+             (of_branch && finding.subject == Subject::channel && finding.reason == Reason::branch_in_doubt &&
+              layout_.meters[finding.index].branch == culprit.index);
+    };
+    const bool named = any_finding(names_culprit);
+    const bool beside = !named && of_branch && any_finding([&](const Finding& finding) {
+      return is_beside(finding, culprit.index);
     });
+    const double trace = named ? 0 : trace_of_fault();
+    const bool traceless = trace < alarm_score && !(of_branch && lost_a_measured_flow(culprit.index));
+    ++(named ? tally_.named : beside ? tally_.beside : traceless ? tally_.traceless : tally_.missed);
     tally_.outside += score.outside_bound > 0 ? 1 : 0;
-    tally_.outside_unseen += score.outside_bound > 0 && state.findings.empty() ? 1 : 0;
+    tally_.contested_outside += score.contested_outside > 0 ? 1 : 0;
     tally_.checked_wrong += score.far_checked > 0 ? 1 : 0;
-    tally_.honest_out += score.honest_excluded;
-    if (!options_.verbose || score.outside_bound + score.far_checked == 0) return;
+    tally_.unchecked_wrong += score.wrong_with(BusStatus::unchecked) > 0 ? 1 : 0;
+    const bool others_named = any_finding([&](const Finding& finding) {
+      if (finding.subject == Subject::zero_injection || names_culprit(finding)) return false;
+      return !of_branch || finding.subject != Subject::channel ||
+             layout_.meters[finding.index].branch != culprit.index;
+    });
+    tally_.others_named += others_named ? 1 : 0;
+    const int wrong = score.outside_bound + score.contested_outside + score.far_checked +
+                      (of_branch ? score.wrong_with(BusStatus::unchecked) : 0);
+    if (!options_.verbose ||
+        (wrong == 0 && !(of_branch && others_named) && (named || (traceless && !beside))))
+      return;
 
-    fmt::print("  {}:", describe(culprit));
+    fmt::print("  {}{}, trace {:.0f}:", describe(culprit),
+               of_branch && layout_.currents_on[culprit.index].empty() ? " (no meter)" : "", trace);
     for (std::size_t bus = 0; bus < state.buses.size(); ++bus) {
       const BusState& value = state.buses[bus];
       const double error = std::abs(value.voltage_pu - snapshot.voltages_pu[bus]);
-      if (value.status > BusStatus::checked ||
-          !(error > (value.status == BusStatus::anchored ? value.bound_pu : 0.02)))
-        continue;
-      fmt::print(" bus {} off {:.4f} (bound {:.4f});", model_->network.buses[bus].number, error,
-                 value.bound_pu);
+      if (error > value.bound_pu ||
+          (value.status < BusStatus::contested && error > std::max(0.02, 6 * value.sigma_pu))) {
+        fmt::print(" {} bus {} off {:.4f} (bound {:.4f});", to_string(value.status),
+                   model_->network.buses[bus].number, error, value.bound_pu);
+      }
     }
     for (const Finding& finding : state.findings)
       fmt::print(" [{} {}: {}]", describe(finding), to_string(finding.verdict), to_string(finding.reason));
@@ -161,9 +254,13 @@ class Sweep {
 
   grid::ModelPtr model_;
   const Options& options_;
+  Layout layout_;
   StateEstimator estimator_;
+  Team team_{1};
+  solver::Solver solver_;
   simulation::World quiet_;
   Instant time_;
+  std::vector<Complex> exact_pu_;  // By channel: the readings of the case in hand, without noise.
   Tally tally_;
 };
 
@@ -174,7 +271,7 @@ int main(int argc, char** argv) {
   using namespace meridian;
   bench::Options options;
   CLI::App app(
-      "Tries every single unreported fault in turn. Counts are of cases; unseen ones left no finding at all");
+      "Tries every single unreported fault in turn, and counts cases. docs/security.md explains the columns");
   app.add_option("--grid", options.grid, "A case, in place of a generated grid");
   app.add_option("--buses", options.buses);
   app.add_option("--seed", options.seed);

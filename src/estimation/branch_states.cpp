@@ -1,27 +1,49 @@
 #include "estimation/branch_states.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "estimation/limits.hpp"
 
 namespace meridian::estimation {
 namespace {
 
+// How far a current is from nothing, and from the charging of a line that is open at its far end, as scores.
+double score_from_nothing(const Meter& meter, Complex current) {
+  return std::norm(current) / meter.variance_of(current);
+}
+double score_from_charging(const Layout& layout, const Meter& meter, Complex current, Complex voltage) {
+  return std::norm(current - layout.end_model(meter).when_far_open * voltage) /
+         (meter.variance_of(current) +
+          square(charging_error) * layout.branches[meter.branch].charging_squared);
+}
+
 bool looks_open(const Layout& layout, const Selection& selection, std::span<const Complex> values_pu,
                 ChannelIndex channel) {
   const Complex current = values_pu[channel];
   if (std::norm(current) > layout.idle_limits[channel]) return false;
   const Meter& meter = layout.meters[channel];
-  const double noise = alarm_score * meter.variance_of(current);
-  if (std::norm(current) <= noise) return true;
-  const double charging_squared = layout.branches[meter.branch].charging_squared;
-  const double slack = noise + alarm_score * square(charging_error) * charging_squared;
-
+  if (score_from_nothing(meter, current) <= alarm_score) return true;
   if (meter.voltage < 0 || !selection.in_use(meter.voltage)) return true;
-  return std::norm(current - layout.end_model(meter).when_far_open * values_pu[meter.voltage]) <= slack;
+  return score_from_charging(layout, meter, current, values_pu[meter.voltage]) <= alarm_score;
 }
 
 }  // namespace
+
+bool clearly_flows(const Layout& layout, ChannelIndex channel, Complex current, Complex voltage) {
+  const Meter& meter = layout.meters[channel];
+  return std::min(score_from_nothing(meter, current), score_from_charging(layout, meter, current, voltage)) >
+         4 * alarm_score;
+}
+
+bool lacks_charging(const Layout& layout, const Selection& selection, std::span<const Complex> values_pu,
+                    BranchIndex branch) {
+  return std::ranges::any_of(layout.currents_on[branch], [&](ChannelIndex channel) {
+    const Meter& meter = layout.meters[channel];
+    return meter.voltage >= 0 && selection.in_use(channel) && selection.in_use(meter.voltage) &&
+           score_from_charging(layout, meter, values_pu[channel], values_pu[meter.voltage]) > alarm_score;
+  });
+}
 
 Flow flow_on(const Layout& layout, const Selection& selection, std::span<const Complex> values_pu,
              BranchIndex branch) {
@@ -45,6 +67,23 @@ bool may_be_cut_off(const Layout& layout, const Selection& selection, std::span<
   });
 }
 
+Flags empty_stubs(const Layout& layout) {
+  Flags stubs(layout.bus_count);
+  const auto is_other = [&](BusIndex bus) { return stubs[bus] == 0; };
+  for (BusIndex first = 0; first < layout.bus_count; ++first) {
+    for (BusIndex bus = first; stubs[bus] == 0 && layout.rows->zero_injection_row(bus) >= 0;) {
+      const auto neighbours = layout.neighbours_of[bus];
+      if (std::ranges::count_if(neighbours, is_other) != 1) break;
+      stubs[bus] = 1;
+      bus = *std::ranges::find_if(neighbours, is_other);
+    }
+  }
+  for (const Meter& meter : layout.meters) {
+    if (!meter.is_current()) stubs[meter.bus] = 0;
+  }
+  return stubs;
+}
+
 void doubt_idle_branches_beside_open(const Layout& layout, std::span<const Complex> values_pu,
                                      Selection& selection) {
   const auto shows_bus = [&](ChannelIndex viewer) {
@@ -65,6 +104,37 @@ void doubt_idle_branches_beside_open(const Layout& layout, std::span<const Compl
       }
     }
   }
+}
+
+void append_unmetered_suspects(const Layout& layout, const Selection& selection,
+                               std::span<const Complex> voltages_pu, std::vector<Finding>& findings) {
+  constexpr double balance_share = 0.15;  // Of the other flows, which are estimates too.
+  constexpr double balance_min_pu = 0.01;
+  const auto balances_without = [&](BusIndex bus, BranchIndex suspect) {
+    Complex net =
+        layout.rows->terms(layout.rows->zero_injection_row(bus)).front().coefficient * voltages_pu[bus];
+    double flows_squared = 0;
+    for (const grid::BranchEnd& end : layout.topology.ends_at(bus)) {
+      if (end.branch == suspect || !selection.closed(end.branch)) continue;
+      const EndModel& model = layout.end_model(end.branch, end.end);
+      const Complex current = model.own * voltages_pu[bus] + model.mutual * voltages_pu[end.far_bus];
+      net += current;
+      flows_squared += std::norm(current);
+    }
+    return std::norm(net) < square(balance_share) * flows_squared + square(balance_min_pu);
+  };
+  std::set<BranchIndex> suspects;
+  for (RowIndex row = layout.channel_count; row < layout.rows->size(); ++row) {
+    if (selection.in_use(row) || selection.reason(row) == Reason::branch_in_doubt) continue;
+    const BusIndex bus = layout.rows->bus_of(row);
+    for (const grid::BranchEnd& end : layout.topology.ends_at(bus)) {
+      if (layout.currents_on[end.branch].empty() && selection.closed(end.branch) &&
+          balances_without(bus, end.branch))
+        suspects.insert(end.branch);
+    }
+  }
+  for (const BranchIndex branch : suspects)
+    findings.push_back({Subject::branch, branch, Verdict::flagged, Reason::model_mismatch});
 }
 
 EndsComparison compare_ends(const Layout& layout, const Selection& selection,

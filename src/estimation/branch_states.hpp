@@ -15,14 +15,30 @@ enum class Flow : std::uint8_t {
 Flow flow_on(const Layout& layout, const Selection& selection, std::span<const Complex> values_pu,
              BranchIndex branch);
 
+// The current is twice as far from an open line's as noise can take it.
+bool clearly_flows(const Layout& layout, ChannelIndex channel, Complex current, Complex voltage);
+
+// For a branch that reads like an open one: a measured end doesn't even feed its charging.
+bool lacks_charging(const Layout& layout, const Selection& selection, std::span<const Complex> values_pu,
+                    BranchIndex branch);
+
 // Nothing measures the bus's voltage, and each of its branches is open or reads as if it were.
 bool may_be_cut_off(const Layout& layout, const Selection& selection, std::span<const Complex> values_pu,
                     BusIndex bus);
+
+// By bus: it leads to no load or generator, and has no voltage channel. No reading would change if it were
+// cut off.
+Flags empty_stubs(const Layout& layout);
 
 // Branches open together, as when an island parts. Where a bus has lost one, and is seen only across others
 // that read as if open, its value would be a guess that those are closed and idle. This puts them in doubt.
 void doubt_idle_branches_beside_open(const Layout& layout, std::span<const Complex> values_pu,
                                      Selection& selection);
+
+// Names each branch with no meter without which a zero injection that was left out would balance. No solve
+// depends on this, as such a branch is in no other equation.
+void append_unmetered_suspects(const Layout& layout, const Selection& selection,
+                               std::span<const Complex> voltages_pu, std::vector<Finding>& findings);
 
 // How far a current is from what the channel at the branch's other end implies, as a score. This doesn't
 // depend on the series impedance or the tap, so it tells a bad sensor from a bad model. `power` is the score

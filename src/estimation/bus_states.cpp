@@ -1,16 +1,19 @@
 #include "estimation/bus_states.hpp"
 
 #include <algorithm>
+#include <map>
+#include <ranges>
 #include <utility>
 
 #include "estimation/limits.hpp"
+#include "estimation/polarity.hpp"
 #include "grid/disjoint_sets.hpp"
 
 namespace meridian::estimation {
 namespace {
 
 constexpr int withheld_hops = 3;
-constexpr double live_voltage_min_pu = 0.1;
+constexpr double tying_redundancy_min = 0.01;
 
 template <class Solution>
 bool determines(const Solution& solution, BusIndex bus) {
@@ -33,6 +36,7 @@ BusStates::BusStates(const Layout& layout, double model_error)
     : layout_(layout),
       witnesses_(layout, model_error),
       observability_(layout.rows),
+      empty_stubs_(empty_stubs(layout)),
       wanted_(layout.bus_count) {
   Flags sourced(layout.bus_count);
   for (BusIndex bus = 0; bus < layout.bus_count; ++bus) sourced[layout.island[bus]] |= layout.has_source[bus];
@@ -102,6 +106,76 @@ void BusStates::mark_dead(const Evidence& evidence, const Selection& selection) 
   for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) dead_[bus] = live[islands.find(bus)] == 0 ? 1 : 0;
 }
 
+// While several stations lie, a pocket that no test ties to a signed station may be all liars: gaps, or the
+// exclusions themselves, have left nobody to contradict them. Its stations then vouch only for each other.
+void BusStates::mark_adrift(const Evidence& evidence, const Selection& selection) {
+  adrift_.assign(layout_.bus_count, 0);
+  const auto expelled = [&](StationIndex station) {
+    const auto [first, last] = layout_.channels_of(station);
+    return first < last && selection.is_accused(first);
+  };
+  if (std::ranges::count_if(std::views::iota(0, static_cast<int>(layout_.model->stations.size())), expelled) <
+      2)
+    return;
+
+  grid::DisjointSets pockets(layout_.bus_count);
+  for (RowIndex row = 0; row < layout_.rows->size(); ++row) {
+    if (selection.standing(row) != Standing::used || evidence.full.redundancies[row] < tying_redundancy_min)
+      continue;
+    const auto terms = layout_.rows->terms(row);
+    for (const solver::Term& term : terms.subspan(1)) {
+      if (term.branch < 0 || selection.closed(term.branch)) pockets.join(terms.front().bus, term.bus);
+    }
+  }
+  Flags tied(layout_.bus_count);
+  Flags signed_islands(layout_.bus_count);
+  for (const ChannelIndex channel : layout_.signed_channels)
+    signed_islands[layout_.island[layout_.meters[channel].bus]] = 1;
+  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
+    if (anchors(evidence.undisputed, bus)) tied[pockets.find(bus)] = 1;
+  }
+  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus)
+    adrift_[bus] = signed_islands[layout_.island[bus]] > tied[pockets.find(bus)] ? 1 : 0;
+}
+
+// A contested bus has its bound from the very rows that are in dispute. So that it holds if the other side
+// is right, each patch of such buses gets the widest quarrel in it on top.
+void BusStates::widen_contested(const Evidence& evidence, const Selection& selection,
+                                std::vector<BusState>& states) const {
+  const auto in_dispute = [&](BusIndex bus) {
+    return states[bus].status == BusStatus::contested && states[bus].bound_pu > 0;
+  };
+  grid::DisjointSets patches(layout_.bus_count);
+  std::vector<BusIndex> buses;
+  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
+    if (!in_dispute(bus)) continue;
+    buses.push_back(bus);
+    for (const BusIndex neighbour : layout_.neighbours_of[bus]) {
+      if (in_dispute(neighbour)) patches.join(bus, neighbour);
+    }
+  }
+  std::map<BusIndex, double> quarrels_pu;
+  for (const BusIndex bus : buses) {
+    double& quarrel = quarrels_pu[patches.find(bus)];
+    if (determines(evidence.full, bus))
+      quarrel =
+          std::max(quarrel, std::abs(evidence.full.voltages_pu[bus] - evidence.signed_only.voltages_pu[bus]));
+    for (const ChannelIndex viewer : layout_.viewers_of[bus]) {
+      const Meter& meter = layout_.meters[viewer];
+      if (!selection.was_delivered(viewer) || !selection.was_delivered(meter.voltage)) continue;
+      const Complex value = evidence.delivered_pu[viewer];
+      const Sight& sight = layout_.sights[viewer];
+      const Complex view = Complex(sight.per_reading) * value +
+                           Complex(sight.per_voltage) * evidence.delivered_pu[meter.voltage];
+      quarrel = std::max(quarrel, std::abs(view - evidence.signed_only.voltages_pu[bus]));
+      if (meter.is_signed && meter.is_current() &&
+          selection.standing(viewer) != selection.standing(meter.voltage))
+        quarrel = std::max(quarrel, reversal_shift_pu(layout_, viewer, value));
+    }
+  }
+  for (const BusIndex bus : buses) states[bus].bound_pu += quarrels_pu[patches.find(bus)];
+}
+
 // For a bus that the signed solve anchors, or determines only with the help of something disputed.
 BusState BusStates::bounded_state(const Evidence& evidence, BusIndex bus) const {
   const bool anchored = anchors(evidence.undisputed, bus);
@@ -124,18 +198,23 @@ std::vector<BusState> BusStates::assess(const Evidence& evidence, bool test, Sel
   for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
     wanted_[bus] = determines(evidence.full, bus) && !anchors(evidence.signed_only, bus) ? 1 : 0;
   }
-  team.run(3, [&](int task) {
+  team.run(4, [&](int task) {
     if (task == 0)
       witnesses_.examine(evidence.problem, evidence.full, selection, evidence.sole_paths, wanted_, team);
     if (task == 1) mark_flagged(evidence, selection);
     if (task == 2) mark_dead(evidence, selection);
+    if (task == 3) mark_adrift(evidence, selection);
   });
-  if (test && witnesses_.flag_contradicted(selection)) mark_flagged(evidence, selection);
+  if (test && witnesses_.flag_contradicted(selection)) {
+    mark_flagged(evidence, selection);
+    mark_adrift(evidence, selection);
+  }
 
   std::vector<BusState> states(layout_.bus_count);
   team.run_ranges(layout_.bus_count, 2048, [&](BusIndex begin, BusIndex end) {
     for (BusIndex bus = begin; bus < end; ++bus) states[bus] = state_of(evidence, selection, bus);
   });
+  if (&evidence.undisputed != &evidence.signed_only) widen_contested(evidence, selection, states);
   return states;
 }
 
@@ -147,8 +226,8 @@ BusState BusStates::state_of(const Evidence& evidence, const Selection& selectio
     return bounded_state(evidence, bus);
   if (!has_value) return {};
 
-  const bool checked =
-      witnesses_.checked(bus) && !may_be_cut_off(layout_, selection, evidence.problem.values_pu, bus);
+  const bool checked = witnesses_.checked(bus) && adrift_[bus] == 0 && empty_stubs_[bus] == 0 &&
+                       !may_be_cut_off(layout_, selection, evidence.problem.values_pu, bus);
   BusState state{.status = checked ? BusStatus::checked : BusStatus::unchecked,
                  .voltage_pu = evidence.full.voltages_pu[bus],
                  .sigma_pu = std::sqrt(evidence.full.variances[bus])};

@@ -15,6 +15,7 @@ class BusStates {
     const SignedState& signed_only;
     const SignedState& undisputed;
     const std::vector<NodeId>& sole_paths;
+    std::span<const Complex> delivered_pu;  // By channel, whether used or not.
   };
 
   BusStates(const Layout& layout, double model_error);
@@ -25,6 +26,9 @@ class BusStates {
  private:
   void mark_flagged(const Evidence& evidence, const Selection& selection);
   void mark_dead(const Evidence& evidence, const Selection& selection);
+  void mark_adrift(const Evidence& evidence, const Selection& selection);
+  void widen_contested(const Evidence& evidence, const Selection& selection,
+                       std::vector<BusState>& states) const;
   [[nodiscard]] BusState state_of(const Evidence& evidence, const Selection& selection, BusIndex bus) const;
   [[nodiscard]] BusState bounded_state(const Evidence& evidence, BusIndex bus) const;
 
@@ -34,10 +38,12 @@ class BusStates {
   bool has_dead_buses_as_modelled_ = true;
 
   // By bus.
+  Flags empty_stubs_;
   Flags wanted_;
   Flags withheld_;
   Flags keeps_signed_value_;
   Flags dead_;
+  Flags adrift_;
   const Flags* observable_unflagged_ = nullptr;
 };
 

@@ -175,10 +175,11 @@ void FullSolve::pull_back(BusIndex bus, const Selection& before, Selection& sele
   std::ranges::for_each(layout_.neighbours_of[bus], doubt_balance_at);
 }
 
-void FullSolve::begin(std::span<const Complex> values_pu, const Culprits& quarantined, Selection& selection) {
+void FullSolve::begin(std::span<const Complex> values_pu, const Culprits& quarantined,
+                      const Baseline& baseline, Selection& selection) {
   weigh(values_pu, selection);
   const int changes = selection.changes();
-  neighbour_test_.among_all(problem_, selection);
+  neighbour_test_.among_all(problem_, baseline, selection);
   // Only now: a liar that is left out can't show who agrees with it.
   for (const RowIndex row : quarantined.rows) selection.demote(row, Standing::excluded, Reason::quarantined);
   for (const BranchIndex branch : quarantined.open_branches) {

@@ -10,7 +10,8 @@ class FullSolve {
   FullSolve(const Layout& layout, double model_error, Team& team);
 
   // The neighbour test and the first solve, which don't need the signed solve and so can run beside it.
-  void begin(std::span<const Complex> values_pu, const Culprits& quarantined, Selection& selection);
+  void begin(std::span<const Complex> values_pu, const Culprits& quarantined, const Baseline& baseline,
+             Selection& selection);
   // Blames and solves again until every test passes. If the rounds run out first, what still fails is flagged
   // as unfinished.
   void finish(std::span<const Complex> values_pu, SignedSolve& anchor, Selection& selection);

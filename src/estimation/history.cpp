@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "estimation/branch_states.hpp"
 #include "estimation/limits.hpp"
 
 namespace meridian::estimation {
@@ -16,6 +17,9 @@ constexpr double jump_min_pu = 0.005;
 constexpr double swing_pu_per_s2 = 1;  // A 0.7 Hz swing of three degrees.
 constexpr double nudge_share = 0.2;    // Of a jump. A hidden bend doesn't move signed buses at all.
 constexpr int corroboration_hops = 4;
+constexpr int switching_hops = 8;
+constexpr Duration switching_span = 250ms;  // An island's own frequency shows only in the frames after.
+constexpr double telling_flow_pu = 0.03;    // The loss of a smaller one makes no bus jump.
 
 }  // namespace
 
@@ -32,11 +36,9 @@ History::History(const Layout& layout, Team& team)
       tracks_(layout.bus_count),
       last_signed_pu_(layout.channel_count, {no_value, no_value}),
       jumped_at_(layout.model->stations.size(), Instant::min()),
-      expelled_at_(jumped_at_) {
-  for (ChannelIndex channel = 0; channel < layout.channel_count; ++channel) {
-    if (layout.meters[channel].is_signed) signed_channels_.push_back(channel);
-  }
-}
+      drifted_at_(jumped_at_),
+      expelled_at_(jumped_at_),
+      baseline_(layout, team) {}
 
 bool History::advance_to(Instant time) {
   now_ = time;
@@ -131,39 +133,91 @@ bool History::signed_current_stepped(BusIndex bus, std::span<const Complex> valu
   });
 }
 
+void History::accuse_stations_at(BusIndex bus, const Selection& selection,
+                                 std::vector<Instant>& accused_at) const {
+  for (const ChannelIndex channel : layout_.channels_touching[bus]) {
+    const Meter& meter = layout_.meters[channel];
+    if (!meter.is_signed && selection.in_use(channel)) accused_at[meter.station] = now_;
+  }
+}
+
+void History::watch_for_drift(const solver::Solution& solution, const SignedState& signed_state,
+                              const Selection& selection) {
+  for (const BusIndex bus : baseline_.follow(now_, solution, signed_state, selection))
+    accuse_stations_at(bus, selection, drifted_at_);
+}
+
+// By bus: a real event accounts for its jump. That spreads from each signed step freely through buses that
+// moved, and a few hops through others. A branch that switched may have only unsigned witnesses, so it
+// accounts for no more than its neighbourhood.
+Flags History::explained_buses(std::span<const Complex> values_pu, const Selection& selection) const {
+  std::vector<int> reach(layout_.bus_count, -1);
+  std::vector<BusIndex> queue;
+  const auto arrive = [&](BusIndex bus, int hops_left) {
+    if (hops_left <= reach[bus]) return;
+    reach[bus] = hops_left;
+    queue.push_back(bus);
+  };
+  const auto spread = [&](bool renewed) {
+    for (std::size_t next = 0; next < queue.size(); ++next) {
+      const BusIndex bus = queue[next];
+      for (const BusIndex neighbour : layout_.neighbours_of[bus])
+        arrive(neighbour,
+               renewed && motions_[neighbour] != Motion::smooth ? corroboration_hops : reach[bus] - 1);
+    }
+    queue.clear();
+  };
+  for (const ChannelIndex channel : layout_.signed_channels) {
+    const BusIndex bus = layout_.meters[channel].bus;
+    if (layout_.meters[channel].is_current() || !selection.in_use(channel)) continue;
+    if (motions_[bus] != Motion::smooth || signed_current_stepped(bus, values_pu, selection))
+      arrive(bus, corroboration_hops);
+  }
+  spread(true);
+  for (const auto& [branch, time] : switchings_) {
+    arrive(layout_.branches[branch].from, switching_hops);
+    arrive(layout_.branches[branch].to, switching_hops);
+  }
+  spread(false);
+  Flags explained(layout_.bus_count);
+  std::ranges::transform(reach, explained.begin(), [](int hops_left) { return hops_left >= 0; });
+  return explained;
+}
+
+void History::note_switching(std::span<const Complex> values_pu, const Selection& selection) {
+  std::vector<BranchIndex> unusual;
+  for (BranchIndex branch = 0; branch < std::ssize(layout_.branches); ++branch) {
+    if (selection.as_modelled(branch) ||
+        layout_.branches[branch].usual_flow_squared < square(telling_flow_pu))
+      continue;
+    if (selection.branch(branch) != BranchState::in_doubt ||
+        flow_on(layout_, selection, values_pu, branch) == Flow::like_open)
+      unusual.push_back(branch);
+  }
+  std::vector<BranchIndex> switched;
+  std::ranges::set_symmetric_difference(unusual, not_as_modelled_, std::back_inserter(switched));
+  not_as_modelled_ = std::move(unusual);
+  std::erase_if(switchings_, [&](const auto& entry) { return entry.second + switching_span < now_; });
+  for (const BranchIndex branch : switched) switchings_[branch] = now_;
+}
+
 void History::watch_for_jumps(const solver::Solution& solution, std::span<const Complex> values_pu,
                               const Selection& selection) {
   motions_.assign(layout_.bus_count, Motion::smooth);
   team_.run_ranges(layout_.bus_count, 1024,
                    [&](BusIndex begin, BusIndex end) { follow(solution, begin, end); });
+  note_switching(values_pu, selection);
   if (std::ranges::find(motions_, Motion::jumped) != motions_.end()) {
-    // Spreads from each signed step: freely through buses that moved, and a few hops through others.
-    std::vector<int> reach(layout_.bus_count, -1);
-    std::vector<BusIndex> queue;
-    for (const ChannelIndex channel : signed_channels_) {
-      const BusIndex bus = layout_.meters[channel].bus;
-      if (layout_.meters[channel].is_current() || !selection.in_use(channel)) continue;
-      if (motions_[bus] == Motion::smooth && !signed_current_stepped(bus, values_pu, selection)) continue;
-      reach[bus] = corroboration_hops;
-      queue.push_back(bus);
-    }
-    for (std::size_t next = 0; next < queue.size(); ++next) {
-      for (const BusIndex neighbour : layout_.neighbours_of[queue[next]]) {
-        const int left = motions_[neighbour] != Motion::smooth ? corroboration_hops : reach[queue[next]] - 1;
-        if (left <= reach[neighbour]) continue;
-        reach[neighbour] = left;
-        queue.push_back(neighbour);
-      }
-    }
+    const Flags explained = explained_buses(values_pu, selection);
     for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
-      if (motions_[bus] != Motion::jumped || reach[bus] >= 0) continue;
-      for (const ChannelIndex channel : layout_.channels_touching[bus]) {
-        const Meter& meter = layout_.meters[channel];
-        if (!meter.is_signed && selection.in_use(channel)) jumped_at_[meter.station] = now_;
+      if (explained[bus] != 0) {
+        baseline_.forget(bus);
+      } else if (motions_[bus] == Motion::jumped) {
+        accuse_stations_at(bus, selection, jumped_at_);
       }
     }
   }
-  for (const ChannelIndex channel : signed_channels_) {
+  for (const ChannelIndex channel : layout_.signed_channels) {
     last_signed_pu_[channel] = selection.in_use(channel) ? values_pu[channel] : Complex{no_value, no_value};
   }
 }
@@ -189,6 +243,8 @@ void History::flag_stations(Selection& selection) const {
     if (now_ >= jumped_at_[station] && now_ < jumped_at_[station] + jump_flagged_for) {
       selection.demote_station(station, Standing::flagged, Reason::sudden_change);
     }
+    if (now_ >= drifted_at_[station] && now_ < drifted_at_[station] + probation)
+      selection.demote_station(station, Standing::flagged, Reason::unexplained_drift);
   }
 }
 

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <map>
+
 #include "base/time.hpp"
+#include "estimation/baseline.hpp"
 #include "estimation/quarantine.hpp"
 #include "estimation/selection.hpp"
 #include "solver/solver.hpp"
@@ -20,12 +23,16 @@ class History {
   void watch_for_frozen(std::span<const Complex> values_pu, const Selection& selection);
   void flag_frozen(Selection& selection) const;
   [[nodiscard]] Culprits quarantined() const;
+  [[nodiscard]] const Baseline& baseline() const { return baseline_; }
 
   // After it.
   void convict(const Culprits& culprits);
   // A forgery that passes every test still has to begin. A jump that no signed current near it shares is
   // flagged.
   void watch_for_jumps(const solver::Solution& solution, std::span<const Complex> values_pu,
+                       const Selection& selection);
+  // After watch_for_jumps: the same for one that builds up slowly.
+  void watch_for_drift(const solver::Solution& solution, const SignedState& signed_state,
                        const Selection& selection);
   // A liar near the threshold passes now and then, so a station that was thrown out is flagged when it comes
   // back.
@@ -45,6 +52,9 @@ class History {
   void follow(const solver::Solution& solution, BusIndex begin, BusIndex end);
   [[nodiscard]] bool signed_current_stepped(BusIndex bus, std::span<const Complex> values_pu,
                                             const Selection& selection) const;
+  [[nodiscard]] Flags explained_buses(std::span<const Complex> values_pu, const Selection& selection) const;
+  void note_switching(std::span<const Complex> values_pu, const Selection& selection);
+  void accuse_stations_at(BusIndex bus, const Selection& selection, std::vector<Instant>& accused_at) const;
 
   const Layout& layout_;
   Team& team_;
@@ -58,11 +68,13 @@ class History {
 
   Quarantine rows_, open_branches_, doubtful_branches_;
 
-  std::vector<Track> tracks_;    // By bus.
-  std::vector<Motion> motions_;  // By bus.
-  std::vector<ChannelIndex> signed_channels_;
-  std::vector<Complex> last_signed_pu_;           // By channel; NaN if it was not in use.
-  std::vector<Instant> jumped_at_, expelled_at_;  // By station.
+  std::vector<Track> tracks_;                                  // By bus.
+  std::vector<Motion> motions_;                                // By bus.
+  std::vector<Complex> last_signed_pu_;                        // By channel; NaN if it was not in use.
+  std::vector<Instant> jumped_at_, drifted_at_, expelled_at_;  // By station.
+  std::vector<BranchIndex> not_as_modelled_;
+  std::map<BranchIndex, Instant> switchings_;  // The recent ones.
+  Baseline baseline_;
 };
 
 }  // namespace meridian::estimation

@@ -14,9 +14,8 @@ EndModel end_model_of(Complex own, Complex mutual, Complex far_own, Complex far_
   return {own, mutual, 1.0 / mutual, -own / mutual, own - mutual * far_mutual / far_own};
 }
 
-// Each branch's flow at the case's stored voltages, if those are a solution: a flat start isn't.
-std::vector<double> stored_flows_pu(const grid::Network& network) {
-  constexpr double unknown_flow_pu = 1;
+// The case's stored voltages, if those are a solution: a flat start isn't.
+std::vector<Complex> stored_solution_pu(const grid::Network& network) {
   constexpr double mismatch_max_pu = 0.05;
   std::vector<Complex> voltages;
   voltages.reserve(network.buses.size());
@@ -30,19 +29,17 @@ std::vector<double> stored_flows_pu(const grid::Network& network) {
   for (std::size_t bus = 0; bus < voltages.size(); ++bus) {
     unbalanced += std::abs((mismatches[bus] + network.buses[bus].load_pu).real()) > mismatch_max_pu ? 1 : 0;
   }
-  const bool solved = unbalanced * 10 < voltages.size();
-
-  std::vector<double> flows;
-  flows.reserve(network.branches.size());
-  for (const grid::Branch& branch : network.branches) {
-    const bool known = solved && branch.in_service;
-    flows.push_back(known ? std::abs(grid::current_into(branch, grid::End::from, voltages))
-                          : unknown_flow_pu);
-  }
-  return flows;
+  if (unbalanced * 10 >= voltages.size()) voltages.clear();
+  return voltages;
 }
 
-void describe_branches(Layout& layout, std::span<const double> flows) {
+double usual_flow_pu(const grid::Branch& branch, std::span<const Complex> usual_voltages_pu) {
+  constexpr double unknown_flow_pu = 1;
+  if (usual_voltages_pu.empty() || !branch.in_service) return unknown_flow_pu;
+  return std::abs(grid::current_into(branch, grid::End::from, usual_voltages_pu));
+}
+
+void describe_branches(Layout& layout) {
   constexpr double voltage_max_pu = 1.15;
   const grid::Network& network = layout.model->network;
 
@@ -56,7 +53,7 @@ void describe_branches(Layout& layout, std::span<const double> flows) {
         {.from = branch.from,
          .to = branch.to,
          .transformer = branch.transformer,
-         .usual_flow_squared = square(flows[layout.branches.size()]),
+         .usual_flow_squared = square(usual_flow_pu(branch, layout.usual_voltages_pu)),
          .series_squared = std::norm(y.ft),
          .charging_squared =
              square(voltage_max_pu) * std::max(std::norm(from.when_far_open), std::norm(to.when_far_open))});
@@ -104,6 +101,7 @@ void describe_channels(Layout& layout) {
                 .end = channel.end,
                 .variance_fixed = square(channel.sigma_pu),
                 .variance_relative = square(channel.sigma_rel)};
+    if (meter.is_signed) layout.signed_channels.push_back(index);
     touching[meter.bus].push_back(index);
     if (channel.kind == grid::ChannelKind::current) {
       meter.branch = channel.branch;
@@ -151,17 +149,18 @@ Lists::Lists(const Nested& lists) {
   }
 }
 
-Layout::Layout(const grid::ModelPtr& sealed) : Layout(sealed, stored_flows_pu(sealed->network)) {}
+Layout::Layout(const grid::ModelPtr& sealed) : Layout(sealed, stored_solution_pu(sealed->network)) {}
 
-Layout::Layout(grid::ModelPtr part, std::span<const double> usual_flows_pu)
+Layout::Layout(grid::ModelPtr part, std::vector<Complex> usual_voltages)
     : model(std::move(part)),
       rows(std::make_shared<solver::Rows>(*model)),
       topology(model->network),
       bus_count(rows->bus_count()),
       channel_count(rows->channel_count()),
+      usual_voltages_pu(std::move(usual_voltages)),
       island(grid::find_islands(model->network)),
       has_source(bus_count) {
-  describe_branches(*this, usual_flows_pu);
+  describe_branches(*this);
   describe_channels(*this);
   for (const grid::Generator& generator : model->network.generators) {
     if (generator.in_service) has_source[generator.bus] = 1;

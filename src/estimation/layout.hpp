@@ -79,7 +79,7 @@ struct BranchModel {
 // Look-ups on a model, shared by all the checks. Immutable.
 struct Layout {
   explicit Layout(const grid::ModelPtr& sealed);
-  Layout(grid::ModelPtr part, std::span<const double> usual_flows_pu);
+  Layout(grid::ModelPtr part, std::vector<Complex> usual_voltages);
 
   grid::ModelPtr model;
   solver::RowsPtr rows;
@@ -87,7 +87,9 @@ struct Layout {
   BusIndex bus_count;
   ChannelIndex channel_count;
 
-  std::vector<Meter> meters;  // By channel.
+  std::vector<Complex> usual_voltages_pu;  // By bus: the case's. Empty unless they solve its power flow.
+  std::vector<Meter> meters;               // By channel.
+  std::vector<ChannelIndex> signed_channels;
   std::vector<Sight> sights;  // By channel.
   std::vector<float>
       idle_limits;  // By channel: no |z|² above this is an open line's. Negative for a voltage.
@@ -106,6 +108,10 @@ struct Layout {
   }
   [[nodiscard]] const EndModel& end_model(const Meter& meter) const {
     return end_model(meter.branch, meter.end);
+  }
+  [[nodiscard]] Complex usual_current(const Meter& meter) const {
+    return end_model(meter).own * usual_voltages_pu[meter.bus] +
+           end_model(meter).mutual * usual_voltages_pu[meter.seen_bus];
   }
   [[nodiscard]] bool is_channel(RowIndex row) const { return row < channel_count; }
   [[nodiscard]] bool is_signed(StationIndex station) const { return model->stations[station].is_signed(); }

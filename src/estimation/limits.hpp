@@ -11,6 +11,7 @@ constexpr double alarm_score = square(alarm_sigmas);  // A score is |error|² ov
 
 constexpr double charging_error = 0.03;  // Of a line's charging current, as a sigma.
 
+constexpr double live_voltage_min_pu = 0.1;
 constexpr double observable_sigma_max_pu = 0.05;
 constexpr double anchored_sigma_max_pu = 0.01;
 constexpr double checked_shift_max_pu = 0.02;

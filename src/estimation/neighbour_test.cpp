@@ -162,7 +162,7 @@ void NeighbourTest::vote_among_signed() {
   for (Group* group : drawn) group->lost = true;
 }
 
-void NeighbourTest::vote_by_ties() {
+void NeighbourTest::vote_by_ties(const Favour& favours) {
   constexpr int clear_majority = 3;
   for_each_side([&](ChannelIndex own, ChannelIndex other) {
     Group& group = group_of(own);
@@ -177,9 +177,11 @@ void NeighbourTest::vote_by_ties() {
   for_each_side([&](ChannelIndex own, ChannelIndex other) {
     Group& group = group_of(own);
     const Group& rival = group_of(other);
-    if (group.tied || group.lost_to_tied) return;
+    if (group.tied || group.lost_to_tied || favours(own, other)) return;
     const bool clear = group.stations >= clear_majority * rival.stations;
-    if (rival.lost_to_tied) {
+    if (favours(other, own)) {
+      (clear ? group.flagged : group.lost) = true;
+    } else if (rival.lost_to_tied) {
       // Its only check has turned out false, which doesn't make it true.
       group.flagged |= !clear;
     } else if (station_of(own) == station_of(other)) {
@@ -192,7 +194,7 @@ void NeighbourTest::vote_by_ties() {
   });
 }
 
-void NeighbourTest::dispute_signed(Selection& selection) {
+void NeighbourTest::dispute_signed(const Favour& favours, Selection& selection) {
   const auto supported = [&](StationIndex station) {
     const auto [first, last] = layout_.channels_of(station);
     for (ChannelIndex channel = first; channel < last; ++channel) {
@@ -209,7 +211,8 @@ void NeighbourTest::dispute_signed(Selection& selection) {
       selection.demote_station(meter.station, Standing::disputed, Reason::contradicts_neighbours);
     } else if (group_of(own).stations == 1) {
       selection.demote(meter.voltage, Standing::disputed, Reason::contradicts_neighbours);
-    } else if (meter.is_current() && confirmed_[own] == 0 && !rival.several_opponents) {
+    } else if (meter.is_current() && confirmed_[own] == 0 && !rival.several_opponents &&
+               !favours(own, other)) {
       sole_accusers_.push_back(own);
     }
   });
@@ -317,15 +320,20 @@ void NeighbourTest::among_signed(const solver::Problem& problem, Selection& sele
   }
 }
 
-void NeighbourTest::among_all(const solver::Problem& problem, Selection& selection) {
+void NeighbourTest::among_all(const solver::Problem& problem, const Baseline& baseline,
+                              Selection& selection) {
   sole_accusers_.clear();
   convicted_.clear();
   compare(problem);
   if (conflicts_.empty()) return;
   form_groups(problem, selection);
-  vote_by_ties();
+  const Favour favours = [&](ChannelIndex view, ChannelIndex rival) {
+    return baseline.sides_with(views_[view], views_[rival], layout_.meters[view].seen_bus, station_of(rival),
+                               problem);
+  };
+  vote_by_ties(favours);
   carry_out(problem, Reason::contradicts_neighbours, selection);
-  dispute_signed(selection);
+  dispute_signed(favours, selection);
   blame_branches(problem, selection);
 }
 

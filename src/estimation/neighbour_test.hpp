@@ -1,5 +1,6 @@
 #pragma once
 
+#include "estimation/baseline.hpp"
 #include "estimation/selection.hpp"
 #include "estimation/trust_flow.hpp"
 #include "estimation/views.hpp"
@@ -19,7 +20,7 @@ class NeighbourTest {
   void among_signed(const solver::Problem& problem, Selection& selection);
 
   // On all rows: a group that is tied to no signed station loses to one that is.
-  void among_all(const solver::Problem& problem, Selection& selection);
+  void among_all(const solver::Problem& problem, const Baseline& baseline, Selection& selection);
   // After among_all: signed currents that were the only witness against a group.
   [[nodiscard]] const std::vector<ChannelIndex>& sole_accusers() const { return sole_accusers_; }
   // After among_all: lone stations that lost to a group with a signed station in it.
@@ -27,6 +28,7 @@ class NeighbourTest {
 
  private:
   using Pair = ViewPair;
+  using Favour = std::function<bool(ChannelIndex view, ChannelIndex rival)>;  // History is for the first.
   struct Group {
     std::int32_t units = 0;
     std::int32_t stations = 0;
@@ -48,8 +50,8 @@ class NeighbourTest {
   void join_agreeing();
   void describe_conflicts();
   void vote_among_signed();
-  void vote_by_ties();
-  void dispute_signed(Selection& selection);
+  void vote_by_ties(const Favour& favours);
+  void dispute_signed(const Favour& favours, Selection& selection);
   void carry_out(const solver::Problem& problem, Reason reason, Selection& selection);
   [[nodiscard]] bool only_voltage_is_wrong(ChannelIndex voltage, const solver::Problem& problem,
                                            const Selection& selection);

@@ -27,6 +27,21 @@ Selection::Selection(const Layout& layout)
     branches_.push_back(modelled(branch));
 }
 
+bool Selection::was_delivered(RowIndex row) const {
+  if (standings_[row] != Standing::excluded) return standings_[row] != Standing::missing;
+  const Reason reason = reasons_[row];
+  return reason > Reason::copies_differ && reason != Reason::implausible_value &&
+         reason != Reason::marked_in_file;
+}
+
+bool Selection::is_accused(RowIndex row) const {
+  using enum Reason;
+  constexpr std::array accusations{contradicts_neighbours, contradicts_signed, recently_excluded,
+                                   sudden_change, unexplained_drift};
+  return standings_[row] != Standing::used &&
+         std::ranges::find(accusations, reasons_[row]) != accusations.end();
+}
+
 void Selection::demote(RowIndex row, Standing standing, Reason reason) {
   if (standing <= standings_[row]) return;
   if (in_use(row) && standing > Standing::flagged) ++changes_;
@@ -66,7 +81,8 @@ void Selection::apply(const Finding& finding) {
   } else if (finding.subject == Subject::zero_injection && within(layout_->bus_count)) {
     const RowIndex row = layout_->rows->zero_injection_row(index);
     if (row >= 0) demote(row, standing_of(finding, false), finding.reason);
-  } else if (finding.subject == Subject::branch && within(branches_.size())) {
+  } else if (finding.subject == Subject::branch && within(branches_.size()) &&
+             finding.reason != Reason::model_mismatch) {
     set_branch(index, finding.reason == Reason::branch_open     ? BranchState::open
                       : finding.reason == Reason::branch_closed ? BranchState::closed
                                                                 : BranchState::in_doubt);

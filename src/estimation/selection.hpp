@@ -34,6 +34,10 @@ class Selection {
   [[nodiscard]] Standing standing(RowIndex row) const { return standings_[row]; }
   [[nodiscard]] Reason reason(RowIndex row) const { return reasons_[row]; }
   [[nodiscard]] bool in_use(RowIndex row) const { return standings_[row] <= Standing::flagged; }
+  // It has a plausible value, whatever the tests made of it.
+  [[nodiscard]] bool was_delivered(RowIndex row) const;
+  // It is taken for a lie: other stations contradict it, or history does.
+  [[nodiscard]] bool is_accused(RowIndex row) const;
   [[nodiscard]] BranchState branch(BranchIndex branch) const { return branches_[branch]; }
   [[nodiscard]] bool closed(BranchIndex branch) const { return branches_[branch] == BranchState::closed; }
   [[nodiscard]] bool as_modelled(BranchIndex branch) const { return branches_[branch] == modelled(branch); }
@@ -45,8 +49,9 @@ class Selection {
   void demote_station(StationIndex station, Standing standing, Reason reason);
   // Flags a row in use that still fails a test, whatever else it was flagged for.
   void mark_unfinished(RowIndex row);
-  // Doubt is final.
+  // Doubt is final, but for settle_as_open. That changes no solve, as the zero injections stay out.
   void set_branch(BranchIndex branch, BranchState state);
+  void settle_as_open(BranchIndex in_doubt) { branches_[in_doubt] = BranchState::open; }
 
   // Does what a finding says. It may come from outside, so one that is out of range is passed over.
   void apply(const Finding& finding);

@@ -53,16 +53,16 @@ Layout SignedPart::extract(const Layout& whole) {
   branches = marked(has_branch);
 
   auto part = std::make_shared<grid::Model>();
+  std::vector<Complex> usual_voltages_pu;
   for (const BusIndex bus : buses) {
+    if (!whole.usual_voltages_pu.empty()) usual_voltages_pu.push_back(whole.usual_voltages_pu[bus]);
     part->network.buses.push_back(model.network.buses[bus]);
     part->network.buses.back().zero_injection = find(rows, whole.rows->zero_injection_row(bus)) >= 0;
   }
-  std::vector<double> usual_flows_pu;
   for (const BranchIndex index : branches) {
     grid::Branch& branch = part->network.branches.emplace_back(model.network.branches[index]);
     branch.from = find(buses, branch.from);
     branch.to = find(buses, branch.to);
-    usual_flows_pu.push_back(std::sqrt(whole.branches[index].usual_flow_squared));
   }
 
   std::vector<StationIndex> stations;
@@ -87,7 +87,7 @@ Layout SignedPart::extract(const Layout& whole) {
     breakers.push_back(index);
     part->breakers.push_back(std::move(breaker));
   }
-  return {std::move(part), usual_flows_pu};
+  return {std::move(part), std::move(usual_voltages_pu)};
 }
 
 }  // namespace meridian::estimation

@@ -52,6 +52,8 @@ constexpr auto reason_names = std::to_array<std::string_view>({
     "recently excluded",
     "marked in the file",
     "open, but current flows",
+    "looks reversed",
+    "unexplained drift",
 });
 
 }  // namespace

@@ -60,6 +60,8 @@ enum class Reason : std::uint8_t {
   recently_excluded,
   marked_in_file,  // The file of readings gives it a quality other than good.
   current_flows,   // On a breaker that reads open.
+  looks_reversed,
+  unexplained_drift,
 };
 
 struct Finding {

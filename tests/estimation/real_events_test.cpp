@@ -9,15 +9,6 @@ namespace {
 using testing::trial_grid;
 using testing::trial_start;
 
-// Where an estimate claims less than is true. These are counted at each timestamp, never summed.
-struct Shortfalls {
-  int unmetered_branches_unnamed = 0;
-  int branches_in_doubt = 0;
-  int dead_buses_unmarked = 0;
-  int voltages_flagged = 0;
-  int stations_flagged = 0;
-};
-
 // One estimate during an event in which every station is honest.
 class Examination {
  public:
@@ -33,39 +24,28 @@ class Examination {
     }
   }
 
-  void expect_at_most(const Shortfalls& allowed) const {
-    EXPECT_LE(found_.unmetered_branches_unnamed, allowed.unmetered_branches_unnamed);
-    EXPECT_LE(found_.branches_in_doubt, allowed.branches_in_doubt);
-    EXPECT_LE(found_.dead_buses_unmarked, allowed.dead_buses_unmarked);
-    EXPECT_LE(found_.voltages_flagged, allowed.voltages_flagged);
-    EXPECT_LE(found_.stations_flagged, allowed.stations_flagged);
-  }
-
  private:
+  // A branch with no meter, no breaker bit and no zero injection at its ends is in no equation, so the
+  // readings are the same whether it is open or closed.
   void check_branches(const State& state) {
     std::set<BranchIndex> unnamed = opened_;
     for (const Finding& finding : state.findings) {
-      if (finding.subject != Subject::branch) continue;
-      unnamed.erase(finding.index);
-      if (finding.reason == Reason::branch_in_doubt) in_doubt_.insert(finding.index);
+      if (finding.subject == Subject::branch) unnamed.erase(finding.index);
     }
-    for (const BranchIndex branch : unnamed)
-      EXPECT_TRUE(layout_.currents_on[branch].empty()) << "branch " << branch;
-    found_.unmetered_branches_unnamed = static_cast<int>(unnamed.size());
-    found_.branches_in_doubt = static_cast<int>(in_doubt_.size());
+    for (const BranchIndex branch : unnamed) {
+      EXPECT_TRUE(layout_.currents_on[branch].empty() &&
+                  std::ranges::count(layout_.model->breakers, branch, &grid::Breaker::branch) == 0 &&
+                  layout_.rows->zero_injection_row(layout_.branches[branch].from) < 0 &&
+                  layout_.rows->zero_injection_row(layout_.branches[branch].to) < 0)
+          << "branch " << branch;
+    }
   }
 
   void check_buses(const simulation::Snapshot& truth, const State& state) {
     int live = 0;
     for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
-      const BusState& estimate = state.buses[bus];
-      if (truth.voltages_pu[bus] != 0.0) {
-        ++live;
-        EXPECT_FALSE(estimate.dead) << "bus " << bus;
-      } else if (!estimate.dead) {
-        ++found_.dead_buses_unmarked;
-        EXPECT_TRUE(estimate.status == BusStatus::unobservable && touches(bus, in_doubt_)) << "bus " << bus;
-      }
+      live += truth.voltages_pu[bus] != 0.0 ? 1 : 0;
+      EXPECT_EQ(state.buses[bus].dead, truth.voltages_pu[bus] == 0.0) << "bus " << bus;
     }
     testing::Score score;
     score.add(*layout_.model, truth, state);
@@ -74,35 +54,19 @@ class Examination {
     EXPECT_EQ(score.wrong, decltype(score.wrong){});
   }
 
-  bool explain(const Finding& finding) {
-    const bool flagged = finding.verdict == Verdict::flagged;
-    if (finding.subject == Subject::station) {
-      ++found_.stations_flagged;
-      return flagged && finding.reason == Reason::sudden_change;
-    }
-    if (finding.reason != Reason::branch_open && finding.reason != Reason::branch_in_doubt) return false;
-    if (finding.subject == Subject::branch) return opened_.contains(finding.index);
-    if (finding.subject == Subject::zero_injection) return touches(finding.index, in_doubt_);
-    if (finding.subject != Subject::channel) return false;
-    // An open branch's currents say nothing of any voltage, and are named with it.
-    const Meter& meter = layout_.meters[finding.index];
-    if (meter.is_current()) return opened_.contains(meter.branch);
-    ++found_.voltages_flagged;
-    return flagged && touches(meter.bus, opened_);
-  }
-
-  [[nodiscard]] bool touches(BusIndex bus, const std::set<BranchIndex>& branches) const {
-    return std::ranges::any_of(layout_.topology.ends_at(bus),
-                               [&](const grid::BranchEnd& end) { return branches.contains(end.branch); });
+  // An open branch's currents say nothing of any voltage, and are named with it.
+  [[nodiscard]] bool explain(const Finding& finding) const {
+    return finding.reason == Reason::branch_open &&
+           opened_.contains(finding.subject == Subject::branch ? finding.index
+                                                               : layout_.meters[finding.index].branch);
   }
 
   const Layout& layout_;
-  std::set<BranchIndex> opened_, in_doubt_;
-  Shortfalls found_;
+  std::set<BranchIndex> opened_;
 };
 
 // As one replica, which sees two timestamps in five, through the event's first half second.
-void follow(const std::string& file, const Shortfalls& allowed = {}) {
+void follow(const std::string& file) {
   const Layout layout(trial_grid());
   const simulation::World world(trial_grid(),
                                 simulation::read_scenario(MERIDIAN_SOURCE_DIR "/scenarios/" + file + ".toml"),
@@ -114,7 +78,7 @@ void follow(const std::string& file, const Shortfalls& allowed = {}) {
     const simulation::Snapshot snapshot = take_snapshot(world, slot);
     const State state = estimator.estimate(snapshot.readings);
     SCOPED_TRACE(file + ", frame " + std::to_string(slot - plot.from));
-    if (slot >= plot.from) Examination(layout, plot, snapshot, state).expect_at_most(allowed);
+    if (slot >= plot.from) Examination{layout, plot, snapshot, state};
   }
 }
 
@@ -122,14 +86,8 @@ TEST(RealEvents, TripsAndFaultsAreFollowedAndOnlyTheOpenedBranchesAreNamed) {
   for (const char* file : {"line-trip", "generator-trip", "fault", "unreported-trips"}) follow(file);
 }
 
-// Many of the branches have no breaker bit. docs/estimation.md gives the cause of each shortfall.
-TEST(RealEvents, AnIslandIsFollowedWithNoWrongBus) {
-  follow("island", {.unmetered_branches_unnamed = 1,
-                    .branches_in_doubt = 2,
-                    .dead_buses_unmarked = 1,
-                    .voltages_flagged = 5,
-                    .stations_flagged = 1});
-}
+// It parts along 56 branches, many of them with no breaker bit.
+TEST(RealEvents, AnIslandIsFollowedAndOnlyTheOpenedBranchesAreNamed) { follow("island"); }
 
 }  // namespace
 }  // namespace meridian::estimation

@@ -1,0 +1,154 @@
+#include "estimation/baseline.hpp"
+
+#include <algorithm>
+#include <queue>
+
+#include "estimation/limits.hpp"
+
+namespace meridian::estimation {
+namespace {
+
+constexpr double memory_s = 10;
+// A drift is kept out of the mean for this long, so that it stays flagged, and ends when the lie does.
+constexpr Duration hold = 60s;
+constexpr double drift_min_pu = 0.01;
+constexpr double stir_min_pu = 0.003;  // Joins drifted buses into one patch.
+// Fewer may be one plant changing its output.
+constexpr std::size_t drifted_buses_min = 8;
+// Of a patch's largest drift. A real change reaches the anchored buses; a hidden bend can't.
+constexpr double corroborating_share = 0.25;
+
+}  // namespace
+
+Baseline::Baseline(const Layout& layout, Team& team)
+    : layout_(layout),
+      team_(team),
+      ties_(layout.bus_count),
+      means_(layout.bus_count),
+      used_at_(layout.model->stations.size(), Instant::min()) {
+  tie_to_signed();
+}
+
+// Nearest by impedance, and across a branch with no meter only as a last resort: that could open unseen.
+void Baseline::tie_to_signed() {
+  constexpr double unmetered_distance_pu = 1;
+  using Step = std::tuple<double, BusIndex, ChannelIndex, BusIndex, BranchIndex>;
+  std::priority_queue<Step, std::vector<Step>, std::greater<>> steps;
+  for (const ChannelIndex channel : layout_.signed_channels) {
+    if (!layout_.meters[channel].is_current()) steps.emplace(0, layout_.meters[channel].bus, channel, -1, -1);
+  }
+  while (!steps.empty()) {
+    const auto [distance, bus, reference, parent, branch] = steps.top();
+    steps.pop();
+    if (ties_[bus].reference >= 0) continue;
+    ties_[bus] = {reference, layout_.meters[reference].bus, parent, branch};
+    for (const grid::BranchEnd& end : layout_.topology.ends_at(bus)) {
+      if (layout_.rows->out_of_service()[end.branch] != 0) continue;
+      const double length = 1 / std::sqrt(layout_.branches[end.branch].series_squared) +
+                            (layout_.currents_on[end.branch].empty() ? unmetered_distance_pu : 0);
+      steps.emplace(distance + length, end.far_bus, reference, bus, end.branch);
+    }
+  }
+}
+
+bool Baseline::sides_with(const View& view, const View& rival, BusIndex bus, StationIndex rival_station,
+                          const solver::Problem& problem) const {
+  constexpr double clear_ratio = 3;
+  const ChannelIndex reference = ties_[bus].reference;
+  if (!means_[bus].known || problem.variances[reference] == solver::absent ||
+      used_at_[rival_station] + hold < now_)
+    return false;
+  const Complex turn = problem.values_pu[reference] / std::abs(problem.values_pu[reference]);
+  const Complex expected = Complex(means_[bus].relative_pu) * turn;
+  const double miss = std::abs(Complex(view.voltage_pu) - expected);
+  return miss < drift_min_pu + std::sqrt(view.variance) &&
+         clear_ratio * miss < std::abs(Complex(rival.voltage_pu) - expected);
+}
+
+void Baseline::average(const solver::Solution& solution, float share, BusIndex begin, BusIndex end) {
+  for (BusIndex bus = begin; bus < end; ++bus) {
+    Mean& mean = means_[bus];
+    mean.drift_squared = 0;
+    const BusIndex reference = ties_[bus].reference_bus;
+    if (reference < 0) continue;
+    const double variance = solution.variances[bus] + solution.variances[reference];
+    const std::complex<float> turn(solution.voltages_pu[reference]);
+    if (variance > square(anchored_sigma_max_pu) || std::norm(turn) < square(live_voltage_min_pu)) continue;
+    const std::complex<float> relative =
+        std::complex<float>(solution.voltages_pu[bus]) * std::conj(turn) * (1 / std::sqrt(std::norm(turn)));
+    if (!mean.known) mean = {relative, 0, true};
+    const std::complex<float> drift = relative - mean.relative_pu;
+    // The mean may be a single estimate, as noisy as this one.
+    if (std::norm(drift) > 2 * alarm_score * variance) mean.drift_squared = std::norm(drift);
+    if (now_ >= mean.held_until || mean.drift_squared < square(stir_min_pu))
+      mean.relative_pu += share * drift;
+  }
+}
+
+bool Baseline::is_tied(BusIndex bus, const Selection& selection) const {
+  for (; ties_[bus].parent >= 0; bus = ties_[bus].parent) {
+    if (!selection.closed(ties_[bus].branch)) return false;
+  }
+  return true;
+}
+
+void Baseline::examine_patch(BusIndex first, const SignedState& signed_state, const Selection& selection,
+                             Flags& seen) {
+  std::vector<BusIndex> patch{first};
+  std::vector<BusIndex> drifted;
+  seen[first] = 1;
+  float largest = 0;
+  float largest_anchored = 0;
+  for (std::size_t next = 0; next < patch.size(); ++next) {
+    const BusIndex bus = patch[next];
+    const float drift_squared = means_[bus].drift_squared;
+    if (!is_tied(bus, selection)) {
+      forget(bus);
+    } else if (signed_state.variances[bus] <= square(anchored_sigma_max_pu)) {
+      largest_anchored = std::max(largest_anchored, drift_squared);
+    } else if (drift_squared > square(drift_min_pu)) {
+      largest = std::max(largest, drift_squared);
+      drifted.push_back(bus);
+    }
+    for (const BusIndex neighbour : layout_.neighbours_of[bus]) {
+      if (means_[neighbour].drift_squared > square(stir_min_pu) && std::exchange(seen[neighbour], 1) == 0)
+        patch.push_back(neighbour);
+    }
+  }
+  const bool held = std::ranges::any_of(drifted, [&](BusIndex bus) { return now_ < means_[bus].held_until; });
+  const auto has_liar = [&](BusIndex bus) {
+    return std::ranges::any_of(layout_.channels_touching[bus],
+                               [&](ChannelIndex channel) { return selection.is_accused(channel); });
+  };
+  if (!held && std::ranges::none_of(patch, has_liar) &&
+      (drifted.size() < drifted_buses_min || largest_anchored > square(corroborating_share) * largest))
+    return;
+  drifted_.insert(drifted_.end(), drifted.begin(), drifted.end());
+  for (const BusIndex bus : patch) {
+    if (means_[bus].held_until + hold < now_) means_[bus].held_until = now_ + hold;
+  }
+}
+
+const std::vector<BusIndex>& Baseline::follow(Instant time, const solver::Solution& solution,
+                                              const SignedState& signed_state, const Selection& selection) {
+  const double gap_s = now_ == Instant::min() ? memory_s : to_seconds(time - now_);
+  now_ = time;
+  if (gap_s >= memory_s) std::ranges::fill(means_, Mean{});
+  team_.run_ranges(layout_.bus_count, 2048, [&](BusIndex begin, BusIndex end) {
+    average(solution, static_cast<float>(gap_s / memory_s), begin, end);
+  });
+  for (StationIndex station = 0; station < std::ssize(used_at_); ++station) {
+    const auto [first, last] = layout_.channels_of(station);
+    if (first < last && selection.in_use(first)) used_at_[station] = time;
+  }
+
+  drifted_.clear();
+  Flags seen(layout_.bus_count);
+  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
+    if (means_[bus].drift_squared > square(drift_min_pu) && seen[bus] == 0)
+      examine_patch(bus, signed_state, selection, seen);
+  }
+  return drifted_;
+}
+
+}  // namespace meridian::estimation

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "base/team.hpp"
+#include "base/time.hpp"
+#include "estimation/selection.hpp"
+#include "estimation/state.hpp"
+#include "estimation/views.hpp"
+
+namespace meridian::estimation {
+
+// Where each bus has stood over the last seconds, relative to the nearest signed voltage. The grid's turning
+// cancels in that, and so does most of a swing. A forger can't move the reference.
+class Baseline {
+ public:
+  Baseline(const Layout& layout, Team& team);
+
+  // Of two views of a bus that contradict each other: the first is where the bus has been, and the second
+  // comes from a station that agreed with that a moment ago.
+  [[nodiscard]] bool sides_with(const View& view, const View& rival, BusIndex bus, StationIndex rival_station,
+                                const solver::Problem& problem) const;
+
+  // Only for a timestamp later than all before it. Returns the buses of each patch that has drifted although
+  // the anchored buses round it have not.
+  const std::vector<BusIndex>& follow(Instant time, const solver::Solution& solution,
+                                      const SignedState& signed_state, const Selection& selection);
+  // After a real event.
+  void forget(BusIndex bus) { means_[bus].known = false; }
+
+ private:
+  struct Tie {
+    ChannelIndex reference = -1;
+    BusIndex reference_bus = -1;
+    BusIndex parent = -1;  // One step towards the reference, across `branch`.
+    BranchIndex branch = -1;
+  };
+  struct Mean {
+    std::complex<float> relative_pu;
+    float drift_squared = 0;  // At the latest timestamp; 0 if that is within the noise.
+    bool known = false;
+    Instant held_until;
+  };
+
+  void tie_to_signed();
+  void average(const solver::Solution& solution, float share, BusIndex begin, BusIndex end);
+  void examine_patch(BusIndex first, const SignedState& signed_state, const Selection& selection,
+                     Flags& seen);
+  [[nodiscard]] bool is_tied(BusIndex bus, const Selection& selection) const;
+
+  const Layout& layout_;
+  Team& team_;
+  std::vector<Tie> ties_;         // By bus.
+  std::vector<Mean> means_;       // By bus.
+  std::vector<Instant> used_at_;  // By station.
+  std::vector<BusIndex> drifted_;
+  Instant now_ = Instant::min();
+};
+
+}  // namespace meridian::estimation

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <optional>
+
+#include "estimation/selection.hpp"
+
+namespace meridian::estimation {
+
+// |V|² of how far the voltages at a branch's ends are from those of a closed branch that carries nothing.
+double idle_gap_squared(const Layout& layout, BranchIndex branch, Complex from_pu, Complex to_pu);
+
+// Says what became of a branch that has lost its flow. The cause may lie beyond it: in a generator that
+// tripped, or in the next branch of a chain.
+class Inquest {
+ public:
+  enum class Outcome : std::uint8_t {
+    open,
+    in_doubt,  // It or a branch in series with it is open.
+    unknown,   // It may be closed, but a value carried across it would be a guess.
+    closed
+  };
+
+  // `lost` is every branch that has lost its flow, in increasing order.
+  Inquest(const Layout& layout, std::span<const Complex> values_pu, const Selection& selection,
+          std::span<const BranchIndex> lost)
+      : layout_(layout), values_pu_(values_pu), selection_(selection), lost_(lost) {}
+
+  // Then it is open, whatever else happened.
+  [[nodiscard]] bool ends_differ(BranchIndex branch) const;
+  [[nodiscard]] Outcome outcome_for(BranchIndex branch) const;
+
+ private:
+  struct Pocket;
+  enum class Lost : std::uint8_t { avoided, crossed };
+
+  [[nodiscard]] Pocket pocket_at(BusIndex entrance, BusIndex across, Lost lost) const;
+  [[nodiscard]] Outcome beside_unlit(BranchIndex branch, const Pocket& unlit, const Pocket& other) const;
+  [[nodiscard]] std::optional<Complex> voltage_at(BusIndex bus) const;
+  [[nodiscard]] bool is_joint(BusIndex bus) const;
+
+  const Layout& layout_;
+  std::span<const Complex> values_pu_;
+  const Selection& selection_;
+  std::span<const BranchIndex> lost_;
+};
+
+}  // namespace meridian::estimation

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "base/time.hpp"
+#include "estimation/selection.hpp"
+#include "solver/solver.hpp"
+
+namespace meridian::estimation {
+
+// Finds the trips that no breaker bit reports and no residual shows.
+//
+// A branch that reads like an open one could be closed and idle, and where nothing else sees its far bus,
+// both fit the readings. But a flow doesn't fall to just nothing by chance. So this remembers which branches
+// carried one, beginning with those that do in the case.
+class LostFlows {
+ public:
+  explicit LostFlows(const Layout& layout);
+
+  // Before `remember`, with the readings as delivered.
+  void find(std::span<const Complex> values_pu, const Selection& delivered);
+  // Only for a timestamp later than all before it. It may run beside `blame`.
+  void remember(Instant time, std::span<const Complex> values_pu, const Selection& delivered);
+  // Opens, doubts or flags what `find` found, as far as the buses that it cuts off let one tell.
+  void blame(std::span<const Complex> values_pu, Selection& selection) const;
+  // After the solve: a branch in doubt was open if its ends turn out to differ.
+  void settle(const solver::Solution& solution, Selection& selection) const;
+
+ private:
+  struct Memory {
+    float usual_squared = 0;  // |I|², averaged over the last moments.
+    bool carried = false;
+    bool lost = false;
+    bool usually_idle = false;  // Then it is no surprise if a flow comes and goes.
+  };
+
+  [[nodiscard]] bool is_incidental(ChannelIndex channel, std::span<const Complex> values_pu,
+                                   const Selection& delivered) const;
+
+  const Layout& layout_;
+  std::vector<Memory> flows_;  // By channel.
+  Instant last_ = Instant::min();
+  std::vector<BranchIndex> lost_;  // In increasing order.
+  std::vector<ChannelIndex> incidental_;
+};
+
+}  // namespace meridian::estimation

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "estimation/selection.hpp"
+#include "solver/solver.hpp"
+
+namespace meridian::estimation {
+
+// How far the bus at the other end moves if a current is reversed.
+double reversal_shift_pu(const Layout& layout, ChannelIndex current, Complex value_pu);
+
+// A signed current that no other row can check anchors its far bus, even if it is wired backwards. Only the
+// case says which way it should flow, so one that flows just the other way is flagged.
+void flag_unchecked_reversals(const Layout& layout, const solver::Problem& problem,
+                              const solver::Solution& solution, const SignedState& signed_state,
+                              Selection& selection);
+
+}  // namespace meridian::estimation
