@@ -1,4 +1,5 @@
 find_package(Eigen3 QUIET)
+find_path(CHOLMOD_INCLUDE_DIR cholmod.h PATH_SUFFIXES suitesparse)
 find_library(CHOLMOD_LIBRARY cholmod)
 find_library(KLU_LIBRARY klu)
 if(NOT (Eigen3_FOUND AND CHOLMOD_LIBRARY AND KLU_LIBRARY))
@@ -8,6 +9,6 @@ endif()
 
 add_executable(solver_bench main.cpp baselines.cpp workload.cpp)
 target_include_directories(solver_bench PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-target_include_directories(solver_bench SYSTEM PRIVATE ${AMD_INCLUDE_DIR})
+target_include_directories(solver_bench SYSTEM PRIVATE ${CHOLMOD_INCLUDE_DIR})
 target_compile_definitions(solver_bench PRIVATE NDEBUG)
 target_link_libraries(solver_bench PRIVATE meridian_estimation Eigen3::Eigen ${CHOLMOD_LIBRARY} ${KLU_LIBRARY})

@@ -23,7 +23,7 @@ class Assembled : public Baseline {
       for (const Term& term : rows.terms(row)) buses.push_back(term.bus);
       graph.join_all(buses);
     }
-    const std::vector<Node> order = order_by_minimum_degree(graph);
+    const std::vector<Node> order = order_by_least_fill(graph);
     std::vector<Eigen::Triplet<Complex>> entries;
     for (int place = 0; place < rows.bus_count(); ++place) place_of_[order[place]] = place;
     for (BusIndex bus = 0; bus < rows.bus_count(); ++bus) {

@@ -8,8 +8,8 @@
 namespace meridian::solver::bench {
 
 // Assembles, factors and solves the same normal equations as NormalEquations::solve_roughly, with a library.
-// All get their best case: a pattern analysed once, a matrix already in AMD order, and assembly by index
-// lists.
+// All get their best case: a pattern analysed once, a matrix already in the solver's order, and assembly by
+// index lists.
 class Baseline {
  public:
   virtual ~Baseline() = default;

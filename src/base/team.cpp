@@ -17,6 +17,7 @@ namespace {
 // Waking a thread costs tens of microseconds, so one with nothing to do looks for work about that long
 // before it sleeps. This bounds what a burst wastes, and the time taken from others on a crowded machine.
 constexpr std::chrono::microseconds spin_time{60};
+constexpr std::chrono::microseconds standby_time{500};
 
 // Calls of run() that can be shared out at once. One more than that runs on its caller alone.
 constexpr int jobs_max = 16;
@@ -31,14 +32,11 @@ void wake(std::atomic<int>& word, int threads) {
   syscall(SYS_futex, &word, FUTEX_WAKE_PRIVATE, threads, nullptr, nullptr, 0);
 }
 
-template <class Condition>
-bool spin_until(const Condition& condition) {
-  if (condition()) return true;
-  const auto deadline = std::chrono::steady_clock::now() + spin_time;
-  while (std::chrono::steady_clock::now() < deadline) {
-    if (condition()) return true;
-  }
-  return false;
+// Leaves the core's resources to its other hardware thread.
+void relax() {
+#ifdef __x86_64__
+  __builtin_ia32_pause();
+#endif
 }
 
 // How many tasks this thread is inside.
@@ -76,8 +74,20 @@ struct Team::Parts {
   std::array<Job, jobs_max> jobs;
   alignas(64) std::atomic<int> bell{0};  // Changes whenever there is new work.
   std::atomic<int> sleepers{0};
+  std::atomic<int> standbys{0};
   std::atomic<bool> stopping{false};
   std::vector<std::thread> helpers;
+
+  template <class Condition>
+  bool spin_until(const Condition& condition) const {
+    if (condition()) return true;
+    const auto start = std::chrono::steady_clock::now();
+    while (std::chrono::steady_clock::now() - start < (standbys.load() > 0 ? standby_time : spin_time)) {
+      if (condition()) return true;
+      relax();
+    }
+    return false;
+  }
 
   // A job with tasks to start, nested deeper than `floor`.
   Job* find_work(int floor) {
@@ -104,6 +114,7 @@ struct Team::Parts {
         ++sleepers;
         sleep_while(bell, heard);
         --sleepers;
+        if (standbys.load() > 0) wake_helpers(2);
       }
     }
   }
@@ -134,6 +145,14 @@ Team::~Team() {
 }
 
 int Team::threads() const { return static_cast<int>(parts_->helpers.size()) + 1; }
+
+Team::Standby::Standby(Team& team) : team_(team) {
+  ++team_.parts_->standbys;
+  ++team_.parts_->bell;
+  team_.parts_->wake_helpers(1);
+}
+
+Team::Standby::~Standby() { --team_.parts_->standbys; }
 
 void Team::run_erased(int count, const void* task, void (*call)(const void*, int)) {
   auto& jobs = parts_->jobs;

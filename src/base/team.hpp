@@ -31,6 +31,19 @@ class Team {
         [&](int piece) { task(piece * grain, std::min(size, (piece + 1) * grain)); });
   }
 
+  // While one of these lasts, helpers are woken and keep looking for work, though not for more than half a
+  // millisecond on end. It is for a burst of calls with short serial steps before and between them.
+  class Standby {
+   public:
+    explicit Standby(Team& team);
+    ~Standby();
+    Standby(const Standby&) = delete;
+    Standby& operator=(const Standby&) = delete;
+
+   private:
+    Team& team_;
+  };
+
  private:
   void run_erased(int count, const void* task, void (*call)(const void*, int));
 

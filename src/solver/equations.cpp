@@ -2,7 +2,8 @@
 #include "solver/equations.hpp"
 
 #include <algorithm>
-#include <cstring>
+
+#include "solver/row_groups.hpp"
 
 namespace meridian::solver {
 namespace {
@@ -19,317 +20,206 @@ constexpr double rounding_max_sigmas = 3e-4;
 // Any positive weight would do for a pin; one like its neighbours' keeps the matrix well scaled.
 constexpr double pin_weight_min = 1e6;
 
-constexpr double constraint_weight = 100;
 // Keeps a pivot from vanishing when constraints repeat each other, as they do in an island without shunts.
 constexpr double slack_min = 1e-16;
 
-// The weight w and slack r of a constraint. One that needs no more weight than w has no multiplier.
+// The slack r of a constraint. One that needs hardly more weight than w is cut off from its multiplier.
 struct Split {
-  double weight;
-  double slack;
   bool coupled;
+  double slack;
 
-  explicit Split(double variance) : coupled(variance * constraint_weight < 0.5) {
-    weight = coupled ? constraint_weight : 1 / variance;
+  Split(const NormalEquations::Inputs& inputs, RowIndex row) {
+    const double variance = inputs.used[row] != 0 ? inputs.problem.variances[row] : absent;
+    coupled = variance * constraint_weight < 1 - 1e-6;
     slack = coupled ? std::max(variance / (1 - constraint_weight * variance), slack_min) : 1;
   }
 };
 
-double weight_of_star(double variance) { return 1 / std::max(variance, zero_injection_variance_min); }
-
-Pair both(double value) { return Pair{value, value}; }
-
-// Rounding puts critical rows on either side of 0 at random, so a branch here would often be mispredicted.
-double within_0_and_1(double value) {
-  const Pair positive = both(value) > Pair{} ? both(value) : Pair{};
-  return (positive < both(1) ? positive : both(1))[0];
-}
-
-// Nearly all stars are small.
-template <class Work>
-void with_star_size(int size, const Work& work) {
-  if (!with_constant<3, 5>(size, work)) work(size);
-}
-
 }  // namespace
 
-Pair NormalEquations::estimate_of(const Current& current) const {
-  return product(current.coefficients[0], at(solution_.data(), current.slots[0])) +
-         product(current.coefficients[1], at(solution_.data(), current.slots[1]));
-}
-
-Pair NormalEquations::estimate_of(const Star& star) const {
-  const Pair* const coefficients = star_coefficients_.data() + star.first_term;
-  const Offset* const slots = star_slots_.data() + star.first_term;
-  Pair sum{};
-  with_star_size(star.size, [&](const int size) {
-#pragma GCC unroll 5
-    for (int i = 0; i < size; ++i) sum += product(coefficients[i], at(solution_.data(), slots[i]));
-  });
-  return sum;
-}
-
-// Of the star's estimate.
-double NormalEquations::variance_of(const Star& star) const {
-  const Pair* const coefficients = star_coefficients_.data() + star.first_term;
-  const Offset* entries = star_entries_.data() + star.first_entry;
-  const Pair* const inverse = factor_.inverse();
-  Pair sum{};
-  with_star_size(star.size, [&](const int size) {
-#pragma GCC unroll 5
-    for (int j = 0; j < size; ++j) {
-      Pair column = coefficients[j] * (at(inverse, *entries++)[0] / 2);
-#pragma GCC unroll 4
-      for (int i = j + 1; i < size; ++i) column += product(coefficients[i], at(inverse, *entries++));
-      sum += column * coefficients[j];
+// Calls visit(RowGroups) through a task. Nearly all groups are small, and worth code of their own.
+template <bool Unrolled, class Visit>
+void NormalEquations::for_each_four(int task, const Inputs& inputs, const Visit& visit) const {
+  with_quads(width_, [&]<class Quad>() {
+    const Readings readings{inputs.used.data(), inputs.problem.variances.data(),
+                            inputs.problem.values_pu.data()};
+    const Visit own_visit = visit;
+    for (const Run run : shares_[task].runs) {
+      const auto go_through = [&](auto rows, auto buses) {
+        RowGroups<Quad, rows, decltype(buses)> four{buses,
+                                                    run.variance_min,
+                                                    row_numbers_.data() + run.first_row,
+                                                    places_.data() + run.first_place,
+                                                    coefficients_.data() + run.first_coefficient,
+                                                    readings};
+        for (int index = 0; index < run.fours; ++index) {
+          fetch_ahead(four.rows, 1);
+          fetch_ahead(four.places, Pattern::places_of_four(buses));
+          fetch_ahead(four.coefficients, rows * buses * lanes);
+          own_visit(four);
+          four.rows += rows * lanes;
+          four.places += Pattern::places_of_four(buses);
+          four.coefficients += rows * buses * lanes;
+        }
+      };
+      if (run.rows == 2) {
+        go_through(std::integral_constant<int, 2>{}, std::integral_constant<int, 2>{});
+      } else {
+        with_size<1, Unrolled ? 4 : 1>(
+            run.buses, [&](auto buses) { go_through(std::integral_constant<int, 1>{}, buses); });
+      }
     }
   });
-  return 2 * (sum[0] + sum[1]);
-}
-
-void NormalEquations::add_to_vector(const Star& star, Pair weighted_value, Pair* vector) const {
-  for (int i = star.first_term; i < star.first_term + star.size; ++i) {
-    at(vector, star_slots_[i]) += product_conjugate(weighted_value, star_coefficients_[i]);
-  }
-}
-
-void NormalEquations::add_star(const Star& star, double weight, Pair value) {
-  const Pair* const coefficients = star_coefficients_.data() + star.first_term;
-  const Offset* entries = star_entries_.data() + star.first_entry;
-  Pair* const matrix = factor_.matrix();
-  with_star_size(star.size, [&](const int size) {
-#pragma GCC unroll 5
-    for (int j = 0; j < size; ++j) {
-      const Pair weighted = coefficients[j] * weight;
-      at(matrix, *entries++) += both(dot(weighted, coefficients[j]));
-#pragma GCC unroll 4
-      for (int i = j + 1; i < size; ++i)
-        at(matrix, *entries++) += product_conjugate(weighted, coefficients[i]);
-    }
-  });
-  if (value[0] != 0 || value[1] != 0) add_to_vector(star, value * weight, solution_.data());
 }
 
 void NormalEquations::assemble(int task, const Inputs& inputs) {
-  const Share& share = shares_[task];
-  const std::uint8_t* const used = inputs.used.data();
-  const double* const variances = inputs.problem.variances.data();
-  const Complex* const values = inputs.problem.values_pu.data();
   Pair* const matrix = factor_.matrix();
-  Pair* const vector = solution_.data();
-
-  for (const Voltage& voltage : share.voltages) {
-    if (used[voltage.row] == 0) continue;
-    const double weight = 1 / variances[voltage.row];
-    at(matrix, voltage.entry) += both(weight);
-    at(vector, voltage.slot) += to_pair(values[voltage.row]) * weight;
-  }
-  for (const Current& current : share.currents) {
-    if (used[current.row] == 0) continue;
-    const double weight = 1 / variances[current.row];
-    const Complex value = values[current.row];
-    TwoPairs coefficients;  // Both buses at once.
-    std::memcpy(&coefficients, current.coefficients.data(), sizeof coefficients);
-    const TwoPairs weighted = coefficients * weight;
-    const TwoPairs swapped = __builtin_shufflevector(weighted, weighted, 1, 0, 3, 2);
-    const TwoPairs squares = weighted * coefficients;
-    const TwoPairs diagonals = squares + __builtin_shufflevector(squares, squares, 1, 0, 3, 2);
-    const TwoPairs right = weighted * value.real() * TwoPairs{1, -1, 1, -1} + swapped * value.imag();
-    const Pair mutual =
-        product_conjugate(__builtin_shufflevector(weighted, weighted, 0, 1), current.coefficients[1]);
-    at(matrix, current.entries[0]) += __builtin_shufflevector(diagonals, diagonals, 0, 1);
-    at(matrix, current.entries[1]) += mutual;
-    at(matrix, current.entries[2]) += __builtin_shufflevector(diagonals, diagonals, 2, 3);
-    at(vector, current.slots[0]) += __builtin_shufflevector(right, right, 0, 1);
-    at(vector, current.slots[1]) += __builtin_shufflevector(right, right, 2, 3);
-  }
-  for (const Star& star : share.stars) {
-    if (used[star.row] == 0) continue;
-    add_star(star, weight_of_star(variances[star.row]), to_pair(values[star.row]));
-  }
-  for (const Constraint& constraint : share.constraints) {
+  Head* const heads = factor_.heads();
+  for_each_four<true>(task, inputs, [=](const auto& four) { four.assemble(matrix, heads); });
+  for (const Constraint& constraint : shares_[task].constraints) {
     const Star& star = constraint.star;
-    const Split split(used[star.row] != 0 ? variances[star.row] : absent);
-    at(matrix, constraint.diagonal) -= Pair{split.slack, 1};
-    if (used[star.row] != 0) add_star(star, split.weight, to_pair(values[star.row]));
+    const Split split(inputs, star.row);
+    at(heads, constraint.multiplier).diagonal -= Pair{split.slack, absent};
     if (!split.coupled) continue;
-    at(vector, constraint.multiplier) += to_pair(values[star.row]);
+    at(heads, constraint.multiplier).value += to_pair(inputs.problem.values_pu[star.row]);
     for (int i = 0; i < star.size; ++i) {
-      const Pair coefficient = star_coefficients_[star.first_term + i];
-      at(matrix, star_entries_[constraint.first_coupling + i]) +=
+      const Pair coefficient = coefficients_[star.first_coefficient + i * lanes];
+      at(matrix, constraint.couplings[i]) +=
           i < constraint.buses_before ? coefficient : conjugate(coefficient);
     }
   }
-
-  const Pattern& pattern = factor_.pattern();
-  for (Slot slot = pattern.tasks[task].first_slot; slot < pattern.tasks[task].columns_end; ++slot) {
-    const Node node = pattern.node_at[slot];
-    if (node >= std::ssize(inputs.pinned) || inputs.pinned[node] == 0) continue;
-    Pair& diagonal = matrix[pattern.diagonal[slot]];
-    diagonal += both(std::max(diagonal[1], pin_weight_min));
-  }
+  for (const Slot slot : shares_[task].pinned)
+    heads[slot].diagonal += std::max(heads[slot].diagonal[1], pin_weight_min);
 }
 
 // The right-hand side for the correction comes from the rows themselves, which the squaring has not rounded.
 // Pins are left out: one that yields moves only unobservable buses.
 void NormalEquations::add_residuals(int task, const Inputs& inputs) {
-  const Share& share = shares_[task];
-  const std::uint8_t* const used = inputs.used.data();
-  const double* const variances = inputs.problem.variances.data();
-  const Complex* const values = inputs.problem.values_pu.data();
-  Pair* const vector = correction_.data();
-
-  for (const Voltage& voltage : share.voltages) {
-    if (used[voltage.row] == 0) continue;
-    at(vector, voltage.slot) +=
-        (to_pair(values[voltage.row]) - at(solution_.data(), voltage.slot)) / variances[voltage.row];
-  }
-  for (const Current& current : share.currents) {
-    if (used[current.row] == 0) continue;
-    const Pair weighted = (to_pair(values[current.row]) - estimate_of(current)) / variances[current.row];
-    at(vector, current.slots[0]) += product_conjugate(weighted, current.coefficients[0]);
-    at(vector, current.slots[1]) += product_conjugate(weighted, current.coefficients[1]);
-  }
-  for (const Star& star : share.stars) {
-    if (used[star.row] == 0) continue;
-    const double weight = weight_of_star(variances[star.row]);
-    add_to_vector(star, (to_pair(values[star.row]) - estimate_of(star)) * weight, vector);
-  }
-  for (const Constraint& constraint : share.constraints) {
+  const Head* const results = factor_.results();
+  Head* const vector = correction_.data();
+  for_each_four<false>(task, inputs, [=](const auto& four) { four.add_residuals(results, vector); });
+  for (const Constraint& constraint : shares_[task].constraints) {
     const Star& star = constraint.star;
-    if (used[star.row] == 0) continue;
-    const Split split(variances[star.row]);
-    const Pair residual = to_pair(values[star.row]) - estimate_of(star);
-    const Pair multiplier = at(solution_.data(), constraint.multiplier);
-    add_to_vector(star, residual * split.weight - multiplier, vector);
-    if (split.coupled) at(vector, constraint.multiplier) += residual + multiplier * split.slack;
+    const Split split(inputs, star.row);
+    if (!split.coupled) continue;
+    const Pair multiplier = at(results, constraint.multiplier).value;
+    Pair residual = to_pair(inputs.problem.values_pu[star.row]);
+    for (int i = 0; i < star.size * lanes; i += lanes) {
+      const Pair coefficient = coefficients_[star.first_coefficient + i];
+      const Offset slot = places_[star.first_place + i];
+      residual -= times(at(results, slot).value)(coefficient);
+      at(vector, slot).value -= conjugate_times(multiplier)(coefficient);
+    }
+    at(vector, constraint.multiplier).value += residual + multiplier * split.slack;
   }
 }
 
 void NormalEquations::report_buses(int task, Solution& solution) {
-  const Pattern& pattern = factor_.pattern();
-  const Pattern::Task& own = pattern.tasks[task];
+  const Pattern::Task& own = factor_.pattern().tasks[task];
+  const Node* const nodes = factor_.pattern().node_at.data();
+  const Head* const heads = factor_.heads();
+  const Head* const results = factor_.results();
+  const BusIndex bus_count = rows_->bus_count();
+  Complex* const voltages = solution.voltages_pu.data();
+  double* const variances = solution.variances.data();
   double rounding = 0;
   shares_[task].troubled.clear();
-  for (Slot slot = own.first_slot; slot < own.columns_end; ++slot) {
-    const BusIndex bus = pattern.node_at[slot];
-    if (bus >= rows_->bus_count()) continue;
-    const double variance = factor_.inverse()[pattern.diagonal[slot]][0];
-    const double scale = factor_.matrix()[pattern.diagonal[slot]][1];
-    const double amplification = variance * scale;
-    rounding += amplification * scale * dot(solution_[slot], solution_[slot]);
+  for (Slot slot = own.first_slot, end = own.columns_end; slot < end; ++slot) {
+    const BusIndex bus = nodes[slot];
+    if (bus >= bus_count) continue;
+    const auto [variance, voltage] = results[slot];
+    const double scale = heads[slot].diagonal[1];
+    const double amplification = variance[0] * scale;
+    const double size_squared = sum_of_parts(voltage * voltage)[0];
+    rounding += amplification * scale * size_squared;
     // A constraint can make a variance 0, give or take rounding.
-    if (!(amplification > -1e-3 && amplification < amplification_max &&
-          dot(solution_[slot], solution_[slot]) < absent)) {
+    if (!(amplification > -1e-3 && amplification < amplification_max && size_squared < absent))
       shares_[task].troubled.push_back(bus);
-    }
-    const bool observable = solution.observable[bus] != 0;
-    solution.voltages_pu[bus] = observable ? to_complex(solution_[slot]) : Complex{no_value, no_value};
-    solution.variances[bus] = observable ? std::max(variance, 0.0) : absent;
+    store(voltages + bus, voltage);
+    variances[bus] = at_least(variance, Pair{})[0];
   }
   shares_[task].rounding = rounding * epsilon * epsilon;
 }
 
-void NormalEquations::report_rows(int task, const Inputs& inputs, Solution& solution) const {
-  const Share& share = shares_[task];
-  const std::uint8_t* const used = inputs.used.data();
-  const double* const variances = inputs.problem.variances.data();
-  const Complex* const values = inputs.problem.values_pu.data();
+void NormalEquations::report_rows(int task, const Inputs& inputs, Solution& solution) {
   const Pair* const inverse = factor_.inverse();
+  const Head* const results = factor_.results();
   Complex* const residuals = solution.residuals_pu.data();
   double* const redundancies = solution.redundancies.data();
-  const auto skip = [&](RowIndex row) {
-    if (used[row] != 0) return false;
-    residuals[row] = redundancies[row] = 0;
-    return true;
-  };
-  const auto put = [&](RowIndex row, Pair estimate, double leverage) {
-    residuals[row] = to_complex(to_pair(values[row]) - estimate);
-    redundancies[row] = within_0_and_1(1 - leverage);
-  };
-
-  for (const Voltage& voltage : share.voltages) {
-    if (skip(voltage.row)) continue;
-    put(voltage.row, at(solution_.data(), voltage.slot),
-        at(inverse, voltage.entry)[0] / variances[voltage.row]);
-  }
-  for (const Current& current : share.currents) {
-    if (skip(current.row)) continue;
-    const auto [a, b] = current.coefficients;
-    const Pair sum =
-        a * (a * at(inverse, current.entries[0])[0] + 2 * product(b, at(inverse, current.entries[1]))) +
-        b * b * at(inverse, current.entries[2])[0];
-    put(current.row, estimate_of(current), (sum[0] + sum[1]) / variances[current.row]);
-  }
-  for (const Star& star : share.stars) {
-    if (skip(star.row)) continue;
-    put(star.row, estimate_of(star), variance_of(star) * weight_of_star(variances[star.row]));
-  }
-  for (const Constraint& constraint : share.constraints) {
-    const Star& star = constraint.star;
-    if (skip(star.row)) continue;
+  for_each_four<true>(task, inputs,
+                      [=](const auto& four) { four.report(inverse, results, residuals, redundancies); });
+  for (const Constraint& constraint : shares_[task].constraints) {
+    const Split split(inputs, constraint.star.row);
+    if (!split.coupled) continue;
     // The multiplier's entry of the inverse gives the leverage without cancellation, even at r = 0.
-    const Split split(variances[star.row]);
-    put(star.row, estimate_of(star),
-        split.coupled
-            ? (1 + split.weight * split.slack) * (1 + split.slack * at(inverse, constraint.diagonal)[0])
-            : variance_of(star) * split.weight);
+    const double leverage = (1 + constraint_weight * split.slack) *
+                            (1 + split.slack * at(results, constraint.multiplier).diagonal[0]);
+    redundancies[constraint.star.row] = std::clamp(1 - leverage, 0.0, 1.0);
   }
 }
 
 void NormalEquations::eliminate(const Inputs& inputs) {
   follow_branches(inputs.problem.branch_open);
+  const Pattern& pattern = factor_.pattern();
+  for (Share& share : shares_) share.pinned.clear();
+  for_each_flag(inputs.pinned, 1, [&](BusIndex bus) {
+    shares_[pattern.task_at[pattern.slot_of[bus]]].pinned.push_back(pattern.slot_of[bus]);
+  });
   factor_.sweep_up(team_, [&](int task) {
     for (const Star& star : shares_[task].switched) set_coefficients(star);
     shares_[task].switched.clear();
     factor_.start_matrix(task);
-    factor_.start_vector(task, solution_.data());
-    with_vectors(width_, [&](auto) { assemble(task, inputs); });
-    factor_.finish_matrix(task, solution_.data());
+    assemble(task, inputs);
+    factor_.finish_matrix(task);
   });
 }
 
 void NormalEquations::solve_roughly(const Inputs& inputs, std::span<Complex> voltages_pu) {
   eliminate(inputs);
-  factor_.sweep_down(team_, [&](int task) { factor_.substitute_back(task, solution_.data()); });
-  for (BusIndex bus = 0; bus < rows_->bus_count(); ++bus) {
-    voltages_pu[bus] = to_complex(solution_[factor_.pattern().slot_of[bus]]);
-  }
-}
-
-void NormalEquations::report(int task, const Inputs& inputs, Solution& solution) {
-  with_vectors(width_, [&](auto) {
-    report_buses(task, solution);
-    report_rows(task, inputs, solution);
+  const Pattern& pattern = factor_.pattern();
+  Head* const heads = factor_.heads();
+  factor_.sweep_down(team_, [&](int task) {
+    factor_.substitute_back(task, heads);
+    for (Slot slot = pattern.tasks[task].first_slot; slot < pattern.tasks[task].columns_end; ++slot) {
+      if (const Node node = pattern.node_at[slot]; node < std::ssize(voltages_pu))
+        voltages_pu[node] = to_complex(heads[slot].value);
+    }
   });
 }
 
 void NormalEquations::refine(const Inputs& inputs, Solution& solution) {
+  correction_.resize(factor_.pattern().node_at.size());
   factor_.sweep_up(team_, [&](int task) {
     factor_.start_vector(task, correction_.data());
-    with_vectors(width_, [&](auto) { add_residuals(task, inputs); });
+    add_residuals(task, inputs);
     factor_.finish_vector(task, correction_.data());
   });
   factor_.sweep_down(team_, [&](int task) {
     factor_.substitute_back(task, correction_.data());
     const Pattern::Task& own = factor_.pattern().tasks[task];
-    for (Slot slot = own.first_slot; slot < own.slots_end; ++slot) solution_[slot] += correction_[slot];
-    report(task, inputs, solution);
+    for (Slot slot = own.first_slot; slot < own.slots_end; ++slot)
+      factor_.results()[slot].value += correction_[slot].value;
+    report_buses(task, solution);
+    report_rows(task, inputs, solution);
   });
 }
 
 std::vector<BusIndex> NormalEquations::solve(const Inputs& inputs, Solution& solution) {
   eliminate(inputs);
   factor_.sweep_down(team_, [&](int task) {
-    factor_.substitute_back(task, solution_.data());
     factor_.invert(task);
-    report(task, inputs, solution);
+    report_buses(task, solution);
+    report_rows(task, inputs, solution);
   });
   double rounding = 0;
   for (const Share& share : shares_) rounding += share.rounding;
   const bool constrained = std::ssize(factor_.pattern().slot_of) > rows_->bus_count();
   if (constrained || rounding > rounding_max_sigmas * rounding_max_sigmas) refine(inputs, solution);
 
+  for_each_flag(solution.observable, 0, [&](BusIndex bus) {
+    solution.voltages_pu[bus] = {no_value, no_value};
+    solution.variances[bus] = absent;
+  });
   std::vector<BusIndex> troubled;
   for (const Share& share : shares_)
     troubled.insert(troubled.end(), share.troubled.begin(), share.troubled.end());
@@ -338,17 +228,18 @@ std::vector<BusIndex> NormalEquations::solve(const Inputs& inputs, Solution& sol
 
 void NormalEquations::multiply_by_inverse(std::span<Complex> by_bus) const {
   const Pattern& pattern = factor_.pattern();
-  std::vector<Pair> vector(pattern.node_at.size());
+  std::vector<Head> vector(pattern.node_at.size());
   factor_.sweep_up(team_, [&](int task) {
     factor_.start_vector(task, vector.data());
     for (Slot slot = pattern.tasks[task].first_slot; slot < pattern.tasks[task].columns_end; ++slot) {
-      if (pattern.node_at[slot] < rows_->bus_count()) vector[slot] += to_pair(by_bus[pattern.node_at[slot]]);
+      if (pattern.node_at[slot] < rows_->bus_count())
+        vector[slot].value += to_pair(by_bus[pattern.node_at[slot]]);
     }
     factor_.finish_vector(task, vector.data());
   });
   factor_.sweep_down(team_, [&](int task) { factor_.substitute_back(task, vector.data()); });
   for (BusIndex bus = 0; bus < rows_->bus_count(); ++bus)
-    by_bus[bus] = to_complex(vector[pattern.slot_of[bus]]);
+    by_bus[bus] = to_complex(vector[pattern.slot_of[bus]].value);
 }
 
 }  // namespace meridian::solver

@@ -37,73 +37,69 @@ class NormalEquations {
   [[nodiscard]] const Factor& factor() const { return factor_; }
 
  private:
-  struct Voltage {
-    RowIndex row;
-    Offset slot;
-    Offset entry;
+  // Fours of groups with one shape: see RowGroups.
+  struct Run {
+    int buses;
+    int rows;
+    int fours;
+    double variance_min;
+    int first_row;          // In row_numbers_.
+    int first_place;        // In places_.
+    int first_coefficient;  // In coefficients_.
   };
-  struct Current {
-    std::array<Pair, 2> coefficients;
-    RowIndex row;
-    std::array<Offset, 2> slots;
-    std::array<Offset, 3> entries;
-  };
-  // A zero injection: its bus and all the neighbours.
+  // A zero injection: its bus and all the neighbours. Its slots and coefficients are `lanes` apart.
   struct Star {
     RowIndex row;
     int size;
-    int first_term;   // In star_slots_ and star_coefficients_.
-    int first_entry;  // In star_entries_.
+    int first_place;
+    int first_coefficient;
     int task;
   };
+  // What a constraint has beyond being a row of moderate weight.
   struct Constraint {
     Star star;
     Offset multiplier;
-    Offset diagonal;
-    int buses_before;    // How many of its buses are eliminated before the multiplier.
-    int first_coupling;  // In star_entries_: the multiplier's entry with each bus.
+    int buses_before;               // How many of its buses are eliminated before the multiplier.
+    std::vector<Offset> couplings;  // The multiplier's entry with each bus.
   };
-  struct Share {
-    std::vector<Voltage> voltages;
-    std::vector<Current> currents;
-    std::vector<Star> stars;
+  struct alignas(cache_line) Share {
+    std::vector<Run> runs;
     std::vector<Constraint> constraints;
     std::vector<Star> switched;  // Their coefficients are out of date.
+    std::vector<Slot> pinned;
     std::vector<BusIndex> troubled;
     double rounding = 0;  // The square of its share of the error before refinement, in sigmas.
   };
+  struct Group;
 
-  void place_rows(const SolverOptions& options);
-  Star place_star(RowIndex row, const Pattern::Placement& placement);
+  [[nodiscard]] std::vector<Group> group_rows(const SolverOptions& options) const;
+  void place_four(std::span<const Group> groups, double variance_min);
+  void place_star(const Group& group, const Star& star);
   void set_coefficients(const Star& star);
   void follow_branches(const Flags& branch_open);
 
+  template <bool Unrolled, class Visit>
+  void for_each_four(int task, const Inputs& inputs, const Visit& visit) const;
   void eliminate(const Inputs& inputs);
   void assemble(int task, const Inputs& inputs);
-  void add_star(const Star& star, double weight, Pair value);
-  void add_to_vector(const Star& star, Pair weighted_value, Pair* vector) const;
   void add_residuals(int task, const Inputs& inputs);
   void refine(const Inputs& inputs, Solution& solution);
-  void report(int task, const Inputs& inputs, Solution& solution);
   void report_buses(int task, Solution& solution);
-  void report_rows(int task, const Inputs& inputs, Solution& solution) const;
-  [[nodiscard]] Pair estimate_of(const Current& current) const;
-  [[nodiscard]] Pair estimate_of(const Star& star) const;
-  [[nodiscard]] double variance_of(const Star& star) const;
+  void report_rows(int task, const Inputs& inputs, Solution& solution);
 
   RowsPtr rows_;
   Team& team_;
   VectorWidth width_;
   Factor factor_;
   std::vector<Share> shares_;  // By task.
-  std::vector<Offset> star_slots_;
-  std::vector<Pair> star_coefficients_;
-  std::vector<Offset> star_entries_;
+  Stream<RowIndex> row_numbers_;
+  Stream<Offset> places_;
+  Stream<Pair> coefficients_;
   std::vector<std::array<Star, 2>> stars_on_branch_;  // At its ends; of size 0 where there is none.
-  Flags branch_open_;                                 // What star_coefficients_ stand for.
-
-  std::vector<Pair> solution_;  // By slot.
-  std::vector<Pair> correction_;
+  Flags branch_open_;                                 // What the stars' coefficients stand for.
+  std::vector<Head> correction_;                      // By slot.
 };
+
+constexpr double constraint_weight = 100;
 
 }  // namespace meridian::solver

@@ -1,5 +1,6 @@
 // NormalEquations: what is worked out once, or when a branch opens or closes.
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "solver/equations.hpp"
@@ -26,7 +27,7 @@ Pattern analyse(const Rows& rows, const SolverOptions& options) {
     if (in_subset(options, row)) graph.join_all(buses_of(rows, row));
   }
   for (const std::vector<BusIndex>& group : options.covariance_groups) graph.join_all(group);
-  const std::vector<Node> bus_order = order_by_minimum_degree(graph);
+  const std::vector<Node> bus_order = order_by_least_fill(graph);
   if (!options.exact_zero_injections) return {graph, bus_order};
 
   std::vector<Node> multiplier_of(rows.bus_count(), -1);
@@ -47,6 +48,20 @@ Pattern analyse(const Rows& rows, const SolverOptions& options) {
 
 }  // namespace
 
+// One row, or two currents between the same buses.
+struct NormalEquations::Group {
+  Pattern::Placement at;
+  RowIndex row;
+  RowIndex twin = -1;
+  bool is_star = false;
+  Node multiplier = -1;
+
+  [[nodiscard]] int buses() const { return static_cast<int>(at.nodes.size()); }
+  [[nodiscard]] int rows() const { return twin < 0 ? 1 : 2; }
+  // Groups of one kind can share a four. Smaller stars are filled up with zeros.
+  [[nodiscard]] auto kind() const { return std::tuple{at.task, is_star, is_star ? 0 : buses(), rows()}; }
+};
+
 NormalEquations::NormalEquations(RowsPtr rows, const SolverOptions& options, Team& team, VectorWidth width)
     : rows_(std::move(rows)),
       team_(team),
@@ -54,96 +69,122 @@ NormalEquations::NormalEquations(RowsPtr rows, const SolverOptions& options, Tea
       factor_(analyse(*rows_, options), width),
       shares_(factor_.pattern().tasks.size()),
       stars_on_branch_(rows_->branch_count()),
-      branch_open_(rows_->out_of_service()),
-      solution_(factor_.pattern().node_at.size()),
-      correction_(solution_.size()) {
-  place_rows(options);
+      branch_open_(rows_->out_of_service()) {
+  std::vector<Group> groups = group_rows(options);
+  std::ranges::stable_sort(groups, {}, [](const Group& g) { return std::pair{g.kind(), -g.buses()}; });
+  const double star_variance_min =
+      options.exact_zero_injections ? 1 / constraint_weight : zero_injection_variance_min;
+  for (auto first = groups.begin(); first != groups.end();) {
+    auto end = first + 1;
+    while (end != groups.end() && end - first < lanes && end->kind() == first->kind()) ++end;
+    place_four({first, end}, first->is_star ? star_variance_min : 0);
+    first = end;
+  }
 }
 
-void NormalEquations::place_rows(const SolverOptions& options) {
-  const Pattern& pattern = factor_.pattern();
-  struct Waiting {
-    RowIndex row;
-    Pattern::Placement placement;
-  };
-  std::vector<Waiting> stars;
-  Node multiplier = rows_->bus_count();
+std::vector<NormalEquations::Group> NormalEquations::group_rows(const SolverOptions& options) const {
+  std::vector<Group> groups;
+  std::vector<std::vector<int>> single_currents(rows_->bus_count());  // By their lower bus.
+  Node next_multiplier = rows_->bus_count();
   for (RowIndex row = 0; row < rows_->size(); ++row) {
     if (!in_subset(options, row)) continue;
-    const std::span<const Term> terms = rows_->terms(row);
-    const bool channel = row < rows_->channel_count();
-    std::vector<Node> nodes = buses_of(*rows_, row);
-    if (!channel && options.exact_zero_injections) nodes.push_back(multiplier++);
-    Pattern::Placement at = pattern.place(nodes);
-    if (!channel) {
-      stars.push_back({row, std::move(at)});
-    } else if (terms.size() == 1) {
-      shares_[at.task].voltages.push_back({row, at.slots[0], at.entries[0]});
-    } else {
-      const int first = terms[0].bus == at.nodes[0] ? 0 : 1;
-      shares_[at.task].currents.push_back(
-          {{to_pair(terms[first].coefficient), to_pair(terms[1 - first].coefficient)},
-           row,
-           {at.slots[0], at.slots[1]},
-           {at.entries[0], at.entries[1], at.entries[2]}});
+    Group group{factor_.pattern().place(buses_of(*rows_, row)), row};
+    group.is_star = row >= rows_->channel_count();
+    if (group.is_star && options.exact_zero_injections) group.multiplier = next_multiplier++;
+    if (!group.is_star && group.buses() == 2) {
+      std::vector<int>& singles = single_currents[group.at.nodes.front()];
+      const auto match =
+          std::ranges::find_if(singles, [&](int g) { return groups[g].at.nodes == group.at.nodes; });
+      if (match != singles.end()) {
+        groups[*match].twin = row;
+        singles.erase(match);
+        continue;
+      }
+      singles.push_back(static_cast<int>(groups.size()));
     }
+    groups.push_back(std::move(group));
+  }
+  return groups;
+}
+
+// The first group is the largest. A lane without a group repeats the first's rows, with no coefficients.
+void NormalEquations::place_four(std::span<const Group> groups, double variance_min) {
+  const Group& first = groups.front();
+  const Pattern::Task& task = factor_.pattern().tasks[first.at.task];
+  const Run four{first.buses(),
+                 first.rows(),
+                 1,
+                 variance_min,
+                 static_cast<int>(row_numbers_.size()),
+                 static_cast<int>(places_.size()),
+                 static_cast<int>(coefficients_.size())};
+  std::vector<Run>& runs = shares_[first.at.task].runs;
+  if (!runs.empty() && runs.back().buses == four.buses && runs.back().rows == four.rows &&
+      runs.back().variance_min == variance_min) {
+    ++runs.back().fours;
+  } else {
+    runs.push_back(four);
   }
 
-  // Stars of one size come together, so that their loops are predicted.
-  std::ranges::stable_sort(
-      stars, {}, [](const Waiting& w) { return std::pair{w.placement.task, w.placement.nodes.size()}; });
-  for (const auto& [row, at] : stars) {
-    const auto last = std::ranges::max_element(at.nodes);
-    if (*last < rows_->bus_count()) {
-      shares_[at.task].stars.push_back(place_star(row, at));
-      continue;
+  const auto reaches = [&](int lane, int bus) {
+    return lane < std::ssize(groups) && bus < groups[lane].buses();
+  };
+  for (int i = 0; i < four.buses; ++i) {
+    for (int lane = 0; lane < lanes; ++lane)
+      places_.push_back(reaches(lane, i) ? groups[lane].at.slots[i] : task.spare_slot(lane));
+  }
+  for (int j = 0; j < four.buses; ++j) {
+    for (int i = j + 1; i < four.buses; ++i) {
+      for (int lane = 0; lane < lanes; ++lane)
+        places_.push_back(reaches(lane, i) ? groups[lane].at.entry(i, j) : task.spare_entry(lane));
     }
-    // Takes the multiplier's row and column out of the triangle.
-    const auto size = static_cast<int>(at.nodes.size());
-    const auto own = static_cast<int>(last - at.nodes.begin());
-    Constraint constraint{.multiplier = at.slots[own], .buses_before = own};
-    Pattern::Placement buses{.task = at.task, .slots = at.slots};
-    buses.slots.erase(buses.slots.begin() + own);
-    std::vector<Offset> couplings;
-    for (int j = 0, next = 0; j < size; ++j) {
-      for (int i = j; i < size; ++i, ++next) {
-        if (i == own && j == own) {
-          constraint.diagonal = at.entries[next];
-        } else {
-          (i == own || j == own ? couplings : buses.entries).push_back(at.entries[next]);
-        }
-      }
-    }
-    constraint.star = place_star(row, buses);
-    constraint.first_coupling = static_cast<int>(star_entries_.size());
-    star_entries_.insert(star_entries_.end(), couplings.begin(), couplings.end());
-    shares_[at.task].constraints.push_back(constraint);
+  }
+  for (int index = 0; index < four.rows * lanes; ++index) {
+    const Group& group = reaches(index % lanes, 0) ? groups[index % lanes] : first;
+    row_numbers_.push_back(index < lanes ? group.row : group.twin);
+  }
+
+  coefficients_.resize(coefficients_.size() + four.rows * four.buses * lanes);
+  for (int lane = 0; lane < std::ssize(groups); ++lane) {
+    const Group& group = groups[lane];
+    Star star{group.row, group.buses(), four.first_place + lane, four.first_coefficient + lane,
+              first.at.task};
+    set_coefficients(star);
+    if (group.is_star) place_star(group, star);
+    if (group.twin < 0) continue;
+    star.row = group.twin;
+    star.first_coefficient += four.buses * lanes;
+    set_coefficients(star);
   }
 }
 
-NormalEquations::Star NormalEquations::place_star(RowIndex row, const Pattern::Placement& placement) {
-  const Star star{row, static_cast<int>(placement.slots.size()), static_cast<int>(star_slots_.size()),
-                  static_cast<int>(star_entries_.size()), placement.task};
-  star_slots_.insert(star_slots_.end(), placement.slots.begin(), placement.slots.end());
-  star_entries_.insert(star_entries_.end(), placement.entries.begin(), placement.entries.end());
-  star_coefficients_.resize(star_slots_.size());
-  set_coefficients(star);
-  for (const Term& term : rows_->terms(row)) {
-    if (term.branch < 0 || term.bus == rows_->bus_of(row)) continue;
+void NormalEquations::place_star(const Group& group, const Star& star) {
+  for (const Term& term : rows_->terms(group.row)) {
+    if (term.branch < 0 || term.bus == rows_->bus_of(group.row)) continue;
     std::array<Star, 2>& ends = stars_on_branch_[term.branch];
     ends[ends[0].size == 0 ? 0 : 1] = star;
   }
-  return star;
+  if (group.multiplier < 0) return;
+  std::vector<Node> nodes = group.at.nodes;
+  nodes.push_back(group.multiplier);
+  const Pattern::Placement at = factor_.pattern().place(nodes);
+  const auto own = static_cast<int>(std::ranges::find(at.nodes, group.multiplier) - at.nodes.begin());
+  Constraint& constraint = shares_[star.task].constraints.emplace_back(Constraint{star, at.slots[own], own});
+  for (int i = 0; i < std::ssize(nodes); ++i) {
+    if (i != own) constraint.couplings.push_back(at.entry(std::max(i, own), std::min(i, own)));
+  }
 }
 
+// A current keeps its coefficients while its branch is open: it is unused then.
 void NormalEquations::set_coefficients(const Star& star) {
-  for (int index = star.first_term; index < star.first_term + star.size; ++index) {
-    const BusIndex bus = factor_.pattern().node_at[index_of(star_slots_[index])];
+  const bool is_channel = star.row < rows_->channel_count();
+  for (int i = 0; i < star.size * lanes; i += lanes) {
+    const BusIndex bus = factor_.pattern().node_at[index_of<Head>(places_[star.first_place + i])];
     Complex sum;
     for (const Term& term : rows_->terms(star.row)) {
-      if (term.bus == bus && term.applies(branch_open_)) sum += term.coefficient;
+      if (term.bus == bus && (is_channel || term.applies(branch_open_))) sum += term.coefficient;
     }
-    star_coefficients_[index] = to_pair(sum);
+    coefficients_[star.first_coefficient + i] = to_pair(sum);
   }
 }
 

@@ -1,30 +1,22 @@
 #include "solver/factor.hpp"
 
-#include <ranges>
-
-#include "solver/kernels.hpp"
-#include "solver/schedule.hpp"
+#include "solver/dense_block.hpp"
+#include "solver/short_columns.hpp"
 
 namespace meridian::solver {
 namespace {
 
-constexpr int triangle(int rows) { return rows * (rows + 1) / 2; }
+// Fours with up to this many rows have code of their own, in the steps that every solve takes.
+constexpr int unrolled_rows = 4;
 
 Pair* scratch_for(const Pattern& pattern) {
-  struct alignas(cache_line) Line {
-    std::array<Pair, tile_size> pairs;
-  };
-  thread_local std::vector<Line> scratch;
-  scratch.resize(std::max(scratch.size(), kernels::scratch_size(pattern.block_rows_max) / tile_size));
-  return reinterpret_cast<Pair*>(scratch.data());
+  thread_local Stream<Pair> scratch;
+  scratch.resize(std::max(scratch.size(), scratch_size(pattern.block_quads_max)));
+  return scratch.data();
 }
 
-void clear_and_collect(Pair* values, int begin, int end, const Pattern::Ghosts& ghosts) {
-  std::fill(values + begin, values + end, Pair{});
-  for (const Pattern::Ghost link : ghosts.incoming) values[link.home] += values[link.ghost];
-}
-
-void refresh(Pair* values, const Pattern::Ghosts& ghosts) {
+template <class T>
+void refresh(T* values, const Pattern::Ghosts& ghosts) {
   for (const Pattern::Ghost link : ghosts.own) values[link.ghost] = values[link.home];
 }
 
@@ -33,121 +25,118 @@ void refresh(Pair* values, const Pattern::Ghosts& ghosts) {
 Factor::Factor(Pattern pattern, VectorWidth width)
     : pattern_(std::move(pattern)),
       width_(width),
-      matrix_(pattern_.row_home.size()),
-      inverse_(pattern_.row_home.size()) {}
+      matrix_(pattern_.tasks.back().entries_end),
+      heads_(pattern_.node_at.size()),
+      inverse_(matrix_.size()),
+      results_(heads_.size()) {}
+
+// Calls on_four(ShortColumns, first slot) and on_block(DenseBlock, first slot) through a task.
+template <bool Down, int Unrolled, class OnFour, class OnBlock>
+void Factor::for_each_block(int task, const OnFour& on_four, const OnBlock& on_block) const {
+  Pair* const scratch = scratch_for(pattern_);
+  with_quads(width_, [&]<class Quad>() {
+    // Only finish_matrix() writes through these.
+    auto* const matrix = const_cast<Pair*>(matrix_.data());
+    auto* const heads = const_cast<Head*>(heads_.data());
+    const Offset* const all_places = pattern_.places.data();
+    const std::span runs = pattern_.tasks[task].runs;
+    for (std::size_t step = 0; step < runs.size(); ++step) {
+      const Pattern::Run run = runs[Down ? runs.size() - 1 - step : step];
+      const Offset* const places = all_places + run.first_place;
+      if (run.dense) {
+        const Front front{run.columns, run.rows_below};
+        fetch_ahead<Down>(places, front.quads * lanes + run.rows_below * (run.rows_below - 1) / 2);
+        if (Down) {
+          fetch_ahead<Down>(matrix + run.first_entry, front.size());
+          fetch_ahead<Down>(heads + run.first_column, run.columns);
+        }
+        on_block(DenseBlock<Quad>{front, matrix + run.first_entry, heads + run.first_column, places,
+                                  places + front.quads * lanes, scratch},
+                 run.first_column);
+        continue;
+      }
+      with_size<1, Unrolled>(run.rows_below, [&](auto rows) {
+        for (int done = 0; done < run.columns; done += lanes) {
+          const int j = Down ? run.columns - lanes - done : done;
+          const Offset* const slots = places + j / lanes * Pattern::places_of_four(rows);
+          fetch_ahead<Down>(slots, Pattern::places_of_four(rows));
+          if (Down) {
+            fetch_ahead<Down>(matrix + run.first_entry + j * rows, lanes * rows);
+            fetch_ahead<Down>(heads + run.first_column + j, lanes);
+          }
+          on_four(
+              ShortColumns<Quad, decltype(rows)>{rows, matrix + run.first_entry + j * rows,
+                                                 heads + run.first_column + j, slots, slots + rows * lanes},
+              run.first_column + j);
+        }
+      });
+    }
+  });
+}
 
 void Factor::start_matrix(int task) {
   const Pattern::Task& own = pattern_.tasks[task];
-  clear_and_collect(matrix_.data(), own.first_entry, own.entries_end, own.entry_ghosts);
+  Pair* const matrix = matrix_.data();
+  std::fill(matrix + own.first_entry, matrix + own.entries_end, Pair{});
+  for (const Pattern::Ghost link : own.entry_ghosts.incoming) matrix[link.home] += matrix[link.ghost];
+  start_vector(task, heads_.data());
 }
 
-void Factor::start_vector(int task, Pair* by_slot) const {
+void Factor::start_vector(int task, Head* vector) const {
   const Pattern::Task& own = pattern_.tasks[task];
-  clear_and_collect(by_slot, own.first_slot, own.slots_end, own.slot_ghosts);
+  std::memset(vector + own.first_slot, 0, (own.slots_end - own.first_slot) * sizeof(Head));
+  for (const Pattern::Ghost link : own.slot_ghosts.incoming) {
+    vector[link.home].diagonal += vector[link.ghost].diagonal;
+    vector[link.home].value += vector[link.ghost].value;
+  }
 }
 
-void Factor::finish_matrix(int task, Pair* by_slot) {
-  Pair* const scratch = scratch_for(pattern_);
-  with_vectors(width_, [&, by_slot](auto width) {
-    Pair* const matrix = matrix_.data();
-    for (const Pattern::Run run : pattern_.tasks[task].runs) {
-      Pair* const first = matrix + run.first_entry;
-      const Offset* const slots = pattern_.row_slots.data() + run.first_row_slot;
-      const Offset* const targets = pattern_.targets.data() + run.first_target;
-      prefetch(slots, kernels::targets_ahead);
-      if (run.dense) {
-        kernels::factor_dense<width>(matrix, first, run.columns, run.rows_below, targets, scratch);
-        kernels::forward_dense<width>(by_slot, run.first_column, first, run.columns, run.rows_below, slots,
-                                      scratch);
-        continue;
-      }
-      with_constant<0, short_column_max>(run.rows_below, [&](auto rows) {
-        for (int j = 0; j < run.columns; ++j) {
-          kernels::factor_short<rows>(matrix, first + j * (rows + 1), targets + j * triangle(rows));
-          kernels::forward_short<rows>(by_slot, run.first_column + j, first + j * (rows + 1),
-                                       slots + j * rows);
-        }
-      });
-    }
-  });
+void Factor::finish_matrix(int task) {
+  const auto factor = [matrix = matrix_.data(), heads = heads_.data()](const auto& block, Slot) {
+    block.factor(matrix, heads);
+  };
+  for_each_block<false, unrolled_rows>(task, factor, factor);
+}
+
+void Factor::finish_vector(int task, Head* vector) const {
+  const auto substitute = [=](const auto& block, Slot first) { block.substitute_forward(vector, first); };
+  for_each_block<false, 1>(task, substitute, substitute);
+}
+
+void Factor::substitute_back(int task, Head* vector) const {
+  refresh(vector, pattern_.tasks[task].slot_ghosts);
+  std::fill_n(&at(vector, pattern_.tasks[task].spare_slot(0)), lanes, Head{});
+  for_each_block<true, unrolled_rows>(
+      task, [=](const auto& four, Slot first) { four.substitute_back(vector, first); },
+      [=](const auto& block, Slot first) { block.substitute_back(vector + first, vector, first); });
 }
 
 void Factor::invert(int task) {
-  Pair* const scratch = scratch_for(pattern_);
-  with_vectors(width_, [&](auto width) {
-    Pair* const inverse = inverse_.data();
-    refresh(inverse, pattern_.tasks[task].entry_ghosts);
-    Descent next_targets(pattern_.targets.data() + pattern_.tasks[task].targets_end);
-    Descent next_results(inverse + pattern_.tasks[task].entries_end -
-                         pattern_.tasks[task].entry_ghosts.own.size());
-    for (const Pattern::Run run : std::views::reverse(pattern_.tasks[task].runs)) {
-      const Pair* const first = matrix_.data() + run.first_entry;
-      Pair* const result = inverse + run.first_entry;
-      const Offset* const targets = pattern_.targets.data() + run.first_target;
-      if (run.dense) {
-        next_targets.reach(targets);
-        next_results.reach(result);
-        kernels::invert_dense<width>(inverse, result, first, run.columns, run.rows_below, targets, scratch);
-        continue;
-      }
-      with_constant<0, short_column_max>(run.rows_below, [&](auto rows) {
-        for (int j = run.columns - 1; j >= 0; --j) {
-          const int start = j * (rows + 1);
-          next_targets.reach(targets + j * triangle(rows));
-          next_results.reach(result + start);
-          kernels::invert_short<rows>(inverse, result + start, first + start, targets + j * triangle(rows));
-        }
-      });
-    }
+  const Pair* const matrix = matrix_.data();
+  Pair* const inverse = inverse_.data();
+  Head* const results = results_.data();
+  refresh(inverse, pattern_.tasks[task].entry_ghosts);
+  refresh(results, pattern_.tasks[task].slot_ghosts);
+  const auto invert = [=](const auto& block, Slot first) {
+    fetch_ahead<true>(inverse + (block.entries - matrix), block.size());
+    fetch_ahead<true>(results + first, lanes);
+    block.invert(inverse, inverse + (block.entries - matrix), results, first);
+  };
+  for_each_block<true, unrolled_rows>(task, invert, [=](const auto& block, Slot first) {
+    block.substitute_back(block.own, results, first);
+    invert(block, first);
   });
 }
 
-void Factor::finish_vector(int task, Pair* by_slot) const {
-  Pair* const scratch = scratch_for(pattern_);
-  with_vectors(width_, [&, by_slot](auto width) {
-    for (const Pattern::Run run : pattern_.tasks[task].runs) {
-      const Pair* const first = matrix_.data() + run.first_entry;
-      const Offset* const slots = pattern_.row_slots.data() + run.first_row_slot;
-      if (run.dense) {
-        kernels::forward_dense<width>(by_slot, run.first_column, first, run.columns, run.rows_below, slots,
-                                      scratch);
-        continue;
-      }
-      with_constant<0, short_column_max>(run.rows_below, [&](auto rows) {
-        for (int j = 0; j < run.columns; ++j) {
-          kernels::forward_short<rows>(by_slot, run.first_column + j, first + j * (rows + 1),
-                                       slots + j * rows);
-        }
-      });
-    }
-  });
-}
-
-void Factor::substitute_back(int task, Pair* by_slot) const {
-  Pair* const scratch = scratch_for(pattern_);
-  with_vectors(width_, [&, by_slot](auto width) {
-    const Pattern::Task& own = pattern_.tasks[task];
-    refresh(by_slot, own.slot_ghosts);
-    Descent next_columns(matrix_.data() + pattern_.diagonal[own.columns_end - 1]);
-    Descent next_slots(pattern_.row_slots.data() + own.row_slots_end);
-    for (const Pattern::Run run : std::views::reverse(own.runs)) {
-      const Pair* const first = matrix_.data() + run.first_entry;
-      const Offset* const slots = pattern_.row_slots.data() + run.first_row_slot;
-      next_slots.reach(slots);
-      next_columns.reach(first);
-      if (run.dense) {
-        kernels::backward_dense<width>(by_slot, run.first_column, first, run.columns, run.rows_below, slots,
-                                       scratch);
-        continue;
-      }
-      with_constant<0, short_column_max>(run.rows_below, [&](auto rows) {
-        for (int j = run.columns - 1; j >= 0; --j) {
-          kernels::backward_short<rows>(by_slot, run.first_column + j, first + j * (rows + 1),
-                                        slots + j * rows);
-        }
-      });
-    }
-  });
+Complex Factor::inverse_entry(Node a, Node b) const {
+  const Slot row = pattern_.slot_of[a];
+  const Slot column = pattern_.slot_of[b];
+  if (row == column) return results_[row].diagonal[0];
+  const Entry entry = pattern_.find(std::max(row, column), std::min(row, column));
+  if (entry >= 0) return to_complex(row > column ? inverse_[entry] : conjugate(inverse_[entry]));
+  std::array<Complex, 4> block;
+  inverse_block(std::array{a, b}, block);
+  return block[1];
 }
 
 // The block is Yᴴ·D⁻¹·Y, where Y is those columns of L⁻¹. They are zero but on the nodes' paths to the root.
@@ -160,7 +149,7 @@ void Factor::inverse_block(std::span<const Node> nodes, std::span<Complex> block
     for (Slot slot = pattern_.slot_of[node]; place_of[slot] < 0;) {
       place_of[slot] = 0;
       path.push_back(slot);
-      if (pattern_.length[slot] > 0) slot = pattern_.row_home[pattern_.diagonal[slot] + 1];
+      if (!pattern_.cells_of(slot).empty()) slot = pattern_.cells_of(slot).front().row;
     }
   }
   std::ranges::sort(path);
@@ -169,18 +158,17 @@ void Factor::inverse_block(std::span<const Node> nodes, std::span<Complex> block
   std::vector<Pair> solutions(path.size() * count);
   std::vector<Pair> sums(block.size());
   for (int a = 0; a < count; ++a) solutions[place_of[pattern_.slot_of[nodes[a]]] * count + a] = Pair{1, 0};
-  with_vectors(width_, [&](auto) {
+  with_quads(width_, [&]<class>() {
     for (const Slot slot : path) {
       const Pair* const own = solutions.data() + place_of[slot] * count;
-      const Entry diagonal = pattern_.diagonal[slot];
-      for (Entry entry = diagonal + 1; entry <= diagonal + pattern_.length[slot]; ++entry) {
-        Pair* const later = solutions.data() + place_of[pattern_.row_home[entry]] * count;
-        const Pair multiplier = matrix_[entry];
-        for (int a = 0; a < count; ++a) later[a] -= product(multiplier, own[a]);
+      for (const Pattern::Cell cell : pattern_.cells_of(slot)) {
+        Pair* const later = solutions.data() + place_of[cell.row] * count;
+        const Product<Pair> times_multiplier = times(matrix_[cell.entry]);
+        for (int a = 0; a < count; ++a) later[a] += times_multiplier(own[a]);
       }
       for (int a = 0; a < count; ++a) {
-        const Pair scaled = conjugate(own[a]) * matrix_[diagonal][0];
-        for (int b = 0; b <= a; ++b) sums[a * count + b] += product(scaled, own[b]);
+        const Product<Pair> times_scaled = times_conjugate_of(own[a] * heads_[slot].diagonal[0]);
+        for (int b = 0; b <= a; ++b) sums[a * count + b] += times_scaled(own[b]);
       }
     }
   });

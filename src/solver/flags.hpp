@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <cstring>
 #include <span>
 #include <vector>
 
@@ -24,6 +25,17 @@ void for_each_difference(FlagsView a, FlagsView b, const Visit& visit) {
     for (std::size_t index = begin; index < begin + count; ++index) {
       if (a[index] != b[index]) visit(static_cast<std::int32_t>(index));
     }
+  }
+}
+
+// Calls visit(index) where the flag is `wanted`. Quick when that is seldom.
+template <class Visit>
+void for_each_flag(FlagsView flags, std::uint8_t wanted, const Visit& visit) {
+  for (std::size_t next = 0; next < flags.size(); ++next) {
+    const void* const found = std::memchr(flags.data() + next, wanted, flags.size() - next);
+    if (found == nullptr) return;
+    next = static_cast<const std::uint8_t*>(found) - flags.data();
+    visit(static_cast<std::int32_t>(next));
   }
 }
 

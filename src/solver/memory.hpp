@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 // A solve goes through several megabytes that other work has pushed out of the caches since the last one, in
 // many short streams, some of them backwards. The processor's own prefetching misses most of those.
@@ -18,23 +19,36 @@ inline std::uintptr_t address_of(const void* place) { return reinterpret_cast<st
 // Fetches `count` items, starting `ahead` items after `place`.
 template <class T>
 [[gnu::always_inline]] inline void prefetch(const T* place, int ahead = 0, int count = 1) {
-  for (std::size_t at = 0; at < count * sizeof(T); at += cache_line) {
-    prefetch_address(address_of(place) + ahead * sizeof(T) + at);
-  }
+  const std::uintptr_t first = address_of(place) + ahead * sizeof(T);
+#pragma GCC unroll 4
+  for (std::size_t at = 0; at < count * sizeof(T); at += cache_line) prefetch_address(first + at);
 }
 
-// Keeps ahead of a reader that goes down through an array in jumps.
-class Descent {
- public:
-  explicit Descent(const void* start) : fetched_(address_of(start)) {}
+// Keeps ahead of a reader that takes these `count` items now, and then goes on up the array, or down.
+template <bool Down = false, class T>
+[[gnu::always_inline]] inline void fetch_ahead(const T* place, int count) {
+  constexpr int ahead = 3072 / sizeof(T);
+  prefetch(place, Down ? -ahead : ahead, count);
+}
 
-  void reach(const void* place) {
-    constexpr int ahead = 2048;
-    for (; fetched_ + ahead > address_of(place); fetched_ -= cache_line) prefetch_address(fetched_);
-  }
+void* allocate_for_streaming(std::size_t bytes);
+void free_after_streaming(void* memory, std::size_t bytes);
 
- private:
-  std::uintptr_t fetched_;
+// Starts on a cache line and, if large, lies in huge pages: cold memory streams 2.5 times as fast from those.
+template <class T>
+struct StreamAllocator {
+  using value_type = T;  // NOLINT(readability-identifier-naming)
+
+  StreamAllocator() = default;
+  template <class Other>
+  explicit StreamAllocator(const StreamAllocator<Other>& /*other*/) {}
+
+  T* allocate(std::size_t count) { return static_cast<T*>(allocate_for_streaming(count * sizeof(T))); }
+  void deallocate(T* memory, std::size_t count) { free_after_streaming(memory, count * sizeof(T)); }
+  bool operator==(const StreamAllocator&) const = default;
 };
+
+template <class T>
+using Stream = std::vector<T, StreamAllocator<T>>;
 
 }  // namespace meridian::solver

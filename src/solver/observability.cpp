@@ -5,6 +5,7 @@
 
 #include "base/error.hpp"
 #include "grid/disjoint_sets.hpp"
+#include "solver/memory.hpp"
 #include "solver/null_space.hpp"
 
 namespace meridian::solver {
@@ -186,10 +187,15 @@ std::span<const RowIndex> Observability::Parts::follow_channels() {
                  std::bit_and{});
   std::uint8_t* const known = observable.data();
   const std::uint8_t* const usable = useful.data();
-  for (const Voltage voltage : voltages) known[voltage.bus] |= usable[voltage.row];
+  for (const Voltage& voltage : voltages) {
+    fetch_ahead(&voltage, 1);
+    known[voltage.bus] |= usable[voltage.row];
+  }
 
   RowIndex* next = loose.data();
-  for (const Current current : currents) {
+  for (const Current& listed : currents) {
+    fetch_ahead(&listed, 1);
+    const Current current = listed;
     const int flows = usable[current.row];
     const int from_known = known[current.near];
     known[current.far] |= flows & from_known;
@@ -202,6 +208,7 @@ std::span<const RowIndex> Observability::Parts::follow_channels() {
 // A row with one unknown bus gives that bus. False if it has more.
 bool Observability::Parts::settles(RowIndex row) {
   const Span span = spans[row];
+  prefetch(buses.data() + span.first, 256);
   int unknowns = 0;
   BusIndex sum = 0;
   for (const BusIndex bus : std::span(buses).subspan(span.first, span.count)) {

@@ -1,6 +1,11 @@
 #include "solver/schedule.hpp"
 
 #include <algorithm>
+#include <array>
+#include <deque>
+#include <ranges>
+
+#include "solver/vectors.hpp"
 
 namespace meridian::solver {
 namespace {
@@ -15,6 +20,8 @@ struct TreeBlock {
   int parent = -1;
   double cost = 0;
   bool scheduled = false;
+  int children_left = 0;
+  int depth = 0;
 };
 
 double cost_of_column(std::size_t rows_below) {
@@ -22,19 +29,28 @@ double cost_of_column(std::size_t rows_below) {
   return 200 + 30 * rows + 1.2 * rows * rows;
 }
 
+// For each column, the child whose block it extends, or -1. A block takes on a few zeros to be extended,
+// since that spares it a pass through the entries among its rows below.
+std::vector<int> find_chains(const std::vector<std::vector<std::int32_t>>& columns) {
+  std::vector<int> continues(columns.size(), -1);
+  std::vector<int> chain_length(columns.size(), 1);
+  for (int step = 0; step < std::ssize(columns); ++step) {
+    if (continues[step] >= 0) chain_length[step] += chain_length[continues[step]];
+    const auto rows = std::ssize(columns[step]);
+    if (rows == 0 || (continues[step] < 0 && rows <= short_column_max)) continue;
+    const int parent = columns[step].front();
+    const auto zeros = chain_length[step] * (std::ssize(columns[parent]) + 1 - rows);
+    if (2 * zeros <= rows && (continues[parent] < 0 || rows > std::ssize(columns[continues[parent]])))
+      continues[parent] = step;
+  }
+  return continues;
+}
+
 // In an order that has children before their parents.
 std::vector<TreeBlock> find_blocks(const Graph& graph, std::span<const Node> order) {
   const auto columns = filled_columns(graph, order);
   const int size = graph.size();
-  std::vector<int> continues(size, -1);  // The child whose block this column extends.
-  for (int step = 0; step < size; ++step) {
-    if (columns[step].empty()) continue;
-    const int parent = columns[step].front();
-    const bool dense = continues[step] >= 0 || columns[step].size() > short_column_max;
-    if (dense && continues[parent] < 0 && columns[parent].size() + 1 == columns[step].size())
-      continues[parent] = step;
-  }
-
+  const std::vector<int> continues = find_chains(columns);
   std::vector<TreeBlock> tree;
   std::vector<int> block_of(size);
   std::vector<int> last_steps;
@@ -53,6 +69,11 @@ std::vector<TreeBlock> find_blocks(const Graph& graph, std::span<const Node> ord
   for (std::size_t index = 0; index < tree.size(); ++index) {
     const auto& column = columns[last_steps[index]];
     if (!column.empty()) tree[index].parent = block_of[column.front()];
+  }
+  for (TreeBlock& block : std::views::reverse(tree)) {
+    if (block.parent < 0) continue;
+    ++tree[block.parent].children_left;
+    block.depth = tree[block.parent].depth + 1;
   }
   return tree;
 }
@@ -96,34 +117,101 @@ std::vector<int> pick_subtrees(const std::vector<TreeBlock>& tree, double grain)
   return task_of;
 }
 
-// Blocks of one height don't wait for each other, and those of one shape run the same code, so the
-// processor overlaps them and predicts their branches.
+// Puts one task's blocks in order, with as many short columns as it can in fours of one length. Those of one
+// length also follow each other, so that the processor predicts their branches.
+class Sequencer {
+ public:
+  Sequencer(std::vector<TreeBlock>& tree, const std::vector<int>& task_of) : tree_(tree), task_of_(task_of) {}
+
+  TaskBlocks sequence(std::vector<int> members) {
+    std::ranges::stable_sort(members, std::greater{}, [&](int index) { return tree_[index].depth; });
+    for (const int index : members) offer(index);
+    while (take_equal_fours() || take_dense() || take_leftovers()) {
+    }
+    return std::move(blocks_);
+  }
+
+ private:
+  static constexpr int padding_max = 2;  // Rows of zeros under a column, to match the others of its four.
+
+  [[nodiscard]] int length_of(int index) const { return tree_[index].block.rows_below; }
+
+  void offer(int index) {
+    if (tree_[index].children_left > 0) return;
+    const bool is_short = tree_[index].block.nodes.size() == 1 && length_of(index) <= short_column_max;
+    (is_short ? short_[length_of(index)] : dense_).push_back(index);
+  }
+
+  void take(const std::vector<int>& indices) {
+    Block& block = blocks_.emplace_back(Block{.dense = indices.size() == 1});
+    for (const int index : indices) {
+      TreeBlock& taken = tree_[index];
+      block.nodes.insert(block.nodes.end(), taken.block.nodes.begin(), taken.block.nodes.end());
+      block.rows_below = std::max(block.rows_below, length_of(index));
+      taken.scheduled = true;
+      if (taken.parent < 0) continue;
+      --tree_[taken.parent].children_left;
+      if (task_of_[taken.parent] == task_of_[index]) offer(taken.parent);
+    }
+  }
+
+  bool take_from(std::deque<int>& ready, int count) {
+    if (std::ssize(ready) < count) return false;
+    while (std::ssize(ready) >= count) {
+      const std::vector<int> first(ready.begin(), ready.begin() + count);
+      ready.erase(ready.begin(), ready.begin() + count);
+      take(first);
+    }
+    return true;
+  }
+
+  bool take_equal_fours() {
+    bool any = false;
+    for (std::deque<int>& ready : short_) any |= take_from(ready, lanes);
+    return any;
+  }
+
+  bool take_dense() { return take_from(dense_, 1); }
+
+  // Four of nearly one length or, failing that, the one that holds up the longest chain.
+  bool take_leftovers() {
+    std::vector<int> ready;
+    for (const std::deque<int>& some : short_) ready.insert(ready.end(), some.begin(), some.end());
+    if (ready.empty()) return false;
+    std::vector<int> chosen{std::ranges::max(ready, {}, [&](int index) { return tree_[index].depth; })};
+    int padding = padding_max + 1;
+    for (auto first = ready.begin(); ready.end() - first >= lanes; ++first) {
+      if (length_of(first[lanes - 1]) - length_of(*first) >= padding) continue;
+      padding = length_of(first[lanes - 1]) - length_of(*first);
+      chosen.assign(first, first + lanes);
+    }
+    for (const int index : chosen) std::erase(short_[length_of(index)], index);
+    take(chosen);
+    return true;
+  }
+
+  std::vector<TreeBlock>& tree_;
+  const std::vector<int>& task_of_;
+  std::array<std::deque<int>, short_column_max + 1> short_;  // Ready, by length.
+  std::deque<int> dense_;
+  TaskBlocks blocks_;
+};
+
 Stage take_stage(std::vector<TreeBlock>& tree, const std::vector<int>& task_of) {
   struct Draft {
     std::vector<int> members;
     double cost = 0;
   };
   std::vector<Draft> drafts(std::ranges::max(task_of) + 1);
-  std::vector<int> height(tree.size());
   for (int index = 0; index < std::ssize(tree); ++index) {
     if (task_of[index] < 0) continue;
     drafts[task_of[index]].members.push_back(index);
     drafts[task_of[index]].cost += tree[index].cost;
-    if (const int parent = tree[index].parent; parent >= 0)
-      height[parent] = std::max(height[parent], height[index] + 1);
   }
   std::ranges::stable_sort(drafts, std::greater{}, &Draft::cost);  // So that threads finish together.
 
   Stage stage;
-  for (Draft& draft : drafts) {
-    std::ranges::stable_sort(
-        draft.members, {}, [&](int index) { return std::pair{height[index], tree[index].block.rows_below}; });
-    TaskBlocks& blocks = stage.emplace_back();
-    for (const int index : draft.members) {
-      blocks.push_back(std::move(tree[index].block));
-      tree[index].scheduled = true;
-    }
-  }
+  for (Draft& draft : drafts) stage.push_back(Sequencer(tree, task_of).sequence(std::move(draft.members)));
   return stage;
 }
 

@@ -1,7 +1,6 @@
 #include "solver/solver.hpp"
 
 #include <algorithm>
-#include <array>
 #include <optional>
 
 #include "base/error.hpp"
@@ -106,6 +105,7 @@ const Solution& Solver::solve(const Problem& problem, Want want) {
   Solution& solution = parts.solution;
   MERIDIAN_CHECK(std::ssize(problem.values_pu) == parts.rows->size() &&
                  problem.variances.size() == problem.values_pu.size());
+  const Team::Standby standby(parts.team);
   solution.in_doubt.clear();
   parts.find_present(problem);
   if (want == Want::voltages_only) {
@@ -133,16 +133,7 @@ const Solution& Solver::solve(const Problem& problem, Want want) {
 }
 
 Complex Solver::covariance(BusIndex a, BusIndex b) const {
-  const Factor& factor = parts_->equations->factor();
-  const Slot row = factor.pattern().slot_of[a];
-  const Slot column = factor.pattern().slot_of[b];
-  const Entry entry = factor.pattern().find(std::max(row, column), std::min(row, column));
-  if (entry < 0) {
-    std::array<Complex, 4> block;
-    factor.inverse_block(std::array{a, b}, block);
-    return block[1];
-  }
-  return to_complex(row >= column ? factor.inverse()[entry] : conjugate(factor.inverse()[entry]));
+  return parts_->equations->factor().inverse_entry(a, b);
 }
 
 void Solver::covariance_block(std::span<const BusIndex> buses, std::span<Complex> block) const {

@@ -5,40 +5,41 @@
 
 #include "base/units.hpp"
 
-// Complex arithmetic in vector registers. Every lane does the same operations in the same order at any
-// width, and none is fused, so all processors give the same bits.
+// What the solver's arrays hold, and the choice of instructions at run time.
 namespace meridian::solver {
 
 // A complex number: real part, imaginary part.
 using Pair = double __attribute__((vector_size(16)));
 
-using TwoPairs = double __attribute__((vector_size(32)));
-
 inline Pair to_pair(Complex z) { return Pair{z.real(), z.imag()}; }
 inline Complex to_complex(Pair z) { return {z[0], z[1]}; }
 
-// An index into an array of pairs, in bytes: x86 can't scale by 16 within an address.
+// A column's diagonal entry, which is real and leaves room for a second number, and its place in a vector.
+// Whatever changes one changes the other, so they are read and written as one.
+struct alignas(32) Head {
+  Pair diagonal;
+  Pair value;
+};
+
+// An index in bytes: x86 can't scale by 16 or 32 within an address.
 enum class Offset : std::uint32_t {};
 
-inline Offset offset_of(std::int32_t index) { return static_cast<Offset>(index * sizeof(Pair)); }
-inline std::int32_t index_of(Offset offset) {
-  return static_cast<std::int32_t>(static_cast<std::size_t>(offset) / sizeof(Pair));
+template <class T>
+Offset offset_of(std::int32_t index) {
+  return static_cast<Offset>(index * sizeof(T));
 }
-inline Pair& at(Pair* array, Offset offset) {
-  return *reinterpret_cast<Pair*>(reinterpret_cast<char*>(array) + static_cast<std::size_t>(offset));
+template <class T>
+std::int32_t index_of(Offset offset) {
+  return static_cast<std::int32_t>(static_cast<std::size_t>(offset) / sizeof(T));
 }
-inline Pair at(const Pair* array, Offset offset) { return at(const_cast<Pair*>(array), offset); }
+template <class T>
+T& at(T* array, Offset offset) {
+  using Byte = std::conditional_t<std::is_const_v<T>, const char, char>;
+  return *reinterpret_cast<T*>(reinterpret_cast<Byte*>(array) + static_cast<std::size_t>(offset));
+}
 
-inline Pair conjugate(Pair z) { return z * Pair{1, -1}; }
-inline Pair times_i(Pair z) { return Pair{z[1], z[0]} * Pair{-1, 1}; }
-inline Pair product(Pair a, Pair b) { return a * b[0] + times_i(a) * b[1]; }
-inline Pair product_conjugate(Pair a, Pair b) { return a * b[0] - times_i(a) * b[1]; }  // a · conj(b)
-
-// The real part of a · conj(b).
-inline double dot(Pair a, Pair b) {
-  const Pair products = a * b;
-  return products[0] + products[1];
-}
+// Columns and rows are worked on four at a time, whatever the registers' width.
+constexpr int lanes = 4;
 
 // Calls work(value) with the value as a compile-time constant, so that its loops unroll. False if it is out
 // of range.
@@ -52,40 +53,21 @@ bool with_constant(int value, const Work& work) {
   return false;
 }
 
+// The same, but a value out of range is passed as it is.
+template <int Least, int Most, class Work>
+void with_size(int value, const Work& work) {
+  if (!with_constant<Least, Most>(value, work)) work(value);
+}
+
 // How many complex numbers fit a register.
 enum class VectorWidth { one = 1, two = 2, four = 4 };
 
-#ifdef __x86_64__
-
 inline VectorWidth widest_vectors() {
-  if (__builtin_cpu_supports("avx512vl")) return VectorWidth::four;
-  return __builtin_cpu_supports("avx2") ? VectorWidth::two : VectorWidth::one;
-}
-
-template <class Work>
-[[gnu::flatten, gnu::target("avx2")]] void with_avx2(const Work& work) {
-  work(std::integral_constant<int, 2>{});
-}
-
-template <class Work>
-[[gnu::flatten, gnu::target("avx512vl")]] void with_avx512(const Work& work) {
-  work(std::integral_constant<int, 4>{});
-}
-
-#else
-
-inline VectorWidth widest_vectors() { return VectorWidth::one; }
-
-#endif
-
-// Calls work(width), compiled for that width's instructions along with all that it calls.
-template <class Work>
-[[gnu::flatten]] void with_vectors([[maybe_unused]] VectorWidth width, const Work& work) {
 #ifdef __x86_64__
-  if (width == VectorWidth::four) return with_avx512(work);
-  if (width == VectorWidth::two) return with_avx2(work);
+  if (__builtin_cpu_supports("avx512vl") && __builtin_cpu_supports("avx512dq")) return VectorWidth::four;
+  if (__builtin_cpu_supports("avx2")) return VectorWidth::two;
 #endif
-  work(std::integral_constant<int, 1>{});
+  return VectorWidth::one;
 }
 
 }  // namespace meridian::solver
