@@ -14,7 +14,7 @@ struct Options : ChangeOptions {
   std::vector<StationId> stations;
   std::string from;
   bool force = false;
-  double wait_s = 40;  // A station takes up to 20 s to move its links to a new certificate.
+  double wait_s = 40;
 
   void add_wait(CLI::App& app) {
     app.add_option("--wait", wait_s, "Seconds to wait for stations to take up their new files (40)")

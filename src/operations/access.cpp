@@ -5,7 +5,8 @@
 
 #include "node/session.hpp"
 #include "operations/bundles.hpp"
-#include "trust/signing.hpp"
+#include "site/secrets.hpp"
+#include "station/sender.hpp"
 
 namespace meridian::operations {
 namespace {
@@ -91,7 +92,7 @@ std::set<std::string> serials_on_station_links(const changes::Desk& desk) {
 // out of `renewals`. Silence proves nothing: a station that is cut off may have only its old one.
 std::vector<Renewal> take_lagging(const changes::Desk& desk, std::vector<Renewal>& renewals, Duration wait) {
   const grid::Model& model = *desk.site()->models.back().model;
-  const auto limit = std::chrono::steady_clock::now() + wait;
+  const auto limit = std::chrono::steady_clock::now() + wait + station::renewal_spread(*desk.site());
   while (true) {
     const std::set<std::string> in_use = serials_on_station_links(desk);
     const auto lagging = std::ranges::stable_partition(renewals, [&](const Renewal& renewal) {
@@ -187,7 +188,10 @@ std::size_t renew_certificates(changes::Desk& desk, const std::vector<std::strin
   changes::Draft draft{.note = note};
   const auto issued = issue_into(draft, *desk.site(), applicants);
   desk.commit(draft);
-  for (const auto& credential : issued) save_credential(*desk.site(), credential);
+  site::SecretFiles files;
+  for (const auto& [facts, pem] : issued)
+    files[desk.site()->credential_of(holder_name(facts.identity)).holder_file] = pem;
+  site::write_secrets(files);
   refresh_bundles(*desk.site());
   return issued.size();
 }

@@ -25,11 +25,17 @@ fs::path make_bundle(const site::Site& site, const fs::path& name, const std::se
     if (is_secret && !secrets.contains(site.folder / site::credentials_name / old.path().filename()))
       fs::remove(old);
   }
+  site::SecretFiles replacements;
   for (const fs::path& secret : secrets) {
     const fs::path copy = bundle / site::credentials_name / secret.filename();
     const std::string content = read_file(secret);
-    if (!fs::exists(copy) || read_file(copy) != content) site::write_secret(copy, content);
+    if (!fs::exists(copy)) {
+      site::write_secret(copy, content);
+    } else if (read_file(copy) != content) {
+      replacements[copy] = content;
+    }
   }
+  site::write_secrets(replacements);
   for (const char* file : {site::config_name, site::authority_name, site::gateways_name}) {
     if (fs::exists(site.folder / file)) site::replace_file(bundle / file, read_file(site.folder / file));
   }

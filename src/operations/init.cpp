@@ -1,8 +1,5 @@
 #include "operations/init.hpp"
 
-#include <fcntl.h>
-#include <unistd.h>
-
 #include <algorithm>
 
 #include "base/disk.hpp"
@@ -111,18 +108,10 @@ void write_credentials(site::Site& site) {
   write_file(site.folder / site::default_user_name, first_users.front().name + "\n");
 }
 
-// The authority's key can't be made again, so a real site is on disk before `init` says that it is made.
-void make_durable(const fs::path& folder) {
-  const int handle = open(folder.c_str(), O_RDONLY | O_CLOEXEC);
-  const bool synced = syncfs(handle) == 0;
-  close(handle);
-  if (!synced) throw Error("{}: could not sync it to disk", folder.string());
-}
-
 void write_bundles(const site::Site& site) {
   refresh_bundles(site);
   for (const Applicant& user : first_users) bundle_user(site, user.name);
-  make_durable(site.folder);
+  site::sync_file_system(site.folder);  // The authority's key can't be made again.
 }
 
 }  // namespace

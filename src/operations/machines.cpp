@@ -53,6 +53,26 @@ std::optional<std::size_t> best_machine(const std::vector<Machine>& machines,
   return best;
 }
 
+// A station's second path and spares go to the concentrators beside its first in this order. So neighbours
+// are in other zones and on other machines, as far as the layout allows.
+std::vector<const site::NodeSpec*> interleave_concentrators(const site::Site& site) {
+  using Row = std::vector<const site::NodeSpec*>;
+  const auto interleave = [](const Row& nodes, std::string site::NodeSpec::* group) {
+    std::map<std::string, double> size;
+    std::map<std::string, double> seen;
+    for (const site::NodeSpec* node : nodes) ++size[node->*group];
+    std::multimap<double, const site::NodeSpec*> by_place;
+    for (const site::NodeSpec* node : nodes)
+      by_place.emplace((seen[node->*group]++ + 0.5) / size[node->*group], node);
+    Row mixed;
+    for (const auto& [place, node] : by_place) mixed.push_back(node);
+    return mixed;
+  };
+  Row nodes;
+  for (const NodeId id : site.nodes_with(Role::concentrator)) nodes.push_back(site.find_node(id));
+  return interleave(interleave(nodes, &site::NodeSpec::machine), &site::NodeSpec::zone);
+}
+
 }  // namespace
 
 std::vector<Machine> read_machines(const std::filesystem::path& file) {
@@ -120,11 +140,10 @@ std::vector<site::NodeSpec> place_nodes(const std::vector<Machine>& machines,
 
 void assign_paths(grid::Model& model, const site::Site& site, bool may_reorder) {
   std::vector<std::string> names;
-  std::map<std::string, std::string> machine_of;
-  for (const site::NodeSpec& node : site.nodes) {
-    if (node.role != Role::concentrator) continue;
-    names.push_back(node.name);
-    machine_of[node.name] = node.machine;
+  std::map<std::string, const site::NodeSpec*> nodes;
+  for (const site::NodeSpec* node : interleave_concentrators(site)) {
+    names.push_back(node->name);
+    nodes[node->name] = node;
   }
   std::vector<std::size_t> chosen_by_user;
   chosen_by_user.reserve(model.stations.size());
@@ -136,9 +155,13 @@ void assign_paths(grid::Model& model, const site::Site& site, bool may_reorder) 
     std::vector<std::string> candidates = list;
     for (std::size_t step = 0; step < names.size(); ++step)
       candidates.push_back(names[(i + step) % names.size()]);
-    const auto second = std::ranges::find_if(
-        candidates, [&](const std::string& name) { return machine_of[name] != machine_of[list.front()]; });
-    if (second == candidates.end()) continue;
+    const site::NodeSpec& first = *nodes.at(list.front());
+    const auto distance = [&](const std::string& name) {
+      return std::pair{nodes.at(name)->machine != first.machine,
+                       nodes.at(name)->zone != first.zone && std::ranges::count(list, name) > 0};
+    };
+    const auto second = std::ranges::max_element(candidates, {}, distance);
+    if (!distance(*second).first) continue;
     if (std::erase(list, *second) == 0) list.pop_back();
     list.insert(list.begin() + 1, *second);
   }

@@ -23,7 +23,8 @@ std::vector<Machine> read_machines(const std::filesystem::path& file);
 // each role is spread over zones and machines. The result may still break site::fault_in_layout.
 std::vector<site::NodeSpec> place_nodes(const std::vector<Machine>& machines, const site::NodeCounts& counts);
 
-// Completes the stations' lists of concentrators, with the paths of each ending on different machines.
+// Completes the stations' lists of concentrators, with the paths of each ending on different machines, and in
+// different zones where its list allows.
 // Paths that a list already names stay as they are, unless `may_reorder`.
 void assign_paths(grid::Model& model, const site::Site& site, bool may_reorder = false);
 

@@ -131,15 +131,15 @@ void renew_mac_secret(changes::Desk& desk, const std::string& note) {
 std::size_t rotate_keys(changes::Desk& desk, const std::vector<StationId>& stations,
                         const std::string& note) {
   changes::Draft draft{.note = note};
-  std::map<StationId, site::StationSecret> secrets;
+  site::SecretFiles secrets;
   for (const grid::Station& station : signed_stations(*desk.site(), stations)) {
-    secrets[station.id] = next_key_into(draft, *desk.site(), station);
+    secrets[site::station_secret_file(desk.site()->folder, station.id)] =
+        site::format_station_secret(next_key_into(draft, *desk.site(), station));
   }
   require_newest_secret_at_nodes(desk, draft);
   desk.commit(draft);
   wait_until_spread(desk);  // No station may sign with a key that an estimator lacks.
-  for (const auto& [station, secret] : secrets)
-    site::write_station_secret(desk.site()->folder, station, secret);
+  site::write_secrets(secrets);
   refresh_bundles(*desk.site());
   return secrets.size();
 }

@@ -1,5 +1,8 @@
 #include "site/secrets.hpp"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <sstream>
 
@@ -22,10 +25,10 @@ struct KeyFile {
   std::vector<trust::Secret> secrets;
 };
 
-void write_key_file(const fs::path& file, const KeyFile& key) {
+std::string format_key_file(const KeyFile& key) {
   std::string line = fmt::format("{} {} {}", key_file_tag, key.kind, key.key_id);
   for (const trust::Secret& secret : key.secrets) line += " " + to_hex(secret);
-  write_secret(file, line + "\n");
+  return line + "\n";
 }
 
 [[noreturn]] void refuse(const fs::path& file) {
@@ -72,6 +75,26 @@ void write_secret(const fs::path& file, std::string_view content) {
   folder->open(draft.filename())->sync();
   folder->rename(draft.filename(), file.filename());
   folder->sync_names();
+}
+
+void write_secrets(const SecretFiles& files) {
+  constexpr std::size_t few = 16;  // Syncing a whole file system also waits for other programs' writes.
+  if (files.size() <= few) {
+    for (const auto& [file, content] : files) write_secret(file, content);
+    return;
+  }
+  const fs::path folder = fs::absolute(files.begin()->first).parent_path();
+  for (const auto& [file, content] : files) write_file(file.string() + ".draft", content, true);
+  sync_file_system(folder);
+  for (const auto& [file, content] : files) fs::rename(file.string() + ".draft", file);
+  sync_file_system(folder);
+}
+
+void sync_file_system(const fs::path& folder) {
+  const int handle = open(folder.c_str(), O_RDONLY | O_CLOEXEC);
+  const bool synced = syncfs(handle) == 0;
+  close(handle);
+  if (!synced) throw Error("{}: could not sync it to disk", folder.string());
 }
 
 fs::path station_secret_file(const fs::path& folder, StationId station) {
@@ -133,18 +156,22 @@ StationSecret make_station_secret(StationId station, grid::Signing signing, std:
   return {signing, key_id, key_from(estimators), key_from(stores), key_from(stores.for_next_role())};
 }
 
+std::string format_station_secret(const StationSecret& secret) {
+  if (secret.signing != grid::Signing::mac)
+    return format_key_file({"ed25519", secret.key_id, {secret.secret}});
+  return format_key_file(
+      {"mac", secret.key_id, {secret.secret, secret.for_stores, secret.for_concentrators}});
+}
+
 void write_station_secret(const fs::path& folder, StationId station, const StationSecret& secret) {
-  write_key_file(
-      station_secret_file(folder, station),
-      secret.signing == grid::Signing::mac
-          ? KeyFile{"mac", secret.key_id, {secret.secret, secret.for_stores, secret.for_concentrators}}
-          : KeyFile{"ed25519", secret.key_id, {secret.secret}});
+  write_secret(station_secret_file(folder, station), format_station_secret(secret));
 }
 
 void write_mac_secrets(const fs::path& folder, const MacSecrets& estimators) {
   MacSecrets secrets = estimators;
   for (const Role role : mac_roles) {
-    write_key_file(mac_secrets_file(folder, role), {std::string(to_string(role)), 0, secrets.generations});
+    write_secret(mac_secrets_file(folder, role),
+                 format_key_file({std::string(to_string(role)), 0, secrets.generations}));
     secrets = secrets.for_next_role();
   }
 }

@@ -48,6 +48,12 @@ StationSecret make_station_secret(StationId station, grid::Signing signing, std:
 // Readable by its owner only. A reader sees the old content or the new, never a part. Replacing a secret is
 // durable on return; new ones come by the thousand, and `init` syncs them together.
 void write_secret(const std::filesystem::path& file, std::string_view content);
+// The same for any number in one file system, at the cost of two syncs.
+using SecretFiles = std::map<std::filesystem::path, std::string>;
+void write_secrets(const SecretFiles& files);
+void sync_file_system(const std::filesystem::path& folder);
+
+std::string format_station_secret(const StationSecret& secret);
 void write_station_secret(const std::filesystem::path& folder, StationId station,
                           const StationSecret& secret);
 void write_mac_secrets(const std::filesystem::path& folder, const MacSecrets& estimators);  // Every role's.

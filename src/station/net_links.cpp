@@ -97,7 +97,8 @@ NetLinks::~NetLinks() {
 void NetLinks::tick(Instant now) {
   if (++ticks_ % ticks_a_credential_check == 0) {
     const auto version = tls_->version();
-    if (std::exchange(credential_version_, version) != version) sender_->renew_connections();
+    if (std::exchange(credential_version_, version) != version)
+      sender_->renew_connections(renewal_spread(*hub_.site_));
   }
   sender_->on_tick(now);
 }

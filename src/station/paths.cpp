@@ -22,7 +22,6 @@ constexpr Duration surplus_linger = 2s;  // Lets the last acknowledgements come 
 constexpr Duration redial_min = 250ms;
 constexpr int redial_doublings_max = 3;
 constexpr Duration probe_interval = 1s;
-constexpr Duration renewal_spread = 10s;  // A fleet gets its new credentials all at once.
 constexpr Duration pause_between_renewals = 1s;
 
 }  // namespace
@@ -59,9 +58,9 @@ void Paths::set_route(Route route) {
   choose_live_paths();
 }
 
-void Paths::renew_connections() {
+void Paths::renew_connections(Duration spread) {
   for (Path& path : paths_) path.outdated = path.phase != Phase::idle;
-  renew_at_ = clock_ + Duration{random_() % renewal_spread.count()};
+  renew_at_ = clock_ + spread * static_cast<int>(random_() % 1000) / 1000;
 }
 
 void Paths::on_tick(Instant now) {

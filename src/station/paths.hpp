@@ -25,7 +25,7 @@ class Paths {
       : links_(links), owner_(owner), options_(options), random_(options.seed * 2'654'435'761 + 1) {}
 
   void set_route(Route route);
-  void renew_connections();
+  void renew_connections(Duration spread);
   void on_tick(Instant now);
   void on_connected(NodeId concentrator);
   void on_disconnected(NodeId concentrator);

@@ -274,7 +274,7 @@ void Sender::set_route(Instant now, Route route) {
   state_->paths().set_route(std::move(route));
   state_->settle_answered(now);
 }
-void Sender::renew_connections() { state_->paths().renew_connections(); }
+void Sender::renew_connections(Duration spread) { state_->paths().renew_connections(spread); }
 void Sender::allow_resends(bool allowed) { state_->resends_allowed = allowed; }
 void Sender::on_tick(Instant now) { state_->paths().on_tick(now); }
 void Sender::on_connected(Instant /*now*/, NodeId concentrator) {

@@ -33,6 +33,11 @@ struct Route {
 // Leaves out banned and unknown concentrators. Empty if the site's latest model lacks the station.
 Route route_of(const site::Site& site, StationId station);
 
+// A fleet gets its new credentials all at once, and takes them up at a hundred stations a second.
+inline Duration renewal_spread(const site::Site& site) {
+  return 10ms * std::ssize(site.models.back().model->stations);
+}
+
 enum class Outcome : std::uint8_t {
   acknowledged,  // By as many concentrators as the station has paths.
   refused,       // As many have answered, and at least one will never save it.
@@ -67,9 +72,9 @@ class Sender {
   // Sends a new frame at once on every path. It needn't be sound or in order. `proof` may be empty.
   void submit(Instant now, Slot slot, ByteView frame, ByteView proof);
   void set_route(Instant now, Route route);
-  // For a new credential: dials every path afresh, one at a time over the next seconds, with no gap in the
-  // live frames unless the route has a single concentrator.
-  void renew_connections();
+  // For a new credential: dials every path afresh, one at a time from some moment within `spread`, with no
+  // gap in the live frames unless the route has a single concentrator.
+  void renew_connections(Duration spread);
 
   // While this is false it sends only live frames. For an owner that has no time to spare.
   void allow_resends(bool allowed);

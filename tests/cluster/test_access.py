@@ -2,15 +2,18 @@
 
 import hashlib
 import json
+import resource
 import shutil
 import socket
+import ssl
 import struct
 import threading
 import time
 import urllib.request
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
+from pathlib import Path
 
-from harness import Cluster, meridian, read_rows, wait_for
+from harness import PATIENCE_S, Cluster, meridian, read_rows, wait_for
 from link import Link, counted
 
 KEY = struct.pack("<qI", 1, 1)
@@ -27,6 +30,7 @@ OFFER_CHANGE = 0x12, struct.pack("<??II", False, False, 0, 1) + DIGEST
 RESTART = 0x17, b""
 RETIRE = 0x1A, b""
 PROBE_DISK = 0x18, b""
+HANDSHAKES_MAX = 1024  # Unfinished ones that a node keeps.
 WRITE, WRITTEN, SUBMIT, OUTCOME = 0x40, 0x41, 0x15, 0x16
 
 
@@ -55,6 +59,24 @@ def a_real_change(cluster: Cluster) -> bytes:
     cluster.run("drain", "concentrator-2")
     [file] = (cluster.folder / "changes").iterdir()
     return file.read_bytes()[32:]
+
+
+def test_the_messages_that_others_are_refused_are_well_formed(idle_cluster):
+    """A node drops a link for a malformed message too, so without this the refusals would prove nothing."""
+    wait_for_roles(idle_cluster)
+    idle_cluster.kill("estimator-1", "store-2", "gateway-1")
+    for credential, node, messages in [
+        ("estimator-1", "estimator-2", (PROPOSE, VOTE, PREPARE, OFFER_CHANGE)),
+        ("gateway-1", "estimator-2", (FETCH_ESTIMATE,)),
+        ("estimator-1", "store-1", (SAVE_ESTIMATE,)),
+        ("store-2", "store-3", (LIST_BLOCKS, FETCH_BLOCKS, SURVEY, OFFER_CHANGE)),
+        ("admin", "estimator-2", (DECLARE_DEAD,)),
+        ("admin", "store-1", (PROBE_DISK,)),
+    ]:
+        for message in messages:
+            with Link(idle_cluster, node, credential, join=credential != "admin") as link:
+                link.send(*message)
+                assert link.is_heard(), f"{node} refused a message of kind {message[0]:#x} from {credential}"
 
 
 def test_a_concentrators_credential_is_good_for_nothing_but_its_job(idle_cluster):
@@ -188,6 +210,21 @@ def test_a_revoked_credential_stops_working_at_once_and_for_good(idle_cluster):
         assert not link.is_heard()
 
 
+def test_a_revoked_station_or_node_is_cut_off_at_once(idle_cluster):
+    wait_for_roles(idle_cluster)
+    with ExitStack() as stack:
+        link = stack.enter_context(Link(idle_cluster, "concentrator-2", "station-1"))
+        assert link.is_heard()
+        wait_for(lambda: "concentrator-1" in idle_cluster.node("store-1")["detail"]["links"], "its link")
+        idle_cluster.run("credential revoke", "station-1", "concentrator-1")
+        assert not link.is_heard()
+    for node in idle_cluster.status()["nodes"]:
+        assert "concentrator-1" not in node["detail"].get("links", [])
+    for node, credential in (("concentrator-2", "station-1"), ("estimator-1", "concentrator-1")):
+        with Link(idle_cluster, node, credential, join=node == "estimator-1") as link:
+            assert not link.is_heard()
+
+
 def test_keys_and_certificates_rotate_with_every_signed_station_still_used(cluster):
     watch = cluster.watch("--buses", "none")
     anchored = watch.next(lambda record: record["measurements"] == [])["counts"]["anchored"]
@@ -241,6 +278,43 @@ def test_strangers_stay_out_while_estimates_go_on(cluster, make_cluster):
         watch = cluster.watch("--buses", "none")
         wait_for(lambda: sum(record["type"] == "estimate" for record in watch.records()) > 120, "estimates")
         assert all(node["up"] for node in cluster.status()["nodes"]) and knocker.is_alive()
+
+
+def test_strangers_take_no_time_from_the_thread_that_serves_estimates(idle_cluster):
+    """Processor time, unlike an age, doesn't depend on how busy the machine is. The benchmark gives ages."""
+    wait_for_roles(idle_cluster)
+    resource.setrlimit(resource.RLIMIT_NOFILE, resource.getrlimit(resource.RLIMIT_NOFILE)[1:] * 2)
+    hello = ssl.MemoryBIO()
+    with suppress(ssl.SSLWantReadError):
+        ssl.create_default_context().wrap_bio(ssl.MemoryBIO(), hello, server_hostname="x").do_handshake()
+    first_flight = hello.read()
+
+    for name in ("gateway-1", "estimator-1", "concentrator-1"):
+        node = idle_cluster.node(name)
+        address = "127.0.0.1", node["port"]
+        threads = Path(f"/proc/{node['pid']}/task")
+        [listener] = (one for one in threads.iterdir() if (one / "comm").read_text() == "listener\n")
+        main = threads / str(node["pid"])
+
+        def spent() -> list[int]:
+            """Nanoseconds on a processor, of the node's own thread and of the one that shakes hands."""
+            return [int((one / "schedstat").read_text().split()[0]) for one in (main, listener)]
+
+        with ExitStack() as stack:
+            for _ in range(HANDSHAKES_MAX + 100):
+                stack.enter_context(socket.create_connection(address))
+            with Link(idle_cluster, name, "viewer") as link:
+                assert link.is_heard(), "idle strangers must not keep a user out"
+            before, began = spent(), time.monotonic()
+            for _ in range(300):
+                with socket.create_connection(address, PATIENCE_S) as stranger:
+                    stranger.sendall(first_flight)
+                    assert stranger.recv(1)
+            during, span = spent(), time.monotonic() - began
+        time.sleep(span)
+        flooded, shaking_hands = (after - earlier for earlier, after in zip(before, during))
+        calm = spent()[0] - during[0]
+        assert flooded < 2 * calm + shaking_hands / 2, name
 
 
 def test_a_users_name_cannot_take_the_place_of_another_file(idle_cluster):

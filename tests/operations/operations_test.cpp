@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include "grid/generator.hpp"
+#include "grid/placement.hpp"
 #include "operations/doctor.hpp"
 #include "operations/machines.hpp"
 #include "operations/model_difference.hpp"
@@ -90,6 +92,29 @@ TEST(ModelDifference, NamesWhatChanged) {
             (std::vector<std::string>{"~ station 1: paths 2 -> 1",
                                       fmt::format("- channel {} of station 1", before->channels[0].name),
                                       "+ channel renamed of station 1"}));
+}
+
+TEST(Paths, AreEvenAndOutliveAZoneWhenMachinesHoldManyConcentrators) {
+  for (const auto& [machine_count, zones] : {std::pair{2, 1}, {9, 3}, {10, 3}}) {
+    std::vector<Machine> machines;
+    for (int i = 0; i < machine_count; ++i) {
+      machines.push_back({fmt::format("m{}", i), fmt::format("host{}", i),
+                          fmt::format("z{}", i * zones / machine_count),
+                          std::vector<Role>((40 + i) / machine_count, Role::concentrator)});
+    }
+    const site::Site site{.nodes = place_nodes(machines, {})};
+    grid::Model model = grid::place_stations(grid::generate_network(3000, 1), {});
+    assign_paths(model, site);
+    std::map<std::string, std::size_t> second_paths;
+    for (const grid::Station& station : model.stations) {
+      const site::NodeSpec& first = *site.find_node(station.concentrators[0]);
+      const site::NodeSpec& second = *site.find_node(station.concentrators[1]);
+      EXPECT_NE(first.machine, second.machine);
+      EXPECT_EQ(first.zone != second.zone, zones > 1);
+      ++second_paths[second.name];
+    }
+    for (const auto& [name, count] : second_paths) EXPECT_LT(count, 2 * model.stations.size() / 40) << name;
+  }
 }
 
 Examination healthy(const site::Site& site) {

@@ -101,7 +101,7 @@ TEST_F(SenderTest, RenewsEveryConnectionAndNeverLacksALivePath) {
     run(4s);
     const std::vector<NodeId> before = sender.live_paths();
     outdated = connected;
-    sender.renew_connections();
+    sender.renew_connections(10s);
     for (const Instant end = now + 20s; now < end;) {
       sender.on_tick(now);
       ASSERT_GE(sender.live_paths().size(), least);
