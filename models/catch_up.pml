@@ -1,24 +1,30 @@
 /* One frame and the five stores of its shard: writing, restarts with any disk, and catch-up
- * (src/store/repair.cpp, src/archive/quorum.hpp). Sets of stores are bit masks.
+ * (src/archive/replicator.cpp, src/store/repair.cpp, src/archive/quorum.hpp). Sets of stores are bit masks.
  *
  * Checked: once the frame is saved, it is on some disk, and any three stores that have caught up include
  * one that holds it. So a read that calls itself complete is.
  *
  * Stores restart without limit. At most two at a time have lost data and not yet caught up.
  * Any number of passes run whole, at one moment each, while one more is spread out over time.
- * A writer, and a store that is catching up, notice a restart before the restarted store catches up.
+ * A store that is catching up notices a restart before the restarted store catches up. The writer doesn't: it
+ * may be frozen, so it hears of a broken link only when it makes a new one, and of an answer at any later time.
+ *
+ * The whole search takes minutes. It takes seconds with SLOW_STORES=0, where no pass is spread out, or with
+ * ALERT_WRITER, which notices every restart at once.
  *
  * Each of these takes a rule out, and must lead to a violation:
  *   TRUST_OWN_DISK      a store that starts counts as caught up
  *   TWO_PEERS           two peers that have caught up suffice
  *   ANY_THREE_PEERS     three peers suffice, caught up or not
  *   SKIP_ON_TWO         a store doesn't copy what two others hold
- *   KEEP_OLD_ANSWERS    a writer still counts the answer of a store that has restarted since
+ *   KEEP_OLD_ANSWERS    a writer still counts an answer when it has a new link to that store
+ *   NO_ROUNDS           a writer takes no notice when a store has served a catch-up
+ *   QUIET_NEW_LINKS     nor of a new link, whose store may have served one and forgotten it
  *   IGNORE_RESTARTS     a pass goes on although a peer in it has restarted
  */
 
 #ifndef SLOW_STORES
-#define SLOW_STORES 1 /* Whose passes may be spread out. 31, for all, takes minutes. */
+#define SLOW_STORES 1 /* Whose passes may be spread out. The stores are alike, so one stands for any. */
 #endif
 
 #ifdef TWO_PEERS
@@ -44,21 +50,38 @@
 byte holds;
 byte caught_up = ALL;
 byte has_lost; /* Not known to any store. */
-byte answered;
 bool saved;
+
+/* The writer and its links. What it does only to wait longer is left out: an answer is given as it is synced,
+ * and a round is echoed at once by all that can. Answers and echoes may have been under way for any time. */
+byte answered;
+byte stale; /* Of those: they have restarted since, so they can echo no round on the old link. */
+/* For each stale store, the stores that have had news since, whose answers therefore void its own. */
+byte voided_by[5];
+byte i = 4; /* As EACH leaves it. */
 
 /* The pass that is spread out. */
 byte owner; /* 0 if there is none. */
 byte unasked;
-byte holders; /* A count. */
+byte holders;   /* A count. */
+byte ignorable; /* If one of these is the only holder, the other peers are conclusive. */
 
 inline end_pass() {
-  owner = 0; unasked = 0; holders = 0
+  owner = 0; unasked = 0; holders = 0; ignorable = 0
 }
 
 inline check() {
   assert(!saved || (holds != 0 && COUNT(caught_up & ~holds) < 3))
 }
+
+#define EACH(statement) i = 0; statement; i = 1; statement; i = 2; statement; i = 3; statement; i = 4; statement
+#if defined(NO_ROUNDS) || defined(ALERT_WRITER)
+#define TELL_WRITER(stores) skip
+#else
+/* Only a store that can still answer matters, which one that has answered can on a new link. */
+#define TELL_WRITER(stores) \
+  EACH(voided_by[i] = (stale >> i & 1 -> (voided_by[i] | (stores)) & (stale | ~answered) & ~(1 << i) : 0))
+#endif
 
 active proctype writer() {
   byte store;
@@ -66,14 +89,28 @@ active proctype writer() {
   :: atomic {
        !saved ->
        CHOOSE(store);
-       holds = holds | store;
-       answered = answered | store;
-       if
-       :: COUNT(answered) == 3 -> saved = true; answered = 0
-       :: else
-       fi;
-       check();
-       store = 0
+       d_step {
+         if
+         :: !(answered & store) ->
+            EACH(answered = (voided_by[i] & store -> answered & ~(1 << i) : answered));
+            stale = stale & answered;
+            holds = holds | store;
+            answered = answered | store
+         :: stale & store -> /* A new link. */
+#ifndef KEEP_OLD_ANSWERS
+            answered = answered & ~store;
+#endif
+            stale = stale & ~store
+         :: else
+         fi;
+         if
+         :: COUNT(answered) == 3 -> saved = true; answered = 0; stale = 0
+         :: else
+         fi;
+         TELL_WRITER(0);
+         check();
+         store = 0
+       }
      }
   :: saved -> break
   od
@@ -88,28 +125,40 @@ active proctype faults() {
        :: (holds & store) && COUNT(has_lost | store) <= 2 -> holds = holds & ~store; has_lost = has_lost | store
        :: true
        fi;
+       d_step {
 #ifndef TRUST_OWN_DISK
-       caught_up = caught_up & ~store;
+         caught_up = caught_up & ~store;
 #endif
-#ifndef KEEP_OLD_ANSWERS
-       answered = answered & ~store;
+#ifdef ALERT_WRITER
+         answered = answered & ~store;
 #endif
-       if
-       :: owner == store -> end_pass()
+         stale = stale | (answered & store);
+#ifdef QUIET_NEW_LINKS
+         EACH(voided_by[i] = voided_by[i] & ~store);
+#else
+         TELL_WRITER(store);
+#endif
+         if
+         :: owner == store -> end_pass()
 #ifndef IGNORE_RESTARTS
-       :: unasked & store -> end_pass()
+         :: unasked & store -> end_pass()
 #endif
-       :: else
-       fi;
-       check();
-       store = 0
+         :: else
+         fi;
+         check();
+         store = 0
+       }
      }
   od
 }
 
-inline finish(who, count) {
+/* Three that have caught up and all lack the frame are conclusive: it isn't copied. */
+#define IGNORABLE(peers) \
+  (COUNT(peers) < 4 || COUNT(peers & caught_up) < 3 -> 0 : (peers & ~caught_up -> peers & ~caught_up : peers))
+
+inline finish(who, count, concluded) {
   if
-  :: count > 0 && count < COPIES_ELSEWHERE -> holds = holds | who
+  :: count > 0 && count < COPIES_ELSEWHERE && !(count == 1 && concluded) -> holds = holds | who
   :: else
   fi;
   caught_up = caught_up | who;
@@ -134,8 +183,11 @@ active proctype catch_up() {
           if
           :: COUNT(peers & TRUSTED) >= PEERS_NEEDED || COUNT(peers) == 4 ->
              if
-             :: finish(store, COUNT(holds & peers))
-             :: (store & SLOW_STORES) && owner == 0 -> owner = store; unasked = peers
+             :: d_step {
+                  TELL_WRITER(peers);
+                  finish(store, COUNT(holds & peers), (COUNT(caught_up & peers & ~holds) >= 3))
+                }
+             :: (store & SLOW_STORES) && owner == 0 -> owner = store; unasked = peers; ignorable = IGNORABLE(peers)
              fi
           :: else
           fi
@@ -147,11 +199,17 @@ active proctype catch_up() {
        unasked != 0 ->
        CHOOSE(store);
        if
-       :: unasked & store -> unasked = unasked & ~store; holders = holders + (holds & store -> 1 : 0)
+       :: d_step {
+            unasked & store ->
+            TELL_WRITER(store);
+            holders = holders + (holds & store -> 1 : 0);
+            ignorable = (holds & store -> (ignorable & store && holders == 1 -> ALL : 0) : ignorable & ~store);
+            unasked = unasked & ~store
+          }
        :: else
        fi;
        store = 0
      }
-  :: atomic { owner != 0 && unasked == 0 -> finish(owner, holders); end_pass() }
+  :: d_step { owner != 0 && unasked == 0 -> finish(owner, holders, ignorable); end_pass() }
   od
 }

@@ -13,6 +13,8 @@ namespace meridian::archive {
 using Configurations = tsl::robin_map<StationId, Configuration, IdHash>;
 using SharedConfigurations = std::shared_ptr<const Configurations>;
 
+constexpr std::size_t index_of(Urgency urgency) { return static_cast<std::size_t>(urgency); }
+
 struct Attempt {
   NodeId store = 0;
   std::optional<std::vector<Refusal>> synced_but_for;  // Nothing until the store has answered.
@@ -30,6 +32,7 @@ struct PendingParcel {
   std::vector<Ticket> tickets;
   SharedConfigurations configurations;  // Set when it stops filling.
   std::vector<Attempt> attempts;
+  std::uint64_t round_needed = 0;  // An answer counts only if its store has echoed this round.
   std::vector<NodeId> dissenters;  // They refused items that others took, so they are now asked last.
 
   [[nodiscard]] std::size_t cost_bytes() const { return items.size() + tickets.size() * sizeof(Ticket); }
@@ -42,14 +45,13 @@ struct ShardQueue {
   Configurations latest;
   SharedConfigurations snapshot;  // Of `latest`; null if that has changed since.
 
-  void stop_filling() {
-    for (PendingParcel* parcel : std::exchange(filling, {})) {
-      if (parcel == nullptr) continue;
-      if (!snapshot) snapshot = std::make_shared<const Configurations>(latest);
-      parcel->configurations = snapshot;
-      last_frame_count = parcel->tickets.size();
-      last_bytes = parcel->items.size();
-    }
+  void stop_filling(Urgency urgency) {
+    PendingParcel* parcel = std::exchange(filling[index_of(urgency)], nullptr);
+    if (parcel == nullptr) return;
+    if (!snapshot) snapshot = std::make_shared<const Configurations>(latest);
+    parcel->configurations = snapshot;
+    last_frame_count = parcel->tickets.size();
+    last_bytes = parcel->items.size();
   }
 };
 

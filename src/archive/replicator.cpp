@@ -7,54 +7,36 @@
 
 #include "archive/deadline.hpp"
 #include "archive/messages.hpp"
-#include "archive/pending_parcel.hpp"
 #include "archive/quorum.hpp"
+#include "archive/writer_link.hpp"
 
 namespace meridian::archive {
 namespace {
 
 // One message to each store per tick: acknowledgements have 100 ms, and a message costs as much as a hundred
 // frames in it. All writers tick together, so that a store wakes, and syncs, once for all of them.
-constexpr Duration tick = 25ms;
+// Where each writer has dozens of stores, the messages themselves are the load, and a tick is longer.
+Duration tick_of(const site::Site& site) {
+  return 25ms * std::clamp(static_cast<int>(site.shards.size()) / 10, 1, 3);
+}
+
 constexpr Duration patience_least = 45ms;  // With a store, before another is sent a live parcel too.
-constexpr Duration backfill_patience = 3s;
-constexpr Duration slow_for = 200ms;  // After a late answer, a stand-in gets every parcel at once.
-constexpr Duration rest_after_unavailable = 500ms;
-constexpr Duration rest_after_busy = 100ms;
-constexpr Duration asked_last_for = 5s;      // After a store refused most of a parcel that others took.
-constexpr Duration between_repeats = 500ms;  // Of all configurations.
+constexpr Duration patience_max = 2s;
+constexpr Duration asked_last_for = 5s;  // After a store refused most of a parcel that others took.
 constexpr Duration ask_first_delay = 200ms;
-constexpr Duration live_for = 2s;  // A parcel older than this no longer goes ahead of fresh ones.
+constexpr Duration live_for = 1s;  // A parcel older than this no longer goes ahead of fresh ones.
 constexpr std::size_t parcel_bytes_max = 128 << 10;
 
 // By Urgency.
 constexpr std::array<std::size_t, 2> backlog_bytes_max{96 << 20, 8 << 20};
-constexpr std::array<std::size_t, 2> unanswered_bytes_max{8 << 20, 512 << 10};
-
-std::size_t index_of(Urgency urgency) { return static_cast<std::size_t>(urgency); }
-
-Deadline next_tick_after(Instant now) { return {now, tick - now.time_since_epoch() % tick}; }
 
 using RefusalsByItem = std::map<std::uint32_t, std::map<NodeId, Outcome>>;
 
-struct Link {
-  struct Unanswered {
-    Instant sent;
-    Deadline patience;
-    Urgency urgency{};
-    std::size_t bytes = 0;
-  };
-  std::map<std::uint64_t, Unanswered> unanswered;  // By parcel. It outlives a parcel that others saved.
-  std::array<std::size_t, 2> unanswered_bytes{};
-  std::vector<SharedConfigurations> configurations_sent;  // By shard.
-  Duration round_trip{0};                                 // Smoothed, of live parcels.
-  Deadline configurations_repeated;
-  Deadline dissenting;
-  Deadline slow;
-  Deadline unavailable;
-  Deadline busy;
-  bool accepting = true;
-  Write outgoing;
+struct ShardView {
+  bool writable = false;  // Three of its machines take writes.
+  // By urgency. False if fewer than three are prompt. The cause is then an overload, or lies with this node,
+  // and more copies would add to it.
+  std::array<bool, 2> stand_ins_help{};
 };
 
 }  // namespace
@@ -65,7 +47,8 @@ class Replicator::State {
       : host_(host),
         site_(std::move(site)),
         on_receipts_(std::move(on_receipts)),
-        queues_(site_->shards.size()) {}
+        queues_(site_->shards.size()),
+        views_(site_->shards.size()) {}
 
   bool add_frame(Instant now, const wire::FrameRecord& record, const SharedBytes& configuration,
                  Urgency urgency, Ticket ticket) {
@@ -74,13 +57,16 @@ class Replicator::State {
     ShardQueue& queue = queues_[shard];
     if (const auto known = queue.latest.find(record.station);
         known == queue.latest.end() || known->second.tag != record.config) {
-      if (known != queue.latest.end())
-        queue.stop_filling();  // A parcel has one configuration for each station.
+      // A parcel has one configuration for each station.
+      if (known != queue.latest.end()) {
+        queue.stop_filling(Urgency::live);
+        queue.stop_filling(Urgency::backfill);
+      }
       queue.latest[record.station] = {record.config, configuration};
       queue.snapshot.reset();
     }
     PendingParcel*& parcel = queue.filling[index_of(urgency)];
-    if (parcel != nullptr && parcel->items.size() >= parcel_bytes_max) queue.stop_filling();
+    if (parcel != nullptr && parcel->items.size() >= parcel_bytes_max) queue.stop_filling(urgency);
     if (parcel == nullptr) {
       parcel = &new_parcel(now, shard, urgency);
       parcel->items.reserve(2 * std::min(queue.last_bytes, parcel_bytes_max / 8));
@@ -110,30 +96,51 @@ class Replicator::State {
 
   void on_link_up(NodeId store) {
     on_link_down(store);
-    links_[store].configurations_sent.resize(queues_.size());
+    links_.emplace(store, queues_.size());
   }
 
   // Even its answers are forgotten: it may come back with an old disk.
   void on_link_down(NodeId store) {
     links_.erase(store);
-    for (auto& [id, parcel] : parcels_) forget_attempt(parcel, store);
+    forget_attempts(store);
+    count_accepting();
+  }
+
+  void on_state(Instant now, NodeId store, const StoreState& state) {
+    const auto found = links_.find(store);
+    if (found == links_.end()) return;
+    if (state.round > round_) throw Malformed("a store echoes a round that hasn't begun");
+    WriterLink& link = found->second;
+    const StoreState before = std::exchange(link.state, state);
+    count_accepting();
+    if (state.damage_count != before.damage_count) forget_attempts(store);
+    if (state.round == round_) link.round_due.reset();
+    // A new link is news too: the store may have served a catch-up before it.
+    if (!std::exchange(link.has_state, true) || state.catch_ups != before.catch_ups) {
+      link.round_of_news = ++round_;
+      for (auto& [other, other_link] : links_) {
+        host_.send({Role::store, other}, NewRound{round_});
+        if (!other_link.round_due) other_link.round_due = {now, patience_};
+      }
+    }
+    receipts_.clear();
+    for (auto parcel = parcels_.begin(); parcel != parcels_.end();) settle_and_erase(now, parcel++);
+    if (!receipts_.empty()) on_receipts_(now, receipts_);
   }
 
   void on_written(Instant now, NodeId store, const Written& written) {
     const auto link = links_.find(store);
     if (link == links_.end()) return;
-    std::vector<Receipt>& receipts = receipts_;
-    receipts.clear();
+    receipts_.clear();
     for (const ParcelAnswer& answer : written.answers) {
-      if (!note_answer(now, link->second, answer)) continue;
+      if (!link->second.note_answer(now, answer)) continue;
       const auto parcel = parcels_.find(answer.id);
       if (parcel == parcels_.end()) continue;
       record_answer(parcel->second, store, answer);
-      if (!settle(now, parcel->second, receipts)) continue;
-      backlog_bytes_[index_of(parcel->second.urgency)] -= parcel->second.cost_bytes();
-      parcels_.erase(parcel);
+      parcel->second.round_needed = std::max(parcel->second.round_needed, link->second.round_of_news);
+      settle_and_erase(now, parcel);
     }
-    if (!receipts.empty()) on_receipts_(now, receipts);
+    if (!receipts_.empty()) on_receipts_(now, receipts_);
   }
 
   void on_wake(Instant now) {
@@ -152,17 +159,19 @@ class Replicator::State {
         return !is_member(site_->shards[shard], attempt.store);
       });
     }
+    count_accepting();
   }
 
-  [[nodiscard]] bool can_save() const {
-    return std::ranges::all_of(site_->shards, [&](const site::Shard& shard) {
-      return enough_machines(shard, [](const Link& link) { return link.accepting; });
-    });
-  }
-
+  [[nodiscard]] bool can_save() const { return std::ranges::all_of(views_, &ShardView::writable); }
+  [[nodiscard]] bool can_save(StationId station) const { return views_[site_->shard_of(station)].writable; }
   [[nodiscard]] std::size_t backlog_bytes() const { return backlog_bytes_[0] + backlog_bytes_[1]; }
 
+  std::optional<double> backfill_per_second;
+  std::size_t backfill_waiting = 0;
+
  private:
+  using Parcels = std::map<std::uint64_t, PendingParcel>;
+
   [[nodiscard]] bool is_full(Urgency urgency) const {
     return backlog_bytes_[index_of(urgency)] >= backlog_bytes_max[index_of(urgency)];
   }
@@ -177,6 +186,17 @@ class Replicator::State {
     return machines.enough();
   }
 
+  [[nodiscard]] Deadline next_tick_after(Instant now) const {
+    return {now, tick_of(*site_) - now.time_since_epoch() % tick_of(*site_)};
+  }
+
+  void count_accepting() {
+    for (std::size_t shard = 0; shard < views_.size(); ++shard) {
+      views_[shard].writable =
+          enough_machines(site_->shards[shard], [](const WriterLink& link) { return link.state.accepting; });
+    }
+  }
+
   PendingParcel& new_parcel(Instant now, std::size_t shard, Urgency urgency) {
     if (!next_tick_) {
       next_tick_ = next_tick_after(now);
@@ -189,55 +209,75 @@ class Replicator::State {
     std::erase_if(parcel.attempts, [&](const Attempt& attempt) { return attempt.store == store; });
   }
 
+  void forget_attempts(NodeId store) {
+    for (auto& [id, parcel] : parcels_) forget_attempt(parcel, store);
+  }
+
   // Twice what the three quickest stores need, so that distance isn't taken for slowness.
   [[nodiscard]] Duration live_patience() const {
     std::vector<Duration> round_trips;
     round_trips.reserve(links_.size());
     for (const auto& [store, link] : links_) {
-      if (link.round_trip > Duration{0}) round_trips.push_back(link.round_trip);
+      if (link.round_trip() > Duration{0}) round_trips.push_back(link.round_trip());
     }
     if (round_trips.size() < copies) return patience_least;
     std::ranges::sort(round_trips);
     return std::clamp(2 * round_trips[std::max(copies - 1, round_trips.size() / 2)], patience_least,
-                      live_for);
+                      patience_max);
   }
 
-  // When most stores are late, the cause is an overload or lies with this node, and more copies would add to
-  // it.
-  void find_slow_stores(Instant now) {
-    const auto is_late = [&](const Link& link) {
-      return std::ranges::any_of(link.unanswered,
-                                 [&](const auto& waiting) { return waiting.second.patience.passed(now); });
-    };
-    const std::size_t late =
-        std::ranges::count_if(links_, [&](const auto& link) { return is_late(link.second); });
-    for (auto& [store, link] : links_) {
-      const bool stuck = !link.unanswered.empty() &&
-                         Deadline(link.unanswered.begin()->second.sent, backfill_patience).passed(now);
-      if (stuck || (2 * late < links_.size() && is_late(link))) link.slow = {now, slow_for};
-    }
+  static Urgency urgency_of(Instant now, const PendingParcel& parcel) {
+    return parcel.fresh.passed(now) ? Urgency::backfill : parcel.urgency;
   }
 
   void dispatch(Instant now) {
     patience_ = live_patience();
-    find_slow_stores(now);
-    std::vector<bool> writable;
-    for (std::size_t shard = 0; shard < site_->shards.size(); ++shard) {
-      writable.push_back(enough_machines(site_->shards[shard],
-                                         [&](const Link& link) { return link.unavailable.passed(now); }));
-      if (writable.back()) queues_[shard].stop_filling();
+    for (auto& [store, link] : links_) link.check_lateness(now);
+    for (std::size_t shard = 0; shard < views_.size(); ++shard) {
+      for (const Urgency urgency : {Urgency::live, Urgency::backfill}) {
+        views_[shard].stand_ins_help[index_of(urgency)] = enough_machines(
+            site_->shards[shard],
+            [&](const WriterLink& link) { return link.is_working(now) && !link.is_slow(now, urgency); });
+      }
+      if (views_[shard].writable) queues_[shard].stop_filling(Urgency::live);
     }
-    for (const Urgency urgency : {Urgency::live, Urgency::backfill}) {
-      for (auto& [id, parcel] : parcels_) {
-        const bool live = parcel.urgency == Urgency::live && !parcel.fresh.passed(now);
-        if (writable[parcel.shard] && live == (urgency == Urgency::live) && parcel.held_back.passed(now)) {
-          place(now, id, parcel, urgency);
-        }
+    for (auto& [id, parcel] : parcels_) {
+      if (urgency_of(now, parcel) == Urgency::live && views_[parcel.shard].writable &&
+          parcel.held_back.passed(now)) {
+        place(now, id, parcel, Urgency::live);
       }
-      for (auto& [store, link] : links_) {
-        if (!link.outgoing.parcels.empty())
-          host_.send({Role::store, store}, std::exchange(link.outgoing, {}));
+    }
+    send_outgoing();
+    dispatch_backfill(now);
+    send_outgoing();
+  }
+
+  // Oldest first. A shard stops at its first parcel that must wait, so a long backlog costs a tick little,
+  // and its last parcel goes on filling.
+  void dispatch_backfill(Instant now) {
+    const double earned = backfill_per_second.value_or(0) * copies * to_seconds(tick_of(*site_));
+    backfill_credit_ = std::min(backfill_credit_ + earned, 2 * earned);
+    backfill_waiting = 0;
+    std::vector<bool> stopped(views_.size());
+    for (auto& [id, parcel] : parcels_) {
+      if (urgency_of(now, parcel) == Urgency::live || !parcel.held_back.passed(now)) continue;
+      if (stopped[parcel.shard] || !views_[parcel.shard].writable ||
+          (backfill_per_second && backfill_credit_ <= 0)) {
+        backfill_waiting += parcel.attempts.size() < copies ? parcel.tickets.size() : 0;
+        continue;
       }
+      if (ShardQueue& queue = queues_[parcel.shard]; queue.filling[index_of(parcel.urgency)] == &parcel)
+        queue.stop_filling(parcel.urgency);
+      const std::size_t attempts_before = parcel.attempts.size();
+      stopped[parcel.shard] = !place(now, id, parcel, Urgency::backfill);
+      backfill_credit_ -=
+          static_cast<double>((parcel.attempts.size() - attempts_before) * parcel.tickets.size());
+    }
+  }
+
+  void send_outgoing() {
+    for (auto& [store, link] : links_) {
+      if (!link.outgoing.parcels.empty()) host_.send({Role::store, store}, std::exchange(link.outgoing, {}));
     }
   }
 
@@ -255,73 +295,34 @@ class Replicator::State {
   }
 
   // Goes down the shard's list until three machines have the parcel or can be expected to. A slow store is
-  // still sent it, so that a short stall leaves it nothing to repair, but isn't counted on.
-  void place(Instant now, std::uint64_t id, PendingParcel& parcel, Urgency urgency) {
+  // still sent it, so that a short stall leaves it nothing to repair, but isn't counted on. False if a store
+  // that is counted on has no room for it.
+  bool place(Instant now, std::uint64_t id, PendingParcel& parcel, Urgency urgency) {
     MachineCount expected(*site_);
+    bool placed = true;
     for (const NodeId store : order_for(now, parcel)) {
       const auto found = links_.find(store);
       if (found == links_.end() || !expected.would_count(store)) continue;
-      Link& link = found->second;
+      WriterLink& link = found->second;
       const auto attempt = std::ranges::find(parcel.attempts, store, &Attempt::store);
       const bool tried = attempt != parcel.attempts.end();
-      const bool synced = tried && attempt->synced_but_for;
-      if (!synced && !link.unavailable.passed(now)) continue;
-      if (synced || link.slow.passed(now)) expected.add(store);
+      const bool holds = tried && counts(parcel, *attempt);
+      if (!holds && !link.is_working(now)) continue;
+      const bool passed_over = link.is_stuck(now) || (link.is_slow(now, urgency) &&
+                                                      views_[parcel.shard].stand_ins_help[index_of(urgency)]);
+      const bool counted_on = holds || !passed_over;
+      if (counted_on) expected.add(store);
 
-      const bool has_room =
-          link.unanswered_bytes[index_of(urgency)] < unanswered_bytes_max[index_of(urgency)] &&
-          (urgency == Urgency::live || link.busy.passed(now)) && !link.unanswered.contains(id);
-      if (has_room && !tried) {
-        parcel.attempts.push_back({store});
-        enqueue(now, id, parcel, urgency, link, !parcel.query.empty());
-      } else if (has_room && attempt->wanted) {
-        attempt->wanted = false;
-        enqueue(now, id, parcel, urgency, link, false);
+      const bool due = !tried || attempt->wanted;
+      if (due && link.has_room(now, id, urgency)) {
+        (tried ? *attempt : parcel.attempts.emplace_back()) = {store};
+        link.enqueue(now, id, parcel, urgency, patience_, !tried && !parcel.query.empty());
+      } else if (due && counted_on) {
+        placed = false;
       }
-      if (expected.enough()) return;
+      if (expected.enough()) break;
     }
-  }
-
-  void enqueue(Instant now, std::uint64_t id, const PendingParcel& parcel, Urgency urgency, Link& link,
-               bool as_query) {
-    Parcel& out =
-        link.outgoing.parcels.emplace_back(Parcel{id,
-                                                  as_query ? Content::estimate_query : parcel.content,
-                                                  static_cast<std::uint32_t>(parcel.shard),
-                                                  {},
-                                                  as_query ? parcel.query : parcel.items});
-    if (SharedConfigurations& sent = link.configurations_sent[parcel.shard];
-        parcel.configurations && sent != parcel.configurations) {
-      for (const auto& [station, configuration] : *parcel.configurations) {
-        if (sent && sent->contains(station) && sent->at(station).tag == configuration.tag) continue;
-        out.configurations.push_back({station, *configuration.bytes});
-      }
-      sent = parcel.configurations;
-    }
-    link.unanswered[id] = {
-        now, {now, urgency == Urgency::live ? patience_ : backfill_patience}, urgency, out.items.size()};
-    link.unanswered_bytes[index_of(urgency)] += out.items.size();
-  }
-
-  // False if nothing was asked.
-  static bool note_answer(Instant now, Link& link, const ParcelAnswer& answer) {
-    const auto waiting = link.unanswered.extract(answer.id);
-    if (waiting.empty()) return false;
-    const Link::Unanswered& asked = waiting.mapped();
-    link.unanswered_bytes[index_of(asked.urgency)] -= asked.bytes;
-    link.accepting = answer.answer != Answer::unavailable;
-    if (answer.answer == Answer::unavailable) link.unavailable = {now, rest_after_unavailable};
-    if (answer.answer == Answer::busy) link.busy = {now, rest_after_busy};
-    if (answer.answer == Answer::synced && asked.urgency == Urgency::live && now > asked.sent) {
-      link.round_trip += (now - asked.sent - link.round_trip) / 16;
-    }
-    // It may have dropped a configuration because it didn't know the station yet.
-    if (std::ranges::count(answer.refusals, Outcome::try_later, &Refusal::outcome) > 0 &&
-        link.configurations_repeated.passed(now)) {
-      std::ranges::fill(link.configurations_sent, nullptr);
-      link.configurations_repeated = {now, between_repeats};
-    }
-    return true;
+    return placed;
   }
 
   static void record_answer(PendingParcel& parcel, NodeId store, const ParcelAnswer& answer) {
@@ -339,7 +340,18 @@ class Replicator::State {
       attempt->wanted = true;
     } else {
       parcel.attempts.erase(attempt);
+      if (answer.answer == Answer::busy) parcel.fresh = {};  // Its repeats are paced.
     }
+  }
+
+  [[nodiscard]] bool counts(const PendingParcel& parcel, const Attempt& attempt) const {
+    return attempt.synced_but_for && links_.at(attempt.store).state.round >= parcel.round_needed;
+  }
+
+  void settle_and_erase(Instant now, Parcels::iterator parcel) {
+    if (!settle(now, parcel->second, receipts_)) return;
+    backlog_bytes_[index_of(parcel->second.urgency)] -= parcel->second.cost_bytes();
+    parcels_.erase(parcel);
   }
 
   // The only place that says "saved": three machines have synced the parcel, and none of them refused the
@@ -348,7 +360,7 @@ class Replicator::State {
     MachineCount holders(*site_);
     RefusalsByItem refusals;
     for (const Attempt& attempt : parcel.attempts) {
-      if (!attempt.synced_but_for || holders.enough() || !holders.add(attempt.store)) continue;
+      if (!counts(parcel, attempt) || holders.enough() || !holders.add(attempt.store)) continue;
       for (const Refusal& refusal : *attempt.synced_but_for)
         refusals[refusal.index][attempt.store] = refusal.outcome;
     }
@@ -391,9 +403,12 @@ class Replicator::State {
   node::Host& host_;
   site::SitePtr site_;
   OnReceipts on_receipts_;
-  std::map<NodeId, Link> links_;  // Those that are up.
-  std::map<std::uint64_t, PendingParcel> parcels_;
+  std::map<NodeId, WriterLink> links_;  // Those that are up.
+  Parcels parcels_;
   std::vector<ShardQueue> queues_;
+  std::vector<ShardView> views_;
+  std::uint64_t round_ = 0;
+  double backfill_credit_ = 0;  // In items, for each store that they are sent to.
   std::array<std::size_t, 2> backlog_bytes_{};
   std::vector<Receipt> receipts_;  // Reused.
   std::vector<NodeId> order_;      // Reused.
@@ -427,14 +442,23 @@ void Replicator::on_link_down(Instant /*now*/, node::Peer peer) {
 }
 
 bool Replicator::on_message(Instant now, node::Peer from, ByteView message) {
-  if (from.role != Role::store || kind_of(message) != Written::kind) return false;
-  state_->on_written(now, static_cast<NodeId>(from.id), decode<Written>(message));
+  if (from.role != Role::store) return false;
+  if (kind_of(message) == Written::kind) {
+    state_->on_written(now, static_cast<NodeId>(from.id), decode<Written>(message));
+  } else if (kind_of(message) == StoreState::kind) {
+    state_->on_state(now, static_cast<NodeId>(from.id), decode<StoreState>(message));
+  } else {
+    return false;
+  }
   return true;
 }
 
 void Replicator::on_wake(Instant now) { state_->on_wake(now); }
 void Replicator::on_site(Instant /*now*/, site::SitePtr site) { state_->on_site(std::move(site)); }
 bool Replicator::can_save() const { return state_->can_save(); }
+bool Replicator::can_save(StationId station) const { return state_->can_save(station); }
+void Replicator::pace_backfill(double items_per_second) { state_->backfill_per_second = items_per_second; }
+std::size_t Replicator::backfill_waiting() const { return state_->backfill_waiting; }
 std::size_t Replicator::backlog_bytes() const { return state_->backlog_bytes(); }
 
 }  // namespace meridian::archive

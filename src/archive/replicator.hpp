@@ -53,14 +53,21 @@ class Replicator {
   // These two ignore peers that aren't stores.
   void on_link_up(Instant now, node::Peer peer);
   void on_link_down(Instant now, node::Peer peer);
-  // False if the message isn't a store's answer to a write.
+  // False if the message isn't one that stores send to writers.
   bool on_message(Instant now, node::Peer from, ByteView message);
   // Call it on every wake: it is cheap when nothing is due, and renews its request to be woken.
   void on_wake(Instant now);
   void on_site(Instant now, site::SitePtr site);
 
   [[nodiscard]] bool can_save() const;  // Every shard has three working stores on three machines.
+  [[nodiscard]] bool can_save(StationId station) const;
   [[nodiscard]] std::size_t backlog_bytes() const;
+
+  // Backfill, and live items that have waited for a second, go no faster than this, repeats included. Until
+  // it is called, only the stores' answers hold them back.
+  void pace_backfill(double items_per_second);
+  // How many of those could not be sent at the last tick.
+  [[nodiscard]] std::size_t backfill_waiting() const;
 
  private:
   class State;

@@ -190,6 +190,8 @@ class Concentrator final : public node::Node {
       throw Malformed("station {} didn't begin with a hello", id);
     } else if (kind == wire::LinkProbe::kind) {
       if (station->pay_for_extra_frame()) host_.send_datagram({Role::station, id}, encode(wire::LinkProbe{}));
+    } else if (kind == wire::LinkWish::kind) {
+      resend_budget_.note_wanted(*station->link, decode<wire::LinkWish>(message).frames);
     } else if (kind == wire::LinkConfiguration::kind) {
       if (!station->pay_for_configuration())
         throw Malformed("station {} changes its configuration too often", id);
@@ -233,8 +235,12 @@ class Concentrator final : public node::Node {
     if (receipt_phase_ != 0) return;
 
     if (devices_) devices_->tick(now);
-    resend_budget_.begin_interval(intake_.take_late_majority(), intake_.take_slowest_save(),
-                                  std::exchange(latest_wake_, {}), intake_.replicator().backlog_bytes());
+    archive::Replicator& replicator = intake_.replicator();
+    resend_budget_.begin_interval({intake_.take_late_majority(), intake_.take_slowest_save(),
+                                   std::exchange(latest_wake_, {}), replicator.backfill_waiting()},
+                                  stations_, replicator.can_save());
+    // With some to spare, for repeats and for what has waited here.
+    replicator.pace_backfill(1.5 * resend_budget_.frames_per_second());
     std::vector<wire::FeedStation> heard;
     for (const auto& station : stations_) {
       if (station->is_heard(current)) heard.push_back(station->describe(current));
@@ -245,9 +251,7 @@ class Concentrator final : public node::Node {
   }
 
   void send_receipt(Station& station, ConcentratorState state_now) {
-    const int room =
-        state_now == ConcentratorState::not_saving ? 0 : Intake::station_held_max / 2 - station.frames_held;
-    const int credit = resend_budget_.grant(station.link && station.link->is_resending(), room);
+    const int credit = station.link ? station.link->resends.credit : 0;
     station.top_up(credit);
     if (station.link) station.link->send_receipt(state_now, credit);
   }

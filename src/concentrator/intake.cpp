@@ -178,15 +178,17 @@ void Intake::pass_on(Instant now, const Arrival& arrival, SlotCopies& copies) {
 }
 
 void Intake::save_extra(Instant now, const Arrival& arrival) {
-  // Half of the station's places stay free for its first copies.
-  const bool has_share = arrival.origin.link == 0 || arrival.station.frames_held < station_held_max / 2;
+  const bool has_share = arrival.origin.link == 0 || arrival.station.frames_held < Station::extra_held_max;
   has_share&& arrival.station.pay_for_extra_frame() ? save(now, arrival) : count(over_limit_);
 }
 
 // A frame that isn't taken goes unmentioned in receipts, and so its station resends it.
 void Intake::save(Instant now, const Arrival& arrival) {
-  // A plain device can't resend, so its frames may take all the room that there is.
-  const bool has_share = arrival.origin.link == 0 || arrival.station.frames_held < station_held_max;
+  // A plain device can't resend, so its frames may take all the room that there is. The others don't wait
+  // here for stores that are away: they cost far less when they come again station by station.
+  const bool can_save = replicator_.can_save(arrival.station.id);
+  const bool has_share =
+      arrival.origin.link == 0 || (can_save && arrival.station.frames_held < Station::held_max);
   if (!has_share || replicator_.backlog_bytes() >= backlog_bytes_max) return count(turned_away_);
   if (free_tickets_.empty()) {
     free_tickets_.push_back(tickets_.size());
@@ -200,7 +202,7 @@ void Intake::save(Instant now, const Arrival& arrival) {
     return count(turned_away_);
   }
   free_tickets_.pop_back();
-  tickets_[ticket] = {arrival.origin, now};
+  tickets_[ticket] = {arrival.origin, fresh && can_save ? std::optional(now) : std::nullopt};
   ++arrival.station.frames_held;
   if (StationLink* link = link_of(arrival.station, arrival.origin)) link->hold(arrival.origin.sequence);
 }
@@ -213,9 +215,9 @@ void Intake::refuse(Station& station, Origin origin) {
 // The only place that acknowledges a frame.
 void Intake::on_receipts(Instant now, std::span<const archive::Receipt> receipts) {
   for (const archive::Receipt& receipt : receipts) {
-    const auto [origin, taken] = tickets_[receipt.ticket];
+    const auto [origin, live_since] = tickets_[receipt.ticket];
     free_tickets_.push_back(receipt.ticket);
-    slowest_save_ = std::max(slowest_save_, now - taken);
+    slowest_save_ = std::max(slowest_save_, now - live_since.value_or(now));
     Station* station = find_(origin.station);
     if (station == nullptr) continue;
     station->frames_held = std::max(station->frames_held - 1, 0);

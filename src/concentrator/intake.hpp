@@ -10,9 +10,6 @@ namespace meridian::concentrator {
 // Decides where each frame goes: to the estimators, to the stores, to both or to neither.
 class Intake {
  public:
-  // Beyond this many frames of one station on their way to the stores, more are left to be resent.
-  static constexpr int station_held_max = 600;
-
   // `find` gives null for a station that is no longer this concentrator's.
   Intake(node::Host& host, const site::SitePtr& site, Feed& feed, std::function<Station*(StationId)> find);
 
@@ -26,7 +23,7 @@ class Intake {
   }
   void on_site(Instant now, const site::SitePtr& site);
 
-  // The longest that the stores have taken over a frame since the last call.
+  // The longest that the stores have taken over a live frame since the last call.
   Duration take_slowest_save() { return std::exchange(slowest_save_, {}); }
 
   // Whether most live frames since the last call came after t + W.
@@ -71,8 +68,11 @@ class Intake {
   int late_balance_ = 0;
   std::array<std::uint64_t, 2> fingerprint_key_;
 
-  std::vector<std::pair<Origin, Instant>>
-      tickets_;  // The frames that the replicator holds; it bounds their number.
+  struct Held {
+    Origin origin;
+    std::optional<Instant> live_since;
+  };
+  std::vector<Held> tickets_;  // The frames that the replicator holds; it bounds their number.
   std::vector<archive::Ticket> free_tickets_;
 
   node::Metric &on_time_, &late_, &resent_, &saved_, &refused_, &over_limit_, &turned_away_;

@@ -1,58 +1,41 @@
 #pragma once
 
-#include <algorithm>
-#include <random>
-#include <utility>
-
-#include "base/time.hpp"
+#include "concentrator/watermark.hpp"
 
 namespace meridian::concentrator {
 
-// How many frames stations may resend in each receipt interval. Backfill gets only spare capacity: the budget
-// grows slowly while the stores and this machine keep up, and halves as soon as either lags. A fixed budget
-// turns a moment's overload into a lasting one.
+// How many frames stations may resend in each receipt interval, and which stations.
+//
+// Backfill gets only spare capacity: the budget grows slowly while live frames are prompt, and halves as soon
+// as they lag. A fixed budget turns a moment's overload into a lasting one.
+//
+// It goes to a few stations at a time. A store must unpack and rewrite a block of 512 frames to add one, so
+// an equal trickle from all would cost it a hundred times as much. Turns are fair in the long run, and a
+// short gap doesn't wait for long ones.
 class ResendBudget {
  public:
-  // `live_frames_late`: most were, as when resending saturates the links or machines that they come over.
-  void begin_interval(bool live_frames_late, Duration slowest_save, Duration latest_wake,
-                      std::size_t backlog_bytes) {
-    const bool lagging = live_frames_late || slowest_save > save_max || latest_wake > wake_lateness_max ||
-                         backlog_bytes > backlog_bytes_max;
-    const bool used = resenders_counted_ > 0;
-    // Unused, it settles where a failover's resends are quick and a whole fleet's are harmless.
-    budget_ = lagging ? std::max(budget_ / 2, budget_min)
-                      : std::min(budget_ + growth, used ? budget_max : budget_idle);
-    left_ = budget_;
-    resenders_ = std::exchange(resenders_counted_, 0);
-  }
+  struct Load {
+    bool live_frames_late = false;  // Most were, as when resending saturates the links that they come over.
+    Duration slowest_live_save{};
+    Duration latest_wake{};
+    std::size_t backfill_waiting = 0;  // Frames that are here, and not yet sent to the stores.
+  };
 
-  // `room` is how many more of the station's frames can be held.
-  int grant(bool is_resending, int room) {
-    if (room <= 0) return 0;
-    // Most stations have nothing to resend, so each is offered one frame with which to show that it has;
-    // under strain only a few are.
-    if (!is_resending) return left_ > 0 && (budget_ >= budget_idle || offers_() % 8 == 0) ? 1 : 0;
-    const int share = std::clamp(budget_ / std::max({resenders_, ++resenders_counted_}), 1, station_max);
-    const int credit = std::min({share, room, left_});
-    left_ -= credit;
-    return credit;
-  }
+  void note_wanted(StationLink& link, int frames) const;
+  // Sets the `credit` of each link for its next receipt.
+  void begin_interval(const Load& load, const Stations& stations, bool saving);
+
+  [[nodiscard]] double frames_per_second() const { return budget_ / to_seconds(wire::link_receipt_interval); }
 
  private:
-  static constexpr int budget_min = 10;
-  static constexpr int budget_idle = 100;
-  static constexpr int budget_max = 400;   // 8,000 frames a second,
-  static constexpr int station_max = 100;  // and 2,000 for one station.
-  static constexpr int growth = 4;
-  static constexpr Duration save_max = 150ms;
-  static constexpr Duration wake_lateness_max = 15ms;
-  static constexpr std::size_t backlog_bytes_max = 4 << 20;
+  static constexpr int budget_min = 25;
 
   int budget_ = budget_min;
-  int left_ = 0;
-  int resenders_ = 0;          // In the last interval,
-  int resenders_counted_ = 0;  // and so far in this one.
-  std::minstd_rand offers_;
+  Duration usual_save_{};
+  double served_ =
+      0;  // Frames that a station would have had by now, had it always waited and shared equally.
+  std::vector<Station*> waiting_;  // Reused.
+  std::size_t intervals_ = 0;
 };
 
 }  // namespace meridian::concentrator

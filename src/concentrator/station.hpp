@@ -19,6 +19,11 @@ struct SlotCopies {
 // limits.
 class Station {
  public:
+  // Beyond this many of its frames on their way to the stores, more are left to be resent. Half of the places
+  // stay free for first copies.
+  static constexpr int held_max = 600;
+  static constexpr int extra_held_max = held_max / 2;
+
   Station(StationId station, SlotRate rate);
 
   // What its next frame will need.

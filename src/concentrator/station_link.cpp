@@ -23,11 +23,7 @@ bool StationLink::receive(const wire::LinkFrame& frame) {
       frame.sequence == std::numeric_limits<wire::Sequence>::max()) {
     throw Malformed("station {} sent a frame outside the link's limits", station_);
   }
-  if (frame.way == wire::FrameWay::resent) {
-    resending_ = true;
-  } else {
-    by_datagram_ = frame.way == wire::FrameWay::live_datagram;
-  }
+  if (frame.way != wire::FrameWay::resent) by_datagram_ = frame.way == wire::FrameWay::live_datagram;
   return !held_.contains(frame.sequence);
 }
 
@@ -42,7 +38,6 @@ void StationLink::answer(RangeSet& answers, wire::Sequence sequence) {
 void StationLink::send_receipt(wire::ConcentratorState state, int resend_credit) {
   state_ = state;
   new_ranges_ = 0;
-  resending_ = false;
   saved_.keep_latest(wire::link_ranges_max);
   refused_.keep_latest(wire::link_ranges_max);
 
@@ -59,7 +54,9 @@ void StationLink::send_receipt(wire::ConcentratorState state, int resend_credit)
   Writer{message}(wire::LinkReceipt::kind, receipt);
 
   const node::Peer peer{Role::station, station_};
-  by_datagram_ ? host_.send_datagram(peer, message) : host_.send(peer, ByteView(message));
+  // Credit that was wished for is given once, so it must not be lost.
+  by_datagram_&& resend_credit <= 1 ? host_.send_datagram(peer, message)
+                                    : host_.send(peer, ByteView(message));
 }
 
 }  // namespace meridian::concentrator

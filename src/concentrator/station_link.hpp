@@ -31,9 +31,15 @@ class StationLink {
   void acknowledge(wire::Sequence sequence) { answer(saved_, sequence); }
   void refuse(wire::Sequence sequence) { answer(refused_, sequence); }
 
-  // Whether it has resent frames since the last receipt.
-  [[nodiscard]] bool is_resending() const { return resending_; }
   void send_receipt(wire::ConcentratorState state, int resend_credit);
+
+  // In frames. ResendBudget keeps these.
+  struct Resends {
+    int wanted = 0;
+    double place = 0;  // The lowest is served first.
+    int credit = 0;    // For this interval's receipt.
+    int last_credit = 0;
+  } resends;
 
  private:
   void answer(RangeSet& answers, wire::Sequence sequence);
@@ -50,7 +56,6 @@ class StationLink {
   std::size_t new_ranges_ = 0;  // Since the last receipt.
   wire::ConcentratorState state_{};
   bool by_datagram_ = false;
-  bool resending_ = false;
 };
 
 }  // namespace meridian::concentrator

@@ -33,7 +33,8 @@ struct Path {
   NodeId concentrator = 0;  // 0 while this place is free.
   Phase phase = Phase::idle;
   Duration phase_since{};
-  int failures = 0;  // In a row.
+  int failures = 0;      // In a row.
+  bool refused = false;  // The last failure came at once, so the next dial will soon be decided too.
   Duration redial_at{};
   bool live = false;
   std::optional<Duration> surplus_since;
@@ -42,6 +43,7 @@ struct Path {
 
   Duration round_trip{};
   Duration last_heard{};
+  Duration last_good{};
   wire::ConcentratorState state{};
   std::optional<Duration> unanswered_since;
 
@@ -49,6 +51,8 @@ struct Path {
   std::uint64_t frames_sent = 0;
   std::array<std::uint64_t, 2> latest_mentioned{};  // The order of a frame: on the stream, and as a datagram.
   wire::Sequence resend_cursor = 0;                 // Nothing before it needs resending here.
+  int wished = 0;                                   // Credit that it has asked for and not yet had.
+  Duration wish_expires{};
   std::array<std::optional<wire::ConfigTag>, wire::link_configurations_kept> configurations;  // Latest first.
 
   bool datagrams_work = false;  // A probe has come back.

@@ -17,7 +17,11 @@ constexpr Duration hang_up_silence = 10s;
 // When all of a station's paths go bad together the cause is probably shared, and a fleet that dials its
 // spares then makes an overload worse. Each station first waits one to three times this long.
 constexpr Duration shared_silence_patience = 1s;
+constexpr Duration shared_forwarding_patience = 2s;
 constexpr Duration shared_saving_patience = 10s;
+// Concentrators report such a trouble, and its end, at slightly different moments.
+constexpr Duration report_spread = 500ms;
+constexpr Duration refusal_time_max = 1s;
 constexpr Duration surplus_linger = 2s;  // Lets the last acknowledgements come in.
 constexpr Duration redial_min = 250ms;
 constexpr int redial_doublings_max = 3;
@@ -83,8 +87,10 @@ void Paths::on_connected(NodeId concentrator) {
 void Paths::on_disconnected(NodeId concentrator) {
   Path* path = find(concentrator);
   if (path == nullptr || path->phase == Phase::idle) return;
+  const bool refused = path->phase == Phase::open || clock_ - path->phase_since < refusal_time_max;
   forget_connection(*path);
   back_off(*path);
+  path->refused = refused;
   choose_live_paths();
   dial_wanted_paths();
 }
@@ -130,13 +136,21 @@ void Paths::back_off(Path& path) {
   const Duration pause = redial_min * (1 << std::min(path.failures, redial_doublings_max));
   path.redial_at = clock_ + pause / 2 + Duration{random_() % pause.count()};
   path.failures = std::min(path.failures + 1, redial_doublings_max);
+  if (std::ranges::count(paths_, Phase::open, &Path::phase) > 0) return;
+  // With all of them down, the list is tried in one sweep from the top. When a site restarts, a station
+  // then shakes hands with its best concentrators, and not first with whichever spares were due.
+  for (const Path& other : paths_) {
+    if (&other != &path && other.phase == Phase::idle && other.redial_at > clock_)
+      path.redial_at = other.redial_at;
+  }
 }
 
 void Paths::watch(Path& path) {
   if (path.phase == Phase::idle) return;
   const bool open = path.phase == Phase::open;
   if (open ? clock_ - path.last_heard > hang_up_silence
-           : clock_ - path.phase_since > (path.failures == 0 ? dial_timeout : redial_timeout)) {
+           : clock_ - path.phase_since >
+                 (path.failures == 0 || path.refused ? dial_timeout : redial_timeout)) {
     hang_up(path);
     back_off(path);
   } else if (open) {
@@ -176,7 +190,10 @@ void Paths::choose_live_paths() {
   for (const Health health : {Health::good, Health::not_saving, Health::not_forwarding, Health::silent}) {
     for (const std::size_t place : order_) {
       if (paths_[place].health(clock_) != health) continue;
-      if (health == Health::good) good |= bit_of(paths_[place]);
+      if (health == Health::good) {
+        good |= bit_of(paths_[place]);
+        paths_[place].last_good = clock_;
+      }
       if (std::popcount(live) < required_) live |= bit_of(paths_[place]);
     }
   }
@@ -197,14 +214,21 @@ void Paths::dial_wanted_paths() {
   const bool shared_trouble = required_ > 1 && std::ranges::none_of(paths_, [&](const Path& path) {
                                 return path.is_thriving(clock_);
                               });
-  if (!shared_trouble) thrived_at_ = clock_;
-  const auto is_excused = [&](Health health) {
-    if (!shared_trouble || health == Health::closed) return false;
-    return clock_ - thrived_at_ <
-           (health == Health::not_saving ? shared_saving_patience : shared_silence_patience) *
+  (shared_trouble ? shared_trouble_at_ : thrived_at_) = clock_;
+  const auto is_excused = [&](const Path& path, Health health) {
+    if (required_ == 1 || health == Health::closed) return false;
+    if (!shared_trouble) {
+      return health != Health::silent &&
+             clock_ - std::max({shared_trouble_at_, path.last_good, path.phase_since}) < report_spread;
+    }
+    return clock_ - std::max(thrived_at_, path.phase_since) <
+           (health == Health::not_saving       ? shared_saving_patience
+            : health == Health::not_forwarding ? shared_forwarding_patience
+                                               : shared_silence_patience) *
                patience_factor_;
   };
   int found = 0;
+  int given_up = 0;  // Paths that are open, and bad for too long.
   for (const std::size_t place : order_) {
     Path& path = paths_[place];
     if (found >= required_ && !path.live) {
@@ -218,10 +242,15 @@ void Paths::dial_wanted_paths() {
       links_.dial(path.concentrator);
     }
     const bool hopeful = (path.phase == Phase::dialling || path.phase == Phase::greeting) &&
-                         path.failures == 0 &&
+                         (path.failures == 0 || path.refused) &&
                          clock_ - path.phase_since < (required_ > 1 ? dial_patience : lone_dial_patience);
     const Health health = path.health(clock_);
-    if (hopeful || health == Health::good || is_excused(health)) ++found;
+    if (hopeful || health == Health::good || is_excused(path, health)) {
+      // One spare is enough to learn whether the trouble is everyone's.
+      found = shared_trouble && given_up >= required_ ? required_ : found + 1;
+    } else if (path.phase == Phase::open) {
+      ++given_up;
+    }
   }
 }
 

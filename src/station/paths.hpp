@@ -64,6 +64,7 @@ class Paths {
   Duration clock_{};
   Duration thrived_at_{};
   std::optional<Duration> renew_at_;
+  Duration shared_trouble_at_{};
   std::optional<Instant> last_tick_;
 };
 

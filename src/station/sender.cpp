@@ -14,6 +14,7 @@ constexpr int datagrams_lost_max = 8;  // In a row, so each after the long wait 
 constexpr std::size_t lone_path_frames_kept = 120;
 constexpr std::size_t in_flight_max = 4096;
 constexpr std::size_t resend_scan_max = 100'000;  // For each receipt, so that a long spool stalls nothing.
+constexpr Duration wish_patience = 1s;
 
 bool contains(const std::vector<wire::SequenceRange>& ranges, Sequence sequence) {
   return std::ranges::any_of(
@@ -83,7 +84,7 @@ class Sender::State final : Paths::Owner {
     }
     paths_.on_receipt(*path, receipt_.state);
     read_receipt(now, *path);
-    if (path->live && resends_allowed) resend(now, *path, receipt_.resend_credit);
+    if (path->live) use_credit(now, *path, receipt_.resend_credit);
     release_settled(now);
   }
 
@@ -193,17 +194,47 @@ class Sender::State final : Paths::Owner {
     settle_if_answered(now, sequence);
   }
 
+  [[nodiscard]] bool needs_resending(const Path& path, const Progress& progress) const {
+    const PathSet covered = progress.answered | (progress.in_flight & (paths_.good() | paths_.bit_of(path)));
+    return progress.repeat || (!progress.settled && (covered & paths_.bit_of(path)) == 0 &&
+                               std::popcount(covered) < paths_.required());
+  }
+
+  // Up to link_wish_max. Moves the cursor to the first.
+  int count_to_resend(Path& path) {
+    path.resend_cursor = std::max(path.resend_cursor, first_);
+    const Sequence end = std::min(spool_.end(), path.resend_cursor + resend_scan_max);
+    int count = 0;
+    for (Sequence sequence = path.resend_cursor; sequence < end && count < wire::link_wish_max; ++sequence) {
+      count += needs_resending(path, *progress_of(sequence)) ? 1 : 0;
+      if (count == 0) path.resend_cursor = sequence + 1;
+    }
+    return count;
+  }
+
+  void use_credit(Instant now, Path& path, int credit) {
+    // A credit of one is offered unasked. It isn't worth a store's while to begin a long gap with it.
+    const bool wished_for = credit > 1 || path.wished == 1;
+    if (wished_for) {
+      path.wished -= credit;
+      path.wish_expires = paths_.clock() + wish_patience;
+    }
+    if (resends_allowed && credit > 0 && (wished_for || (path.wished <= 0 && count_to_resend(path) == 1)))
+      resend(now, path, credit);
+    if (path.wished > 0 && paths_.clock() < path.wish_expires) return;
+    path.wished = count_to_resend(path);
+    path.wish_expires = paths_.clock() + wish_patience;
+    if (path.wished > 0)
+      links_.send(path.concentrator, encode(wire::LinkWish{static_cast<std::uint16_t>(path.wished)}));
+  }
+
   void resend(Instant now, Path& path, int credit) {
     Sequence& sequence = path.resend_cursor;
     sequence = std::max(sequence, first_);
     for (const Sequence end = std::min(spool_.end(), sequence + resend_scan_max); sequence < end;
          ++sequence) {
       Progress& progress = *progress_of(sequence);
-      const PathSet covered =
-          progress.answered | (progress.in_flight & (paths_.good() | paths_.bit_of(path)));
-      const bool needed = !progress.settled && (covered & paths_.bit_of(path)) == 0 &&
-                          std::popcount(covered) < paths_.required();
-      if (!needed && !progress.repeat) continue;
+      if (!needs_resending(path, progress)) continue;
       if (credit-- == 0 || path.in_flight.size() >= in_flight_max) return;
       progress.repeat = false;
       ++frames_resent;

@@ -81,6 +81,7 @@ void Intake::take_estimate(Instant now, node::Peer from, const archive::Parcel& 
   if (item.slot < 0 || item.slot >= archive::first_slot_of(archive::window_end) || !item.proof.empty()) {
     throw Malformed("an estimate makes no sense");
   }
+  if (keeper_.is_restoring(item.slot)) return answer_now(from, parcel.id, Answer::busy);
   item.via = static_cast<NodeId>(from.id);
   const Stream stream = archive::estimate_stream(item.slot);
   // Estimates aren't capped, so an earlier copy that is already sealed can be left for the next sealing to
@@ -110,6 +111,10 @@ void Intake::take_frames(Instant now, node::Peer from, const archive::Parcel& pa
   if (!accepting) return answer_now(from, parcel.id, Answer::unavailable);
 
   parse_frames(now, concentrator, parcel.shard, parcel.items, frames_);
+  if (std::ranges::any_of(frames_, [&](const Frame& frame) {
+        return frame.outcome == Outcome::saved && keeper_.is_restoring(frame.record.slot);
+      }))
+    return answer_now(from, parcel.id, Answer::busy);
   warm_up(frames_);
   if (std::ranges::none_of(frames_, [&](const Frame& frame) { return needs_sealed_block(now, frame); })) {
     return admit(now, from, parcel.id, frames_);

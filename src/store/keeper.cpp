@@ -9,6 +9,7 @@ namespace meridian::store {
 namespace {
 
 constexpr Duration retry_after = 1s;
+constexpr Duration live_lateness_max = 500ms;
 constexpr Duration clean_every = 500ms;
 constexpr std::size_t expired_per_clean_max = 64;
 constexpr std::size_t open_bytes_max = 640 << 20;
@@ -39,6 +40,9 @@ void Keeper::on_tick(Instant now) {
     if (!recovering_ && retry_.passed(now)) recover(now);
     return;
   }
+  // Once live frames are past the log's last, they can't be taken for duplicates of it.
+  if (restoring_only_ && restoring_through_ < site_->settings.rate.at_or_before(now - live_lateness_max))
+    memory_unsynced_ = false;
   seal_next(now);
   open_.evict(now);
   if (!cleaning_ && next_clean_.passed(now)) clean(now);
@@ -59,19 +63,24 @@ void Keeper::recover(Instant now) {
         if (!result.value) return log::warn("can't read the store's folder: {}", result.error);
         auto& [recovered, free_bytes] = *result.value;
         log_.adopt(recovered.files);
-        for (auto& [key, block] : recovered.blocks) open_.restore(when, std::move(block));
+        for (auto& [key, block] : recovered.blocks) {
+          restoring_through_ = std::max(restoring_through_, block.slot_at(block.size() - 1));
+          open_.restore(when, std::move(block));
+        }
         free_bytes_ = free_bytes;
         note_written(site_->settings.rate.time_of(archive::first_slot_of(shelf_.newest())));
         opened_ = true;
         retry_ = {};
         // What a killed process wrote and never synced can be read now, and still be lost.
         on_log_failed();
+        restoring_only_ = true;
         seal_next(when);
       });
 }
 
 void Keeper::on_log_failed() {
   memory_unsynced_ = true;
+  restoring_only_ = false;
   open_.hurry();
 }
 
@@ -88,6 +97,7 @@ void Keeper::finish_waiting(Instant now, bool sealed) {
 void Keeper::seal_next(Instant now) {
   if (!open_.is_hurrying()) {
     memory_unsynced_ = false;
+    restoring_through_ = -1;
     finish_waiting(now, true);
   }
   const auto window = sealing_ || !retry_.passed(now) ? std::nullopt : open_.next_due(now);
@@ -98,6 +108,7 @@ void Keeper::seal_next(Instant now) {
     open_.end_sealing(when, *window, changed.has_value());
     if (!changed) {
       retry_ = {when, retry_after};
+      if (restoring_through_ >= 0) on_log_failed();  // A failing disk gets no more to do.
       finish_waiting(when, false);
     }
     seal_next(when);

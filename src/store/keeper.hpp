@@ -27,6 +27,9 @@ class Keeper {
   // Writes stop until all of it is sealed.
   void on_log_failed();
 
+  // After a start the same holds of what the log gave back, but later slots can be written meanwhile.
+  [[nodiscard]] bool is_restoring(Slot slot) const { return slot <= restoring_through_; }
+
   [[nodiscard]] bool is_open() const { return opened_; }  // The log has been read.
   // Why writes can't be taken, or nothing.
   [[nodiscard]] std::optional<std::string_view> why_not_accepting() const;
@@ -54,6 +57,8 @@ class Keeper {
 
   bool opened_ = false;
   bool memory_unsynced_ = true;
+  Slot restoring_through_ = -1;
+  bool restoring_only_ = false;  // Nothing else has been unsynced.
   bool recovering_ = false;
   bool sealing_ = false;
   bool cleaning_ = false;

@@ -34,6 +34,7 @@ Repair::Repair(node::Host& host, const site::SitePtr& site, Shelf& shelf, OpenBl
 
 void Repair::on_tick(Instant now) {
   if (expected_back_.empty()) {
+    starting_ = {now, grace};
     for (const NodeId store : site_->nodes_with(Role::store)) expected_back_[store] = {now, grace};
   }
   if (!pass_ && !shelving_ && keeper_.is_open() && next_pass_.passed(now)) call_roll(now);
@@ -129,8 +130,10 @@ void Repair::on_roll(Instant now, const std::vector<NodeId>& asked, const std::v
       if (pass.present.contains(members.stores[place])) duty.members_present |= 1U << place;
     }
     const std::vector<NodeId> keepers = keepers_of(now, members);
-    duty.keeps_copy = std::ranges::count(keepers, host_.self()) > 0;
     duty.catching_up = !standing_[shard].caught_up && next_sealing_.passed(now) && covers(shard, {});
+    // Stores that restart together would otherwise begin a long repair, and catch up only after it.
+    const bool awaits_peers = !standing_[shard].caught_up && !duty.catching_up && !starting_.passed(now);
+    duty.keeps_copy = std::ranges::count(keepers, host_.self()) > 0 && !awaits_peers;
     pass.seals_first |= duty.catching_up;
     three_copies_ &= keepers.size() == archive::copies && std::ranges::all_of(keepers, [&](NodeId store) {
                        return pass.present.contains(store) &&
@@ -191,6 +194,18 @@ bool Repair::held_by_three(std::size_t shard, const std::vector<NodeId>& holders
   return machines.enough();
 }
 
+bool Repair::is_conclusive(std::size_t shard, const std::vector<NodeId>& holders,
+                           const std::set<NodeId>& any_holders, const std::set<NodeId>& damaged) const {
+  if (!held_by_three(shard, holders)) return false;
+  std::vector<NodeId> lack_the_rest;
+  for (const auto& [store, roll] : pass_->present) {
+    const bool sure = roll.shards[shard].caught_up && !damaged.contains(store);
+    if (sure && (!any_holders.contains(store) || std::ranges::count(holders, store) > 0))
+      lack_the_rest.push_back(store);
+  }
+  return held_by_three(shard, lack_the_rest);
+}
+
 void Repair::compare_window(Instant now, Window window,
                             const std::map<NodeId, const archive::WindowSummary*>& summaries) {
   std::set<NodeId> damaged;
@@ -210,21 +225,23 @@ void Repair::compare_window(Instant now, Window window,
           (duty.keeps_copy && settled_down)))
       continue;
 
-    Fingerprint own;
     std::map<Fingerprint, std::vector<NodeId>> holders;
+    std::set<NodeId> any_holders;
     Bytes others;
     for (const auto& [store, summary] : summaries) {
-      if (store == host_.self()) {
-        own = summary->shards[shard];
-      } else if (summary->shards[shard] != Fingerprint{}) {
-        holders[summary->shards[shard]].push_back(store);
-        Writer{others}(store, summary->shards[shard]);
-      }
+      if (summary->shards[shard] == Fingerprint{}) continue;
+      holders[summary->shards[shard]].push_back(store);
+      any_holders.insert(store);
+      if (store != host_.self()) Writer{others}(store, summary->shards[shard]);
     }
     const auto is_safe = [&](const auto& version) {
-      return version.first == own || held_by_three(shard, version.second);
+      return std::ranges::count(version.second, host_.self()) > 0 || held_by_three(shard, version.second);
     };
-    if (!damaged_here && std::ranges::all_of(holders, is_safe)) continue;
+    const auto concludes = [&](const auto& version) {
+      return is_conclusive(shard, version.second, any_holders, damaged);
+    };
+    if (!damaged_here && (std::ranges::all_of(holders, is_safe) || std::ranges::any_of(holders, concludes)))
+      continue;
     const Fingerprint compared = archive::fingerprint_of(others);
     const auto settled = settled_.find({window, shard});
     if (settled == settled_.end() || settled->second != compared) difference.shards[shard] = compared;
@@ -256,6 +273,7 @@ void Repair::plan_fetches(const std::map<NodeId, archive::WindowListing>& listin
     std::vector<NodeId> holders;
   };
   std::map<std::pair<Stream, Fingerprint>, Version> versions;
+  std::map<Stream, std::set<NodeId>> any_holders;
   std::set<NodeId> damaged;
   for (const auto& [store, listing] : listings) {
     if (listing.damaged) damaged.insert(store);
@@ -264,16 +282,24 @@ void Repair::plan_fetches(const std::map<NodeId, archive::WindowListing>& listin
       Version& version = versions[{block.stream, block.fingerprint}];
       version.bytes = block.bytes;
       version.holders.push_back(store);
+      any_holders[block.stream].insert(store);
     }
   }
   // Damage may have come to light since the survey.
   for (const auto& [shard, compared] : difference.shards) {
     if (!covers(shard, damaged)) pass_->duties[shard].catching_up = difference.writes_off_damage = false;
   }
+  std::set<Stream> concluded;
+  for (const auto& [identity, version] : versions) {
+    const Stream stream = identity.first;
+    if (is_conclusive(archive::shard_of(stream, standing_.size()), version.holders, any_holders[stream],
+                      damaged))
+      concluded.insert(stream);
+  }
   std::map<NodeId, std::uint64_t> assigned_bytes;
   for (const auto& [identity, version] : versions) {
     const auto& [stream, fingerprint] = identity;
-    if (std::ranges::count(version.holders, host_.self()) > 0) continue;
+    if (concluded.contains(stream) || std::ranges::count(version.holders, host_.self()) > 0) continue;
     if (held_by_three(archive::shard_of(stream, standing_.size()), version.holders)) continue;
     const NodeId source =
         std::ranges::min(version.holders, {}, [&](NodeId store) { return assigned_bytes[store]; });

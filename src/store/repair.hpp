@@ -9,7 +9,9 @@ namespace meridian::store {
 
 // Catch-up and repair, which are one procedure. In each pass a store compares fingerprints with the
 // others, first by window and then by block, and copies every block that differs from its own unless three
-// other members hold that very block. It does so for a shard:
+// other members hold that very block. Where three hold one block, and three that have caught up hold
+// that or nothing, any other version is only a stand-in's part of it, and nobody copies. It does so for a
+// shard:
 //
 //   - until it has caught up, after every start and on joining the shard;
 //   - in a window where it has found damage;
@@ -27,7 +29,8 @@ class Repair {
   void on_site(const site::Site& before);
 
   [[nodiscard]] bool is_caught_up() const;
-  // Whether every sealed block of this store's shards was on three machines when they last compared.
+  // Whether every sealed item that is saved in this store's shards was on three machines when they last
+  // compared.
   [[nodiscard]] bool has_three_copies() const { return three_copies_; }
 
  private:
@@ -73,6 +76,11 @@ class Repair {
   void abandon_pass();
 
   [[nodiscard]] bool held_by_three(std::size_t shard, const std::vector<NodeId>& holders) const;
+  // Whether the version that `holders` share has three copies and includes every saved item, so that no other
+  // matters. `any_holders` have some version.
+  [[nodiscard]] bool is_conclusive(std::size_t shard, const std::vector<NodeId>& holders,
+                                   const std::set<NodeId>& any_holders,
+                                   const std::set<NodeId>& damaged) const;
   // Asks every store that is present, and abandons the pass unless all reply.
   template <class Reply, class Request>
   void ask_present(Instant now, const Request& request,
@@ -90,6 +98,7 @@ class Repair {
   std::map<NodeId, archive::Deadline> expected_back_;
   std::shared_ptr<Pass> pass_;
   bool shelving_ = false;
+  archive::Deadline starting_;
   archive::Deadline next_pass_;
   // Sealing early is costly for the others, so a store that keeps falling short asks ever more rarely.
   archive::Deadline next_sealing_;

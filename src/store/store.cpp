@@ -4,6 +4,7 @@
 
 #include "store/intake.hpp"
 #include "store/repair.hpp"
+#include "store/writers.hpp"
 
 namespace meridian::store {
 namespace {
@@ -22,6 +23,7 @@ class Store final : public node::Node {
         log_(host),
         keeper_(host, site_, shelf_, open_, log_),
         intake_(host, site_, shelf_, open_, log_, keeper_),
+        writers_(host, shelf_, keeper_),
         reads_(host, shelf_, open_, keeper_, standing_),
         exchange_(host, reads_),
         repair_(host, site_, shelf_, open_, keeper_, exchange_, standing_) {
@@ -42,6 +44,7 @@ class Store final : public node::Node {
   void on_link_up(Instant /*now*/, node::Peer peer) override {
     forget(peer);
     if (peer.role == Role::store) repair_.on_link_up(static_cast<NodeId>(peer.id));
+    if (Writers::includes(peer)) writers_.on_round(peer, 0);
   }
 
   void on_link_down(Instant /*now*/, node::Peer peer) override {
@@ -55,13 +58,17 @@ class Store final : public node::Node {
     switch (kind_of(message)) {
       case archive::Write::kind:
         return intake_.on_write(now, from, decode<archive::Write>(message));
+      case archive::NewRound::kind:
+        if (Writers::includes(from)) return writers_.on_round(from, decode<archive::NewRound>(message).round);
+        break;
       case archive::ListBlocks::kind:
       case archive::FetchBlocks::kind:
         if (may_read) return serve(now, from, message);
         break;
       case archive::Survey::kind:
-        if (from_store) return serve(now, from, message);
-        break;
+        if (!from_store) break;
+        if (decode<archive::Survey>(message).seal_first) writers_.on_catch_up();
+        return serve(now, from, message);
       case archive::Unable::kind:
       case archive::Listing::kind:
       case archive::Blocks::kind:
@@ -80,6 +87,7 @@ class Store final : public node::Node {
     if (next_tick_.passed(now)) {
       next_tick_ = {now, Keeper::tick};
       keeper_.on_tick(now);
+      writers_.on_tick();
       exchange_.on_tick(now);
       repair_.on_tick(now);
       for (const auto& [metric, value] : gauges_) *metric = value();
@@ -124,6 +132,7 @@ class Store final : public node::Node {
 
   void forget(node::Peer peer) {
     intake_.on_link_down(peer);
+    writers_.on_link_down(peer);
     reads_waiting_.erase(peer);
     if (peer.role == Role::store) exchange_.on_link_down(static_cast<NodeId>(peer.id));
   }
@@ -150,6 +159,7 @@ class Store final : public node::Node {
   WriteLog log_;
   Keeper keeper_;
   Intake intake_;
+  Writers writers_;
   ReadService reads_;
   Exchange exchange_;
   Repair repair_;

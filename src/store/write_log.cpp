@@ -14,6 +14,7 @@ constexpr std::array<std::uint8_t, 4> group_mark{'M', 'L', 'G', '1'};  // The di
 constexpr std::size_t checked_from = group_mark.size() + sizeof(std::uint64_t);
 constexpr std::size_t header_bytes = checked_from + sizeof(std::uint32_t);
 constexpr Duration file_span = 1s;
+constexpr LogNumber spare_number = 0;
 constexpr Duration spare_for = 12s;  // Files come free a window at a time.
 
 enum class EntryType : std::uint8_t { item, configuration };
@@ -67,7 +68,7 @@ RecoveredLog recover_log(Disk& disk) {
   for (const std::string& name : disk.list()) {
     auto file = parse_name(name);
     if (!file) continue;
-    const Bytes content = disk.read_whole(name).value_or(Bytes{});
+    const Bytes content = file->number == spare_number ? Bytes{} : disk.read_whole(name).value_or(Bytes{});
     file->bytes = content.size();
     recovered.files.push_back(*file);
     for (auto at = content.begin();
@@ -166,13 +167,29 @@ void WriteLog::start_next_file() {
   current_ = {current_.number + 1, host_.random()};
 }
 
+// A start would otherwise replay it, and compare all of it with the segments. If the new name is lost, that
+// is all that happens.
+LogFile WriteLog::make_spare(const LogFile& file) {
+  const LogFile spare{spare_number, file.salt, file.bytes};
+  worker_.submit(
+      [&disk = host_.disk(), from = file.name(), to = spare.name()] {
+        try {
+          disk.rename(from, to);
+        } catch (const DiskError& error) {
+          log::warn("can't put a log aside: {}", error.what());
+        }
+      },
+      nullptr);
+  return spare;
+}
+
 std::vector<std::string> WriteLog::release(Instant now, LogNumber oldest_needed, bool keep_spares) {
   if (current_until_.passed(now)) start_next_file();
   std::vector<std::string> names;
   while (!finished_.empty() &&
          finished_.front().number < std::min(oldest_needed, committing_.value_or(no_log))) {
-    if (finished_.front().reusable) {
-      spare_.emplace_back(finished_.front(), archive::Deadline{now, spare_for});
+    if (finished_.front().reusable && keep_spares) {
+      spare_.emplace_back(make_spare(finished_.front()), archive::Deadline{now, spare_for});
     } else {
       names.push_back(finished_.front().name());
     }

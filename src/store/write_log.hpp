@@ -57,6 +57,7 @@ class WriteLog {
 
   Writer begin_entry();
   void start_next_file();
+  LogFile make_spare(const LogFile& file);
 
   node::Host& host_;
   node::Worker& worker_;

@@ -13,6 +13,7 @@ constexpr Duration link_receipt_interval = 50ms;
 // A concentrator remembers this many of the latest LinkConfigurations.
 constexpr std::size_t link_configurations_kept = 4;
 constexpr std::size_t link_ranges_max = 24;  // In each list of a receipt.
+constexpr int link_wish_max = 1024;
 
 // A station numbers its frames. The numbers mean something only within one connection.
 using Sequence = std::uint64_t;
@@ -60,6 +61,14 @@ struct LinkFrame {
 struct LinkProbe {
   static constexpr std::uint8_t kind = 0x24;
   MERIDIAN_FIELDS()
+};
+
+// Station to concentrator: it has this many frames to resend, or more than link_wish_max. It replaces the
+// last.
+struct LinkWish {
+  static constexpr std::uint8_t kind = 0x25;
+  std::uint16_t frames = 0;
+  MERIDIAN_FIELDS(frames)
 };
 
 // From best to worst.

@@ -54,11 +54,24 @@ TEST(Repair, AShortAbsenceMakesNoCopies) {
     EXPECT_EQ(store->metric_value("meridian_store_repair_bytes_total"), 0);
 }
 
-TEST(Repair, AStandInsFramesAreComparedOnlyOnce) {
+TEST(Repair, AStallThatLosesNothingMakesNoCopies) {
   Rig rig;
   rig.flow(2s);
   rig.stores[0]->freeze();
   rig.flow(300ms);
+  rig.stores[0]->thaw();
+  flow_and_seal(rig);
+  EXPECT_TRUE(rig.wait_for("three_copies", 0s));
+  for (const SimulatedHost* store : rig.stores)
+    EXPECT_EQ(store->metric_value("meridian_store_repair_bytes_total"), 0);
+  EXPECT_EQ(rig.count_with_fewer_than_three_copies(), 0U);
+}
+
+TEST(Repair, AStandInsFramesAreComparedOnlyOnce) {
+  Rig rig;
+  rig.flow(2s);
+  rig.stores[0]->freeze();
+  rig.flow(2s);
   rig.stores[0]->thaw();
   flow_and_seal(rig);
   const double copied = rig.stores[1]->metric_value("meridian_store_repair_bytes_total");
@@ -98,6 +111,28 @@ TEST(CatchUp, CoversFramesThatPeersHaveNotSealedYet) {
     store->start();
     ASSERT_TRUE(rig.wait_for("caught_up", 3s));
   }
+  rig.expect_exactly_the_saved();
+}
+
+TEST(CatchUp, AWriterThatMissedALostDiskDoesNotCountThatStore) {
+  Rig rig;
+  const SampleFrame frame = rig.station(5).frame(rig.slot_now());
+  ASSERT_EQ(rig.site->shards[rig.site->shard_of(frame.station)].stores[0], rig.stores[0]->self());
+  SimulatedHost& writer = *rig.concentrators[0];
+  // Only the first store gets the frame, and answers. The writer then stays unaware of all that follows.
+  for (std::size_t other = 1; other < 5; ++other) rig.world.cut(writer, *rig.stores[other]);
+  const archive::Ticket ticket = rig.offer(0, frame);
+  rig.world.run_for(60ms);
+  rig.world.cut(*rig.stores[0], writer);
+  Rig::destroy(rig.stores[0]);
+  rig.stores[0]->start();
+  ASSERT_TRUE(rig.world.run_until([&] { return Rig::status(rig.stores[0])["caught_up"] == true; }, 700ms));
+  for (const std::size_t other : {1, 2}) rig.world.mend(writer, *rig.stores[other]);
+  rig.world.run_for(100ms);
+  EXPECT_EQ(rig.offered[ticket].outcome, std::nullopt);
+  rig.world.mend_all();
+  ASSERT_TRUE(rig.wait_all_saved());
+  for (const std::size_t other : {1, 2}) Rig::destroy(rig.stores[other]);
   rig.expect_exactly_the_saved();
 }
 

@@ -12,17 +12,23 @@ MODEL = Path(__file__).parents[2] / "models" / "catch_up.pml"
 def search(folder: Path, *definitions: str) -> str:
     shutil.copy(MODEL, folder)
     command = ["spin", *(f"-D{name}" for name in definitions), "-search", "-O1", "-DSAFETY",
-               "-DNOREDUCE", "-E", "-m2000000", MODEL.name]
+               "-DNOREDUCE", "-E", "-m4000000", MODEL.name]
     return subprocess.run(command, cwd=folder, capture_output=True, text=True, check=False).stdout
 
 
-def test_three_stores_that_have_caught_up_hold_every_saved_frame(tmp_path: Path) -> None:
-    output = search(tmp_path)
+@pytest.mark.parametrize("half", ["ALERT_WRITER", "SLOW_STORES=0"])
+def test_three_stores_that_have_caught_up_hold_every_saved_frame(tmp_path: Path, half: str) -> None:
+    output = search(tmp_path, half)
     assert "errors: 0" in output
     assert "Search not completed" not in output and "too small" not in output
 
 
 @pytest.mark.parametrize("definition", ["TRUST_OWN_DISK", "TWO_PEERS", "ANY_THREE_PEERS", "SKIP_ON_TWO",
-                                        "KEEP_OLD_ANSWERS", "IGNORE_RESTARTS"])
-def test_without_a_rule_a_read_can_miss_one(tmp_path: Path, definition: str) -> None:
-    assert "assertion violated" in search(tmp_path, definition)
+                                        "IGNORE_RESTARTS"])
+def test_without_a_rule_of_the_stores_a_read_can_miss_one(tmp_path: Path, definition: str) -> None:
+    assert "assertion violated" in search(tmp_path, definition, "ALERT_WRITER")
+
+
+@pytest.mark.parametrize("definition", ["KEEP_OLD_ANSWERS", "NO_ROUNDS", "QUIET_NEW_LINKS"])
+def test_without_a_rule_of_the_writers_a_read_can_miss_one(tmp_path: Path, definition: str) -> None:
+    assert "assertion violated" in search(tmp_path, definition, "SLOW_STORES=0")

@@ -1,3 +1,5 @@
+#include <nlohmann/json.hpp>
+
 #include "world/cluster/faults.hpp"
 #include "world/cluster/trial.hpp"
 
@@ -27,6 +29,7 @@ class Drill {
     }
     // The first gateway is never troubled: a subscriber's failover is the client library's business.
     cluster_.expect_no_skips(0, from);
+    if (random_.chance(0.15)) lose_a_disk_unnoticed();
     cluster_.expect_archive_whole(from);
   }
 
@@ -78,6 +81,40 @@ class Drill {
     endure(pick_span());
     tell_("they are replaced");
     for (SimulatedHost* host : {&first, second}) host->start();
+  }
+
+  // A store answers, loses its disk and catches up, before the writers hear of that or reach the others. Two
+  // more are then destroyed, before any repair.
+  void lose_a_disk_unnoticed() {
+    std::vector<SimulatedHost*> others = cluster_.with(Role::store);
+    const auto take_one = [&] {
+      SimulatedHost* store = random_.pick(others);
+      std::erase(others, store);
+      return store;
+    };
+    SimulatedHost& victim = *take_one();
+    tell_(cluster_.name_of(victim) + " loses its disk behind the writers' backs");
+    for (const SimulatedHost* writer : cluster_.with(Role::concentrator)) {
+      for (const SimulatedHost* store : others) world_.cut(*writer, *store);
+    }
+    world_.run_for(150ms);
+    for (const SimulatedHost* writer : cluster_.with(Role::concentrator)) world_.cut(victim, *writer);
+    victim.cut_power();
+    victim.disk().restore({});
+    victim.start();
+    const auto caught_up = [&] { return victim.node().status(victim.now())["caught_up"] == true; };
+    for (int step = 0; step < 40 && !caught_up(); ++step) world_.run_for(10ms);
+    for (const SimulatedHost* writer : cluster_.with(Role::concentrator)) {
+      for (const SimulatedHost* store : others) world_.mend(*writer, *store);
+    }
+    world_.run_for(600ms);
+    world_.mend_all();
+    if (!caught_up()) return;
+    for (SimulatedHost* store : {take_one(), take_one()}) {
+      tell_(cluster_.name_of(*store) + " is destroyed");
+      store->cut_power();
+    }
+    world_.run_for(3s);
   }
 
   void restart_estimators_in_turn() {
