@@ -12,7 +12,7 @@ import pytest
 from tools.history import feed, frames, phases
 from tools.history.feed import Finding, Record, Subscriber
 from tools.history.observability import Network
-from tools.history.promises import Judge
+from tools.history.promises import Judge, shortfall
 from tools.history.site import iso
 from tools.history.verdict import Verdict
 
@@ -46,7 +46,10 @@ def estimates() -> list[Record]:
         (lambda r: r.insert(5, r[5]), "P1 one first record a timestamp, in order"),
         (lambda r: r.insert(5, r.pop(6)), "P1 one first record a timestamp, in order"),
         (lambda r: r.append(replace(r[3], mark=feed.LATE)), "P1 a correction follows, with a higher version"),
-        (lambda r: r.extend([replace(r[3], mark=feed.CORRECTION, version=2, resumed=True)] * 2), ""),
+        (
+            lambda r: r.extend([replace(r[3], mark=feed.CORRECTION, version=2, resumed=True)] * 2),
+            "P1 a correction follows, with a higher version",
+        ),
         (
             lambda r: r.extend([replace(r[3], mark=feed.CORRECTION, version=2)] * 2),
             "P1 a correction follows, with a higher version",
@@ -134,8 +137,27 @@ def test_archive(tmp_path, rows, rule):
 def test_naming(verdicts, rule):
     judge = Judge(RATE)
     findings = [Finding(feed.STATION, verdict, station, "") for station, verdict in verdicts.items()]
-    judge.named(estimates()[0], findings, absent={1}, forged={2})
+    judge.named(estimates()[0], findings, absent=frozenset({1}), forged=frozenset({2}))
     assert broken(judge.verdict) == rule
+
+
+@pytest.mark.parametrize("missing, lost", [({1, 2}, 0), ({2}, 0), ({2, 3}, 1)])
+def test_a_correction_that_loses_a_frame(missing, lost):
+    judge = Judge(RATE)
+    now, before = ([Finding(feed.STATION, feed.MISSING, s, "") for s in each] for each in (missing, {1, 2}))
+    judge.grows(estimates()[0], now, before)
+    assert judge.verdict.broken.total() == lost
+
+
+@pytest.mark.parametrize("version, told, gaps", [(2, [], 0), (3, [], 0), (0, [105.4], 0), (0, [101], 1)])
+def test_a_correction_that_one_subscriber_lacks(version, told, gaps):
+    verdict, one = Verdict(), Subscriber("one", estimates(), told_of_misses=[105.2])
+    other = Subscriber("other", estimates(), told_of_misses=told)
+    correction = replace(one.records[300], mark=feed.CORRECTION, version=2)
+    one.records.append(correction)
+    other.records += [replace(correction, version=version)] if version else []
+    phases.corrections(verdict, [one, other], [phases.Phase("calm", 100, 110, ["no skips"])], RATE)
+    assert verdict.broken.total() == gaps
 
 
 TRUTH = np.exp(1j * np.array([0.1, 0.2, 0.3, 0.4]))
@@ -189,7 +211,25 @@ CHANNELS = [
     ],
 )
 def test_observability(findings, free):
-    assert Network(CASE, CHANNELS).undetermined(findings) == free
+    assert set(np.flatnonzero(Network(CASE, CHANNELS).undetermined(findings)) + 1) == free
+
+
+@pytest.mark.parametrize("with_columns", [False, True])
+@pytest.mark.parametrize(
+    "on_time, findings, dark, expected",
+    [
+        ({1}, [Finding(feed.CHANNEL, feed.FLAGGED, 1, "I3")], 0, ""),
+        ({1}, [], 1, "lacks 0 of 3 readings and 1 of 5 buses"),
+        ({1}, [Finding(feed.CHANNEL, feed.EXCLUDED, 1, "V")], 0, "lacks 1 of 3 readings and 0 of 5 buses"),
+        ({1}, [Finding(feed.STATION, feed.MISSING, 1, "")], 5, "lacks 3 of 3 readings and 5 of 5 buses"),
+        ((), [Finding(feed.STATION, feed.MISSING, 1, "")], 5, ""),
+    ],
+)
+def test_usable(on_time, findings, dark, expected, with_columns):
+    record = Record(0, version=1, counts=(5 - dark, 0, 0, 0, dark))
+    status = np.where(np.arange(5) < dark, feed.UNOBSERVABLE, feed.ANCHORED)
+    columns = feed.Columns(status, np.ones(5), np.ones(5)) if with_columns else None
+    assert shortfall(record, findings, columns, Network(CASE, CHANNELS), frozenset(on_time)) == expected
 
 
 @pytest.mark.parametrize(
@@ -206,7 +246,11 @@ def test_observability(findings, free):
         ([], {"mark": feed.LATE}, 0.05, "P5 the client accounts for every timestamp"),
         (["no skips"], {"version": 0, "reason": "late"}, 0.05, "timing: no timestamp is skipped"),
         (["no dark buses"], {"counts": (2, 0, 0, 0, 2)}, 0.05, "timing: no bus goes dark"),
+        (["no dark buses"], {"unseen": 2}, 0.05, "timing: no bus goes dark"),
+        (["no dark buses"], {"counts": (2, 0, 0, 0, 2), "unseen": 1}, 0.05, ""),
         (["dark buses return"], {}, 0.05, ""),
+        (["no skips"], {"shortfall": "lacks"}, 0.05, "timing: an estimate is usable"),
+        (["resumes"], {"shortfall": "lacks"}, 0.05, "timing: an estimate is usable during a recovery"),
         (["no skips"], {"counts": (0, 0, 0, 0, 4)}, 0.05, "timing: no estimate is blank"),
         (
             ["dark buses return"],

@@ -1,4 +1,4 @@
-"""python3 -m tools.history drill|record|check: see docs/promises.md."""
+"""python3 -m tools.history drill|record|frames|check: see docs/promises.md."""
 
 from __future__ import annotations
 
@@ -15,6 +15,7 @@ from .drill import SCENARIO, Drill
 from .faults import FAULTS
 from .recorder import recording
 from .site import Site
+from .stations import FrameCheck
 
 
 def _parser() -> argparse.ArgumentParser:
@@ -32,9 +33,11 @@ def _parser() -> argparse.ArgumentParser:
     check = commands.add_parser(
         "check", help="hold a record, and a running site's archive, against the promises"
     )
-    for command in record, check:
+    frames = commands.add_parser("frames", help="do one simulator's share, into a .sendings file")
+    frames.add_argument("--part", required=True, metavar="I/N", help="as given to simulate")
+    for command in record, frames, check:
         command.add_argument("site", type=Path)
-    for command in drill, record, check:
+    for command in drill, record, frames, check:
         command.add_argument("folder", type=Path, help="of the record")
     return parser
 
@@ -60,6 +63,10 @@ def main() -> int:
     site = Site(_parser().parse_args().site, program)
     if options.command == "check":
         return _check(site, folder, options.jobs)
+    if options.command == "frames":
+        part, parts = map(int, options.part.split("/"))
+        FrameCheck(site, folder, part, parts).check(options.jobs).save(folder / f"{part}.sendings")
+        return 0
     folder.mkdir(parents=True, exist_ok=True)
     with recording(site, folder):
         time.sleep(options.seconds)

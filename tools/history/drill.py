@@ -100,6 +100,9 @@ class Drill:
             words = self.site.command(command, *arguments)
             self._processes[name] = subprocess.Popen(words, stdout=subprocess.DEVNULL, stderr=log)
 
+    def operate(self, command: str, *arguments: object) -> None:
+        subprocess.run(self.site.command(command, *arguments), check=True, stdout=subprocess.DEVNULL)
+
     def start(self, *names: str) -> None:
         for name in names:
             self.spawn(name, "node", name)

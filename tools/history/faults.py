@@ -65,11 +65,11 @@ def destroy(drill: Drill) -> None:
     """Two machines go with their disks and are replaced, and then two others."""
     stores, estimators = drill.pick("store", 4), drill.pick("estimator", 4)
     for names in stores[:2] + estimators[:2], stores[2:] + estimators[2:]:
-        with drill.phase(f"destroyed, until three copies: {' '.join(names)}", "resumes", "acks"):
+        with drill.phase(f"destroyed, until three copies: {' '.join(names)}", *UNHARMED):
             drill.destroy(*names)
             drill.hold()
             drill.wait_until_whole()
-        _recover(drill, "restarted with empty disks", names, "resumes", "acks")
+        _recover(drill, "restarted with empty disks", names, *UNHARMED)
 
 
 def damage(drill: Drill) -> None:
@@ -128,7 +128,28 @@ def export(drill: Drill) -> None:
         drill.kill(*names)
 
 
+def change(drill: Drill) -> None:
+    """What an operator does to a running site."""
+    with drill.phase("a model activated and rolled back", *UNHARMED, "no dark buses"):
+        drill.operate("model export", model := drill.folder / "model")
+        channels = model / "channels.csv"
+        channels.write_text(channels.read_text().replace(",0.001,", ",0.0011,"))
+        drill.operate("model stage", model, "wider")
+        for command in ("model activate", "wider"), ("model rollback",):
+            drill.operate(*command)
+            time.sleep(4)
+    with drill.phase("every signing key rotated", *UNHARMED, "no dark buses"):
+        drill.operate("key rotate")
+        time.sleep(10)  # Stations look for new keys every 5 s. Silent ones are never seen to use theirs.
+        drill.operate("key retire", "--from", "now")
+        time.sleep(4)
+    names = _machine(drill)
+    with drill.phase(f"restarted in turn: {' '.join(names)}", *UNHARMED, "no dark buses", struck=names):
+        drill.operate("restart", *names)
+        drill.wait_until_whole()
+
+
 FAULTS: dict[str, Callable[[Drill], None]] = {
     fault.__name__.replace("_", "-"): fault
-    for fault in (kill, freeze, old_disk, no_majority, kill_all_twice, destroy, export, damage)
+    for fault in (kill, freeze, old_disk, no_majority, kill_all_twice, destroy, export, damage, change)
 }

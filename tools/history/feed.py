@@ -14,7 +14,8 @@ from numpy.typing import NDArray
 
 from .site import slot_of
 
-WELCOME, SUBSCRIBE, BUS_LIST, DELIVERY, SKIP, REFUSAL = 0x80, 0x81, 0x84, 0x85, 0x86, 0x87
+WELCOME, BUS_LIST, DELIVERY, SKIP, MISSED, RESUME = 0x80, 0x84, 0x85, 0x86, 0x88, 0x8A
+ROAMING = "roaming"  # In place of a gateway's name: a feed that keeps resuming at the next gateway.
 FIRST, CORRECTION, LATE = range(3)
 STATUSES = ("anchored", "checked", "unchecked", "contested", "unobservable")
 ANCHORED, CONTESTED, UNOBSERVABLE = 0, 3, 4
@@ -26,12 +27,18 @@ COLUMNS_EVERY = 7
 # Before each message of a .feed file: when it came, the bytes kept, and a hash of the whole content.
 ENTRY = struct.Struct("<dI8s")
 
+Mask = NDArray[np.bool_]
+
 
 class Finding(NamedTuple):
     subject: int
     verdict: int
     station: int
     name: str
+
+
+def missing_stations(findings: list[Finding]) -> frozenset[int]:
+    return frozenset(f.station for f in findings if f.subject == STATION and f.verdict == MISSING)
 
 
 class Columns(NamedTuple):
@@ -52,6 +59,8 @@ class Record:
     counts: tuple[int, ...] = ()
     content: str = ""  # A hash, comparable between records of the same form: "binary:..." or "json:...".
     resumed: bool = False  # Its time had come before the subscriber asked for it.
+    shortfall: str = ""  # Why the estimate is not usable.
+    unseen: int | None = None  # Buses that the stations of which it had frames don't determine.
     body: bytes = b""  # Binary only: the findings, and the bus columns if they were kept.
 
     def unpack(self) -> tuple[list[Finding], Columns | None]:
@@ -80,7 +89,8 @@ class Subscriber:
     records: list[Record] = field(default_factory=list)
     gateway: str = ""  # Empty for the client library, which fails over.
     stalls: bool = False
-    buses: list[int] = field(default_factory=list)
+    bus_lists: list[list[int]] = field(default_factory=list)
+    told_of_misses: list[float] = field(default_factory=list)
 
 
 def _string(message: bytes, at: int) -> tuple[str, int]:
@@ -121,7 +131,10 @@ def read_feed(file: Path, rate: int) -> Subscriber:
             if message[0] == WELCOME:
                 connected = received
             elif message[0] == BUS_LIST:
-                subscriber.buses = np.frombuffer(message, "<i4", offset=5).tolist()
+                buses = np.frombuffer(message, "<i4", offset=5).tolist()
+                subscriber.bus_lists += [buses] if buses not in subscriber.bus_lists else []
+            elif message[0] == MISSED:
+                subscriber.told_of_misses.append(received)
             elif message[0] in (DELIVERY, SKIP):
                 for record in decode(message):
                     record.received, record.content = received, f"binary:{content.hex()}"
@@ -153,6 +166,10 @@ def read_watch(file: Path, rate: int) -> Subscriber:
     with file.open("rb") as lines:
         for line in lines:
             received, _, text = line.partition(b" ")
-            if line.endswith(b"\n") and (fields := json.loads(text))["type"] != "missed_corrections":
+            if not line.endswith(b"\n"):
+                break
+            if (fields := json.loads(text))["type"] == "missed_corrections":
+                subscriber.told_of_misses.append(float(received))
+            else:
                 subscriber.records.append(from_json(fields, rate, float(received)))
     return subscriber

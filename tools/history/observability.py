@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import re
 from collections import Counter, defaultdict
+from functools import lru_cache
 from typing import Iterable
 
 import numpy as np
@@ -12,7 +13,7 @@ from . import feed
 
 GROUP_MAX = 600  # Unknown buses in one dense decomposition. Larger groups are left unjudged.
 
-Equation = dict[int, complex]  # By bus number.
+Equation = dict[int, complex]  # By bus.
 
 
 def _matrix(case: str, name: str) -> list[list[float]]:
@@ -41,10 +42,10 @@ class Network:
                 injections[bus][other] = injections[bus].get(other, 0) + admittance
 
         # By (station, channel). A zero injection has station 0.
-        self._equations: dict[tuple[int, str], Equation] = {}
+        equations: dict[tuple[int, str], Equation] = {}
         for channel in channels:
             bus = int(channel["bus"])
-            self._equations[int(channel["station"]), channel["channel"]] = (
+            equations[int(channel["station"]), channel["channel"]] = (
                 {bus: 1}
                 if channel["kind"] == "V"
                 else currents[bus, int(channel["to_bus"]), int(channel["circuit"])]
@@ -52,26 +53,48 @@ class Network:
         generators = {int(row[0]) for row in _matrix(case, "gen")}
         for row in bus_rows:
             if not row[2] and not row[3] and int(row[0]) not in generators:
-                self._equations[0, f"ZI{int(row[0])}"] = injections[int(row[0])]
+                equations[0, f"ZI{int(row[0])}"] = injections[int(row[0])]
 
-    def undetermined(self, findings: Iterable[feed.Finding]) -> set[int]:
-        """Buses that can move while every measurement that an estimate doesn't disown stays the same."""
+        self._rows = {key: row for row, key in enumerate(equations)}
+        self._stations = np.array([station for station, _ in equations])
+        column = {bus: index for index, bus in enumerate(self.buses)}
+        self._terms = np.array(
+            [(row, column[bus], y) for row, e in enumerate(equations.values()) for bus, y in e.items() if y],
+            [("row", int), ("bus", int), ("y", complex)],
+        )
+
+    def taken_in(self, findings: Iterable[feed.Finding]) -> feed.Mask:
+        """The measurements and zero injections that an estimate doesn't disown."""
         unused = [finding for finding in findings if finding.verdict != feed.FLAGGED]
-        stations = {finding.station for finding in unused if finding.subject == feed.STATION}
-        channels = {(f.station, f.name) for f in unused if f.subject in (feed.CHANNEL, feed.ZERO_INJECTION)}
-        equations = [
-            e for key, e in self._equations.items() if key[0] not in stations and key not in channels
-        ]
-        unknown = set(self.buses)
-        while True:
-            equations = [{bus: y for bus, y in e.items() if y and bus in unknown} for e in equations]
-            if not (solved := {bus for equation in equations if len(equation) == 1 for bus in equation}):
-                break
-            unknown -= solved
-            equations = [equation for equation in equations if len(equation) > 1]
-        free = unknown.difference(*equations)
-        for group in _connected([equation for equation in equations if equation]):
-            free |= _in_null_space(group)
+        rows = ~np.isin(self._stations, [f.station for f in unused if f.subject == feed.STATION])
+        for finding in unused:
+            if finding.subject in (feed.CHANNEL, feed.ZERO_INJECTION):
+                if (row := self._rows.get((finding.station, finding.name))) is not None:
+                    rows[row] = False
+        return rows
+
+    def undetermined(self, findings: Iterable[feed.Finding]) -> feed.Mask:
+        return self._free(self.taken_in(findings))
+
+    @lru_cache(4)
+    def reach(self, stations: frozenset[int]) -> tuple[feed.Mask, feed.Mask]:
+        """These stations' measurements, and the buses that they and the zero injections determine."""
+        rows = np.isin(self._stations, list(stations))
+        return rows, ~self._free(rows | (self._stations == 0))
+
+    def _free(self, rows: feed.Mask) -> feed.Mask:
+        """Buses that can move while all these rows stay the same."""
+        terms = self._terms[rows[self._terms["row"]]]
+        free = np.ones(len(self.buses), bool)
+        while len(solved := terms["bus"][np.bincount(terms["row"])[terms["row"]] == 1]):
+            free[solved] = False
+            terms = terms[free[terms["bus"]]]
+        free[terms["bus"]] = False
+        equations: dict[int, Equation] = defaultdict(dict)
+        for row, bus, y in terms.tolist():
+            equations[row][bus] = y
+        for group in _connected(list(equations.values())):
+            free[list(_in_null_space(group))] = True
         return free
 
 

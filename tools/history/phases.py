@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections import Counter
 from dataclasses import dataclass, field
-from typing import Iterable
+from typing import Any, Iterable
 
 import numpy as np
 from numpy.typing import NDArray
@@ -37,11 +37,15 @@ class Phase:
     start: float  # Seconds since 1970.
     end: float
     expect: list[str] = field(default_factory=list)
-    gateways: list[str] = field(default_factory=list)  # Those that the fault strikes.
+    gateways: list[str] = field(default_factory=list)  # The gateways and concentrators that are struck.
 
     def __post_init__(self) -> None:
         if unknown := set(self.expect) - EXPECTATIONS:
             raise ValueError(f"{self.name}: {unknown} is not among {EXPECTATIONS}")
+
+    def touches(self, times: Any) -> Any:
+        """Whether the fault can reach a timestamp, or each of an array of them."""
+        return (self.start - DEADLINE_S <= times) & (times < self.end)
 
     def firsts(self, subscriber: Subscriber, rate: int) -> list[Record]:
         return [
@@ -68,7 +72,7 @@ def may_be_unstored(phases: list[Phase], received: float) -> bool:
 
 
 def deadline(verdict: Verdict, subscriber: Subscriber, phases: list[Phase], rate: int) -> None:
-    if subscriber.stalls:
+    if subscriber.stalls or subscriber.gateway == feed.ROAMING:
         return
     struck = [phase for phase in phases if subscriber.gateway in phase.gateways]
     rule = (
@@ -79,21 +83,57 @@ def deadline(verdict: Verdict, subscriber: Subscriber, phases: list[Phase], rate
         ages = [
             record.received - record.slot / rate
             for record in phase.firsts(subscriber, rate)
-            if not record.resumed
-            and not any(p.start - DEADLINE_S <= record.slot / rate < p.end for p in struck)
+            if not record.resumed and not any(p.touches(record.slot / rate) for p in struck)
         ]
         late = sum(age > DEADLINE_S for age in ages)
         worst = 1000 * max(ages, default=0)
         verdict.tally(rule, len(ages), late, f"{phase.name}: {subscriber.name}: {late}, up to {worst:.0f} ms")
 
 
+def corrections(verdict: Verdict, everyone: list[Subscriber], phases: list[Phase], rate: int) -> None:
+    """While the gateways are well, a subscriber gets each correction or a newer one, or is told."""
+    well = [p for p in phases if "no skips" in p.expect and not any("gateway" in name for name in p.gateways)]
+    released: dict[tuple[int, int], float] = {}
+    for record in sorted((r for s in everyone for r in s.records if r.version > 1), key=lambda r: r.received):
+        released.setdefault((record.slot, record.version), record.received)
+    for subscriber in (subscriber for subscriber in everyone if not subscriber.stalls):
+        newest = {record.slot: record.version for record in subscriber.records}
+        for (slot, version), time in released.items():
+            if newest.get(slot) and any(p.start + NOTICE_S <= time < p.end - NOTICE_S for p in well):
+                told = any(-DEADLINE_S < notice - time < NOTICE_S for notice in subscriber.told_of_misses)
+                verdict.require(
+                    TIMING + "a correction reaches everyone who is not told of missing it",
+                    told or newest[slot] >= version,
+                    f"{subscriber.name}: {iso(slot / rate)} v{version}",
+                )
+
+
 def _darkest(records: Iterable[Record]) -> int:
-    return max((record.counts[feed.UNOBSERVABLE] for record in records if record.version), default=0)
+    """Buses that are dark for want of frames. Exclusions vary with the attack, and count in `shortfall`."""
+    estimates = (record for record in records if record.version)
+    return max((r.counts[feed.UNOBSERVABLE] if r.unseen is None else r.unseen for r in estimates), default=0)
 
 
 def _is_blank(record: Record) -> bool:
     """An estimate that leaves most buses without a value is no more use than a skip."""
     return 2 * record.counts[feed.UNOBSERVABLE] > sum(record.counts)
+
+
+def _usable(verdict: Verdict, phase: Phase, records: list[Record], rate: int) -> int:
+    """Returns how many timestamps had a first estimate that was not usable."""
+    failed = {record.slot: record for record in records if record.shortfall}
+    settled = phase.start + (0 if "no skips" in phase.expect else RESUME_S if phase.expect else np.inf)
+    for rule, wanted in ("an estimate is usable", True), ("an estimate is usable during a recovery", False):
+        slots = {record.slot for record in records if (record.slot / rate >= settled) == wanted}
+        bad = sorted(slots & set(failed))
+        example = (
+            f"{phase.name}: {len(bad)}, from {iso(bad[0] / rate)[11:23]} to {iso(bad[-1] / rate)[11:23]}; "
+            f"one {failed[bad[len(bad) // 2]].shortfall}"
+            if bad
+            else ""
+        )
+        verdict.tally(TIMING + rule, len(slots), len(bad), example)
+    return len(failed)
 
 
 def judge(
@@ -112,16 +152,20 @@ def judge(
     if "no skips" in phase.expect:
         first = f"from {iso(skips[0].slot / rate)}, {dict(Counter(r.reason for r in skips))}" if skips else ""
         verdict.tally(TIMING + "no timestamp is skipped", due, len(skips), f"{phase.name}: {first}")
-    usual = _darkest(record for subscriber in everyone for record in calm.firsts(subscriber, rate))
+    before = (
+        [record for s in everyone for record in span.firsts(s, rate) if record.version]
+        for span in (calm, Phase("just before", phase.start - 2, phase.start))
+    )
+    usual = min((_darkest(records) for records in before if records), default=0)
     if "no skips" in phase.expect:
         blank = sum(map(_is_blank, estimates))
         verdict.tally(TIMING + "no estimate is blank", len(estimates), blank, f"{phase.name}: {blank}")
     if "no dark buses" in phase.expect:
-        example = f"{phase.name}: {dark}, and {usual} in calm"
+        example = f"{phase.name}: {dark}, and {usual} before"
         verdict.require(TIMING + "no bus goes dark", dark <= usual, example)
     if "dark buses return" in phase.expect:
         later = _darkest(record for record in estimates if record.slot / rate > phase.start + 1)
-        example = f"{phase.name}: {later}, and {usual} in calm"
+        example = f"{phase.name}: {later}, and {usual} before"
         verdict.require(TIMING + "dark buses are back within a second", later <= usual, example)
         slots = {record.slot for record in estimates}
         newest = {r.slot: r for s in everyone if not s.gateway for r in s.records if r.slot in slots}
@@ -140,20 +184,24 @@ def judge(
         noticed = [r for r in skips if r.slot / rate > phase.start + NOTICE_S]
         other = Counter(record.reason for record in noticed if record.reason != NO_MAJORITY)
         verdict.tally(TIMING + "skips say that there is no majority", len(noticed), other.total(), f"{other}")
+    unusable = _usable(verdict, phase, estimates, rate)
     first_s = min((r.received for r in estimates if not _is_blank(r)), default=np.inf) - phase.start
     if "resumes" in phase.expect:
         verdict.require("estimates resume", np.isfinite(first_s), phase.name)
         verdict.require(
             TIMING + "estimates resume within 10 s", first_s <= RESUME_S, f"{phase.name}: {first_s:.1f} s"
         )
+        later = sum(record.slot / rate > phase.start + RESUME_S for record in skips)
+        settled = max(0, due - RESUME_S * rate)
+        verdict.tally(TIMING + "no timestamp is skipped 10 s on", settled, later, f"{phase.name}: {later}")
 
     ages = [1000 * (record.received - record.slot / rate) for record in estimates] or [np.nan]
     ack_ms = 1000 * np.median(acks.p99[rows]) if len(rows) else np.nan
     frames_per_s = acks.sent[rows].sum() / (phase.end - phase.start)
     return (
         f"{iso(phase.start)[11:21]} {phase.end - phase.start:5.1f} {frames_per_s:8.0f} {len(skips):6} "
-        f"{first_s:6.1f} {np.median(ages):7.0f} {max(ages):7.0f} {dark:6} {ack_ms:8.0f}"
+        f"{unusable:8} {first_s:6.1f} {np.median(ages):7.0f} {max(ages):7.0f} {dark:6} {ack_ms:8.0f}"
     )
 
 
-HEADING = "from           s frames/s  skips  first  age ms   worst   dark  ack p99"
+HEADING = "from           s frames/s  skips unusable  first  age ms   worst   dark  ack p99"

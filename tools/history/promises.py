@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import subprocess
 from dataclasses import dataclass, field
 from typing import Callable, Iterable
 
@@ -11,10 +12,30 @@ from numpy.typing import NDArray
 from . import feed, frames
 from .feed import Record, Subscriber
 from .frames import Table
+from .observability import Network
 from .site import iso
 from .verdict import Verdict
 
 Voltages = NDArray[np.complex128]
+
+
+def shortfall(
+    record: Record,
+    findings: list[feed.Finding],
+    columns: feed.Columns | None,
+    network: Network,
+    on_time: frozenset[int],
+) -> str:
+    """Why an estimate is not usable, given the stations whose honest frames came by t + W. Empty if it is."""
+    measurements, determined = network.reach(on_time)
+    left_out = (measurements & ~network.taken_in(findings)).sum()
+    if columns:
+        dark = (determined & (columns.status == feed.UNOBSERVABLE)).sum()
+    else:
+        dark = max(0, record.counts[feed.UNOBSERVABLE] - (~determined).sum())
+    if left_out <= 0.01 * measurements.sum() and dark <= 0.005 * determined.sum():
+        return ""
+    return f"lacks {left_out} of {measurements.sum()} readings and {dark} of {determined.sum()} buses"
 
 
 @dataclass
@@ -37,9 +58,7 @@ class Judge:
                 )
                 previous = record.slot
             elif previous is not None:
-                # A raw feed that resumes may be sent a correction again, as docs/subscribing.md says.
-                again = record.resumed and record.version == newest.get(record.slot) and record.version > 1
-                follows = again or (record.slot <= previous and record.version > newest.get(record.slot, 0))
+                follows = record.slot <= previous and record.version > newest.get(record.slot, 0)
                 self.verdict.require("P1 a correction follows, with a higher version", follows, where)
             newest[record.slot] = record.version
             if not record.version:
@@ -62,6 +81,11 @@ class Judge:
                         first == value,
                         f"{self._name(record)}: {aspect} differs between {witness} and {source.name}",
                     )
+
+    def complete(self, reader: subprocess.Popen[bytes], slots: range) -> None:
+        errors = reader.communicate()[1].decode().splitlines()
+        example = f"from {iso(slots.start / self.rate)}: {errors[-1:]}"
+        self.verdict.require("P2 reads are complete once all is well", reader.returncode == 0, example)
 
     def stored(
         self, delivered: Iterable[Record], history: list[Record], excused: Callable[[float], bool]
@@ -103,7 +127,9 @@ class Judge:
             ~np.isin(frames.identities(verified), genuine),
         )
 
-    def named(self, record: Record, findings: list[feed.Finding], absent: set[int], forged: set[int]) -> None:
+    def named(
+        self, record: Record, findings: list[feed.Finding], absent: frozenset[int], forged: frozenset[int]
+    ) -> None:
         """Of the stations, `absent` had sent nothing for this timestamp, and `forged` only bad signatures."""
         unused = {f.station for f in findings if f.subject == feed.STATION and f.verdict != feed.FLAGGED}
         for rule, stations in (
@@ -114,6 +140,11 @@ class Judge:
             self.verdict.tally(
                 rule, len(stations), len(unnamed), f"{self._name(record)}: stations {unnamed[:6]}"
             )
+
+    def grows(self, record: Record, findings: list[feed.Finding], earlier: list[feed.Finding]) -> None:
+        now, before = feed.missing_stations(findings), feed.missing_stations(earlier)
+        example = f"{self._name(record)}: stations {sorted(now - before)[:6]}"
+        self.verdict.require("P1 a correction has every frame of the version before", now <= before, example)
 
     def no_guess(self, record: Record, columns: feed.Columns, undetermined: NDArray[np.bool_]) -> None:
         valued = ~np.isnan(columns.voltage)

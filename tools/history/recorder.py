@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import itertools
 import multiprocessing
 import signal
 import socket
@@ -19,6 +20,8 @@ from .site import Site
 
 SILENCE_S = 3  # A gateway speaks four times a second.
 STALL_S, STALL_EVERY_S = 6, 20
+ROAM_EVERY_S = 1.3
+CORRECTED_S = 16  # No version of a timestamp is decided later than this.
 
 
 def watched_buses(site: Site) -> str:
@@ -26,7 +29,7 @@ def watched_buses(site: Site) -> str:
     return ",".join(map(str, buses[:: len(buses) // 5]))
 
 
-def _messages(site: Site, gateway: dict[str, Any], first_slot: int) -> Iterator[bytes]:
+def _messages(site: Site, gateway: dict[str, Any], request: bytes) -> Iterator[bytes]:
     tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     tls.check_hostname = False  # A certificate names the node, and not its host.
     tls.load_verify_locations(site.folder / "credentials" / "authority.crt")
@@ -41,21 +44,31 @@ def _messages(site: Site, gateway: dict[str, Any], first_slot: int) -> Iterator[
         ) == size:
             yield message
             if message[0] == feed.WELCOME:
-                everything = struct.pack("<B?III??q", feed.SUBSCRIBE, True, 0, 0, 1, True, True, first_slot)
-                link.sendall(struct.pack("<I", len(everything)) + everything)
+                link.sendall(struct.pack("<I", len(request)) + request)
 
 
-def _record_feed(site: Site, gateway: dict[str, Any], folder: Path, stalls: bool) -> None:
-    """Stays with one gateway, and resumes from the next slot whenever the link breaks."""
-    next_slot = 0
+def _resume(versions: dict[int, int], rate: int) -> bytes:
+    """Asks for everything that a subscriber lacks, given the newest version that it holds of each slot."""
+    first_slot = max(versions, default=-1) + 1
+    held = [versions[slot] for slot in range(first_slot - CORRECTED_S * rate, first_slot) if slot in versions]
+    fields = feed.RESUME, True, 0, 0, 1, True, True, first_slot, len(held), *held
+    return struct.pack(f"<B?III??qI{len(held)}I", *fields)
+
+
+def _record_feed(site: Site, gateways: list[dict[str, Any]], file: Path, stalls: bool = False) -> None:
+    """Resumes from the next slot whenever the link breaks. With several gateways, it also keeps moving on."""
+    versions: dict[int, int] = {}
     next_stall = time.time() + STALL_EVERY_S - STALL_S
-    with (folder / f"{gateway['name']}{'.stalling' if stalls else ''}.feed").open("wb", 1 << 22) as file:
-        while True:
+    with file.open("wb", 1 << 22) as out:
+        for gateway in itertools.cycle(gateways):
+            leave = time.time() + ROAM_EVERY_S
             try:
-                for message in _messages(site, gateway, next_slot):
-                    file.write(feed.entry(message, now := time.time()))
-                    if message[0] == feed.SKIP or message[:2] == bytes((feed.DELIVERY, feed.FIRST)):
-                        next_slot = feed.decode(message)[-1].slot + 1
+                for message in _messages(site, gateway, _resume(versions, site.rate)):
+                    out.write(feed.entry(message, now := time.time()))
+                    if message[0] in (feed.SKIP, feed.DELIVERY):
+                        versions |= {record.slot: record.version for record in feed.decode(message)}
+                    if len(gateways) > 1 and now > leave:
+                        break
                     if stalls and now > next_stall:
                         time.sleep(STALL_S)
                         next_stall = now + STALL_EVERY_S
@@ -95,8 +108,9 @@ def recording(site: Site, folder: Path) -> Iterator[None]:
     """Each subscriber is a process, so that none waits for another's turn at the interpreter."""
     gateways = site.with_role("gateway")
     jobs: list[tuple[Any, ...]] = [
-        *((_record_feed, site, gateway, folder, False) for gateway in gateways),
-        (_record_feed, site, gateways[0], folder, True),
+        *((_record_feed, site, [gateway], folder / f"{gateway['name']}.feed") for gateway in gateways),
+        (_record_feed, site, gateways[:1], folder / f"{gateways[0]['name']}.stalling.feed", True),
+        (_record_feed, site, gateways, folder / f"{feed.ROAMING}.feed"),
         (_record_watch, site, folder / "one-gateway.watch", "--gateway", gateways[0]["name"]),
         (_record_watch, site, folder / "two-gateways.watch", "--two-gateways"),
         (_record_pauses, folder / "pauses.txt"),

@@ -10,6 +10,9 @@ from datetime import datetime, timezone
 from pathlib import Path
 from typing import Any
 
+import numpy as np
+from numpy.typing import NDArray
+
 
 def iso(seconds: float) -> str:
     return datetime.fromtimestamp(seconds, timezone.utc).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
@@ -20,7 +23,8 @@ def slot_of(time: str, rate: int) -> int:
 
 
 def owns_concentrator(scenario: Path) -> bool:
-    return any(event["what"] == "own-concentrator" for event in tomllib.loads(scenario.read_text())["event"])
+    events = tomllib.loads(scenario.read_text()).get("event", [])
+    return any(event["what"] == "own-concentrator" for event in events)
 
 
 @dataclass
@@ -31,6 +35,7 @@ class Site:
     def __post_init__(self) -> None:
         config = tomllib.loads((self.folder / "meridian.toml").read_text())
         self.rate: int = config["settings"]["rate"]
+        self.wait_s: float = config["settings"]["wait_ms"] / 1000
         self.nodes: list[dict[str, Any]] = config["node"]
 
     def with_role(self, role: str) -> list[dict[str, Any]]:
@@ -40,8 +45,11 @@ class Site:
         with (self.folder / name).open(newline="") as file:
             return list(csv.DictReader(file))
 
+    def stations(self) -> NDArray[np.int64]:
+        return np.array([int(row["station"]) for row in self.table("stations.csv")])
+
     def command(self, name: str, *arguments: object) -> list[str]:
-        return [str(self.program), name, str(self.folder), *map(str, arguments)]
+        return [str(self.program), *name.split(), str(self.folder), *map(str, arguments)]
 
     def read(self, name: str, slots: range, *arguments: object) -> subprocess.Popen[bytes]:
         """Starts a command that reads a span. The ends lie between slots, so rounding can't move them."""
