@@ -10,9 +10,20 @@ acknowledgement lapses when its incident grows.
 That was not enough. In the first screenshot an outage of 13 stations showed as "436 stations", because it began while
 the incident for the cluster's start was still open. An open incident now lists only what is still affected.
 
-"Likely attack" first meant three stations in an incident with any contradiction among them. It now needs three that
-are each contradicted. The guess that this would clear the `bad-sensors` scenario was wrong: its nine simultaneous
-faults still read as an attack, and the evidence doesn't tell the two apart.
+"Likely attack" first meant three stations in an incident with any contradiction among them, and then three that were
+each contradicted. Both called the `bad-sensors` scenario an attack, and we wrongly concluded that the evidence can't tell
+the two apart. It can, if single channels are counted apart from whole stations. One second into each scenario, on generated grids, over three seeds:
+
+| Scenario | Buses | Stations with a contradicted channel | Whole stations contradicted | Most that are neighbours |
+|---|---|---|---|---|
+| bad-sensors | 11,000 | 24 to 26 | 2 to 5 (0.2%) | 2 |
+| bad-clocks | 2,000 | 0 | 2 to 3 (0.5%) | 1 |
+| blame | 11,000 | 1 to 5 | 21 to 27 (0.8%) | 5 to 9 |
+| scrambled | 2,000 | 4 to 10 | 52 to 59 (9%) | 4 to 6 |
+| replay | 2,000 | 0 | 65 to 87 (13%) | 31 to 56 |
+
+Hence the rule: four neighbours, or 3% of all stations. The margin between two neighbours and four is thin, which is why the
+word is "likely".
 
 ## Few pictures, with flows from the gateway
 
