@@ -19,8 +19,8 @@ archive::SlotRange range_of(const Request& request) {
   return archive::slots_between(rate, request.time("from"), request.time("to"));
 }
 
-archive::Query query_of(const Request& request, archive::Proofs proofs) {
-  archive::Query query{range_of(request), {}, request.list("channels"), proofs};
+archive::Query query_of(const Request& request) {
+  archive::Query query{range_of(request), {}, request.list("channels"), archive::Proofs::all};
   for (const std::int32_t id : request.numbers("stations", 1, 65534)) query.stations.push_back(id);
   archive::validate(*request.site, query);
   return query;
@@ -65,7 +65,7 @@ void get_estimates(const Request& request, Answer& answer) {
 
 void get_readings(const Request& request, Answer& answer) {
   request.allow_only({"from", "to", "stations", "channels", "format", "allow_incomplete"});
-  const archive::Query query = query_of(request, archive::Proofs::all);
+  const archive::Query query = query_of(request);
   const std::map<std::string, std::pair<decltype(&archive::export_readings), std::string>> formats{
       {"csv", {archive::export_readings, "text/csv; charset=utf-8"}},
       {"frames", {archive::export_frame_list, "text/csv; charset=utf-8"}},
@@ -80,9 +80,8 @@ void get_readings(const Request& request, Answer& answer) {
 
 void get_trend(const Request& request, Answer& answer) {
   request.allow_only({"from", "to", "stations", "channels", "points"});
-  const archive::Trend trend =
-      archive::read_trend(answer.archive(), query_of(request, archive::Proofs::in_conflicts),
-                          request.number("points", 600, 1, archive::trend_points_max));
+  const archive::Trend trend = archive::read_trend(
+      answer.archive(), query_of(request), request.number("points", 600, 1, archive::trend_points_max));
   const SlotRate rate = request.site->settings.rate;
   Json list = Json::array();
   for (const archive::TrendSeries& series : trend.series) {
@@ -102,8 +101,7 @@ void get_trend(const Request& request, Answer& answer) {
 
 void get_completeness(const Request& request, Answer& answer) {
   request.allow_only({"from", "to", "stations"});
-  const archive::StationReport report =
-      archive::report_stations(answer.archive(), query_of(request, archive::Proofs::in_conflicts));
+  const archive::StationReport report = archive::report_stations(answer.archive(), query_of(request));
   Json list = Json::array();
   for (const archive::StationRecord& one : report.stations) {
     list.push_back({{"station", one.station},

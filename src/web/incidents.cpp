@@ -19,7 +19,7 @@ constexpr std::array kind_names{"sensor", "clock", "link", "model", "concentrato
 
 bool is_contradiction(Reason reason) {
   return reason == Reason::contradicts_neighbours || reason == Reason::contradicts_signed ||
-         reason == Reason::sudden_change;
+         reason == Reason::sudden_change || reason == Reason::unexplained_drift;
 }
 
 // Stations are neighbours if they see the same bus, by its voltage or through a current.

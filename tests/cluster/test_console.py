@@ -1,6 +1,6 @@
 """The console in Chromium, against a live cluster."""
 
-import time
+import socket
 
 import pytest
 from browser import Browser
@@ -86,7 +86,8 @@ def test_search_details_and_history(make_cluster, browser, tmp_path):
     stations = read_rows(source / "stations.csv")
     stations[4]["name"] = SCRIPT
     write_rows(tmp_path / "stations.csv", stations)
-    tables = "--stations", tmp_path / "stations.csv", "--channels", source / "channels.csv"
+    tables = ("--stations", tmp_path / "stations.csv", "--channels", source / "channels.csv",
+              "--breakers", source / "breakers.csv")
     cluster = start(make_cluster("--grid", source / "grid.m", *tables, "--rate", 10))
     api = Api(cluster)
     corrections = cluster.watch("--corrections")
@@ -102,13 +103,7 @@ def test_search_details_and_history(make_cluster, browser, tmp_path):
     def open_lines(record):
         return [m["branch"] for m in record["measurements"] if "branch" in m and m["reason"] == "branch open"]
 
-    def trip_is_named():
-        """Each call strikes another line, and the estimator can't name every one (docs/security.md)."""
-        cluster.run("disturb", "line-trip")
-        time.sleep(6)
-        return any(open_lines(record) for record in corrections.records() if record["type"] == "estimate")
-
-    wait_for(trip_is_named, "a line to be named as open")
+    cluster.run("disturb", "line-trip")
     wait_for(lambda: browser.count_pixels(TRIPPED_PINK) > 0, "the tripped line on the map")
     [line] = open_lines(corrections.next(open_lines))
     browser.wait_text("[data-kind=model]", line)
@@ -134,6 +129,20 @@ def test_search_details_and_history(make_cluster, browser, tmp_path):
     assert shown[1] == pytest.approx(bus["va"], abs=0.0051)
     assert [shown[0], *shown[3:]] == pytest.approx([bus["vm"], bus["sigma"], bus["bound"]], abs=0.000051)
     browser.wait_text("#details", bus["status"])
+
+
+def test_health_says_why_a_plain_device_is_not_read(make_cluster, browser):
+    cluster = make_cluster(*SMALL)
+    stations = read_rows(cluster.folder / "stations.csv")
+    with socket.socket() as unserved:
+        unserved.bind(("127.0.0.1", 0))
+        plain = next(row for row in stations if row["signed"] == "no")
+        plain["address"] = "tcp://%s:%d" % unserved.getsockname()
+        write_rows(cluster.folder / "stations.csv", stations)
+        cluster.up()
+        browser.open(Api(cluster).address)
+        browser.click("health")
+        browser.wait_text("#devices", "Connection refused")
 
 
 def test_a_real_site_asks_for_a_token_and_keeps_it_through_a_failover(make_cluster, browser):

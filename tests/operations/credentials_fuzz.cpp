@@ -35,7 +35,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   may_refuse([&] { return trust::Holder(text, "fuzz").facts(); });
   may_refuse([&] { return trust::Verifier(text, "fuzz").expires(); });
   as_file("both.pem", [] { net::Tls({site.folder / "both.pem", site.folder / "both.pem"}); });
-  as_file(site::estimators_secret_file({}), [] { site::estimators_secret(site); });
+  as_file(site::mac_secrets_file({}, Role::estimator), [] { site::estimators_secret(site); });
+  as_file(site::station_secret_file({}, 1), [] { site::station_secret(site, 1); });
   as_file(site::certificates_name, [] { operations::read_first_certificates(site); });
   if (text.starts_with("station")) as_file(site::station_keys_name, [] { site::load_site(site.folder); });
 

@@ -64,6 +64,7 @@ export interface NodeStatus {
     subscribers?: number;
     stations?: number;
     stations_on_time?: number;
+    troubled_devices?: { stations: number[]; cause: string }[];
     disk_bytes?: number;
     room_bytes?: number;
     accepting?: boolean;

@@ -14,7 +14,13 @@ export class Refused extends Error {
   }
 }
 
-export const messageOf = (error: unknown) => (error instanceof Error ? error.message : String(error));
+/** A failed fetch is a TypeError, whose text differs by browser and says nothing. */
+export const messageOf = (error: unknown) =>
+  error instanceof TypeError
+    ? "the gateway can't be reached"
+    : error instanceof Error
+      ? error.message
+      : String(error);
 
 /** The site's gateways, of which one at a time gets every request. */
 class Gateways {
@@ -54,7 +60,7 @@ class Gateways {
   ): Promise<Answer> {
     const request = new AbortController();
     const causes = [signal, this.leaving.signal];
-    const abort = () => request.abort();
+    const abort = () => request.abort(new Error("the gateway doesn't answer"));
     const timer = setTimeout(() => request.abort(new Error("the gateway doesn't answer")), answerPatienceMs);
     for (const cause of causes) cause.addEventListener("abort", abort);
     try {

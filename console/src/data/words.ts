@@ -33,6 +33,8 @@ const reasonMeanings: Record<string, string> = {
   "contradicts neighbours": "neighbouring stations say otherwise",
   "contradicts signed data": "signed stations say otherwise",
   "sudden change": "it jumped, and its neighbours didn't",
+  "unexplained drift": "it crept away from signed stations, which didn't move",
+  "looks reversed": "it flows against the model's case, and nothing else checks it",
   "frozen value": "its value has stopped changing",
   "clock error": "all its angles are turned, as by a wrong clock",
   quarantined: "it was wrong lately, and is held out for now",

@@ -1,7 +1,7 @@
 import { isOut, Status, statusOf } from "../data/feed";
 import type { Picture } from "../data/grid";
+import { type Box, framesAround, overlap } from "./boxes";
 import { type Colouring, plainColour, statusColours } from "./colouring";
-import { extentOf } from "./layout";
 import type { Projection } from "./projection";
 
 type Pen = CanvasRenderingContext2D;
@@ -23,7 +23,6 @@ export interface Scene {
 const background = "#0a0f15";
 const openColour = "#ff5fa8";
 const ringColour = "#f0e442";
-const framesMax = 4; // For one incident. Frames around scattered trouble would say nothing.
 const hiddenLengthPx = 4; // A shorter line lies under its own buses.
 const backboneKv = 300;
 const labelSpacingPx = 200;
@@ -51,31 +50,6 @@ function texture(pen: Pen, status: Status) {
     for (let step = 0; step < 8; step++) tile.fillRect(step, 7 - step, 1.5, 1);
   else for (const corner of [1, 5]) tile.fillRect(corner, corner, 2, 2);
   return pen.createPattern(tile.canvas, "repeat")!;
-}
-
-/** Groups buses that lie in touching cells of a coarse mesh. */
-function clustersOf(buses: number[], view: Projection): number[][] {
-  const cellPx = 5 * view.spacingPx;
-  const cells = new Map<string, { column: number; row: number; buses: number[] }>();
-  for (const bus of buses) {
-    const [column, row] = [view.x, view.y].map((at) => Math.floor(at[bus] / cellPx));
-    if (!cells.has(`${column} ${row}`)) cells.set(`${column} ${row}`, { column, row, buses: [] });
-    cells.get(`${column} ${row}`)!.buses.push(bus);
-  }
-  const clusters = [];
-  for (const [firstKey, first] of cells) {
-    cells.delete(firstKey);
-    const reached = [first];
-    for (const cell of reached) {
-      for (const [key, other] of cells) {
-        if (Math.abs(other.column - cell.column) > 1 || Math.abs(other.row - cell.row) > 1) continue;
-        cells.delete(key);
-        reached.push(other);
-      }
-    }
-    clusters.push(reached.flatMap((cell) => cell.buses));
-  }
-  return clusters;
 }
 
 export class Painter {
@@ -109,11 +83,7 @@ export class Painter {
     this.pen.lineWidth = scene.marked.length > 20 ? 1 : 2;
     for (const bus of scene.marked) this.pen.stroke(this.disc(view.x[bus], view.y[bus], 2 * radius + 4));
     if (view.spacingPx > labelSpacingPx) this.paintLabels(scene, view, byStatus.flat().reverse());
-    for (const { text, buses } of scene.callouts) {
-      const clusters = clustersOf(buses, view);
-      if (clusters.length <= framesMax)
-        for (const cluster of clusters) this.paintCallout({ text, buses: cluster }, view);
-    }
+    this.paintCallouts(scene.callouts, view);
   }
 
   private disc(x: number, y: number, radius: number) {
@@ -202,21 +172,37 @@ export class Painter {
     else pen.stroke();
   }
 
-  private paintCallout({ text, buses }: Callout, view: Projection) {
+  private paintCallouts(callouts: Callout[], view: Projection) {
     const { pen } = this;
-    const [across, down] = [view.x, view.y].map((column) => extentOf(buses.map((bus) => column[bus])));
-    const [width, height] = [across.size + 28, down.size + 28];
-    if (width > view.width || height > view.height) return; // From inside, a frame is only a stray line.
-    const [left, top] = [across.middle - width / 2, down.middle - height / 2];
     const size = parseFloat(getComputedStyle(document.documentElement).fontSize);
     pen.font = `bold ${size}px sans-serif`;
-    pen.strokeStyle = pen.fillStyle = ringColour;
+    pen.strokeStyle = ringColour;
     pen.lineWidth = 1.5;
-    pen.strokeRect(left, top, width, height);
-    const captionTop = top < 1.5 * size && top > -size ? top + height : top - 1.5 * size;
-    pen.fillRect(left - 1, captionTop, pen.measureText(text).width + size, 1.5 * size);
-    pen.fillStyle = background;
-    pen.fillText(text, left + size / 2, captionTop + 1.1 * size);
+    const captions: (Box & { text: string })[] = [];
+    for (const { text, buses } of callouts) {
+      for (const frame of framesAround(buses, view)) {
+        pen.strokeRect(frame.left, frame.top, frame.width, frame.height);
+        const [width, height] = [pen.measureText(text).width + size, 1.5 * size];
+        // The first corner that is on the map and free.
+        const corners = [frame.top - height, frame.top + frame.height].flatMap((top) =>
+          [frame.left - 1, frame.left + frame.width - width + 1].map((left) => ({
+            text,
+            left,
+            top,
+            width,
+            height,
+          })),
+        );
+        const free = corners.find((box) => box.top >= 0 && !captions.some((other) => overlap(box, other)));
+        captions.push(free ?? corners[0]);
+      }
+    }
+    for (const { text, left, top, width, height } of captions) {
+      pen.fillStyle = ringColour;
+      pen.fillRect(left, top, width, height);
+      pen.fillStyle = background;
+      pen.fillText(text, left + size / 2, top + 1.1 * size);
+    }
   }
 
   /** A label that would touch another is left out until the map is zoomed in further. */
@@ -226,14 +212,13 @@ export class Painter {
     pen.fillStyle = "#c5ced8";
     pen.strokeStyle = background;
     pen.lineWidth = 3;
-    const placed: { x: number; y: number; width: number }[] = [];
+    const placed: Box[] = [];
     for (const bus of [...marked.filter((row) => view.shows(row)), ...worstFirst]) {
       const text = `${picture.grid.buses.number[bus]}`;
-      const [x, y, width] = [view.x[bus] + 10, view.y[bus] + 4, pen.measureText(text).width + 3];
-      const touches = (other: (typeof placed)[number]) =>
-        Math.abs(other.y - y) < labelHeightPx && x < other.x + other.width && other.x < x + width;
-      if (placed.some(touches)) continue;
-      placed.push({ x, y, width });
+      const [x, y] = [view.x[bus] + 10, view.y[bus] + 4];
+      const box = { left: x, top: y, width: pen.measureText(text).width + 3, height: labelHeightPx };
+      if (placed.some((other) => overlap(box, other))) continue;
+      placed.push(box);
       pen.strokeText(text, x, y);
       pen.fillText(text, x, y);
     }

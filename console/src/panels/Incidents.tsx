@@ -1,4 +1,4 @@
-import { useContext, useState } from "react";
+import { Fragment, useContext, useState } from "react";
 import type { Incident } from "../data/answers";
 import { gateways, messageOf } from "../data/gateways";
 import type { Grid } from "../data/grid";
@@ -85,11 +85,15 @@ function Card({
       () => setFailure(""),
       (error) => setFailure(messageOf(error)),
     );
+  const inWords = (name: string) => {
+    const subject = grid.subjectNamed({ station: 0, name });
+    return subject ? grid.title(subject) : name;
+  };
   const place = [
     areas.length > 0 && `${areas.length === 1 ? "Area" : "Areas"} ${some(areas)}`,
     stations.length === 1 && grid.title({ kind: "station", key: stations[0] }),
     stations.length > 1 && counted(stations.length, "station"),
-    some(others),
+    some(others.map(inWords)),
     incident.recovered > 0 && `${incident.recovered} recovered`,
   ];
   return (
@@ -101,7 +105,13 @@ function Card({
           {!incident.open && ` to ${clockTime(incident.last_seen)}`}
         </small>
       </h3>
-      <p className="place">{place.map((part, position) => part && <span key={position}>{part}</span>)}</p>
+      <p className="place">
+        {place.filter(Boolean).map((part, position, parts) => (
+          <Fragment key={position}>
+            <span>{position < parts.length - 1 ? `${part} ·` : part}</span>{" "}
+          </Fragment>
+        ))}
+      </p>
       <p className="quiet">
         Evidence:{" "}
         {incident.reasons

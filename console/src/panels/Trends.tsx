@@ -135,8 +135,7 @@ function ReadingCharts({ picture, subject, spanMs }: Props & { spanMs: number })
       {stations.length > 0 && (
         <Facts
           facts={{
-            "Frames saved": whole(stations[0].present),
-            "Not saved": whole(Math.max(0, stations[0].due - stations[0].present)),
+            "Frames saved": amount(Math.floor((1000 * stations[0].present) / stations[0].due) / 10, 1, "%"),
             Late: whole(stations[0].late),
             "Median delay": amount(stations[0].delay_median_ms, 0, " ms"),
           }}

@@ -6,6 +6,7 @@ import { useAnswer } from "../data/useAnswer";
 import { amount, counted, whole } from "../data/words";
 import { Facts, Findings } from "../panels/common";
 
+const devicesShownMax = 50;
 const roles = {
   estimator: "Estimators",
   store: "Stores",
@@ -42,7 +43,7 @@ export const HealthView = memo(function HealthView({ picture }: { picture?: Pict
             </section>
           ))}
       </div>
-      {picture && <Stations picture={picture} />}
+      {picture && <Stations picture={picture} concentrators={withRole("concentrator")} />}
     </>
   );
 });
@@ -90,7 +91,18 @@ function NodeTile({ node }: { node: NodeStatus }) {
   );
 }
 
-function Stations({ picture: { grid, estimate } }: { picture: Picture }) {
+function Stations({
+  picture: { grid, estimate },
+  concentrators,
+}: {
+  picture: Picture;
+  concentrators: NodeStatus[];
+}) {
+  const devices = concentrators.flatMap(({ name, detail }) =>
+    (detail.troubled_devices ?? []).map(
+      ({ stations, cause }) => `${name} can't read station ${stations.join(", ")}: ${cause}.`,
+    ),
+  );
   const findings = estimate.findings.filter(({ station, reason }) => station !== 0 && reason !== "not due");
   const stationsIn = (some: typeof findings) => new Set(some.map(({ station }) => station)).size;
   const judged = (verdict: string) =>
@@ -111,6 +123,20 @@ function Stations({ picture: { grid, estimate } }: { picture: Picture }) {
         />
         <Findings grid={grid} findings={findings} most={200} />
       </section>
+      {devices.length > 0 && (
+        <section id="devices">
+          <h2>
+            Plain devices <small>{counted(devices.length, "path")} down</small>
+          </h2>
+          <ul className="findings">
+            {devices.slice(0, devicesShownMax).map((words) => (
+              <li key={words} className="missing">
+                {words}
+              </li>
+            ))}
+          </ul>
+        </section>
+      )}
     </aside>
   );
 }
