@@ -23,6 +23,8 @@ def find_processes() -> dict[Path, str]:
             continue
         if words[0].endswith("audience_bench"):
             roles[folder] = "subscribers"
+        elif words[0].endswith("feed_bench"):
+            roles[folder] = "stand-ins"
         elif words[0].endswith("meridian") and words[1] in ("node", "simulate"):
             roles[folder] = words[3].split("-")[0] if words[1] == "node" else "stations"
     return roles

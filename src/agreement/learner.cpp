@@ -107,6 +107,7 @@ class Learner::Impl {
     if (!tally.wants(digest)) return;
     if (sha256(record) != digest) throw Malformed("an estimate doesn't match its digest");
     tally.keep(copy_value(digest, record));
+    value_bytes_ = record.size();
     holding_.emplace_back(watch_.steady(), key);
   }
 
@@ -133,7 +134,7 @@ class Learner::Impl {
       on_decision_(watch_.clock(), decision);
     } else if (lacking_.insert(key).second) {
       holding_.emplace_back(watch_.steady(), key);
-      instance.ask_at = watch_.steady() + overtaking_allowance;
+      instance.ask_at = watch_.steady() + overtaking_allowance + sending_time(value_bytes_);
       watch_.wake_at(instance.ask_at);
     }
   }
@@ -142,7 +143,7 @@ class Learner::Impl {
     for (const Key key : std::views::reverse(lacking_) | std::views::take(fetches_max)) {
       Instance& instance = instances_.at(key);
       if (instance.ask_at <= watch_.steady()) {
-        instance.ask_at = watch_.steady() + fetch_retry;
+        instance.ask_at = watch_.steady() + fetch_retry + sending_time(value_bytes_);
         // Two at once, since any one of them may be a replica that can't hear us.
         for (int step = 0, sent = 0; step < replica_count && sent < 2; ++step) {
           instance.asked = (instance.asked + 1) % replica_count;
@@ -163,6 +164,7 @@ class Learner::Impl {
   node::Metric& fetches_;
 
   BySeat<Replica> replicas_;
+  std::size_t value_bytes_ = 0;  // Of the latest.
   Slot floor_ = 0;
   std::map<Key, Instance> instances_;
   std::set<Key> lacking_;                         // Decided, with no value yet.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "base/time.hpp"
 
 namespace meridian::agreement {
@@ -7,6 +9,14 @@ namespace meridian::agreement {
 constexpr Duration heartbeat_interval = 20ms;
 // Three heartbeats and a late timer.
 constexpr Duration silence_max = 70ms;
+
+// What a large value's dozen copies take to leave its proposer, at a few Gbit/s, beyond what the fixed
+// timeouts allow for. A retry or a fetch before then only adds more copies to the queue.
+constexpr Duration sending_time(std::size_t value_bytes) {
+  constexpr std::size_t small_bytes = 256 << 10;
+  constexpr std::size_t bytes_per_us = 20;
+  return std::chrono::microseconds((std::max(value_bytes, small_bytes) - small_bytes) / bytes_per_us);
+}
 
 // Late frames come for ten seconds, and the last correction takes a moment more.
 constexpr Duration proposing_window = 11s;

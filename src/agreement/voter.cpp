@@ -47,7 +47,7 @@ bool Voter::is_proposed(Key key) const {
 }
 
 // The proposer may hear the last frame a crossing later than we do, and its proposal takes another.
-Duration Voter::patience() const { return solve_spread + peers_.round_trip(); }
+Duration Voter::patience() const { return solve_spread + peers_.round_trip() + sending_time(value_bytes_); }
 
 bool Voter::holds_round(const Instance& instance) {
   const Round round = instance.attempt.round;
@@ -63,6 +63,7 @@ void Voter::offer(Key key, const Value& value, int rank) {
   Instance* instance = open(key);
   if (!instance || instance->tally.decision() || instance->candidate.record) return;
   instance->candidate = value;
+  value_bytes_ = value.record->size();
 
   const bool another_leads = instance->promised != no_round && !holds_round(*instance) &&
                              peers_.hears(seat_of(key.slot, instance->promised));
@@ -188,6 +189,7 @@ void Voter::on_propose(Seat from, const Propose& propose) {
   check_key(key, propose.round);
   Instance* instance = open(key);
   if (!instance) return;
+  value_bytes_ = propose.record.size();
   if (!instance->reported && instance->tally.wants(propose.digest)) {
     instance->tally.keep(copy_value(propose.digest, propose.record));
   }

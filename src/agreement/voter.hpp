@@ -93,6 +93,7 @@ class Voter {
   std::set<Key> unfinished_;                       // Undecided, and we have a value to propose.
   std::deque<std::pair<Duration, Key>> retained_;  // Decided values, oldest first.
 
+  std::size_t value_bytes_ = 0;  // Of the latest.
   node::Metric& proposals_;
   node::Metric& takeovers_;
 };

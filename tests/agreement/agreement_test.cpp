@@ -44,6 +44,19 @@ TEST(Agreement, FiveRivalsSettleOnOneValue) {
   }
 }
 
+TEST(Agreement, OnlyALargeValueIsGivenTimeToLeave) {
+  for (const std::size_t bytes : {100'000, 1'000'000}) {
+    Replicas five;
+    five.hosts[0]->lag = 30ms;
+    five.offer(0, five.key_of(0), std::string(bytes, 'x'));
+    five.world.run_for(300ms);
+    EXPECT_EQ(five.learner().decisions.size(), 1U);
+    const node::Metric& takeovers =
+        five.hosts[0]->metric(node::MetricType::counter, "meridian_agreement_takeovers_total", "", "");
+    EXPECT_EQ(takeovers > 0, bytes == 100'000);
+  }
+}
+
 TEST(Agreement, AnAcceptorFinishesAHalfDecidedSlot) {
   Replicas five;
   for (const Seat seat : {1, 2, 4}) five.world.cut(*five.hosts[0], *five.hosts[seat]);
