@@ -115,30 +115,35 @@ void NormalEquations::add_residuals(int task, const Inputs& inputs) {
 }
 
 void NormalEquations::report_buses(int task, Solution& solution) {
-  const Pattern::Task& own = factor_.pattern().tasks[task];
-  const Node* const nodes = factor_.pattern().node_at.data();
-  const Head* const heads = factor_.heads();
-  const Head* const results = factor_.results();
-  const BusIndex bus_count = rows_->bus_count();
-  Complex* const voltages = solution.voltages_pu.data();
-  double* const variances = solution.variances.data();
-  double rounding = 0;
-  shares_[task].troubled.clear();
-  for (Slot slot = own.first_slot, end = own.columns_end; slot < end; ++slot) {
-    const BusIndex bus = nodes[slot];
-    if (bus >= bus_count) continue;
-    const auto [variance, voltage] = results[slot];
-    const double scale = heads[slot].diagonal[1];
-    const double amplification = variance[0] * scale;
-    const double size_squared = sum_of_parts(voltage * voltage)[0];
-    rounding += amplification * scale * size_squared;
-    // A constraint can make a variance 0, give or take rounding.
-    if (!(amplification > -1e-3 && amplification < amplification_max && size_squared < absent))
-      shares_[task].troubled.push_back(bus);
-    store(voltages + bus, voltage);
-    variances[bus] = at_least(variance, Pair{})[0];
-  }
-  shares_[task].rounding = rounding * epsilon * epsilon;
+  Share& share = shares_[task];
+  share.troubled.clear();
+  with_quads(width_, [&]<class>() {
+    const Pattern::Task& own = factor_.pattern().tasks[task];
+    const Node* const nodes = factor_.pattern().node_at.data();
+    const Head* const heads = factor_.heads();
+    const Head* const results = factor_.results();
+    const BusIndex bus_count = rows_->bus_count();
+    Complex* const voltages = solution.voltages_pu.data();
+    double* const variances = solution.variances.data();
+    double rounding = 0;
+    for (Slot slot = own.first_slot, end = own.columns_end; slot < end; ++slot) {
+      prefetch_to_write(voltages, nodes[slot + buses_ahead]);
+      prefetch_to_write(variances, nodes[slot + buses_ahead]);
+      const BusIndex bus = nodes[slot];
+      if (bus >= bus_count) continue;
+      const auto [variance, voltage] = results[slot];
+      const double scale = heads[slot].diagonal[1];
+      const double amplification = variance[0] * scale;
+      const double size_squared = sum_of_parts(voltage * voltage)[0];
+      rounding += amplification * scale * size_squared;
+      // A constraint can make a variance 0, give or take rounding.
+      if (!(amplification > -1e-3 && amplification < amplification_max && size_squared < absent)) [[unlikely]]
+        share.troubled.push_back(BusIndex{bus});
+      store(voltages + bus, voltage);
+      variances[bus] = at_least(variance, Pair{})[0];
+    }
+    share.rounding = rounding * epsilon * epsilon;
+  });
 }
 
 void NormalEquations::report_rows(int task, const Inputs& inputs, Solution& solution) {
@@ -180,9 +185,11 @@ void NormalEquations::solve_roughly(const Inputs& inputs, std::span<Complex> vol
   Head* const heads = factor_.heads();
   factor_.sweep_down(team_, [&](int task) {
     factor_.substitute_back(task, heads);
-    for (Slot slot = pattern.tasks[task].first_slot; slot < pattern.tasks[task].columns_end; ++slot) {
-      if (const Node node = pattern.node_at[slot]; node < std::ssize(voltages_pu))
-        voltages_pu[node] = to_complex(heads[slot].value);
+    const Node* const nodes = pattern.node_at.data();
+    for (Slot slot = pattern.tasks[task].first_slot, end = pattern.tasks[task].columns_end; slot < end;
+         ++slot) {
+      prefetch_to_write(voltages_pu.data(), nodes[slot + buses_ahead]);
+      if (nodes[slot] < std::ssize(voltages_pu)) voltages_pu[nodes[slot]] = to_complex(heads[slot].value);
     }
   });
 }
@@ -206,15 +213,22 @@ void NormalEquations::refine(const Inputs& inputs, Solution& solution) {
 
 std::vector<BusIndex> NormalEquations::solve(const Inputs& inputs, Solution& solution) {
   eliminate(inputs);
+  // Rows wait for the refinement if the last solve needed one. That changes the time taken, and no bits.
+  const bool rows_wait = refined_;
   factor_.sweep_down(team_, [&](int task) {
     factor_.invert(task);
     report_buses(task, solution);
-    report_rows(task, inputs, solution);
+    if (!rows_wait) report_rows(task, inputs, solution);
   });
   double rounding = 0;
   for (const Share& share : shares_) rounding += share.rounding;
   const bool constrained = std::ssize(factor_.pattern().slot_of) > rows_->bus_count();
-  if (constrained || rounding > rounding_max_sigmas * rounding_max_sigmas) refine(inputs, solution);
+  refined_ = constrained || rounding > rounding_max_sigmas * rounding_max_sigmas;
+  if (refined_) {
+    refine(inputs, solution);
+  } else if (rows_wait) {
+    team_.run(static_cast<int>(shares_.size()), [&](int task) { report_rows(task, inputs, solution); });
+  }
 
   for_each_flag(solution.observable, 0, [&](BusIndex bus) {
     solution.voltages_pu[bus] = {no_value, no_value};

@@ -97,7 +97,8 @@ class NormalEquations {
   Stream<Pair> coefficients_;
   std::vector<std::array<Star, 2>> stars_on_branch_;  // At its ends; of size 0 where there is none.
   Flags branch_open_;                                 // What the stars' coefficients stand for.
-  std::vector<Head> correction_;                      // By slot.
+  Stream<Head> correction_;                           // By slot.
+  bool refined_ = false;
 };
 
 constexpr double constraint_weight = 100;

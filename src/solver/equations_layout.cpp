@@ -80,6 +80,7 @@ NormalEquations::NormalEquations(RowsPtr rows, const SolverOptions& options, Tea
     place_four({first, end}, first->is_star ? star_variance_min : 0);
     first = end;
   }
+  row_numbers_.resize(row_numbers_.size() + rows_ahead);
 }
 
 std::vector<NormalEquations::Group> NormalEquations::group_rows(const SolverOptions& options) const {

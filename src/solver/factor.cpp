@@ -17,7 +17,10 @@ Pair* scratch_for(const Pattern& pattern) {
 
 template <class T>
 void refresh(T* values, const Pattern::Ghosts& ghosts) {
-  for (const Pattern::Ghost link : ghosts.own) values[link.ghost] = values[link.home];
+  for (const Pattern::Ghost& link : ghosts.own) {
+    fetch_ahead(&link, 1);
+    values[link.ghost] = values[link.home];
+  }
 }
 
 }  // namespace
@@ -78,7 +81,11 @@ void Factor::start_matrix(int task) {
   const Pattern::Task& own = pattern_.tasks[task];
   Pair* const matrix = matrix_.data();
   std::fill(matrix + own.first_entry, matrix + own.entries_end, Pair{});
-  for (const Pattern::Ghost link : own.entry_ghosts.incoming) matrix[link.home] += matrix[link.ghost];
+  for (const Pattern::Ghost& link : own.entry_ghosts.incoming) {
+    fetch_ahead(&link, 1);
+    fetch_ahead(matrix + link.ghost, 1);
+    matrix[link.home] += matrix[link.ghost];
+  }
   start_vector(task, heads_.data());
 }
 

@@ -9,11 +9,22 @@ namespace meridian::solver {
 
 constexpr int cache_line = 64;
 
+// A task's rows and buses lie scattered through the caller's arrays, and are fetched this many items early.
+constexpr int rows_ahead = 64;
+constexpr int buses_ahead = 32;
+
 // Addresses are numbers here, because hints run past the ends of arrays, where a pointer may not point.
 inline std::uintptr_t address_of(const void* place) { return reinterpret_cast<std::uintptr_t>(place); }
 
+// These are always inlined, as the compiler drops calls of a function that does nothing but prefetch.
+template <bool Write = false>
 [[gnu::always_inline]] inline void prefetch_address(std::uintptr_t address) {
-  __builtin_prefetch(reinterpret_cast<const void*>(address));  // NOLINT(performance-no-int-to-ptr)
+  __builtin_prefetch(reinterpret_cast<const void*>(address), Write);  // NOLINT(performance-no-int-to-ptr)
+}
+
+template <class T>
+[[gnu::always_inline]] inline void prefetch_to_write(const T* array, std::ptrdiff_t index) {
+  prefetch_address<true>(address_of(array) + index * sizeof(T));
 }
 
 // Fetches `count` items, starting `ahead` items after `place`.

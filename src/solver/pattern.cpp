@@ -141,6 +141,7 @@ void Pattern::lay_out_columns(const std::vector<std::vector<std::int32_t>>& colu
     task_at.resize(node_at.size(), index);
   }
   first_cell_.push_back(static_cast<std::int32_t>(cells_.size()));
+  node_at.resize(node_at.size() + buses_ahead, -1);
   MERIDIAN_CHECK(index_of<Pair>(offset_of<Pair>(next_entry)) == next_entry);
   for (Cell& cell : cells_) cell.row = slot_of[cell.row];
 

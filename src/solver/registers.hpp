@@ -133,7 +133,7 @@ template <class Work>
 }
 
 template <class Work>
-[[gnu::flatten, gnu::target("avx512vl,avx512dq")]] void with_avx512(const Work& work) {
+[[gnu::flatten, gnu::target("avx512vl,avx512dq,prfchw")]] void with_avx512(const Work& work) {
   work.template operator()<FourPairs>();
 }
 

@@ -1,7 +1,8 @@
 #pragma once
 
+#include "solver/memory.hpp"
 #include "solver/quads.hpp"
-#include "solver/solver.hpp"
+#include "solver/rows.hpp"
 
 // The steps of NormalEquations for four groups of rows side by side, one in each lane. A group is `Rows` rows
 // over the same buses.
@@ -89,6 +90,8 @@ struct RowGroups {
       unrolled<lanes>([&](auto index) {
         constexpr int lane = lanes - 1 - index;
         const RowIndex row = reading.rows[lane];
+        prefetch_to_write(residuals, rows[rows_ahead + r * lanes + lane]);
+        prefetch_to_write(redundancies, rows[rows_ahead + r * lanes + lane]);
         store(residuals + row, lane_of<lane>(differences));
         redundancies[row] = lane_of<lane>(shares)[0];
       });
@@ -106,6 +109,11 @@ struct RowGroups {
 
   [[nodiscard]] Reading read(int r) const {
     const std::array own{rows[r * lanes], rows[r * lanes + 1], rows[r * lanes + 2], rows[r * lanes + 3]};
+#pragma GCC unroll 4
+    for (int lane = 0; lane < lanes; ++lane) {
+      prefetch(readings.values + rows[rows_ahead + r * lanes + lane]);
+      prefetch(readings.variances + rows[rows_ahead + r * lanes + lane]);
+    }
     const std::uint8_t* const flags = readings.used;
     const unsigned used = flags[own[0]] + 2 * flags[own[1]] + 4 * (flags[own[2]] + 2 * flags[own[3]]);
     const auto variances = quad_from<Quad>([&](int lane) {

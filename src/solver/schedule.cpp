@@ -11,9 +11,10 @@ namespace meridian::solver {
 namespace {
 
 // Costs are rough processor cycles of one whole solve.
-constexpr double task_cost_min = 40'000;     // Less would not repay handing it to another core.
+constexpr double task_cost_min = 200'000;    // Less would not repay handing it to another core.
 constexpr double task_cost_max = 1'000'000;  // More would not stay in a core's own cache.
-constexpr int tasks_per_stage = 16;
+constexpr int tasks_in_first_stage = 12;
+constexpr int tasks_in_later_stages = 4;
 
 struct TreeBlock {
   Block block;
@@ -224,7 +225,7 @@ std::vector<Stage> schedule(const Graph& graph, std::span<const Node> order) {
     double cost_left = 0;
     for (const TreeBlock& block : tree) cost_left += block.scheduled ? 0 : block.cost;
     if (cost_left == 0) return stages;
-    const double share = cost_left / (stages.empty() ? tasks_per_stage : tasks_per_stage / 4);
+    const double share = cost_left / (stages.empty() ? tasks_in_first_stage : tasks_in_later_stages);
     std::vector<int> task_of = pick_subtrees(tree, std::clamp(share, task_cost_min, task_cost_max));
     if (std::ranges::max(task_of) == 0) {  // Nothing runs side by side any more.
       for (std::size_t index = 0; index < tree.size(); ++index)

@@ -6,6 +6,7 @@
 #include "base/error.hpp"
 #include "solver/equations.hpp"
 #include "solver/observability.hpp"
+#include "solver/registers.hpp"
 
 namespace meridian::solver {
 namespace {
@@ -18,12 +19,32 @@ constexpr double value_max_pu = 1e50;
 constexpr double variance_max = 1e100;
 constexpr double channel_variance_min = 1e-30;
 
+// Consecutive rows of the subset: channels, or zero injections.
+struct Stretch {
+  RowIndex first;
+  int size;
+};
+constexpr int stretch_size_max = 64;
+
+// Written so that the compiler makes vector code of it.
+void find_numbers(const double* __restrict variances, const Complex* values, int count, double variance_min,
+                  std::uint8_t* __restrict flags) {
+  fetch_ahead(variances, count);
+  fetch_ahead(values, count);
+  const double* __restrict const parts = reinterpret_cast<const double*>(values);
+  for (int row = 0; row < count; ++row) {
+    const double size = std::abs(parts[2 * row]) + std::abs(parts[2 * row + 1]);
+    flags[row] = static_cast<int>(variances[row] < variance_max) &
+                 static_cast<int>(variances[row] >= variance_min) & static_cast<int>(size < value_max_pu);
+  }
+}
+
 }  // namespace
 
 struct Solver::Parts {
   RowsPtr rows;
   Team& team;
-  std::vector<RowIndex> subset;
+  std::vector<Stretch> stretches;
   Observability observability;
   // Which of the two serves depends on the problem alone, so the answer doesn't depend on history.
   NormalEquations all_equations;
@@ -40,30 +61,36 @@ struct Solver::Parts {
         all_equations(rows, options, team),
         present(rows->size()) {
     options.subset.resize(rows->size(), 1);
+    const auto subset_size = std::ranges::count(options.subset, 1);
     for (RowIndex row = 0; row < rows->size(); ++row) {
-      if (options.subset[row] != 0) subset.push_back(row);
+      if (options.subset[row] != 0) add_to_stretches(row);
       if (observability.dormant_rows()[row] == 0) continue;
       dormant.push_back(row);
       options.subset[row] = 0;
     }
-    if (dormant.size() > subset.size() / 20) usual_equations.emplace(rows, options, team);
+    if (std::ssize(dormant) > subset_size / 20) usual_equations.emplace(rows, options, team);
     solution.voltages_pu.resize(rows->bus_count());
     solution.variances.resize(rows->bus_count());
     solution.residuals_pu.resize(rows->size());
     solution.redundancies.resize(rows->size());
   }
 
+  void add_to_stretches(RowIndex row) {
+    if (stretches.empty() || stretches.back().first + stretches.back().size != row ||
+        stretches.back().size == stretch_size_max || row == rows->channel_count())
+      stretches.push_back({row, 0});
+    ++stretches.back().size;
+  }
+
   void find_present(const Problem& problem) {
-    const double* const variances = problem.variances.data();
-    const Complex* const values = problem.values_pu.data();
-    const RowIndex channel_count = rows->channel_count();
-    std::uint8_t* const flags = present.data();
-    team.run_ranges(static_cast<int>(subset.size()), 8192, [&](int begin, int end) {
-      for (const RowIndex row : std::span(subset).subspan(begin, end - begin)) {
-        flags[row] = variances[row] < variance_max &&
-                     variances[row] >= (row < channel_count ? channel_variance_min : 0) &&
-                     std::abs(values[row].real()) + std::abs(values[row].imag()) < value_max_pu;
-      }
+    const auto count = static_cast<int>(stretches.size());
+    team.run_ranges(count, 128, [&](int begin, int end) {
+      with_quads(widest_vectors(), [&]<class>() {
+        for (const auto [first, size] : std::span(stretches).subspan(begin, end - begin)) {
+          find_numbers(&problem.variances[first], &problem.values_pu[first], size,
+                       first < rows->channel_count() ? channel_variance_min : 0, &present[first]);
+        }
+      });
     });
   }
 
@@ -87,7 +114,7 @@ struct Solver::Parts {
   void drop_rows_at(const std::vector<BusIndex>& buses, const Flags& branch_open) {
     Flags troubled(rows->bus_count());
     for (const BusIndex bus : buses) troubled[bus] = 1;
-    for (const RowIndex row : subset) {
+    for (RowIndex row = 0; row < rows->size(); ++row) {
       for (const Term& term : rows->terms(row)) {
         if (troubled[term.bus] != 0 && term.applies(branch_open)) present[row] = 0;
       }

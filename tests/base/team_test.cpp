@@ -42,6 +42,14 @@ TEST(Team, WakesItsHelpersAndItsCaller) {
   }
 }
 
+TEST(Team, AStandbyWithoutWorkSoonSleeps) {
+  Team team(4);
+  const Team::Standby standby(team);
+  const std::clock_t before = std::clock();
+  std::this_thread::sleep_for(std::chrono::milliseconds{200});
+  EXPECT_LT(std::clock() - before, CLOCKS_PER_SEC / 10);
+}
+
 TEST(Team, UsesNoProcessorTimeWhileIdle) {
   Team team(4);
   team.run(100, [](int) {});

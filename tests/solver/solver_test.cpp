@@ -93,6 +93,10 @@ TEST(Solver, AgreesWithTheReferenceOnAwkwardGrids) {
 TEST(Solver, AgreesWithTheReferenceAcrossTasksAndDenseBlocks) {
   Dice dice(1);
   Bench bench = awkward(900, dice);
+  const NormalEquations equations(bench.rows, {}, bench.team);
+  const Pattern& pattern = equations.factor().pattern();
+  ASSERT_GT(pattern.stage_starts[1], 1);
+  ASSERT_GT(pattern.block_quads_max, 4);
   for (const double model_error : {0.0, 0.02}) {
     Solver solver(bench.rows, {.exact_zero_injections = model_error == 0}, bench.team);
     for (const double loss : {0.0, 0.5}) {
@@ -193,7 +197,7 @@ TEST(Solver, FollowsBranchesIntoRegionsThatWereUnobservable) {
 
 TEST(Solver, GivesTheSameBitsWhateverTheThreadsAndHistory) {
   Dice dice(5);
-  Bench bench = awkward(1500, dice);
+  Bench bench = awkward(2500, dice);
   const Problem problem = random_problem(bench.model, *bench.rows, {0.1, 0.02, 0.02}, dice);
   const Solution expected = Solver(bench.rows, {}, bench.team).solve(problem);
   for (const int threads : {2, 5}) {
@@ -276,7 +280,14 @@ TEST(Solver, RefinesWhereRoundingWouldShow) {
   const Complex expected = problem.values_pu[0] - Complex{0, 0.3} * problem.values_pu[1];
   Solver solver(bench.rows, {}, bench.team);
   EXPECT_GT(std::abs(solver.solve(problem, Want::voltages_only).voltages_pu[1] - expected), 1e-6);
-  EXPECT_LT(std::abs(solver.solve(problem).voltages_pu[1] - expected), 1e-7);
+  const Solution refined = solver.solve(problem);
+  EXPECT_LT(std::abs(refined.voltages_pu[1] - expected), 1e-7);
+
+  // Whether the solve before was refined makes no difference.
+  EXPECT_TRUE(same_bits(refined, solver.solve(problem)));
+  problem.variances[2] = 1e3;
+  problem.values_pu[3] = 2;
+  EXPECT_TRUE(same_bits(Solver(bench.rows, {}, bench.team).solve(problem), solver.solve(problem)));
 }
 
 TEST(Solver, NamesTheBusesThatRoundingHidesAndSolvesTheRest) {
