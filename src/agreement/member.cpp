@@ -35,7 +35,9 @@ Member::Member(node::Host& host, const site::Site& site, Events events)
       }) {}
 
 void Member::advance(Instant now) {
-  if (std::chrono::abs(watch_.advance(now)) <= peers_.silence_allowed()) return;
+  const Duration gap = watch_.advance(now);
+  if (std::chrono::abs(gap) <= peers_.silence_allowed()) return;
+  if (health_.voting) log::warn("this replica stood still, or its clock stepped, by {:.0f} ms", to_milliseconds(gap));
   // We were frozen, or the clock stepped. The others may have taken over our turns.
   stalled_ = true;
   correct_clock();
@@ -132,7 +134,11 @@ void Member::judge_health() {
   if (watch_.since(benched_until_) > recovery_time) health_.benched_from = health_.benched_until = 0;
   health_.floor = fence_.floor();
   health_.horizon = fence_.horizon();
-  health_.voting = peers_.hears_majority() && fence_.covers(slot_at(0s));
+  const bool voting = peers_.hears_majority() && fence_.covers(slot_at(0s));
+  if (std::exchange(health_.voting, voting) && !voting) {
+    log::warn("stopped voting: {}", peers_.hears_majority() ? "three disks have not synced its horizon"
+                                                            : "it hears no majority of replicas");
+  }
   health_.concentrators = static_cast<std::uint16_t>(concentrators_);
   peers_.set_own_health(health_);
 }

@@ -85,12 +85,13 @@ Duration Peers::usual_age() const {
   return nth_highest(ages, 2);
 }
 
-// Judged against the median, so that a concentrator can't pick the proposer by talking to only one.
+// Judged against the median, so that a concentrator can't pick the proposer by talking to only one. But when
+// a cut heals, the replicas that have no links yet may be the majority.
 bool Peers::short_of_concentrators() const {
   BySeat<int> counts{};
   for (Seat seat = 0; seat < replica_count; ++seat)
     counts[seat] = hears(seat) ? health(seat).concentrators : 0;
-  return counts[self_] < nth_highest(counts, majority);
+  return counts[self_] < nth_highest(counts, majority) || 2 * counts[self_] < nth_highest(counts, 1);
 }
 
 bool Peers::another_is_benched() const {
