@@ -249,13 +249,14 @@ std::vector<Outcome> Voter::recent_outcomes() const {
   return outcomes;
 }
 
-void Voter::broadcast(ByteView message, bool to_gateways) {
+void Voter::broadcast(Bytes encoded, bool to_gateways) {
+  const auto message = std::make_shared<const Bytes>(std::move(encoded));
   const auto send = [&](node::Peer peer) {
-    if (host_.queued_bytes(peer) <= queued_bytes_max) host_.send(peer, message);
+    if (host_.queued_bytes(peer) <= queued_bytes_max) host_.send_shared(peer, message);
   };
   // Each copy of a proposal takes a tenth of a millisecond to send. A gateway needs its own and two
   // acceptors' votes, so those go first. Votes go to gateways before anyone.
-  const int ahead_of_gateways = kind_of(message) == Propose::kind ? majority - 1 : 0;
+  const int ahead_of_gateways = kind_of(*message) == Propose::kind ? majority - 1 : 0;
   std::array<Seat, replica_count - 1> others{};
   for (int i = 0; i < std::ssize(others); ++i) others[i] = (peers_.self() + 1 + i) % replica_count;
   std::ranges::partition(others, [this](Seat seat) { return peers_.hears(seat); });

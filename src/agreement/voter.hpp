@@ -75,7 +75,7 @@ class Voter {
   void propose_if_ready(Key key, Instance& instance);
   void schedule(Key key, Instance& instance, Duration delay);
   void conclude(Key key, Instance& instance);
-  void broadcast(ByteView message, bool to_gateways);
+  void broadcast(Bytes encoded, bool to_gateways);
   void forget_old();
 
   [[nodiscard]] Duration patience() const;

@@ -156,6 +156,7 @@ concept Message = Record<T> && requires { static_cast<std::uint8_t>(T::kind + 0)
 template <class T>
 Bytes encode(const T& value) {
   Bytes out;
+  out.reserve(64);  // Most messages fit, and would otherwise grow field by field.
   Writer writer(out);
   if constexpr (Message<T>) writer(static_cast<std::uint8_t>(T::kind));
   writer(value);

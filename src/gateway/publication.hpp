@@ -15,7 +15,8 @@ class Publication {
   [[nodiscard]] const std::array<std::uint32_t, 5>& counts() const { return counts_; }
   [[nodiscard]] const grid::ModelPtr& model() const { return model_; }
 
-  // The Delivery message for one subscriber. It may lie in `scratch`.
+  // Delivery messages: of everything, and for one subscriber. The second lies in `scratch`.
+  [[nodiscard]] const SharedBytes& whole() const { return whole_; }
   ByteView message_for(const wire::Filter& filter, const Selection& selection, Bytes& scratch) const;
 
  private:
@@ -24,7 +25,7 @@ class Publication {
   wire::Mark mark_;
   std::array<std::uint32_t, 5> counts_;
   grid::ModelPtr model_;
-  Bytes whole_;
+  SharedBytes whole_;
   std::size_t findings_offset_ = 0;
   std::size_t buses_offset_ = 0;
   wire::BusColumns buses_;

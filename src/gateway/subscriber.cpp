@@ -68,7 +68,8 @@ bool Subscriber::send_corrections(const Sequencer& sequence, Bytes& scratch) {
   for (; running_ && filter_.corrections && next_correction_ < sequence.next_correction();
        ++next_correction_) {
     if (correction_credit_ <= 0) break;  // The next slot brings more, and another call.
-    if (!has_room()) return false;
+    // On a link that is short of room, first records would fall behind them.
+    if (host_.queued_bytes(peer_) > 0) return false;
     if (next_correction_ < sequence.oldest_correction()) {
       host_.send(peer_, wire::MissedCorrections{sequence.oldest_correction() - next_correction_});
       next_correction_ = sequence.oldest_correction() - 1;
@@ -107,7 +108,11 @@ void Subscriber::send(const Publication& estimate, Bytes& scratch) {
     const Selection before = std::exchange(selection_, select_buses(filter_, *model_));
     if (selection_.numbers != before.numbers) host_.send(peer_, wire::BusList{selection_.numbers});
   }
-  host_.send(peer_, estimate.message_for(filter_, selection_, scratch));
+  if (filter_.all_buses && filter_.findings) {
+    host_.send_shared(peer_, estimate.whole());
+  } else {
+    host_.send(peer_, estimate.message_for(filter_, selection_, scratch));
+  }
 }
 
 }  // namespace meridian::gateway

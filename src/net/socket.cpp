@@ -2,6 +2,7 @@
 
 #include <arpa/inet.h>
 #include <netdb.h>
+#include <netinet/tcp.h>
 #include <unistd.h>
 
 #include <array>
@@ -96,6 +97,12 @@ Endpoint Socket::remote() const {
   socklen_t size = sizeof endpoint;
   getpeername(descriptor_, reinterpret_cast<sockaddr*>(&endpoint), &size);
   return endpoint;
+}
+
+void Socket::favour_promptness() const {
+  constexpr int tcp_rto_min_us = 45;  // From Linux 6.15, which this C library doesn't know. Earlier ones refuse it.
+  set_option(IPPROTO_TCP, TCP_NOTSENT_LOWAT, 192 << 10);
+  set_option(IPPROTO_TCP, tcp_rto_min_us, 50'000);  // Just over a delayed acknowledgement; the default is 200 ms.
 }
 
 void Socket::set_option(int level, int name, int value) const {

@@ -45,6 +45,9 @@ class Socket {
   [[nodiscard]] std::uint16_t local_port() const;
   [[nodiscard]] Endpoint remote() const;
   int release() { return std::exchange(descriptor_, -1); }
+  // For TCP that carries records with a deadline. The kernel then holds little that it hasn't sent, so the
+  // sender sees a backlog in time to choose what goes next, and it resends a lost packet sooner.
+  void favour_promptness() const;
   void set_option(int level, int name, int value) const;
 
  private:

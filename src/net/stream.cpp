@@ -49,6 +49,10 @@ struct Ciphertext {
   }
 };
 
+std::array<std::uint8_t, length_bytes> length_of(ByteView message) {
+  return std::bit_cast<std::array<std::uint8_t, length_bytes>>(std::uint32_t(message.size()));
+}
+
 void empty_out(Bytes& buffer) {
   buffer.clear();
   if (buffer.capacity() > idle_capacity_bytes_max) buffer.shrink_to_fit();
@@ -95,22 +99,26 @@ class Stream::State final : public Loop::Output, public std::enable_shared_from_
   [[nodiscard]] bool is_open() const { return readable_.has_value(); }
   [[nodiscard]] const Connection& connection() const { return connection_; }
   [[nodiscard]] std::size_t queued_bytes() const {
-    return unsealed_.size() + wire_.out.size() - transmitted_;
+    return unsent_bytes() + wire_.out.size() - transmitted_;
   }
 
-  void write(ByteView head, ByteView body) {
+  // `owner`, if given, holds the body.
+  void write(ByteView head, ByteView body, SharedBytes owner = nullptr) {
     if (!is_open()) return;
     if (queued_bytes() + body.size() > limits_.queued_bytes) return fail("too much is waiting to be sent");
     Writer writer(unsealed_);
     writer.raw(head);
-    if (body.size() >= tls_record_bytes && !loop_.in_parallel) {
+    if (body.size() < tls_record_bytes) {
+      writer.raw(body);
+    } else if (owner && !shared_) {
+      shared_ = std::move(owner);
+      shared_at_ = unsealed_.size();
+    } else {
       // Sealing it where it lies saves a copy.
-      seal(unsealed_);
-      unsealed_.clear();
+      seal_waiting();
       seal(body);
       return flush();
     }
-    writer.raw(body);
     if (!std::exchange(listed_, true)) loop_.add_output(shared_from_this());
   }
 
@@ -119,11 +127,12 @@ class Stream::State final : public Loop::Output, public std::enable_shared_from_
     watch_socket();
   }
 
-  [[nodiscard]] std::size_t unsent_bytes() const override { return unsealed_.size(); }
+  [[nodiscard]] std::size_t unsent_bytes() const override {
+    return unsealed_.size() + (shared_ ? shared_->size() : 0);
+  }
 
   void transmit() override {
-    seal(unsealed_);
-    empty_out(unsealed_);
+    seal_waiting();
     Bytes& out = wire_.out;
     if (!is_open() || blocked_ || out.empty() || !send_failure_.empty()) return;
     const ssize_t count =
@@ -165,6 +174,13 @@ class Stream::State final : public Loop::Output, public std::enable_shared_from_
     if (SSL_write_ex(connection_.session.get(), plain.data(), plain.size(), &written) != 1) {
       send_failure_ = take_tls_error();
     }
+  }
+
+  void seal_waiting() {
+    seal(ByteView(unsealed_).first(shared_at_));
+    if (shared_) seal(*std::exchange(shared_, nullptr));
+    seal(ByteView(unsealed_).subspan(std::exchange(shared_at_, 0)));
+    empty_out(unsealed_);
   }
 
   void watch_socket() {
@@ -246,6 +262,8 @@ class Stream::State final : public Loop::Output, public std::enable_shared_from_
   std::optional<Event> readable_, writable_;
   Bytes partial_;
   Bytes unsealed_;
+  SharedBytes shared_;  // Unsealed too. It belongs at shared_at_ in unsealed_.
+  std::size_t shared_at_ = 0;
   std::size_t transmitted_ = 0;  // Of wire_.out.
   bool blocked_ = false;
   bool awaiting_room_ = false;
@@ -280,9 +298,11 @@ Digest Stream::export_key(std::string_view label) const {
   return key;
 }
 
-void Stream::send(ByteView message) {
-  const auto length = std::bit_cast<std::array<std::uint8_t, length_bytes>>(std::uint32_t(message.size()));
-  state_->write(length, message);
+void Stream::send(ByteView message) { state_->write(length_of(message), message); }
+
+void Stream::send(SharedBytes message) {
+  const ByteView body = *message;
+  state_->write(length_of(body), body, std::move(message));
 }
 
 void Stream::write(ByteView bytes) { state_->write({}, bytes); }

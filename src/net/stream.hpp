@@ -37,6 +37,8 @@ class Stream {
   // Small writes go out together at the end of the loop's turn, or at flush(). A stream that isn't open
   // drops them.
   void send(ByteView message);
+  // For a large message that goes to many: it is not copied, and is sealed by whichever thread sends it.
+  void send(SharedBytes message);
   void write(ByteView bytes);
   void flush();
   void close(const std::string& cause);  // Flushes first. on_close follows at the end of the turn.

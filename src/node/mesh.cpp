@@ -66,6 +66,12 @@ bool Mesh::send(Peer to, ByteView message) {
   return link != nullptr;
 }
 
+bool Mesh::send_shared(Peer to, const SharedBytes& message) {
+  Link* link = find(to);
+  if (link != nullptr) link->stream->send(message);
+  return link != nullptr;
+}
+
 bool Mesh::send_datagram(Peer to, ByteView message) {
   Link* link = find(to);
   if (link == nullptr || !link->datagram_source || message.size() > net::DatagramSeal::message_bytes_max) {
@@ -156,6 +162,7 @@ void Mesh::on_accepted(const net::ConnectionPtr& connection) {
   const auto peer = admit(connection->peer, last_link_id_ + 1);
   if (!peer) return;
   if (is_user(peer->role) && users_ >= users_max) return;
+  if (is_user(peer->role) && self_.role == Role::gateway) connection->socket.favour_promptness();
   Link& link = add_link();
   link.peer = *peer;
   link.stream = std::make_unique<net::Stream>(loop_, connection, handlers_for(link),

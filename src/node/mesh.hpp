@@ -32,6 +32,7 @@ class Mesh {
 
   // As in Host.
   bool send(Peer to, ByteView message);
+  bool send_shared(Peer to, const SharedBytes& message);
   bool send_datagram(Peer to, ByteView message);
   [[nodiscard]] std::size_t queued_bytes(Peer to) const;
   [[nodiscard]] const Identity* identity_of(Peer peer) const;

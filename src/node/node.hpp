@@ -60,6 +60,8 @@ class Host {
   // if the link is down. A link whose queue passes its limit is broken, so there is never a silent gap.
   // No Node method is called from inside a Host method.
   virtual bool send(Peer to, ByteView message) = 0;
+  // The same, without a copy for each peer.
+  virtual bool send_shared(Peer to, const SharedBytes& message) { return send(to, ByteView(*message)); }
   // Sent but not yet taken by the network. Bulk traffic waits for this to be small.
   [[nodiscard]] virtual std::size_t queued_bytes(Peer to) const = 0;
   virtual void disconnect(Peer peer) = 0;
