@@ -37,7 +37,8 @@ Member::Member(node::Host& host, const site::Site& site, Events events)
 void Member::advance(Instant now) {
   const Duration gap = watch_.advance(now);
   if (std::chrono::abs(gap) <= peers_.silence_allowed()) return;
-  if (health_.voting) log::warn("this replica stood still, or its clock stepped, by {:.0f} ms", to_milliseconds(gap));
+  if (health_.voting)
+    log::warn("this replica stood still, or its clock stepped, by {:.0f} ms", to_milliseconds(gap));
   // We were frozen, or the clock stepped. The others may have taken over our turns.
   stalled_ = true;
   correct_clock();

@@ -30,23 +30,26 @@ class Pacer {
   [[nodiscard]] Instant next_look(Instant now, Instant slot_time) const {
     const Instant usual = slot_time + usual_;
     if (now >= usual) return std::min(now + fine_step, slot_time + wait_);
-    const Instant last_coarse = usual - last_batch_span;
-    if (now + fine_step >= last_coarse) return usual;
-    return last_coarse - (last_coarse - now - fine_step) / coarse_step * coarse_step;
+    const Instant last_coarse = usual - last_stretch;
+    if (now + fine_step / 2 >= last_coarse)
+      return usual - (usual - now - fine_step / 2) / stretch_step * stretch_step;
+    return last_coarse - (last_coarse - now - fine_step / 2) / coarse_step * coarse_step;
   }
 
   // Whether the frames so far should go now although their slot is not complete.
   [[nodiscard]] bool should_flush(Instant now, Instant slot_time) {
-    const Instant usual = slot_time + usual_;
-    const bool last_chance = now >= usual - last_batch_span && flushed_at_ < usual - last_batch_span;
-    if (!last_chance && now >= flushed_at_ && now < flushed_at_ + coarse_step - fine_step) return false;
+    const Duration step = now >= slot_time + usual_ - last_stretch ? fine_step / 2 : coarse_step - fine_step;
+    if (now >= flushed_at_ && now < flushed_at_ + step) return false;
     flushed_at_ = now;
     return true;
   }
 
  private:
   static constexpr Duration fine_step = 1ms;
-  static constexpr Duration last_batch_span = 3ms;  // The batch that completes a slot is kept this small.
+  // Estimators begin to solve when they have one copy of every frame, which is about this much sooner than
+  // the last copy.
+  static constexpr Duration last_stretch = 3ms;
+  static constexpr Duration stretch_step = 1500us;
 
   Duration wait_;
   Duration usual_;

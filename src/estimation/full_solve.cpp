@@ -179,7 +179,15 @@ void FullSolve::begin(std::span<const Complex> values_pu, const Culprits& quaran
                       const Baseline& baseline, Selection& selection) {
   weigh(values_pu, selection);
   const int changes = selection.changes();
-  neighbour_test_.among_all(problem_, baseline, selection);
+  // Where the tests took nothing out last time, the solve needn't wait to hear that they don't this time.
+  const bool beside = nothing_taken_out_ && team_.threads() > 1;
+  team_.run(beside ? 2 : 1, [&](int task) {
+    if (task == 0 && beside) {
+      solution_ = &solver_.solve(problem_);
+    } else {
+      neighbour_test_.among_all(problem_, baseline, selection);
+    }
+  });
   // Only now: a liar that is left out can't show who agrees with it.
   for (const RowIndex row : quarantined.rows) selection.demote(row, Standing::excluded, Reason::quarantined);
   for (const BranchIndex branch : quarantined.open_branches) {
@@ -190,8 +198,9 @@ void FullSolve::begin(std::span<const Complex> values_pu, const Culprits& quaran
     if (selection.closed(branch)) selection.set_branch(branch, BranchState::in_doubt);
   }
   doubt_idle_branches_beside_open(layout_, values_pu, selection);
-  if (selection.changes() != changes) weigh(values_pu, selection);
-  solution_ = &solver_.solve(problem_);
+  nothing_taken_out_ = selection.changes() == changes;
+  if (!nothing_taken_out_) weigh(values_pu, selection);
+  if (!beside || !nothing_taken_out_) solution_ = &solver_.solve(problem_);
   suspects_ = &residual_test_.find(problem_, *solution_, 0);
 }
 

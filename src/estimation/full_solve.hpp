@@ -56,6 +56,7 @@ class FullSolve {
   const std::vector<ResidualTest::Suspect>* suspects_ = nullptr;  // Of the last solve.
   Culprits convicted_;
   int solves_ = 0;
+  bool nothing_taken_out_ = true;  // By the last begin().
 };
 
 }  // namespace meridian::estimation

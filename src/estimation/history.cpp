@@ -49,17 +49,15 @@ bool History::advance_to(Instant time) {
   return true;
 }
 
-void History::watch_for_frozen(std::span<const Complex> values_pu, const Selection& selection) {
+void History::find_frozen(Instant time, std::span<const Complex> values_pu, const Selection& delivered) {
   constexpr double noise_floor_pu = 0.01;  // A dead circuit may rightly read the same for ever.
   frozen_.clear();
   std::size_t changing = 0;
   for (ChannelIndex channel = 0; channel < layout_.channel_count; ++channel) {
-    if (!selection.in_use(channel)) continue;
-    if (values_pu[channel] != last_values_pu_[channel]) {
-      last_values_pu_[channel] = values_pu[channel];
-      last_change_[channel] = now_;
+    if (!delivered.in_use(channel)) continue;
+    if (values_pu[channel] != last_values_pu_[channel] || last_change_[channel] >= time) {
       ++changing;
-    } else if (now_ - last_change_[channel] >= frozen_after &&
+    } else if (time - last_change_[channel] >= frozen_after &&
                std::norm(values_pu[channel]) > square(noise_floor_pu)) {
       frozen_.push_back(channel);
     }
@@ -69,13 +67,20 @@ void History::watch_for_frozen(std::span<const Complex> values_pu, const Selecti
 }
 
 void History::flag_frozen(Selection& selection) const {
-  for (const ChannelIndex channel : frozen_) {
-    if (now_ >= last_change_[channel]) selection.demote(channel, Standing::flagged, Reason::frozen_value);
-  }
+  for (const ChannelIndex channel : frozen_)
+    selection.demote(channel, Standing::flagged, Reason::frozen_value);
 }
 
-Culprits History::quarantined() const {
-  return {rows_.held_at(now_), open_branches_.held_at(now_), doubtful_branches_.held_at(now_)};
+Culprits History::quarantined(Instant time) const {
+  return {rows_.held_at(time), open_branches_.held_at(time), doubtful_branches_.held_at(time)};
+}
+
+void History::remember_values(std::span<const Complex> values_pu, const Selection& delivered) {
+  for (ChannelIndex channel = 0; channel < layout_.channel_count; ++channel) {
+    if (!delivered.in_use(channel) || values_pu[channel] == last_values_pu_[channel]) continue;
+    last_values_pu_[channel] = values_pu[channel];
+    last_change_[channel] = now_;
+  }
 }
 
 void History::convict(const Culprits& culprits) {

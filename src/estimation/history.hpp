@@ -16,16 +16,16 @@ class History {
  public:
   History(const Layout& layout, Team& team);
 
-  // False for a correction, which may be judged by this memory but must leave it alone.
-  bool advance_to(Instant time);
-
-  // Before the solve. Only the first is for new timestamps alone.
-  void watch_for_frozen(std::span<const Complex> values_pu, const Selection& selection);
+  // Before the solve. These leave the memory as it is.
+  void find_frozen(Instant time, std::span<const Complex> values_pu, const Selection& delivered);
   void flag_frozen(Selection& selection) const;
-  [[nodiscard]] Culprits quarantined() const;
+  [[nodiscard]] Culprits quarantined(Instant time) const;
   [[nodiscard]] const Baseline& baseline() const { return baseline_; }
 
-  // After it.
+  // After it. False for a correction, which may be judged by this memory but must leave it alone.
+  bool advance_to(Instant time);
+  // It may run beside those that follow.
+  void remember_values(std::span<const Complex> values_pu, const Selection& delivered);
   void convict(const Culprits& culprits);
   // A forgery that passes every test still has to begin. A jump that no signed current near it shares is
   // flagged.

@@ -66,6 +66,24 @@ void Intake::screen(StationIndex station, Selection& selection) const {
   }
 }
 
+void Intake::note_paths(const Readings& readings) {
+  for (StationIndex station = 0; station < std::ssize(sole_paths_); ++station) {
+    const StationReading& reading = readings.stations[station];
+    const bool lone = reading.also_via == 0 || reading.also_via == reading.via;
+    sole_paths_[station] = lone && !reading.unusable && !layout_.is_signed(station) ? reading.via : 0;
+  }
+}
+
+bool Intake::take_paths_only(const Readings& readings) {
+  constexpr auto why_unusable = &StationReading::unusable;
+  const bool same = readings.time == taken_.time && readings.rivals.empty() && !taken_.had_rivals &&
+                    readings.remarks == taken_.remarks && readings.breakers == taken_.breakers &&
+                    std::ranges::equal(readings.stations, taken_.stations, {}, why_unusable, why_unusable) &&
+                    same_bits(readings.values_pu, values_pu_);
+  if (same) note_paths(readings);
+  return same;
+}
+
 void Intake::take(const Readings& readings, Selection& selection) {
   MERIDIAN_CHECK(readings.values_pu.size() == layout_.meters.size() &&
                  readings.stations.size() == sole_paths_.size() &&
@@ -73,10 +91,10 @@ void Intake::take(const Readings& readings, Selection& selection) {
   values_pu_ = readings.values_pu;
   bits_ = readings.breakers;
   notes_.clear();
+  taken_ = {readings.time, !readings.rivals.empty(), readings.stations, readings.breakers, readings.remarks};
+  note_paths(readings);
   for (StationIndex station = 0; station < std::ssize(sole_paths_); ++station) {
     const StationReading& reading = readings.stations[station];
-    const bool lone = reading.also_via == 0 || reading.also_via == reading.via;
-    sole_paths_[station] = lone && !reading.unusable && !layout_.is_signed(station) ? reading.via : 0;
     if (!reading.unusable) continue;
     for (const grid::BreakerIndex breaker : breakers_of_[station]) bits_[breaker] = BreakerReading::unknown;
     const bool absent = *reading.unusable == Reason::no_frame || *reading.unusable == Reason::not_due;

@@ -13,6 +13,9 @@ class Intake {
   // Marks what is missing or unfit in `selection`, and chooses among copies that differ.
   void take(const Readings& readings, Selection& selection);
 
+  // If `readings` differ from those last taken only in the paths that they came by, follows that and says so.
+  bool take_paths_only(const Readings& readings);
+
   // Takes back a frame or channel that a finding says was never there to use, its breaker bits too.
   void withdraw(const Finding& finding, Selection& selection);
 
@@ -27,6 +30,7 @@ class Intake {
  private:
   struct Dispute;
 
+  void note_paths(const Readings& readings);
   void screen(StationIndex station, Selection& selection) const;
   void settle(const Readings& readings, Selection& selection);
   void ask_neighbours(std::vector<Dispute>& disputes, const Selection& selection);
@@ -42,6 +46,15 @@ class Intake {
   std::vector<BreakerReading> bits_;
   std::vector<NodeId> sole_paths_;
   std::vector<Finding> notes_;
+
+  // The readings last taken. Their values are values_pu_, unless there were rivals.
+  struct Taken {
+    Instant time;
+    bool had_rivals = false;
+    std::vector<StationReading> stations;
+    std::vector<BreakerReading> breakers;
+    std::vector<Finding> remarks;
+  } taken_;
 };
 
 // Whether a finding is about a frame that was refused beside the one in use. Anyone can cause such a

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <cstring>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "base/time.hpp"
@@ -8,6 +10,12 @@
 #include "grid/model.hpp"
 
 namespace meridian::estimation {
+
+// Unlike ==, it holds between two NaNs.
+inline bool same_bits(std::span<const Complex> one, std::span<const Complex> other) {
+  return one.size() == other.size() &&
+         (one.empty() || std::memcmp(one.data(), other.data(), one.size_bytes()) == 0);
+}
 
 enum class BreakerReading : std::uint8_t { unknown, open, closed };
 

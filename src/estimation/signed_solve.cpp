@@ -37,8 +37,6 @@ SignedSolve::SignedSolve(const Layout& whole, double model_error, Team& team)
       branches_(layout_),
       untouched_(layout_),
       selection_(layout_),
-      values_pu_(layout_.channel_count),
-      bits_(part_.breakers.size()),
       view_weights_(layout_, {.flow = model_error}, &team),
       weights_(layout_, {model_error, tap_error * model_error, shunt_error * model_error}, &team),
       settled_(layout_.branches.size()),
@@ -59,26 +57,41 @@ SignedSolve::SignedSolve(const Layout& whole, double model_error, Team& team)
   }
 }
 
-void SignedSolve::take(std::span<const Complex> values_pu, BranchReader::Bits bits,
-                       std::span<const grid::BreakerIndex> silent_breakers, const Selection& delivered) {
-  selection_ = untouched_;
+bool SignedSolve::Inputs::operator==(const Inputs& other) const {
+  return same_bits(values_pu, other.values_pu) && bits == other.bits &&
+         silent_breakers == other.silent_breakers && undelivered == other.undelivered;
+}
+
+SignedSolve::Inputs SignedSolve::pick(std::span<const Complex> values_pu, BranchReader::Bits bits,
+                                      std::span<const grid::BreakerIndex> silent_breakers,
+                                      const Selection& delivered) const {
+  Inputs inputs{std::vector<Complex>(layout_.channel_count),
+                std::vector<BreakerReading>(part_.breakers.size())};
   for (ChannelIndex channel = 0; channel < layout_.channel_count; ++channel) {
     const RowIndex row = part_.rows[channel];
-    values_pu_[channel] = values_pu[row];
-    if (!delivered.in_use(row)) selection_.demote(channel, delivered.standing(row), delivered.reason(row));
+    inputs.values_pu[channel] = values_pu[row];
+    if (!delivered.in_use(row))
+      inputs.undelivered.emplace_back(channel, delivered.standing(row), delivered.reason(row));
   }
-  std::ranges::transform(part_.breakers, bits_.begin(),
+  std::ranges::transform(part_.breakers, inputs.bits.begin(),
                          [&](grid::BreakerIndex breaker) { return bits[breaker]; });
-  std::vector<grid::BreakerIndex> silent;
   for (const grid::BreakerIndex breaker : silent_breakers) {
-    if (const auto own = SignedPart::find(part_.breakers, breaker); own >= 0) silent.push_back(own);
+    if (const auto own = SignedPart::find(part_.breakers, breaker); own >= 0)
+      inputs.silent_breakers.push_back(own);
   }
-  branches_.read(bits_, silent, values_pu_, selection_);
+  return inputs;
+}
+
+void SignedSolve::compare_neighbours() {
+  selection_ = untouched_;
+  for (const auto& [channel, standing, reason] : inputs_.undelivered)
+    selection_.demote(channel, standing, reason);
+  branches_.read(inputs_.bits, inputs_.silent_breakers, inputs_.values_pu, selection_);
 
   // With no allowance for taps, so that one that has moved far is found here, and not blamed on a sensor
   // later.
-  view_weights_.measure_flows(selection_, values_pu_);
-  view_weights_.fill(selection_, values_pu_, problem_);
+  view_weights_.measure_flows(selection_, inputs_.values_pu);
+  view_weights_.fill(selection_, inputs_.values_pu, problem_);
   neighbour_test_.among_signed(problem_, selection_);
 }
 
@@ -90,7 +103,7 @@ void SignedSolve::cut_measured_branches(BranchIndex begin, BranchIndex end) {
     settled_[branch] = !selection_.closed(branch) || flow_squared >= 0 ? 1 : 0;
     if (!selection_.closed(branch) || flow_squared < 0) continue;
     const auto currents = layout_.currents_on[branch];
-    if (flow_on(layout_, selection_, values_pu_, branch) == Flow::like_open) {
+    if (flow_on(layout_, selection_, inputs_.values_pu, branch) == Flow::like_open) {
       weights_.cut(branch, flow_squared + layout_.meters[currents.front()].variance_fixed);
     } else if (layout_.branches[branch].transformer && currents.size() > 1) {
       // A moved tap is one error in both ends' rows, so they mustn't average it down.
@@ -171,12 +184,12 @@ void SignedSolve::publish(const solver::Solution& solution, SignedState& state) 
 }
 
 void SignedSolve::solve() {
-  weights_.measure_flows(selection_, values_pu_);
+  weights_.measure_flows(selection_, inputs_.values_pu);
   team_.run_ranges(layout_.rows->branch_count(), 1024,
                    [&](BranchIndex begin, BranchIndex end) { cut_measured_branches(begin, end); });
-  weights_.fill(selection_, values_pu_, problem_);
+  weights_.fill(selection_, inputs_.values_pu, problem_);
   weigh_unmeasured_branches(flow_solver_.solve(problem_));
-  weights_.fill(selection_, values_pu_, problem_);
+  weights_.fill(selection_, inputs_.values_pu, problem_);
   solution_ = &solver_.solve(problem_);
   publish(*solution_, state_);
   disputed_rows_.clear();
@@ -190,19 +203,22 @@ void SignedSolve::solve_and_test() {
     for (const ResidualTest::Suspect& suspect : suspects) {
       if (round + 1 == rounds_max) {
         selection_.mark_unfinished(suspect.row);
-      } else if (!residual_test_.blame_branch(suspect, values_pu_, selection_)) {
+      } else if (!residual_test_.blame_branch(suspect, inputs_.values_pu, selection_)) {
         residual_test_.blame_row(suspect, Standing::excluded, Reason::outvoted_by_signed, selection_);
       }
     }
   }
 }
 
-SignedSolve::Verdicts SignedSolve::run(std::span<const Complex> values_pu, BranchReader::Bits bits,
-                                       std::span<const grid::BreakerIndex> silent_breakers,
-                                       const Selection& delivered) {
-  take(values_pu, bits, silent_breakers, delivered);
+const SignedSolve::Verdicts& SignedSolve::run(std::span<const Complex> values_pu, BranchReader::Bits bits,
+                                              std::span<const grid::BreakerIndex> silent_breakers,
+                                              const Selection& delivered) {
+  Inputs inputs = pick(values_pu, bits, silent_breakers, delivered);
+  if (verdicts_ && inputs == inputs_) return *verdicts_;
+  inputs_ = std::move(inputs);
+  compare_neighbours();
   solve_and_test();
-  Verdicts verdicts;
+  Verdicts& verdicts = verdicts_.emplace();
   for (RowIndex row = 0; row < layout_.rows->size(); ++row) {
     if (selection_.standing(row) == Standing::used || !delivered.in_use(part_.rows[row])) continue;
     verdicts.rows.emplace_back(part_.rows[row], selection_.standing(row), selection_.reason(row));
@@ -221,7 +237,9 @@ void SignedSolve::follow_exclusions(const Selection& all) {
     if (all.standing(row) >= Standing::excluded)
       selection_.demote(channel, all.standing(row), all.reason(row));
   }
-  if (selection_.changes() != changes) solve();
+  if (selection_.changes() == changes) return;
+  verdicts_.reset();
+  solve();
 }
 
 void SignedSolve::Verdicts::apply_to(Selection& all) const {

@@ -27,8 +27,9 @@ class SignedSolve {
   };
 
   // Takes the signed rows as `delivered` has them, and solves and tests until they agree among themselves.
-  Verdicts run(std::span<const Complex> values_pu, BranchReader::Bits bits,
-               std::span<const grid::BreakerIndex> silent_breakers, const Selection& delivered);
+  // If nothing signed has changed since the last call, it only finds that out.
+  const Verdicts& run(std::span<const Complex> values_pu, BranchReader::Bits bits,
+                      std::span<const grid::BreakerIndex> silent_breakers, const Selection& delivered);
   // After run: solves again, without tests, if `all` excludes further signed channels.
   void follow_exclusions(const Selection& all);
 
@@ -44,8 +45,20 @@ class SignedSolve {
   const SignedState& undisputed(const Selection& all);
 
  private:
-  void take(std::span<const Complex> values_pu, BranchReader::Bits bits,
-            std::span<const grid::BreakerIndex> silent_breakers, const Selection& delivered);
+  // All that a run depends on, by the part's indices.
+  struct Inputs {
+    std::vector<Complex> values_pu;
+    std::vector<BreakerReading> bits;
+    std::vector<grid::BreakerIndex> silent_breakers;
+    std::vector<std::tuple<ChannelIndex, Standing, Reason>> undelivered;
+
+    bool operator==(const Inputs& other) const;
+  };
+
+  [[nodiscard]] Inputs pick(std::span<const Complex> values_pu, BranchReader::Bits bits,
+                            std::span<const grid::BreakerIndex> silent_breakers,
+                            const Selection& delivered) const;
+  void compare_neighbours();
   void solve_and_test();
   void solve();
   void cut_measured_branches(BranchIndex begin, BranchIndex end);
@@ -62,8 +75,8 @@ class SignedSolve {
 
   const Selection untouched_;
   Selection selection_;
-  std::vector<Complex> values_pu_;
-  std::vector<BreakerReading> bits_;
+  Inputs inputs_;
+  std::optional<Verdicts> verdicts_;  // While all else is as run() left it.
   Weights view_weights_, weights_;
   struct Inferred {
     BranchIndex branch = -1;

@@ -1,5 +1,7 @@
 #include "estimation/state_estimator.hpp"
 
+#include <mutex>
+
 #include "estimation/bus_states.hpp"
 #include "estimation/history.hpp"
 #include "estimation/intake.hpp"
@@ -22,6 +24,7 @@ struct StateEstimator::Parts {
         delivered(layout),
         selection(layout),
         intake(layout, options.model_error),
+        early_intake(layout, options.model_error),
         branches(layout),
         lost_flows(layout),
         signed_solve(layout, options.model_error, team),
@@ -29,36 +32,56 @@ struct StateEstimator::Parts {
         history(layout, team),
         bus_states(layout, options.model_error) {}
 
-  void begin_full_solve(const SignedSolve::Verdicts& verdicts,
-                        std::span<const grid::BreakerIndex> silent_breakers) {
+  void begin_full_solve(const SignedSolve::Verdicts& verdicts, Instant time) {
     selection = delivered;
     verdicts.apply_to(selection);
     branches.read(intake.bits(), silent_breakers, intake.values_pu(), selection);
     lost_flows.blame(intake.values_pu(), selection);
-    full_solve.begin(intake.values_pu(), history.quarantined(), history.baseline(), selection);
+    full_solve.begin(intake.values_pu(), history.quarantined(time), history.baseline(), selection);
   }
 
+  // The caller holds signed_mutex.
+  const SignedSolve::Verdicts& solve_signed() {
+    return signed_solve.run(intake.values_pu(), intake.bits(), silent_breakers, delivered);
+  }
+
+  // Everything that can be done without changing what is remembered of earlier timestamps.
+  //
   // The full solve starts from the signed solve's verdicts. Those seldom change, so it starts at once from
   // the last ones, and again if they turn out different. The result is the same either way.
-  void run_solves(std::span<const grid::BreakerIndex> silent_breakers, Instant time, bool is_new) {
-    lost_flows.find(intake.values_pu(), delivered);
+  void solve(const Readings& readings) {
+    const Team::Standby standby(team);
+    delivered = untouched;
+    intake.take(readings, delivered);
+    silent_breakers = branches.silent_breakers(intake.bits());
     const bool together = verdicts_are_steady && team.threads() > 1;
-    SignedSolve::Verdicts verdicts;
-    team.run(4, [&](int task) {
-      if (task == 0)
-        verdicts = signed_solve.run(intake.values_pu(), intake.bits(), silent_breakers, delivered);
-      if (task == 1 && together) begin_full_solve(last_verdicts, silent_breakers);
-      if (task == 2 && is_new) history.watch_for_frozen(intake.values_pu(), delivered);
-      if (task == 3 && is_new) lost_flows.remember(time, intake.values_pu(), delivered);
+    std::unique_lock signed_lock(signed_mutex, std::try_to_lock);
+    team.run(3, [&](int task) {
+      if (task == 0) {
+        lost_flows.find(intake.values_pu(), delivered);
+        if (together) begin_full_solve(last_verdicts, readings.time);
+      }
+      if (task == 1 && signed_lock) solve_signed();
+      if (task == 2) history.find_frozen(readings.time, intake.values_pu(), delivered);
     });
-    verdicts_are_steady = verdicts == last_verdicts;
-    if (!together || !verdicts_are_steady) begin_full_solve(verdicts, silent_breakers);
-    last_verdicts = std::move(verdicts);
+    if (!signed_lock) signed_lock.lock();
+    verdicts_are_steady = solve_signed() == last_verdicts;
+    if (!verdicts_are_steady) last_verdicts = solve_signed();
+    if (!together || !verdicts_are_steady) begin_full_solve(last_verdicts, readings.time);
     history.flag_frozen(selection);
     full_solve.finish(intake.values_pu(), signed_solve, selection);
     flag_unchecked_reversals(layout, full_solve.problem(), full_solve.solution(), signed_solve.state(),
                              selection);
     lost_flows.settle(full_solve.solution(), selection);
+  }
+
+  // For a timestamp later than all before it, which it then adds to the past.
+  void compare_with_past() {
+    branches.remember(intake.bits());
+    history.convict(full_solve.convicted());
+    history.watch_for_jumps(full_solve.solution(), intake.values_pu(), selection);
+    history.watch_for_drift(full_solve.solution(), signed_solve.state(), selection);
+    history.note_expulsions(selection);
   }
 
   std::vector<BusState> assess(bool test) {
@@ -74,6 +97,10 @@ struct StateEstimator::Parts {
   Selection delivered;  // Before any test on values.
   Selection selection;
   Intake intake;
+  std::vector<grid::BreakerIndex> silent_breakers;
+  // Guards signed_solve, early_intake, and changes to `branches`.
+  std::mutex signed_mutex;
+  Intake early_intake;
   BranchReader branches;
   LostFlows lost_flows;
   SignedSolve signed_solve;
@@ -82,6 +109,7 @@ struct StateEstimator::Parts {
   BusStates bus_states;
   SignedSolve::Verdicts last_verdicts;
   bool verdicts_are_steady = true;
+  bool solved_ahead = false;
 };
 
 StateEstimator::StateEstimator(const grid::ModelPtr& model, EstimatorOptions options)
@@ -89,28 +117,43 @@ StateEstimator::StateEstimator(const grid::ModelPtr& model, EstimatorOptions opt
 
 StateEstimator::~StateEstimator() = default;
 
+void StateEstimator::solve_signed_ahead(const Readings& readings) {
+  Parts& p = *parts_;
+  const std::scoped_lock lock(p.signed_mutex);
+  Selection delivered = p.untouched;
+  p.early_intake.take(readings, delivered);
+  const BranchReader::Bits bits = p.early_intake.bits();
+  p.signed_solve.run(p.early_intake.values_pu(), bits, p.branches.silent_breakers(bits), delivered);
+}
+
+void StateEstimator::solve_ahead(const Readings& readings) {
+  parts_->solve(readings);
+  parts_->solved_ahead = true;
+}
+
 State StateEstimator::estimate(const Readings& readings) {
   Parts& p = *parts_;
+  if (!std::exchange(p.solved_ahead, false) || !p.intake.take_paths_only(readings)) p.solve(readings);
+  const std::scoped_lock lock(p.signed_mutex);
+  p.solve_signed();  // In case a head start on another timestamp came in between.
+
+  const Team::Standby standby(p.team);
   const bool is_new = p.history.advance_to(readings.time);
-  p.delivered = p.untouched;
-  p.intake.take(readings, p.delivered);
-  const std::vector<grid::BreakerIndex> silent_breakers = p.branches.silent_breakers(p.intake.bits());
-  p.run_solves(silent_breakers, readings.time, is_new);
+  State state;
+  p.team.run(is_new ? 3 : 1, [&](int task) {
+    if (task == 1) p.history.remember_values(p.intake.values_pu(), p.delivered);
+    if (task == 2) p.lost_flows.remember(readings.time, p.intake.values_pu(), p.delivered);
+    if (task != 0) return;
+    if (is_new) p.compare_with_past();
+    p.history.flag_stations(p.selection);
+    state.buses = p.assess(true);
+  });
 
-  if (is_new) {
-    p.branches.remember(p.intake.bits());
-    p.history.convict(p.full_solve.convicted());
-    p.history.watch_for_jumps(p.full_solve.solution(), p.intake.values_pu(), p.selection);
-    p.history.watch_for_drift(p.full_solve.solution(), p.signed_solve.state(), p.selection);
-    p.history.note_expulsions(p.selection);
-  }
-  p.history.flag_stations(p.selection);
-
-  State state{.buses = p.assess(true), .findings = p.intake.notes()};
+  state.findings = p.intake.notes();
   p.selection.append_findings([&](RowIndex row) { return p.signed_solve.uses(row); }, state.findings);
   append_unmetered_suspects(p.layout, p.selection, p.full_solve.solution().voltages_pu, state.findings);
   p.branches.append_overruled(p.intake.bits(), p.selection, state.findings);
-  for (const grid::BreakerIndex breaker : silent_breakers) {
+  for (const grid::BreakerIndex breaker : p.silent_breakers) {
     state.findings.push_back({Subject::breaker, breaker, Verdict::missing, Reason::branch_in_doubt});
   }
   return state;
@@ -118,6 +161,8 @@ State StateEstimator::estimate(const Readings& readings) {
 
 State StateEstimator::recompute(const Readings& readings, const std::vector<Finding>& findings) {
   Parts& p = *parts_;
+  const std::scoped_lock lock(p.signed_mutex);
+  p.solved_ahead = false;
   p.selection = p.untouched;
   p.intake.take(readings, p.selection);
   std::vector<grid::BreakerIndex> silent_breakers;
@@ -140,6 +185,8 @@ State StateEstimator::recompute(const Readings& readings, const std::vector<Find
 }
 
 const SignedState& StateEstimator::signed_state() const { return parts_->signed_solve.state(); }
+
+Team& StateEstimator::team() { return parts_->team; }
 
 int StateEstimator::solves() const { return parts_->full_solve.solves(); }
 

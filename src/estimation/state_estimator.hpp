@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/team.hpp"
 #include "estimation/readings.hpp"
 #include "estimation/state.hpp"
 
@@ -16,7 +17,8 @@ struct EstimatorOptions {
 bool is_about_delivery(const Finding& finding);
 
 // Readings in, a checked state out. No I/O and no clock: its work is bounded by counting rounds.
-// One caller at a time. Construction analyses the model, which is too slow for the estimate's path.
+// One caller at a time, but for solve_signed_ahead. Construction analyses the model, which is too slow for
+// the estimate's path.
 class StateEstimator {
  public:
   StateEstimator(const grid::ModelPtr& model, EstimatorOptions options);
@@ -26,12 +28,20 @@ class StateEstimator {
   // all before it (a correction) leaves that memory alone.
   State estimate(const Readings& readings);
 
+  // Head starts on estimate(), from the frames so far. It keeps their work if it is given the same values, by
+  // whichever paths, and does it again otherwise. Its result is the same to the bit with or without them.
+  void solve_ahead(const Readings& readings);
+  // Needs only the signed stations' frames. One more thread may call it at any time.
+  void solve_signed_ahead(const Readings& readings);
+
   // Solves with exactly the exclusions and branch states of `findings`, and runs no tests of its own.
   State recompute(const Readings& readings, const std::vector<Finding>& findings);
 
   // Of the last call: the solve that the bounds came from, and how many rounds the tests took.
   [[nodiscard]] const SignedState& signed_state() const;
   [[nodiscard]] int solves() const;
+  // The threads, which are idle between calls.
+  Team& team();
 
  private:
   struct Parts;

@@ -34,6 +34,7 @@ FirstVersions::FirstVersions(node::Host& host, const site::Settings& settings, a
       feeds_(feeds),
       intake_(intake),
       slots_(slots),
+      signed_worker_(host.make_worker("solve-signed", 1, node::Priority::normal)),
       lane_(host.make_worker("solve", 1, node::Priority::normal), setup, solver_threads,
             std::bind_front(&FirstVersions::on_solved, this)),
       frames_time_(host, "frames"),
@@ -107,7 +108,9 @@ void FirstVersions::advance() {
     auto& [slot, open] = *entry;
     if (slot > present) return member_.wake_by(settings_.rate.time_of(slot) + settings_.wait + settings_.hop);
     intake_.try_to_close(slot, open);
-    if (!open.frames_in_at || open.solved_version > 0 || member_.voter().is_proposed({slot, 1})) continue;
+    if (open.solved_version > 0 || member_.voter().is_proposed({slot, 1})) continue;
+    if (!open.closed_at && intake_.attendance(open) > open.solved_ahead && rank(slot) == 0) solve_ahead(open);
+    if (!open.frames_in_at) continue;
     const int place = rank(slot);
     if (place > holders || (place > 0 && !is_overdue(slot, open))) continue;
     if (!open.readings) {
@@ -118,6 +121,17 @@ void FirstVersions::advance() {
     if (!open.closed_at || lane_.busy()) continue;
     solve_began_at_ = member_.watch().steady();
     lane_.solve({slot, 1}, open.begin_solve(1));
+  }
+}
+
+// A slot stays open for its second copies, which seldom change a value. The solves needn't wait for them.
+void FirstVersions::solve_ahead(OpenSlot& open) {
+  open.solved_ahead = intake_.attendance(open);
+  if (lane_.busy()) return;
+  if (open.solved_ahead == Attendance::all) {
+    lane_.solve_ahead(open.readings->snapshot());
+  } else {
+    lane_.solve_signed_ahead(signed_worker_, open.readings->snapshot());
   }
 }
 

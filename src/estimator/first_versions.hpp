@@ -7,7 +7,7 @@
 namespace meridian::estimator {
 
 // Takes this replica's turns: asks for the frames of the slots that it proposes or backs up, solves its own
-// as soon as they close, and solves the others if their proposer is overdue.
+// as soon as their frames are in, and solves the others if their proposer is overdue.
 class FirstVersions {
  public:
   FirstVersions(node::Host& host, const site::Settings& settings, agreement::Member& member, Feeds& feeds,
@@ -27,6 +27,7 @@ class FirstVersions {
   bool afford_standing_in();
   bool joins_as_third(Slot slot);
   [[nodiscard]] bool is_overdue(Slot slot, const OpenSlot& open) const;
+  void solve_ahead(OpenSlot& open);
   void on_solved(Instant now, agreement::Key key, const agreement::Value& value);
 
   site::Settings settings_;
@@ -34,6 +35,7 @@ class FirstVersions {
   Feeds& feeds_;
   Intake& intake_;
   OpenSlots& slots_;
+  node::Worker& signed_worker_;
   SolverLane lane_;
   Allowance stand_ins_{12s};
   Slot joined_as_third_ = 0;  // The latest.

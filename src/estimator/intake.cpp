@@ -46,6 +46,7 @@ Intake::Intake(node::Host& host, site::SitePtr site, const agreement::Member& me
     : member_(member),
       feeds_(feeds),
       slots_(slots),
+      last_proofs_max_(std::min(proof_threads(*site) - 1, 8)),
       fingerprinter_{host.random(), host.random()},
       live_proofs_(host.make_worker("proofs", proof_threads(*site), node::Priority::normal),
                    proof_threads(*site),
@@ -127,6 +128,10 @@ bool Intake::afford_late_frames(Feed& feed, int count) {
 
 bool Intake::on_batch(NodeId via, Feed& feed, const wire::FeedBatch& batch) {
   const Slot last_late = member_.slot_at(-site_->settings.deadline);
+  const Duration steady = member_.watch().steady();
+  // A part of a job doesn't wait long for the rest, or it would still be unchecked when the slot closes.
+  bool hurry = steady >= proofs_hurried_at_ + proof_batch_delay;
+  bool can_solve_ahead = false;
   for (Reader reader(batch.records); !reader.done();) {
     // A run of records of one slot.
     const ByteView rest = reader.rest();
@@ -150,17 +155,16 @@ bool Intake::on_batch(NodeId via, Feed& feed, const wire::FeedBatch& batch) {
     if (!open->readings && open->unread_bytes > unread_bytes_max(*open->model)) read(slot, *open);
     if (open->readings) {
       take_frames(via, feed, records, *open);
+      hurry |= awaits_last_signed(*open);
+      can_solve_ahead |= !open->closed_at && attendance(*open) > open->solved_ahead;
     } else {
       open->unread.push_back({via, Bytes(records.begin(), records.end())});
     }
   }
-  const Duration steady = member_.watch().steady();
-  // A part of a job doesn't wait long for the rest, or it would still be unchecked when the slot closes.
-  const bool hurry = steady >= proofs_hurried_at_ + proof_batch_delay;
   if (hurry) proofs_hurried_at_ = steady;
   live_proofs_.dispatch(hurry);
   late_proofs_.dispatch(true);
-  return feed.on_batch(batch, steady);
+  return feed.on_batch(batch, steady) || can_solve_ahead;
 }
 
 void Intake::read(Slot slot, OpenSlot& open) {
@@ -197,6 +201,14 @@ void Intake::take_frames(NodeId via, Feed& feed, ByteView records, OpenSlot& ope
   }
 }
 
+// Handing a signature to another thread and back takes ten times as long as checking it. So the few that a
+// solve is waiting for are checked here, as MACs always are.
+bool Intake::awaits_last_signed(const OpenSlot& open) const {
+  const int to_come =
+      open.readings->signed_absent() - open.proofs.pending - std::ranges::min(signed_absences_);
+  return !open.closed_at && to_come <= last_proofs_max_;
+}
+
 void Intake::take_signed(NodeId via, const Route& route, const wire::FrameRecord& record, OpenSlot& open) {
   const std::uint64_t fingerprint = fingerprinter_.of(record, route.more_of_hash);
   if (open.readings->holds(route.station, fingerprint)) return;
@@ -211,11 +223,11 @@ void Intake::take_signed(NodeId via, const Route& route, const wire::FrameRecord
   } else if (!placement->on_grid) {
     // Nor may one from between two slots, which a device faster than the site signs too.
     open.readings->explain_absence(route.station, Reason::stamp_off_grid);
-  } else if (!has_mac) {
+  } else if (!has_mac && !(awaits_last_signed(open) && ++open.proofs.checked_at_once <= last_proofs_max_)) {
     ProofChecker& checker = open.closed_at || open.decided.version > 0 ? late_proofs_ : live_proofs_;
     open.proofs.pending += checker.add({open.number, route, record, fingerprint, via});
   } else if (const std::optional<Reason> refusal = verifier_->verify(configuration, record)) {
-    refuse(open, route.station, *refusal);  // A MAC is cheaper to check here than to hand over.
+    refuse(open, route.station, *refusal);
   } else {
     open.readings->add(route.station, *route.decoder, record, fingerprint, via);
   }
@@ -245,8 +257,16 @@ void Intake::note_absences(OpenSlot& open, Instant latest) {
   if (open.absences_noted) return;
   if (member_.now() < latest && open.readings->stations_absent() > 0) return member_.wake_by(latest);
   open.absences_noted = true;
-  absences_[absences_noted_++ % absences_.size()] =
-      std::max(open.readings->stations_absent() - open.proofs.pending, 0);
+  const std::size_t place = absences_noted_++ % absences_.size();
+  absences_[place] = std::max(open.readings->stations_absent() - open.proofs.pending, 0);
+  signed_absences_[place] = std::max(open.readings->signed_absent() - open.proofs.pending, 0);
+}
+
+Attendance Intake::attendance(const OpenSlot& open) const {
+  if (!open.readings || open.readings->signed_absent() > std::ranges::min(signed_absences_))
+    return Attendance::partial;
+  return open.readings->stations_absent() > std::ranges::min(absences_) ? Attendance::all_signed
+                                                                        : Attendance::all;
 }
 
 // Concentrators stop awaiting a station that has been late, as many are after one hiccup, and know of none

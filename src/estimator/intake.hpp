@@ -15,7 +15,7 @@ class Intake {
          OpenSlots& slots, std::function<void(Instant now)> on_proofs);
 
   void on_site(site::SitePtr site);
-  // True if a slot may now be ready to close.
+  // True if a slot may now be ready to close, or to be solved ahead.
   bool on_message(NodeId concentrator, ByteView message);
 
   OpenSlot& open(Slot slot);
@@ -23,6 +23,7 @@ class Intake {
   void read(Slot slot, OpenSlot& open);
   // Sets frames_in_at and closed_at once they are due; otherwise asks for a wake when they may be.
   void try_to_close(Slot slot, OpenSlot& open);
+  [[nodiscard]] Attendance attendance(const OpenSlot& open) const;
 
  private:
   bool on_batch(NodeId via, Feed& feed, const wire::FeedBatch& batch);
@@ -30,6 +31,7 @@ class Intake {
   bool afford_late_frames(Feed& feed, int count);
   void take_frames(NodeId via, Feed& feed, ByteView records, OpenSlot& open);
   void take_signed(NodeId via, const Route& route, const wire::FrameRecord& record, OpenSlot& open);
+  [[nodiscard]] bool awaits_last_signed(const OpenSlot& open) const;
   void note_absences(OpenSlot& open, Instant latest);
   [[nodiscard]] bool has_usual_attendance(const OpenSlot& open) const;
   void on_checked(std::span<const Unproven> frames);
@@ -42,8 +44,9 @@ class Intake {
   std::uint64_t openings_ = 0;
   Allowance late_frames_{2s};
   Duration proofs_hurried_at_{};
+  int last_proofs_max_;  // Of one slot.
   // How many stations were absent at t + W + hop, in the slots that we last read.
-  std::array<int, 12> absences_{};
+  std::array<int, 12> absences_{}, signed_absences_{};
   std::size_t absences_noted_ = 0;
   Fingerprinter fingerprinter_;
   std::shared_ptr<const frames::Verifier> verifier_;

@@ -26,6 +26,7 @@ class ProofsTried {
   }
 
   int pending = 0;
+  int checked_at_once = 0;  // On the node's own thread.
 
  private:
   struct Copy {
@@ -45,6 +46,9 @@ struct DecidedVersion {
   std::optional<int> revision;  // If it is ours: of the readings that it was built from.
   std::vector<bool> absent;     // The stations that it had no frame of.
 };
+
+// How much of a slot has come, counting one copy of each frame, and going by who has attended lately.
+enum class Attendance : std::uint8_t { partial, all_signed, all };
 
 // A slot whose frames this replica gathers: from just before its time until corrections end.
 struct OpenSlot {
@@ -69,6 +73,7 @@ struct OpenSlot {
   std::optional<Instant> closed_at;     // And they were read, and their signatures checked.
 
   bool absences_noted = false;
+  Attendance solved_ahead = Attendance::partial;
 
   // Our latest solve, running or finished.
   std::uint32_t solved_version = 0;

@@ -36,6 +36,7 @@ SlotReadings::SlotReadings(grid::ModelPtr model, Slot slot, SlotRate rate) : cop
                         .due = slot * spec.rate % rate.per_second == 0};
     if (is_due(station)) {
       ++stations_due_;
+      signed_absent_ += spec.is_signed();
     } else {
       input_->readings.stations[station].unusable = Reason::not_due;
     }
@@ -79,6 +80,7 @@ void SlotReadings::add(grid::StationIndex station, const frames::Decoder& decode
     copies.fingerprint = fingerprint;
     copies.present = true;
     stations_absent_ -= is_due(station);
+    signed_absent_ -= is_due(station) && copies.is_signed;
     decode_as_main(station, decoder, record, via);
     if (copies.refusal) {
       --stations_refused_;

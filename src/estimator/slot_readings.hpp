@@ -53,7 +53,8 @@ class SlotReadings {
     return has_frame(station) && copies_[station].fingerprint == fingerprint;
   }
   [[nodiscard]] bool is_due(grid::StationIndex station) const { return copies_[station].due; }
-  [[nodiscard]] int stations_absent() const { return stations_absent_; }    // Of those that are due.
+  [[nodiscard]] int stations_absent() const { return stations_absent_; }  // Of those that are due.
+  [[nodiscard]] int signed_absent() const { return signed_absent_; }
   [[nodiscard]] int stations_refused() const { return stations_refused_; }  // With only bad frames so far.
   [[nodiscard]] int stations_due() const { return stations_due_; }
   // Grows with every frame that could change the estimate's values or verdicts.
@@ -92,6 +93,7 @@ class SlotReadings {
   std::vector<Rival> rivals_;
   int stations_due_ = 0;
   int stations_absent_ = 0;
+  int signed_absent_ = 0;
   int stations_refused_ = 0;
   int revision_ = 0;
 };

@@ -51,6 +51,22 @@ bool SolverLane::is_ready_for(const grid::Model& model) const {
   return entry != engines_.end() && entry->second;
 }
 
+void SolverLane::start_ahead(node::Worker& worker, HeadStart step, std::shared_ptr<const SlotInput> input,
+                             bool& running) {
+  if (!is_ready_for(*input->model) || std::exchange(running, true)) return;
+  EnginePtr engine = engines_[input->model->hash];
+  worker.submit([step, engine, input = std::move(input)] { (engine->estimator.*step)(input->readings); },
+                [&running](Instant) { running = false; });
+}
+
+void SolverLane::solve_ahead(std::shared_ptr<const SlotInput> input) {
+  start_ahead(worker_, &estimation::StateEstimator::solve_ahead, std::move(input), ahead_);
+}
+
+void SolverLane::solve_signed_ahead(node::Worker& beside, std::shared_ptr<const SlotInput> input) {
+  start_ahead(beside, &estimation::StateEstimator::solve_signed_ahead, std::move(input), signed_ahead_);
+}
+
 void SolverLane::solve(agreement::Key key, std::shared_ptr<const SlotInput> input) {
   MERIDIAN_CHECK(!std::exchange(busy_, true));
   struct Job {
@@ -65,12 +81,18 @@ void SolverLane::solve(agreement::Key key, std::shared_ptr<const SlotInput> inpu
         const SlotInput& slot = *job->input;
         if (!job->engine) job->engine = std::make_shared<Engine>(slot.model, options_);
         const estimation::State state = job->engine->estimator.estimate(slot.readings);
-        wire::EstimateRecord record = wire::pack_state(state);
+        wire::EstimateRecord record;
+        std::vector<wire::AreaFrequency> frequencies;
+        Team& team = job->engine->estimator.team();
+        team.run(2, [&](int task) {
+          if (task == 0) record = wire::pack_state(state, team);
+          if (task == 1) frequencies = job->engine->frequencies.of(slot, state);
+        });
         record.slot = key.slot;
         record.version = key.version;
         record.estimator = author_;
         record.model = slot.model->hash;
-        record.frequencies = job->engine->frequencies.of(slot, state);
+        record.frequencies = std::move(frequencies);
         job->value.record = std::make_shared<const Bytes>(encode(record));
         job->value.digest = sha256(*job->value.record);
       },

@@ -30,10 +30,18 @@ class SolverLane {
   [[nodiscard]] bool busy() const { return busy_; }
   // Builds the StateEstimator first if it isn't ready. The lane must not be busy.
   void solve(agreement::Key key, std::shared_ptr<const SlotInput> input);
+  // Head starts on a solve that is still to be asked for. They change no result, and are left out if the
+  // last one is still running.
+  void solve_ahead(std::shared_ptr<const SlotInput> input);
+  void solve_signed_ahead(node::Worker& beside, std::shared_ptr<const SlotInput> input);
 
  private:
   struct Engine;
   using EnginePtr = std::shared_ptr<Engine>;
+
+  using HeadStart = void (estimation::StateEstimator::*)(const estimation::Readings&);
+  void start_ahead(node::Worker& worker, HeadStart step, std::shared_ptr<const SlotInput> input,
+                   bool& running);
 
   node::Worker& worker_;
   node::Worker& builder_;
@@ -42,6 +50,8 @@ class SolverLane {
   OnSolved on_solved_;
   std::map<Digest, EnginePtr> engines_;  // Null while being built.
   bool busy_ = false;
+  bool ahead_ = false;
+  bool signed_ahead_ = false;
 };
 
 }  // namespace meridian::estimator

@@ -100,9 +100,11 @@ Endpoint Socket::remote() const {
 }
 
 void Socket::favour_promptness() const {
-  constexpr int tcp_rto_min_us = 45;  // From Linux 6.15, which this C library doesn't know. Earlier ones refuse it.
+  constexpr int tcp_rto_min_us =
+      45;  // From Linux 6.15, which this C library doesn't know. Earlier ones refuse it.
   set_option(IPPROTO_TCP, TCP_NOTSENT_LOWAT, 192 << 10);
-  set_option(IPPROTO_TCP, tcp_rto_min_us, 50'000);  // Just over a delayed acknowledgement; the default is 200 ms.
+  set_option(IPPROTO_TCP, tcp_rto_min_us,
+             50'000);  // Just over a delayed acknowledgement; the default is 200 ms.
 }
 
 void Socket::set_option(int level, int name, int value) const {

@@ -98,9 +98,7 @@ class Stream::State final : public Loop::Output, public std::enable_shared_from_
 
   [[nodiscard]] bool is_open() const { return readable_.has_value(); }
   [[nodiscard]] const Connection& connection() const { return connection_; }
-  [[nodiscard]] std::size_t queued_bytes() const {
-    return unsent_bytes() + wire_.out.size() - transmitted_;
-  }
+  [[nodiscard]] std::size_t queued_bytes() const { return unsent_bytes() + wire_.out.size() - transmitted_; }
 
   // `owner`, if given, holds the body.
   void write(ByteView head, ByteView body, SharedBytes owner = nullptr) {

@@ -15,6 +15,16 @@ std::uint16_t narrow_upward(double value) {
   return (std::bit_cast<std::uint32_t>(static_cast<float>(value)) + 0xFFFF) >> 16;
 }
 
+void pack_bus(const estimation::BusState& bus, BusColumns& columns, int row) {
+  const bool has_value = bus.status != estimation::BusStatus::unobservable;
+  MERIDIAN_CHECK(!has_value || std::isfinite(std::norm(bus.voltage_pu)));
+  columns.status[row] = static_cast<std::uint8_t>(bus.status) | (bus.dead ? BusColumns::dead_bit : 0);
+  columns.magnitude_pu[row] = has_value ? std::sqrt(std::norm(bus.voltage_pu)) : no_value;
+  columns.angle_deg[row] = has_value ? to_degrees(std::arg(bus.voltage_pu)) : no_value;
+  columns.sigma_pu[row] = narrow_upward(has_value ? bus.sigma_pu : no_value);
+  columns.bound_pu[row] = narrow_upward(has_value ? bus.bound_pu + rounding_error_pu : no_value);
+}
+
 }  // namespace
 
 estimation::BusState BusColumns::at(std::size_t row) const {
@@ -42,21 +52,20 @@ void BusColumns::check() const {
 }
 
 EstimateRecord pack_state(const estimation::State& state) {
+  Team alone(1);
+  return pack_state(state, alone);
+}
+
+EstimateRecord pack_state(const estimation::State& state, Team& team) {
   EstimateRecord record;
   const std::size_t count = state.buses.size();
   record.buses = {std::vector<std::uint8_t>(count), std::vector<float>(count), std::vector<float>(count),
                   std::vector<std::uint16_t>(count), std::vector<std::uint16_t>(count)};
-  for (std::size_t row = 0; row < count; ++row) {
-    const estimation::BusState& bus = state.buses[row];
-    const bool has_value = bus.status != estimation::BusStatus::unobservable;
-    MERIDIAN_CHECK(!has_value || std::isfinite(std::norm(bus.voltage_pu)));
-    ++record.counts.at(static_cast<std::size_t>(bus.status));
-    record.buses.status[row] = static_cast<std::uint8_t>(bus.status) | (bus.dead ? BusColumns::dead_bit : 0);
-    record.buses.magnitude_pu[row] = has_value ? std::sqrt(std::norm(bus.voltage_pu)) : no_value;
-    record.buses.angle_deg[row] = has_value ? to_degrees(std::arg(bus.voltage_pu)) : no_value;
-    record.buses.sigma_pu[row] = narrow_upward(has_value ? bus.sigma_pu : no_value);
-    record.buses.bound_pu[row] = narrow_upward(has_value ? bus.bound_pu + rounding_error_pu : no_value);
-  }
+  team.run_ranges(static_cast<int>(count), 1024, [&](int begin, int end) {
+    for (int row = begin; row < end; ++row) pack_bus(state.buses[row], record.buses, row);
+  });
+  for (std::size_t row = 0; row < count; ++row)
+    ++record.counts.at(static_cast<std::size_t>(record.buses.status_at(row)));
   record.findings.reserve(state.findings.size());
   for (const estimation::Finding& finding : state.findings) record.findings.push_back({finding});
   return record;

@@ -4,6 +4,7 @@
 
 #include "base/codec.hpp"
 #include "base/identity.hpp"
+#include "base/team.hpp"
 #include "estimation/state.hpp"
 
 namespace meridian::wire {
@@ -62,6 +63,7 @@ struct EstimateRecord {
 };
 
 // Fills in the counts, findings and buses.
+EstimateRecord pack_state(const estimation::State& state, Team& team);
 EstimateRecord pack_state(const estimation::State& state);
 
 // Throws Malformed for an unknown format, uneven columns or an unknown status.

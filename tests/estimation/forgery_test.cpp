@@ -1,4 +1,5 @@
 #include <random>
+#include <thread>
 
 #include "estimation/fixtures.hpp"
 
@@ -120,6 +121,28 @@ TEST_F(Forgeries, ThreadsChangeNothing) {
     const State threaded = other_.estimate(snapshot.readings);
     EXPECT_EQ(state.findings, threaded.findings);
     testing::expect_same_buses(state, threaded);
+  });
+}
+
+TEST_F(Forgeries, HeadStartsChangeNothingWhateverTheyWereGiven) {
+  int trial = 0;
+  for_many(72, [&](const Readings& honest, const simulation::Snapshot& snapshot) {
+    const Readings& last = trial < 24 ? honest : snapshot.readings;
+    Readings one_path = last;
+    for (StationReading& station : one_path.stations) station = {station.unusable, 1, 0};
+    Readings fewer = last;
+    for (std::size_t station = 0; station < fewer.stations.size(); station += 5) fewer.stations[station] = {};
+    Readings later = last;
+    later.time += 2s;
+    const std::array<const Readings*, 6> guesses{&last,  &one_path, &fewer,
+                                                 &later, &honest,   &snapshot.readings};
+
+    const std::jthread beside([&, guess = guesses.at(trial / 6 % 6)] { other_.solve_signed_ahead(*guess); });
+    other_.solve_ahead(*guesses.at(trial++ % 6));
+    const State ahead = other_.estimate(last);
+    const State plain = estimator_.estimate(last);
+    EXPECT_EQ(plain.findings, ahead.findings);
+    testing::expect_same_buses(plain, ahead);
   });
 }
 
