@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import json
 import random
+import resource
 import shutil
 import signal
 import subprocess
@@ -20,6 +21,10 @@ from .site import Site, iso, owns_concentrator
 SCENARIO = Path(__file__).with_name("attacks.toml")
 PATIENCE_S = 180  # Also the time within which three copies must be restored.
 UNHARMED = ("no skips", "acks")
+
+
+def _survive_failed_writes() -> None:
+    signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
 
 
 class Drill:
@@ -98,7 +103,9 @@ class Drill:
     def spawn(self, name: str, command: str, *arguments: object) -> None:
         with (self.folder / "logs" / f"{name}.log").open("ab") as log:
             words = self.site.command(command, *arguments)
-            self._processes[name] = subprocess.Popen(words, stdout=subprocess.DEVNULL, stderr=log)
+            self._processes[name] = subprocess.Popen(
+                words, stdout=subprocess.DEVNULL, stderr=log, preexec_fn=_survive_failed_writes
+            )
 
     def operate(self, command: str, *arguments: object) -> None:
         subprocess.run(self.site.command(command, *arguments), check=True, stdout=subprocess.DEVNULL)
@@ -110,6 +117,11 @@ class Drill:
     def send(self, number: signal.Signals, *names: str) -> None:
         for name in names:
             self._processes[name].send_signal(number)
+
+    def limit_files(self, size: int, *names: str) -> None:
+        """At 0 every write to a file fails, which needs no privilege, as a full file system would."""
+        for name in names:
+            resource.prlimit(self._processes[name].pid, resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
 
     def kill(self, *names: str) -> None:
         self.send(signal.SIGKILL, *names)

@@ -5,6 +5,7 @@ A "machine" here is one node of every role, which is the worst that a layout may
 
 from __future__ import annotations
 
+import resource
 import shutil
 import signal
 import time
@@ -119,6 +120,22 @@ def kill_all_twice(drill: Drill) -> None:
     _recover(drill, "restarted", drill.everyone, "resumes")
 
 
+def full_disk(drill: Drill) -> None:
+    """One store can write nothing, and then none can."""
+    with drill.phase(f"disk full: {(one := drill.pick('store')[0])}", *UNHARMED, "no dark buses"):
+        drill.limit_files(0, one)
+        drill.hold()
+    drill.let_phase_end()
+    drill.limit_files(0, *(stores := [name for name in drill.everyone if name.startswith("store")]))
+    with drill.phase("every store's disk full", "no skips", "no dark buses", "no acks"):
+        drill.hold()
+    drill.let_phase_end()
+    with drill.phase("room again", "no skips", "no dark buses"):
+        drill.limit_files(resource.RLIM_INFINITY, *stores)
+        drill.hold()
+        drill.wait_until_whole()
+
+
 def export(drill: Drill) -> None:
     with drill.phase("everything exported, four times at once", *UNHARMED):
         names = [f"export-{number}" for number in range(4)]
@@ -151,5 +168,6 @@ def change(drill: Drill) -> None:
 
 FAULTS: dict[str, Callable[[Drill], None]] = {
     fault.__name__.replace("_", "-"): fault
-    for fault in (kill, freeze, old_disk, no_majority, kill_all_twice, destroy, export, damage, change)
+    for fault in (kill, freeze, old_disk, no_majority, kill_all_twice, destroy)
+    + (full_disk, export, damage, change)
 }

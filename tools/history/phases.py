@@ -71,6 +71,10 @@ def may_be_unstored(phases: list[Phase], received: float) -> bool:
     return any("power cut" in p.expect and abs(received - p.start) < UNSTORED_S for p in phases)
 
 
+def _when(slots: list[int], rate: int) -> str:
+    return f"{len(slots)}, {iso(slots[0] / rate)[11:22]} to {iso(slots[-1] / rate)[11:22]}" if slots else ""
+
+
 def deadline(verdict: Verdict, subscriber: Subscriber, phases: list[Phase], rate: int) -> None:
     if subscriber.stalls or subscriber.gateway == feed.ROAMING:
         return
@@ -80,14 +84,14 @@ def deadline(verdict: Verdict, subscriber: Subscriber, phases: list[Phase], rate
         + f"P5 a first record by t + 250 ms, {'at a gateway' if subscriber.gateway else 'by the client'}"
     )
     for phase in phases:
-        ages = [
-            record.received - record.slot / rate
+        ages = {
+            record.slot: record.received - record.slot / rate
             for record in phase.firsts(subscriber, rate)
             if not record.resumed and not any(p.touches(record.slot / rate) for p in struck)
-        ]
-        late = sum(age > DEADLINE_S for age in ages)
-        worst = 1000 * max(ages, default=0)
-        verdict.tally(rule, len(ages), late, f"{phase.name}: {subscriber.name}: {late}, up to {worst:.0f} ms")
+        }
+        late = [slot for slot, age in ages.items() if age > DEADLINE_S]
+        example = f"{_when(late, rate)}, up to {1000 * max(ages.values(), default=0):.0f} ms"
+        verdict.tally(rule, len(ages), len(late), f"{phase.name}: {subscriber.name}: {example}")
 
 
 def corrections(verdict: Verdict, everyone: list[Subscriber], phases: list[Phase], rate: int) -> None:
@@ -126,13 +130,8 @@ def _usable(verdict: Verdict, phase: Phase, records: list[Record], rate: int) ->
     for rule, wanted in ("an estimate is usable", True), ("an estimate is usable during a recovery", False):
         slots = {record.slot for record in records if (record.slot / rate >= settled) == wanted}
         bad = sorted(slots & set(failed))
-        example = (
-            f"{phase.name}: {len(bad)}, from {iso(bad[0] / rate)[11:23]} to {iso(bad[-1] / rate)[11:23]}; "
-            f"one {failed[bad[len(bad) // 2]].shortfall}"
-            if bad
-            else ""
-        )
-        verdict.tally(TIMING + rule, len(slots), len(bad), example)
+        middle = failed[bad[len(bad) // 2]].shortfall if bad else ""
+        verdict.tally(TIMING + rule, len(slots), len(bad), f"{phase.name}: {_when(bad, rate)}; one {middle}")
     return len(failed)
 
 
@@ -150,7 +149,7 @@ def judge(
     rows = acks.during(phase.start, phase.end, rate)
 
     if "no skips" in phase.expect:
-        first = f"from {iso(skips[0].slot / rate)}, {dict(Counter(r.reason for r in skips))}" if skips else ""
+        first = f"{_when([r.slot for r in skips], rate)}, {dict(Counter(r.reason for r in skips))}"
         verdict.tally(TIMING + "no timestamp is skipped", due, len(skips), f"{phase.name}: {first}")
     before = (
         [record for s in everyone for record in span.firsts(s, rate) if record.version]
