@@ -83,26 +83,53 @@ hidden byte i;
 
 #define me _pid
 
+/* Seats 2 to 4 never ask, and are alike until they vote. So they are kept sorted by all that is known of them. */
+#define RANK(w) (ledger[w] * 16 + HAS(answered[0], w) * 8 + HAS(answered[1], w) * 4 + HAS(answered[5], w) * 2 + \
+                 HAS(answered[LIVES - 1], w))
+inline put_in_order(w) {
+  if
+  :: RANK(w) < RANK(w + 1) ->
+     i = ledger[w]; ledger[w] = ledger[w + 1]; ledger[w + 1] = i;
+     for (i : 0 .. LIVES - 1) {
+       answered[i] = (HAS(answered[i], w) == HAS(answered[i], w + 1) -> answered[i] : answered[i] ^ (3 << w))
+     }
+  :: else
+  fi
+}
+
+/* Forgets what can no longer matter: what a life has been told that its own ledger holds, and the answers of
+ * a life that knows of its successor, as it will never act on them. */
+inline tidy() {
+  for (i : 0 .. LIVES - 1) {
+    if
+    :: HAS(SUPERSEDED(i), i) -> told[i] = REBOOTED(i); answered[i] = 0; unsettled[i] = 0
+    :: else
+    fi;
+    told[i] = told[i] & ~ledger[i]
+  }
+  put_in_order(2); put_in_order(3); put_in_order(2)
+}
+
 inline ask(witness, news) {
   ledger[me] = ledger[me] | news;
   ledger[witness] = ledger[witness] | news;
   told[me] = told[me] | ledger[witness];
   answered[me] = answered[me] | BIT(witness);
-  unsettled[me] = unsettled[me] | (BIT(witness) & ~settled)
+  unsettled[me] = unsettled[me] | (BIT(witness) & ~settled);
+  tidy()
 }
 
 inline act_on_answers() {
   ledger[me] = KNOWN(me);
   told[me] = 0;
   answered[me] = 0;
-  unsettled[me] = 0
+  unsettled[me] = 0;
+  tidy()
 }
 
 /* Knowledge only ever blocks a life, so answers beyond those that it will count are left out. */
 #define ASKED(life) (SIZE(answered[life]) + SIZE(answered[life] >> 5))
-/* Seats 2 to 4 are alike until they vote, so they are first asked in that order. */
-#define IN_ORDER(w) ((w != 3 || ledger[2]) && (w != 4 || ledger[3]))
-#define MAY_ASK(w) (HAS(started, w) && IN_ORDER(w) && !HAS(answered[me], w) && !HAS(SUPERSEDED(me), me) && \
+#define MAY_ASK(w) (HAS(started, w) && !HAS(answered[me], w) && !HAS(SUPERSEDED(me), me) && \
                     (ASKED(me) < 3 || (ASKED(me) == 3 && unsettled[me])))
 #define REGISTER(w) \
   d_step { HAS(started & ~settled, me) && SEAT(w) != SEAT(me) && MAY_ASK(w) -> ask(w, REBOOTED(SEAT(me))) }
