@@ -17,6 +17,7 @@ constexpr Duration between_sealings_least = 250ms;
 constexpr Duration between_sealings_max = 30s;
 constexpr int fetches_per_store = 4;
 constexpr std::size_t fetched_bytes_max = 64 << 20;
+constexpr std::size_t shelving_bytes_max = 64 << 20;  // Passed by one batch at most.
 
 }  // namespace
 
@@ -37,7 +38,7 @@ void Repair::on_tick(Instant now) {
     starting_ = {now, grace};
     for (const NodeId store : site_->nodes_with(Role::store)) expected_back_[store] = {now, grace};
   }
-  if (!pass_ && !shelving_ && keeper_.is_open() && next_pass_.passed(now)) call_roll(now);
+  if (!pass_ && shelving_bytes_ == 0 && keeper_.is_open() && next_pass_.passed(now)) call_roll(now);
 }
 
 void Repair::on_link_up(NodeId store) {
@@ -251,8 +252,12 @@ void Repair::compare_window(Instant now, Window window,
 }
 
 void Repair::next_difference(Instant now) {
-  if (pass_->differences.empty())
-    return pass_->next_page < archive::window_end ? survey_page(now) : finish_pass(now);
+  const bool all_fetched = pass_->differences.empty() && pass_->next_page >= archive::window_end;
+  pass_->awaits_shelf = all_fetched ? shelving_bytes_ > 0 : shelving_bytes_ > shelving_bytes_max;
+  if (pass_->awaits_shelf) return;
+  if (all_fetched) return finish_pass(now);
+  if (!pass_->to_fetch.empty()) return fetch_round(now);
+  if (pass_->differences.empty()) return survey_page(now);
   const Window window = pass_->differences.front().window;
   const archive::ListBlocks request{
       0, {archive::first_slot_of(window), archive::first_slot_of(window + 1)}, true, true, true};
@@ -311,9 +316,9 @@ void Repair::plan_fetches(const std::map<NodeId, archive::WindowListing>& listin
 void Repair::fetch_round(Instant now) {
   Pass& pass = *pass_;
   std::erase_if(pass.to_fetch, [](const auto& source) { return source.second.empty(); });
-  if (!pass.to_fetch.empty() && keeper_.room_bytes() <= pass.fetched_bytes) {
+  if (!pass.to_fetch.empty() && keeper_.room_bytes() <= pass.fetched_bytes + shelving_bytes_) {
     pass.to_fetch.clear();
-    pass.missed_blocks = true;
+    pass.differences.front().missed_blocks = true;
   }
   if (pass.to_fetch.empty() || pass.fetched_bytes >= fetched_bytes_max) return shelve_fetched(now);
 
@@ -341,7 +346,7 @@ void Repair::fetch_round(Instant now) {
       for (std::size_t at = 0; at < std::min(blocks.size(), wanted.size()); ++at) {
         archive::EncodedBlock& block = blocks[at];
         // Without damage, a block that has changed since it was listed has only grown.
-        pass_->missed_blocks |=
+        pass_->differences.front().missed_blocks |=
             block.bytes.empty() || (block.damaged && block.fingerprint != wanted[at].fingerprint);
         if (block.bytes.empty()) continue;
         pass_->fetched_bytes += block.bytes.size();
@@ -354,36 +359,53 @@ void Repair::fetch_round(Instant now) {
 
 void Repair::shelve_fetched(Instant now) {
   Pass& pass = *pass_;
-  if (!pass.fetched.empty()) {
-    copied_bytes_ += static_cast<double>(std::exchange(pass.fetched_bytes, 0));
-    shelving_ = true;
-    keeper_.add(pass.differences.front().window, std::exchange(pass.fetched, {}),
-                [this, same = pass_](Instant when, std::optional<bool> changed) {
-                  shelving_ = false;
-                  if (pass_ != same) return;
-                  if (!changed) {
-                    next_pass_ = {when, between_passes};
-                    return abandon_pass();
-                  }
-                  for (const auto& [shard, compared] : pass_->differences.front().shards) {
-                    if (*changed) standing_[shard].whole_among = 0;
-                  }
-                  fetch_round(when);
+  Difference& difference = pass.differences.front();
+  if (const std::size_t bytes = std::exchange(pass.fetched_bytes, 0); bytes > 0) {
+    copied_bytes_ += static_cast<double>(bytes);
+    shelving_bytes_ += bytes;
+    difference.last_batch = ++pass.batches;
+    keeper_.add(difference.window, std::exchange(pass.fetched, {}),
+                [this, same = pass_, difference, bytes](Instant when, std::optional<bool> changed) {
+                  shelving_bytes_ -= bytes;
+                  if (pass_ == same) on_shelved(when, difference, changed);
                 });
-    return;
   }
-  const Difference difference = std::move(pass.differences.front());
-  pass.differences.pop_front();
-  const bool missed = std::exchange(pass.missed_blocks, false);
-  for (const auto& [shard, compared] : difference.shards) {
-    if (missed) {
-      pass.duties[shard].left_work = true;
-    } else {
-      settled_[{difference.window, shard}] = compared;
-    }
+  if (pass.to_fetch.empty()) {
+    pass.fetched_differences.push_back(std::move(difference));
+    pass.differences.pop_front();
+    settle_shelved();
   }
-  if (difference.writes_off_damage && !missed) keeper_.write_off(difference.window, pass.damage_count);
   next_difference(now);
+}
+
+void Repair::on_shelved(Instant now, const Difference& difference, std::optional<bool> changed) {
+  if (!changed) {
+    next_pass_ = {now, between_passes};
+    return abandon_pass();
+  }
+  for (const auto& [shard, compared] : difference.shards) {
+    if (*changed) standing_[shard].whole_among = 0;
+  }
+  ++pass_->batches_shelved;
+  settle_shelved();
+  if (pass_->awaits_shelf) next_difference(now);
+}
+
+void Repair::settle_shelved() {
+  Pass& pass = *pass_;
+  for (auto& fetched = pass.fetched_differences;
+       !fetched.empty() && fetched.front().last_batch <= pass.batches_shelved; fetched.pop_front()) {
+    const Difference& difference = fetched.front();
+    for (const auto& [shard, compared] : difference.shards) {
+      if (difference.missed_blocks) {
+        pass.duties[shard].left_work = true;
+      } else {
+        settled_[{difference.window, shard}] = compared;
+      }
+    }
+    if (difference.writes_off_damage && !difference.missed_blocks)
+      keeper_.write_off(difference.window, pass.damage_count);
+  }
 }
 
 void Repair::finish_pass(Instant now) {

@@ -46,6 +46,8 @@ class Repair {
     Window window = 0;
     std::map<std::size_t, Fingerprint> shards;  // Each with a fingerprint of what the others hold.
     bool writes_off_damage = false;
+    bool missed_blocks = false;
+    std::uint64_t last_batch = 0;  // It is settled once that is on the shelf.
   };
   struct Pass {
     std::map<NodeId, archive::SurveyReply> present;  // This store too.
@@ -58,7 +60,11 @@ class Repair {
     std::map<NodeId, std::deque<archive::BlockInfo>> to_fetch;
     std::vector<Addition> fetched;
     std::size_t fetched_bytes = 0;
-    bool missed_blocks = false;
+    // Fetching goes on while batches are written, in order.
+    std::uint64_t batches = 0;
+    std::uint64_t batches_shelved = 0;
+    std::deque<Difference> fetched_differences;
+    bool awaits_shelf = false;
   };
 
   void call_roll(Instant now);
@@ -72,6 +78,8 @@ class Repair {
   void plan_fetches(const std::map<NodeId, archive::WindowListing>& listings);
   void fetch_round(Instant now);
   void shelve_fetched(Instant now);
+  void on_shelved(Instant now, const Difference& difference, std::optional<bool> changed);
+  void settle_shelved();
   void finish_pass(Instant now);
   void abandon_pass();
 
@@ -97,7 +105,7 @@ class Repair {
   std::set<NodeId> linked_;
   std::map<NodeId, archive::Deadline> expected_back_;
   std::shared_ptr<Pass> pass_;
-  bool shelving_ = false;
+  std::size_t shelving_bytes_ = 0;
   archive::Deadline starting_;
   archive::Deadline next_pass_;
   // Sealing early is costly for the others, so a store that keeps falling short asks ever more rarely.

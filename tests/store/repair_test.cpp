@@ -128,7 +128,7 @@ TEST(CatchUp, AWriterThatMissedALostDiskDoesNotCountThatStore) {
   rig.stores[0]->start();
   ASSERT_TRUE(rig.world.run_until([&] { return Rig::status(rig.stores[0])["caught_up"] == true; }, 700ms));
   for (const std::size_t other : {1, 2}) rig.world.mend(writer, *rig.stores[other]);
-  rig.world.run_for(100ms);
+  rig.world.run_for(1500ms);
   EXPECT_EQ(rig.offered[ticket].outcome, std::nullopt);
   rig.world.mend_all();
   ASSERT_TRUE(rig.wait_all_saved());

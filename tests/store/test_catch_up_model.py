@@ -9,10 +9,10 @@ import pytest
 MODEL = Path(__file__).parents[2] / "models" / "catch_up.pml"
 
 
-def search(folder: Path, *definitions: str) -> str:
+def search(folder: Path, *definitions: str, order: str = "-m4000000") -> str:
     shutil.copy(MODEL, folder)
     command = ["spin", *(f"-D{name}" for name in definitions), "-search", "-O1", "-DSAFETY",
-               "-DNOREDUCE", "-E", "-m4000000", MODEL.name]
+               "-DNOREDUCE", "-E", order, MODEL.name]
     return subprocess.run(command, cwd=folder, capture_output=True, text=True, check=False).stdout
 
 
@@ -31,4 +31,4 @@ def test_without_a_rule_of_the_stores_a_read_can_miss_one(tmp_path: Path, defini
 
 @pytest.mark.parametrize("definition", ["KEEP_OLD_ANSWERS", "NO_ROUNDS", "QUIET_NEW_LINKS"])
 def test_without_a_rule_of_the_writers_a_read_can_miss_one(tmp_path: Path, definition: str) -> None:
-    assert "assertion violated" in search(tmp_path, definition, "SLOW_STORES=0")
+    assert "assertion violated" in search(tmp_path, definition, "SLOW_STORES=0", order="-DBFS")

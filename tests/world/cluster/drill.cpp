@@ -83,8 +83,8 @@ class Drill {
     for (SimulatedHost* host : {&first, second}) host->start();
   }
 
-  // A store answers, loses its disk and catches up, before the writers hear of that or reach the others. Two
-  // more are then destroyed, before any repair.
+  // A store answers, loses its disk and catches up, before the writers hear of that or reach two others.
+  // Those are then destroyed, before any repair.
   void lose_a_disk_unnoticed() {
     std::vector<SimulatedHost*> others = cluster_.with(Role::store);
     const auto take_one = [&] {
@@ -104,13 +104,14 @@ class Drill {
     victim.start();
     const auto caught_up = [&] { return victim.node().status(victim.now())["caught_up"] == true; };
     for (int step = 0; step < 40 && !caught_up(); ++step) world_.run_for(10ms);
+    const std::array reached{take_one(), take_one()};
     for (const SimulatedHost* writer : cluster_.with(Role::concentrator)) {
-      for (const SimulatedHost* store : others) world_.mend(*writer, *store);
+      for (const SimulatedHost* store : reached) world_.mend(*writer, *store);
     }
-    world_.run_for(600ms);
+    world_.run_for(1300ms);  // The other links break, and lose what they held.
     world_.mend_all();
     if (!caught_up()) return;
-    for (SimulatedHost* store : {take_one(), take_one()}) {
+    for (SimulatedHost* store : reached) {
       tell_(cluster_.name_of(*store) + " is destroyed");
       store->cut_power();
     }
