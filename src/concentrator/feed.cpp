@@ -35,6 +35,9 @@ void Feed::on_wanted(Instant now, NodeId estimator, wire::FeedWanted wanted) {
   replica.last_heard = now;
   const wire::FeedWanted before = std::exchange(replica.wanted, wanted);
   if (before.turns == wanted.turns) return;
+  for (int turn = 0; turn < wire::feed_turns; ++turn) {
+    if (before.wants(turn)) replica.wanted_through[turn] = rate_.at_or_before(now);
+  }
   const Slot oldest = rate_.at_or_after(now - wire::feed_resend_span);
   for (const RecentSlot& recent : recent_) {
     if (recent.slot < oldest || !wanted.wants(recent.slot) || before.wants(recent.slot)) continue;
@@ -46,8 +49,9 @@ void Feed::on_wanted(Instant now, NodeId estimator, wire::FeedWanted wanted) {
 void Feed::add(Instant now, const wire::FrameRecord& record, bool on_time) {
   if (rate_.time_of(record.slot) < now - wire::feed_resend_span) {
     for (auto& [estimator, replica] : replicas_) {
-      if (replica.wanted.wants(record.slot) && replica.late.size() < late_bytes_max)
-        wire::append(replica.late, record);
+      const bool wanted = replica.wanted.wants(record.slot) ||
+                          record.slot <= replica.wanted_through[record.slot % wire::feed_turns];
+      if (wanted && replica.late.size() < late_bytes_max) wire::append(replica.late, record);
     }
     return;
   }

@@ -32,6 +32,8 @@ class Feed {
  private:
   struct Replica {
     wire::FeedWanted wanted;
+    // By turn. Only an estimate's author corrects it, so it needs late frames after it has given up the turn.
+    std::array<Slot, wire::feed_turns> wanted_through{};
     Bytes live, late;  // Records that wait to be sent.
     bool urgent = false;
     Instant late_sent, last_sent, last_heard;

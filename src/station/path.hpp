@@ -44,6 +44,7 @@ struct Path {
   Duration round_trip{};
   Duration last_heard{};
   Duration last_good{};
+  Duration last_bad{};
   wire::ConcentratorState state{};
   std::optional<Duration> unanswered_since;
 

@@ -21,6 +21,8 @@ constexpr Duration shared_forwarding_patience = 2s;
 constexpr Duration shared_saving_patience = 10s;
 // Concentrators report such a trouble, and its end, at slightly different moments.
 constexpr Duration report_spread = 500ms;
+// A concentrator that has just woken or started calls itself working before all its links are back.
+constexpr Duration probation = 1s;
 constexpr Duration refusal_time_max = 1s;
 constexpr Duration surplus_linger = 2s;  // Lets the last acknowledgements come in.
 constexpr Duration redial_min = 250ms;
@@ -187,16 +189,21 @@ void Paths::renew_one_path() {
 void Paths::choose_live_paths() {
   PathSet live = 0;
   PathSet good = 0;
-  for (const Health health : {Health::good, Health::not_saving, Health::not_forwarding, Health::silent}) {
+  const auto take_those = [&](const auto& condition) {
     for (const std::size_t place : order_) {
-      if (paths_[place].health(clock_) != health) continue;
-      if (health == Health::good) {
-        good |= bit_of(paths_[place]);
-        paths_[place].last_good = clock_;
-      }
-      if (std::popcount(live) < required_) live |= bit_of(paths_[place]);
+      if (std::popcount(live) < required_ && condition(paths_[place])) live |= bit_of(paths_[place]);
     }
+  };
+  for (Path& path : paths_) {
+    const bool is_good = path.health(clock_) == Health::good;
+    (is_good ? path.last_good : path.last_bad) = clock_;
+    if (is_good) good |= bit_of(path);
   }
+  take_those([&](const Path& path) {
+    return (good & bit_of(path)) != 0 && (path.live || clock_ - path.last_bad >= probation);
+  });
+  for (const Health health : {Health::good, Health::not_saving, Health::not_forwarding, Health::silent})
+    take_those([&](const Path& path) { return path.health(clock_) == health; });
   for (Path& path : paths_) {
     const bool is_live = (live & bit_of(path)) != 0;
     if (is_live != path.live || good != good_paths_) path.resend_cursor = 0;

@@ -48,8 +48,23 @@ TEST(Failover, WithOnePathAStationIsBackWithinASecondAndFillsTheGap) {
     EXPECT_LE(region.count_late(1, slots), 60U);
     for (const Slot slot : slots)
       ASSERT_FALSE((region.estimator().copies[{1, slot}].empty())) << slot - slots[0];
+    heal(region);
+    EXPECT_EQ(region.count_late(1, region.run(5s)), 0U);
+    EXPECT_EQ(region.station(1).sender.live_paths(), region.concentrators({0}));
     region.expect_all_acknowledged(1);
   }
+}
+
+TEST(Failover, AReplicaThatHasGivenUpItsTurnsStillGetsTheGap) {
+  Region region({Signing::none}, 1);
+  region.concentrator(0).freeze();
+  const Slot first = rate.at_or_after(region.world.now());
+  region.world.run_for(150ms);
+  const Slot end = rate.at_or_before(region.world.now());
+  region.estimator().wanted.turns = 0;
+  const std::vector<Slot> later = region.run(3s);
+  for (Slot slot = first; slot < end; ++slot) EXPECT_FALSE((region.estimator().copies[{1, slot}].empty()));
+  EXPECT_TRUE((region.estimator().copies[{1, later[20]}].empty()));
 }
 
 TEST(Failover, ADrainingConcentratorSendsItsStationsElsewhereWithNoGap) {
@@ -83,6 +98,47 @@ TEST(Outage, TwoMinutesAreBackfilledBehindLiveFrames) {
   EXPECT_LT(region.station(1).sender.unsettled(), 10U);
   EXPECT_TRUE((region.estimator().copies[{1, missed[100]}].empty()));
   region.expect_all_acknowledged(1);
+}
+
+TEST(Outage, BackfillGoesStationByStationAndAShortGapDoesNotWaitForLongOnes) {
+  Region region(std::vector(12, Signing::none));
+  const auto cut_off = [&](StationId id) {
+    for (int i = 0; i < 3; ++i)
+      region.world.cut(*region.hosts[Role::station][id - 1], region.concentrator(i));
+  };
+  for (StationId id = 1; id < 12; ++id) cut_off(id);
+  region.world.run_for(50s);
+  cut_off(12);
+  region.world.run_for(400ms);
+  std::map<Slot, std::set<std::uint32_t>> resenders;  // In each tenth of a second.
+  region.world.on_send = [&](const world::SimulatedHost& from, node::Peer to, ByteView message) {
+    if (to == region.concentrator(0).peer() && from.peer().role == Role::station &&
+        kind_of(message) == wire::LinkFrame::kind && from.self() != 12 &&
+        decode<wire::LinkFrame>(message).way == wire::FrameWay::resent) {
+      resenders[region.world.now().time_since_epoch() / 100ms].insert(from.self());
+    }
+  };
+  region.world.mend_all();
+  region.world.run_for(4s);
+  EXPECT_LT(region.station(12).sender.unsettled(), 10U);
+  EXPECT_GT(region.station(1).sender.unsettled(), 1000U);
+  ASSERT_GT(resenders.size(), 5U);
+  for (const auto& [time, stations] : resenders) EXPECT_LE(stations.size(), 8U);
+  for (StationId id = 1; id <= 12; ++id) region.expect_all_acknowledged(id);
+}
+
+TEST(Outage, AfterARestartOfAllConcentratorsNoSpareIsDialled) {
+  Region region(std::vector(12, Signing::none));
+  for (int i = 0; i < 3; ++i) region.concentrator(i).kill();
+  region.world.run_for(10s);
+  int greetings = 0;
+  region.world.on_send = [&](const world::SimulatedHost& from, node::Peer, ByteView message) {
+    greetings += from.peer().role == Role::station && kind_of(message) == wire::LinkHello::kind ? 1 : 0;
+  };
+  for (int i = 0; i < 3; ++i) region.concentrator(i).start();
+  region.world.run_for(10s);
+  EXPECT_EQ(greetings, 2 * 12);
+  for (StationId id = 1; id <= 12; ++id) region.expect_all_acknowledged(id);
 }
 
 TEST(Datagrams, LossDoublingAndDisorderLoseNothing) {
