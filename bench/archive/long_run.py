@@ -126,7 +126,7 @@ def watch_memory(nodes, seconds):
 def wait_until_ready(command, demo):
     while demo.poll() is None:
         status = json.loads(subprocess.run(command("status", "--json"), capture_output=True).stdout or "{}")
-        if status.get("ready"):
+        if status.get("ready") and all(node["up"] for node in status["nodes"]):
             return status["nodes"]
         time.sleep(0.5)
     sys.exit("the demo ended")

@@ -102,7 +102,7 @@ void expect(const archive::QueryResult& result, std::uint64_t frames, std::uint6
     fmt::print("  (only {} of {} frames)\n", tally.readings, frames);
 }
 
-// Against what few_full_blocks wrote.
+// Against what few_full_blocks wrote: a steady magnitude, and an angle that follows from the slot.
 void expect_plot(const archive::Trend& trend) {
   for (const archive::TrendSeries& series : trend.series) {
     const archive::TrendPoint& first = series.points.front();
@@ -111,7 +111,7 @@ void expect_plot(const archive::Trend& trend) {
     const bool wraps = trend.from_slot % 100'000 + trend.slots_per_point > 100'000;
     const auto is_right = [&](const archive::TrendPoint& point) {
       return point.count > 0 && point.left_out == 0 &&
-             (series.quantity != archive::Quantity::magnitude || std::abs(point.mean - 1) < 0.005);
+             (series.quantity != archive::Quantity::magnitude || std::abs(point.mean / first.mean - 1) < 0.002);
     };
     if (!std::ranges::all_of(series.points, is_right) ||
         (series.quantity == archive::Quantity::angle && !wraps &&

@@ -8,7 +8,7 @@ namespace {
 Command::Run define(CLI::App& app) {
   struct Options : ArchiveOptions {
     std::size_t points = 500;
-    bool verify = false;
+    bool unverified = false;
   };
   auto options = std::make_shared<Options>();
   options->add_site(app);
@@ -16,11 +16,11 @@ Command::Run define(CLI::App& app) {
   options->add_stations(app);
   options->add_channels(app);
   app.add_option("--points", options->points, "How many intervals, at most")->capture_default_str();
-  app.add_flag("--verify", options->verify, "Check every signature, not only where frames conflict");
+  app.add_flag("--unverified", options->unverified, "Check signatures only where frames conflict");
 
   return [options] {
     archive::Query query = options->query();
-    if (!options->verify) query.proofs = archive::Proofs::in_conflicts;
+    if (options->unverified) query.proofs = archive::Proofs::in_conflicts;
     const archive::Trend trend = archive::read_trend(options->reader(), query, options->points);
     const SlotRate rate = options->reader().site()->settings.rate;
     tables::CsvWriter table(
