@@ -1,5 +1,7 @@
 #include "store/open_blocks.hpp"
 
+#include <malloc.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -15,6 +17,8 @@ constexpr Duration dirty_max = 30s;  // Bounds the log at slow frame rates, whos
 constexpr Duration kept_after_use = 1s;
 constexpr std::size_t late_bytes_max = 192 << 20;
 constexpr std::size_t late_windows_max = 256;
+constexpr std::size_t freed_at_once_bytes = 16 << 20;
+constexpr std::size_t worth_returning_bytes = 4 << 20;
 constexpr std::size_t item_overhead_bytes = 24;
 constexpr std::size_t reserved_item_bytes_max = 1 << 10;
 
@@ -165,16 +169,32 @@ void OpenBlocks::end_sealing(Instant now, Window window, bool sealed) {
   } else if (!is_live(now, window)) {
     open.bytes = 0;
     for (const auto& [stream, held] : std::exchange(open.blocks, decltype(open.blocks){})) {
-      if (!held.dirty) continue;
+      if (!held.dirty) {
+        retired_.push_back(held.block);
+        continue;
+      }
       open.blocks[stream] = held;
       open.bytes += memory_of(*held.block);
     }
     open.late = true;
     if (open.blocks.empty()) windows_.erase(window);
+    free_retired();
   }
 }
 
+// The next window's blocks lie among the freed ones, so the heap never shrinks by itself, and every burst
+// would raise it for good. Returning a whole window to the system at once would stall writes for 50 ms.
+void OpenBlocks::free_retired() {
+  std::size_t retired_bytes = 0;
+  for (const BlockPtr& block : retired_) retired_bytes += memory_of(*block);
+  std::size_t freed = 0;
+  for (; !retired_.empty() && freed < std::max(freed_at_once_bytes, retired_bytes / 8); retired_.pop_back())
+    freed += memory_of(*retired_.back());
+  if (freed >= worth_returning_bytes) malloc_trim(0);
+}
+
 void OpenBlocks::evict(Instant now) {
+  free_retired();
   const bool crowded = !has_room_for_late();
   std::erase_if(windows_, [&](const auto& entry) {
     const auto& [window, open] = entry;

@@ -78,6 +78,7 @@ class OpenBlocks {
   };
 
   OpenWindow& open_window(Instant now, Window window);
+  void free_retired();
   void mark_dirty(Instant now, Window window, OpenWindow& open, LogNumber log);
   [[nodiscard]] Instant end_of(Window window) const {
     return rate_.time_of(archive::first_slot_of(window + 1));
@@ -86,6 +87,7 @@ class OpenBlocks {
 
   SlotRate rate_;
   std::map<Window, OpenWindow> windows_;
+  std::vector<BlockPtr> retired_;  // Sealed, and freed a share at a time.
 };
 
 }  // namespace meridian::store
