@@ -20,6 +20,7 @@ struct Footer {
   std::uint64_t index_checksum = 0;
   MERIDIAN_FIELDS(magic, format, id, index_bytes, index_checksum)
 };
+constexpr std::size_t entry_bytes = 40;
 constexpr std::size_t footer_bytes = 36;
 constexpr std::size_t trailer_bytes = footer_bytes + sizeof(std::uint64_t);  // With the footer's checksum.
 
@@ -49,7 +50,33 @@ std::optional<SegmentId> SegmentId::parse(const std::string& name) {
   return id.name() == name ? std::optional(id) : std::nullopt;
 }
 
-std::optional<std::vector<IndexEntry>> read_index(File& file, SegmentId id) {
+SegmentIndex::SegmentIndex(Bytes stored) : stored_(std::move(stored)) {
+  if (stored_.size() != sizeof(std::uint32_t) + size() * entry_bytes)
+    throw Malformed("an index has the wrong size");
+}
+
+std::size_t SegmentIndex::size() const { return Reader(stored_).read<std::uint32_t>(); }
+
+IndexEntry SegmentIndex::operator[](std::size_t at) const {
+  return decode<IndexEntry>(ByteView(stored_).subspan(sizeof(std::uint32_t) + at * entry_bytes, entry_bytes));
+}
+
+std::optional<IndexEntry> SegmentIndex::find(Stream stream) const {
+  std::size_t first = 0;
+  for (std::size_t end = size(); first < end;) {
+    const std::size_t middle = (first + end) / 2;
+    const IndexEntry entry = (*this)[middle];
+    if (entry.stream == stream) return entry;
+    if (entry.stream < stream) {
+      first = middle + 1;
+    } else {
+      end = middle;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<SegmentIndex> read_index(File& file, SegmentId id) {
   const std::uint64_t size = file.size();
   if (size < trailer_bytes) return std::nullopt;
   const auto trailer = read_exactly(file, size - trailer_bytes, trailer_bytes);
@@ -62,9 +89,9 @@ std::optional<std::vector<IndexEntry>> read_index(File& file, SegmentId id) {
     throw Error("{} is in format {}, which this release doesn't know", id.name(), footer.format);
   }
   if (footer.index_bytes > size - trailer_bytes) return std::nullopt;
-  const auto index = read_exactly(file, size - trailer_bytes - footer.index_bytes, footer.index_bytes);
+  auto index = read_exactly(file, size - trailer_bytes - footer.index_bytes, footer.index_bytes);
   if (!index || checksum(*index) != footer.index_checksum) return std::nullopt;
-  return decode<std::vector<IndexEntry>>(*index);
+  return SegmentIndex(*std::move(index));
 }
 
 std::optional<Bytes> read_block(File& file, const IndexEntry& entry) {

@@ -33,9 +33,22 @@ struct IndexEntry {
   MERIDIAN_FIELDS(stream, fingerprint, offset, size, checksum)
 };
 
+// By stream, and left as it is stored: a plot of an hour wants one entry from each of 422 indexes.
+class SegmentIndex {
+ public:
+  explicit SegmentIndex(Bytes stored);  // Throws Malformed.
+
+  [[nodiscard]] std::size_t size() const;
+  [[nodiscard]] IndexEntry operator[](std::size_t at) const;
+  [[nodiscard]] std::optional<IndexEntry> find(Stream stream) const;
+
+ private:
+  Bytes stored_;
+};
+
 // Both return nothing if the bytes are damaged or can't be read. The first throws Error for a sound segment
 // in a format that this release doesn't know, which must not be mistaken for damage and removed.
-std::optional<std::vector<IndexEntry>> read_index(File& file, SegmentId id);
+std::optional<SegmentIndex> read_index(File& file, SegmentId id);
 std::optional<Bytes> read_block(File& file, const IndexEntry& entry);
 
 // The segment exists only once `finish` has returned. Throws DiskError.

@@ -11,7 +11,7 @@ namespace {
 
 using archive::Block;
 
-// Enough for every reader and writer to be in a window of its own. At full size each takes 120 KB.
+// Enough for every reader and writer to be in a window of its own. At full size each takes 90 KB.
 constexpr std::size_t cached_indexes_max = 16;
 constexpr std::size_t segments_per_window_max = 6;
 constexpr std::size_t typical_of_windows = 15;
@@ -19,12 +19,6 @@ constexpr std::uint32_t replaces_none = std::numeric_limits<std::uint32_t>::max(
 
 const char* const expired_file = "expired";
 constexpr std::uint8_t expired_format = 1;
-
-template <class Index>
-auto find_stream(const Index& index, Stream stream) -> decltype(index.data()) {
-  const auto found = std::ranges::lower_bound(index, stream, {}, &IndexEntry::stream);
-  return found != index.end() && found->stream == stream ? &*found : nullptr;
-}
 
 }  // namespace
 
@@ -55,40 +49,32 @@ bool Shelf::has_expired(Window from, Window until) const {
                              [&](const Expired& span) { return span.from < until && from < span.until; });
 }
 
-std::shared_ptr<const Shelf::Index> Shelf::index_of(Window window) {
+std::shared_ptr<const WindowIndex> Shelf::index_of(Window window) {
   for (const auto& [cached, index] : indexes_) {
     if (cached == window) return index;
   }
   const Shelved* found = catalogue_.find(window);
-  if (found == nullptr) return std::make_shared<const Index>();
+  if (found == nullptr) return std::make_shared<const WindowIndex>();
   const Shelved& shelved = *found;
 
-  Index index;
+  WindowIndex index;
   for (const auto& [generation, bytes] : shelved.segment_bytes) {
     if (shelved.hides(generation, std::nullopt)) continue;
     const SegmentId id{window, generation};
     const auto file = disk_.open(id.name());
-    const auto entries = file ? read_index(*file, id) : std::nullopt;
+    auto entries = file ? read_index(*file, id) : std::nullopt;
     if (!entries) {
       note_damage(window, generation, std::nullopt);
       continue;
     }
-    Index later;
-    later.reserve(entries->size());
-    for (const IndexEntry& entry : *entries) {
-      if (!shelved.hides(generation, entry.stream)) later.push_back({entry, generation});
+    std::set<Stream> damaged;
+    for (const Damage& known : shelved.damage) {
+      if (known.generation == generation && known.block) damaged.insert(known.block->stream);
     }
-    if (index.empty()) {
-      index = std::move(later);
-      continue;
-    }
-    Index both;
-    both.reserve(std::max(later.size(), index.size()));
-    std::ranges::set_union(later, index, std::back_inserter(both), {}, &Location::stream, &Location::stream);
-    index = std::move(both);
+    index.add(generation, *std::move(entries), std::move(damaged));
   }
   if (indexes_.size() == cached_indexes_max) indexes_.pop_front();
-  return indexes_.emplace_back(window, std::make_shared<const Index>(std::move(index))).second;
+  return indexes_.emplace_back(window, std::make_shared<const WindowIndex>(std::move(index))).second;
 }
 
 void Shelf::forget_index(Window window) {
@@ -132,9 +118,9 @@ archive::WindowListing Shelf::list(Window window, std::span<const Stream> stream
   const auto include = [&](const Location& at) {
     listing.blocks.push_back({at.stream, at.fingerprint, at.size});
   };
-  if (streams.empty()) std::ranges::for_each(*index, include);
+  if (streams.empty()) std::ranges::for_each(index->all(), include);
   for (const Stream stream : streams) {
-    if (const Location* location = find_stream(*index, stream)) include(*location);
+    if (const auto location = index->find(stream)) include(*location);
   }
   return listing;
 }
@@ -146,8 +132,7 @@ archive::WindowSummary Shelf::summarize(Window window) {
   Shelved& shelved = *found;
   if (shelved.summary.empty()) {
     std::vector<Bytes> contents(shard_count_);
-    const auto index = index_of(window);
-    for (const Location& at : *index)
+    for (const Location& at : index_of(window)->all())
       Writer{contents[archive::shard_of(at.stream, shard_count_)]}(at.stream, at.fingerprint);
     for (const Bytes& content : contents) {
       shelved.summary.push_back(content.empty() ? Fingerprint{} : archive::fingerprint_of(content));
@@ -156,11 +141,9 @@ archive::WindowSummary Shelf::summarize(Window window) {
   return {window, shelved.is_damaged(), shelved.summary};
 }
 
-std::optional<Shelf::Location> Shelf::find(BlockKey key) {
+std::optional<Location> Shelf::find(BlockKey key) {
   const std::scoped_lock lock(mutex_);
-  const auto index = index_of(key.window);
-  const Location* location = find_stream(*index, key.stream);
-  return location != nullptr ? std::optional(*location) : std::nullopt;
+  return index_of(key.window)->find(key.stream);
 }
 
 std::optional<Bytes> Shelf::read_at(Window window, const Location& location) {
@@ -195,14 +178,14 @@ bool Shelf::is_damaged(BlockKey key) const {
 }
 
 std::uint64_t Shelf::scrub(Window window) {
-  std::shared_ptr<const Index> index;
+  std::shared_ptr<const WindowIndex> index;
   {
     const std::scoped_lock lock(mutex_);
     forget_index(window);
     index = index_of(window);
   }
   std::uint64_t checked = 0;
-  for (const Location& location : *index) checked += read_at(window, location) ? location.size : 0;
+  for (const Location& location : index->all()) checked += read_at(window, location) ? location.size : 0;
   return checked;
 }
 
@@ -275,7 +258,7 @@ void Shelf::install(SegmentId id, std::uint64_t bytes, std::uint32_t replaces_fr
 
 // Rewrites the latest segments as one, if there are too many or some hold damage that has been made good.
 void Shelf::tidy(Window window) {
-  std::shared_ptr<const Index> index;
+  std::shared_ptr<const WindowIndex> index;
   std::uint32_t from = 0;
   std::uint64_t damage_before = 0;
   {
@@ -284,9 +267,8 @@ void Shelf::tidy(Window window) {
     if (shelved.damage.empty() && shelved.segment_bytes.size() <= segments_per_window_max) return;
     index = index_of(window);
     for (Damage& known : shelved.damage) {
-      const Location* now =
-          known.standing && known.block ? find_stream(*index, known.block->stream) : nullptr;
-      if (now == nullptr || now->fingerprint != known.block->fingerprint) continue;
+      const auto now = known.standing && known.block ? index->find(known.block->stream) : std::nullopt;
+      if (!now || now->fingerprint != known.block->fingerprint) continue;
       known.standing = false;
       --damage_standing_;
     }
@@ -303,7 +285,7 @@ void Shelf::tidy(Window window) {
   }
   const SegmentId id = next_segment(window);
   SegmentWriter writer(disk_, id);
-  for (const Location& location : *index) {
+  for (const Location& location : index->all()) {
     if (location.generation < from) continue;
     const auto bytes = read_at(window, location);
     if (!bytes) return;

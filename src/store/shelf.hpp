@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "store/catalogue.hpp"
+#include "store/window_index.hpp"
 
 namespace meridian::store {
 
@@ -54,11 +55,6 @@ class Shelf {
   [[nodiscard]] std::uint64_t typical_window_bytes() const { return typical_window_bytes_; }  // Lately.
 
  private:
-  struct Location : IndexEntry {
-    std::uint32_t generation = 0;
-  };
-  using Index = std::vector<Location>;  // By stream: the latest sound block of each.
-
   struct Expired {
     Window from = 0;
     Window until = 0;
@@ -66,7 +62,7 @@ class Shelf {
   };
 
   // With the mutex held.
-  std::shared_ptr<const Index> index_of(Window window);
+  std::shared_ptr<const WindowIndex> index_of(Window window);
   void forget_index(Window window);
   void note_damage(Window window, std::uint32_t generation, const std::optional<IndexEntry>& block);
   void publish_totals();
@@ -81,7 +77,8 @@ class Shelf {
   std::size_t shard_count_;
   mutable std::mutex mutex_;
   mutable Catalogue catalogue_;
-  std::deque<std::pair<Window, std::shared_ptr<const Index>>> indexes_;  // Those last read, the oldest first.
+  std::deque<std::pair<Window, std::shared_ptr<const WindowIndex>>>
+      indexes_;  // Those last read, the oldest first.
   std::vector<Expired> expired_;
   std::atomic<std::uint64_t> bytes_{0};
   std::atomic<std::uint64_t> damage_count_{0};

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <set>
+
+#include "store/segment.hpp"
+
+namespace meridian::store {
+
+struct Location : IndexEntry {
+  std::uint32_t generation = 0;
+};
+
+// Where the latest sound block of each stream lies, among one window's segments.
+class WindowIndex {
+ public:
+  // By increasing generation.
+  void add(std::uint32_t generation, SegmentIndex index, std::set<Stream> damaged) {
+    segments_.push_back({generation, std::move(index), std::move(damaged)});
+  }
+
+  [[nodiscard]] std::optional<Location> find(Stream stream) const;
+  [[nodiscard]] std::vector<Location> all() const;  // By stream.
+
+ private:
+  struct Segment {
+    std::uint32_t generation = 0;
+    SegmentIndex index;
+    std::set<Stream> damaged;
+  };
+
+  std::vector<Segment> segments_;
+};
+
+}  // namespace meridian::store
