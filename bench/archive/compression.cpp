@@ -2,8 +2,7 @@
 
 #include "archive/block_codec.hpp"
 #include "archive/local_site.hpp"
-#include "c37118/data.hpp"
-#include "frames/station_configuration.hpp"
+#include "grid/base_values.hpp"
 
 namespace meridian::bench {
 namespace {
@@ -13,9 +12,16 @@ double zstd_bytes(const Bytes& bytes, int level) {
   return static_cast<double>(ZSTD_compress(out.data(), out.size(), bytes.data(), bytes.size(), level));
 }
 
-// What no lossless code can beat: the entropy of a float series' white Gaussian noise, in units of each
-// value's last place. Fourth differences remove a smooth signal, and multiply the noise's variance by 70.
-double noise_bytes(const std::vector<float>& series) {
+// What no lossless code can beat: the entropy of white Gaussian noise, in units of the value's last place.
+double entropy_bytes(float value, double sigma) {
+  const double last_place = std::nextafter(std::abs(value), INFINITY) - std::abs(value);
+  return sigma > last_place
+             ? std::log2(sigma / last_place * std::sqrt(2 * std::numbers::pi * std::numbers::e)) / 8
+             : 0;
+}
+
+// Fourth differences remove a smooth signal, and multiply the noise's variance by 70.
+double sigma_of(const std::vector<float>& series) {
   std::vector<double> differences;
   for (std::size_t i = 4; i < series.size(); ++i) {
     differences.push_back(std::abs(double{series[i]} - 4.0 * series[i - 1] + 6.0 * series[i - 2] -
@@ -24,37 +30,51 @@ double noise_bytes(const std::vector<float>& series) {
   if (differences.empty()) return 0;
   std::ranges::sort(differences);
   constexpr double median_of_absolute_normal = 0.6745;
-  const double sigma = differences[differences.size() / 2] / median_of_absolute_normal / std::sqrt(70.0);
-  double bits = 0;
-  for (const float value : series) {
-    const double last_place = std::nextafter(std::abs(value), INFINITY) - std::abs(value);
-    if (sigma > last_place)
-      bits += std::log2(sigma / last_place * std::sqrt(2 * std::numbers::pi * std::numbers::e));
-  }
-  return bits / 8;
+  return differences[differences.size() / 2] / median_of_absolute_normal / std::sqrt(70.0);
 }
 
-double noise_bytes(const archive::Block& block) {
+// In a simulated frame: each channel's real and imaginary part, then the frequency and its rate of change.
+std::vector<float> column_of(const archive::Block& block, std::size_t column) {
   constexpr std::size_t first_float = 16;
-  const auto configuration =
-      frames::parse_configuration(block.frame(0).station, *block.configurations().front().bytes);
-  double bytes = 0;
-  for (std::size_t column = 0; column < 2 * configuration->pmu().phasors.size() + 2; ++column) {
-    std::vector<float> series;
-    series.reserve(block.size());
-    for (std::size_t index = 0; index < block.size(); ++index) {
-      series.push_back(std::bit_cast<float>(__builtin_bswap32(
-          Reader(block[index].body.subspan(first_float + 4 * column)).read<std::uint32_t>())));
-    }
-    bytes += noise_bytes(series);
+  std::vector<float> series;
+  series.reserve(block.size());
+  for (std::size_t index = 0; index < block.size(); ++index) {
+    series.push_back(std::bit_cast<float>(__builtin_bswap32(
+        Reader(block[index].body.subspan(first_float + 4 * column)).read<std::uint32_t>())));
   }
-  return bytes;
+  return series;
 }
+
+// In bytes, found in two independent ways.
+struct Noise {
+  double phasors_as_stated = 0;  // From the sigmas of channels.csv.
+  double phasors = 0;            // This and the next from the data alone.
+  double frequencies = 0;
+
+  void add(const grid::Model& model, const archive::Block& block) {
+    const grid::Station& station = model.stations[model.find_station(block.frame(0).station)];
+    for (int column = 0; column < 2 * station.channel_count + 2; ++column) {
+      const std::vector<float> series = column_of(block, column);
+      const bool of_phasor = column < 2 * station.channel_count;
+      const double sigma = sigma_of(series);
+      for (const float value : series) (of_phasor ? phasors : frequencies) += entropy_bytes(value, sigma);
+      if (!of_phasor) continue;
+      const grid::Channel& channel = model.channels[station.first_channel + column / 2];
+      const double absolute = channel.sigma_pu * grid::base_value_of(model.network, channel);
+      const std::vector<float> other_part = column_of(block, column ^ 1);
+      for (std::size_t row = 0; row < series.size(); ++row) {
+        const double relative = channel.sigma_rel * std::hypot(series[row], other_part[row]);
+        phasors_as_stated += entropy_bytes(series[row], std::hypot(absolute, relative) / std::numbers::sqrt2);
+      }
+    }
+  }
+};
 
 }  // namespace
 
-void measure_compression(std::span<const archive::Block> blocks) {
-  double frames = 0, raw = 0, fast = 0, best = 0, transposed = 0, ours = 0, noise = 0, signatures = 0;
+void measure_compression(const grid::Model& model, std::span<const archive::Block> blocks) {
+  double frames = 0, raw = 0, fast = 0, best = 0, transposed = 0, ours = 0, signatures = 0;
+  Noise noise;
   double encode_ms = 0, decode_ms = 0;
   for (std::size_t at = 0; at < blocks.size(); at += 1 + blocks.size() / 200) {
     const archive::Block& block = blocks[at];
@@ -62,7 +82,8 @@ void measure_compression(std::span<const archive::Block> blocks) {
     for (std::size_t index = 0; index < block.size(); ++index) {
       Writer(rows).raw(block[index].body);
       Writer(rows).raw(block[index].proof);
-      signatures += static_cast<double>(block[index].proof.empty() ? 0 : block[index].proof.size() - 2);
+      constexpr double signature_bytes = 63;  // A point of 252 bits, and a number of as many.
+      signatures += block[index].proof.empty() ? 0 : signature_bytes;
     }
     Bytes columns;
     const std::size_t width = rows.size() / block.size();
@@ -80,15 +101,18 @@ void measure_compression(std::span<const archive::Block> blocks) {
     best += zstd_bytes(rows, 19);
     transposed += zstd_bytes(columns, 3);
     ours += static_cast<double>(encoded.size());
-    noise += noise_bytes(block);
+    noise.add(model, block);
   }
   fmt::print(
       "bytes a frame: raw {:.1f}; zstd -3 {:.1f}; zstd -19 {:.1f}; byte columns and zstd -3 {:.1f}; "
       "stored, with path, delay and configuration, {:.1f}\n",
       raw / frames, fast / frames, best / frames, transposed / frames, ours / frames);
   fmt::print(
-      "  of which noise {:.1f} and signatures {:.1f}; encodes at {:.0f} MB/s, decodes at {:.0f} MB/s\n",
-      noise / frames, signatures / frames, raw / encode_ms / 1e3, raw / decode_ms / 1e3);
+      "  of which the phasors' noise {:.1f} ({:.1f} by their stated sigmas), the frequencies' {:.1f} and "
+      "signatures {:.1f}; "
+      "encodes at {:.0f} MB/s, decodes at {:.0f} MB/s\n",
+      noise.phasors / frames, noise.phasors_as_stated / frames, noise.frequencies / frames,
+      signatures / frames, raw / encode_ms / 1e3, raw / decode_ms / 1e3);
 }
 
 }  // namespace meridian::bench

@@ -35,7 +35,7 @@ struct QueryOptions {
 void measure_queries(const QueryOptions& options);
 
 // Of one window of all stations.
-void measure_compression(std::span<const archive::Block> blocks);
+void measure_compression(const grid::Model& model, std::span<const archive::Block> blocks);
 
 template <class Work>
 double milliseconds_of(const Work& work) {

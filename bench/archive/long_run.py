@@ -3,6 +3,7 @@
     /usr/bin/python3 bench/archive/long_run.py build/meridian FOLDER [--seconds 600] [demo's options]
 
 It exits with 1 unless every timestamp had one estimate, and every acknowledged frame came back exactly once.
+It also has `meridian replay` confirm a second of estimates.
 The simulator's record goes through a pipe, so only the site takes disk space: 60 MB/s at 11,000 buses.
 """
 
@@ -165,6 +166,9 @@ def measure(command, demo, folder, seconds):
             for slot in {slot for _, slot in frames.sampled_values}:
                 listing = command("export", "--format", "frames", "--from", iso(slot), "--to", iso(slot + 1))
                 samples[slot] = list(csv.DictReader(subprocess.check_output(listing, text=True).splitlines()))
+            middle = span[len(span) // 2]
+            replay = command("replay", "--from", iso(middle), "--to", iso(middle + RATE))
+            good &= subprocess.run(replay, stdout=subprocess.DEVNULL).returncode == 0
         finally:
             watch.terminate()
         demo.send_signal(signal.SIGINT)

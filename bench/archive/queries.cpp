@@ -111,7 +111,8 @@ void expect_plot(const archive::Trend& trend) {
     const bool wraps = trend.from_slot % 100'000 + trend.slots_per_point > 100'000;
     const auto is_right = [&](const archive::TrendPoint& point) {
       return point.count > 0 && point.left_out == 0 &&
-             (series.quantity != archive::Quantity::magnitude || std::abs(point.mean / first.mean - 1) < 0.002);
+             (series.quantity != archive::Quantity::magnitude ||
+              std::abs(point.mean / first.mean - 1) < 0.002);
     };
     if (!std::ranges::all_of(series.points, is_right) ||
         (series.quantity == archive::Quantity::angle && !wraps &&
@@ -227,7 +228,7 @@ void measure_queries(const QueryOptions& options) {
   const archive::SlotRange last{archive::first_slot_of(sealed_until - 1),
                                 archive::first_slot_of(sealed_until)};
   archive::ArchiveReader reader = local.reader(options.threads);
-  reader.read_frames(last, {}, measure_compression);
+  reader.read_frames(last, {}, [&](auto blocks) { measure_compression(*local.site->model_at(0), blocks); });
   reader.read_estimates({last.from, last.from + 1}, [](Slot slot, std::uint32_t version, ByteView bytes) {
     archive::Block block({archive::window_of(slot), archive::estimate_stream(slot)});
     block.insert({slot, version, bytes});

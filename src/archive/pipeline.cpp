@@ -9,7 +9,7 @@ namespace {
 
 constexpr std::size_t jobs_per_thread = 8;
 constexpr Duration bulk_after = 500ms;
-constexpr int bulk_niceness = 15;
+constexpr int bulk_niceness = 10;
 
 }  // namespace
 
