@@ -20,8 +20,10 @@ constexpr double rounding_max_sigmas = 3e-4;
 // Any positive weight would do for a pin; one like its neighbours' keeps the matrix well scaled.
 constexpr double pin_weight_min = 1e6;
 
-// Keeps a pivot from vanishing when constraints repeat each other, as they do in an island without shunts.
 constexpr double slack_min = 1e-16;
+// When constraints repeat each other, as they do in an island without shunts, the last one's pivot is only
+// the slack. Its reciprocal would drown the variances near it in rounding, so this scale holds it at 1e-13.
+constexpr double multiplier_scale = 10;
 
 // The slack r of a constraint. One that needs hardly more weight than w is cut off from its multiplier.
 struct Split {
@@ -79,7 +81,7 @@ void NormalEquations::assemble(int task, const Inputs& inputs) {
   for (const Constraint& constraint : shares_[task].constraints) {
     const Star& star = constraint.star;
     const Split split(inputs, star.row);
-    at(heads, constraint.multiplier).diagonal -= Pair{split.slack, absent};
+    at(heads, constraint.multiplier).diagonal -= Pair{split.slack, multiplier_scale};
     if (!split.coupled) continue;
     at(heads, constraint.multiplier).value += to_pair(inputs.problem.values_pu[star.row]);
     for (int i = 0; i < star.size; ++i) {

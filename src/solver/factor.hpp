@@ -14,7 +14,7 @@ namespace meridian::solver {
 //
 // The matrix ends up holding the multipliers -L, so that every update is a sum. A head's `diagonal` is the
 // diagonal entry and the column's scale: assembly adds the same to both, and elimination changes only the
-// first, in the end to 1/D. A scale of minus infinity marks a column whose pivot is negative.
+// first, in the end to 1/D. A negative scale marks a column whose pivot is negative.
 class Factor {
  public:
   Factor(Pattern pattern, VectorWidth width);

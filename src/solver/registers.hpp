@@ -25,6 +25,7 @@ struct Twice {
   friend Twice operator-(Twice a, Twice b) { return {a.low - b.low, a.high - b.high}; }
   friend Twice operator*(Twice a, Twice b) { return {a.low * b.low, a.high * b.high}; }
   friend Twice operator*(Twice a, double b) { return {a.low * b, a.high * b}; }
+  friend Twice operator/(Twice a, Twice b) { return {a.low / b.low, a.high / b.high}; }
   friend Twice operator/(double a, Twice b) { return {a / b.low, a / b.high}; }
   Twice operator-() const { return {-low, -high}; }
   void operator+=(Twice other) { *this = *this + other; }
@@ -33,7 +34,7 @@ struct Twice {
 template <class V>
 constexpr bool is_register = !std::is_class_v<V>;
 template <class V>
-constexpr int pairs_in = sizeof(V) / sizeof(Pair);
+constexpr int pairs_in = sizeof(V) / (2 * sizeof(double));
 
 template <class V>
 V load(const void* place) {

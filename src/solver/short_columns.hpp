@@ -10,9 +10,11 @@ namespace meridian::solver {
 // positive, and leaves a variance so large that the caller sees the trouble.
 constexpr double pivot_share_min = 1e-14;
 
+// A pivot has the sign of its scale.
 template <class V>
 V reciprocal_of_pivot(V diagonal) {
-  return 1 / at_least(real_twice(diagonal), imaginary_twice(diagonal) * pivot_share_min);
+  const V scale = imaginary_twice(diagonal);
+  return scale / at_least(real_twice(diagonal) * scale, scale * scale * pivot_share_min);
 }
 
 // `Count` is an int or a compile-time constant. The targets go by columns of the triangle, the last first.

@@ -90,6 +90,20 @@ TEST(Solver, AgreesWithTheReferenceOnAwkwardGrids) {
   EXPECT_GT(useful_though_unobservable, 50);
 }
 
+// A search found these grids, in which some exact zero injections follow from the others.
+TEST(Solver, GivesRightVariancesBesideConstraintsThatRepeatEachOther) {
+  for (const auto& [seed, buses] : {std::pair{3696, 197}, {4542, 43}, {8658, 19}}) {
+    SCOPED_TRACE(seed);
+    Dice dice(seed);
+    Bench bench = awkward(buses, dice);
+    Solver solver(bench.rows, {.exact_zero_injections = true}, bench.team);
+    for (const double loss : {0.0, 0.2, 0.5}) {
+      const Problem problem = random_problem(bench.model, *bench.rows, {loss, loss, 0.05, 0}, dice);
+      expect_as_reference(bench.model, problem, solver.solve(problem));
+    }
+  }
+}
+
 TEST(Solver, AgreesWithTheReferenceAcrossTasksAndDenseBlocks) {
   Dice dice(1);
   Bench bench = awkward(900, dice);
@@ -213,19 +227,28 @@ TEST(Solver, GivesTheSameBitsWhateverTheThreadsAndHistory) {
 TEST(Solver, GivesTheSameBitsWithEveryVectorWidth) {
   Dice dice(6);
   Bench bench{with_random_stations(awkward_network(800, dice), 0.9, dice)};
-  const Problem problem = random_problem(bench.model, *bench.rows, {}, dice);
-  const Solution expected = Solver(bench.rows, {}, bench.team).solve(problem);
-  ASSERT_TRUE(expected.in_doubt.empty());
-  Flags present(bench.rows->size(), 1);
-  Observability observability(bench.rows);
-  observability.analyse(present, problem.branch_open);
-  for (const VectorWidth width : {VectorWidth::one, VectorWidth::two, VectorWidth::four}) {
-    if (width > widest_vectors()) continue;
-    Solution solution = expected;
-    std::ranges::fill(solution.variances, 0);
-    NormalEquations(bench.rows, {}, bench.team, width)
-        .solve({problem, expected.used, observability.free_buses()}, solution);
-    EXPECT_TRUE(same_bits(expected, solution)) << static_cast<int>(width);
+  for (const bool exact : {false, true}) {
+    const SolverOptions options{.exact_zero_injections = exact};
+    const Problem problem = random_problem(bench.model, *bench.rows, {.model_error = exact ? 0 : 0.02}, dice);
+    Solver solver(bench.rows, options, bench.team);
+    const Solution rough = solver.solve(problem, Want::voltages_only);
+    const Solution expected = solver.solve(problem);
+    ASSERT_TRUE(expected.in_doubt.empty());
+    Observability observability(bench.rows);
+    observability.analyse(Flags(bench.rows->size(), 1), problem.branch_open);
+    const NormalEquations::Inputs inputs{problem, expected.used, observability.free_buses()};
+    for (const VectorWidth width : {VectorWidth::one, VectorWidth::two, VectorWidth::four}) {
+      if (width > widest_vectors()) continue;
+      SCOPED_TRACE(static_cast<int>(width));
+      Solution solution = expected;
+      std::ranges::fill(solution.variances, 0);
+      NormalEquations equations(bench.rows, options, bench.team, width);
+      equations.solve(inputs, solution);
+      EXPECT_TRUE(same_bits(expected, solution));
+      equations.solve_roughly(inputs, solution.voltages_pu);
+      for_each_flag(expected.observable, 1,
+                    [&](BusIndex bus) { ASSERT_EQ(solution.voltages_pu[bus], rough.voltages_pu[bus]); });
+    }
   }
 }
 
