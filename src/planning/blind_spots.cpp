@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 namespace meridian::planning {
 namespace {
@@ -64,6 +65,39 @@ std::vector<grid::BusSet> small_blind_spots(const std::vector<grid::BusSet>& equ
     if (wanted[bus] != 0) spots.merge(search.around(bus));
   }
   return {spots.begin(), spots.end()};
+}
+
+// Gives each bus an equation, by moving others along if need be. The buses that a vain search reaches are a
+// spot.
+std::vector<grid::BusSet> blind_spots_left(const std::vector<grid::BusSet>& equations, const Flags& unseen) {
+  const auto equations_at = grid::sets_holding(equations, unseen.size());
+  std::vector<BusIndex> served(equations.size(), -1);
+  std::vector<BusIndex> asked_by(equations.size());
+  std::vector<BusIndex> searched_for(equations.size(), -1);
+  std::vector<int> own_equation(unseen.size(), -1);
+  std::vector<grid::BusSet> spots;
+  for (BusIndex first = 0; first < std::ssize(unseen); ++first) {
+    if (unseen[first] == 0) continue;
+    grid::BusSet reached{first};
+    int free = -1;
+    for (std::size_t next = 0; next < reached.size() && free < 0; ++next) {
+      for (const int equation : equations_at[reached[next]]) {
+        if (std::exchange(searched_for[equation], first) == first) continue;
+        asked_by[equation] = reached[next];
+        if (served[equation] < 0) {
+          free = equation;
+          break;
+        }
+        reached.push_back(served[equation]);
+      }
+    }
+    if (free < 0) spots.push_back(std::move(reached));
+    while (free >= 0) {
+      served[free] = asked_by[free];
+      free = std::exchange(own_equation[served[free]], free);
+    }
+  }
+  return spots;
 }
 
 }  // namespace meridian::planning

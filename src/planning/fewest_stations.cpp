@@ -7,6 +7,7 @@
 
 #include "planning/blind_spots.hpp"
 #include "planning/integer_program.hpp"
+#include "planning/spot_cover.hpp"
 
 namespace meridian::planning {
 namespace {
@@ -16,6 +17,7 @@ using Entries = std::vector<IntegerProgram::Entry>;
 constexpr int equation_steps = 2;
 constexpr double all_second_views_worth = 0.5;  // Under one station, so that it only breaks ties.
 
+// For targets that are only part of the grid.
 // Every wanted bus is seen by a chosen station or matched to a zero injection, and each of those serves one
 // bus. An equation can serve only if all its buses are known, which other buses may become in the same two
 // ways. Once the stations are whole the matching needn't be: a fractional one implies a whole one.
@@ -77,15 +79,12 @@ class CoverProgram {
   // station once for every bus that it sees there, which leaves the search a weak bound. Gives each station's
   // entries.
   std::vector<Entries> add_blind_spots(std::size_t stations) {
-    std::set<std::set<StationIndex>> choices;
-    for (const grid::BusSet& spot : small_blind_spots(equations_, wanted_)) {
-      std::set<StationIndex> seers;
-      for (const BusIndex bus : spot)
-        seers.insert(observer_.seers_of(bus).begin(), observer_.seers_of(bus).end());
-      if (!seers.empty()) choices.insert(std::move(seers));
-    }
+    std::set<std::vector<StationIndex>> choices;
+    for (const grid::BusSet& spot : small_blind_spots(equations_, wanted_))
+      choices.insert(observer_.seers_into(spot));
+    choices.erase(std::vector<StationIndex>{});
     std::vector<Entries> columns(stations);
-    for (const std::set<StationIndex>& seers : choices) {
+    for (const std::vector<StationIndex>& seers : choices) {
       const int row = program_.add_row(1);
       for (const StationIndex station : seers) columns[station].push_back({row, 1});
     }
@@ -195,10 +194,20 @@ Selection fewest_stations(const grid::Model& model, const std::vector<StationInd
   }
   if (std::ranges::count(wanted, 1) == 0) return selection;
 
-  CoverProgram program(model, observer, known, wanted);
-  if (std::ssize(targets) < std::ranges::count(reachable, 1)) program.reward_second_views(given_flags);
-  program.solve(given_flags, time_limit, selection);
+  bool fits_pattern = true;
+  if (std::ssize(targets) < std::ranges::count(reachable, 1)) {
+    CoverProgram program(model, observer, known, wanted);
+    program.reward_second_views(given_flags);
+    program.solve(given_flags, time_limit, selection);
+  } else {
+    const SpotCover cover =
+        cover_blind_spots(observer, grid::zero_injection_equations(model.network), wanted, time_limit);
+    selection.added = cover.stations;
+    selection.by_pattern = selection.least_by_pattern = cover.least;
+    fits_pattern = cover.complete || cover.stations.empty();
+  }
   complete_exactly(observer, given_flags, wanted, selection.added);
+  if (!fits_pattern) selection.by_pattern = selection.added.size();
   std::ranges::sort(selection.added);
   return selection;
 }

@@ -112,7 +112,7 @@ IntegerProgram::Solution IntegerProgram::solve(Duration time_limit) const {
   const auto time_left = [&] {
     return std::chrono::ceil<Duration>(deadline - std::chrono::steady_clock::now());
   };
-  Solution best = branch_and_bound(time_limit / 3, std::numeric_limits<int>::max());
+  Solution best = branch_and_bound(time_limit / 3);
   if (best.values.empty()) return best;
 
   std::vector<std::vector<int>> by_row(row_least_.size());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <vector>
 
 #include "base/time.hpp"
@@ -25,9 +26,10 @@ class IntegerProgram {
   // If branch and bound can't finish in part of the time, the rest goes to solving one neighbourhood of its
   // best solution after another. A grid's regions hardly interact, which one search tree can't make use of.
   [[nodiscard]] Solution solve(Duration time_limit) const;
+  [[nodiscard]] Solution branch_and_bound(Duration time_limit,
+                                          int nodes_max = std::numeric_limits<int>::max()) const;
 
  private:
-  [[nodiscard]] Solution branch_and_bound(Duration time_limit, int nodes_max) const;
   [[nodiscard]] double cost_of(const std::vector<double>& values) const;
   [[nodiscard]] std::vector<int> neighbourhood(int centre, const std::vector<std::vector<int>>& by_row) const;
   void improve(const std::vector<int>& variables, Duration time_limit, std::vector<double>& values) const;

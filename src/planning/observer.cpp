@@ -1,6 +1,7 @@
 #include "planning/observer.hpp"
 
 #include <algorithm>
+#include <set>
 #include <unordered_set>
 
 namespace meridian::planning {
@@ -48,6 +49,12 @@ std::vector<StationIndex> Observer::stations_near(BusIndex bus, std::size_t coun
     }
   }
   return found;
+}
+
+std::vector<StationIndex> Observer::seers_into(const grid::BusSet& buses) const {
+  std::set<StationIndex> seers;
+  for (const BusIndex bus : buses) seers.insert(seers_[bus].begin(), seers_[bus].end());
+  return {seers.begin(), seers.end()};
 }
 
 Flags Observer::only(const std::vector<StationIndex>& stations) const {

@@ -21,6 +21,8 @@ class Observer {
 
   // The stations that see this bus by themselves.
   [[nodiscard]] const std::vector<StationIndex>& seers_of(BusIndex bus) const { return seers_[bus]; }
+  // Those that see any of these buses, in increasing order.
+  [[nodiscard]] std::vector<StationIndex> seers_into(const grid::BusSet& buses) const;
   [[nodiscard]] const grid::BusSet& sight_of(StationIndex station) const { return sights_[station]; }
 
   // Up to `count` stations not in `except`: the bus's seers, then others by the number of branches between.
