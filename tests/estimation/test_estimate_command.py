@@ -223,3 +223,22 @@ def test_commissioning_proposes_a_table_that_mends_the_readings(ring):
     for rows, header in ((lines, HEADER), ([line + ",yes" for line in ring.lines], HEADER + ",corrected")):
         states = ring.states(rows, channels=mended, header=header)
         assert ring.named() == [] and [phasor(s) for s in states] == pytest.approx([phasor(s) for s in clean])
+
+
+def test_breaker_bits_open_a_branch_or_are_overruled(ring):
+    write(ring.folder / "breakers.csv", "station,bit,bus,branch,closed_when", ["1,B1,1,1,1", "3,B3,3,3,0"])
+    time = ring.readings[0][0]
+    lines = [line for line in ring.lines if line.startswith(time) and ",I1," not in line]
+    breakers = "--breakers", ring.folder / "breakers.csv"
+    ring.states([*lines, f"{time},1,B1,1,", f"{time},3,B3,0,"], *breakers)
+    assert {reason for *_, reason in ring.named()} == {"no value"}
+
+    ring.states([*lines, f"{time},1,b1,0,", f"{time},3,B3,1,0"], *breakers)
+    assert [entry for entry in ring.named() if entry[3] != "no value"] == [
+        ("", "1-2/1", "flagged", "branch open"), ("3", "B3", "excluded", "open, but current flows")]
+
+    ring.states([*lines, f"{time},1,B1,0,", f"{time},1,B1,1,"], *breakers)
+    assert [entry for entry in ring.named() if entry[3] != "no value"] == [("1", "B1", "excluded", "copies differ")]
+
+    done = ring.estimate([f"{time},1,B1,2,"], *breakers)
+    assert done.returncode != 0 and "readings.csv:2" in done.stderr and "must be 0 or 1" in done.stderr

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "grid/base_values.hpp"
 #include "tables/text.hpp"
@@ -42,6 +43,10 @@ ReadingsFile::ReadingsFile(grid::ModelPtr model, tables::CsvReader table, Units 
         std::pair{model_->channels[index].station, tables::lower_case(model_->channels[index].name)}, index);
     followed_by_[index] = (index + 1) % static_cast<grid::ChannelIndex>(followed_by_.size());
   }
+  for (grid::BreakerIndex index = 0; index < std::ssize(model_->breakers); ++index) {
+    const grid::Breaker& breaker = model_->breakers[index];
+    by_name_.emplace(std::pair{breaker.station, tables::lower_case(breaker.bit_name)}, first_bit() + index);
+  }
   if (order == Order::any) {
     sorter_.emplace();
     while (const auto row = parse_row()) sorter_->add(*row);
@@ -65,6 +70,7 @@ grid::ChannelIndex ReadingsFile::find_channel() {
   const auto found = by_name_.find({station, tables::lower_case(name)});
   if (found == by_name_.end())
     table_.fail("station {} has no channel {} in the table of channels", id, tables::excerpt(name));
+  if (found->second >= first_bit()) return found->second;
   // Two of a station's names may differ only in letter case.
   const auto rest = std::span(model_->channels)
                         .subspan(found->second, model_->stations[station].first_channel +
@@ -81,9 +87,15 @@ std::optional<ReadingRow> ReadingsFile::parse_row() {
   const Instant time = table_.time(time_);
   const grid::ChannelIndex channel = find_channel();
   const double magnitude = measured_number(table_, magnitude_);
-  const double angle = to_radians(measured_number(table_, angle_));
   const bool marked = table_.has(quality_) && table_.keyword(quality_) != "good" &&
                       table_.keyword(quality_) != "ok" && table_.text(quality_) != "0";
+  if (channel >= first_bit()) {
+    if (magnitude != 0 && magnitude != 1 && !std::isnan(magnitude))
+      table_.fail("{} is a breaker bit, so its magnitude must be 0 or 1",
+                  tables::excerpt(table_.text(channel_)));
+    return ReadingRow{time, channel, marked, magnitude};
+  }
+  const double angle = to_radians(measured_number(table_, angle_));
   const bool corrected = table_.has(corrected_) && table_.yes_no(corrected_);
   const Complex value = magnitude * Complex{std::cos(angle), std::sin(angle)};
   return ReadingRow{time, channel, marked, corrected ? value : value * model_->channels[channel].correction};
@@ -108,11 +120,25 @@ void ReadingsFile::convert_units(Readings& readings) {
     readings.values_pu[index] /= grid::base_value_of(model_->network, channels[index]);
 }
 
+void ReadingsFile::take_bit(const ReadingRow& row, Readings& readings,
+                            std::map<grid::BreakerIndex, Reason>& unfit) const {
+  if (std::isnan(row.value.real())) return;
+  const grid::BreakerIndex index = row.channel - first_bit();
+  const grid::Breaker& breaker = model_->breakers[index];
+  readings.stations[breaker.station].unusable.reset();
+  const BreakerReading bit =
+      (row.value == 1.0) == breaker.closed_when ? BreakerReading::closed : BreakerReading::open;
+  const BreakerReading earlier = std::exchange(readings.breakers[index], bit);
+  if (earlier != BreakerReading::unknown && earlier != bit) unfit[index] = Reason::copies_differ;
+  if (row.marked) unfit.emplace(index, Reason::marked_in_file);
+}
+
 std::optional<Readings> ReadingsFile::next() {
   if (!ahead_) return std::nullopt;
   Readings readings(*model_, ahead_->time);
   Instant latest = readings.time;
   std::map<grid::ChannelIndex, Reason> excluded;
+  std::map<grid::BreakerIndex, Reason> unfit_bits;
   for (; ahead_ && ahead_->time <= readings.time + same_timestamp; ahead_ = next_row()) {
     if (ahead_->time < latest - same_timestamp) {
       throw OutOfOrder("{}: the rows are not in order of time, and a pipe can't be read again to sort them",
@@ -120,6 +146,10 @@ std::optional<Readings> ReadingsFile::next() {
     }
     readings.time = std::min(readings.time, ahead_->time);
     latest = std::max(latest, ahead_->time);
+    if (ahead_->channel >= first_bit()) {
+      take_bit(*ahead_, readings, unfit_bits);
+      continue;
+    }
     readings.stations[model_->channels[ahead_->channel].station].unusable.reset();
     Complex& value = readings.values_pu[ahead_->channel];
     if (std::isnan(value.real())) {
@@ -131,6 +161,10 @@ std::optional<Readings> ReadingsFile::next() {
   }
   for (const auto& [channel, reason] : excluded)
     readings.remarks.push_back({Subject::channel, channel, Verdict::excluded, reason});
+  for (const auto& [breaker, reason] : unfit_bits) {
+    readings.breakers[breaker] = BreakerReading::unknown;
+    readings.remarks.push_back({Subject::breaker, breaker, Verdict::excluded, reason});
+  }
   convert_units(readings);
   return readings;
 }

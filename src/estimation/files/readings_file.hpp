@@ -27,6 +27,7 @@ class OutOfOrder : public Error {
 // Stamps within a millisecond are one timestamp, as devices round differently. A repeated row is passed over;
 // rows that give one channel two values at one time get it excluded, as does any remark but 'good' or 'ok' in
 // a quality column. Each channel's correction is applied, unless the row's `corrected` column says yes.
+// A row that names a breaker bit has the bit as its magnitude.
 class ReadingsFile {
  public:
   enum class Order : std::uint8_t { by_time, any };
@@ -42,6 +43,11 @@ class ReadingsFile {
   std::optional<ReadingRow> parse_row();
   std::optional<ReadingRow> next_row() { return sorter_ ? sorter_->next() : parse_row(); }
   grid::ChannelIndex find_channel();
+  // In a ReadingRow, the breaker bits are numbered after the channels.
+  [[nodiscard]] grid::ChannelIndex first_bit() const {
+    return static_cast<grid::ChannelIndex>(followed_by_.size());
+  }
+  void take_bit(const ReadingRow& row, Readings& readings, std::map<grid::BreakerIndex, Reason>& unfit) const;
   void convert_units(Readings& readings);
 
   grid::ModelPtr model_;
