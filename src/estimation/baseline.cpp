@@ -92,15 +92,21 @@ bool Baseline::is_tied(BusIndex bus, const Selection& selection) const {
   return true;
 }
 
-void Baseline::examine_patch(BusIndex first, const SignedState& signed_state, const Selection& selection,
-                             Flags& seen) {
-  std::vector<BusIndex> patch{first};
-  std::vector<BusIndex> drifted;
+struct Baseline::Patch {
+  std::vector<BusIndex> buses;
+  std::vector<BusIndex> drifted;  // Of those with no anchor.
+  bool corroborated = false;
+  bool suspect = false;  // It was found before, or a station in it is accused already.
+};
+
+Baseline::Patch Baseline::patch_round(BusIndex first, const SignedState& signed_state,
+                                      const Selection& selection, Flags& seen) {
+  Patch patch{.buses = {first}};
   seen[first] = 1;
   float largest = 0;
   float largest_anchored = 0;
-  for (std::size_t next = 0; next < patch.size(); ++next) {
-    const BusIndex bus = patch[next];
+  for (std::size_t next = 0; next < patch.buses.size(); ++next) {
+    const BusIndex bus = patch.buses[next];
     const float drift_squared = means_[bus].drift_squared;
     if (!is_tied(bus, selection)) {
       forget(bus);
@@ -108,24 +114,38 @@ void Baseline::examine_patch(BusIndex first, const SignedState& signed_state, co
       largest_anchored = std::max(largest_anchored, drift_squared);
     } else if (drift_squared > square(drift_min_pu)) {
       largest = std::max(largest, drift_squared);
-      drifted.push_back(bus);
+      patch.drifted.push_back(bus);
+      patch.suspect |= now_ < means_[bus].held_until;
     }
+    patch.suspect |= std::ranges::any_of(layout_.channels_touching[bus],
+                                         [&](ChannelIndex channel) { return selection.is_accused(channel); });
     for (const BusIndex neighbour : layout_.neighbours_of[bus]) {
       if (means_[neighbour].drift_squared > square(stir_min_pu) && std::exchange(seen[neighbour], 1) == 0)
-        patch.push_back(neighbour);
+        patch.buses.push_back(neighbour);
     }
   }
-  const bool held = std::ranges::any_of(drifted, [&](BusIndex bus) { return now_ < means_[bus].held_until; });
-  const auto has_liar = [&](BusIndex bus) {
-    return std::ranges::any_of(layout_.channels_touching[bus],
-                               [&](ChannelIndex channel) { return selection.is_accused(channel); });
-  };
-  if (!held && std::ranges::none_of(patch, has_liar) &&
-      (drifted.size() < drifted_buses_min || largest_anchored > square(corroborating_share) * largest))
-    return;
-  drifted_.insert(drifted_.end(), drifted.begin(), drifted.end());
-  for (const BusIndex bus : patch) {
-    if (means_[bus].held_until + hold < now_) means_[bus].held_until = now_ + hold;
+  patch.corroborated = largest_anchored > square(corroborating_share) * largest;
+  return patch;
+}
+
+// Anchored buses cut a bend into patches. One large patch gives it away, and the small ones go with it.
+void Baseline::find_drift(const SignedState& signed_state, const Selection& selection) {
+  std::vector<Patch> patches;
+  Flags seen(layout_.bus_count);
+  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
+    if (means_[bus].drift_squared > square(drift_min_pu) && seen[bus] == 0)
+      patches.push_back(patch_round(bus, signed_state, selection, seen));
+  }
+  const bool bent = std::ranges::any_of(patches, [](const Patch& patch) {
+    return !patch.corroborated && patch.drifted.size() >= drifted_buses_min;
+  });
+  drifted_.clear();
+  for (const Patch& patch : patches) {
+    if (patch.drifted.empty() || !(patch.suspect || (bent && !patch.corroborated))) continue;
+    drifted_.insert(drifted_.end(), patch.drifted.begin(), patch.drifted.end());
+    for (const BusIndex bus : patch.buses) {
+      if (means_[bus].held_until + hold < now_) means_[bus].held_until = now_ + hold;
+    }
   }
 }
 
@@ -141,13 +161,7 @@ const std::vector<BusIndex>& Baseline::follow(Instant time, const solver::Soluti
     const auto [first, last] = layout_.channels_of(station);
     if (first < last && selection.in_use(first)) used_at_[station] = time;
   }
-
-  drifted_.clear();
-  Flags seen(layout_.bus_count);
-  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
-    if (means_[bus].drift_squared > square(drift_min_pu) && seen[bus] == 0)
-      examine_patch(bus, signed_state, selection, seen);
-  }
+  find_drift(signed_state, selection);
   return drifted_;
 }
 

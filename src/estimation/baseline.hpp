@@ -27,6 +27,7 @@ class Baseline {
   void forget(BusIndex bus) { means_[bus].known = false; }
 
  private:
+  struct Patch;
   struct Tie {
     ChannelIndex reference = -1;
     BusIndex reference_bus = -1;
@@ -42,8 +43,8 @@ class Baseline {
 
   void tie_to_signed();
   void average(const solver::Solution& solution, float share, BusIndex begin, BusIndex end);
-  void examine_patch(BusIndex first, const SignedState& signed_state, const Selection& selection,
-                     Flags& seen);
+  Patch patch_round(BusIndex first, const SignedState& signed_state, const Selection& selection, Flags& seen);
+  void find_drift(const SignedState& signed_state, const Selection& selection);
   [[nodiscard]] bool is_tied(BusIndex bus, const Selection& selection) const;
 
   const Layout& layout_;

@@ -1,4 +1,6 @@
 #include "estimation/fixtures.hpp"
+#include "grid/case_file.hpp"
+#include "support/files.hpp"
 
 namespace meridian::estimation {
 namespace {
@@ -7,16 +9,19 @@ using testing::Score;
 using testing::trial_grid;
 using testing::trial_start;
 
+simulation::Scenario scenario_in(const std::string& file) {
+  return simulation::read_scenario(MERIDIAN_SOURCE_DIR "/scenarios/" + file + ".toml");
+}
+
 // One replica, which sees two timestamps in five. The scenario files start their trouble at 2 s.
 class Replica {
  public:
-  explicit Replica(simulation::World world) : world_(std::move(world)), estimator_(trial_grid(), {}) {
+  explicit Replica(simulation::World world, const grid::ModelPtr& model = trial_grid())
+      : world_(std::move(world)), estimator_(model, {}) {
     run_until(2);
   }
   explicit Replica(const std::string& file)
-      : Replica(simulation::World(
-            trial_grid(), simulation::read_scenario(MERIDIAN_SOURCE_DIR "/scenarios/" + file + ".toml"),
-            {.start = trial_start})) {}
+      : Replica(simulation::World(trial_grid(), scenario_in(file), {.start = trial_start})) {}
 
   Score run_until(double seconds) {
     Score score;
@@ -24,7 +29,7 @@ class Replica {
       if (slot_ % 5 >= 2) continue;
       const simulation::Snapshot snapshot = take_snapshot(world_, slot_);
       last = estimator_.estimate(snapshot.readings);
-      score.add(*trial_grid(), snapshot, last);
+      score.add(world_.model(), snapshot, last);
     }
     return score;
   }
@@ -71,6 +76,45 @@ TEST(Scenario, AHiddenBendMovesNoBoundedBusAndIsFlaggedIfSudden) {
   EXPECT_EQ(score.wrong_with(BusStatus::anchored) + score.far_checked + score.outside_bound, 0);
 }
 
+TEST(Scenario, ASlowHiddenBendIsFlaggedWhileItLasts) {
+  Replica replica(testing::world_of(trial_grid(),
+                                    "[[event]]\nwhat='bend'\nat_s=2\nfor_s=4\nstations='10%'\nnear='any'\n"
+                                    "degrees=3\nramp_s=3"));
+  replica.run_until(5);
+  const Score score = replica.run_until(6);
+  EXPECT_TRUE(replica.names(Reason::unexplained_drift));
+  EXPECT_GT(score.wrong_with(BusStatus::contested), 10 * score.timestamps);
+  EXPECT_EQ(score.wrong_with(BusStatus::checked) + score.outside_bound, 0);
+  replica.run_until(11);
+  EXPECT_TRUE(replica.last.findings.empty());
+}
+
+TEST(Scenario, ForgersAmongGapsLeaveNoCheckedBusWrong) {
+  for (const char* forgers :
+       {"what='replay'\nregion='any'", "what='shift-clock'\nshift_us=139\nstations='all'"}) {
+    for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+      const std::string scenario =
+          fmt::format("[[event]]\nwhat='silence'\nstations='{}%'\n[[event]]\nat_s=2\n{}", 15 * seed, forgers);
+      const Score score = Replica(testing::world_of(trial_grid(), scenario, seed)).first_estimate();
+      EXPECT_GT(score.bad_channels, 50) << scenario;
+      EXPECT_EQ(score.wrong_with(BusStatus::checked) + score.outside_bound, 0) << scenario;
+    }
+  }
+}
+
+// Its stations see one bus each, so many honest ones are tied to no signed station.
+TEST(Scenario, AReplayOnASparselyMeteredGridCostsFewHonestChannels) {
+  SKIP_WITHOUT_OUTSIDE_DATA();
+  const auto model = testing::trial_model(grid::read_case(testing::outside_data() / "grids/case2383wp.m"), 5);
+  for (const char* file : {"replay", "shifted-clocks"}) {
+    const simulation::World world(model, scenario_in(file), {.seed = 5, .start = trial_start});
+    const Score score = Replica(world, model).first_estimate();
+    EXPECT_GE(score.bad_named, 0.97 * score.bad_channels) << file;
+    EXPECT_LT(score.honest_excluded + score.honest_flagged, score.bad_named / 5) << file;
+    EXPECT_EQ(score.wrong_with(BusStatus::checked), 0) << file;
+  }
+}
+
 TEST(Scenario, BendsThatContradictSignedStationsLeaveEveryBoundTrue) {
   for (const char* file : {"smooth-bend", "blame", "scrambled", "forged-breakers"}) {
     const Score score = Replica(file).run_until(2.3);
@@ -93,8 +137,28 @@ TEST(Scenario, ASignedStationWithABadClockIsNamedAndAnchorsNothingWrong) {
     const Score score = replica.first_estimate();
     EXPECT_GT(score.bad_channels, 0);
     EXPECT_EQ(score.bad_named, score.bad_channels);
-    EXPECT_EQ(score.outside_bound + score.wrong_with(BusStatus::anchored), 0);
+    EXPECT_EQ(score.outside_bound + score.contested_outside + score.wrong_with(BusStatus::anchored), 0);
   }
+}
+
+TEST(Scenario, NoReversedSignedChannelLeavesABusOutsideItsBound) {
+  const auto model = testing::trial_model(grid::generate_network(1000, 11), 11);
+  const simulation::Snapshot sound =
+      take_snapshot(simulation::World(model, {}, {.start = trial_start}), trial_start);
+  StateEstimator estimator(model, {});
+  Score score;
+  std::ptrdiff_t named_by_case = 0;
+  for (std::size_t channel = 0; channel < model->channels.size(); ++channel) {
+    if (!model->stations[model->channels[channel].station].is_signed()) continue;
+    Readings readings = sound.readings;
+    readings.time += 200s * channel;
+    readings.values_pu[channel] *= -1;
+    const State state = estimator.estimate(readings);
+    score.add(*model, sound, state);
+    named_by_case += std::ranges::count(state.findings, Reason::looks_reversed, &Finding::reason);
+  }
+  EXPECT_GT(named_by_case, 0);
+  EXPECT_EQ(score.outside_bound + score.contested_outside + score.wrong_with(BusStatus::anchored), 0);
 }
 
 TEST(Scenario, AStationThatRecoversIsBackInPlainUseWithinFiveSeconds) {

@@ -174,6 +174,48 @@ TEST(SmallNetwork, ABusBehindAnOpenBreakerIsDeadUntilItsStationFallsSilent) {
   EXPECT_TRUE(estimator.estimate(sketch.read(*model, 2s)).findings.empty());
 }
 
+// One station sees bus 1 across the only line to it, so no residual can show that the line has opened.
+class Spur : public ::testing::Test {
+ protected:
+  Spur() : sketch_(sloping(2)) {
+    sketch_.line(0, 1);
+    sketch_.station();
+    sketch_.voltage(0);
+    sketch_.current(0, 0);
+  }
+
+  // Some seconds later, when the jump itself is no longer flagged.
+  State after_losing_the_flow(int steps) {
+    const auto model = grid::seal(sketch_.draft);
+    StateEstimator estimator(model, {});
+    State state;
+    for (int step = 0; step < 200; ++step) {
+      Readings readings = sketch_.read(*model, step * 20ms);
+      readings.values_pu[1] *= std::max(0.0, 1 - static_cast<double>(step) / steps);
+      state = estimator.estimate(readings);
+    }
+    return state;
+  }
+
+  Sketch sketch_;
+};
+
+TEST_F(Spur, ALoadThatVanishesAtOnceIsCutOff) {
+  const State state = after_losing_the_flow(1);
+  EXPECT_EQ(state.findings.front(), (Finding{Subject::branch, 0, Verdict::flagged, Reason::branch_open}));
+  EXPECT_TRUE(state.buses[1].dead);
+}
+
+TEST_F(Spur, AFlowThatFadesIsNoTrip) { EXPECT_TRUE(after_losing_the_flow(20).findings.empty()); }
+
+TEST_F(Spur, AGeneratorMayHaveTrippedInPlaceOfItsLine) {
+  sketch_.draft.network.generators.push_back({.bus = 1});
+  const State state = after_losing_the_flow(1);
+  EXPECT_EQ(state.findings,
+            (std::vector<Finding>{{Subject::channel, 1, Verdict::flagged, Reason::branch_in_doubt}}));
+  EXPECT_EQ(state.buses[1].status, BusStatus::contested);
+}
+
 TEST(SmallNetwork, ABusIsNotCheckedIfOneConcentratorCarriesAllItsWitnesses) {
   Sketch sketch(sloping(2));
   sketch.line(0, 1);
