@@ -20,6 +20,7 @@ constexpr Duration patience_margin = 8ms;
 constexpr Duration patience_decay = 200us;  // For each punctual record.
 constexpr Duration hedge_lead_min = 100ms;  // Before the deadline.
 constexpr Duration hedge_span_max = 1s;     // If two gateways bring nothing for this long, a third is tried.
+constexpr Instant time_max{std::chrono::years{500}};  // Far from where slots overflow.
 
 }  // namespace
 
@@ -74,6 +75,7 @@ class Subscription::Links {
 
   // The sample that was delayed least is the largest.
   static void sample_clock(Link& link, Instant gateway_time) {
+    if (gateway_time < Instant{} || gateway_time > time_max) throw Malformed("a time is out of range");
     const Duration offset = gateway_time.time_since_epoch() - link.last_heard;
     if (offset < link.clock_offset && link.last_heard - link.clock_sampled < clock_sample_life) return;
     link.clock_offset = offset;
@@ -135,9 +137,7 @@ class Subscription::Links {
       case wire::Delivery::kind:
         return on_delivery(index, decode<wire::Delivery>(message));
       case wire::Skip::kind:
-        merger_.add(index, decode<wire::Skip>(message));
-        last_read_ = link.last_heard;
-        return advance();
+        return on_skip(index, decode<wire::Skip>(message));
       case wire::Welcome::kind:
         sample_clock(link, decode<wire::Welcome>(message).now);
         link.welcomed = true;
@@ -163,7 +163,19 @@ class Subscription::Links {
     }
   }
 
+  void check_slot(Slot slot) const {
+    if (slot < 0 || slot > site_->settings.rate.nearest(time_max)) throw Malformed("a slot is out of range");
+  }
+
+  void on_skip(std::size_t index, wire::Skip skip) {
+    check_slot(skip.slot);
+    merger_.add(index, std::move(skip));
+    last_read_ = links_[index].last_heard;
+    advance();
+  }
+
   void on_delivery(std::size_t index, wire::Delivery delivery) {
+    check_slot(delivery.slot);
     const Link& link = links_[index];
     delivery.buses.check();
     if (!link.bus_numbers || link.bus_numbers->size() != delivery.buses.size()) {

@@ -35,21 +35,31 @@ def renderers_megabytes(root: int) -> float:
     return pages * 4096 / 1e6
 
 
+def thread_seconds(browser: Browser) -> float:
+    """Processor time of the page's own thread, which unlike a delay doesn't grow on a busy machine."""
+    metrics = browser.driver.execute_cdp_cmd("Performance.getMetrics", {})["metrics"]
+    return next(metric["value"] for metric in metrics if metric["name"] == "ThreadTime")
+
+
 def main(address: str, seconds: str) -> None:
     with Browser() as browser:
         print(json.dumps({"first_picture_ms": [browser.open(address) for _ in range(3)]}))
         browser.type(".search input", "bus 120\n")
         browser.click("Whole grid")
         browser.run(WATCH_DELAYS)
+        browser.driver.execute_cdp_cmd("Performance.enable", {})
         for report in range(REPORTS):
+            busy_before_s = thread_seconds(browser)
             browser.click(("status", "voltage", "angle", "loading")[report % 4])
             time.sleep(float(seconds) / REPORTS)
+            busy_s = thread_seconds(browser) - busy_before_s
             delays, stale = browser.run("return [delays.splice(0), staleTicks]")
             browser.driver.execute_cdp_cmd("HeapProfiler.collectGarbage", {})
             heap = browser.driver.execute_cdp_cmd("Runtime.getHeapUsage", {})
             figures = {
                 "heap_mb": heap["usedSize"] / 1e6,
                 "resident_mb": renderers_megabytes(browser.driver.service.process.pid),
+                "thread_busy_percent": 100 * busy_s * REPORTS / float(seconds),
                 "delay_p99_ms": statistics.quantiles(delays, n=100, method="inclusive")[98],
                 "delay_worst_ms": max(delays),
                 "stale_ticks_so_far": stale,

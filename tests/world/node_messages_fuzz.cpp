@@ -31,6 +31,8 @@ struct Rig {
     cluster.world.run_for(1s);
     store.start();
     MERIDIAN_CHECK(cluster.await_ready(30s));
+    // They would walk through every slot of a skip, which a bent subscription makes years long.
+    for (world::SimulatedHost* subscriber : cluster.with(Role::viewer)) subscriber->freeze();
   }
 
   bool is_bending = false;
