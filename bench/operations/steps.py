@@ -6,7 +6,7 @@ Usage: steps.py SITE RECORD STEP [ARGUMENT...]
 SITE is the folder that `init` made, and RECORD the one that `python3 -m tools.history record` fills. Each
 step but the last two starts a phase, which lasts until the next. Whoever runs them works the machines:
 
-  calm; model; lose; [destroy a machine] replace MACHINE HOST; [start its bundle there] recover;
+  calm; model; lose; [destroy machines] replace MACHINE HOST...; [start their bundles there] recover;
   renew; [copy every bundle] retire; restart; end; [stop the stations] report START
 """
 
@@ -79,11 +79,12 @@ class Operator:
             time.sleep(5)
 
     def lose(self) -> None:
-        self.begin("lose a store's and estimator's machine")
+        self.begin("lose a store and an estimator")
 
-    def replace(self, machine: str, host: str) -> None:
-        self.begin("replace it")
-        self.run("roster replace", machine, "--host", host)
+    def replace(self, *machines_and_hosts: str) -> None:
+        self.begin("replace them")
+        for machine, host in zip(machines_and_hosts[::2], machines_and_hosts[1::2]):
+            self.run("roster replace", machine, "--host", host)
 
     def recover(self) -> None:
         self.begin("wait for three copies")

@@ -35,7 +35,7 @@ Desk::Desk(site::SitePtr site, const Credential& credential)
     : site_(std::move(site)),
       tls_(std::make_shared<net::Tls>(credential)),
       holder_(read_file(credential.holder_file), credential.holder_file),
-      authority_(read_file(credential.authority_file), credential.authority_file),
+      authority_(site::read_authorities(site_->folder)),
       identity_(holder_.facts().identity) {}
 
 // Stores first: a large change then spreads from a node that is off the estimate's path.

@@ -49,9 +49,7 @@ class Keeper final : public node::Node {
                    .on_saved = [this](NodeId holder, const Digest& id) { on_saved(holder, id); },
                    .on_progress = [this](Instant now) { advance(now); },
                    .is_current = [this] { return is_in_touch(); }}) {
-    if (site_->secrets) return;
-    const std::string file = site_->credential_of(self_.name).authority_file;
-    authority_.emplace(read_file(file), file);
+    if (!site_->secrets) authority_ = site::read_authorities(site_->folder);
   }
 
   void on_start(Instant now) override {
@@ -114,7 +112,8 @@ class Keeper final : public node::Node {
     const site::Site& origin = *site_->history->origin;
     answer["started"] = format_time(started_);
     answer["machine_id"] = hooks_.machine_id;
-    answer["mac_secret"] = site::mac_secrets_fingerprint(*site_, self_.role);
+    answer["authorities"] = site::authorities_fingerprint(*site_);
+    if (self_.role != Role::gateway) answer["mac_secret"] = site::mac_secrets_fingerprint(*site_, self_.role);
     for (const auto& [station, serial] : station_serials_) answer[station_serials_key].push_back(serial);
     answer["data"] = site_->data_folder(self_).string();
     answer["site"] = {{"changes", site_->history->changes.size()},
@@ -136,8 +135,14 @@ class Keeper final : public node::Node {
     std::set<NodeId> holders;
   };
 
-  [[nodiscard]] bool is_authentic(const site::Change& change) const {
-    return !authority_ || site::is_authentic(change, *authority_);
+  [[nodiscard]] bool is_authentic(const site::Change& change) {
+    if (!authority_ || site::is_authentic(change, *authority_)) return true;
+    try {
+      authority_ = site::read_authorities(site_->folder);  // The bundle may have gained one.
+    } catch (const Error& error) {
+      log::warn("{}", error.what());
+    }
+    return site::is_authentic(change, *authority_);
   }
 
   [[nodiscard]] std::ptrdiff_t unheard(Role role) const {

@@ -1,5 +1,6 @@
 #include "cli/change_options.hpp"
 #include "operations/access.hpp"
+#include "operations/authority.hpp"
 #include "operations/bundles.hpp"
 #include "operations/station_keys.hpp"
 
@@ -91,7 +92,7 @@ const Command credential("credential", "List, renew and revoke certificates", []
   options->add_site_and_note(renewing);
   renewing
       .add_option("HOLDERS", options->holders,
-                  "Names such as store-2, station-17 or admin; or nodes, or stations")
+                  "Names such as store-2, station-17 or admin; or nodes, stations or users")
       ->required();
   CLI::App& retiring =
       verbs.add("retire", "Revoke renewed certificates, once they are out of use", [options] {
@@ -107,6 +108,28 @@ const Command credential("credential", "List, renew and revoke certificates", []
   options->add_wait(retiring);
   retiring.add_flag("--force", options->force, "Even a station's that is in use, or whose station is silent");
   add_revoking(verbs, options, "revoke", "Names such as store-2, station-17 or admin, or serial numbers");
+  return verbs.chosen();
+});
+
+const Command authority("authority", "Replace the key that issues certificates", [](CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  Verbs verbs(app);
+  options->add_site_and_note(
+      verbs.add("renew", "Make a new authority, to be trusted beside the old one", [options] {
+        changes::Desk desk = changes::open_desk(options->folder);
+        operations::renew_authority(desk, options->note);
+        print_line(
+            "Made. Copy every bundle out, users' and agents' too, then `meridian credential renew` nodes, "
+            "stations and users.");
+      }));
+  options->add_site_and_note(
+      verbs.add("retire", "Trust only the newest, once it has issued every certificate in force", [options] {
+        changes::Desk desk = changes::open_desk(options->folder);
+        operations::retire_authorities(desk, options->note);
+        print_line(
+            "Retired. Copy every bundle out, then `meridian restart` closes any link that an old one let "
+            "in.");
+      }));
   return verbs.chosen();
 });
 

@@ -32,7 +32,8 @@ std::shared_ptr<SSL_CTX> load_context(const Credential& credential) {
 
 std::filesystem::file_time_type version_of(const Credential& credential) {
   std::error_code ignored;
-  return std::filesystem::last_write_time(credential.holder_file, ignored);
+  return std::max(std::filesystem::last_write_time(credential.holder_file, ignored),
+                  std::filesystem::last_write_time(credential.authority_file, ignored));
 }
 
 std::string subject_field(const X509* certificate, int field) {

@@ -21,7 +21,7 @@ class Tls {
   explicit Tls(Credential credential);  // Throws Error.
 
   [[nodiscard]] SslPtr new_session() const;
-  // Changes when the credential file is replaced.
+  // Changes when the holder's or the authority's file is replaced.
   [[nodiscard]] std::filesystem::file_time_type version() const;
 
  private:

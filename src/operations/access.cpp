@@ -18,7 +18,7 @@ constexpr Duration patience = 60s;
 
 bool is_meant(const Identity& identity, const std::string& holder) {
   return holder == holder_name(identity) || holder == identity.serial ||
-         (holder == "nodes" && is_node(identity.role)) ||
+         (holder == "nodes" && is_node(identity.role)) || (holder == "users" && is_user(identity.role)) ||
          (holder == "stations" && identity.role == Role::station);
 }
 
@@ -43,8 +43,8 @@ void require_free_user_name(const site::Site& site, const std::string& name, Rol
   const auto is_role_prefix = [&](Role other) {
     return name.starts_with(std::string(to_string(other)) + "-");
   };
-  if (name == "nodes" || name == "stations" || name == "authority" || name.ends_with(".pem") ||
-      site.find_node(name) != nullptr ||
+  if (name == "nodes" || name == "stations" || name == "users" || name == "authority" ||
+      name.ends_with(".pem") || site.find_node(name) != nullptr ||
       std::ranges::any_of(
           std::array{Role::concentrator, Role::store, Role::estimator, Role::gateway, Role::station},
           is_role_prefix)) {
@@ -176,6 +176,8 @@ void revoke(changes::Desk& desk, const std::vector<std::string>& holders, const 
 
 std::size_t renew_certificates(changes::Desk& desk, const std::vector<std::string>& holders,
                                const std::string& note) {
+  require_same_at_nodes(desk, "authorities", site::authorities_fingerprint(*desk.site()),
+                        "other authorities");
   std::map<std::string, Applicant> by_holder;
   for (const Facts& facts : certificates_of(*desk.site(), holders)) {
     const Identity& identity = facts.identity;

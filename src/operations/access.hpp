@@ -27,7 +27,8 @@ std::string grant_token(changes::Desk& desk, const std::string& name, Role role,
 // Every certificate of these holders, and any token under their names.
 void revoke(changes::Desk& desk, const std::vector<std::string>& holders, const std::string& note);
 
-// New certificates beside the old ones. A holder may also be "nodes" or "stations". Returns how many.
+// New certificates beside the old ones. A holder may also be "nodes", "stations" or "users". Returns how
+// many.
 std::size_t renew_certificates(changes::Desk& desk, const std::vector<std::string>& holders,
                                const std::string& note);
 

@@ -36,8 +36,13 @@ fs::path make_bundle(const site::Site& site, const fs::path& name, const std::se
     }
   }
   site::write_secrets(replacements);
-  for (const char* file : {site::config_name, site::authority_name, site::gateways_name}) {
-    if (fs::exists(site.folder / file)) site::replace_file(bundle / file, read_file(site.folder / file));
+  for (const char* file :
+       {site::config_name, site::former_authorities_name, site::authority_name, site::gateways_name}) {
+    if (!fs::exists(site.folder / file)) continue;
+    // Only if it differs: a station renews its links when the authority's file has a new time.
+    const std::string content = read_file(site.folder / file);
+    if (!fs::exists(bundle / file) || read_file(bundle / file) != content)
+      site::replace_file(bundle / file, content);
   }
   // These never change, and as links a thousand bundles take the room of one.
   for (const char* file : {site::case_name, site::stations_name, site::channels_name, site::breakers_name,

@@ -54,6 +54,18 @@ void wait_until_spread(const changes::Desk& desk) {
       20s);
 }
 
+void require_same_at_nodes(const changes::Desk& desk, const char* key, const std::string& fingerprint,
+                           const char* what) {
+  const site::Site& site = *desk.site();
+  const std::vector<json> answers = node::query_status(site, site.nodes, desk.tls());
+  for (std::size_t i = 0; i < answers.size(); ++i) {
+    const site::NodeSpec& node = site.nodes[i];
+    if (node.banned || answers[i].value(key, fingerprint) == fingerprint) continue;
+    throw Error("nothing was changed: {} holds {} than this folder: copy the bundle of {} over", node.name,
+                what, node.machine);
+  }
+}
+
 const site::NodeSpec& node_named(const site::Site& site, const std::string& name) {
   const site::NodeSpec* node = site.find_node(name);
   if (node == nullptr) throw Error("no node is named {}", name);

@@ -23,6 +23,10 @@ site::Fault objection_to_sparing(const changes::Desk& desk, const site::NodeSpec
 // Waits a little for every node that answers to have as many changes as the desk.
 void wait_until_spread(const changes::Desk& desk);
 
+// Throws unless every node that answers, and whose status has this key, gives this fingerprint for it.
+void require_same_at_nodes(const changes::Desk& desk, const char* key, const std::string& fingerprint,
+                           const char* what);
+
 const site::NodeSpec& node_named(const site::Site& site, const std::string& name);  // Throws Error.
 
 }  // namespace meridian::operations

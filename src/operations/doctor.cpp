@@ -133,6 +133,13 @@ class Doctor {
       note(Severity::warning,
            "{} renewed certificates are still in force: `meridian credential retire` ends them", old);
     }
+    if (site_.history->certificates_before_new_authority)
+      note(Severity::warning, "an older authority is still trusted: `meridian authority retire` ends it");
+    const std::string authorities = site::authorities_fingerprint(site_);
+    for (const auto& [node, answer] : up_) {
+      if (answer.value("authorities", authorities) != authorities)
+        note(Severity::warning, "{} trusts other authorities than this folder does", node.name);
+    }
     for (const site::NodeSpec& node : site_.nodes) {
       if (!deciding.contains(node.name)) note(Severity::failure, "{} has no certificate in force", node.name);
     }
@@ -173,7 +180,7 @@ class Doctor {
         note(Severity::failure, "{} has {} of the site's {} changes", node.name, held.value("changes", 0),
              site_.history->changes.size());
       }
-      if (!secret.empty() && node.role != Role::gateway && answer.value("mac_secret", secret) != secret)
+      if (!secret.empty() && answer.value("mac_secret", secret) != secret)
         note(Severity::warning, "{} holds another MAC secret than this folder", node.name);
       if (held.value("unsaved", 0) > 0)
         note(Severity::warning, "{} has changes that aren't on its disk", node.name);
@@ -285,11 +292,9 @@ class Doctor {
 
 Examination examine(const site::Site& site, const Credential& credential) {
   const auto tls = std::make_shared<net::Tls>(credential);
-  Examination examination{
-      .certificates = live_certificates(site),
-      .authority_expires =
-          trust::Verifier(read_file(credential.authority_file), credential.authority_file).expires(),
-      .began = wall_clock()};
+  Examination examination{.certificates = live_certificates(site),
+                          .authority_expires = site::read_authorities(site.folder).expires(),
+                          .began = wall_clock()};
   examination.answers = node::query_status(site, site.nodes, tls);
   examination.ended = wall_clock();
   if (load_holder(credential.holder_file).facts().identity.role < Role::operator_) return examination;

@@ -5,7 +5,6 @@
 
 #include "archive/frame_checker.hpp"
 #include "archive/reader.hpp"
-#include "node/session.hpp"
 #include "operations/bundles.hpp"
 
 namespace meridian::operations {
@@ -97,17 +96,8 @@ void require_newest_secret_at_nodes(const changes::Desk& desk, const changes::Dr
     return addition != nullptr && addition->key.public_key.empty();
   };
   if (std::ranges::none_of(draft.actions, adds_mac_key)) return;
-  const site::Site& site = *desk.site();
-  const std::string newest = site::mac_secrets_fingerprint(site, Role::estimator);
-  const std::vector<nlohmann::json> answers = node::query_status(site, site.nodes, desk.tls());
-  for (std::size_t i = 0; i < answers.size(); ++i) {
-    const site::NodeSpec& node = site.nodes[i];
-    if (node.role == Role::gateway || node.banned || answers[i].value("mac_secret", newest) == newest)
-      continue;
-    throw Error(
-        "nothing was changed: {} holds another MAC secret than this folder: copy the bundle of {} over",
-        node.name, node.machine);
-  }
+  require_same_at_nodes(desk, "mac_secret", site::mac_secrets_fingerprint(*desk.site(), Role::estimator),
+                        "another MAC secret");
 }
 
 void renew_mac_secret(changes::Desk& desk, const std::string& note) {

@@ -103,6 +103,9 @@ struct Describer {
   }
   std::string operator()(const ReleaseHold& action) const { return "release the hold " + action.name; }
   std::string operator()(const NoteRestart& action) const { return "restart " + action.node; }
+  std::string operator()(const NoteAuthority& action) const {
+    return action.is_new ? "make a new authority" : "retire the older authorities";
+  }
   std::string operator()(const NoteMacSecret& action) const {
     return fmt::format("make MAC secret {}", action.generation);
   }

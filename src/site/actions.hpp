@@ -164,10 +164,17 @@ struct NoteMacSecret {
   MERIDIAN_FIELDS(generation)
 };
 
-using Action =
-    std::variant<SetSwitch, SetTap, StageModel, ActivateModel, PutNode, RemoveNode, SetShard, SetDraining,
-                 SetBanned, AddStationKey, EndStationKey, NoteCertificate, RevokeCertificate, GrantToken,
-                 RevokeToken, AcknowledgeIncident, SetHold, ReleaseHold, NoteRestart, NoteMacSecret>;
+// Only a record, like the last. Certificates noted after a new authority are that one's.
+struct NoteAuthority {
+  static constexpr std::uint8_t kind = 21;
+  bool is_new = true;  // Otherwise all but the newest are retired.
+  MERIDIAN_FIELDS(is_new)
+};
+
+using Action = std::variant<SetSwitch, SetTap, StageModel, ActivateModel, PutNode, RemoveNode, SetShard,
+                            SetDraining, SetBanned, AddStationKey, EndStationKey, NoteCertificate,
+                            RevokeCertificate, GrantToken, RevokeToken, AcknowledgeIncident, SetHold,
+                            ReleaseHold, NoteRestart, NoteMacSecret, NoteAuthority>;
 
 Bytes encode_action(const Action& action);
 Action decode_action(ByteView bytes);  // Throws Malformed.

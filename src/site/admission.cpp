@@ -13,6 +13,7 @@ constexpr Duration clock_difference_max = 5min;
 constexpr Duration lateness_max = 1s;  // Of a model change, past the time that it names.
 constexpr std::uint64_t sequence_gap_max = 1'000;
 constexpr std::ptrdiff_t pending_models_max = 16;
+constexpr Duration imminent = 10s;
 constexpr double tap_least = 0.5;
 constexpr double tap_most = 1.5;
 
@@ -113,9 +114,13 @@ class Judge {
 };
 
 void require_workable(const Site& site, Slot now) {
-  require(std::ranges::count_if(site.models,
-                                [&](const ModelVersion& version) { return version.from_slot > now; }) <=
-              pending_models_max,
+  const auto waiting_past = [&](Duration span) {
+    const Slot limit = now + site.settings.rate.slots_in(span);
+    return std::ranges::count_if(site.models,
+                                 [&](const ModelVersion& version) { return version.from_slot > limit; });
+  };
+  // Each has its own allowance, so that a full schedule never keeps out a switching that is due now.
+  require(waiting_past(imminent) <= pending_models_max && waiting_past(0s) <= 2 * pending_models_max,
           "at most {} model changes can wait for their time", pending_models_max);
   for (std::size_t i = 0; i < site.models.size(); ++i) {
     const bool over = i + 1 < site.models.size() && site.models[i + 1].from_slot <= now;

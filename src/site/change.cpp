@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "base/log.hpp"
+#include "site/folder.hpp"
 
 namespace meridian::site {
 namespace {
@@ -85,6 +86,12 @@ bool is_authentic(const Change& change, const trust::Verifier& authority) {
   const Identity& claimed = change.by.signer;
   return facts && facts->identity.role == claimed.role && facts->identity.name == claimed.name &&
          facts->identity.serial == claimed.serial;
+}
+
+trust::Verifier read_authorities(const std::filesystem::path& folder) {
+  const std::filesystem::path former = folder / former_authorities_name;
+  return {(std::filesystem::exists(former) ? read_file(former) : "") + read_file(folder / authority_name),
+          folder / authority_name};
 }
 
 Fault fault_in_permission(const Change& change) {

@@ -47,6 +47,9 @@ ChangePtr make_change(const Authorship& by, const std::vector<Action>& actions, 
 // Whether the signer's certificate is the authority's, and made this signature.
 bool is_authentic(const Change& change, const trust::Verifier& authority);
 
+// What changes are checked against: the authorities that the folder trusts, and its former ones.
+trust::Verifier read_authorities(const std::filesystem::path& folder);
+
 // Users sign for themselves, as far as their role goes. A gateway signs for a user whom it has
 // authenticated, and no further than an operator could.
 Fault fault_in_permission(const Change& change);

@@ -17,6 +17,8 @@ constexpr const char* changes_name = "changes";
 constexpr const char* gateways_name = "gateways.json";  // Only once there are changes.
 constexpr const char* credentials_name = "credentials";
 constexpr const char* authority_name = "credentials/authority.crt";
+// Those that no link trusts any more, but under which old changes were signed.
+constexpr const char* former_authorities_name = "credentials/former_authorities.crt";
 constexpr const char* authority_key_name = "credentials/authority.key";
 constexpr const char* default_user_name = "credentials/default_user";
 constexpr const char* machine_name = "machine";  // In a machine's bundle: which machine it is for.

@@ -114,6 +114,10 @@ class Fold {
     site_.revoked_serials.insert(action.holder.serial);
     if (action.holder.role == Role::gateway) history_.revoked_gateway_serials.push_back(action.holder.serial);
   }
+  void apply(const NoteAuthority& action) {
+    history_.certificates_before_new_authority =
+        action.is_new ? std::optional{history_.certificates.size()} : std::nullopt;
+  }
   void apply(const GrantToken& action) { history_.tokens[action.name] = action; }
   void apply(const RevokeToken& action) { history_.tokens.erase(action.name); }
   void apply(const SetHold& action) { site_.holds.push_back(action.hold); }

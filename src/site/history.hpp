@@ -13,7 +13,8 @@ struct History {
       void_changes;                          // With the reason: each clashed with one made at the same time.
   std::map<std::string, GrantToken> tokens;  // By name.
   std::map<std::string, ChangePtr> acknowledged_incidents;
-  std::vector<NoteCertificate> certificates;  // Issued since `init`, oldest first.
+  std::vector<NoteCertificate> certificates;                     // Issued since `init`, oldest first.
+  std::optional<std::size_t> certificates_before_new_authority;  // While older ones are still trusted.
   std::vector<std::string> revoked_gateway_serials;
   NodeId last_node_id = 0;  // Removed nodes too.
   std::optional<ModelHistory> models;

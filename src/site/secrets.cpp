@@ -135,6 +135,16 @@ std::string mac_secrets_fingerprint(const Site& site, Role role) {
   }
 }
 
+std::string authorities_fingerprint(const Site& site) {
+  try {
+    return site.secrets
+               ? ""
+               : to_hex(sha256(as_bytes(read_file(site.credential_of("").authority_file)))).substr(0, 12);
+  } catch (const Error&) {
+    return "";
+  }
+}
+
 StationKey public_part(StationId station, const StationSecret& secret) {
   StationKey key{.station = station, .key_id = secret.key_id};
   if (secret.signing == grid::Signing::ed25519) {

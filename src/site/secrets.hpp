@@ -38,6 +38,9 @@ inline std::optional<MacSecrets> estimators_secret(const Site& site) {
 // Empty if the machine holds none, or a damaged file.
 std::string mac_secrets_fingerprint(const Site& site, Role role);
 
+// The same for the authorities that the folder trusts.
+std::string authorities_fingerprint(const Site& site);
+
 // The entry of Site::station_keys that goes with a secret.
 StationKey public_part(StationId station, const StationSecret& secret);
 

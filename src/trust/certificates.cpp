@@ -5,6 +5,8 @@
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
+#include <algorithm>
+
 #include "base/error.hpp"
 #include "trust/signing.hpp"
 
@@ -195,25 +197,34 @@ std::string make_authority_pem(Instant now) {
 }
 
 struct Verifier::Parts {
-  Certificate authority;
+  std::vector<Certificate> authorities;
 };
 
-Verifier::Verifier(std::string_view authority_pem, const std::string& source)
-    : parts_(std::make_shared<Parts>(Parts{parse_certificate(authority_pem, source)})) {}
+Verifier::Verifier(std::string_view authority_pem, const std::string& source) {
+  const auto parts = std::make_shared<Parts>();
+  const Bio text = reading(authority_pem);
+  while (X509* next = PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr))
+    parts->authorities.emplace_back(next);
+  ERR_clear_error();
+  if (parts->authorities.empty()) throw Error("{}: holds no certificate", source);
+  parts_ = parts;
+}
 
-Instant Verifier::expires() const { return expiry_of(parts_->authority.get()); }
+Instant Verifier::expires() const { return expiry_of(parts_->authorities.back().get()); }
 
 std::optional<CertificateFacts> Verifier::signer_of(ByteView message, ByteView certificate_der,
                                                     ByteView signature) const {
   const std::uint8_t* next = certificate_der.data();
   const Certificate certificate(d2i_X509(nullptr, &next, static_cast<long>(certificate_der.size())));
   const DigestContext context(EVP_MD_CTX_new());
-  const bool good =
-      certificate && X509_verify(certificate.get(), X509_get0_pubkey(parts_->authority.get())) == 1 &&
-      EVP_DigestVerifyInit(context.get(), nullptr, EVP_sha256(), nullptr,
-                           X509_get0_pubkey(certificate.get())) == 1 &&
-      EVP_DigestVerify(context.get(), signature.data(), signature.size(), message.data(), message.size()) ==
-          1;
+  const auto issued_it = [&](const Certificate& authority) {
+    return X509_verify(certificate.get(), X509_get0_pubkey(authority.get())) == 1;
+  };
+  const bool good = certificate && std::ranges::any_of(parts_->authorities, issued_it) &&
+                    EVP_DigestVerifyInit(context.get(), nullptr, EVP_sha256(), nullptr,
+                                         X509_get0_pubkey(certificate.get())) == 1 &&
+                    EVP_DigestVerify(context.get(), signature.data(), signature.size(), message.data(),
+                                     message.size()) == 1;
   ERR_clear_error();  // Left there, an error would be taken for that of this thread's next TLS call.
   return good ? facts_of(certificate.get()) : std::nullopt;
 }

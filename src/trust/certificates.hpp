@@ -48,16 +48,16 @@ class Holder {
 // A new authority's certificate, then its private key.
 std::string make_authority_pem(Instant now);
 
-// Checks against an authority's certificate. Safe to share between threads.
+// Checks against the certificates of one or more authorities. Safe to share between threads.
 class Verifier {
  public:
   Verifier(std::string_view authority_pem, const std::string& source);
 
-  // Who signed the message; nothing if the signature is wrong or the certificate isn't this authority's.
+  // Who signed the message; nothing if the signature is wrong or the certificate is no authority's.
   // Dates are left to the caller: a record stays valid after its signer's certificate has expired.
   [[nodiscard]] std::optional<CertificateFacts> signer_of(ByteView message, ByteView certificate_der,
                                                           ByteView signature) const;
-  [[nodiscard]] Instant expires() const;
+  [[nodiscard]] Instant expires() const;  // The last of the authorities.
 
  private:
   struct Parts;

@@ -4,7 +4,7 @@ import json
 import shutil
 import subprocess
 
-from harness import BINARY, Cluster, Json, end, meridian
+from harness import BINARY, Cluster, Json, end, meridian, wait_for
 from link import Link
 
 
@@ -81,3 +81,36 @@ def test_stations_leave_their_old_certificates_before_those_are_revoked(make_clu
     for credential, is_heard in ((old, False), ("station-1", True)):
         with Link(cluster, "concentrator-1", credential) as link:
             assert link.is_heard() == is_heard
+
+
+def test_a_retired_authority_lets_nobody_in_and_its_changes_still_stand(cluster, tmp_path):
+    credentials = cluster.folder / "credentials"
+    stolen = shutil.copytree(cluster.folder, tmp_path / "stolen", ignore=shutil.ignore_patterns("data"))
+    cluster.run("authority renew")
+    assert "certificate of admin is in force" in cluster.run("authority retire", check=False).stderr
+    # Made with the old key and unknown to the site, so that no revocation reaches it.
+    forged = tmp_path / "forged.pem"
+    old_key = stolen / "credentials" / "authority.key"
+    request = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /OU=administrator/CN=eve"
+    files = "-CA", old_key, "-CAkey", old_key, "-keyout", forged, "-out", forged
+    subprocess.run(["openssl", *request.split(), *files], check=True, capture_output=True)
+    with Link(cluster, "store-1", forged) as link:
+        assert link.is_heard()
+
+    cluster.run("credential renew", "nodes", "stations", "users")
+    watch = cluster.watch("--buses", "none")
+    cluster.run("credential retire", "--wait", 100)
+    cluster.run("authority retire")
+    assert (credentials / "authority.crt").read_text().count("BEGIN CERTIFICATE") == 1
+    for node in ("store-1", "estimator-1", "gateway-1", "concentrator-1"):
+        with Link(cluster, node, forged) as link:
+            assert not link.is_heard()
+
+    # A node with nothing fetches the changes that were signed under the old authority.
+    count = cluster.node("store-1")["detail"]["site"]["changes"]
+    cluster.kill("store-2")
+    for folder in (cluster.data_folder("store-2"), cluster.folder / "changes"):
+        shutil.rmtree(folder)
+    cluster.start("store-2")
+    wait_for(lambda: cluster.node("store-2")["detail"]["site"]["changes"] == count, "it to have every change")
+    watch.next(is_whole)

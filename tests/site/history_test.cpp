@@ -158,6 +158,16 @@ TEST_F(Changes, AreRefusedIfTheyWouldBreakAPromise) {
       << "no later change could undo it";
 }
 
+TEST_F(Changes, AFullScheduleLeavesRoomForASwitchingThatIsDue) {
+  const auto switching = [&](Slot slot, int branch) {
+    return SetSwitch{slot, name_of_branch(*site, branch), false};
+  };
+  for (int i = 0; i < 16; ++i) admit({switching(now + 10'000 + i, i)});
+  EXPECT_NE(error_of([&] { admit({switching(now + 20'000, 16)}); }).find("at most 16"), std::string::npos);
+  admit({switching(now + 180, 17)});
+  EXPECT_FALSE(closed_at(now + 180, 17));
+}
+
 TEST_F(Changes, ATokenWorksUntilItIsRevoked) {
   admit({GrantToken{"wall", Role::viewer, sha256(as_bytes("secret"))}});
   EXPECT_EQ(authenticate_token(*site, "secret")->name, "wall");
