@@ -7,6 +7,8 @@ It also has `meridian replay` confirm a second of estimates.
 The simulator's record goes through a pipe, so only the site takes disk space: 60 MB/s at 11,000 buses.
 """
 
+from __future__ import annotations
+
 import argparse
 import csv
 import fcntl
@@ -23,8 +25,10 @@ import time
 from collections import defaultdict
 from datetime import datetime, timezone
 from pathlib import Path
+from typing import IO, Any, Protocol
 
 import numpy as np
+from numpy.typing import NDArray
 
 RATE = 60
 WARM_UP_S = 20  # A store has two windows in memory by then.
@@ -35,21 +39,26 @@ ENTRY = np.dtype([("what", "u1"), ("", "u1"), ("station", "<u2"), ("", "<u4"), (
                   ("hash", "<u8")])
 
 
-def iso(slot):
+class Command(Protocol):
+    def __call__(self, name: str, *arguments: str) -> list[str]:
+        """The words of `meridian NAME SITE ARGUMENTS`."""
+
+
+def iso(slot: int) -> str:
     return datetime.fromtimestamp((slot - 0.25) / RATE, timezone.utc).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
 
 
 class Frames:
     """What became of each station's frame in each slot."""
 
-    def __init__(self, station_ids, seconds):
+    def __init__(self, station_ids: list[int], seconds: int) -> None:
         self.first = int(time.time()) * RATE - RATE
         shape = (max(station_ids) + 1, (seconds + SPARE_S) * RATE)
         self.made, self.acknowledged, self.exported = (np.zeros(shape, np.uint8) for _ in range(3))
-        self.sampled_hashes = {}
-        self.sampled_values = {}
+        self.sampled_hashes: dict[tuple[int, int], int] = {}
+        self.sampled_values: dict[tuple[int, int], NDArray[np.float32]] = {}
 
-    def follow_record(self, record):
+    def follow_record(self, record: IO[bytes]) -> None:
         base = struct.unpack("<8sIIq", record.read(24))[3]
         while chunk := record.read(ENTRY.itemsize << 16):
             entries = np.frombuffer(chunk, ENTRY)
@@ -60,9 +69,9 @@ class Frames:
             for entry in chosen[slots % SAMPLE_EVERY == 0]:
                 self.sampled_hashes[int(entry["station"]), int(entry["slot"]) + base] = int(entry["hash"])
 
-    def count_export(self, stream):
+    def count_export(self, stream: IO[bytes]) -> tuple[int, int]:
         """Returns how many values it held, and how many rows had a remark on their quality."""
-        def elements(kind):
+        def elements(kind: str) -> NDArray[Any]:
             count = int.from_bytes(stream.read(4), "little")
             return np.frombuffer(stream.read(count * np.dtype(kind).itemsize), kind)
 
@@ -84,19 +93,20 @@ class Frames:
             remarked += np.count_nonzero(qualities)
         return value_count, remarked
 
-    def matches(self, slot, row):
+    def matches(self, slot: int, row: dict[str, str]) -> bool:
         """Whether a row of `--format frames` is what was acknowledged, and what the binary export said."""
         key, frame = (int(row["station"]), slot), bytes.fromhex(row["frame"])
         digest = hashlib.sha256(frame + bytes.fromhex(row["proof"])).digest()
         exported = self.sampled_values[key][:-2].view(np.complex64)
         sent = np.frombuffer(frame, ">c8", len(exported), 16)
-        turned = np.angle(exported * np.conj(sent))
-        return self.sampled_hashes[key] == int.from_bytes(digest[:8], "little") and np.all(abs(turned) < 1e-5)
+        same_angles = bool(np.all(abs(np.angle(exported * np.conj(sent))) < 1e-5))
+        return same_angles and self.sampled_hashes[key] == int.from_bytes(digest[:8], "little")
 
 
-def report_records(lines, slots, title):
+def report_records(lines: list[str], slots: range, title: str) -> bool:
     """True if `meridian watch` printed one estimate for each of the slots, in order."""
-    seen, ages = [], []
+    seen: list[int] = []
+    ages: list[int] = []
     for words in map(str.split, lines):
         slot = round(datetime.fromisoformat(words[0]).timestamp() * RATE)
         if slot in slots:
@@ -109,8 +119,8 @@ def report_records(lines, slots, title):
     return once and len(ages) == len(slots)
 
 
-def watch_memory(nodes, seconds):
-    peaks = defaultdict(lambda: [0] * -(-seconds // 60))
+def watch_memory(nodes: list[dict[str, Any]], seconds: int) -> None:
+    peaks: dict[str, list[int]] = defaultdict(lambda: [0] * -(-seconds // 60))
     start = time.time()
     for second in range(seconds):
         for node in nodes:
@@ -124,19 +134,20 @@ def watch_memory(nodes, seconds):
         print(f"  {role:13}", *(f"{peak:4}" for peak in by_minute))
 
 
-def wait_until_ready(command, demo):
+def wait_until_ready(command: Command, demo: subprocess.Popen[bytes]) -> list[dict[str, Any]]:
     while demo.poll() is None:
         status = json.loads(subprocess.run(command("status", "--json"), capture_output=True).stdout or "{}")
         if status.get("ready") and all(node["up"] for node in status["nodes"]):
-            return status["nodes"]
+            return list(status["nodes"])
         time.sleep(0.5)
     sys.exit("the demo ended")
 
 
-def export_all(command, frames, until):
+def export_all(command: Command, frames: Frames, until: int) -> bool:
     started = time.time()
     words = command("export", "--format", "binary", "--from", iso(frames.first), "--to", iso(until))
     export = subprocess.Popen(words, stdout=subprocess.PIPE, bufsize=1 << 16)
+    assert export.stdout is not None
     fcntl.fcntl(export.stdout, fcntl.F_SETPIPE_SZ, 1 << 20)
     values, remarked = frames.count_export(export.stdout)
     took = time.time() - started
@@ -145,7 +156,7 @@ def export_all(command, frames, until):
     return export.returncode == 0 and remarked == 0
 
 
-def measure(command, demo, folder, seconds):
+def measure(command: Command, demo: subprocess.Popen[bytes], folder: Path, seconds: int) -> bool:
     with (folder / "record").open("rb") as record, (folder / "site/stations.csv").open() as table:
         frames = Frames([int(row["station"]) for row in csv.DictReader(table)], seconds)
         follower = threading.Thread(target=frames.follow_record, args=(record,), daemon=True)
@@ -156,7 +167,7 @@ def measure(command, demo, folder, seconds):
         try:
             ready = round(time.time() * RATE)
             time.sleep(WARM_UP_S)
-            span = range(start := round(time.time() * RATE), start + seconds * RATE)
+            span = range(ready + WARM_UP_S * RATE, ready + (WARM_UP_S + seconds) * RATE)
             watch_memory(nodes, seconds)
             time.sleep(2)
             export_start = round(time.time() * RATE)
@@ -186,10 +197,10 @@ def measure(command, demo, folder, seconds):
     print(f"Frames: {np.count_nonzero(made[:, span.start - frames.first:]) / seconds:,.0f} a second. In all,",
           f"{np.count_nonzero(made):,} made, {np.count_nonzero(acknowledged):,} acknowledged, "
           f"{exported.sum():,} exported, {sum(map(len, samples.values())):,} compared in full; {faults}")
-    return good and acknowledged.any() and not any(faults.values())
+    return good and bool(acknowledged.any()) and not any(faults.values())
 
 
-def main():
+def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("program")
     parser.add_argument("folder", type=Path, help="A new folder. The stores' data is deleted at the end.")
@@ -197,7 +208,7 @@ def main():
     options, for_demo = parser.parse_known_args()
     folder = options.folder
 
-    def command(name, *arguments):
+    def command(name: str, *arguments: str) -> list[str]:
         return [options.program, name, str(folder / "site"), *arguments]
 
     folder.mkdir(parents=True)

@@ -1,4 +1,5 @@
 #include <csignal>
+#include <ctime>
 #include <nlohmann/json.hpp>
 #include <random>
 
@@ -125,10 +126,13 @@ void expect_plot(const archive::Trend& trend) {
 void time_repeatedly(const std::string& what, const std::function<void()>& query) {
   const double first = milliseconds_of(query);
   std::array<double, 9> times{};
+  const std::clock_t processor_before = std::clock();
   for (double& time : times) time = milliseconds_of(query);
   std::ranges::sort(times);
-  fmt::print("{}: first {:.0f} ms, then median {:.0f}, worst {:.0f}\n", what, first, times[times.size() / 2],
-             times.back());
+  fmt::print(
+      "{}: first {:.0f} ms, then median {:.0f}, worst {:.0f}; {:.0f} ms of the reader's processor time\n",
+      what, first, times[times.size() / 2], times.back(),
+      static_cast<double>(std::clock() - processor_before) * 1e3 / CLOCKS_PER_SEC / times.size());
 }
 
 void time_station_queries(const LocalSite& local, StationId id, int threads, archive::SlotRange hour) {

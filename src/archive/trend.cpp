@@ -15,6 +15,11 @@ struct Extent {
 // Rises with the angle as that goes from -180 to 180 degrees, for a tenth of an arc tangent's cost.
 double angle_rank(Complex direction) { return std::copysign(1 - direction.real(), direction.imag()); }
 
+struct Direction {
+  Complex unit;
+  double rank = angle_rank(unit);
+};
+
 // Of phasors; a frequency is a phasor with no angle.
 struct Sums {
   std::uint32_t count = 0;
@@ -22,32 +27,32 @@ struct Sums {
   double magnitudes = 0;
   Extent magnitude;
   Complex directions;
-  Complex lowest{-1, 0.0};
-  Complex highest{-1, -0.0};
+  Direction lowest{{-1, 0.0}};
+  Direction highest{{-1, -0.0}};
 
   void add(Complex value) {
     const double size = std::sqrt(std::norm(value));
     if (!std::isfinite(size)) return;
-    const Complex direction = size > 0 ? value * (1 / size) : 1;
-    merge({1, 0, size, {size, size}, direction, direction, direction});
+    const Direction direction{size > 0 ? value * (1 / size) : 1};
+    merge({1, 0, size, {size, size}, direction.unit, direction, direction});
   }
 
-  void merge(const Sums& other) {
+  [[gnu::always_inline]] void merge(const Sums& other) {
     count += other.count;
     left_out += other.left_out;
     magnitudes += other.magnitudes;
     magnitude.widen(other.magnitude);
     directions += other.directions;
-    if (angle_rank(other.lowest) < angle_rank(lowest)) lowest = other.lowest;
-    if (angle_rank(other.highest) > angle_rank(highest)) highest = other.highest;
+    if (other.lowest.rank < lowest.rank) lowest = other.lowest;
+    if (other.highest.rank > highest.rank) highest = other.highest;
   }
 
   [[nodiscard]] TrendPoint point(Quantity quantity) const {
     if (count == 0) return {0, left_out};
     if (quantity != Quantity::angle)
       return {count, left_out, magnitude.low, magnitudes / count, magnitude.high};
-    return {count, left_out, to_degrees(std::arg(lowest)), to_degrees(std::arg(directions)),
-            to_degrees(std::arg(highest))};
+    return {count, left_out, to_degrees(std::arg(lowest.unit)), to_degrees(std::arg(directions)),
+            to_degrees(std::arg(highest.unit))};
   }
 };
 

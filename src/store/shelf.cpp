@@ -14,6 +14,7 @@ using archive::Block;
 // Enough for every reader and writer to be in a window of its own. At full size each takes 90 KB.
 constexpr std::size_t cached_indexes_max = 16;
 constexpr std::size_t segments_per_window_max = 6;
+constexpr std::uint32_t page_bytes = 4096;
 constexpr std::size_t typical_of_windows = 15;
 constexpr std::uint32_t replaces_none = std::numeric_limits<std::uint32_t>::max();
 
@@ -71,7 +72,7 @@ std::shared_ptr<const WindowIndex> Shelf::index_of(Window window) {
     for (const Damage& known : shelved.damage) {
       if (known.generation == generation && known.block) damaged.insert(known.block->stream);
     }
-    index.add(generation, *std::move(entries), std::move(damaged));
+    index.add(generation, file, *std::move(entries), std::move(damaged));
   }
   if (indexes_.size() == cached_indexes_max) indexes_.pop_front();
   return indexes_.emplace_back(window, std::make_shared<const WindowIndex>(std::move(index))).second;
@@ -141,27 +142,28 @@ archive::WindowSummary Shelf::summarize(Window window) {
   return {window, shelved.is_damaged(), shelved.summary};
 }
 
-std::optional<Location> Shelf::find(BlockKey key) {
+std::shared_ptr<const WindowIndex> Shelf::lock_and_get_index(Window window) {
   const std::scoped_lock lock(mutex_);
-  return index_of(key.window)->find(key.stream);
+  return index_of(window);
 }
 
 std::optional<Bytes> Shelf::read_at(Window window, const Location& location) {
-  const auto file = disk_.open(SegmentId{window, location.generation}.name());
-  auto bytes = file ? read_block(*file, location) : std::nullopt;
+  auto bytes = read_block(*location.file, location);
   if (!bytes) {
     const std::scoped_lock lock(mutex_);
-    note_damage(window, location.generation, file ? std::optional<IndexEntry>(location) : std::nullopt);
+    note_damage(window, location.generation, location);
   }
   return bytes;
 }
 
 archive::EncodedBlock Shelf::read(BlockKey key) {
   // Each failure either hides that block or means that its segment was replaced, so this ends.
-  while (const auto location = find(key)) {
+  while (true) {
+    const auto index = lock_and_get_index(key.window);
+    const auto location = index->find(key.stream);
+    if (!location) return {key};
     if (auto bytes = read_at(key.window, *location)) return {key, location->fingerprint, std::move(*bytes)};
   }
-  return {key};
 }
 
 Block Shelf::load(BlockKey key) {
@@ -185,7 +187,8 @@ std::uint64_t Shelf::scrub(Window window) {
     index = index_of(window);
   }
   std::uint64_t checked = 0;
-  for (const Location& location : index->all()) checked += read_at(window, location) ? location.size : 0;
+  for (const Location& location : index->all())
+    checked += read_at(window, location) ? std::max(location.size, page_bytes) : 0;
   return checked;
 }
 
@@ -206,7 +209,7 @@ bool Shelf::add(Window window, std::vector<Addition> additions) {
     const Stream stream = first->stream;
     const auto last = std::ranges::upper_bound(first, additions.end(), stream, {}, &Addition::stream);
     const std::span same_stream(std::exchange(first, last), last);
-    if (same_stream.size() == 1 && !find({window, stream})) {
+    if (same_stream.size() == 1 && !lock_and_get_index(window)->find(stream)) {
       const Addition& only = same_stream.front();
       if (only.block) {
         write(stream, only.block->fingerprint(), archive::encode_block(*only.block));

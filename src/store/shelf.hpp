@@ -34,7 +34,7 @@ class Shelf {
   archive::EncodedBlock read(BlockKey key);
   archive::Block load(BlockKey key);  // Empty if there is none.
   [[nodiscard]] bool is_damaged(BlockKey key) const;
-  // Checks every byte in use, and returns how many that was.
+  // Checks every byte in use, and returns how many that was, counting a page for a block that is smaller.
   std::uint64_t scrub(Window window);
   [[nodiscard]] bool has_expired(Window from, Window until) const;
 
@@ -67,7 +67,7 @@ class Shelf {
   void note_damage(Window window, std::uint32_t generation, const std::optional<IndexEntry>& block);
   void publish_totals();
 
-  std::optional<Location> find(BlockKey key);
+  std::shared_ptr<const WindowIndex> lock_and_get_index(Window window);
   std::optional<Bytes> read_at(Window window, const Location& location);
   SegmentId next_segment(Window window);
   void install(SegmentId id, std::uint64_t bytes, std::uint32_t replaces_from);

@@ -5,19 +5,20 @@ namespace meridian::store {
 std::optional<Location> WindowIndex::find(Stream stream) const {
   for (auto segment = segments_.rbegin(); segment != segments_.rend(); ++segment) {
     const auto entry = segment->index.find(stream);
-    if (entry && !segment->damaged.contains(stream)) return Location{*entry, segment->generation};
+    if (entry && !segment->damaged.contains(stream))
+      return Location{*entry, segment->generation, segment->file.get()};
   }
   return std::nullopt;
 }
 
 std::vector<Location> WindowIndex::all() const {
   std::vector<Location> locations;
-  for (const auto& [generation, index, damaged] : segments_) {
+  for (const auto& [generation, file, index, damaged] : segments_) {
     std::vector<Location> later;
     later.reserve(index.size());
     for (std::size_t at = 0; at < index.size(); ++at) {
       if (const IndexEntry entry = index[at]; !damaged.contains(entry.stream))
-        later.push_back({entry, generation});
+        later.push_back({entry, generation, file.get()});
     }
     const std::vector<Location> earlier = std::exchange(locations, {});
     std::ranges::set_union(later, earlier, std::back_inserter(locations), {}, &Location::stream,

@@ -8,14 +8,16 @@ namespace meridian::store {
 
 struct Location : IndexEntry {
   std::uint32_t generation = 0;
+  File* file = nullptr;  // It lasts as long as the WindowIndex.
 };
 
-// Where the latest sound block of each stream lies, among one window's segments.
+// Where the latest sound block of each stream lies, among one window's segments. It keeps them open.
 class WindowIndex {
  public:
   // By increasing generation.
-  void add(std::uint32_t generation, SegmentIndex index, std::set<Stream> damaged) {
-    segments_.push_back({generation, std::move(index), std::move(damaged)});
+  void add(std::uint32_t generation, std::shared_ptr<File> file, SegmentIndex index,
+           std::set<Stream> damaged) {
+    segments_.push_back({generation, std::move(file), std::move(index), std::move(damaged)});
   }
 
   [[nodiscard]] std::optional<Location> find(Stream stream) const;
@@ -24,6 +26,7 @@ class WindowIndex {
  private:
   struct Segment {
     std::uint32_t generation = 0;
+    std::shared_ptr<File> file;
     SegmentIndex index;
     std::set<Stream> damaged;
   };
