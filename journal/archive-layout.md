@@ -30,8 +30,10 @@ The other layouts were ruled out on paper, and not built:
 | 99.2 | 97.5 | 75.3 | 63.3 | 58.5 |
 
 We aimed at half of zstd's result, 49.6, and the last column shows that it can't be had. It is the Gaussian entropy of each
-series' noise, estimated from fourth differences, plus 64 bytes for each signature. Prediction runs at 126 MB/s and decodes at
-274 MB/s, which is quick enough to compress every block as it is sealed. So there is no second, cold format.
+series' noise, estimated from fourth differences, plus 64 bytes for each signature. Since that rested on one estimator, we later
+worked it out from the channels' stated sigmas too, and got the same to a tenth of a byte. Prediction runs at 126 MB/s and decodes at
+274 MB/s, which is quick enough to compress every block as it is sealed. So there is no second, cold format. Chained signatures
+([archive-reads.md](archive-reads.md)) have since added about 2 bytes to each figure but the last.
 
 ## Catch-up without five copies
 
@@ -53,8 +55,18 @@ states to finish.
 - **Two planted bugs passed the first tests**: answering after two copies, and answering a duplicate before its sync. Repair
   covered for both. One test now holds the third sync back.
 
-## Not done
+## Memory
 
-A trend decodes every frame, so an hour of a large station misses 200 ms. Sums kept in each block would make that a hundred
-times less work, at a resolution of 8.5 s. Checking signatures is more than half of a bulk
-export's time.
+A full-size store grew from 266 to 416 MB in ten minutes. We guessed that the first figure was only taken before the second window
+had filled, and at 2,000 buses memory was indeed level at 93 MB after 17 s. But on a crowded machine a full-size store went from 544
+to 648 MB, while it never had more than 280 MB of blocks. The next window's blocks are reserved among the last one's, so the heap
+never shrinks, and each burst raises it for good.
+
+- `malloc_trim` after each sealing took 47 to 72 ms in a small program with the same blocks. It holds the heap's lock, and a store
+  gets a stand-in after 45 ms.
+- So a sealed window is freed and trimmed an eighth at a time, every 100 ms. The price is that pages are faulted in again: in that
+  program, about 2% of a core.
+- An arena of huge pages for each window would avoid both, but would make its whole reserve resident at once. Not built.
+
+Two things also grew with the archive: a cache of an hour's indexes, up to 60 MB, and an entry for every window, some 4 MB a day. The
+first is now 16 indexes, and the second is paged out. Its files need no care, because the segments' names say the same.
