@@ -1,4 +1,4 @@
-"""python3 -m tools.history drill|record|frames|check: see docs/promises.md."""
+"""python3 -m tools.history drill|record|frames|check: see docs/history-checker.md."""
 
 from __future__ import annotations
 

@@ -20,6 +20,7 @@ from .site import Site, iso, owns_concentrator
 
 SCENARIO = Path(__file__).with_name("attacks.toml")
 PATIENCE_S = 180  # Also the time within which three copies must be restored.
+CONNECT_S = 6  # A station that is cut off before it first connects measures nothing, so it has no backfill.
 UNHARMED = ("no skips", "acks")
 
 
@@ -46,12 +47,13 @@ class Drill:
     def run(self, faults: list[Callable[[Drill], None]]) -> None:
         """Leaves the nodes running, for the check to read the archive."""
         self.start(*self.everyone)
-        start = iso(time.time())
+        start = iso(begins := time.time() + CONNECT_S)
         record = self.folder / "stations.sent"
         self.spawn("simulator", "simulate", "--scenario", self.scenario, "--start", start, "--record", record)
         if owns_concentrator(self.scenario):
             self._give_up_concentrator()
         self.wait_until_whole()
+        time.sleep(max(0, begins - time.time()))
         with recording(self.site, self.folder):
             time.sleep(3 + self.hold_s)  # Estimates flow before the last stations have connected.
             with self.phase("calm", *UNHARMED):
