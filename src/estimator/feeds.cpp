@@ -101,8 +101,11 @@ int Feeds::count_live() const {
 }
 
 int Feeds::count_incomplete(Slot slot) const {
-  return static_cast<int>(std::ranges::count_if(
-      feeds_, [&](const auto& entry) { return !entry.second.is_complete(slot) && !is_gone(entry.second); }));
+  int count = 0;
+  for (const auto& [id, feed] : feeds_) {
+    if (!feed.is_complete(slot) && !is_gone(feed) && ++count == 2) break;
+  }
+  return count;
 }
 
 bool Feeds::frames_are_held_up(Slot slot, const SlotReadings& readings, bool awaiting_resend) const {
@@ -112,7 +115,7 @@ bool Feeds::frames_are_held_up(Slot slot, const SlotReadings& readings, bool awa
   // other.
   const bool several = awaiting_resend || count_incomplete(slot) > 1;
   std::vector<bool> counted(model.stations.size());
-  std::size_t in_doubt = 0;
+  double channels_to_spare = channels_in_doubt_max * static_cast<double>(model.channels.size());
   for (const auto& [id, feed] : feeds_) {
     if (is_gone(feed) || feed.is_complete(slot)) continue;
     for (const wire::FeedStation& entry : feed.stations()) {
@@ -121,10 +124,11 @@ bool Feeds::frames_are_held_up(Slot slot, const SlotReadings& readings, bool awa
       const grid::Station& station = model.stations[index];
       if (!(several || (station.paths == 1 && entry.awaited)) || !feed.is_listed_by(station)) continue;
       counted[index] = true;
-      in_doubt += station.channel_count;
+      channels_to_spare -= station.channel_count;
+      if (channels_to_spare < 0) return true;
     }
   }
-  return static_cast<double>(in_doubt) > channels_in_doubt_max * static_cast<double>(model.channels.size());
+  return false;
 }
 
 void Feeds::explain_absences(SlotReadings& readings) const {

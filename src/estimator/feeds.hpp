@@ -30,6 +30,7 @@ class Feeds {
   [[nodiscard]] bool is_wanted(Slot slot) const;
 
   [[nodiscard]] int count_live() const;
+  // None, one, or 2 for more: it is asked at nearly every batch, and there may be hundreds of feeds.
   [[nodiscard]] int count_incomplete(Slot slot) const;
   // Whether enough is missing to spoil the estimate, from concentrators that have yet to finish the slot.
   // That happens when they or this replica have stalled, when it is being cut off, or has only just asked for
