@@ -26,7 +26,7 @@ Four replicas must resume after a power cut, though any disk may be old, and the
 
 ## The model
 
-The first model interleaved starts and votes freely: 6.5 million states and 36 s for one restart. Starts never read votes, so they can all be put first and their ledgers then forgotten, which left 26,000 states. Two restarts remain too many: that search was stopped at 48 million states, with no violation.
+The first model interleaved starts and votes freely: 6.5 million states and 36 s for one restart. Starts never read votes, so they can all be put first and their ledgers then forgotten, which left 26,000 states. Two restarts were still too many, and were stopped at 48 million. Keeping the three alike replicas sorted, and forgetting the answers of a life that knows of its successor, brought them down to 14.3 million.
 
 ## What went wrong
 

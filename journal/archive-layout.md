@@ -39,8 +39,7 @@ worked it out from the channels' stated sigmas too, and got the same to a tenth 
 
 The plain rule, "copy all that three peers have", would turn three copies into five at the first rolling restart. So a store
 skips a block that three others hold. We doubted that this was safe while those others restart in turn, and
-`models/catch_up.pml` says that it is: 1.3 million states in the tests, and 6.5 million in one run where any store's pass could be
-spread over time. Skipping on two holders fails, as do five other weakenings. Two passes both spread over time were too many
+`models/catch_up.pml` says that it is. Skipping on two holders fails, as do five other weakenings. Two passes both spread over time were too many
 states to finish.
 
 ## What we got wrong

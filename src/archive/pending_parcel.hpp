@@ -36,6 +36,33 @@ struct PendingParcel {
   std::vector<NodeId> dissenters;  // They refused items that others took, so they are now asked last.
 
   [[nodiscard]] std::size_t cost_bytes() const { return items.size() + tickets.size() * sizeof(Ticket); }
+
+  [[nodiscard]] Urgency urgency_at(Instant now) const {
+    return fresh.passed(now) ? Urgency::backfill : urgency;
+  }
+
+  void forget_attempt(NodeId store) {
+    std::erase_if(attempts, [&](const Attempt& attempt) { return attempt.store == store; });
+  }
+
+  void record_answer(NodeId store, const ParcelAnswer& answer) {
+    const auto attempt = std::ranges::find(attempts, store, &Attempt::store);
+    if (attempt == attempts.end()) return;
+    for (const Refusal& refusal : answer.refusals) {
+      if (refusal.index >= tickets.size() || refusal.outcome == Outcome::saved ||
+          refusal.outcome > Outcome::too_old) {
+        throw Malformed("a store's refusal makes no sense");
+      }
+    }
+    if (answer.answer == Answer::synced) {
+      attempt->synced_but_for = answer.refusals;
+    } else if (answer.answer == Answer::wanted) {
+      attempt->wanted = true;
+    } else {
+      attempts.erase(attempt);
+      if (answer.answer == Answer::busy) fresh = {};  // Its repeats are paced.
+    }
+  }
 };
 
 struct ShardQueue {

@@ -136,7 +136,7 @@ class Replicator::State {
       if (!link->second.note_answer(now, answer)) continue;
       const auto parcel = parcels_.find(answer.id);
       if (parcel == parcels_.end()) continue;
-      record_answer(parcel->second, store, answer);
+      parcel->second.record_answer(store, answer);
       parcel->second.round_needed = std::max(parcel->second.round_needed, link->second.round_of_news);
       settle_and_erase(now, parcel);
     }
@@ -205,12 +205,8 @@ class Replicator::State {
     return parcels_[++last_parcel_id_] = {.shard = shard, .urgency = urgency, .fresh = {now, live_for}};
   }
 
-  static void forget_attempt(PendingParcel& parcel, NodeId store) {
-    std::erase_if(parcel.attempts, [&](const Attempt& attempt) { return attempt.store == store; });
-  }
-
   void forget_attempts(NodeId store) {
-    for (auto& [id, parcel] : parcels_) forget_attempt(parcel, store);
+    for (auto& [id, parcel] : parcels_) parcel.forget_attempt(store);
   }
 
   // Twice what the three quickest stores need, so that distance isn't taken for slowness.
@@ -226,10 +222,6 @@ class Replicator::State {
                       patience_max);
   }
 
-  static Urgency urgency_of(Instant now, const PendingParcel& parcel) {
-    return parcel.fresh.passed(now) ? Urgency::backfill : parcel.urgency;
-  }
-
   void dispatch(Instant now) {
     patience_ = live_patience();
     for (auto& [store, link] : links_) link.check_lateness(now);
@@ -242,7 +234,7 @@ class Replicator::State {
       if (views_[shard].writable) queues_[shard].stop_filling(Urgency::live);
     }
     for (auto& [id, parcel] : parcels_) {
-      if (urgency_of(now, parcel) == Urgency::live && views_[parcel.shard].writable &&
+      if (parcel.urgency_at(now) == Urgency::live && views_[parcel.shard].writable &&
           parcel.held_back.passed(now)) {
         place(now, id, parcel, Urgency::live);
       }
@@ -260,7 +252,7 @@ class Replicator::State {
     backfill_waiting = 0;
     std::vector<bool> stopped(views_.size());
     for (auto& [id, parcel] : parcels_) {
-      if (urgency_of(now, parcel) == Urgency::live || !parcel.held_back.passed(now)) continue;
+      if (parcel.urgency_at(now) == Urgency::live || !parcel.held_back.passed(now)) continue;
       if (stopped[parcel.shard] || !views_[parcel.shard].writable ||
           (backfill_per_second && backfill_credit_ <= 0)) {
         backfill_waiting += parcel.attempts.size() < copies ? parcel.tickets.size() : 0;
@@ -325,25 +317,6 @@ class Replicator::State {
     return placed;
   }
 
-  static void record_answer(PendingParcel& parcel, NodeId store, const ParcelAnswer& answer) {
-    const auto attempt = std::ranges::find(parcel.attempts, store, &Attempt::store);
-    if (attempt == parcel.attempts.end()) return;
-    for (const Refusal& refusal : answer.refusals) {
-      if (refusal.index >= parcel.tickets.size() || refusal.outcome == Outcome::saved ||
-          refusal.outcome > Outcome::too_old) {
-        throw Malformed("a store's refusal makes no sense");
-      }
-    }
-    if (answer.answer == Answer::synced) {
-      attempt->synced_but_for = answer.refusals;
-    } else if (answer.answer == Answer::wanted) {
-      attempt->wanted = true;
-    } else {
-      parcel.attempts.erase(attempt);
-      if (answer.answer == Answer::busy) parcel.fresh = {};  // Its repeats are paced.
-    }
-  }
-
   [[nodiscard]] bool counts(const PendingParcel& parcel, const Attempt& attempt) const {
     return attempt.synced_but_for && links_.at(attempt.store).state.round >= parcel.round_needed;
   }
@@ -395,7 +368,7 @@ class Replicator::State {
     for (const NodeId store : dissenters) {
       if (std::ranges::count(parcel.dissenters, store) > 0) continue;
       parcel.dissenters.push_back(store);
-      forget_attempt(parcel, store);
+      parcel.forget_attempt(store);
     }
     return parcel.dissenters.size() > before;
   }

@@ -10,7 +10,7 @@ namespace {
 constexpr std::size_t tick_phases = 5;
 constexpr std::size_t ticks_a_credential_check = 2s / Sender::tick_interval;
 constexpr double busy_share_max = 0.8;
-constexpr int resends_min = 50;   // For each tick: 5,000 a second,
+constexpr int resends_min = 100;  // For each tick: 10,000 a second,
 constexpr int resends_max = 200;  // and 20,000.
 
 Duration thread_cpu_time() {

@@ -7,16 +7,12 @@ namespace {
 
 using archive::Witness;
 
-constexpr Duration between_passes = 2s;
 constexpr Duration between_passes_when_behind = 300ms;
 constexpr Duration roll_patience = 3s;
-constexpr Duration patience = 60s;
 constexpr Duration grace = 15s;        // A store that is away for less than this is waited for, not replaced.
 constexpr Duration sealed_after = 6s;  // By then every working store has sealed a window.
 constexpr Duration between_sealings_least = 250ms;
 constexpr Duration between_sealings_max = 30s;
-constexpr int fetches_per_store = 4;
-constexpr std::size_t fetched_bytes_max = 64 << 20;
 constexpr std::size_t shelving_bytes_max = 64 << 20;  // Passed by one batch at most.
 
 }  // namespace
@@ -269,143 +265,6 @@ void Repair::next_difference(Instant now) {
     plan_fetches(listings);
     fetch_round(when);
   });
-}
-
-void Repair::plan_fetches(const std::map<NodeId, archive::WindowListing>& listings) {
-  Difference& difference = pass_->differences.front();
-  struct Version {
-    std::uint32_t bytes = 0;
-    std::vector<NodeId> holders;
-  };
-  std::map<std::pair<Stream, Fingerprint>, Version> versions;
-  std::map<Stream, std::set<NodeId>> any_holders;
-  std::set<NodeId> damaged;
-  for (const auto& [store, listing] : listings) {
-    if (listing.damaged) damaged.insert(store);
-    for (const archive::BlockInfo& block : listing.blocks) {
-      if (!difference.shards.contains(archive::shard_of(block.stream, standing_.size()))) continue;
-      Version& version = versions[{block.stream, block.fingerprint}];
-      version.bytes = block.bytes;
-      version.holders.push_back(store);
-      any_holders[block.stream].insert(store);
-    }
-  }
-  // Damage may have come to light since the survey.
-  for (const auto& [shard, compared] : difference.shards) {
-    if (!covers(shard, damaged)) pass_->duties[shard].catching_up = difference.writes_off_damage = false;
-  }
-  std::set<Stream> concluded;
-  for (const auto& [identity, version] : versions) {
-    const Stream stream = identity.first;
-    if (is_conclusive(archive::shard_of(stream, standing_.size()), version.holders, any_holders[stream],
-                      damaged))
-      concluded.insert(stream);
-  }
-  std::map<NodeId, std::uint64_t> assigned_bytes;
-  for (const auto& [identity, version] : versions) {
-    const auto& [stream, fingerprint] = identity;
-    if (concluded.contains(stream) || std::ranges::count(version.holders, host_.self()) > 0) continue;
-    if (held_by_three(archive::shard_of(stream, standing_.size()), version.holders)) continue;
-    const NodeId source =
-        std::ranges::min(version.holders, {}, [&](NodeId store) { return assigned_bytes[store]; });
-    assigned_bytes[source] += version.bytes;
-    pass_->to_fetch[source].push_back({stream, fingerprint, version.bytes});
-  }
-}
-
-void Repair::fetch_round(Instant now) {
-  Pass& pass = *pass_;
-  std::erase_if(pass.to_fetch, [](const auto& source) { return source.second.empty(); });
-  if (!pass.to_fetch.empty() && keeper_.room_bytes() <= pass.fetched_bytes + shelving_bytes_) {
-    pass.to_fetch.clear();
-    pass.differences.front().missed_blocks = true;
-  }
-  if (pass.to_fetch.empty() || pass.fetched_bytes >= fetched_bytes_max) return shelve_fetched(now);
-
-  std::vector<std::pair<NodeId, std::vector<archive::BlockInfo>>> asked;
-  for (auto& [store, wanted] : pass.to_fetch) {
-    for (int count = 0; count < fetches_per_store && !wanted.empty(); ++count) {
-      archive::FetchBlocks request{.sealed_only = true};
-      auto& [_, blocks] = asked.emplace_back(store, std::vector<archive::BlockInfo>{});
-      for (std::size_t bytes = 0; !wanted.empty() && bytes < archive::fetch_reply_bytes &&
-                                  blocks.size() < archive::fetch_keys_max;) {
-        bytes += blocks.emplace_back(wanted.front()).bytes;
-        request.keys.push_back({pass.differences.front().window, wanted.front().stream});
-        wanted.pop_front();
-      }
-      exchange_.ask(now, store, request);
-    }
-  }
-  exchange_.await(now, patience, [this, asked](Instant when, const std::vector<Bytes>& replies) {
-    if (std::ranges::any_of(replies, &Bytes::empty)) return abandon_pass();
-    for (std::size_t i = 0; i < asked.size(); ++i) {
-      const auto& [store, wanted] = asked[i];
-      auto blocks = decode<archive::Blocks>(replies[i]).blocks;
-      for (std::size_t at = blocks.size(); at < wanted.size(); ++at)
-        pass_->to_fetch[store].push_back(wanted[at]);
-      for (std::size_t at = 0; at < std::min(blocks.size(), wanted.size()); ++at) {
-        archive::EncodedBlock& block = blocks[at];
-        // Without damage, a block that has changed since it was listed has only grown.
-        pass_->differences.front().missed_blocks |=
-            block.bytes.empty() || (block.damaged && block.fingerprint != wanted[at].fingerprint);
-        if (block.bytes.empty()) continue;
-        pass_->fetched_bytes += block.bytes.size();
-        pass_->fetched.push_back({block.key.stream, nullptr, block.fingerprint, std::move(block.bytes)});
-      }
-    }
-    fetch_round(when);
-  });
-}
-
-void Repair::shelve_fetched(Instant now) {
-  Pass& pass = *pass_;
-  Difference& difference = pass.differences.front();
-  if (const std::size_t bytes = std::exchange(pass.fetched_bytes, 0); bytes > 0) {
-    copied_bytes_ += static_cast<double>(bytes);
-    shelving_bytes_ += bytes;
-    difference.last_batch = ++pass.batches;
-    keeper_.add(difference.window, std::exchange(pass.fetched, {}),
-                [this, same = pass_, difference, bytes](Instant when, std::optional<bool> changed) {
-                  shelving_bytes_ -= bytes;
-                  if (pass_ == same) on_shelved(when, difference, changed);
-                });
-  }
-  if (pass.to_fetch.empty()) {
-    pass.fetched_differences.push_back(std::move(difference));
-    pass.differences.pop_front();
-    settle_shelved();
-  }
-  next_difference(now);
-}
-
-void Repair::on_shelved(Instant now, const Difference& difference, std::optional<bool> changed) {
-  if (!changed) {
-    next_pass_ = {now, between_passes};
-    return abandon_pass();
-  }
-  for (const auto& [shard, compared] : difference.shards) {
-    if (*changed) standing_[shard].whole_among = 0;
-  }
-  ++pass_->batches_shelved;
-  settle_shelved();
-  if (pass_->awaits_shelf) next_difference(now);
-}
-
-void Repair::settle_shelved() {
-  Pass& pass = *pass_;
-  for (auto& fetched = pass.fetched_differences;
-       !fetched.empty() && fetched.front().last_batch <= pass.batches_shelved; fetched.pop_front()) {
-    const Difference& difference = fetched.front();
-    for (const auto& [shard, compared] : difference.shards) {
-      if (difference.missed_blocks) {
-        pass.duties[shard].left_work = true;
-      } else {
-        settled_[{difference.window, shard}] = compared;
-      }
-    }
-    if (difference.writes_off_damage && !difference.missed_blocks)
-      keeper_.write_off(difference.window, pass.damage_count);
-  }
 }
 
 void Repair::finish_pass(Instant now) {

@@ -9,15 +9,14 @@ namespace meridian::store {
 
 // Catch-up and repair, which are one procedure. In each pass a store compares fingerprints with the
 // others, first by window and then by block, and copies every block that differs from its own unless three
-// other members hold that very block. Where three hold one block, and three that have caught up hold
-// that or nothing, any other version is only a stand-in's part of it, and nobody copies. It does so for a
-// shard:
+// other members hold that very block. It does so for a shard:
 //
 //   - until it has caught up, after every start and on joining the shard;
 //   - in a window where it has found damage;
 //   - always, if it is among the shard's first three working members.
 //
-// models/catch_up.pml checks the rules.
+// Where three hold one block, and three that have caught up hold that or nothing, any other version is only a
+// stand-in's part of it, and nobody copies. models/catch_up.pml checks the rules.
 class Repair {
  public:
   Repair(node::Host& host, const site::SitePtr& site, Shelf& shelf, OpenBlocks& open, Keeper& keeper,
@@ -34,6 +33,9 @@ class Repair {
   [[nodiscard]] bool has_three_copies() const { return three_copies_; }
 
  private:
+  static constexpr Duration between_passes = 2s;
+  static constexpr Duration patience = 60s;
+
   struct Duty {
     std::uint32_t members_present = 0;  // Bits by place in the shard.
     bool member = false;

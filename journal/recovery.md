@@ -1,0 +1,70 @@
+# Recovering without overload
+
+## The problem
+
+At 11,000 buses on one 32-core machine, a site that had been restarted never became whole again. We sampled every node's metrics and
+every thread's processor time each 2 s through a drill: all killed twice, under `tools/history/attacks.toml`. Other work shared the
+machine, and each column is one run. In calm the site and the simulator take 17 to 21 cores.
+[docs/acknowledged-link.md](../docs/acknowledged-link.md#backfill) has the current figures.
+
+| From the last restart | Before | After the changes below |
+|---|---|---|
+| Stores take writes | 10 to 12 s | 4 to 6 s |
+| Skips | a quarter of all timestamps after 50 s | none after 10 s |
+| New frames at the stores, with 500,000/s in calm | 830,000/s: five copies of everything | 600,000 to 750,000/s, with backfill |
+| Frames resent | 11,000/s, and the backlog grew | 55,000/s |
+| Concentrators | 8 cores, rising to 12 | 5.7 |
+| Stores caught up | one of five after 50 s | all after 26 s |
+
+The first guess had been links that time out and reconnect. That run lost very few, and their timeout is unchanged.
+
+## The causes
+
+They were changed together, so no figure separates them.
+
+- **Late backfill made live frames seek stand-ins.** One parcel unanswered for 3 s marked its store slow for everything. The rule
+  "no stand-ins when most stores are late" didn't help, as each tick found another minority late, and marks last 200 ms. Now each
+  urgency has its own marks, and stand-ins are used only while three of the shard's stores have none.
+- **Stand-ins made repair.** Each left part of a block on a fourth store, which the other three fetched and merged, to find nothing new.
+  Any three stores that have caught up hold all that is saved, so when they agree, nothing need be copied.
+- **The backlog came in the worst order.** To add one late frame a store unpacks, and later rewrites, a block of 512. Concentrators kept
+  ten seconds of every station, in order of time, and shared credit equally. So all of a window's blocks were wanted at once, more
+  than a store keeps open. Frames now wait at their stations, and come back station by station.
+- **The backlog was neither paced nor cheap to hold.** It left at 1.2 million frames a second when the stores returned, and every tick
+  went through all of its parcels. A store that refused writes was sent the last 2 s again every half second; now it says when it is ready.
+- **A starting store sealed its whole log before it took a write**, and that log included spare files that had been sealed already.
+  Only a frame as old as the log can be mistaken for a duplicate of it, so later ones needn't wait.
+- **The resend budget never grew.** It halved on slow saves, and counted backfill's own. The simulator's threads, near their 80% limit,
+  also held resends to their floor.
+- **Stations shook hands with every spare.** A handshake costs each end 3.5 ms, so 5,600 of them fill the machine for seconds, and a restart
+  cost nearly three times that. Patience had been counted from before the outage, and each path was redialled on a timer of its own.
+  Ed25519 certificates were no cheaper (3.9 to 4.5 ms), so only the number was cut. The handshakes still cause the skips that remain.
+
+A concentrator could have guessed who has a backlog from how its credit was used. That needs a frame from everybody, each opening
+three blocks, and guesses badly over a slow link. So stations say how many they have. The guessing was not built.
+
+## A writer that misses a lost disk
+
+A store answers, loses its disk and catches up. The writer, frozen or cut off, then hears from two others and calls the frame saved.
+It has two copies, and three stores that have caught up lack it.
+
+| Option | |
+|---|---|
+| Let answers expire | Safety would rest on clocks. |
+| Ask all three again before each acknowledgement | Safe, but adds a round trip to a p99 that is at its limit. |
+| Carry each store's boot id in its peers' answers | Ids have no order, and a peer that restarts forgets them. |
+| **Ask again only after a store has served a catch-up, or is newly linked** | Costs nothing in calm. Chosen; the others weren't built. |
+
+It works because a catch-up asks three of the other four, so at least one of the two. `models/catch_up.pml` finds the loss without the
+rounds, and also if a new link doesn't count as news. With the rounds taken out of the code, a test loses a frame, and so does the seeded simulation.
+
+## Dark buses at a failover
+
+- **Two paths.** "4 to 18 more dark buses" when a concentrator died came from comparing with one moment of calm: under those attacks the
+  count wanders from 429 to 448 with no fault. Without attacks, two kills at full size darkened no bus. Single estimates did lack up to
+  431 buses at other moments. Each came over 200 ms after its timestamp, with no frame late at any concentrator: a replica had fallen behind.
+- **One path, timestamps left uncorrected.** All belonged to one replica. A frozen concentrator holds slots open, so that replica looked slow
+  and gave up its turn. It was then sent no frames of that turn, though only it could correct them. Late frames now also go to whoever
+  wanted them at the time.
+- **One path, dark buses at the wake.** Stations returned at the first good receipt, before all the concentrator's links were back.
+  They now wait a second. In one pair of runs at 3,000 buses that made it 0 buses against 10.
