@@ -46,9 +46,9 @@ class Pacer {
 
  private:
   static constexpr Duration fine_step = 1ms;
-  // Estimators begin to solve when they have one copy of every frame, which is about this much sooner than
-  // the last copy.
-  static constexpr Duration last_stretch = 3ms;
+  // Estimators begin to solve when they have checked one copy of every frame, which can be sooner than the
+  // last copy comes. So in this stretch before the usual end, frames go up at every look.
+  static constexpr Duration last_stretch = 4500us;
   static constexpr Duration stretch_step = 1500us;
 
   Duration wait_;

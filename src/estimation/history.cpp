@@ -240,17 +240,18 @@ void History::note_expulsions(const Selection& selection) {
   }
 }
 
-void History::flag_stations(Selection& selection) const {
+History::Accusations History::accusations() const {
+  Accusations found;
   for (StationIndex station = 0; station < std::ssize(jumped_at_); ++station) {
-    if (now_ > expelled_at_[station] && now_ < expelled_at_[station] + probation)
-      selection.demote_station(station, Standing::flagged, Reason::recently_excluded);
-
-    if (now_ >= jumped_at_[station] && now_ < jumped_at_[station] + jump_flagged_for) {
-      selection.demote_station(station, Standing::flagged, Reason::sudden_change);
+    if (now_ > expelled_at_[station] && now_ < expelled_at_[station] + probation) {
+      found.emplace_back(station, Reason::recently_excluded);
+    } else if (now_ >= jumped_at_[station] && now_ < jumped_at_[station] + jump_flagged_for) {
+      found.emplace_back(station, Reason::sudden_change);
+    } else if (now_ >= drifted_at_[station] && now_ < drifted_at_[station] + probation) {
+      found.emplace_back(station, Reason::unexplained_drift);
     }
-    if (now_ >= drifted_at_[station] && now_ < drifted_at_[station] + probation)
-      selection.demote_station(station, Standing::flagged, Reason::unexplained_drift);
   }
+  return found;
 }
 
 }  // namespace meridian::estimation

@@ -37,7 +37,9 @@ class History {
   // A liar near the threshold passes now and then, so a station that was thrown out is flagged when it comes
   // back.
   void note_expulsions(const Selection& selection);
-  void flag_stations(Selection& selection) const;
+  // The stations to flag, and why.
+  using Accusations = std::vector<std::pair<StationIndex, Reason>>;
+  [[nodiscard]] Accusations accusations() const;
 
  private:
   struct Track {

@@ -76,12 +76,12 @@ struct StateEstimator::Parts {
   }
 
   // For a timestamp later than all before it, which it then adds to the past.
-  void compare_with_past() {
+  void compare_with_past(const Selection& solved) {
     branches.remember(intake.bits());
     history.convict(full_solve.convicted());
-    history.watch_for_jumps(full_solve.solution(), intake.values_pu(), selection);
-    history.watch_for_drift(full_solve.solution(), signed_solve.state(), selection);
-    history.note_expulsions(selection);
+    history.watch_for_jumps(full_solve.solution(), intake.values_pu(), solved);
+    history.watch_for_drift(full_solve.solution(), signed_solve.state(), solved);
+    history.note_expulsions(solved);
   }
 
   std::vector<BusState> assess(bool test) {
@@ -89,6 +89,28 @@ struct StateEstimator::Parts {
                                        signed_solve.state(), signed_solve.undisputed(selection),
                                        intake.sole_paths(),  intake.values_pu()};
     return bus_states.assess(evidence, test, selection, team);
+  }
+
+  // The past seldom brings a new accusation, so the buses are assessed meanwhile, and again if it does.
+  std::vector<BusState> conclude(Instant time) {
+    const bool is_new = history.advance_to(time);
+    const Selection solved = selection;
+    const auto assess_with = [&](const History::Accusations& accusations) {
+      for (const auto& [station, reason] : accusations)
+        selection.demote_station(station, Standing::flagged, reason);
+      return assess(true);
+    };
+    const History::Accusations accused = history.accusations();
+    std::vector<BusState> buses;
+    team.run(is_new ? 4 : 1, [&](int task) {
+      if (task == 0) buses = assess_with(accused);
+      if (task == 1) compare_with_past(solved);
+      if (task == 2) history.remember_values(intake.values_pu(), delivered);
+      if (task == 3) lost_flows.remember(time, intake.values_pu(), delivered);
+    });
+    if (history.accusations() == accused) return buses;
+    selection = solved;
+    return assess_with(history.accusations());
   }
 
   Layout layout;
@@ -138,18 +160,7 @@ State StateEstimator::estimate(const Readings& readings) {
   p.solve_signed();  // In case a head start on another timestamp came in between.
 
   const Team::Standby standby(p.team);
-  const bool is_new = p.history.advance_to(readings.time);
-  State state;
-  p.team.run(is_new ? 3 : 1, [&](int task) {
-    if (task == 1) p.history.remember_values(p.intake.values_pu(), p.delivered);
-    if (task == 2) p.lost_flows.remember(readings.time, p.intake.values_pu(), p.delivered);
-    if (task != 0) return;
-    if (is_new) p.compare_with_past();
-    p.history.flag_stations(p.selection);
-    state.buses = p.assess(true);
-  });
-
-  state.findings = p.intake.notes();
+  State state{.buses = p.conclude(readings.time), .findings = p.intake.notes()};
   p.selection.append_findings([&](RowIndex row) { return p.signed_solve.uses(row); }, state.findings);
   append_unmetered_suspects(p.layout, p.selection, p.full_solve.solution().voltages_pu, state.findings);
   p.branches.append_overruled(p.intake.bits(), p.selection, state.findings);

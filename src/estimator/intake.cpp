@@ -46,7 +46,7 @@ Intake::Intake(node::Host& host, site::SitePtr site, const agreement::Member& me
     : member_(member),
       feeds_(feeds),
       slots_(slots),
-      last_proofs_max_(std::min(proof_threads(*site) - 1, 8)),
+      last_proofs_max_(std::min(3 * (proof_threads(*site) - 1), 12)),
       fingerprinter_{host.random(), host.random()},
       live_proofs_(host.make_worker("proofs", proof_threads(*site), node::Priority::normal),
                    proof_threads(*site),

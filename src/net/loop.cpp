@@ -18,6 +18,8 @@ namespace {
 // The loop whose callbacks are running on this thread; exceptions mustn't unwind through libevent.
 thread_local Loop* running_loop = nullptr;
 
+const int starting_niceness = getpriority(PRIO_PROCESS, 0);
+
 event_base* make_base() {
   event_config* config = event_config_new();
   event_config_set_flag(
@@ -148,7 +150,8 @@ void Loop::run_deferred() {
 LoopThread::LoopThread(const std::string& name, int niceness)
     : thread_([this, name, niceness] {
         describe_thread(name, niceness);
-        // A TLS handshake writes to its socket without MSG_NOSIGNAL, and the program may be a subscriber's own.
+        // A TLS handshake writes to its socket without MSG_NOSIGNAL, and the program may be a subscriber's
+        // own.
         sigset_t broken_pipe;
         sigemptyset(&broken_pipe);
         sigaddset(&broken_pipe, SIGPIPE);
@@ -162,12 +165,15 @@ void LoopThread::join() {
   thread_.join();
 }
 
-void describe_thread(const std::string& name, int niceness) {
+void describe_thread(const std::string& name, std::optional<int> niceness) {
   constexpr std::size_t name_bytes_max = 15;
   pthread_setname_np(pthread_self(), name.substr(0, name_bytes_max).c_str());
-  if (niceness == 0) return;
+  if (niceness) request_niceness(*niceness);
+}
+
+void request_niceness(int niceness) {
   // On Linux, niceness belongs to the thread.
-  setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + niceness);
+  setpriority(PRIO_PROCESS, gettid(), starting_niceness + niceness);
   if (niceness > 0) request_time_slice(0us);
 }
 

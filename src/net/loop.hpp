@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <thread>
 #include <vector>
@@ -117,8 +118,12 @@ class LoopThread {
   std::thread thread_;
 };
 
-// Names the calling thread and adds to its niceness.
-void describe_thread(const std::string& name, int niceness);
+// Names the calling thread. Without a niceness, it keeps that of the thread that started it.
+void describe_thread(const std::string& name, std::optional<int> niceness);
+
+// For the calling thread and those that it starts, counted from what the program began with. Without the
+// privilege to go below that, nothing changes.
+void request_niceness(int niceness);
 
 // For the calling thread and those that it starts. On a busy machine, a thread with a short time slice runs
 // as soon as it wakes, rather than after another's slice of 3 ms; its share of the processor stays the same.

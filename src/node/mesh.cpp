@@ -130,6 +130,14 @@ bool Mesh::still_admitted(const Link& link) const {
   return peer && (!is_node(link.peer.role) || *peer == link.peer);
 }
 
+bool Mesh::has_room_for(Role role, const Identity& identity) const {
+  if (users_ < users_per_credential_max) return true;
+  const std::size_t own = std::ranges::count_if(
+      up_, [&](const auto& entry) { return entry.second->stream->peer().serial == identity.serial; });
+  return own < users_per_credential_max &&
+         users_ < users_max - (role == Role::viewer ? kept_for_operators : 0);
+}
+
 Mesh::Link& Mesh::add_link() {
   const LinkId id = ++last_link_id_;
   return links_[id] = {.id = id, .last_heard = net::steady_clock()};
@@ -161,7 +169,7 @@ void Mesh::dial(const site::NodeSpec& node) {
 void Mesh::on_accepted(const net::ConnectionPtr& connection) {
   const auto peer = admit(connection->peer, last_link_id_ + 1);
   if (!peer) return;
-  if (is_user(peer->role) && users_ >= users_max) return;
+  if (is_user(peer->role) && !has_room_for(peer->role, connection->peer)) return;
   if (is_user(peer->role) && self_.role == Role::gateway) connection->socket.favour_promptness();
   Link& link = add_link();
   link.peer = *peer;

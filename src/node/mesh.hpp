@@ -19,7 +19,10 @@ constexpr bool dials(Role from, Role to) {
 // One node's real links: dials, admits, keeps alive and drops them, and tells the Node.
 class Mesh {
  public:
+  // Links. No one credential can take them all, nor viewers the operators' way in.
   static constexpr std::size_t users_max = 4096;
+  static constexpr std::size_t users_per_credential_max = users_max / 2;
+  static constexpr std::size_t kept_for_operators = 64;
 
   // `status` answers a status request, as JSON.
   Mesh(net::Loop& loop, site::SitePtr site, site::NodeSpec self, net::TlsPtr tls,
@@ -70,6 +73,7 @@ class Mesh {
   [[nodiscard]] std::optional<Peer> admit(const Identity& identity, LinkId id) const;
   [[nodiscard]] bool still_admitted(const Link& link) const;
   [[nodiscard]] Link* find(Peer peer) const;
+  [[nodiscard]] bool has_room_for(Role role, const Identity& identity) const;
   Link& add_link();
   net::Stream::Handlers handlers_for(Link& link);
   void dial(const site::NodeSpec& node);

@@ -194,7 +194,11 @@ class ProcessHost final : public Host {
 // Matters where roles share a machine. A store has 100 ms to answer, and an estimate has none to spare.
 // Stores keep their full share all the same: a starved one loses its links, and the resends add to the load.
 void set_priority(Role role) {
+  constexpr int estimate_niceness = -18;
   if (role == Role::store) return;
+  // Their bursts are short, and would take twice as long on a core shared evenly. Handshakes, HTTP and late
+  // corrections run on threads that give this up again.
+  if (role != Role::concentrator) net::request_niceness(estimate_niceness);
   net::request_time_slice(role == Role::concentrator ? 1ms : 400us);
 }
 

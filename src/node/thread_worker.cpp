@@ -6,9 +6,12 @@ ThreadWorker::ThreadWorker(net::Loop& loop, std::function<Instant()> clock, cons
                            int threads, Priority priority)
     : loop_(loop), clock_(std::move(clock)) {
   constexpr int background_niceness = 10;
+  std::optional<int> niceness;
+  if (priority == Priority::background) niceness = background_niceness;
   for (int i = 0; i < threads; ++i) {
-    threads_.emplace_back([this, name, priority](const std::stop_token& stop) {
-      net::describe_thread(name, priority == Priority::background ? background_niceness : 0);
+    threads_.emplace_back([this, name, niceness](const std::stop_token& stop) {
+      net::describe_thread(
+          name, niceness);
       serve(stop);
     });
   }
