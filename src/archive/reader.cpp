@@ -44,8 +44,13 @@ struct Version {
 }  // namespace
 
 Block FetchedBlock::decode() const {
-  Block block = decode_block(versions.front());
-  for (const Bytes& version : std::span(versions).subspan(1)) block.merge(decode_block(version));
+  const auto read = [&](const Bytes& version) {
+    Block block = decode_block(version);
+    if (block.key() != key) throw Malformed("a store sent another block than the one asked for");
+    return block;
+  };
+  Block block = read(versions.front());
+  for (const Bytes& version : std::span(versions).subspan(1)) block.merge(read(version));
   return block;
 }
 
