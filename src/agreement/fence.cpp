@@ -15,6 +15,8 @@ constexpr int boot_random_bits = 24;
 
 void merge(Life& known, const Life& heard) {
   check_slot(heard.horizon);
+  // The next start's id would wrap around, and every answer to its claims would make it start over.
+  if (heard.boot >> 63 != 0) throw Malformed("a boot id is out of range");
   known = {std::max(known.boot, heard.boot), std::max(known.horizon, heard.horizon)};
 }
 
