@@ -19,6 +19,7 @@ template <class T>
 void refresh(T* values, const Pattern::Ghosts& ghosts) {
   for (const Pattern::Ghost& link : ghosts.own) {
     fetch_ahead(&link, 1);
+    fetch_ahead(values + link.ghost, 1);
     values[link.ghost] = values[link.home];
   }
 }
@@ -43,6 +44,7 @@ void Factor::for_each_block(int task, const OnFour& on_four, const OnBlock& on_b
     auto* const heads = const_cast<Head*>(heads_.data());
     const Offset* const all_places = pattern_.places.data();
     const std::span runs = pattern_.tasks[task].runs;
+    prefetch(runs.data(), 0, static_cast<int>(runs.size()));
     for (std::size_t step = 0; step < runs.size(); ++step) {
       const Pattern::Run run = runs[Down ? runs.size() - 1 - step : step];
       const Offset* const places = all_places + run.first_place;
