@@ -66,7 +66,7 @@ std::vector<std::string> shortfalls_of(const Outcome& outcome, const Summary& su
   };
   const Grade& total = summary.total;
   if (!summary.first) return {"no estimate came"};
-  expect(total.outside_bound == total.excused,
+  expect(total.outside_bound == 0,
          fmt::format("{} bus values were outside their bound", total.outside_bound));
   expect(summary.skipped == 0, fmt::format("{} timestamps were skipped", summary.skipped));
   // With a shorter pause between scenarios, a slow recovery can't be told.

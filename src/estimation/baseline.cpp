@@ -2,21 +2,27 @@
 
 #include <algorithm>
 #include <queue>
+#include <utility>
 
 #include "estimation/limits.hpp"
 
 namespace meridian::estimation {
 namespace {
 
-constexpr double memory_s = 10;
-// A drift is kept out of the mean for this long, so that it stays flagged, and ends when the lie does.
+constexpr double memory_s = 20;
+// A bend is kept out of the mean for this long, so that it stays flagged, and ends when the lie does.
 constexpr Duration hold = 60s;
+constexpr double bend_min_pu = 0.025;  // Load that comes and goes stays under this.
 constexpr double drift_min_pu = 0.01;
 constexpr double stir_min_pu = 0.003;  // Joins drifted buses into one patch.
 // Fewer may be one plant changing its output.
 constexpr std::size_t drifted_buses_min = 8;
 // Of a patch's largest drift. A real change reaches the anchored buses; a hidden bend can't.
 constexpr double corroborating_share = 0.25;
+// If the flows at a signed station change by a share, the angles behind it may change by this many times
+// that.
+constexpr double flow_leverage = 8;
+constexpr double spread_min_pu = 0.05;  // Stands in for a smaller angle between a bus and its reference.
 
 }  // namespace
 
@@ -25,6 +31,7 @@ Baseline::Baseline(const Layout& layout, Team& team)
       team_(team),
       ties_(layout.bus_count),
       means_(layout.bus_count),
+      angles_(layout.channel_count, {std::numeric_limits<float>::quiet_NaN(), 0}),
       used_at_(layout.model->stations.size(), Instant::min()) {
   tie_to_signed();
 }
@@ -80,9 +87,37 @@ void Baseline::average(const solver::Solution& solution, float share, BusIndex b
     const std::complex<float> drift = relative - mean.relative_pu;
     // The mean may be a single estimate, as noisy as this one.
     if (std::norm(drift) > 2 * alarm_score * variance) mean.drift_squared = std::norm(drift);
-    if (now_ >= mean.held_until || mean.drift_squared < square(stir_min_pu))
-      mean.relative_pu += share * drift;
+    if (!std::exchange(mean.held, false)) mean.relative_pu += share * drift;
   }
+}
+
+void Baseline::average_angles(const solver::Solution& solution, float share) {
+  for (const ChannelIndex channel : layout_.signed_channels) {
+    const Meter& meter = layout_.meters[channel];
+    const auto now = static_cast<float>(
+        (solution.voltages_pu[meter.bus] * std::conj(solution.voltages_pu[meter.seen_bus])).imag());
+    Angle& angle = angles_[channel];
+    angle.drift = now - angle.mean;
+    if (std::isnan(angle.mean)) {
+      angle.mean = now;
+    } else if (!std::isnan(now)) {
+      angle.mean += share * angle.drift;
+    }
+  }
+}
+
+// A swing or a change of load moves the flows at the reference too.
+bool Baseline::follows_signed_flows(BusIndex bus) const {
+  double drift_squared = 0;
+  double mean_squared = 0;
+  const auto [first, last] = layout_.channels_of(layout_.meters[ties_[bus].reference].station);
+  for (const Angle& angle : std::span(angles_).subspan(first, last - first)) {
+    if (std::isnan(angle.drift)) continue;
+    drift_squared += square(angle.drift);
+    mean_squared += square(angle.mean);
+  }
+  const double spread = std::max<double>(std::abs(means_[bus].relative_pu.imag()), spread_min_pu);
+  return means_[bus].drift_squared * mean_squared < square(flow_leverage * spread) * drift_squared;
 }
 
 bool Baseline::is_tied(BusIndex bus, const Selection& selection) const {
@@ -96,14 +131,14 @@ struct Baseline::Patch {
   std::vector<BusIndex> buses;
   std::vector<BusIndex> drifted;  // Of those with no anchor.
   bool corroborated = false;
-  bool suspect = false;  // It was found before, or a station in it is accused already.
+  float largest = 0;     // Squared.
+  bool suspect = false;  // A station in it is accused already.
 };
 
 Baseline::Patch Baseline::patch_round(BusIndex first, const SignedState& signed_state,
                                       const Selection& selection, Flags& seen) {
   Patch patch{.buses = {first}};
   seen[first] = 1;
-  float largest = 0;
   float largest_anchored = 0;
   for (std::size_t next = 0; next < patch.buses.size(); ++next) {
     const BusIndex bus = patch.buses[next];
@@ -112,10 +147,9 @@ Baseline::Patch Baseline::patch_round(BusIndex first, const SignedState& signed_
       forget(bus);
     } else if (signed_state.variances[bus] <= square(anchored_sigma_max_pu)) {
       largest_anchored = std::max(largest_anchored, drift_squared);
-    } else if (drift_squared > square(drift_min_pu)) {
-      largest = std::max(largest, drift_squared);
+    } else if (drift_squared > square(drift_min_pu) && !follows_signed_flows(bus)) {
+      patch.largest = std::max(patch.largest, drift_squared);
       patch.drifted.push_back(bus);
-      patch.suspect |= now_ < means_[bus].held_until;
     }
     patch.suspect |= std::ranges::any_of(layout_.channels_touching[bus],
                                          [&](ChannelIndex channel) { return selection.is_accused(channel); });
@@ -124,7 +158,7 @@ Baseline::Patch Baseline::patch_round(BusIndex first, const SignedState& signed_
         patch.buses.push_back(neighbour);
     }
   }
-  patch.corroborated = largest_anchored > square(corroborating_share) * largest;
+  patch.corroborated = largest_anchored > square(corroborating_share) * patch.largest;
   return patch;
 }
 
@@ -137,15 +171,15 @@ void Baseline::find_drift(const SignedState& signed_state, const Selection& sele
       patches.push_back(patch_round(bus, signed_state, selection, seen));
   }
   const bool bent = std::ranges::any_of(patches, [](const Patch& patch) {
-    return !patch.corroborated && patch.drifted.size() >= drifted_buses_min;
+    return !patch.corroborated && patch.drifted.size() >= drifted_buses_min &&
+           patch.largest > square(bend_min_pu);
   });
+  if (!bent) last_unbent_ = now_;
   drifted_.clear();
   for (const Patch& patch : patches) {
     if (patch.drifted.empty() || !(patch.suspect || (bent && !patch.corroborated))) continue;
     drifted_.insert(drifted_.end(), patch.drifted.begin(), patch.drifted.end());
-    for (const BusIndex bus : patch.buses) {
-      if (means_[bus].held_until + hold < now_) means_[bus].held_until = now_ + hold;
-    }
+    for (const BusIndex bus : patch.buses) means_[bus].held = bent && now_ < last_unbent_ + hold;
   }
 }
 
@@ -154,9 +188,10 @@ const std::vector<BusIndex>& Baseline::follow(Instant time, const solver::Soluti
   const double gap_s = now_ == Instant::min() ? memory_s : to_seconds(time - now_);
   now_ = time;
   if (gap_s >= memory_s) std::ranges::fill(means_, Mean{});
-  team_.run_ranges(layout_.bus_count, 2048, [&](BusIndex begin, BusIndex end) {
-    average(solution, static_cast<float>(gap_s / memory_s), begin, end);
-  });
+  const auto share = static_cast<float>(std::min(gap_s / memory_s, 1.0));
+  team_.run_ranges(layout_.bus_count, 2048,
+                   [&](BusIndex begin, BusIndex end) { average(solution, share, begin, end); });
+  average_angles(solution, share);
   for (StationIndex station = 0; station < std::ssize(used_at_); ++station) {
     const auto [first, last] = layout_.channels_of(station);
     if (first < last && selection.in_use(first)) used_at_[station] = time;

@@ -38,22 +38,30 @@ class Baseline {
     std::complex<float> relative_pu;
     float drift_squared = 0;  // At the latest timestamp; 0 if that is within the noise.
     bool known = false;
-    Instant held_until;
+    bool held = false;  // The next timestamp is to leave it alone.
+  };
+  // Across a signed current's branch. Either is NaN while it isn't known.
+  struct Angle {
+    float mean, drift;
   };
 
   void tie_to_signed();
   void average(const solver::Solution& solution, float share, BusIndex begin, BusIndex end);
   Patch patch_round(BusIndex first, const SignedState& signed_state, const Selection& selection, Flags& seen);
   void find_drift(const SignedState& signed_state, const Selection& selection);
+  void average_angles(const solver::Solution& solution, float share);
+  [[nodiscard]] bool follows_signed_flows(BusIndex bus) const;
   [[nodiscard]] bool is_tied(BusIndex bus, const Selection& selection) const;
 
   const Layout& layout_;
   Team& team_;
   std::vector<Tie> ties_;         // By bus.
   std::vector<Mean> means_;       // By bus.
+  std::vector<Angle> angles_;     // By channel.
   std::vector<Instant> used_at_;  // By station.
   std::vector<BusIndex> drifted_;
   Instant now_ = Instant::min();
+  Instant last_unbent_;
 };
 
 }  // namespace meridian::estimation

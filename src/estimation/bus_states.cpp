@@ -153,6 +153,11 @@ void BusStates::widen_contested(const Evidence& evidence, const Selection& selec
     for (const BusIndex neighbour : layout_.neighbours_of[bus]) {
       if (in_dispute(neighbour)) patches.join(bus, neighbour);
     }
+    // A wrong clock turns all that its station sees.
+    for (const ChannelIndex viewer : layout_.viewers_of[bus]) {
+      if (selection.standing(viewer) == Standing::disputed)
+        patches.join(bus, layout_.meters[layout_.channels_of(layout_.meters[viewer].station).first].bus);
+    }
   }
   std::map<BusIndex, double> quarrels_pu;
   for (const BusIndex bus : buses) {
