@@ -214,6 +214,13 @@ def test_observability(findings, free):
     assert set(np.flatnonzero(Network(CASE, CHANNELS).undetermined(findings)) + 1) == free
 
 
+def test_a_group_that_is_too_large_to_judge_is_neither_owed_nor_forbidden(monkeypatch):
+    monkeypatch.setattr("tools.history.observability.GROUP_MAX", 2)
+    network = Network(CASE, CHANNELS)
+    assert not network.reach(frozenset())[1].any()
+    assert not network.undetermined([Finding(feed.STATION, feed.MISSING, 1, "")]).any()
+
+
 @pytest.mark.parametrize("with_columns", [False, True])
 @pytest.mark.parametrize(
     "on_time, findings, dark, expected",

@@ -74,16 +74,16 @@ class Network:
         return rows
 
     def undetermined(self, findings: Iterable[feed.Finding]) -> feed.Mask:
-        return self._free(self.taken_in(findings))
+        return self._free(self.taken_in(findings), unjudged=False)
 
     @lru_cache(4)
     def reach(self, stations: frozenset[int]) -> tuple[feed.Mask, feed.Mask]:
         """These stations' measurements, and the buses that they and the zero injections determine."""
         rows = np.isin(self._stations, list(stations))
-        return rows, ~self._free(rows | (self._stations == 0))
+        return rows, ~self._free(rows | (self._stations == 0), unjudged=True)
 
-    def _free(self, rows: feed.Mask) -> feed.Mask:
-        """Buses that can move while all these rows stay the same."""
+    def _free(self, rows: feed.Mask, unjudged: bool) -> feed.Mask:
+        """Buses that can move while all these rows stay the same. Too large a group gets `unjudged`."""
         terms = self._terms[rows[self._terms["row"]]]
         free = np.ones(len(self.buses), bool)
         while len(solved := terms["bus"][np.bincount(terms["row"])[terms["row"]] == 1]):
@@ -94,7 +94,10 @@ class Network:
         for row, bus, y in terms.tolist():
             equations[row][bus] = y
         for group in _connected(list(equations.values())):
-            free[list(_in_null_space(group))] = True
+            if len(buses := set[int]().union(*group)) > GROUP_MAX:
+                free[list(buses)] = unjudged
+            else:
+                free[list(_in_null_space(group))] = True
         return free
 
 
@@ -115,8 +118,6 @@ def _connected(equations: list[Equation]) -> Iterable[list[Equation]]:
 
 def _in_null_space(equations: list[Equation]) -> set[int]:
     column = {bus: index for index, bus in enumerate(set[int]().union(*equations))}
-    if len(column) > GROUP_MAX:
-        return set()
     matrix = np.zeros((len(equations), len(column)), complex)
     for row, equation in zip(matrix, equations):
         row[[column[bus] for bus in equation]] = list(equation.values())

@@ -95,7 +95,7 @@ class FrameCheck:
     def _to_struck_concentrator(self, entries: frames.Table, slots: range) -> NDArray[np.bool_]:
         times = (entries["slot"].astype(np.int64) + slots.start) / self.site.rate
         struck = np.zeros(len(entries), bool)
-        for phase in self.run.phases:
+        for phase in (phase for phase in self.run.phases if "resumes" not in phase.expect):
             if ids := [n["id"] for n in self.site.with_role("concentrator") if n["name"] in phase.gateways]:
                 struck |= np.isin(entries["concentrator"], ids) & phase.touches(times)
         return struck
