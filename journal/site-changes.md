@@ -41,8 +41,31 @@ Switches outlast a new model. The alternative, dropping one when the new model a
 A concentrator uses only a model's stations, so it loads nothing else. Idle at 82,000 buses, that took it from 84 MB (196 MB while
 loading, 1.8 s of processor time) to 31 MB (35 MB, 0.16 s). It still unpacks a staged model whole, for a moment.
 
+## Rotating without a gap
+
+Revoking a station's certificate closed both its links at once. The first and last options were built, and the second
+only argued.
+
+| Option | Trouble |
+|---|---|
+| Revoke 2% of the fleet a second | Each station is missing while it redials, and one that lacks its new file is locked out |
+| Redial one path while the other works | A station with one path has a gap, and one with two is unguarded meanwhile |
+| **Treat an outdated path as a bad one, so that a spare takes over** | Three handshakes for two paths, and estimates wait the full W while paths move |
+
+The fleet first had 10 s for this, whatever its size. At 3,200 stations on one busy machine, an overload began with that wave,
+and lasted until the run was stopped. At 100 stations a second, on separate machines, no estimate lacked a station.
+
+A MAC key's id names the generation of its secret. Deriving from "the newest secret that this node has" would let a thief of the old
+one forge at any node with a stale bundle. A new authority travels only in bundles, since the thief of the old one can sign any change.
+
 ## What went wrong
 
+- Under systemd a bundle is read-only, and change files were opened for writing too. They were passed over with a warning, so a
+  machine never started a node that it had gained. No test saw it, because tests can write to their folders.
+- Concentrators were numbered machine by machine, and second paths go to neighbouring numbers. Moving those off the first path's
+  machine piled them on a few: 886 stations against a mean of 400. The order now alternates zones and machines.
+- A removed node was meant to exit on hearing of it, but its peers closed their links first. The command now tells it.
+- Renewing 3,230 certificates took 57 s on a busy disk, syncing each file. Two syncs of the file system replace those.
 - Nodes whose lists were equal skipped exchanging them, and so never learned what the other had saved while their link was down. A
   change on all five stores was reported as being on two. A node with a change under way now always asks for the list.
 - The node that took a change was sometimes the one whose certificate it revoked. It applied the change, lost its links, and
