@@ -21,6 +21,7 @@ constexpr double view_variance_ratio_max = 4;
 // Each view is compared with this many others at most, which bounds the work at a hub.
 constexpr std::size_t comparisons_per_view = 12;
 constexpr double tap_move_max = 0.075;
+constexpr double tap_turn_share = 0.3;  // Under load, a moved tap also turns the view a little.
 
 }  // namespace
 
@@ -141,7 +142,8 @@ void NeighbourTest::describe_conflicts() {
         square(std::sqrt(std::norm(views_[own].voltage_pu)) - std::sqrt(std::norm(views_[other].voltage_pu)));
     group.only_rotated &= radial < alarm_score / 2 * variance;
     group.only_taps &= (crosses_transformer(own) || crosses_transformer(other)) &&
-                       gap - radial < alarm_score / 2 * variance && radial < square(tap_move_max);
+                       gap - radial < alarm_score / 2 * variance + square(tap_turn_share) * radial &&
+                       radial < square(tap_move_max);
   });
 }
 
