@@ -1,4 +1,4 @@
-foreach(program checks_bench fault_sweep)
+foreach(program checks_bench fault_sweep write_readings)
   add_executable(${program} ${program}.cpp)
   target_include_directories(${program} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${program} PRIVATE meridian_estimation meridian_simulation)

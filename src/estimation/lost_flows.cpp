@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "estimation/branch_states.hpp"
+#include "estimation/gather.hpp"
 #include "estimation/inquest.hpp"
 #include "estimation/limits.hpp"
 
@@ -18,7 +19,8 @@ constexpr double small_flow_pu = 0.1;
 
 }  // namespace
 
-LostFlows::LostFlows(const Layout& layout) : layout_(layout), flows_(layout.channel_count) {
+LostFlows::LostFlows(const Layout& layout, Team& team)
+    : layout_(layout), team_(team), flows_(layout.channel_count) {
   for (ChannelIndex channel = 0; channel < layout.channel_count; ++channel) {
     const Meter& meter = layout.meters[channel];
     if (!meter.is_current() || layout.usual_voltages_pu.empty()) continue;
@@ -48,11 +50,15 @@ bool LostFlows::is_incidental(ChannelIndex channel, std::span<const Complex> val
 void LostFlows::find(std::span<const Complex> values_pu, const Selection& delivered) {
   lost_.clear();
   incidental_.clear();
-  for (ChannelIndex channel = 0; channel < layout_.channel_count; ++channel) {
-    if (!(std::norm(values_pu[channel]) <= layout_.idle_limits[channel])) continue;
+  std::vector<ChannelIndex> idle;
+  gather(team_, layout_.channel_count, 4096, idle,
+         [&](ChannelIndex channel, std::vector<ChannelIndex>& found) {
+           if (std::norm(values_pu[channel]) <= layout_.idle_limits[channel] && flows_[channel].carried)
+             found.push_back(channel);
+         });
+  for (const ChannelIndex channel : idle) {
     const BranchIndex branch = layout_.meters[channel].branch;
-    if (!flows_[channel].carried || !delivered.in_use(channel) ||
-        flow_on(layout_, delivered, values_pu, branch) != Flow::like_open)
+    if (!delivered.in_use(channel) || flow_on(layout_, delivered, values_pu, branch) != Flow::like_open)
       continue;
     if (!flows_[channel].lost && is_incidental(channel, values_pu, delivered)) {
       incidental_.push_back(channel);

@@ -13,7 +13,7 @@ namespace meridian::estimation {
 // carried one, beginning with those that do in the case.
 class LostFlows {
  public:
-  explicit LostFlows(const Layout& layout);
+  LostFlows(const Layout& layout, Team& team);
 
   // Before `remember`, with the readings as delivered.
   void find(std::span<const Complex> values_pu, const Selection& delivered);
@@ -36,6 +36,7 @@ class LostFlows {
                                    const Selection& delivered) const;
 
   const Layout& layout_;
+  Team& team_;
   std::vector<Memory> flows_;  // By channel.
   Instant last_ = Instant::min();
   std::vector<BranchIndex> lost_;  // In increasing order.

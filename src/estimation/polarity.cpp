@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "estimation/gather.hpp"
 #include "estimation/limits.hpp"
 
 namespace meridian::estimation {
@@ -47,18 +48,23 @@ double reversal_shift_pu(const Layout& layout, ChannelIndex current, Complex val
 
 void flag_unchecked_reversals(const Layout& layout, const solver::Problem& problem,
                               const solver::Solution& solution, const SignedState& signed_state,
-                              Selection& selection) {
+                              Selection& selection, Team& team) {
   if (layout.usual_voltages_pu.empty()) return;
-  for (const ChannelIndex channel : layout.signed_channels) {
+  const auto examine = [&](int index, std::vector<ChannelIndex>& found) {
+    const ChannelIndex channel = layout.signed_channels[index];
     const double squared = std::norm(problem.values_pu[channel]);
-    if (4 * squared * solution.redundancies[channel] > checked_score * problem.variances[channel]) continue;
+    if (4 * squared * solution.redundancies[channel] > checked_score * problem.variances[channel]) return;
     const Meter& meter = layout.meters[channel];
-    if (solution.used[channel] == 0 || !meter.is_current() || meter.voltage < 0) continue;
+    if (solution.used[channel] == 0 || !meter.is_current() || meter.voltage < 0) return;
     if (squared > alarm_score * meter.variance_fixed && mirrors_case(layout, problem, channel) &&
         reversal_shift_pu(layout, channel, problem.values_pu[channel]) >
             harmless_shift_sigmas * std::sqrt(signed_state.variances[meter.seen_bus]))
-      selection.demote(channel, Standing::flagged, Reason::looks_reversed);
-  }
+      found.push_back(channel);
+  };
+  std::vector<ChannelIndex> reversed;
+  gather(team, static_cast<int>(layout.signed_channels.size()), 1024, reversed, examine);
+  for (const ChannelIndex channel : reversed)
+    selection.demote(channel, Standing::flagged, Reason::looks_reversed);
 }
 
 }  // namespace meridian::estimation

@@ -12,6 +12,6 @@ double reversal_shift_pu(const Layout& layout, ChannelIndex current, Complex val
 // case says which way it should flow, so one that flows just the other way is flagged.
 void flag_unchecked_reversals(const Layout& layout, const solver::Problem& problem,
                               const solver::Solution& solution, const SignedState& signed_state,
-                              Selection& selection);
+                              Selection& selection, Team& team);
 
 }  // namespace meridian::estimation

@@ -26,7 +26,7 @@ struct StateEstimator::Parts {
         intake(layout, options.model_error),
         early_intake(layout, options.model_error),
         branches(layout),
-        lost_flows(layout),
+        lost_flows(layout, team),
         signed_solve(layout, options.model_error, team),
         full_solve(layout, options.model_error, team),
         history(layout, team),
@@ -71,7 +71,7 @@ struct StateEstimator::Parts {
     history.flag_frozen(selection);
     full_solve.finish(intake.values_pu(), signed_solve, selection);
     flag_unchecked_reversals(layout, full_solve.problem(), full_solve.solution(), signed_solve.state(),
-                             selection);
+                             selection, team);
     lost_flows.settle(full_solve.solution(), selection);
   }
 
