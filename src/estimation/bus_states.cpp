@@ -117,6 +117,12 @@ void BusStates::mark_adrift(const Evidence& evidence, const Selection& selection
   if (std::ranges::count_if(std::views::iota(0, static_cast<int>(layout_.model->stations.size())), expelled) <
       2)
     return;
+  // With so many gaps, a bend can agree with its rim and meet no signed station that would object.
+  const auto absent = [&](ChannelIndex channel) { return !selection.was_delivered(channel); };
+  if (3 * std::ranges::count_if(layout_.signed_channels, absent) > std::ssize(layout_.signed_channels)) {
+    std::ranges::fill(adrift_, 1);
+    return;
+  }
 
   grid::DisjointSets pockets(layout_.bus_count);
   for (RowIndex row = 0; row < layout_.rows->size(); ++row) {

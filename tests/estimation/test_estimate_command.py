@@ -238,7 +238,8 @@ def test_breaker_bits_open_a_branch_or_are_overruled(ring):
         ("", "1-2/1", "flagged", "branch open"), ("3", "B3", "excluded", "open, but current flows")]
 
     ring.states([*lines, f"{time},1,B1,0,", f"{time},1,B1,1,"], *breakers)
-    assert [entry for entry in ring.named() if entry[3] != "no value"] == [("1", "B1", "excluded", "copies differ")]
+    assert [entry for entry in ring.named() if entry[3] != "no value"] == [
+        ("1", "B1", "excluded", "copies differ")]
 
     done = ring.estimate([f"{time},1,B1,2,"], *breakers)
     assert done.returncode != 0 and "readings.csv:2" in done.stderr and "must be 0 or 1" in done.stderr
