@@ -97,6 +97,7 @@ TEST(ModelDifference, NamesWhatChanged) {
 TEST(Paths, AreEvenAndOutliveAZoneWhenMachinesHoldManyConcentrators) {
   for (const auto& [machine_count, zones] : {std::pair{2, 1}, {9, 3}, {10, 3}}) {
     std::vector<Machine> machines;
+    machines.reserve(machine_count);
     for (int i = 0; i < machine_count; ++i) {
       machines.push_back({fmt::format("m{}", i), fmt::format("host{}", i),
                           fmt::format("z{}", i * zones / machine_count),
