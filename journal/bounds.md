@@ -19,8 +19,24 @@ in it. With flat tables for the weights, that took a timestamp from 40 ms to 16 
 | Signed bits at both ends show a branch closed. | 6 of 1,268 trips: the bits were stuck. | Only a current shows it. |
 | A sigma of 0.5% covers a tap. | 59 of 290 moves of 2.5%. The two ends' rows averaged one error down, and the voltage sensor behind the tap was outvoted. | The error counts once, and signed neighbours are compared with no allowance for taps, so the branch is blamed. |
 | A zero current and two different voltages mean an open branch. | 24 of 797 bad signed channels: the branch was idle and the voltage wrong. | A voltage that nobody confirms is flagged too. |
+| A view across a moved tap differs only in magnitude. | 3 of 297 moves of 5%: under load it turns too, and the voltage was outvoted. | It may turn by 0.3 of the move. |
+| A signed current that passes every test is right. | 4 of 835 reversed channels: nothing checked them. | One that mirrors the case is flagged. |
+| A contested bus needs only its signed bound. | 146 of 1,786 signed faults, even after adding the distance to the full solve. | It gets the widest gap between any view and the signed value in its patch. |
 
-All are now 0. What remains is a reversed signed current that nothing else checks.
+All are now 0 on that grid. Widening every unchecked current's bound by its reversal would need no case, but would cost each radial bus
+twice its voltage drop for ever. The first rule for mirrors flagged two honest lines whose small flows had really turned round; so the
+currents beside it must now be as the case has them.
+
+## Trips that leave no residual
+
+Of 1,267 unreported trips 169 went unnamed. I expected most to have no meter, but about 125 were metered: the far bus was seen
+only across the line, took the near bus's voltage, and fitted perfectly. Only the past tells such a line from an idle one.
+
+| Rule | What went wrong |
+|---|---|
+| A live end that feeds no charging is open. | The far end may feed it: an island's stubs were named open. |
+| Any flow over ten sigmas that falls to nothing is a trip. | A line that hovers near zero was named in a hundred other cases, and small flows vanish in other events. |
+| Name the metered branch. | Its neighbour in series may be the one, and the bus between got the wrong side's voltage. |
 
 ## Unmeasured branches
 

@@ -27,3 +27,8 @@ right whatever their weights, so the search now runs when the model is loaded, a
 
 The fault sweep found one wrong `checked` bus: it was dead, and two witnesses agreed on its voltage across an open line. A bus with no
 voltage reading and no flowing branch no longer gets the status.
+
+With many stations absent and every unsigned one forged, up to 99 `checked` buses a timestamp were wrong: pockets of liars vouched for
+each other. That is within the definition, but of no use to an operator. Asking always for a tie to an anchored bus would cost
+case2383wp a third of its `checked` buses, so it is asked for only while two stations stand accused. One or two buses of a smooth bend
+still passed with 60% absent, so with a third of the signed channels gone the status is withheld everywhere.

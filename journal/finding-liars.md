@@ -27,5 +27,21 @@ Replay and shifted clocks are then named in full, usually in one solve.
 | Quarantine for rows only | Three lasting trips cost up to 3.3 solves a timestamp. | Branches too: 1.4. |
 | A jump is forged unless a signed current near it steps | Generator trips got 22 to 253 honest channels flagged. | A nudge of a signed bus counts too. One seed in six still flags 151. |
 
-History compares each bus with its own last turning, so it sees only steps. A longer memory would slow the attacker from 0.3 s to a
-few seconds and no more, since real load also drifts. It was not built.
+## A longer memory
+
+Comparing each bus with its own last turning sees only steps, and a 3° bend spread over 0.3 s got past. I had guessed that a longer
+memory would gain a few seconds at most, since load drifts too. Relative to the nearest signed voltage it drifts little.
+
+| Memory | Opens a case at | 3° ramp caught | False alarms in 180 s of the worst quiet seed, stations flagged on average |
+|---|---|---|---|
+| 10 s | 0.01 pu | 40 s | 1.9 |
+| 20 s | 0.01 pu | 80 s | 2.0 |
+| 20 s | 0.018 pu | 40 s | 0.9 |
+| 10 s | 0.02 pu | Not 30 s | 0 |
+| 20 s | 0.025 pu (chosen) | 30 s | 0 |
+
+Swings of 5° first got 8 to 40 stations flagged: they move the far end of a feeder more than the anchored buses. They also move the
+flows at the reference station, which a hidden bend can't, so a drift of up to eight times that share is let pass.
+
+The same mean settles quarrels between two groups that are tied to no signed station. Both used to go, or be flagged. On case2383wp
+that cost up to 47 honest channels for 100 forged; with the side kept that is where the bus has been, up to 8.

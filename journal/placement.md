@@ -16,6 +16,18 @@ The first guess was that the search was at fault, since one tree can't use the i
 neighbourhoods helped a little. The bound was the real trouble: a *blind spot* is a set of buses in fewer equations than
 it has members, and saying outright that some station must see into each, up to seven buses, closed most of the gap.
 
+That still left ACTIVSg10k 35 short of a proof, so for a whole grid the matching is gone: the stations need only see into every
+blind spot. There are too many spots to list, so the search meets those it knows, finds by matching the ones that its answer
+leaves, and goes round again. With implied needs and spare stations dropped, the problem falls into parts of under 700 rows.
+
+| Between two exact solves | ACTIVSg10k |
+|---|---|
+| A weighted local search for as few stations | Never succeeded in 30,000 swaps; bound 1,622 after 40 s |
+| Swapping stations for equals, to learn more spots | Bound 1,622 after 100 s, with 3 spots left |
+| The same, and solving again only round the unmet spots | 1,623, proved in 30 to 45 s |
+
+The matching program remains for strategic buses, where most of the grid stays unseen.
+
 A pattern can promise what the values don't keep: two equal paths give two equations that determine only a sum. So every
 answer goes through the estimator's exact test, which adds stations if need be. On the public cases it added none.
 

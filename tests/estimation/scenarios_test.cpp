@@ -102,7 +102,7 @@ TEST(Scenario, ForgersAmongGapsLeaveNoCheckedBusWrong) {
   }
 }
 
-// Its stations see one bus each, so many honest ones are tied to no signed station.
+// Its stations measure one bus each, so many honest ones are tied to no signed station.
 TEST(Scenario, AReplayOnASparselyMeteredGridCostsFewHonestChannels) {
   SKIP_WITHOUT_OUTSIDE_DATA();
   const auto model = testing::trial_model(grid::read_case(testing::outside_data() / "grids/case2383wp.m"), 5);
