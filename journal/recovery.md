@@ -43,6 +43,9 @@ They were changed together, so no figure separates them.
 A concentrator could have guessed who has a backlog from how its credit was used. That needs a frame from everybody, each opening
 three blocks, and guesses badly over a slow link. So stations say how many they have. The guessing was not built.
 
+The simulator's floor was then raised twice. At 5,000 resends a second for a thread, 320 stations backfilled at 60,000 frames/s, but about a dozen
+seem to have kept losing their turns, and their spools overflowed. At 10,000 they went at 105,000/s.
+
 ## A writer that misses a lost disk
 
 A store answers, loses its disk and catches up. The writer, frozen or cut off, then hears from two others and calls the frame saved.

@@ -9,8 +9,8 @@
  * A store that is catching up notices a restart before the restarted store catches up. The writer doesn't: it
  * may be frozen, so it hears of a broken link only when it makes a new one, and of an answer at any later time.
  *
- * The whole search takes minutes. It takes seconds with SLOW_STORES=0, where no pass is spread out, or with
- * ALERT_WRITER, which notices every restart at once.
+ * The search is exhaustive in half a minute with SLOW_STORES=0, where no pass is spread out, or with
+ * ALERT_WRITER, which notices every restart at once. With neither it has not been finished.
  *
  * Each of these takes a rule out, and must lead to a violation:
  *   TRUST_OWN_DISK      a store that starts counts as caught up
