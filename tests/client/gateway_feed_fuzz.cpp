@@ -71,7 +71,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
       gateway->send(
           meridian::testing::bend(sound[input.ConsumeIntegral<std::uint8_t>() % sound.size()], input));
     }
-    gateway->send({});  // No link survives an empty message.
+    gateway->send(ByteView());  // No link survives an empty message.
     gateway->flush();
     while (!closed) loop.run_turn();
   });

@@ -98,7 +98,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     rig.loop.post([] {});
     rig.loop.run_turn();
   }
-  link.send({});  // No link survives an empty message.
+  link.send(ByteView());  // No link survives an empty message.
   link.flush();
   while (!closed) rig.loop.run_turn();
   for (const node::Mesh& mesh : rig.meshes) static_cast<void>(mesh.now());
