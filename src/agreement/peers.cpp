@@ -6,6 +6,10 @@ namespace {
 constexpr Duration round_trip_max = 80ms;
 constexpr Duration outage_least = 200ms;  // A longer gap says nothing about how evenly heartbeats come.
 
+// A slot's backup is the replica whose own turn was two slots before, and comes again three after. Standing
+// in for the slot just before its own would make that one late too, and so on down the line.
+constexpr int backup_stride = 3;
+
 template <class T>
 T nth_highest(BySeat<T> values, int n) {
   std::ranges::sort(values, std::greater{});
@@ -116,7 +120,7 @@ int Peers::rank(Slot slot, Seat first) const {
   int ahead = 0;
   for (const bool fit : {true, false}) {
     for (int step = 0; step < replica_count; ++step) {
-      const Seat seat = (first + step) % replica_count;
+      const Seat seat = (first + step * backup_stride) % replica_count;
       if (!can_vote(seat) || health(seat).is_fit_for(slot) != fit) continue;
       if (seat == self_) return ahead;
       ++ahead;

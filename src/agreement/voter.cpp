@@ -255,10 +255,12 @@ void Voter::broadcast(Bytes encoded, bool to_gateways) {
     if (host_.queued_bytes(peer) <= queued_bytes_max) host_.send_shared(peer, message);
   };
   // Each copy of a proposal takes a tenth of a millisecond to send. A gateway needs its own and two
-  // acceptors' votes, so those go first. Votes go to gateways before anyone.
+  // acceptors' votes, so those go first: to the replicas whose own turns are over. Votes go to gateways
+  // before anyone.
   const int ahead_of_gateways = kind_of(*message) == Propose::kind ? majority - 1 : 0;
   std::array<Seat, replica_count - 1> others{};
-  for (int i = 0; i < std::ssize(others); ++i) others[i] = (peers_.self() + 1 + i) % replica_count;
+  for (int i = 0; i < std::ssize(others); ++i)
+    others[i] = (peers_.self() + replica_count - 1 - i) % replica_count;
   std::ranges::partition(others, [this](Seat seat) { return peers_.hears(seat); });
   for (int i = 0; i < std::ssize(others); ++i) {
     if (to_gateways && i == ahead_of_gateways) std::ranges::for_each(gateways_, send);

@@ -19,7 +19,7 @@ constexpr Duration model_lead = 60s;
 
 int solver_threads(const site::Site& site) {
   if (site.settings.solver_threads > 0) return site.settings.solver_threads;
-  constexpr int buses_per_thread = 2500;
+  constexpr int buses_per_thread = 3200;
   const int by_size = static_cast<int>(site.models.back().model->network.buses.size()) / buses_per_thread;
   const int by_cores = static_cast<int>(std::thread::hardware_concurrency()) / (site.trial ? 8 : 2);
   return std::clamp(std::min(by_size, by_cores), 1, 8);

@@ -125,15 +125,17 @@ TEST_F(Estimators, OneShortOfFramesPublishesNothingThin) {
   cluster_->expect_no_skips(0, from_);
 }
 
-TEST_F(Estimators, AProposerAndItsBackupDieAtAnyMomentAndNothingIsSkipped) {
-  for (Duration moment = 0ms; moment < 84ms; moment += 12ms) {
-    start({.wait = 80ms, .between_zones = 8ms});
-    run_for(moment);
-    estimator(0).cut_power();
-    estimator(1).cut_power();
-    run_for(700ms);
-    cluster_->expect_no_skips(0, from_);
-    ASSERT_EQ(cluster_->audit.violations, std::vector<std::string>{}) << moment.count();
+TEST_F(Estimators, AProposerAndOneMoreDieAtAnyMomentAndNothingIsSkipped) {
+  for (const int second : {1, 3}) {  // The next to take its turn, and the backup.
+    for (Duration moment = 0ms; moment < 84ms; moment += 12ms) {
+      start({.wait = 80ms, .between_zones = 8ms});
+      run_for(moment);
+      estimator(0).cut_power();
+      estimator(second).cut_power();
+      run_for(700ms);
+      cluster_->expect_no_skips(0, from_);
+      ASSERT_EQ(cluster_->audit.violations, std::vector<std::string>{}) << second << " " << moment.count();
+    }
   }
 }
 

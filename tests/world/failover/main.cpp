@@ -18,14 +18,14 @@ struct Cost {
   std::size_t skipped = 0;
 };
 
-// A second victim sits next to the first, so some slots lose both their holders.
+// A second victim is the first one's backup, so some slots lose both their holders.
 void measure(Cost& cost, std::uint64_t seed, Duration between_zones, Trouble trouble, int victims) {
   world::Cluster cluster(seed, {.frames_per_second = 60, .between_zones = between_zones});
   MERIDIAN_CHECK(cluster.await_ready(10s));
   cluster.world.run_for(cluster.world.random().between(2s, 2100ms));
   const Slot fault_slot = cluster.present();
   for (int victim = 0; victim < victims; ++victim) {
-    inflict(cluster, *cluster.with(Role::estimator)[(seed + victim) % agreement::replica_count], trouble);
+    inflict(cluster, *cluster.with(Role::estimator)[(seed + 3 * victim) % agreement::replica_count], trouble);
   }
   cluster.world.run_for(3s);
 
