@@ -7,7 +7,7 @@ every variance and leverage, and exact observability. A prototype took 13 ms for
 libraries take 3 ms for the bare solve and give none of the rest. We aimed at a bare solve three times as fast as
 theirs, and a whole checked timestamp on 8 threads no slower than it.
 
-**The first aim is met, the second is not.** [docs/solver.md](../docs/solver.md) has the table. All times below are from
+**The first aim is met; the second only at 82,000 buses.** [docs/solver.md](../docs/solver.md) has the table. All times below are from
 a crowded 32-core Zen 5 guest, where they vary twofold between runs. Each comparison was made within one process, the
 contenders taking turns, unless it says otherwise. Read them as ratios.
 
@@ -88,7 +88,7 @@ the neighbours, so the repeated solve had been cold too. Both limits had to go. 
 | Huge pages for the solver's own arrays | A cold stream reads at 26 GB/s against 10. In the solve, across processes, lost in the noise | yes |
 | Least fill for each entry, in place of minimum degree | Multiplications: 338,000 against 426,000 on ACTIVSg10k, 151,000 against 177,000 on case9241pegase, 4.5 against 6.3 million at 82,000 buses, with 18 to 62% less on the longest chain. Plain least fill: 359,000, 153,000, 4.8 million. The libraries get the same order | yes |
 | A few zeros to make dense blocks wider | 4% | yes |
-| Fewer, larger tasks | 10% at this size and 30% at 4,000 buses, on one thread | yes |
+| Fewer, larger tasks | 10% at this size and 17 to 30% at 4,000 buses, on one thread | yes |
 | Waking the helpers while observability is decided | Complete solve 1.66 to 1.43 ms on 4 threads, 1.53 to 1.26 on 8, for 11 and 23% more processor time | yes |
 | How long a helper on standby looks for work: 60, 150, 250 or 500 µs | Checked timestamp on 4 threads 6.8, 6.2, 6.4, 6.1 ms, for 21, 21, 23, 24 ms of processor time; on 8 threads 5.9, 5.2, 5.2, 4.8 for 28, 31, 34, 36 | 500 |
 | Huge pages for the whole process, the libraries included | Across processes, bare solve 3.0 and 4.0 times as fast as theirs, against 3.1 and 3.6 | no |
@@ -112,7 +112,8 @@ Not tried: 16-bit indices (a tenth of the bytes), and fronts kept in registers.
 
 A complete solve at 11,000 buses on 8 threads is about a quarter observability, which is serial, and a quarter the top
 of the tree. The tasks also take half as long again as on one thread, as rows and results move between cores. So eight
-threads halve it, and four do nearly as well. At 82,000 buses every solve needs the step of refinement.
+threads halve it, and four do nearly as well. At 82,000 buses solves need the step of refinement: the error before it
+reaches 0.001 sigma.
 
 The solver's three solves are about a third of a checked timestamp's processor time. The rest is spread over the checks,
 with no function above 5%, so no change to the solver can bring the timestamp down to the libraries' bare solve.
