@@ -15,7 +15,7 @@ The wrong guess was that system calls would dominate. In the first profile 37% w
 station is touched once in 17 ms, and forty processes share the caches. One hash map of deques took 6%. Huge pages gave nothing.
 
 Waking was the other cost. Only the last frame of a slot is urgent, so `Pacer` learns when that usually comes, looks every millisecond from
-then on, and about twice before. Context switches fell from 850 to 240 a second. The price is that a frame's arrival time is known only
+then on, and about twice before; [solving ahead](solving-ahead.md) later added two looks. Context switches fell from 850 to 240 a second. The price is that a frame's arrival time is known only
 to 6 ms, so one counts as on time if the sockets were last read before t + W.
 
 What is left at 15 µs: sending receipts 11%, TCP to estimators and stores 16%, receiving 7%, the rest of the kernel 8%, cryptography 15%, our

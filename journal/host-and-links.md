@@ -54,9 +54,15 @@ machine, in alternating 14 s runs, usable state age in ms:
 Nicing the stores was a mistake. After a total restart at full size on one machine, they were starved until their links
 timed out (527 silent links in 150 s), and the resends kept the machine saturated: 82% of the last two minutes' timestamps
 were skipped. Without it, a drill with another seed had 51 silent links and skipped 28% of all its timestamps. So stores keep
-their share, and recovery on a machine with so little room is still unsolved. The ages in docs/performance.md predate this
-change.
+their share. The other causes are in [recovery](recovery.md). Estimators and gateways were later given more than theirs; see
+[solving ahead](solving-ahead.md).
 
 In the table's runs the last subscriber was served 5 ms after the first. Sealing and sending an estimate's copies on several
-threads is aimed at that. Its own comparison with one thread was lost to a mistake in the command and not repeated, so its
-gain is known only as part of the figures in docs/performance.md.
+threads is aimed at that, and [gains 1.6 ms](solving-ahead.md).
+
+## A congested subscriber
+
+On separate machines a raw full feed ran up to 518 ms late for four seconds after a partition healed, and now and then 254 to 302 ms
+late with no fault at all. The first was corrections: two to a first record tripled the traffic, and the kernel took them all, so the
+gateway never saw a backlog. The second looked like TCP's 200 ms wait before it resends, though no loss was counted. A subscriber's
+socket now holds 192 KB unsent at most and resends after 50 ms, and a correction goes only when nothing waits.
