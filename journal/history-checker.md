@@ -23,8 +23,8 @@ only the manual, and sees what a station and a subscriber see at full load.
   estimate is now held to being usable, against the stations' own record.
 - **"No bus goes dark" compared all unobservable buses with the calm phase's most.** It tripped in five phases, by 4 to 27
   buses, with exactly the same stations missing: exclusions around an attack change with time. It now counts the
-  buses that missing frames leave undetermined, against the lower of calm and the two seconds before. The rule on usable
-  estimates covers exclusions.
+  buses that missing or refused frames leave undetermined, against the lower of calm and the two seconds before. The rule on usable
+  estimates covers readings that fail a test.
 - **The backfill was mostly absent.** The scenario's outage began before most stations had connected, and a simulated station
   measures nothing until then. In one run about 40 of 320 backfilled. The scenario now starts 6 s after the simulator.
 

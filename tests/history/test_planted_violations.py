@@ -214,6 +214,13 @@ def test_observability(findings, free):
     assert set(np.flatnonzero(Network(CASE, CHANNELS).undetermined(findings)) + 1) == free
 
 
+def test_a_station_is_unheard_unless_its_readings_were_tested():
+    reasons = ["no frame", "bad signature", "contradicts neighbours"]
+    verdicts = (feed.MISSING, 0), (feed.EXCLUDED, 1), (feed.FLAGGED, 1), (feed.EXCLUDED, 2)
+    findings = [Finding(feed.STATION, verdict, n, "", code) for n, (verdict, code) in enumerate(verdicts)]
+    assert feed.unheard_stations(findings, reasons) == {0, 1}
+
+
 def test_a_group_that_is_too_large_to_judge_is_neither_owed_nor_forbidden(monkeypatch):
     monkeypatch.setattr("tools.history.observability.GROUP_MAX", 2)
     network = Network(CASE, CHANNELS)

@@ -35,6 +35,7 @@ class Check:
         self.site, self.folder, self.plan = site, folder, Run(folder)
         self.subscribers = [feed.read_feed(file, site.rate) for file in sorted(folder.glob("*.feed"))]
         self.subscribers += [feed.read_watch(file, site.rate) for file in sorted(folder.glob("*.watch"))]
+        self.reasons = max((subscriber.reasons for subscriber in self.subscribers), key=len)
         self.pauses = [
             tuple(map(float, line.split())) for line in (folder / "pauses.txt").read_text().splitlines()
         ]
@@ -113,7 +114,7 @@ class Check:
                 if earlier is not None:
                     judge.grows(record, findings, earlier)
                 earlier = findings
-                _, seen = self.network.reach(everyone - feed.missing_stations(findings))
+                _, seen = self.network.reach(everyone - feed.unheard_stations(findings, self.reasons))
                 why = shortfall(record, findings, columns, self.network, on_time)
                 result.grades[slot, record.version] = why, int((~seen).sum())
                 if columns:

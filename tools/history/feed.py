@@ -21,6 +21,14 @@ STATUSES = ("anchored", "checked", "unchecked", "contested", "unobservable")
 ANCHORED, CONTESTED, UNOBSERVABLE = 0, 3, 4
 STATION, CHANNEL, ZERO_INJECTION = range(3)
 EXCLUDED, FLAGGED, MISSING = range(3)
+FAILED_TESTS = {
+    "contradicts neighbours",
+    "contradicts signed data",
+    "outvoted by signed stations",
+    "residual",
+    "clock error",
+    "quarantined",
+}
 
 # Bus columns are kept for one slot in this many. It is prime to five, so every replica's turn is among them.
 COLUMNS_EVERY = 7
@@ -35,10 +43,17 @@ class Finding(NamedTuple):
     verdict: int
     station: int
     name: str
+    reason: int = 0
 
 
 def missing_stations(findings: list[Finding]) -> frozenset[int]:
     return frozenset(f.station for f in findings if f.subject == STATION and f.verdict == MISSING)
+
+
+def unheard_stations(findings: list[Finding], reasons: list[str]) -> frozenset[int]:
+    """Those left out for any cause but a test of their readings, such as no frame or a bad signature."""
+    unused = (f for f in findings if f.subject == STATION and f.verdict != FLAGGED)
+    return frozenset(f.station for f in unused if reasons[f.reason] not in FAILED_TESTS)
 
 
 class Columns(NamedTuple):
@@ -60,15 +75,16 @@ class Record:
     content: str = ""  # A hash, comparable between records of the same form: "binary:..." or "json:...".
     resumed: bool = False  # Its time had come before the subscriber asked for it.
     shortfall: str = ""  # Why the estimate is not usable.
-    unseen: int | None = None  # Buses that the stations of which it had frames don't determine.
+    unseen: int | None = None  # Buses that the stations of which it had sound frames don't determine.
     body: bytes = b""  # Binary only: the findings, and the bus columns if they were kept.
 
     def unpack(self) -> tuple[list[Finding], Columns | None]:
         findings = []
         at = 4
         for _ in range(int.from_bytes(self.body[:4], "little")):
-            subject, verdict, _, station, size = struct.unpack_from("<BBBHI", self.body, at)
-            findings.append(Finding(subject, verdict, station, self.body[at + 9:at + 9 + size].decode()))
+            subject, verdict, reason, station, size = struct.unpack_from("<BBBHI", self.body, at)
+            name = self.body[at + 9:at + 9 + size].decode()
+            findings.append(Finding(subject, verdict, station, name, reason))
             at += 9 + size
         if at == len(self.body):
             return findings, None
@@ -90,12 +106,21 @@ class Subscriber:
     gateway: str = ""  # Empty for the client library, which fails over.
     stalls: bool = False
     bus_lists: list[list[int]] = field(default_factory=list)
+    reasons: list[str] = field(default_factory=list)  # By code.
     told_of_misses: list[float] = field(default_factory=list)
 
 
 def _string(message: bytes, at: int) -> tuple[str, int]:
     end = at + 4 + struct.unpack_from("<I", message, at)[0]
     return message[at + 4:end].decode(), end
+
+
+def _strings(message: bytes, at: int) -> list[str]:
+    strings, end = [], at + 4
+    for _ in range(struct.unpack_from("<I", message, at)[0]):
+        string, end = _string(message, end)
+        strings.append(string)
+    return strings
 
 
 def decode(message: bytes) -> list[Record]:
@@ -129,7 +154,7 @@ def read_feed(file: Path, rate: int) -> Subscriber:
             if len(message := stream.read(size)) < size:
                 break
             if message[0] == WELCOME:
-                connected = received
+                connected, subscriber.reasons = received, _strings(message, 33)
             elif message[0] == BUS_LIST:
                 buses = np.frombuffer(message, "<i4", offset=5).tolist()
                 subscriber.bus_lists += [buses] if buses not in subscriber.bus_lists else []

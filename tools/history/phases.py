@@ -113,7 +113,7 @@ def corrections(verdict: Verdict, everyone: list[Subscriber], phases: list[Phase
 
 
 def _darkest(records: Iterable[Record]) -> int:
-    """Buses that are dark for want of frames. Exclusions vary with the attack, and count in `shortfall`."""
+    """Buses dark for want of sound frames. Failed tests vary with the attack, and count in `shortfall`."""
     estimates = (record for record in records if record.version)
     return max((r.counts[feed.UNOBSERVABLE] if r.unseen is None else r.unseen for r in estimates), default=0)
 
