@@ -85,7 +85,8 @@ class StandIn final : public node::Node {
       world_.report(moment, station.index, report_);
       const frames::StationConfiguration& configuration = station.framer.configuration();
       const ByteView frame = station.framer.frame(report_);
-      const Bytes proof = station.prover ? station.prover->prove_next(configuration, frame, station.last_link) : Bytes{};
+      const Bytes proof =
+          station.prover ? station.prover->prove_next(configuration, frame, station.last_link) : Bytes{};
       const Instant arrival = world_.rate().time_of(slot) + world_.delay(station.index, station.path, slot);
       wire::append(travelling_.emplace_back(Travelling{slot, arrival}).record,
                    {configuration.station, slot, configuration.tag, 0, frame, proof});

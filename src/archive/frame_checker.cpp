@@ -61,9 +61,15 @@ void FrameChecker::follow_chain(Block& block, SlotRange range) const {
 const frames::Decoder* FrameChecker::find_decoder(const Block& block, wire::ConfigTag tag,
                                                   const grid::ModelPtr& model) {
   Prepared& prepared = prepared_[{block.key().stream, tag}];
+  const Configuration* stored = block.find_configuration(tag);
+  // A chain is proved against its own block's configuration, and a tag is too short to show that this is it.
+  if (stored != nullptr && prepared.configuration && stored->bytes != prepared.configuration) {
+    if (*stored->bytes != *prepared.configuration) prepared = {};
+    prepared.configuration = stored->bytes;
+  }
   if (prepared.model != model) {
-    if (block.find_configuration(tag) == nullptr) return nullptr;
-    prepared = {model};
+    if (stored == nullptr) return nullptr;
+    prepared = {model, stored->bytes};
     if (auto configuration = parse_stored(block, tag))
       prepared.decoder.emplace(std::move(configuration), *model, rate_);
   }

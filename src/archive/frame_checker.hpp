@@ -56,6 +56,7 @@ class FrameChecker {
  private:
   struct Prepared {
     grid::ModelPtr model;
+    SharedBytes configuration;
     std::optional<frames::Decoder> decoder;  // Nothing if the configuration is missing or malformed.
   };
 

@@ -31,6 +31,7 @@ void Subscriber::subscribe(wire::Subscribe request, const site::Site& site, cons
   const Instant since = site.settings.rate.time_of(std::min(next_slot_, sequence.next_slot()));
   next_correction_ = resuming ? sequence.first_correction_since(since) : sequence.next_correction();
   resumed_at_ = 0;
+  skipped_elsewhere_.clear();
   sent_any_ = false;
   running_ = true;
 }
@@ -40,6 +41,10 @@ void Subscriber::resume(wire::Resume request, const site::Site& site, const Sequ
   resumed_at_ = next_slot_;
   versions_held_ = std::move(request.versions);
   next_correction_ = sequence.oldest_correction();
+  for (Slot slot = sequence.oldest_slot(); slot < std::min(resumed_at_, sequence.next_slot()); ++slot) {
+    const PublicationPtr& estimate = sequence.first_record(slot).estimate;
+    if (estimate && wants(*estimate)) skipped_elsewhere_.push_back(estimate);
+  }
 }
 
 bool Subscriber::send_first_records(const Sequencer& sequence, Bytes& scratch) {
@@ -65,18 +70,27 @@ bool Subscriber::send_corrections(const Sequencer& sequence, Bytes& scratch) {
   const Slot slots_passed = sequence.next_slot() - std::exchange(credited_until_, sequence.next_slot());
   correction_credit_ =
       std::min(correction_credit_ + slots_passed * corrections_per_slot, corrections_per_slot);
-  for (; running_ && filter_.corrections && next_correction_ < sequence.next_correction();
-       ++next_correction_) {
+  while (running_ && filter_.corrections) {
+    const bool missed = next_correction_ < sequence.oldest_correction();
+    while (!missed && next_correction_ < sequence.next_correction() &&
+           !wants(sequence.correction(next_correction_)))
+      ++next_correction_;
+    if (skipped_elsewhere_.empty() && next_correction_ == sequence.next_correction()) break;
     if (correction_credit_ <= 0) break;  // The next slot brings more, and another call.
     // On a link that is short of room, first records would fall behind them.
     if (host_.queued_bytes(peer_) > 0) return false;
-    if (next_correction_ < sequence.oldest_correction()) {
+    if (missed) {
       host_.send(peer_, wire::MissedCorrections{sequence.oldest_correction() - next_correction_});
-      next_correction_ = sequence.oldest_correction() - 1;
-    } else if (const Publication& estimate = sequence.correction(next_correction_); wants(estimate)) {
-      send(estimate, scratch);
-      --correction_credit_;
+      next_correction_ = sequence.oldest_correction();
+      continue;
     }
+    if (skipped_elsewhere_.empty()) {
+      send(sequence.correction(next_correction_++), scratch);
+    } else {
+      send_as_late(*skipped_elsewhere_.front(), scratch);
+      skipped_elsewhere_.pop_front();
+    }
+    --correction_credit_;
   }
   return true;
 }
@@ -102,12 +116,22 @@ void Subscriber::send_skip(Slot until_slot, const char* reason) {
 
 bool Subscriber::has_room() const { return host_.queued_bytes(peer_) < queued_bytes_max; }
 
+void Subscriber::follow_model(const Publication& estimate) {
+  if (model_ == estimate.model()) return;
+  model_ = estimate.model();
+  const Selection before = std::exchange(selection_, select_buses(filter_, *model_));
+  if (selection_.numbers != before.numbers) host_.send(peer_, wire::BusList{selection_.numbers});
+}
+
+void Subscriber::send_as_late(const Publication& estimate, Bytes& scratch) {
+  follow_model(estimate);
+  const ByteView message = estimate.message_for(filter_, selection_, scratch);
+  scratch[sizeof wire::Delivery::kind] = static_cast<std::uint8_t>(wire::Mark::late);  // Its first field.
+  host_.send(peer_, message);
+}
+
 void Subscriber::send(const Publication& estimate, Bytes& scratch) {
-  if (model_ != estimate.model()) {
-    model_ = estimate.model();
-    const Selection before = std::exchange(selection_, select_buses(filter_, *model_));
-    if (selection_.numbers != before.numbers) host_.send(peer_, wire::BusList{selection_.numbers});
-  }
+  follow_model(estimate);
   if (filter_.all_buses && filter_.findings) {
     host_.send_shared(peer_, estimate.whole());
   } else {

@@ -26,7 +26,9 @@ class Subscriber {
   [[nodiscard]] bool has_room() const;
   [[nodiscard]] bool wants(const Publication& correction) const;
   void send_skip(Slot until_slot, const char* reason);
+  void follow_model(const Publication& estimate);
   void send(const Publication& estimate, Bytes& scratch);
+  void send_as_late(const Publication& estimate, Bytes& scratch);
 
   node::Host& host_;
   node::Peer peer_;
@@ -40,7 +42,8 @@ class Subscriber {
   Slot correction_credit_ = 0;
   Slot credited_until_ = 0;
   Slot resumed_at_ = 0;
-  std::vector<std::uint32_t> versions_held_;  // As in wire::Resume.
+  std::vector<std::uint32_t> versions_held_;      // As in wire::Resume.
+  std::deque<PublicationPtr> skipped_elsewhere_;  // First records here, and so late for this subscriber.
   bool sent_any_ = false;
   std::deque<std::pair<Slot, Slot>> skipped_;  // The latest ranges that it was told are skipped.
 };

@@ -128,7 +128,8 @@ ModelPtr seal(Model model) {
   }
   model.breakers_by_station.resize(model.breakers.size());
   std::iota(model.breakers_by_station.begin(), model.breakers_by_station.end(), 0);
-  std::ranges::stable_sort(model.breakers_by_station, {}, [&](BreakerIndex i) { return model.breakers[i].station; });
+  std::ranges::stable_sort(model.breakers_by_station, {},
+                           [&](BreakerIndex i) { return model.breakers[i].station; });
   model.hash = sha256(encode_model(model));
   return std::make_shared<const Model>(std::move(model));
 }

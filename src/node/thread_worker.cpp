@@ -10,8 +10,7 @@ ThreadWorker::ThreadWorker(net::Loop& loop, std::function<Instant()> clock, cons
   if (priority == Priority::background) niceness = background_niceness;
   for (int i = 0; i < threads; ++i) {
     threads_.emplace_back([this, name, niceness](const std::stop_token& stop) {
-      net::describe_thread(
-          name, niceness);
+      net::describe_thread(name, niceness);
       serve(stop);
     });
   }

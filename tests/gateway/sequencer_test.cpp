@@ -125,6 +125,20 @@ TEST_F(Sequence, ResumesWithExactlyTheCorrectionsThatTheSubscriberLacks) {
   EXPECT_EQ(decode<wire::Delivery>(link.sent[1]).mark, wire::Mark::late);
 }
 
+TEST_F(Sequence, AResumedFeedGetsAsLateWhatOnlyTheOtherGatewaySkipped) {
+  for (Slot slot = start; slot < start + 3; ++slot) decide(slot, 30ms);
+  decide(start + 1, 70ms, 2);
+  Subscriber subscriber(link, {}, "gateway-1");
+  subscriber.resume({{{.corrections = true}, start + 3}, {1, 0, 1}}, *site, sequence);
+  link.sent.clear();
+  subscriber.send_corrections(sequence, scratch);
+  ASSERT_EQ(link.sent.size(), 2);
+  const auto late = decode<wire::Delivery>(link.sent[0]);
+  EXPECT_EQ(std::tuple(late.slot, late.version, late.mark), std::tuple(start + 1, 1, wire::Mark::late));
+  EXPECT_EQ(late.buses.size(), 3);
+  EXPECT_EQ(decode<wire::Delivery>(link.sent[1]).version, 2);
+}
+
 TEST_F(Sequence, NeverReleasesAnOlderVersionAfterANewerOne) {
   sequence.advance(at(start, 235ms), true);
   for (const std::uint32_t version : {3, 1, 2, 4}) decide(start, 240ms, version);
