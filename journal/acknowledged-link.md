@@ -16,6 +16,13 @@ receive alone at 8 to 10 µs, against 1.1 µs for `recvmmsg`. So the protocol wa
 Datagrams cost the concentrators 0.6 of what the stream does. The stream's delays say little: the simulator's one thread was
 saturated, and the benchmark voided those runs. The stream stays in the product, since resends and firewalled stations need it.
 
+At 11,000 buses on [separate machines](../docs/scale.md), for 20 s each, the stations kept their schedule both ways:
+
+| | Concentrators, cores | Frames that missed W | Unusable timestamps | Age: median, ms | Acknowledgement p99, ms |
+|---|---|---|---|---|---|
+| Datagrams | 3.8 | 0.46% | 0.3% | 39.1 | 93 |
+| The stream | 6.8 | 4.0% | 10% | 43.2 | 110 |
+
 The first version simply tried datagrams and fell back when they were lost. Behind a firewall every retry cost live frames, 40 in one
 simulated minute. Now a probe must come back first.
 
@@ -29,7 +36,17 @@ simulated minute. Now a probe must come back first.
 The last column is from `tests/concentrator/failover_test.cpp`: killed, without power, frozen, or cut from stations, stores or
 estimators. The second path costs half as much again and no age, and it is what exposes a lying concentrator.
 
-That test found a hole with one path. A concentrator cut off from the estimators went on acknowledging for 1.25 s, so its stations let
+At 11,000 buses on separate machines, for 20 s each:
+
+| Paths | Concentrators, cores | Mbit/s into a replica; a store | Age: median, p99, ms | Acknowledgement p99, ms |
+|---|---|---|---|---|
+| 2 | 3.8 | 236; 306 | 39.1, 46.7 | 93 |
+| [1](../experiments/one-path) | 2.6 | 199; 214 | 41.3, 50.6 | 85 |
+
+With one path no second copy makes up for a slow first, so nearly every timestamp had a correction, against one in seven. That
+took the replicas from 3.7 cores to 5.3, more than the concentrators saved.
+
+The failover test found a hole with one path. A concentrator cut off from the estimators went on acknowledging for 1.25 s, so its stations let
 go of frames that no estimator ever saw. Now estimators repeat their wanted slots as a heartbeat, and a lone path's last 120 frames
 are repeated on the next.
 

@@ -1,6 +1,6 @@
 # Who solves a timestamp, and when it closes
 
-All real runs here are `age_bench` for 12 s (720 timestamps) on a 32-core guest that other jobs kept 24 to 31 cores busy. Cores and medians repeat fairly well; tails mostly show the neighbours. Ages are those of delivery to the first subscriber.
+Unless they say otherwise, real runs here are `age_bench` for 12 s (720 timestamps) on a 32-core guest that other jobs kept 24 to 31 cores busy. Cores and medians repeat fairly well; tails mostly show the neighbours. Ages are those of delivery to the first subscriber.
 
 ## A backup that solves too, or one that waits
 
@@ -18,6 +18,13 @@ The hot backup does trim the tail on a crowded machine, by about 5 ms at p99, fo
 
 A fixed proposer is no slower at this size, and perhaps a little faster, with its caches warm and no gaps in its history. But its one process took 0.73 and 0.93 cores against 0.26 and 0.28, and 185 MB against 95, and both grow with the grid. It must also finish each solve within a frame interval, where rotation allows five, and the solve at 82,000 buses takes several. So we rotate.
 
+At 11,000 buses on [separate machines](../docs/scale.md), for 20 s each, the tail shows it too:
+
+| | Age: median | p99 | Worst | Busiest replica's 8 cores | Its memory |
+|---|---|---|---|---|---|
+| Rotating | 39.1 | 46.7 | 53.4, and 4 unusable | 19% | 599 MB |
+| Fixed | 38.7 | 73.5 | 119.8 | 34% | 929 MB |
+
 ## Closing early, or a fixed wait
 
 | 1,000 buses; median age in ms | Closing early | [Fixed wait](../experiments/fixed-wait) |
@@ -27,6 +34,8 @@ A fixed proposer is no slower at this size, and perhaps a little faster, with it
 | W = 80 ms, links up to 20 ms, 5% silent and 10% late | 26.2, 26.7 | 88.1, 89.1 |
 
 Closing early gains only the hop when W fits the links, and nearly all of W when it is generous. Three of the four runs in the last row, of both kinds, met stalls of the whole machine and skipped 59 to 171 timestamps.
+
+We repeated it at 11,000 buses on [separate machines](../docs/scale.md), with W = 40 ms, lab links and `silent-and-late`: 160 stations silent and 300 late by 50 ms. Over 14 s each, closing early gave a median of 45.4 ms against 59.5, and both a p99 of 67. No timestamp was skipped or unusable. So it gains the median and not the tail.
 
 We first took the concentrators' word that a timestamp was complete. With field delays that gave 6 unusable estimates against none for the fixed wait. A concentrator stops awaiting a station that has been late, so after one hiccup many are in time again but not awaited; the simulation reproduces it. Now a timestamp closes early only if no more stations are absent than in the last second. The next pair of runs had none against one.
 
