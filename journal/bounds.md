@@ -29,7 +29,7 @@ currents beside it must now be as the case has them.
 
 ## Trips that leave no residual
 
-Of 1,267 unreported trips 169 went unnamed. I expected most to have no meter, but about 125 were metered: the far bus was seen
+Of 1,267 unreported trips 169 went unnamed. We expected most to have no meter, but about 125 were metered: the far bus was seen
 only across the line, took the near bus's voltage, and fitted perfectly. Only the past tells such a line from an idle one.
 
 | Rule | What went wrong |

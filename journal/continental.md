@@ -6,6 +6,8 @@ The aim was 82,000 buses at 60 frames/s with an age of 100 ms. It is not met. Th
 
 We first ran the whole site on one 32-core machine at 5 and 10 frames/s, reasoning that one timestamp costs the same at any rate. That failed three times: the simulator ran out of open files, 298 concentrators took 10 to 15 cores with almost no frames, and even with 40 the stations' 48,000 handshakes never finished. So `feed_bench` stands in for both, and only replicas and gateways are real.
 
+With it, at 12 frames/s on one machine, the code of a little before `d038345` had a median age of 191 ms at 82,000 buses, and skipped 17 of 180 timestamps. The machine was busier than for [the current figures](../docs/scale.md#growth-with-size).
+
 ## What was in the way, and was fixed
 
 | Symptom | Cause | Change |

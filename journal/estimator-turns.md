@@ -1,6 +1,6 @@
 # Who solves a timestamp, and when it closes
 
-Unless they say otherwise, real runs here are `age_bench` for 12 s (720 timestamps) on a 32-core guest that other jobs kept 24 to 31 cores busy. Cores and medians repeat fairly well; tails mostly show the neighbours. Ages are those of delivery to the first subscriber.
+Unless they say otherwise, real runs here are `age_bench` for 12 s (720 timestamps) on a 32-core guest that other jobs kept 24 to 31 cores busy. Cores and medians repeat fairly well; tails mostly show that other work. Ages are those of delivery to the first subscriber.
 
 ## A backup that solves too, or one that waits
 

@@ -24,7 +24,6 @@ is the awkward one: that gateway stays alive and dutifully says "skipped".
   checker, which reads the raw feed, did not. A late estimate now goes only where its skip went.
 - **A woken gateway sent version 1 after version 2**, 17 times in one drill, since decisions can overtake each other. It now
   never releases a version below one already released.
-
 - **A healed partition made first records late.** On separate machines, 42 came up to 428 ms after their timestamps at one
   gateway, just as the backlog of late estimates and corrections went out on the same links. Our guess had been that watching
   the link's queue was enough, but sockets hide megabytes. Corrections are now paced, two for each slot.

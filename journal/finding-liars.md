@@ -21,7 +21,7 @@ Replay and shifted clocks are then named in full, usually in one solve.
 | First attempt | What happened | Now |
 |---|---|---|
 | Groups by agreement alone | A smooth bend agrees at its rim, so it was tied to the signed stations: 5.8 `checked` and 59 `unchecked` buses wrong. | Distrust spreads from what two signed stations contradict: 1.6 and 38. |
-| Judging each timestamp afresh | Stations near the threshold passed at some timestamps. I blamed the quarantine for hiding them from the comparison, and moved it after; nothing changed. | A station that was thrown out is flagged for 2 s: 0 and 6. |
+| Judging each timestamp afresh | Stations near the threshold passed at some timestamps. We blamed the quarantine for hiding them from the comparison, and moved it after; nothing changed. | A station that was thrown out is flagged for 2 s: 0 and 6. |
 | A signed station is backed if a signed neighbour agrees with it | Two stations agree through a clock error of 0.3°. The error was then put on the unsigned side, ring after ring: 141 honest channels lost on average, and at 0.5° anchored buses outside their bounds. | It is backed only if a signed neighbour is off in the same direction: none lost at 0.3°, none outside. |
 | A suspect's shadow fades by 0.4 a hop, for six hops | One open stiff line bent a whole region, and 587 honest channels went out at an islanding. | 0.6 a hop, for 30 hops: 34. It costs up to half a solve more under scattered forgeries. |
 | Quarantine for rows only | Three lasting trips cost up to 3.3 solves a timestamp. | Branches too: 1.4. |
@@ -29,7 +29,7 @@ Replay and shifted clocks are then named in full, usually in one solve.
 
 ## A longer memory
 
-Comparing each bus with its own last turning sees only steps, and a 3° bend spread over 0.3 s got past. I had guessed that a longer
+Comparing each bus with its own last turning sees only steps, and a 3° bend spread over 0.3 s got past. We had guessed that a longer
 memory would gain a few seconds at most, since load drifts too. Relative to the nearest signed voltage it drifts little.
 
 | Memory | Opens a case at | 3° ramp caught | False alarms in 180 s of the worst quiet seed, stations flagged on average |

@@ -1,6 +1,7 @@
 # A MAC or a signature
 
-An Ed25519 check takes 48 to 75 µs. Two replicas check each slot, so signing every station of the full size would take about 20 cores.
+An Ed25519 check takes 48 to 75 µs. With two replicas checking each slot, as first planned, signing every station of the full size would take
+about 20 cores; with [a backup that waits](estimator-turns.md), half that.
 A keyed MAC (BLAKE2b, 16 bytes) is the cheap alternative. Each station's key is derived from a secret that only estimators hold, so a
 concentrator still can't forge.
 

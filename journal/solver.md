@@ -68,6 +68,9 @@ left two with a variance off by 5e-13 and 1e-13 pu², and 1e-13 leaves the secon
 | Huge pages for the whole process | 2.03, 2.14 with them; 2.06, 2.14 without | no |
 | [Nested dissection](../experiments/solver-nested-dissection) | 579,000 multiplications against 426,000, and 5 stages against 3; complete solve at best 2.05 ms against 1.83 on one thread, 1.09 against 1.04 on eight | no |
 
+With this design, solving was about half of an honest checked timestamp at 11,000 buses. In `checks_bench --absent 0.05`, at a load
+average over 100, that timestamp took a median of 15.1 ms on one thread (worst 25, processor time 15) and 7.6 on four (13, 24).
+
 From the two rows on memory we concluded that cache misses didn't matter. That was wrong: see below.
 
 ## The second design: four at a time
