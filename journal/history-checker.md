@@ -13,7 +13,7 @@ only the manual, and sees what a station and a subscriber see at full load.
 | Drill on one machine | Quick to set up, but a kill loses no unsynced write, and at 11,000 buses the faults overload 32 shared cores. Kept for small sites. |
 | Drill on separate machines | Real power cuts, partitions and clocks, for about 120 cores. Used for the published results. |
 | Check on the recorder's machine | 7 minutes on 8 cores for a record of 5.5 minutes, after copying 9 GB |
-| Check each simulator's frames where they are | Only a table of times is copied. Chosen. |
+| Check each simulator's frames where they are | Under 2 minutes for a record of 6.5, since only a table of times is copied. Chosen. |
 
 ## Rules that were wrong
 
@@ -30,7 +30,8 @@ only the manual, and sees what a station and a subscriber see at full load.
 
 ## Every run at size
 
-All were under attack, with W = 80 ms. Each ran once. Separate machines means 24 or 25 virtual ones in three sites.
+All were under attack, with W = 80 ms. Each ran once. Separate machines means 24 to 28 virtual ones in three sites.
+[The manual](../docs/promises.md) has the latest, whose concentrators had 56 cores where earlier ones had 36.
 
 | Code | Where | What broke |
 |---|---|---|
