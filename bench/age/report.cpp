@@ -33,7 +33,7 @@ void print_answers(const Run& run, const Grade& total, Breaches& breaches) {
       total.honest_flagged / slots, total.lost / slots);
   fmt::print("{} estimates were held against the truth, and {} filtered copies against the whole.\n",
              total.slots, run.samples_compared);
-  expect_none(breaches, total.outside_bound - total.excused, "bus values outside their bound");
+  expect_none(breaches, total.outside_bound, "bus values outside their bound");
   if (run.data_was_sound) expect_none(breaches, total.beyond_six_sigmas, "bus values more than 6 sigmas off");
   expect_none(breaches, run.samples_differing, "filtered copies that differ from the whole estimate");
 }

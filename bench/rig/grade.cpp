@@ -17,7 +17,7 @@ void name_channels(std::vector<Use>& uses, grid::ChannelIndex first, int count, 
   for (Use& use : std::span(uses).subspan(first, count)) use = std::max(use, named);
 }
 
-void grade_bus(const estimation::BusState& bus, Complex truth, bool signed_station_faulty, Grade& grade) {
+void grade_bus(const estimation::BusState& bus, Complex truth, Grade& grade) {
   const auto status = static_cast<std::size_t>(bus.status);
   ++grade.buses.at(status);
   if (bus.status == estimation::BusStatus::unobservable) return;
@@ -27,10 +27,7 @@ void grade_bus(const estimation::BusState& bus, Complex truth, bool signed_stati
   grade.wrong[status] += error > wrong_pu && sigmas > wrong_sigmas ? 1 : 0;
   grade.worst_error_pu[status] = std::max(grade.worst_error_pu[status], error);
   const bool bounded = bus.status == estimation::BusStatus::anchored || !std::isnan(bus.bound_pu);
-  if (bounded && !(error <= bus.bound_pu)) {
-    ++grade.outside_bound;
-    grade.excused += signed_station_faulty && bus.status == estimation::BusStatus::contested ? 1 : 0;
-  }
+  if (bounded && !(error <= bus.bound_pu)) ++grade.outside_bound;
   grade.beyond_six_sigmas += sigmas > wrong_sigmas ? 1 : 0;
   grade.squared_sigmas += sigmas * sigmas;
   grade.worst_sigmas = std::max(grade.worst_sigmas, sigmas);
@@ -73,9 +70,9 @@ Answer::Answer(const estimation::State& state, const grid::Model& model)
 
 void Grade::add(const Grade& other) {
   for (const auto count :
-       {&Grade::slots, &Grade::unusable_slots, &Grade::outside_bound, &Grade::excused,
-        &Grade::beyond_six_sigmas, &Grade::determined, &Grade::frames_due, &Grade::frames_tardy, &Grade::lost,
-        &Grade::honest, &Grade::honest_missing, &Grade::honest_excluded, &Grade::honest_flagged, &Grade::bad,
+       {&Grade::slots, &Grade::unusable_slots, &Grade::outside_bound, &Grade::beyond_six_sigmas,
+        &Grade::determined, &Grade::frames_due, &Grade::frames_tardy, &Grade::lost, &Grade::honest,
+        &Grade::honest_missing, &Grade::honest_excluded, &Grade::honest_flagged, &Grade::bad,
         &Grade::bad_kept, &Grade::accusations, &Grade::other_findings}) {
     this->*count += other.*count;
   }
@@ -111,7 +108,6 @@ bool Grader::due_in_time(const World& world, grid::StationIndex station, Slot sl
 
 void Grader::grade_channels(const World& world, const Moment& moment, const Answer& answer, Grade& grade) {
   const grid::Model& model = world.model();
-  signed_station_faulty_ = false;
   present_.assign(rows_->size(), 1);
   std::fill_n(present_.begin(), model.channels.size(), 0);
   for (grid::StationIndex station = 0; station < std::ssize(model.stations); ++station) {
@@ -131,7 +127,6 @@ void Grader::grade_channels(const World& world, const Moment& moment, const Answ
       const bool far_off = (marks & Ledger::faulty) != 0 &&
                            simulation::shift_sigmas(model.channels[spec.first_channel + i],
                                                     sent_.values_pu[i], sound_.values_pu[i]) > bad_sigmas;
-      signed_station_faulty_ = signed_station_faulty_ || (far_off && spec.is_signed());
       if ((marks & Ledger::genuine) == 0 || far_off) {
         ++grade.bad;
         grade.bad_kept += use == Use::used ? 1 : 0;
@@ -157,7 +152,7 @@ Grade Grader::grade(const World& world, Slot slot, const Answer& answer) {
   MERIDIAN_CHECK(answer.buses.size() == determined.size());
   for (grid::BusIndex bus = 0; bus < std::ssize(determined); ++bus) {
     const Complex truth = moment.voltage_pu(bus);
-    grade_bus(answer.buses[bus], truth, signed_station_faulty_, grade);
+    grade_bus(answer.buses[bus], truth, grade);
     if (determined[bus] == 0 || truth == Complex{}) continue;
     ++grade.determined;
     grade.lost += answer.buses[bus].status == estimation::BusStatus::unobservable ? 1 : 0;

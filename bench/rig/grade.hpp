@@ -38,9 +38,6 @@ struct Grade {
   std::array<std::int64_t, status_count> wrong{};
   std::array<double, status_count> worst_error_pu{};
   std::int64_t outside_bound = 0;
-  // Those of them that break no promise: a bound assumes sound signed stations, and these buses say
-  // `contested` while one has a bad sensor or clock.
-  std::int64_t excused = 0;
   std::int64_t beyond_six_sigmas = 0;
   double squared_sigmas = 0;  // Summed over the buses with values.
   double worst_sigmas = 0;
@@ -89,7 +86,6 @@ class Grader {
   solver::RowsPtr rows_;
   solver::Observability observability_;
   solver::Flags present_;
-  bool signed_station_faulty_ = false;
   simulation::Report sent_, sound_;
 };
 

@@ -25,8 +25,8 @@ std::string grade_columns(const std::map<Slot, Grade>& grades, Slot slot) {
   const auto found = grades.find(slot);
   if (found == grades.end()) return ",,,";
   const Grade& grade = found->second;
-  return fmt::format("{},{},{},{}", 1 - grade.unusable_slots, grade.honest_missing,
-                     grade.outside_bound - grade.excused, grade.beyond_six_sigmas);
+  return fmt::format("{},{},{},{}", 1 - grade.unusable_slots, grade.honest_missing, grade.outside_bound,
+                     grade.beyond_six_sigmas);
 }
 
 int run(Options options) {

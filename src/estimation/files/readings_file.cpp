@@ -37,11 +37,11 @@ ReadingsFile::ReadingsFile(grid::ModelPtr model, tables::CsvReader table, Units 
       quality_(table_.column("quality")),
       corrected_(table_.column("corrected")),
       units_(units),
-      followed_by_(model_->channels.size()) {
-  for (grid::ChannelIndex index = 0; index < std::ssize(followed_by_); ++index) {
+      followed_by_(model_->channels.size() + model_->breakers.size()) {
+  for (grid::ChannelIndex index = 0; index < first_bit(); ++index) {
     by_name_.emplace(
         std::pair{model_->channels[index].station, tables::lower_case(model_->channels[index].name)}, index);
-    followed_by_[index] = (index + 1) % static_cast<grid::ChannelIndex>(followed_by_.size());
+    followed_by_[index] = (index + 1) % first_bit();
   }
   for (grid::BreakerIndex index = 0; index < std::ssize(model_->breakers); ++index) {
     const grid::Breaker& breaker = model_->breakers[index];
@@ -63,14 +63,20 @@ grid::ChannelIndex ReadingsFile::find_channel() {
   const auto is_it = [&](const grid::Channel& channel) {
     return channel.station == station && channel.name == name;
   };
-  if (!followed_by_.empty() && is_it(model_->channels[followed_by_[last_channel_]])) {
-    return last_channel_ = followed_by_[last_channel_];
+  const auto is_its_bit = [&](const grid::Breaker& breaker) {
+    return breaker.station == station && breaker.bit_name == name;
+  };
+  if (!followed_by_.empty()) {
+    const grid::ChannelIndex guess = followed_by_[last_channel_];
+    if (guess < first_bit() ? is_it(model_->channels[guess])
+                            : is_its_bit(model_->breakers[guess - first_bit()]))
+      return last_channel_ = guess;
   }
 
   const auto found = by_name_.find({station, tables::lower_case(name)});
   if (found == by_name_.end())
     table_.fail("station {} has no channel {} in the table of channels", id, tables::excerpt(name));
-  if (found->second >= first_bit()) return found->second;
+  if (found->second >= first_bit()) return last_channel_ = followed_by_[last_channel_] = found->second;
   // Two of a station's names may differ only in letter case.
   const auto rest = std::span(model_->channels)
                         .subspan(found->second, model_->stations[station].first_channel +

@@ -45,7 +45,7 @@ class ReadingsFile {
   grid::ChannelIndex find_channel();
   // In a ReadingRow, the breaker bits are numbered after the channels.
   [[nodiscard]] grid::ChannelIndex first_bit() const {
-    return static_cast<grid::ChannelIndex>(followed_by_.size());
+    return static_cast<grid::ChannelIndex>(model_->channels.size());
   }
   void take_bit(const ReadingRow& row, Readings& readings, std::map<grid::BreakerIndex, Reason>& unfit) const;
   void convert_units(Readings& readings);
@@ -55,7 +55,7 @@ class ReadingsFile {
   tables::Column time_, station_, channel_, magnitude_, angle_, quality_, corrected_;
   Units units_;
   std::map<std::pair<grid::StationIndex, std::string>, grid::ChannelIndex> by_name_;
-  std::vector<grid::ChannelIndex> followed_by_;  // By channel: the one whose row came next the last time.
+  std::vector<grid::ChannelIndex> followed_by_;  // By channel or bit: whose row came next the last time.
   grid::ChannelIndex last_channel_ = 0;
   std::optional<RowSorter> sorter_;
   std::optional<ReadingRow> ahead_;
