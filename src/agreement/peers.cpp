@@ -89,12 +89,17 @@ Duration Peers::usual_age() const {
   return nth_highest(ages, 2);
 }
 
-// Judged against the median, so that a concentrator can't pick the proposer by talking to only one. But when
-// a cut heals, the replicas that have no links yet may be the majority.
-bool Peers::short_of_concentrators() const {
+BySeat<int> Peers::concentrator_counts() const {
   BySeat<int> counts{};
   for (Seat seat = 0; seat < replica_count; ++seat)
     counts[seat] = hears(seat) ? health(seat).concentrators : 0;
+  return counts;
+}
+
+// Judged against the median, so that a concentrator can't pick the proposer by talking to only one. But when
+// a cut heals, the replicas that have no links yet may be the majority.
+bool Peers::short_of_concentrators() const {
+  const BySeat<int> counts = concentrator_counts();
   return counts[self_] < nth_highest(counts, majority) || 2 * counts[self_] < nth_highest(counts, 1);
 }
 
@@ -117,11 +122,18 @@ int Peers::rank(Slot slot, Seat first) const {
   const auto can_vote = [&](Seat seat) {
     return hears(seat) && slot >= health(seat).floor && slot < health(seat).horizon;
   };
+  // Just after a cut heals nobody is fit, and only some have their links back. One concentrator's word counts
+  // for nothing here either.
+  const BySeat<int> counts = concentrator_counts();
+  const int most = nth_highest(counts, 1);
+  const auto tier_of = [&](Seat seat) {
+    return health(seat).is_fit_for(slot) ? 0 : counts[seat] + 1 >= most ? 1 : 2;
+  };
   int ahead = 0;
-  for (const bool fit : {true, false}) {
+  for (const int tier : {0, 1, 2}) {
     for (int step = 0; step < replica_count; ++step) {
       const Seat seat = (first + step * backup_stride) % replica_count;
-      if (!can_vote(seat) || health(seat).is_fit_for(slot) != fit) continue;
+      if (!can_vote(seat) || tier_of(seat) != tier) continue;
       if (seat == self_) return ahead;
       ++ahead;
     }

@@ -39,10 +39,13 @@ class Peers {
   [[nodiscard]] bool can_do_without_us(Slot slot) const;
 
   // Our place in the line for a slot: 0 for its proposer, 1 for its first backup. The line starts at the
-  // seat `first`, goes round the fit replicas, and then round the others that can vote.
+  // seat `first`, goes round the fit replicas, and then round the others that can vote: first those that
+  // hear the most concentrators.
   [[nodiscard]] int rank(Slot slot, Seat first) const;
 
  private:
+  [[nodiscard]] BySeat<int> concentrator_counts() const;
+
   struct Other {
     Duration heard_at{};
     Instant clock;

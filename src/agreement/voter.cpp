@@ -36,11 +36,6 @@ Voter::Voter(node::Host& host, const Seats& seats, const Peers& peers, const Fen
 // Every path to a promise, vote or proposal comes through here.
 Voter::Instance* Voter::open(Key key) { return fence_.covers(key.slot) ? &instances_[key] : nullptr; }
 
-bool Voter::is_decided(Key key) const {
-  const auto found = instances_.find(key);
-  return found != instances_.end() && found->second.tally.decision();
-}
-
 bool Voter::is_proposed(Key key) const {
   const auto found = instances_.find(key);
   return found != instances_.end() && (found->second.tally.decision() || found->second.accepted.record);

@@ -24,7 +24,6 @@ class Voter {
   // giving each of the `rank` replicas ahead of us its chance. Keeps trying until the slot expires.
   void offer(Key key, const Value& value, int rank);
 
-  [[nodiscard]] bool is_decided(Key key) const;
   // Decided, or some replica's proposal has been accepted here and will be seen through.
   [[nodiscard]] bool is_proposed(Key key) const;
 

@@ -173,7 +173,7 @@ const Command bundle(
     [](CLI::App& app) -> Command::Run {
       const auto options = std::make_shared<Options>();
       app.add_option("SITE", options->folder, "The folder that init made")->required();
-      app.add_option("--stations", options->stations, "Those that one agent serves")->delimiter(',');
+      app.add_option("--stations", options->stations, "Those whose agents share a machine")->delimiter(',');
       return [options] {
         const site::SitePtr site = changes::open_current_site(options->folder);
         operations::refresh_bundles(*site);

@@ -167,10 +167,15 @@ class Subscription::Links {
     if (slot < 0 || slot > site_->settings.rate.nearest(time_max)) throw Malformed("a slot is out of range");
   }
 
+  // Corrections and stragglers come in streams after a cut, and must not put off a skip that is due.
+  void note_reading(Slot slot) {
+    if (slot >= merger_.next_slot()) last_read_ = net::steady_clock();
+  }
+
   void on_skip(std::size_t index, wire::Skip skip) {
     check_slot(skip.slot);
+    if (skip.until_slot > 0) note_reading(skip.until_slot - 1);
     merger_.add(index, std::move(skip));
-    last_read_ = links_[index].last_heard;
     advance();
   }
 
@@ -187,8 +192,8 @@ class Subscription::Links {
       hedging_since_.reset();
     }
     const Instant time = site_->settings.rate.time_of(delivery.slot);
+    note_reading(delivery.slot);
     merger_.add(Estimate{std::move(delivery), time, link.bus_numbers});
-    last_read_ = net::steady_clock();
     advance();
   }
 

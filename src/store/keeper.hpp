@@ -34,7 +34,6 @@ class Keeper {
   // Why writes can't be taken, or nothing.
   [[nodiscard]] std::optional<std::string_view> why_not_accepting() const;
   [[nodiscard]] bool is_kept(Window window) const;  // False once retention has passed it.
-  [[nodiscard]] Window first_retained() const { return first_retained_; }
   [[nodiscard]] std::uint64_t used_bytes() const { return shelf_.bytes() + log_.bytes(); }
   [[nodiscard]] std::uint64_t room_bytes() const;  // Before the disk or its cap is full.
   void note_written(Instant time) { newest_written_ = std::max(newest_written_, time); }

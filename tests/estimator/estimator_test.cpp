@@ -176,6 +176,33 @@ TEST_F(Estimators, WithNoMajoritySubscribersAreToldSoInTime) {
   }
 }
 
+TEST_F(Estimators, AsACutHealsOnlyThoseWithFramesPropose) {
+  start();
+  const auto cut_off_from = [&](Role role) {
+    for (const int index : {0, 2, 4}) {
+      for (const SimulatedHost* other : cluster_->with(role)) {
+        cluster_->world.cut(estimator(index), *other);
+        cluster_->world.cut(*other, estimator(index));
+      }
+    }
+  };
+  cut_off_from(Role::estimator);
+  cut_off_from(Role::concentrator);
+  run_for(3s);
+  cluster_->world.mend_all();
+  cut_off_from(Role::concentrator);
+  const Slot healed = cluster_->present();
+  run_for(2s);
+  int published = 0;
+  for (Slot slot = healed; slot < cluster_->present() - 15; ++slot) {
+    if (!has_version(slot, 1)) continue;
+    ++published;
+    const std::string& author = version(slot, 1).estimator;
+    EXPECT_TRUE(author == "estimator-2" || author == "estimator-4") << author << " " << slot - healed;
+  }
+  EXPECT_GT(published, 60);
+}
+
 TEST_F(Estimators, FourResumeAfterTwoPowerCuts) {
   start();
   for (const Duration uptime : {0ms, 700ms}) {
