@@ -44,4 +44,10 @@ Alternately, 30 s each, at 11,000 buses. Nothing was skipped or unusable, althou
 
 The medians and cores are the same, so the features in between cost nothing that shows. The p99.9 was lower in each pair, but over 1,800 timestamps it is only the second-worst one.
 
-`66be2eb` then ran for ten minutes with no skip; see [performance](../docs/performance.md). That doesn't show that the baseline's bad first minute is cured, because this host was not contended.
+`66be2eb` then ran for ten minutes with no skip, a median of 35.2 and a p99.9 of 60.5. That doesn't show that the baseline's bad first minute is cured, because this host was not contended.
+
+## The first commit that did all that a baseline should
+
+`efc0c5d` held 192,000 frames/s for ten minutes with no skip, flat memory and every acknowledged frame exported once, and did the same
+on ACTIVSg10k ([long runs](../docs/stores.md#long-runs)). Before it, a store's heap never shrank: 266 to 416 MB in one such run, and 544
+to 648 in another. The tag stays on `a49a8d7`, since moving it to the newest code would leave nothing to measure against.
