@@ -46,16 +46,15 @@ TEST_F(Grading, FindsABusOutsideItsBound) {
   EXPECT_EQ(graded.wrong[0], 2);
 }
 
-TEST_F(Grading, ExcusesOnlyAContestedBoundWhileASignedStationIsFaulty) {
+TEST_F(Grading, ExcusesNoBoundWhicheverStationIsFaulty) {
   Answer answer = perfect_answer();
   answer.buses[3].voltage_pu += 0.02;
   answer.buses[4].voltage_pu += 0.02;
   answer.buses[4].status = BusStatus::contested;
   play("what = 'reverse'\nstations = 1\namong = 'unsigned'");
-  EXPECT_EQ(grade(answer).excused, 0);
+  EXPECT_EQ(grade(answer).outside_bound, 2);
   play("what = 'reverse'\nstations = 1\namong = 'signed'");
   EXPECT_EQ(grade(answer).outside_bound, 2);
-  EXPECT_EQ(grade(answer).excused, 1);
 }
 
 TEST_F(Grading, ClosingEarlyOrWithholdingBusesIsUnusable) {
