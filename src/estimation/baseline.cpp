@@ -27,8 +27,8 @@ constexpr double spread_min_pu = 0.05;  // Stands in for a smaller angle between
 }  // namespace
 
 Baseline::Baseline(const Layout& layout, Team& team)
-    : layout_(layout),
-      team_(team),
+    : layout_(&layout),
+      team_(&team),
       ties_(layout.bus_count),
       means_(layout.bus_count),
       angles_(layout.channel_count, {std::numeric_limits<float>::quiet_NaN(), 0}),
@@ -41,18 +41,19 @@ void Baseline::tie_to_signed() {
   constexpr double unmetered_distance_pu = 1;
   using Step = std::tuple<double, BusIndex, ChannelIndex, BusIndex, BranchIndex>;
   std::priority_queue<Step, std::vector<Step>, std::greater<>> steps;
-  for (const ChannelIndex channel : layout_.signed_channels) {
-    if (!layout_.meters[channel].is_current()) steps.emplace(0, layout_.meters[channel].bus, channel, -1, -1);
+  for (const ChannelIndex channel : layout_->signed_channels) {
+    if (!layout_->meters[channel].is_current())
+      steps.emplace(0, layout_->meters[channel].bus, channel, -1, -1);
   }
   while (!steps.empty()) {
     const auto [distance, bus, reference, parent, branch] = steps.top();
     steps.pop();
     if (ties_[bus].reference >= 0) continue;
-    ties_[bus] = {reference, layout_.meters[reference].bus, parent, branch};
-    for (const grid::BranchEnd& end : layout_.topology.ends_at(bus)) {
-      if (layout_.rows->out_of_service()[end.branch] != 0) continue;
-      const double length = 1 / std::sqrt(layout_.branches[end.branch].series_squared) +
-                            (layout_.currents_on[end.branch].empty() ? unmetered_distance_pu : 0);
+    ties_[bus] = {reference, layout_->meters[reference].bus, parent, branch};
+    for (const grid::BranchEnd& end : layout_->topology.ends_at(bus)) {
+      if (layout_->rows->out_of_service()[end.branch] != 0) continue;
+      const double length = 1 / std::sqrt(layout_->branches[end.branch].series_squared) +
+                            (layout_->currents_on[end.branch].empty() ? unmetered_distance_pu : 0);
       steps.emplace(distance + length, end.far_bus, reference, bus, end.branch);
     }
   }
@@ -92,8 +93,8 @@ void Baseline::average(const solver::Solution& solution, float share, BusIndex b
 }
 
 void Baseline::average_angles(const solver::Solution& solution, float share) {
-  for (const ChannelIndex channel : layout_.signed_channels) {
-    const Meter& meter = layout_.meters[channel];
+  for (const ChannelIndex channel : layout_->signed_channels) {
+    const Meter& meter = layout_->meters[channel];
     const auto now = static_cast<float>(
         (solution.voltages_pu[meter.bus] * std::conj(solution.voltages_pu[meter.seen_bus])).imag());
     Angle& angle = angles_[channel];
@@ -110,7 +111,7 @@ void Baseline::average_angles(const solver::Solution& solution, float share) {
 bool Baseline::follows_signed_flows(BusIndex bus) const {
   double drift_squared = 0;
   double mean_squared = 0;
-  const auto [first, last] = layout_.channels_of(layout_.meters[ties_[bus].reference].station);
+  const auto [first, last] = layout_->channels_of(layout_->meters[ties_[bus].reference].station);
   for (const Angle& angle : std::span(angles_).subspan(first, last - first)) {
     if (std::isnan(angle.drift)) continue;
     drift_squared += square(angle.drift);
@@ -151,9 +152,9 @@ Baseline::Patch Baseline::patch_round(BusIndex first, const SignedState& signed_
       patch.largest = std::max(patch.largest, drift_squared);
       patch.drifted.push_back(bus);
     }
-    patch.suspect |= std::ranges::any_of(layout_.channels_touching[bus],
+    patch.suspect |= std::ranges::any_of(layout_->channels_touching[bus],
                                          [&](ChannelIndex channel) { return selection.is_accused(channel); });
-    for (const BusIndex neighbour : layout_.neighbours_of[bus]) {
+    for (const BusIndex neighbour : layout_->neighbours_of[bus]) {
       if (means_[neighbour].drift_squared > square(stir_min_pu) && std::exchange(seen[neighbour], 1) == 0)
         patch.buses.push_back(neighbour);
     }
@@ -165,8 +166,8 @@ Baseline::Patch Baseline::patch_round(BusIndex first, const SignedState& signed_
 // Anchored buses cut a bend into patches. One large patch gives it away, and the small ones go with it.
 void Baseline::find_drift(const SignedState& signed_state, const Selection& selection) {
   std::vector<Patch> patches;
-  Flags seen(layout_.bus_count);
-  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
+  Flags seen(layout_->bus_count);
+  for (BusIndex bus = 0; bus < layout_->bus_count; ++bus) {
     if (means_[bus].drift_squared > square(drift_min_pu) && seen[bus] == 0)
       patches.push_back(patch_round(bus, signed_state, selection, seen));
   }
@@ -189,11 +190,11 @@ const std::vector<BusIndex>& Baseline::follow(Instant time, const solver::Soluti
   now_ = time;
   if (gap_s >= memory_s) std::ranges::fill(means_, Mean{});
   const auto share = static_cast<float>(std::min(gap_s / memory_s, 1.0));
-  team_.run_ranges(layout_.bus_count, 2048,
-                   [&](BusIndex begin, BusIndex end) { average(solution, share, begin, end); });
+  team_->run_ranges(layout_->bus_count, 2048,
+                    [&](BusIndex begin, BusIndex end) { average(solution, share, begin, end); });
   average_angles(solution, share);
   for (StationIndex station = 0; station < std::ssize(used_at_); ++station) {
-    const auto [first, last] = layout_.channels_of(station);
+    const auto [first, last] = layout_->channels_of(station);
     if (first < last && selection.in_use(first)) used_at_[station] = time;
   }
   find_drift(signed_state, selection);

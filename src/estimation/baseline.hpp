@@ -53,8 +53,8 @@ class Baseline {
   [[nodiscard]] bool follows_signed_flows(BusIndex bus) const;
   [[nodiscard]] bool is_tied(BusIndex bus, const Selection& selection) const;
 
-  const Layout& layout_;
-  Team& team_;
+  const Layout* layout_;
+  Team* team_;
   std::vector<Tie> ties_;         // By bus.
   std::vector<Mean> means_;       // By bus.
   std::vector<Angle> angles_;     // By channel.

@@ -1,82 +1,37 @@
 #pragma once
 
-#include <map>
-
 #include "base/time.hpp"
-#include "estimation/baseline.hpp"
 #include "estimation/quarantine.hpp"
 #include "estimation/selection.hpp"
-#include "solver/solver.hpp"
 
 namespace meridian::estimation {
 
-// What earlier timestamps say against this one. It flags and quarantines, but never supplies a value, and
-// never takes a signed reading out. It goes by time, not by count, since a replica sees only some timestamps.
+// What earlier timestamps say against this one's readings, before any solve. It flags and quarantines, but
+// never supplies a value, and never takes a signed reading out. It goes by time, not by count, since a
+// replica sees only some timestamps.
 class History {
  public:
-  History(const Layout& layout, Team& team);
+  explicit History(const Layout& layout);
 
-  // Before the solve. These leave the memory as it is.
+  // These leave the memory as it is.
   void find_frozen(Instant time, std::span<const Complex> values_pu, const Selection& delivered);
   void flag_frozen(Selection& selection) const;
   [[nodiscard]] Culprits quarantined(Instant time) const;
-  [[nodiscard]] const Baseline& baseline() const { return baseline_; }
 
-  // After it. False for a correction, which may be judged by this memory but must leave it alone.
-  bool advance_to(Instant time);
-  // It may run beside those that follow.
-  void remember_values(std::span<const Complex> values_pu, const Selection& delivered);
-  void convict(const Culprits& culprits);
-  // A forgery that passes every test still has to begin. A jump that no signed current near it shares is
-  // flagged.
-  void watch_for_jumps(const solver::Solution& solution, std::span<const Complex> values_pu,
-                       const Selection& selection);
-  // After watch_for_jumps: the same for one that builds up slowly.
-  void watch_for_drift(const solver::Solution& solution, const SignedState& signed_state,
-                       const Selection& selection);
-  // A liar near the threshold passes now and then, so a station that was thrown out is flagged when it comes
-  // back.
-  void note_expulsions(const Selection& selection);
-  // The stations to flag, and why.
-  using Accusations = std::vector<std::pair<StationIndex, Reason>>;
-  [[nodiscard]] Accusations accusations() const;
+  // False for a correction, which may be judged by what is remembered but must not add to it.
+  [[nodiscard]] bool is_new(Instant time) const { return time > latest_; }
+  void remember(Instant time, std::span<const Complex> values_pu, const Selection& delivered,
+                const Culprits& convicted);
 
  private:
-  struct Track {
-    Complex voltage_pu;
-    double variance = solver::absent;
-    double turn_per_s = no_value;  // Radians; off-nominal frequency turns every phasor.
-    double turn_variance = 0;
-  };
-
-  enum class Motion : std::uint8_t { smooth, nudged, jumped };
-
-  void follow(const solver::Solution& solution, BusIndex begin, BusIndex end);
-  [[nodiscard]] bool signed_current_stepped(BusIndex bus, std::span<const Complex> values_pu,
-                                            const Selection& selection) const;
-  [[nodiscard]] Flags explained_buses(std::span<const Complex> values_pu, const Selection& selection) const;
-  void note_switching(std::span<const Complex> values_pu, const Selection& selection);
-  void accuse_stations_at(BusIndex bus, const Selection& selection, std::vector<Instant>& accused_at) const;
-
   const Layout& layout_;
-  Team& team_;
-  Instant now_;
-  Instant latest_;
-  double gap_s_ = 0;
+  Instant latest_ = Instant::min();
 
   std::vector<Complex> last_values_pu_;  // By channel.
   std::vector<Instant> last_change_;
   std::vector<ChannelIndex> frozen_;
 
   Quarantine rows_, open_branches_, doubtful_branches_;
-
-  std::vector<Track> tracks_;                                  // By bus.
-  std::vector<Motion> motions_;                                // By bus.
-  std::vector<Complex> last_signed_pu_;                        // By channel; NaN if it was not in use.
-  std::vector<Instant> jumped_at_, drifted_at_, expelled_at_;  // By station.
-  std::vector<BranchIndex> not_as_modelled_;
-  std::map<BranchIndex, Instant> switchings_;  // The recent ones.
-  Baseline baseline_;
 };
 
 }  // namespace meridian::estimation

@@ -84,6 +84,12 @@ bool Intake::take_paths_only(const Readings& readings) {
   return same;
 }
 
+void Intake::expect_second_copies(const std::vector<NodeId>& usual) {
+  for (std::size_t station = 0; station < usual.size(); ++station) {
+    if (usual[station] == 0) sole_paths_[station] = 0;
+  }
+}
+
 void Intake::take(const Readings& readings, Selection& selection) {
   MERIDIAN_CHECK(readings.values_pu.size() == layout_.meters.size() &&
                  readings.stations.size() == sole_paths_.size() &&

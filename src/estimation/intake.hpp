@@ -15,6 +15,8 @@ class Intake {
 
   // If `readings` differ from those last taken only in the paths that they came by, follows that and says so.
   bool take_paths_only(const Readings& readings);
+  // Takes it that second copies are still to come, from all stations but those that had none in `usual`.
+  void expect_second_copies(const std::vector<NodeId>& usual);
 
   // Takes back a frame or channel that a finding says was never there to use, its breaker bits too.
   void withdraw(const Finding& finding, Selection& selection);

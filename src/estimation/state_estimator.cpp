@@ -1,12 +1,14 @@
 #include "estimation/state_estimator.hpp"
 
 #include <mutex>
+#include <optional>
 
 #include "estimation/bus_states.hpp"
 #include "estimation/history.hpp"
 #include "estimation/intake.hpp"
 #include "estimation/lost_flows.hpp"
 #include "estimation/polarity.hpp"
+#include "estimation/watch.hpp"
 
 namespace meridian::estimation {
 
@@ -29,15 +31,19 @@ struct StateEstimator::Parts {
         lost_flows(layout, team),
         signed_solve(layout, options.model_error, team),
         full_solve(layout, options.model_error, team),
-        history(layout, team),
-        bus_states(layout, options.model_error) {}
+        history(layout),
+        past_watch(layout, team),
+        watch(past_watch),
+        bus_states(layout, options.model_error),
+        solved(layout),
+        usual_paths(model->stations.size()) {}
 
-  void begin_full_solve(const SignedSolve::Verdicts& verdicts, Instant time) {
+  void begin_full_solve() {
     selection = delivered;
-    verdicts.apply_to(selection);
+    last_verdicts.apply_to(selection);
     branches.read(intake.bits(), silent_breakers, intake.values_pu(), selection);
     lost_flows.blame(intake.values_pu(), selection);
-    full_solve.begin(intake.values_pu(), history.quarantined(time), history.baseline(), selection);
+    full_solve.begin(intake.values_pu(), history.quarantined(time), past_watch.baseline(), selection);
   }
 
   // The caller holds signed_mutex.
@@ -45,43 +51,36 @@ struct StateEstimator::Parts {
     return signed_solve.run(intake.values_pu(), intake.bits(), silent_breakers, delivered);
   }
 
-  // Everything that can be done without changing what is remembered of earlier timestamps.
-  //
   // The full solve starts from the signed solve's verdicts. Those seldom change, so it starts at once from
   // the last ones, and again if they turn out different. The result is the same either way.
-  void solve(const Readings& readings) {
-    const Team::Standby standby(team);
-    delivered = untouched;
-    intake.take(readings, delivered);
+  // Returns with signed_mutex held.
+  std::unique_lock<std::mutex> solve() {
     silent_breakers = branches.silent_breakers(intake.bits());
     const bool together = verdicts_are_steady && team.threads() > 1;
     std::unique_lock signed_lock(signed_mutex, std::try_to_lock);
+    const SignedSolve::Verdicts* verdicts = nullptr;
     team.run(3, [&](int task) {
       if (task == 0) {
         lost_flows.find(intake.values_pu(), delivered);
-        if (together) begin_full_solve(last_verdicts, readings.time);
+        if (together) begin_full_solve();
       }
-      if (task == 1 && signed_lock) solve_signed();
-      if (task == 2) history.find_frozen(readings.time, intake.values_pu(), delivered);
+      if (task == 1 && signed_lock) verdicts = &solve_signed();
+      if (task == 2) history.find_frozen(time, intake.values_pu(), delivered);
     });
-    if (!signed_lock) signed_lock.lock();
-    verdicts_are_steady = solve_signed() == last_verdicts;
-    if (!verdicts_are_steady) last_verdicts = solve_signed();
-    if (!together || !verdicts_are_steady) begin_full_solve(last_verdicts, readings.time);
+    if (!signed_lock) {
+      signed_lock.lock();
+      verdicts = &solve_signed();
+    }
+    verdicts_are_steady = *verdicts == last_verdicts;
+    if (!verdicts_are_steady) last_verdicts = *verdicts;
+    if (!together || !verdicts_are_steady) begin_full_solve();
     history.flag_frozen(selection);
     full_solve.finish(intake.values_pu(), signed_solve, selection);
     flag_unchecked_reversals(layout, full_solve.problem(), full_solve.solution(), signed_solve.state(),
                              selection, team);
     lost_flows.settle(full_solve.solution(), selection);
-  }
-
-  // For a timestamp later than all before it, which it then adds to the past.
-  void compare_with_past(const Selection& solved) {
-    branches.remember(intake.bits());
-    history.convict(full_solve.convicted());
-    history.watch_for_jumps(full_solve.solution(), intake.values_pu(), solved);
-    history.watch_for_drift(full_solve.solution(), signed_solve.state(), solved);
-    history.note_expulsions(solved);
+    solved = selection;
+    return signed_lock;
   }
 
   std::vector<BusState> assess(bool test) {
@@ -91,26 +90,66 @@ struct StateEstimator::Parts {
     return bus_states.assess(evidence, test, selection, team);
   }
 
-  // The past seldom brings a new accusation, so the buses are assessed meanwhile, and again if it does.
-  std::vector<BusState> conclude(Instant time) {
-    const bool is_new = history.advance_to(time);
-    const Selection solved = selection;
-    const auto assess_with = [&](const History::Accusations& accusations) {
-      for (const auto& [station, reason] : accusations)
-        selection.demote_station(station, Standing::flagged, reason);
-      return assess(true);
-    };
-    const History::Accusations accused = history.accusations();
-    std::vector<BusState> buses;
-    team.run(is_new ? 4 : 1, [&](int task) {
-      if (task == 0) buses = assess_with(accused);
-      if (task == 1) compare_with_past(solved);
-      if (task == 2) history.remember_values(intake.values_pu(), delivered);
-      if (task == 3) lost_flows.remember(time, intake.values_pu(), delivered);
-    });
-    if (history.accusations() == accused) return buses;
+  void conclude(const Watch::Accusations& accusations) {
     selection = solved;
-    return assess_with(history.accusations());
+    for (const auto& [station, reason] : accusations)
+      selection.demote_station(station, Standing::flagged, reason);
+    state = std::make_shared<State>(State{.buses = assess(true), .findings = intake.notes()});
+    assessed_paths = intake.sole_paths();
+    std::vector<Finding>& findings = state->findings;
+    selection.append_findings([&](RowIndex row) { return signed_solve.uses(row); }, findings);
+    append_unmetered_suspects(layout, selection, full_solve.solution().voltages_pu, findings);
+    branches.append_overruled(intake.bits(), selection, findings);
+    for (const grid::BreakerIndex breaker : silent_breakers)
+      findings.push_back({Subject::breaker, breaker, Verdict::missing, Reason::branch_in_doubt});
+  }
+
+  // A timestamp seldom brings a new accusation, so the buses are assessed meanwhile, and again if it does.
+  void watch_and_conclude() {
+    const Watch::Accusations accused = past_watch.accusations(time);
+    team.run(2, [&](int task) {
+      if (task == 0) return conclude(accused);
+      if (std::exchange(watch_is_ahead, history.is_new(time))) watch = past_watch;
+      if (watch_is_ahead)
+        watch.add(time, {intake.values_pu(), solved, full_solve.solution(), signed_solve.state()});
+    });
+    if (const Watch::Accusations now = watch.accusations(time); now != accused) conclude(now);
+  }
+
+  // Makes `state`, and changes nothing that later timestamps go by.
+  void check(const Readings& readings, bool is_final) {
+    remember();
+    const bool is_solved = state && intake.take_paths_only(readings);
+    std::optional<Team::Standby> standby;
+    if (!is_solved) {
+      standby.emplace(team);
+      time = readings.time;
+      delivered = untouched;
+      intake.take(readings, delivered);
+    }
+    if (!is_final) intake.expect_second_copies(usual_paths);
+    if (!is_solved) {
+      const std::unique_lock signed_lock = solve();
+      watch_and_conclude();
+    } else if (intake.sole_paths() != assessed_paths) {
+      standby.emplace(team);
+      const std::scoped_lock lock(signed_mutex);
+      solve_signed();  // In case a head start on another timestamp came in between.
+      conclude(watch.accusations(time));
+    }
+    to_be_remembered = is_final;
+  }
+
+  void remember() {
+    if (!std::exchange(to_be_remembered, false)) return;
+    state.reset();
+    if (!std::exchange(watch_is_ahead, false)) return;
+    usual_paths = assessed_paths;
+    past_watch = watch;
+    history.remember(time, intake.values_pu(), delivered, full_solve.convicted());
+    lost_flows.remember(time, intake.values_pu(), delivered);
+    const std::scoped_lock lock(signed_mutex);
+    branches.remember(intake.bits());
   }
 
   Layout layout;
@@ -128,10 +167,20 @@ struct StateEstimator::Parts {
   SignedSolve signed_solve;
   FullSolve full_solve;
   History history;
+  Watch past_watch;
+  Watch watch;                  // The same, or with `time` added.
+  bool watch_is_ahead = false;  // The latter.
   BusStates bus_states;
   SignedSolve::Verdicts last_verdicts;
   bool verdicts_are_steady = true;
-  bool solved_ahead = false;
+
+  // Of the timestamp last checked.
+  Instant time;
+  Selection solved;              // Before the watch and the witnesses have had their say.
+  std::shared_ptr<State> state;  // Null once it can't be used again.
+  std::vector<NodeId> assessed_paths;
+  bool to_be_remembered = false;
+  std::vector<NodeId> usual_paths;  // Of the timestamp last remembered.
 };
 
 StateEstimator::StateEstimator(const grid::ModelPtr& model, EstimatorOptions options)
@@ -148,32 +197,31 @@ void StateEstimator::solve_signed_ahead(const Readings& readings) {
   p.signed_solve.run(p.early_intake.values_pu(), bits, p.branches.silent_breakers(bits), delivered);
 }
 
-void StateEstimator::solve_ahead(const Readings& readings) {
-  parts_->solve(readings);
-  parts_->solved_ahead = true;
+StatePtr StateEstimator::solve_ahead(const Readings& readings) {
+  parts_->check(readings, false);
+  return parts_->state;
 }
 
-State StateEstimator::estimate(const Readings& readings) {
-  Parts& p = *parts_;
-  if (!std::exchange(p.solved_ahead, false) || !p.intake.take_paths_only(readings)) p.solve(readings);
-  const std::scoped_lock lock(p.signed_mutex);
-  p.solve_signed();  // In case a head start on another timestamp came in between.
+StatePtr StateEstimator::conclude(const Readings& readings) {
+  parts_->check(readings, true);
+  return parts_->state;
+}
 
-  const Team::Standby standby(p.team);
-  State state{.buses = p.conclude(readings.time), .findings = p.intake.notes()};
-  p.selection.append_findings([&](RowIndex row) { return p.signed_solve.uses(row); }, state.findings);
-  append_unmetered_suspects(p.layout, p.selection, p.full_solve.solution().voltages_pu, state.findings);
-  p.branches.append_overruled(p.intake.bits(), p.selection, state.findings);
-  for (const grid::BreakerIndex breaker : p.silent_breakers) {
-    state.findings.push_back({Subject::breaker, breaker, Verdict::missing, Reason::branch_in_doubt});
-  }
-  return state;
+void StateEstimator::remember() { parts_->remember(); }
+
+State StateEstimator::estimate(const Readings& readings) {
+  parts_->check(readings, true);
+  const std::shared_ptr<State> state = std::move(parts_->state);
+  parts_->remember();
+  if (state.use_count() > 1) return *state;
+  return std::move(*state);
 }
 
 State StateEstimator::recompute(const Readings& readings, const std::vector<Finding>& findings) {
   Parts& p = *parts_;
+  p.remember();
+  p.state.reset();
   const std::scoped_lock lock(p.signed_mutex);
-  p.solved_ahead = false;
   p.selection = p.untouched;
   p.intake.take(readings, p.selection);
   std::vector<grid::BreakerIndex> silent_breakers;

@@ -13,6 +13,8 @@ struct EstimatorOptions {
   int threads = 1;
 };
 
+using StatePtr = std::shared_ptr<const State>;
+
 // Whether a finding says that a reading was never there to use, as opposed to failing a test on its value.
 bool is_about_delivery(const Finding& finding);
 
@@ -28,9 +30,17 @@ class StateEstimator {
   // all before it (a correction) leaves that memory alone.
   State estimate(const Readings& readings);
 
-  // Head starts on estimate(), from the frames so far. It keeps their work if it is given the same values, by
-  // whichever paths, and does it again otherwise. Its result is the same to the bit with or without them.
-  void solve_ahead(const Readings& readings);
+  // The same in two steps, so that the state needn't wait for the second. Any later call takes that step
+  // first if it is still due.
+  StatePtr conclude(const Readings& readings);
+  void remember();
+
+  // Head starts, from the frames so far. Results are the same to the bit with or without them.
+  //
+  // This one gives the state as it will be if all that is still to come is the usual second copies, with the
+  // same values. If so, conclude() returns this very pointer at once. If only the paths turn out otherwise,
+  // it keeps the solves.
+  StatePtr solve_ahead(const Readings& readings);
   // Needs only the signed stations' frames. One more thread may call it at any time.
   void solve_signed_ahead(const Readings& readings);
 

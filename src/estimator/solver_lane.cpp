@@ -51,11 +51,11 @@ bool SolverLane::is_ready_for(const grid::Model& model) const {
   return entry != engines_.end() && entry->second;
 }
 
-void SolverLane::start_ahead(node::Worker& worker, HeadStart step, std::shared_ptr<const SlotInput> input,
-                             bool& running) {
+void SolverLane::start_ahead(node::Worker& worker, const HeadStart& step,
+                             std::shared_ptr<const SlotInput> input, bool& running) {
   if (!is_ready_for(*input->model) || std::exchange(running, true)) return;
   EnginePtr engine = engines_[input->model->hash];
-  worker.submit([step, engine, input = std::move(input)] { (engine->estimator.*step)(input->readings); },
+  worker.submit([step, engine, input = std::move(input)] { step(engine->estimator, input->readings); },
                 [&running](Instant) { running = false; });
 }
 

@@ -39,8 +39,8 @@ class SolverLane {
   struct Engine;
   using EnginePtr = std::shared_ptr<Engine>;
 
-  using HeadStart = void (estimation::StateEstimator::*)(const estimation::Readings&);
-  void start_ahead(node::Worker& worker, HeadStart step, std::shared_ptr<const SlotInput> input,
+  using HeadStart = std::function<void(estimation::StateEstimator&, const estimation::Readings&)>;
+  void start_ahead(node::Worker& worker, const HeadStart& step, std::shared_ptr<const SlotInput> input,
                    bool& running);
 
   node::Worker& worker_;

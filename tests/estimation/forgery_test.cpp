@@ -146,6 +146,19 @@ TEST_F(Forgeries, HeadStartsChangeNothingWhateverTheyWereGiven) {
   });
 }
 
+TEST_F(Forgeries, AStateMadeAheadStandsIfOnlyTheUsualSecondCopiesFollow) {
+  for_many(3, [&](const Readings& honest, const simulation::Snapshot&) {
+    Readings both_paths = honest;
+    for (StationReading& station : both_paths.stations) station = {station.unusable, 1, 2};
+    Readings one_path = honest;
+    for (StationReading& station : one_path.stations) station = {station.unusable, 1, 0};
+
+    const StatePtr ahead = other_.solve_ahead(one_path);
+    EXPECT_EQ(ahead, other_.conclude(both_paths));
+    testing::expect_same_buses(estimator_.estimate(both_paths), *ahead);
+  });
+}
+
 TEST_F(Forgeries, TheFindingsAreEnoughToRecomputeTheState) {
   for_many(150, [&](const Readings&, const simulation::Snapshot& snapshot) {
     const State state = estimator_.estimate(snapshot.readings);
