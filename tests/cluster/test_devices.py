@@ -4,6 +4,8 @@ from __future__ import annotations
 
 import csv
 import io
+import resource
+import subprocess
 import time
 import tomllib
 from datetime import datetime, timedelta, timezone
@@ -11,7 +13,7 @@ from pathlib import Path
 from typing import Any, Callable, Iterator
 
 import pytest
-from harness import Cluster, Json, end, meridian, wait_for
+from harness import BINARY, Cluster, Json, end, meridian, wait_for
 from plain_device import PlainDevice
 
 MakeDevice = Callable[..., PlainDevice]
@@ -177,6 +179,24 @@ def test_the_agent_signs_and_outlasts_an_outage_and_its_own_death(make_site: Mak
                and record["buses"][0]["status"] == "anchored", "an estimate under the new key")
     end(agent)
     assert agent.returncode == 0
+
+
+def test_an_agent_whose_disk_takes_no_writes_goes_on(make_site: MakeSite, make_device: MakeDevice) -> None:
+    device = make_device(60, [1])
+    cluster = make_site({1: {"signed": "yes"}})
+    cluster.up()
+    # It keeps Python's deafness to SIGXFSZ, so a write past the file size limit fails as on a full disk.
+    agent = subprocess.Popen([BINARY, "agent", cluster.folder, "1", device.address], restore_signals=False)
+    try:
+        watch = cluster.watch("--buses", "all")
+        watch.next(lambda record: valued(record) == {1})
+        resource.prlimit(agent.pid, resource.RLIMIT_FSIZE, (0, 0))
+        first = len(device.delivered)
+        wait_for(lambda: len(device.delivered) > first + 120, "two seconds of frames")
+        expect_archived(cluster, 1, 60, device.delivered[first:])
+        watch.next(lambda record: valued(record) == {1})
+    finally:
+        end(agent)
 
 
 def test_the_probe_shows_a_device_and_drafts_its_rows(make_device: MakeDevice) -> None:
