@@ -14,7 +14,7 @@ constexpr Duration straggler_wait = 2s;
 constexpr int boot_random_bits = 24;
 
 void merge(Life& known, const Life& heard) {
-  check_slot(heard.horizon);
+  check_plausible(heard.horizon);
   // The next start's id would wrap around, and every answer to its claims would make it start over.
   if (heard.boot >> 63 != 0) throw Malformed("a boot id is out of range");
   known = {std::max(known.boot, heard.boot), std::max(known.horizon, heard.horizon)};
@@ -114,7 +114,7 @@ void Fence::save_and_answer() {
 
 void Fence::on_witnessed(Seat from, const Witnessed& answer) {
   if (!loaded_) return;
-  check_slot(answer.claim.horizon);
+  check_plausible(answer.claim.horizon);
   for (Seat seat = 0; seat < replica_count; ++seat) merge(ledger_.lives[seat], answer.ledger.lives[seat]);
   if (ledger_.lives[peers_.self()].boot != claim_.boot) {
     if (settled_) log::warn("another start of this replica has registered since ours: starting over");

@@ -12,7 +12,10 @@ constexpr Duration clock_tolerance = 50ms;
 constexpr Duration recovery_time = 300ms;
 // When a concentrator dies, the replicas' counts differ until all have noticed.
 constexpr Duration hunger_max = 100ms;
-// A turn is lost to a backup, or by being this much slower than the others usually are.
+// After a cut, every link has been dialled again by then: TCP repeats its first packet after a second.
+constexpr Duration relinking_time = 1500ms;
+// A turn is lost to a backup, or by being this much slower than the others usually are: or, where
+// turns are long, by half their length.
 constexpr Duration age_excess_max = 10ms;
 constexpr std::size_t turns_lost_max = 4;  // Of the last eight.
 constexpr Duration bench_notice = 100ms;
@@ -24,6 +27,7 @@ constexpr Duration bench_span_max = 32s;
 Member::Member(node::Host& host, const site::Site& site, Events events)
     : host_(host),
       rate_(site.settings.rate),
+      wait_(site.settings.wait),
       events_(std::move(events)),
       seats_(site),
       watch_(host),
@@ -108,7 +112,8 @@ void Member::note_turn(bool won, Duration age) {
   age = std::clamp<Duration>(age, 0s, 1s);
   health_.typical_age += health_.typical_age == 0us ? age : (age - health_.typical_age) / 4;
   const Duration usual = peers_.usual_age();
-  const bool slow = usual > 0us && age > usual + age_excess_max + peers_.round_trip();
+  const bool slow =
+      usual > 0us && age > usual + std::max(age_excess_max, (usual - wait_) / 2) + peers_.round_trip();
   turns_lost_ = (turns_lost_ << 1).set(0, !won || slow);
   if (turns_lost_.count() < turns_lost_max || peers_.another_is_benched() ||
       !peers_.can_do_without_us(slot_at(bench_notice)))
@@ -122,8 +127,22 @@ void Member::note_turn(bool won, Duration age) {
   log::warn("this replica is slower than the others: giving up its turns for {} s", to_seconds(bench_span_));
 }
 
+// After a cut the links come back one by one, and perhaps before those to the replicas that kept theirs. So a
+// replica can't tell by comparison that it is short, and would publish estimates with most buses dark.
+void Member::set_concentrators_heard(int count) {
+  concentrators_ = count;
+  if (count == 0) {
+    relinking_ = true;
+    concentrators_lost_at_ = watch_.steady();
+  } else if (count >= concentrators_usual_ || watch_.since(concentrators_lost_at_) > relinking_time) {
+    relinking_ = false;
+    concentrators_usual_ = count;
+    concentrators_lost_at_ = watch_.steady();
+  }
+}
+
 void Member::judge_health() {
-  if (!peers_.short_of_concentrators()) well_fed_at_ = watch_.steady();
+  if (!peers_.is_short_of_concentrators(peers_.self())) well_fed_at_ = watch_.steady();
   const bool troubled = std::exchange(stalled_, false) || !able_to_solve_ || !peers_.hears_majority() ||
                         watch_.since(well_fed_at_) > hunger_max;
   const Slot recovered = slot_at(recovery_time);
@@ -140,7 +159,7 @@ void Member::judge_health() {
     log::warn("stopped voting: {}", peers_.hears_majority() ? "three disks have not synced its horizon"
                                                             : "it hears no majority of replicas");
   }
-  health_.concentrators = static_cast<std::uint16_t>(concentrators_);
+  health_.concentrators = relinking_ ? 0 : static_cast<std::uint16_t>(concentrators_);
   peers_.set_own_health(health_);
 }
 

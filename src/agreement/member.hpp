@@ -23,7 +23,7 @@ class Member {
   void on_message(node::Peer from, ByteView message);
   void on_wake();
 
-  void set_concentrators_heard(int count) { concentrators_ = count; }
+  void set_concentrators_heard(int count);
   void set_able_to_solve(bool able) { able_to_solve_ = able; }
   // For each first version that we were to propose: whether ours was the value decided, and its age then.
   void note_turn(bool won, Duration age);
@@ -51,6 +51,7 @@ class Member {
 
   node::Host& host_;
   SlotRate rate_;
+  Duration wait_;
   Events events_;
   Seats seats_;
   Stopwatch watch_;
@@ -65,8 +66,11 @@ class Member {
 
   bool able_to_solve_ = false;
   int concentrators_ = 0;
-  Duration well_fed_at_{};  // It last heard as many concentrators as most.
-  bool stalled_ = false;    // Since the last heartbeat.
+  int concentrators_usual_ = 0;       // It follows a fall only after a while.
+  Duration concentrators_lost_at_{};  // It last heard the usual number, or none.
+  bool relinking_ = false;            // It has heard none, and they aren't all back.
+  Duration well_fed_at_{};            // It last heard as many concentrators as most.
+  bool stalled_ = false;              // Since the last heartbeat.
   Health health_;
   std::bitset<8> turns_lost_;  // The latest is bit 0.
 

@@ -7,6 +7,7 @@
 
 #include "base/codec.hpp"
 #include "base/identity.hpp"
+#include "base/time_limits.hpp"
 
 namespace meridian::agreement {
 
@@ -37,15 +38,8 @@ constexpr Seat seat_of(Slot slot, Round round = 0) {
   return static_cast<Seat>((slot + round) % replica_count);
 }
 
-// Leaves room to add and multiply slots and times from a peer without overflow.
-constexpr Slot slot_max = Slot{1} << 42;
-constexpr Duration span_max{Slot{1} << 54};
-
-inline void check_slot(Slot slot) {
-  if (slot < 0 || slot > slot_max) throw Malformed("slot {} is out of range", slot);
-}
 inline void check_key(Key key, Round round = 0) {
-  check_slot(key.slot);
+  check_plausible(key.slot);
   if (key.version < 1 || key.version > version_max || round < 0 || round > round_max) {
     throw Malformed("version {} or round {} is out of range", key.version, round);
   }
@@ -132,7 +126,7 @@ struct Health {
   Slot fit_from = 0;      // Always a little ahead while it is in trouble.
   Slot benched_from = 0;  // It gives up these turns for being slow.
   Slot benched_until = 0;
-  std::uint16_t concentrators = 0;  // How many it hears.
+  std::uint16_t concentrators = 0;  // How many it hears, or 0 until their links are back after a cut.
   Duration typical_age{};           // Of its own turns, when decided. Zero until it has had one.
   MERIDIAN_FIELDS(floor, horizon, voting, fit_from, benched_from, benched_until, concentrators, typical_age)
 

@@ -1,9 +1,12 @@
 #include "agreement/peers.hpp"
 
+#include <bitset>
+
 namespace meridian::agreement {
 namespace {
 
 constexpr Duration round_trip_max = 80ms;
+constexpr Duration silence_longest = 3 * silence_max;
 constexpr Duration outage_least = 200ms;  // A longer gap says nothing about how evenly heartbeats come.
 
 // A slot's backup is the replica whose own turn was two slots before, and comes again three after. Standing
@@ -16,8 +19,25 @@ T nth_highest(BySeat<T> values, int n) {
   return values[n - 1];
 }
 
-void check_span(Duration span) {
-  if (span < 0us || span > span_max) throw Malformed("a heartbeat's time is out of range");
+constexpr Seat in_line(Seat first, int step) { return (first + step * backup_stride) % replica_count; }
+
+// Each of the `able` replicas keeps its own turn. The others' turns go to the first in line that doesn't have
+// its share yet: one that took three turns in five would never work off a backlog.
+Seat proposer_of(Seat turn, std::bitset<replica_count> able) {
+  if (able[turn]) return turn;
+  const int sharers = static_cast<int>(able.count());
+  const int extra_turns_max = (replica_count - 1) / sharers;
+  BySeat<int> extra_turns{};
+  std::bitset<replica_count> given = able;
+  for (int step = 1;; ++step) {
+    for (Seat orphan = 0; orphan < replica_count; ++orphan) {
+      const Seat seat = in_line(orphan, step);
+      if (given[orphan] || !able[seat] || extra_turns[seat] == extra_turns_max) continue;
+      if (orphan == turn) return seat;
+      given.set(orphan);
+      ++extra_turns[seat];
+    }
+  }
 }
 
 }  // namespace
@@ -25,9 +45,7 @@ void check_span(Duration span) {
 void Peers::on_heartbeat(Seat from, const Heartbeat& heartbeat) {
   if (heartbeat.echoes.size() != replica_count) throw Malformed("a heartbeat must echo five replicas");
   const Duration echo = heartbeat.echoes[self_];
-  for (const Duration span :
-       {heartbeat.clock.time_since_epoch(), heartbeat.stamp, echo, heartbeat.health.typical_age})
-    check_span(span);
+  check_plausible(heartbeat.clock, heartbeat.stamp, echo, heartbeat.health.typical_age);
   Other& other = others_[from];
   if (echo != 0us) {
     other.round_trip += (std::clamp(watch_.since(echo), 0us, round_trip_max) - other.round_trip) / 8;
@@ -35,13 +53,36 @@ void Peers::on_heartbeat(Seat from, const Heartbeat& heartbeat) {
   other.longest_gap -= other.longest_gap / 128;
   if (const Duration gap = silence_of(from); gap < outage_least)
     other.longest_gap = std::max(other.longest_gap, gap);
-  BySeat<Duration> gaps{};
-  std::ranges::transform(others_, gaps.begin(), &Other::longest_gap);
-  silence_allowed_ = std::clamp(2 * nth_highest(gaps, 2), silence_max, 3 * silence_max);
   other.heard_at = watch_.steady();
   other.clock = heartbeat.clock;
   other.stamp = heartbeat.stamp;
   other.health = heartbeat.health;
+  adapt_silence_allowed();
+  count_concentrators();
+}
+
+void Peers::set_own_health(const Health& health) {
+  others_[self_].health = health;
+  count_concentrators();
+}
+
+void Peers::adapt_silence_allowed() {
+  BySeat<Duration> gaps{};
+  std::ranges::transform(others_, gaps.begin(), &Other::longest_gap);
+  int present = 0;
+  for (Seat seat = 0; seat < replica_count; ++seat) present += silence_of(seat) <= silence_longest;
+  // Nothing can be decided without any of the last three, so giving one up early gains nothing.
+  silence_allowed_ = present <= majority ? silence_longest
+                                         : std::clamp(2 * nth_highest(gaps, 2), silence_max, silence_longest);
+}
+
+// Judged against the median, so that a concentrator can't pick the proposer by talking to only one. But when
+// a cut heals, the replicas that have no links yet may be the majority.
+void Peers::count_concentrators() {
+  BySeat<int> counts{};
+  for (Seat seat = 0; seat < replica_count; ++seat)
+    counts[seat] = hears(seat) ? health(seat).concentrators : 0;
+  concentrators_least_ = std::max(nth_highest(counts, majority), (std::ranges::max(counts) + 1) / 2);
 }
 
 Duration Peers::silence_of(Seat seat) const {
@@ -89,20 +130,6 @@ Duration Peers::usual_age() const {
   return nth_highest(ages, 2);
 }
 
-BySeat<int> Peers::concentrator_counts() const {
-  BySeat<int> counts{};
-  for (Seat seat = 0; seat < replica_count; ++seat)
-    counts[seat] = hears(seat) ? health(seat).concentrators : 0;
-  return counts;
-}
-
-// Judged against the median, so that a concentrator can't pick the proposer by talking to only one. But when
-// a cut heals, the replicas that have no links yet may be the majority.
-bool Peers::short_of_concentrators() const {
-  const BySeat<int> counts = concentrator_counts();
-  return counts[self_] < nth_highest(counts, majority) || 2 * counts[self_] < nth_highest(counts, 1);
-}
-
 bool Peers::another_is_benched() const {
   for (Seat seat = 0; seat < replica_count; ++seat) {
     if (seat != self_ && hears(seat) && health(seat).benched_until > 0) return true;
@@ -118,27 +145,37 @@ bool Peers::can_do_without_us(Slot slot) const {
   return fit >= majority;
 }
 
-int Peers::rank(Slot slot, Seat first) const {
-  const auto can_vote = [&](Seat seat) {
-    return hears(seat) && slot >= health(seat).floor && slot < health(seat).horizon;
-  };
-  // Just after a cut heals nobody is fit, and only some have their links back. One concentrator's word counts
-  // for nothing here either.
-  const BySeat<int> counts = concentrator_counts();
-  const int most = nth_highest(counts, 1);
-  const auto tier_of = [&](Seat seat) {
-    return health(seat).is_fit_for(slot) ? 0 : counts[seat] + 1 >= most ? 1 : 2;
-  };
-  int ahead = 0;
-  for (const int tier : {0, 1, 2}) {
-    for (int step = 0; step < replica_count; ++step) {
-      const Seat seat = (first + step * backup_stride) % replica_count;
-      if (!can_vote(seat) || tier_of(seat) != tier) continue;
-      if (seat == self_) return ahead;
-      ++ahead;
-    }
+BySeat<Peers::Standing> Peers::standings(Slot slot) const {
+  using enum Standing;
+  BySeat<Standing> standings{};
+  for (Seat seat = 0; seat < replica_count; ++seat) {
+    const Health& its = health(seat);
+    const bool can_propose = hears(seat) && its.concentrators > 0 && slot >= its.floor && slot < its.horizon;
+    const bool ailing = !its.voting || its.is_benched_at(slot) || is_short_of_concentrators(seat);
+    standings[seat] = !can_propose ? out : its.is_fit_for(slot) ? fit : ailing ? last_resort : recovering;
   }
-  return replica_count;
+  // One or two can't do the work of five.
+  if (std::ranges::count(standings, fit) < majority) std::ranges::replace(standings, recovering, fit);
+  return standings;
+}
+
+int Peers::rank(Slot slot) const {
+  const BySeat<Standing> standing = standings(slot);
+  if (standing[self_] == Standing::out) return replica_count;
+  const Standing best = std::ranges::min(standing);
+  std::bitset<replica_count> able;
+  for (Seat seat = 0; seat < replica_count; ++seat) able[seat] = standing[seat] == best;
+  const Seat proposer = proposer_of(seat_of(slot), able);
+  if (proposer == self_) return 0;
+  int place = 1;
+  bool before_us = true;
+  for (int step = 0; step < replica_count; ++step) {
+    const Seat seat = in_line(seat_of(slot), step);
+    before_us = before_us && seat != self_;
+    place += seat != proposer &&
+             (standing[seat] < standing[self_] || (standing[seat] == standing[self_] && before_us));
+  }
+  return place;
 }
 
 }  // namespace meridian::agreement

@@ -14,12 +14,11 @@ class Peers {
 
   void on_heartbeat(Seat from, const Heartbeat& heartbeat);
   void on_link_down(Seat seat) { others_[seat].heard_at = {}; }
-  void set_own_health(const Health& health) { others_[self_].health = health; }
+  void set_own_health(const Health& health);
 
   [[nodiscard]] Seat self() const { return self_; }
-  // Longer while heartbeats come unevenly. Each false suspicion moves turns and has frames resent, which
-  // would
-  // load an overloaded cluster further.
+  // Longer while heartbeats come unevenly, or only three are left. Each false suspicion moves turns and has
+  // frames resent, which would load an overloaded cluster further.
   [[nodiscard]] Duration silence_allowed() const { return silence_allowed_; }
   [[nodiscard]] Duration silence_of(Seat seat) const;  // Zero for itself.
   [[nodiscard]] bool hears(Seat seat) const;
@@ -33,18 +32,23 @@ class Peers {
   [[nodiscard]] Duration round_trip() const;
   // The second-highest typical_age among the others, or zero if too few have one.
   [[nodiscard]] Duration usual_age() const;
-  [[nodiscard]] bool short_of_concentrators() const;
+  [[nodiscard]] bool is_short_of_concentrators(Seat seat) const {
+    return health(seat).concentrators < concentrators_least_;
+  }
   [[nodiscard]] bool another_is_benched() const;
   // Whether three others are there to take the turns of this slot and those after.
   [[nodiscard]] bool can_do_without_us(Slot slot) const;
 
-  // Our place in the line for a slot: 0 for its proposer, 1 for its first backup. The line starts at the
-  // seat `first`, goes round the fit replicas, and then round the others that can vote: first those that
-  // hear the most concentrators.
-  [[nodiscard]] int rank(Slot slot, Seat first) const;
+  // Our place in the line for a slot: 0 for its proposer, 1 for its first backup, and replica_count if we
+  // can't propose it. The replicas of the best standing share the turns evenly.
+  [[nodiscard]] int rank(Slot slot) const;
 
  private:
-  [[nodiscard]] BySeat<int> concentrator_counts() const;
+  enum class Standing : std::uint8_t { fit, recovering, last_resort, out };
+
+  [[nodiscard]] BySeat<Standing> standings(Slot slot) const;
+  void adapt_silence_allowed();
+  void count_concentrators();
 
   struct Other {
     Duration heard_at{};
@@ -59,6 +63,7 @@ class Peers {
   const Stopwatch& watch_;
   BySeat<Other> others_;
   Duration silence_allowed_ = silence_max;
+  int concentrators_least_ = 0;  // A replica that hears fewer is short of them.
 };
 
 }  // namespace meridian::agreement

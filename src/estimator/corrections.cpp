@@ -115,7 +115,9 @@ void Corrections::advance_prompt() {
 
 bool Corrections::is_late_version_due(Slot slot, OpenSlot& open) {
   if (open.decided.version == 0) {
-    return open.closed_at && open.solved_version == 0 && member_.fence().covers(slot) &&
+    // With no frames at all we were most likely cut off, and another replica may have them.
+    return open.closed_at && open.solved_version == 0 &&
+           open.readings->stations_absent() < open.readings->stations_due() && member_.fence().covers(slot) &&
            !member_.voter().is_proposed({slot, 1});
   }
   const Instant time = settings_.rate.time_of(slot);

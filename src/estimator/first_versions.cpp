@@ -45,7 +45,7 @@ FirstVersions::FirstVersions(node::Host& host, const site::Settings& settings, a
 
 int FirstVersions::rank(Slot slot) const {
   if (!member_.peers().hears_majority()) return agreement::replica_count;
-  return member_.peers().rank(slot, agreement::seat_of(slot));
+  return member_.peers().rank(slot);
 }
 
 // When every replica is slow, a slot that is no slower than usual gains nothing from a second solve.

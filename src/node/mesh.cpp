@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include "base/log.hpp"
+#include "base/time_limits.hpp"
 #include "node/link_messages.hpp"
 
 namespace meridian::node {
@@ -207,10 +208,8 @@ void Mesh::on_message(Link& link, ByteView message) {
     link.stream->send(encode(Pong{decode<Ping>(message).sent, wall_clock()}));
   } else if (kind == Pong::kind && link.peer.role == Role::estimator) {
     const auto pong = decode<Pong>(message);
-    if (pong.ping_sent < 0us || pong.ping_sent > link.last_heard || pong.machine_clock < Instant{} ||
-        pong.machine_clock > Instant{std::chrono::years{500}}) {
-      throw Malformed("an answer to a ping has a time out of range");
-    }
+    check_plausible(pong.ping_sent, pong.machine_clock);
+    if (pong.ping_sent > link.last_heard) throw Malformed("an answer came before its ping");
     clock_.observe(link.peer.id, pong.ping_sent, pong.machine_clock, link.last_heard);
   } else if (kind == StatusRequest::kind && is_user(link.peer.role)) {
     link.stream->send(encode(StatusReply{status_()}));

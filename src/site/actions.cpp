@@ -4,10 +4,10 @@
 
 #include <algorithm>
 
+#include "base/time_limits.hpp"
+
 namespace meridian::site {
 namespace {
-
-constexpr Slot slot_max = Slot{1} << 42;  // Past the year 2500 at any rate, and safe to turn into a time.
 
 template <class T, class... Choices>
 constexpr bool is_one_of = (std::is_same_v<T, Choices> || ...);
@@ -27,11 +27,9 @@ template <class T>
 bool in_range(const T& action) {
   bool good = true;
   const auto check = [&]<class Field>(const Field& field) {
-    if constexpr (std::is_same_v<Field, Slot>) good = good && field >= 0 && field < slot_max;
+    if constexpr (is_one_of<Field, Slot, Instant>) good = good && is_plausible(field);
     if constexpr (std::is_same_v<Field, Role>) good = good && field <= Role::administrator;
     if constexpr (std::is_same_v<Field, std::string>) good = good && field.size() <= 256;
-    if constexpr (std::is_same_v<Field, Instant>)
-      good = good && field >= Instant{} && field < Instant{slot_max * 4ms};
   };
   std::apply([&](const auto&... fields) { (check(fields), ...); }, action.fields());
   return good;

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "base/log.hpp"
+#include "base/time_limits.hpp"
 #include "site/folder.hpp"
 
 namespace meridian::site {
@@ -61,8 +62,8 @@ Change::Change(Bytes bytes) : record(std::move(bytes)) {
   const auto body = decode<Body>(envelope.body);
   id = sha256(envelope.body);
   by = body.by;
-  if (std::max(by.signer.role, by.user_role) > Role::administrator || by.issued < Instant{} ||
-      by.issued > Instant{std::chrono::years{500}} || by.user.size() > 256) {
+  if (std::max(by.signer.role, by.user_role) > Role::administrator || !is_plausible(by.issued) ||
+      by.user.size() > 256) {
     throw Malformed("a change has a time, role or name out of range");
   }
   if (by.note.size() > note_bytes_max) throw Malformed("a note is longer than {} bytes", note_bytes_max);

@@ -49,6 +49,13 @@ class Estimators : public ::testing::Test {
     return authors;
   }
 
+  Duration worst_age(Slot from, Slot until) {
+    Duration worst{};
+    for (Slot slot = from; slot < until; ++slot)
+      worst = std::max(worst, cluster_->watcher(0).first_records.at(slot).age);
+    return worst;
+  }
+
   bool estimates_resume_within(Duration span) {
     const Slot now = cluster_->present();
     return cluster_->world.run_until([&] { return cluster_->audit.estimates.rbegin()->first.slot > now; },
@@ -203,6 +210,30 @@ TEST_F(Estimators, AsACutHealsOnlyThoseWithFramesPropose) {
   EXPECT_GT(published, 60);
 }
 
+// The three still hear each other, and are heard by the gateways before they hear the other two.
+TEST_F(Estimators, ThreeThatWereCutOffPublishNothingUntilTheirLinksAreBack) {
+  start({.paths = 1});
+  const auto set_links = [&](const SimulatedHost& other, bool up) {
+    for (const int index : {0, 2, 4}) {
+      up ? cluster_->world.mend(estimator(index), other) : cluster_->world.cut(estimator(index), other);
+      up ? cluster_->world.mend(other, estimator(index)) : cluster_->world.cut(other, estimator(index));
+    }
+  };
+  for (const int index : {1, 3}) set_links(estimator(index), false);
+  for (const SimulatedHost* concentrator : cluster_->with(Role::concentrator))
+    set_links(*concentrator, false);
+  run_for(3s);
+  for (const SimulatedHost* concentrator : cluster_->with(Role::concentrator)) {
+    set_links(*concentrator, true);
+    run_for(500ms);
+  }
+  run_for(500ms);
+  for (const auto& [key, estimate] : cluster_->audit.estimates) {
+    EXPECT_TRUE(key.slot <= from_ || estimate.absent.empty()) << key.slot - from_;
+  }
+  cluster_->expect_no_skips(0, cluster_->present() - 45);
+}
+
 TEST_F(Estimators, FourResumeAfterTwoPowerCuts) {
   start();
   for (const Duration uptime : {0ms, 700ms}) {
@@ -268,6 +299,26 @@ TEST_F(Estimators, TheLastThreeKeepTheirTurnsThoughOneIsSlow) {
     }
   }
   cluster_->expect_no_skips(0, from_);
+}
+
+// Solves are so slow that a replica with three turns in five has no time to spare.
+TEST_F(Estimators, AStallAmongTheLastThreeCostsItsLengthAndNoSkip) {
+  start({.wait = 80ms, .between_zones = 6ms, .solve_time = 28ms});
+  estimator(0).cut_power();
+  run_for(500ms);
+  estimator(2).cut_power();
+  run_for(1500ms);
+  const Slot from = cluster_->present();
+  for (int stall = 0; stall < 18; ++stall) {
+    const Slot slot = cluster_->present();
+    SimulatedHost& stalled = estimator(std::array{1, 3, 4}[stall % 3]);
+    stalled.freeze();
+    run_for(70ms);
+    stalled.thaw();
+    run_for(941ms);
+    EXPECT_LT(worst_age(slot + 25, slot + 45), worst_age(from - 60, from) + 20ms) << stall;
+  }
+  cluster_->expect_no_skips(0, from);
 }
 
 TEST_F(Estimators, AFloodingConcentratorIsIgnoredAndThenRefused) {
