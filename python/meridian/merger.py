@@ -9,8 +9,8 @@ from .wire import Filter, Skip, subscribe, time_of
 
 # Both count back from the deadline. One gateway's skip is passed on only at the last moment, because the
 # other may still have the estimate.
-LONE_SKIP_LEAD_S = 0.018
-OWN_SKIP_LEAD_S = 0.012
+LONE_SKIP_LEAD_S = 0.022
+OWN_SKIP_LEAD_S = 0.016
 CORRECTION_SPAN_S = 15
 
 

@@ -25,6 +25,7 @@ FIRST_CHOICE_GRACE_S = 0.3
 FIRST_RECORD_WAIT_S = 2.0
 READING_SPAN_S = 0.008  # Records may still be on their way this long after the last one.
 CLOCK_SAMPLE_LIFE_S = 2.0
+TRAVEL_MAX_S = 0.015  # A gateway's clock reads behind by as long as its messages take to come.
 HEDGE_SPAN_MAX_S = 1.0  # If two gateways bring nothing for this long, a third is tried.
 HEDGE_LEAD_MIN_S = 0.1  # Before the deadline.
 PATIENCE_DECAY_S = 0.0002  # For each punctual record.
@@ -109,10 +110,12 @@ class Subscription:
             self._hang_up(source)
 
     def _now_s(self) -> float:
-        """The median of this machine's clock and the gateways', so that no one clock causes skips."""
+        """This machine's clock, held to the median of it and the gateways': no one clock causes skips."""
         steady = time.monotonic()
         offsets = [s.clock_offset_s for s in self._sources if s.clock_offset_s is not None]
-        return steady + sorted([time.time() - steady, *offsets])[len(offsets) // 2]
+        own = time.time() - steady
+        median = sorted([own, *offsets])[len(offsets) // 2]
+        return steady + min(max(own, median), median + TRAVEL_MAX_S)
 
     def _hang_up(self, source: Source, cause: object = None) -> None:
         if source.link:
@@ -169,18 +172,23 @@ class Subscription:
                 if source.subscribed and (estimate.slot, estimate.version) == (self._merger.next_slot, 1):
                     self._adapt_patience(self._now_s() - estimate.time.timestamp())
                     self._active, self._hedging_since = source, None
+                self._note_reading(estimate.slot)
                 self._merger.add(estimate)
-                self._last_read = time.monotonic()
             case Kind.SKIP:
                 slot, until_slot = read.take("<qq")
+                self._note_reading(until_slot - 1)
                 self._merger.add(wire.Skip(slot, until_slot, read.text(), read.text()))
-                self._last_read = time.monotonic()
             case Kind.MISSED_CORRECTIONS:
                 self.missed_corrections += read.take("<Q")[0]
             case Kind.GATEWAYS:
                 self._roster.learn(*read.gateways())
             case Kind.REFUSAL:
                 raise wire.Refused(read.text())
+
+    def _note_reading(self, slot: int) -> None:
+        """Corrections and stragglers come in streams after a cut, and must not put off a skip that is due."""
+        if slot >= (self._merger.next_slot or 0):
+            self._last_read = time.monotonic()
 
     @staticmethod
     def _sample_clock(source: Source, gateway_us: int) -> None:

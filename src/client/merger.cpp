@@ -7,8 +7,8 @@ namespace {
 
 // Both count back from the deadline. One gateway's skip is passed on only at the last moment, because the
 // other may still have the estimate.
-constexpr Duration lone_skip_lead = 18ms;
-constexpr Duration own_skip_lead = 12ms;
+constexpr Duration lone_skip_lead = 22ms;
+constexpr Duration own_skip_lead = 16ms;
 constexpr Duration correction_span = 15s;
 constexpr std::size_t waiting_max = 256;
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <random>
 
+#include "base/time_limits.hpp"
 #include "client/merger.hpp"
 #include "net/stream.hpp"
 #include "site/gateway_list.hpp"
@@ -20,7 +21,8 @@ constexpr Duration patience_margin = 8ms;
 constexpr Duration patience_decay = 200us;  // For each punctual record.
 constexpr Duration hedge_lead_min = 100ms;  // Before the deadline.
 constexpr Duration hedge_span_max = 1s;     // If two gateways bring nothing for this long, a third is tried.
-constexpr Instant time_max{std::chrono::years{500}};  // Far from where slots overflow.
+// A gateway's clock reads behind by as long as its messages take to come, which is allowed for up to here.
+constexpr Duration travel_max = 15ms;
 
 }  // namespace
 
@@ -60,7 +62,7 @@ class Subscription::Links {
     Duration clock_sampled{};
   };
 
-  // The median of this machine's clock and the two gateways', so that no one clock causes skips.
+  // This machine's clock, held to the median of it and the two gateways', so that no one clock causes skips.
   [[nodiscard]] Instant now() const {
     const Duration steady = net::steady_clock();
     const Duration own = wall_clock().time_since_epoch() - steady;
@@ -70,12 +72,12 @@ class Subscription::Links {
     std::array offsets{own, one.clock_offset.value_or(Duration::min()),
                        other.clock_offset.value_or(Duration::min())};
     std::ranges::sort(offsets);
-    return Instant{steady + offsets[1]};
+    return Instant{steady + std::clamp(own, offsets[1], offsets[1] + travel_max)};
   }
 
   // The sample that was delayed least is the largest.
   static void sample_clock(Link& link, Instant gateway_time) {
-    if (gateway_time < Instant{} || gateway_time > time_max) throw Malformed("a time is out of range");
+    check_plausible(gateway_time);
     const Duration offset = gateway_time.time_since_epoch() - link.last_heard;
     if (offset < link.clock_offset && link.last_heard - link.clock_sampled < clock_sample_life) return;
     link.clock_offset = offset;
@@ -164,7 +166,8 @@ class Subscription::Links {
   }
 
   void check_slot(Slot slot) const {
-    if (slot < 0 || slot > site_->settings.rate.nearest(time_max)) throw Malformed("a slot is out of range");
+    check_plausible(slot);
+    check_plausible(site_->settings.rate.time_of(slot));
   }
 
   // Corrections and stragglers come in streams after a cut, and must not put off a skip that is due.

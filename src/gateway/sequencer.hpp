@@ -18,7 +18,7 @@ class Sequencer {
   };
 
   static constexpr Duration history = 2s;
-  static constexpr Duration delivery_allowance = 20ms;  // A skip leaves this long before the deadline.
+  static constexpr Duration delivery_allowance = 25ms;  // A skip leaves this long before the deadline.
   // How long a decided slot waits for an undecided one before it. Long enough for replicas to make up for
   // two deaths at once, and short enough that it is never held until its own deadline.
   static constexpr Duration hold_max = 150ms;

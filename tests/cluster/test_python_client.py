@@ -8,6 +8,7 @@ import random
 import struct
 import subprocess
 import sys
+import time
 from datetime import UTC, datetime, timedelta
 
 import numpy as np
@@ -19,7 +20,7 @@ sys.path.insert(0, str(ROOT / "python"))
 from meridian import Estimate, Filter, Gateway, Refused, Site, Skipped, Status, Subscription  # noqa: E402
 from meridian.merger import Merger  # noqa: E402
 from meridian.roster import Roster  # noqa: E402
-from meridian.wire import MALFORMED, Reader, Skip  # noqa: E402
+from meridian.wire import MALFORMED, Kind, Reader, Skip  # noqa: E402
 
 EXAMPLE = ROOT / "examples" / "angle_guard.py"
 
@@ -124,6 +125,19 @@ def test_it_learns_of_a_new_gateway_and_shuns_a_revoked_one(cluster, caplog):
         until(feed, lambda _: "gateway-3: it has left the roster, or its certificate" in caplog.text)
     cluster.run("credential revoke", "gateway-3")
     assert serial in Site.load(cluster.folder).revoked_serials
+
+
+def test_a_stream_of_old_records_does_not_put_off_its_own_skip(make_cluster, monkeypatch):
+    turns = itertools.count()
+
+    def read_the_same_skip(_wait_s):
+        assert next(turns) < 1000
+        time.sleep(0.001)
+        feed._on_message(feed._active, Reader(struct.pack("<BqqI1sI", Kind.SKIP, 1, 2, 1, b"g", 0)))
+
+    with Subscription(Site.load(make_cluster().folder)) as feed:
+        monkeypatch.setattr(feed, "_serve_links", read_the_same_skip)
+        assert [(skip.slot, skip.by) for skip in itertools.islice(feed, 2)] == [(1, "g"), (2, "client")]
 
 
 def test_the_roster_keeps_revocations_and_ignores_an_older_list():
