@@ -10,7 +10,6 @@ their arrival, when each loads the page and the model.
 import argparse
 import csv
 import math
-import os
 import re
 import subprocess
 import sys
@@ -49,8 +48,7 @@ def main() -> None:
             for pair in range(options.pairs):
                 time.sleep(max(0, start_s + (2 * pair + 1) * options.span - time.time()))
                 load = [sys.executable, str(HERE / "load.py"), str(site), "--seconds", str(options.span - 1)]
-                # Real consoles have machines of their own, so these give way to the nodes.
-                subprocess.run(load + ["--one-gateway"] * options.one_gateway, preexec_fn=lambda: os.nice(19))
+                subprocess.run(load + ["--one-gateway"] * options.one_gateway, check=True)
             sys.stderr.write(bench.stderr.read())
         spans: list[list[dict[str, str]]] = [[], []]
         for row in csv.DictReader(table.read_text().splitlines()):

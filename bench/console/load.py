@@ -2,13 +2,18 @@
 """Asks a trial site's gateways for what a roomful of consoles would, to be run beside the age benchmark.
 
 Each console loads the page and the model, takes two whole pictures a second with flows, and asks for
-incidents and timeliness every second. One in ten also asks for the nodes' health. It stops by itself.
+incidents and timeliness every second. One in eleven also asks for the nodes' health. It stops by itself.
+
+Real consoles have machines of their own. So that this costs the site's machine little, it runs at the lowest
+priority, and only those few consoles read their pictures: for the rest, the kernel throws the bytes away.
 """
 
 import argparse
 import http.client
 import json
 import math
+import os
+import socket
 import statistics
 import struct
 import threading
@@ -19,16 +24,17 @@ from pathlib import Path
 PICTURES_PER_SECOND = 2
 DELIVERY = 0x85
 START_SPAN_S = 3
+DISCARDED = bytearray(1 << 20)  # Never written to.
 
 
 class Console:
-    def __init__(self, host: str, port: int, rate: int, watches_health: bool, end_s: float) -> None:
+    def __init__(self, host: str, port: int, rate: int, attentive: bool, end_s: float) -> None:
         self.ages_ms: list[float] = []
         self.bytes = 0
         self.failures = 0
         self._address = host, port
         self._rate = rate
-        self._watches_health = watches_health
+        self._attentive = attentive
         self._end_s = end_s
 
     def _get(self, connection: http.client.HTTPConnection, path: str) -> http.client.HTTPResponse:
@@ -43,6 +49,10 @@ class Console:
             self.bytes += len(self._get(connection, path).read())
         every = math.ceil(self._rate / PICTURES_PER_SECOND)
         stream = self._get(connection, f"/api/v1/live?format=binary&flows=true&every={every}")
+        while time.time() < self._end_s and not self._attentive:
+            if (count := connection.sock.recv_into(DISCARDED, len(DISCARDED), socket.MSG_TRUNC)) == 0:
+                raise ConnectionResetError
+            self.bytes += count
         while time.time() < self._end_s:
             message = stream.read(int.from_bytes(stream.read(4), "little"))
             self.bytes += len(message)
@@ -53,7 +63,7 @@ class Console:
 
     def poll(self, connection: http.client.HTTPConnection) -> None:
         while time.time() < self._end_s:
-            health = ["status"] if self._watches_health and int(time.time()) % 3 == 0 else []
+            health = ["status"] if self._attentive and int(time.time()) % 3 == 0 else []
             for name in ("timeliness", "incidents", *health):
                 self._get(connection, f"/api/v1/{name}").read()
             time.sleep(1)
@@ -80,12 +90,13 @@ def main() -> None:
     gateways = [node for node in site["node"] if node["role"] == "gateway"][
         : 1 if options.one_gateway else None
     ]
+    os.setpriority(os.PRIO_PROCESS, 0, 19)
     end_s = time.time() + options.seconds
     consoles, threads = [], []
     for number in range(options.consoles):
         node = gateways[number % len(gateways)]
         consoles.append(
-            Console(node["host"], node["http_port"], site["settings"]["rate"], number % 10 == 0, end_s)
+            Console(node["host"], node["http_port"], site["settings"]["rate"], number % 11 == 0, end_s)
         )
         for polling in (False, True):
             threads.append(threading.Thread(target=consoles[-1].run, args=(polling,), daemon=True))
@@ -96,7 +107,7 @@ def main() -> None:
     ages_ms = [age for console in consoles for age in console.ages_ms]
     percentiles = statistics.quantiles(ages_ms, n=100)
     report = {
-        "pictures": len(ages_ms),
+        "pictures_read": len(ages_ms),
         "picture_age_median_ms": round(percentiles[49], 1),
         "picture_age_p99_ms": round(percentiles[98], 1),
         "megabytes_per_second": round(sum(console.bytes for console in consoles) / options.seconds / 1e6, 1),

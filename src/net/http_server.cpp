@@ -41,6 +41,14 @@ bufferevent* socket_of(evhttp_request* request) {
   return evhttp_connection_get_bufferevent(evhttp_request_get_connection(request));
 }
 
+void add_reference(evbuffer* buffer, const SharedText& text) {
+  if (text->empty()) return;
+  auto holder = std::make_unique<SharedText>(text);
+  const auto let_go = [](const void*, std::size_t, void* held) { delete static_cast<SharedText*>(held); };
+  if (evbuffer_add_reference(buffer, text->data(), text->size(), let_go, holder.get()) == 0)
+    std::ignore = holder.release();
+}
+
 }  // namespace
 
 HttpExchange::HttpExchange(evhttp_request* request, HttpDoor& door) : request_(request), door_(door) {
@@ -96,9 +104,13 @@ void HttpExchange::add_headers(const HttpFields& reply_headers) {
 }
 
 void HttpExchange::respond(int status, const HttpFields& reply_headers, std::string_view content) {
+  respond(status, reply_headers, share(std::string(content)));
+}
+
+void HttpExchange::respond(int status, const HttpFields& reply_headers, const SharedText& content) {
   if (!is_open()) return;
   add_headers(reply_headers);
-  evbuffer_add(evhttp_request_get_output_buffer(request_), content.data(), content.size());
+  add_reference(evhttp_request_get_output_buffer(request_), content);
   evhttp_send_reply(release(), status, nullptr, nullptr);
 }
 
@@ -109,14 +121,13 @@ void HttpExchange::begin(int status, const HttpFields& reply_headers) {
   // The client says nothing more, so only a stalled write may time out.
   const timeval timeout{idle_timeout_s, 0};
   bufferevent_set_timeouts(socket_of(request_), nullptr, &timeout);
-  bufferevent_set_max_single_write(socket_of(request_), 1 << 20);
   evhttp_send_reply_start(request_, status, nullptr);
 }
 
-void HttpExchange::write(std::string_view chunk) {
+void HttpExchange::write(const SharedText& chunk) {
   if (!is_open()) return;
   const std::unique_ptr<evbuffer, void (*)(evbuffer*)> buffer(evbuffer_new(), evbuffer_free);
-  evbuffer_add(buffer.get(), chunk.data(), chunk.size());
+  add_reference(buffer.get(), chunk);
   evhttp_send_reply_chunk(request_, buffer.get());
 }
 
@@ -142,6 +153,7 @@ HttpServer::HttpServer(Loop& loop, const Address& address, TlsPtr tls, Handler h
     bufferevent* socket = new_socket(base, server.tls_);
     // libevent goes on reading while it answers, and would hoard whatever a client sends.
     bufferevent_setwatermark(socket, EV_READ, 0, 2 * header_bytes_max);
+    bufferevent_set_max_single_write(socket, 1 << 20);  // The default is 16 kB.
     server.door_.enter(socket);
     return socket;
   };

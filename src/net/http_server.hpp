@@ -12,6 +12,9 @@ struct evhttp_request;
 namespace meridian::net {
 
 using HttpFields = std::multimap<std::string, std::string>;
+using SharedText = std::shared_ptr<const std::string>;  // Any number of answers send it without a copy.
+
+inline SharedText share(std::string text) { return std::make_shared<const std::string>(std::move(text)); }
 
 // One request and its answer. Its methods are for the server's loop; another thread posts to that.
 // An exchange that is dropped unanswered gets a 500, and one dropped half answered is cut off.
@@ -35,10 +38,11 @@ class HttpExchange {
   void admit();
 
   void respond(int status, const HttpFields& reply_headers, std::string_view content);
+  void respond(int status, const HttpFields& reply_headers, const SharedText& content);
 
   // A chunked answer.
   void begin(int status, const HttpFields& reply_headers);
-  void write(std::string_view chunk);
+  void write(const SharedText& chunk);
   void end();
   [[nodiscard]] std::size_t queued_bytes() const;
   [[nodiscard]] bool is_open() const { return request_ != nullptr; }  // False once the client has gone.

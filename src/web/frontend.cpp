@@ -44,6 +44,7 @@ class Frontend final : public node::Frontend {
   Frontend(net::Loop& loop, site::SitePtr site, const site::NodeSpec& self, net::TlsPtr tls)
       : site_(std::move(site)),
         name_(self.name),
+        streams_(loop),
         models_(loop, site_->credential_of(name_), 1, node::Priority::normal),
         statuses_(loop, site_->credential_of(name_), 1),
         queries_(loop, site_->credential_of(name_), 4),
@@ -64,7 +65,7 @@ class Frontend final : public node::Frontend {
 
   void on_site(site::SitePtr site) override {
     site_ = std::move(site);
-    incidents_text_.clear();
+    incidents_text_.reset();
     streams_.close_if([this](const net::HttpExchange& exchange) { return !authenticate(exchange, *site_); });
   }
 
@@ -86,7 +87,6 @@ class Frontend final : public node::Frontend {
     if (call == "GET /api/v1/status") return statuses_.submit(exchange, std::move(request), get_status);
     if (call == "GET /api/v1/readings") return exports_.submit(exchange, std::move(request), get_readings);
     static const std::map<std::string, Query> queries{
-
         {"GET /api/v1/estimates", get_estimates},
         {"GET /api/v1/trend", get_trend},
         {"GET /api/v1/changes", get_changes},
@@ -102,8 +102,8 @@ class Frontend final : public node::Frontend {
 
   // Every console asks every second, and a storm makes the list long.
   void respond_with_incidents(net::HttpExchange& exchange) {
-    if (incidents_text_.empty() || net::steady_clock() - incidents_described_ > incident_text_life) {
-      incidents_text_ = to_text(incidents_.describe(*site_)) + "\n";
+    if (!incidents_text_ || net::steady_clock() - incidents_described_ > incident_text_life) {
+      incidents_text_ = net::share(to_text(incidents_.describe(*site_)) + "\n");
       incidents_described_ = net::steady_clock();
     }
     exchange.respond(200, headers_for("application/json"), incidents_text_);
@@ -149,7 +149,7 @@ class Frontend final : public node::Frontend {
   LiveStreams streams_;
   Incidents incidents_;
   Instant last_sampled_;
-  std::string incidents_text_;
+  net::SharedText incidents_text_;
   Duration incidents_described_{};
   Timeliness timeliness_;
   // Apart, so that no export and no frozen node holds up a console or an operator.

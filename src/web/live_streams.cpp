@@ -4,49 +4,99 @@ namespace meridian::web {
 namespace {
 
 constexpr std::size_t queued_bytes_max = 2 << 20;
+constexpr std::size_t everything = std::numeric_limits<std::size_t>::max();
+
+std::size_t bytes_of(const std::vector<net::SharedText>& texts) {
+  std::size_t bytes = 0;
+  for (const net::SharedText& text : texts) bytes += text->size();
+  return bytes;
+}
 
 bool is_closed(const net::HttpExchange& exchange) { return !exchange.is_open(); }
 
 }  // namespace
+
+LiveStreams::LiveStreams(net::Loop& loop)
+    : lull_(loop, [this] {
+        lull_awaited_ = false;
+        for (auto& [query, audience] : audiences_) send_held(audience, audience.bytes_per_lull);
+      }) {}
 
 void LiveStreams::open(const ExchangePtr& exchange, const Request& request) {
   request.allow_only({"buses", "areas", "every", "measurements", "corrections", "flows", "angles", "format"});
   std::size_t count = 0;
   for (const auto& [query, audience] : audiences_) count += audience.streams.size();
   if (count >= streams_max) throw HttpError(503, "this gateway has too many live streams");
-  Audience& audience = audiences_.try_emplace(request.query, Audience{Rendering(request)}).first->second;
+  auto found = audiences_.find(request.query);
+  if (found == audiences_.end()) {
+    const Slot lulls =
+        std::min<Slot>(request.filter().every / 2, request.site->settings.rate.slots_in(spread_max));
+    found = audiences_.emplace(request.query, Audience{Rendering(request), std::max<Slot>(lulls, 1)}).first;
+  }
+  Audience& audience = found->second;
   exchange->begin(200, headers_for(audience.rendering.content_type()));
-  exchange->write(audience.rendering.preamble(request.site->settings));
+  exchange->write(net::share(audience.rendering.preamble(request.site->settings)));
   audience.streams.push_back({exchange});
 }
 
 void LiveStreams::publish(const client::Estimate& whole, const grid::ModelPtr& model) {
   close_if(is_closed);
   const bool first_record = whole.mark == wire::Mark::first;
+  if (first_record) await_lull();
   for (auto& [query, audience] : audiences_) {
     Rendering& rendering = audience.rendering;
     if (whole.slot % rendering.filter().every != 0 || !(first_record || rendering.filter().corrections))
       continue;
-    std::string record;
+    if (first_record) send_held(audience, everything);
+    net::SharedText bus_list;
+    net::SharedText record;
     for (Stream& stream : audience.streams) {
       if (!has_room(stream, rendering, whole.slot, first_record)) continue;
-      if (std::exchange(stream.model, model->hash) != model->hash)
-        stream.exchange->write(rendering.bus_list(model));
-      if (record.empty()) record = rendering.render(whole, model);
-      stream.exchange->write(record);
+      if (std::exchange(stream.model, model->hash) != model->hash) {
+        if (!bus_list) bus_list = net::share(rendering.bus_list(model));
+        stream.held.push_back(bus_list);
+      }
+      if (!record) record = net::share(rendering.render(whole, model));
+      stream.held.push_back(record);
     }
+    pace(audience);
   }
 }
 
 void LiveStreams::publish(const client::Skipped& skipped) {
   close_if(is_closed);
+  await_lull();
   for (auto& [query, audience] : audiences_) {
     if (skipped.slot % audience.rendering.filter().every != 0) continue;
+    const net::SharedText record = net::share(audience.rendering.render(skipped, skipped.slot + 1));
     for (Stream& stream : audience.streams) {
-      if (!has_room(stream, audience.rendering, skipped.slot, true)) continue;
-      stream.exchange->write(audience.rendering.render(skipped, skipped.slot + 1));
+      if (has_room(stream, audience.rendering, skipped.slot, true)) stream.held.push_back(record);
     }
+    send_held(audience, everything);
   }
+}
+
+void LiveStreams::await_lull() {
+  if (!std::exchange(lull_awaited_, true)) lull_.start_in(lull_delay);
+}
+
+void LiveStreams::pace(Audience& audience) {
+  std::size_t bytes = 0;
+  for (const Stream& stream : audience.streams) bytes += bytes_of(stream.held);
+  if (audience.rendering.filter().every == 1 || bytes <= lull_bytes_min) return send_held(audience, everything);
+  audience.bytes_per_lull = std::max({audience.bytes_per_lull, lull_bytes_min, bytes / audience.lulls + 1});
+}
+
+// Always in the same order, so that each stream's records come evenly spaced.
+void LiveStreams::send_held(Audience& audience, std::size_t bytes) {
+  std::size_t sent = 0;
+  for (Stream& stream : audience.streams) {
+    if (sent >= bytes) return;
+    if (!stream.exchange) continue;
+    sent += bytes_of(stream.held);
+    for (const net::SharedText& text : std::exchange(stream.held, {})) stream.exchange->write(text);
+  }
+  audience.bytes_per_lull = 0;
 }
 
 void LiveStreams::close_if(const std::function<bool(const net::HttpExchange&)>& condition) {
@@ -58,7 +108,7 @@ void LiveStreams::close_if(const std::function<bool(const net::HttpExchange&)>& 
 }
 
 bool LiveStreams::has_room(Stream& stream, const Rendering& rendering, Slot slot, bool first_record) {
-  if (stream.exchange->queued_bytes() > queued_bytes_max) {
+  if (stream.exchange->queued_bytes() + bytes_of(stream.held) > queued_bytes_max) {
     // Nothing can stand in for a missed correction, so the stream ends, which its client will notice.
     if (!first_record) stream.exchange.reset();
     if (!stream.missed_from) stream.missed_from = slot;
@@ -66,7 +116,7 @@ bool LiveStreams::has_room(Stream& stream, const Rendering& rendering, Slot slot
   }
   if (stream.missed_from && first_record) {
     const Slot from = *std::exchange(stream.missed_from, std::nullopt);
-    stream.exchange->write(rendering.render({from, {}, "http", "the subscriber read too slowly"}, slot));
+    stream.held.push_back(net::share(rendering.render({from, {}, "http", "the subscriber read too slowly"}, slot)));
   }
   return true;
 }

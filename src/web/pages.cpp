@@ -34,11 +34,11 @@ std::vector<std::string> gateway_origins(const site::Site& site) {
 }  // namespace
 
 bool serve_page(net::HttpExchange& exchange, const site::Site& site) {
-  static const std::map<std::string, std::pair<std::string, std::string_view>> files{
-      {"/", {"text/html; charset=utf-8", meridian_console_html}},
-      {"/console.js", {"text/javascript; charset=utf-8", meridian_console_js}},
-      {"/console.css", {"text/css; charset=utf-8", meridian_console_css}},
-      {"/openapi.yaml", {"text/plain; charset=utf-8", meridian_openapi}}};
+  static const std::map<std::string, std::pair<std::string, net::SharedText>> files{
+      {"/", {"text/html; charset=utf-8", net::share(meridian_console_html)}},
+      {"/console.js", {"text/javascript; charset=utf-8", net::share(meridian_console_js)}},
+      {"/console.css", {"text/css; charset=utf-8", net::share(meridian_console_css)}},
+      {"/openapi.yaml", {"text/plain; charset=utf-8", net::share(meridian_openapi)}}};
   const auto file = files.find(exchange.path);
   if (exchange.method != "GET" || file == files.end()) return false;
   net::HttpFields headers = headers_for(file->second.first);

@@ -41,9 +41,14 @@ class QueryPool::Reply final : public Answer {
     while (send_pending() > queued_bytes_max) std::this_thread::sleep_for(5ms);
   }
 
+  void give(const std::string& content_type, net::SharedText whole) override {
+    content_type_ = content_type;
+    whole_ = std::move(whole);
+  }
+
   void finish(const std::exception_ptr& error) {
     on_loop([error, begun = begun_, type = content_type_,
-             rest = std::move(pending_)](net::HttpExchange& exchange) {
+             rest = whole_ ? whole_ : net::share(std::move(pending_))](net::HttpExchange& exchange) {
       if (!begun)
         return error ? respond_with_error(exchange, error) : exchange.respond(200, headers_for(type), rest);
       if (error) return;
@@ -66,7 +71,7 @@ class QueryPool::Reply final : public Answer {
     const auto queued = std::make_shared<std::promise<std::optional<std::size_t>>>();
     auto outcome = queued->get_future();
     on_loop([queued, begun = std::exchange(begun_, true), type = content_type_,
-             chunk = std::exchange(pending_, {})](net::HttpExchange& exchange) {
+             chunk = net::share(std::exchange(pending_, {}))](net::HttpExchange& exchange) {
       if (!begun) exchange.begin(200, headers_for(type));
       exchange.write(chunk);
       queued->set_value(exchange.is_open() ? std::optional(exchange.queued_bytes()) : std::nullopt);
@@ -83,6 +88,7 @@ class QueryPool::Reply final : public Answer {
   site::SitePtr site_;
   std::string content_type_;
   std::string pending_;
+  net::SharedText whole_;
   bool begun_ = false;
 };
 

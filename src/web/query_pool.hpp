@@ -14,6 +14,8 @@ class Answer {
   [[nodiscard]] virtual const Credential& credential() const = 0;  // The gateway's own.
   // The first call sets the type. It waits for a slow client, and throws Error once the client has gone.
   virtual void write(const std::string& content_type, std::string_view bytes) = 0;
+  // In place of any write: the whole answer, which others may be given too.
+  virtual void give(const std::string& content_type, net::SharedText whole) = 0;
 
   void write(const Json& json) { write("application/json", to_text(json) + "\n"); }
 };

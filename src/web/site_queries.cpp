@@ -62,16 +62,17 @@ std::string describe_model(const grid::Model& model) {
 // Holds the last text made, so that a roomful of consoles costs what one does.
 class Memo {
  public:
-  std::string get(const std::string& key, const std::function<std::string()>& make) {
+  net::SharedText get(const std::string& key, const std::function<std::string()>& make) {
     const std::scoped_lock lock(mutex_);
-    if (key != key_) text_ = make() + "\n";
+    if (key != key_) text_ = net::share(make() + "\n");
     key_ = key;
     return text_;
   }
 
  private:
   std::mutex mutex_;
-  std::string key_, text_;
+  std::string key_;
+  net::SharedText text_;
 };
 
 }  // namespace
@@ -88,14 +89,14 @@ void get_model(const Request& request, Answer& answer) {
     if (!model) throw HttpError(404, "no model with that hash was in use at that time");
   }
   static Memo memo;
-  answer.write("application/json", memo.get(to_hex(model->hash), [&] { return describe_model(*model); }));
+  answer.give("application/json", memo.get(to_hex(model->hash), [&] { return describe_model(*model); }));
 }
 
 void get_status(const Request& request, Answer& answer) {
   request.allow_only({});
   static Memo memo;
   const auto period = net::steady_clock() / 3s;  // Each refresh is a TLS handshake with every node.
-  answer.write("application/json", memo.get(std::to_string(period), [&] {
+  answer.give("application/json", memo.get(std::to_string(period), [&] {
     return to_text(operations::gather_status(*request.site, std::make_shared<net::Tls>(answer.credential())));
   }));
 }
