@@ -1,5 +1,7 @@
 #include "devices/address.hpp"
 
+#include <arpa/inet.h>
+
 #include <algorithm>
 #include <charconv>
 #include <map>
@@ -17,6 +19,11 @@ std::string_view take_until(std::string_view& text, std::string_view separator) 
 }
 
 }  // namespace
+
+bool is_multicast_group(const std::string& host) {
+  in_addr address{};
+  return inet_pton(AF_INET, host.c_str(), &address) == 1 && IN_MULTICAST(ntohl(address.s_addr));
+}
 
 DeviceAddress parse_address(std::string_view text) {
   const auto wrong = [&](const std::string& cause) {
@@ -66,11 +73,14 @@ DeviceAddress parse_address(std::string_view text) {
       address.data_port = number(name, value, 65'535);
     } else if (name == "group" && has_datagrams) {
       address.group = value;
+      if (!is_multicast_group(address.group)) throw wrong("needs a group from 224.0.0.0 to 239.255.255.255");
     } else {
       throw wrong(fmt::format("has an option '{}' that {}:// doesn't take", name, transport->first));
     }
   }
   if (address.transport == Transport::tcp_udp && address.data_port == 0) throw wrong("needs ?data_port=N");
+  if (address.transport == Transport::udp && !address.group.empty() && address.data_port == 0)
+    throw wrong("needs the group's port as data_port=N");
   return address;
 }
 

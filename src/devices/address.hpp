@@ -28,4 +28,6 @@ struct DeviceAddress {
 // Throws Error, saying what is wrong with it.
 DeviceAddress parse_address(std::string_view text);
 
+bool is_multicast_group(const std::string& host);
+
 }  // namespace meridian::devices

@@ -2,6 +2,7 @@
 
 #include "c37118/big_endian.hpp"
 #include "c37118/frame.hpp"
+#include "devices/address.hpp"
 
 namespace meridian::devices {
 
@@ -34,6 +35,7 @@ DataPorts::Subscription::Subscription(DataPorts& ports, const net::Address& loca
   if (local.port != 0) port_ = ports.ports_[local.text()].lock();
   if (!port_) port_ = std::make_shared<Port>(ports.loop_, local);
   if (local.port != 0) ports.ports_[local.text()] = port_;
+  if (is_multicast_group(local.host)) port_->socket.join_group(net::resolve(local), device);
   if (!port_->handlers.emplace(source_, std::move(handler)).second) {
     throw Error("another address already takes stream {} of that host on port {}", stream_id, local.port);
   }

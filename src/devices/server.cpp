@@ -3,8 +3,6 @@
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
-#include <algorithm>
-
 #include "base/error.hpp"
 
 namespace meridian::devices {
@@ -76,10 +74,6 @@ void DeviceServer::send(ByteView frame) {
   for (Client& client : clients_) {
     if (client.streaming) client.stream->write(frame);
   }
-}
-
-std::size_t DeviceServer::clients_streaming() const {
-  return std::ranges::count(clients_, true, &Client::streaming);
 }
 
 }  // namespace meridian::devices

@@ -21,7 +21,6 @@ class DeviceServer {
   void set_configuration(c37118::Configuration configuration) { configuration_ = std::move(configuration); }
 
   void send(ByteView frame);
-  [[nodiscard]] std::size_t clients_streaming() const;
 
  private:
   struct Client {

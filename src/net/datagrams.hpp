@@ -16,6 +16,7 @@ class DatagramSocket {
   DatagramSocket(Loop& loop, const Address& address, Handler handler, std::size_t bytes_max = 65535);
 
   void send(ByteView datagram, const Endpoint& to) const;
+  void join_group(const Endpoint& group, const Endpoint& sender) const { socket_.join_group(group, sender); }
   [[nodiscard]] std::uint16_t port() const { return socket_.local_port(); }
 
  private:

@@ -74,12 +74,8 @@ Socket Socket::start_connecting(const Endpoint& endpoint) {
 Socket Socket::bind_udp(const Address& address) {
   const Endpoint endpoint = resolve(address);
   Socket socket = open_socket(SOCK_DGRAM);
-  const bool multicast = IN_MULTICAST(ntohl(endpoint.sin_addr.s_addr));
-  if (multicast) socket.set_option(SOL_SOCKET, SO_REUSEADDR, 1);
-  const ip_mreq membership{endpoint.sin_addr, {INADDR_ANY}};
-  if (bind(socket.descriptor(), generic(endpoint), sizeof endpoint) != 0 ||
-      (multicast &&
-       setsockopt(socket.descriptor(), IPPROTO_IP, IP_ADD_MEMBERSHIP, &membership, sizeof membership) != 0)) {
+  if (IN_MULTICAST(ntohl(endpoint.sin_addr.s_addr))) socket.set_option(SOL_SOCKET, SO_REUSEADDR, 1);
+  if (bind(socket.descriptor(), generic(endpoint), sizeof endpoint) != 0) {
     throw Error("can't receive on {}: {}", address.text(), describe_errno(errno));
   }
   return socket;
@@ -105,6 +101,20 @@ void Socket::favour_promptness() const {
   set_option(IPPROTO_TCP, TCP_NOTSENT_LOWAT, 192 << 10);
   set_option(IPPROTO_TCP, tcp_rto_min_us,
              50'000);  // Just over a delayed acknowledgement; the default is 200 ms.
+}
+
+void Socket::join_group(const Endpoint& group, const Endpoint& sender) const {
+  // Connecting a UDP socket sends nothing, and tells which local address the route has.
+  const Socket route = open_socket(SOCK_DGRAM);
+  Endpoint local{};
+  socklen_t size = sizeof local;
+  if (connect(route.descriptor(), generic(sender), sizeof sender) == 0 &&
+      getsockname(route.descriptor(), reinterpret_cast<sockaddr*>(&local), &size) == 0) {
+    const ip_mreq membership{group.sin_addr, local.sin_addr};
+    if (setsockopt(descriptor_, IPPROTO_IP, IP_ADD_MEMBERSHIP, &membership, sizeof membership) == 0) return;
+    if (errno == EADDRINUSE) return;  // It is a member there already.
+  }
+  throw Error("can't join the group {}: {}", address_of(group).host, describe_errno(errno));
 }
 
 void Socket::set_option(int level, int name, int value) const {

@@ -39,7 +39,7 @@ class Socket {
   // All three throw Error.
   static Socket listen_tcp(const Address& address);
   static Socket start_connecting(const Endpoint& endpoint);
-  static Socket bind_udp(const Address& address);  // Joins the group if the address is a multicast one.
+  static Socket bind_udp(const Address& address);  // Several may bind one multicast group.
 
   [[nodiscard]] int descriptor() const { return descriptor_; }
   [[nodiscard]] std::uint16_t local_port() const;
@@ -48,6 +48,9 @@ class Socket {
   // For TCP that carries records with a deadline. The kernel then holds little that it hasn't sent, so the
   // sender sees a backlog in time to choose what goes next, and it resends a lost packet sooner.
   void favour_promptness() const;
+  // Joins on the interface that faces `sender`. Left to itself the kernel takes that of the default route,
+  // which is seldom the stations' network. Throws Error.
+  void join_group(const Endpoint& group, const Endpoint& sender) const;
   void set_option(int level, int name, int value) const;
 
  private:

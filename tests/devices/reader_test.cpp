@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/error.hpp"
 #include "c37118/samples.hpp"
 #include "devices/server.hpp"
 
@@ -71,13 +72,25 @@ TEST_F(ReaderTest, UdpAloneAndItIsToldToStop) {
 }
 
 TEST_F(ReaderTest, CommandsOverTcpAndDataOverUdp) {
-  const DeviceServer server(loop, anywhere, stream);
+  bool streaming = false;
+  c37118::Splitter splitter;
+  std::optional<net::Stream> commands;
+  const auto on_bytes = [&](ByteView bytes) {
+    splitter.feed(bytes, [&](const c37118::Header&, ByteView command) {
+      commands->write(answer_command(stream, command, noon, streaming));
+    });
+  };
+  const net::Listener server(loop, anywhere, nullptr, [&](const net::ConnectionPtr& connection) {
+    commands.emplace(loop, connection,
+                     net::Stream::Handlers{.on_bytes = on_bytes, .on_close = [](const auto&) {}},
+                     net::Stream::Limits{});
+  });
   const net::DatagramSocket device(loop, anywhere, {});
   const std::uint16_t data_port = free_port();
   read(fmt::format("tcp+udp://127.0.0.1:{}?id=7&data_port={}", server.port(), data_port));
   run_until([&] { return received[7] >= 5; },
             [&] {
-              if (server.clients_streaming() > 0) device.send(frame, local(data_port));
+              if (streaming) device.send(frame, local(data_port));
             });
 }
 
@@ -94,6 +107,33 @@ TEST_F(ReaderTest, UnaskedStreamsShareAPortAndOtherHostsAreIgnored) {
               }
             });
   EXPECT_EQ(received[9], 0);
+}
+
+// A socket that is bound to loopback sends there, so nothing leaves the machine.
+TEST_F(ReaderTest, TwoConcentratorsHearOneGroupOnTheInterfaceThatFacesItsDevices) {
+  const std::uint16_t port = free_port();
+  const auto address = [&](int id, std::string_view group) {
+    return fmt::format("push://127.0.0.1?id={}&data_port={}&group={}", id, port, group);
+  };
+  read(address(7, "239.255.71.1"));
+  read(address(8, "239.255.71.1"));
+  read(address(9, "239.255.71.2"));
+  DataPorts other_ports(loop);
+  int heard_by_other = 0;
+  const DeviceReader other(
+      loop, other_ports, parse_address(address(7, "239.255.71.1")),
+      {[](const auto&) {}, [&](const auto&, ByteView) { ++heard_by_other; }, [](const auto&) {}});
+  const net::DatagramSocket device(loop, anywhere, {});
+  const net::Endpoint group = net::resolve({"239.255.71.1", port});
+  run_until([&] { return received[7] >= 5 && received[8] >= 5 && heard_by_other >= 5; },
+            [&] {
+              for (const std::uint16_t id : {9, 7, 8}) {
+                device.send(encode_configuration(sample_stream(id)), group);
+                device.send(sample_frame(sample_stream(id), noon), group);
+              }
+            });
+  EXPECT_EQ(received[9], 0);
+  EXPECT_THROW(parse_address(address(7, "127.0.0.1")), Error);
 }
 
 TEST_F(ReaderTest, ASecondReaderTakesOverAOneClientDevice) {
