@@ -2,6 +2,7 @@
 #include "cli/command.hpp"
 #include "client/subscription.hpp"
 #include "devices/server.hpp"
+#include "output/site_follower.hpp"
 #include "output/virtual_stations.hpp"
 
 namespace meridian::cli {
@@ -13,6 +14,7 @@ struct OutputArguments {
   std::string site;
   std::vector<std::int32_t> buses;
   std::string status = "checked";
+  std::string frequency_status;
   net::Address address{"127.0.0.1", 4712};
   int rate = 0;
 };
@@ -30,7 +32,7 @@ BusStatus status_named(const std::string& name) {
        {BusStatus::anchored, BusStatus::checked, BusStatus::unchecked, BusStatus::contested}) {
     if (to_string(status) == name) return status;
   }
-  throw Error("--status takes anchored, checked, unchecked or contested, not \"{}\"", name);
+  throw Error("a status is anchored, checked, unchecked or contested, not \"{}\"", name);
 }
 
 int serve(const OutputArguments& arguments) {
@@ -42,6 +44,10 @@ int serve(const OutputArguments& arguments) {
 
   if (arguments.buses.size() > 65'000) throw Error("C37.118 has ids for at most 65,000 buses");
 
+  const output::VirtualStations::LeastStatus least_status{
+      status_named(arguments.status),
+      status_named(arguments.frequency_status.empty() ? arguments.status : arguments.frequency_status)};
+
   net::Loop loop;
   loop.stop_on_signals();
   std::list<OutputStream> streams;
@@ -51,24 +57,26 @@ int serve(const OutputArguments& arguments) {
         buses.subspan(first, std::min(output::VirtualStations::buses_max, buses.size() - first));
     net::Address address = arguments.address;
     if (address.port != 0) address.port += streams.size();
-    streams.emplace_back(
-        loop, address,
-        output::VirtualStations(*model, part, first + 1, rate, status_named(arguments.status)));
+    streams.emplace_back(loop, address, output::VirtualStations(*model, part, first + 1, rate, least_status));
     fmt::print("Stream {} with {} buses is at {}:{}\n", first + 1, part.size(), address.host,
                streams.back().server.port());
   }
   std::fflush(stdout);
 
-  const auto pass_on = [&](const auto& record) {
-    for (OutputStream& stream : streams) stream.server.send(stream.stations.frame_for(record));
+  output::SiteFollower follower(loop, site);
+  const auto pass_on = [&](const auto&... record) {
+    for (OutputStream& stream : streams) stream.server.send(stream.stations.frame_for(record...));
+  };
+  const auto on_estimate = [&](const client::Estimate& estimate) {
+    pass_on(estimate, follower.site().find_model(estimate.model, estimate.slot));
   };
   const wire::Filter filter{.all_buses = false,
                             .buses = arguments.buses,
                             .every = static_cast<std::uint32_t>(site_rate / rate),
                             .findings = false};
-  const client::Subscription subscription(loop, site,
-                                          std::make_shared<net::Tls>(site::user_credential(*site)),
-                                          {.filter = filter, .hold_two_gateways = true}, {pass_on, pass_on});
+  const client::Subscription subscription(
+      loop, site, std::make_shared<net::Tls>(site::user_credential(*site)),
+      {.filter = filter, .hold_two_gateways = true}, {on_estimate, pass_on});
   loop.run();
   return 0;
 }
@@ -82,6 +90,8 @@ const Command command(
           ->delimiter(',')
           ->allow_extra_args(false);
       app.add_option("--status", arguments->status, "Mark anything below this invalid (default: checked)");
+      app.add_option("--frequency-status", arguments->frequency_status,
+                     "Leave out an area's frequency if it is below this (default: as --status)");
       app.add_option("--listen", arguments->address.host,
                      "Where to listen (default: 127.0.0.1; C37.118 has no authentication)");
       app.add_option("--port", arguments->address.port, "The first stream's TCP port (default: 4712)");

@@ -8,18 +8,15 @@
 namespace meridian::output {
 
 VirtualStations::VirtualStations(const grid::Model& model, std::span<const std::int32_t> bus_numbers,
-                                 std::uint16_t first_id, int frames_per_second,
-                                 estimation::BusStatus least_status)
+                                 std::uint16_t first_id, int frames_per_second, LeastStatus least_status)
     : configuration_{.stream_id = first_id, .data_rate = static_cast<std::int16_t>(frames_per_second)},
       least_status_(least_status),
       blocks_(bus_numbers.size()) {
   const grid::Topology topology(model.network);
   for (const std::int32_t number : bus_numbers) {
-    const grid::BusIndex bus = topology.find_bus(number);
-    if (bus < 0) throw Error("the model has no bus {}", number);
+    if (topology.find_bus(number) < 0) throw Error("the model has no bus {}", number);
     const std::size_t position = configuration_.pmus.size();
-    const Bus entry{position, grid::base_values_of(model.network, bus).volts, model.network.buses[bus].area};
-    if (!by_number_.emplace(number, entry).second) throw Error("bus {} is listed twice", number);
+    if (!by_number_.emplace(number, Bus{position}).second) throw Error("bus {} is listed twice", number);
     configuration_.pmus.push_back({.name = fmt::format("BUS {}", number),
                                    .id = static_cast<std::uint16_t>(first_id + position),
                                    .format = {.polar = true},
@@ -27,21 +24,34 @@ VirtualStations::VirtualStations(const grid::Model& model, std::span<const std::
                                    .analogs = {{.name = "SIGMA PU"}, {.name = "BOUND PU"}},
                                    .nominal_hz = static_cast<int>(model.network.nominal_hz)});
   }
+  adopt(model);
 }
 
-ByteView VirtualStations::frame_for(const client::Estimate& estimate) {
+void VirtualStations::adopt(const grid::Model& model) {
+  model_ = model.hash;
+  for (grid::BusIndex bus = 0; bus < std::ssize(model.network.buses); ++bus) {
+    const auto found = by_number_.find(model.network.buses[bus].number);
+    if (found == by_number_.end()) continue;
+    found->second.base_volts = grid::base_values_of(model.network, bus).volts;
+    found->second.area = model.network.buses[bus].area;
+  }
+}
+
+ByteView VirtualStations::frame_for(const client::Estimate& estimate, const grid::ModelPtr& model) {
   invalidate_all();
+  if (!model) return encode(estimate.time);
+  if (model->hash != model_) adopt(*model);
   for (std::size_t row = 0; row < estimate.buses.size(); ++row) {
     const auto found = by_number_.find((*estimate.bus_numbers)[row]);
     if (found == by_number_.end()) continue;
     const estimation::BusState state = estimate.buses.at(row);
-    if (state.status > least_status_ || state.status == estimation::BusStatus::unobservable) continue;
+    if (state.status > least_status_.voltage || state.status == estimation::BusStatus::unobservable) continue;
     c37118::PmuData& block = blocks_[found->second.position];
     block.status = c37118::status::modified;
     block.phasors = {state.voltage_pu * found->second.base_volts};
     block.analogs = {state.sigma_pu, state.bound_pu};
     const auto area = std::ranges::find(estimate.frequencies, found->second.area, &wire::AreaFrequency::area);
-    if (area == estimate.frequencies.end()) continue;
+    if (area == estimate.frequencies.end() || area->status > least_status_.frequency) continue;
     block.frequency_hz = area->hz;
     block.rocof_hz_s = area->hz_per_s;
   }

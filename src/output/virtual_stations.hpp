@@ -14,14 +14,22 @@ class VirtualStations {
  public:
   static constexpr std::size_t buses_max = 700;  // What a configuration frame has room for.
 
+  // The worst that still passes. An area's frequency is as doubtful as the most doubtful bus that measured
+  // it.
+  struct LeastStatus {
+    estimation::BusStatus voltage{};
+    estimation::BusStatus frequency{};
+  };
+
   // Stations are numbered from `first_id`. Throws Error for a bus that the model lacks.
   VirtualStations(const grid::Model& model, std::span<const std::int32_t> bus_numbers, std::uint16_t first_id,
-                  int frames_per_second, estimation::BusStatus least_status);
+                  int frames_per_second, LeastStatus least_status);
 
   [[nodiscard]] const c37118::Configuration& configuration() const { return configuration_; }
 
-  // The frame lasts until the next call.
-  ByteView frame_for(const client::Estimate& estimate);
+  // The frame lasts until the next call. Without the estimate's model its volts aren't known, so all is
+  // invalid.
+  ByteView frame_for(const client::Estimate& estimate, const grid::ModelPtr& model);
   ByteView frame_for(const client::Skipped& skipped);
 
  private:
@@ -31,11 +39,13 @@ class VirtualStations {
     std::int32_t area = 0;
   };
 
+  void adopt(const grid::Model& model);
   void invalidate_all();
   ByteView encode(Instant time);
 
   c37118::Configuration configuration_;
-  estimation::BusStatus least_status_;
+  LeastStatus least_status_;
+  Digest model_{};
   std::unordered_map<std::int32_t, Bus> by_number_;
   std::vector<c37118::PmuData> blocks_;
   Bytes frame_;

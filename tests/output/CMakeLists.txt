@@ -1,0 +1,1 @@
+meridian_tests(output meridian_output)
