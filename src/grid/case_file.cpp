@@ -3,7 +3,7 @@
 #include "base/disk.hpp"
 #include "grid/formats/matpower.hpp"
 #include "grid/formats/raw.hpp"
-#include "grid/model_tables.hpp"
+#include "grid/places_table.hpp"
 #include "tables/text.hpp"
 
 namespace meridian::grid {

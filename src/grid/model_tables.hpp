@@ -30,7 +30,4 @@ Model parse_model(Network network, const TableTexts& texts);
 TableTexts format_tables(const Model& model);
 void write_tables(const Model& model, const TableFiles& files);
 
-// Sets substations and coordinates from a table of bus, substation, latitude and longitude.
-void read_places(Network& network, const std::filesystem::path& path);
-
 }  // namespace meridian::grid

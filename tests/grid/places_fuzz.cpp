@@ -4,7 +4,7 @@
 
 #include "base/disk.hpp"
 #include "grid/geography.hpp"
-#include "grid/model_tables.hpp"
+#include "grid/places_table.hpp"
 #include "grid/samples.hpp"
 #include "support/fuzzing.hpp"
 

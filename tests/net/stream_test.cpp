@@ -146,11 +146,11 @@ TEST_F(Streams, HttpExchangeOutlivesAClientThatLeaves) {
   EXPECT_EQ(held->query, (HttpFields{{"x", "1,2"}}));
   EXPECT_EQ(held->headers, (HttpFields{{"x-y", "z"}}));
   held->begin(200, {});
-  held->write("hello");
+  held->write(share("hello"));
   run_until([&] { return answer.find("hello") != std::string::npos; });
   client.reset();
   run_until([&] {
-    held->write("more");
+    held->write(share("more"));
     return !held->is_open();
   });
   held->end();

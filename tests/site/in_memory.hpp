@@ -1,11 +1,15 @@
-#include "site/in_memory.hpp"
+#pragma once
 
 #include "base/error.hpp"
+#include "site/roster.hpp"
 #include "site/secrets.hpp"
 
 namespace meridian::site {
 
-Site make_in_memory(grid::Model model, const Settings& settings, const NodeCounts& counts) {
+// A whole site with no folder. Its keys follow from settings.seed, and
+// station_secret() and estimators_secret() find them. A station that names no concentrators gets all of
+// them, "concentrator-1" and on, starting from a different one each. The model need not be sealed.
+inline Site make_in_memory(grid::Model model, const Settings& settings = {}, const NodeCounts& counts = {}) {
   const auto seeded = [&](int which) { return sha256(as_bytes(fmt::format("{} {}", settings.seed, which))); };
   Site site{.trial = true, .settings = settings, .nodes = make_nodes(counts)};
   site.shards = make_shards(site.nodes);

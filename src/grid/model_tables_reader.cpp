@@ -1,13 +1,11 @@
-#include "grid/model_tables.hpp"
-
 #include <algorithm>
 #include <map>
 #include <set>
 
-#include "base/disk.hpp"
+#include "grid/bus_column.hpp"
 #include "grid/file_precision.hpp"
+#include "grid/model_tables.hpp"
 #include "grid/topology.hpp"
-#include "tables/csv_writer.hpp"
 #include "tables/text.hpp"
 
 namespace meridian::grid {
@@ -15,9 +13,6 @@ namespace {
 
 using tables::Column;
 using tables::CsvReader;
-using tables::CsvWriter;
-
-constexpr std::int64_t bus_number_max = std::numeric_limits<std::int32_t>::max();
 
 std::string name_in(const CsvReader& table, Column column) {
   const std::string_view name = table.text(column);
@@ -71,12 +66,6 @@ std::vector<Station> read_stations(CsvReader table) {
   }
   std::ranges::sort(stations, {}, &Station::id);
   return stations;
-}
-
-BusIndex bus_in(const CsvReader& table, Column column, const Topology& topology) {
-  const BusIndex bus = topology.find_bus(table.integer(column, 0, bus_number_max));
-  if (bus < 0) table.fail("the case has no bus {}", table.text(column));
-  return bus;
 }
 
 // The columns by which a row of channels or breakers names a station, a bus and a branch end there.
@@ -215,66 +204,6 @@ Model assemble_model(Network network, const Sources& sources, Open open) {
   return model;
 }
 
-void write_branch_end(CsvWriter& table, const Network& network, BranchIndex index, End end) {
-  const Branch& branch = network.branches[index];
-  table.cell(network.buses[bus_at(branch, end)].number);
-  table.cell(network.buses[bus_at(branch, opposite(end))].number);
-  table.cell(branch.circuit);
-}
-
-std::string format_stations(const Model& model) {
-  constexpr std::array<std::string_view, 3> signing_words{"no", "yes", "mac"};
-  std::string text;
-  CsvWriter table(CsvWriter::append_to(text),
-                  {"station", "name", "signed", "address", "rate", "paths", "concentrators"});
-  for (const Station& station : model.stations) {
-    std::string concentrators;
-    for (const std::string& name : station.concentrators) {
-      concentrators += (concentrators.empty() ? "" : " ") + name;
-    }
-    table.row(station.id, station.name, signing_words.at(static_cast<std::size_t>(station.signing)),
-              station.address, station.rate > 0 ? std::to_string(station.rate) : "", station.paths,
-              concentrators);
-  }
-  table.finish();
-  return text;
-}
-
-std::string format_channels(const Model& model) {
-  std::string text;
-  CsvWriter table(CsvWriter::append_to(text), {"station", "channel", "kind", "bus", "to_bus", "circuit",
-                                               "sigma", "sigma_rel", "correction_ratio", "correction_angle"});
-  for (const Channel& channel : model.channels) {
-    table.cell(model.stations[channel.station].id);
-    table.cell(channel.name);
-    table.cell(channel.kind == ChannelKind::voltage ? "V" : "I");
-    if (channel.kind == ChannelKind::voltage) {
-      table.cell(model.network.buses[channel.bus].number);
-      table.cell("");
-      table.cell("");
-    } else {
-      write_branch_end(table, model.network, channel.branch, channel.end);
-    }
-    const PolarDegrees correction = to_file_polar(channel.correction);
-    table.row(channel.sigma_pu, channel.sigma_rel, correction.magnitude, correction.angle_deg);
-  }
-  table.finish();
-  return text;
-}
-
-std::string format_breakers(const Model& model) {
-  std::string text;
-  CsvWriter table(CsvWriter::append_to(text), {"station", "bit", "bus", "to_bus", "circuit", "closed_when"});
-  for (const Breaker& breaker : model.breakers) {
-    table.cell(model.stations[breaker.station].id);
-    table.cell(breaker.bit_name);
-    write_branch_end(table, model.network, breaker.branch, breaker.end);
-    table.row(breaker.closed_when ? 1 : 0);
-  }
-  table.finish();
-  return text;
-}
-
 }  // namespace
 
 Model read_model(Network network, const TableFiles& files) {
@@ -286,46 +215,6 @@ Model read_model(Network network, const TableFiles& files) {
 
 Model parse_model(Network network, const TableTexts& texts) {
   return assemble_model(std::move(network), texts, &CsvReader::from_text);
-}
-
-TableTexts format_tables(const Model& model) {
-  return {format_stations(model), format_channels(model), format_breakers(model)};
-}
-
-void write_tables(const Model& model, const TableFiles& files) {
-  const TableTexts texts = format_tables(model);
-  write_file(files.stations, texts.stations);
-  write_file(files.channels, texts.channels);
-  if (!files.breakers.empty()) write_file(files.breakers, texts.breakers);
-}
-
-void read_places(Network& network, const std::filesystem::path& path) {
-  CsvReader table(path, {"bus"});
-  const Column number = table.column("bus"), substation = table.column("substation"),
-               latitude = table.column("latitude"), longitude = table.column("longitude");
-  if (!substation && !(latitude && longitude)) {
-    table.fail("this table needs a column named substation, or latitude and longitude, or all three");
-  }
-  const Topology topology(network);
-  std::vector<bool> listed(network.buses.size());
-  std::map<std::string, std::int32_t, std::less<>> substations;
-  while (table.next()) {
-    const BusIndex index = bus_in(table, number, topology);
-    if (listed[index]) table.fail("bus {} is listed twice", table.text(number));
-    listed[index] = true;
-    Bus& bus = network.buses[index];
-    if (table.has(substation)) {
-      // Past every number in use, until they are renumbered below.
-      const auto unused = static_cast<std::int32_t>(network.buses.size() + substations.size());
-      bus.substation = substations.emplace(table.keyword(substation), unused).first->second;
-    }
-    if (!table.has(latitude) && !table.has(longitude)) continue;
-    bus.latitude_deg = table.number(latitude);
-    bus.longitude_deg = table.number(longitude);
-    if (std::abs(bus.latitude_deg) > 90) table.fail_cell(latitude, "from -90 to 90 degrees");
-    if (std::abs(bus.longitude_deg) > 360) table.fail_cell(longitude, "from -180 to 360 degrees");
-  }
-  renumber_substations(network);
 }
 
 }  // namespace meridian::grid

@@ -1,0 +1,12 @@
+#pragma once
+
+#include <filesystem>
+
+#include "grid/network.hpp"
+
+namespace meridian::grid {
+
+// Sets substations and coordinates from a table of bus, substation, latitude and longitude.
+void read_places(Network& network, const std::filesystem::path& path);
+
+}  // namespace meridian::grid
