@@ -32,9 +32,10 @@ double bound_from(const SignedState& signed_solution, BusIndex bus, Complex valu
 
 }  // namespace
 
-BusStates::BusStates(const Layout& layout, double model_error)
+BusStates::BusStates(const Layout& layout, double model_error, const Taps& taps)
     : layout_(layout),
       witnesses_(layout, model_error),
+      taps_(taps),
       observability_(layout.rows),
       empty_stubs_(empty_stubs(layout)),
       wanted_(layout.bus_count) {
@@ -195,7 +196,7 @@ BusState BusStates::bounded_state(const Evidence& evidence, BusIndex bus) const 
   BusState state{
       .status = anchored ? BusStatus::anchored : BusStatus::contested,
       .voltage_pu = (use_signed ? evidence.signed_only.voltages_pu : evidence.full.voltages_pu)[bus],
-      .sigma_pu = std::sqrt((use_signed ? evidence.signed_only.variances : evidence.full.variances)[bus])};
+      .sigma_pu = use_signed ? std::sqrt(evidence.signed_only.variances[bus]) : taps_.sigma_with_taps(bus, evidence.full.variances[bus])};
   state.bound_pu = bound_from(evidence.signed_only, bus, state.voltage_pu);
   // It must hold whichever side of a dispute is right.
   if (anchored && &evidence.undisputed != &evidence.signed_only) {
@@ -241,7 +242,7 @@ BusState BusStates::state_of(const Evidence& evidence, const Selection& selectio
                        !may_be_cut_off(layout_, selection, evidence.problem.values_pu, bus);
   BusState state{.status = checked ? BusStatus::checked : BusStatus::unchecked,
                  .voltage_pu = evidence.full.voltages_pu[bus],
-                 .sigma_pu = std::sqrt(evidence.full.variances[bus])};
+                 .sigma_pu = taps_.sigma_with_taps(bus, evidence.full.variances[bus])};
   if ((*observable_unflagged_)[bus] == 0) {
     state.status = BusStatus::contested;
     if (has_signed_value) state.bound_pu = bound_from(evidence.signed_only, bus, state.voltage_pu);

@@ -18,7 +18,7 @@ class BusStates {
     std::span<const Complex> delivered_pu;  // By channel, whether used or not.
   };
 
-  BusStates(const Layout& layout, double model_error);
+  BusStates(const Layout& layout, double model_error, const Taps& taps);
 
   // With `test`, stations whose buses contradict their witnesses are flagged in `selection`.
   std::vector<BusState> assess(const Evidence& evidence, bool test, Selection& selection, Team& team);
@@ -34,6 +34,7 @@ class BusStates {
 
   const Layout& layout_;
   Witnesses witnesses_;
+  const Taps& taps_;
   solver::Observability observability_;
   bool has_dead_buses_as_modelled_ = true;
 

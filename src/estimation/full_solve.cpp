@@ -20,7 +20,8 @@ FullSolve::FullSolve(const Layout& layout, double model_error, Team& team)
       problem_(*layout.rows),
       solver_(layout.rows, {.exact_zero_injections = model_error == 0}, team),
       neighbour_test_(layout, team),
-      residual_test_(layout, team) {}
+      taps_(layout, model_error),
+      residual_test_(layout, team, &taps_) {}
 
 void FullSolve::weigh(std::span<const Complex> values_pu, const Selection& selection) {
   weights_.measure_flows(selection, values_pu);
@@ -48,21 +49,30 @@ void FullSolve::convict_branches(const Selection& before, const Selection& after
 void FullSolve::blame(const ResidualTest::Suspect& suspect, std::span<const Complex> values_pu,
                       const SignedSolve& anchor, Selection& selection) {
   if (residual_test_.blame_branch(suspect, values_pu, selection)) return;
-  if (!layout_.is_channel(suspect.row) || !layout_.meters[suspect.row].is_signed) {
-    residual_test_.blame_row(suspect, Standing::excluded, Reason::residual, selection);
-    if (suspect.whole_station) {
-      convict_station(layout_.meters[suspect.row].station);
-    } else {
-      convicted_.rows.push_back(suspect.row);
-    }
-  } else if (!blame_taps(suspect, selection)) {
-    blame_signed(suspect, anchor, selection);
+  if (blame_taps(suspect, selection)) return;
+  if (layout_.is_channel(suspect.row) && layout_.meters[suspect.row].is_signed)
+    return blame_signed(suspect, anchor, selection);
+  residual_test_.blame_row(suspect, Standing::excluded, Reason::residual, selection);
+  if (suspect.whole_station) {
+    convict_station(layout_.meters[suspect.row].station);
+  } else {
+    convicted_.rows.push_back(suspect.row);
   }
 }
 
-// The signed solve allows for a moved tap and this one doesn't, so a signed row can pass there and fail here.
+// A moved tap changes the size of the voltage behind it by a few percent, and hardly turns it.
+bool FullSolve::misses_as_by_a_tap(ChannelIndex voltage) const {
+  constexpr double turn_share = 0.6;  // Noise included, for a miss that is only just an alarm.
+  const Complex miss = solution_->residuals_pu[voltage] / problem_.values_pu[voltage];
+  return std::abs(miss.imag()) < turn_share * std::abs(miss.real()) && std::abs(miss.real()) < tap_move_max;
+}
+
+// Where a transformer explains a suspect as well as its sensor does, neither is trusted. The signed solve
+// allows for a moved tap and this one doesn't, so for a signed row that passed there it is the likelier cause.
 bool FullSolve::blame_taps(const ResidualTest::Suspect& suspect, Selection& selection) const {
+  if (!layout_.is_channel(suspect.row) || suspect.whole_station) return false;
   const Meter& meter = layout_.meters[suspect.row];
+  if (!meter.is_signed && (meter.is_current() || !misses_as_by_a_tap(suspect.row))) return false;
   const auto is_transformer = [&](const grid::BranchEnd& end) {
     return layout_.branches[end.branch].transformer;
   };
@@ -72,7 +82,7 @@ bool FullSolve::blame_taps(const ResidualTest::Suspect& suspect, Selection& sele
     return true;
   }
   const auto ends = layout_.topology.ends_at(meter.bus);
-  if (suspect.whole_station || ends.empty() || !std::ranges::all_of(ends, is_transformer)) return false;
+  if (ends.empty() || !std::ranges::all_of(ends, is_transformer)) return false;
   for (const grid::BranchEnd& end : ends) {
     if (selection.closed(end.branch)) selection.set_branch(end.branch, BranchState::in_doubt);
   }

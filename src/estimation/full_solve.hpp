@@ -22,6 +22,7 @@ class FullSolve {
   [[nodiscard]] const solver::Solution& solution() const { return *solution_; }
   // After finish: those whose guilt was clear enough to count towards a quarantine.
   [[nodiscard]] const Culprits& convicted() const { return convicted_; }
+  [[nodiscard]] const Taps& taps() const { return taps_; }
   [[nodiscard]] int solves() const { return solves_; }
 
  private:
@@ -36,6 +37,7 @@ class FullSolve {
              const SignedSolve& anchor, Selection& selection);
   void blame_signed(const ResidualTest::Suspect& suspect, const SignedSolve& anchor,
                     Selection& selection) const;
+  [[nodiscard]] bool misses_as_by_a_tap(ChannelIndex voltage) const;
   [[nodiscard]] bool blame_taps(const ResidualTest::Suspect& suspect, Selection& selection) const;
   [[nodiscard]] Offset offset_of(StationIndex station) const;
   [[nodiscard]] bool is_backed(StationIndex station) const;
@@ -52,6 +54,7 @@ class FullSolve {
   solver::Solver solver_;
   const solver::Solution* solution_ = nullptr;
   NeighbourTest neighbour_test_;
+  Taps taps_;
   ResidualTest residual_test_;
   const std::vector<ResidualTest::Suspect>* suspects_ = nullptr;  // Of the last solve.
   Culprits convicted_;

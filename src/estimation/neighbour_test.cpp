@@ -20,7 +20,6 @@ constexpr double agreement_score = 6;
 constexpr double view_variance_ratio_max = 4;
 // Each view is compared with this many others at most, which bounds the work at a hub.
 constexpr std::size_t comparisons_per_view = 12;
-constexpr double tap_move_max = 0.075;
 constexpr double tap_turn_share = 0.3;  // Under load, a moved tap also turns the view a little.
 
 }  // namespace

@@ -25,8 +25,8 @@ constexpr int failed_channels_max = 2;
 
 }  // namespace
 
-ResidualTest::ResidualTest(const Layout& layout, Team& team)
-    : layout_(layout), team_(team), shadows_(layout.bus_count) {}
+ResidualTest::ResidualTest(const Layout& layout, Team& team, const Taps* taps)
+    : layout_(layout), team_(team), taps_(taps), shadows_(layout.bus_count) {}
 
 bool ResidualTest::in_shadow(BusIndex bus) const { return shadows_[bus] > 0; }
 
@@ -123,9 +123,13 @@ const std::vector<ResidualTest::Suspect>& ResidualTest::find(const solver::Probl
   if (!candidates_.empty()) {
     for (BranchIndex branch = 0; branch < std::ssize(layout_.branches); ++branch)
       score_idle_branch(branch, problem, solution);
+    if (taps_ != nullptr) {
+      for (const Taps::Move& move : taps_->moves(problem, solution, candidate_score))
+        candidates_.push_back({move.row, move.score + (alarm_score - turn_score), false, move.branch});
+    }
   }
   std::ranges::sort(candidates_, [](const Suspect& a, const Suspect& b) {
-    return std::tie(b.score, a.row, a.whole_station) < std::tie(a.score, b.row, b.whole_station);
+    return std::tie(b.score, a.row, a.whole_station, a.moved_tap) < std::tie(a.score, b.row, b.whole_station, b.moved_tap);
   });
 
   const double tie_share = tie_shares.at(std::min<std::size_t>(round, tie_shares.size() - 1));
@@ -148,6 +152,10 @@ bool ResidualTest::blame_branch(const Suspect& suspect, std::span<const Complex>
   const auto looks_open = [&](BranchIndex branch) {
     return selection.closed(branch) && flow_on(layout_, selection, values_pu, branch) == Flow::like_open;
   };
+  if (suspect.moved_tap >= 0) {
+    if (selection.closed(suspect.moved_tap)) selection.set_branch(suspect.moved_tap, looks_open(suspect.moved_tap) ? BranchState::open : BranchState::in_doubt);
+    return true;
+  }
   if (!layout_.is_channel(suspect.row)) return false;
   const Meter& meter = layout_.meters[suspect.row];
   if (!meter.is_current()) return false;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "estimation/selection.hpp"
+#include "estimation/taps.hpp"
 #include "solver/solver.hpp"
 
 namespace meridian::estimation {
@@ -16,9 +17,11 @@ class ResidualTest {
     RowIndex row = 0;
     double score = 0;
     bool whole_station = false;  // Its station is turned, as by a wrong clock.
+    BranchIndex moved_tap = -1;  // The score is this transformer's, and the row is one of its rows.
   };
 
-  ResidualTest(const Layout& layout, Team& team);
+  // With `taps`, a transformer can be a suspect too.
+  ResidualTest(const Layout& layout, Team& team, const Taps* taps = nullptr);
 
   // Each round is less patient than the last, so that a few are enough.
   const std::vector<Suspect>& find(const solver::Problem& problem, const solver::Solution& solution,
@@ -40,6 +43,7 @@ class ResidualTest {
 
   const Layout& layout_;
   Team& team_;
+  const Taps* taps_;
   std::vector<Suspect> candidates_;
   std::vector<Suspect> blamed_;
   std::vector<double> shadows_;  // By bus.

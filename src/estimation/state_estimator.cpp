@@ -34,7 +34,7 @@ struct StateEstimator::Parts {
         history(layout),
         past_watch(layout, team),
         watch(past_watch),
-        bus_states(layout, options.model_error),
+        bus_states(layout, options.model_error, full_solve.taps()),
         solved(layout),
         usual_paths(model->stations.size()) {}
 

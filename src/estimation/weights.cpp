@@ -127,4 +127,19 @@ void Weights::fill_balances(const Selection& selection, solver::Problem& problem
   }
 }
 
+solver::Problem usual_problem(const Layout& layout, double model_error) {
+  std::vector<Complex> usual_pu;
+  usual_pu.reserve(layout.meters.size());
+  for (const Meter& meter : layout.meters) {
+    usual_pu.emplace_back(meter.is_current() ? std::sqrt(layout.branches[meter.branch].usual_flow_squared)
+                                             : 1);
+  }
+  const Selection everything(layout);
+  Weights weights(layout, {.flow = model_error});
+  solver::Problem problem(*layout.rows);
+  weights.measure_flows(everything, usual_pu);
+  weights.fill(everything, usual_pu, problem);
+  return problem;
+}
+
 }  // namespace meridian::estimation

@@ -80,4 +80,7 @@ class Weights {
   std::vector<Balance> balances_;
 };
 
+// Every row present, and weighted as for the flows in the case. Its values have only the right size.
+solver::Problem usual_problem(const Layout& layout, double model_error);
+
 }  // namespace meridian::estimation

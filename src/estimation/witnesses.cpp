@@ -156,17 +156,8 @@ Witnesses::Witnesses(const Layout& layout, double model_error)
 }
 
 void Witnesses::prepare_sums(double model_error) {
-  std::vector<Complex> usual_pu;
-  usual_pu.reserve(layout_.meters.size());
-  for (const Meter& meter : layout_.meters) {
-    usual_pu.emplace_back(meter.is_current() ? std::sqrt(layout_.branches[meter.branch].usual_flow_squared)
-                                             : 1);
-  }
   const Selection everything(layout_);
-  Weights weights(layout_, {.flow = model_error});
-  solver::Problem problem(*layout_.rows);
-  weights.measure_flows(everything, usual_pu);
-  weights.fill(everything, usual_pu, problem);
+  const solver::Problem problem = usual_problem(layout_, model_error);
   Team alone(1);
   find_speakers(problem, everything, std::vector<NodeId>(layout_.model->stations.size()), alone);
 
