@@ -59,18 +59,37 @@ void Baseline::tie_to_signed() {
   }
 }
 
+std::optional<Complex> Baseline::expected_at(BusIndex bus, const solver::Problem& problem) const {
+  const ChannelIndex reference = ties_[bus].reference;
+  if (!means_[bus].known || problem.variances[reference] == solver::absent) return std::nullopt;
+  return Complex(means_[bus].relative_pu) * problem.values_pu[reference] /
+         std::abs(problem.values_pu[reference]);
+}
+
 bool Baseline::sides_with(const View& view, const View& rival, BusIndex bus, StationIndex rival_station,
                           const solver::Problem& problem) const {
   constexpr double clear_ratio = 3;
-  const ChannelIndex reference = ties_[bus].reference;
-  if (!means_[bus].known || problem.variances[reference] == solver::absent ||
-      used_at_[rival_station] + hold < now_)
-    return false;
-  const Complex turn = problem.values_pu[reference] / std::abs(problem.values_pu[reference]);
-  const Complex expected = Complex(means_[bus].relative_pu) * turn;
-  const double miss = std::abs(Complex(view.voltage_pu) - expected);
+  const std::optional<Complex> expected = expected_at(bus, problem);
+  if (!expected || used_at_[rival_station] + hold < now_) return false;
+  const double miss = std::abs(Complex(view.voltage_pu) - *expected);
   return miss < drift_min_pu + std::sqrt(view.variance) &&
-         clear_ratio * miss < std::abs(Complex(rival.voltage_pu) - expected);
+         clear_ratio * miss < std::abs(Complex(rival.voltage_pu) - *expected);
+}
+
+bool Baseline::has_stayed(StationIndex station, const solver::Problem& problem) const {
+  constexpr double stay_max_pu = 0.007;  // The noise of two sensors, and some drift.
+  Complex misses;
+  int voltages = 0;
+  const auto [first, last] = layout_->channels_of(station);
+  for (ChannelIndex channel = first; channel < last; ++channel) {
+    const Meter& meter = layout_->meters[channel];
+    if (meter.is_current() || problem.variances[channel] == solver::absent) continue;
+    const std::optional<Complex> expected = expected_at(meter.bus, problem);
+    if (!expected) return false;
+    misses += problem.values_pu[channel] - *expected;
+    ++voltages;
+  }
+  return std::abs(misses) < voltages * stay_max_pu;
 }
 
 void Baseline::average(const solver::Solution& solution, float share, BusIndex begin, BusIndex end) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "base/team.hpp"
 #include "base/time.hpp"
 #include "estimation/selection.hpp"
@@ -18,6 +20,8 @@ class Baseline {
   // comes from a station that agreed with that a moment ago.
   [[nodiscard]] bool sides_with(const View& view, const View& rival, BusIndex bus, StationIndex rival_station,
                                 const solver::Problem& problem) const;
+  // Its voltages are where their buses have been.
+  [[nodiscard]] bool has_stayed(StationIndex station, const solver::Problem& problem) const;
 
   // Only for a timestamp later than all before it. Returns the buses of each patch that has drifted although
   // the anchored buses round it have not.
@@ -45,6 +49,7 @@ class Baseline {
     float mean, drift;
   };
 
+  [[nodiscard]] std::optional<Complex> expected_at(BusIndex bus, const solver::Problem& problem) const;
   void tie_to_signed();
   void average(const solver::Solution& solution, float share, BusIndex begin, BusIndex end);
   Patch patch_round(BusIndex first, const SignedState& signed_state, const Selection& selection, Flags& seen);

@@ -13,6 +13,7 @@ namespace meridian::estimation {
 namespace {
 
 constexpr int withheld_hops = 3;
+constexpr int beside_liars_hops = 2;
 constexpr double tying_redundancy_min = 0.01;
 
 template <class Solution>
@@ -30,6 +31,21 @@ double bound_from(const SignedState& signed_solution, BusIndex bus, Complex valu
          alarm_sigmas * std::sqrt(signed_solution.variances[bus]);
 }
 
+// Marks these buses, and those up to so many branches away.
+void mark_around(const Layout& layout, const std::vector<BusIndex>& centres, int hops, Flags& marks) {
+  marks.assign(layout.bus_count, 0);
+  std::vector<BusIndex> marked;
+  const auto mark = [&](BusIndex bus) {
+    if (std::exchange(marks[bus], 1) == 0) marked.push_back(bus);
+  };
+  std::ranges::for_each(centres, mark);
+  std::size_t next = 0;
+  for (int hop = 0; hop < hops; ++hop) {
+    for (const std::size_t ring_end = marked.size(); next < ring_end; ++next)
+      std::ranges::for_each(layout.neighbours_of[marked[next]], mark);
+  }
+}
+
 }  // namespace
 
 BusStates::BusStates(const Layout& layout, double model_error, const Taps& taps)
@@ -37,6 +53,7 @@ BusStates::BusStates(const Layout& layout, double model_error, const Taps& taps)
       witnesses_(layout, model_error),
       taps_(taps),
       observability_(layout.rows),
+      stray_max_pu_(model_error > 0 ? anchored_sigma_max_pu / 2 : solver::absent),
       empty_stubs_(empty_stubs(layout)),
       wanted_(layout.bus_count) {
   Flags sourced(layout.bus_count);
@@ -46,28 +63,19 @@ BusStates::BusStates(const Layout& layout, double model_error, const Taps& taps)
 }
 
 void BusStates::mark_flagged(const Evidence& evidence, const Selection& selection) {
-  withheld_.assign(layout_.bus_count, 0);
   keeps_signed_value_.assign(layout_.bus_count, 0);
-  std::vector<BusIndex> withheld;
-  const auto withhold = [&](BusIndex bus) {
-    if (std::exchange(withheld_[bus], 1) == 0) withheld.push_back(bus);
-  };
+  std::vector<BusIndex> unfinished;
   bool any_flagged = false;
   for (RowIndex row = 0; row < layout_.rows->size(); ++row) {
     const Standing standing = selection.standing(row);
     if (standing != Standing::flagged && standing != Standing::disputed) continue;
     any_flagged = any_flagged || standing == Standing::flagged;
     for (const solver::Term& term : layout_.rows->terms(row)) {
-      if (selection.reason(row) == Reason::checks_unfinished) withhold(term.bus);
+      if (selection.reason(row) == Reason::checks_unfinished) unfinished.push_back(term.bus);
       if (standing == Standing::disputed) keeps_signed_value_[term.bus] = 1;
     }
   }
-  std::size_t next = 0;
-  for (int hop = 0; hop < withheld_hops; ++hop) {
-    for (const std::size_t ring_end = withheld.size(); next < ring_end; ++next) {
-      std::ranges::for_each(layout_.neighbours_of[withheld[next]], withhold);
-    }
-  }
+  mark_around(layout_, unfinished, withheld_hops, withheld_);
 
   observable_unflagged_ = &evidence.full.observable;
   if (!any_flagged) return;
@@ -107,10 +115,23 @@ void BusStates::mark_dead(const Evidence& evidence, const Selection& selection) 
   for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) dead_[bus] = live[islands.find(bus)] == 0 ? 1 : 0;
 }
 
+// Where liars are still in the solve, or only signed data gave them away, the forgery has no sharp edge, and
+// the stations next to them may be in it too.
+void BusStates::mark_beside_liars(const Selection& selection) {
+  std::vector<BusIndex> buses;
+  for (ChannelIndex channel = 0; channel < layout_.channel_count; ++channel) {
+    if (selection.is_accused(channel) && !layout_.meters[channel].is_signed &&
+        (selection.in_use(channel) || selection.reason(channel) == Reason::contradicts_signed))
+      buses.push_back(layout_.meters[channel].seen_bus);
+  }
+  mark_around(layout_, buses, beside_liars_hops, beside_liars_);
+}
+
 // While several stations lie, a pocket that no test ties to a signed station may be all liars: gaps, or the
 // exclusions themselves, have left nobody to contradict them. Its stations then vouch only for each other.
 void BusStates::mark_adrift(const Evidence& evidence, const Selection& selection) {
   adrift_.assign(layout_.bus_count, 0);
+  beside_liars_.assign(layout_.bus_count, 0);
   const auto expelled = [&](StationIndex station) {
     const auto [first, last] = layout_.channels_of(station);
     return first < last && selection.is_accused(first);
@@ -118,6 +139,7 @@ void BusStates::mark_adrift(const Evidence& evidence, const Selection& selection
   if (std::ranges::count_if(std::views::iota(0, static_cast<int>(layout_.model->stations.size())), expelled) <
       2)
     return;
+  mark_beside_liars(selection);
   // With so many gaps, a bend can agree with its rim and meet no signed station that would object.
   const auto absent = [&](ChannelIndex channel) { return !selection.was_delivered(channel); };
   if (3 * std::ranges::count_if(layout_.signed_channels, absent) > std::ssize(layout_.signed_channels)) {
@@ -196,11 +218,24 @@ BusState BusStates::bounded_state(const Evidence& evidence, BusIndex bus) const 
   BusState state{
       .status = anchored ? BusStatus::anchored : BusStatus::contested,
       .voltage_pu = (use_signed ? evidence.signed_only.voltages_pu : evidence.full.voltages_pu)[bus],
-      .sigma_pu = use_signed ? std::sqrt(evidence.signed_only.variances[bus]) : taps_.sigma_with_taps(bus, evidence.full.variances[bus])};
+      .sigma_pu = use_signed ? std::sqrt(evidence.signed_only.variances[bus])
+                             : taps_.sigma_with_taps(bus, evidence.full.variances[bus])};
   state.bound_pu = bound_from(evidence.signed_only, bus, state.voltage_pu);
   // It must hold whichever side of a dispute is right.
   if (anchored && &evidence.undisputed != &evidence.signed_only) {
     state.bound_pu = std::max(state.bound_pu, bound_from(evidence.undisputed, bus, state.voltage_pu));
+  }
+  if (!anchored || use_signed) return state;
+
+  // The full solve's sigma holds only if the unsigned stations are honest. The bound keeps the distance
+  // between the two solves, so that it also holds if a signed station is a little off.
+  const Complex signed_pu = evidence.undisputed.voltages_pu[bus];
+  if (beside_liars_[bus] != 0) {
+    state.voltage_pu = signed_pu;
+    state.sigma_pu = std::sqrt(evidence.undisputed.variances[bus]);
+    state.bound_pu = std::max(state.bound_pu, bound_from(evidence.signed_only, bus, signed_pu));
+  } else if (std::norm(state.voltage_pu - signed_pu) > square(stray_max_pu_)) {
+    state.sigma_pu = std::max(state.sigma_pu, std::sqrt(evidence.undisputed.variances[bus]));
   }
   return state;
 }
@@ -238,7 +273,8 @@ BusState BusStates::state_of(const Evidence& evidence, const Selection& selectio
     return bounded_state(evidence, bus);
   if (!has_value) return {};
 
-  const bool checked = witnesses_.checked(bus) && adrift_[bus] == 0 && empty_stubs_[bus] == 0 &&
+  const bool checked = witnesses_.checked(bus) && adrift_[bus] == 0 && beside_liars_[bus] == 0 &&
+                       empty_stubs_[bus] == 0 &&
                        !may_be_cut_off(layout_, selection, evidence.problem.values_pu, bus);
   BusState state{.status = checked ? BusStatus::checked : BusStatus::unchecked,
                  .voltage_pu = evidence.full.voltages_pu[bus],

@@ -27,6 +27,7 @@ class BusStates {
   void mark_flagged(const Evidence& evidence, const Selection& selection);
   void mark_dead(const Evidence& evidence, const Selection& selection);
   void mark_adrift(const Evidence& evidence, const Selection& selection);
+  void mark_beside_liars(const Selection& selection);
   void widen_contested(const Evidence& evidence, const Selection& selection,
                        std::vector<BusState>& states) const;
   [[nodiscard]] BusState state_of(const Evidence& evidence, const Selection& selection, BusIndex bus) const;
@@ -36,6 +37,7 @@ class BusStates {
   Witnesses witnesses_;
   const Taps& taps_;
   solver::Observability observability_;
+  double stray_max_pu_;
   bool has_dead_buses_as_modelled_ = true;
 
   // By bus.
@@ -45,6 +47,7 @@ class BusStates {
   Flags keeps_signed_value_;
   Flags dead_;
   Flags adrift_;
+  Flags beside_liars_;
   const Flags* observable_unflagged_ = nullptr;
 };
 

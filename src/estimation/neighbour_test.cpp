@@ -242,7 +242,22 @@ bool NeighbourTest::only_voltage_is_wrong(ChannelIndex voltage, const solver::Pr
   return currents_contradicted == 0 && (rest_confirmed || !group_of(voltage).only_rotated);
 }
 
-void NeighbourTest::carry_out(const solver::Problem& problem, Reason reason, Selection& selection) {
+// By station. A smooth bend fades out among honest stations, which agree with it and so are in its group. One
+// that has not moved, and contradicts nobody itself, does no harm in the solve.
+Flags NeighbourTest::bystanders(const solver::Problem& problem, const Baseline& baseline) {
+  Flags spared(layout_.model->stations.size());
+  for (const ChannelIndex voltage : voltages_) {
+    if (group_of(voltage).lost && group_of(voltage).stations > 1)
+      spared[station_of(voltage)] = baseline.has_stayed(station_of(voltage), problem) ? 1 : 0;
+  }
+  for_each_side([&](ChannelIndex own, ChannelIndex other) {
+    if (!group_of(other).lost) spared[station_of(own)] = 0;
+  });
+  return spared;
+}
+
+void NeighbourTest::carry_out(const solver::Problem& problem, Reason reason, const Flags& spared,
+                              Selection& selection) {
   for_each_side([&](ChannelIndex own, ChannelIndex other) {
     if (!group_of(own).only_taps) return;
     for (const ChannelIndex channel : {own, other}) {
@@ -263,11 +278,11 @@ void NeighbourTest::carry_out(const solver::Problem& problem, Reason reason, Sel
       selection.demote(voltage, Standing::flagged, Reason::model_mismatch);
     } else if (group.lost && group.units == 1 && only_voltage_is_wrong(voltage, problem, selection)) {
       lone_voltages.push_back(voltage);
-    } else if (group.lost) {
+    } else if (group.lost && spared[station_of(voltage)] == 0) {
       stations.push_back(station_of(voltage));
       if (group.lost_to_tied && group.stations == 1 && group.several_opponents)
         convicted_.push_back(stations.back());
-    } else if (group.flagged) {
+    } else if (group.lost || group.flagged) {
       selection.demote_station(station_of(voltage), Standing::flagged, reason);
     }
   }
@@ -316,7 +331,7 @@ void NeighbourTest::among_signed(const solver::Problem& problem, Selection& sele
   if (!conflicts_.empty()) {
     form_groups(problem, selection);
     vote_among_signed();
-    carry_out(problem, Reason::outvoted_by_signed, selection);
+    carry_out(problem, Reason::outvoted_by_signed, Flags(layout_.model->stations.size()), selection);
     blame_branches(problem, selection);
   }
 }
@@ -333,7 +348,7 @@ void NeighbourTest::among_all(const solver::Problem& problem, const Baseline& ba
                                problem);
   };
   vote_by_ties(favours);
-  carry_out(problem, Reason::contradicts_neighbours, selection);
+  carry_out(problem, Reason::contradicts_neighbours, bystanders(problem, baseline), selection);
   dispute_signed(favours, selection);
   blame_branches(problem, selection);
 }

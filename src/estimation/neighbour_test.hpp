@@ -52,7 +52,8 @@ class NeighbourTest {
   void vote_among_signed();
   void vote_by_ties(const Favour& favours);
   void dispute_signed(const Favour& favours, Selection& selection);
-  void carry_out(const solver::Problem& problem, Reason reason, Selection& selection);
+  void carry_out(const solver::Problem& problem, Reason reason, const Flags& spared, Selection& selection);
+  [[nodiscard]] Flags bystanders(const solver::Problem& problem, const Baseline& baseline);
   [[nodiscard]] bool only_voltage_is_wrong(ChannelIndex voltage, const solver::Problem& problem,
                                            const Selection& selection);
   void blame_branches(const solver::Problem& problem, Selection& selection);

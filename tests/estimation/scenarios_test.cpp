@@ -123,6 +123,32 @@ TEST(Scenario, BendsThatContradictSignedStationsLeaveEveryBoundTrue) {
   }
 }
 
+TEST(Scenario, ASmoothBendLeavesNoTrustedBusWrongAndTheStationsAtItsRimInUse) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    const simulation::World world(trial_grid(), scenario_in("smooth-bend"),
+                                  {.seed = seed, .start = trial_start});
+    const Score score = Replica(world).run_until(2.3);
+    EXPECT_EQ(score.wrong_with(BusStatus::anchored) + score.wrong_with(BusStatus::checked), 0) << seed;
+    EXPECT_LT(score.honest_excluded, score.honest_channels / 100) << seed;
+  }
+}
+
+TEST(Scenario, TapsThatMoveByTwoStepsLeaveNoBusWrong) {
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    Replica replica(testing::world_of(trial_grid(),
+                                      "[[event]]\nwhat='tap-move'\nat_s=2\nbranches=10\npercent=1.25", seed));
+    const Score score = replica.run_until(2.3);
+    EXPECT_EQ(score.wrong, decltype(score.wrong){}) << seed;
+    EXPECT_GE(std::ranges::count_if(replica.plot().branches,
+                                    [&](grid::BranchIndex branch) {
+                                      return testing::has_finding(replica.last, Subject::branch, branch,
+                                                                  Verdict::flagged);
+                                    }),
+              7)
+        << seed;
+  }
+}
+
 TEST(Scenario, AnImperfectModelRaisesFewAlarmsAndStaysWithinItsSigmas) {
   const Score score = Replica("imperfect-model").run_until(3);
   EXPECT_LT(score.honest_excluded + score.honest_flagged, score.honest_channels / 1000);
