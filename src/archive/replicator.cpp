@@ -24,7 +24,6 @@ constexpr Duration patience_least = 45ms;  // With a store, before another is se
 constexpr Duration patience_max = 2s;
 constexpr Duration asked_last_for = 5s;  // After a store refused most of a parcel that others took.
 constexpr Duration ask_first_delay = 200ms;
-constexpr Duration live_for = 1s;  // A parcel older than this no longer goes ahead of fresh ones.
 constexpr std::size_t parcel_bytes_max = 128 << 10;
 
 // By Urgency.
@@ -37,6 +36,7 @@ struct ShardView {
   // By urgency. False if fewer than three are prompt. The cause is then an overload, or lies with this node,
   // and more copies would add to it.
   std::array<bool, 2> stand_ins_help{};
+  bool three_keep_up = false;  // None of them is far behind, though they may be slow.
 };
 
 }  // namespace
@@ -231,6 +231,9 @@ class Replicator::State {
             site_->shards[shard],
             [&](const WriterLink& link) { return link.is_working(now) && !link.is_slow(now, urgency); });
       }
+      views_[shard].three_keep_up = enough_machines(site_->shards[shard], [&](const WriterLink& link) {
+        return link.is_working(now) && !link.is_far_behind();
+      });
       if (views_[shard].writable) queues_[shard].stop_filling(Urgency::live);
     }
     for (auto& [id, parcel] : parcels_) {
@@ -300,8 +303,10 @@ class Replicator::State {
       const bool tried = attempt != parcel.attempts.end();
       const bool holds = tried && counts(parcel, *attempt);
       if (!holds && !link.is_working(now)) continue;
-      const bool passed_over = link.is_stuck(now) || (link.is_slow(now, urgency) &&
-                                                      views_[parcel.shard].stand_ins_help[index_of(urgency)]);
+      const ShardView& view = views_[parcel.shard];
+      const bool passed_over = link.is_stuck(now) ||
+                               (link.is_slow(now, urgency) && view.stand_ins_help[index_of(urgency)]) ||
+                               (urgency == Urgency::live && link.is_far_behind() && view.three_keep_up);
       const bool counted_on = holds || !passed_over;
       if (counted_on) expected.add(store);
 

@@ -24,6 +24,9 @@ struct Receipt {
 };
 
 enum class Urgency : std::uint8_t { live, backfill };
+// A live item that has waited longer no longer goes ahead of fresh ones. It outlasts the link to a machine
+// that has gone silent, and until then no store has sealed its window.
+constexpr Duration live_for = 1500ms;
 
 // Whether another estimator has probably saved this estimate. If so, the stores are asked a little
 // later, and only those that lack it are sent it.
@@ -63,7 +66,7 @@ class Replicator {
   [[nodiscard]] bool can_save(StationId station) const;
   [[nodiscard]] std::size_t backlog_bytes() const;
 
-  // Backfill, and live items that have waited for a second, go no faster than this, repeats included. Until
+  // Backfill, and live items that have waited for `live_for`, go no faster than this, repeats included. Until
   // it is called, only the stores' answers hold them back.
   void pace_backfill(double items_per_second);
   // How many of those could not be sent at the last tick.

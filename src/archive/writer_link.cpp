@@ -5,7 +5,8 @@ namespace {
 
 constexpr Duration backfill_patience = 3s;
 constexpr Duration stuck_after = 5s;
-constexpr Duration slow_for = 200ms;  // After a late answer, a stand-in gets every parcel at once.
+constexpr Duration far_behind_after = 400ms;  // Past its patience.
+constexpr Duration slow_for = 200ms;          // After a late answer, a stand-in gets every parcel at once.
 constexpr Duration rest_after_unavailable = 500ms;
 constexpr Duration rest_after_busy = 250ms;
 constexpr Duration between_repeats = 500ms;  // Of all configurations.
@@ -18,8 +19,11 @@ constexpr std::size_t unanswered_backfill_max = 16;
 
 // Late backfill says nothing of live parcels, which a store takes by a shorter way.
 void WriterLink::check_lateness(Instant now) {
+  far_behind_ = false;
   for (const auto& [id, waiting] : unanswered_) {
-    if (waiting.patience.passed(now)) slow_[index_of(waiting.urgency)] = {now, slow_for};
+    if (!waiting.patience.passed(now)) continue;
+    slow_[index_of(waiting.urgency)] = {now, slow_for};
+    far_behind_ |= waiting.urgency == Urgency::live && now > waiting.patience.time() + far_behind_after;
   }
   if (busy_patience_ && busy_patience_->passed(now) && !busy_.passed(now))
     slow_[index_of(Urgency::backfill)] = {now, slow_for};

@@ -18,8 +18,9 @@ class WriterLink {
   [[nodiscard]] bool is_slow(Instant now, Urgency urgency) const {
     return !slow_[index_of(urgency)].passed(now);
   }
-  [[nodiscard]] bool is_stuck(Instant now) const;  // Its disk may never answer.
-  void check_lateness(Instant now);                // On every tick.
+  [[nodiscard]] bool is_far_behind() const { return far_behind_; }  // With live parcels.
+  [[nodiscard]] bool is_stuck(Instant now) const;                   // Its disk may never answer.
+  void check_lateness(Instant now);                                 // On every tick.
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
 
   [[nodiscard]] bool has_room(Instant now, std::uint64_t id, Urgency urgency) const;
@@ -48,6 +49,7 @@ class WriterLink {
   std::array<std::size_t, 2> unanswered_bytes_{};   // These three are by urgency.
   std::array<std::size_t, 2> unanswered_parcels_{};
   std::array<Deadline, 2> slow_;
+  bool far_behind_ = false;
   std::vector<SharedConfigurations> configurations_sent_;  // By shard.
   Duration round_trip_{0};                                 // Smoothed, of live parcels.
   Deadline configurations_repeated_;

@@ -122,7 +122,7 @@ class Concentrator final : public node::Node {
             {"troubled_stations", troubles},
             {"troubled_devices", devices_ ? devices_->troubles() : nlohmann::json::array()},
             {"estimators", feed_.replicas_reached(now)},
-            {"backlog_bytes", intake_.replicator().backlog_bytes()}};
+            {"backlog_bytes", intake_.backlog_bytes()}};
   }
 
  private:
@@ -228,6 +228,7 @@ class Concentrator final : public node::Node {
     next_tick_ = std::clamp(next_tick_ + tick_interval, now - tick_interval, now + tick_interval);
     const Slot current = rate().at_or_before(now);
     if (current >= roster_expires_) read_roster(now);
+    intake_.see_to_waiting(now);
     receipt_phase_ = (receipt_phase_ + 1) % receipt_phases;
     const ConcentratorState state_now = state(now);
     for (std::size_t i = receipt_phase_; i < stations_.size(); i += receipt_phases)
@@ -246,7 +247,7 @@ class Concentrator final : public node::Node {
       if (station->is_heard(current)) heard.push_back(station->describe(current));
     }
     stations_heard_ = static_cast<double>(heard.size());
-    backlog_bytes_ = static_cast<double>(intake_.replicator().backlog_bytes());
+    backlog_bytes_ = static_cast<double>(intake_.backlog_bytes());
     feed_.set_stations(std::move(heard));
   }
 

@@ -15,6 +15,7 @@ constexpr Duration early_resent_max = 60s;
 constexpr Duration clock_comparison_time = 1s;
 // About 15 s of a full region. Buffers and tickets can double it, and a concentrator must stay under 100 MB.
 constexpr std::size_t backlog_bytes_max = 32 << 20;
+constexpr std::size_t waiting_bytes_max = 8 << 20;
 
 node::Metric& arrivals(node::Host& host, const char* how) {
   return host.metric(node::MetricType::counter, "meridian_concentrator_frames_total", "Frames received",
@@ -184,27 +185,58 @@ void Intake::save_extra(Instant now, const Arrival& arrival) {
 
 // A frame that isn't taken goes unmentioned in receipts, and so its station resends it.
 void Intake::save(Instant now, const Arrival& arrival) {
-  // A plain device can't resend, so its frames may take all the room that there is. The others don't wait
-  // here for stores that are away: they cost far less when they come again station by station.
+  // A plain device can't resend, so its frames may take all the room that there is, for as long as need be.
+  const bool plain = arrival.origin.link == 0;
+  const bool fresh = arrival.record.delay_ms * 1ms <= wire::feed_resend_span;
   const bool can_save = replicator_.can_save(arrival.station.id);
-  const bool has_share =
-      arrival.origin.link == 0 || (can_save && arrival.station.frames_held < Station::held_max);
-  if (!has_share || replicator_.backlog_bytes() >= backlog_bytes_max) return count(turned_away_);
+  const bool has_share = plain || ((can_save || fresh) && arrival.station.frames_held < Station::held_max);
+  if (!has_share || backlog_bytes() >= backlog_bytes_max) return count(turned_away_);
+  use_configuration(arrival);
+  if (!plain && !can_save) {
+    if (waiting_.bytes() >= waiting_bytes_max) return count(turned_away_);
+    waiting_.add(now, arrival.origin, arrival.station.configuration_frame, arrival.record);
+  } else if (!replicate(now, arrival.record, arrival.station.configuration_frame,
+                        fresh ? archive::Urgency::live : archive::Urgency::backfill,
+                        {arrival.origin, fresh && can_save ? std::optional(now) : std::nullopt})) {
+    return count(turned_away_);
+  }
+  ++arrival.station.frames_held;
+  if (StationLink* link = link_of(arrival.station, arrival.origin)) link->hold(arrival.origin.sequence);
+}
+
+bool Intake::replicate(Instant now, const wire::FrameRecord& record, const SharedBytes& configuration,
+                       archive::Urgency urgency, const Held& held) {
   if (free_tickets_.empty()) {
     free_tickets_.push_back(tickets_.size());
     tickets_.emplace_back();
   }
   const archive::Ticket ticket = free_tickets_.back();
-  const bool fresh = arrival.record.delay_ms * 1ms <= wire::feed_resend_span;
-  use_configuration(arrival);
-  if (!replicator_.add_frame(now, arrival.record, arrival.station.configuration_frame,
-                             fresh ? archive::Urgency::live : archive::Urgency::backfill, ticket)) {
-    return count(turned_away_);
-  }
+  if (!replicator_.add_frame(now, record, configuration, urgency, ticket)) return false;
   free_tickets_.pop_back();
-  tickets_[ticket] = {arrival.origin, fresh && can_save ? std::optional(now) : std::nullopt};
-  ++arrival.station.frames_held;
-  if (StationLink* link = link_of(arrival.station, arrival.origin)) link->hold(arrival.origin.sequence);
+  tickets_[ticket] = held;
+  return true;
+}
+
+void Intake::see_to_waiting(Instant now) {
+  while (const auto frame = waiting_.take_due(now)) {
+    const Origin origin = frame->origin;
+    Reader record(frame->record);
+    if (replicator_.can_save(origin.station) &&
+        replicate(now, wire::read_frame_record(record), frame->configuration, archive::Urgency::live,
+                  {origin, now})) {
+      continue;
+    }
+    count(turned_away_);
+    Station* station = let_go(origin);
+    if (StationLink* link = station != nullptr ? link_of(*station, origin) : nullptr)
+      link->release(origin.sequence);
+  }
+}
+
+Station* Intake::let_go(Origin origin) {
+  Station* station = find_(origin.station);
+  if (station != nullptr) station->frames_held = std::max(station->frames_held - 1, 0);
+  return station;
 }
 
 void Intake::refuse(Station& station, Origin origin) {
@@ -218,9 +250,8 @@ void Intake::on_receipts(Instant now, std::span<const archive::Receipt> receipts
     const auto [origin, live_since] = tickets_[receipt.ticket];
     free_tickets_.push_back(receipt.ticket);
     slowest_save_ = std::max(slowest_save_, now - live_since.value_or(now));
-    Station* station = find_(origin.station);
+    Station* station = let_go(origin);
     if (station == nullptr) continue;
-    station->frames_held = std::max(station->frames_held - 1, 0);
     StationLink* link = link_of(*station, origin);
     if (receipt.outcome == archive::Outcome::saved) {
       count(saved_);

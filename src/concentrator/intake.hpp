@@ -4,6 +4,7 @@
 #include "concentrator/feed.hpp"
 #include "concentrator/rival_checker.hpp"
 #include "concentrator/station.hpp"
+#include "concentrator/waiting_room.hpp"
 
 namespace meridian::concentrator {
 
@@ -22,6 +23,9 @@ class Intake {
     return std::chrono::abs(now - last_rival_at_) < 1s;
   }
   void on_site(Instant now, const site::SitePtr& site);
+  // On every tick. Frames that waited for their stores go to them, or are left to be resent.
+  void see_to_waiting(Instant now);
+  [[nodiscard]] std::size_t backlog_bytes() const { return replicator_.backlog_bytes() + waiting_.bytes(); }
 
   // The longest that the stores have taken over a live frame since the last call.
   Duration take_slowest_save() { return std::exchange(slowest_save_, {}); }
@@ -39,6 +43,10 @@ class Intake {
     wire::FrameRecord record;
     Origin origin;
   };
+  struct Held {
+    Origin origin;
+    std::optional<Instant> live_since;
+  };
 
   void take_recent(Instant now, const Arrival& arrival, SlotCopies& copies);
   void check_rival(Instant now, const Arrival& arrival, const SlotCopies& copies);
@@ -48,6 +56,9 @@ class Intake {
   void pass_on(Instant now, const Arrival& arrival, SlotCopies& copies);
   void save(Instant now, const Arrival& arrival);
   void save_extra(Instant now, const Arrival& arrival);
+  bool replicate(Instant now, const wire::FrameRecord& record, const SharedBytes& configuration,
+                 archive::Urgency urgency, const Held& held);
+  Station* let_go(Origin origin);
   void refuse(Station& station, Origin origin);
   void on_receipts(Instant now, std::span<const archive::Receipt> receipts);
   [[nodiscard]] bool may_be_on_time(Slot slot) const {
@@ -60,6 +71,7 @@ class Intake {
   Feed& feed_;
   std::function<Station*(StationId)> find_;
   archive::Replicator replicator_;
+  WaitingRoom waiting_;
   RivalChecker rivals_;
   Instant last_rival_at_;
   Instant sockets_read_at_;
@@ -68,10 +80,6 @@ class Intake {
   int late_balance_ = 0;
   std::array<std::uint64_t, 2> fingerprint_key_;
 
-  struct Held {
-    Origin origin;
-    std::optional<Instant> live_since;
-  };
   std::vector<Held> tickets_;  // The frames that the replicator holds; it bounds their number.
   std::vector<archive::Ticket> free_tickets_;
 

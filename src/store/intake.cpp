@@ -111,10 +111,7 @@ void Intake::take_frames(Instant now, node::Peer from, const archive::Parcel& pa
   if (!accepting) return answer_now(from, parcel.id, Answer::unavailable);
 
   parse_frames(now, concentrator, parcel.shard, parcel.items, frames_);
-  if (std::ranges::any_of(frames_, [&](const Frame& frame) {
-        return frame.outcome == Outcome::saved && keeper_.is_restoring(frame.record.slot);
-      }))
-    return answer_now(from, parcel.id, Answer::busy);
+  if (meets_unsynced_memory(frames_)) return answer_now(from, parcel.id, Answer::busy);
   warm_up(frames_);
   if (std::ranges::none_of(frames_, [&](const Frame& frame) { return needs_sealed_block(now, frame); })) {
     return admit(now, from, parcel.id, frames_);
@@ -174,6 +171,12 @@ void Intake::warm_up(std::span<const Frame> frames) {
   }
 }
 
+bool Intake::meets_unsynced_memory(std::span<const Frame> frames) const {
+  return std::ranges::any_of(frames, [&](const Frame& frame) {
+    return frame.outcome == Outcome::saved && keeper_.is_restoring(frame.record.slot);
+  });
+}
+
 bool Intake::needs_sealed_block(Instant now, const Frame& frame) const {
   const BlockKey key = key_of(frame.record);
   return frame.outcome == Outcome::saved && !open_.is_live(now, key.window) && open_.find(key) == nullptr;
@@ -213,7 +216,7 @@ void Intake::load_for_next_late(Instant now) {
         if (late->abandoned) return load_for_next_late(when);
         if (!loaded.value || keeper_.why_not_accepting()) {
           answer_now(late->from, late->id, Answer::unavailable);
-        } else if (!open_.has_room_for_late()) {
+        } else if (!open_.has_room_for_late() || meets_unsynced_memory(late->frames)) {
           answer_now(late->from, late->id, Answer::busy);
         } else {
           for (archive::Block& block : *loaded.value) open_.keep(when, std::move(block));

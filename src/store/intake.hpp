@@ -38,6 +38,7 @@ class Intake {
   void take_estimate(Instant now, node::Peer from, const archive::Parcel& parcel);
   void parse_frames(Instant now, NodeId concentrator, std::size_t shard, ByteView items,
                     std::vector<Frame>& frames);
+  [[nodiscard]] bool meets_unsynced_memory(std::span<const Frame> frames) const;
   [[nodiscard]] bool needs_sealed_block(Instant now, const Frame& frame) const;
   void warm_up(std::span<const Frame> frames);
   void admit(Instant now, node::Peer from, std::uint64_t id, std::span<Frame> frames);

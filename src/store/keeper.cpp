@@ -12,7 +12,8 @@ constexpr Duration retry_after = 1s;
 constexpr Duration live_lateness_max = 500ms;
 constexpr Duration clean_every = 500ms;
 constexpr std::size_t expired_per_clean_max = 64;
-constexpr std::size_t open_bytes_max = 640 << 20;
+constexpr std::size_t probe_bytes = 4096;
+const char* const probe_file = "probe";
 constexpr std::uint64_t spare_bytes = 4 << 20;
 constexpr double scrub_bytes_per_second = 32e6;
 constexpr Duration between_scrubs = 20s;
@@ -40,8 +41,9 @@ void Keeper::on_tick(Instant now) {
     if (!recovering_ && retry_.passed(now)) recover(now);
     return;
   }
-  // Once live frames are past the log's last, they can't be taken for duplicates of it.
-  if (restoring_only_ && restoring_through_ < site_->settings.rate.at_or_before(now - live_lateness_max))
+  if (!probing_ && (disk_failed_ || room_bytes() == 0)) probe();
+  // Once live frames are past the last unsynced one, they can't be taken for duplicates of it.
+  if (!disk_failed_ && restoring_through_ < site_->settings.rate.at_or_before(now - live_lateness_max))
     memory_unsynced_ = false;
   seal_next(now);
   open_.evict(now);
@@ -63,25 +65,46 @@ void Keeper::recover(Instant now) {
         if (!result.value) return log::warn("can't read the store's folder: {}", result.error);
         auto& [recovered, free_bytes] = *result.value;
         log_.adopt(recovered.files);
-        for (auto& [key, block] : recovered.blocks) {
-          restoring_through_ = std::max(restoring_through_, block.slot_at(block.size() - 1));
-          open_.restore(when, std::move(block));
-        }
+        for (auto& [key, block] : recovered.blocks) open_.restore(when, std::move(block));
         free_bytes_ = free_bytes;
         note_written(site_->settings.rate.time_of(archive::first_slot_of(shelf_.newest())));
         opened_ = true;
         retry_ = {};
         // What a killed process wrote and never synced can be read now, and still be lost.
-        on_log_failed();
-        restoring_only_ = true;
+        distrust_memory();
         seal_next(when);
       });
 }
 
-void Keeper::on_log_failed() {
+void Keeper::distrust_memory() {
   memory_unsynced_ = true;
-  restoring_only_ = false;
+  restoring_through_ = open_.forget_log();
   open_.hurry();
+}
+
+void Keeper::on_log_failed() {
+  disk_failed_ = true;
+  distrust_memory();
+}
+
+// Sealing would show too that the disk works again, but it takes a second or two, and live frames would wait.
+void Keeper::probe() {
+  probing_ = true;
+  run_job(
+      scrubber_,
+      [&disk = host_.disk(), write = disk_failed_] {
+        if (write) {
+          disk.replace_whole(probe_file, Bytes(probe_bytes));
+          disk.remove(probe_file);
+        }
+        return disk.free_bytes();
+      },
+      [this, wrote = disk_failed_](Instant, const Result<std::uint64_t>& result) {
+        probing_ = false;
+        if (!result.value) return;
+        free_bytes_ = *result.value;
+        if (wrote) disk_failed_ = false;
+      });
 }
 
 void Keeper::seal_all(Instant now, Done done) {
@@ -96,7 +119,7 @@ void Keeper::finish_waiting(Instant now, bool sealed) {
 
 void Keeper::seal_next(Instant now) {
   if (!open_.is_hurrying()) {
-    memory_unsynced_ = false;
+    memory_unsynced_ = disk_failed_ = false;
     restoring_through_ = -1;
     finish_waiting(now, true);
   }
@@ -213,7 +236,7 @@ std::optional<std::string_view> Keeper::why_not_accepting() const {
   if (!opened_) return "starting";
   if (memory_unsynced_) return "sealing what its log held";
   if (room_bytes() == 0) return "the disk is full";
-  if (open_.bytes() > open_bytes_max) return "the disk is too slow";
+  if (!open_.has_room_for_live()) return "the disk is too slow";
   return std::nullopt;
 }
 

@@ -23,11 +23,11 @@ class Keeper {
            std::function<void(Instant, std::optional<bool> changed)> done);
   void write_off(Window window, std::uint64_t damage_count);
 
-  // Memory now holds items that may be on no disk, so a copy of one must not be taken for a duplicate.
-  // Writes stop until all of it is sealed.
+  // Writes stop until the disk has taken one again.
   void on_log_failed();
 
-  // After a start the same holds of what the log gave back, but later slots can be written meanwhile.
+  // After that, and after a start, memory holds items that may be on no disk, so a copy of one must not be
+  // taken for a duplicate. Until they are sealed, only later slots can be written.
   [[nodiscard]] bool is_restoring(Slot slot) const { return slot <= restoring_through_; }
 
   [[nodiscard]] bool is_open() const { return opened_; }  // The log has been read.
@@ -40,6 +40,8 @@ class Keeper {
 
  private:
   void recover(Instant now);
+  void distrust_memory();
+  void probe();
   void seal_next(Instant now);
   void finish_waiting(Instant now, bool sealed);
   void clean(Instant now);
@@ -57,7 +59,8 @@ class Keeper {
   bool opened_ = false;
   bool memory_unsynced_ = true;
   Slot restoring_through_ = -1;
-  bool restoring_only_ = false;  // Nothing else has been unsynced.
+  bool disk_failed_ = false;
+  bool probing_ = false;
   bool recovering_ = false;
   bool sealing_ = false;
   bool cleaning_ = false;

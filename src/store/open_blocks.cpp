@@ -92,6 +92,18 @@ void OpenBlocks::restore(Instant now, Block block) {
   mark_dirty(now, key.window, open, 0);
 }
 
+Slot OpenBlocks::forget_log() {
+  Slot last = -1;
+  for (auto& [window, open] : windows_) {
+    for (auto at = open.blocks.begin(); at != open.blocks.end(); ++at) {
+      Held& held = at.value();
+      held.logged_configuration.reset();
+      if (held.unsealed()) last = std::max(last, held.block->slot_at(held.block->size() - 1));
+    }
+  }
+  return last;
+}
+
 std::vector<archive::WindowListing> OpenBlocks::list(Window from, Window until,
                                                      std::span<const Stream> streams) const {
   std::vector<archive::WindowListing> listings;
@@ -133,7 +145,7 @@ bool OpenBlocks::is_hurrying() const {
 }
 
 std::optional<Window> OpenBlocks::next_due(Instant now) const {
-  const bool crowded = late_bytes() > late_bytes_max / 2 || windows_.size() > late_windows_max / 2;
+  const bool crowded = late_bytes() > late_bytes_allowed() / 2 || windows_.size() > late_windows_max / 2;
   std::optional<Window> due;
   for (const auto& [window, open] : windows_) {
     if (!open.dirty || !(open.dirty.hurried || open.seal_by.passed(now) || (crowded && open.late))) continue;
@@ -221,8 +233,12 @@ std::size_t OpenBlocks::late_bytes() const {
   return total;
 }
 
+std::size_t OpenBlocks::late_bytes_allowed() const {
+  return std::min(late_bytes_max, live_bytes_max_ - std::min(bytes() - late_bytes(), live_bytes_max_));
+}
+
 bool OpenBlocks::has_room_for_late() const {
-  return late_bytes() < late_bytes_max && windows_.size() < late_windows_max;
+  return late_bytes() < late_bytes_allowed() && windows_.size() < late_windows_max;
 }
 
 }  // namespace meridian::store

@@ -18,7 +18,9 @@ class OpenBlocks {
  public:
   using BlockPtr = std::shared_ptr<const archive::Block>;
 
-  explicit OpenBlocks(SlotRate rate) : rate_(rate) {}
+  // Backfill's blocks don't count against `live_bytes_max`, so that they never stop live frames.
+  explicit OpenBlocks(SlotRate rate, std::size_t live_bytes_max = 640 << 20)
+      : rate_(rate), live_bytes_max_(live_bytes_max) {}
 
   // Whether live frames still come for it. Its blocks stay in memory until then, sealed or not.
   [[nodiscard]] bool is_live(Instant now, Window window) const;
@@ -31,6 +33,8 @@ class OpenBlocks {
               const archive::Configuration* configuration, LogNumber log);
   // Takes over what a start found in the log.
   void restore(Instant now, archive::Block block);
+  // The log may lack anything that it was given. Returns the last slot that is unsealed, or -1.
+  Slot forget_log();
 
   // Blocks that hold unsealed items. A shared block never changes: the next write makes a copy.
   [[nodiscard]] std::vector<archive::WindowListing> list(Window from, Window until,
@@ -48,6 +52,7 @@ class OpenBlocks {
 
   [[nodiscard]] LogNumber oldest_log_needed() const;
   [[nodiscard]] std::size_t bytes() const;
+  [[nodiscard]] bool has_room_for_live() const { return bytes() - late_bytes() <= live_bytes_max_; }
   [[nodiscard]] bool has_room_for_late() const;
 
  private:
@@ -84,8 +89,10 @@ class OpenBlocks {
     return rate_.time_of(archive::first_slot_of(window + 1));
   }
   [[nodiscard]] std::size_t late_bytes() const;
+  [[nodiscard]] std::size_t late_bytes_allowed() const;
 
   SlotRate rate_;
+  std::size_t live_bytes_max_;
   std::map<Window, OpenWindow> windows_;
   std::vector<BlockPtr> retired_;  // Sealed, and freed a share at a time.
 };

@@ -237,8 +237,10 @@ void Repair::compare_window(Instant now, Window window,
     const auto concludes = [&](const auto& version) {
       return is_conclusive(shard, version.second, any_holders, damaged);
     };
-    if (!damaged_here && (std::ranges::all_of(holders, is_safe) || std::ranges::any_of(holders, concludes)))
+    if (!damaged_here && (std::ranges::all_of(holders, is_safe) || std::ranges::any_of(holders, concludes))) {
+      settled_.erase({window, shard});
       continue;
+    }
     const Fingerprint compared = archive::fingerprint_of(others);
     const auto settled = settled_.find({window, shard});
     if (settled == settled_.end() || settled->second != compared) difference.shards[shard] = compared;

@@ -31,6 +31,7 @@ class Repair {
   // Whether every sealed item that is saved in this store's shards was on three machines when they last
   // compared.
   [[nodiscard]] bool has_three_copies() const { return three_copies_; }
+  [[nodiscard]] std::size_t lasting_differences() const { return settled_.size(); }
 
  private:
   static constexpr Duration between_passes = 2s;

@@ -7,6 +7,8 @@ namespace {
 
 constexpr int fetches_per_store = 4;
 constexpr std::size_t fetched_bytes_max = 64 << 20;
+// About 8 MB. Further differences are compared again in every pass, which costs time and no safety.
+constexpr std::size_t settled_max = 100'000;
 
 }  // namespace
 
@@ -138,7 +140,7 @@ void Repair::settle_shelved() {
     for (const auto& [shard, compared] : difference.shards) {
       if (difference.missed_blocks) {
         pass.duties[shard].left_work = true;
-      } else {
+      } else if (settled_.size() < settled_max || settled_.contains({difference.window, shard})) {
         settled_[{difference.window, shard}] = compared;
       }
     }

@@ -108,6 +108,7 @@ class Store final : public node::Node {
                           {"caught_up", repair_.is_caught_up()},
                           {"three_copies", repair_.has_three_copies()},
                           {"damaged_blocks", shelf_.damage_standing()},
+                          {"lasting_differences", repair_.lasting_differences()},
                           {"disk_bytes", keeper_.used_bytes()},
                           {"sealed_bytes", shelf_.bytes()},
                           {"room_bytes", keeper_.room_bytes()},

@@ -88,6 +88,24 @@ TEST(Outage, WithTwoStoresNothingIsAcknowledgedAndEstimatorsAreStillFed) {
   region.expect_all_acknowledged(1);
 }
 
+TEST(Outage, WhenFullDisksGetRoomLiveFramesDoNotQueueBehindTheBacklog) {
+  Region region(std::vector(12, Signing::none));
+  for (world::SimulatedHost* store : region.hosts[Role::store]) store->disk().full = true;
+  region.world.run_for(15s);
+  const Slot first = rate.at_or_after(region.world.now());
+  region.world.run_for(800ms);  // An operator's command takes a moment.
+  for (world::SimulatedHost* store : region.hosts[Role::store]) store->disk().full = false;
+  region.world.run_for(3s);
+  for (StationId id = 1; id <= 12; ++id) {
+    const auto& acknowledged = region.station(id).outcomes[Outcome::acknowledged];
+    for (Slot slot = first; slot < first + 120; ++slot) {
+      ASSERT_TRUE(acknowledged.contains(slot)) << slot - first;
+      ASSERT_LT(acknowledged.find(slot)->second, rate.time_of(slot) + 1500ms) << slot - first;
+    }
+  }
+  for (StationId id = 1; id <= 12; ++id) region.expect_all_acknowledged(id);
+}
+
 TEST(Outage, TwoMinutesAreBackfilledBehindLiveFrames) {
   Region region({Signing::none});
   for (int i = 0; i < 3; ++i) region.world.cut(*region.hosts[Role::station][0], region.concentrator(i));

@@ -42,6 +42,17 @@ TEST(Repair, ThreeCopiesReturnAfterTwoStoresAreDestroyedAndTwoMoreLossesLoseNoth
   EXPECT_FALSE(left.completeness.complete());
 }
 
+TEST(Repair, WindowsThatHaveBeenCopiedAreNotRemembered) {
+  Rig rig;
+  flow_and_seal(rig);
+  Rig::destroy(rig.stores[0]);
+  rig.stores[0]->start();
+  ASSERT_TRUE(rig.wait_for("caught_up"));
+  rig.world.run_for(5s);
+  EXPECT_GT(rig.stores[0]->metric_value("meridian_store_repair_bytes_total"), 0);
+  EXPECT_EQ(Rig::status(rig.stores[0])["lasting_differences"], 0);
+}
+
 TEST(Repair, AShortAbsenceMakesNoCopies) {
   Rig rig;
   flow_and_seal(rig);

@@ -1,4 +1,5 @@
 #include "archive/messages.hpp"
+#include "store/open_blocks.hpp"
 #include "store/rig.hpp"
 
 namespace meridian::testing {
@@ -124,6 +125,59 @@ TEST(Saving, AStoreThatIsSlowFrozenOrHalfCutOffIsPassedOver) {
     EXPECT_LT(slowest_since(rig, 0), 100ms) << fault;
     rig.expect_exactly_the_saved();
   }
+}
+
+TEST(Saving, TwoSilentStoresArePassedOverThoughAThirdIsSlow) {
+  Rig rig;
+  rig.flow(1s);
+  Rig::client(*rig.concentrators[0]).replicator.pace_backfill(50);
+  rig.stores[1]->disk().sync_time = 80ms;
+  for (const int store : {0, 2}) rig.stores[store]->disk().sync_time = 10s;
+  rig.flow(4s);
+  ASSERT_TRUE(rig.wait_all_saved(60s));
+  EXPECT_LT(slowest_since(rig, 0), 1s);
+}
+
+TEST(Saving, BackfillInMemoryNeverStopsLiveFrames) {
+  const SlotRate rate;
+  const Slot slot = archive::first_slot_of(1000);
+  const Instant now = rate.time_of(slot);
+  const Bytes body(1000);
+  store::OpenBlocks open(rate, 100'000);
+  const auto add = [&](Slot at, archive::Stream stream) {
+    open.insert(now, stream, {at, 0, body}, nullptr, 1);
+  };
+  for (archive::Stream stream = 0; open.has_room_for_late(); ++stream) add(slot - 5000, stream);
+  EXPECT_LT(open.bytes(), 102'000U);
+  archive::Stream live = 0;
+  for (; open.has_room_for_live(); ++live) add(slot, live);
+  EXPECT_GT(live, 95U);
+  EXPECT_EQ(open.next_due(now), archive::window_of(slot - 5000));
+}
+
+// Their configurations were in the part of the log that failed.
+TEST(Saving, FramesTakenAfterAFailedWriteAndBeforeTheSealingSurviveAPowerCut) {
+  Rig rig;
+  for (const int store : {3, 4}) rig.stores[store]->kill();
+  rig.world.run_for(
+      rig.site->settings.rate.time_of(archive::first_slot_of(archive::window_of(rig.slot_now()) + 1)) -
+      rig.world.now());
+  // Sealing fails at this one's window, and never comes to the next.
+  ASSERT_EQ(rig.save(0, rig.station(3).frame(rig.slot_now() - 2)), Outcome::saved);
+  for (SimulatedHost* store : rig.stores) store->disk().full = true;
+  rig.offer(0, rig.station(3).frame(rig.slot_now() + 1));
+  rig.world.run_for(300ms);
+  for (SimulatedHost* store : rig.stores) store->disk().full = false;
+  rig.world.run_for(450ms);
+  const archive::Ticket later = rig.offer(1, rig.station(3).frame(rig.slot_now()));
+  rig.world.run_for(100ms);
+  ASSERT_EQ(rig.offered[later].outcome, Outcome::saved);
+  EXPECT_FALSE(rig.offered[1].outcome);
+  for (SimulatedHost* store : rig.stores) store->cut_power();
+  for (SimulatedHost* store : rig.stores) store->start();
+  ASSERT_TRUE(rig.wait_for("caught_up"));
+  ASSERT_TRUE(rig.wait_all_saved());
+  rig.expect_exactly_the_saved();
 }
 
 TEST(Saving, ACopyOfAFrameWhoseSyncFailedIsNotTakenForSaved) {
