@@ -70,7 +70,6 @@ class StandIn final : public node::Node {
     int path = 0;
     simulation::Framer framer;
     std::optional<frames::Prover> prover;
-    frames::ChainLink last_link{};
   };
 
   struct Travelling {
@@ -85,8 +84,10 @@ class StandIn final : public node::Node {
       world_.report(moment, station.index, report_);
       const frames::StationConfiguration& configuration = station.framer.configuration();
       const ByteView frame = station.framer.frame(report_);
-      const Bytes proof =
-          station.prover ? station.prover->prove_next(configuration, frame, station.last_link) : Bytes{};
+      // A station's two paths are played by two processes, and must carry the same proof, or replicas check
+      // both. So no frame is linked to the one before.
+      frames::ChainLink link{};
+      const Bytes proof = station.prover ? station.prover->prove_next(configuration, frame, link) : Bytes{};
       const Instant arrival = world_.rate().time_of(slot) + world_.delay(station.index, station.path, slot);
       wire::append(travelling_.emplace_back(Travelling{slot, arrival}).record,
                    {configuration.station, slot, configuration.tag, 0, frame, proof});

@@ -34,7 +34,7 @@ void Feed::on_wanted(Instant now, NodeId estimator, wire::FeedWanted wanted) {
   Replica& replica = found->second;
   replica.last_heard = now;
   const wire::FeedWanted before = std::exchange(replica.wanted, wanted);
-  if (before.turns == wanted.turns) return;
+  if (before == wanted) return;
   for (int turn = 0; turn < wire::feed_turns; ++turn) {
     if (before.wants(turn)) replica.wanted_through[turn] = rate_.at_or_before(now);
   }
@@ -66,6 +66,7 @@ void Feed::add(Instant now, const wire::FrameRecord& record, bool on_time) {
   for (auto& [estimator, replica] : replicas_) {
     if (!replica.wanted.wants(record.slot)) continue;
     Writer(replica.live).raw(ByteView(recent.records).subspan(start));
+    replica.awaits_live |= !replica.wanted.only_keeps(record.slot);
     // The replica has been told not to wait for this slot, and closes it any moment now.
     if (on_time && record.slot <= replica.told_complete && !std::exchange(replica.urgent, true))
       host_.wake_by(now);
@@ -97,14 +98,16 @@ void Feed::set_stations(std::vector<wire::FeedStation> stations) {
 void Feed::send_due(Instant now, Slot complete_through, bool flush) {
   complete_through_ = complete_through;
   // The clock can step back, and nothing may wait for it to catch up.
-  const auto waited = [&](Instant since, Duration span) { return now < since || now >= since + span; };
+  const auto waited = [&](Instant since, Duration span) { return now < since || now - since >= span; };
   for (auto& [estimator, replica] : replicas_) {
     bool completes_a_turn = false;
     for (Slot slot = std::max(replica.told_complete, complete_through - wire::feed_turns);
          slot < complete_through;) {
       completes_a_turn |= replica.wanted.wants(++slot);
     }
-    if (std::exchange(replica.urgent, false) || completes_a_turn || (flush && !replica.live.empty()) ||
+    const bool flushes = flush && replica.awaits_live && waited(replica.flushed, replica.wanted.batch_gap);
+    if (flushes) replica.flushed = now;
+    if (std::exchange(replica.urgent, false) || completes_a_turn || flushes ||
         waited(replica.last_sent, wire::feed_heartbeat * 4 / 5)) {
       send(now, estimator, replica, replica.live);
     }
@@ -121,6 +124,7 @@ void Feed::send(Instant now, NodeId estimator, Replica& replica, Bytes& records)
   Writer{message_}(wire::FeedBatch::kind, wire::FeedBatch{complete_through_, replica.wanted.turns, records});
   host_.send(peer_of(estimator), ByteView(message_));
   records.clear();
+  replica.awaits_live = false;
   replica.last_sent = now;
   replica.told_complete = complete_through_;
 }

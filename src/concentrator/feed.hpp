@@ -23,8 +23,8 @@ class Feed {
   // `on_time`: it may have come by t + W.
   void add(Instant now, const wire::FrameRecord& record, bool on_time);
   void set_stations(std::vector<wire::FeedStation> stations);
-  // Sends to the replicas whose slot has become complete, and with `flush` to all that have frames waiting.
-  // Call it every few milliseconds.
+  // Sends to the replicas whose slot has become complete, and with `flush` to all that would read the frames
+  // so far. Call it every few milliseconds.
   void send_due(Instant now, Slot complete_through, bool flush);
 
   [[nodiscard]] std::size_t replicas_reached(Instant now) const;
@@ -34,9 +34,10 @@ class Feed {
     wire::FeedWanted wanted;
     // By turn. Only an estimate's author corrects it, so it needs late frames after it has given up the turn.
     std::array<Slot, wire::feed_turns> wanted_through{};
-    Bytes live, late;  // Records that wait to be sent.
+    Bytes live, late;          // Records that wait to be sent.
+    bool awaits_live = false;  // It would read some of them at once.
     bool urgent = false;
-    Instant late_sent, last_sent, last_heard;
+    Instant flushed, late_sent, last_sent, last_heard;
     Slot told_complete = 0;
   };
 

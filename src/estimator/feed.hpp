@@ -3,7 +3,7 @@
 #include <unordered_map>
 
 #include "estimator/allowance.hpp"
-#include "frames/decoder.hpp"
+#include "estimator/slot_readings.hpp"
 #include "wire/frame_feed.hpp"
 
 namespace meridian::estimator {
@@ -36,8 +36,8 @@ class Feed {
   // Null if the configuration is unknown, or if the station doesn't list this concentrator in `model`.
   // Valid until the next call.
   const Route* route(StationId station, wire::ConfigTag tag, const grid::ModelPtr& model);
-  // Starts loading the decoders for these records, so that their cache misses overlap.
-  void prefetch(ByteView records, const grid::Model& model);
+  // Starts loading all that these records will touch, so that their cache misses overlap.
+  void prefetch(std::span<const wire::FrameRecord> records, const SlotReadings& readings);
   // Makes up to `count` routes for a model that will soon be needed. False once all are made.
   bool make_routes(const grid::ModelPtr& model, int count);
 

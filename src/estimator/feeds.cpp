@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "agreement/timing.hpp"
+
 namespace meridian::estimator {
 namespace {
 
@@ -13,7 +15,9 @@ constexpr Duration round_trip_max = 1s;  // A slower link is dropped.
 // An estimate is usable with 99% of the measurements that came in time. Half of that slack may go here.
 constexpr double channels_in_doubt_max = 0.005;
 // Repeats tell a concentrator that it is heard. Without them it sends its stations elsewhere.
-constexpr Duration wanted_repeat_interval = 100ms;
+constexpr int wanted_repeat_ticks = 100ms / agreement::heartbeat_interval;
+// What a replica allows for each batch, reading it included. It sets how often they may come.
+constexpr Duration batch_cost = 20us;
 // Each takes some microseconds. All of them are made within the three seconds' notice of a model change.
 constexpr int routes_per_tick = 200;
 
@@ -85,7 +89,8 @@ void Feeds::set_wanted(wire::FeedWanted wanted) {
   for (int turn = 0; turn < wire::feed_turns; ++turn) {
     if (wanted_.wants(turn)) last_wanted_at_[turn] = watch_.steady();
   }
-  if (wanted.turns == wanted_.turns) return;
+  wanted.batch_gap = std::chrono::floor<std::chrono::milliseconds>(batch_cost * std::ssize(feeds_));
+  if (wanted == wanted_) return;
   wanted_ = wanted;
   for (const auto& [id, feed] : feeds_) host_.send(peer_of(id), wanted_);
 }
@@ -161,11 +166,10 @@ void Feeds::arrange_cover() {
 
 void Feeds::on_tick(Slot present) {
   arrange_cover();
-  if (watch_.since(wanted_repeated_at_) >= wanted_repeat_interval) {
-    wanted_repeated_at_ = watch_.steady();
-    for (const auto& [id, feed] : feeds_) {
-      if (is_live(feed)) host_.send(peer_of(id), wanted_);
-    }
+  // A share at each tick, as hundreds at once would hold up a slot.
+  repeat_phase_ = (repeat_phase_ + 1) % wanted_repeat_ticks;
+  for (const auto& [id, feed] : feeds_) {
+    if (id % wanted_repeat_ticks == repeat_phase_ && is_live(feed)) host_.send(peer_of(id), wanted_);
   }
   const auto next = std::ranges::upper_bound(site_->models, present, {}, &site::ModelVersion::from_slot);
   if (next == site_->models.end()) return;

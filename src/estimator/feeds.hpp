@@ -51,7 +51,7 @@ class Feeds {
   std::map<NodeId, int> stations_listed_;
   wire::FeedWanted wanted_;
   std::array<Duration, wire::feed_turns> last_wanted_at_{};
-  Duration wanted_repeated_at_{};
+  int repeat_phase_ = 0;
   frames::Cover cover_;
   std::set<NodeId> covering_;  // The live feeds whose present stations `cover_` has been told.
 };

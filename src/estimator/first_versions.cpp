@@ -18,6 +18,8 @@ constexpr Duration proposer_slack = 3ms;
 // For a proposer that is still heard. What is saved up lasts until a slow one has given up its turns; the
 // limit keeps an overloaded cluster from doing all its work twice.
 constexpr double stand_ins_per_second = 2;
+// From a slot's last frame to its value. It is over a third of a replica's time at 60 frames/s.
+constexpr Duration heavy_work = 30ms;
 
 // A running mean that one stall can't throw far.
 void follow(Duration& typical, Duration sample) {
@@ -70,10 +72,32 @@ bool FirstVersions::afford_standing_in() {
   return true;
 }
 
+// One slow replica is not enough: the others would stand in for it.
+bool FirstVersions::turns_are_heavy() const {
+  const Duration usual = member_.peers().usual_age();
+  return typical_work_ >= heavy_work && (usual == 0us || usual >= settings_.wait + heavy_work);
+}
+
+// Replicas whose turns take much of their time would be late with all of them if they took on more. So each
+// reads one slot at a time, and leaves unread those that it couldn't deliver by the deadline.
+bool FirstVersions::has_room_for(Slot slot) const {
+  if (!turns_are_heavy()) return true;
+  // Agreement and delivery grow with the estimate as the work does, and get as long again.
+  const Duration latest_start =
+      std::max(settings_.wait + settings_.hop, settings_.deadline - 2 * typical_work_);
+  const auto awaits_its_solve = [](const auto& entry) {
+    const OpenSlot& open = entry.second;
+    return open.readings && open.frames_in_at && open.solved_version == 0 && open.decided.version == 0;
+  };
+  return member_.now() <= settings_.rate.time_of(slot) + latest_start &&
+         std::none_of(slots_.upper_bound(member_.slot_at(-settings_.deadline)), slots_.end(),
+                      awaits_its_solve);
+}
+
 bool FirstVersions::joins_as_third(Slot slot) {
   const Instant due = settings_.rate.time_of(slot) + settings_.wait + settings_.hop + third_holder_delay;
   if (slot > joined_as_third_ && member_.now() >= std::max(due, overdue_by_others(slot)) &&
-      afford_standing_in()) {
+      has_room_for(slot) && afford_standing_in()) {
     joined_as_third_ = slot;
     return true;
   }
@@ -89,14 +113,18 @@ void FirstVersions::on_tick() {
     const int place = rank(slot);
     const bool holder = place < holders || (place == holders && joins_as_third(slot));
     if (holder) wanted_until_[slot % wire::feed_turns] = steady + wanting_linger;
+    if (place == 0) proposing_until_[slot % wire::feed_turns] = steady + wanting_linger;
     if (!holder || slot > last_opened) continue;
     OpenSlot& open = intake_.open(slot);
     if (place > 0) continue;
     member_.voter().prepare({slot, 1});
-    intake_.read(slot, open);
+    if (has_room_for(slot)) intake_.read(slot, open);
   }
   wire::FeedWanted wanted;
-  for (int turn = 0; turn < wire::feed_turns; ++turn) wanted.turns |= (wanted_until_[turn] > steady) << turn;
+  for (int turn = 0; turn < wire::feed_turns; ++turn) {
+    wanted.turns |= (wanted_until_[turn] > steady) << turn;
+    wanted.only_kept |= (proposing_until_[turn] <= steady) << turn;
+  }
   feeds_.set_wanted(wanted);
   advance();
 }
@@ -109,12 +137,14 @@ void FirstVersions::advance() {
     if (slot > present) return member_.wake_by(settings_.rate.time_of(slot) + settings_.wait + settings_.hop);
     intake_.try_to_close(slot, open);
     if (open.solved_version > 0 || member_.voter().is_proposed({slot, 1})) continue;
+    if (!open.readings && !open.frames_in_at && rank(slot) == 0 && has_room_for(slot))
+      intake_.read(slot, open);
     if (!open.closed_at && intake_.attendance(open) > open.solved_ahead && rank(slot) == 0) solve_ahead(open);
     if (!open.frames_in_at) continue;
     const int place = rank(slot);
     if (place > holders || (place > 0 && !is_overdue(slot, open))) continue;
     if (!open.readings) {
-      if (place > 0 && !afford_standing_in()) continue;
+      if (!has_room_for(slot) || (place > 0 && !afford_standing_in())) continue;
       intake_.read(slot, open);
       intake_.try_to_close(slot, open);
     }
@@ -142,7 +172,8 @@ void FirstVersions::on_solved(Instant now, agreement::Key key, const agreement::
     const int place = rank(key.slot);
     member_.voter().offer(key, value, std::max(place - 1, 0));
     found->second.solved_at = member_.now();
-    if (place == 0) follow(typical_work_, member_.now() - *found->second.frames_in_at);
+    if (place == 0)
+      follow(typical_work_, member_.now() - std::max(*found->second.frames_in_at, found->second.read_at));
   }
   const Duration took = member_.watch().since(solve_began_at_);
   follow(typical_solve_, took);

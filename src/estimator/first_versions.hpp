@@ -25,6 +25,8 @@ class FirstVersions {
   [[nodiscard]] int rank(Slot slot) const;
   [[nodiscard]] Instant overdue_by_others(Slot slot) const;
   bool afford_standing_in();
+  [[nodiscard]] bool turns_are_heavy() const;
+  [[nodiscard]] bool has_room_for(Slot slot) const;
   bool joins_as_third(Slot slot);
   [[nodiscard]] bool is_overdue(Slot slot, const OpenSlot& open) const;
   void solve_ahead(OpenSlot& open);
@@ -42,7 +44,7 @@ class FirstVersions {
   Duration solve_began_at_{};
   Duration typical_solve_{};
   Duration typical_work_{};  // From the last frame to the value, on our own turns.
-  std::array<Duration, wire::feed_turns> wanted_until_{};
+  std::array<Duration, wire::feed_turns> wanted_until_{}, proposing_until_{};
 
   StageTime frames_time_;
   StageTime proofs_time_;

@@ -1,6 +1,7 @@
 #include "estimator/intake.hpp"
 
 #include <algorithm>
+#include <thread>
 
 namespace meridian::estimator {
 namespace {
@@ -27,11 +28,12 @@ std::size_t unread_bytes_max(const grid::Model& model) {
 }
 
 // A thread verifies about sixteen signatures a millisecond. Mostly one is enough; the rest serve a backup
-// that must do a whole slot at once.
+// that must do a whole slot at once. One core is left for the node's thread and the network.
 int proof_threads(const site::Site& site) {
   const auto& stations = site.models.back().model->stations;
   const auto count = std::ranges::count(stations, grid::Signing::ed25519, &grid::Station::signing);
-  return std::clamp(static_cast<int>(count / 64), 1, 16);
+  const int cores = static_cast<int>(std::thread::hardware_concurrency());
+  return std::clamp(std::min(static_cast<int>(count / 64), cores - 1), 1, 16);
 }
 
 node::Metric& frame_counter(node::Host& host, const std::string& fate) {
@@ -170,6 +172,7 @@ bool Intake::on_batch(NodeId via, Feed& feed, const wire::FeedBatch& batch) {
 void Intake::read(Slot slot, OpenSlot& open) {
   if (open.readings) return;
   slots_read_ += 1;
+  open.read_at = member_.now();
   open.readings.emplace(open.model, slot, site_->settings.rate);
   for (const OpenSlot::Unread& unread : std::exchange(open.unread, {})) {
     if (Feed* feed = feeds_.find(unread.via)) take_frames(unread.via, *feed, unread.records, open);
@@ -182,9 +185,10 @@ void Intake::read(Slot slot, OpenSlot& open) {
 
 void Intake::take_frames(NodeId via, Feed& feed, ByteView records, OpenSlot& open) {
   SlotReadings& readings = *open.readings;
-  feed.prefetch(records, *open.model);
-  for (Reader reader(records); !reader.done();) {
-    wire::FrameRecord record = wire::read_frame_record(reader);
+  run_.clear();
+  for (Reader reader(records); !reader.done();) run_.push_back(wire::read_frame_record(reader));
+  feed.prefetch(run_, readings);
+  for (wire::FrameRecord& record : run_) {
     const Route* route = feed.route(record.station, record.config, open.model);
     if (route && route->signing == grid::Signing::none) {
       record.proof = {};

@@ -48,6 +48,7 @@ class Intake {
   // How many stations were absent at t + W + hop, in the slots that we last read.
   std::array<int, 12> absences_{}, signed_absences_{};
   std::size_t absences_noted_ = 0;
+  std::vector<wire::FrameRecord> run_;  // Scratch space for take_frames.
   Fingerprinter fingerprinter_;
   std::shared_ptr<const frames::Verifier> verifier_;
   ProofChecker live_proofs_;

@@ -66,6 +66,7 @@ struct OpenSlot {
   std::vector<int> records_by_concentrator;  // By NodeId.
 
   std::optional<SlotReadings> readings;
+  Instant read_at;
   ProofsTried proofs;
 
   Instant held_open_until;              // Frames were found to be held up; no need to look again before this.

@@ -4,7 +4,9 @@ namespace meridian::estimator {
 namespace {
 
 constexpr std::size_t job_frames_min = 8;
-constexpr std::size_t job_frames_max = 48;
+constexpr std::size_t job_frames_max = 24;
+// Full jobs wait at the worker, so that its threads go on while the node's own is busy with its sockets.
+constexpr int jobs_per_thread_max = 16;
 // Seconds of honest traffic at the largest size.
 constexpr std::size_t queued_bytes_max = 32 << 20;
 
@@ -37,8 +39,9 @@ bool ProofChecker::has_full_job() const { return queue_.size() >= job_frames_max
 
 void ProofChecker::dispatch(bool hurry) {
   hurried_ = (hurried_ || hurry) && !queue_.empty();
-  while (jobs_ < threads_ && queue_.size() >= (hurried_ ? 1 : job_frames_min)) {
-    const std::size_t share = hurried_ ? queue_.size() / (threads_ - jobs_) : queue_.size();
+  while (jobs_ < threads_ ? queue_.size() >= (hurried_ ? 1 : job_frames_min)
+                          : has_full_job() && jobs_ < jobs_per_thread_max * threads_) {
+    const std::size_t share = queue_.size() / (hurried_ ? std::max(threads_ - jobs_, 1) : 1);
     const std::size_t size =
         std::min(queue_.size(), std::clamp(share, hurried_ ? 2 : job_frames_min, job_frames_max));
     auto frames = std::make_shared<std::vector<Unproven>>();

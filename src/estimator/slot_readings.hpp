@@ -45,6 +45,18 @@ class SlotReadings {
   // Says why a station has no frame, unless it has one or a reason already.
   void explain_absence(grid::StationIndex station, estimation::Reason reason);
 
+  // They start to fetch what add() will touch: for any frame, and then for a station's first.
+  void prefetch_station(grid::StationIndex station) const {
+    frames::prefetch_object(copies_[station]);
+    frames::prefetch_object(input_->readings.stations[station]);
+  }
+  void prefetch_values(grid::StationIndex station) const {
+    const Copies& spec = copies_[station];
+    frames::prefetch_bytes(input_->readings.values_pu.data() + spec.first_channel,
+                           spec.channel_count * sizeof(Complex));
+    frames::prefetch_object(input_->frequencies[station]);
+  }
+
   [[nodiscard]] bool has_frame(grid::StationIndex station) const { return copies_[station].present; }
   [[nodiscard]] bool has_usable_frame(grid::StationIndex station) const {
     return !input_->readings.stations[station].unusable;
