@@ -60,9 +60,9 @@ class Baseline {
 
   const Layout* layout_;
   Team* team_;
-  std::vector<Tie> ties_;         // By bus.
-  std::vector<Mean> means_;       // By bus.
-  std::vector<Angle> angles_;     // By channel.
+  Stream<Tie> ties_;         // By bus.
+  Stream<Mean> means_;       // By bus.
+  Stream<Angle> angles_;     // By channel.
   std::vector<Instant> used_at_;  // By station.
   std::vector<BusIndex> drifted_;
   Instant now_ = Instant::min();

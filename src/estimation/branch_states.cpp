@@ -6,42 +6,13 @@
 #include "estimation/limits.hpp"
 
 namespace meridian::estimation {
-namespace {
-
-// How far a current is from nothing, and from the charging of a line that is open at its far end, as scores.
-double score_from_nothing(const Meter& meter, Complex current) {
-  return std::norm(current) / meter.variance_of(current);
-}
-double score_from_charging(const Layout& layout, const Meter& meter, Complex current, Complex voltage) {
-  return std::norm(current - layout.end_model(meter).when_far_open * voltage) /
-         (meter.variance_of(current) +
-          square(charging_error) * layout.branches[meter.branch].charging_squared);
-}
-
-bool looks_open(const Layout& layout, const Selection& selection, std::span<const Complex> values_pu,
-                ChannelIndex channel) {
-  const Complex current = values_pu[channel];
-  if (std::norm(current) > layout.idle_limits[channel]) return false;
-  const Meter& meter = layout.meters[channel];
-  if (score_from_nothing(meter, current) <= alarm_score) return true;
-  if (meter.voltage < 0 || !selection.in_use(meter.voltage)) return true;
-  return score_from_charging(layout, meter, current, values_pu[meter.voltage]) <= alarm_score;
-}
-
-}  // namespace
-
-bool clearly_flows(const Layout& layout, ChannelIndex channel, Complex current, Complex voltage) {
-  const Meter& meter = layout.meters[channel];
-  return std::min(score_from_nothing(meter, current), score_from_charging(layout, meter, current, voltage)) >
-         4 * alarm_score;
-}
 
 bool lacks_charging(const Layout& layout, const Selection& selection, std::span<const Complex> values_pu,
                     BranchIndex branch) {
   return std::ranges::any_of(layout.currents_on[branch], [&](ChannelIndex channel) {
     const Meter& meter = layout.meters[channel];
     return meter.voltage >= 0 && selection.in_use(channel) && selection.in_use(meter.voltage) &&
-           score_from_charging(layout, meter, values_pu[channel], values_pu[meter.voltage]) > alarm_score;
+           layout.idle_models[channel].score_from_charging(values_pu[channel], values_pu[meter.voltage]) > alarm_score;
   });
 }
 

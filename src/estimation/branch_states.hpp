@@ -1,5 +1,6 @@
 #pragma once
 
+#include "estimation/limits.hpp"
 #include "estimation/readings.hpp"
 #include "estimation/selection.hpp"
 
@@ -15,8 +16,21 @@ enum class Flow : std::uint8_t {
 Flow flow_on(const Layout& layout, const Selection& selection, std::span<const Complex> values_pu,
              BranchIndex branch);
 
+// The same question of one current. If that is in use and doesn't look open, its branch is `flowing`.
+inline bool looks_open(const Layout& layout, const Selection& selection, std::span<const Complex> values_pu,
+                       ChannelIndex channel) {
+  const Complex current = values_pu[channel];
+  if (std::norm(current) > layout.idle_limits[channel]) return false;
+  const IdleModel& idle = layout.idle_models[channel];
+  return idle.score_from_nothing(current) <= alarm_score || idle.voltage < 0 ||
+         !selection.in_use(idle.voltage) || idle.score_from_charging(current, values_pu[idle.voltage]) <= alarm_score;
+}
+
 // The current is twice as far from an open line's as noise can take it.
-bool clearly_flows(const Layout& layout, ChannelIndex channel, Complex current, Complex voltage);
+inline bool clearly_flows(const Layout& layout, ChannelIndex channel, Complex current, Complex voltage) {
+  const IdleModel& idle = layout.idle_models[channel];
+  return std::min(idle.score_from_nothing(current), idle.score_from_charging(current, voltage)) > 4 * alarm_score;
+}
 
 // For a branch that reads like an open one: a measured end doesn't even feed its charging.
 bool lacks_charging(const Layout& layout, const Selection& selection, std::span<const Complex> values_pu,

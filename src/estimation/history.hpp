@@ -27,8 +27,8 @@ class History {
   const Layout& layout_;
   Instant latest_ = Instant::min();
 
-  std::vector<Complex> last_values_pu_;  // By channel.
-  std::vector<Instant> last_change_;
+  Stream<Complex> last_values_pu_;  // By channel.
+  Stream<Instant> last_change_;
   std::vector<ChannelIndex> frozen_;
 
   Quarantine rows_, open_branches_, doubtful_branches_;

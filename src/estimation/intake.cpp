@@ -94,7 +94,7 @@ void Intake::take(const Readings& readings, Selection& selection) {
   MERIDIAN_CHECK(readings.values_pu.size() == layout_.meters.size() &&
                  readings.stations.size() == sole_paths_.size() &&
                  readings.breakers.size() == layout_.model->breakers.size());
-  values_pu_ = readings.values_pu;
+  values_pu_.assign(readings.values_pu.begin(), readings.values_pu.end());
   bits_ = readings.breakers;
   notes_.clear();
   taken_ = {readings.time, !readings.rivals.empty(), readings.stations, readings.breakers, readings.remarks};

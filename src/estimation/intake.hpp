@@ -39,12 +39,12 @@ class Intake {
 
   const Layout& layout_;
   double model_error_;
-  std::vector<float> limits_squared_;  // By channel.
+  Stream<float> limits_squared_;  // By channel.
   Lists breakers_of_;                  // By station.
   Weights weights_;                    // These two are for asking neighbours.
   solver::Problem problem_;
 
-  std::vector<Complex> values_pu_;
+  Stream<Complex> values_pu_;
   std::vector<BreakerReading> bits_;
   std::vector<NodeId> sole_paths_;
   std::vector<Finding> notes_;

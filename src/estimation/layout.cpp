@@ -44,6 +44,8 @@ void describe_branches(Layout& layout) {
   const grid::Network& network = layout.model->network;
 
   Nested neighbours(network.buses.size());
+  layout.branches.reserve(network.branches.size());
+  layout.end_models.reserve(2 * network.branches.size());
   for (const grid::Branch& branch : network.branches) {
     const grid::BranchAdmittance y = grid::admittance_of(branch);
     const EndModel from = end_model_of(y.ff, y.ft, y.tt, y.tf);
@@ -87,11 +89,23 @@ float idle_limit_of(const Layout& layout, const Meter& meter) {
   return static_cast<float>(2 * (charging + alarm_score * meter.variance_fixed) / (1 - own_share));
 }
 
+IdleModel idle_model_of(const Layout& layout, const Meter& meter) {
+  if (!meter.is_current()) return {};
+  return {layout.end_model(meter).when_far_open, meter.variance_fixed, meter.variance_relative,
+          square(charging_error) * layout.branches[meter.branch].charging_squared, meter.voltage};
+}
+
+Complex usual_power_of(const Layout& layout, const Meter& meter) {
+  if (!meter.is_current() || layout.usual_voltages_pu.empty()) return 0;
+  return layout.usual_voltages_pu[meter.bus] * std::conj(layout.usual_current(meter));
+}
+
 void describe_channels(Layout& layout) {
   const grid::Model& model = *layout.model;
   Nested currents(model.network.branches.size());
   Nested viewers(layout.bus_count);
   Nested touching(layout.bus_count);
+  layout.meters.reserve(layout.channel_count);
   for (ChannelIndex index = 0; index < layout.channel_count; ++index) {
     const grid::Channel& channel = model.channels[index];
     Meter meter{.station = channel.station,
@@ -128,10 +142,14 @@ void describe_channels(Layout& layout) {
     }
     if (meter.voltage >= 0) viewers[meter.seen_bus].push_back(index);
   }
-  for (const Meter& meter : layout.meters) {
-    layout.sights.push_back(sight_of(layout, meter));
-    layout.idle_limits.push_back(idle_limit_of(layout, meter));
-  }
+  const auto tabulate = [&](auto& table, const auto& entry_of) {
+    table.reserve(layout.channel_count);
+    for (const Meter& meter : layout.meters) table.push_back(entry_of(layout, meter));
+  };
+  tabulate(layout.sights, sight_of);
+  tabulate(layout.idle_limits, idle_limit_of);
+  tabulate(layout.idle_models, idle_model_of);
+  tabulate(layout.usual_powers_pu, usual_power_of);
   layout.first_channels.push_back(0);
   for (const grid::Station& station : model.stations)
     layout.first_channels.push_back(layout.first_channels.back() + station.channel_count);
@@ -143,6 +161,10 @@ void describe_channels(Layout& layout) {
 }  // namespace
 
 Lists::Lists(const Nested& lists) {
+  std::size_t size = 0;
+  for (const auto& list : lists) size += list.size();
+  first_.reserve(lists.size() + 1);
+  items_.reserve(size);
   for (const auto& list : lists) {
     items_.insert(items_.end(), list.begin(), list.end());
     first_.push_back(static_cast<std::int32_t>(items_.size()));

@@ -6,6 +6,7 @@
 
 #include "grid/model.hpp"
 #include "grid/topology.hpp"
+#include "solver/memory.hpp"
 #include "solver/rows.hpp"
 
 namespace meridian::estimation {
@@ -16,6 +17,7 @@ using grid::ChannelIndex;
 using grid::StationIndex;
 using solver::Flags;
 using solver::RowIndex;
+using solver::Stream;
 
 // For each key from 0, a list of indices.
 class Lists {
@@ -28,8 +30,8 @@ class Lists {
   }
 
  private:
-  std::vector<std::int32_t> first_{0};
-  std::vector<std::int32_t> items_;
+  Stream<std::int32_t> first_{0};
+  Stream<std::int32_t> items_;
 };
 
 // A channel as the checks need it, without the strings of grid::Channel.
@@ -67,6 +69,25 @@ struct Sight {
   ChannelIndex voltage = 0;
 };
 
+// All that it takes to tell a current from an open line's, in one place.
+struct IdleModel {
+  Complex when_far_open;
+  double variance_fixed = 0;
+  double variance_relative = 0;
+  double charging_variance = 0;
+  ChannelIndex voltage = -1;
+
+  // How far a current is from nothing, and from the charging of a line that is open at its far end, as
+  // scores.
+  [[nodiscard]] double score_from_nothing(Complex current) const {
+    return std::norm(current) / (variance_fixed + variance_relative * std::norm(current));
+  }
+  [[nodiscard]] double score_from_charging(Complex current, Complex voltage_pu) const {
+    return std::norm(current - when_far_open * voltage_pu) /
+           (variance_fixed + variance_relative * std::norm(current) + charging_variance);
+  }
+};
+
 struct BranchModel {
   BusIndex from = 0;
   BusIndex to = 0;
@@ -88,13 +109,15 @@ struct Layout {
   ChannelIndex channel_count;
 
   std::vector<Complex> usual_voltages_pu;  // By bus: the case's. Empty unless they solve its power flow.
-  std::vector<Meter> meters;               // By channel.
+  Stream<Meter> meters;               // By channel.
   std::vector<ChannelIndex> signed_channels;
-  std::vector<Sight> sights;  // By channel.
-  std::vector<float>
+  Stream<Sight> sights;  // By channel.
+  Stream<float>
       idle_limits;  // By channel: no |z|² above this is an open line's. Negative for a voltage.
-  std::vector<BranchModel> branches;         // By branch.
-  std::vector<EndModel> end_models;          // Two for each branch.
+  Stream<IdleModel> idle_models;  // By channel.
+  Stream<Complex> usual_powers_pu;  // By channel: V·conj(I) of a current in the case, if that is solved.
+  Stream<BranchModel> branches;         // By branch.
+  Stream<EndModel> end_models;          // Two for each branch.
   Lists currents_on;                         // By branch: channels at either end.
   Lists viewers_of;                          // By bus: channels whose seen_bus it is, voltages first.
   Lists channels_touching;                   // By bus: channels whose equation has it.

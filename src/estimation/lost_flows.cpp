@@ -53,12 +53,12 @@ void LostFlows::find(std::span<const Complex> values_pu, const Selection& delive
   std::vector<ChannelIndex> idle;
   gather(team_, layout_.channel_count, 4096, idle,
          [&](ChannelIndex channel, std::vector<ChannelIndex>& found) {
-           if (std::norm(values_pu[channel]) <= layout_.idle_limits[channel] && flows_[channel].carried)
+           if (flows_[channel].carried && delivered.in_use(channel) && looks_open(layout_, delivered, values_pu, channel))
              found.push_back(channel);
          });
   for (const ChannelIndex channel : idle) {
     const BranchIndex branch = layout_.meters[channel].branch;
-    if (!delivered.in_use(channel) || flow_on(layout_, delivered, values_pu, branch) != Flow::like_open)
+    if (flow_on(layout_, delivered, values_pu, branch) != Flow::like_open)
       continue;
     if (!flows_[channel].lost && is_incidental(channel, values_pu, delivered)) {
       incidental_.push_back(channel);
@@ -84,11 +84,11 @@ void LostFlows::remember(Instant time, std::span<const Complex> values_pu, const
     bool flows = true;
     flow.lost = false;
     if (squared <= 4 * layout_.idle_limits[channel]) {
-      const Meter& meter = layout_.meters[channel];
-      flow.lost = flow_on(layout_, delivered, values_pu, meter.branch) == Flow::like_open;
+      flow.lost = looks_open(layout_, delivered, values_pu, channel) && flow_on(layout_, delivered, values_pu, layout_.meters[channel].branch) == Flow::like_open;
       if (flow.lost && flow.carried) continue;
-      flows = !flow.lost && meter.voltage >= 0 && delivered.in_use(meter.voltage) &&
-              clearly_flows(layout_, channel, values_pu[channel], values_pu[meter.voltage]);
+      const ChannelIndex voltage = layout_.idle_models[channel].voltage;
+      flows = !flow.lost && voltage >= 0 && delivered.in_use(voltage) &&
+              clearly_flows(layout_, channel, values_pu[channel], values_pu[voltage]);
     }
     flow.usual_squared += share * (squared - flow.usual_squared);
     flow.carried = flows && !flow.usually_idle && squared > steady_share_squared * flow.usual_squared;

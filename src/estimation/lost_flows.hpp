@@ -37,7 +37,7 @@ class LostFlows {
 
   const Layout& layout_;
   Team& team_;
-  std::vector<Memory> flows_;  // By channel.
+  Stream<Memory> flows_;  // By channel.
   Instant last_ = Instant::min();
   std::vector<BranchIndex> lost_;  // In increasing order.
   std::vector<ChannelIndex> incidental_;

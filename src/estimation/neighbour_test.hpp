@@ -69,11 +69,11 @@ class NeighbourTest {
   const Layout& layout_;
   Team& team_;
   std::vector<ChannelIndex> voltages_;  // By unit.
-  std::vector<std::int32_t> unit_of_;   // By channel.
+  Stream<std::int32_t> unit_of_;   // By channel.
   Flags signed_units_;
-  std::vector<View> views_;  // By channel.
-  std::vector<Pair> pairs_;
-  std::vector<float> tying_variances_;  // By pair: the most that lets its agreement tie two units.
+  Stream<View> views_;  // By channel.
+  Stream<Pair> pairs_;
+  Stream<float> tying_variances_;  // By pair: the most that lets its agreement tie two units.
   std::vector<Pair> agreements_;
   std::vector<Pair> conflicts_;
   std::vector<Pair> open_conflicts_;       // The first view crosses a branch that looks open.

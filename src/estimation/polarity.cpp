@@ -16,9 +16,8 @@ constexpr double size_ratio_max = 3;
 // As powers, so that the grid's turning cancels.
 std::pair<Complex, Complex> measured_and_usual(const Layout& layout, const solver::Problem& problem,
                                                ChannelIndex current) {
-  const Meter& meter = layout.meters[current];
-  return {problem.values_pu[meter.voltage] * std::conj(problem.values_pu[current]),
-          layout.usual_voltages_pu[meter.bus] * std::conj(layout.usual_current(meter))};
+  return {problem.values_pu[layout.sights[current].voltage] * std::conj(problem.values_pu[current]),
+          layout.usual_powers_pu[current]};
 }
 
 bool mirrors_case(const Layout& layout, const solver::Problem& problem, ChannelIndex current) {
@@ -52,11 +51,12 @@ void flag_unchecked_reversals(const Layout& layout, const solver::Problem& probl
   if (layout.usual_voltages_pu.empty()) return;
   const auto examine = [&](int index, std::vector<ChannelIndex>& found) {
     const ChannelIndex channel = layout.signed_channels[index];
+    if (!mirrors_case(layout, problem, channel)) return;
     const double squared = std::norm(problem.values_pu[channel]);
     if (4 * squared * solution.redundancies[channel] > checked_score * problem.variances[channel]) return;
     const Meter& meter = layout.meters[channel];
     if (solution.used[channel] == 0 || !meter.is_current() || meter.voltage < 0) return;
-    if (squared > alarm_score * meter.variance_fixed && mirrors_case(layout, problem, channel) &&
+    if (squared > alarm_score * meter.variance_fixed &&
         reversal_shift_pu(layout, channel, problem.values_pu[channel]) >
             harmless_shift_sigmas * std::sqrt(signed_state.variances[meter.seen_bus]))
       found.push_back(channel);

@@ -23,8 +23,8 @@ constexpr double open_flow_score = 16;
 constexpr double backed_current_redundancy = 0.01;
 
 SignedState unknown_state(const Layout& whole) {
-  return {std::vector<Complex>(whole.bus_count, {no_value, no_value}),
-          std::vector<double>(whole.bus_count, solver::absent)};
+  return {Stream<Complex>(whole.bus_count, {no_value, no_value}),
+          Stream<double>(whole.bus_count, solver::absent)};
 }
 
 }  // namespace
@@ -127,7 +127,7 @@ std::optional<double> SignedSolve::infer_flow(BranchIndex branch, const solver::
   const double into_from = std::norm(from.own * v_from + from.mutual * v_to);
   const double into_to = std::norm(to.own * v_to + to.mutual * v_from);
   const double noise =
-      variance_of_current(from, model.from, model.to, first, flow_solver_.covariance(model.from, model.to));
+      variance_of_current(from, model.from, model.to, first, flow_solver_.covariance_across(branch));
   const double flow_squared = std::max(into_from, into_to) + noise;
   if (std::min(into_from, into_to) >= open_flow_score * noise) return flow_squared;
   weights_.cut(branch, flow_squared);
@@ -188,7 +188,7 @@ void SignedSolve::solve() {
   team_.run_ranges(layout_.rows->branch_count(), 1024,
                    [&](BranchIndex begin, BranchIndex end) { cut_measured_branches(begin, end); });
   weights_.fill(selection_, inputs_.values_pu, problem_);
-  weigh_unmeasured_branches(flow_solver_.solve(problem_));
+  weigh_unmeasured_branches(flow_solver_.solve(problem_, solver::Want::buses_only));
   weights_.fill(selection_, inputs_.values_pu, problem_);
   solution_ = &solver_.solve(problem_);
   publish(*solution_, state_);

@@ -82,7 +82,7 @@ class SignedSolve {
     BranchIndex branch = -1;
     double flow_squared = 0;
   };
-  std::vector<Inferred> unproven_;
+  Stream<Inferred> unproven_;
   Flags settled_;  // By branch: open, cut, or shown to be closed.
   solver::Problem problem_;
   // Each of these sees much the same rows at every timestamp, and so rarely has to decide observability

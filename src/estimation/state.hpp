@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/units.hpp"
+#include "solver/memory.hpp"
 
 namespace meridian::estimation {
 
@@ -81,8 +82,8 @@ struct State {
 
 // What signed readings and zero injections alone say, by bus.
 struct SignedState {
-  std::vector<Complex> voltages_pu;
-  std::vector<double> variances;  // Infinite where they don't determine it.
+  solver::Stream<Complex> voltages_pu;
+  solver::Stream<double> variances;  // Infinite where they don't determine it.
 };
 
 std::string_view to_string(BusStatus status);

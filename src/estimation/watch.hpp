@@ -63,9 +63,9 @@ class Watch {
   Instant now_ = Instant::min();
   double gap_s_ = 0;
 
-  std::vector<Track> tracks_;                                  // By bus.
+  Stream<Track> tracks_;                                  // By bus.
   std::vector<Motion> motions_;                                // By bus.
-  std::vector<Complex> last_signed_pu_;                        // By channel; NaN if it was not in use.
+  Stream<Complex> last_signed_pu_;                        // By channel; NaN if it was not in use.
   std::vector<Instant> jumped_at_, drifted_at_, expelled_at_;  // By station.
   std::vector<BranchIndex> not_as_modelled_;
   std::map<BranchIndex, Instant> switchings_;  // The recent ones.

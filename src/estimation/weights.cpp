@@ -13,6 +13,8 @@ Weights::Weights(const Layout& layout, ModelErrors errors, Team* team)
       limits_(1),
       flows_(layout.branches.size() + 1),
       open_(flows_.size()) {
+  sensors_.reserve(layout.meters.size());
+  limits_.reserve(flows_.size());
   for (const Meter& meter : layout.meters)
     sensors_.push_back({meter.variance_fixed, meter.variance_relative, meter.branch + 1});
   for (const BranchModel& branch : layout.branches) {

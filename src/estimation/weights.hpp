@@ -70,14 +70,14 @@ class Weights {
   const Layout& layout_;
   ModelErrors errors_;
   Team* team_;
-  std::vector<Sensor> sensors_;  // By channel.
-  std::vector<Limits> limits_;   // By slot.
-  std::vector<Leg> legs_;
-  std::vector<double> shunt_variances_;  // By zero injection.
+  Stream<Sensor> sensors_;  // By channel.
+  Stream<Limits> limits_;   // By slot.
+  Stream<Leg> legs_;
+  Stream<double> shunt_variances_;  // By zero injection.
 
-  std::vector<Flow> flows_;  // By slot.
+  Stream<Flow> flows_;  // By slot.
   Flags open_;               // By slot.
-  std::vector<Balance> balances_;
+  Stream<Balance> balances_;
 };
 
 // Every row present, and weighted as for the flows in the case. Its values have only the right size.

@@ -23,7 +23,7 @@ struct Summand {
 // Works out a bus's voltage through the zero injections near it, without one suspect's rows.
 class WitnessSearch {
  public:
-  WitnessSearch(const Layout& layout, const std::vector<Speaker>& speakers, const std::vector<View>& views,
+  WitnessSearch(const Layout& layout, const Stream<Speaker>& speakers, const Stream<View>& views,
                 const solver::Problem& problem)
       : layout_(layout), speakers_(speakers), views_(views), problem_(problem) {}
 
@@ -68,8 +68,8 @@ class WitnessSearch {
   void add_view(ChannelIndex viewer, Complex factor, Sum<terms_max>& sum) const;
 
   const Layout& layout_;
-  const std::vector<Speaker>& speakers_;
-  const std::vector<View>& views_;
+  const Stream<Speaker>& speakers_;
+  const Stream<View>& views_;
   const solver::Problem& problem_;
 
   Speaker suspect_ = nobody;

@@ -13,7 +13,7 @@ constexpr std::size_t speakers_max = 16;
 using Speakers = Few<Speaker, speakers_max>;
 
 // False if there are too many.
-bool list_speakers(std::span<const Summand> sum, const std::vector<Speaker>& speakers, Speakers& list) {
+bool list_speakers(std::span<const Summand> sum, const Stream<Speaker>& speakers, Speakers& list) {
   for (const Summand& summand : sum) {
     const Speaker speaker = speakers[summand.index];
     if (speaker == the_model || std::ranges::find(list, speaker) != list.end()) continue;

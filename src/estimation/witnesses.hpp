@@ -37,17 +37,17 @@ class Witnesses {
   void prepare_sums(double model_error);
 
   const Layout& layout_;
-  std::vector<Viewer> viewers_;                // As in Layout::viewers_of.
-  std::vector<std::int32_t> first_viewer_{0};  // By bus.
+  Stream<Viewer> viewers_;                // As in Layout::viewers_of.
+  Stream<std::int32_t> first_viewer_{0};  // By bus.
   std::vector<Speaker> station_speakers_;
-  std::vector<Speaker> speakers_;  // By row.
-  std::vector<View> views_;        // By channel.
+  Stream<Speaker> speakers_;  // By row.
+  Stream<View> views_;        // By channel.
   std::vector<Outcome> outcomes_;  // By bus.
 
   // The search is slow, so it is done beforehand with every row present, and again only where one is not.
-  std::vector<Summand> summands_;
-  std::vector<std::int32_t> first_summand_{0};  // By sum.
-  std::vector<std::int32_t> first_sum_{0};      // By bus.
+  Stream<Summand> summands_;
+  Stream<std::int32_t> first_summand_{0};  // By sum.
+  Stream<std::int32_t> first_sum_{0};      // By bus.
   Flags hopeless_;                              // By bus: even then, some station has no witness against it.
 };
 

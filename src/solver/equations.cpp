@@ -196,7 +196,7 @@ void NormalEquations::solve_roughly(const Inputs& inputs, std::span<Complex> vol
   });
 }
 
-void NormalEquations::refine(const Inputs& inputs, Solution& solution) {
+void NormalEquations::refine(const Inputs& inputs, Solution& solution, bool with_rows) {
   correction_.resize(factor_.pattern().node_at.size());
   factor_.sweep_up(team_, [&](int task) {
     factor_.start_vector(task, correction_.data());
@@ -209,26 +209,27 @@ void NormalEquations::refine(const Inputs& inputs, Solution& solution) {
     for (Slot slot = own.first_slot; slot < own.slots_end; ++slot)
       factor_.results()[slot].value += correction_[slot].value;
     report_buses(task, solution);
-    report_rows(task, inputs, solution);
+    if (with_rows) report_rows(task, inputs, solution);
   });
 }
 
-std::vector<BusIndex> NormalEquations::solve(const Inputs& inputs, Solution& solution) {
+std::vector<BusIndex> NormalEquations::solve(const Inputs& inputs, Solution& solution, Want want) {
   eliminate(inputs);
+  const bool with_rows = want == Want::everything;
   // Rows wait for the refinement if the last solve needed one. That changes the time taken, and no bits.
   const bool rows_wait = refined_;
   factor_.sweep_down(team_, [&](int task) {
     factor_.invert(task);
     report_buses(task, solution);
-    if (!rows_wait) report_rows(task, inputs, solution);
+    if (with_rows && !rows_wait) report_rows(task, inputs, solution);
   });
   double rounding = 0;
   for (const Share& share : shares_) rounding += share.rounding;
   const bool constrained = std::ssize(factor_.pattern().slot_of) > rows_->bus_count();
   refined_ = constrained || rounding > rounding_max_sigmas * rounding_max_sigmas;
   if (refined_) {
-    refine(inputs, solution);
-  } else if (rows_wait) {
+    refine(inputs, solution, with_rows);
+  } else if (with_rows && rows_wait) {
     team_.run(static_cast<int>(shares_.size()), [&](int task) { report_rows(task, inputs, solution); });
   }
 
@@ -240,6 +241,12 @@ std::vector<BusIndex> NormalEquations::solve(const Inputs& inputs, Solution& sol
   for (const Share& share : shares_)
     troubled.insert(troubled.end(), share.troubled.begin(), share.troubled.end());
   return troubled;
+}
+
+Complex NormalEquations::inverse_across(BranchIndex branch) const {
+  const auto [entry, imaginary_sign] = crossings_[branch];
+  if (entry < 0) return factor_.inverse_entry(rows_->ends_of(branch).first, rows_->ends_of(branch).second);
+  return to_complex(factor_.inverse()[entry] * Pair{1, imaginary_sign});
 }
 
 void NormalEquations::multiply_by_inverse(std::span<Complex> by_bus) const {

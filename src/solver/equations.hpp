@@ -31,9 +31,10 @@ class NormalEquations {
   // With the selected inverse, and a step of refinement if rounding calls for it. Fills in voltages,
   // variances, residuals and redundancies from `solution.observable`, and returns the buses whose numbers
   // can't be trusted.
-  std::vector<BusIndex> solve(const Inputs& inputs, Solution& solution);
+  std::vector<BusIndex> solve(const Inputs& inputs, Solution& solution, Want want = Want::everything);
 
   void multiply_by_inverse(std::span<Complex> by_bus) const;
+  [[nodiscard]] Complex inverse_across(BranchIndex branch) const;
   [[nodiscard]] const Factor& factor() const { return factor_; }
 
  private:
@@ -70,9 +71,15 @@ class NormalEquations {
     std::vector<BusIndex> troubled;
     double rounding = 0;  // The square of its share of the error before refinement, in sigmas.
   };
+  // Where the inverse's entry for a branch's ends is, or its conjugate. -1 if it is not in the pattern.
+  struct Crossing {
+    Entry entry;
+    float imaginary_sign;
+  };
   struct Group;
 
   [[nodiscard]] std::vector<Group> group_rows(const SolverOptions& options) const;
+  void list_crossings();
   void place_four(std::span<const Group> groups, double variance_min);
   void place_star(const Group& group, const Star& star);
   void set_coefficients(const Star& star);
@@ -83,7 +90,7 @@ class NormalEquations {
   void eliminate(const Inputs& inputs);
   void assemble(int task, const Inputs& inputs);
   void add_residuals(int task, const Inputs& inputs);
-  void refine(const Inputs& inputs, Solution& solution);
+  void refine(const Inputs& inputs, Solution& solution, bool with_rows);
   void report_buses(int task, Solution& solution);
   void report_rows(int task, const Inputs& inputs, Solution& solution);
 
@@ -96,6 +103,7 @@ class NormalEquations {
   Stream<Offset> places_;
   Stream<Pair> coefficients_;
   std::vector<std::array<Star, 2>> stars_on_branch_;  // At its ends; of size 0 where there is none.
+  Stream<Crossing> crossings_;  // By branch.
   Flags branch_open_;                                 // What the stars' coefficients stand for.
   Stream<Head> correction_;                           // By slot.
   bool refined_ = false;

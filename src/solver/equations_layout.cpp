@@ -81,6 +81,7 @@ NormalEquations::NormalEquations(RowsPtr rows, const SolverOptions& options, Tea
     first = end;
   }
   row_numbers_.resize(row_numbers_.size() + rows_ahead);
+  list_crossings();
 }
 
 std::vector<NormalEquations::Group> NormalEquations::group_rows(const SolverOptions& options) const {
@@ -106,6 +107,16 @@ std::vector<NormalEquations::Group> NormalEquations::group_rows(const SolverOpti
     groups.push_back(std::move(group));
   }
   return groups;
+}
+
+void NormalEquations::list_crossings() {
+  const Pattern& pattern = factor_.pattern();
+  crossings_.resize(rows_->branch_count());
+  for (BranchIndex branch = 0; branch < rows_->branch_count(); ++branch) {
+    const Slot from = pattern.slot_of[rows_->ends_of(branch).first];
+    const Slot to = pattern.slot_of[rows_->ends_of(branch).second];
+    crossings_[branch] = {pattern.find(std::max(from, to), std::min(from, to)), from > to ? 1.0F : -1.0F};
+  }
 }
 
 // The first group is the largest. A lane without a group repeats the first's rows, with no coefficients.

@@ -46,6 +46,7 @@ void* allocate_for_streaming(std::size_t bytes);
 void free_after_streaming(void* memory, std::size_t bytes);
 
 // Starts on a cache line and, if large, lies in huge pages: cold memory streams 2.5 times as fast from those.
+// It is for arrays that last as long as their model.
 template <class T>
 struct StreamAllocator {
   using value_type = T;  // NOLINT(readability-identifier-naming)

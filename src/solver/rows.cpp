@@ -47,6 +47,7 @@ Rows::Rows(const grid::Model& model)
   for (const grid::Branch& branch : network.branches) {
     currents.push_back(end_currents(branch, static_cast<BranchIndex>(currents.size())));
     for (const EndCurrent& end : currents.back()) leaving[end.terms[0].bus].push_back(&end);
+    ends_.emplace_back(branch.from, branch.to);
     out_of_service_.push_back(branch.in_service ? 0 : 1);
   }
 

@@ -50,6 +50,8 @@ class Rows {
   [[nodiscard]] BusIndex bus_of(RowIndex row) const { return terms_[first_term_[row]].bus; }
   // -1 if the bus has none.
   [[nodiscard]] RowIndex zero_injection_row(BusIndex bus) const { return zero_injection_rows_[bus]; }
+  // Its `from` and `to`.
+  [[nodiscard]] std::pair<BusIndex, BusIndex> ends_of(BranchIndex branch) const { return ends_[branch]; }
   // By branch: the `branch_open` of the model as it stands.
   [[nodiscard]] const Flags& out_of_service() const { return out_of_service_; }
 
@@ -63,6 +65,7 @@ class Rows {
   std::vector<Term> terms_;
   std::vector<std::uint64_t> exact_;
   std::vector<RowIndex> zero_injection_rows_;
+  std::vector<std::pair<BusIndex, BusIndex>> ends_;
   Flags out_of_service_;
 };
 

@@ -106,9 +106,9 @@ struct Solver::Parts {
     return {problem, solution.used, observability.free_buses()};
   }
 
-  std::vector<BusIndex> attempt(const Problem& problem) {
+  std::vector<BusIndex> attempt(const Problem& problem, Want want) {
     const NormalEquations::Inputs inputs = observe(problem);
-    return equations->solve(inputs, solution);
+    return equations->solve(inputs, solution, want);
   }
 
   void drop_rows_at(const std::vector<BusIndex>& buses, const Flags& branch_open) {
@@ -143,14 +143,14 @@ const Solution& Solver::solve(const Problem& problem, Want want) {
     }
     return solution;
   }
-  std::vector<BusIndex> troubled = parts.attempt(problem);
+  std::vector<BusIndex> troubled = parts.attempt(problem, want);
   if (troubled.empty()) return solution;
 
   const Flags observable = solution.observable;
   for (int attempts = 1; !troubled.empty(); ++attempts) {
     parts.drop_rows_at(troubled, problem.branch_open);
     if (attempts == attempts_max) std::ranges::fill(parts.present, 0);
-    troubled = parts.attempt(problem);
+    troubled = parts.attempt(problem, want);
   }
   for (BusIndex bus = 0; bus < parts.rows->bus_count(); ++bus) {
     if (observable[bus] != solution.observable[bus]) solution.in_doubt.push_back(bus);
@@ -161,6 +161,10 @@ const Solution& Solver::solve(const Problem& problem, Want want) {
 
 Complex Solver::covariance(BusIndex a, BusIndex b) const {
   return parts_->equations->factor().inverse_entry(a, b);
+}
+
+Complex Solver::covariance_across(BranchIndex branch) const {
+  return parts_->equations->inverse_across(branch);
 }
 
 void Solver::covariance_block(std::span<const BusIndex> buses, std::span<Complex> block) const {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/team.hpp"
+#include "solver/memory.hpp"
 #include "solver/rows.hpp"
 
 namespace meridian::solver {
@@ -14,8 +15,8 @@ constexpr double absent = std::numeric_limits<double>::infinity();  // As a vari
 
 // One timestamp. Variances are mean squares of the complex error.
 struct Problem {
-  std::vector<Complex> values_pu;  // By row; 0 for a zero injection. Not read where the row is absent.
-  std::vector<double> variances;   // By row. Positive, or `absent`; see SolverOptions for 0.
+  Stream<Complex> values_pu;  // By row; 0 for a zero injection. Not read where the row is absent.
+  Stream<double> variances;   // By row. Positive, or `absent`; see SolverOptions for 0.
   Flags branch_open;               // By branch.
 
   // Every row absent, and the branches as the model has them.
@@ -43,14 +44,14 @@ constexpr double redundancy_min = 1e-3;
 struct Solution {
   // By bus.
   Flags observable;                  // Exactly, however large its variance.
-  std::vector<Complex> voltages_pu;  // NaN if unobservable or in doubt.
-  std::vector<double> variances;     // Infinite if unobservable or in doubt.
+  Stream<Complex> voltages_pu;  // NaN if unobservable or in doubt.
+  Stream<double> variances;     // Infinite if unobservable or in doubt.
 
   // By row. A row is unused if it is absent, is a current on an open branch, or says nothing of any
   // observable bus. An unused row has residual 0 and redundancy 0.
   Flags used;
-  std::vector<Complex> residuals_pu;  // Value minus estimate.
-  std::vector<double>
+  Stream<Complex> residuals_pu;  // Value minus estimate.
+  Stream<double>
       redundancies;  // 1 - leverage, from 0 to 1. Times the row's variance, it is the residual's.
 
   // Observable buses that double precision could not resolve. The rest were solved without their rows.
@@ -59,6 +60,7 @@ struct Solution {
 
 enum class Want : std::uint8_t {
   everything,
+  buses_only,  // No residuals or redundancies.
   // Only `observable`, `used` and the voltages, in under half the time. They are neither refined nor checked
   // for rounding trouble, so they serve as a first guess, such as for the size of each flow.
   voltages_only,
@@ -80,6 +82,9 @@ class Solver {
   // E[error_a · conj(error_b)]: a look-up for buses that share a used row or a covariance group.
   // Unobservable buses have finite entries, which cancel wherever only used rows are combined.
   [[nodiscard]] Complex covariance(BusIndex a, BusIndex b) const;
+
+  // The same for a branch's `from` and `to`, without a search.
+  [[nodiscard]] Complex covariance_across(BranchIndex branch) const;
 
   // The same for any buses, row by row into buses.size()² entries. Costs tens of microseconds a bus.
   void covariance_block(std::span<const BusIndex> buses, std::span<Complex> block) const;

@@ -57,7 +57,7 @@ class BruteForce {
     const auto [first, last] = layout_.channels_of(station);
     solver::Problem without = problem_;
     for (ChannelIndex channel = first; channel < last; ++channel) without.variances[channel] *= 1e5;
-    const std::vector<double> variances = solver_.solve(without).variances;
+    const Stream<double> variances = solver_.solve(without).variances;
     std::vector<std::pair<BusIndex, std::vector<Complex>>> columns;
     for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
       const double sigma = honest_.buses[bus].sigma_pu;

@@ -152,8 +152,8 @@ struct Reference::Parts {
   }
 };
 
-Reference::Reference(const grid::Model& model, const std::vector<Complex>& values,
-                     const std::vector<double>& variances, const std::vector<std::uint8_t>& branch_open)
+Reference::Reference(const grid::Model& model, std::span<const Complex> values,
+                     std::span<const double> variances, const std::vector<std::uint8_t>& branch_open)
     : parts_(std::make_unique<Parts>()) {
   const std::vector<Equation> equations = equations_of(model, branch_open);
   const int rows = parts_->rows = static_cast<int>(equations.size());

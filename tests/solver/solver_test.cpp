@@ -58,7 +58,7 @@ void expect_as_reference(const grid::Model& model, Problem problem, const Soluti
 }
 
 template <class T>
-bool same_bits(const std::vector<T>& a, const std::vector<T>& b) {
+bool same_bits(const Stream<T>& a, const Stream<T>& b) {
   return std::ranges::equal(std::as_bytes(std::span(a)), std::as_bytes(std::span(b)));
 }
 
@@ -166,6 +166,24 @@ TEST(Solver, GivesCovariancesOnAndOffThePattern) {
         EXPECT_LT(std::abs(block[a * group.size() + b] - expected[group[a]]), tolerance);
         EXPECT_LT(std::abs(grouped.covariance(group[a], group[b]) - expected[group[a]]), tolerance);
       }
+    }
+  }
+}
+
+TEST(Solver, GivesTheSameBusesAndCovariancesWithoutResiduals) {
+  Dice dice(8);
+  Bench bench = awkward(300, dice);
+  for (const bool exact : {false, true}) {
+    Solver whole(bench.rows, {.exact_zero_injections = exact}, bench.team);
+    Solver lean(bench.rows, {.exact_zero_injections = exact}, bench.team);
+    const Problem problem = random_problem(bench.model, *bench.rows, {}, dice);
+    const Solution& expected = whole.solve(problem);
+    const Solution& solution = lean.solve(problem, Want::buses_only);
+    EXPECT_TRUE(same_bits(solution.voltages_pu, expected.voltages_pu));
+    EXPECT_TRUE(same_bits(solution.variances, expected.variances));
+    for (BranchIndex branch = 0; branch < bench.rows->branch_count(); ++branch) {
+      const grid::Branch& ends = bench.model.network.branches[branch];
+      ASSERT_EQ(lean.covariance_across(branch), whole.covariance(ends.from, ends.to));
     }
   }
 }
