@@ -14,6 +14,8 @@ constexpr Duration recovery_time = 300ms;
 constexpr Duration hunger_max = 100ms;
 // After a cut, every link has been dialled again by then: TCP repeats its first packet after a second.
 constexpr Duration relinking_time = 1500ms;
+// To read what piled up during a stall, or behind a link that has just come back.
+constexpr Duration catching_up_time = 80ms;
 // A turn is lost to a backup, or by being this much slower than the others usually are: or, where
 // turns are long, by half their length.
 constexpr Duration age_excess_max = 10ms;
@@ -40,6 +42,7 @@ Member::Member(node::Host& host, const site::Site& site, Events events)
 
 void Member::advance(Instant now) {
   const Duration gap = watch_.advance(now);
+  if (gap > silence_suspect) woke_at_ = watch_.steady();
   if (std::chrono::abs(gap) <= peers_.silence_allowed()) return;
   if (health_.voting)
     log::warn("this replica stood still, or its clock stepped, by {:.0f} ms", to_milliseconds(gap));
@@ -47,6 +50,8 @@ void Member::advance(Instant now) {
   stalled_ = true;
   correct_clock();
 }
+
+bool Member::is_catching_up() const { return watch_.since(woke_at_) < catching_up_time; }
 
 void Member::correct_clock() {
   const std::optional<Instant> time = peers_.majority_time();
@@ -135,7 +140,7 @@ void Member::set_concentrators_heard(int count) {
     relinking_ = true;
     concentrators_lost_at_ = watch_.steady();
   } else if (count >= concentrators_usual_ || watch_.since(concentrators_lost_at_) > relinking_time) {
-    relinking_ = false;
+    if (std::exchange(relinking_, false)) relinked_at_ = watch_.steady();
     concentrators_usual_ = count;
     concentrators_lost_at_ = watch_.steady();
   }
@@ -159,7 +164,8 @@ void Member::judge_health() {
     log::warn("stopped voting: {}", peers_.hears_majority() ? "three disks have not synced its horizon"
                                                             : "it hears no majority of replicas");
   }
-  health_.concentrators = relinking_ ? 0 : static_cast<std::uint16_t>(concentrators_);
+  const bool relinked = !relinking_ && watch_.since(relinked_at_) >= catching_up_time;
+  health_.concentrators = relinked ? static_cast<std::uint16_t>(concentrators_) : 0;
   peers_.set_own_health(health_);
 }
 

@@ -29,6 +29,9 @@ class Member {
   void note_turn(bool won, Duration age);
   void announce_saved(Key key) { saved_.push_back(key); }
 
+  // It has just stood still, so frames and proposals that seem to be missing may only be unread.
+  [[nodiscard]] bool is_catching_up() const;
+
   // The host's time, unless it is far from the majority's.
   [[nodiscard]] Instant now() const { return watch_.clock() + clock_correction_; }
   [[nodiscard]] Slot slot_at(Duration from_now) const { return rate_.at_or_before(now() + from_now); }
@@ -69,6 +72,8 @@ class Member {
   int concentrators_usual_ = 0;       // It follows a fall only after a while.
   Duration concentrators_lost_at_{};  // It last heard the usual number, or none.
   bool relinking_ = false;            // It has heard none, and they aren't all back.
+  Duration relinked_at_{};
+  Duration woke_at_{};
   Duration well_fed_at_{};            // It last heard as many concentrators as most.
   bool stalled_ = false;              // Since the last heartbeat.
   Health health_;

@@ -23,7 +23,7 @@ constexpr Seat in_line(Seat first, int step) { return (first + step * backup_str
 
 // Each of the `able` replicas keeps its own turn. The others' turns go to the first in line that doesn't have
 // its share yet: one that took three turns in five would never work off a backlog.
-Seat proposer_of(Seat turn, std::bitset<replica_count> able) {
+Seat taker_of(Seat turn, std::bitset<replica_count> able) {
   if (able[turn]) return turn;
   const int sharers = static_cast<int>(able.count());
   const int extra_turns_max = (replica_count - 1) / sharers;
@@ -69,10 +69,8 @@ void Peers::set_own_health(const Health& health) {
 void Peers::adapt_silence_allowed() {
   BySeat<Duration> gaps{};
   std::ranges::transform(others_, gaps.begin(), &Other::longest_gap);
-  int present = 0;
-  for (Seat seat = 0; seat < replica_count; ++seat) present += silence_of(seat) <= silence_longest;
   // Nothing can be decided without any of the last three, so giving one up early gains nothing.
-  silence_allowed_ = present <= majority ? silence_longest
+  silence_allowed_ = count_heard_within(silence_longest) <= majority ? silence_longest
                                          : std::clamp(2 * nth_highest(gaps, 2), silence_max, silence_longest);
 }
 
@@ -91,10 +89,10 @@ Duration Peers::silence_of(Seat seat) const {
 
 bool Peers::hears(Seat seat) const { return silence_of(seat) <= silence_allowed_; }
 
-bool Peers::hears_majority() const {
+int Peers::count_heard_within(Duration span) const {
   int heard = 0;
-  for (Seat seat = 0; seat < replica_count; ++seat) heard += hears(seat);
-  return heard >= majority;
+  for (Seat seat = 0; seat < replica_count; ++seat) heard += silence_of(seat) <= span;
+  return heard;
 }
 
 std::vector<Duration> Peers::echoes() const {
@@ -159,20 +157,28 @@ BySeat<Peers::Standing> Peers::standings(Slot slot) const {
   return standings;
 }
 
-int Peers::rank(Slot slot) const {
-  const BySeat<Standing> standing = standings(slot);
-  if (standing[self_] == Standing::out) return replica_count;
+Seat Peers::proposer(Slot slot, const BySeat<Standing>& standing) {
   const Standing best = std::ranges::min(standing);
   std::bitset<replica_count> able;
   for (Seat seat = 0; seat < replica_count; ++seat) able[seat] = standing[seat] == best;
-  const Seat proposer = proposer_of(seat_of(slot), able);
-  if (proposer == self_) return 0;
+  return taker_of(seat_of(slot), able);
+}
+
+Duration Peers::until_proposer_is_suspect(Slot slot) const {
+  return silence_allowed_ - (silence_max - silence_suspect) - silence_of(proposer(slot, standings(slot)));
+}
+
+int Peers::rank(Slot slot) const {
+  const BySeat<Standing> standing = standings(slot);
+  if (standing[self_] == Standing::out) return replica_count;
+  const Seat first = proposer(slot, standing);
+  if (first == self_) return 0;
   int place = 1;
   bool before_us = true;
   for (int step = 0; step < replica_count; ++step) {
     const Seat seat = in_line(seat_of(slot), step);
     before_us = before_us && seat != self_;
-    place += seat != proposer &&
+    place += seat != first &&
              (standing[seat] < standing[self_] || (standing[seat] == standing[self_] && before_us));
   }
   return place;

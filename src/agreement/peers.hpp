@@ -22,7 +22,8 @@ class Peers {
   [[nodiscard]] Duration silence_allowed() const { return silence_allowed_; }
   [[nodiscard]] Duration silence_of(Seat seat) const;  // Zero for itself.
   [[nodiscard]] bool hears(Seat seat) const;
-  [[nodiscard]] bool hears_majority() const;
+  [[nodiscard]] bool hears_majority() const { return count_heard_within(silence_allowed_) >= majority; }
+  [[nodiscard]] int count_heard_within(Duration span) const;  // Itself included.
   [[nodiscard]] const Health& health(Seat seat) const { return others_[seat].health; }
   [[nodiscard]] std::vector<Duration> echoes() const;
 
@@ -42,11 +43,14 @@ class Peers {
   // Our place in the line for a slot: 0 for its proposer, 1 for its first backup, and replica_count if we
   // can't propose it. The replicas of the best standing share the turns evenly.
   [[nodiscard]] int rank(Slot slot) const;
+  // How much longer it may be silent before its backup gets to work. Zero or less once that has passed.
+  [[nodiscard]] Duration until_proposer_is_suspect(Slot slot) const;
 
  private:
   enum class Standing : std::uint8_t { fit, recovering, last_resort, out };
 
   [[nodiscard]] BySeat<Standing> standings(Slot slot) const;
+  [[nodiscard]] static Seat proposer(Slot slot, const BySeat<Standing>& standing);
   void adapt_silence_allowed();
   void count_concentrators();
 

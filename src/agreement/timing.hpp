@@ -10,6 +10,9 @@ constexpr Duration heartbeat_interval = 20ms;
 // Three heartbeats and a late timer.
 constexpr Duration silence_max = 70ms;
 
+// A heartbeat is overdue. That is too little to move turns on, but enough to get ready for it.
+constexpr Duration silence_suspect = 30ms;
+
 // What a large value's dozen copies take to leave its proposer, at a few Gbit/s, beyond what the fixed
 // timeouts allow for. A retry or a fetch before then only adds more copies to the queue.
 constexpr Duration sending_time(std::size_t value_bytes) {

@@ -61,6 +61,7 @@ void Voter::offer(Key key, const Value& value, int rank) {
   value_bytes_ = value.record->size();
 
   const bool another_leads = instance->promised != no_round && !holds_round(*instance) &&
+                             watch_.since(instance->rival_seen_at) < 2 * patience() &&
                              peers_.hears(seat_of(key.slot, instance->promised));
   if (holds_round(*instance)) {
     if (!instance->attempt.proposed) schedule(key, *instance, patience());
@@ -76,7 +77,7 @@ void Voter::begin_round(Key key, Instance& instance) {
   Round round = std::max(instance.promised, instance.highest_refusal) + 1;
   while (seat_of(key.slot, round) != peers_.self()) ++round;
   instance.promised = round;
-  instance.attempt = {.round = round, .best_round = instance.accepted_round, .best = instance.accepted};
+  instance.attempt = {.round = round, .best_round = instance.accepted_round, .best = instance.accepted, .sent_at = watch_.steady()};
   if (round == 0) {
     instance.attempt.promises.set();  // No round is lower, so there is nothing to ask.
   } else {
@@ -97,6 +98,7 @@ void Voter::propose_if_ready(Key key, Instance& instance) {
   if (!value.record || (!attempt.best.record && !fence_.takes_new_values(key.slot))) return;
 
   attempt.proposed = true;
+  attempt.sent_at = watch_.steady();
   instance.accepted_round = attempt.round;
   instance.accepted = value;
   broadcast(encode(Propose{key, attempt.round, value.digest, *value.record}), true);
@@ -274,14 +276,22 @@ void Voter::forget_old() {
   }
 }
 
+// Links lose nothing until they break, so a round that nobody has refused is most likely waiting for a replica
+// that is busy or has stalled. A new one would void its answer, and have the value sent again.
+Duration Voter::next_round_at(const Instance& instance) const {
+  const Duration due_at = std::max(instance.due_at, instance.rival_seen_at + 2 * patience());
+  if (!holds_round(instance) && !instance.accepted.record) return due_at;
+  const Duration unrefused_since = holds_round(instance) ? instance.attempt.sent_at : 0us;
+  return std::max(due_at, std::max(unrefused_since, majority_missed_at_) + finish_delay + patience());
+}
+
 void Voter::on_wake() {
   forget_old();
+  if (peers_.count_heard_within(silence_suspect) < majority) majority_missed_at_ = watch_.steady();
   if (!peers_.hears_majority()) return;
   std::vector<Key> due;
-  const Duration rival_allowance = patience();
   for (const Key key : std::views::reverse(unfinished_)) {
-    const Instance& instance = instances_.at(key);
-    const Duration due_at = std::max(instance.due_at, instance.rival_seen_at + 2 * rival_allowance);
+    const Duration due_at = next_round_at(instances_.at(key));
     if (due_at > watch_.steady()) {
       watch_.wake_at(due_at);
     } else if (due.size() < rounds_per_wake_max) {

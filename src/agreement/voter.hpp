@@ -46,6 +46,7 @@ class Voter {
     Round best_round = no_round;  // The highest that any of those had accepted,
     Value best;                   // and its value.
     bool proposed = false;
+    Duration sent_at{};  // Its Prepare or Propose.
   };
 
   struct Instance {
@@ -78,6 +79,7 @@ class Voter {
   void forget_old();
 
   [[nodiscard]] Duration patience() const;
+  [[nodiscard]] Duration next_round_at(const Instance& instance) const;
   [[nodiscard]] static bool holds_round(const Instance& instance);
 
   node::Host& host_;
@@ -92,6 +94,7 @@ class Voter {
   std::set<Key> unfinished_;                       // Undecided, and we have a value to propose.
   std::deque<std::pair<Duration, Key>> retained_;  // Decided values, oldest first.
 
+  Duration majority_missed_at_{};
   std::size_t value_bytes_ = 0;  // Of the latest.
   node::Metric& proposals_;
   node::Metric& takeovers_;

@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::size_t waiting_max = 256;
 constexpr std::size_t corrections_kept_max = 256;
+constexpr Duration outage_least = 500ms;
 constexpr Duration correction_span = 30s;  // Longer than replicas vote on a slot and gateways fetch it.
 
 }  // namespace
@@ -31,7 +32,7 @@ Instant Sequencer::advance(Instant now, bool majority_reachable) {
     if (auto estimate = decided ? publish(found->second.decision, wire::Mark::first) : nullptr) {
       waiting_.erase(found);
       release_first({std::move(estimate)});
-    } else if (now < skip_time()) {
+    } else if (now < skip_time(majority_reachable)) {
       break;
     } else if (decided) {
       release_first({nullptr, "this gateway doesn't have the estimate's model yet"});
@@ -41,7 +42,7 @@ Instant Sequencer::advance(Instant now, bool majority_reachable) {
     }
   }
   release_corrections(now);
-  return skip_time();
+  return skip_time(majority_reachable);
 }
 
 std::uint64_t Sequencer::first_correction_since(Instant time) const {
@@ -60,8 +61,9 @@ PublicationPtr Sequencer::publish(const agreement::Decision& decision, wire::Mar
   return std::make_shared<Publication>(std::move(delivery), std::move(model));
 }
 
-Instant Sequencer::skip_time() const {
-  Instant time = site_->settings.rate.time_of(next_slot_) + site_->settings.deadline - delivery_allowance;
+Instant Sequencer::skip_time(bool majority_reachable) const {
+  const bool outage = !majority_reachable && skips_in_a_row_ >= site_->settings.rate.slots_in(outage_least);
+  Instant time = site_->settings.rate.time_of(next_slot_) + site_->settings.deadline - (outage ? outage_allowance : delivery_allowance);
   if (const auto successor = waiting_.lower_bound({next_slot_ + 1, 0}); successor != waiting_.end()) {
     time = std::min(time, successor->second.since + hold_max);
   }
@@ -69,6 +71,7 @@ Instant Sequencer::skip_time() const {
 }
 
 void Sequencer::release_first(FirstRecord record) {
+  skips_in_a_row_ = record.estimate ? 0 : skips_in_a_row_ + 1;
   firsts_.push_back(std::move(record));
   ++next_slot_;
   if (std::ssize(firsts_) > site_->settings.rate.slots_in(history)) firsts_.pop_front();

@@ -19,6 +19,8 @@ class Sequencer {
 
   static constexpr Duration history = 2s;
   static constexpr Duration delivery_allowance = 25ms;  // A skip leaves this long before the deadline.
+  // And this long in an outage, so that even a distant client hears the reason before it gives up itself.
+  static constexpr Duration outage_allowance = 45ms;
   // How long a decided slot waits for an undecided one before it. Long enough for replicas to make up for
   // two deaths at once, and short enough that it is never held until its own deadline.
   static constexpr Duration hold_max = 150ms;
@@ -54,12 +56,13 @@ class Sequencer {
   };
 
   [[nodiscard]] PublicationPtr publish(const agreement::Decision& decision, wire::Mark mark) const;
-  [[nodiscard]] Instant skip_time() const;
+  [[nodiscard]] Instant skip_time(bool majority_reachable) const;
   void release_first(FirstRecord record);
   void release_corrections(Instant now);
 
   site::SitePtr site_;
   Slot next_slot_;
+  Slot skips_in_a_row_ = 0;
   std::uint64_t next_correction_ = 0;
   std::map<std::pair<Slot, std::uint32_t>, Waiting> waiting_;
   std::map<Slot, std::uint32_t>

@@ -44,17 +44,36 @@ TEST(Agreement, FiveRivalsSettleOnOneValue) {
   }
 }
 
+double takeovers(const Replicas& five) {
+  double sum = 0;
+  for (const auto* host : five.hosts) sum += host->metric_value("meridian_agreement_takeovers_total");
+  return sum;
+}
+
 TEST(Agreement, OnlyALargeValueIsGivenTimeToLeave) {
   for (const std::size_t bytes : {100'000, 1'000'000}) {
     Replicas five;
-    five.hosts[0]->lag = 30ms;
+    for (const auto* other : five.hosts) five.world.cut(*five.hosts[0], *other);
     five.offer(0, five.key_of(0), std::string(bytes, 'x'));
-    five.world.run_for(300ms);
+    five.world.run_for(60ms);
+    EXPECT_EQ(takeovers(five) > 0, bytes == 100'000);
+    five.world.mend_all();
+    five.world.run_for(240ms);
     EXPECT_EQ(five.learner().decisions.size(), 1U);
-    const node::Metric& takeovers =
-        five.hosts[0]->metric(node::MetricType::counter, "meridian_agreement_takeovers_total", "", "");
-    EXPECT_EQ(takeovers > 0, bytes == 100'000);
   }
+}
+
+TEST(Agreement, ARoundThatWaitsForAStalledReplicaIsLeftAlone) {
+  Replicas five;
+  for (const Seat seat : {3, 4}) five.hosts[seat]->cut_power();
+  five.world.run_for(500ms);
+  five.hosts[2]->freeze();
+  five.offer(0, five.key_of(0), "patient");
+  five.world.run_for(150ms);
+  five.hosts[2]->thaw();
+  five.world.run_for(1ms);
+  EXPECT_EQ(five.learner().decisions.size(), 1U);
+  EXPECT_EQ(takeovers(five), 0);
 }
 
 TEST(Agreement, AnAcceptorFinishesAHalfDecidedSlot) {

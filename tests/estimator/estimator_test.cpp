@@ -106,6 +106,38 @@ TEST_P(EstimatorsApart, NeitherDuelNorSolveTwice) {
 
 INSTANTIATE_TEST_SUITE_P(Milliseconds, EstimatorsApart, ::testing::Values(0, 4, 8, 30));
 
+// Zones 4, 6 and 8 ms apart. Frames go to the proposer, and its value by way of the third-nearest acceptor to
+// the gateway: no message waits for another, and none is sent twice.
+TEST_F(Estimators, ThreeZonesCostOnlyTheCrossingsThatAgreementNeeds) {
+  start({.wait = 40ms, .between_zones = 8ms, .solve_time = 200us});
+  NetworkConditions& network = cluster_->world.network;
+  network.between_zones = 0ms;
+  network.remoteness = {5ms, 3ms, 1ms};
+  for (SimulatedHost* station : cluster_->with(Role::station)) station->lag = 0ms;
+  run_for(1s);
+  const auto apart = [&](const SimulatedHost* one, const SimulatedHost* other) {
+    return one->zone == other->zone ? 0us : network.remoteness[one->zone] + network.remoteness[other->zone];
+  };
+  const double proposals = total("meridian_agreement_proposals_total");
+  const Slot from = cluster_->present() + 1;
+  run_for(1s);
+  EXPECT_NEAR(total("meridian_agreement_proposals_total") - proposals, 60, 1);
+  for (const std::size_t index : {0, 1}) {
+    const SimulatedHost* gateway = &host(Role::gateway, index);
+    for (Slot slot = from; slot < from + 50; ++slot) {
+      const SimulatedHost* proposer = &estimator(slot % 5);
+      Duration frames{};
+      for (const SimulatedHost* path : cluster_->with(Role::concentrator))
+        frames = std::max(frames, apart(&host(Role::station, 0), path) + apart(path, proposer));
+      std::vector<Duration> votes;
+      for (const SimulatedHost* acceptor : cluster_->with(Role::estimator))
+        votes.push_back(apart(proposer, acceptor) + apart(acceptor, gateway));
+      std::ranges::sort(votes);
+      EXPECT_LT(cluster_->watcher(index).first_records.at(slot).age, frames + votes[2] + 2500us) << slot - from;
+    }
+  }
+}
+
 class TroubledEstimator : public Estimators, public ::testing::WithParamInterface<Trouble> {};
 
 TEST_P(TroubledEstimator, LosesItsTurnAndLaterGetsItBack) {

@@ -70,6 +70,11 @@ TEST_F(Sequence, SkipsBeforeTheDeadlineAndSaysWhy) {
   sequence.advance(due, false);
   ASSERT_EQ(sequence.next_slot(), start + 1);
   EXPECT_STREQ(sequence.first_record(start).skip_reason, "no majority of estimators reachable");
+  EXPECT_EQ(sequence.advance(due, false), sequence.advance(due, true));
+  sequence.advance(due + 1s, true);
+  EXPECT_EQ(sequence.next_slot(), start + 61);
+  sequence.advance(due + 1s, false);
+  EXPECT_GT(sequence.next_slot(), start + 61);
 }
 
 TEST_F(Sequence, AStuckSlotDoesNotHoldItsSuccessorsToTheirDeadlinesAndComesLate) {

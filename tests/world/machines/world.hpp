@@ -15,6 +15,7 @@ namespace meridian::world {
 struct NetworkConditions {
   Duration within_zone = 100us;  // One way.
   Duration between_zones = 100us;
+  std::array<Duration, 3> remoteness{};  // By zone: added to each crossing to or from it.
   Duration jitter = 100us;
   double stall_chance = 0;      // A lost packet holds up its stream for 10 to 200 ms. Users are spared.
   double datagram_trouble = 0;  // The chance each of being lost, doubled, or held up.
