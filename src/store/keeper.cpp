@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/log.hpp"
-#include "store/jobs.hpp"
 
 namespace meridian::store {
 namespace {
@@ -25,6 +24,17 @@ bool is_held(const site::Site& site, Window window) {
   });
 }
 
+auto shelving(Shelf& shelf, Window window, std::vector<Addition> additions) {
+  return [&shelf, window, additions = std::move(additions)]() mutable {
+    return shelf.add(window, std::move(additions));
+  };
+}
+
+std::optional<bool> outcome_of(const Result<bool>& shelved) {
+  if (!shelved.value) log::warn("can't write a segment: {}", shelved.error);
+  return shelved.value;
+}
+
 }  // namespace
 
 Keeper::Keeper(node::Host& host, const site::SitePtr& site, Shelf& shelf, OpenBlocks& open, WriteLog& log)
@@ -33,7 +43,7 @@ Keeper::Keeper(node::Host& host, const site::SitePtr& site, Shelf& shelf, OpenBl
       shelf_(shelf),
       open_(open),
       log_(log),
-      worker_(host.make_worker("shelf", 1, node::Priority::normal)),
+      lanes_(host),
       scrubber_(host.make_worker("scrub", 1, node::Priority::normal)) {}
 
 void Keeper::on_tick(Instant now) {
@@ -55,7 +65,7 @@ void Keeper::recover(Instant now) {
   recovering_ = true;
   retry_ = {now, retry_after};
   run_job(
-      worker_,
+      scrubber_,
       [this] {
         shelf_.open();
         return std::pair(recover_log(host_.disk()), host_.disk().free_bytes());
@@ -123,37 +133,40 @@ void Keeper::seal_next(Instant now) {
     restoring_through_ = -1;
     finish_waiting(now, true);
   }
-  const auto window = sealing_ || !retry_.passed(now) ? std::nullopt : open_.next_due(now);
-  if (!window) return;
-  sealing_ = true;
-  add(*window, open_.begin_sealing(*window), [this, window](Instant when, std::optional<bool> changed) {
-    sealing_ = false;
-    open_.end_sealing(when, *window, changed.has_value());
-    if (!changed) {
-      retry_ = {when, retry_after};
+  for (const bool late : {false, true}) {
+    if (sealing_[late ? 1 : 0] || !retry_.passed(now)) continue;
+    if (const auto window = open_.next_due(now, late)) seal(*window, late);
+  }
+}
+
+void Keeper::seal(Window window, bool late) {
+  bool& sealing = sealing_[late ? 1 : 0];
+  sealing = true;
+  auto work = shelving(shelf_, window, open_.begin_sealing(window));
+  const auto done = [this, window, &sealing](Instant now, const Result<bool>& result) {
+    sealing = false;
+    const bool sealed = outcome_of(result).has_value();
+    open_.end_sealing(now, window, sealed);
+    if (!sealed) {
+      retry_ = {now, retry_after};
       if (restoring_through_ >= 0) on_log_failed();  // A failing disk gets no more to do.
-      finish_waiting(when, false);
+      finish_waiting(now, false);
     }
-    seal_next(when);
-  });
+    seal_next(now);
+  };
+  late ? lanes_.run_in_order(window, std::move(work), done) : lanes_.run_live(window, std::move(work), done);
 }
 
 void Keeper::add(Window window, std::vector<Addition> additions,
                  std::function<void(Instant, std::optional<bool>)> done) {
-  run_job(
-      worker_,
-      [this, window, additions = std::move(additions)]() mutable {
-        return shelf_.add(window, std::move(additions));
-      },
-      [done = std::move(done)](Instant now, const Result<bool>& result) {
-        if (!result.value) log::warn("can't write a segment: {}", result.error);
-        done(now, result.value);
-      });
+  lanes_.run_in_order(
+      window, shelving(shelf_, window, std::move(additions)),
+      [done = std::move(done)](Instant now, const Result<bool>& result) { done(now, outcome_of(result)); });
 }
 
 void Keeper::write_off(Window window, std::uint64_t damage_count) {
-  run_job(
-      worker_,
+  lanes_.run_in_order(
+      window,
       [this, window, damage_count] {
         shelf_.write_off(window, damage_count);
         return true;
@@ -179,10 +192,10 @@ void Keeper::clean(Instant now) {
   cleaning_ = true;
   next_clean_ = {now, clean_every};
   advance_retention(now);
-  run_job(
-      worker_,
-      [this, site = site_, until = first_retained_,
-       logs = log_.release(now, open_.oldest_log_needed(), room_bytes() > log_.bytes())] {
+  lanes_.run_expiry(
+      first_retained_,
+      [this, site = site_,
+       logs = log_.release(now, open_.oldest_log_needed(), room_bytes() > log_.bytes())](Window until) {
         for (const std::string& name : logs) host_.disk().remove(name);
         std::vector<Window> expired = shelf_.windows(0, until, std::numeric_limits<std::size_t>::max());
         std::erase_if(expired, [&](Window window) { return is_held(*site, window); });

@@ -1,11 +1,12 @@
 #pragma once
 
+#include "store/shelf_lanes.hpp"
 #include "store/write_log.hpp"
 
 namespace meridian::store {
 
 // Looks after a store's disk: recovery, sealing, removal of logs, retention, scrubbing and free space.
-// Every change to the shelf goes through its one worker.
+// Every change to the shelf goes through it.
 class Keeper {
  public:
   using Done = std::function<void(Instant now, bool succeeded)>;
@@ -43,6 +44,7 @@ class Keeper {
   void distrust_memory();
   void probe();
   void seal_next(Instant now);
+  void seal(Window window, bool late);
   void finish_waiting(Instant now, bool sealed);
   void clean(Instant now);
   void advance_retention(Instant now);
@@ -53,7 +55,7 @@ class Keeper {
   Shelf& shelf_;
   OpenBlocks& open_;
   WriteLog& log_;
-  node::Worker& worker_;
+  ShelfLanes lanes_;
   node::Worker& scrubber_;
 
   bool opened_ = false;
@@ -62,7 +64,7 @@ class Keeper {
   bool disk_failed_ = false;
   bool probing_ = false;
   bool recovering_ = false;
-  bool sealing_ = false;
+  std::array<bool, 2> sealing_{};  // A live window, and a late one.
   bool cleaning_ = false;
   bool scrubbing_ = false;
   archive::Deadline retry_;

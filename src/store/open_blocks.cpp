@@ -144,12 +144,12 @@ bool OpenBlocks::is_hurrying() const {
   });
 }
 
-std::optional<Window> OpenBlocks::next_due(Instant now) const {
+std::optional<Window> OpenBlocks::next_due(Instant now, bool late) const {
   const bool crowded = late_bytes() > late_bytes_allowed() / 2 || windows_.size() > late_windows_max / 2;
   std::optional<Window> due;
   for (const auto& [window, open] : windows_) {
-    if (!open.dirty || !(open.dirty.hurried || open.seal_by.passed(now) || (crowded && open.late))) continue;
-    if (!open.late) return window;  // Backfill must not keep live windows in memory.
+    if (open.late != late || !open.dirty || open.sealing) continue;
+    if (!open.dirty.hurried && !open.seal_by.passed(now) && !(crowded && late)) continue;
     if (!due || open.dirty.first_log < windows_.at(*due).dirty.first_log) due = window;
   }
   return due;

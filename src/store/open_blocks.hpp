@@ -42,10 +42,11 @@ class OpenBlocks {
   BlockPtr share(BlockKey key);
   [[nodiscard]] bool has_unsealed(Window window) const;
 
-  // Sealing, one window at a time.
+  // Sealing. A window is sealed by one job at a time.
   void hurry();  // Makes all that is unsealed now due at once.
   [[nodiscard]] bool is_hurrying() const;
-  [[nodiscard]] std::optional<Window> next_due(Instant now) const;
+  [[nodiscard]] std::optional<Window> next_due(Instant now,
+                                               bool late) const;  // Among the late windows, or the others.
   std::vector<Addition> begin_sealing(Window window);
   void end_sealing(Instant now, Window window, bool sealed);
   void evict(Instant now);

@@ -18,7 +18,7 @@ struct Addition {
 };
 
 // The sealed part of one store: its segments, by window. All calls block on the disk, so they are made on
-// workers, and may throw Error. Any number of threads may read while one changes it.
+// workers, and may throw Error. Any number of threads may read, but only one may change a window at a time.
 //
 // Whatever fails its checksum is hidden at once and recorded as damage. The damage stands until the same
 // block has been added again or `write_off` is called, and only then are the bad bytes removed.

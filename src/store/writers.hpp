@@ -3,6 +3,7 @@
 #include <map>
 
 #include "archive/store_state.hpp"
+#include "base/log.hpp"
 #include "store/keeper.hpp"
 
 namespace meridian::store {
@@ -28,7 +29,10 @@ class Writers {
   }
 
   void on_tick() {
-    const bool accepting = !keeper_.why_not_accepting();
+    const auto problem = keeper_.why_not_accepting();
+    const bool accepting = !problem;
+    if (std::exchange(problem_, problem) != problem)
+      problem ? log::info("takes no writes: {}", *problem) : log::info("takes writes");
     for (auto& [writer, state] : told_) {
       if (state.accepting != accepting) tell(writer, state);
     }
@@ -45,6 +49,7 @@ class Writers {
   const Keeper& keeper_;
   std::map<node::Peer, archive::StoreState> told_;
   std::uint64_t catch_ups_ = 0;
+  std::optional<std::string_view> problem_ = keeper_.why_not_accepting();  // As last logged.
 };
 
 }  // namespace meridian::store

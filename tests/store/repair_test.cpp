@@ -53,6 +53,21 @@ TEST(Repair, WindowsThatHaveBeenCopiedAreNotRemembered) {
   EXPECT_EQ(Rig::status(rig.stores[0])["lasting_differences"], 0);
 }
 
+TEST(Repair, ALongOneKeepsNoLiveWindowInMemory) {
+  Rig rig;
+  rig.flow(400s, 60);
+  Rig::destroy(rig.stores[0]);
+  rig.stores[0]->disk().sync_time = 500ms;
+  rig.stores[0]->start();
+  const auto memory_after = [&](Duration span) {
+    rig.flow(span, 5);
+    return Rig::status(rig.stores[0])["memory_bytes"].get<double>();
+  };
+  const double in_a_second = memory_after(5s) / 4;
+  for (int second = 5; second < 35; ++second) ASSERT_LT(memory_after(1s), 16 * in_a_second) << second;
+  EXPECT_EQ(Rig::status(rig.stores[0])["caught_up"], false);
+}
+
 TEST(Repair, AShortAbsenceMakesNoCopies) {
   Rig rig;
   flow_and_seal(rig);

@@ -152,7 +152,7 @@ TEST(Saving, BackfillInMemoryNeverStopsLiveFrames) {
   archive::Stream live = 0;
   for (; open.has_room_for_live(); ++live) add(slot, live);
   EXPECT_GT(live, 95U);
-  EXPECT_EQ(open.next_due(now), archive::window_of(slot - 5000));
+  EXPECT_EQ(open.next_due(now, true), archive::window_of(slot - 5000));
 }
 
 // Their configurations were in the part of the log that failed.
