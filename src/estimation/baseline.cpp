@@ -10,6 +10,7 @@ namespace meridian::estimation {
 namespace {
 
 constexpr double memory_s = 20;
+constexpr float home_memories = 30;
 // A bend is kept out of the mean for this long, so that it stays flagged, and ends when the lie does.
 constexpr Duration hold = 60s;
 constexpr double bend_min_pu = 0.025;  // Load that comes and goes stays under this.
@@ -103,11 +104,18 @@ void Baseline::average(const solver::Solution& solution, float share, BusIndex b
     if (variance > square(anchored_sigma_max_pu) || std::norm(turn) < square(live_voltage_min_pu)) continue;
     const std::complex<float> relative =
         std::complex<float>(solution.voltages_pu[bus]) * std::conj(turn) * (1 / std::sqrt(std::norm(turn)));
-    if (!mean.known) mean = {relative, 0, true};
+    if (std::isnan(mean.home_pu.real())) mean.home_pu = relative;
+    // The mean may have been learnt from a lie. Then the lie's end is a return home, and not a new drift.
+    const float moved_squared = std::norm(relative - mean.relative_pu);
+    if (!std::exchange(mean.known, true) ||
+        (moved_squared > square(drift_min_pu) && moved_squared > 4 * std::norm(relative - mean.home_pu)))
+      mean.relative_pu = relative;
     const std::complex<float> drift = relative - mean.relative_pu;
     // The mean may be a single estimate, as noisy as this one.
     if (std::norm(drift) > 2 * alarm_score * variance) mean.drift_squared = std::norm(drift);
-    if (!std::exchange(mean.held, false)) mean.relative_pu += share * drift;
+    if (std::exchange(mean.held, false)) continue;
+    mean.relative_pu += share * drift;
+    mean.home_pu += share / home_memories * (relative - mean.home_pu);
   }
 }
 

@@ -40,6 +40,8 @@ class Baseline {
   };
   struct Mean {
     std::complex<float> relative_pu;
+    // Over minutes, and never forgotten. NaN at first.
+    std::complex<float> home_pu{std::numeric_limits<float>::quiet_NaN(), 0};
     float drift_squared = 0;  // At the latest timestamp; 0 if that is within the noise.
     bool known = false;
     bool held = false;  // The next timestamp is to leave it alone.

@@ -17,7 +17,7 @@ constexpr double swing_pu_per_s2 = 1;  // A 0.7 Hz swing of three degrees.
 constexpr double nudge_share = 0.2;    // Of a jump. A hidden bend doesn't move signed buses at all.
 constexpr int corroboration_hops = 4;
 constexpr int switching_hops = 8;
-constexpr Duration switching_span = 250ms;  // An island's own frequency shows only in the frames after.
+constexpr Duration switching_span = 250ms;  // A swing, or an island's own frequency, shows only afterwards.
 constexpr double telling_flow_pu = 0.03;    // The loss of a smaller one makes no bus jump.
 
 }  // namespace
@@ -97,7 +97,7 @@ void Watch::watch_for_drift(const solver::Solution& solution, const SignedState&
 // By bus: a real event accounts for its jump. That spreads from each signed step freely through buses that
 // moved, and a few hops through others. A branch that switched may have only unsigned witnesses, so it
 // accounts for no more than its neighbourhood.
-Flags Watch::explained_buses(std::span<const Complex> values_pu, const Selection& selection) const {
+Flags Watch::explained_buses(std::span<const Complex> values_pu, const Selection& selection) {
   std::vector<int> reach(layout_->bus_count, -1);
   std::vector<BusIndex> queue;
   const auto arrive = [&](BusIndex bus, int hops_left) {
@@ -114,12 +114,19 @@ Flags Watch::explained_buses(std::span<const Complex> values_pu, const Selection
     }
     queue.clear();
   };
+  std::size_t signed_voltages = 0;
   for (const ChannelIndex channel : layout_->signed_channels) {
     const BusIndex bus = layout_->meters[channel].bus;
     if (layout_->meters[channel].is_current() || !selection.in_use(channel)) continue;
+    ++signed_voltages;
     if (motions_[bus] != Motion::smooth || signed_current_stepped(bus, values_pu, selection))
-      arrive(bus, corroboration_hops);
+      signed_steps_[bus] = now_;
   }
+  std::erase_if(signed_steps_, [&](const auto& entry) { return entry.second + switching_span < now_; });
+  // An event that shakes the whole grid moves the ends of feeders most, far from any signed station.
+  constexpr std::size_t shaken_buses_min = 20;
+  if (signed_steps_.size() > std::max(signed_voltages / 3, shaken_buses_min)) return Flags(layout_->bus_count, 1);
+  for (const auto& [bus, time] : signed_steps_) arrive(bus, corroboration_hops);
   spread(true);
   for (const auto& [branch, time] : switchings_) {
     arrive(layout_->branches[branch].from, switching_hops);

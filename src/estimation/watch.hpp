@@ -54,7 +54,7 @@ class Watch {
   void follow(const solver::Solution& solution, BusIndex begin, BusIndex end);
   [[nodiscard]] bool signed_current_stepped(BusIndex bus, std::span<const Complex> values_pu,
                                             const Selection& selection) const;
-  [[nodiscard]] Flags explained_buses(std::span<const Complex> values_pu, const Selection& selection) const;
+  [[nodiscard]] Flags explained_buses(std::span<const Complex> values_pu, const Selection& selection);
   void note_switching(std::span<const Complex> values_pu, const Selection& selection);
   void accuse_stations_at(BusIndex bus, const Selection& selection, std::vector<Instant>& accused_at) const;
 
@@ -67,6 +67,7 @@ class Watch {
   std::vector<Motion> motions_;                                // By bus.
   Stream<Complex> last_signed_pu_;                        // By channel; NaN if it was not in use.
   std::vector<Instant> jumped_at_, drifted_at_, expelled_at_;  // By station.
+  std::map<BusIndex, Instant> signed_steps_;  // The recent ones.
   std::vector<BranchIndex> not_as_modelled_;
   std::map<BranchIndex, Instant> switchings_;  // The recent ones.
   Baseline baseline_;

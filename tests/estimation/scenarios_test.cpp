@@ -196,6 +196,23 @@ TEST(Scenario, AStationThatRecoversIsBackInPlainUseWithinFiveSeconds) {
   EXPECT_TRUE(replica.last.findings.empty());
 }
 
+// A real event at the same moment excuses the jump, so history learns the lie as the state.
+TEST(Scenario, LiarsThatHistoryCameToBelieveAreBackInPlainUseWithinFiveSeconds) {
+  Replica replica(testing::world_of(trial_grid(),
+                                    "[[event]]\nwhat='bend'\nat_s=2\nfor_s=1\nstations='10%'\nnear='any'\n"
+                                    "[[event]]\nwhat='fault'\nat_s=2\nfor_s=0.1\npercent=70"));
+  replica.run_until(8);
+  EXPECT_TRUE(replica.last.findings.empty());
+}
+
+TEST(Scenario, AGeneratorTripAndItsSwingGetNoStationAccused) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    Replica replica(simulation::World(trial_grid(), scenario_in("generator-trip"), {.seed = seed, .start = trial_start}));
+    replica.run_until(2.4);
+    EXPECT_FALSE(replica.names(Reason::sudden_change)) << seed;
+  }
+}
+
 TEST(Scenario, BranchesThatComeBackAreInPlainUseWithinFiveSeconds) {
   Replica replica(
       testing::world_of(trial_grid(),
