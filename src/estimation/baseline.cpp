@@ -191,7 +191,8 @@ Baseline::Patch Baseline::patch_round(BusIndex first, const SignedState& signed_
 }
 
 // Anchored buses cut a bend into patches. One large patch gives it away, and the small ones go with it.
-void Baseline::find_drift(const SignedState& signed_state, const Selection& selection) {
+const std::vector<BusIndex>& Baseline::find_drift(const SignedState& signed_state,
+                                                  const Selection& selection) {
   std::vector<Patch> patches;
   Flags seen(layout_->bus_count);
   for (BusIndex bus = 0; bus < layout_->bus_count; ++bus) {
@@ -209,23 +210,23 @@ void Baseline::find_drift(const SignedState& signed_state, const Selection& sele
     drifted_.insert(drifted_.end(), patch.drifted.begin(), patch.drifted.end());
     for (const BusIndex bus : patch.buses) means_[bus].held = bent && now_ < last_unbent_ + hold;
   }
+  return drifted_;
 }
 
-const std::vector<BusIndex>& Baseline::follow(Instant time, const solver::Solution& solution,
-                                              const SignedState& signed_state, const Selection& selection) {
+void Baseline::follow(Instant time, const solver::Solution& solution, const Selection& selection) {
   const double gap_s = now_ == Instant::min() ? memory_s : to_seconds(time - now_);
   now_ = time;
   if (gap_s >= memory_s) std::ranges::fill(means_, Mean{});
   const auto share = static_cast<float>(std::min(gap_s / memory_s, 1.0));
-  team_->run_ranges(layout_->bus_count, 2048,
-                    [&](BusIndex begin, BusIndex end) { average(solution, share, begin, end); });
-  average_angles(solution, share);
+  team_->run(2, [&](int task) {
+    if (task == 0) return average_angles(solution, share);
+    team_->run_ranges(layout_->bus_count, 2048,
+                      [&](BusIndex begin, BusIndex end) { average(solution, share, begin, end); });
+  });
   for (StationIndex station = 0; station < std::ssize(used_at_); ++station) {
     const auto [first, last] = layout_->channels_of(station);
     if (first < last && selection.in_use(first)) used_at_[station] = time;
   }
-  find_drift(signed_state, selection);
-  return drifted_;
 }
 
 }  // namespace meridian::estimation

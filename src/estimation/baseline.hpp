@@ -23,10 +23,11 @@ class Baseline {
   // Its voltages are where their buses have been.
   [[nodiscard]] bool has_stayed(StationIndex station, const solver::Problem& problem) const;
 
-  // Only for a timestamp later than all before it. Returns the buses of each patch that has drifted although
-  // the anchored buses round it have not.
-  const std::vector<BusIndex>& follow(Instant time, const solver::Solution& solution,
-                                      const SignedState& signed_state, const Selection& selection);
+  // Only for a timestamp later than all before it.
+  void follow(Instant time, const solver::Solution& solution, const Selection& selection);
+  // Once after each follow(). Returns the buses of each patch that has drifted although the anchored buses
+  // round it have not.
+  const std::vector<BusIndex>& find_drift(const SignedState& signed_state, const Selection& selection);
   // After a real event.
   void forget(BusIndex bus) { means_[bus].known = false; }
 
@@ -55,16 +56,15 @@ class Baseline {
   void tie_to_signed();
   void average(const solver::Solution& solution, float share, BusIndex begin, BusIndex end);
   Patch patch_round(BusIndex first, const SignedState& signed_state, const Selection& selection, Flags& seen);
-  void find_drift(const SignedState& signed_state, const Selection& selection);
   void average_angles(const solver::Solution& solution, float share);
   [[nodiscard]] bool follows_signed_flows(BusIndex bus) const;
   [[nodiscard]] bool is_tied(BusIndex bus, const Selection& selection) const;
 
   const Layout* layout_;
   Team* team_;
-  Stream<Tie> ties_;         // By bus.
-  Stream<Mean> means_;       // By bus.
-  Stream<Angle> angles_;     // By channel.
+  Stream<Tie> ties_;              // By bus.
+  Stream<Mean> means_;            // By bus.
+  Stream<Angle> angles_;          // By channel.
   std::vector<Instant> used_at_;  // By station.
   std::vector<BusIndex> drifted_;
   Instant now_ = Instant::min();

@@ -12,7 +12,8 @@ bool lacks_charging(const Layout& layout, const Selection& selection, std::span<
   return std::ranges::any_of(layout.currents_on[branch], [&](ChannelIndex channel) {
     const Meter& meter = layout.meters[channel];
     return meter.voltage >= 0 && selection.in_use(channel) && selection.in_use(meter.voltage) &&
-           layout.idle_models[channel].score_from_charging(values_pu[channel], values_pu[meter.voltage]) > alarm_score;
+           layout.idle_models[channel].score_from_charging(values_pu[channel], values_pu[meter.voltage]) >
+               alarm_score;
   });
 }
 
@@ -66,15 +67,15 @@ void doubt_idle_branches_beside_open(const Layout& layout, std::span<const Compl
     return shows_bus(viewer) &&
            (branch < 0 || flow_on(layout, selection, values_pu, branch) == Flow::flowing);
   };
-  for (BranchIndex branch = 0; branch < std::ssize(layout.branches); ++branch) {
-    if (selection.branch(branch) != BranchState::open || selection.as_modelled(branch)) continue;
+  selection.for_each_switched([&](BranchIndex branch) {
+    if (selection.branch(branch) != BranchState::open) return;
     for (const BusIndex bus : {layout.branches[branch].from, layout.branches[branch].to}) {
       if (std::ranges::any_of(layout.viewers_of[bus], shows_bus_surely)) continue;
       for (const ChannelIndex viewer : layout.viewers_of[bus]) {
         if (shows_bus(viewer)) selection.set_branch(layout.meters[viewer].branch, BranchState::in_doubt);
       }
     }
-  }
+  });
 }
 
 void append_unmetered_suspects(const Layout& layout, const Selection& selection,

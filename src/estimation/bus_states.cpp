@@ -56,6 +56,7 @@ BusStates::BusStates(const Layout& layout, double model_error, const Taps& taps)
       stray_max_pu_(model_error > 0 ? anchored_sigma_max_pu / 2 : solver::absent),
       empty_stubs_(empty_stubs(layout)),
       wanted_(layout.bus_count) {
+  unanchored_.assign(layout.bus_count, 1);
   Flags sourced(layout.bus_count);
   for (BusIndex bus = 0; bus < layout.bus_count; ++bus) sourced[layout.island[bus]] |= layout.has_source[bus];
   has_dead_buses_as_modelled_ =
@@ -66,15 +67,15 @@ void BusStates::mark_flagged(const Evidence& evidence, const Selection& selectio
   keeps_signed_value_.assign(layout_.bus_count, 0);
   std::vector<BusIndex> unfinished;
   bool any_flagged = false;
-  for (RowIndex row = 0; row < layout_.rows->size(); ++row) {
+  selection.for_each_demoted([&](RowIndex row) {
     const Standing standing = selection.standing(row);
-    if (standing != Standing::flagged && standing != Standing::disputed) continue;
+    if (standing != Standing::flagged && standing != Standing::disputed) return;
     any_flagged = any_flagged || standing == Standing::flagged;
     for (const solver::Term& term : layout_.rows->terms(row)) {
       if (selection.reason(row) == Reason::checks_unfinished) unfinished.push_back(term.bus);
       if (standing == Standing::disputed) keeps_signed_value_[term.bus] = 1;
     }
-  }
+  });
   mark_around(layout_, unfinished, withheld_hops, withheld_);
 
   observable_unflagged_ = &evidence.full.observable;
@@ -92,9 +93,7 @@ void BusStates::mark_flagged(const Evidence& evidence, const Selection& selectio
 void BusStates::mark_dead(const Evidence& evidence, const Selection& selection) {
   dead_.assign(layout_.bus_count, 0);
   bool switched = has_dead_buses_as_modelled_;
-  for (BranchIndex branch = 0; !switched && branch < std::ssize(layout_.branches); ++branch) {
-    switched = !selection.as_modelled(branch);
-  }
+  selection.for_each_switched([&](BranchIndex) { switched = true; });
   if (!switched) return;
 
   grid::DisjointSets islands(layout_.bus_count);
@@ -240,14 +239,36 @@ BusState BusStates::bounded_state(const Evidence& evidence, BusIndex bus) const 
   return state;
 }
 
+void BusStates::examine_unanchored(const solver::Problem& problem, const solver::Solution& full,
+                                   const Selection& selection, Team& team) {
+  std::ranges::transform(full.variances, unanchored_, wanted_.begin(),
+                         [](double variance, std::uint8_t unanchored) {
+                           return unanchored & static_cast<int>(variance <= square(observable_sigma_max_pu));
+                         });
+  witnesses_.examine(problem, full, selection, wanted_, team);
+}
+
+// Nearly the same buses are anchored at every timestamp.
+void BusStates::examine_ahead(const solver::Problem& problem, const solver::Solution& full,
+                              const std::vector<NodeId>& sole_paths, const Selection& selection, Team& team) {
+  team.run(2, [&](int task) {
+    if (task == 1) return blank_states_.resize(layout_.bus_count);
+    witnesses_.summon(problem, selection, sole_paths, team);
+    examine_unanchored(problem, full, selection, team);
+  });
+  examined_ahead_ = true;
+}
+
 std::vector<BusState> BusStates::assess(const Evidence& evidence, bool test, Selection& selection,
                                         Team& team) {
-  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
-    wanted_[bus] = determines(evidence.full, bus) && !anchors(evidence.signed_only, bus) ? 1 : 0;
-  }
   team.run(4, [&](int task) {
-    if (task == 0)
-      witnesses_.examine(evidence.problem, evidence.full, selection, evidence.sole_paths, wanted_, team);
+    if (task == 0) {
+      if (!std::exchange(examined_ahead_, false))
+        witnesses_.summon(evidence.problem, selection, evidence.sole_paths, team);
+      std::ranges::transform(evidence.signed_only.variances, unanchored_.begin(),
+                             [](double variance) { return variance > square(anchored_sigma_max_pu); });
+      examine_unanchored(evidence.problem, evidence.full, selection, team);
+    }
     if (task == 1) mark_flagged(evidence, selection);
     if (task == 2) mark_dead(evidence, selection);
     if (task == 3) mark_adrift(evidence, selection);
@@ -257,15 +278,16 @@ std::vector<BusState> BusStates::assess(const Evidence& evidence, bool test, Sel
     mark_adrift(evidence, selection);
   }
 
-  std::vector<BusState> states(layout_.bus_count);
-  team.run_ranges(layout_.bus_count, 2048, [&](BusIndex begin, BusIndex end) {
-    for (BusIndex bus = begin; bus < end; ++bus) states[bus] = state_of(evidence, selection, bus);
+  std::vector<BusState> states = std::exchange(blank_states_, {});
+  states.resize(layout_.bus_count);
+  team.run_ranges(layout_.bus_count, 1024, [&](BusIndex begin, BusIndex end) {
+    for (BusIndex bus = begin; bus < end; ++bus) states[bus] = state_of(evidence, bus);
   });
   if (&evidence.undisputed != &evidence.signed_only) widen_contested(evidence, selection, states);
   return states;
 }
 
-BusState BusStates::state_of(const Evidence& evidence, const Selection& selection, BusIndex bus) const {
+BusState BusStates::state_of(const Evidence& evidence, BusIndex bus) const {
   const bool has_value = determines(evidence.full, bus) && withheld_[bus] == 0;
   const bool has_signed_value = determines(evidence.signed_only, bus);
   if (dead_[bus] != 0) return {.dead = true};
@@ -273,9 +295,8 @@ BusState BusStates::state_of(const Evidence& evidence, const Selection& selectio
     return bounded_state(evidence, bus);
   if (!has_value) return {};
 
-  const bool checked = witnesses_.checked(bus) && adrift_[bus] == 0 && beside_liars_[bus] == 0 &&
-                       empty_stubs_[bus] == 0 &&
-                       !may_be_cut_off(layout_, selection, evidence.problem.values_pu, bus);
+  const bool checked =
+      witnesses_.checked(bus) && adrift_[bus] == 0 && beside_liars_[bus] == 0 && empty_stubs_[bus] == 0;
   BusState state{.status = checked ? BusStatus::checked : BusStatus::unchecked,
                  .voltage_pu = evidence.full.voltages_pu[bus],
                  .sigma_pu = taps_.sigma_with_taps(bus, evidence.full.variances[bus])};

@@ -20,6 +20,8 @@ class FullSolve {
 
   [[nodiscard]] const solver::Problem& problem() const { return problem_; }
   [[nodiscard]] const solver::Solution& solution() const { return *solution_; }
+  // After begin: finish will have to solve again.
+  [[nodiscard]] bool has_suspects() const { return !suspects_->empty(); }
   // After finish: those whose guilt was clear enough to count towards a quarantine.
   [[nodiscard]] const Culprits& convicted() const { return convicted_; }
   [[nodiscard]] const Taps& taps() const { return taps_; }

@@ -45,10 +45,9 @@ double reversal_shift_pu(const Layout& layout, ChannelIndex current, Complex val
   return 2 * std::abs(layout.end_model(layout.meters[current]).per_current * value_pu);
 }
 
-void flag_unchecked_reversals(const Layout& layout, const solver::Problem& problem,
-                              const solver::Solution& solution, const SignedState& signed_state,
-                              Selection& selection, Team& team) {
-  if (layout.usual_voltages_pu.empty()) return;
+std::vector<ChannelIndex> find_unchecked_reversals(const Layout& layout, const solver::Problem& problem,
+                                                   const solver::Solution& solution, Team& team) {
+  if (layout.usual_voltages_pu.empty()) return {};
   const auto examine = [&](int index, std::vector<ChannelIndex>& found) {
     const ChannelIndex channel = layout.signed_channels[index];
     if (!mirrors_case(layout, problem, channel)) return;
@@ -56,15 +55,21 @@ void flag_unchecked_reversals(const Layout& layout, const solver::Problem& probl
     if (4 * squared * solution.redundancies[channel] > checked_score * problem.variances[channel]) return;
     const Meter& meter = layout.meters[channel];
     if (solution.used[channel] == 0 || !meter.is_current() || meter.voltage < 0) return;
-    if (squared > alarm_score * meter.variance_fixed &&
-        reversal_shift_pu(layout, channel, problem.values_pu[channel]) >
-            harmless_shift_sigmas * std::sqrt(signed_state.variances[meter.seen_bus]))
-      found.push_back(channel);
+    if (squared > alarm_score * meter.variance_fixed) found.push_back(channel);
   };
   std::vector<ChannelIndex> reversed;
   gather(team, static_cast<int>(layout.signed_channels.size()), 1024, reversed, examine);
-  for (const ChannelIndex channel : reversed)
-    selection.demote(channel, Standing::flagged, Reason::looks_reversed);
+  return reversed;
+}
+
+void flag_harmful_reversals(const Layout& layout, std::span<const ChannelIndex> reversed,
+                            const solver::Problem& problem, const SignedState& signed_state,
+                            Selection& selection) {
+  for (const ChannelIndex channel : reversed) {
+    if (reversal_shift_pu(layout, channel, problem.values_pu[channel]) >
+        harmless_shift_sigmas * std::sqrt(signed_state.variances[layout.meters[channel].seen_bus]))
+      selection.demote(channel, Standing::flagged, Reason::looks_reversed);
+  }
 }
 
 }  // namespace meridian::estimation

@@ -107,17 +107,20 @@ void Selection::append_station(StationIndex station, std::vector<Finding>& findi
 
 void Selection::append_findings(const std::function<bool(RowIndex)>& in_signed_solve,
                                 std::vector<Finding>& findings) const {
-  for (StationIndex station = 0; station < std::ssize(layout_->model->stations); ++station) {
-    append_station(station, findings);
-  }
-  for (RowIndex row = layout_->channel_count; row < layout_->rows->size(); ++row) {
-    if (standings_[row] == Standing::used) continue;
+  ChannelIndex listed_end = 0;
+  for_each_demoted([&](RowIndex row) {
+    if (row < listed_end) return;
+    if (layout_->is_channel(row)) {
+      const StationIndex station = layout_->meters[row].station;
+      listed_end = layout_->channels_of(station).second;
+      return append_station(station, findings);
+    }
     // Unsigned data can't take a zero injection from the signed solve, whose values and bounds are published.
     const bool still_used = !in_use(row) && in_signed_solve(row);
     findings.push_back({Subject::zero_injection, layout_->rows->bus_of(row),
                         still_used ? Verdict::flagged : verdict_of(standings_[row]),
                         still_used ? Reason::contradicts_neighbours : reasons_[row]});
-  }
+  });
   for (BranchIndex branch = 0; branch < std::ssize(branches_); ++branch) {
     if (closed(branch)) {
       if (!as_modelled(branch))

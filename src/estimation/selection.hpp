@@ -44,6 +44,20 @@ class Selection {
   // Grows with every change to what a solve would use.
   [[nodiscard]] int changes() const { return changes_; }
 
+  bool operator==(const Selection&) const = default;
+
+  // In increasing order: the rows that are not plainly used, and the branches that are not as modelled.
+  template <class Visit>
+  void for_each_demoted(const Visit& visit) const {
+    solver::for_each_set(std::as_bytes(std::span(standings_)), visit);
+  }
+  template <class Visit>
+  void for_each_switched(const Visit& visit) const {
+    static_assert(static_cast<int>(BranchState::closed) == 0 && static_cast<int>(BranchState::open) == 1);
+    solver::for_each_difference({reinterpret_cast<const std::uint8_t*>(branches_.data()), branches_.size()},
+                                layout_->rows->out_of_service(), visit);
+  }
+
   // These do nothing to a row that already stands as badly.
   void demote(RowIndex row, Standing standing, Reason reason);
   void demote_station(StationIndex station, Standing standing, Reason reason);

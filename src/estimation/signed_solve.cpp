@@ -40,6 +40,7 @@ SignedSolve::SignedSolve(const Layout& whole, double model_error, Team& team)
       view_weights_(layout_, {.flow = model_error}, &team),
       weights_(layout_, {model_error, tap_error * model_error, shunt_error * model_error}, &team),
       settled_(layout_.branches.size()),
+      view_problem_(*layout_.rows),
       problem_(*layout_.rows),
       flow_solver_(layout_.rows, {.exact_zero_injections = model_error == 0}, team),
       solver_(layout_.rows, {.exact_zero_injections = model_error == 0}, team),
@@ -82,17 +83,17 @@ SignedSolve::Inputs SignedSolve::pick(std::span<const Complex> values_pu, Branch
   return inputs;
 }
 
-void SignedSolve::compare_neighbours() {
+void SignedSolve::start_selection() {
   selection_ = untouched_;
   for (const auto& [channel, standing, reason] : inputs_.undelivered)
     selection_.demote(channel, standing, reason);
-  branches_.read(inputs_.bits, inputs_.silent_breakers, inputs_.values_pu, selection_);
+}
 
-  // With no allowance for taps, so that one that has moved far is found here, and not blamed on a sensor
-  // later.
-  view_weights_.measure_flows(selection_, inputs_.values_pu);
-  view_weights_.fill(selection_, inputs_.values_pu, problem_);
-  neighbour_test_.among_signed(problem_, selection_);
+// With no allowance for taps, so that one that has moved far is found here, and not blamed on a sensor later.
+void SignedSolve::compare_neighbours(Selection& selection) {
+  view_weights_.measure_flows(selection, inputs_.values_pu);
+  view_weights_.fill(selection, inputs_.values_pu, view_problem_);
+  neighbour_test_.among_signed(view_problem_, selection);
 }
 
 // An open line reads as no current, and its far bus then seems to have the near bus's voltage. Only a
@@ -196,8 +197,14 @@ void SignedSolve::solve() {
 }
 
 void SignedSolve::solve_and_test() {
+  // Where the neighbours agreed last time, the solve needn't wait to hear that they do this time.
+  const bool beside = neighbours_agreed_ && team_.threads() > 1;
+  Selection compared = selection_;
+  team_.run(beside ? 2 : 1, [&](int task) { task == 0 && beside ? solve() : compare_neighbours(compared); });
+  neighbours_agreed_ = compared.changes() == selection_.changes();
+  selection_ = std::move(compared);
   for (int round = 0; round < rounds_max; ++round) {
-    solve();
+    if (round > 0 || !beside || !neighbours_agreed_) solve();
     const auto& suspects = residual_test_.find(problem_, *solution_, round);
     if (suspects.empty()) return;
     for (const ResidualTest::Suspect& suspect : suspects) {
@@ -210,23 +217,21 @@ void SignedSolve::solve_and_test() {
   }
 }
 
-const SignedSolve::Verdicts& SignedSolve::run(std::span<const Complex> values_pu, BranchReader::Bits bits,
-                                              std::span<const grid::BreakerIndex> silent_breakers,
-                                              const Selection& delivered) {
-  Inputs inputs = pick(values_pu, bits, silent_breakers, delivered);
+const SignedSolve::Verdicts& SignedSolve::run(const Inputs& inputs) {
   if (verdicts_ && inputs == inputs_) return *verdicts_;
-  inputs_ = std::move(inputs);
-  compare_neighbours();
+  inputs_ = inputs;
+  start_selection();
+  const Selection delivered = selection_;
+  branches_.read(inputs_.bits, inputs_.silent_breakers, inputs_.values_pu, selection_);
   solve_and_test();
   Verdicts& verdicts = verdicts_.emplace();
-  for (RowIndex row = 0; row < layout_.rows->size(); ++row) {
-    if (selection_.standing(row) == Standing::used || !delivered.in_use(part_.rows[row])) continue;
-    verdicts.rows.emplace_back(part_.rows[row], selection_.standing(row), selection_.reason(row));
-  }
-  for (BranchIndex branch = 0; branch < std::ssize(part_.branches); ++branch) {
-    if (!selection_.as_modelled(branch))
-      verdicts.branches.emplace_back(part_.branches[branch], selection_.branch(branch));
-  }
+  selection_.for_each_demoted([&](RowIndex row) {
+    if (delivered.in_use(row))
+      verdicts.rows.emplace_back(part_.rows[row], selection_.standing(row), selection_.reason(row));
+  });
+  selection_.for_each_switched([&](BranchIndex branch) {
+    verdicts.branches.emplace_back(part_.branches[branch], selection_.branch(branch));
+  });
   return verdicts;
 }
 

@@ -26,10 +26,23 @@ class SignedSolve {
     bool operator==(const Verdicts&) const = default;
   };
 
-  // Takes the signed rows as `delivered` has them, and solves and tests until they agree among themselves.
-  // If nothing signed has changed since the last call, it only finds that out.
-  const Verdicts& run(std::span<const Complex> values_pu, BranchReader::Bits bits,
-                      std::span<const grid::BreakerIndex> silent_breakers, const Selection& delivered);
+  // All that a run depends on, by the part's indices.
+  struct Inputs {
+    std::vector<Complex> values_pu;
+    std::vector<BreakerReading> bits;
+    std::vector<grid::BreakerIndex> silent_breakers;
+    std::vector<std::tuple<ChannelIndex, Standing, Reason>> undelivered;
+
+    bool operator==(const Inputs& other) const;
+  };
+
+  // Takes the signed rows as `delivered` has them. It may be called during a run.
+  [[nodiscard]] Inputs pick(std::span<const Complex> values_pu, BranchReader::Bits bits,
+                            std::span<const grid::BreakerIndex> silent_breakers,
+                            const Selection& delivered) const;
+  // Solves and tests until the rows agree among themselves. If nothing has changed since the last call, it
+  // only finds that out.
+  const Verdicts& run(const Inputs& inputs);
   // After run: solves again, without tests, if `all` excludes further signed channels.
   void follow_exclusions(const Selection& all);
 
@@ -45,20 +58,8 @@ class SignedSolve {
   const SignedState& undisputed(const Selection& all);
 
  private:
-  // All that a run depends on, by the part's indices.
-  struct Inputs {
-    std::vector<Complex> values_pu;
-    std::vector<BreakerReading> bits;
-    std::vector<grid::BreakerIndex> silent_breakers;
-    std::vector<std::tuple<ChannelIndex, Standing, Reason>> undelivered;
-
-    bool operator==(const Inputs& other) const;
-  };
-
-  [[nodiscard]] Inputs pick(std::span<const Complex> values_pu, BranchReader::Bits bits,
-                            std::span<const grid::BreakerIndex> silent_breakers,
-                            const Selection& delivered) const;
-  void compare_neighbours();
+  void start_selection();
+  void compare_neighbours(Selection& selection);
   void solve_and_test();
   void solve();
   void cut_measured_branches(BranchIndex begin, BranchIndex end);
@@ -84,7 +85,8 @@ class SignedSolve {
   };
   Stream<Inferred> unproven_;
   Flags settled_;  // By branch: open, cut, or shown to be closed.
-  solver::Problem problem_;
+  solver::Problem view_problem_, problem_;
+  bool neighbours_agreed_ = true;  // At the last run.
   // Each of these sees much the same rows at every timestamp, and so rarely has to decide observability
   // afresh.
   solver::Solver flow_solver_, solver_, undisputed_solver_;

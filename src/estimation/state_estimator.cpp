@@ -35,6 +35,7 @@ struct StateEstimator::Parts {
         past_watch(layout, team),
         watch(past_watch),
         bus_states(layout, options.model_error, full_solve.taps()),
+        begun(layout),
         solved(layout),
         usual_paths(model->stations.size()) {}
 
@@ -44,43 +45,78 @@ struct StateEstimator::Parts {
     branches.read(intake.bits(), silent_breakers, intake.values_pu(), selection);
     lost_flows.blame(intake.values_pu(), selection);
     full_solve.begin(intake.values_pu(), history.quarantined(time), past_watch.baseline(), selection);
+    history.flag_frozen(selection);
+    begun = selection;
   }
 
-  // The caller holds signed_mutex.
-  const SignedSolve::Verdicts& solve_signed() {
-    return signed_solve.run(intake.values_pu(), intake.bits(), silent_breakers, delivered);
+  static Selection accused(Selection selection, const Watch::Accusations& accusations) {
+    for (const auto& [station, reason] : accusations)
+      selection.demote_station(station, Standing::flagged, reason);
+    return selection;
+  }
+
+  void add_to_watch(const Selection& used) {
+    if (std::exchange(watch_is_ahead, history.is_new(time))) watch = past_watch;
+    if (watch_is_ahead) watch.add(time, full_solve.solution(), intake.values_pu(), used);
+  }
+
+  // What follows the first full solve and needs no signed one, in case that first solve stands.
+  void go_ahead() {
+    team.run(3, [&](int task) {
+      if (task == 0) add_to_watch(begun);
+      if (task == 1) {
+        bus_states.examine_ahead(full_solve.problem(), full_solve.solution(), intake.sole_paths(),
+                                 accused(begun, past_watch.accusations(time)), team);
+      }
+      if (task == 2)
+        reversals = find_unchecked_reversals(layout, full_solve.problem(), full_solve.solution(), team);
+    });
+    went_ahead = true;
   }
 
   // The full solve starts from the signed solve's verdicts. Those seldom change, so it starts at once from
   // the last ones, and again if they turn out different. The result is the same either way.
   // Returns with signed_mutex held.
-  std::unique_lock<std::mutex> solve() {
+  std::unique_lock<std::mutex> solve_both() {
     silent_breakers = branches.silent_breakers(intake.bits());
+    went_ahead = false;
     const bool together = verdicts_are_steady && team.threads() > 1;
     std::unique_lock signed_lock(signed_mutex, std::try_to_lock);
-    const SignedSolve::Verdicts* verdicts = nullptr;
-    team.run(3, [&](int task) {
-      if (task == 0) {
-        lost_flows.find(intake.values_pu(), delivered);
-        if (together) begin_full_solve();
+    team.run(2, [&](int task) {
+      if (task == 1) {
+        signed_inputs = signed_solve.pick(intake.values_pu(), intake.bits(), silent_breakers, delivered);
+        if (signed_lock) signed_solve.run(signed_inputs);
+        return;
       }
-      if (task == 1 && signed_lock) verdicts = &solve_signed();
-      if (task == 2) history.find_frozen(time, intake.values_pu(), delivered);
+      team.run(2, [&](int part) {
+        if (part == 0) lost_flows.find(intake.values_pu(), delivered);
+        if (part == 1) history.find_frozen(time, intake.values_pu(), delivered);
+      });
+      if (!together) return;
+      begin_full_solve();
+      if (first_solve_stood && !full_solve.has_suspects()) go_ahead();
     });
-    if (!signed_lock) {
-      signed_lock.lock();
-      verdicts = &solve_signed();
+    if (!signed_lock) signed_lock.lock();
+    const SignedSolve::Verdicts& verdicts = signed_solve.run(signed_inputs);
+    verdicts_are_steady = verdicts == last_verdicts;
+    if (!verdicts_are_steady) last_verdicts = verdicts;
+    if (!together || !verdicts_are_steady) {
+      went_ahead = false;
+      begin_full_solve();
     }
-    verdicts_are_steady = *verdicts == last_verdicts;
-    if (!verdicts_are_steady) last_verdicts = *verdicts;
-    if (!together || !verdicts_are_steady) begin_full_solve();
-    history.flag_frozen(selection);
+    return signed_lock;
+  }
+
+  void finish_solves() {
     full_solve.finish(intake.values_pu(), signed_solve, selection);
-    flag_unchecked_reversals(layout, full_solve.problem(), full_solve.solution(), signed_solve.state(),
-                             selection, team);
+    if (!went_ahead || full_solve.solves() > 1)
+      reversals = find_unchecked_reversals(layout, full_solve.problem(), full_solve.solution(), team);
+    flag_harmful_reversals(layout, reversals, full_solve.problem(), signed_solve.state(), selection);
     lost_flows.settle(full_solve.solution(), selection);
     solved = selection;
-    return signed_lock;
+    first_solve_stood = solved == begun;
+    went_ahead = went_ahead && first_solve_stood;
+    if (!went_ahead) bus_states.forget_ahead();
   }
 
   std::vector<BusState> assess(bool test) {
@@ -91,9 +127,7 @@ struct StateEstimator::Parts {
   }
 
   void conclude(const Watch::Accusations& accusations) {
-    selection = solved;
-    for (const auto& [station, reason] : accusations)
-      selection.demote_station(station, Standing::flagged, reason);
+    selection = accused(solved, accusations);
     state = std::make_shared<State>(State{.buses = assess(true), .findings = intake.notes()});
     assessed_paths = intake.sole_paths();
     std::vector<Finding>& findings = state->findings;
@@ -106,14 +140,13 @@ struct StateEstimator::Parts {
 
   // A timestamp seldom brings a new accusation, so the buses are assessed meanwhile, and again if it does.
   void watch_and_conclude() {
-    const Watch::Accusations accused = past_watch.accusations(time);
+    const Watch::Accusations before = past_watch.accusations(time);
     team.run(2, [&](int task) {
-      if (task == 0) return conclude(accused);
-      if (std::exchange(watch_is_ahead, history.is_new(time))) watch = past_watch;
-      if (watch_is_ahead)
-        watch.add(time, {intake.values_pu(), solved, full_solve.solution(), signed_solve.state()});
+      if (task == 0) return conclude(before);
+      if (!went_ahead) add_to_watch(solved);
+      if (watch_is_ahead) watch.watch_for_drift(signed_solve.state(), solved);
     });
-    if (const Watch::Accusations now = watch.accusations(time); now != accused) conclude(now);
+    if (const Watch::Accusations now = watch.accusations(time); now != before) conclude(now);
   }
 
   // Makes `state`, and changes nothing that later timestamps go by.
@@ -129,12 +162,13 @@ struct StateEstimator::Parts {
     }
     if (!is_final) intake.expect_second_copies(usual_paths);
     if (!is_solved) {
-      const std::unique_lock signed_lock = solve();
+      const std::unique_lock signed_lock = solve_both();
+      finish_solves();
       watch_and_conclude();
     } else if (intake.sole_paths() != assessed_paths) {
       standby.emplace(team);
       const std::scoped_lock lock(signed_mutex);
-      solve_signed();  // In case a head start on another timestamp came in between.
+      signed_solve.run(signed_inputs);  // In case a head start on another timestamp came in between.
       conclude(watch.accusations(time));
     }
     to_be_remembered = is_final;
@@ -173,9 +207,14 @@ struct StateEstimator::Parts {
   BusStates bus_states;
   SignedSolve::Verdicts last_verdicts;
   bool verdicts_are_steady = true;
+  bool first_solve_stood = true;  // Last time.
 
   // Of the timestamp last checked.
   Instant time;
+  SignedSolve::Inputs signed_inputs;
+  Selection begun;          // After the first full solve.
+  bool went_ahead = false;  // From there, and rightly.
+  std::vector<ChannelIndex> reversals;
   Selection solved;              // Before the watch and the witnesses have had their say.
   std::shared_ptr<State> state;  // Null once it can't be used again.
   std::vector<NodeId> assessed_paths;
@@ -194,7 +233,8 @@ void StateEstimator::solve_signed_ahead(const Readings& readings) {
   Selection delivered = p.untouched;
   p.early_intake.take(readings, delivered);
   const BranchReader::Bits bits = p.early_intake.bits();
-  p.signed_solve.run(p.early_intake.values_pu(), bits, p.branches.silent_breakers(bits), delivered);
+  p.signed_solve.run(
+      p.signed_solve.pick(p.early_intake.values_pu(), bits, p.branches.silent_breakers(bits), delivered));
 }
 
 StatePtr StateEstimator::solve_ahead(const Readings& readings) {
@@ -233,7 +273,7 @@ State StateEstimator::recompute(const Readings& readings, const std::vector<Find
 
   // The findings don't say which solve gave up a branch or a zero injection, and the signed solve may only go
   // by its own verdicts. It reaches them again, as they follow from the signed readings alone.
-  p.signed_solve.run(p.intake.values_pu(), p.intake.bits(), silent_breakers, p.selection)
+  p.signed_solve.run(p.signed_solve.pick(p.intake.values_pu(), p.intake.bits(), silent_breakers, p.selection))
       .apply_to(p.selection);
   for (const Finding& finding : findings) {
     if (!concerns_refused_copy(finding)) p.selection.apply(finding);

@@ -88,9 +88,8 @@ void Watch::accuse_stations_at(BusIndex bus, const Selection& selection,
   }
 }
 
-void Watch::watch_for_drift(const solver::Solution& solution, const SignedState& signed_state,
-                            const Selection& selection) {
-  for (const BusIndex bus : baseline_.follow(now_, solution, signed_state, selection))
+void Watch::watch_for_drift(const SignedState& signed_state, const Selection& selection) {
+  for (const BusIndex bus : baseline_.find_drift(signed_state, selection))
     accuse_stations_at(bus, selection, drifted_at_);
 }
 
@@ -189,12 +188,13 @@ void Watch::note_expulsions(const Selection& selection) {
   }
 }
 
-void Watch::add(Instant time, const Solved& solved) {
+void Watch::add(Instant time, const solver::Solution& solution, std::span<const Complex> values_pu,
+                const Selection& selection) {
   gap_s_ = now_ == Instant::min() ? solver::absent : to_seconds(time - now_);
   now_ = time;
-  watch_for_jumps(solved.full, solved.values_pu, solved.selection);
-  watch_for_drift(solved.full, solved.signed_only, solved.selection);
-  note_expulsions(solved.selection);
+  watch_for_jumps(solution, values_pu, selection);
+  baseline_.follow(time, solution, selection);
+  note_expulsions(selection);
 }
 
 Watch::Accusations Watch::accusations(Instant time) const {

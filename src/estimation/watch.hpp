@@ -13,17 +13,12 @@ namespace meridian::estimation {
 // no real event would move them. A copy can be given a timestamp that may yet turn out otherwise.
 class Watch {
  public:
-  struct Solved {
-    std::span<const Complex> values_pu;  // By channel.
-    const Selection& selection;
-    const solver::Solution& full;
-    const SignedState& signed_only;
-  };
-
   Watch(const Layout& layout, Team& team);
 
-  // Only for a timestamp later than all before it.
-  void add(Instant time, const Solved& solved);
+  // Adds a timestamp that is later than all before it, in two steps. Only the second needs the signed solve.
+  void add(Instant time, const solver::Solution& solution, std::span<const Complex> values_pu,
+           const Selection& selection);
+  void watch_for_drift(const SignedState& signed_state, const Selection& selection);
 
   // The stations to flag, and why.
   using Accusations = std::vector<std::pair<StationIndex, Reason>>;
@@ -44,9 +39,6 @@ class Watch {
   // flagged.
   void watch_for_jumps(const solver::Solution& solution, std::span<const Complex> values_pu,
                        const Selection& selection);
-  // After watch_for_jumps: the same for one that builds up slowly.
-  void watch_for_drift(const solver::Solution& solution, const SignedState& signed_state,
-                       const Selection& selection);
   // A liar near the threshold passes now and then, so a station that was thrown out is flagged when it comes
   // back.
   void note_expulsions(const Selection& selection);
@@ -63,9 +55,9 @@ class Watch {
   Instant now_ = Instant::min();
   double gap_s_ = 0;
 
-  Stream<Track> tracks_;                                  // By bus.
+  Stream<Track> tracks_;                                       // By bus.
   std::vector<Motion> motions_;                                // By bus.
-  Stream<Complex> last_signed_pu_;                        // By channel; NaN if it was not in use.
+  Stream<Complex> last_signed_pu_;                             // By channel; NaN if it was not in use.
   std::vector<Instant> jumped_at_, drifted_at_, expelled_at_;  // By station.
   std::map<BusIndex, Instant> signed_steps_;  // The recent ones.
   std::vector<BranchIndex> not_as_modelled_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "estimation/branch_states.hpp"
 #include "estimation/limits.hpp"
 #include "estimation/weights.hpp"
 #include "solver/memory.hpp"
@@ -159,7 +160,7 @@ void Witnesses::prepare_sums(double model_error) {
   const Selection everything(layout_);
   const solver::Problem problem = usual_problem(layout_, model_error);
   Team alone(1);
-  find_speakers(problem, everything, std::vector<NodeId>(layout_.model->stations.size()), alone);
+  summon(problem, everything, std::vector<NodeId>(layout_.model->stations.size()), alone);
 
   WitnessSearch search(layout_, speakers_, views_, problem);
   const auto keep = [&](std::span<const Summand> sum) {
@@ -187,8 +188,8 @@ void Witnesses::prepare_sums(double model_error) {
   }
 }
 
-void Witnesses::find_speakers(const solver::Problem& problem, const Selection& selection,
-                              const std::vector<NodeId>& sole_paths, Team& team) {
+void Witnesses::summon(const solver::Problem& problem, const Selection& selection,
+                       const std::vector<NodeId>& sole_paths, Team& team) {
   // A flag with this reason comes from this very test, and a recomputation must find the same witnesses.
   const auto trusted = [&](RowIndex row) {
     return problem.variances[row] != solver::absent &&
@@ -211,25 +212,42 @@ void Witnesses::find_speakers(const solver::Problem& problem, const Selection& s
   for (RowIndex row = layout_.channel_count; row < layout_.rows->size(); ++row)
     speakers_[row] = trusted(row) ? the_model : unusable;
   // A zero injection beside a branch that the readings switched is only as good as those readings.
-  for (BranchIndex branch = 0; branch < std::ssize(layout_.branches); ++branch) {
-    if (selection.as_modelled(branch)) continue;
+  selection.for_each_switched([&](BranchIndex branch) {
     for (const BusIndex bus : {layout_.branches[branch].from, layout_.branches[branch].to}) {
       if (const RowIndex row = layout_.rows->zero_injection_row(bus); row >= 0) speakers_[row] = unusable;
     }
+  });
+  std::ranges::fill(outcomes_, Outcome::unheard);
+}
+
+[[gnu::always_inline]] inline void Witnesses::prefetch_for(BusIndex bus,
+                                                           const solver::Problem& problem) const {
+  for (std::int32_t at = first_viewer_[bus]; at < first_viewer_[bus + 1]; ++at) {
+    solver::prefetch(&views_[viewers_[at].channel]);
+    solver::prefetch(&problem.values_pu[viewers_[at].channel]);
   }
 }
 
 void Witnesses::examine(const solver::Problem& problem, const solver::Solution& solution,
-                        const Selection& selection, const std::vector<NodeId>& sole_paths,
-                        const Flags& wanted, Team& team) {
-  find_speakers(problem, selection, sole_paths, team);
-  team.run_ranges(layout_.bus_count, 256, [&](BusIndex begin, BusIndex end) {
-    // Other cores wrote the views, so they are all fetched at once.
-    for (std::int32_t at = first_viewer_[begin]; at < first_viewer_[end]; ++at)
-      solver::prefetch(&views_[viewers_[at].channel]);
+                        const Selection& selection, const Flags& wanted, Team& team) {
+  due_.resize(layout_.bus_count);
+  int due_count = 0;
+  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
+    const int counts = wanted[bus] > hopeless_[bus] ? 1 : 0;
+    outcomes_[bus] = static_cast<Outcome>(static_cast<int>(outcomes_[bus]) * counts);
+    due_[due_count] = bus;
+    due_count += counts & static_cast<int>(outcomes_[bus] == Outcome::unheard);
+  }
+  team.run_ranges(due_count, std::clamp(due_count / 32, 32, 512), [&](int begin, int end) {
+    const auto buses = std::span(due_).subspan(begin, end - begin);
+    // Other cores wrote these, so they are all fetched at once.
+    for (const BusIndex bus : buses) prefetch_for(bus, problem);
     Hearing hearing(*this, problem, solution);
-    for (BusIndex bus = begin; bus < end; ++bus) {
-      outcomes_[bus] = wanted[bus] > hopeless_[bus] ? hearing.examine(bus) : Outcome::unchecked;
+    for (const BusIndex bus : buses) {
+      const Outcome outcome = hearing.examine(bus);
+      const bool guessed =
+          outcome == Outcome::checked && may_be_cut_off(layout_, selection, problem.values_pu, bus);
+      outcomes_[bus] = guessed ? Outcome::unchecked : outcome;
     }
   });
 }

@@ -16,24 +16,27 @@ class Witnesses {
  public:
   Witnesses(const Layout& layout, double model_error);
 
-  // `wanted` goes by bus. The estimate is tested at all buses that it marks.
+  // Begins anew, with no bus examined.
+  void summon(const solver::Problem& problem, const Selection& selection,
+              const std::vector<NodeId>& sole_paths, Team& team);
+  // Tests the estimate at the buses that `wanted` marks, and forgets the others. It may be called again with
+  // other marks, and then works only on the new ones.
   void examine(const solver::Problem& problem, const solver::Solution& solution, const Selection& selection,
-               const std::vector<NodeId>& sole_paths, const Flags& wanted, Team& team);
+               const Flags& wanted, Team& team);
 
   [[nodiscard]] bool checked(BusIndex bus) const { return outcomes_[bus] == Outcome::checked; }
   // Flags the unsigned stations at buses where the estimate failed a test. True if there were any.
   bool flag_contradicted(Selection& selection) const;
 
  private:
-  enum class Outcome : std::uint8_t { unchecked, checked, contradicted };
+  enum class Outcome : std::uint8_t { unheard, unchecked, checked, contradicted };
   class Hearing;
   struct Viewer {
     ChannelIndex channel;
     StationIndex station;
   };
 
-  void find_speakers(const solver::Problem& problem, const Selection& selection,
-                     const std::vector<NodeId>& sole_paths, Team& team);
+  void prefetch_for(BusIndex bus, const solver::Problem& problem) const;
   void prepare_sums(double model_error);
 
   const Layout& layout_;
@@ -42,13 +45,14 @@ class Witnesses {
   std::vector<Speaker> station_speakers_;
   Stream<Speaker> speakers_;  // By row.
   Stream<View> views_;        // By channel.
+  std::vector<BusIndex> due_;
   std::vector<Outcome> outcomes_;  // By bus.
 
   // The search is slow, so it is done beforehand with every row present, and again only where one is not.
   Stream<Summand> summands_;
   Stream<std::int32_t> first_summand_{0};  // By sum.
   Stream<std::int32_t> first_sum_{0};      // By bus.
-  Flags hopeless_;                              // By bus: even then, some station has no witness against it.
+  Flags hopeless_;                         // By bus: even then, some station has no witness against it.
 };
 
 }  // namespace meridian::estimation

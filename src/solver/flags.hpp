@@ -28,6 +28,20 @@ void for_each_difference(FlagsView a, FlagsView b, const Visit& visit) {
   }
 }
 
+// Calls visit(index) where a byte is not 0. Quick when that is seldom.
+template <class Visit>
+void for_each_set(std::span<const std::byte> bytes, const Visit& visit) {
+  for (std::size_t begin = 0; begin < bytes.size(); begin += sizeof(std::uint64_t)) {
+    const std::size_t end = std::min(begin + sizeof(std::uint64_t), bytes.size());
+    std::uint64_t word = 1;
+    if (end - begin == sizeof word) std::memcpy(&word, &bytes[begin], sizeof word);
+    if (word == 0) continue;
+    for (std::size_t index = begin; index < end; ++index) {
+      if (bytes[index] != std::byte{0}) visit(static_cast<std::int32_t>(index));
+    }
+  }
+}
+
 // Calls visit(index) where the flag is `wanted`. Quick when that is seldom.
 template <class Visit>
 void for_each_flag(FlagsView flags, std::uint8_t wanted, const Visit& visit) {
