@@ -99,13 +99,16 @@ void Feed::send_due(Instant now, Slot complete_through, bool flush) {
   complete_through_ = complete_through;
   // The clock can step back, and nothing may wait for it to catch up.
   const auto waited = [&](Instant since, Duration span) { return now < since || now - since >= span; };
+  const Instant open_since = rate_.time_of(complete_through + 1);
   for (auto& [estimator, replica] : replicas_) {
     bool completes_a_turn = false;
     for (Slot slot = std::max(replica.told_complete, complete_through - wire::feed_turns);
          slot < complete_through;) {
       completes_a_turn |= replica.wanted.wants(++slot);
     }
-    const bool flushes = flush && replica.awaits_live && waited(replica.flushed, replica.wanted.batch_gap);
+    const bool flushes =
+        flush && replica.awaits_live &&
+        waited(std::max(replica.flushed, std::min(now, open_since)), replica.wanted.batch_gap);
     if (flushes) replica.flushed = now;
     if (std::exchange(replica.urgent, false) || completes_a_turn || flushes ||
         waited(replica.last_sent, wire::feed_heartbeat * 4 / 5)) {

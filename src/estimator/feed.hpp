@@ -57,6 +57,7 @@ class Feed {
   [[nodiscard]] int records_per_slot_max() const { return 4 * stations_listed + 256; }
 
   int stations_listed = 0;  // That have it among their concentrators.
+  bool covering = false;    // It is live, and frames::Cover has been told its present stations.
   Allowance late_frames{2s};
 
  private:

@@ -15,7 +15,7 @@ constexpr Duration round_trip_max = 1s;  // A slower link is dropped.
 // An estimate is usable with 99% of the measurements that came in time. Half of that slack may go here.
 constexpr double channels_in_doubt_max = 0.005;
 // Repeats tell a concentrator that it is heard. Without them it sends its stations elsewhere.
-constexpr int wanted_repeat_ticks = 100ms / agreement::heartbeat_interval;
+constexpr int wanted_repeat_ticks = 160ms / agreement::heartbeat_interval;
 // What a replica allows for each batch, reading it included. It sets how often they may come.
 constexpr Duration batch_cost = 20us;
 // Each takes some microseconds. All of them are made within the three seconds' notice of a model change.
@@ -77,8 +77,9 @@ void Feeds::on_link_down(NodeId concentrator) {
 }
 
 void Feeds::on_stations(NodeId concentrator, wire::FeedStations stations) {
-  feeds_.at(concentrator).on_stations(std::move(stations));
-  covering_.erase(concentrator);
+  Feed& feed = feeds_.at(concentrator);
+  feed.on_stations(std::move(stations));
+  feed.covering = false;
 }
 
 bool Feeds::is_wanted(Slot slot) const {
@@ -149,15 +150,15 @@ void Feeds::explain_absences(SlotReadings& readings) const {
 }
 
 void Feeds::forget_cover(NodeId concentrator) {
-  covering_.erase(concentrator);
+  if (const auto found = feeds_.find(concentrator); found != feeds_.end()) found->second.covering = false;
   cover_.forget(concentrator);
 }
 
 void Feeds::arrange_cover() {
-  for (const auto& [id, feed] : feeds_) {
+  for (auto& [id, feed] : feeds_) {
     if (is_live(feed)) {
-      if (covering_.insert(id).second) cover_.on_stations(id, {feed.stations()});
-    } else if (covering_.contains(id)) {
+      if (!std::exchange(feed.covering, true)) cover_.on_stations(id, {feed.stations()});
+    } else if (feed.covering) {
       forget_cover(id);
     }
   }

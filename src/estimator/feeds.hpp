@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "agreement/stopwatch.hpp"
 #include "estimator/feed.hpp"
@@ -53,7 +52,6 @@ class Feeds {
   std::array<Duration, wire::feed_turns> last_wanted_at_{};
   int repeat_phase_ = 0;
   frames::Cover cover_;
-  std::set<NodeId> covering_;  // The live feeds whose present stations `cover_` has been told.
 };
 
 }  // namespace meridian::estimator

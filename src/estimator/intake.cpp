@@ -239,6 +239,10 @@ void Intake::take_signed(NodeId via, const Route& route, const wire::FrameRecord
 
 void Intake::on_checked(std::span<const Unproven> frames) {
   for (const Unproven& frame : frames) {
+    frames::prefetch_bytes(frame.encoded.data(), frame.encoded.size());
+    frame.decoder->prefetch();
+  }
+  for (const Unproven& frame : frames) {
     const wire::FrameRecord record = frame.record();
     const auto found = slots_.find(record.slot);
     if (found == slots_.end() || found->second.number != frame.opening) continue;

@@ -63,13 +63,13 @@ Mesh::Link* Mesh::find(Peer peer) const {
 
 bool Mesh::send(Peer to, ByteView message) {
   Link* link = find(to);
-  if (link != nullptr) link->stream->send(message);
+  if (link != nullptr) link->send(message);
   return link != nullptr;
 }
 
 bool Mesh::send_shared(Peer to, const SharedBytes& message) {
   Link* link = find(to);
-  if (link != nullptr) link->stream->send(message);
+  if (link != nullptr) link->send(message);
   return link != nullptr;
 }
 
@@ -266,7 +266,9 @@ void Mesh::tick() {
     const bool to_node = is_node(link.peer.role);
     if (steady - link.last_heard > (to_node ? node_silence_max : station_silence_max)) {
       link.close("silent for too long");
-    } else if (to_node && link.up) {
+    } else if (to_node && link.up &&
+               (!std::exchange(link.written, false) || link.peer.role == Role::estimator)) {
+      // Any message shows that we are alive, but only an answer tells an estimator's clock.
       link.stream->send(encode(Ping{steady}));
     }
   }

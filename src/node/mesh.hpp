@@ -50,12 +50,19 @@ class Mesh {
     Peer peer;
     bool dialled = false;
     bool up = false;
+    bool written = false;  // By the Node, since the last tick.
     bool closing =
         false;  // Until the stream reports it. Asking the stream would cost a frame two cache misses.
     Duration last_heard{};
     std::optional<net::Endpoint> datagram_source;
     std::optional<net::DatagramSeal> seal;
     std::unique_ptr<net::Stream> stream;
+
+    template <class AnyBytes>
+    void send(const AnyBytes& message) {
+      written = true;
+      stream->send(message);
+    }
 
     void close(const std::string& cause) {
       closing = true;

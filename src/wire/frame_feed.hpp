@@ -25,12 +25,13 @@ constexpr int feed_mac_copies_max = 32;
 constexpr std::size_t feed_configurations_kept = 4;
 
 // Estimator to concentrator, when the link comes up and on every change. Until then it gets no frames. It is
-// repeated about every 100 ms while the estimator hears the concentrator, which so learns when it is cut off.
+// repeated about every 160 ms while the estimator hears the concentrator, which so learns when it is cut off.
 struct FeedWanted {
   static constexpr std::uint8_t kind = 0x30;
   std::uint8_t turns = 0;  // Bit i: the slots with slot % feed_turns == i.
   // A message costs a replica as much as twenty frames. So for those of its turns whose frames it only keeps,
-  // nothing need be sent until the slot is complete; and before then batches are at least this far apart.
+  // nothing need be sent until the slot is complete; and before then batches are at least this far apart, and
+  // this long after its time.
   std::uint8_t only_kept = 0;
   Duration batch_gap{};
   MERIDIAN_FIELDS(turns, only_kept, batch_gap)
