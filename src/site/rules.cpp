@@ -40,8 +40,13 @@ Fault fault_in_host(std::string_view host) {
 }
 
 Fault fault_in(const Settings& settings) {
-  if (settings.wait + settings.hop < settings.deadline) return {};
-  return "wait_ms and hop_ms leave no time before deadline_ms";
+  // One silent station makes every timestamp wait to the end. Frames, proposal and votes then each cross
+  // once, the solve takes 10 ms, and a gateway gives up 25 ms before the deadline.
+  const Duration needed = settings.wait + 3 * settings.hop + 35ms;
+  if (needed <= settings.deadline) return {};
+  return fmt::format(
+      "wait_ms, three times hop_ms and 35 ms leave no time before deadline_ms: they make {:g} ms",
+      to_milliseconds(needed));
 }
 
 Fault fault_in(const NodeSpec& node, const Site& site) {

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "site/config_file.hpp"
+#include "site/rules.hpp"
 #include "site/small_site.hpp"
 
 namespace meridian::site {
@@ -44,6 +45,11 @@ TEST(Config, NamesTheLineAndCause) {
                 error.find(cause) != std::string::npos)
         << error;
   }
+}
+
+TEST(Config, RefusesAWaitAfterWhichEveryTimestampWouldBeSkipped) {
+  EXPECT_FALSE(fault_in(Settings{.wait = 180ms, .hop = 10ms}));
+  EXPECT_TRUE(fault_in(Settings{.wait = 180ms, .hop = 60ms}));
 }
 
 TEST(Shards, SpreadLoadEvenlyAndCopiesOverZones) {
