@@ -1,5 +1,7 @@
 #include "web/incidents.hpp"
 
+#include <ranges>
+
 #include "grid/disjoint_sets.hpp"
 #include "site/history.hpp"
 
@@ -20,6 +22,10 @@ constexpr std::array kind_names{"sensor", "clock", "link", "model", "concentrato
 bool is_contradiction(Reason reason) {
   return reason == Reason::contradicts_neighbours || reason == Reason::contradicts_signed ||
          reason == Reason::sudden_change || reason == Reason::unexplained_drift;
+}
+
+bool is_false_proof(Reason reason) {
+  return reason == Reason::bad_signature || reason == Reason::missing_signature;
 }
 
 // Stations are neighbours if they see the same bus, by its voltage or through a current.
@@ -80,8 +86,7 @@ std::optional<Incidents::Kind> Incidents::kind_of(const wire::NamedFinding& find
 }
 
 bool Incidents::looks_like_attack(const Incident& incident) const {
-  if (incident.reasons.contains(Reason::bad_signature) ||
-      incident.reasons.contains(Reason::missing_signature))
+  if (std::ranges::any_of(incident.reasons, [](const auto& entry) { return is_false_proof(entry.first); }))
     return true;
   const std::size_t count = incident.contradicted.size();
   const double share = static_cast<double>(count) / static_cast<double>(model_->stations.size());
@@ -123,8 +128,12 @@ void Incidents::observe(const client::Estimate& estimate, const grid::ModelPtr& 
     if (!kind) continue;
     const Trouble trouble{*kind, finding.station, finding.station == 0 ? finding.name : ""};
     Track& track = tracks_.try_emplace(trouble, Track{estimate.time}).first->second;
+    if (samples_ - std::exchange(track.last_sample, samples_) > missed_samples_max + 1)
+      track.unbroken_since = estimate.time;
+    // Sound links lose a frame now and then, which must not keep an outage's incident open.
+    if (*kind == Kind::link && track.incident != nullptr && estimate.time - track.unbroken_since < debounce)
+      continue;
     track.last_seen = estimate.time;
-    track.last_sample = samples_;
     track.reasons.insert(finding.reason);
     if (finding.subject == Subject::station && is_contradiction(finding.reason))
       track.contradicted_at_sample = samples_;
@@ -135,13 +144,17 @@ void Incidents::observe(const client::Estimate& estimate, const grid::ModelPtr& 
 void Incidents::settle(Instant now) {
   for (Incident& incident : incidents_) incident.contradicted.clear();
   for (auto& [trouble, track] : tracks_) {
-    if (track.last_sample != samples_ || track.last_seen - track.first_seen < debounce) continue;
-    if (track.incident == nullptr) track.incident = &incident_for(trouble, track.first_seen, now);
+    if (track.last_seen != now || (track.incident == nullptr && now - track.unbroken_since < debounce))
+      continue;
+    if (track.incident == nullptr) track.incident = &incident_for(trouble, track.unbroken_since, now);
     track.incident->last_seen = now;
     const grid::StationIndex station = model_->find_station(trouble.station);
     if (track.contradicted_at_sample == samples_ && station >= 0)
       track.incident->contradicted.push_back(station);
-    for (const Reason reason : track.reasons) ++track.incident->reasons[reason];
+    for (const Reason reason : std::exchange(track.reasons, {})) {
+      Mentions& mentions = track.incident->reasons[reason];
+      mentions = {mentions.count + 1, now};
+    }
   }
   for (Incident& incident : incidents_) {
     if (incident.attack || !looks_like_attack(incident)) continue;
@@ -154,15 +167,27 @@ void Incidents::settle(Instant now) {
   }
 }
 
+bool Incidents::explains(const Incident& incident, const Trouble& trouble) const {
+  const grid::StationIndex index = model_->find_station(trouble.station);
+  if (!incident.open || index < 0 || (trouble.kind != Kind::suspect && trouble.kind != Kind::concentrator))
+    return false;
+  const grid::Station& station = model_->stations[index];
+  return std::ranges::any_of(station.concentrators | std::views::take(station.paths), [&](const auto& name) {
+    return incident.troubles.contains({Kind::concentrator, 0, name});
+  });
+}
+
 Incidents::Incident& Incidents::incident_for(const Trouble& trouble, Instant start, Instant now) {
   const std::optional<std::int32_t> area = area_of(trouble);
   const bool crowded = std::ranges::count_if(incidents_, &Incident::open) >= std::ptrdiff_t{kept_max};
-  auto found = std::ranges::find_if(incidents_, [&](const Incident& incident) {
+  const auto is_alike = [&](const Incident& incident) {
     const bool spreading =
         now - incident.last_grown <= spreading_span && area && incident.areas.contains(*area);
     return incident.open && incident.kind == trouble.kind &&
            (abs(incident.start - start) <= joining_span || spreading || crowded);
-  });
+  };
+  auto found = std::ranges::find_if(incidents_, [&](const Incident& one) { return explains(one, trouble); });
+  if (found == incidents_.end()) found = std::ranges::find_if(incidents_, is_alike);
   if (found == incidents_.end()) {
     found = incidents_.insert(incidents_.begin(), {trouble.kind, start});
   }
@@ -191,16 +216,22 @@ Json Incidents::acknowledgement_of(const Incident& incident, const site::Site& s
 
 Json Incidents::describe(const Incident& incident) const {
   std::set<std::int32_t> areas;
-  std::vector<StationId> stations;
+  std::set<StationId> stations;
   std::vector<std::string> others;
+  std::set<std::pair<StationId, std::string_view>> ever;
   for (const auto& [trouble, area] : incident.troubles) {
+    ever.emplace(trouble.station, trouble.other);
     const auto track = tracks_.find(trouble);
     if (incident.open && (track == tracks_.end() || track->second.incident != &incident)) continue;
     if (area) areas.insert(*area);
-    trouble.station != 0 ? stations.push_back(trouble.station) : others.push_back(trouble.other);
+    if (trouble.station != 0) stations.insert(trouble.station);
+    if (trouble.station == 0) others.push_back(trouble.other);
   }
   std::multimap<std::uint64_t, std::string_view, std::greater<>> commonest_first;
-  for (const auto& [reason, count] : incident.reasons) commonest_first.emplace(count, to_string(reason));
+  for (const auto& [reason, mentions] : incident.reasons) {
+    if (!incident.open || is_false_proof(reason) || incident.last_seen - mentions.last <= quiet_span)
+      commonest_first.emplace(mentions.count, to_string(reason));
+  }
   Json reasons = Json::array();
   for (const auto& [count, reason] : commonest_first) reasons.push_back(reason);
   // The id changes as the incident grows, so that it can be acknowledged again.
@@ -213,7 +244,7 @@ Json Incidents::describe(const Incident& incident) const {
       {"areas", areas},
       {"stations", stations},
       {"others", others},
-      {"recovered", incident.troubles.size() - stations.size() - others.size()},
+      {"recovered", ever.size() - stations.size() - others.size()},
       {"reasons", reasons}};
 }
 

@@ -11,7 +11,8 @@ namespace meridian::web {
 
 // Groups what estimates name into a few incidents. Trouble of one kind with one subject (a station, branch,
 // zero injection or concentrator) counts once it has lasted a moment. It joins an incident of that kind that
-// began at about the same time, or one that is still spreading in its area.
+// began at about the same time, or one that is still spreading in its area. Doubts about a station whose
+// concentrator stands accused join that one's incident.
 class Incidents {
  public:
   static constexpr Duration debounce = 250ms;
@@ -38,23 +39,27 @@ class Incidents {
     [[nodiscard]] std::string key() const;
   };
 
+  struct Mentions {
+    std::uint64_t count = 0;  // Over subjects and samples.
+    Instant last;
+  };
+
   struct Incident {
     Kind kind{};
     Instant start, last_grown, last_seen;
     std::map<Trouble, std::optional<std::int32_t>> troubles;  // All that it ever had, with their areas.
     std::set<std::int32_t> areas;
-    std::map<estimation::Reason, std::uint64_t>
-        reasons;                                   // How often each was given, over subjects and samples.
+    std::map<estimation::Reason, Mentions> reasons;
     std::vector<grid::StationIndex> contradicted;  // As a whole, at the latest sample.
     bool attack = false;
     bool open = true;
   };
 
   struct Track {
-    Instant first_seen, last_seen;
+    Instant unbroken_since, last_seen;
     std::uint64_t last_sample = 0;
     std::uint64_t contradicted_at_sample = 0;
-    std::set<estimation::Reason> reasons;
+    std::set<estimation::Reason> reasons;  // Not yet passed on to the incident.
     Incident* incident = nullptr;
   };
 
@@ -64,6 +69,7 @@ class Incidents {
   [[nodiscard]] Json describe(const Incident& incident) const;
   void learn_areas(const grid::ModelPtr& model);
   [[nodiscard]] std::optional<std::int32_t> area_of(const Trouble& trouble) const;
+  [[nodiscard]] bool explains(const Incident& incident, const Trouble& trouble) const;
   Incident& incident_for(const Trouble& trouble, Instant start, Instant now);
   void settle(Instant now);
 

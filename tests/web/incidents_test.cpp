@@ -72,6 +72,38 @@ TEST_F(IncidentsTest, EachKindIsOneIncidentWithItsStartAndEvidence) {
   EXPECT_EQ(by_kind["model"]["areas"], Json({1}));
 }
 
+TEST_F(IncidentsTest, StrayLostFramesKeepNoOutageOpen) {
+  play(1s, stations_with(Reason::no_frame, {5, 6}));
+  for (int second = 0; second < 6; ++second) {
+    play(950ms);
+    play(50ms, stations_with(Reason::no_frame, {5}));
+  }
+  ASSERT_EQ(list().size(), 1U);
+  EXPECT_EQ(list()[0]["open"], false);
+}
+
+TEST_F(IncidentsTest, AnAccusedConcentratorsStationsJoinItsIncidentHoweverLate) {
+  const grid::Model& model = *site->models.front().model;
+  const Findings accusation{{estimation::Subject::concentrator,
+                             {},
+                             Reason::concentrator_disagrees,
+                             0,
+                             model.stations[model.find_station(5)].concentrators[1]}};
+  play(15s, accusation);
+  play(1s, accusation + stations_with(Reason::quarantined, {5}) + stations_with(Reason::copies_differ, {5}));
+  ASSERT_EQ(list().size(), 1U);
+  EXPECT_EQ(list()[0]["kind"], "concentrator");
+  EXPECT_EQ(list()[0]["stations"], Json({5}));
+}
+
+TEST_F(IncidentsTest, AnOpenIncidentGivesOnlyItsPresentEvidence) {
+  play(1s, stations_with(Reason::branch_in_doubt, {5}));
+  play(6s, stations_with(Reason::branch_open, {5}));
+  EXPECT_EQ(list()[0]["reasons"], Json({"branch open"}));
+  play(6s);
+  EXPECT_EQ(list()[0]["reasons"].size(), 2U);
+}
+
 TEST_F(IncidentsTest, AFewBadSensorsAreNoAttackButOneFalseSignatureIs) {
   play(1s, stations_with(Reason::residual, {1, 2, 3}) + stations_with(Reason::contradicts_neighbours, {4}));
   EXPECT_EQ(list()[0]["kind"], "sensor");

@@ -21,6 +21,9 @@ export const HealthView = memo(function HealthView({ picture }: { picture?: Pict
     3000,
   );
   const withRole = (role: string) => answer?.nodes.filter((node) => node.role === role) ?? [];
+  const accused = picture?.estimate.findings.flatMap((one) =>
+    one.subject === "concentrator" ? one.name : [],
+  );
   return (
     <>
       <div className="health">
@@ -37,7 +40,7 @@ export const HealthView = memo(function HealthView({ picture }: { picture?: Pict
               </h2>
               <div className="nodes">
                 {withRole(role).map((node) => (
-                  <NodeTile key={node.name} node={node} />
+                  <NodeTile key={node.name} node={node} accused={!!accused?.includes(node.name)} />
                 ))}
               </div>
             </section>
@@ -71,17 +74,21 @@ function describe({ role, detail }: NodeStatus) {
   return `${detail.stations_on_time ?? 0} of ${detail.stations ?? 0} on time`;
 }
 
-function stateOf({ banned, up, draining, ready, detail }: NodeStatus): [look: string, words: string] {
+function stateOf(
+  { banned, up, draining, ready, detail }: NodeStatus,
+  accused: boolean,
+): [look: string, words: string] {
   if (banned) return ["alarm", "✕ banned"];
   if (!up) return ["alarm", "✕ down"];
+  if (accused) return ["alarm", "✕ its copies differ"];
   if (draining) return ["warning", "▲ draining"];
   if (detail.accepting === false) return ["warning", "▲ takes no writes"];
   if (detail.caught_up === false) return ["warning", "▲ catching up"];
   return ready ? ["ready", "✓ ready"] : ["warning", `▲ ${detail.state ?? "not ready"}`];
 }
 
-function NodeTile({ node }: { node: NodeStatus }) {
-  const [look, words] = stateOf(node);
+function NodeTile({ node, accused }: { node: NodeStatus; accused: boolean }) {
+  const [look, words] = stateOf(node, accused);
   return (
     <div className={`node ${look}`} data-node={node.name} title={`On ${node.machine}`}>
       <b>{node.name}</b>

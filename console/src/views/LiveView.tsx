@@ -43,7 +43,7 @@ export const LiveView = memo(function LiveView(props: {
           />
         </aside>
       )}
-      <aside>
+      <aside className="overview">
         <Incidents grid={picture.grid} {...incidents} mayAcknowledge={session.role !== "viewer"} />
         <Frequencies picture={picture} />
         <AnglePairs picture={picture} />
