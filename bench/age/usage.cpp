@@ -5,7 +5,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
-#include "node/session.hpp"
+#include "node/status_links.hpp"
 
 namespace meridian::bench {
 namespace {

@@ -9,7 +9,7 @@
 #include "archive/parallel.hpp"
 #include "archive/sample_frames.hpp"
 #include "archive/trend.hpp"
-#include "node/session.hpp"
+#include "node/status_links.hpp"
 #include "store/shelf.hpp"
 
 namespace meridian::bench {

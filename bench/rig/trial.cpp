@@ -74,13 +74,13 @@ void Trial::make_site(const TrialOptions& options) {
 }
 
 void Trial::wait_until_ready() {
-  const auto tls = std::make_shared<net::Tls>(site::user_credential(*site_));
+  node::StatusLinks links(std::make_shared<net::Tls>(site::user_credential(*site_)));
   const Duration began = net::steady_clock();
   for (;;) {
     for (const Duration next = net::steady_clock() + 500ms; net::steady_clock() < next;) tend();
     if (!crashes_.empty()) throw Error("{}", crashes_.front());
     const simulation::FleetFigures figures = simulation_->fleet().take_figures();
-    const nlohmann::json status = operations::gather_status(*site_, tls);
+    const nlohmann::json status = operations::gather_status(*site_, links);
     const bool all_ready =
         std::ranges::all_of(status["nodes"], [](const auto& node) { return node["ready"] == true; });
     const std::size_t backlog_max = figures.stations * site_->settings.rate.slots_in(300ms);

@@ -2,7 +2,7 @@
 
 #include "changes/desk.hpp"
 #include "cli/command.hpp"
-#include "node/session.hpp"
+#include "node/status_links.hpp"
 
 namespace meridian::cli {
 namespace {

@@ -5,6 +5,7 @@
 #include "agreement/messages.hpp"
 #include "cli/command.hpp"
 #include "node/session.hpp"
+#include "node/status_links.hpp"
 
 namespace meridian::cli {
 namespace {

@@ -7,6 +7,7 @@
 #include "client/merger.hpp"
 #include "net/stream.hpp"
 #include "site/gateway_list.hpp"
+#include "site/identifies.hpp"
 
 namespace meridian::client {
 namespace {
@@ -95,9 +96,8 @@ class Subscription::Links {
 
   // Whether an open link's other end is a gateway of the site, and the one that was dialled.
   [[nodiscard]] bool is_wanted(const Link& link) const {
-    const Identity& peer = link.stream->peer();
-    return peer.role == Role::gateway && peer.name == link.gateway.name &&
-           !revoked_serials_.contains(peer.serial) && std::ranges::count(gateways_, link.gateway) > 0;
+    return site::identifies(link.stream->peer(), Role::gateway, link.gateway.name, revoked_serials_) &&
+           std::ranges::count(gateways_, link.gateway) > 0;
   }
 
   void dial(std::size_t index) {

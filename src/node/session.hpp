@@ -1,7 +1,6 @@
 #pragma once
 
 #include <deque>
-#include <nlohmann/json_fwd.hpp>
 
 #include "base/codec.hpp"
 #include "net/stream.hpp"
@@ -35,14 +34,5 @@ class Session {
   std::optional<std::string> failure_;
   net::Stream stream_;
 };
-
-// Whether the other end of a dialled stream is that very node, with a credential still in force.
-bool identifies(const Identity& peer, const site::NodeSpec& node, const site::Site& site);
-
-// Asks the nodes side by side. Each answer is Node::status plus "pid", "clock" (the machine's),
-// "cluster_clock", "serial", "links", "bytes_received" and "bytes_sent"; or {"error": cause} if there is
-// none.
-std::vector<nlohmann::json> query_status(const site::Site& site, const std::vector<site::NodeSpec>& nodes,
-                                         const net::TlsPtr& tls, Duration timeout = 2s);
 
 }  // namespace meridian::node

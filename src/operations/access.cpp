@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <thread>
 
-#include "node/session.hpp"
+#include "node/status_links.hpp"
 #include "operations/bundles.hpp"
 #include "site/secrets.hpp"
 #include "station/sender.hpp"

@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "node/session.hpp"
+#include "node/status_links.hpp"
 
 namespace meridian::operations {
 

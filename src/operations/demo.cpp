@@ -142,7 +142,7 @@ int run_demo(DemoOptions options) {
   if (!options.record.empty()) simulate.insert(simulate.end(), {"--record", options.record});
   children.start("simulator", simulate);
 
-  const auto tls = std::make_shared<net::Tls>(site::user_credential(*site));
+  node::StatusLinks links(std::make_shared<net::Tls>(site::user_credential(*site)));
   const Clock::time_point started = Clock::now();
   Clock::time_point next_report = started + progress_period;
   std::optional<Clock::time_point> flowing_since;
@@ -158,7 +158,7 @@ int run_demo(DemoOptions options) {
     }
     const bool report_due = Clock::now() >= next_report;
     if (flowing_since && !report_due) continue;
-    const nlohmann::json status = gather_status(nodes.site(), tls);
+    const nlohmann::json status = gather_status(nodes.site(), links);
     if (!flowing_since && status["ready"]) {
       flowing_since = Clock::now();
       announce(*site, status);

@@ -6,6 +6,7 @@
 
 #include "node/mesh.hpp"
 #include "node/session.hpp"
+#include "node/status_links.hpp"
 #include "operations/access.hpp"
 #include "operations/machines.hpp"
 #include "site/config_file.hpp"

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "node/session.hpp"
+#include "node/status_links.hpp"
 #include "operations/access.hpp"
 #include "operations/bundles.hpp"
 #include "operations/free_ports.hpp"
@@ -199,7 +200,8 @@ void restart_nodes(changes::Desk& desk, const std::vector<std::string>& names, D
   changes::Draft record{.note = note};
   for (const site::NodeSpec& node : nodes) record.actions.emplace_back(site::NoteRestart{node.name});
   desk.commit(record);
-  const bool flowing = gather_status(*desk.site(), desk.tls())["ready"];
+  node::StatusLinks links(desk.tls());
+  const bool flowing = gather_status(*desk.site(), links)["ready"];
   for (site::NodeSpec& node : nodes) {
     wait_until_no([&] { return objection_to_sparing(desk, node, flowing); }, patience);
     // Left to find it gone, its stations would all dial their spares in the same instant.

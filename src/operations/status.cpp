@@ -1,7 +1,5 @@
 #include "operations/status.hpp"
 
-#include "node/session.hpp"
-
 namespace meridian::operations {
 namespace {
 
@@ -41,8 +39,8 @@ std::string http_address(const site::Site& site, const site::NodeSpec& node) {
                      node.http_port);
 }
 
-json gather_status(const site::Site& site, const net::TlsPtr& tls, Duration timeout) {
-  const std::vector<json> answers = node::query_status(site, site.nodes, tls, timeout);
+json gather_status(const site::Site& site, node::StatusLinks& links) {
+  const std::vector<json> answers = links.ask(site, site.nodes, 1s);
   json status{{"ready", false}, {"trial", site.trial}, {"nodes", json::array()}};
   int best_gateway = -1;
   for (std::size_t i = 0; i < site.nodes.size(); ++i) {
@@ -60,14 +58,15 @@ json gather_status(const site::Site& site, const net::TlsPtr& tls, Duration time
 }
 
 json gather_current_status(changes::Desk& desk) {
-  json status = gather_status(*desk.site(), desk.tls());
+  node::StatusLinks links(desk.tls());
+  json status = gather_status(*desk.site(), links);
   const auto knows_more = [&](const json& node) {
     return node.value("/detail/site/changes"_json_pointer, std::size_t{0}) >
            desk.site()->history->changes.size();
   };
   if (std::ranges::none_of(status["nodes"], knows_more)) return status;
   desk.try_refresh();
-  return gather_status(*desk.site(), desk.tls());
+  return gather_status(*desk.site(), links);
 }
 
 std::string format_status(const json& status) {

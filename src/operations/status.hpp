@@ -3,11 +3,12 @@
 #include <nlohmann/json.hpp>
 
 #include "changes/desk.hpp"
+#include "node/status_links.hpp"
 
 namespace meridian::operations {
 
 // What `meridian status --json` prints. Each node's own answer is its "detail".
-nlohmann::json gather_status(const site::Site& site, const net::TlsPtr& tls, Duration timeout = 1s);
+nlohmann::json gather_status(const site::Site& site, node::StatusLinks& links);
 
 // The same, but if a node has changes that the desk lacks, it fetches them and asks the new roster.
 nlohmann::json gather_current_status(changes::Desk& desk);

@@ -7,7 +7,7 @@
 #include "changes/keeper.hpp"
 #include "concentrator/concentrator.hpp"
 #include "node/process.hpp"
-#include "node/session.hpp"
+#include "node/status_links.hpp"
 #include "simulation/stations/framer.hpp"
 #include "wire/frame_feed.hpp"
 

@@ -95,9 +95,10 @@ void get_model(const Request& request, Answer& answer) {
 void get_status(const Request& request, Answer& answer) {
   request.allow_only({});
   static Memo memo;
-  const auto period = net::steady_clock() / 3s;  // Each refresh is a TLS handshake with every node.
+  thread_local node::StatusLinks links(std::make_shared<net::Tls>(answer.credential()));
+  const auto period = net::steady_clock() / 3s;
   answer.give("application/json", memo.get(std::to_string(period), [&] {
-    return to_text(operations::gather_status(*request.site, std::make_shared<net::Tls>(answer.credential())));
+    return to_text(operations::gather_status(*request.site, links));
   }));
 }
 

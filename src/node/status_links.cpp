@@ -1,0 +1,76 @@
+#include "node/status_links.hpp"
+
+#include "node/link_messages.hpp"
+#include "site/identifies.hpp"
+
+namespace meridian::node {
+namespace {
+
+std::string key_of(const site::NodeSpec& node) {
+  return fmt::format("{} {}:{}", node.name, node.host, node.link_port);
+}
+
+}  // namespace
+
+std::vector<nlohmann::json> StatusLinks::ask(const site::Site& site, const std::vector<site::NodeSpec>& nodes,
+                                             Duration timeout) {
+  revoked_serials_ = site.revoked_serials;
+  // A link that left its last question open could answer that one.
+  std::erase_if(links_, [&](const auto& entry) {
+    return !entry.second.answer || std::ranges::count(nodes, entry.first, key_of) == 0;
+  });
+  for (const site::NodeSpec& node : nodes) links_.try_emplace(key_of(node), Link{node});
+  for (auto& [key, link] : links_) {
+    link.answer.reset();
+    link.reused = link.stream != nullptr;
+    link.reused ? send_request(link) : dial(link);
+  }
+
+  bool expired = false;
+  net::Timer timer(loop_, [&] { expired = true; });
+  timer.start_in(timeout);
+  while (!expired && std::ranges::any_of(links_, [](const auto& entry) { return !entry.second.answer; }))
+    loop_.run_turn();
+
+  std::vector<nlohmann::json> answers;
+  answers.reserve(nodes.size());
+  for (const site::NodeSpec& node : nodes)
+    answers.push_back(links_.at(key_of(node)).answer.value_or(nlohmann::json{{"error", "no answer"}}));
+  return answers;
+}
+
+void StatusLinks::dial(Link& link) {
+  link.reused = false;
+  net::Stream::Handlers handlers{.on_open = [this, &link] { send_request(link); },
+                                 .on_message =
+                                     [&link](ByteView message) {
+                                       if (kind_of(message) != StatusReply::kind) return;
+                                       link.answer = nlohmann::json::parse(decode<StatusReply>(message).json,
+                                                                           nullptr, false);
+                                       if (!link.answer->is_object()) return fail(link, "unreadable answer");
+                                       (*link.answer)["serial"] = link.stream->peer().serial;
+                                     },
+                                 .on_close =
+                                     [this, &link](const std::string& cause) {
+                                       if (link.answer) return link.stream.reset();
+                                       link.reused ? dial(link) : fail(link, cause);
+                                     }};
+  link.stream =
+      std::make_unique<net::Stream>(loop_, net::Address{link.node.host, link.node.link_port}, tls_,
+                                    std::move(handlers), net::Stream::Limits{.message_bytes = 4 << 20});
+}
+
+void StatusLinks::send_request(Link& link) {
+  if (!link.stream->is_open()) return;  // Its on_close follows.
+  if (site::identifies(link.stream->peer(), link.node.role, link.node.name, revoked_serials_))
+    return link.stream->send(encode(StatusRequest{}));
+  link.reused ? dial(link) : fail(link, "it showed the wrong credential");
+}
+
+void StatusLinks::fail(Link& link, const std::string& cause) {
+  link.answer = nlohmann::json{{"error", cause}};
+  if (link.stream->is_open()) (*link.answer)["serial"] = link.stream->peer().serial;
+  link.stream.reset();
+}
+
+}  // namespace meridian::node
