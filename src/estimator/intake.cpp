@@ -302,8 +302,9 @@ void Intake::try_to_close(Slot slot, OpenSlot& open) {
   const bool taken_up_late = open.opened_at > time;
   const Instant overtime_end = std::max(latest, open.opened_at) + overtime_max;
   // A late estimate with its frames is better than a prompt one without, but no one concentrator may cause
-  // that.
-  const Instant last_chance = std::max(overtime_end, time + settings.deadline - last_chance_lead);
+  // that. After a stall of our own, the frames are here but unread.
+  const Duration lead = member_.is_catching_up() ? 0us : last_chance_lead;
+  const Instant last_chance = std::max(overtime_end, time + settings.deadline - lead);
   if (open.proofs.pending > 0) {
     live_proofs_.dispatch(true);
     if (now < last_chance) return member_.wake_by(last_chance);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 
 #include "base/error.hpp"
 #include "grid/placement.hpp"
@@ -13,15 +14,19 @@ int at_least_one_per(std::size_t total, std::size_t each, int least) {
   return std::max(least, static_cast<int>((total + each - 1) / each));
 }
 
-// One store from each zone in turn, so that neighbours in the ring are in different zones.
+// One store from each zone in turn, and within it from each machine in turn, so that neighbours in the ring
+// can share a shard. Otherwise every shard would skip to the same few stores.
 std::vector<const NodeSpec*> ring_of_stores(const std::vector<NodeSpec>& nodes) {
-  std::map<std::string, int> seen_in_zone;
-  std::multimap<int, const NodeSpec*> by_turn;
-  for (const NodeSpec& node : nodes) {
-    if (node.role == Role::store) by_turn.emplace(seen_in_zone[node.zone]++, &node);
-  }
   std::vector<const NodeSpec*> ring;
-  for (const auto& [turn, store] : by_turn) ring.push_back(store);
+  for (const NodeSpec& node : nodes) {
+    if (node.role == Role::store) ring.push_back(&node);
+  }
+  for (const auto place : {&NodeSpec::machine, &NodeSpec::zone}) {
+    std::map<std::string, int> seen;
+    std::multimap<int, const NodeSpec*> by_turn;
+    for (const NodeSpec* store : ring) by_turn.emplace(seen[store->*place]++, store);
+    std::ranges::copy(by_turn | std::views::values, ring.begin());
+  }
   return ring;
 }
 

@@ -70,5 +70,19 @@ TEST(Shards, SpreadLoadEvenlyAndCopiesOverZones) {
   }
 }
 
+TEST(Shards, StoresThatShareMachinesShareTheLoadEvenly) {
+  std::vector<NodeSpec> nodes = make_nodes({.stores = 30});
+  int count = 0;
+  for (NodeSpec& node : nodes) {
+    if (node.role == Role::store) node.machine = std::to_string(count++ / 6);
+  }
+  std::map<NodeId, int> load;
+  for (const Shard& shard : make_shards(nodes)) {
+    for (const NodeId store : shard.stores) ++load[store];
+  }
+  ASSERT_EQ(load.size(), 30);
+  for (const auto& [store, shards] : load) EXPECT_EQ(shards, stores_per_shard) << store;
+}
+
 }  // namespace
 }  // namespace meridian::site
