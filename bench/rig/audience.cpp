@@ -9,9 +9,6 @@ namespace {
 
 using simulation::Dice;
 
-// Real subscribers have processors of their own. Where the system allows it, these go before other work.
-constexpr int niceness = -5;
-
 // Each filtering subscriber has one estimate in this many compared with the whole.
 constexpr int sample_period = 300;
 
@@ -93,7 +90,7 @@ class Audience::Subscriber {
 };
 
 struct Audience::Thread {
-  net::LoopThread thread{"subscribers", niceness};
+  net::LoopThread thread{"subscribers", Urgency::simulating};
   std::vector<std::unique_ptr<Subscriber>> subscribers;
 
   ~Thread() { thread.join(); }
@@ -118,7 +115,6 @@ Audience::Audience(const site::SitePtr& site, const AudienceOptions& options, Ju
     }
     Thread& own = *threads_[number == 0 ? 0 : 1 + number / options.parts % shared];
     simulation::run_on(own.thread.loop(), [&] {
-      net::request_time_slice(400us);
       own.subscribers.push_back(
           std::make_unique<Subscriber>(*this, own.thread.loop(), site, tls, number, subscription, judge));
     }).get();

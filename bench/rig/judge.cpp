@@ -8,7 +8,6 @@ namespace {
 constexpr Duration grading_delay = 500ms;
 constexpr std::size_t waiting_max = 2000;
 constexpr std::size_t buses_per_thread = 12'000;
-constexpr int niceness = 5;
 
 }  // namespace
 
@@ -61,7 +60,8 @@ void Judge::compare(const client::Estimate& sample, const client::Estimate& whol
 }
 
 void Judge::work(Duration wait, const Ledger* ledger) {
-  net::describe_thread("judge", niceness);
+  name_thread("judge");
+  set_urgency(Urgency::low);
   std::unique_lock lock(mutex_);
   const simulation::WorldPtr first_world = world_;
   lock.unlock();

@@ -28,7 +28,7 @@ Fence::Fence(node::Host& host, const Seats& seats, const Peers& peers, const Sto
       peers_(peers),
       watch_(watch),
       rate_(rate),
-      disk_worker_(host.make_worker("ledger", 1, node::Priority::normal)),
+      disk_worker_(host.make_worker("ledger", 1, node::Priority::live)),
       file_(host.disk()) {}
 
 void Fence::start() {

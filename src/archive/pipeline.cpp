@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/urgency.hpp"
 #include "net/loop.hpp"
 
 namespace meridian::archive {
@@ -9,7 +10,6 @@ namespace {
 
 constexpr std::size_t jobs_per_thread = 8;
 constexpr Duration bulk_after = 500ms;
-constexpr int bulk_niceness = 10;
 
 }  // namespace
 
@@ -53,8 +53,10 @@ void Pipeline::serve(const std::stop_token& stop, int thread) {
     std::packaged_task<void(int)> task = std::move(waiting_.front());
     waiting_.pop_front();
     lock.unlock();
-    if (net::steady_clock() >= bulk_from_ && !std::exchange(bulk, true))
-      net::describe_thread("bulk read", bulk_niceness);
+    if (net::steady_clock() >= bulk_from_ && !std::exchange(bulk, true)) {
+      name_thread("bulk read");
+      set_urgency(Urgency::background);
+    }
     task(thread);
   }
 }

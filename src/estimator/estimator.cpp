@@ -40,7 +40,8 @@ class Estimator final : public node::Node {
                   member_.advance(now);
                   first_versions_.advance();
                 }),
-        setup_{host.make_worker("models", 1, node::Priority::normal), site_->find_node(host.self())->name,
+        // The solver's threads start on this one, and take its priority.
+        setup_{host.make_worker("models", 1, node::Priority::live), site_->find_node(host.self())->name,
                settings_.model_error},
         first_versions_(host, settings_, member_, feeds_, intake_, slots_, setup_, solver_threads(*site_)),
         corrections_(host, settings_, member_, intake_, slots_, setup_),

@@ -36,8 +36,8 @@ FirstVersions::FirstVersions(node::Host& host, const site::Settings& settings, a
       feeds_(feeds),
       intake_(intake),
       slots_(slots),
-      signed_worker_(host.make_worker("solve-signed", 1, node::Priority::normal)),
-      lane_(host.make_worker("solve", 1, node::Priority::normal), setup, solver_threads,
+      signed_worker_(host.make_worker("solve-signed", 1, node::Priority::live)),
+      lane_(host.make_worker("solve", 1, node::Priority::live), setup, solver_threads,
             std::bind_front(&FirstVersions::on_solved, this)),
       frames_time_(host, "frames"),
       proofs_time_(host, "proofs"),
@@ -139,7 +139,8 @@ void FirstVersions::advance() {
     if (open.solved_version > 0 || member_.voter().is_proposed({slot, 1})) continue;
     if (!open.readings && !open.frames_in_at && rank(slot) == 0 && has_room_for(slot))
       intake_.read(slot, open);
-    if (!open.closed_at && intake_.attendance(open) > open.solved_ahead && rank(slot) == 0) solve_ahead(open);
+    if (!open.closed_at && intake_.attendance(open) > open.solved_ahead && rank(slot) == 0)
+      solve_ahead(slot, open);
     if (!open.frames_in_at) continue;
     const int place = rank(slot);
     if (place > holders || (place > 0 && !is_overdue(slot, open))) continue;
@@ -155,11 +156,11 @@ void FirstVersions::advance() {
 }
 
 // A slot stays open for its second copies, which seldom change a value. The solves needn't wait for them.
-void FirstVersions::solve_ahead(OpenSlot& open) {
+void FirstVersions::solve_ahead(Slot slot, OpenSlot& open) {
   open.solved_ahead = intake_.attendance(open);
   if (lane_.busy()) return;
   if (open.solved_ahead == Attendance::all) {
-    lane_.solve_ahead(open.readings->snapshot());
+    lane_.solve_ahead(slot, open.readings->snapshot());
   } else {
     lane_.solve_signed_ahead(signed_worker_, open.readings->snapshot());
   }

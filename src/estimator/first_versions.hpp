@@ -29,7 +29,7 @@ class FirstVersions {
   [[nodiscard]] bool has_room_for(Slot slot) const;
   bool joins_as_third(Slot slot);
   [[nodiscard]] bool is_overdue(Slot slot, const OpenSlot& open) const;
-  void solve_ahead(OpenSlot& open);
+  void solve_ahead(Slot slot, OpenSlot& open);
   void on_solved(Instant now, agreement::Key key, const agreement::Value& value);
 
   site::Settings settings_;

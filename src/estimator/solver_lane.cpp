@@ -6,12 +6,43 @@
 
 namespace meridian::estimator {
 
+// Used only on the lane's worker, but for the head start of the signed solve.
 struct SolverLane::Engine {
   Engine(const grid::ModelPtr& model, estimation::EstimatorOptions options)
       : estimator(model, options), frequencies(*model) {}
 
+  // The value of `state`. One that was made ahead serves again, if nothing in it has changed.
+  agreement::Value pack(agreement::Key key, const std::string& author, estimation::StatePtr state,
+                        const SlotInput& input) {
+    const auto measured = std::as_bytes(std::span(input.frequencies));
+    if (state == packed_state && key == packed_key && std::ranges::equal(measured, packed_frequencies))
+      return packed;
+    wire::EstimateRecord record;
+    std::vector<wire::AreaFrequency> by_area;
+    estimator.team().run(2, [&](int task) {
+      if (task == 0) record = wire::pack_state(*state, estimator.team());
+      if (task == 1) by_area = frequencies.of(input, *state);
+    });
+    record.slot = key.slot;
+    record.version = key.version;
+    record.estimator = author;
+    record.model = input.model->hash;
+    record.frequencies = std::move(by_area);
+    packed.record = std::make_shared<const Bytes>(encode(record));
+    packed.digest = sha256(*packed.record);
+    packed_state = std::move(state);
+    packed_key = key;
+    packed_frequencies.assign(measured.begin(), measured.end());
+    return packed;
+  }
+
   estimation::StateEstimator estimator;
   AreaFrequencies frequencies;
+
+  agreement::Value packed;
+  agreement::Key packed_key;
+  estimation::StatePtr packed_state;
+  std::vector<std::byte> packed_frequencies;
 };
 
 SolverLane::SolverLane(node::Worker& worker, const Setup& setup, int threads, OnSolved on_solved)
@@ -51,20 +82,22 @@ bool SolverLane::is_ready_for(const grid::Model& model) const {
   return entry != engines_.end() && entry->second;
 }
 
-void SolverLane::start_ahead(node::Worker& worker, const HeadStart& step,
-                             std::shared_ptr<const SlotInput> input, bool& running) {
-  if (!is_ready_for(*input->model) || std::exchange(running, true)) return;
-  EnginePtr engine = engines_[input->model->hash];
-  worker.submit([step, engine, input = std::move(input)] { step(engine->estimator, input->readings); },
+void SolverLane::start_ahead(node::Worker& worker, const grid::Model& model, bool& running,
+                             std::function<void(Engine&)> step) {
+  if (!is_ready_for(model) || std::exchange(running, true)) return;
+  worker.submit([step = std::move(step), engine = engines_[model.hash]] { step(*engine); },
                 [&running](Instant) { running = false; });
 }
 
-void SolverLane::solve_ahead(std::shared_ptr<const SlotInput> input) {
-  start_ahead(worker_, &estimation::StateEstimator::solve_ahead, std::move(input), ahead_);
+void SolverLane::solve_ahead(Slot slot, const std::shared_ptr<const SlotInput>& input) {
+  start_ahead(worker_, *input->model, ahead_, [this, slot, input](Engine& engine) {
+    engine.pack({slot, 1}, author_, engine.estimator.solve_ahead(input->readings), *input);
+  });
 }
 
-void SolverLane::solve_signed_ahead(node::Worker& beside, std::shared_ptr<const SlotInput> input) {
-  start_ahead(beside, &estimation::StateEstimator::solve_signed_ahead, std::move(input), signed_ahead_);
+void SolverLane::solve_signed_ahead(node::Worker& beside, const std::shared_ptr<const SlotInput>& input) {
+  start_ahead(beside, *input->model, signed_ahead_,
+              [input](Engine& engine) { engine.estimator.solve_signed_ahead(input->readings); });
 }
 
 void SolverLane::solve(agreement::Key key, std::shared_ptr<const SlotInput> input) {
@@ -76,32 +109,19 @@ void SolverLane::solve(agreement::Key key, std::shared_ptr<const SlotInput> inpu
   };
   EnginePtr engine = engines_[input->model->hash];
   auto job = std::make_shared<Job>(Job{std::move(input), std::move(engine), {}});
-  worker_.submit(
+  worker_.submit_with_epilogue(
       [this, job, key] {
         const SlotInput& slot = *job->input;
         if (!job->engine) job->engine = std::make_shared<Engine>(slot.model, options_);
-        const estimation::State state = job->engine->estimator.estimate(slot.readings);
-        wire::EstimateRecord record;
-        std::vector<wire::AreaFrequency> frequencies;
-        Team& team = job->engine->estimator.team();
-        team.run(2, [&](int task) {
-          if (task == 0) record = wire::pack_state(state, team);
-          if (task == 1) frequencies = job->engine->frequencies.of(slot, state);
-        });
-        record.slot = key.slot;
-        record.version = key.version;
-        record.estimator = author_;
-        record.model = slot.model->hash;
-        record.frequencies = std::move(frequencies);
-        job->value.record = std::make_shared<const Bytes>(encode(record));
-        job->value.digest = sha256(*job->value.record);
+        job->value = job->engine->pack(key, author_, job->engine->estimator.conclude(slot.readings), slot);
       },
       [this, job, key](Instant now) {
         busy_ = false;
         EnginePtr& kept = engines_[job->input->model->hash];
         if (!kept) kept = job->engine;
         on_solved_(now, key, job->value);
-      });
+      },
+      [job] { job->engine->estimator.remember(); });
 }
 
 }  // namespace meridian::estimator

@@ -32,16 +32,15 @@ class SolverLane {
   void solve(agreement::Key key, std::shared_ptr<const SlotInput> input);
   // Head starts on a solve that is still to be asked for. They change no result, and are left out if the
   // last one is still running.
-  void solve_ahead(std::shared_ptr<const SlotInput> input);
-  void solve_signed_ahead(node::Worker& beside, std::shared_ptr<const SlotInput> input);
+  void solve_ahead(Slot slot, const std::shared_ptr<const SlotInput>& input);
+  void solve_signed_ahead(node::Worker& beside, const std::shared_ptr<const SlotInput>& input);
 
  private:
   struct Engine;
   using EnginePtr = std::shared_ptr<Engine>;
 
-  using HeadStart = std::function<void(estimation::StateEstimator&, const estimation::Readings&)>;
-  void start_ahead(node::Worker& worker, const HeadStart& step, std::shared_ptr<const SlotInput> input,
-                   bool& running);
+  void start_ahead(node::Worker& worker, const grid::Model& model, bool& running,
+                   std::function<void(Engine&)> step);
 
   node::Worker& worker_;
   node::Worker& builder_;

@@ -3,8 +3,6 @@
 #include <event2/event.h>
 #include <pthread.h>
 #include <sys/eventfd.h>
-#include <sys/resource.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -17,8 +15,6 @@ namespace {
 
 // The loop whose callbacks are running on this thread; exceptions mustn't unwind through libevent.
 thread_local Loop* running_loop = nullptr;
-
-const int starting_niceness = getpriority(PRIO_PROCESS, 0);
 
 event_base* make_base() {
   event_config* config = event_config_new();
@@ -147,9 +143,10 @@ void Loop::run_deferred() {
   }
 }
 
-LoopThread::LoopThread(const std::string& name, int niceness)
-    : thread_([this, name, niceness] {
-        describe_thread(name, niceness);
+LoopThread::LoopThread(const std::string& name, Urgency urgency)
+    : thread_([this, name, urgency] {
+        name_thread(name);
+        set_urgency(urgency);
         // A TLS handshake writes to its socket without MSG_NOSIGNAL, and the program may be a subscriber's
         // own.
         sigset_t broken_pipe;
@@ -163,33 +160,6 @@ void LoopThread::join() {
   if (!thread_.joinable()) return;
   loop_.stop();
   thread_.join();
-}
-
-void describe_thread(const std::string& name, std::optional<int> niceness) {
-  constexpr std::size_t name_bytes_max = 15;
-  pthread_setname_np(pthread_self(), name.substr(0, name_bytes_max).c_str());
-  if (niceness) request_niceness(*niceness);
-}
-
-void request_niceness(int niceness) {
-  // On Linux, niceness belongs to the thread.
-  setpriority(PRIO_PROCESS, gettid(), starting_niceness + niceness);
-  if (niceness > 0) request_time_slice(0us);
-}
-
-void request_time_slice(Duration slice) {
-  // The first version of the kernel's sched_attr, which this C library doesn't declare.
-  struct {
-    std::uint32_t size = 48, policy = 0;
-    std::uint64_t flags = 0;
-    std::int32_t nice = 0;
-    std::uint32_t priority = 0;
-    std::uint64_t runtime_ns = 0, deadline_ns = 0, period_ns = 0;
-  } attributes;
-  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0) return;
-  if (attributes.policy != SCHED_OTHER) return;  // The operator has chosen.
-  attributes.runtime_ns = std::chrono::nanoseconds(slice).count();
-  syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 }  // namespace meridian::net

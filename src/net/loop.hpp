@@ -4,13 +4,13 @@
 #include <functional>
 #include <memory>
 #include <mutex>
-#include <optional>
 #include <string>
 #include <thread>
 #include <vector>
 
 #include "base/bytes.hpp"
 #include "base/time.hpp"
+#include "base/urgency.hpp"
 
 struct event;
 struct event_base;
@@ -106,7 +106,7 @@ class Loop {
 // A loop with a thread of its own.
 class LoopThread {
  public:
-  explicit LoopThread(const std::string& name, int niceness = 0);
+  explicit LoopThread(const std::string& name, Urgency urgency = Urgency::ordinary);
   ~LoopThread() { join(); }
 
   Loop& loop() { return loop_; }
@@ -117,18 +117,6 @@ class LoopThread {
   Loop loop_;
   std::thread thread_;
 };
-
-// Names the calling thread. Without a niceness, it keeps that of the thread that started it.
-void describe_thread(const std::string& name, std::optional<int> niceness);
-
-// For the calling thread and those that it starts, counted from what the program began with. Without the
-// privilege to go below that, nothing changes.
-void request_niceness(int niceness);
-
-// For the calling thread and those that it starts. On a busy machine, a thread with a short time slice runs
-// as soon as it wakes, rather than after another's slice of 3 ms; its share of the processor stays the same.
-// Kernels before 6.12 ignore it. Zero is the default slice.
-void request_time_slice(Duration slice);
 
 // Time that never steps, from an arbitrary start.
 inline Duration steady_clock() {

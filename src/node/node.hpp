@@ -42,9 +42,20 @@ class Worker {
   // node's. With one thread, jobs run and finish in order. The caller bounds how many it has outstanding.
   // Workers are stopped before the Node is destroyed.
   virtual void submit(std::function<void()> work, std::function<void(Instant now)> done) = 0;
+  // `epilogue` follows `work` on the same thread, but `done` need not wait for it.
+  virtual void submit_with_epilogue(std::function<void()> work, std::function<void(Instant now)> done,
+                                    std::function<void()> epilogue) {
+    submit(
+        [work = std::move(work), epilogue = std::move(epilogue)] {
+          work();
+          epilogue();
+        },
+        std::move(done));
+  }
 };
 
-enum class Priority { normal, background };
+// `live` is only for work that a first version or an acknowledgement waits for.
+enum class Priority { live, normal, background };
 
 // A Prometheus series. Any thread may change it.
 using Metric = std::atomic<double>;

@@ -21,7 +21,11 @@ namespace {
 constexpr Duration concentrator_nap = 10ms;
 // The cluster's time may step while a timer runs on the steady clock.
 constexpr Duration sleep_max = 50ms;
-constexpr int http_niceness = 5;
+
+Urgency urgency_of(Role role) {
+  if (role == Role::store) return Urgency::saving;
+  return role == Role::concentrator ? Urgency::forwarding : Urgency::delivering;
+}
 
 // An estimate goes out many times over, and the last copy sets its age.
 int sending_threads(Role role, const site::Site& site) {
@@ -35,7 +39,7 @@ class HttpPort {
  public:
   HttpPort(site::SitePtr site, const site::NodeSpec& self, const net::TlsPtr& tls, Metrics& metrics,
            const Program& program)
-      : site_(std::move(site)), metrics_(metrics), thread_("http", http_niceness) {
+      : site_(std::move(site)), metrics_(metrics), thread_("http", Urgency::low) {
     on_own_thread([&] {
       server_.emplace(thread_.loop(), net::listening_address(self.host, self.http_port),
                       site_->trial ? nullptr : tls, [this](const auto& exchange) { serve(exchange); });
@@ -89,6 +93,7 @@ class ProcessHost final : public Host {
  public:
   ProcessHost(const site::SitePtr& site, const site::NodeSpec& self, const Program& program)
       : self_(self.id),
+        urgency_(urgency_of(self.role)),
         tls_(std::make_shared<net::Tls>(site->credential_of(self.name))),
         wake_timer_(loop_, [this] { wake(); }),
         // The ports come before the disk: a second process with this name stops here, and touches no file.
@@ -96,6 +101,7 @@ class ProcessHost final : public Host {
         http_(site, self, tls_, metrics_, program),
         disk_(open_disk(site->data_folder(self))),
         node_(program.make_node(*this, site)) {
+    set_urgency(urgency_);  // Not before: starting up is long work.
     if (const int threads = sending_threads(self.role, *site); threads > 1) {
       senders_.emplace(threads);
       loop_.in_parallel = [this](int count, const auto& task) { senders_->run(count, task); };
@@ -142,7 +148,9 @@ class ProcessHost final : public Host {
   }
 
   Worker& make_worker(const std::string& name, int threads, Priority priority) override {
-    return workers_.emplace_back(loop_, [this] { return mesh_.now(); }, name, threads, priority);
+    Urgency urgency = priority == Priority::normal ? Urgency::ordinary : Urgency::background;
+    if (priority == Priority::live) urgency = std::min(urgency_, Urgency::solving);
+    return workers_.emplace_back(loop_, [this] { return mesh_.now(); }, name, threads, urgency);
   }
 
   std::uint64_t random() override {
@@ -178,6 +186,7 @@ class ProcessHost final : public Host {
   }
 
   NodeId self_;
+  Urgency urgency_;
   net::TlsPtr tls_;
   Metrics metrics_;
   std::optional<Team> senders_;
@@ -191,17 +200,6 @@ class ProcessHost final : public Host {
   std::unique_ptr<Node> node_;
 };
 
-// Matters where roles share a machine. A store has 100 ms to answer, and an estimate has none to spare.
-// Stores keep their full share all the same: a starved one loses its links, and the resends add to the load.
-void set_priority(Role role) {
-  constexpr int estimate_niceness = -18;
-  if (role == Role::store) return;
-  // Their bursts are short, and would take twice as long on a core shared evenly. Handshakes, HTTP and late
-  // corrections run on threads that give this up again.
-  if (role != Role::concentrator) net::request_niceness(estimate_niceness);
-  net::request_time_slice(role == Role::concentrator ? 1ms : 400us);
-}
-
 }  // namespace
 
 void run_node(const site::SitePtr& site, const std::string& name, const Program& program) {
@@ -213,7 +211,6 @@ void run_node(const site::SitePtr& site, const std::string& name, const Program&
   // page, and unmapped.
   mallopt(M_MMAP_THRESHOLD, 4 << 20);
   mallopt(M_TRIM_THRESHOLD, 16 << 20);
-  set_priority(self->role);
   ProcessHost(site, *self, program).run();
 }
 

@@ -3,23 +3,26 @@
 namespace meridian::node {
 
 ThreadWorker::ThreadWorker(net::Loop& loop, std::function<Instant()> clock, const std::string& name,
-                           int threads, Priority priority)
+                           int threads, Urgency urgency)
     : loop_(loop), clock_(std::move(clock)) {
-  constexpr int background_niceness = 10;
-  std::optional<int> niceness;
-  if (priority == Priority::background) niceness = background_niceness;
   for (int i = 0; i < threads; ++i) {
-    threads_.emplace_back([this, name, niceness](const std::stop_token& stop) {
-      net::describe_thread(name, niceness);
+    threads_.emplace_back([this, name, urgency](const std::stop_token& stop) {
+      name_thread(name);
+      set_urgency(urgency);
       serve(stop);
     });
   }
 }
 
 void ThreadWorker::submit(std::function<void()> work, std::function<void(Instant)> done) {
+  submit_with_epilogue(std::move(work), std::move(done), {});
+}
+
+void ThreadWorker::submit_with_epilogue(std::function<void()> work, std::function<void(Instant)> done,
+                                        std::function<void()> epilogue) {
   {
     const std::scoped_lock lock(mutex_);
-    jobs_.push_back({std::move(work), std::move(done)});
+    jobs_.push_back({std::move(work), std::move(done), std::move(epilogue)});
   }
   waiting_.notify_one();
 }
@@ -40,6 +43,7 @@ void ThreadWorker::serve(const std::stop_token& stop) {
         done(clock_());
         loop_.flush();
       });
+    if (job.epilogue) job.epilogue();
   }
 }
 

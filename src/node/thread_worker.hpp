@@ -12,15 +12,18 @@ namespace meridian::node {
 class ThreadWorker final : public Worker {
  public:
   ThreadWorker(net::Loop& loop, std::function<Instant()> clock, const std::string& name, int threads,
-               Priority priority);
+               Urgency urgency);
 
   void submit(std::function<void()> work, std::function<void(Instant)> done) override;
+  void submit_with_epilogue(std::function<void()> work, std::function<void(Instant)> done,
+                            std::function<void()> epilogue) override;
   void stop();
 
  private:
   struct Job {
     std::function<void()> work;
     std::function<void(Instant)> done;
+    std::function<void()> epilogue;
   };
 
   void serve(const std::stop_token& stop);

@@ -110,7 +110,7 @@ struct WriteLog::Appender {
 
 WriteLog::WriteLog(node::Host& host)
     : host_(host),
-      worker_(host.make_worker("log", 1, node::Priority::normal)),
+      worker_(host.make_worker("log", 1, node::Priority::live)),
       appender_(std::make_shared<Appender>()) {}
 
 void WriteLog::adopt(const std::vector<LogFile>& files) {

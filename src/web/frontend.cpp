@@ -45,7 +45,7 @@ class Frontend final : public node::Frontend {
       : site_(std::move(site)),
         name_(self.name),
         streams_(loop),
-        models_(loop, site_->credential_of(name_), 1, node::Priority::normal),
+        models_(loop, site_->credential_of(name_), 1, Urgency::low),
         statuses_(loop, site_->credential_of(name_), 1),
         queries_(loop, site_->credential_of(name_), 4),
         exports_(loop, site_->credential_of(name_), 4),
@@ -86,11 +86,10 @@ class Frontend final : public node::Frontend {
     if (call == "GET /api/v1/model") return models_.submit(exchange, std::move(request), get_model);
     if (call == "GET /api/v1/status") return statuses_.submit(exchange, std::move(request), get_status);
     if (call == "GET /api/v1/readings") return exports_.submit(exchange, std::move(request), get_readings);
-    static const std::map<std::string, Query> queries{
-        {"GET /api/v1/estimates", get_estimates},
-        {"GET /api/v1/trend", get_trend},
-        {"GET /api/v1/changes", get_changes},
-        {"GET /api/v1/completeness", get_completeness}};
+    static const std::map<std::string, Query> queries{{"GET /api/v1/estimates", get_estimates},
+                                                      {"GET /api/v1/trend", get_trend},
+                                                      {"GET /api/v1/changes", get_changes},
+                                                      {"GET /api/v1/completeness", get_completeness}};
     if (queries.contains(call)) return queries_.submit(exchange, std::move(request), queries.at(call));
     if (call != "POST /api/v1/changes") throw HttpError(404, "there is nothing at this address");
     // No other site's page can send this type without a preflight, which only gateways are granted.

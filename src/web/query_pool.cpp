@@ -92,9 +92,9 @@ class QueryPool::Reply final : public Answer {
   bool begun_ = false;
 };
 
-QueryPool::QueryPool(net::Loop& loop, Credential credential, int threads, node::Priority priority)
+QueryPool::QueryPool(net::Loop& loop, Credential credential, int threads, Urgency urgency)
     : shared_(new Shared{loop, std::move(credential)}),
-      worker_(loop, wall_clock, "query", threads, priority) {}
+      worker_(loop, wall_clock, "query", threads, urgency) {}
 
 QueryPool::~QueryPool() {
   shared_->stopping = true;

@@ -28,8 +28,7 @@ class QueryPool {
  public:
   static constexpr int waiting_max = 256;  // Beyond that the answer is a 503.
 
-  QueryPool(net::Loop& loop, Credential credential, int threads,
-            node::Priority priority = node::Priority::background);
+  QueryPool(net::Loop& loop, Credential credential, int threads, Urgency urgency = Urgency::background);
   ~QueryPool();
 
   void submit(const ExchangePtr& exchange, Request request, Query query);

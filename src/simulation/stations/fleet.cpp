@@ -9,8 +9,6 @@ namespace {
 
 // About half a core's worth at 60 frames/s on two paths, so that a late wake-up is soon made good.
 constexpr std::size_t stations_per_thread = 300;
-// Real stations have processors of their own. Where the system allows it, these go before other work.
-constexpr int niceness = -5;
 
 // Every station has connections of its own.
 void allow_many_files() {
@@ -23,7 +21,7 @@ void allow_many_files() {
 }  // namespace
 
 struct Fleet::Thread {
-  net::LoopThread thread{"stations", niceness};
+  net::LoopThread thread{"stations", Urgency::simulating};
   std::vector<grid::StationIndex> stations;
   std::unique_ptr<Witness> witness;
   std::optional<Crew> crew;
@@ -46,7 +44,6 @@ Fleet::Fleet(const site::SitePtr& site, const WorldPtr& world, const FleetOption
     threads_[station * threads_.size() / count]->stations.push_back(static_cast<grid::StationIndex>(station));
   }
   on_every_thread([&](Thread& own) {
-    net::request_time_slice(400us);
     own.crew.emplace(own.thread.loop(), site, world, own.stations, std::move(own.witness),
                      station::SenderOptions{.datagrams = options.datagrams});
   });
