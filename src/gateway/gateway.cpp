@@ -63,13 +63,10 @@ class Gateway final : public node::Node {
     const auto found = subscribers_.find(from);
     if (found == subscribers_.end()) return;
     if (kind == wire::Unsubscribe::kind) return found->second.unsubscribe();
-    const bool resuming = kind == wire::Resume::kind;
-    auto request = resuming ? decode<wire::Resume>(message) : wire::Resume{decode<wire::Subscribe>(message)};
-    try {
-      resuming ? found->second.resume(std::move(request), *site_, *sequence_)
-               : found->second.subscribe(std::move(request), *site_, *sequence_);
-    } catch (const Error& error) {
-      host_.send(from, wire::Refusal{error.what()});
+    if (kind == wire::Resume::kind) {
+      found->second.resume(decode<wire::Resume>(message), *site_, *sequence_);
+    } else {
+      found->second.subscribe(decode<wire::Subscribe>(message), *site_, *sequence_);
     }
     serve(now);
   }

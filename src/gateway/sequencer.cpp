@@ -1,6 +1,7 @@
 #include "gateway/sequencer.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace meridian::gateway {
 namespace {
@@ -24,7 +25,7 @@ Instant Sequencer::advance(Instant now, bool majority_reachable) {
   // After a long pause, the slots that would at once fall out of the history aren't walked through.
   if (const Slot oldest = site_->settings.rate.nearest(now - history); next_slot_ < oldest) {
     next_slot_ = oldest;
-    firsts_.clear();
+    for (const FirstRecord& record : std::exchange(firsts_, {})) forget(record.estimate);
   }
   while (true) {
     const auto found = waiting_.find({next_slot_, 1});
@@ -63,7 +64,8 @@ PublicationPtr Sequencer::publish(const agreement::Decision& decision, wire::Mar
 
 Instant Sequencer::skip_time(bool majority_reachable) const {
   const bool outage = !majority_reachable && skips_in_a_row_ >= site_->settings.rate.slots_in(outage_least);
-  Instant time = site_->settings.rate.time_of(next_slot_) + site_->settings.deadline - (outage ? outage_allowance : delivery_allowance);
+  Instant time = site_->settings.rate.time_of(next_slot_) + site_->settings.deadline -
+                 (outage ? outage_allowance : delivery_allowance);
   if (const auto successor = waiting_.lower_bound({next_slot_ + 1, 0}); successor != waiting_.end()) {
     time = std::min(time, successor->second.since + hold_max);
   }
@@ -74,7 +76,15 @@ void Sequencer::release_first(FirstRecord record) {
   skips_in_a_row_ = record.estimate ? 0 : skips_in_a_row_ + 1;
   firsts_.push_back(std::move(record));
   ++next_slot_;
-  if (std::ssize(firsts_) > site_->settings.rate.slots_in(history)) firsts_.pop_front();
+  if (std::ssize(firsts_) <= site_->settings.rate.slots_in(history)) return;
+  forget(firsts_.front().estimate);
+  firsts_.pop_front();
+}
+
+void Sequencer::forget(const PublicationPtr& estimate) {
+  if (!estimate) return;
+  std::uint32_t& newest = forgotten_[estimate->slot()];
+  newest = std::max(newest, estimate->version());
 }
 
 void Sequencer::release_corrections(Instant now) {
@@ -95,8 +105,10 @@ void Sequencer::release_corrections(Instant now) {
   }
   const Slot oldest_open = next_slot_ - site_->settings.rate.slots_in(correction_span);
   corrected_to_.erase(corrected_to_.begin(), corrected_to_.lower_bound(oldest_open));
+  forgotten_.erase(forgotten_.begin(), forgotten_.lower_bound(oldest_open));
   while (!corrections_.empty() &&
          (corrections_.front().released < now - 2 * history || corrections_.size() > corrections_kept_max)) {
+    forget(corrections_.front().estimate);
     corrections_.pop_front();
   }
 }

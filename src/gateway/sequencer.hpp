@@ -45,6 +45,9 @@ class Sequencer {
     return *corrections_[number - oldest_correction()].estimate;
   }
 
+  // By slot, the newest version that was held and no longer is. For as long as the slot can change.
+  [[nodiscard]] const std::map<Slot, std::uint32_t>& forgotten() const { return forgotten_; }
+
  private:
   struct Waiting {
     agreement::Decision decision;
@@ -59,14 +62,16 @@ class Sequencer {
   [[nodiscard]] Instant skip_time(bool majority_reachable) const;
   void release_first(FirstRecord record);
   void release_corrections(Instant now);
+  void forget(const PublicationPtr& estimate);
 
   site::SitePtr site_;
   Slot next_slot_;
   Slot skips_in_a_row_ = 0;
   std::uint64_t next_correction_ = 0;
   std::map<std::pair<Slot, std::uint32_t>, Waiting> waiting_;
-  std::map<Slot, std::uint32_t>
-      corrected_to_;  // The newest version in the log, for slots that can still change.
+  // The newest version in the log, for slots that can still change.
+  std::map<Slot, std::uint32_t> corrected_to_;
+  std::map<Slot, std::uint32_t> forgotten_;
   std::deque<FirstRecord> firsts_;
   std::deque<Correction> corrections_;
 };

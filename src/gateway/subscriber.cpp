@@ -13,9 +13,9 @@ constexpr std::size_t skipped_ranges_max = 1024;  // More than the slots that ca
 
 void Subscriber::subscribe(wire::Subscribe request, const site::Site& site, const Sequencer& sequence) {
   running_ = false;
-  if (request.filter.every == 0) throw Error("`every` must be at least 1");
+  if (request.filter.every == 0) return refuse("`every` must be at least 1");
   if (request.filter.buses.size() + request.filter.areas.size() > wire::Filter::entries_max) {
-    throw Error("a filter may list at most {} buses and areas", wire::Filter::entries_max);
+    return refuse(fmt::format("a filter may list at most {} buses and areas", wire::Filter::entries_max));
   }
   // Standbys come and go in crowds, just when time is short, so their selections are kept.
   if (!model_ || request.filter != filter_) {
@@ -26,7 +26,7 @@ void Subscriber::subscribe(wire::Subscribe request, const site::Site& site, cons
   }
   const bool resuming = request.from_slot > 0;
   // A running subscription outlives the removal of one of its buses, also when it resumes elsewhere.
-  if (!resuming && !selection_.unknown.empty()) throw Error("{}", selection_.unknown);
+  if (!resuming && !selection_.unknown.empty()) return refuse(selection_.unknown);
   next_slot_ = resuming ? request.from_slot : sequence.next_slot();
   const Instant since = site.settings.rate.time_of(std::min(next_slot_, sequence.next_slot()));
   next_correction_ = resuming ? sequence.first_correction_since(since) : sequence.next_correction();
@@ -38,6 +38,7 @@ void Subscriber::subscribe(wire::Subscribe request, const site::Site& site, cons
 
 void Subscriber::resume(wire::Resume request, const site::Site& site, const Sequencer& sequence) {
   subscribe({std::move(request.filter), request.from_slot}, site, sequence);
+  if (!running_) return;
   resumed_at_ = next_slot_;
   versions_held_ = std::move(request.versions);
   next_correction_ = sequence.oldest_correction();
@@ -45,6 +46,10 @@ void Subscriber::resume(wire::Resume request, const site::Site& site, const Sequ
     const PublicationPtr& estimate = sequence.first_record(slot).estimate;
     if (estimate && wants(*estimate)) skipped_elsewhere_.push_back(estimate);
   }
+  const auto out_of_reach = std::ranges::count_if(sequence.forgotten(), [this](const auto& entry) {
+    return entry.first < resumed_at_ && lacked_on_resuming(entry.first, entry.second);
+  });
+  if (out_of_reach > 0) host_.send(peer_, wire::MissedCorrections{static_cast<std::uint64_t>(out_of_reach)});
 }
 
 bool Subscriber::send_first_records(const Sequencer& sequence, Bytes& scratch) {
@@ -95,13 +100,14 @@ bool Subscriber::send_corrections(const Sequencer& sequence, Bytes& scratch) {
   return true;
 }
 
+bool Subscriber::lacked_on_resuming(Slot slot, std::uint32_t version) const {
+  const Slot back = (resumed_at_ - 1 - slot) / filter_.every;
+  return wants(slot) && back < std::ssize(versions_held_) && version > versions_held_.rbegin()[back];
+}
+
 bool Subscriber::wants(const Publication& correction) const {
   const Slot slot = correction.slot();
-  if (slot < resumed_at_) {
-    const Slot back = (resumed_at_ - 1 - slot) / filter_.every;
-    return wants(slot) && back < std::ssize(versions_held_) &&
-           correction.version() > versions_held_.rbegin()[back];
-  }
+  if (slot < resumed_at_) return lacked_on_resuming(slot, correction.version());
   // Version 1 is news only to whom this gateway told "skipped": any other may have had it from another.
   const auto covers = [slot](const auto& range) { return range.first <= slot && slot < range.second; };
   return wants(slot) && (correction.mark() != wire::Mark::late || std::ranges::any_of(skipped_, covers));

@@ -11,7 +11,7 @@ class Subscriber {
   Subscriber(node::Host& host, node::Peer peer, std::string gateway_name)
       : host_(host), peer_(peer), gateway_name_(std::move(gateway_name)) {}
 
-  // Throws Error, and stops the feed, if the filter can't be served.
+  // If the filter can't be served, these stop the feed and send a Refusal.
   void subscribe(wire::Subscribe request, const site::Site& site, const Sequencer& sequence);
   void resume(wire::Resume request, const site::Site& site, const Sequencer& sequence);
   void unsubscribe() { running_ = false; }
@@ -24,7 +24,9 @@ class Subscriber {
  private:
   [[nodiscard]] bool wants(Slot slot) const { return slot % filter_.every == 0; }
   [[nodiscard]] bool has_room() const;
+  [[nodiscard]] bool lacked_on_resuming(Slot slot, std::uint32_t version) const;
   [[nodiscard]] bool wants(const Publication& correction) const;
+  void refuse(std::string reason) { host_.send(peer_, wire::Refusal{std::move(reason)}); }
   void send_skip(Slot until_slot, const char* reason);
   void follow_model(const Publication& estimate);
   void send(const Publication& estimate, Bytes& scratch);

@@ -132,7 +132,7 @@ struct Refusal {
   MERIDIAN_FIELDS(reason)
 };
 
-// The subscriber read too slowly, and this many corrections were not sent.
+// This many corrections were not sent: the subscriber read too slowly, or resumed when they were gone.
 struct MissedCorrections {
   static constexpr std::uint8_t kind = 0x88;
   std::uint64_t count = 0;

@@ -130,6 +130,20 @@ TEST_F(Sequence, ResumesWithExactlyTheCorrectionsThatTheSubscriberLacks) {
   EXPECT_EQ(decode<wire::Delivery>(link.sent[1]).mark, wire::Mark::late);
 }
 
+TEST_F(Sequence, AResumedFeedIsToldOfTheCorrectionsThatAreGone) {
+  for (Slot slot = start; slot < start + 3; ++slot) decide(slot, 30ms);
+  for (Slot slot = start; slot < start + 2; ++slot) decide(slot, 100ms, 2);
+  for (Slot slot = start + 3; slot < start + 300; ++slot) decide(slot, 30ms);
+
+  // It has the first correction but not the second, and start + 2 was skipped for it.
+  std::vector<std::uint32_t> versions(300, 1);
+  versions[0] = 2;
+  versions[2] = 0;
+  Subscriber subscriber(link, {}, "gateway-1");
+  subscriber.resume({{{.corrections = true}, start + 300}, versions}, *site, sequence);
+  EXPECT_EQ(decode<wire::MissedCorrections>(link.sent.back()).count, 2);
+}
+
 TEST_F(Sequence, AResumedFeedGetsAsLateWhatOnlyTheOtherGatewaySkipped) {
   for (Slot slot = start; slot < start + 3; ++slot) decide(slot, 30ms);
   decide(start + 1, 70ms, 2);
@@ -184,7 +198,8 @@ TEST_F(Sequence, FiltersByBusAreaAndRateButCountsEverything) {
   EXPECT_EQ(last.buses.magnitude_pu, (std::vector{2.0F, 3.0F}));
   EXPECT_EQ(last.counts[1], 3);
   EXPECT_EQ(last.findings.at(0).name, "ZI9");
-  EXPECT_THROW(subscribe({.all_buses = false, .buses = {10}}), Error);
+  EXPECT_FALSE(subscribe({.all_buses = false, .buses = {10}}).is_running());
+  EXPECT_EQ(decode<wire::Refusal>(link.sent.back()).reason, "the model has no bus 10");
 }
 
 TEST_F(Sequence, TellsASlowSubscriberExactlyWhatItMissed) {
