@@ -36,7 +36,7 @@ struct Level {
 };
 
 constexpr std::array<Level, 8> levels{
-    {{0, 10, 0}, {0, 5, 0}, {0, 0, 0}, {1, 0, 0}, {2, 0, 1000}, {3, -18, 400}, {4, -18, 400}, {5, -5, 400}}};
+    {{0, 10, 0}, {0, 5, 0}, {0, 0, 0}, {1, 0, 1000}, {2, 0, 0}, {3, -18, 400}, {4, -18, 400}, {5, -5, 400}}};
 
 // How the program began.
 const int starting_niceness = getpriority(PRIO_PROCESS, 0);
