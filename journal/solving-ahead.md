@@ -91,7 +91,9 @@ What is left of the tail is single threads that stand still for 10 to 40 ms, at 
 time that the guest waits for its host. A backup needs some 20 ms to read, verify and solve, so it can't bring such a timestamp under 50.
 A [hot backup](estimator-turns.md) could for the estimator's steps, but doesn't fit in twelve cores.
 
-## Why the median stays over 30
+That reading of the tail was wrong: see [real-time threads](real-time-threads.md).
+
+## Why the median stayed over 30
 
 After the close at 22 ms come statuses (2.5 ms), packing (0.7), two crossings of 145 KB (1.7) and 150 deliveries (2.6). That is 29.5 ms
 if both solves are done by the close, and they are done about 2 ms after it.

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "simulation/run_on.hpp"
+#include "net/run_on.hpp"
 
 namespace meridian::bench {
 namespace {
@@ -114,7 +114,7 @@ Audience::Audience(const site::SitePtr& site, const AudienceOptions& options, Ju
           uneven_filter(site->models.back().model->network, Dice(site->settings.seed)(number));
     }
     Thread& own = *threads_[number == 0 ? 0 : 1 + number / options.parts % shared];
-    simulation::run_on(own.thread.loop(), [&] {
+    net::run_on(own.thread.loop(), [&] {
       own.subscribers.push_back(
           std::make_unique<Subscriber>(*this, own.thread.loop(), site, tls, number, subscription, judge));
     }).get();
@@ -134,7 +134,7 @@ void Audience::wait_until_served(const std::function<void()>& pause) const {
 std::vector<Reception> Audience::receptions(Slot from, Slot until) {
   std::vector<Reception> receptions(until - from);
   for (const auto& own : threads_) {
-    simulation::run_on(own->thread.loop(), [&] {
+    net::run_on(own->thread.loop(), [&] {
       for (const auto& subscriber : own->subscribers) subscriber->add_to(receptions, from);
     }).get();
   }

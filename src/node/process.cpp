@@ -4,7 +4,6 @@
 #include <sodium.h>
 #include <unistd.h>
 
-#include <future>
 #include <list>
 #include <nlohmann/json.hpp>
 
@@ -34,61 +33,6 @@ int sending_threads(Role role, const site::Site& site) {
   return std::min(cores, role == Role::gateway ? 4 : 3);
 }
 
-// The HTTP port, on a thread of its own so that no request can delay the node.
-class HttpPort {
- public:
-  HttpPort(site::SitePtr site, const site::NodeSpec& self, const net::TlsPtr& tls, Metrics& metrics,
-           const Program& program)
-      : site_(std::move(site)), metrics_(metrics), thread_("http", Urgency::low) {
-    on_own_thread([&] {
-      server_.emplace(thread_.loop(), net::listening_address(self.host, self.http_port),
-                      site_->trial ? nullptr : tls, [this](const auto& exchange) { serve(exchange); });
-      if (program.make_frontend) frontend_ = program.make_frontend(thread_.loop(), site_, self, tls);
-    });
-  }
-
-  ~HttpPort() {
-    on_own_thread([this] {
-      frontend_.reset();
-      server_.reset();
-    });
-    thread_.join();
-  }
-
-  void adopt_site(site::SitePtr site) {
-    thread_.loop().post([this, site = std::move(site)] {
-      site_ = site;
-      if (frontend_) frontend_->on_site(site);
-    });
-  }
-
- private:
-  void on_own_thread(const std::function<void()>& task) {
-    const auto packaged = std::make_shared<std::packaged_task<void()>>(task);
-    auto outcome = packaged->get_future();
-    thread_.loop().post([packaged] { (*packaged)(); });
-    outcome.get();
-  }
-
-  void serve(const std::shared_ptr<net::HttpExchange>& exchange) {
-    const auto& peer = exchange->peer;
-    const bool allowed =
-        site_->trial || (peer && is_user(peer->role) && !site_->revoked_serials.contains(peer->serial));
-    if (exchange->path == "/metrics" && allowed) {
-      return exchange->respond(200, {{"Content-Type", "text/plain; version=0.0.4"}}, metrics_.render());
-    }
-    if (frontend_) return frontend_->on_request(exchange);
-    exchange->respond(allowed ? 404 : 403, {{"Content-Type", "text/plain"}},
-                      "This node serves only /metrics, to holders of a user's certificate.\n");
-  }
-
-  site::SitePtr site_;
-  Metrics& metrics_;
-  net::LoopThread thread_;
-  std::optional<net::HttpServer> server_;
-  std::unique_ptr<Frontend> frontend_;
-};
-
 class ProcessHost final : public Host {
  public:
   ProcessHost(const site::SitePtr& site, const site::NodeSpec& self, const Program& program)
@@ -98,7 +42,7 @@ class ProcessHost final : public Host {
         wake_timer_(loop_, [this] { wake(); }),
         // The ports come before the disk: a second process with this name stops here, and touches no file.
         mesh_(loop_, site, self, tls_, [this] { return status().dump(-1, ' ', false, json_errors); }),
-        http_(site, self, tls_, metrics_, program),
+        http_(site, self, tls_, metrics_, program.make_frontend),
         disk_(open_disk(site->data_folder(self))),
         node_(program.make_node(*this, site)) {
     set_urgency(urgency_);  // Not before: starting up is long work.

@@ -2,7 +2,7 @@
 
 #include <sys/resource.h>
 
-#include "simulation/run_on.hpp"
+#include "net/run_on.hpp"
 
 namespace meridian::simulation {
 namespace {
@@ -55,7 +55,7 @@ void Fleet::on_every_thread(const std::function<void(Thread&)>& task) {
   std::vector<std::future<void>> results;
   results.reserve(threads_.size());
   for (const auto& thread : threads_)
-    results.push_back(run_on(thread->thread.loop(), [&] { task(*thread); }));
+    results.push_back(net::run_on(thread->thread.loop(), [&] { task(*thread); }));
   for (const std::future<void>& result : results) result.wait();
   for (std::future<void>& result : results) result.get();
 }

@@ -1,0 +1,44 @@
+#include "node/http_port.hpp"
+
+#include "net/run_on.hpp"
+
+namespace meridian::node {
+
+HttpPort::HttpPort(site::SitePtr site, const site::NodeSpec& self, const net::TlsPtr& tls, Metrics& metrics,
+                   const MakeFrontend& make_frontend)
+    : site_(std::move(site)), metrics_(metrics) {
+  net::run_on(thread_.loop(), [&] {
+    server_.emplace(thread_.loop(), net::listening_address(self.host, self.http_port),
+                    site_->trial ? nullptr : tls, [this](const auto& exchange) { serve(exchange); });
+    if (make_frontend) frontend_ = make_frontend(thread_.loop(), site_, self, tls);
+  }).get();
+}
+
+HttpPort::~HttpPort() {
+  net::run_on(thread_.loop(), [this] {
+    frontend_.reset();
+    server_.reset();
+  }).wait();
+  thread_.join();
+}
+
+void HttpPort::adopt_site(site::SitePtr site) {
+  thread_.loop().post([this, site = std::move(site)] {
+    site_ = site;
+    if (frontend_) frontend_->on_site(site);
+  });
+}
+
+void HttpPort::serve(const std::shared_ptr<net::HttpExchange>& exchange) {
+  const auto& peer = exchange->peer;
+  const bool allowed =
+      site_->trial || (peer && is_user(peer->role) && !site_->revoked_serials.contains(peer->serial));
+  if (exchange->path == "/metrics" && allowed) {
+    return exchange->respond(200, {{"Content-Type", "text/plain; version=0.0.4"}}, metrics_.render());
+  }
+  if (frontend_) return frontend_->on_request(exchange);
+  exchange->respond(allowed ? 404 : 403, {{"Content-Type", "text/plain"}},
+                    "This node serves only /metrics, to holders of a user's certificate.\n");
+}
+
+}  // namespace meridian::node

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "net/http_server.hpp"
+#include "node/metrics.hpp"
+
+namespace meridian::node {
+
+// What a role serves beside its links. It is made, called and destroyed on the HTTP port's loop.
+class Frontend {
+ public:
+  virtual ~Frontend() = default;
+  // Every request except one for /metrics that the port has already allowed.
+  virtual void on_request(const std::shared_ptr<net::HttpExchange>& exchange) = 0;
+  virtual void on_site(site::SitePtr site) = 0;
+};
+
+using MakeFrontend =
+    std::function<std::unique_ptr<Frontend>(net::Loop&, site::SitePtr, const site::NodeSpec&, net::TlsPtr)>;
+
+// A node's HTTP port, on a thread of its own so that no request can delay the node. It is plain on a trial
+// site; elsewhere it has TLS, and /metrics needs a user's certificate.
+class HttpPort {
+ public:
+  // `make_frontend` may be empty.
+  HttpPort(site::SitePtr site, const site::NodeSpec& self, const net::TlsPtr& tls, Metrics& metrics,
+           const MakeFrontend& make_frontend);
+  ~HttpPort();
+
+  void adopt_site(site::SitePtr site);
+
+ private:
+  void serve(const std::shared_ptr<net::HttpExchange>& exchange);
+
+  site::SitePtr site_;
+  Metrics& metrics_;
+  net::LoopThread thread_{"http", Urgency::low};
+  std::optional<net::HttpServer> server_;
+  std::unique_ptr<Frontend> frontend_;
+};
+
+}  // namespace meridian::node
