@@ -194,6 +194,7 @@ void run_agent(const AgentOptions& options) {
   net::Loop loop;
   Agent agent(loop, options, site::load_site(options.site));
   loop.stop_on_signals();
+  set_urgency(Urgency::forwarding);
   loop.run();
   agent.finish();
 }

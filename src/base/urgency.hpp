@@ -13,8 +13,8 @@ enum class Urgency {
   background,  // Bulk reads and late corrections.
   low,         // HTTP.
   ordinary,
-  forwarding,  // A concentrator. Before the stores, a backlog would starve them, and the resends add to it.
-  saving,      // A store's part in an acknowledgement.
+  forwarding,  // A concentrator, an agent, or a command that passes estimates on.
+  saving,      // A store. Behind the concentrators it would starve in a backlog, and resends add to that.
   solving,     // A replica's solves and signatures, which can fill every core.
   delivering,  // A replica's or a gateway's own thread, and those that send for it.
   simulating,  // Stands in for machines that have processors of their own.

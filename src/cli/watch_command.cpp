@@ -58,13 +58,14 @@ int watch(WatchArguments& arguments) {
   };
   const auto print_missed = [&](std::uint64_t count) {
     print_line(arguments.json ? fmt::format(R"({{"type":"missed_corrections","count":{}}})", count)
-                              : fmt::format("{} corrections missed by reading too slowly", count));
+                              : fmt::format("{} corrections missed", count));
   };
   const client::Subscription subscription(loop, site,
                                           std::make_shared<net::Tls>(site::user_credential(*site)),
                                           arguments.options, {print, print, print, print_missed});
   net::Timer end(loop, [&] { loop.stop(); });
   if (arguments.seconds > 0) end.start_in(from_seconds(arguments.seconds));
+  set_urgency(Urgency::forwarding);
   loop.run();
   return 0;
 }
