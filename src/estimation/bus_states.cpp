@@ -5,6 +5,7 @@
 #include <ranges>
 #include <utility>
 
+#include "estimation/gather.hpp"
 #include "estimation/limits.hpp"
 #include "estimation/polarity.hpp"
 #include "grid/disjoint_sets.hpp"
@@ -57,6 +58,9 @@ BusStates::BusStates(const Layout& layout, double model_error, const Taps& taps)
       empty_stubs_(empty_stubs(layout)),
       wanted_(layout.bus_count) {
   unanchored_.assign(layout.bus_count, 1);
+  signed_islands_.resize(layout.bus_count);
+  for (const ChannelIndex channel : layout.signed_channels)
+    signed_islands_[layout.island[layout.meters[channel].bus]] = 1;
   Flags sourced(layout.bus_count);
   for (BusIndex bus = 0; bus < layout.bus_count; ++bus) sourced[layout.island[bus]] |= layout.has_source[bus];
   has_dead_buses_as_modelled_ =
@@ -118,17 +122,17 @@ void BusStates::mark_dead(const Evidence& evidence, const Selection& selection) 
 // the stations next to them may be in it too.
 void BusStates::mark_beside_liars(const Selection& selection) {
   std::vector<BusIndex> buses;
-  for (ChannelIndex channel = 0; channel < layout_.channel_count; ++channel) {
-    if (selection.is_accused(channel) && !layout_.meters[channel].is_signed &&
+  selection.for_each_demoted([&](RowIndex channel) {
+    if (layout_.is_channel(channel) && selection.is_accused(channel) && !layout_.meters[channel].is_signed &&
         (selection.in_use(channel) || selection.reason(channel) == Reason::contradicts_signed))
       buses.push_back(layout_.meters[channel].seen_bus);
-  }
+  });
   mark_around(layout_, buses, beside_liars_hops, beside_liars_);
 }
 
 // While several stations lie, a pocket that no test ties to a signed station may be all liars: gaps, or the
 // exclusions themselves, have left nobody to contradict them. Its stations then vouch only for each other.
-void BusStates::mark_adrift(const Evidence& evidence, const Selection& selection) {
+void BusStates::mark_adrift(const Evidence& evidence, const Selection& selection, Team& team) {
   adrift_.assign(layout_.bus_count, 0);
   beside_liars_.assign(layout_.bus_count, 0);
   const auto expelled = [&](StationIndex station) {
@@ -146,24 +150,27 @@ void BusStates::mark_adrift(const Evidence& evidence, const Selection& selection
     return;
   }
 
+  const auto ties = [&](RowIndex row) {
+    return row >= 0 && selection.standing(row) == Standing::used &&
+           evidence.full.redundancies[row] >= tying_redundancy_min;
+  };
+  using Ends = std::pair<BusIndex, BusIndex>;
+  std::vector<Ends> links;
+  gather(team, layout_.rows->branch_count(), 1024, links, [&](BranchIndex branch, std::vector<Ends>& found) {
+    const auto [from, to] = layout_.rows->ends_of(branch);
+    if (selection.closed(branch) &&
+        (std::ranges::any_of(layout_.currents_on[branch], ties) ||
+         ties(layout_.rows->zero_injection_row(from)) || ties(layout_.rows->zero_injection_row(to))))
+      found.emplace_back(from, to);
+  });
   grid::DisjointSets pockets(layout_.bus_count);
-  for (RowIndex row = 0; row < layout_.rows->size(); ++row) {
-    if (selection.standing(row) != Standing::used || evidence.full.redundancies[row] < tying_redundancy_min)
-      continue;
-    const auto terms = layout_.rows->terms(row);
-    for (const solver::Term& term : terms.subspan(1)) {
-      if (term.branch < 0 || selection.closed(term.branch)) pockets.join(terms.front().bus, term.bus);
-    }
-  }
+  for (const auto& [from, to] : links) pockets.join(from, to);
   Flags tied(layout_.bus_count);
-  Flags signed_islands(layout_.bus_count);
-  for (const ChannelIndex channel : layout_.signed_channels)
-    signed_islands[layout_.island[layout_.meters[channel].bus]] = 1;
   for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
     if (anchors(evidence.undisputed, bus)) tied[pockets.find(bus)] = 1;
   }
   for (BusIndex bus = 0; bus < layout_.bus_count; ++bus)
-    adrift_[bus] = signed_islands[layout_.island[bus]] > tied[pockets.find(bus)] ? 1 : 0;
+    adrift_[bus] = signed_islands_[layout_.island[bus]] > tied[pockets.find(bus)] ? 1 : 0;
 }
 
 // A contested bus has its bound from the very rows that are in dispute. So that it holds if the other side
@@ -269,13 +276,14 @@ std::vector<BusState> BusStates::assess(const Evidence& evidence, bool test, Sel
                              [](double variance) { return variance > square(anchored_sigma_max_pu); });
       examine_unanchored(evidence.problem, evidence.full, selection, team);
     }
-    if (task == 1) mark_flagged(evidence, selection);
-    if (task == 2) mark_dead(evidence, selection);
-    if (task == 3) mark_adrift(evidence, selection);
+    if (task == 1) mark_adrift(evidence, selection, team);
+    if (task == 2) mark_flagged(evidence, selection);
+    if (task == 3) mark_dead(evidence, selection);
   });
   if (test && witnesses_.flag_contradicted(selection)) {
-    mark_flagged(evidence, selection);
-    mark_adrift(evidence, selection);
+    team.run(2, [&](int task) {
+      task == 0 ? mark_adrift(evidence, selection, team) : mark_flagged(evidence, selection);
+    });
   }
 
   std::vector<BusState> states = std::exchange(blank_states_, {});

@@ -34,7 +34,7 @@ class BusStates {
                           const Selection& selection, Team& team);
   void mark_flagged(const Evidence& evidence, const Selection& selection);
   void mark_dead(const Evidence& evidence, const Selection& selection);
-  void mark_adrift(const Evidence& evidence, const Selection& selection);
+  void mark_adrift(const Evidence& evidence, const Selection& selection, Team& team);
   void mark_beside_liars(const Selection& selection);
   void widen_contested(const Evidence& evidence, const Selection& selection,
                        std::vector<BusState>& states) const;
@@ -48,6 +48,7 @@ class BusStates {
   double stray_max_pu_;
   bool has_dead_buses_as_modelled_ = true;
 
+  Flags signed_islands_;
   bool examined_ahead_ = false;
 
   // By bus.

@@ -51,15 +51,15 @@ void LostFlows::find(std::span<const Complex> values_pu, const Selection& delive
   lost_.clear();
   incidental_.clear();
   std::vector<ChannelIndex> idle;
-  gather(team_, layout_.channel_count, 4096, idle,
+  gather(team_, layout_.channel_count, 2048, idle,
          [&](ChannelIndex channel, std::vector<ChannelIndex>& found) {
-           if (flows_[channel].carried && delivered.in_use(channel) && looks_open(layout_, delivered, values_pu, channel))
+           if (flows_[channel].carried && delivered.in_use(channel) &&
+               looks_open(layout_, delivered, values_pu, channel))
              found.push_back(channel);
          });
   for (const ChannelIndex channel : idle) {
     const BranchIndex branch = layout_.meters[channel].branch;
-    if (flow_on(layout_, delivered, values_pu, branch) != Flow::like_open)
-      continue;
+    if (flow_on(layout_, delivered, values_pu, branch) != Flow::like_open) continue;
     if (!flows_[channel].lost && is_incidental(channel, values_pu, delivered)) {
       incidental_.push_back(channel);
     } else {
@@ -75,7 +75,14 @@ void LostFlows::remember(Instant time, std::span<const Complex> values_pu, const
   last_ = time;
   for (const ChannelIndex channel : incidental_) flows_[channel].carried = false;
   const auto share = static_cast<float>(std::min(gap_s / memory_s, 1.0));
-  for (ChannelIndex channel = 0; channel < layout_.channel_count; ++channel) {
+  team_.run_ranges(layout_.channel_count, 2048, [&](ChannelIndex begin, ChannelIndex end) {
+    follow(values_pu, delivered, share, begin, end);
+  });
+}
+
+void LostFlows::follow(std::span<const Complex> values_pu, const Selection& delivered, float share,
+                       ChannelIndex begin, ChannelIndex end) {
+  for (ChannelIndex channel = begin; channel < end; ++channel) {
     Memory& flow = flows_[channel];
     if (!delivered.in_use(channel) || share == 1)
       flow.carried = flow.carried && (flow.lost || flow.usual_squared > square(small_flow_pu));
@@ -84,7 +91,8 @@ void LostFlows::remember(Instant time, std::span<const Complex> values_pu, const
     bool flows = true;
     flow.lost = false;
     if (squared <= 4 * layout_.idle_limits[channel]) {
-      flow.lost = looks_open(layout_, delivered, values_pu, channel) && flow_on(layout_, delivered, values_pu, layout_.meters[channel].branch) == Flow::like_open;
+      flow.lost = looks_open(layout_, delivered, values_pu, channel) &&
+                  flow_on(layout_, delivered, values_pu, layout_.meters[channel].branch) == Flow::like_open;
       if (flow.lost && flow.carried) continue;
       const ChannelIndex voltage = layout_.idle_models[channel].voltage;
       flows = !flow.lost && voltage >= 0 && delivered.in_use(voltage) &&

@@ -32,6 +32,8 @@ class LostFlows {
     bool usually_idle = false;  // Then it is no surprise if a flow comes and goes.
   };
 
+  void follow(std::span<const Complex> values_pu, const Selection& delivered, float share, ChannelIndex begin,
+              ChannelIndex end);
   [[nodiscard]] bool is_incidental(ChannelIndex channel, std::span<const Complex> values_pu,
                                    const Selection& delivered) const;
 

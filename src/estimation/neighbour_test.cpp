@@ -51,11 +51,11 @@ NeighbourTest::NeighbourTest(const Layout& layout, Team& team)
 }
 
 void NeighbourTest::compare(const solver::Problem& problem) {
-  team_.run_ranges(layout_.channel_count, 4096, [&](ChannelIndex begin, ChannelIndex end) {
+  team_.run_ranges(layout_.channel_count, 2048, [&](ChannelIndex begin, ChannelIndex end) {
     for (ChannelIndex channel = begin; channel < end; ++channel)
       views_[channel] = view_from(layout_, problem, channel);
   });
-  gather(team_, static_cast<int>(pairs_.size()), 8192, conflicts_, [&](int index, std::vector<Pair>& found) {
+  gather(team_, static_cast<int>(pairs_.size()), 4096, conflicts_, [&](int index, std::vector<Pair>& found) {
     const View& first = views_[pairs_[index].first];
     const View& second = views_[pairs_[index].second];
     if (std::norm(first.voltage_pu - second.voltage_pu) > alarm_score * (first.variance + second.variance))
@@ -78,7 +78,7 @@ void NeighbourTest::form_groups(const solver::Problem& problem, const Selection&
     return open_conflicts_.size() > before;
   });
 
-  gather(team_, static_cast<int>(pairs_.size()), 8192, agreements_, [&](int index, std::vector<Pair>& found) {
+  gather(team_, static_cast<int>(pairs_.size()), 4096, agreements_, [&](int index, std::vector<Pair>& found) {
     const auto [first, second] = pairs_[index];
     const float variance = views_[first].variance + views_[second].variance;
     if (variance < tying_variances_[index] &&
@@ -96,12 +96,25 @@ void NeighbourTest::form_groups(const solver::Problem& problem, const Selection&
 }
 
 void NeighbourTest::join_agreeing() {
-  std::ranges::fill(confirmed_, 0);
+  // Each piece keeps only the links that it needs, which leaves few to be joined in turn.
+  constexpr int pieces = 8;
+  using Link = std::pair<std::int32_t, std::int32_t>;
+  std::vector<Link> links;
+  gather(team_, pieces + 1, 1, links, [&](std::size_t piece, std::vector<Link>& needed) {
+    if (piece == 0) {
+      std::ranges::fill(confirmed_, 0);
+      for (const auto [first, second] : agreements_) confirmed_[first] = confirmed_[second] = 1;
+      return;
+    }
+    grid::DisjointSets own(voltages_.size());
+    for (std::size_t at = agreements_.size() * (piece - 1) / pieces; at < agreements_.size() * piece / pieces;
+         ++at) {
+      const Link link{unit_of_[agreements_[at].first], unit_of_[agreements_[at].second]};
+      if (own.join(link.first, link.second)) needed.push_back(link);
+    }
+  });
   grid::DisjointSets sets(voltages_.size());
-  for (const auto [first, second] : agreements_) {
-    confirmed_[first] = confirmed_[second] = 1;
-    sets.join(unit_of_[first], unit_of_[second]);
-  }
+  for (const auto& [first, second] : links) sets.join(first, second);
   group_index_ = sets.labels();
   groups_.assign(voltages_.size(), {});
   const auto& first_channels = layout_.first_channels;

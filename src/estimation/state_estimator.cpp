@@ -64,7 +64,7 @@ struct StateEstimator::Parts {
   void go_ahead() {
     team.run(3, [&](int task) {
       if (task == 0) add_to_watch(begun);
-      if (task == 1) {
+      if (task == 1 && accusations_are_steady) {
         bus_states.examine_ahead(full_solve.problem(), full_solve.solution(), intake.sole_paths(),
                                  accused(begun, past_watch.accusations(time)), team);
       }
@@ -138,15 +138,20 @@ struct StateEstimator::Parts {
       findings.push_back({Subject::breaker, breaker, Verdict::missing, Reason::branch_in_doubt});
   }
 
-  // A timestamp seldom brings a new accusation, so the buses are assessed meanwhile, and again if it does.
+  // A timestamp brings a new accusation seldom, or else often. If the last brought none, the buses are
+  // assessed meanwhile, and again if this one does.
   void watch_and_conclude() {
     const Watch::Accusations before = past_watch.accusations(time);
-    team.run(2, [&](int task) {
-      if (task == 0) return conclude(before);
+    const bool beside = accusations_are_steady && !went_ahead && team.threads() > 1;
+    team.run(beside ? 2 : 1, [&](int task) {
+      if (task == 1) return conclude(before);
       if (!went_ahead) add_to_watch(solved);
       if (watch_is_ahead) watch.watch_for_drift(signed_solve.state(), solved);
     });
-    if (const Watch::Accusations now = watch.accusations(time); now != before) conclude(now);
+    const Watch::Accusations now = watch.accusations(time);
+    accusations_are_steady = now == before;
+    if (!accusations_are_steady) bus_states.forget_ahead();
+    if (!beside || !accusations_are_steady) conclude(now);
   }
 
   // Makes `state`, and changes nothing that later timestamps go by.
@@ -179,9 +184,11 @@ struct StateEstimator::Parts {
     state.reset();
     if (!std::exchange(watch_is_ahead, false)) return;
     usual_paths = assessed_paths;
-    past_watch = watch;
-    history.remember(time, intake.values_pu(), delivered, full_solve.convicted());
-    lost_flows.remember(time, intake.values_pu(), delivered);
+    team.run(3, [&](int task) {
+      if (task == 0) past_watch = watch;
+      if (task == 1) history.remember(time, intake.values_pu(), delivered, full_solve.convicted());
+      if (task == 2) lost_flows.remember(time, intake.values_pu(), delivered);
+    });
     const std::scoped_lock lock(signed_mutex);
     branches.remember(intake.bits());
   }
@@ -207,6 +214,7 @@ struct StateEstimator::Parts {
   BusStates bus_states;
   SignedSolve::Verdicts last_verdicts;
   bool verdicts_are_steady = true;
+  bool accusations_are_steady = true;
   bool first_solve_stood = true;  // Last time.
 
   // Of the timestamp last checked.

@@ -14,8 +14,6 @@ struct ModelErrors {
 
 // Turns a selection into a least-squares problem, whose variances include the model's error. The result
 // depends only on the selection and on the values of the rows that it uses.
-//
-// Its loops run over flat tables with no choice in them that a processor can't foresee.
 class Weights {
  public:
   // Without a team it all runs on the caller.
@@ -34,7 +32,7 @@ class Weights {
   void cut(BranchIndex branch, double flow_squared);
 
   // With the selection that the flows were measured with.
-  void fill(const Selection& selection, std::span<const Complex> values_pu, solver::Problem& problem);
+  void fill(const Selection& selection, std::span<const Complex> values_pu, solver::Problem& problem) const;
 
  private:
   // A branch's slot is its index plus one. Slot 0 is for voltage channels, and has no error.
@@ -46,38 +44,46 @@ class Weights {
     double variance_fixed, variance_relative;
     std::int32_t slot;
   };
-  struct Limits {
+  struct Line {
     float usual_flow, flow_min, tap_variance;
+    std::array<std::int32_t, 2> balances;  // At its ends; one past the last where there is no zero injection.
   };
-  // One branch at one zero injection. The current into it is sign · values[channel], for either channel.
+  // A metered branch at a zero injection. The current into it is sign · values[channel], for either channel.
   struct Leg {
-    std::int32_t balance, slot;
+    std::int32_t balance;
+    BranchIndex branch;
     std::array<ChannelIndex, 2> channels;
-    std::array<float, 2> signs;  // 0 where there is no channel.
+    std::array<float, 2> signs;  // 0 where there is no second channel.
   };
   struct Balance {
-    Complex net;  // Of the measured currents.
-    double variance = 0;
-    int closed_branches = 0;
+    double shunt_variance;
+    std::int32_t first_leg, first_slot;  // In legs_ and leg_slots_.
   };
 
-  [[nodiscard]] double variance_for(std::int32_t slot, double flow_squared, double share) const;
+  template <class Task>
+  void in_ranges(int size, int grain, const Task& task) const;
+  [[nodiscard]] double variance_for(BranchIndex branch, double flow_squared, double share) const;
+  void sum_currents(const Selection& selection, std::span<const Complex> values_pu, int begin, int end);
+  void measure_branches(const Selection& selection, std::span<const Complex> values_pu, BranchIndex begin,
+                        BranchIndex end);
   void fill_channels(const Selection& selection, std::span<const Complex> values_pu, solver::Problem& problem,
                      ChannelIndex begin, ChannelIndex end) const;
-  void fill_balances(const Selection& selection, solver::Problem& problem);
-  void guess_flows(const Selection& selection, std::span<const Complex> values_pu);
+  void fill_balances(const Selection& selection, solver::Problem& problem, int begin, int end) const;
 
   const Layout& layout_;
   ModelErrors errors_;
   Team* team_;
-  Stream<Sensor> sensors_;  // By channel.
-  Stream<Limits> limits_;   // By slot.
+  Stream<Sensor> sensors_;                                 // By channel.
+  Stream<Line> lines_;                                     // By branch.
+  Stream<std::pair<ChannelIndex, BranchIndex>> currents_;  // In order of their branches.
+  Stream<std::int32_t> first_current_;                     // By branch, and one more.
+  Stream<Balance> balances_;                               // By zero injection, and one more.
   Stream<Leg> legs_;
-  Stream<double> shunt_variances_;  // By zero injection.
+  Stream<std::int32_t> leg_slots_;  // Of all the branches at each.
 
-  Stream<Flow> flows_;  // By slot.
-  Flags open_;               // By slot.
-  Stream<Balance> balances_;
+  Stream<Flow> flows_;    // By slot.
+  Flags open_;            // By slot.
+  Stream<Complex> nets_;  // As balances_: the sum of the measured currents.
 };
 
 // Every row present, and weighted as for the flows in the case. Its values have only the right size.
