@@ -13,15 +13,14 @@ constexpr int impatient_from = 3;  // From this solve on, one remedy no longer w
 
 }  // namespace
 
-FullSolve::FullSolve(const Layout& layout, double model_error, Team& team)
+FullSolve::FullSolve(const Layout& layout, const Taps& taps, double model_error, Team& team)
     : layout_(layout),
       team_(team),
       weights_(layout, {.flow = model_error}, &team),
       problem_(*layout.rows),
       solver_(layout.rows, {.exact_zero_injections = model_error == 0}, team),
       neighbour_test_(layout, team),
-      taps_(layout, model_error),
-      residual_test_(layout, team, &taps_) {}
+      residual_test_(layout, team, &taps) {}
 
 void FullSolve::weigh(std::span<const Complex> values_pu, const Selection& selection) {
   weights_.measure_flows(selection, values_pu);

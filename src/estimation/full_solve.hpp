@@ -7,7 +7,7 @@ namespace meridian::estimation {
 // The solve from all readings, and the rounds of tests that decide what it may use.
 class FullSolve {
  public:
-  FullSolve(const Layout& layout, double model_error, Team& team);
+  FullSolve(const Layout& layout, const Taps& taps, double model_error, Team& team);
 
   // The neighbour test and the first solve, which don't need the signed solve and so can run beside it.
   void begin(std::span<const Complex> values_pu, const Culprits& quarantined, const Baseline& baseline,
@@ -24,7 +24,6 @@ class FullSolve {
   [[nodiscard]] bool has_suspects() const { return !suspects_->empty(); }
   // After finish: those whose guilt was clear enough to count towards a quarantine.
   [[nodiscard]] const Culprits& convicted() const { return convicted_; }
-  [[nodiscard]] const Taps& taps() const { return taps_; }
   [[nodiscard]] int solves() const { return solves_; }
 
  private:
@@ -56,7 +55,6 @@ class FullSolve {
   solver::Solver solver_;
   const solver::Solution* solution_ = nullptr;
   NeighbourTest neighbour_test_;
-  Taps taps_;
   ResidualTest residual_test_;
   const std::vector<ResidualTest::Suspect>* suspects_ = nullptr;  // Of the last solve.
   Culprits convicted_;

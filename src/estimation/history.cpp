@@ -12,10 +12,7 @@ constexpr Duration frozen_after = 500ms;
 History::History(const Layout& layout)
     : layout_(layout),
       last_values_pu_(layout.channel_count, {no_value, no_value}),
-      last_change_(layout.channel_count),
-      rows_(layout.rows->size()),
-      open_branches_(layout.branches.size()),
-      doubtful_branches_(layout.branches.size()) {}
+      last_change_(layout.channel_count) {}
 
 void History::find_frozen(Instant time, std::span<const Complex> values_pu, const Selection& delivered) {
   constexpr double noise_floor_pu = 0.01;  // A dead circuit may rightly read the same for ever.

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/error.hpp"
+#include "estimation/gather.hpp"
 #include "estimation/limits.hpp"
 #include "estimation/views.hpp"
 
@@ -37,12 +38,16 @@ struct Intake::Dispute {
   [[nodiscard]] bool settled() const { return std::ranges::count(copies, true, &Copy::believed) == 1; }
 };
 
-Intake::Intake(const Layout& layout, double model_error)
+Intake::Intake(const Layout& layout, Team& team, std::optional<double> model_error)
     : layout_(layout),
-      model_error_(model_error),
-      weights_(layout, {.flow = model_error}),
-      problem_(*layout.rows),
+      team_(team),
+      model_error_(model_error.value_or(0)),
+      values_pu_(layout.channel_count),
       sole_paths_(layout.model->stations.size()) {
+  if (model_error) {
+    weights_.emplace(layout, ModelErrors{.flow = *model_error}, &team);
+    problem_.emplace(*layout.rows);
+  }
   std::vector<std::vector<std::int32_t>> breakers(sole_paths_.size());
   for (grid::BreakerIndex breaker = 0; breaker < std::ssize(layout.model->breakers); ++breaker) {
     breakers[layout.model->breakers[breaker].station].push_back(breaker);
@@ -53,11 +58,17 @@ Intake::Intake(const Layout& layout, double model_error)
         static_cast<float>(square(meter.is_current() ? current_max_pu : voltage_max_pu)));
 }
 
-void Intake::screen(StationIndex station, Selection& selection) const {
-  const auto [first, last] = layout_.channels_of(station);
-  for (ChannelIndex channel = first; channel < last; ++channel) {
+void Intake::screen(const Readings& readings, Selection& selection) const {
+  std::vector<ChannelIndex> unfit;
+  gather(team_, static_cast<int>(sole_paths_.size()), 400, unfit, [&](StationIndex station, std::vector<ChannelIndex>& found) {
+    if (readings.stations[station].unusable) return;
+    const auto [first, last] = layout_.channels_of(station);
+    for (ChannelIndex channel = first; channel < last; ++channel) {
+      if (!(std::norm(values_pu_[channel]) <= limits_squared_[channel])) found.push_back(channel);
+    }
+  });
+  for (const ChannelIndex channel : unfit) {
     const Complex value = values_pu_[channel];
-    if (std::norm(value) <= limits_squared_[channel]) continue;
     if (std::isnan(value.real()) || std::isnan(value.imag())) {
       selection.demote(channel, Standing::missing, Reason::no_value);
     } else {
@@ -90,11 +101,7 @@ void Intake::expect_second_copies(const std::vector<NodeId>& usual) {
   }
 }
 
-void Intake::take(const Readings& readings, Selection& selection) {
-  MERIDIAN_CHECK(readings.values_pu.size() == layout_.meters.size() &&
-                 readings.stations.size() == sole_paths_.size() &&
-                 readings.breakers.size() == layout_.model->breakers.size());
-  values_pu_.assign(readings.values_pu.begin(), readings.values_pu.end());
+void Intake::note_delivery(const Readings& readings, Selection& selection) {
   bits_ = readings.breakers;
   notes_.clear();
   taken_ = {readings.time, !readings.rivals.empty(), readings.stations, readings.breakers, readings.remarks};
@@ -114,10 +121,20 @@ void Intake::take(const Readings& readings, Selection& selection) {
       notes_.push_back(remark);
     }
   }
-  if (!readings.rivals.empty()) settle(readings, selection);
-  for (StationIndex station = 0; station < std::ssize(sole_paths_); ++station) {
-    if (!readings.stations[station].unusable) screen(station, selection);
-  }
+}
+
+void Intake::take(const Readings& readings, Selection& selection) {
+  MERIDIAN_CHECK(readings.values_pu.size() == layout_.meters.size() &&
+                 readings.stations.size() == sole_paths_.size() &&
+                 readings.breakers.size() == layout_.model->breakers.size());
+  team_.run(2, [&](int task) {
+    if (task == 0) return note_delivery(readings, selection);
+    team_.run_ranges(layout_.channel_count, 8192, [&](ChannelIndex begin, ChannelIndex end) {
+      std::copy(readings.values_pu.begin() + begin, readings.values_pu.begin() + end, values_pu_.begin() + begin);
+    });
+  });
+  if (weights_ && !readings.rivals.empty()) settle(readings, selection);
+  screen(readings, selection);
 }
 
 void Intake::withdraw(const Finding& finding, Selection& selection) {
@@ -131,12 +148,13 @@ void Intake::withdraw(const Finding& finding, Selection& selection) {
 
 // A copy is believed if undisputed stations' views support it and none contradicts it, while each of the
 // others is contradicted.
-void Intake::ask_neighbours(std::vector<Dispute>& disputes, const Selection& selection) {
+void Intake::ask_neighbours(std::vector<Dispute>& disputes, const Readings& readings, const Selection& selection) {
+  solver::Problem& problem = *problem_;
   Selection undisputed = selection;
   for (const Dispute& dispute : disputes) undisputed.demote_station(dispute.station, Standing::excluded, {});
-  for (StationIndex station = 0; station < std::ssize(sole_paths_); ++station) screen(station, undisputed);
-  weights_.measure_flows(undisputed, values_pu_);
-  weights_.fill(undisputed, values_pu_, problem_);
+  screen(readings, undisputed);
+  weights_->measure_flows(undisputed, values_pu_);
+  weights_->fill(undisputed, values_pu_, problem);
 
   for (Dispute& dispute : disputes) {
     if (dispute.settled()) continue;
@@ -151,13 +169,13 @@ void Intake::ask_neighbours(std::vector<Dispute>& disputes, const Selection& sel
         const bool usable = std::norm(value) <= limits_squared_[channel] &&
                             (!meter.is_current() || selection.closed(meter.branch));
         const double model_variance = meter.is_current() ? square(model_error_) * std::norm(value) : 0;
-        problem_.values_pu[channel] = usable ? value : Complex{};
-        problem_.variances[channel] = usable ? meter.variance_of(value) + model_variance : solver::absent;
+        problem.values_pu[channel] = usable ? value : Complex{};
+        problem.variances[channel] = usable ? meter.variance_of(value) + model_variance : solver::absent;
       }
       for (ChannelIndex channel = first; channel < last; ++channel) {
-        const View own = view_from(layout_, problem_, channel);
+        const View own = view_from(layout_, problem, channel);
         for (const ChannelIndex viewer : layout_.viewers_of[layout_.meters[channel].seen_bus]) {
-          const View other = view_from(layout_, problem_, viewer);
+          const View other = view_from(layout_, problem, viewer);
           if (!own.exists() || !other.exists() || layout_.meters[viewer].station == dispute.station) continue;
           ++(score_between(own, other) > alarm_score ? conflicting : agreeing);
         }
@@ -165,7 +183,7 @@ void Intake::ask_neighbours(std::vector<Dispute>& disputes, const Selection& sel
       copy.believed = agreeing > 0 && conflicting == 0;
       contradicted += conflicting > 0 ? 1 : 0;
     }
-    std::fill(problem_.variances.begin() + first, problem_.variances.begin() + last, solver::absent);
+    std::fill(problem.variances.begin() + first, problem.variances.begin() + last, solver::absent);
     if (contradicted + 1 == dispute.copies.size()) continue;
     for (Dispute::Copy& copy : dispute.copies) copy.believed = false;
   }
@@ -204,7 +222,7 @@ void Intake::settle(const Readings& readings, Selection& selection) {
   for (Dispute& dispute : disputes) {
     for (Dispute::Copy& copy : dispute.copies) copy.believed = !suspects.contains(copy.via);
   }
-  if (!std::ranges::all_of(disputes, &Dispute::settled)) ask_neighbours(disputes, selection);
+  if (!std::ranges::all_of(disputes, &Dispute::settled)) ask_neighbours(disputes, readings, selection);
 
   std::set<NodeId> alarms = suspects;
   for (const Dispute& dispute : disputes) {

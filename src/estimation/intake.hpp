@@ -8,7 +8,8 @@ namespace meridian::estimation {
 // One timestamp's readings, reduced to one plausible value for each channel that has any.
 class Intake {
  public:
-  Intake(const Layout& layout, double model_error);
+  // Without a model error it passes over rival copies. Those never concern a signed station.
+  Intake(const Layout& layout, Team& team, std::optional<double> model_error);
 
   // Marks what is missing or unfit in `selection`, and chooses among copies that differ.
   void take(const Readings& readings, Selection& selection);
@@ -32,17 +33,19 @@ class Intake {
  private:
   struct Dispute;
 
+  void note_delivery(const Readings& readings, Selection& selection);
   void note_paths(const Readings& readings);
-  void screen(StationIndex station, Selection& selection) const;
+  void screen(const Readings& readings, Selection& selection) const;
   void settle(const Readings& readings, Selection& selection);
-  void ask_neighbours(std::vector<Dispute>& disputes, const Selection& selection);
+  void ask_neighbours(std::vector<Dispute>& disputes, const Readings& readings, const Selection& selection);
 
   const Layout& layout_;
+  Team& team_;
   double model_error_;
   Stream<float> limits_squared_;  // By channel.
   Lists breakers_of_;                  // By station.
-  Weights weights_;                    // These two are for asking neighbours.
-  solver::Problem problem_;
+  std::optional<Weights> weights_;                    // These two are for asking neighbours.
+  std::optional<solver::Problem> problem_;
 
   Stream<Complex> values_pu_;
   std::vector<BreakerReading> bits_;

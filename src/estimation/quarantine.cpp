@@ -32,7 +32,8 @@ void Quarantine::convict(std::int32_t index, Instant now) {
 std::vector<std::int32_t> Quarantine::held_at(Instant time) const {
   std::vector<std::int32_t> held = held_;
   std::erase_if(held, [&](std::int32_t index) {
-    return time <= records_[index].last_conviction || records_[index].release <= time;
+    const Record& record = records_.at(index);
+    return time <= record.last_conviction || record.release <= time;
   });
   return held;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <unordered_map>
 #include <vector>
 
 #include "base/time.hpp"
@@ -10,8 +11,6 @@ namespace meridian::estimation {
 // tried again. That saves the rounds it would take to find it each time.
 class Quarantine {
  public:
-  explicit Quarantine(std::size_t size) : records_(size) {}
-
   // Both only for a timestamp later than all before it.
   void release_due(Instant now);
   void convict(std::int32_t index, Instant now);
@@ -25,7 +24,7 @@ class Quarantine {
     Instant release;
   };
 
-  std::vector<Record> records_;
+  std::unordered_map<std::int32_t, Record> records_;  // Of all that were ever convicted.
   std::vector<std::int32_t> held_;
 };
 

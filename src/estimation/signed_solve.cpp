@@ -29,10 +29,10 @@ SignedState unknown_state(const Layout& whole) {
 
 }  // namespace
 
-SignedSolve::SignedSolve(const Layout& whole, double model_error, Team& team)
+SignedSolve::SignedSolve(const Layout& whole, const SignedPart& part, double model_error, Team& team)
     : model_error_(model_error),
       team_(team),
-      part_(whole),
+      part_(part),
       layout_(part_.layout),
       branches_(layout_),
       untouched_(layout_),

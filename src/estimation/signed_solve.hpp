@@ -15,7 +15,7 @@ namespace meridian::estimation {
 // members take and give the whole model's indices.
 class SignedSolve {
  public:
-  SignedSolve(const Layout& whole, double model_error, Team& team);
+  SignedSolve(const Layout& whole, const SignedPart& part, double model_error, Team& team);
 
   // What the signed data holds against its own rows and branches.
   struct Verdicts {
@@ -69,7 +69,7 @@ class SignedSolve {
 
   double model_error_;
   Team& team_;
-  SignedPart part_;
+  const SignedPart& part_;
   const Layout& layout_;  // The part's, as are the indices of all that follows.
   BranchReader branches_;
   std::vector<BranchIndex> balanced_branches_;  // Those with a zero injection at an end.

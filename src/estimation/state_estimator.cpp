@@ -3,6 +3,7 @@
 #include <mutex>
 #include <optional>
 
+#include "estimation/analysis.hpp"
 #include "estimation/bus_states.hpp"
 #include "estimation/history.hpp"
 #include "estimation/intake.hpp"
@@ -20,21 +21,22 @@ bool is_about_delivery(const Finding& finding) {
 
 struct StateEstimator::Parts {
   Parts(const grid::ModelPtr& model, const EstimatorOptions& options)
-      : layout(model),
+      : analysis(analysis_of(model, options.model_error)),
+        layout(analysis->layout),
         team(options.threads),
         untouched(layout),
         delivered(layout),
         selection(layout),
-        intake(layout, options.model_error),
-        early_intake(layout, options.model_error),
+        intake(layout, team, options.model_error),
+        early_intake(layout, team, std::nullopt),
         branches(layout),
         lost_flows(layout, team),
-        signed_solve(layout, options.model_error, team),
-        full_solve(layout, options.model_error, team),
+        signed_solve(layout, analysis->signed_part, options.model_error, team),
+        full_solve(layout, analysis->taps, options.model_error, team),
         history(layout),
         past_watch(layout, team),
         watch(past_watch),
-        bus_states(layout, options.model_error, full_solve.taps()),
+        bus_states(layout, options.model_error, analysis->taps),
         begun(layout),
         solved(layout),
         usual_paths(model->stations.size()) {}
@@ -193,7 +195,8 @@ struct StateEstimator::Parts {
     branches.remember(intake.bits());
   }
 
-  Layout layout;
+  std::shared_ptr<const Analysis> analysis;
+  const Layout& layout;
   Team team;
   const Selection untouched;
   Selection delivered;  // Before any test on values.

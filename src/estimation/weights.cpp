@@ -94,7 +94,7 @@ void Weights::sum_currents(const Selection& selection, std::span<const Complex> 
 void Weights::measure_branches(const Selection& selection, std::span<const Complex> values_pu,
                                BranchIndex begin, BranchIndex end) {
   std::fill(flows_.begin() + begin + 1, flows_.begin() + end + 1, Flow{});
-  for (const auto [channel, branch] :
+  for (const auto& [channel, branch] :
        std::span(currents_).subspan(first_current_[begin], first_current_[end] - first_current_[begin])) {
     if (!selection.in_use(channel)) continue;
     double& measured = flows_[branch + 1].measured;

@@ -81,6 +81,9 @@ NormalEquations::NormalEquations(RowsPtr rows, const SolverOptions& options, Tea
     first = end;
   }
   row_numbers_.resize(row_numbers_.size() + rows_ahead);
+  row_numbers_.shrink_to_fit();
+  places_.shrink_to_fit();
+  coefficients_.shrink_to_fit();
   list_crossings();
 }
 
