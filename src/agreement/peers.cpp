@@ -70,8 +70,9 @@ void Peers::adapt_silence_allowed() {
   BySeat<Duration> gaps{};
   std::ranges::transform(others_, gaps.begin(), &Other::longest_gap);
   // Nothing can be decided without any of the last three, so giving one up early gains nothing.
-  silence_allowed_ = count_heard_within(silence_longest) <= majority ? silence_longest
-                                         : std::clamp(2 * nth_highest(gaps, 2), silence_max, silence_longest);
+  silence_allowed_ = count_voters_within(silence_longest) <= majority
+                         ? silence_longest
+                         : std::clamp(2 * nth_highest(gaps, 2), silence_max, silence_longest);
 }
 
 // Judged against the median, so that a concentrator can't pick the proposer by talking to only one. But when
@@ -93,6 +94,12 @@ int Peers::count_heard_within(Duration span) const {
   int heard = 0;
   for (Seat seat = 0; seat < replica_count; ++seat) heard += silence_of(seat) <= span;
   return heard;
+}
+
+int Peers::count_voters_within(Duration span) const {
+  int voters = 0;
+  for (Seat seat = 0; seat < replica_count; ++seat) voters += silence_of(seat) <= span && health(seat).voting;
+  return voters;
 }
 
 std::vector<Duration> Peers::echoes() const {

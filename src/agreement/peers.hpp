@@ -23,7 +23,12 @@ class Peers {
   [[nodiscard]] Duration silence_of(Seat seat) const;  // Zero for itself.
   [[nodiscard]] bool hears(Seat seat) const;
   [[nodiscard]] bool hears_majority() const { return count_heard_within(silence_allowed_) >= majority; }
-  [[nodiscard]] int count_heard_within(Duration span) const;  // Itself included.
+  // If not, this replica may be going deaf, or one that every decision needs may have stalled.
+  [[nodiscard]] bool hears_majority_promptly() const {
+    return count_heard_within(silence_suspect) >= majority;
+  }
+  // No more than three can vote.
+  [[nodiscard]] bool has_none_to_spare() const { return count_voters_within(silence_allowed_) <= majority; }
   [[nodiscard]] const Health& health(Seat seat) const { return others_[seat].health; }
   [[nodiscard]] std::vector<Duration> echoes() const;
 
@@ -51,6 +56,8 @@ class Peers {
 
   [[nodiscard]] BySeat<Standing> standings(Slot slot) const;
   [[nodiscard]] static Seat proposer(Slot slot, const BySeat<Standing>& standing);
+  [[nodiscard]] int count_heard_within(Duration span) const;  // Itself included.
+  [[nodiscard]] int count_voters_within(Duration span) const;
   void adapt_silence_allowed();
   void count_concentrators();
 

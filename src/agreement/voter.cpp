@@ -50,6 +50,8 @@ bool Voter::holds_round(const Instance& instance) {
 }
 
 void Voter::prepare(Key key) {
+  // To a replica that is going deaf every turn seems its own, and its rounds would void the real ones.
+  if (!peers_.hears_majority_promptly()) return;
   Instance* instance = open(key);
   if (instance && !instance->tally.decision() && instance->promised == no_round) begin_round(key, *instance);
 }
@@ -77,7 +79,10 @@ void Voter::begin_round(Key key, Instance& instance) {
   Round round = std::max(instance.promised, instance.highest_refusal) + 1;
   while (seat_of(key.slot, round) != peers_.self()) ++round;
   instance.promised = round;
-  instance.attempt = {.round = round, .best_round = instance.accepted_round, .best = instance.accepted, .sent_at = watch_.steady()};
+  instance.attempt = {.round = round,
+                      .best_round = instance.accepted_round,
+                      .best = instance.accepted,
+                      .sent_at = watch_.steady()};
   if (round == 0) {
     instance.attempt.promises.set();  // No round is lower, so there is nothing to ask.
   } else {
@@ -276,8 +281,8 @@ void Voter::forget_old() {
   }
 }
 
-// Links lose nothing until they break, so a round that nobody has refused is most likely waiting for a replica
-// that is busy or has stalled. A new one would void its answer, and have the value sent again.
+// Links lose nothing until they break, so a round that nobody has refused is most likely waiting for a
+// replica that is busy or has stalled. A new one would void its answer, and have the value sent again.
 Duration Voter::next_round_at(const Instance& instance) const {
   const Duration due_at = std::max(instance.due_at, instance.rival_seen_at + 2 * patience());
   if (!holds_round(instance) && !instance.accepted.record) return due_at;
@@ -287,7 +292,7 @@ Duration Voter::next_round_at(const Instance& instance) const {
 
 void Voter::on_wake() {
   forget_old();
-  if (peers_.count_heard_within(silence_suspect) < majority) majority_missed_at_ = watch_.steady();
+  if (!peers_.hears_majority_promptly()) majority_missed_at_ = watch_.steady();
   if (!peers_.hears_majority()) return;
   std::vector<Key> due;
   for (const Key key : std::views::reverse(unfinished_)) {

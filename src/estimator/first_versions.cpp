@@ -1,5 +1,7 @@
 #include "estimator/first_versions.hpp"
 
+#include "wire/subscription.hpp"
+
 namespace meridian::estimator {
 namespace {
 
@@ -66,6 +68,20 @@ bool FirstVersions::is_overdue(Slot slot, const OpenSlot& open) const {
   return member_.now() >= overdue;
 }
 
+bool FirstVersions::suspects_proposer(Slot slot, int place) const {
+  if (place != 1 || !member_.peers().hears_majority_promptly()) return false;
+  const Duration left = member_.peers().until_proposer_is_suspect(slot);
+  if (left > 0us) member_.wake_by(member_.now() + left);
+  return left <= 0us;
+}
+
+// Solving a backlog in order would make every slot of it just too late.
+bool FirstVersions::has_waited_too_long(Slot slot, const OpenSlot& open) const {
+  const Instant decided = member_.now() + typical_solve_ + member_.peers().round_trip();
+  return member_.now() > *open.closed_at &&
+         decided > settings_.rate.time_of(slot) + settings_.deadline - wire::delivery_allowance;
+}
+
 bool FirstVersions::afford_standing_in() {
   if (!stand_ins_.has_some(member_.watch().steady(), stand_ins_per_second)) return false;
   stand_ins_.spend(1);
@@ -96,8 +112,8 @@ bool FirstVersions::has_room_for(Slot slot) const {
 
 bool FirstVersions::joins_as_third(Slot slot) {
   const Instant due = settings_.rate.time_of(slot) + settings_.wait + settings_.hop + third_holder_delay;
-  if (slot > joined_as_third_ && member_.now() >= std::max(due, overdue_by_others(slot)) &&
-      has_room_for(slot) && afford_standing_in()) {
+  if (slot > joined_as_third_ && !member_.peers().has_none_to_spare() &&
+      member_.now() >= std::max(due, overdue_by_others(slot)) && has_room_for(slot) && afford_standing_in()) {
     joined_as_third_ = slot;
     return true;
   }
@@ -113,7 +129,8 @@ void FirstVersions::on_tick() {
     const int place = rank(slot);
     const bool holder = place < holders || (place == holders && joins_as_third(slot));
     if (holder) wanted_until_[slot % wire::feed_turns] = steady + wanting_linger;
-    if (place == 0) proposing_until_[slot % wire::feed_turns] = steady + wanting_linger;
+    if (place == 0 || suspects_proposer(slot, place))
+      proposing_until_[slot % wire::feed_turns] = steady + wanting_linger;
     if (!holder || slot > last_opened) continue;
     OpenSlot& open = intake_.open(slot);
     if (place > 0) continue;
@@ -137,22 +154,28 @@ void FirstVersions::advance() {
     if (slot > present) return member_.wake_by(settings_.rate.time_of(slot) + settings_.wait + settings_.hop);
     intake_.try_to_close(slot, open);
     if (open.solved_version > 0 || member_.voter().is_proposed({slot, 1})) continue;
-    if (!open.readings && !open.frames_in_at && rank(slot) == 0 && has_room_for(slot))
-      intake_.read(slot, open);
-    if (!open.closed_at && intake_.attendance(open) > open.solved_ahead && rank(slot) == 0)
-      solve_ahead(slot, open);
-    if (!open.frames_in_at) continue;
-    const int place = rank(slot);
-    if (place > holders || (place > 0 && !is_overdue(slot, open))) continue;
-    if (!open.readings) {
-      if (!has_room_for(slot) || (place > 0 && !afford_standing_in())) continue;
-      intake_.read(slot, open);
-      intake_.try_to_close(slot, open);
-    }
-    if (!open.closed_at || lane_.busy()) continue;
-    solve_began_at_ = member_.watch().steady();
-    lane_.solve({slot, 1}, open.begin_solve(1));
+    if (const int place = rank(slot); place <= holders) work_on(slot, open, place);
   }
+}
+
+void FirstVersions::work_on(Slot slot, OpenSlot& open, int place) {
+  // After a stall the proposal may be waiting in a socket. And the last three need the proposer's vote
+  // anyway, and have no time to spare: each stand-in would make the next slot overdue.
+  if (place > 0 && (member_.is_catching_up() || member_.peers().has_none_to_spare())) return;
+  const bool as_proposer = place == 0 || suspects_proposer(slot, place);
+  if (!as_proposer && !(open.frames_in_at && is_overdue(slot, open))) return;
+  if (!open.readings) {
+    if (!has_room_for(slot) || (place > 0 && (lane_.busy() || !afford_standing_in()))) return;
+    intake_.read(slot, open);
+    intake_.try_to_close(slot, open);
+  }
+  if (as_proposer && !open.closed_at && intake_.attendance(open) > open.solved_ahead) solve_ahead(slot, open);
+  if (!open.closed_at || lane_.busy() || has_waited_too_long(slot, open)) return;
+  if (place > 0 && open.proofs.pending > 0) return;
+  // Promises void the proposer's round, so they are gathered beside the solve only if it seems to be gone.
+  if (as_proposer) member_.voter().prepare({slot, 1});
+  solve_began_at_ = member_.watch().steady();
+  lane_.solve({slot, 1}, open.begin_solve(1));
 }
 
 // A slot stays open for its second copies, which seldom change a value. The solves needn't wait for them.

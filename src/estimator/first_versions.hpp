@@ -7,7 +7,7 @@
 namespace meridian::estimator {
 
 // Takes this replica's turns: asks for the frames of the slots that it proposes or backs up, solves its own
-// as soon as their frames are in, and solves the others if their proposer is overdue.
+// as soon as their frames are in, and solves the others if their proposer is silent or overdue.
 class FirstVersions {
  public:
   FirstVersions(node::Host& host, const site::Settings& settings, agreement::Member& member, Feeds& feeds,
@@ -29,6 +29,9 @@ class FirstVersions {
   [[nodiscard]] bool has_room_for(Slot slot) const;
   bool joins_as_third(Slot slot);
   [[nodiscard]] bool is_overdue(Slot slot, const OpenSlot& open) const;
+  [[nodiscard]] bool suspects_proposer(Slot slot, int place) const;
+  [[nodiscard]] bool has_waited_too_long(Slot slot, const OpenSlot& open) const;
+  void work_on(Slot slot, OpenSlot& open, int place);
   void solve_ahead(Slot slot, OpenSlot& open);
   void on_solved(Instant now, agreement::Key key, const agreement::Value& value);
 

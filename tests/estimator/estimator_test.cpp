@@ -133,7 +133,8 @@ TEST_F(Estimators, ThreeZonesCostOnlyTheCrossingsThatAgreementNeeds) {
       for (const SimulatedHost* acceptor : cluster_->with(Role::estimator))
         votes.push_back(apart(proposer, acceptor) + apart(acceptor, gateway));
       std::ranges::sort(votes);
-      EXPECT_LT(cluster_->watcher(index).first_records.at(slot).age, frames + votes[2] + 2500us) << slot - from;
+      EXPECT_LT(cluster_->watcher(index).first_records.at(slot).age, frames + votes[2] + 2500us)
+          << slot - from;
     }
   }
 }
@@ -155,6 +156,16 @@ INSTANTIATE_TEST_SUITE_P(Faults, TroubledEstimator,
                          ::testing::Values(Trouble::killed, Trouble::unpowered, Trouble::frozen,
                                            Trouble::slow_cores, Trouble::slow_links, Trouble::mute,
                                            Trouble::deaf));
+
+TEST_F(Estimators, TheBackupOfAProposerThatHasFallenSilentLosesNoTime) {
+  start({.solve_time = 10ms});
+  run_for(1s);
+  const Slot turn = cluster_->present() + 5;
+  cluster_->world.run_for(cluster_->site->settings.rate.time_of(turn) - 30ms - cluster_->world.now());
+  estimator(turn % 5).freeze();
+  run_for(500ms);
+  EXPECT_LT(worst_age(turn, turn + 10), worst_age(from_, turn) + 3ms);
+}
 
 TEST_F(Estimators, OneShortOfFramesPublishesNothingThin) {
   start({.paths = 1});
