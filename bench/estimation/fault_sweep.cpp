@@ -42,7 +42,7 @@ class Sweep {
 
   void run() {
     fmt::print(row_format, "fault", "cases", "named", "beside", "no trace", "missed", "anchored", "contested",
-               "checked", "unchecked", "others too");
+               "checked", "unchecked", "unnamed", "others too");
     sweep("unreported trips", [&] { change_branches(simulation::What::line_trip, 0); });
     sweep("trips that a breaker reports", [&] { change_branches(simulation::What::line_trip, 0, true); });
     for (const double percent : {1.25, 2.5, 5.0}) {
@@ -61,11 +61,12 @@ class Sweep {
 
  private:
   static constexpr std::string_view row_format =
-      "{:28} {:>5} | {:>5} {:>6} {:>8} {:>6} | {:>8} {:>9} {:>7} {:>9} | {:>10}\n";
+      "{:28} {:>5} | {:>5} {:>6} {:>8} {:>6} | {:>8} {:>9} {:>7} {:>9} {:>7} | {:>10}\n";
 
   struct Tally {
     int cases = 0, named = 0, beside = 0, traceless = 0, missed = 0;
     int outside = 0, contested_outside = 0, checked_wrong = 0, unchecked_wrong = 0, others_named = 0;
+    int wrong_unnamed = 0;
   };
 
   template <class Cases>
@@ -75,7 +76,7 @@ class Sweep {
     cases();
     fmt::print(row_format, name, tally_.cases, tally_.named, tally_.beside, tally_.traceless, tally_.missed,
                tally_.outside, tally_.contested_outside, tally_.checked_wrong, tally_.unchecked_wrong,
-               tally_.others_named);
+               tally_.wrong_unnamed, tally_.others_named);
     std::fflush(stdout);
   }
 
@@ -232,12 +233,15 @@ class Sweep {
     tally_.others_named += others_named ? 1 : 0;
     const int wrong = score.outside_bound + score.contested_outside + score.far_checked +
                       (of_branch ? score.wrong_with(BusStatus::unchecked) : 0);
-    if (!options_.verbose ||
-        (wrong == 0 && !(of_branch && others_named) && (named || (traceless && !beside))))
-      return;
+    tally_.wrong_unnamed += wrong > 0 && !named ? 1 : 0;
+    if (!options_.verbose || (wrong == 0 && (of_branch ? named : named || traceless))) return;
 
-    fmt::print("  {}{}, trace {:.0f}:", describe(culprit),
-               of_branch && layout_.currents_on[culprit.index].empty() ? " (no meter)" : "", trace);
+    fmt::print("  {}, trace {:.0f}", describe(culprit), trace);
+    if (of_branch) {
+      fmt::print(", {} meters, flow {:.3f} pu", layout_.currents_on[culprit.index].size(),
+                 std::sqrt(layout_.branches[culprit.index].usual_flow_squared));
+    }
+    fmt::print(":");
     for (std::size_t bus = 0; bus < state.buses.size(); ++bus) {
       const BusState& value = state.buses[bus];
       const double error = std::abs(value.voltage_pu - snapshot.voltages_pu[bus]);

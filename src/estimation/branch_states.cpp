@@ -1,7 +1,6 @@
 #include "estimation/branch_states.hpp"
 
 #include <algorithm>
-#include <set>
 
 #include "estimation/limits.hpp"
 
@@ -37,6 +36,21 @@ bool may_be_cut_off(const Layout& layout, const Selection& selection, std::span<
     return !selection.closed(end.branch) ||
            flow_on(layout, selection, values_pu, end.branch) == Flow::like_open;
   });
+}
+
+bool is_idle_spur(const Layout& layout, const solver::Problem& problem, std::span<const Complex> voltages_pu,
+                  BusIndex bus) {
+  if (!layout.channels_touching[bus].empty() || layout.neighbours_of[bus].size() != 1) return false;
+  const BusIndex neighbour = layout.neighbours_of[bus].front();
+  const RowIndex balance = layout.rows->zero_injection_row(neighbour);
+  if (balance < 0) return false;
+  Complex current;
+  for (const grid::BranchEnd& end : layout.topology.ends_at(bus)) {
+    const EndModel& model = layout.end_model(end.branch, end.end);
+    if (problem.branch_open[end.branch] == 0)
+      current += model.own * voltages_pu[bus] + model.mutual * voltages_pu[neighbour];
+  }
+  return std::norm(current) < alarm_score * problem.variances[balance];
 }
 
 Flags empty_stubs(const Layout& layout) {
@@ -78,11 +92,11 @@ void doubt_idle_branches_beside_open(const Layout& layout, std::span<const Compl
   });
 }
 
-void append_unmetered_suspects(const Layout& layout, const Selection& selection,
-                               std::span<const Complex> voltages_pu, std::vector<Finding>& findings) {
+std::set<BranchIndex> unmetered_suspects(const Layout& layout, const Selection& selection,
+                                         std::span<const Complex> voltages_pu) {
   constexpr double balance_share = 0.15;  // Of the other flows, which are estimates too.
   constexpr double balance_min_pu = 0.01;
-  const auto balances_without = [&](BusIndex bus, BranchIndex suspect) {
+  const auto may_balance_without = [&](BusIndex bus, BranchIndex suspect) {
     Complex net =
         layout.rows->terms(layout.rows->zero_injection_row(bus)).front().coefficient * voltages_pu[bus];
     double flows_squared = 0;
@@ -93,7 +107,8 @@ void append_unmetered_suspects(const Layout& layout, const Selection& selection,
       net += current;
       flows_squared += std::norm(current);
     }
-    return std::norm(net) < square(balance_share) * flows_squared + square(balance_min_pu);
+    return std::isnan(flows_squared) ||
+           std::norm(net) < square(balance_share) * flows_squared + square(balance_min_pu);
   };
   std::set<BranchIndex> suspects;
   for (RowIndex row = layout.channel_count; row < layout.rows->size(); ++row) {
@@ -101,12 +116,11 @@ void append_unmetered_suspects(const Layout& layout, const Selection& selection,
     const BusIndex bus = layout.rows->bus_of(row);
     for (const grid::BranchEnd& end : layout.topology.ends_at(bus)) {
       if (layout.currents_on[end.branch].empty() && selection.closed(end.branch) &&
-          balances_without(bus, end.branch))
+          may_balance_without(bus, end.branch))
         suspects.insert(end.branch);
     }
   }
-  for (const BranchIndex branch : suspects)
-    findings.push_back({Subject::branch, branch, Verdict::flagged, Reason::model_mismatch});
+  return suspects;
 }
 
 EndsComparison compare_ends(const Layout& layout, const Selection& selection,

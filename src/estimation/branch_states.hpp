@@ -1,8 +1,11 @@
 #pragma once
 
+#include <set>
+
 #include "estimation/limits.hpp"
 #include "estimation/readings.hpp"
 #include "estimation/selection.hpp"
+#include "solver/solver.hpp"
 
 namespace meridian::estimation {
 
@@ -23,13 +26,15 @@ inline bool looks_open(const Layout& layout, const Selection& selection, std::sp
   if (std::norm(current) > layout.idle_limits[channel]) return false;
   const IdleModel& idle = layout.idle_models[channel];
   return idle.score_from_nothing(current) <= alarm_score || idle.voltage < 0 ||
-         !selection.in_use(idle.voltage) || idle.score_from_charging(current, values_pu[idle.voltage]) <= alarm_score;
+         !selection.in_use(idle.voltage) ||
+         idle.score_from_charging(current, values_pu[idle.voltage]) <= alarm_score;
 }
 
 // The current is twice as far from an open line's as noise can take it.
 inline bool clearly_flows(const Layout& layout, ChannelIndex channel, Complex current, Complex voltage) {
   const IdleModel& idle = layout.idle_models[channel];
-  return std::min(idle.score_from_nothing(current), idle.score_from_charging(current, voltage)) > 4 * alarm_score;
+  return std::min(idle.score_from_nothing(current), idle.score_from_charging(current, voltage)) >
+         4 * alarm_score;
 }
 
 // For a branch that reads like an open one: a measured end doesn't even feed its charging.
@@ -40,6 +45,11 @@ bool lacks_charging(const Layout& layout, const Selection& selection, std::span<
 bool may_be_cut_off(const Layout& layout, const Selection& selection, std::span<const Complex> values_pu,
                     BusIndex bus);
 
+// The bus has no reading of its own, and hangs on one neighbour's zero injection, by which nothing flows to
+// it.
+bool is_idle_spur(const Layout& layout, const solver::Problem& problem, std::span<const Complex> voltages_pu,
+                  BusIndex bus);
+
 // By bus: it leads to no load or generator, and has no voltage channel. No reading would change if it were
 // cut off.
 Flags empty_stubs(const Layout& layout);
@@ -49,10 +59,10 @@ Flags empty_stubs(const Layout& layout);
 void doubt_idle_branches_beside_open(const Layout& layout, std::span<const Complex> values_pu,
                                      Selection& selection);
 
-// Names each branch with no meter without which a zero injection that was left out would balance. No solve
-// depends on this, as such a branch is in no other equation.
-void append_unmetered_suspects(const Layout& layout, const Selection& selection,
-                               std::span<const Complex> voltages_pu, std::vector<Finding>& findings);
+// The branches with no meter without which a zero injection that was left out would balance, as far as the
+// voltages round it are known. No solve depends on this, as such a branch is in no other equation.
+std::set<BranchIndex> unmetered_suspects(const Layout& layout, const Selection& selection,
+                                         std::span<const Complex> voltages_pu);
 
 // How far a current is from what the channel at the branch's other end implies, as a score. This doesn't
 // depend on the series impedance or the tap, so it tells a bad sensor from a bad model. `power` is the score

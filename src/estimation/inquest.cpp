@@ -79,6 +79,22 @@ bool Inquest::is_joint(BusIndex bus) const {
   return is_empty(bus) && std::ranges::count_if(layout_.neighbours_of[bus], leads_on) == 2;
 }
 
+std::vector<BranchIndex> Inquest::unmetered_in_series(BranchIndex branch) const {
+  std::vector<BranchIndex> series;
+  std::vector<BusIndex> buses{layout_.branches[branch].from, layout_.branches[branch].to};
+  for (std::size_t next = 0; next < buses.size(); ++next) {
+    if (!is_joint(buses[next])) continue;
+    for (const grid::BranchEnd& end : layout_.topology.ends_at(buses[next])) {
+      if (!layout_.currents_on[end.branch].empty() || !selection_.closed(end.branch) ||
+          std::ranges::find(buses, end.far_bus) != buses.end())
+        continue;
+      series.push_back(end.branch);
+      buses.push_back(end.far_bus);
+    }
+  }
+  return series;
+}
+
 bool Inquest::ends_differ(BranchIndex branch) const {
   const auto from = voltage_at(layout_.branches[branch].from);
   const auto to = voltage_at(layout_.branches[branch].to);

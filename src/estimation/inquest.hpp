@@ -28,6 +28,8 @@ class Inquest {
   // Then it is open, whatever else happened.
   [[nodiscard]] bool ends_differ(BranchIndex branch) const;
   [[nodiscard]] Outcome outcome_for(BranchIndex branch) const;
+  // Those that carry only its flow, and any of which may be the one that opened.
+  [[nodiscard]] std::vector<BranchIndex> unmetered_in_series(BranchIndex branch) const;
 
  private:
   struct Pocket;

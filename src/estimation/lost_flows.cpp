@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "estimation/branch_states.hpp"
+#include "estimation/error_sizes.hpp"
 #include "estimation/gather.hpp"
 #include "estimation/inquest.hpp"
 #include "estimation/limits.hpp"
@@ -116,10 +117,29 @@ void LostFlows::blame(std::span<const Complex> values_pu, Selection& selection) 
   }
   for (const auto& [branch, outcome] : outcomes) {
     if (outcome == Inquest::Outcome::open) selection.set_branch(branch, BranchState::open);
-    if (outcome == Inquest::Outcome::in_doubt) selection.set_branch(branch, BranchState::in_doubt);
+    if (outcome == Inquest::Outcome::in_doubt) {
+      selection.set_branch(branch, BranchState::in_doubt);
+      for (const BranchIndex next : inquest.unmetered_in_series(branch))
+        selection.set_branch(next, BranchState::in_doubt);
+    }
     if (outcome != Inquest::Outcome::unknown) continue;
     for (const ChannelIndex channel : layout_.currents_on[branch])
       selection.demote(channel, Standing::flagged, Reason::branch_in_doubt);
+  }
+}
+
+// Something has tripped for certain, and only few voltages are asked, so three sigmas are enough.
+void LostFlows::add_suspects(const solver::Problem& problem, const solver::Solution& solution,
+                             const Selection& selection, std::set<BranchIndex>& suspects) const {
+  constexpr double telling_score = 9;
+  const auto misfits = [&](ChannelIndex viewer) {
+    return !layout_.meters[viewer].is_current() && selection.was_delivered(viewer) &&
+           (!selection.in_use(viewer) || residual_score(problem, solution, viewer) > telling_score);
+  };
+  for (const BranchIndex branch : lost_) {
+    if (std::ranges::any_of(layout_.viewers_of[layout_.branches[branch].from], misfits) ||
+        std::ranges::any_of(layout_.viewers_of[layout_.branches[branch].to], misfits))
+      suspects.insert(branch);
   }
 }
 

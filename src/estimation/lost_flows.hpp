@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "base/time.hpp"
 #include "estimation/selection.hpp"
 #include "solver/solver.hpp"
@@ -23,6 +25,10 @@ class LostFlows {
   void blame(std::span<const Complex> values_pu, Selection& selection) const;
   // After the solve: a branch in doubt was open if its ends turn out to differ.
   void settle(const solver::Solution& solution, Selection& selection) const;
+  // After the solve: those that were taken as closed and idle, although a voltage at one end doesn't quite
+  // fit.
+  void add_suspects(const solver::Problem& problem, const solver::Solution& solution,
+                    const Selection& selection, std::set<BranchIndex>& suspects) const;
 
  private:
   struct Memory {

@@ -134,10 +134,20 @@ struct StateEstimator::Parts {
     assessed_paths = intake.sole_paths();
     std::vector<Finding>& findings = state->findings;
     selection.append_findings([&](RowIndex row) { return signed_solve.uses(row); }, findings);
-    append_unmetered_suspects(layout, selection, full_solve.solution().voltages_pu, findings);
     branches.append_overruled(intake.bits(), selection, findings);
     for (const grid::BreakerIndex breaker : silent_breakers)
       findings.push_back({Subject::breaker, breaker, Verdict::missing, Reason::branch_in_doubt});
+  }
+
+  // After conclude. These branches stay closed in the solve.
+  void name_suspect_branches() {
+    std::set<BranchIndex> suspects = unmetered_suspects(layout, selection, full_solve.solution().voltages_pu);
+    for (const BranchIndex branch : watch.unmetered_trips().suspects_at(time)) suspects.insert(branch);
+    lost_flows.add_suspects(full_solve.problem(), full_solve.solution(), selection, suspects);
+    for (const BranchIndex branch : suspects) {
+      if (selection.closed(branch))
+        state->findings.push_back({Subject::branch, branch, Verdict::flagged, Reason::model_mismatch});
+    }
   }
 
   // A timestamp brings a new accusation seldom, or else often. If the last brought none, the buses are
@@ -154,6 +164,7 @@ struct StateEstimator::Parts {
     accusations_are_steady = now == before;
     if (!accusations_are_steady) bus_states.forget_ahead();
     if (!beside || !accusations_are_steady) conclude(now);
+    name_suspect_branches();
   }
 
   // Makes `state`, and changes nothing that later timestamps go by.
@@ -177,6 +188,7 @@ struct StateEstimator::Parts {
       const std::scoped_lock lock(signed_mutex);
       signed_solve.run(signed_inputs);  // In case a head start on another timestamp came in between.
       conclude(watch.accusations(time));
+      name_suspect_branches();
     }
     to_be_remembered = is_final;
   }

@@ -30,7 +30,8 @@ Watch::Watch(const Layout& layout, Team& team)
       jumped_at_(layout.model->stations.size(), Instant::min()),
       drifted_at_(jumped_at_),
       expelled_at_(jumped_at_),
-      baseline_(layout, team) {}
+      baseline_(layout, team),
+      unmetered_trips_(layout) {}
 
 // Compares each bus with where its own recent turning would have put it.
 void Watch::follow(const solver::Solution& solution, BusIndex begin, BusIndex end) {
@@ -124,7 +125,8 @@ Flags Watch::explained_buses(std::span<const Complex> values_pu, const Selection
   std::erase_if(signed_steps_, [&](const auto& entry) { return entry.second + switching_span < now_; });
   // An event that shakes the whole grid moves the ends of feeders most, far from any signed station.
   constexpr std::size_t shaken_buses_min = 20;
-  if (signed_steps_.size() > std::max(signed_voltages / 3, shaken_buses_min)) return Flags(layout_->bus_count, 1);
+  if (signed_steps_.size() > std::max(signed_voltages / 3, shaken_buses_min))
+    return Flags(layout_->bus_count, 1);
   for (const auto& [bus, time] : signed_steps_) arrive(bus, corroboration_hops);
   spread(true);
   for (const auto& [branch, time] : switchings_) {
@@ -194,6 +196,7 @@ void Watch::add(Instant time, const solver::Solution& solution, std::span<const 
   now_ = time;
   watch_for_jumps(solution, values_pu, selection);
   baseline_.follow(time, solution, selection);
+  unmetered_trips_.follow(time, solution, selection);
   note_expulsions(selection);
 }
 

@@ -5,6 +5,7 @@
 #include "base/time.hpp"
 #include "estimation/baseline.hpp"
 #include "estimation/selection.hpp"
+#include "estimation/unmetered_trips.hpp"
 #include "solver/solver.hpp"
 
 namespace meridian::estimation {
@@ -24,6 +25,7 @@ class Watch {
   using Accusations = std::vector<std::pair<StationIndex, Reason>>;
   [[nodiscard]] Accusations accusations(Instant time) const;
   [[nodiscard]] const Baseline& baseline() const { return baseline_; }
+  [[nodiscard]] const UnmeteredTrips& unmetered_trips() const { return unmetered_trips_; }
 
  private:
   struct Track {
@@ -59,10 +61,11 @@ class Watch {
   std::vector<Motion> motions_;                                // By bus.
   Stream<Complex> last_signed_pu_;                             // By channel; NaN if it was not in use.
   std::vector<Instant> jumped_at_, drifted_at_, expelled_at_;  // By station.
-  std::map<BusIndex, Instant> signed_steps_;  // The recent ones.
+  std::map<BusIndex, Instant> signed_steps_;                   // The recent ones.
   std::vector<BranchIndex> not_as_modelled_;
   std::map<BranchIndex, Instant> switchings_;  // The recent ones.
   Baseline baseline_;
+  UnmeteredTrips unmetered_trips_;
 };
 
 }  // namespace meridian::estimation

@@ -246,7 +246,8 @@ void Witnesses::examine(const solver::Problem& problem, const solver::Solution& 
     for (const BusIndex bus : buses) {
       const Outcome outcome = hearing.examine(bus);
       const bool guessed =
-          outcome == Outcome::checked && may_be_cut_off(layout_, selection, problem.values_pu, bus);
+          outcome == Outcome::checked && (may_be_cut_off(layout_, selection, problem.values_pu, bus) ||
+                                          is_idle_spur(layout_, problem, solution.voltages_pu, bus));
       outcomes_[bus] = guessed ? Outcome::unchecked : outcome;
     }
   });

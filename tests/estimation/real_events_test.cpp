@@ -54,8 +54,11 @@ class Examination {
     EXPECT_EQ(score.wrong, decltype(score.wrong){});
   }
 
-  // An open branch's currents say nothing of any voltage, and are named with it.
+  // An open branch's currents say nothing of any voltage, and are named with it. One with no meter is
+  // named as a mismatch.
   [[nodiscard]] bool explain(const Finding& finding) const {
+    if (finding.subject == Subject::branch && finding.reason == Reason::model_mismatch)
+      return opened_.contains(finding.index) && layout_.currents_on[finding.index].empty();
     return finding.reason == Reason::branch_open &&
            opened_.contains(finding.subject == Subject::branch ? finding.index
                                                                : layout_.meters[finding.index].branch);

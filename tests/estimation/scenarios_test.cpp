@@ -1,4 +1,5 @@
 #include "estimation/fixtures.hpp"
+#include "estimation/layout.hpp"
 #include "grid/case_file.hpp"
 #include "support/files.hpp"
 
@@ -207,7 +208,8 @@ TEST(Scenario, LiarsThatHistoryCameToBelieveAreBackInPlainUseWithinFiveSeconds) 
 
 TEST(Scenario, AGeneratorTripAndItsSwingGetNoStationAccused) {
   for (std::uint64_t seed = 1; seed <= 6; ++seed) {
-    Replica replica(simulation::World(trial_grid(), scenario_in("generator-trip"), {.seed = seed, .start = trial_start}));
+    Replica replica(
+        simulation::World(trial_grid(), scenario_in("generator-trip"), {.seed = seed, .start = trial_start}));
     replica.run_until(2.4);
     EXPECT_FALSE(replica.names(Reason::sudden_change)) << seed;
   }
@@ -224,6 +226,30 @@ TEST(Scenario, BranchesThatComeBackAreInPlainUseWithinFiveSeconds) {
   EXPECT_FALSE(replica.names(Reason::branch_open));
   replica.run_until(7.4);
   EXPECT_TRUE(replica.last.findings.empty());
+}
+
+// No test on one timestamp can fail, as it is in no equation.
+TEST(Scenario, ALineWithNoMeterBetweenTwoLoadsIsNamedWhileItIsOpen) {
+  const grid::Network& network = trial_grid()->network;
+  const Layout layout(trial_grid());
+  int tried = 0;
+  for (grid::BranchIndex index = 0; index < std::ssize(network.branches) && tried < 3; ++index) {
+    const grid::Branch& line = network.branches[index];
+    if (!layout.currents_on[index].empty() || layout.branches[index].usual_flow_squared < 0.25 ||
+        network.buses[line.from].zero_injection || network.buses[line.to].zero_injection)
+      continue;
+    ++tried;
+    Replica replica(testing::world_of(
+        trial_grid(),
+        fmt::format("[[event]]\nwhat='line-trip'\nat_s=2\nfor_s=1\nbus={}\nto_bus={}\ncircuit='{}'",
+                    network.buses[line.from].number, network.buses[line.to].number, line.circuit)));
+    for (const double seconds : {2.01, 3.0, 3.1}) {
+      replica.run_until(seconds);
+      EXPECT_EQ(testing::has_finding(replica.last, Subject::branch, index, Verdict::flagged), seconds <= 3)
+          << "branch " << index << " at " << seconds;
+    }
+  }
+  EXPECT_EQ(tried, 3);
 }
 
 TEST(Scenario, AFrozenChannelIsFlagged) {

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <optional>
+
+#include "base/time.hpp"
+#include "estimation/selection.hpp"
+#include "solver/solver.hpp"
+
+namespace meridian::estimation {
+
+// Names a branch with no meter that has tripped.
+//
+// Between two buses with loads such a branch is in no equation, so the estimate stays right and no test
+// fails. But the model then has it carry a great flow, which the loads at its two ends would have had to take
+// up at once, and to the last megawatt. Without the branch, they are as they were.
+class UnmeteredTrips {
+ public:
+  explicit UnmeteredTrips(const Layout& layout);
+
+  // Only for a timestamp later than all before it.
+  void follow(Instant time, const solver::Solution& solution, const Selection& selection);
+  [[nodiscard]] std::vector<BranchIndex> suspects_at(Instant time) const;
+
+ private:
+  // As powers, in which the grid's turning cancels.
+  struct Powers {
+    std::array<Complex, 2> into_branch, into_others;  // By end.
+    double variance = 0;                              // Of into_branch, at most.
+  };
+  struct Memory {
+    BranchIndex branch = 0;
+    Powers lately;
+    Instant seen = Instant::min();
+    bool tripped = false;
+    Instant since;  // When that last changed.
+  };
+
+  [[nodiscard]] std::optional<Powers> powers_at(BranchIndex branch, const solver::Solution& solution,
+                                                const Selection& selection) const;
+  static void update(Memory& memory, Instant time, Powers now);
+
+  const Layout* layout_;
+  std::vector<Memory> memories_;
+  std::vector<std::pair<BranchIndex, Instant>> suspects_;
+};
+
+}  // namespace meridian::estimation
