@@ -4,13 +4,10 @@
 
 #include <cmath>
 
-#include "c37118/big_endian.hpp"
-
 namespace meridian::c37118 {
 namespace {
 
 constexpr std::int16_t absent = std::numeric_limits<std::int16_t>::min();
-constexpr Complex no_phasor{no_value, no_value};
 constexpr double counts_a_radian = 1e4;
 constexpr double counts_a_hertz = 1e3;
 constexpr double counts_a_hertz_a_second = 100;
@@ -170,19 +167,12 @@ RawBlock::RawBlock(BlockLayout layout, ByteView block)
 
 std::uint16_t RawBlock::status() const { return load<std::uint16_t>(block_); }
 
-Complex RawBlock::unscaled_phasor(std::size_t index) const {
+Complex RawBlock::converted_phasor(std::size_t index) const {
   const Format format = layout_.format;
   const std::uint8_t* at = block_ + status_bytes + 2 * width(format.float_phasors) * index;
-  Complex value;
-  if (format.float_phasors) {
-    const double first = load<float>(at);
-    const double second = load<float>(at + 4);
-    value = format.polar ? from_polar(first, second) : Complex{first, second};
-  } else {
-    value = format.polar ? from_polar(load<std::uint16_t>(at), load_count(at + 2) / counts_a_radian)
-                         : Complex{load_count(at), load_count(at + 2)};
-  }
-  return std::isfinite(value.real() + value.imag()) ? value : no_phasor;
+  if (format.float_phasors) return if_finite(from_polar(load<float>(at), load<float>(at + 4)));
+  return if_finite(format.polar ? from_polar(load<std::uint16_t>(at), load_count(at + 2) / counts_a_radian)
+                                : Complex{load_count(at), load_count(at + 2)});
 }
 
 double RawBlock::frequency_hz() const {

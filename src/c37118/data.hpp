@@ -3,6 +3,7 @@
 // Data frames. One holds a block for each PMU of its configuration, in order.
 
 #include "base/units.hpp"
+#include "c37118/big_endian.hpp"
 #include "c37118/configuration.hpp"
 
 namespace meridian::c37118 {
@@ -72,13 +73,24 @@ class RawBlock {
   RawBlock(BlockLayout layout, ByteView block);
 
   [[nodiscard]] std::uint16_t status() const;
-  [[nodiscard]] Complex unscaled_phasor(std::size_t index) const;
+  // The usual format is inline: a call returns its two parts by way of memory, which takes longer than the
+  // rest.
+  [[nodiscard]] Complex unscaled_phasor(std::size_t index) const {
+    if (!layout_.format.float_phasors || layout_.format.polar) return converted_phasor(index);
+    const std::uint8_t* at = block_ + sizeof status() + 2 * sizeof(float) * index;
+    return if_finite({load<float>(at), load<float>(at + sizeof(float))});
+  }
   [[nodiscard]] double frequency_hz() const;
   [[nodiscard]] double rocof_hz_s() const;
   [[nodiscard]] double analog(std::size_t index) const;
   [[nodiscard]] std::uint16_t digital(std::size_t index) const;
 
  private:
+  static Complex if_finite(Complex value) {
+    return std::isfinite(value.real() + value.imag()) ? value : Complex{no_value, no_value};
+  }
+  [[nodiscard]] Complex converted_phasor(std::size_t index) const;
+
   BlockLayout layout_;
   const std::uint8_t* block_;
   const std::uint8_t* frequency_;
