@@ -69,6 +69,8 @@ def print_ages(files: list[Path]) -> bool:
             first.append(min(float(row["first_ms"]) for row in served))
             last.append(max(float(row["last_ms"]) for row in served))
         usable.append(last[-1] if delivered and any(row["usable"] == "1" for row in rows) else math.inf)
+    if not usable:
+        sys.exit("no subscriber's file has a timestamp")
     skipped = len(usable) - len(last)
     print(f"Delivered, usable or not, to the first subscriber: {quantiles(first)} ms")
     print(f"Delivered, usable or not, to the last subscriber:  {quantiles(last)} ms")

@@ -153,14 +153,14 @@ bool Intake::on_batch(NodeId via, Feed& feed, const wire::FeedBatch& batch) {
     const bool shed = open && open->readings && slot <= last_late && !afford_late_frames(feed, count);
     (shed ? frames_shed_ : open ? frames_taken_ : frames_unwanted_) += count;
     if (!open || shed) continue;
-    open->unread_bytes += records.size() + sizeof(OpenSlot::Unread);
-    if (!open->readings && open->unread_bytes > unread_bytes_max(*open->model)) read(slot, *open);
+    if (!open->readings && open->unread_bytes + records.size() > unread_bytes_max(*open->model))
+      read(slot, *open);
     if (open->readings) {
       take_frames(via, feed, records, *open);
       hurry |= awaits_last_signed(*open);
       can_solve_ahead |= !open->closed_at && attendance(*open) > open->solved_ahead;
     } else {
-      open->unread.push_back({via, Bytes(records.begin(), records.end())});
+      open->keep_unread(via, records);
     }
   }
   if (hurry) proofs_hurried_at_ = steady;
@@ -174,10 +174,14 @@ void Intake::read(Slot slot, OpenSlot& open) {
   slots_read_ += 1;
   open.read_at = member_.now();
   open.readings.emplace(open.model, slot, site_->settings.rate);
-  for (const OpenSlot::Unread& unread : std::exchange(open.unread, {})) {
-    if (Feed* feed = feeds_.find(unread.via)) take_frames(unread.via, *feed, unread.records, open);
-    // No job can finish meanwhile, so each thread is given a large one.
-    if (live_proofs_.has_full_job()) live_proofs_.dispatch(false);
+  for (const Bytes& block : std::exchange(open.unread, {})) {
+    for (Reader reader(block); !reader.done();) {
+      const auto via = reader.read<NodeId>();
+      const auto records = reader.read<ByteView>();
+      if (Feed* feed = feeds_.find(via)) take_frames(via, *feed, records, open);
+      // No job can finish meanwhile, so each thread is given a large one.
+      if (live_proofs_.has_full_job()) live_proofs_.dispatch(false);
+    }
   }
   live_proofs_.dispatch(true);
   late_proofs_.dispatch(true);

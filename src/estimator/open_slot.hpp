@@ -57,11 +57,9 @@ struct OpenSlot {
   grid::ModelPtr model;
 
   // A backup only keeps the frames. It decodes and verifies them if it turns out to be needed.
-  struct Unread {
-    NodeId via;
-    Bytes records;
-  };
-  std::vector<Unread> unread;
+  // Blocks of (concentrator, its records). They are few and of one size: malloc is slow among thousands of
+  // odd ones.
+  std::vector<Bytes> unread;
   std::size_t unread_bytes = 0;
   std::vector<int> records_by_concentrator;  // By NodeId.
 
@@ -88,6 +86,14 @@ struct OpenSlot {
   int count_records(NodeId via, int count) {
     if (via >= records_by_concentrator.size()) records_by_concentrator.resize(via + 1);
     return records_by_concentrator[via] += count;
+  }
+
+  void keep_unread(NodeId via, ByteView records) {
+    const std::size_t size = sizeof via + sizeof(std::uint32_t) + records.size();
+    if (unread.empty() || unread.back().size() + size > unread.back().capacity())
+      unread.emplace_back().reserve(std::max(size, 8 * model->stations.size()));
+    Writer{unread.back()}(via, records);
+    unread_bytes += size;
   }
 
   std::shared_ptr<const SlotInput> begin_solve(std::uint32_t version) {
