@@ -41,6 +41,7 @@ struct Contender {
   std::function<void(const Timestamp&)> run;
   std::function<Complex(BusIndex)> voltage;
   bool is_baseline = false;
+  std::function<void()> afterwards = [] {};  // Nobody waits for it, so it counts only as processor time.
   std::vector<double> times_ms;
   double processor_ms = 0;
   double error_max_sigmas = 0;
@@ -51,6 +52,7 @@ struct Contender {
     const Clock::time_point before = Clock::now();
     run(timestamp);
     times_ms.push_back(Milliseconds(Clock::now() - before).count());
+    afterwards();
     std::this_thread::sleep_for(std::chrono::microseconds{300});  // Helpers fall asleep, as between frames.
     processor_ms += 1e3 * static_cast<double>(std::clock() - processor_before) / CLOCKS_PER_SEC;
 
@@ -93,10 +95,11 @@ Contender complete(const RowsPtr& rows, int threads) {
 Contender checked(const grid::ModelPtr& model, int threads, bool forged) {
   auto estimator =
       std::make_shared<estimation::StateEstimator>(model, estimation::EstimatorOptions{.threads = threads});
-  auto state = std::make_shared<estimation::State>();
-  return {fmt::format("{} timestamp, {} threads", forged ? "forged" : "checked", threads),
-          [=](const Timestamp& t) { *state = estimator->estimate(forged ? t.forged : t.honest); },
-          [=](BusIndex bus) { return state->buses[bus].voltage_pu; }};
+  auto state = std::make_shared<estimation::StatePtr>();
+  return {.name = fmt::format("{} timestamp, {} threads", forged ? "forged" : "checked", threads),
+          .run = [=](const Timestamp& t) { *state = estimator->conclude(forged ? t.forged : t.honest); },
+          .voltage = [=](BusIndex bus) { return (*state)->buses[bus].voltage_pu; },
+          .afterwards = [=] { estimator->remember(); }};
 }
 
 std::vector<Contender> line_up(const Workload& workload, const Options& options, Team& one_thread) {

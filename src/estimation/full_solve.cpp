@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "estimation/gather.hpp"
 #include "estimation/limits.hpp"
 
 namespace meridian::estimation {
@@ -158,12 +159,12 @@ bool FullSolve::dispute_stations_at(const std::vector<BusIndex>& far, Selection&
 // more.
 std::vector<BusIndex> FullSolve::buses_far_from(const SignedState& signed_state) const {
   std::vector<BusIndex> far;
-  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
+  gather(team_, layout_.bus_count, 1536, far, [&](BusIndex bus, std::vector<BusIndex>& found) {
     const double variance = signed_state.variances[bus];
-    if (variance > square(observable_sigma_max_pu)) continue;
-    if (std::norm(solution_->voltages_pu[bus] - signed_state.voltages_pu[bus]) > alarm_score * variance)
-      far.push_back(bus);
-  }
+    if (std::norm(solution_->voltages_pu[bus] - signed_state.voltages_pu[bus]) > alarm_score * variance &&
+        variance <= square(observable_sigma_max_pu))
+      found.push_back(bus);
+  });
   return far;
 }
 

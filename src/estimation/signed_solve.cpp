@@ -146,7 +146,7 @@ void SignedSolve::weigh_unmeasured_branches(const solver::Solution& first) {
     return row >= 0 && first.used[row] != 0;
   };
   unproven_.assign(balanced_branches_.size(), {});
-  team_.run_ranges(static_cast<int>(unproven_.size()), 1024, [&](int begin, int end) {
+  team_.run_ranges(static_cast<int>(unproven_.size()), 512, [&](int begin, int end) {
     for (int index = begin; index < end; ++index) {
       const BranchIndex branch = balanced_branches_[index];
       if (const auto flow_squared = infer_flow(branch, first)) unproven_[index] = {branch, *flow_squared};
@@ -178,15 +178,17 @@ void SignedSolve::weigh_unmeasured_branches(const solver::Solution& first) {
 }
 
 void SignedSolve::publish(const solver::Solution& solution, SignedState& state) const {
-  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
+  team_.run_ranges(layout_.bus_count, 2048, [&](BusIndex begin, BusIndex end) {
+  for (BusIndex bus = begin; bus < end; ++bus) {
     state.voltages_pu[part_.buses[bus]] = solution.voltages_pu[bus];
     state.variances[part_.buses[bus]] = solution.variances[bus];
   }
+  });
 }
 
 void SignedSolve::solve() {
   weights_.measure_flows(selection_, inputs_.values_pu);
-  team_.run_ranges(layout_.rows->branch_count(), 1024,
+  team_.run_ranges(layout_.rows->branch_count(), 512,
                    [&](BranchIndex begin, BranchIndex end) { cut_measured_branches(begin, end); });
   weights_.fill(selection_, inputs_.values_pu, problem_);
   weigh_unmeasured_branches(flow_solver_.solve(problem_, solver::Want::buses_only));
@@ -272,14 +274,17 @@ const SignedState& SignedSolve::undisputed(const Selection& all) {
   for (RowIndex row = 0; row < layout_.rows->size(); ++row) {
     if (all.standing(part_.rows[row]) != Standing::used) dispute(row);
   }
-  for (BranchIndex branch = 0; branch < std::ssize(settled_); ++branch) {
+  const auto compare = [&](BranchIndex branch) {
+    if (branch < 0) return;
     const BranchState seen = all.branch(part_.branches[branch]);
     if (seen == selection_.branch(branch) || (seen == BranchState::open && problem_.branch_open[branch] != 0))
-      continue;
+      return;
     std::ranges::for_each(layout_.currents_on[branch], dispute);
     dispute(layout_.rows->zero_injection_row(layout_.branches[branch].from));
     dispute(layout_.rows->zero_injection_row(layout_.branches[branch].to));
-  }
+  };
+  selection_.for_each_switched(compare);
+  all.for_each_switched([&](BranchIndex branch) { compare(SignedPart::find(part_.branches, branch)); });
   if (disputed.empty()) return state_;
   if (disputed != disputed_rows_) {
     undisputed_problem_ = problem_;

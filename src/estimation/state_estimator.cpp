@@ -65,8 +65,8 @@ struct StateEstimator::Parts {
   // What follows the first full solve and needs no signed one, in case that first solve stands.
   void go_ahead() {
     team.run(3, [&](int task) {
-      if (task == 0) add_to_watch(begun);
-      if (task == 1 && accusations_are_steady) {
+      if (task == 1) add_to_watch(begun);
+      if (task == 0 && accusations_are_steady) {
         bus_states.examine_ahead(full_solve.problem(), full_solve.solution(), intake.sole_paths(),
                                  accused(begun, past_watch.accusations(time)), team);
       }

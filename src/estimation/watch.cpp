@@ -141,14 +141,12 @@ Flags Watch::explained_buses(std::span<const Complex> values_pu, const Selection
 
 void Watch::note_switching(std::span<const Complex> values_pu, const Selection& selection) {
   std::vector<BranchIndex> unusual;
-  for (BranchIndex branch = 0; branch < std::ssize(layout_->branches); ++branch) {
-    if (selection.as_modelled(branch) ||
-        layout_->branches[branch].usual_flow_squared < square(telling_flow_pu))
-      continue;
+  selection.for_each_switched([&](BranchIndex branch) {
+    if (layout_->branches[branch].usual_flow_squared < square(telling_flow_pu)) return;
     if (selection.branch(branch) != BranchState::in_doubt ||
         flow_on(*layout_, selection, values_pu, branch) == Flow::like_open)
       unusual.push_back(branch);
-  }
+  });
   std::vector<BranchIndex> switched;
   std::ranges::set_symmetric_difference(unusual, not_as_modelled_, std::back_inserter(switched));
   not_as_modelled_ = std::move(unusual);

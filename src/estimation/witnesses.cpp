@@ -238,7 +238,7 @@ void Witnesses::examine(const solver::Problem& problem, const solver::Solution& 
     due_[due_count] = bus;
     due_count += counts & static_cast<int>(outcomes_[bus] == Outcome::unheard);
   }
-  team.run_ranges(due_count, std::clamp(due_count / 32, 32, 512), [&](int begin, int end) {
+  team.run_ranges(due_count, std::clamp(due_count / 64, 8, 256), [&](int begin, int end) {
     const auto buses = std::span(due_).subspan(begin, end - begin);
     // Other cores wrote these, so they are all fetched at once.
     for (const BusIndex bus : buses) prefetch_for(bus, problem);
