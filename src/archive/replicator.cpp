@@ -13,11 +13,11 @@
 namespace meridian::archive {
 namespace {
 
-// One message to each store per tick: acknowledgements have 100 ms, and a message costs as much as a hundred
-// frames in it. All writers tick together, so that a store wakes, and syncs, once for all of them.
-// Where each writer has dozens of stores, the messages themselves are the load, and a tick is longer.
-Duration tick_of(const site::Site& site) {
-  return 25ms * std::clamp(static_cast<int>(site.shards.size()) / 10, 1, 3);
+// A message costs as much as a hundred frames in it. All writers tick together, so that a store wakes, and
+// syncs, once for all of them. Where each writer has dozens of stores, the messages themselves are the load,
+// and a tick is longer.
+Duration tick_of(const site::Site& site, Duration asked) {
+  return asked + 25ms * std::clamp(static_cast<int>(site.shards.size()) / 10 - 1, 0, 2);
 }
 
 constexpr Duration patience_least = 45ms;  // With a store, before another is sent a live parcel too.
@@ -43,10 +43,11 @@ struct ShardView {
 
 class Replicator::State {
  public:
-  State(node::Host& host, site::SitePtr site, OnReceipts on_receipts)
+  State(node::Host& host, site::SitePtr site, OnReceipts on_receipts, Duration tick)
       : host_(host),
         site_(std::move(site)),
         on_receipts_(std::move(on_receipts)),
+        tick_(tick_of(*site_, tick)),
         queues_(site_->shards.size()),
         views_(site_->shards.size()) {}
 
@@ -69,8 +70,8 @@ class Replicator::State {
     if (parcel != nullptr && parcel->items.size() >= parcel_bytes_max) queue.stop_filling(urgency);
     if (parcel == nullptr) {
       parcel = &new_parcel(now, shard, urgency);
-      parcel->items.reserve(2 * std::min(queue.last_bytes, parcel_bytes_max / 8));
-      parcel->tickets.reserve(2 * std::min(queue.last_frame_count, parcel_bytes_max / 1024));
+      parcel->items.reserve(std::min(queue.last_bytes, parcel_bytes_max / 4) * 3 / 2);
+      parcel->tickets.reserve(std::min(queue.last_frame_count, parcel_bytes_max / 512) * 3 / 2);
     }
     const std::size_t cost_before = parcel->cost_bytes();
     wire::append(parcel->items, record);
@@ -143,12 +144,14 @@ class Replicator::State {
     if (!receipts_.empty()) on_receipts_(now, receipts_);
   }
 
+  void send_due(Instant now) {
+    if (!next_tick_ || !next_tick_->passed(now)) return;
+    dispatch(now);
+    next_tick_ = parcels_.empty() ? std::nullopt : std::optional(next_tick_after(now));
+  }
+
   void on_wake(Instant now) {
-    if (!next_tick_) return;
-    if (next_tick_->passed(now)) {
-      dispatch(now);
-      next_tick_ = parcels_.empty() ? std::nullopt : std::optional(next_tick_after(now));
-    }
+    send_due(now);
     if (next_tick_) host_.wake_by(next_tick_->time());
   }
 
@@ -187,7 +190,7 @@ class Replicator::State {
   }
 
   [[nodiscard]] Deadline next_tick_after(Instant now) const {
-    return {now, tick_of(*site_) - now.time_since_epoch() % tick_of(*site_)};
+    return {now, tick_ - now.time_since_epoch() % tick_};
   }
 
   void count_accepting() {
@@ -250,7 +253,7 @@ class Replicator::State {
   // Oldest first. A shard stops at its first parcel that must wait, so a long backlog costs a tick little,
   // and its last parcel goes on filling.
   void dispatch_backfill(Instant now) {
-    const double earned = backfill_per_second.value_or(0) * copies * to_seconds(tick_of(*site_));
+    const double earned = backfill_per_second.value_or(0) * copies * to_seconds(tick_);
     backfill_credit_ = std::min(backfill_credit_ + earned, 2 * earned);
     backfill_waiting = 0;
     std::vector<bool> stopped(views_.size());
@@ -272,7 +275,11 @@ class Replicator::State {
 
   void send_outgoing() {
     for (auto& [store, link] : links_) {
-      if (!link.outgoing.parcels.empty()) host_.send({Role::store, store}, std::exchange(link.outgoing, {}));
+      if (link.outgoing.parcels.empty()) continue;
+      message_.clear();
+      Writer{message_}(Write::kind, link.outgoing);
+      link.outgoing.parcels.clear();
+      host_.send({Role::store, store}, ByteView(message_));
     }
   }
 
@@ -381,6 +388,7 @@ class Replicator::State {
   node::Host& host_;
   site::SitePtr site_;
   OnReceipts on_receipts_;
+  Duration tick_;
   std::map<NodeId, WriterLink> links_;  // Those that are up.
   Parcels parcels_;
   std::vector<ShardQueue> queues_;
@@ -390,13 +398,14 @@ class Replicator::State {
   std::array<std::size_t, 2> backlog_bytes_{};
   std::vector<Receipt> receipts_;  // Reused.
   std::vector<NodeId> order_;      // Reused.
+  Bytes message_;                  // Reused.
   std::uint64_t last_parcel_id_ = 0;
   std::optional<Deadline> next_tick_;
   Duration patience_ = patience_least;
 };
 
-Replicator::Replicator(node::Host& host, site::SitePtr site, OnReceipts on_receipts)
-    : state_(std::make_unique<State>(host, std::move(site), std::move(on_receipts))) {}
+Replicator::Replicator(node::Host& host, site::SitePtr site, OnReceipts on_receipts, Duration tick)
+    : state_(std::make_unique<State>(host, std::move(site), std::move(on_receipts), tick)) {}
 
 Replicator::~Replicator() = default;
 
@@ -432,6 +441,7 @@ bool Replicator::on_message(Instant now, node::Peer from, ByteView message) {
 }
 
 void Replicator::on_wake(Instant now) { state_->on_wake(now); }
+void Replicator::send_due(Instant now) { state_->send_due(now); }
 void Replicator::on_site(Instant /*now*/, site::SitePtr site) { state_->on_site(std::move(site)); }
 bool Replicator::can_save() const { return state_->can_save(); }
 bool Replicator::can_save(StationId station) const { return state_->can_save(station); }

@@ -42,7 +42,8 @@ class Replicator {
   // Called only from on_message. It may add items.
   using OnReceipts = std::function<void(Instant now, std::span<const Receipt> receipts)>;
 
-  Replicator(node::Host& host, site::SitePtr site, OnReceipts on_receipts);
+  // Each store is sent one message a tick.
+  Replicator(node::Host& host, site::SitePtr site, OnReceipts on_receipts, Duration tick = 25ms);
   ~Replicator();
 
   // `configuration` is the frame's configuration, whose tag is `record.config`. It crosses each link once
@@ -60,6 +61,8 @@ class Replicator {
   bool on_message(Instant now, node::Peer from, ByteView message);
   // Call it on every wake: it is cheap when nothing is due, and renews its request to be woken.
   void on_wake(Instant now);
+  // In place of that, for a node that wakes often and chooses its own moments.
+  void send_due(Instant now);
   void on_site(Instant now, site::SitePtr site);
 
   [[nodiscard]] bool can_save() const;  // Every shard has three working stores on three machines.

@@ -94,6 +94,10 @@ class Keeper final : public node::Node {
     advance(now);
   }
 
+  void expect(std::span<const Peer> senders) override {
+    if (role_.started() != nullptr) role_.started()->expect(senders);
+  }
+
   void on_wake(Instant now) override {
     if (role_.started() != nullptr) role_.started()->on_wake(now);
     exchange_.on_wake(now);

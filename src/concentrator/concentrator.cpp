@@ -14,12 +14,9 @@ namespace {
 
 using wire::ConcentratorState;
 
-// Stations get their receipts in turns, so that sending them never holds up live frames for long.
-constexpr std::size_t receipt_phases = 5;
-constexpr Duration tick_interval = wire::link_receipt_interval / receipt_phases;
-
 constexpr int frames_a_look_max = 200;
 constexpr Duration look_under_attack = 500us;
+constexpr Duration look_gap_max = 10ms;
 
 class Concentrator final : public node::Node {
  public:
@@ -75,6 +72,15 @@ class Concentrator final : public node::Node {
     }
   }
 
+  void expect(std::span<const node::Peer> senders) override {
+    for (const node::Peer sender : senders) {
+      if (const Station* station = find(sender.id)) frames::prefetch_object(*station);
+    }
+    for (const node::Peer sender : senders) {
+      if (const Station* station = find(sender.id)) station->prefetch();
+    }
+  }
+
   void on_wake(Instant now) override {
     // Only here, after the sockets have been read: frames that waited in them still count as on time.
     latest_wake_ = std::max(latest_wake_, now - wake_asked_);
@@ -84,16 +90,13 @@ class Concentrator final : public node::Node {
     const Instant next_slot_time = rate().time_of(complete_through_ + 1);
     feed_.send_due(now, complete_through_, !completed && pacer_.should_flush(now, next_slot_time));
     intake_.note_sockets_read(now);
-    intake_.replicator().on_wake(now);
-    // The batch that completes a slot leaves when this call ends, so receipts wait if they can.
-    const Duration overdue = now - next_tick_;
-    if (overdue >= (completed ? tick_interval : 0ms) || overdue < -2 * tick_interval) tick(now);
+    if (pacer_.is_lull(now, next_slot_time, completed)) do_chores(now);
     // A burst must not overflow the sockets.
     const bool busy = std::exchange(frames_since_wake_, 0) > frames_a_look_max;
     wake_asked_ = std::min(pacer_.next_look(now, next_slot_time),
                            now + (busy                           ? 0ms
                                   : intake_.is_under_attack(now) ? look_under_attack
-                                                                 : tick_interval));
+                                                                 : look_gap_max));
     host_.wake_by(wake_asked_);
   }
 
@@ -132,11 +135,7 @@ class Concentrator final : public node::Node {
 
   // Null unless the station is one of this concentrator's.
   Station* admit(StationId id) {
-    if (Station* station = find(id)) {
-      frames::prefetch_bytes(station, sizeof(Station));
-      station->prefetch();
-      return station;
-    }
+    if (Station* station = find(id)) return station;
     const auto listed = listed_.find(id);
     if (listed == listed_.end()) return nullptr;
     Station* station = stations_.emplace_back(std::make_unique<Station>(id, rate())).get();
@@ -185,7 +184,8 @@ class Concentrator final : public node::Node {
       if (version != wire::link_version)
         throw Malformed("station {} speaks version {} of the link", id, version);
       station->link.emplace(host_, id, ++links_made_);
-      send_receipt(*station, state(now));
+      begin_interval(*station, state(now));
+      station->link->send_receipt();
     } else if (!station->link) {
       throw Malformed("station {} didn't begin with a hello", id);
     } else if (kind == wire::LinkProbe::kind) {
@@ -224,17 +224,23 @@ class Concentrator final : public node::Node {
     if (watermark_.advance(now) != complete_through_) host_.wake_by(now);
   }
 
+  // Receipts follow the stores' answers at once, so a frame waits for one tick only: the replicator's.
+  void do_chores(Instant now) {
+    intake_.see_to_waiting(now);
+    intake_.replicator().send_due(now);
+    const auto interval = now.time_since_epoch() / wire::link_receipt_interval;
+    const bool ticks = std::exchange(interval_, interval) != interval;
+    if (ticks) tick(now);
+    if (!intake_.take_news() && !ticks) return;
+    for (const auto& station : stations_) {
+      if (station->link && station->link->owes_receipt()) station->link->send_receipt();
+    }
+  }
+
   void tick(Instant now) {
-    next_tick_ = std::clamp(next_tick_ + tick_interval, now - tick_interval, now + tick_interval);
     const Slot current = rate().at_or_before(now);
     if (current >= roster_expires_) read_roster(now);
-    intake_.see_to_waiting(now);
-    receipt_phase_ = (receipt_phase_ + 1) % receipt_phases;
-    const ConcentratorState state_now = state(now);
-    for (std::size_t i = receipt_phase_; i < stations_.size(); i += receipt_phases)
-      send_receipt(*stations_[i], state_now);
-    if (receipt_phase_ != 0) return;
-
+    for (const auto& station : stations_) frames::prefetch_object(*station);
     if (devices_) devices_->tick(now);
     archive::Replicator& replicator = intake_.replicator();
     resend_budget_.begin_interval({intake_.take_late_majority(), intake_.take_slowest_save(),
@@ -243,7 +249,10 @@ class Concentrator final : public node::Node {
     // With some to spare, for repeats and for what has waited here.
     replicator.pace_backfill(1.5 * resend_budget_.frames_per_second());
     std::vector<wire::FeedStation> heard;
+    heard.reserve(stations_.size());
+    const ConcentratorState state_now = state(now);
     for (const auto& station : stations_) {
+      begin_interval(*station, state_now);
       if (station->is_heard(current)) heard.push_back(station->describe(current));
     }
     stations_heard_ = static_cast<double>(heard.size());
@@ -251,10 +260,9 @@ class Concentrator final : public node::Node {
     feed_.set_stations(std::move(heard));
   }
 
-  void send_receipt(Station& station, ConcentratorState state_now) {
-    const int credit = station.link ? station.link->resends.credit : 0;
-    station.top_up(credit);
-    if (station.link) station.link->send_receipt(state_now, credit);
+  static void begin_interval(Station& station, ConcentratorState state_now) {
+    station.top_up(station.link ? station.link->resends.credit : 0);
+    if (station.link) station.link->begin_interval(state_now);
   }
 
   [[nodiscard]] bool reaches_estimators(Instant now) const {
@@ -285,8 +293,7 @@ class Concentrator final : public node::Node {
 
   int frames_since_wake_ = 0;
   std::uint64_t links_made_ = 0;
-  Instant next_tick_;
-  std::size_t receipt_phase_ = 0;
+  std::int64_t interval_ = 0;  // Of the last tick.
   ResendBudget resend_budget_;
   Instant wake_asked_;
   Duration latest_wake_{};  // In this receipt interval.

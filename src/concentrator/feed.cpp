@@ -10,6 +10,9 @@ constexpr Duration late_batch_delay = 50ms;
 constexpr std::size_t late_bytes_max = 1 << 20;  // For each replica. Beyond that they only go to the stores.
 constexpr std::size_t idle_link_bytes = 128 << 10;
 
+// Only the next slot to close is in a hurry.
+constexpr Duration later_slots_gap = 14ms;
+
 constexpr Duration replica_silence_max = 500ms;
 
 node::Peer peer_of(NodeId estimator) { return {Role::estimator, estimator}; }
@@ -66,7 +69,8 @@ void Feed::add(Instant now, const wire::FrameRecord& record, bool on_time) {
   for (auto& [estimator, replica] : replicas_) {
     if (!replica.wanted.wants(record.slot)) continue;
     Writer(replica.live).raw(ByteView(recent.records).subspan(start));
-    replica.awaits_live |= !replica.wanted.only_keeps(record.slot);
+    if (!replica.wanted.only_keeps(record.slot))
+      replica.first_awaited = std::min(replica.first_awaited.value_or(record.slot), record.slot);
     // The replica has been told not to wait for this slot, and closes it any moment now.
     if (on_time && record.slot <= replica.told_complete && !std::exchange(replica.urgent, true))
       host_.wake_by(now);
@@ -106,8 +110,10 @@ void Feed::send_due(Instant now, Slot complete_through, bool flush) {
          slot < complete_through;) {
       completes_a_turn |= replica.wanted.wants(++slot);
     }
+    const bool pressing = replica.first_awaited && (*replica.first_awaited <= complete_through + 1 ||
+                                                    waited(replica.last_sent, later_slots_gap));
     const bool flushes =
-        flush && replica.awaits_live &&
+        flush && pressing &&
         waited(std::max(replica.flushed, std::min(now, open_since)), replica.wanted.batch_gap);
     if (flushes) replica.flushed = now;
     if (std::exchange(replica.urgent, false) || completes_a_turn || flushes ||
@@ -127,7 +133,7 @@ void Feed::send(Instant now, NodeId estimator, Replica& replica, Bytes& records)
   Writer{message_}(wire::FeedBatch::kind, wire::FeedBatch{complete_through_, replica.wanted.turns, records});
   host_.send(peer_of(estimator), ByteView(message_));
   records.clear();
-  replica.awaits_live = false;
+  replica.first_awaited.reset();
   replica.last_sent = now;
   replica.told_complete = complete_through_;
 }

@@ -34,8 +34,8 @@ class Feed {
     wire::FeedWanted wanted;
     // By turn. Only an estimate's author corrects it, so it needs late frames after it has given up the turn.
     std::array<Slot, wire::feed_turns> wanted_through{};
-    Bytes live, late;          // Records that wait to be sent.
-    bool awaits_live = false;  // It would read some of them at once.
+    Bytes live, late;                   // Records that wait to be sent.
+    std::optional<Slot> first_awaited;  // Among those that it would read at once.
     bool urgent = false;
     Instant flushed, late_sent, last_sent, last_heard;
     Slot told_complete = 0;

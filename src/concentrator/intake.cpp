@@ -2,6 +2,7 @@
 
 #include <sodium.h>
 
+#include "frames/prefetch.hpp"
 #include "site/roster.hpp"
 
 namespace meridian::concentrator {
@@ -47,7 +48,8 @@ Intake::Intake(node::Host& host, const site::SitePtr& site, Feed& feed,
       find_(std::move(find)),
       replicator_(
           host, site,
-          [this](Instant now, std::span<const archive::Receipt> receipts) { on_receipts(now, receipts); }),
+          [this](Instant now, std::span<const archive::Receipt> receipts) { on_receipts(now, receipts); },
+          wire::link_receipt_interval),
       rivals_(host, site,
               [this](Instant now, const RivalChecker::Rival& rival, bool genuine) {
                 on_verdict(now, rival, genuine);
@@ -246,6 +248,16 @@ void Intake::refuse(Station& station, Origin origin) {
 
 // The only place that acknowledges a frame.
 void Intake::on_receipts(Instant now, std::span<const archive::Receipt> receipts) {
+  has_news_ = true;
+  answered_.clear();
+  for (const archive::Receipt& receipt : receipts) {
+    if (const Station* station = find_(tickets_[receipt.ticket].origin.station)) {
+      frames::prefetch_object(*answered_.emplace_back(station));
+    }
+  }
+  for (const Station* station : answered_) {
+    if (station->link) station->link->prefetch_for_answer();
+  }
   for (const archive::Receipt& receipt : receipts) {
     const auto [origin, live_since] = tickets_[receipt.ticket];
     free_tickets_.push_back(receipt.ticket);

@@ -23,12 +23,15 @@ class Intake {
     return std::chrono::abs(now - last_rival_at_) < 1s;
   }
   void on_site(Instant now, const site::SitePtr& site);
-  // On every tick. Frames that waited for their stores go to them, or are left to be resent.
+  // Every 20 ms or so. Frames that waited for their stores go to them, or are left to be resent.
   void see_to_waiting(Instant now);
   [[nodiscard]] std::size_t backlog_bytes() const { return replicator_.backlog_bytes() + waiting_.bytes(); }
 
   // The longest that the stores have taken over a live frame since the last call.
   Duration take_slowest_save() { return std::exchange(slowest_save_, {}); }
+
+  // Whether the stores have answered for any frame since the last call.
+  bool take_news() { return std::exchange(has_news_, false); }
 
   // Whether most live frames since the last call came after t + W.
   bool take_late_majority() { return std::exchange(late_balance_, 0) > 0; }
@@ -77,11 +80,13 @@ class Intake {
   Instant sockets_read_at_;
   std::optional<Instant> out_of_touch_at_;  // When it last reached no majority of estimators.
   Duration slowest_save_{};
+  bool has_news_ = false;
   int late_balance_ = 0;
   std::array<std::uint64_t, 2> fingerprint_key_;
 
   std::vector<Held> tickets_;  // The frames that the replicator holds; it bounds their number.
   std::vector<archive::Ticket> free_tickets_;
+  std::vector<const Station*> answered_;  // Reused.
 
   node::Metric &on_time_, &late_, &resent_, &saved_, &refused_, &over_limit_, &turned_away_;
 };

@@ -44,16 +44,27 @@ class Pacer {
     return true;
   }
 
+  // Whether work that can wait should be done at this look. None is done while a slot's last frames come,
+  // unless that is nearly always.
+  [[nodiscard]] bool is_lull(Instant now, Instant slot_time, bool completed) {
+    const Duration since = std::chrono::abs(now - lull_at_);
+    const bool early = now < slot_time + usual_ - last_stretch + fine_step;
+    if (since < lull_gap_max + (completed ? coarse_step : 0us) && (completed || !early)) return false;
+    lull_at_ = now;
+    return true;
+  }
+
  private:
   static constexpr Duration fine_step = 1ms;
   // Estimators begin to solve when they have checked one copy of every frame, which can be sooner than the
   // last copy comes. So in this stretch before the usual end, frames go up at every look.
   static constexpr Duration last_stretch = 4500us;
   static constexpr Duration stretch_step = 1500us;
+  static constexpr Duration lull_gap_max = 15ms;
 
   Duration wait_;
   Duration usual_;
-  Instant flushed_at_;
+  Instant flushed_at_, lull_at_;
 };
 
 }  // namespace meridian::concentrator

@@ -15,6 +15,10 @@ class RangeSet {
 
   // `sequence` is below the largest number there is.
   void insert(wire::Sequence sequence) {
+    if (ranges_.size() == 1 && ranges_[0].end == sequence) {
+      ++ranges_[0].end;
+      return;
+    }
     wire::SequenceRange joined{sequence, sequence + 1};
     std::erase_if(ranges_, [&](const wire::SequenceRange& range) {
       if (range.end < sequence || range.first > sequence + 1) return false;

@@ -28,7 +28,8 @@ void ResendBudget::begin_interval(const Load& load, const Stations& stations, bo
   for (const auto& station : stations) {
     if (!station->link) continue;
     StationLink::Resends& resends = station->link->resends;
-    if (resends.wanted > 0) waiting_.push_back(station.get());
+    resends.wished = resends.wanted > 0;
+    if (resends.wished) waiting_.push_back(station.get());
     // One lost frame may be resent without asking. Under strain only a few stations are offered that.
     const bool offered =
         resends.wanted == 0 && (budget_ >= budget_idle || (intervals_ + station->id) % 8 == 0);

@@ -1,5 +1,7 @@
 #include "concentrator/station.hpp"
 
+#include "frames/prefetch.hpp"
+
 namespace meridian::concentrator {
 namespace {
 
@@ -21,8 +23,8 @@ Station::Station(StationId station, SlotRate rate)
       allowance_(plain_allowance_burst) {}
 
 void Station::prefetch() const {
-  __builtin_prefetch(&recent_[(latest_ + 1) % recent_.size()]);
-  if (link) link->prefetch();
+  frames::prefetch_object(recent_[(latest_ + 1) % recent_.size()]);
+  if (link) link->prefetch_for_frame();
 }
 
 SlotCopies* Station::copies_of(Slot slot, Slot current) {

@@ -1,5 +1,7 @@
 #include "concentrator/station_link.hpp"
 
+#include "frames/prefetch.hpp"
+
 namespace meridian::concentrator {
 
 void StationLink::add_configuration(ByteView frame) {
@@ -13,9 +15,14 @@ const frames::ConfigurationPtr* StationLink::find_configuration(wire::ConfigTag 
   return found == configurations_.end() || !found->configuration ? nullptr : &found->configuration;
 }
 
-void StationLink::prefetch() const {
-  __builtin_prefetch(configurations_[0].configuration.get());
-  __builtin_prefetch(held_.ranges().data());
+void StationLink::prefetch_for_frame() const {
+  frames::prefetch_bytes(configurations_[0].configuration.get(), 1);
+  frames::prefetch_bytes(held_.ranges().data(), 1);
+}
+
+void StationLink::prefetch_for_answer() const {
+  frames::prefetch_bytes(saved_.ranges().data(), 1);
+  frames::prefetch_bytes(held_.ranges().data(), 1);
 }
 
 bool StationLink::receive(const wire::LinkFrame& frame) {
@@ -28,15 +35,24 @@ bool StationLink::receive(const wire::LinkFrame& frame) {
 }
 
 void StationLink::answer(RangeSet& answers, wire::Sequence sequence) {
+  answered_ = owes_receipt_ = true;
   held_.erase(sequence);
   const std::size_t before = answers.ranges().size();
   answers.insert(sequence);
   // Scattered answers would push each other out of the next receipt before the station has seen them.
-  if (answers.ranges().size() > before && ++new_ranges_ >= wire::link_ranges_max / 2) send_receipt(state_, 0);
+  if (answers.ranges().size() > before && ++new_ranges_ >= wire::link_ranges_max / 2) send_receipt();
 }
 
-void StationLink::send_receipt(wire::ConcentratorState state, int resend_credit) {
+void StationLink::begin_interval(wire::ConcentratorState state) {
+  owes_receipt_ |= !answered_ || state != state_ || (resends.wished && resends.credit > 0);
+  answered_ = false;
   state_ = state;
+  credit_to_send_ = resends.credit;
+}
+
+void StationLink::send_receipt() {
+  const int resend_credit = resends.wished ? std::exchange(credit_to_send_, 0) : credit_to_send_;
+  owes_receipt_ = false;
   new_ranges_ = 0;
   saved_.keep_latest(wire::link_ranges_max);
   refused_.keep_latest(wire::link_ranges_max);
@@ -44,7 +60,7 @@ void StationLink::send_receipt(wire::ConcentratorState state, int resend_credit)
   // Thousands are sent a second, so their buffers are reused.
   thread_local wire::LinkReceipt receipt;
   thread_local Bytes message;
-  receipt.state = state;
+  receipt.state = state_;
   receipt.resend_credit = static_cast<std::uint16_t>(resend_credit);
   receipt.saved = saved_.ranges();
   receipt.refused = refused_.ranges();

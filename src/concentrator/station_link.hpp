@@ -18,7 +18,8 @@ class StationLink {
 
   [[nodiscard]] std::uint64_t number() const { return number_; }
 
-  void prefetch() const;
+  void prefetch_for_frame() const;
+  void prefetch_for_answer() const;
 
   // Throws Malformed.
   void add_configuration(ByteView frame);
@@ -31,13 +32,18 @@ class StationLink {
   void acknowledge(wire::Sequence sequence) { answer(saved_, sequence); }
   void refuse(wire::Sequence sequence) { answer(refused_, sequence); }
 
-  void send_receipt(wire::ConcentratorState state, int resend_credit);
+  // Answers go in the next receipt. A receipt is also due for credit, for a new state, and after a whole
+  // interval without answers.
+  void begin_interval(wire::ConcentratorState state);
+  [[nodiscard]] bool owes_receipt() const { return owes_receipt_; }
+  void send_receipt();
 
   // In frames. ResendBudget keeps these.
   struct Resends {
     int wanted = 0;
-    double place = 0;  // The lowest is served first.
-    int credit = 0;    // For this interval's receipt.
+    double place = 0;     // The lowest is served first.
+    int credit = 0;       // For this interval.
+    bool wished = false;  // That credit was asked for, and so is given only once.
     int last_credit = 0;
   } resends;
 
@@ -55,7 +61,10 @@ class StationLink {
   RangeSet saved_, refused_, held_;
   std::size_t new_ranges_ = 0;  // Since the last receipt.
   wire::ConcentratorState state_{};
+  int credit_to_send_ = 0;
   bool by_datagram_ = false;
+  bool answered_ = false;  // In this interval.
+  bool owes_receipt_ = false;
 };
 
 }  // namespace meridian::concentrator

@@ -51,10 +51,17 @@ void DatagramSocket::read() {
   // A bounded number of batches, so that a flood leaves time for timers and other sockets.
   for (int round = 0, count = batch; round < 8 && count == batch; ++round) {
     count = recvmmsg(socket_.descriptor(), headers.data(), batch, 0, nullptr);
+    if (count <= 0) return;
+    std::array<ByteView, batch_max> datagrams;
+    std::size_t bytes = 0;
     for (int i = 0; i < count; ++i) {
-      traffic_in.add(headers[i].msg_len);
-      if ((headers[i].msg_hdr.msg_flags & MSG_TRUNC) != 0) continue;
-      handler_({&buffer[i * bytes_max_], headers[i].msg_len}, senders[i]);
+      datagrams[i] = {&buffer[i * bytes_max_], headers[i].msg_len};
+      bytes += headers[i].msg_len;
+    }
+    traffic_in.add(bytes);
+    if (preview) preview(std::span(datagrams).first(count));
+    for (int i = 0; i < count; ++i) {
+      if ((headers[i].msg_hdr.msg_flags & MSG_TRUNC) == 0) handler_(datagrams[i], senders[i]);
     }
   }
 }

@@ -19,6 +19,9 @@ class DatagramSocket {
   void join_group(const Endpoint& group, const Endpoint& sender) const { socket_.join_group(group, sender); }
   [[nodiscard]] std::uint16_t port() const { return socket_.local_port(); }
 
+  // Optional: is shown each batch before the handler gets its datagrams, to start loading what they need.
+  std::function<void(std::span<const ByteView> datagrams)> preview;
+
  private:
   void read();
 

@@ -5,6 +5,7 @@
 
 #include "base/log.hpp"
 #include "base/time_limits.hpp"
+#include "frames/prefetch.hpp"
 #include "node/link_messages.hpp"
 
 namespace meridian::node {
@@ -39,6 +40,7 @@ Mesh::Mesh(net::Loop& loop, site::SitePtr site, site::NodeSpec self, net::TlsPtr
         loop, net::listening_address(self_.host, self_.link_port),
         [this](ByteView datagram, const net::Endpoint& from) { on_datagram(datagram, from); },
         net::DatagramSeal::message_bytes_max + net::DatagramSeal::overhead_bytes);
+    datagrams_->preview = [this](std::span<const ByteView> datagrams) { preview(datagrams); };
   }
 }
 
@@ -214,6 +216,20 @@ void Mesh::on_message(Link& link, ByteView message) {
   } else if (kind == StatusRequest::kind && is_user(link.peer.role)) {
     link.stream->send(encode(StatusReply{status_()}));
   }
+}
+
+// Each datagram is another station's, whose state has left the cache. Short loops wait for all at once.
+void Mesh::preview(std::span<const ByteView> datagrams) {
+  previewed_.clear();
+  for (const ByteView datagram : datagrams) {
+    const auto found = by_session_.find(net::DatagramSeal::session_of(datagram).value_or(0));
+    if (found == by_session_.end()) continue;
+    frames::prefetch_object(*found->second);
+    previewed_.push_back(found->second);
+  }
+  expected_.clear();
+  for (const Link* link : previewed_) expected_.push_back(link->peer);
+  node_->expect(expected_);
 }
 
 void Mesh::on_datagram(ByteView datagram, const net::Endpoint& from) {

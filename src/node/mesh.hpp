@@ -3,6 +3,7 @@
 #include <tsl/robin_map.h>
 
 #include <map>
+#include <memory_resource>
 
 #include "net/datagrams.hpp"
 #include "node/cluster_clock.hpp"
@@ -87,6 +88,7 @@ class Mesh {
   void on_accepted(const net::ConnectionPtr& connection);
   void on_first_message(Link& link, ByteView message);
   void on_message(Link& link, ByteView message);
+  void preview(std::span<const ByteView> datagrams);
   void on_datagram(ByteView datagram, const net::Endpoint& from);
   void bring_up(Link& link);
   void drop(LinkId id, const std::string& cause);
@@ -100,13 +102,16 @@ class Mesh {
   std::function<std::string()> status_;
   ClusterClock clock_;
   LinkId last_link_id_ = 0;
-  std::map<LinkId, Link> links_;
+  std::pmr::unsynchronized_pool_resource link_memory_;  // Keeps them on a few pages, not among TLS buffers.
+  std::pmr::map<LinkId, Link> links_{&link_memory_};
   tsl::robin_map<Peer, Link*, PeerHash> up_;
   std::size_t users_ = 0;
   tsl::robin_map<std::uint64_t, Link*> by_session_;
   std::map<NodeId, LinkId> dialled_;
   Duration last_tick_{};
   Bytes opened_, sealed_;
+  std::vector<const Link*> previewed_;  // Reused, like the next.
+  std::vector<Peer> expected_;
   net::Timer tick_timer_;
   std::optional<net::DatagramSocket> datagrams_;
   net::Listener listener_;

@@ -124,6 +124,8 @@ class Node {
   virtual void on_link_down(Instant now, Peer peer) = 0;
   // The view lasts only for the call. Throwing Malformed drops the link.
   virtual void on_message(Instant now, Peer from, ByteView message) = 0;
+  // A hint that messages from these are about to be given to it, so that it can start loading their state.
+  virtual void expect(std::span<const Peer> /*senders*/) {}
   virtual void on_wake(Instant now) = 0;
   // The roster, keys or models have changed.
   virtual void on_site(Instant now, site::SitePtr site) = 0;

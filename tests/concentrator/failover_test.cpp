@@ -76,6 +76,18 @@ TEST(Failover, ADrainingConcentratorSendsItsStationsElsewhereWithNoGap) {
   EXPECT_EQ(region.station(1).sender.live_paths(), region.concentrators({1}));
 }
 
+TEST(Failover, AStoreThatFreezesDelaysAcknowledgementsByOneTick) {
+  Region region(std::vector(5, Signing::none));
+  region.hosts[Role::store][1]->freeze();
+  for (const Slot slot : region.run(3s)) {
+    for (StationId id = 1; id <= 5; ++id) {
+      const auto& acknowledged = region.station(id).outcomes[Outcome::acknowledged];
+      ASSERT_TRUE(acknowledged.contains(slot));
+      ASSERT_LT(acknowledged.find(slot)->second, rate.time_of(slot) + 140ms);
+    }
+  }
+}
+
 TEST(Outage, WithTwoStoresNothingIsAcknowledgedAndEstimatorsAreStillFed) {
   Region region({Signing::none, Signing::none});
   for (int i = 0; i < 3; ++i) region.hosts[Role::store][i]->kill();

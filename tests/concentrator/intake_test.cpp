@@ -21,8 +21,19 @@ TEST(Concentrator, FeedsOnlyWantedSlotsAndAcknowledgesSoon) {
       EXPECT_EQ((region.estimator(0).copies[{id, slot}].size()), 2U);
       EXPECT_EQ((region.estimator(1).copies[{id, slot}].size()), slot % 5 == 0 ? 2U : 0U);
       EXPECT_LT(region.station(id).outcomes[Outcome::acknowledged].find(slot)->second,
-                rate.time_of(slot) + 100ms);
+                rate.time_of(slot) + 85ms);
     }
+  }
+}
+
+TEST(Concentrator, SendsTwentyReceiptsASecondWhetherOrNotFramesCome) {
+  Region region({Signing::none});
+  int& receipts = region.station(1).messages;
+  for (const bool measuring : {true, false}) {
+    region.station(1).measuring = measuring;
+    receipts = 0;
+    region.world.run_for(5s);
+    EXPECT_NEAR(receipts, 2 * 100, 4) << measuring;
   }
 }
 

@@ -93,6 +93,7 @@ struct TestStation : QuietNode, station::Links {
   void on_link_up(Instant now, node::Peer peer) override { sender.on_connected(now, peer.id); }
   void on_link_down(Instant now, node::Peer peer) override { sender.on_disconnected(now, peer.id); }
   void on_message(Instant now, node::Peer from, ByteView message) override {
+    ++messages;
     sender.on_message(now, from.id, message);
   }
 
@@ -127,6 +128,7 @@ struct TestStation : QuietNode, station::Links {
   Duration clock_error{};
   std::function<void(Instant now, Slot slot)> before_frame;
 
+  int messages = 0;  // Received.
   Slot next = 0;
   Instant next_tick;
   std::size_t measured = 0;
