@@ -168,9 +168,10 @@ struct SurveyReply {
   std::uint64_t id = 0;
   bool accepting = false;
   std::vector<ShardStanding> shards;
+  Duration unsealed_for{};             // All that came earlier than this long ago is sealed.
   std::vector<WindowSummary> windows;  // Increasing.
   Window next = window_end;            // The reply covers the windows before this one.
-  MERIDIAN_FIELDS(id, accepting, shards, windows, next)
+  MERIDIAN_FIELDS(id, accepting, shards, unsealed_for, windows, next)
 };
 
 inline std::uint64_t request_id_of(ByteView message) {

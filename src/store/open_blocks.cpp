@@ -55,6 +55,7 @@ void OpenBlocks::keep(Instant now, Block sealed) {
 void OpenBlocks::mark_dirty(Instant now, Window window, OpenWindow& open, LogNumber log) {
   if (open.dirty) return;
   open.dirty.first_log = log;
+  open.dirty.since = now;
   const Duration until_over = end_of(window) + live_after_end - now;
   open.seal_by = {now, until_over > Duration{0} ? std::min(until_over, dirty_max) : late_items_gather};
 }
@@ -132,6 +133,12 @@ bool OpenBlocks::has_unsealed(Window window) const {
   return open != windows_.end() && (open->second.dirty || open->second.sealing);
 }
 
+Duration OpenBlocks::unsealed_for(Instant now) const {
+  Instant since = now;
+  for (const auto& [window, open] : windows_) since = std::min({since, open.dirty.since, open.sealing.since});
+  return now - since;
+}
+
 void OpenBlocks::hurry() {
   for (auto& [window, open] : windows_) {
     for (Debt* debt : {&open.dirty, &open.sealing}) debt->hurried = static_cast<bool>(*debt);
@@ -176,7 +183,8 @@ void OpenBlocks::end_sealing(Instant now, Window window, bool sealed) {
     if (std::exchange(at.value().sealing, false) && !sealed) at.value().dirty = true;
   }
   if (!sealed) {
-    open.dirty = {std::min(open.dirty.first_log, debt.first_log), open.dirty.hurried || debt.hurried};
+    open.dirty = {std::min(open.dirty.first_log, debt.first_log), open.dirty.hurried || debt.hurried,
+                  std::min(open.dirty.since, debt.since)};
     open.seal_by = {};
   } else if (!is_live(now, window)) {
     open.bytes = 0;

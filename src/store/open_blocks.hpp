@@ -41,6 +41,7 @@ class OpenBlocks {
                                                          std::span<const Stream> streams) const;
   BlockPtr share(BlockKey key);
   [[nodiscard]] bool has_unsealed(Window window) const;
+  [[nodiscard]] Duration unsealed_for(Instant now) const;  // Of the item that has waited longest.
 
   // Sealing. A window is sealed by one job at a time.
   void hurry();  // Makes all that is unsealed now due at once.
@@ -70,6 +71,7 @@ class OpenBlocks {
   struct Debt {
     LogNumber first_log = no_log;
     bool hurried = false;
+    Instant since = Instant::max();
 
     explicit operator bool() const { return first_log != no_log; }
   };

@@ -67,9 +67,9 @@ void ReadService::serve(Instant now, ByteView request, Reply reply) {
   if (kind_of(request) == archive::FetchBlocks::kind)
     return fetch(decode<archive::FetchBlocks>(request), std::move(reply));
   const auto asked = decode<archive::Survey>(request);
-  if (!asked.seal_first) return survey(asked, std::move(reply));
-  keeper_.seal_all(now, [this, asked, reply = std::move(reply)](Instant, bool sealed) {
-    sealed ? survey(asked, reply) : refuse(asked.id, "it can't write to its disk", reply);
+  if (!asked.seal_first) return survey(now, asked, std::move(reply));
+  keeper_.seal_all(now, [this, asked, reply = std::move(reply)](Instant when, bool sealed) {
+    sealed ? survey(when, asked, reply) : refuse(asked.id, "it can't write to its disk", reply);
   });
 }
 
@@ -136,11 +136,12 @@ void ReadService::fetch(const archive::FetchBlocks& request, Reply reply) {
       std::move(reply));
 }
 
-void ReadService::survey(const archive::Survey& request, Reply reply) {
+void ReadService::survey(Instant now, const archive::Survey& request, Reply reply) {
   run(
       request.id,
       [this, request,
-       answer = archive::SurveyReply{request.id, !keeper_.why_not_accepting(), standing_}]() mutable {
+       answer = archive::SurveyReply{request.id, !keeper_.why_not_accepting(), standing_,
+                                     open_.unsealed_for(now)}]() mutable {
         for (const Window window : shelf_.windows(request.from, request.until, windows_per_reply_max + 1)) {
           if (answer.windows.size() == windows_per_reply_max) {
             answer.next = window;

@@ -20,7 +20,7 @@ class ReadService {
  private:
   void list(const archive::ListBlocks& request, Reply reply);
   void fetch(const archive::FetchBlocks& request, Reply reply);
-  void survey(const archive::Survey& request, Reply reply);
+  void survey(Instant now, const archive::Survey& request, Reply reply);
   void run(std::uint64_t id, std::function<Bytes()> work, Reply reply);
   void refuse(std::uint64_t id, std::string_view reason, Reply reply);
 

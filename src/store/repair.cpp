@@ -11,6 +11,7 @@ constexpr Duration between_passes_when_behind = 300ms;
 constexpr Duration roll_patience = 3s;
 constexpr Duration grace = 15s;        // A store that is away for less than this is waited for, not replaced.
 constexpr Duration sealed_after = 6s;  // By then every working store has sealed a window.
+constexpr Duration writers_notice_within = 2s;  // That a store has gone.
 constexpr Duration between_sealings_least = 250ms;
 constexpr Duration between_sealings_max = 30s;
 constexpr std::size_t shelving_bytes_max = 64 << 20;  // Passed by one batch at most.
@@ -37,16 +38,17 @@ void Repair::on_tick(Instant now) {
   if (!pass_ && shelving_bytes_ == 0 && keeper_.is_open() && next_pass_.passed(now)) call_roll(now);
 }
 
-void Repair::on_link_up(NodeId store) {
-  on_link_down(store);
+void Repair::on_link_up(Instant now, NodeId store) {
+  on_link_down(now, store);
   linked_.insert(store);
   next_pass_ = {};
 }
 
 // What it said in this pass may not hold for the disk that it comes back with.
-void Repair::on_link_down(NodeId store) {
+void Repair::on_link_down(Instant now, NodeId store) {
   if (linked_.erase(store) == 0) return;
   three_copies_ = false;
+  lost_at_[store] = now;
   if (pass_ && pass_->present.contains(store)) abandon_pass();
 }
 
@@ -107,6 +109,21 @@ bool Repair::covers(std::size_t shard, const std::set<NodeId>& damaged) const {
   });
 }
 
+void Repair::allow_for_losses(Instant now, std::size_t shard, Duty& duty) const {
+  for (const NodeId store : site_->shards[shard].stores) {
+    const auto lost = lost_at_.find(store);
+    const auto back = pass_->present.find(store);
+    if (lost == lost_at_.end() || (back != pass_->present.end() && back->second.shards[shard].caught_up))
+      continue;
+    const Instant counted_until = std::min(lost->second, now) + writers_notice_within;
+    const Window window = archive::window_of(site_->settings.rate.nearest(counted_until));
+    const bool sealed = std::ranges::all_of(
+        pass_->present, [&](const auto& roll) { return now - counted_until > roll.second.unsealed_for; });
+    duty.awaits_sealing |= !sealed;
+    if (sealed) duty.compares_through = std::max(duty.compares_through, window);
+  }
+}
+
 void Repair::on_roll(Instant now, const std::vector<NodeId>& asked, const std::vector<Bytes>& replies) {
   Pass& pass = *pass_;
   for (std::size_t i = 0; i < asked.size(); ++i) {
@@ -132,7 +149,9 @@ void Repair::on_roll(Instant now, const std::vector<NodeId>& asked, const std::v
     const bool awaits_peers = !standing_[shard].caught_up && !duty.catching_up && !starting_.passed(now);
     duty.keeps_copy = std::ranges::count(keepers, host_.self()) > 0 && !awaits_peers;
     pass.seals_first |= duty.catching_up;
-    three_copies_ &= keepers.size() == archive::copies && std::ranges::all_of(keepers, [&](NodeId store) {
+    allow_for_losses(now, shard, duty);
+    three_copies_ &= !duty.awaits_sealing && keepers.size() == archive::copies &&
+                     std::ranges::all_of(keepers, [&](NodeId store) {
                        return pass.present.contains(store) &&
                               pass.present[store].shards[shard].whole_among == duty.members_present;
                      });
@@ -212,6 +231,11 @@ void Repair::compare_window(Instant now, Window window,
   const bool damaged_here = damaged.contains(host_.self());
   const bool settled_down = window < archive::window_of(site_->settings.rate.nearest(now - sealed_after)) &&
                             !open_.has_unsealed(window);
+  // Only once: backfill may keep the window unsealed for minutes, and it would be copied again and again.
+  const auto is_owed = [&](std::size_t shard) {
+    const Duty& duty = pass_->duties[shard];
+    return window <= duty.compares_through && standing_[shard].whole_among != duty.members_present;
+  };
   Difference difference{window, {}, damaged_here && pass_->seals_first};
 
   for (std::size_t shard = 0; shard < standing_.size(); ++shard) {
@@ -219,7 +243,7 @@ void Repair::compare_window(Instant now, Window window,
     if (!duty.member) continue;
     if (!damaged.empty() && !covers(shard, damaged)) duty.catching_up = difference.writes_off_damage = false;
     if (!(duty.catching_up || (damaged_here && (settled_down || pass_->seals_first)) ||
-          (duty.keeps_copy && settled_down)))
+          (duty.keeps_copy && (settled_down || is_owed(shard)))))
       continue;
 
     std::map<Fingerprint, std::vector<NodeId>> holders;
@@ -275,7 +299,8 @@ void Repair::finish_pass(Instant now) {
   for (std::size_t shard = 0; shard < standing_.size(); ++shard) {
     const Duty& duty = pass_->duties[shard];
     if (duty.catching_up && !duty.left_work) standing_[shard].caught_up = true;
-    const std::uint32_t whole_among = duty.keeps_copy && !duty.left_work ? duty.members_present : 0;
+    const std::uint32_t whole_among =
+        duty.keeps_copy && !duty.left_work && !duty.awaits_sealing ? duty.members_present : 0;
     changed |= std::exchange(standing_[shard].whole_among, whole_among) != whole_among;
   }
   if (!was_caught_up && is_caught_up()) log::info("caught up with the other stores");

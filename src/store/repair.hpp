@@ -23,8 +23,8 @@ class Repair {
          Exchange& exchange, Standing& standing);
 
   void on_tick(Instant now);
-  void on_link_up(NodeId store);
-  void on_link_down(NodeId store);
+  void on_link_up(Instant now, NodeId store);
+  void on_link_down(Instant now, NodeId store);
   void on_site(const site::Site& before);
 
   [[nodiscard]] bool is_caught_up() const;
@@ -43,6 +43,9 @@ class Repair {
     bool keeps_copy = false;
     bool catching_up = false;
     bool left_work = false;
+    // A member that has gone may have held the third copy of anything that it was sent.
+    bool awaits_sealing = false;   // Some of that can't be compared yet.
+    Window compares_through = -1;  // Otherwise these windows are compared, however recent.
   };
   // A window in which some shards must be compared block by block.
   struct Difference {
@@ -73,6 +76,7 @@ class Repair {
   void call_roll(Instant now);
   void on_roll(Instant now, const std::vector<NodeId>& asked, const std::vector<Bytes>& replies);
   [[nodiscard]] std::vector<NodeId> keepers_of(Instant now, const site::Shard& shard) const;
+  void allow_for_losses(Instant now, std::size_t shard, Duty& duty) const;
   [[nodiscard]] bool covers(std::size_t shard, const std::set<NodeId>& damaged) const;
   void survey_page(Instant now);
   void compare_window(Instant now, Window window,
@@ -107,6 +111,7 @@ class Repair {
 
   std::set<NodeId> linked_;
   std::map<NodeId, archive::Deadline> expected_back_;
+  std::map<NodeId, Instant> lost_at_;  // When its link last went down.
   std::shared_ptr<Pass> pass_;
   std::size_t shelving_bytes_ = 0;
   archive::Deadline starting_;

@@ -41,15 +41,15 @@ class Store final : public node::Node {
 
   void on_start(Instant now) override { on_wake(now); }
 
-  void on_link_up(Instant /*now*/, node::Peer peer) override {
+  void on_link_up(Instant now, node::Peer peer) override {
     forget(peer);
-    if (peer.role == Role::store) repair_.on_link_up(static_cast<NodeId>(peer.id));
+    if (peer.role == Role::store) repair_.on_link_up(now, static_cast<NodeId>(peer.id));
     if (Writers::includes(peer)) writers_.on_round(peer, 0);
   }
 
-  void on_link_down(Instant /*now*/, node::Peer peer) override {
+  void on_link_down(Instant now, node::Peer peer) override {
     forget(peer);
-    if (peer.role == Role::store) repair_.on_link_down(static_cast<NodeId>(peer.id));
+    if (peer.role == Role::store) repair_.on_link_down(now, static_cast<NodeId>(peer.id));
   }
 
   void on_message(Instant now, node::Peer from, ByteView message) override {

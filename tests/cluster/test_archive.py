@@ -46,9 +46,10 @@ def table(cluster: Cluster, command: str, *arguments: object, check: bool = True
     return list(csv.DictReader(io.StringIO(cluster.run(command, *arguments, check=check).stdout)))
 
 
-def stores_say(cluster: Cluster, claim: str) -> bool:
+def stores_that_say(cluster: Cluster, claim: str) -> int:
+    """On a busy machine a store may be too slow to answer, which must not pass for a yes."""
     nodes = cluster.status()["nodes"]
-    return all(node["detail"][claim] for node in nodes if node["role"] == "store" and node["up"])
+    return sum(node["detail"][claim] for node in nodes if node["role"] == "store" and node["up"])
 
 
 def test_every_form_of_export_holds_each_frame_once(cluster: Cluster, tmp_path: Path) -> None:
@@ -124,7 +125,7 @@ def test_history_and_replay_agree_with_what_was_published(cluster: Cluster, tmp_
 def test_two_stores_are_destroyed_twice_and_nothing_is_lost(cluster: Cluster) -> None:
     span, _ = span_of(cluster, 1)
     before = cluster.run("export", *span).stdout
-    wait_for(lambda: stores_say(cluster, "caught_up"), "the stores to catch up")
+    wait_for(lambda: stores_that_say(cluster, "caught_up") == 5, "the stores to catch up")
 
     def destroy(*names: str) -> None:
         cluster.kill(*names)
@@ -133,7 +134,7 @@ def test_two_stores_are_destroyed_twice_and_nothing_is_lost(cluster: Cluster) ->
 
     destroy("store-1", "store-2")
     assert cluster.run("export", *span).stdout == before
-    wait_for(lambda: stores_say(cluster, "three_copies"), "three copies")
+    wait_for(lambda: stores_that_say(cluster, "three_copies") == 3, "three copies")
     destroy("store-3", "store-4")
     done = cluster.run("export", *span, check=False)
     assert done.stdout == before

@@ -42,6 +42,21 @@ TEST(Repair, ThreeCopiesReturnAfterTwoStoresAreDestroyedAndTwoMoreLossesLoseNoth
   EXPECT_FALSE(left.completeness.complete());
 }
 
+// The stand-ins are among no shard's first three, so nobody waits for them to come back.
+TEST(Repair, ThreeCopiesAreNotClaimedWhileLostStandInsHeldTheLatestFrames) {
+  site::Site site = sample_site(Rig::station_count);
+  site.shards.resize(1);
+  Rig rig(1, site);
+  for (const int store : {0, 1}) rig.stores[store]->disk().full = true;
+  rig.flow(2s);
+  ASSERT_TRUE(rig.wait_all_saved());
+  for (const int store : {0, 1}) rig.stores[store]->disk().full = false;
+  for (const int store : {3, 4}) Rig::destroy(rig.stores[store]);
+  rig.world.run_for(2s);
+  ASSERT_TRUE(rig.wait_for("three_copies"));
+  EXPECT_EQ(rig.count_with_fewer_than_three_copies(), 0U);
+}
+
 TEST(Repair, WindowsThatHaveBeenCopiedAreNotRemembered) {
   Rig rig;
   flow_and_seal(rig);
