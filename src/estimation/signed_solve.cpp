@@ -154,16 +154,17 @@ void SignedSolve::weigh_unmeasured_branches(const solver::Solution& first) {
   });
   std::erase_if(unproven_, [](const Inferred& inferred) { return inferred.branch < 0; });
 
-  const auto is_only_way_out = [&](BranchIndex branch, BusIndex bus) {
-    return balances(bus) &&
-           std::ranges::all_of(layout_.topology.ends_at(bus), [&](const grid::BranchEnd& end) {
-             return end.branch == branch || settled_[end.branch] != 0;
-           });
+  std::vector<std::int32_t> ways_out(layout_.bus_count);  // Of a zero-injection bus: its unsettled branches.
+  const auto count_way = [&](BranchIndex branch, int change) {
+    ways_out[layout_.rows->ends_of(branch).first] += change;
+    ways_out[layout_.rows->ends_of(branch).second] += change;
   };
+  for (const BranchIndex branch : balanced_branches_) count_way(branch, 1 - settled_[branch]);
+  const auto has_one_way_out = [&](BusIndex bus) { return ways_out[bus] == 1 && balances(bus); };
   const auto prove = [&](const Inferred& inferred) {
-    const BranchModel& model = layout_.branches[inferred.branch];
-    if (!is_only_way_out(inferred.branch, model.from) && !is_only_way_out(inferred.branch, model.to))
-      return false;
+    const auto [from, to] = layout_.rows->ends_of(inferred.branch);
+    if (!has_one_way_out(from) && !has_one_way_out(to)) return false;
+    count_way(inferred.branch, -1);
     weights_.set_flow(inferred.branch, inferred.flow_squared, model_error_);
     settled_[inferred.branch] = 1;
     return true;
@@ -179,10 +180,10 @@ void SignedSolve::weigh_unmeasured_branches(const solver::Solution& first) {
 
 void SignedSolve::publish(const solver::Solution& solution, SignedState& state) const {
   team_.run_ranges(layout_.bus_count, 2048, [&](BusIndex begin, BusIndex end) {
-  for (BusIndex bus = begin; bus < end; ++bus) {
-    state.voltages_pu[part_.buses[bus]] = solution.voltages_pu[bus];
-    state.variances[part_.buses[bus]] = solution.variances[bus];
-  }
+    for (BusIndex bus = begin; bus < end; ++bus) {
+      state.voltages_pu[part_.buses[bus]] = solution.voltages_pu[bus];
+      state.variances[part_.buses[bus]] = solution.variances[bus];
+    }
   });
 }
 

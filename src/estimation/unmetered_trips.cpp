@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "estimation/gather.hpp"
 #include "estimation/limits.hpp"
 
 namespace meridian::estimation {
@@ -71,14 +72,15 @@ void UnmeteredTrips::update(Memory& memory, Instant time, Powers now) {
   if (std::exchange(memory.tripped, tripped) != tripped) memory.since = time;
 }
 
-void UnmeteredTrips::follow(Instant time, const solver::Solution& solution, const Selection& selection) {
-  suspects_.clear();
-  for (Memory& memory : memories_) {
+void UnmeteredTrips::follow(Instant time, const solver::Solution& solution, const Selection& selection,
+                            Team& team) {
+  gather(team, static_cast<int>(memories_.size()), 256, suspects_, [&](int index, auto& found) {
+    Memory& memory = memories_[index];
     const std::optional<Powers> now = powers_at(memory.branch, solution, selection);
-    if (!now) continue;
+    if (!now) return;
     update(memory, time, *now);
-    if (memory.tripped) suspects_.emplace_back(memory.branch, memory.since);
-  }
+    if (memory.tripped) found.emplace_back(memory.branch, memory.since);
+  });
 }
 
 std::vector<BranchIndex> UnmeteredTrips::suspects_at(Instant time) const {

@@ -18,7 +18,7 @@ class UnmeteredTrips {
   explicit UnmeteredTrips(const Layout& layout);
 
   // Only for a timestamp later than all before it.
-  void follow(Instant time, const solver::Solution& solution, const Selection& selection);
+  void follow(Instant time, const solver::Solution& solution, const Selection& selection, Team& team);
   [[nodiscard]] std::vector<BranchIndex> suspects_at(Instant time) const;
 
  private:
@@ -40,7 +40,7 @@ class UnmeteredTrips {
   static void update(Memory& memory, Instant time, Powers now);
 
   const Layout* layout_;
-  std::vector<Memory> memories_;
+  Stream<Memory> memories_;
   std::vector<std::pair<BranchIndex, Instant>> suspects_;
 };
 

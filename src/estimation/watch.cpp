@@ -192,9 +192,11 @@ void Watch::add(Instant time, const solver::Solution& solution, std::span<const 
                 const Selection& selection) {
   gap_s_ = now_ == Instant::min() ? solver::absent : to_seconds(time - now_);
   now_ = time;
-  watch_for_jumps(solution, values_pu, selection);
-  baseline_.follow(time, solution, selection);
-  unmetered_trips_.follow(time, solution, selection);
+  team_->run(2, [&](int task) {
+    if (task == 1) return unmetered_trips_.follow(time, solution, selection, *team_);
+    watch_for_jumps(solution, values_pu, selection);
+    baseline_.follow(time, solution, selection);
+  });
   note_expulsions(selection);
 }
 

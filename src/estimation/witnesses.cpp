@@ -220,11 +220,14 @@ void Witnesses::summon(const solver::Problem& problem, const Selection& selectio
   std::ranges::fill(outcomes_, Outcome::unheard);
 }
 
-[[gnu::always_inline]] inline void Witnesses::prefetch_for(BusIndex bus,
-                                                           const solver::Problem& problem) const {
+[[gnu::always_inline]] inline void Witnesses::prefetch_for(BusIndex bus, const solver::Problem& problem,
+                                                           const solver::Solution& solution) const {
+  solver::prefetch(&solution.voltages_pu[bus]);
+  solver::prefetch(&solution.variances[bus]);
   for (std::int32_t at = first_viewer_[bus]; at < first_viewer_[bus + 1]; ++at) {
     solver::prefetch(&views_[viewers_[at].channel]);
     solver::prefetch(&problem.values_pu[viewers_[at].channel]);
+    solver::prefetch(&layout_.idle_limits[viewers_[at].channel]);
   }
 }
 
@@ -241,7 +244,7 @@ void Witnesses::examine(const solver::Problem& problem, const solver::Solution& 
   team.run_ranges(due_count, std::clamp(due_count / 64, 8, 256), [&](int begin, int end) {
     const auto buses = std::span(due_).subspan(begin, end - begin);
     // Other cores wrote these, so they are all fetched at once.
-    for (const BusIndex bus : buses) prefetch_for(bus, problem);
+    for (const BusIndex bus : buses) prefetch_for(bus, problem, solution);
     Hearing hearing(*this, problem, solution);
     for (const BusIndex bus : buses) {
       const Outcome outcome = hearing.examine(bus);

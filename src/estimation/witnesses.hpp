@@ -36,7 +36,7 @@ class Witnesses {
     StationIndex station;
   };
 
-  void prefetch_for(BusIndex bus, const solver::Problem& problem) const;
+  void prefetch_for(BusIndex bus, const solver::Problem& problem, const solver::Solution& solution) const;
   void prepare_sums(double model_error);
 
   const Layout& layout_;

@@ -13,7 +13,7 @@ namespace {
 // Costs are rough processor cycles of one whole solve.
 constexpr double task_cost_min = 200'000;    // Less would not repay handing it to another core.
 constexpr double task_cost_max = 1'000'000;  // More would not stay in a core's own cache.
-constexpr int tasks_in_first_stage = 12;
+constexpr int tasks_in_first_stage = 8;
 constexpr int tasks_in_later_stages = 4;
 
 struct TreeBlock {
