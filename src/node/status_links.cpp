@@ -13,7 +13,7 @@ std::string key_of(const site::NodeSpec& node) {
 }  // namespace
 
 std::vector<nlohmann::json> StatusLinks::ask(const site::Site& site, const std::vector<site::NodeSpec>& nodes,
-                                             Duration timeout) {
+                                             Duration patience) {
   revoked_serials_ = site.revoked_serials;
   // A link that left its last question open could answer that one.
   std::erase_if(links_, [&](const auto& entry) {
@@ -26,17 +26,34 @@ std::vector<nlohmann::json> StatusLinks::ask(const site::Site& site, const std::
     link.reused ? send_request(link) : dial(link);
   }
 
-  bool expired = false;
-  net::Timer timer(loop_, [&] { expired = true; });
-  timer.start_in(timeout);
-  while (!expired && std::ranges::any_of(links_, [](const auto& entry) { return !entry.second.answer; }))
-    loop_.run_turn();
+  wait_for_answers(patience);
 
   std::vector<nlohmann::json> answers;
   answers.reserve(nodes.size());
   for (const site::NodeSpec& node : nodes)
     answers.push_back(links_.at(key_of(node)).answer.value_or(nlohmann::json{{"error", "no answer"}}));
   return answers;
+}
+
+// On a busy machine everything is slow, this program too, and that must not read as nodes being down. So
+// patience counts from the last sign of progress, and stretches to twice the time that this took to come.
+void StatusLinks::wait_for_answers(Duration patience) {
+  const auto is_answered = [](const auto& entry) { return entry.second.answer.has_value(); };
+  const auto is_open = [](const auto& entry) {
+    return entry.second.stream && entry.second.stream->is_open();
+  };
+  const Duration began = net::steady_clock();
+  bool expired = false;
+  net::Timer timer(loop_, [&] { expired = true; });
+  for (std::ptrdiff_t progress = -1; !std::ranges::all_of(links_, is_answered); loop_.run_turn()) {
+    const auto steps = std::ranges::count_if(links_, is_answered) + std::ranges::count_if(links_, is_open);
+    if (steps > progress) {
+      progress = steps;
+      expired = false;
+      timer.start_in(std::clamp(2 * (net::steady_clock() - began), patience, 4 * patience));
+    }
+    if (expired) return;
+  }
 }
 
 void StatusLinks::dial(Link& link) {

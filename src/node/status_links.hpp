@@ -17,7 +17,7 @@ class StatusLinks {
   // Each answer is Node::status plus "pid", "clock" (the machine's), "cluster_clock", "serial", "links",
   // "bytes_received" and "bytes_sent"; or {"error": cause} if there is none.
   std::vector<nlohmann::json> ask(const site::Site& site, const std::vector<site::NodeSpec>& nodes,
-                                  Duration timeout);
+                                  Duration patience);
 
  private:
   struct Link {
@@ -27,6 +27,7 @@ class StatusLinks {
     std::optional<nlohmann::json> answer;
   };
 
+  void wait_for_answers(Duration patience);
   void dial(Link& link);
   void send_request(Link& link);
   static void fail(Link& link, const std::string& cause);
@@ -39,8 +40,8 @@ class StatusLinks {
 
 inline std::vector<nlohmann::json> query_status(const site::Site& site,
                                                 const std::vector<site::NodeSpec>& nodes,
-                                                const net::TlsPtr& tls, Duration timeout = 2s) {
-  return StatusLinks(tls).ask(site, nodes, timeout);
+                                                const net::TlsPtr& tls, Duration patience = 2s) {
+  return StatusLinks(tls).ask(site, nodes, patience);
 }
 
 }  // namespace meridian::node
