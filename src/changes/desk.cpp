@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "changes/exchange.hpp"
 #include "node/session.hpp"
@@ -15,6 +16,8 @@ constexpr Duration short_timeout = 700ms;  // So that a frozen node costs little
 constexpr Duration long_timeout = 3s;
 constexpr std::size_t patient_tries = 4;
 constexpr Duration outcome_timeout = 20s;
+// A command that gives up on a change must drop the secrets that it made for it.
+constexpr Duration commit_patience = 30s;
 constexpr std::size_t requests_at_once = 32;
 
 // Appends the rest of a change, whose first piece this is.
@@ -113,11 +116,16 @@ void Desk::keep(const std::vector<site::ChangePtr>& changes) {
   }
 }
 
-Outcome Desk::submit(const Draft& draft) {
+site::ChangePtr Desk::sign(const Draft& draft) const {
   const Identity& user = draft.on_behalf_of ? *draft.on_behalf_of : identity_;
-  const site::ChangePtr change = site::make_change(
+  return site::make_change(
       {site_->history->next_sequence(), wall_clock(), identity_, user.name, user.role, draft.note},
       draft.actions, &holder_);
+}
+
+Outcome Desk::submit(const Draft& draft) { return deliver(sign(draft)); }
+
+Outcome Desk::deliver(const site::ChangePtr& change) {
   if (const auto fault = site::fault_in_permission(*change)) return {change->id, Result::refused, *fault};
   std::string first_cause;
   bool may_be_taken = false;
@@ -146,11 +154,18 @@ Outcome Desk::submit(const Draft& draft) {
 }
 
 void Desk::commit(const Draft& draft) {
-  const Outcome outcome = submit(draft);
+  const site::ChangePtr change = sign(draft);
+  const Duration limit = net::steady_clock() + commit_patience;
+  const Outcome outcome = deliver(change);
+  while (outcome.result == Result::unconfirmed && net::steady_clock() < limit) {
+    if (deliver(change).result == Result::saved) return;
+    std::this_thread::sleep_for(short_timeout);
+  }
   if (outcome.result == Result::saved) return;
   if (outcome.result == Result::unconfirmed) {
     throw Error(
-        "the change {} may be in force, but is not yet safe: {}; `meridian audit` shows whether it stands",
+        "the change {} may be in force, but is not yet safe: {}; `meridian audit` shows whether it stands. "
+        "If so, issue again any key or certificate that it names: none was kept",
         site::abbreviate(outcome.id), outcome.reason);
   }
   throw Error("nothing was changed: {}", outcome.reason);

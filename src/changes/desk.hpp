@@ -33,10 +33,12 @@ class Desk {
   // If the change was taken, site() has it afterwards.
   Outcome submit(const Draft& draft);
 
-  // The same, but throws Error unless the change is saved.
+  // The same, but it waits longer for slow disks, and throws Error unless the change is saved.
   void commit(const Draft& draft);
 
  private:
+  [[nodiscard]] site::ChangePtr sign(const Draft& draft) const;
+  Outcome deliver(const site::ChangePtr& change);
   [[nodiscard]] std::vector<site::NodeSpec> nodes_to_try() const;
   bool refresh_from(const site::NodeSpec& node, Duration timeout);
   void keep(const std::vector<site::ChangePtr>& changes);

@@ -5,6 +5,7 @@
 
 #include "node/status_links.hpp"
 #include "operations/bundles.hpp"
+#include "site/folder.hpp"
 #include "site/secrets.hpp"
 #include "station/sender.hpp"
 
@@ -208,7 +209,14 @@ std::size_t retire_certificates(changes::Desk& desk, const std::vector<std::stri
   std::vector<Renewal> renewals;
   for (const auto& [identity, expires] : certificates) {
     const std::string& serial = newest.at(holder_name(identity));
-    if (identity.serial != serial) renewals.push_back({identity, serial});
+    if (identity.serial == serial) continue;
+    const std::filesystem::path file = desk.site()->credential_of(holder_name(identity)).holder_file;
+    if (std::filesystem::exists(file) && load_holder(file).facts().identity.serial == identity.serial &&
+        std::filesystem::exists(desk.site()->folder / site::authority_key_name)) {
+      throw Error("{} is still the old certificate, so the new one was not kept: renew it again",
+                  file.string());
+    }
+    renewals.push_back({identity, serial});
   }
   const std::vector<Renewal> lagging =
       wait_for_stations ? take_lagging(desk, renewals, *wait_for_stations) : std::vector<Renewal>{};

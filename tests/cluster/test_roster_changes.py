@@ -2,8 +2,9 @@
 
 import json
 import shutil
+import time
 
-from harness import is_running, wait_for
+from harness import PATIENCE_S, is_running, wait_for
 
 
 def test_a_concentrator_is_drained_and_another_banned(cluster):
@@ -77,3 +78,23 @@ def test_the_chosen_nodes_restart_in_turn(cluster):
     assert {name for name, started in starts().items() if started != before[name]} == chosen
     assert not cluster.node("concentrator-1")["draining"]
     cluster.wait_ready()
+
+
+def test_a_command_outwaits_slow_stores_and_keeps_the_secret_that_it_made(idle_cluster):
+    away = "store-3", "store-4", "store-5"
+    idle_cluster.kill(*away)
+    adding = idle_cluster.spawn("user add", "ana")
+    wait_for(lambda: idle_cluster.node("store-1")["detail"].get("site", {}).get("changes"), "the change")
+    time.sleep(5.5)  # A node waits 5 s for three copies.
+    idle_cluster.start(*away)
+    assert adding.wait(PATIENCE_S) == 0
+    idle_cluster.run("audit", user="ana")
+
+
+def test_no_certificate_is_retired_for_one_that_was_not_kept(idle_cluster):
+    file = idle_cluster.folder / "credentials" / "viewer.pem"
+    old = file.read_bytes()
+    idle_cluster.run("credential renew", "viewer")
+    file.write_bytes(old)
+    assert "renew it again" in idle_cluster.run("credential retire", check=False).stderr
+    idle_cluster.run("audit", user="viewer")
