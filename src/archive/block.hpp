@@ -107,13 +107,13 @@ class Block {
   std::size_t merge(const Block& other);
   void reserve(std::size_t items, std::size_t bytes);
   [[nodiscard]] Block copy_with_room() const;  // A plain copy has none to spare.
-  // Starts loading what adding an item of this size, or finding it among the last two, will touch. GCC drops
-  // a call that only prefetches, unless it is inlined.
+  // Starts loading what adding an item of this size, or finding it among the last three, will touch. GCC
+  // drops a call that only prefetches, unless it is inlined.
   [[gnu::always_inline]] void prefetch_end(std::size_t item_bytes) const {
     __builtin_prefetch(configurations_.data());
-    prefetch_around_end(entries_, 3, 1);
-    prefetch_around_end(data_, 2 * std::min<std::size_t>(item_bytes, 256),
-                        std::min<std::size_t>(item_bytes, 256));
+    prefetch_around_end(entries_, 4, 2);
+    prefetch_around_end(data_, 3 * std::min<std::size_t>(item_bytes, 256),
+                        2 * std::min<std::size_t>(item_bytes, 256));
   }
 
   [[nodiscard]] const std::vector<Configuration>& configurations() const { return configurations_; }

@@ -9,6 +9,7 @@
 #include "archive/messages.hpp"
 #include "archive/quorum.hpp"
 #include "archive/writer_link.hpp"
+#include "frames/prefetch.hpp"
 
 namespace meridian::archive {
 namespace {
@@ -75,6 +76,7 @@ class Replicator::State {
     }
     const std::size_t cost_before = parcel->cost_bytes();
     wire::append(parcel->items, record);
+    frames::prefetch_room(parcel->items);
     parcel->tickets.push_back(ticket);
     backlog_bytes_[index_of(urgency)] += parcel->cost_bytes() - cost_before;
     return true;

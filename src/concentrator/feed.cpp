@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "frames/prefetch.hpp"
+
 namespace meridian::concentrator {
 namespace {
 
@@ -66,6 +68,7 @@ void Feed::add(Instant now, const wire::FrameRecord& record, bool on_time) {
   }
   const std::size_t start = recent.records.size();
   wire::append(recent.records, record);
+  frames::prefetch_room(recent.records);
   for (auto& [estimator, replica] : replicas_) {
     if (!replica.wanted.wants(record.slot)) continue;
     Writer(replica.live).raw(ByteView(recent.records).subspan(start));

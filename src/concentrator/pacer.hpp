@@ -10,6 +10,10 @@ namespace meridian::concentrator {
 // up costs as much as ten frames, and only a slot's last frame is urgent. So it learns when that one usually
 // comes, looks every millisecond from then on, and before that only often enough for estimators to get the
 // earlier frames in time to check their signatures.
+//
+// Where the last frame often comes several milliseconds later than usual, a slot closes with the unluckiest
+// of all concentrators, long after this one's usual time. Fine looks would then buy nothing, and are left
+// out.
 class Pacer {
  public:
   static constexpr Duration coarse_step = 6500us;
@@ -19,6 +23,8 @@ class Pacer {
   // A slot was seen to be complete this long after its time. Tracks the median, and drops fast if that is far
   // off.
   void note_completion(Duration offset) {
+    const bool overdue = std::min(offset, wait_) > usual_ + unsteady_step + fine_step / 2;
+    overdue_share_ += ((overdue ? 1 : 0) - overdue_share_) / 128;
     constexpr Duration step = 100us;
     const Duration change = offset < usual_                   ? (offset - usual_) / 8
                             : offset < usual_ + fine_step / 2 ? -step
@@ -29,10 +35,11 @@ class Pacer {
   // `slot_time` is that of the first slot that isn't complete.
   [[nodiscard]] Instant next_look(Instant now, Instant slot_time) const {
     const Instant usual = slot_time + usual_;
-    if (now >= usual) return std::min(now + fine_step, slot_time + wait_);
+    const bool steady = overdue_share_ < overdue_share_max;
+    if (now >= usual) return std::min(now + (steady ? fine_step : unsteady_step), slot_time + wait_);
     const Instant last_coarse = usual - last_stretch;
     if (now + fine_step / 2 >= last_coarse)
-      return usual - (usual - now - fine_step / 2) / stretch_step * stretch_step;
+      return steady ? usual - (usual - now - fine_step / 2) / stretch_step * stretch_step : usual;
     return last_coarse - (last_coarse - now - fine_step / 2) / coarse_step * coarse_step;
   }
 
@@ -60,10 +67,13 @@ class Pacer {
   // last copy comes. So in this stretch before the usual end, frames go up at every look.
   static constexpr Duration last_stretch = 4500us;
   static constexpr Duration stretch_step = 1500us;
+  static constexpr Duration unsteady_step = 3ms;
+  static constexpr double overdue_share_max = 0.1;
   static constexpr Duration lull_gap_max = 15ms;
 
   Duration wait_;
   Duration usual_;
+  double overdue_share_ = 0;  // Of the last 2 s or so of slots.
   Instant flushed_at_, lull_at_;
 };
 

@@ -1,6 +1,8 @@
 #pragma once
 
-#include <cstddef>
+#include <algorithm>
+
+#include "base/bytes.hpp"
 
 namespace meridian::frames {
 
@@ -13,6 +15,11 @@ inline void prefetch_bytes(const void* start, std::size_t size) {
   if (size > 0) __builtin_prefetch(bytes + size - 1);
   // To GCC a function that only prefetches does nothing, so it would drop every call to it.
   asm volatile("");
+}
+
+// What the next few appends will write to.
+inline void prefetch_room(const Bytes& bytes) {
+  prefetch_bytes(bytes.data() + bytes.size(), std::min<std::size_t>(bytes.capacity() - bytes.size(), 320));
 }
 
 template <class Object>

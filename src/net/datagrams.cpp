@@ -2,6 +2,8 @@
 
 #include <sodium.h>
 
+#include <cstring>
+
 #include "base/codec.hpp"
 
 namespace meridian::net {
@@ -10,8 +12,9 @@ namespace {
 constexpr int batch_max = 64;
 constexpr std::size_t header_bytes = 16;
 constexpr std::uint64_t replay_window = 64;
-constexpr std::string_view from_dialer = "EXPERIMENTAL meridian datagrams from dialer";
-constexpr std::string_view from_listener = "EXPERIMENTAL meridian datagrams from listener";
+// The top bits of the counter's field. They are part of the nonce, so they can't be altered.
+constexpr std::uint64_t sealed_with_aes = std::uint64_t{1} << 63;
+constexpr std::uint64_t sender_has_aes = std::uint64_t{1} << 62;
 
 // The header's last 12 bytes hold the counter, so no nonce repeats under one key.
 const std::uint8_t* nonce_of(ByteView datagram) {
@@ -66,11 +69,18 @@ void DatagramSocket::read() {
   }
 }
 
-DatagramSeal::DatagramSeal(const Stream& stream, Side side)
-    : sending_key_(stream.export_key(side == Side::dialer ? from_dialer : from_listener)),
-      receiving_key_(stream.export_key(side == Side::dialer ? from_listener : from_dialer)),
+DatagramSeal::Keys::Keys(const Stream& stream, Side side, std::string_view use)
+    : sending(stream.export_key(fmt::format("EXPERIMENTAL meridian {} from dialer", use))),
+      receiving(stream.export_key(fmt::format("EXPERIMENTAL meridian {} from listener", use))) {
+  if (side == Side::listener) std::swap(sending, receiving);
+}
+
+DatagramSeal::DatagramSeal(const Stream& stream, Side side, bool offer_aes)
+    : chacha_keys_(stream, side, "datagrams"),
+      aes_keys_(stream, side, "AES datagrams"),
       session_(Reader(stream.export_key("EXPERIMENTAL meridian datagram session")).read<std::uint64_t>()) {
   MERIDIAN_CHECK(sodium_init() >= 0);
+  has_aes_ = offer_aes && crypto_aead_aes256gcm_is_available() != 0;
 }
 
 std::optional<std::uint64_t> DatagramSeal::session_of(ByteView datagram) {
@@ -79,28 +89,34 @@ std::optional<std::uint64_t> DatagramSeal::session_of(ByteView datagram) {
 }
 
 ByteView DatagramSeal::seal(ByteView message, Bytes& buffer) {
-  buffer.clear();
-  Writer{buffer}(session_, ++sent_);
+  const bool aes = has_aes_ && peer_has_aes_;
+  const std::array header{session_, ++sent_ | (has_aes_ ? sender_has_aes : 0) | (aes ? sealed_with_aes : 0)};
   buffer.resize(message.size() + overhead_bytes);
-  crypto_aead_chacha20poly1305_ietf_encrypt(&buffer[header_bytes], nullptr, message.data(), message.size(),
-                                            nullptr, 0, nullptr, nonce_of(buffer), sending_key_.data());
+  std::memcpy(buffer.data(), header.data(), header_bytes);
+  const auto encrypt = aes ? crypto_aead_aes256gcm_encrypt : crypto_aead_chacha20poly1305_ietf_encrypt;
+  encrypt(&buffer[header_bytes], nullptr, message.data(), message.size(), nullptr, 0, nullptr,
+          nonce_of(buffer), (aes ? aes_keys_ : chacha_keys_).sending.data());
   return buffer;
 }
 
 std::optional<ByteView> DatagramSeal::open(ByteView datagram, Bytes& buffer) {
   if (session_of(datagram) != session_) return std::nullopt;
-  const auto counter = Reader(datagram.subspan(sizeof session_)).read<std::uint64_t>();
+  const auto field = Reader(datagram.subspan(sizeof session_)).read<std::uint64_t>();
+  const std::uint64_t counter = field & ~(sealed_with_aes | sender_has_aes);
+  const bool aes = (field & sealed_with_aes) != 0;
+  if (aes && !has_aes_) return std::nullopt;
   if (counter <= newest_received_) {
     const std::uint64_t age = newest_received_ - counter;
     if (age >= replay_window || (received_bits_ >> age & 1) != 0) return std::nullopt;
   }
   buffer.resize(datagram.size());
   unsigned long long size = 0;
-  if (crypto_aead_chacha20poly1305_ietf_decrypt(buffer.data(), &size, nullptr, &datagram[header_bytes],
-                                                datagram.size() - header_bytes, nullptr, 0,
-                                                nonce_of(datagram), receiving_key_.data()) != 0) {
+  const auto decrypt = aes ? crypto_aead_aes256gcm_decrypt : crypto_aead_chacha20poly1305_ietf_decrypt;
+  if (decrypt(buffer.data(), &size, nullptr, &datagram[header_bytes], datagram.size() - header_bytes, nullptr,
+              0, nonce_of(datagram), (aes ? aes_keys_ : chacha_keys_).receiving.data()) != 0) {
     return std::nullopt;
   }
+  peer_has_aes_ = (field & sender_has_aes) != 0;
   if (counter > newest_received_) {
     const std::uint64_t step = counter - std::exchange(newest_received_, counter);
     received_bits_ = step >= replay_window ? 0 : received_bits_ << step;

@@ -33,7 +33,8 @@ class DatagramSocket {
 };
 
 // Lets the two ends of a TLS stream also exchange datagrams that nobody else can read, forge or replay.
-// A datagram is the session's id (8 bytes), a counter (8), and the message under ChaCha20-Poly1305.
+// A datagram is the session's id (8 bytes), a counter (8), and the message under ChaCha20-Poly1305. Once an
+// end has heard that the other has AES in hardware too, it uses AES-GCM, which takes a third of the time.
 class DatagramSeal {
  public:
   enum class Side { dialer, listener };
@@ -41,7 +42,7 @@ class DatagramSeal {
   static constexpr std::size_t overhead_bytes = 32;
   static constexpr std::size_t message_bytes_max = 1400;  // Never fragmented on Ethernet.
 
-  DatagramSeal(const Stream& stream, Side side);
+  DatagramSeal(const Stream& stream, Side side, bool offer_aes = true);
 
   [[nodiscard]] std::uint64_t session() const { return session_; }
   static std::optional<std::uint64_t> session_of(ByteView datagram);
@@ -51,7 +52,14 @@ class DatagramSeal {
   std::optional<ByteView> open(ByteView datagram, Bytes& buffer);
 
  private:
-  Digest sending_key_, receiving_key_;
+  struct Keys {
+    Keys(const Stream& stream, Side side, std::string_view use);
+    Digest sending, receiving;
+  };
+
+  Keys chacha_keys_, aes_keys_;
+  bool has_aes_ = false;
+  bool peer_has_aes_ = false;
   std::uint64_t session_;
   std::uint64_t sent_ = 0;
   std::uint64_t newest_received_ = 0;

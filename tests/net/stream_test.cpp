@@ -130,6 +130,33 @@ TEST_F(Streams, SealedDatagramsOpenOnceInAnyOrderAndNeverWhenAltered) {
   EXPECT_FALSE(receiver.open(second, plain));
 }
 
+TEST_F(Streams, DatagramsTurnToAesOnlyIfBothEndsOfferIt) {
+  connect();
+  constexpr std::size_t flags_at = 15;
+  for (const bool dialer_offers : {false, true}) {
+    for (const bool listener_offers : {false, true}) {
+      std::array ends{DatagramSeal(*client, DatagramSeal::Side::dialer, dialer_offers),
+                      DatagramSeal(*server, DatagramSeal::Side::listener, listener_offers)};
+      bool both_offer = true;
+      Bytes sealed, plain;
+      for (std::uint8_t turn = 0; turn < 4; ++turn) {
+        ends[turn % 2].seal(Bytes{turn}, sealed);
+        DatagramSeal& receiver = ends[1 - turn % 2];
+        both_offer &= (sealed[flags_at] & 0x40) != 0;
+        EXPECT_EQ(sealed[flags_at] >= 0x80, turn > 0 && both_offer);
+        for (const int flag : {0x40, 0x80}) {
+          Bytes altered = sealed;
+          altered[flags_at] ^= flag;
+          EXPECT_FALSE(receiver.open(altered, plain));
+        }
+        EXPECT_EQ(receiver.open(sealed, plain).value()[0], turn);
+        EXPECT_FALSE(receiver.open(sealed, plain));
+      }
+      EXPECT_TRUE(!both_offer || (dialer_offers && listener_offers));
+    }
+  }
+}
+
 TEST_F(Streams, HttpExchangeOutlivesAClientThatLeaves) {
   const std::uint16_t port = Socket::listen_tcp({"127.0.0.1", 0}).local_port();
   std::shared_ptr<HttpExchange> held;
