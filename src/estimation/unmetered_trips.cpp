@@ -1,6 +1,7 @@
 #include "estimation/unmetered_trips.hpp"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "estimation/gather.hpp"
@@ -18,30 +19,45 @@ constexpr double lasting_share = 0.5;
 }  // namespace
 
 UnmeteredTrips::UnmeteredTrips(const Layout& layout) : layout_(&layout) {
+  std::set<BusIndex> buses;
   for (BranchIndex branch = 0; branch < std::ssize(layout.branches); ++branch) {
-    if (layout.currents_on[branch].empty()) memories_.push_back({branch});
+    if (!layout.currents_on[branch].empty()) continue;
+    memories_.push_back({branch});
+    buses.insert({layout.branches[branch].from, layout.branches[branch].to});
   }
+  buses_.assign(buses.begin(), buses.end());
+}
+
+// Into all of its branches. NaN if one of them is in doubt, or leads to a bus with no value.
+Complex UnmeteredTrips::power_from(BusIndex bus, const solver::Solution& solution,
+                                   const Selection& selection) const {
+  Complex current;
+  for (const grid::BranchEnd& end : layout_->topology.ends_at(bus)) {
+    if (selection.branch(end.branch) == BranchState::open) continue;
+    if (!selection.closed(end.branch)) return no_value;
+    const EndModel& at = layout_->end_model(end.branch, end.end);
+    current += at.own * solution.voltages_pu[bus] + at.mutual * solution.voltages_pu[end.far_bus];
+  }
+  return solution.voltages_pu[bus] * std::conj(current);
 }
 
 std::optional<UnmeteredTrips::Powers> UnmeteredTrips::powers_at(BranchIndex branch,
                                                                 const solver::Solution& solution,
-                                                                const Selection& selection) const {
+                                                                const Selection& selection,
+                                                                std::span<const Complex> by_bus) const {
   const BranchModel& model = layout_->branches[branch];
   const double variance = solution.variances[model.from] + solution.variances[model.to];
   if (!selection.closed(branch) || variance > square(anchored_sigma_max_pu)) return std::nullopt;
   Powers powers{.variance = model.series_squared * variance};
+  const std::array ends{model.from, model.to};
   for (const int side : {0, 1}) {
-    const BusIndex bus = side == 0 ? model.from : model.to;
-    const Complex voltage = solution.voltages_pu[bus];
-    for (const grid::BranchEnd& end : layout_->topology.ends_at(bus)) {
-      if (selection.branch(end.branch) == BranchState::open) continue;
-      if (!selection.closed(end.branch) || solution.variances[end.far_bus] == solver::absent)
-        return std::nullopt;
-      const EndModel& at = layout_->end_model(end.branch, end.end);
-      const Complex power =
-          voltage * std::conj(at.own * voltage + at.mutual * solution.voltages_pu[end.far_bus]);
-      (end.branch == branch ? powers.into_branch : powers.into_others).at(side) += power;
-    }
+    const Complex total = by_bus[ends.at(side)];
+    if (std::isnan(total.real())) return std::nullopt;
+    const Complex voltage = solution.voltages_pu[ends.at(side)];
+    const EndModel& at = layout_->end_model(branch, static_cast<grid::End>(side));
+    powers.into_branch.at(side) =
+        voltage * std::conj(at.own * voltage + at.mutual * solution.voltages_pu[ends.at(1 - side)]);
+    powers.into_others.at(side) = total - powers.into_branch.at(side);
   }
   return powers;
 }
@@ -74,9 +90,14 @@ void UnmeteredTrips::update(Memory& memory, Instant time, Powers now) {
 
 void UnmeteredTrips::follow(Instant time, const solver::Solution& solution, const Selection& selection,
                             Team& team) {
+  std::vector<Complex> by_bus(layout_->bus_count);
+  team.run_ranges(static_cast<int>(buses_.size()), 512, [&](int begin, int end) {
+    for (const BusIndex bus : std::span(buses_).subspan(begin, end - begin))
+      by_bus[bus] = power_from(bus, solution, selection);
+  });
   gather(team, static_cast<int>(memories_.size()), 256, suspects_, [&](int index, auto& found) {
     Memory& memory = memories_[index];
-    const std::optional<Powers> now = powers_at(memory.branch, solution, selection);
+    const std::optional<Powers> now = powers_at(memory.branch, solution, selection, by_bus);
     if (!now) return;
     update(memory, time, *now);
     if (memory.tripped) found.emplace_back(memory.branch, memory.since);

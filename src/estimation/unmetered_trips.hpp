@@ -36,10 +36,14 @@ class UnmeteredTrips {
   };
 
   [[nodiscard]] std::optional<Powers> powers_at(BranchIndex branch, const solver::Solution& solution,
-                                                const Selection& selection) const;
+                                                const Selection& selection,
+                                                std::span<const Complex> by_bus) const;
+  [[nodiscard]] Complex power_from(BusIndex bus, const solver::Solution& solution,
+                                   const Selection& selection) const;
   static void update(Memory& memory, Instant time, Powers now);
 
   const Layout* layout_;
+  std::vector<BusIndex> buses_;  // At the ends of such branches.
   Stream<Memory> memories_;
   std::vector<std::pair<BranchIndex, Instant>> suspects_;
 };
