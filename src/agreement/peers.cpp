@@ -9,17 +9,11 @@ constexpr Duration round_trip_max = 80ms;
 constexpr Duration silence_longest = 3 * silence_max;
 constexpr Duration outage_least = 200ms;  // A longer gap says nothing about how evenly heartbeats come.
 
-// A slot's backup is the replica whose own turn was two slots before, and comes again three after. Standing
-// in for the slot just before its own would make that one late too, and so on down the line.
-constexpr int backup_stride = 3;
-
 template <class T>
 T nth_highest(BySeat<T> values, int n) {
   std::ranges::sort(values, std::greater{});
   return values[n - 1];
 }
-
-constexpr Seat in_line(Seat first, int step) { return (first + step * backup_stride) % replica_count; }
 
 // Each of the `able` replicas keeps its own turn. The others' turns go to the first in line that doesn't have
 // its share yet: one that took three turns in five would never work off a backlog.

@@ -6,6 +6,10 @@
 
 namespace meridian::agreement {
 
+// The line of those who stand in for `first`. Its backup is the replica whose own turn was two slots before,
+// and comes again three after. Standing in for the slot just before its own would make that one late too.
+constexpr Seat in_line(Seat first, int step) { return (first + 3 * step) % replica_count; }
+
 // One replica's view of the five, from their heartbeats. It only steers speed: replicas whose views differ
 // still agree.
 class Peers {

@@ -205,8 +205,9 @@ void Voter::on_propose(Seat from, const Propose& propose) {
     instance->tally.count(peers_.self(), propose.round, propose.digest);
     instance->rival_seen_at = watch_.steady();
     if (unfinished_.insert(key).second) {
-      const int places_after = (peers_.self() - from + replica_count) % replica_count;
-      instance->due_at = watch_.steady() + finish_delay + 2 * places_after * patience();
+      // The backup goes first: having accepted a value, it won't stand in with one of its own.
+      instance->due_at = watch_.steady() + finish_delay;
+      for (int step = 1; in_line(from, step) != peers_.self(); ++step) instance->due_at += 2 * patience();
     }
   }
   instance->tally.count(from, propose.round, propose.digest);

@@ -1,7 +1,5 @@
 #include "estimator/first_versions.hpp"
 
-#include "wire/subscription.hpp"
-
 namespace meridian::estimator {
 namespace {
 
@@ -73,13 +71,6 @@ bool FirstVersions::suspects_proposer(Slot slot, int place) const {
   const Duration left = member_.peers().until_proposer_is_suspect(slot);
   if (left > 0us) member_.wake_by(member_.now() + left);
   return left <= 0us;
-}
-
-// Solving a backlog in order would make every slot of it just too late.
-bool FirstVersions::has_waited_too_long(Slot slot, const OpenSlot& open) const {
-  const Instant decided = member_.now() + typical_solve_ + member_.peers().round_trip();
-  return member_.now() > *open.closed_at &&
-         decided > settings_.rate.time_of(slot) + settings_.deadline - wire::delivery_allowance;
 }
 
 bool FirstVersions::afford_standing_in() {
@@ -170,8 +161,7 @@ void FirstVersions::work_on(Slot slot, OpenSlot& open, int place) {
     intake_.try_to_close(slot, open);
   }
   if (as_proposer && !open.closed_at && intake_.attendance(open) > open.solved_ahead) solve_ahead(slot, open);
-  if (!open.closed_at || lane_.busy() || has_waited_too_long(slot, open)) return;
-  if (place > 0 && open.proofs.pending > 0) return;
+  if (!open.closed_at || lane_.busy()) return;
   // Promises void the proposer's round, so they are gathered beside the solve only if it seems to be gone.
   if (as_proposer) member_.voter().prepare({slot, 1});
   solve_began_at_ = member_.watch().steady();

@@ -30,7 +30,6 @@ class FirstVersions {
   bool joins_as_third(Slot slot);
   [[nodiscard]] bool is_overdue(Slot slot, const OpenSlot& open) const;
   [[nodiscard]] bool suspects_proposer(Slot slot, int place) const;
-  [[nodiscard]] bool has_waited_too_long(Slot slot, const OpenSlot& open) const;
   void work_on(Slot slot, OpenSlot& open, int place);
   void solve_ahead(Slot slot, OpenSlot& open);
   void on_solved(Instant now, agreement::Key key, const agreement::Value& value);

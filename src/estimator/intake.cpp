@@ -311,7 +311,9 @@ void Intake::try_to_close(Slot slot, OpenSlot& open) {
   const Instant last_chance = std::max(overtime_end, time + settings.deadline - lead);
   if (open.proofs.pending > 0) {
     live_proofs_.dispatch(true);
-    if (now < last_chance) return member_.wake_by(last_chance);
+    // A slot that was read late has only just had its signatures sent for checking.
+    const Instant checked_by = std::max(last_chance, open.read_at + overtime_max);
+    if (now < checked_by) return member_.wake_by(checked_by);
   } else if (now < latest) {
     // A concentrator takes a forgery for the station's frame, but the genuine one follows.
     if (open.readings->stations_refused() > 0) return member_.wake_by(latest);

@@ -65,7 +65,7 @@ PublicationPtr Sequencer::publish(const agreement::Decision& decision, wire::Mar
 Instant Sequencer::skip_time(bool majority_reachable) const {
   const bool outage = !majority_reachable && skips_in_a_row_ >= site_->settings.rate.slots_in(outage_least);
   Instant time = site_->settings.rate.time_of(next_slot_) + site_->settings.deadline -
-                 (outage ? outage_allowance : wire::delivery_allowance);
+                 (outage ? outage_allowance : delivery_allowance);
   if (const auto successor = waiting_.lower_bound({next_slot_ + 1, 0}); successor != waiting_.end()) {
     time = std::min(time, successor->second.since + hold_max);
   }

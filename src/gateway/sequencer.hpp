@@ -18,8 +18,8 @@ class Sequencer {
   };
 
   static constexpr Duration history = 2s;
-  // In an outage a skip leaves this long before the deadline, so that even a distant client hears the reason
-  // before it gives up itself.
+  static constexpr Duration delivery_allowance = 25ms;  // A skip leaves this long before the deadline.
+  // And this long in an outage, so that even a distant client hears the reason before it gives up itself.
   static constexpr Duration outage_allowance = 45ms;
   // How long a decided slot waits for an undecided one before it. Long enough for replicas to make up for
   // two deaths at once, and short enough that it is never held until its own deadline.

@@ -24,9 +24,6 @@ struct Filter {
 // The wait for frames, three crossings, and room for the solve and for a backup's proposal.
 constexpr Duration expected_age(Duration wait, Duration hop) { return wait + 3 * hop + 24ms; }
 
-// A gateway skips a timestamp this long before the deadline.
-constexpr Duration delivery_allowance = 25ms;
-
 // From the gateway, once it is ready to serve; a subscriber says nothing before.
 struct Welcome {
   static constexpr std::uint8_t kind = 0x80;

@@ -49,6 +49,13 @@ class Estimators : public ::testing::Test {
     return authors;
   }
 
+  // Runs until `offset` from a slot that is a little way off, and returns that.
+  Slot run_to_a_turn(Duration offset) {
+    const Slot turn = cluster_->present() + 10;
+    run_for(cluster_->site->settings.rate.time_of(turn) + offset - cluster_->world.now());
+    return turn;
+  }
+
   Duration worst_age(Slot from, Slot until) {
     Duration worst{};
     for (Slot slot = from; slot < until; ++slot)
@@ -160,11 +167,34 @@ INSTANTIATE_TEST_SUITE_P(Faults, TroubledEstimator,
 TEST_F(Estimators, TheBackupOfAProposerThatHasFallenSilentLosesNoTime) {
   start({.solve_time = 10ms});
   run_for(1s);
-  const Slot turn = cluster_->present() + 5;
-  cluster_->world.run_for(cluster_->site->settings.rate.time_of(turn) - 30ms - cluster_->world.now());
+  const Slot turn = run_to_a_turn(-30ms);
   estimator(turn % 5).freeze();
   run_for(500ms);
   EXPECT_LT(worst_age(turn, turn + 10), worst_age(from_, turn) + 3ms);
+}
+
+TEST_F(Estimators, AProposalThatReachedOnlyTheBackupIsFinishedPromptly) {
+  start({.between_zones = 8ms});
+  const Slot turn = run_to_a_turn(0ms);
+  SimulatedHost& proposer = estimator(turn % 5);
+  cluster_->world.on_send = [&](const SimulatedHost& from, node::Peer, ByteView message) {
+    if (&from != &proposer || kind_of(message) != agreement::Propose::kind) return;
+    for (const SimulatedHost* other : cluster_->nodes()) {
+      if (other != &estimator((turn + 3) % 5)) cluster_->world.cut(proposer, *other);
+    }
+  };
+  run_for(500ms);
+  EXPECT_LT(worst_age(turn, turn + 10), 120ms);
+}
+
+TEST_F(Estimators, ASlotThatIsReadLateStillWaitsForItsSignatures) {
+  start();
+  const Slot turn = run_to_a_turn(-80ms);
+  for (const int place : {0, 1, 2}) estimator((turn + place) % 5).freeze();
+  run_for(255ms);
+  for (const int place : {1, 2}) estimator((turn + place) % 5).thaw();
+  run_for(500ms);
+  EXPECT_EQ(version(turn, 1).absent, std::set<StationId>{});
 }
 
 TEST_F(Estimators, OneShortOfFramesPublishesNothingThin) {
@@ -352,6 +382,7 @@ TEST_F(Estimators, AStallAmongTheLastThreeCostsItsLengthAndNoSkip) {
   estimator(2).cut_power();
   run_for(1500ms);
   const Slot from = cluster_->present();
+  const double read = total("meridian_estimator_slots_read_total");
   for (int stall = 0; stall < 18; ++stall) {
     const Slot slot = cluster_->present();
     SimulatedHost& stalled = estimator(std::array{1, 3, 4}[stall % 3]);
@@ -362,6 +393,7 @@ TEST_F(Estimators, AStallAmongTheLastThreeCostsItsLengthAndNoSkip) {
     EXPECT_LT(worst_age(slot + 25, slot + 45), worst_age(from - 60, from) + 20ms) << stall;
   }
   cluster_->expect_no_skips(0, from);
+  EXPECT_NEAR(total("meridian_estimator_slots_read_total") - read, cluster_->present() - from, 2);
 }
 
 TEST_F(Estimators, AFloodingConcentratorIsIgnoredAndThenRefused) {
