@@ -32,6 +32,8 @@ takes a block from stored bytes to output, and jobs finish in order. With both c
   They are now searched as they are stored.
 - **Giving way too much.** At 15 steps of niceness, an export on a machine with no idle time got less than one core, and ran at 17 million
   values a second. It is now 10 steps.
+- **Listing an hour in growing parts**, so that stores list while the reader works, gained nothing that a noisy machine could show: 363 and
+  444 ms against 326 and 310. It was dropped. The reader's time is spread thinly: 29% hashing the chain, 13% sums, and under 10% for each other step.
 - **Timing on a crowded machine.** Three runs of nearly the same code gave 291, 384 and 335 ms for one plot. The benchmark now prints the
   reader's processor time too.
 

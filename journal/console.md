@@ -25,12 +25,35 @@ the two apart. It can, if single channels are counted apart from whole stations.
 Hence the rule: four neighbours, or 3% of all stations. The margin between two neighbours and four is thin, which is why the
 word is "likely".
 
+Setting off the demo's four scenarios together gave nine incidents. When a bent concentrator's copy was the only one in time, its
+stations were contradicted and became "sensor" incidents; they now join the concentrator's. And a station that lost one frame
+in five seconds kept the start's incident open, so for links only unbroken evidence counts.
+
 ## Few pictures, with flows from the gateway
 
 A picture of 11,000 buses has 143 kB of bus columns, and nearly as much again of flows. Computing flows in the page
 would nearly halve the traffic, but put the branch model in a second language. So the gateway computes them, once for
 all consoles, and a console takes two pictures a second. It then sees one timestamp in 30 and can't count skips, which
 is why `/timeliness` exists.
+
+## What 150 consoles cost subscribers
+
+With consoles the p99.9 of state age was 80 ms, against 52 without. Sorting ages by slot modulo 30 showed one cause even on a noisy
+machine: a median of 35.5 ms at the timestamp that consoles take, and 38 to 40 at those after it. All take the same two timestamps
+a second, so 45 MB were copied for each stream, sent and read in one burst.
+
+| Option | |
+|---|---|
+| Give each console its own timestamps | Even, but 60 renderings a second in place of two, and `every` would mean something else. Not built. |
+| A rate limit on the port, from libevent | It knows nothing of when estimates come, and would slow exports. Not built. |
+| **One shared copy, sent to a few streams 2 ms after each first record** | Chosen. The pattern by slot is gone. A picture is up to 250 ms older. |
+
+Two more costs were found by reading. While any console showed health, its gateway shook hands with all 54 nodes every 3 s; the links
+are now kept. And the stand-in consoles, 300 Python threads on the same machine, copied every picture; now one in eleven does.
+
+After the first change alone, a run still gave 95 ms against 69. A run that tried each kind of traffic apart showed nothing, because the
+machine was so busy that no traffic at all gave 58 ms. The nodes' threads became real-time before the next run, which gave
+37 ms against 39, so we can't say what share of the gain is whose.
 
 ## Bounding strangers under libevent
 

@@ -30,6 +30,7 @@ DISCARDED = bytearray(1 << 20)  # Never written to.
 class Console:
     def __init__(self, host: str, port: int, rate: int, attentive: bool, end_s: float) -> None:
         self.ages_ms: list[float] = []
+        self.pictures_due = attentive * int(PICTURES_PER_SECOND * (end_s - time.time()))
         self.bytes = 0
         self.failures = 0
         self._address = host, port
@@ -108,6 +109,8 @@ def main() -> None:
     percentiles = statistics.quantiles(ages_ms, n=100)
     report = {
         "pictures_read": len(ages_ms),
+        # If far more were due, this program was starved, and the load was too light.
+        "pictures_due": sum(console.pictures_due for console in consoles),
         "picture_age_median_ms": round(percentiles[49], 1),
         "picture_age_p99_ms": round(percentiles[98], 1),
         "megabytes_per_second": round(sum(console.bytes for console in consoles) / options.seconds / 1e6, 1),

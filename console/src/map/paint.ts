@@ -79,6 +79,7 @@ export class Painter {
         for (const bus of alike) this.paintBus(status, view.x[bus], view.y[bus], radius);
       }
     });
+    this.ringTrippedLines(scene, view);
     this.pen.strokeStyle = ringColour;
     this.pen.lineWidth = scene.marked.length > 20 ? 1 : 2;
     for (const bus of scene.marked) this.pen.stroke(this.disc(view.x[bus], view.y[bus], 2 * radius + 4));
@@ -136,13 +137,20 @@ export class Painter {
       pen.lineWidth = (tripped ? 3.5 : 0.8) * zoomWidth;
       pen.setLineDash(tripped ? [7, 4] : [3, 3]);
       trace(branch);
-      if (!tripped) continue;
-      // A short line would be lost among its buses.
-      const [x, y] = [view.x, view.y].map((at) => (at[branches.from[branch]] + at[branches.to[branch]]) / 2);
-      pen.setLineDash([]);
-      pen.stroke(this.disc(x, y, 10));
     }
     pen.setLineDash([]);
+  }
+
+  /** A short line would be lost under its buses. */
+  private ringTrippedLines({ picture: { grid, estimate } }: Scene, view: Projection) {
+    const { from, to, in_service } = grid.branches;
+    this.pen.strokeStyle = openColour;
+    this.pen.lineWidth = 3.5;
+    estimate.flows.status.forEach((byte, branch) => {
+      if (!isOut(byte) || !in_service[branch]) return;
+      const [x, y] = [view.x, view.y].map((at) => (at[from[branch]] + at[to[branch]]) / 2);
+      this.pen.stroke(this.disc(x, y, 10));
+    });
   }
 
   private paintBus(status: Status, x: number, y: number, radius: number) {
