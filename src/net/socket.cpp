@@ -20,6 +20,16 @@ Socket open_socket(int type) {
   return Socket(descriptor);
 }
 
+// Our traffic is bursts that must leave at once. BBR, some systems' default, spreads each over the rate that
+// it last measured, and every ten seconds holds a link to four packets. Any user may choose Reno; CUBIC then
+// replaces it where it is allowed. Accepted sockets inherit the choice.
+Socket open_tcp_socket() {
+  Socket socket = open_socket(SOCK_STREAM);
+  for (const std::string_view control : {"reno", "cubic"})
+    setsockopt(socket.descriptor(), IPPROTO_TCP, TCP_CONGESTION, control.data(), control.size());
+  return socket;
+}
+
 const sockaddr* generic(const Endpoint& endpoint) { return reinterpret_cast<const sockaddr*>(&endpoint); }
 
 }  // namespace
@@ -54,7 +64,7 @@ Socket::~Socket() {
 
 Socket Socket::listen_tcp(const Address& address) {
   const Endpoint endpoint = resolve(address);
-  Socket socket = open_socket(SOCK_STREAM);
+  Socket socket = open_tcp_socket();
   socket.set_option(SOL_SOCKET, SO_REUSEADDR, 1);
   if (bind(socket.descriptor(), generic(endpoint), sizeof endpoint) != 0 ||
       listen(socket.descriptor(), SOMAXCONN) != 0) {
@@ -64,7 +74,7 @@ Socket Socket::listen_tcp(const Address& address) {
 }
 
 Socket Socket::start_connecting(const Endpoint& endpoint) {
-  Socket socket = open_socket(SOCK_STREAM);
+  Socket socket = open_tcp_socket();
   if (connect(socket.descriptor(), generic(endpoint), sizeof endpoint) != 0 && errno != EINPROGRESS) {
     throw Error("{}", describe_errno(errno));
   }
@@ -96,11 +106,11 @@ Endpoint Socket::remote() const {
 }
 
 void Socket::favour_promptness() const {
-  constexpr int tcp_rto_min_us =
-      45;  // From Linux 6.15, which this C library doesn't know. Earlier ones refuse it.
+  // From Linux 6.15, which this C library doesn't know. Earlier ones refuse it.
+  constexpr int tcp_rto_min_us = 45;
   set_option(IPPROTO_TCP, TCP_NOTSENT_LOWAT, 192 << 10);
-  set_option(IPPROTO_TCP, tcp_rto_min_us,
-             50'000);  // Just over a delayed acknowledgement; the default is 200 ms.
+  // Just over a delayed acknowledgement; the default is 200 ms.
+  set_option(IPPROTO_TCP, tcp_rto_min_us, 50'000);
 }
 
 void Socket::join_group(const Endpoint& group, const Endpoint& sender) const {

@@ -1,3 +1,5 @@
+#include <netinet/tcp.h>
+
 #include <random>
 
 #include "net/credentials.hpp"
@@ -45,6 +47,23 @@ class Streams : public ::testing::Test {
   std::vector<Bytes> received;
   std::string server_closed, client_closed;
 };
+
+TEST_F(Streams, NeitherEndPacesItsBursts) {
+  const auto control_of = [](const Socket& socket) {
+    std::array<char, 16> name{};
+    socklen_t size = name.size();
+    getsockopt(socket.descriptor(), IPPROTO_TCP, TCP_CONGESTION, name.data(), &size);
+    return std::string(name.data());
+  };
+  std::vector<std::string> controls;
+  const auto note = [&](const ConnectionPtr& connection, const auto&...) {
+    controls.push_back(control_of(connection->socket));
+  };
+  listener.emplace(loop, Address{"127.0.0.1", 0}, nullptr, note);
+  net::dial(loop, Address{"127.0.0.1", listener->port()}, nullptr, note);
+  run_until([&] { return controls.size() == 2; });
+  for (const std::string& control : controls) EXPECT_TRUE(control == "cubic" || control == "reno") << control;
+}
 
 TEST_F(Streams, CarryMessagesOfEverySizeInOrderAndNameBothEnds) {
   connect();
