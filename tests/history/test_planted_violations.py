@@ -149,13 +149,24 @@ def test_a_correction_that_loses_a_frame(missing, lost):
     assert judge.verdict.broken.total() == lost
 
 
-@pytest.mark.parametrize("version, told, gaps", [(2, [], 0), (3, [], 0), (0, [105.4], 0), (0, [101], 1)])
+@pytest.mark.parametrize(
+    "version, told, gaps", [(2, [], 0), (3, [], 0), (0, [105.4], 0), (0, [101], 1), (0, [111.2], 1)]
+)
 def test_a_correction_that_one_subscriber_lacks(version, told, gaps):
-    verdict, one = Verdict(), Subscriber("one", estimates(), told_of_misses=[105.2])
-    other = Subscriber("other", estimates(), told_of_misses=told)
+    verdict, one = Verdict(), Subscriber("one", estimates(), told_of_misses=[(105.2, 1)])
+    other = Subscriber("other", estimates(), told_of_misses=[(time, 1) for time in told])
     correction = replace(one.records[300], mark=feed.CORRECTION, version=2)
     one.records.append(correction)
     other.records += [replace(correction, version=version)] if version else []
+    phases.corrections(verdict, [one, other], [phases.Phase("calm", 100, 110, ["no skips"])], RATE)
+    assert verdict.broken.total() == gaps
+
+
+@pytest.mark.parametrize("told, gaps", [([(105.4, 1)], 2), ([(105.4, 1), (110, 2)], 0), ([(101, 3)], 3)])
+def test_notices_that_count_too_few_corrections(told, gaps):
+    verdict, one = Verdict(), Subscriber("one", estimates())
+    one.records += [replace(record, mark=feed.CORRECTION, version=2) for record in one.records[300:303]]
+    other = Subscriber("other", estimates(), told_of_misses=told)
     phases.corrections(verdict, [one, other], [phases.Phase("calm", 100, 110, ["no skips"])], RATE)
     assert verdict.broken.total() == gaps
 

@@ -130,7 +130,7 @@ def full_disk(drill: Drill) -> None:
     with drill.phase("every store's disk full", "no skips", "no dark buses", "no acks"):
         drill.hold()
     drill.let_phase_end()
-    with drill.phase("room again", "no skips", "no dark buses"):
+    with drill.phase("room again", *UNHARMED, "no dark buses"):
         drill.limit_files(resource.RLIM_INFINITY, *stores)
         drill.hold()
         drill.wait_until_whole()

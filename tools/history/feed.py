@@ -107,7 +107,7 @@ class Subscriber:
     stalls: bool = False
     bus_lists: list[list[int]] = field(default_factory=list)
     reasons: list[str] = field(default_factory=list)  # By code.
-    told_of_misses: list[float] = field(default_factory=list)
+    told_of_misses: list[tuple[float, int]] = field(default_factory=list)  # When, and of how many.
 
 
 def _string(message: bytes, at: int) -> tuple[str, int]:
@@ -159,7 +159,7 @@ def read_feed(file: Path, rate: int) -> Subscriber:
                 buses = np.frombuffer(message, "<i4", offset=5).tolist()
                 subscriber.bus_lists += [buses] if buses not in subscriber.bus_lists else []
             elif message[0] == MISSED:
-                subscriber.told_of_misses.append(received)
+                subscriber.told_of_misses.append((received, int.from_bytes(message[1:9], "little")))
             elif message[0] in (DELIVERY, SKIP):
                 for record in decode(message):
                     record.received, record.content = received, f"binary:{content.hex()}"
@@ -194,7 +194,7 @@ def read_watch(file: Path, rate: int) -> Subscriber:
             if not line.endswith(b"\n"):
                 break
             if (fields := json.loads(text))["type"] == "missed_corrections":
-                subscriber.told_of_misses.append(float(received))
+                subscriber.told_of_misses.append((float(received), fields["count"]))
             else:
                 subscriber.records.append(from_json(fields, rate, float(received)))
     return subscriber

@@ -17,6 +17,7 @@ from .verdict import TIMING, Verdict
 DEADLINE_S = 0.25
 RESUME_S = 10
 NOTICE_S = 2  # For a gateway to notice that estimators are gone, and for receipts already on their way.
+HELD_S = 4  # A gateway holds a correction this long, and only then knows who has missed it.
 UNSTORED_S = 2  # Estimates released this shortly before a total power cut may be missing from history.
 NO_MAJORITY = "no majority of estimators reachable"
 EXPECTATIONS = {
@@ -102,14 +103,33 @@ def corrections(verdict: Verdict, everyone: list[Subscriber], phases: list[Phase
         released.setdefault((record.slot, record.version), record.received)
     for subscriber in (subscriber for subscriber in everyone if not subscriber.stalls):
         newest = {record.slot: record.version for record in subscriber.records}
-        for (slot, version), time in released.items():
-            if newest.get(slot) and any(p.start + NOTICE_S <= time < p.end - NOTICE_S for p in well):
-                told = any(-DEADLINE_S < notice - time < NOTICE_S for notice in subscriber.told_of_misses)
-                verdict.require(
-                    TIMING + "a correction reaches everyone who is not told of missing it",
-                    told or newest[slot] >= version,
-                    f"{subscriber.name}: {iso(slot / rate)} v{version}",
-                )
+        owed = {
+            (slot, version): time
+            for (slot, version), time in released.items()
+            if newest.get(slot) and any(p.start + NOTICE_S <= time < p.end - NOTICE_S for p in well)
+        }
+        # A newer version stands for the older ones, so each slot takes one of a notice's count.
+        lacked = {slot: time for (slot, version), time in owed.items() if newest[slot] < version}
+        untold = _untold(lacked, subscriber.told_of_misses)
+        for slot, version in owed:
+            verdict.require(
+                TIMING + "a correction reaches everyone who is not told of missing it",
+                newest[slot] >= version or slot not in untold,
+                f"{subscriber.name}: {iso(slot / rate)} v{version}",
+            )
+
+
+def _untold(lacked: dict[int, float], notices: list[tuple[float, int]]) -> set[int]:
+    """The slots, given with their corrections' times of release, that no notice's count covers."""
+    left, untold = [count for _, count in notices], set()
+    for slot, released in sorted(lacked.items(), key=lambda item: item[1]):
+        for index, (told, _) in enumerate(notices):
+            if left[index] and -DEADLINE_S < told - released < HELD_S + NOTICE_S:
+                left[index] -= 1
+                break
+        else:
+            untold.add(slot)
+    return untold
 
 
 def _darkest(records: Iterable[Record]) -> int:
