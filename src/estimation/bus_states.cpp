@@ -158,7 +158,7 @@ void BusStates::mark_adrift(const Evidence& evidence, const Selection& selection
   std::vector<Ends> links;
   gather(team, layout_.rows->branch_count(), 1024, links, [&](BranchIndex branch, std::vector<Ends>& found) {
     const auto [from, to] = layout_.rows->ends_of(branch);
-    if (selection.closed(branch) &&
+    if (selection.closed(branch) && beside_liars_[from] == 0 && beside_liars_[to] == 0 &&
         (std::ranges::any_of(layout_.currents_on[branch], ties) ||
          ties(layout_.rows->zero_injection_row(from)) || ties(layout_.rows->zero_injection_row(to))))
       found.emplace_back(from, to);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "estimation/branch_states.hpp"
 #include "estimation/limits.hpp"
@@ -129,11 +130,19 @@ Flags Watch::explained_buses(std::span<const Complex> values_pu, const Selection
     return Flags(layout_->bus_count, 1);
   for (const auto& [bus, time] : signed_steps_) arrive(bus, corroboration_hops);
   spread(true);
+  const std::vector<int> signed_reach = reach;
   for (const auto& [branch, time] : switchings_) {
     arrive(layout_->branches[branch].from, switching_hops);
     arrive(layout_->branches[branch].to, switching_hops);
   }
   spread(false);
+  // A switching that leaves most of the jumps to be explained may be part of the lie.
+  const auto jumps_beyond = [&](const std::vector<int>& reached) {
+    return std::ranges::count_if(std::views::iota(0, layout_->bus_count), [&](BusIndex bus) {
+      return motions_[bus] == Motion::jumped && reached[bus] < 0;
+    });
+  };
+  if (2 * jumps_beyond(reach) > jumps_beyond(signed_reach)) reach = signed_reach;
   Flags explained(layout_->bus_count);
   std::ranges::transform(reach, explained.begin(), [](int hops_left) { return hops_left >= 0; });
   return explained;
