@@ -40,16 +40,19 @@ bool may_be_cut_off(const Layout& layout, const Selection& selection, std::span<
 
 bool is_idle_spur(const Layout& layout, const solver::Problem& problem, std::span<const Complex> voltages_pu,
                   BusIndex bus) {
-  if (!layout.channels_touching[bus].empty() || layout.neighbours_of[bus].size() != 1) return false;
-  const BusIndex neighbour = layout.neighbours_of[bus].front();
-  const RowIndex balance = layout.rows->zero_injection_row(neighbour);
-  if (balance < 0) return false;
+  const auto is_present = [&](RowIndex row) { return problem.variances[row] != solver::absent; };
+  if (std::ranges::any_of(layout.channels_touching[bus], is_present)) return false;
+  BusIndex neighbour = -1;
   Complex current;
   for (const grid::BranchEnd& end : layout.topology.ends_at(bus)) {
+    if (problem.branch_open[end.branch] != 0) continue;
+    if (neighbour >= 0 && neighbour != end.far_bus) return false;
+    neighbour = end.far_bus;
     const EndModel& model = layout.end_model(end.branch, end.end);
-    if (problem.branch_open[end.branch] == 0)
-      current += model.own * voltages_pu[bus] + model.mutual * voltages_pu[neighbour];
+    current += model.own * voltages_pu[bus] + model.mutual * voltages_pu[neighbour];
   }
+  const RowIndex balance = neighbour < 0 ? -1 : layout.rows->zero_injection_row(neighbour);
+  if (balance < 0) return false;
   return std::norm(current) < alarm_score * problem.variances[balance];
 }
 

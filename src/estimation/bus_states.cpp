@@ -120,13 +120,18 @@ void BusStates::mark_dead(const Evidence& evidence, const Selection& selection) 
 
 // Where liars are still in the solve, or only signed data gave them away, the forgery has no sharp edge, and
 // the stations next to them may be in it too.
-void BusStates::mark_beside_liars(const Selection& selection) {
+void BusStates::mark_beside_liars(const Evidence& evidence, const Selection& selection) {
   std::vector<BusIndex> buses;
   selection.for_each_demoted([&](RowIndex channel) {
     if (layout_.is_channel(channel) && selection.is_accused(channel) && !layout_.meters[channel].is_signed &&
         (selection.in_use(channel) || selection.reason(channel) == Reason::contradicts_signed))
       buses.push_back(layout_.meters[channel].seen_bus);
   });
+  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
+    if (std::norm(evidence.full.voltages_pu[bus] - evidence.signed_only.voltages_pu[bus]) >
+        alarm_score * evidence.signed_only.variances[bus])
+      buses.push_back(bus);
+  }
   mark_around(layout_, buses, beside_liars_hops, beside_liars_);
 }
 
@@ -142,7 +147,7 @@ void BusStates::mark_adrift(const Evidence& evidence, const Selection& selection
   if (std::ranges::count_if(std::views::iota(0, static_cast<int>(layout_.model->stations.size())), expelled) <
       2)
     return;
-  mark_beside_liars(selection);
+  mark_beside_liars(evidence, selection);
   // With so many gaps, a bend can agree with its rim and meet no signed station that would object.
   const auto absent = [&](ChannelIndex channel) { return !selection.was_delivered(channel); };
   if (3 * std::ranges::count_if(layout_.signed_channels, absent) > std::ssize(layout_.signed_channels)) {
@@ -200,6 +205,10 @@ void BusStates::widen_contested(const Evidence& evidence, const Selection& selec
     if (determines(evidence.full, bus))
       quarrel =
           std::max(quarrel, std::abs(evidence.full.voltages_pu[bus] - evidence.signed_only.voltages_pu[bus]));
+    // Behind a branch that may be open, with nothing else to show it, it may be dead or in another island.
+    const auto is_switched = [&](const grid::BranchEnd& end) { return !selection.as_modelled(end.branch); };
+    if (!determines(evidence.full, bus) && std::ranges::any_of(layout_.topology.ends_at(bus), is_switched))
+      quarrel = std::max(quarrel, 2 * std::abs(states[bus].voltage_pu));
     for (const ChannelIndex viewer : layout_.viewers_of[bus]) {
       const Meter& meter = layout_.meters[viewer];
       if (!selection.was_delivered(viewer) || !selection.was_delivered(meter.voltage)) continue;
@@ -231,7 +240,14 @@ BusState BusStates::bounded_state(const Evidence& evidence, BusIndex bus) const 
   if (anchored && &evidence.undisputed != &evidence.signed_only) {
     state.bound_pu = std::max(state.bound_pu, bound_from(evidence.undisputed, bus, state.voltage_pu));
   }
-  if (!anchored || use_signed) return state;
+  if (!anchored) return state;
+  if (use_signed) {
+    // The signed solve's own tests may not have finished, and then the value is the flagged rows' doing.
+    if (std::norm(state.voltage_pu - evidence.undisputed.voltages_pu[bus]) >
+        std::max(alarm_score * evidence.signed_only.variances[bus], square(stray_max_pu_)))
+      state.status = BusStatus::contested;
+    return state;
+  }
 
   // The full solve's sigma holds only if the unsigned stations are honest. The bound keeps the distance
   // between the two solves, so that it also holds if a signed station is a little off.
@@ -240,9 +256,11 @@ BusState BusStates::bounded_state(const Evidence& evidence, BusIndex bus) const 
     state.voltage_pu = signed_pu;
     state.sigma_pu = std::sqrt(evidence.undisputed.variances[bus]);
     state.bound_pu = std::max(state.bound_pu, bound_from(evidence.signed_only, bus, signed_pu));
-  } else if (std::norm(state.voltage_pu - signed_pu) > square(stray_max_pu_)) {
-    state.sigma_pu = std::max(state.sigma_pu, std::sqrt(evidence.undisputed.variances[bus]));
   }
+  const double stray_squared = std::max(std::norm(state.voltage_pu - signed_pu),
+                                        std::norm(state.voltage_pu - evidence.signed_only.voltages_pu[bus]));
+  if (stray_squared > square(stray_max_pu_))
+    state.sigma_pu = std::max(state.sigma_pu, std::sqrt(evidence.undisputed.variances[bus] + stray_squared));
   return state;
 }
 

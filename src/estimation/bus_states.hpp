@@ -35,7 +35,7 @@ class BusStates {
   void mark_flagged(const Evidence& evidence, const Selection& selection);
   void mark_dead(const Evidence& evidence, const Selection& selection);
   void mark_adrift(const Evidence& evidence, const Selection& selection, Team& team);
-  void mark_beside_liars(const Selection& selection);
+  void mark_beside_liars(const Evidence& evidence, const Selection& selection);
   void widen_contested(const Evidence& evidence, const Selection& selection,
                        std::vector<BusState>& states) const;
   [[nodiscard]] BusState state_of(const Evidence& evidence, BusIndex bus) const;

@@ -125,6 +125,10 @@ void LostFlows::blame(std::span<const Complex> values_pu, Selection& selection) 
     if (outcome != Inquest::Outcome::unknown) continue;
     for (const ChannelIndex channel : layout_.currents_on[branch])
       selection.demote(channel, Standing::flagged, Reason::branch_in_doubt);
+    for (const BusIndex bus : {layout_.branches[branch].from, layout_.branches[branch].to}) {
+      if (const RowIndex row = layout_.rows->zero_injection_row(bus); row >= 0)
+        selection.demote(row, Standing::flagged, Reason::branch_in_doubt);
+    }
   }
 }
 

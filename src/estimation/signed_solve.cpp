@@ -19,6 +19,7 @@ constexpr double unproven_branch_error = 15;
 
 // An inferred flow this near to zero may be an open line's.
 constexpr double open_flow_score = 16;
+constexpr double leverage_max = 1000;
 // A reversed current would fail a test at this redundancy.
 constexpr double backed_current_redundancy = 0.01;
 
@@ -35,6 +36,7 @@ SignedSolve::SignedSolve(const Layout& whole, const SignedPart& part, double mod
       part_(part),
       layout_(part_.layout),
       branches_(layout_),
+      empty_stubs_(empty_stubs(layout_)),
       untouched_(layout_),
       selection_(layout_),
       view_weights_(layout_, {.flow = model_error}, &team),
@@ -130,10 +132,37 @@ std::optional<double> SignedSolve::infer_flow(BranchIndex branch, const solver::
   const double noise =
       variance_of_current(from, model.from, model.to, first, flow_solver_.covariance_across(branch));
   const double flow_squared = std::max(into_from, into_to) + noise;
-  if (std::min(into_from, into_to) >= open_flow_score * noise) return flow_squared;
+  // The flow into an empty stub is only what the model's shunts would draw if it were live.
+  const bool assumed = empty_stubs_[model.from] != 0 || empty_stubs_[model.to] != 0;
+  if (!assumed && std::min(into_from, into_to) >= open_flow_score * noise) return flow_squared;
   weights_.cut(branch, flow_squared);
   settled_[branch] = 1;
   return std::nullopt;
+}
+
+// By how much the loss of an unproven branch may exceed its allowance. A bus that only its own zero injection
+// shows sits between its neighbours, nearest to the stiffest. If that branch opens, the others alone hold it.
+// If a measured flow there has stopped, more than one may have opened, and nothing holds it.
+double SignedSolve::leverage_at(BusIndex bus, BranchIndex branch) const {
+  constexpr double covered = 1.3;  // Five sigmas are one and a half flows.
+  constexpr double telling_flow_pu = 0.1;
+  const auto shows_bus = [&](ChannelIndex viewer) {
+    const BranchIndex across = layout_.meters[viewer].branch;
+    return selection_.in_use(viewer) && (across < 0 || !weights_.is_open(across));
+  };
+  if (layout_.rows->zero_injection_row(bus) < 0 || std::ranges::any_of(layout_.viewers_of[bus], shows_bus))
+    return 1;
+  Complex others;
+  Complex own;
+  for (const grid::BranchEnd& end : layout_.topology.ends_at(bus)) {
+    if (!weights_.is_open(end.branch)) {
+      (end.branch == branch ? own : others) += layout_.end_model(end.branch, end.end).own;
+    } else if (!layout_.currents_on[end.branch].empty() && layout_.rows->out_of_service()[end.branch] == 0 &&
+               layout_.branches[end.branch].usual_flow_squared > square(telling_flow_pu)) {
+      return leverage_max;
+    }
+  }
+  return std::max(1.0, std::sqrt(std::norm(own + others) / std::norm(others)) / covered);
 }
 
 // Zero injections reach across branches that no signed station measures, and any of those may be open. The
@@ -174,7 +203,15 @@ void SignedSolve::weigh_unmeasured_branches(const solver::Solution& first) {
     if (std::erase_if(unproven_, prove) == 0) break;
   }
   for (const Inferred& inferred : unproven_) {
-    weights_.set_flow(inferred.branch, inferred.flow_squared, unproven_branch_error * model_error_);
+    const BranchModel& model = layout_.branches[inferred.branch];
+    const double leverage =
+        std::max(leverage_at(model.from, inferred.branch), leverage_at(model.to, inferred.branch));
+    if (leverage < leverage_max) {
+      weights_.set_flow(inferred.branch, inferred.flow_squared,
+                        leverage * unproven_branch_error * model_error_);
+    } else {
+      weights_.cut(inferred.branch, inferred.flow_squared);
+    }
   }
 }
 

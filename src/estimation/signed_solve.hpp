@@ -64,6 +64,7 @@ class SignedSolve {
   void solve();
   void cut_measured_branches(BranchIndex begin, BranchIndex end);
   [[nodiscard]] std::optional<double> infer_flow(BranchIndex branch, const solver::Solution& first);
+  [[nodiscard]] double leverage_at(BusIndex bus, BranchIndex branch) const;
   void weigh_unmeasured_branches(const solver::Solution& first);
   void publish(const solver::Solution& solution, SignedState& state) const;
 
@@ -74,6 +75,7 @@ class SignedSolve {
   BranchReader branches_;
   std::vector<BranchIndex> balanced_branches_;  // Those with a zero injection at an end.
 
+  const Flags empty_stubs_;  // By bus.
   const Selection untouched_;
   Selection selection_;
   Inputs inputs_;

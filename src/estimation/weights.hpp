@@ -23,6 +23,8 @@ class Weights {
   void measure_flows(const Selection& selection, std::span<const Complex> values_pu);
   // |I|² of the largest current in use on a branch; negative if there is none.
   [[nodiscard]] double measured_flow(BranchIndex branch) const { return flows_[branch + 1].measured; }
+  // Not closed in the selection, or cut.
+  [[nodiscard]] bool is_open(BranchIndex branch) const { return open_[branch + 1] != 0; }
 
   // Replaces a guess. `share` is that branch's own model error.
   void set_flow(BranchIndex branch, double flow_squared, double share);

@@ -38,6 +38,35 @@ TEST(SmallNetwork, WithNoReadingsEverythingIsMissingAndUnobservable) {
   EXPECT_EQ(state.findings.size(), model->stations.size());
 }
 
+// Its zero injection holds as well if the line is open and the bus is dead.
+TEST(SmallNetwork, AShuntAtTheEndOfAnUnmeteredLineIsNotAnchored) {
+  Sketch sketch(sloping(2));
+  sketch.line(0, 1);
+  sketch.draft.network.buses[1] = {.number = 2, .shunt_pu = {0, 0.5}, .zero_injection = true};
+  sketch.station(signing);
+  sketch.voltage(0);
+  const auto model = grid::seal(sketch.draft);
+  const State state = StateEstimator(model, {}).estimate(sketch.read(*model));
+  EXPECT_EQ(state.buses[1].status, BusStatus::unchecked);
+}
+
+// If the short line opens, the bus between goes from one end's voltage to the other's, and no reading shows
+// it.
+TEST(SmallNetwork, ABusBetweenAShortAndALongUnmeteredLineKeepsItsBoundIfTheShortOneOpens) {
+  Sketch sketch({1, std::polar(1.0, -0.1), std::polar(1.0, -0.1)});
+  sketch.line(0, 1);
+  sketch.line(1, 2);
+  sketch.draft.network.branches[0].impedance_pu /= 10;
+  sketch.draft.network.buses[1] = {.number = 2, .zero_injection = true};
+  sketch.station(signing);
+  sketch.voltage(0);
+  sketch.voltage(2);
+  const auto model = grid::seal(sketch.draft);
+  const BusState bus = StateEstimator(model, {}).estimate(sketch.read(*model)).buses[1];
+  ASSERT_GT(std::abs(bus.voltage_pu - sketch.voltages_pu[1]), 0.05);
+  EXPECT_FALSE(std::abs(bus.voltage_pu - sketch.voltages_pu[1]) > bus.bound_pu);
+}
+
 // A signed station at bus 0 sees bus 1 across line 0. Bus 1 is also fed from bus 2.
 class Triangle : public ::testing::Test {
  protected:
