@@ -33,5 +33,17 @@ The first model interleaved starts and votes freely: 6.5 million states and 36 s
 - **A decision at the edge of the window.** Proposing and voting both ended at t + 12 s. On an overloaded machine a last correction reached the gateways at t + 12.13 s, the replicas forgot it before they had counted the votes, and it never reached history: 1 estimate in 6,753, found by the history checker and not by the seeded simulation. Proposing now ends 5 s before voting.
 - **Giving up a turn in mid-timestamp.** With sites 30 ms apart, a replica benched itself just as its timestamp closed. Its successor had to prepare first, and the timestamp was skipped. Turns now change hands at a slot announced ahead.
 - **Two that took over ten thousand seeds.** After a clock step a replica dropped a timestamp and gathered it afresh, and then corrected its own version from fewer frames; an author now checks station by station, as a backup does. And a replica on a slow link dropped frames for a turn that it had just given up, got the turn back, and believed the concentrators' word that it had them all; it now keeps frames for a second after it stops asking.
+- **Stalls and healed cuts** have [a page of their own](stalls-and-cuts.md).
 - **Benching down to two.** On 25 machines, two lost power, and the three surviving replicas, slowed by the stores' repair beside them, benched themselves one after another. About 75 timestamps were skipped during the bench that left one replica four turns in five. A replica now sits out only while three others are fit.
 - **Overload fed on itself.** At 11,000 buses on a machine with a load of 92, false suspicions and stand-ins doubled the frames taken (1.6 million a second against 0.77) and the timestamps solved (117 a second against 60), and 390 of 840 were skipped. Timeouts now stretch with what is usual, and standing in is rationed. A later run at a load of 151, with 300 late stations besides, took 0.80 million frames and read 66 timestamps a second, and still skipped 75 of 840 for want of cores.
+
+## Is a crossing wasted between sites?
+
+With sites 4, 6 and 8 ms apart, agreement took 9 ms, and we suspected early retries, fetches or a needless first phase. There were none. The proposer's third vote is a round trip away: 8 ms from two sites and 12 from the third, 8.8 on average. A test holds each timestamp's age in simulated time to the sum of the crossings that it needs; those we looked at were 0.5 to 0.7 ms above it.
+
+The crossings add 14 to 20 ms to an age that is about 26 in one site, so a p99.9 of 50 leaves 4 ms for every kind of jitter at one timestamp in five, and none if a subscriber is in another site than its gateway. Two ways to do better were worked out and not built:
+
+| | Crossings add, at worst | Price |
+|---|---|---|
+| Only the middle site proposes | 14 ms | Two replicas do the solving of five |
+| Every replica solves, and sends its digest straight to the gateways | 16 ms, and 10 at a gateway beside two replicas | Five times the solving, and a second round whenever two replicas closed on different frames |
