@@ -46,4 +46,4 @@ The crossings add 14 to 20 ms to an age that is about 26 in one site, so a p99.9
 | | Crossings add, at worst | Price |
 |---|---|---|
 | Only the middle site proposes | 14 ms | Two replicas do the solving of five |
-| Every replica solves, and sends its digest straight to the gateways | 16 ms, and 10 at a gateway beside two replicas | Five times the solving, and a second round whenever two replicas closed on different frames |
+| Every replica solves, and sends its digest straight to the gateways | 12 ms | Five times the solving, and a second round whenever two replicas closed on different frames |

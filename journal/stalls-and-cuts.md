@@ -16,13 +16,14 @@ In simulated time the skips appear once solves take 14 to 28 ms: up to 20 for on
 | A replica that is busy sees proposals late, so it stood in, which took 20 to 40 ms of its time and made the next slot overdue | None of the last three stands in, nor does a replica that has just stalled or is solving |
 | A replica that woke closed its slots with their frames unread | It reads them first |
 
-The first two changes alone took the simulated skips of 24 stalls from 148 to 0. At full size they were not enough. These runs had field links, two replicas killed and six stalls of 70 or 90 ms, on a machine with other work; each was made once, and they are noisy:
+The first two changes alone took the simulated skips of 24 stalls from 148 to 0. At full size they were enough only while the machine was quiet. These runs had field links, two replicas killed and three or six stalls of 70 or 90 ms, on a machine with other work; each was made once, and they are noisy:
 
-| | Skipped of 960 | Median age, ms |
-|---|---|---|
-| Before | 24 | 99 |
-| Even shares and patience, on a busier machine; two runs | 66, 87 | 106, 119 |
-| All five changes, and real-time threads, which came at the same time | 0 | 90 |
+| | Skipped | Median age, ms | Acknowledgement p99, which shows the other work |
+|---|---|---|---|
+| Before | 24 of 960 | 99 | 103 |
+| The first two changes; three runs | 66 and 87 of 960; 0 of 540 | 106, 119; 95 | 442, 340; 93 |
+| All, but that the last three still stood in | 10 of 540 | 108 | 222 |
+| All, and real-time threads, which came at the same time | 0 of 960 | 90 | 93 |
 
 In the last run a stall of 70 ms raised the age by 57 to 91 ms, and one of 90 ms by 89 to 101.
 
