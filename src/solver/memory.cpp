@@ -14,7 +14,7 @@ namespace {
 constexpr std::size_t huge_page = std::size_t{2} << 20;
 constexpr std::size_t block_size = 8 * huge_page;
 constexpr std::size_t alone_from = 2 * huge_page;
-#ifdef __SANITIZE_ADDRESS__
+#ifdef MERIDIAN_SANITIZED
 constexpr std::size_t large_from = std::numeric_limits<std::size_t>::max();  // So that each end is guarded.
 #else
 constexpr std::size_t large_from = 32 << 10;

@@ -202,14 +202,21 @@ template <class Work>
   work.template operator()<Twice<Twice<Pair>>>();
 }
 
-// Calls work<Quad>(), compiled for that width's instructions along with all that it calls.
+// Calls work<Quad>(), compiled for that width's instructions along with all that it calls. With a sanitizer's
+// checks in every copy of every step, that takes many minutes to compile, so there the steps stay functions.
 template <class Work>
 void with_quads([[maybe_unused]] VectorWidth width, const Work& work) {
+#if defined(__x86_64__) && defined(MERIDIAN_SANITIZED)
+  if (width == VectorWidth::four) return work.template operator()<FourPairs>();
+  if (width == VectorWidth::two) return work.template operator()<Twice<TwoPairs>>();
+  work.template operator()<Twice<Twice<Pair>>>();
+#else
 #ifdef __x86_64__
   if (width == VectorWidth::four) return with_avx512(work);
   if (width == VectorWidth::two) return with_avx2(work);
 #endif
   with_pairs(work);
+#endif
 }
 
 }  // namespace meridian::solver
