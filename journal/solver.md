@@ -7,7 +7,7 @@ every variance and leverage, and exact observability. A prototype took 13 ms for
 libraries take 3 ms for the bare solve and give none of the rest. We aimed at a bare solve three times as fast as
 theirs, and a whole checked timestamp on 8 threads no slower than it.
 
-**The first aim is met; the second only at 82,000 buses.** [docs/solver.md](../docs/solver.md) has the table. All times below are from
+**The first aim is met.** The second took [work on the checks](checked-timestamp.md). [docs/solver.md](../docs/solver.md) has the table. All times below are from
 a crowded 32-core Zen 5 guest, where they vary twofold between runs. Each comparison was made within one process, the
 contenders taking turns, unless it says otherwise. Read them as ratios.
 
@@ -119,4 +119,10 @@ threads halve it, and four do nearly as well. At 82,000 buses solves need the st
 reaches 0.001 sigma.
 
 The solver's three solves are about a third of a checked timestamp's processor time. The rest is spread over the checks,
-with no function above 5%, so no change to the solver can bring the timestamp down to the libraries' bare solve.
+with no function above 5%, so no change to the solver alone can bring the timestamp down to the libraries' bare solve.
+
+## Under the sanitizers
+
+With every step copied into every kernel, `factor.cpp` had not compiled after 160 s with all checks on, so two files went without
+six of them. Sanitized builds now leave the steps as functions. The two compile in 65 s with every check, against 47 s without those,
+and the sanitized solver runs half as fast.
