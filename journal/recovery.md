@@ -46,6 +46,26 @@ three blocks, and guesses badly over a slow link. So stations say how many they 
 The simulator's floor was then raised twice. At 5,000 resends a second for a thread, 320 stations backfilled at 60,000 frames/s, but about a dozen
 seem to have kept losing their turns, and their spools overflowed. At 10,000 they went at 105,000/s.
 
+## Acknowledgements that paused
+
+A check on separate machines found two spans, of 1.1 and 1.4 s, in which no frame was acknowledged within 2 s. In both, concentrators
+had turned live frames away for want of three stores, and those then queued behind a backlog of half a minute or more.
+
+**Full disks got room.** A store looked at its free space every 0.5 s, tried to seal every second, and took nothing until all was sealed. At full
+size on one machine, acknowledgements resumed 1.5 to 2 s after the room came. With a trial write every 100 ms they resume within 0.5 s.
+The frames from just before are worth keeping too, as a hiccup of any cause does the same to them:
+
+| The last second or so of frames | Result, one run each on a busy machine |
+|---|---|
+| Turned away | They wait as long as the backlog: 28 s in the check. |
+| Kept, and sent at once (three runs) | The burst made stores late, lateness called in stand-ins, and live acknowledgements lagged for 2.5 s. |
+| **Kept, and each offered again after 1.2 s** | Double load for that long, and no pause. |
+
+**Two stores were lost during a backlog.** No link broke and no write failed, which leaves the memory limit; stores didn't log it then. This cause is inferred:
+on one machine the three that were left reached 830 MB of resident memory, but took every write. They held five shards' live windows, backfill's
+blocks counted against the same limit, and sealing queued behind batches of repair. Now backfill yields its room, and live windows have a thread of their own. A test
+found one more way to the same end: two silent stores got no stand-ins while a third was a little slow, as that counted as an overload.
+
 ## A writer that misses a lost disk
 
 A store answers, loses its disk and catches up. The writer, frozen or cut off, then hears from two others and calls the frame saved.

@@ -16,7 +16,7 @@ int main(int argc, char** argv) {
       "--repair", options.repair_minutes,
       "Instead destroy two stores of an archive of this many minutes, and time the return of three copies");
 
-  std::vector<int> rates{200'000, 400'000, 600'000, 768'000};
+  std::vector<int> rates{400'000, 800'000, 1'200'000};
   double seconds = 8;
   auto* rate = app.add_subcommand("rate", "How many new frames a second one store takes");
   rate->add_option("--rates", rates)->delimiter(',')->capture_default_str();

@@ -12,9 +12,9 @@
 namespace meridian::bench {
 namespace {
 
-// 3,200 stations at this rate give up to 768,000 frames a second.
+// 6,400 stations at this rate give up to 1,536,000 frames a second.
 constexpr int frame_rate = 240;
-constexpr Slot slots_per_write = 6;
+constexpr Slot slots_per_write = 12;  // As a concentrator's 50 ms.
 
 struct Outcome {
   std::vector<double> delays_ms;  // From when a write was due until its last answer.
@@ -78,7 +78,8 @@ Outcome offer(const site::Site& site, const site::NodeSpec& concentrator, const 
 }  // namespace
 
 void measure_store_rate(const std::vector<int>& frames_per_second, Duration span) {
-  LocalSite local({"--buses", "11000", "--rate", std::to_string(frame_rate), "--set", "retention_s=10"});
+  LocalSite local(
+      {"--buses", "22000", "--stores", "5", "--rate", std::to_string(frame_rate), "--set", "retention_s=10"});
   const site::Site& site = *local.site;
   const site::NodeSpec store = local.stores().front();
   local.start("node", {store.name});

@@ -46,6 +46,7 @@ class Concentrator final : public node::Node {
   void on_link_up(Instant now, node::Peer peer) override {
     if (peer.role == Role::estimator) feed_.on_link_up(peer.id);
     if (peer.role == Role::station) on_link_down(now, peer);
+    if (peer.role == Role::estimator || peer.role == Role::store) relinking_ = {now, WaitingRoom::wait};
     intake_.replicator().on_link_up(now, peer);
   }
 
@@ -226,7 +227,7 @@ class Concentrator final : public node::Node {
 
   // Receipts follow the stores' answers at once, so a frame waits for one tick only: the replicator's.
   void do_chores(Instant now) {
-    intake_.see_to_waiting(now);
+    intake_.see_to_waiting(now, relinking_.passed(now));
     intake_.replicator().send_due(now);
     const auto interval = now.time_since_epoch() / wire::link_receipt_interval;
     const bool ticks = std::exchange(interval_, interval) != interval;
@@ -294,6 +295,9 @@ class Concentrator final : public node::Node {
   int frames_since_wake_ = 0;
   std::uint64_t links_made_ = 0;
   std::int64_t interval_ = 0;  // Of the last tick.
+  // A new link is sent configurations and recent slots. As a partition heals, every concentrator sends those
+  // at once, and double traffic to the stores on top of them would crowd out live datagrams.
+  archive::Deadline relinking_;
   ResendBudget resend_budget_;
   Instant wake_asked_;
   Duration latest_wake_{};  // In this receipt interval.

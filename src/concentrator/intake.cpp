@@ -219,11 +219,11 @@ bool Intake::replicate(Instant now, const wire::FrameRecord& record, const Share
   return true;
 }
 
-void Intake::see_to_waiting(Instant now) {
+void Intake::see_to_waiting(Instant now, bool may_offer) {
   while (const auto frame = waiting_.take_due(now)) {
     const Origin origin = frame->origin;
     Reader record(frame->record);
-    if (replicator_.can_save(origin.station) &&
+    if (may_offer && replicator_.can_save(origin.station) &&
         replicate(now, wire::read_frame_record(record), frame->configuration, archive::Urgency::live,
                   {origin, now})) {
       continue;

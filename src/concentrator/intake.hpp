@@ -24,7 +24,7 @@ class Intake {
   }
   void on_site(Instant now, const site::SitePtr& site);
   // Every 20 ms or so. Frames that waited for their stores go to them, or are left to be resent.
-  void see_to_waiting(Instant now);
+  void see_to_waiting(Instant now, bool may_offer);
   [[nodiscard]] std::size_t backlog_bytes() const { return replicator_.backlog_bytes() + waiting_.bytes(); }
 
   // The longest that the stores have taken over a live frame since the last call.

@@ -15,6 +15,9 @@ constexpr std::size_t lone_path_frames_kept = 120;
 constexpr std::size_t in_flight_max = 4096;
 constexpr std::size_t resend_scan_max = 100'000;  // For each receipt, so that a long spool stalls nothing.
 constexpr Duration wish_patience = 1s;
+// A lost datagram this young can still make a correction, so it doesn't queue behind a backlog.
+constexpr Duration fresh_loss_age_max = 300ms;
+constexpr std::size_t fresh_losses_max = 4;  // For each receipt.
 
 bool contains(const std::vector<wire::SequenceRange>& ranges, Sequence sequence) {
   return std::ranges::any_of(
@@ -160,6 +163,7 @@ class Sender::State final : Paths::Owner {
 
   // Only frames in flight on this connection can be answered, whatever ranges the concentrator claims.
   void read_receipt(Instant now, Path& path) {
+    std::vector<Sequence> fresh_losses;
     std::erase_if(path.in_flight, [&](const Path::InFlight& frame) {
       const bool saved = contains(receipt_.saved, frame.sequence);
       const bool answered = saved || contains(receipt_.refused, frame.sequence);
@@ -173,11 +177,21 @@ class Sender::State final : Paths::Owner {
       if (!path.is_lost(frame, paths_.clock())) return false;
       // Without credit the concentrator may have turned it away, which says nothing of datagrams.
       if (frame.as_datagram && receipt_.resend_credit > 0) ++path.datagrams_lost;
+      if (frame.as_datagram && paths_.clock() - frame.sent <= fresh_loss_age_max &&
+          fresh_losses.size() < fresh_losses_max) {
+        fresh_losses.push_back(frame.sequence);
+      }
       give_up(path, frame.sequence);
       return true;
     });
     if (path.datagrams_lost >= datagrams_lost_max && path.datagrams_work)
       path.fall_back_on_stream(paths_.clock());
+    // With no backlog, the receipt's own credit serves them.
+    if (path.wished <= 1 || !path.live || receipt_.state != wire::ConcentratorState::working) return;
+    for (const Sequence sequence : fresh_losses) {
+      const Progress* progress = progress_of(sequence);
+      if (progress != nullptr && needs_resending(path, *progress)) resend_one(now, path, sequence);
+    }
   }
 
   void record_answer(Instant now, Path& path, Sequence sequence, bool saved) {
@@ -233,16 +247,19 @@ class Sender::State final : Paths::Owner {
     sequence = std::max(sequence, first_);
     for (const Sequence end = std::min(spool_.end(), sequence + resend_scan_max); sequence < end;
          ++sequence) {
-      Progress& progress = *progress_of(sequence);
-      if (!needs_resending(path, progress)) continue;
+      if (!needs_resending(path, *progress_of(sequence))) continue;
       if (credit-- == 0 || path.in_flight.size() >= in_flight_max) return;
-      progress.repeat = false;
-      ++frames_resent;
-      if (const SpooledFrame* frame = spool_.read(sequence)) {
-        transmit(path, {sequence, wire::FrameWay::resent, frame->config, frame->frame, frame->proof});
-      } else {
-        settle(now, sequence, Outcome::dropped);
-      }
+      resend_one(now, path, sequence);
+    }
+  }
+
+  void resend_one(Instant now, Path& path, Sequence sequence) {
+    progress_of(sequence)->repeat = false;
+    ++frames_resent;
+    if (const SpooledFrame* frame = spool_.read(sequence)) {
+      transmit(path, {sequence, wire::FrameWay::resent, frame->config, frame->frame, frame->proof});
+    } else {
+      settle(now, sequence, Outcome::dropped);
     }
   }
 

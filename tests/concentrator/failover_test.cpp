@@ -180,6 +180,27 @@ TEST(Datagrams, LossDoublingAndDisorderLoseNothing) {
   }
 }
 
+TEST(Datagrams, OnesLostDuringABackfillAreResentAheadOfIt) {
+  Region region({Signing::none});
+  for (int i = 0; i < 3; ++i) region.world.cut(*region.hosts[Role::station][0], region.concentrator(i));
+  region.world.run_for(2min);
+  region.world.mend_all();
+  ASSERT_TRUE(region.world.run_until([&] { return region.station(1).sender.live_paths().size() == 2; }, 5s));
+  region.world.run_for(600ms);
+  const Slot first = rate.at_or_after(region.world.now());
+  region.station(1).datagrams_blocked = true;
+  region.world.run_for(3 * 17ms);
+  region.station(1).datagrams_blocked = false;
+  region.world.run_for(300ms);
+  EXPECT_GT(region.station(1).sender.unsettled(), 1000U);
+  for (Slot slot = first; slot < first + 3; ++slot) {
+    const auto& copies = region.estimator().copies[{1, slot}];
+    ASSERT_FALSE(copies.empty());
+    EXPECT_LT(copies[0].arrived, rate.time_of(slot) + 170ms);
+  }
+  EXPECT_GT((region.estimator().copies[{1, first + 1}][0].arrived), rate.time_of(first + 1) + 20ms);
+}
+
 TEST(Datagrams, AFirewallThatBlocksThemOnlyCostsAMoment) {
   Region region({Signing::none});
   region.station(1).datagrams_blocked = true;
