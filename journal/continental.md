@@ -23,7 +23,7 @@ With 8-core replicas at 20 frames/s, a timestamp waited 83 ms between its time t
 
 A profile of that thread is flat: 37% our code, of which decoding is the largest part at 8%; 29% the kernel; 15% TLS; 10% copying and allocation. No tuning gets a factor of four out of that.
 
-Signature threads also idle while the node thread reads its sockets, as each gets its next job from it. [Queueing jobs ahead](../experiments/proofs-queued-ahead) made that wait 80 ms against 44, but the machine had 29 cores busy against 20, and the solve slowed as much. One such pair shows nothing either way, so it stays out.
+Signature threads also idle while the node thread reads its sockets, as each gets its next job from it. Queueing jobs ahead made that wait 80 ms against 44, but the machine had 29 cores busy against 20, and the solve slowed as much. One such pair shows nothing either way, so it stays out.
 
 ## What it would take
 

@@ -45,7 +45,8 @@ void Feed::on_wanted(Instant now, NodeId estimator, wire::FeedWanted wanted) {
   }
   const Slot oldest = rate_.at_or_after(now - wire::feed_resend_span);
   for (const RecentSlot& recent : recent_) {
-    if (recent.slot < oldest || !wanted.wants(recent.slot) || before.wants(recent.slot)) continue;
+    if (!wanted.resend || recent.slot < oldest || !wanted.wants(recent.slot) || before.wants(recent.slot))
+      continue;
     Writer(replica.live).raw(recent.records);
   }
   send(now, estimator, replica, replica.live);

@@ -41,7 +41,7 @@ class Estimator final : public node::Node {
                   first_versions_.advance();
                 }),
         // The solver's threads start on this one, and take its priority.
-        setup_{host.make_worker("models", 1, node::Priority::live), site_->find_node(host.self())->name,
+        setup_{host.make_worker("models", 1, feeds_.work_priority()), site_->find_node(host.self())->name,
                settings_.model_error},
         first_versions_(host, settings_, member_, feeds_, intake_, slots_, setup_, solver_threads(*site_)),
         corrections_(host, settings_, member_, intake_, slots_, setup_),

@@ -23,9 +23,14 @@ bool is_feed_trouble(estimation::Reason reason) {
 
 }  // namespace
 
-void Feed::on_link_up() {
-  configurations_.clear();
-  tables_.clear();
+// What its own stations have is kept. Building hundreds of links' decoders again takes so long that they
+// would all be dropped again.
+void Feed::on_link_up(const grid::Model& model) {
+  const auto is_stranger = [&](const auto& entry) {
+    const grid::StationIndex station = model.find_station(entry.first);
+    return station < 0 || !is_listed_by(model.stations[station]);
+  };
+  if (std::erase_if(configurations_, is_stranger) > 0) tables_.clear();
   unlisted_bytes_ = 0;
 }
 
@@ -43,6 +48,13 @@ void Feed::on_configuration(const wire::FeedConfiguration& message, const grid::
   if (station < 0 || !is_listed_by(model->stations[station])) {
     unlisted_bytes_ += message.frame.size();
     if (unlisted_bytes_ > unlisted_bytes_max) return;
+  }
+  if (const auto found = configurations_.find(message.station); found != configurations_.end()) {
+    std::vector<Configuration>& known = found->second;
+    const auto same = std::ranges::find_if(known, [&](const Configuration& old) {
+      return std::ranges::equal(old.parsed->frame, message.frame);
+    });
+    if (same != known.end()) return void(std::rotate(known.begin(), same, same + 1));
   }
   frames::ConfigurationPtr parsed = frames::parse_configuration(message.station, message.frame);
   std::vector<Configuration>& known = configurations_[message.station];
@@ -67,6 +79,7 @@ bool Feed::on_batch(const wire::FeedBatch& batch, Duration steady) {
   const auto before = complete_through_;
   linked_ = true;
   heard_at_ = steady;
+  last_complete_ = batch.complete_through;
   for (int turn = 0; turn < wire::feed_turns; ++turn) {
     if (wire::FeedWanted{batch.turns}.wants(turn)) complete_through_[turn] = batch.complete_through;
   }

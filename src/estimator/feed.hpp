@@ -25,7 +25,7 @@ class Feed {
  public:
   Feed(std::string name, SlotRate rate) : name_(std::move(name)), rate_(rate) {}
 
-  void on_link_up();
+  void on_link_up(const grid::Model& model);
   // What it has said stays, for the frames that are still unread and to know whose are missing.
   void on_link_down();
   void on_configuration(const wire::FeedConfiguration& message, const grid::ModelPtr& model);
@@ -45,6 +45,7 @@ class Feed {
   [[nodiscard]] bool is_complete(Slot slot) const {
     return complete_through_[slot % wire::feed_turns] >= slot;
   }
+  [[nodiscard]] Slot last_complete() const { return last_complete_; }  // Wanted or not.
   [[nodiscard]] bool linked() const { return linked_; }
   [[nodiscard]] Duration heard_at() const { return heard_at_; }
   [[nodiscard]] const std::vector<wire::FeedStation>& stations() const { return stations_; }
@@ -87,6 +88,7 @@ class Feed {
   SlotRate rate_;
   bool linked_ = false;
   Duration heard_at_{};
+  Slot last_complete_ = 0;
   std::array<Slot, wire::feed_turns> complete_through_{};
   std::vector<wire::FeedStation> stations_;
   std::vector<wire::FeedStation> troubled_;

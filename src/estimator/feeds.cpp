@@ -1,6 +1,7 @@
 #include "estimator/feeds.hpp"
 
 #include <algorithm>
+#include <bit>
 
 #include "agreement/timing.hpp"
 
@@ -18,6 +19,10 @@ constexpr double channels_in_doubt_max = 0.005;
 constexpr int wanted_repeat_ticks = 160ms / agreement::heartbeat_interval;
 // What a replica allows for each batch, reading it included. It sets how often they may come.
 constexpr Duration batch_cost = 20us;
+// Past this a replica's thread could not take in every turn's frames, from both paths.
+constexpr int unrationed_frames_per_second = 500'000;
+constexpr int rationed_turns = 2;
+constexpr Duration asking_time = 40ms;  // For a concentrator to hear what is wanted.
 // Each takes some microseconds. All of them are made within the three seconds' notice of a model change.
 constexpr int routes_per_tick = 200;
 
@@ -33,6 +38,9 @@ Feeds::Feeds(node::Host& host, site::SitePtr site, const agreement::Stopwatch& w
 void Feeds::on_site(site::SitePtr site) {
   site_ = std::move(site);
   cover_.set_site(*site_);
+  const auto frames_per_second =
+      std::ssize(site_->models.back().model->stations) * site_->settings.rate.per_second;
+  rationed_ = frames_per_second > unrationed_frames_per_second;
   stations_listed_.clear();
   for (const site::ModelVersion* version : {&site_->models.front(), &site_->models.back()}) {
     std::map<std::string_view, int> counts;
@@ -66,7 +74,7 @@ void Feeds::on_link_up(NodeId concentrator) {
   Feed* feed = find(concentrator);
   if (!feed)
     return host_.disconnect(peer_of(concentrator));  // So that it starts afresh once a ban is lifted.
-  feed->on_link_up();
+  feed->on_link_up(*site_->models.back().model);
   forget_cover(concentrator);
   host_.send(peer_of(concentrator), wanted_);
 }
@@ -86,7 +94,43 @@ bool Feeds::is_wanted(Slot slot) const {
   return wanted_.wants(slot) || watch_.since(last_wanted_at_[slot % wire::feed_turns]) < round_trip_max;
 }
 
-void Feeds::set_wanted(wire::FeedWanted wanted) {
+bool Feeds::is_whole(Slot slot) const {
+  return !rationed_ || (wanted_.wants(slot) && slot >= whole_from_[slot % wire::feed_turns]);
+}
+
+// Most links are bringing only what is past its deadline.
+bool Feeds::is_behind(Instant now) const {
+  const Slot expired = site_->settings.rate.at_or_before(now - site_->settings.deadline);
+  const auto lagging = std::ranges::count_if(feeds_, [&](const auto& entry) {
+    return entry.second.linked() && entry.second.last_complete() < expired;
+  });
+  return 2 * lagging > std::ssize(feeds_);
+}
+
+// When a replica falls behind, the others take its turns, ask for its frames, and fall behind too. So where
+// frames are that many, each asks for two turns at most, for no resends, and for nothing until it has caught
+// up.
+wire::FeedWanted Feeds::ration(wire::FeedWanted wanted, int own_turn, Instant now) {
+  const wire::FeedWanted wished = wanted;
+  wanted.turns = 0;
+  wanted.resend = false;
+  if (is_behind(now)) return wanted;
+  const int proposing = wished.turns & ~wished.only_kept;
+  // What it has is preferred to what it hasn't, as a change wastes frames.
+  for (const int choice : {wished.turns & 1 << own_turn, proposing & wanted_.turns, proposing,
+                           wished.turns & wanted_.turns, int{wished.turns}}) {
+    for (int turn = 0; turn < wire::feed_turns && std::popcount(wanted.turns) < rationed_turns; ++turn) {
+      wanted.turns |= choice & 1 << turn;
+    }
+  }
+  for (int turn = 0; turn < wire::feed_turns; ++turn) {
+    if (!wanted_.wants(turn)) whole_from_[turn] = site_->settings.rate.at_or_after(now + asking_time);
+  }
+  return wanted;
+}
+
+void Feeds::set_wanted(wire::FeedWanted wanted, int own_turn, Instant now) {
+  if (rationed_) wanted = ration(wanted, own_turn, now);
   for (int turn = 0; turn < wire::feed_turns; ++turn) {
     if (wanted_.wants(turn)) last_wanted_at_[turn] = watch_.steady();
   }

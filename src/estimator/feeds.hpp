@@ -23,10 +23,18 @@ class Feeds {
 
   // Null for a concentrator that is banned or unknown.
   Feed* find(NodeId concentrator);
-  void set_wanted(wire::FeedWanted wanted);
+  // A very large site's replica asks for less than this.
+  void set_wanted(wire::FeedWanted wanted, int own_turn, Instant now);
+  // False if it has, so that some of this slot's frames will never come.
+  [[nodiscard]] bool is_whole(Slot slot) const;
   // Or was until lately. A concentrator that hasn't yet heard otherwise counts what it sends as delivered, so
   // that must be kept in case the turn comes back.
   [[nodiscard]] bool is_wanted(Slot slot) const;
+
+  // A very large site's signatures and solves fill the machine, and mustn't go before its network.
+  [[nodiscard]] node::Priority work_priority() const {
+    return rationed_ ? node::Priority::normal : node::Priority::live;
+  }
 
   [[nodiscard]] int count_live() const;
   // None, one, or 2 for more: it is asked at nearly every batch, and there may be hundreds of feeds.
@@ -40,6 +48,8 @@ class Feeds {
  private:
   [[nodiscard]] bool is_live(const Feed& feed) const;
   [[nodiscard]] bool is_gone(const Feed& feed) const;
+  [[nodiscard]] bool is_behind(Instant now) const;
+  wire::FeedWanted ration(wire::FeedWanted wanted, int own_turn, Instant now);
   void arrange_cover();
   void forget_cover(NodeId concentrator);
 
@@ -49,6 +59,8 @@ class Feeds {
   std::map<NodeId, Feed> feeds_;
   std::map<NodeId, int> stations_listed_;
   wire::FeedWanted wanted_;
+  bool rationed_ = false;
+  std::array<Slot, wire::feed_turns> whole_from_{};
   std::array<Duration, wire::feed_turns> last_wanted_at_{};
   int repeat_phase_ = 0;
   frames::Cover cover_;

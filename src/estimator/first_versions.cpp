@@ -36,8 +36,8 @@ FirstVersions::FirstVersions(node::Host& host, const site::Settings& settings, a
       feeds_(feeds),
       intake_(intake),
       slots_(slots),
-      signed_worker_(host.make_worker("solve-signed", 1, node::Priority::live)),
-      lane_(host.make_worker("solve", 1, node::Priority::live), setup, solver_threads,
+      signed_worker_(host.make_worker("solve-signed", 1, feeds.work_priority())),
+      lane_(host.make_worker("solve", 1, feeds.work_priority()), setup, solver_threads,
             std::bind_front(&FirstVersions::on_solved, this)),
       frames_time_(host, "frames"),
       proofs_time_(host, "proofs"),
@@ -88,6 +88,7 @@ bool FirstVersions::turns_are_heavy() const {
 // Replicas whose turns take much of their time would be late with all of them if they took on more. So each
 // reads one slot at a time, and leaves unread those that it couldn't deliver by the deadline.
 bool FirstVersions::has_room_for(Slot slot) const {
+  if (!feeds_.is_whole(slot)) return false;
   if (!turns_are_heavy()) return true;
   // Agreement and delivery grow with the estimate as the work does, and get as long again.
   const Duration latest_start =
@@ -124,7 +125,7 @@ void FirstVersions::on_tick() {
       proposing_until_[slot % wire::feed_turns] = steady + wanting_linger;
     if (!holder || slot > last_opened) continue;
     OpenSlot& open = intake_.open(slot);
-    if (place > 0) continue;
+    if (place > 0 || !feeds_.is_whole(slot)) continue;
     member_.voter().prepare({slot, 1});
     if (has_room_for(slot)) intake_.read(slot, open);
   }
@@ -133,7 +134,7 @@ void FirstVersions::on_tick() {
     wanted.turns |= (wanted_until_[turn] > steady) << turn;
     wanted.only_kept |= (proposing_until_[turn] <= steady) << turn;
   }
-  feeds_.set_wanted(wanted);
+  feeds_.set_wanted(wanted, member_.peers().self(), member_.now());
   advance();
 }
 

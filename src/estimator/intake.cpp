@@ -50,7 +50,7 @@ Intake::Intake(node::Host& host, site::SitePtr site, const agreement::Member& me
       slots_(slots),
       last_proofs_max_(std::min(3 * (proof_threads(*site) - 1), 12)),
       fingerprinter_{host.random(), host.random()},
-      live_proofs_(host.make_worker("proofs", proof_threads(*site), node::Priority::live),
+      live_proofs_(host.make_worker("proofs", proof_threads(*site), feeds.work_priority()),
                    proof_threads(*site),
                    [this, on_proofs = std::move(on_proofs)](Instant now, std::span<const Unproven> frames) {
                      on_checked(frames);

@@ -34,7 +34,8 @@ struct FeedWanted {
   // this long after its time.
   std::uint8_t only_kept = 0;
   Duration batch_gap{};
-  MERIDIAN_FIELDS(turns, only_kept, batch_gap)
+  bool resend = true;  // The recent frames of newly wanted turns.
+  MERIDIAN_FIELDS(turns, only_kept, batch_gap, resend)
 
   [[nodiscard]] bool wants(Slot slot) const { return (turns >> slot % feed_turns & 1) != 0; }
   [[nodiscard]] bool only_keeps(Slot slot) const { return (only_kept >> slot % feed_turns & 1) != 0; }
