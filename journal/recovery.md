@@ -66,6 +66,11 @@ on one machine the three that were left reached 830 MB of resident memory, but t
 blocks counted against the same limit, and sealing queued behind batches of repair. Now backfill yields its room, and live windows have a thread of their own. A test
 found one more way to the same end: two silent stores got no stand-ins while a third was a little slow, as that counted as an overload.
 
+The next check on separate machines had neither pause. But 1.3 s after a partition healed, some live datagrams were lost for four slots, and five estimates were unusable.
+At that moment every concentrator was sending three replicas their configurations and recent slots, and the second offers may have been doubling its traffic to the stores. We couldn't
+reproduce the loss on one machine. Second offers now pause after a link comes up. The lost frames had also missed every correction, as they queued behind their
+stations' backlogs; they now go first.
+
 ## A writer that misses a lost disk
 
 A store answers, loses its disk and catches up. The writer, frozen or cut off, then hears from two others and calls the frame saved.
@@ -80,6 +85,13 @@ It has two copies, and three stores that have caught up lack it.
 
 It works because a catch-up asks three of the other four, so at least one of the two. `models/catch_up.pml` finds the loss without the
 rounds, and also if a new link doesn't count as news. With the rounds taken out of the code, a test loses a frame, and so does the seeded simulation.
+
+## Three copies, claimed too soon
+
+A cluster test once lost frames, after it had destroyed two stores and waited for `three_copies`. The test took stores that didn't answer in a second for
+stores that agreed, which is the likely cause: within the 15 s that they wait for a missing store, none could have said so. Reading the code for it showed a real fault, though.
+Repair passes over windows that are young or unsealed, and a lost stand-in, for which nobody waits, may have held their third copy. Stores now tell each other how old their oldest
+unsealed item is, and claim nothing until all that came before the loss has been compared. Sealing early would have been simpler, but doubles the sealing of a window at the worst time.
 
 ## Dark buses at a failover
 
