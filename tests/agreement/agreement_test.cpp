@@ -63,6 +63,17 @@ TEST(Agreement, OnlyALargeValueIsGivenTimeToLeave) {
   }
 }
 
+TEST(Agreement, ASlowLinkCausesNoRetry) {
+  for (const std::size_t bytes : {100'000, 1'000'000}) {
+    Replicas five;
+    five.hosts[0]->lag = 30ms;
+    five.offer(0, five.key_of(0), std::string(bytes, 'x'));
+    five.world.run_for(300ms);
+    EXPECT_EQ(five.learner().decisions.size(), 1U);
+    EXPECT_EQ(takeovers(five), 0) << bytes;
+  }
+}
+
 TEST(Agreement, ARoundThatWaitsForAStalledReplicaIsLeftAlone) {
   Replicas five;
   for (const Seat seat : {3, 4}) five.hosts[seat]->cut_power();
