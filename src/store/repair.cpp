@@ -76,6 +76,7 @@ void Repair::abandon_pass() {
 
 void Repair::call_roll(Instant now) {
   pass_ = std::make_shared<Pass>();
+  pass_->called_at = now;
   next_pass_ = {now, between_passes_when_behind};
   std::vector<NodeId> asked(linked_.begin(), linked_.end());
   asked.push_back(host_.self());
@@ -118,7 +119,7 @@ void Repair::allow_for_losses(Instant now, std::size_t shard, Duty& duty) const 
     const Instant counted_until = std::min(lost->second, now) + writers_notice_within;
     const Window window = archive::window_of(site_->settings.rate.nearest(counted_until));
     const bool sealed = std::ranges::all_of(
-        pass_->present, [&](const auto& roll) { return now - counted_until > roll.second.unsealed_for; });
+        pass_->present, [&](const auto& roll) { return pass_->called_at - counted_until > roll.second.unsealed_for; });
     duty.awaits_sealing |= !sealed;
     if (sealed) duty.compares_through = std::max(duty.compares_through, window);
   }
