@@ -1,8 +1,10 @@
 """Nodes are drained, added, removed, replaced and restarted while estimates flow."""
 
 import json
+import os
 import shutil
 import time
+from pathlib import Path
 
 from harness import PATIENCE_S, is_running, wait_for
 
@@ -78,6 +80,9 @@ def test_the_chosen_nodes_restart_in_turn(cluster):
     assert {name for name, started in starts().items() if started != before[name]} == chosen
     assert not cluster.node("concentrator-1")["draining"]
     cluster.wait_ready()
+    threads = Path(f"/proc/{cluster.node('gateway-1')['pid']}/task").iterdir()
+    http = next(int(thread.name) for thread in threads if (thread / "comm").read_text() == "http\n")
+    assert os.sched_getscheduler(http) == os.sched_getscheduler(0)  # Not the real-time one of its last life.
 
 
 def test_a_command_outwaits_slow_stores_and_keeps_the_secret_that_it_made(idle_cluster):
