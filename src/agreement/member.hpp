@@ -74,8 +74,8 @@ class Member {
   bool relinking_ = false;            // It has heard none, and they aren't all back.
   Duration relinked_at_{};
   Duration woke_at_{};
-  Duration well_fed_at_{};            // It last heard as many concentrators as most.
-  bool stalled_ = false;              // Since the last heartbeat.
+  Duration well_fed_at_{};  // It last heard as many concentrators as most.
+  bool stalled_ = false;    // Since the last heartbeat.
   Health health_;
   std::bitset<8> turns_lost_;  // The latest is bit 0.
 

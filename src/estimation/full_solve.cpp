@@ -68,7 +68,8 @@ bool FullSolve::misses_as_by_a_tap(ChannelIndex voltage) const {
 }
 
 // Where a transformer explains a suspect as well as its sensor does, neither is trusted. The signed solve
-// allows for a moved tap and this one doesn't, so for a signed row that passed there it is the likelier cause.
+// allows for a moved tap and this one doesn't, so for a signed row that passed there it is the likelier
+// cause.
 bool FullSolve::blame_taps(const ResidualTest::Suspect& suspect, Selection& selection) const {
   if (!layout_.is_channel(suspect.row) || suspect.whole_station) return false;
   const Meter& meter = layout_.meters[suspect.row];

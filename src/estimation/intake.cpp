@@ -60,13 +60,14 @@ Intake::Intake(const Layout& layout, Team& team, std::optional<double> model_err
 
 void Intake::screen(const Readings& readings, Selection& selection) const {
   std::vector<ChannelIndex> unfit;
-  gather(team_, static_cast<int>(sole_paths_.size()), 400, unfit, [&](StationIndex station, std::vector<ChannelIndex>& found) {
-    if (readings.stations[station].unusable) return;
-    const auto [first, last] = layout_.channels_of(station);
-    for (ChannelIndex channel = first; channel < last; ++channel) {
-      if (!(std::norm(values_pu_[channel]) <= limits_squared_[channel])) found.push_back(channel);
-    }
-  });
+  gather(team_, static_cast<int>(sole_paths_.size()), 400, unfit,
+         [&](StationIndex station, std::vector<ChannelIndex>& found) {
+           if (readings.stations[station].unusable) return;
+           const auto [first, last] = layout_.channels_of(station);
+           for (ChannelIndex channel = first; channel < last; ++channel) {
+             if (!(std::norm(values_pu_[channel]) <= limits_squared_[channel])) found.push_back(channel);
+           }
+         });
   for (const ChannelIndex channel : unfit) {
     const Complex value = values_pu_[channel];
     if (std::isnan(value.real()) || std::isnan(value.imag())) {
@@ -130,7 +131,8 @@ void Intake::take(const Readings& readings, Selection& selection) {
   team_.run(2, [&](int task) {
     if (task == 0) return note_delivery(readings, selection);
     team_.run_ranges(layout_.channel_count, 8192, [&](ChannelIndex begin, ChannelIndex end) {
-      std::copy(readings.values_pu.begin() + begin, readings.values_pu.begin() + end, values_pu_.begin() + begin);
+      std::copy(readings.values_pu.begin() + begin, readings.values_pu.begin() + end,
+                values_pu_.begin() + begin);
     });
   });
   if (weights_ && !readings.rivals.empty()) settle(readings, selection);
@@ -148,7 +150,8 @@ void Intake::withdraw(const Finding& finding, Selection& selection) {
 
 // A copy is believed if undisputed stations' views support it and none contradicts it, while each of the
 // others is contradicted.
-void Intake::ask_neighbours(std::vector<Dispute>& disputes, const Readings& readings, const Selection& selection) {
+void Intake::ask_neighbours(std::vector<Dispute>& disputes, const Readings& readings,
+                            const Selection& selection) {
   solver::Problem& problem = *problem_;
   Selection undisputed = selection;
   for (const Dispute& dispute : disputes) undisputed.demote_station(dispute.station, Standing::excluded, {});

@@ -109,21 +109,20 @@ struct Layout {
   ChannelIndex channel_count;
 
   std::vector<Complex> usual_voltages_pu;  // By bus: the case's. Empty unless they solve its power flow.
-  Stream<Meter> meters;               // By channel.
+  Stream<Meter> meters;                    // By channel.
   std::vector<ChannelIndex> signed_channels;
-  Stream<Sight> sights;  // By channel.
-  Stream<float>
-      idle_limits;  // By channel: no |z|² above this is an open line's. Negative for a voltage.
+  Stream<Sight> sights;           // By channel.
+  Stream<float> idle_limits;      // By channel: no |z|² above this is an open line's. Negative for a voltage.
   Stream<IdleModel> idle_models;  // By channel.
-  Stream<Complex> usual_powers_pu;  // By channel: V·conj(I) of a current in the case, if that is solved.
-  Stream<BranchModel> branches;         // By branch.
-  Stream<EndModel> end_models;          // Two for each branch.
-  Lists currents_on;                         // By branch: channels at either end.
-  Lists viewers_of;                          // By bus: channels whose seen_bus it is, voltages first.
-  Lists channels_touching;                   // By bus: channels whose equation has it.
-  Lists neighbours_of;                       // By bus.
-  std::vector<std::int32_t> island;          // By bus, with the branches as the model has them.
-  Flags has_source;                          // By bus: a generator in service.
+  Stream<Complex> usual_powers_pu;   // By channel: V·conj(I) of a current in the case, if that is solved.
+  Stream<BranchModel> branches;      // By branch.
+  Stream<EndModel> end_models;       // Two for each branch.
+  Lists currents_on;                 // By branch: channels at either end.
+  Lists viewers_of;                  // By bus: channels whose seen_bus it is, voltages first.
+  Lists channels_touching;           // By bus: channels whose equation has it.
+  Lists neighbours_of;               // By bus.
+  std::vector<std::int32_t> island;  // By bus, with the branches as the model has them.
+  Flags has_source;                  // By bus: a generator in service.
   std::vector<ChannelIndex> first_channels;  // By station, and one more.
 
   [[nodiscard]] const EndModel& end_model(BranchIndex branch, grid::End end) const {

@@ -10,7 +10,7 @@ constexpr double alarm_sigmas = 5;
 constexpr double alarm_score = square(alarm_sigmas);  // A score is |error|² over its variance.
 
 constexpr double charging_error = 0.03;  // Of a line's charging current, as a sigma.
-constexpr double tap_move_max = 0.075;  // A larger change of ratio is not put down to a tap.
+constexpr double tap_move_max = 0.075;   // A larger change of ratio is not put down to a tap.
 
 constexpr double live_voltage_min_pu = 0.1;
 constexpr double observable_sigma_max_pu = 0.05;

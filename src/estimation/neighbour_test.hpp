@@ -69,7 +69,7 @@ class NeighbourTest {
   const Layout& layout_;
   Team& team_;
   std::vector<ChannelIndex> voltages_;  // By unit.
-  Stream<std::int32_t> unit_of_;   // By channel.
+  Stream<std::int32_t> unit_of_;        // By channel.
   Flags signed_units_;
   Stream<View> views_;  // By channel.
   Stream<Pair> pairs_;

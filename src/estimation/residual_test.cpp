@@ -129,7 +129,8 @@ const std::vector<ResidualTest::Suspect>& ResidualTest::find(const solver::Probl
     }
   }
   std::ranges::sort(candidates_, [](const Suspect& a, const Suspect& b) {
-    return std::tie(b.score, a.row, a.whole_station, a.moved_tap) < std::tie(a.score, b.row, b.whole_station, b.moved_tap);
+    return std::tie(b.score, a.row, a.whole_station, a.moved_tap) <
+           std::tie(a.score, b.row, b.whole_station, b.moved_tap);
   });
 
   const double tie_share = tie_shares.at(std::min<std::size_t>(round, tie_shares.size() - 1));
@@ -153,7 +154,9 @@ bool ResidualTest::blame_branch(const Suspect& suspect, std::span<const Complex>
     return selection.closed(branch) && flow_on(layout_, selection, values_pu, branch) == Flow::like_open;
   };
   if (suspect.moved_tap >= 0) {
-    if (selection.closed(suspect.moved_tap)) selection.set_branch(suspect.moved_tap, looks_open(suspect.moved_tap) ? BranchState::open : BranchState::in_doubt);
+    if (selection.closed(suspect.moved_tap))
+      selection.set_branch(suspect.moved_tap,
+                           looks_open(suspect.moved_tap) ? BranchState::open : BranchState::in_doubt);
     return true;
   }
   if (!layout_.is_channel(suspect.row)) return false;

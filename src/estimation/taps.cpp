@@ -24,7 +24,8 @@ Taps::Taps(const Layout& layout, double model_error) : layout_(layout), exposure
   solver::SolverOptions options;
   for (const Transformer& transformer : transformers_) {
     std::vector<BusIndex>& group = options.covariance_groups.emplace_back();
-    for (const solver::Term& term : pulls.emplace_back(pull_of(transformer, usual))) group.push_back(term.bus);
+    for (const solver::Term& term : pulls.emplace_back(pull_of(transformer, usual)))
+      group.push_back(term.bus);
   }
   Team alone(1);
   solver::Solver solver(layout.rows, options, alone);
@@ -55,7 +56,8 @@ void Taps::list_transformers(const solver::Problem& usual) {
           transformer.misses.size() == transformer.misses.capacity())
         return;
       const EndModel& at = layout_.end_model(branch, end);
-      const Miss& miss = transformer.misses.emplace_back(Miss{row, end == grid::End::from ? at.own : at.mutual});
+      const Miss& miss =
+          transformer.misses.emplace_back(Miss{row, end == grid::End::from ? at.own : at.mutual});
       transformer.weight += std::norm(miss.per_move) / usual.variances[row];
     };
     for (const ChannelIndex channel : layout_.currents_on[branch]) add(channel, layout_.meters[channel].end);
@@ -130,7 +132,8 @@ std::vector<Taps::Move> Taps::moves(const solver::Problem& problem, const solver
   return found;
 }
 
-// As other rows go missing, a transformer's share in the bus grows as the bus's variance does, up to the whole.
+// As other rows go missing, a transformer's share in the bus grows as the bus's variance does, up to the
+// whole.
 double Taps::sigma_with_taps(BusIndex bus, double variance) const {
   const Exposure& exposure = exposures_[bus];
   return std::sqrt(variance + square(std::clamp<double>(exposure.per_variance * variance,

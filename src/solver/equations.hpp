@@ -103,7 +103,7 @@ class NormalEquations {
   Stream<Offset> places_;
   Stream<Pair> coefficients_;
   std::vector<std::array<Star, 2>> stars_on_branch_;  // At its ends; of size 0 where there is none.
-  Stream<Crossing> crossings_;  // By branch.
+  Stream<Crossing> crossings_;                        // By branch.
   Flags branch_open_;                                 // What the stars' coefficients stand for.
   Stream<Head> correction_;                           // By slot.
   bool refined_ = false;

@@ -20,7 +20,9 @@ constexpr std::size_t large_from = std::numeric_limits<std::size_t>::max();  // 
 constexpr std::size_t large_from = 32 << 10;
 #endif
 
-constexpr std::size_t in_whole_lines(std::size_t bytes) { return (bytes + cache_line - 1) / cache_line * cache_line; }
+constexpr std::size_t in_whole_lines(std::size_t bytes) {
+  return (bytes + cache_line - 1) / cache_line * cache_line;
+}
 
 std::byte* allocate_huge_pages(std::size_t bytes, std::size_t alignment) {
   void* const memory = operator new(bytes, std::align_val_t{alignment});
@@ -65,7 +67,8 @@ class Pool {
 
   bool absorb_next(Gaps::iterator gap) {
     const auto next = std::next(gap);
-    if (next == gaps_.end() || next->first != gap->first + gap->second || address_of(next->first) % block_size == 0)
+    if (next == gaps_.end() || next->first != gap->first + gap->second ||
+        address_of(next->first) % block_size == 0)
       return false;
     gap->second += next->second;
     gaps_.erase(next);

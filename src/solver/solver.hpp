@@ -17,7 +17,7 @@ constexpr double absent = std::numeric_limits<double>::infinity();  // As a vari
 struct Problem {
   Stream<Complex> values_pu;  // By row; 0 for a zero injection. Not read where the row is absent.
   Stream<double> variances;   // By row. Positive, or `absent`; see SolverOptions for 0.
-  Flags branch_open;               // By branch.
+  Flags branch_open;          // By branch.
 
   // Every row absent, and the branches as the model has them.
   explicit Problem(const Rows& rows)
@@ -43,7 +43,7 @@ constexpr double redundancy_min = 1e-3;
 
 struct Solution {
   // By bus.
-  Flags observable;                  // Exactly, however large its variance.
+  Flags observable;             // Exactly, however large its variance.
   Stream<Complex> voltages_pu;  // NaN if unobservable or in doubt.
   Stream<double> variances;     // Infinite if unobservable or in doubt.
 
@@ -51,8 +51,7 @@ struct Solution {
   // observable bus. An unused row has residual 0 and redundancy 0.
   Flags used;
   Stream<Complex> residuals_pu;  // Value minus estimate.
-  Stream<double>
-      redundancies;  // 1 - leverage, from 0 to 1. Times the row's variance, it is the residual's.
+  Stream<double> redundancies;   // 1 - leverage, from 0 to 1. Times the row's variance, it is the residual's.
 
   // Observable buses that double precision could not resolve. The rest were solved without their rows.
   std::vector<BusIndex> in_doubt;

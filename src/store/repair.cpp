@@ -118,8 +118,9 @@ void Repair::allow_for_losses(Instant now, std::size_t shard, Duty& duty) const 
       continue;
     const Instant counted_until = std::min(lost->second, now) + writers_notice_within;
     const Window window = archive::window_of(site_->settings.rate.nearest(counted_until));
-    const bool sealed = std::ranges::all_of(
-        pass_->present, [&](const auto& roll) { return pass_->called_at - counted_until > roll.second.unsealed_for; });
+    const bool sealed = std::ranges::all_of(pass_->present, [&](const auto& roll) {
+      return pass_->called_at - counted_until > roll.second.unsealed_for;
+    });
     duty.awaits_sealing |= !sealed;
     if (sealed) duty.compares_through = std::max(duty.compares_through, window);
   }

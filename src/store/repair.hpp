@@ -56,7 +56,7 @@ class Repair {
     std::uint64_t last_batch = 0;  // It is settled once that is on the shelf.
   };
   struct Pass {
-    Instant called_at;  // No reply to the roll is older.
+    Instant called_at;                               // No reply to the roll is older.
     std::map<NodeId, archive::SurveyReply> present;  // This store too.
     std::vector<Duty> duties;                        // By shard.
     bool seals_first = false;

@@ -83,7 +83,8 @@ void LiveStreams::await_lull() {
 void LiveStreams::pace(Audience& audience) {
   std::size_t bytes = 0;
   for (const Stream& stream : audience.streams) bytes += bytes_of(stream.held);
-  if (audience.rendering.filter().every == 1 || bytes <= lull_bytes_min) return send_held(audience, everything);
+  if (audience.rendering.filter().every == 1 || bytes <= lull_bytes_min)
+    return send_held(audience, everything);
   audience.bytes_per_lull = std::max({audience.bytes_per_lull, lull_bytes_min, bytes / audience.lulls + 1});
 }
 
@@ -116,7 +117,8 @@ bool LiveStreams::has_room(Stream& stream, const Rendering& rendering, Slot slot
   }
   if (stream.missed_from && first_record) {
     const Slot from = *std::exchange(stream.missed_from, std::nullopt);
-    stream.held.push_back(net::share(rendering.render({from, {}, "http", "the subscriber read too slowly"}, slot)));
+    stream.held.push_back(
+        net::share(rendering.render({from, {}, "http", "the subscriber read too slowly"}, slot)));
   }
   return true;
 }

@@ -6,12 +6,12 @@
 
 namespace meridian::web {
 
-// The open /live requests. Those that ask alike share one copy of each record. A client that reads slowly gets
-// skips in place of what it missed.
+// The open /live requests. Those that ask alike share one copy of each record. A client that reads slowly
+// gets skips in place of what it missed.
 //
-// Consoles all take the same few timestamps, and 150 pictures at once are 45 MB, which the next estimates would
-// wait behind. So large records of streams that leave timestamps out go to a few streams at a time, in the
-// lulls between estimates.
+// Consoles all take the same few timestamps, and 150 pictures at once are 45 MB, which the next estimates
+// would wait behind. So large records of streams that leave timestamps out go to a few streams at a time, in
+// the lulls between estimates.
 class LiveStreams {
  public:
   static constexpr std::size_t streams_max = 1024;

@@ -12,8 +12,8 @@ namespace meridian::solver::testing {
 // 2^61 - 1, and estimates from the unsquared system [R H; Hᴴ 0] by Eigen's pivoting LU.
 class Reference {
  public:
-  Reference(const grid::Model& model, std::span<const Complex> values,
-            std::span<const double> variances, const std::vector<std::uint8_t>& branch_open);
+  Reference(const grid::Model& model, std::span<const Complex> values, std::span<const double> variances,
+            const std::vector<std::uint8_t>& branch_open);
   ~Reference();
 
   [[nodiscard]] const std::vector<std::uint8_t>& observable() const;

@@ -43,7 +43,9 @@ bool World::is_cut(const SimulatedHost& from, const SimulatedHost& to) const {
 }
 
 Duration World::delay(const SimulatedHost& from, const SimulatedHost& to) {
-  const Duration distance = from.zone == to.zone ? network.within_zone : network.between_zones + network.remoteness.at(from.zone) + network.remoteness.at(to.zone);
+  const Duration distance = from.zone == to.zone ? network.within_zone
+                                                 : network.between_zones + network.remoteness.at(from.zone) +
+                                                       network.remoteness.at(to.zone);
   return distance + from.lag + to.lag + random_.between(0us, network.jitter);
 }
 
