@@ -90,7 +90,7 @@ class Audience::Subscriber {
 };
 
 struct Audience::Thread {
-  net::LoopThread thread{"subscribers", Urgency::simulating};
+  net::LoopThread thread{"subscribers", Precedence::simulating};
   std::vector<std::unique_ptr<Subscriber>> subscribers;
 
   ~Thread() { thread.join(); }

@@ -61,7 +61,7 @@ void Judge::compare(const client::Estimate& sample, const client::Estimate& whol
 
 void Judge::work(Duration wait, const Ledger* ledger) {
   name_thread("judge");
-  set_urgency(Urgency::low);
+  set_precedence(Precedence::low);
   std::unique_lock lock(mutex_);
   const simulation::WorldPtr first_world = world_;
   lock.unlock();

@@ -194,7 +194,7 @@ void run_agent(const AgentOptions& options) {
   net::Loop loop;
   Agent agent(loop, options, site::load_site(options.site));
   loop.stop_on_signals();
-  set_urgency(Urgency::forwarding);
+  set_precedence(Precedence::forwarding);
   loop.run();
   agent.finish();
 }

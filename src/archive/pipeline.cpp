@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "base/urgency.hpp"
+#include "base/precedence.hpp"
 #include "net/loop.hpp"
 
 namespace meridian::archive {
@@ -55,7 +55,7 @@ void Pipeline::serve(const std::stop_token& stop, int thread) {
     lock.unlock();
     if (net::steady_clock() >= bulk_from_ && !std::exchange(bulk, true)) {
       name_thread("bulk read");
-      set_urgency(Urgency::background);
+      set_precedence(Precedence::background);
     }
     task(thread);
   }

@@ -5,7 +5,7 @@
 #include <fstream>
 
 #include "base/log.hpp"
-#include "base/urgency.hpp"
+#include "base/precedence.hpp"
 #include "changes/keeper.hpp"
 #include "net/loop.hpp"
 #include "site/folder.hpp"
@@ -22,7 +22,7 @@ void run_afresh(const std::filesystem::path& program) {
   std::vector<char*> pointers(words.size() + 1, nullptr);
   for (std::size_t i = 0; i < words.size(); ++i) pointers[i] = words[i].data();
   close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
-  set_urgency(Urgency::ordinary);  // Or the new program would take ours for the operator's choice.
+  set_precedence(Precedence::ordinary);  // Or the new program would take ours for the operator's choice.
   execv(program.c_str(), pointers.data());
   log::warn("could not restart as {}: {}", program.string(), std::strerror(errno));
 }

@@ -77,7 +77,7 @@ int serve(const OutputArguments& arguments) {
   const client::Subscription subscription(
       loop, site, std::make_shared<net::Tls>(site::user_credential(*site)),
       {.filter = filter, .hold_two_gateways = true}, {on_estimate, pass_on});
-  set_urgency(Urgency::forwarding);
+  set_precedence(Precedence::forwarding);
   loop.run();
   return 0;
 }

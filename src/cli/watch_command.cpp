@@ -65,7 +65,7 @@ int watch(WatchArguments& arguments) {
                                           arguments.options, {print, print, print, print_missed});
   net::Timer end(loop, [&] { loop.stop(); });
   if (arguments.seconds > 0) end.start_in(from_seconds(arguments.seconds));
-  set_urgency(Urgency::forwarding);
+  set_precedence(Precedence::forwarding);
   loop.run();
   return 0;
 }

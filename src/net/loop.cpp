@@ -143,10 +143,10 @@ void Loop::run_deferred() {
   }
 }
 
-LoopThread::LoopThread(const std::string& name, Urgency urgency)
-    : thread_([this, name, urgency] {
+LoopThread::LoopThread(const std::string& name, Precedence precedence)
+    : thread_([this, name, precedence] {
         name_thread(name);
-        set_urgency(urgency);
+        set_precedence(precedence);
         // A TLS handshake writes to its socket without MSG_NOSIGNAL, and the program may be a subscriber's
         // own.
         sigset_t broken_pipe;

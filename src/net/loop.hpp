@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "base/bytes.hpp"
+#include "base/precedence.hpp"
 #include "base/time.hpp"
-#include "base/urgency.hpp"
 
 struct event;
 struct event_base;
@@ -106,7 +106,7 @@ class Loop {
 // A loop with a thread of its own.
 class LoopThread {
  public:
-  explicit LoopThread(const std::string& name, Urgency urgency = Urgency::ordinary);
+  explicit LoopThread(const std::string& name, Precedence precedence = Precedence::ordinary);
   ~LoopThread() { join(); }
 
   Loop& loop() { return loop_; }

@@ -33,7 +33,7 @@ class HttpPort {
 
   site::SitePtr site_;
   Metrics& metrics_;
-  net::LoopThread thread_{"http", Urgency::low};
+  net::LoopThread thread_{"http", Precedence::low};
   std::optional<net::HttpServer> server_;
   std::unique_ptr<Frontend> frontend_;
 };

@@ -21,9 +21,9 @@ constexpr Duration concentrator_nap = 10ms;
 // The cluster's time may step while a timer runs on the steady clock.
 constexpr Duration sleep_max = 50ms;
 
-Urgency urgency_of(Role role) {
-  if (role == Role::store) return Urgency::saving;
-  return role == Role::concentrator ? Urgency::forwarding : Urgency::delivering;
+Precedence precedence_of(Role role) {
+  if (role == Role::store) return Precedence::saving;
+  return role == Role::concentrator ? Precedence::forwarding : Precedence::delivering;
 }
 
 // An estimate goes out many times over, and the last copy sets its age.
@@ -37,7 +37,7 @@ class ProcessHost final : public Host {
  public:
   ProcessHost(const site::SitePtr& site, const site::NodeSpec& self, const Program& program)
       : self_(self.id),
-        urgency_(urgency_of(self.role)),
+        precedence_(precedence_of(self.role)),
         tls_(std::make_shared<net::Tls>(site->credential_of(self.name))),
         wake_timer_(loop_, [this] { wake(); }),
         // The ports come before the disk: a second process with this name stops here, and touches no file.
@@ -45,7 +45,7 @@ class ProcessHost final : public Host {
         http_(site, self, tls_, metrics_, program.make_frontend),
         disk_(open_disk(site->data_folder(self))),
         node_(program.make_node(*this, site)) {
-    set_urgency(urgency_);  // Not before: starting up is long work.
+    set_precedence(precedence_);  // Not before: starting up is long work.
     if (const int threads = sending_threads(self.role, *site); threads > 1) {
       senders_.emplace(threads);
       loop_.in_parallel = [this](int count, const auto& task) { senders_->run(count, task); };
@@ -92,9 +92,9 @@ class ProcessHost final : public Host {
   }
 
   Worker& make_worker(const std::string& name, int threads, Priority priority) override {
-    Urgency urgency = priority == Priority::normal ? Urgency::ordinary : Urgency::background;
-    if (priority == Priority::live) urgency = std::min(urgency_, Urgency::solving);
-    return workers_.emplace_back(loop_, [this] { return mesh_.now(); }, name, threads, urgency);
+    Precedence precedence = priority == Priority::normal ? Precedence::ordinary : Precedence::background;
+    if (priority == Priority::live) precedence = std::min(precedence_, Precedence::solving);
+    return workers_.emplace_back(loop_, [this] { return mesh_.now(); }, name, threads, precedence);
   }
 
   std::uint64_t random() override {
@@ -130,7 +130,7 @@ class ProcessHost final : public Host {
   }
 
   NodeId self_;
-  Urgency urgency_;
+  Precedence precedence_;
   net::TlsPtr tls_;
   Metrics metrics_;
   std::optional<Team> senders_;

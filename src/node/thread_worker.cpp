@@ -3,12 +3,12 @@
 namespace meridian::node {
 
 ThreadWorker::ThreadWorker(net::Loop& loop, std::function<Instant()> clock, const std::string& name,
-                           int threads, Urgency urgency)
+                           int threads, Precedence precedence)
     : loop_(loop), clock_(std::move(clock)) {
   for (int i = 0; i < threads; ++i) {
-    threads_.emplace_back([this, name, urgency](const std::stop_token& stop) {
+    threads_.emplace_back([this, name, precedence](const std::stop_token& stop) {
       name_thread(name);
-      set_urgency(urgency);
+      set_precedence(precedence);
       serve(stop);
     });
   }

@@ -12,7 +12,7 @@ namespace meridian::node {
 class ThreadWorker final : public Worker {
  public:
   ThreadWorker(net::Loop& loop, std::function<Instant()> clock, const std::string& name, int threads,
-               Urgency urgency);
+               Precedence precedence);
 
   void submit(std::function<void()> work, std::function<void(Instant)> done) override;
   void submit_with_epilogue(std::function<void()> work, std::function<void(Instant)> done,

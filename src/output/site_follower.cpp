@@ -11,7 +11,7 @@ SiteFollower::SiteFollower(net::Loop& loop, const site::SitePtr& site)
     : site_(site),
       desk_(site, site::user_credential(*site)),
       timer_(loop, [this] { refresh(); }),
-      worker_(loop, wall_clock, "site", 1, Urgency::ordinary) {
+      worker_(loop, wall_clock, "site", 1, Precedence::ordinary) {
   timer_.start_in(refresh_interval);
 }
 

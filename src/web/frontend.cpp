@@ -45,7 +45,7 @@ class Frontend final : public node::Frontend {
       : site_(std::move(site)),
         name_(self.name),
         streams_(loop),
-        models_(loop, site_->credential_of(name_), 1, Urgency::low),
+        models_(loop, site_->credential_of(name_), 1, Precedence::low),
         statuses_(loop, site_->credential_of(name_), 1),
         queries_(loop, site_->credential_of(name_), 4),
         exports_(loop, site_->credential_of(name_), 4),

@@ -92,9 +92,9 @@ class QueryPool::Reply final : public Answer {
   bool begun_ = false;
 };
 
-QueryPool::QueryPool(net::Loop& loop, Credential credential, int threads, Urgency urgency)
+QueryPool::QueryPool(net::Loop& loop, Credential credential, int threads, Precedence precedence)
     : shared_(new Shared{loop, std::move(credential)}),
-      worker_(loop, wall_clock, "query", threads, urgency) {}
+      worker_(loop, wall_clock, "query", threads, precedence) {}
 
 QueryPool::~QueryPool() {
   shared_->stopping = true;

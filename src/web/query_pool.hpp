@@ -28,7 +28,8 @@ class QueryPool {
  public:
   static constexpr int waiting_max = 256;  // Beyond that the answer is a 503.
 
-  QueryPool(net::Loop& loop, Credential credential, int threads, Urgency urgency = Urgency::background);
+  QueryPool(net::Loop& loop, Credential credential, int threads,
+            Precedence precedence = Precedence::background);
   ~QueryPool();
 
   void submit(const ExchangePtr& exchange, Request request, Query query);

@@ -21,7 +21,7 @@ void allow_many_files() {
 }  // namespace
 
 struct Fleet::Thread {
-  net::LoopThread thread{"stations", Urgency::simulating};
+  net::LoopThread thread{"stations", Precedence::simulating};
   std::vector<grid::StationIndex> stations;
   std::unique_ptr<Witness> witness;
   std::optional<Crew> crew;

@@ -1,4 +1,4 @@
-#include "base/urgency.hpp"
+#include "base/precedence.hpp"
 
 #include <pthread.h>
 #include <sched.h>
@@ -67,9 +67,9 @@ void name_thread(const std::string& name) {
   pthread_setname_np(pthread_self(), name.substr(0, name_bytes_max).c_str());
 }
 
-void set_urgency(Urgency urgency) {
+void set_precedence(Precedence precedence) {
   if (operator_chose_policy) return;
-  const Level& level = levels.at(static_cast<std::size_t>(urgency));
+  const Level& level = levels.at(static_cast<std::size_t>(precedence));
   const bool real_time = level.real_time_priority > 0 && CPU_COUNT(&starting_cores) >= real_time_cores_min &&
                          Scheduling{.policy = SCHED_RR, .priority = level.real_time_priority}.apply();
   const cpu_set_t cores = real_time ? real_time_cores() : starting_cores;

@@ -9,7 +9,7 @@ namespace meridian {
 // The levels above `ordinary` are real-time ones. The kernel's fair scheduler often queues a woken thread
 // behind a busy one while other cores idle, at any niceness; a real-time thread takes the core of whatever is
 // less urgent.
-enum class Urgency {
+enum class Precedence {
   background,  // Bulk reads and late corrections.
   low,         // HTTP.
   ordinary,
@@ -23,6 +23,6 @@ enum class Urgency {
 // Both apply to the calling thread, and those that it starts inherit them.
 void name_thread(const std::string& name);
 // Without the privilege to raise it, it stays as the program began.
-void set_urgency(Urgency urgency);
+void set_precedence(Precedence precedence);
 
 }  // namespace meridian

@@ -1,4 +1,4 @@
-#include "base/urgency.hpp"
+#include "base/precedence.hpp"
 
 #include <gtest/gtest.h>
 #include <sched.h>
@@ -14,23 +14,23 @@ int usable_cores() {
   return CPU_COUNT(&cores);
 }
 
-TEST(Urgency, RealTimeThreadsLeaveACoreToTheRest) {
+TEST(Precedence, RealTimeThreadsLeaveACoreToTheRest) {
   const int all = usable_cores();
   std::jthread([all] {
-    set_urgency(Urgency::delivering);
+    set_precedence(Precedence::delivering);
     const bool real_time = sched_getscheduler(0) == SCHED_RR;
     EXPECT_EQ(usable_cores() < all, real_time);
     EXPECT_TRUE(all >= 4 || !real_time);
   }).join();
 }
 
-TEST(Urgency, AThreadGivesUpWhatItInherited) {
+TEST(Precedence, AThreadGivesUpWhatItInherited) {
   const int all = usable_cores();
   const int policy = sched_getscheduler(0);
   std::jthread([=] {
-    set_urgency(Urgency::delivering);
+    set_precedence(Precedence::delivering);
     std::jthread([=] {
-      set_urgency(Urgency::ordinary);
+      set_precedence(Precedence::ordinary);
       EXPECT_EQ(sched_getscheduler(0), policy);
       EXPECT_EQ(usable_cores(), all);
     }).join();
