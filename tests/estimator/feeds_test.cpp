@@ -4,12 +4,13 @@
 
 #include <gtest/gtest.h>
 
+#include "node/links_only_host.hpp"
 #include "site/roster.hpp"
 
 namespace meridian::estimator {
 namespace {
 
-class RationedFeeds : public ::testing::Test, public node::Host {
+class RationedFeeds : public ::testing::Test, public node::LinksOnlyHost {
  protected:
   static constexpr int own_turn = 3;
 
@@ -43,17 +44,7 @@ class RationedFeeds : public ::testing::Test, public node::Host {
     asked_ = decode<wire::FeedWanted>(message);
     return true;
   }
-  [[nodiscard]] NodeId self() const override { return 1; }
-  [[nodiscard]] std::size_t queued_bytes(node::Peer /*to*/) const override { return 0; }
-  void disconnect(node::Peer /*peer*/) override {}
   void wake_by(Instant /*time*/) override {}
-  node::Worker& make_worker(const std::string&, int, node::Priority) override { std::abort(); }
-  Disk& disk() override { std::abort(); }
-  std::uint64_t random() override { std::abort(); }
-  node::Metric& metric(node::MetricType, const std::string&, const std::string&,
-                       const std::string&) override {
-    std::abort();
-  }
 
   Instant now_{1000s};
   SlotRate rate_{};

@@ -1,33 +1,12 @@
 #include <gtest/gtest.h>
 
 #include "gateway/subscriber.hpp"
+#include "node/links_only_host.hpp"
 
 namespace meridian::gateway {
 namespace {
 
 constexpr Slot start = 6000;
-
-// Only a link, which can be made to look full.
-struct OneLink : node::Host {
-  [[nodiscard]] NodeId self() const override { return 1; }
-  bool send(node::Peer, ByteView message) override {
-    sent.emplace_back(message.begin(), message.end());
-    return true;
-  }
-  [[nodiscard]] std::size_t queued_bytes(node::Peer) const override { return queued; }
-  void disconnect(node::Peer) override { std::abort(); }
-  void wake_by(Instant) override { std::abort(); }
-  node::Worker& make_worker(const std::string&, int, node::Priority) override { std::abort(); }
-  Disk& disk() override { std::abort(); }
-  std::uint64_t random() override { std::abort(); }
-  node::Metric& metric(node::MetricType, const std::string&, const std::string&,
-                       const std::string&) override {
-    std::abort();
-  }
-
-  std::vector<Bytes> sent;
-  std::size_t queued = 0;
-};
 
 site::SitePtr three_bus_site() {
   grid::Model model;
@@ -60,7 +39,7 @@ class Sequence : public ::testing::Test {
 
   site::SitePtr site = three_bus_site();
   Sequencer sequence{site, start};
-  OneLink link;
+  node::LinksOnlyHost link;
   Bytes scratch;
 };
 

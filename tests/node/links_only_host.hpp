@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdlib>
+
+#include "node/node.hpp"
+
+namespace meridian::node {
+
+// For the parts of a node that only send: it keeps what they sent, and its links can be made to look full.
+struct LinksOnlyHost : Host {
+  [[nodiscard]] NodeId self() const override { return 1; }
+  bool send(Peer, ByteView message) override {
+    sent.emplace_back(message.begin(), message.end());
+    return true;
+  }
+  [[nodiscard]] std::size_t queued_bytes(Peer) const override { return queued; }
+  void disconnect(Peer) override { std::abort(); }
+  void wake_by(Instant) override { std::abort(); }
+  Worker& make_worker(const std::string&, int, Priority) override { std::abort(); }
+  Disk& disk() override { std::abort(); }
+  std::uint64_t random() override { std::abort(); }
+  Metric& metric(MetricType, const std::string&, const std::string&, const std::string&) override {
+    std::abort();
+  }
+
+  std::vector<Bytes> sent;
+  std::size_t queued = 0;
+};
+
+}  // namespace meridian::node
