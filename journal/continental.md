@@ -1,14 +1,14 @@
 # Continental size
 
-The aim was 82,000 buses at 60 frames/s with an age of 100 ms. It is not met. The figures are in [docs/scale.md](../docs/scale.md).
+The aim was 82,000 buses at 60 frames/s with an age of 100 ms. It is not met. At first nothing at all was delivered, even at 41,000 buses; now a part is. The figures are in [docs/scale.md](../docs/scale.md).
 
 ## Measuring it
 
 We first ran the whole site on one 32-core machine at 5 and 10 frames/s, reasoning that one timestamp costs the same at any rate. That failed three times: the simulator ran out of open files, 298 concentrators took 10 to 15 cores with almost no frames, and even with 40 the stations' 48,000 handshakes never finished. So `feed_bench` stands in for both, and only replicas and gateways are real.
 
-With it, at 12 frames/s on one machine, the code of a little before `d038345` had a median age of 191 ms at 82,000 buses, and skipped 17 of 180 timestamps. The machine was busier than for [the current figures](../docs/scale.md#growth-with-size).
+That reasoning was wrong in another way too. At 12 frames/s on one machine, with 20 subscribers, the median age came down from 191 ms (of all that were delivered, with 150 subscribers and 17 of 180 skipped) to 84. That said nothing of the collapse below, which needs the full rate.
 
-## What was in the way, and was fixed
+## The first obstacles
 
 | Symptom | Cause | Change |
 |---|---|---|
@@ -17,26 +17,79 @@ With it, at 12 frames/s on one machine, the code of a little before `d038345` ha
 | By count, 12,000 messages a second into each store | Every concentrator writes to all 30 stores at each tick | A site with many shards ticks up to three times less often. Not timed. |
 | By reading, a replica that was behind fell further behind | Every 2 ms of overtime it scanned every station of every feed | It stops once the answer is known. Not timed alone. |
 
-## The wrong guess
+## Signatures
 
-With 8-core replicas at 20 frames/s, a timestamp waited 83 ms between its time to close and its solve, and Ed25519 was half of a replica's work. So we blamed signatures, and tried the site with MACs. The wait stayed at 83 ms, and the node thread went from 0.55 of a core to 0.83, as it checks MACs itself. Backups then stood in for late proposers, and it was worse overall.
+We measured 330 ms of processor time for a timestamp's signatures, and concluded that replicas need 16 cores. Half of that was the benchmark's fault. Two processes played a station's two paths, each with its own chain of links, so the copies had different proofs and both were checked. The sign was there all along: 138 µs a signature, against 48 to 75 everywhere else.
 
-A profile of that thread is flat: 37% our code, of which decoding is the largest part at 8%; 29% the kernel; 15% TLS; 10% copying and allocation. No tuning gets a factor of four out of that.
+We expected some library to be twice as fast as libsodium. [None was](../experiments/ed25519-libraries). These are the quickest of 300 rounds, in the better of two runs on a busy machine:
 
-Signature threads also idle while the node thread reads its sockets, as each gets its next job from it. Queueing jobs ahead made that wait 80 ms against 44, but the machine had 29 cores busy against 20, and the solve slowed as much. One such pair shows nothing either way, so it stays out.
+| libsodium 1.0.18 | libsodium 1.0.22 | BoringSSL | wolfSSL 5.5.4 | libdecaf 1.0.2 | Nettle 3.8.1 |
+|---|---|---|---|---|---|
+| 41 µs | 46 | 45 | 46 | 46 | 80 |
 
-## What it would take
+OpenSSL 3.0 took 91 in a like test. Tables for each known key, or checking in batches, should do better, but we would have had to write the verification ourselves. A MAC beside each signature would remove the cost, but a frame whose signature fails could then be used.
 
-None of these is built.
+Signature threads idled while the node's thread read its sockets, as each got its next job from it. Jobs now wait at the threads. That was not timed alone.
+
+## Intake
+
+A replica's thread took about 85 ms for a timestamp's 48,000 frames. Its profile was flat, and we wrote that no tuning would help. But the decoders' prefetches were not in the program: GCC takes a function that only prefetches for one with no effect, and drops the calls. An empty `asm volatile` keeps them. A throwaway program fed one timestamp to the intake with cold caches, 25 times, on a busy machine:
+
+| Processor time, ms | Least | Median |
+|---|---|---|
+| As it was | 28.3 | 35.0 |
+| Prefetching in four passes, for the places written too | 14.0 | 17.5 |
+
+In another pair of runs, huge pages for every allocation gained nothing clear.
+
+Most of the rest is per message, at 10 to 25 µs each. So a backup now gets one batch a timestamp from each concentrator in place of about six, a proposer with 298 links gets three, and links that carry messages aren't pinged. At 11,000 buses, in three pairs of 8-s runs on a busy machine, these changes took the replicas from 4.4 to 4.8 cores down to 4.2 to 4.3. The median ages were 38 to 43 ms before and 37 to 44 after.
+
+## Overload
+
+A replica that is late with one turn is later with the next, until all miss the deadline. So a replica with heavy turns leaves unread the timestamps that it can't deliver. In the seeded simulation, of 120 timestamps:
+
+| A job takes up to, ms | 80 | 100 | 120 | 140 | 170 |
+|---|---|---|---|---|---|
+| Decided within 250 ms, reading every timestamp | 78 | 75 | 7 | 0 | 0 |
+| Giving some up | 120 | 108 | 82 | 66 | 13 |
+
+A first version did that whenever a replica itself was slow. It now needs the others to be slow too, as otherwise they stand in.
+
+We thought that this would do. On separate machines the site still collapsed within seconds of its start, and stayed so, even when concentrators joined over 16 s. The logs showed two loops:
+
+- A replica that stalls is unheard, so the others ask for its turns, and for 300 ms of resends, and stall too. Each took in 2.3 to 2.9 Gbit/s, and up to a third of the frames came too late to open a slot.
+- A link that is silent for a second is dropped. Each new link had its 160 decoders built again, which stalled the replica and dropped more links.
+
+Configurations now outlast a link, and a very large site's replicas [ration their turns](../docs/estimators.md#overload). The price is that no third replica steps in, and that one with two turns to propose is nobody's backup.
+
+## On separate machines
+
+82,000 buses at 60 frames/s, 100 subscribers, 6 s each, one run each. The runs differ in more than one way, the slowest replica was benched in some, and the means of agreement include late versions, so only large gaps mean anything.
+
+| Priorities | Sockets read | Solver threads | Other | Records delivered | Means: frames in and checked | Solve | Agreement |
+|---|---|---|---|---|---|---|---|
+| Off | Side by side | 7 | No rationing, BBR; 8 s | Every timestamp skipped | 122 | 64 | 968 |
+| All real-time | Side by side | 7 | | 0% | 91 | 41 | 1,984 |
+| Off | Side by side | 7 | | 61% | 62 | 40 | 128 |
+| Off | Side by side | 6 | MACs | 59% | 43 | 39 | 307 |
+| Off | Side by side | 4 | | 72% | 65 | 40 | 116 |
+| Off | In turn | 4 | | 92% | 65 | 39 | 81 |
+| Off | Side by side | 6 | No backup | 99.8% | 57 | 29 | 59 |
+| Off | Side by side | 6 | No backup, 4 gateways | 99.9% | 57 | 30 | 58 |
+| Node's thread only (chosen) | In turn | 5 | | 69% | 62 | 40 | 125 |
+| Node's thread only | In turn | 5 | No backup | 60% | 63 | 39 | 118 |
+
+- Real-time signature and solver threads on seven of eight cores were the worst, most likely by starving the tunnel. Such a site now runs them as ordinary threads. No priorities at all may be better still; these runs don't settle it.
+- [Reading sockets side by side](../experiments/parallel-reads) was to be the main cure, and gained nothing. The cores that it needs are checking signatures then.
+- MACs save 20 ms before the solve, and agreement then took longer, with more corrections to send.
+- [Sending the backup nothing](../experiments/no-backup-frames) gave the two best runs, and one no better than the rest. Even the best had a median age of 198 ms, and skipped 22 of 360 timestamps for some subscriber. It stays out, because a proposer's death would then lose the timestamps under way.
+
+## What is left to try
 
 | Design | Would remove | Leaves |
 |---|---|---|
-| Several intake threads in a replica, each with its own links and stations | The first limit, given the cores | About 4 cores of signatures and 2 of solving on the same machine, so replicas need 16 cores or more |
-| Digests for second copies | Up to half of the bytes | Every message and all decoding, as second copies are only hashed even now. A lost first copy would cost a round trip. |
-| Another tier of concentration | Most of the messages | The bytes and the decoding, and it adds a crossing. The tier would have to be trusted, or doubled. |
+| Gateways that relay to further gateways | The proposer's copy for each gateway, and so the limit on their number. This comes first. | A crossing more |
+| Digests for second copies | Up to half of the frames' bytes | Every message. A lost first copy would cost a round trip. |
+| Replicas of 16 cores, on a network without tunnels | Most of the wait for signatures | The machines that we could get had 8 |
+| More than five replicas taking turns | The overlap of one turn with the next | The 114 ms that a decision took even at 12 frames/s |
 | A site for each unsynchronised grid | 35%: the grids are 65, 25 and 10% of the buses | A largest grid of 53,000 buses |
-| Gateways that relay to further gateways | The proposer's copy for each gateway, which limits how many there can be | A crossing more |
-
-The first is the one to build. It changes the rule that a node is one thread, which the seeded simulation rests on, so the intake threads would have to be workers that own sockets.
-
-Under overload it also fails badly, not gracefully: at 60 frames/s every replica asked for more turns' frames than its own, took in 2.7 Gbit/s, and dropped over half of them as too late. Giving up timestamps early would let some estimates through.
