@@ -12,7 +12,7 @@ inline void prefetch_bytes(const void* start, std::size_t size) {
   constexpr std::size_t cache_line_bytes = 64;
   const auto* bytes = static_cast<const char*>(start);
   for (std::size_t offset = 0; offset < size; offset += cache_line_bytes) __builtin_prefetch(bytes + offset);
-  if (size > 0) __builtin_prefetch(bytes + size - 1);
+  if (size > 0) __builtin_prefetch(bytes + (size - 1));
   // To GCC a function that only prefetches does nothing, so it would drop every call to it.
   asm volatile("");
 }
