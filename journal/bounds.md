@@ -46,6 +46,24 @@ a sigma of 30%, unless the zero injection itself proves the branch closed. That 
 Taking them from the last timestamp would save that, but would miss a trip at its first timestamp and make an estimate impossible to
 recompute.
 
+Single trips on four grids never broke a bound, so we thought 30% was enough. Islands on case2383wp and case9241pegase, 40 seeds
+each, put eight buses outside their bounds.
+
+| Hole | Worst error, pu | Now |
+|---|---|---|
+| A stub with only a shunt proved its line closed by the current that the model assumed. | 1.04, bound 0.011 | No anchor. |
+| A bus between a stiff and a weak branch moves by the flow over the weak one's admittance, not over the sum. | 0.118, bound 0.074 | The allowance grows by that ratio. |
+| Two unmeasured branches at one bus opened together. | 0.256, bound 0.008 | If a measured flow there stops, no anchor. |
+| A contested bus was dead or in the other island, and no reading showed where. | 1.03, bound 0.006 | Its bound is twice its voltage. |
+
+None of 86 seeds on four grids breaks it now. That costs 0.2% of the anchors on a generated grid, and 2.2% on case9241pegase.
+
+## A trip in no equation
+
+39 of 1,267 trips were of a branch with no meter between two loads. We had called them traceless, but the model then gives the open
+branch several times its old flow, and the loads at both ends seem to step by just that. Comparing with the last 0.3 s names 32 of them.
+It takes about 3% of a timestamp's processor time. It must not excuse a jump, as the edge of a hidden bend looks the same.
+
 ## A silent breaker
 
 If a breaker's station falls silent, remembering "open" is a guess, and so is falling back on the model. Only the doubt is

@@ -20,7 +20,7 @@ bound on influence: the test is the guarantee. A witness that isn't found only c
 
 ## Results
 
-Brute force found no `checked` bus that could be moved, and 93 to 100% of the deserving buses had the status on each of seven grids.
+Brute force found no `checked` bus that could be moved, and 90 to 100% of the deserving buses had the status on each of seven grids.
 
 Finding and testing witnesses at every timestamp was a fifth of all the work at 11,000 buses. A witness is a fixed sum of rows that is
 right whatever their weights, so the search now runs when the model is loaded, and again only where a row is missing.

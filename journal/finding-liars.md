@@ -25,7 +25,11 @@ Replay and shifted clocks are then named in full, usually in one solve.
 | A signed station is backed if a signed neighbour agrees with it | Two stations agree through a clock error of 0.3°. The error was then put on the unsigned side, ring after ring: 141 honest channels lost on average, and at 0.5° anchored buses outside their bounds. | It is backed only if a signed neighbour is off in the same direction: none lost at 0.3°, none outside. |
 | A suspect's shadow fades by 0.4 a hop, for six hops | One open stiff line bent a whole region, and 587 honest channels went out at an islanding. | 0.6 a hop, for 30 hops: 34. It costs up to half a solve more under scattered forgeries. |
 | Quarantine for rows only | Three lasting trips cost up to 3.3 solves a timestamp. | Branches too: 1.4. |
-| A jump is forged unless a signed current near it steps | Generator trips got 22 to 253 honest channels flagged. | A nudge of a signed bus counts too. One seed in six still flags 151. |
+| A jump is forged unless a signed current near it steps | Generator trips got 22 to 253 honest channels flagged. | A nudge of a signed bus counts too. |
+| A signed step excuses only its own timestamp | The swing shows in the next ones: up to 920 channels flagged. | It lasts 0.25 s, and a third of the signed buses excuse the whole grid: none in 30 seeds. |
+| Any switching excuses the jumps near it | A hidden bend took one current through zero, and 310 forged channels went unflagged. | It must account for half of the jumps: 18. |
+| A losing group goes out whole | A smooth bend's group has honest stations at its rim: 140 to 340 channels lost, and no estimate usable. | Those that have not moved are only flagged: 0 to 72. |
+| An anchored bus has the full solve's value | Liars left in the solve moved one by 0.011 pu, within its bound but 16 sigmas. | Beside liars it has the signed value. |
 
 ## A longer memory
 
@@ -42,6 +46,12 @@ memory would gain a few seconds at most, since load drifts too. Relative to the 
 
 Swings of 5° first got 8 to 40 stations flagged: they move the far end of a feeder more than the anchored buses. They also move the
 flows at the reference station, which a hidden bend can't, so a drift of up to eight times that share is let pass.
+
+With gaps in an attack, the mean came to believe the liars, and their return to the truth was then held as a drift for a minute.
+So each bus also keeps a ten-minute mean, and may always go back to it.
+
+A 60 s ramp still passes. The lower thresholds above would catch it, at the price of false flags. Withholding `checked` without a
+flag would be harmless, but an estimate could then not be recomputed from its findings.
 
 The same mean settles quarrels between two groups that are tied to no signed station. Both used to go, or be flagged. On case2383wp
 that cost up to 47 honest channels for 100 forged; with the side kept that is where the bus has been, up to 8.

@@ -57,6 +57,8 @@ class Campaign {
       judge_.set_world(world());
     }
     outcome.receptions = audience_.receptions(outcome.from, outcome.until);
+    outcome.skipped_afterwards = std::ranges::count(
+        audience_.receptions(outcome.until, outcome.rate.nearest(recovered)), false, &Reception::complete);
     outcome.grades = judge_.grades(outcome.from, outcome.rate.nearest(recovered));
     return outcome;
   }

@@ -43,7 +43,8 @@ Summary summarise(const Outcome& outcome) {
     if (alarm && !summary.alarm_s) summary.alarm_s = known_s;
     if (grade.accusations > 0 && !summary.accusation_s) summary.accusation_s = known_s;
   }
-  summary.skipped = std::ranges::count(outcome.receptions, false, &Reception::complete);
+  summary.skipped =
+      outcome.skipped_afterwards + std::ranges::count(outcome.receptions, false, &Reception::complete);
   return summary;
 }
 

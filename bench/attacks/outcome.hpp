@@ -11,9 +11,10 @@ struct Outcome {
   SlotRate rate;
   Slot from = 0;  // While it went on.
   Slot until = 0;
-  std::vector<Reception> receptions;  // Of those slots.
-  std::map<Slot, Grade> grades;       // Of those, and of the quiet ones after them.
-  std::optional<Grade> baseline;      // Of one slot in the middle.
+  std::vector<Reception> receptions;    // Of those slots.
+  std::int64_t skipped_afterwards = 0;  // While the stations recovered, and resent.
+  std::map<Slot, Grade> grades;         // Of those, and of the quiet ones after them.
+  std::optional<Grade> baseline;        // Of one slot in the middle.
   int baseline_solves = 0;
 
   [[nodiscard]] Slot middle() const { return from + (until - from) / 2; }

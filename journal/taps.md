@@ -1,0 +1,35 @@
+# Taps that move unreported
+
+## The problem
+
+Five taps moved by 1.25% at 11,000 buses left up to three buses wrong, `anchored` and `checked` ones among them. On one seed
+236 honest channels were thrown out. There were two causes:
+
+- Most transformers are checked by one voltage sensor with a sigma of 0.22%. The move is then at the very threshold, the
+  transformer outweighs the sensor, and the bus is 0.0125 pu off with a sigma of 0.0005.
+- In a loop, the currents and zero injections at both ends vouch for each other. Honest rows round the loop scored higher and went first.
+
+## Options
+
+Errors and sigmas are means over the anchored buses of a quiet grid. The sweep is `fault_sweep --seed 11`, on 1,000 buses.
+
+| | As it was | Taps in the weights | A tap test, and taps in the sigma |
+|---|---|---|---|
+| Real error, pu | 0.00018 | 0.00035 at 0.25%; 0.00050 at 0.5% | 0.00018 |
+| Published sigma, pu | 0.00037 | 0.00063; 0.00077 | 0.0018 |
+| `checked` buses | 4,650 | 4,510; 4,385 | 4,650 |
+| Of 297 moves of 1.25%: named | 162 | 18 (at 0.3%, as below) | 236 |
+| They leave a bus wrong | 56 | 0 | 0 |
+| Of 297 moves of 2.5%: leave a bus wrong | 0 | 7 | 0 |
+| Reversed channels missed | 3 | 64 | 3 |
+
+Weights are one line ([experiments/taps-in-weights](../experiments/taps-in-weights)), and their sigmas stay near the real errors.
+But a tap's error is 0.3 pu of current on a stiff transformer, which blinds every zero injection beside it.
+
+We chose the test. Its price is a sigma that is ten times the real error behind a transformer while no tap has moved. The value of
+such a bus after an unseen move is as far off as before; the sigma now says that it may be.
+
+## How
+
+Each transformer's test needs the share of a move that the estimate can't follow. That comes from one solve when the model is loaded.
+Sixteen more, with every tap moved in a random phase, give each bus's share in the taps. One for each tap would be 3,000.
