@@ -41,9 +41,10 @@ void ResendBudget::begin_interval(const Load& load, const Stations& stations, bo
     usual_save_ += (std::min<Duration>(load.slowest_live_save, 1s) - usual_save_) / 64;
   const bool lagging = load.live_frames_late || load.latest_wake > wake_lateness_max ||
                        load.slowest_live_save > std::max(save_patience_least, 2 * usual_save_);
-  const bool used = saving && (!waiting_.empty() || load.backfill_waiting > 0);
-  budget_ = lagging ? std::max(budget_ / 2, budget_min)
-                    : std::min(budget_ + growth, used ? budget_max : budget_idle);
+  const bool used = !waiting_.empty() || load.backfill_waiting > 0;
+  // While nothing is saved, every station builds up a backlog. They must not all begin on it at once.
+  budget_ = lagging || !saving ? std::max(budget_ / 2, budget_min)
+                               : std::min(budget_ + growth, used ? budget_max : budget_idle);
   if (!saving || std::cmp_greater(load.backfill_waiting, budget_)) return;
 
   std::ranges::stable_sort(waiting_, {}, [](const Station* station) { return station->link->resends.place; });

@@ -19,8 +19,10 @@ constexpr Duration hang_up_silence = 10s;
 constexpr Duration shared_silence_patience = 1s;
 constexpr Duration shared_forwarding_patience = 2s;
 constexpr Duration shared_saving_patience = 10s;
-// Concentrators report such a trouble, and its end, at slightly different moments.
+// Concentrators report such a trouble at slightly different moments. Its end they report further apart, as
+// each waits for its own redials; this too is stretched one to three times.
 constexpr Duration report_spread = 500ms;
+constexpr Duration recovery_spread = 1500ms;
 // A concentrator that has just woken or started calls itself working before all its links are back.
 constexpr Duration probation = 1s;
 constexpr Duration refusal_time_max = 1s;
@@ -225,8 +227,10 @@ void Paths::dial_wanted_paths() {
   const auto is_excused = [&](const Path& path, Health health) {
     if (required_ == 1 || health == Health::closed) return false;
     if (!shared_trouble) {
-      return health != Health::silent &&
-             clock_ - std::max({shared_trouble_at_, path.last_good, path.phase_since}) < report_spread;
+      if (health == Health::silent) return false;
+      return clock_ - std::max(path.last_good, path.phase_since) < report_spread ||
+             (path.last_good <= shared_trouble_at_ &&
+              clock_ - shared_trouble_at_ < recovery_spread * patience_factor_);
     }
     return clock_ - std::max(thrived_at_, path.phase_since) <
            (health == Health::not_saving       ? shared_saving_patience

@@ -71,6 +71,17 @@ TEST_F(SenderTest, AConcentratorThatStopsAcknowledgingIsPassedOver) {
   EXPECT_EQ(received[3].size(), 60U);
 }
 
+TEST_F(SenderTest, DialsNoSpareWhileItsConcentratorsRecoverOneAfterTheOther) {
+  run(1s);
+  withholding = {1, 2};
+  run(4s);
+  withholding = {2};
+  run(1400ms);
+  EXPECT_EQ(connected, (std::set<NodeId>{1, 2}));
+  run(3500ms);
+  EXPECT_EQ(sender.live_paths(), (std::vector<NodeId>{1, 3}));
+}
+
 TEST_F(SenderTest, AFullSpoolDropsItsOldestAndSaysSo) {
   withholding = {1, 2, 3};
   run(6s);
