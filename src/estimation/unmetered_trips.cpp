@@ -12,9 +12,11 @@ namespace {
 
 constexpr double memory_s = 0.3;
 constexpr Duration stale_after = 2s;
+constexpr Duration named_for = 600s;  // At most, since nothing but history says so.
 // How nearly the loads must have stayed, as shares of the flow that the model gives the branch.
 constexpr double trip_share = 0.25;
 constexpr double lasting_share = 0.5;
+constexpr double back_share = 0.4;  // Of the step.
 
 }  // namespace
 
@@ -73,8 +75,23 @@ void UnmeteredTrips::update(Memory& memory, Instant time, Powers now) {
   const bool remembered = memory.seen + stale_after > time;
   const bool stepped =
       std::norm(now.into_branch[0] - lately.into_branch[0]) > alarm_score * (now.variance + lately.variance);
-  const bool tripped =
-      remembered && (memory.tripped ? loads_stayed(lasting_share) : stepped && loads_stayed(trip_share));
+  // The other branches took up the old flow, rather than none.
+  double toward = 0;
+  for (const int side : {0, 1}) {
+    const Complex change = now.into_others.at(side) - lately.into_others.at(side);
+    toward += std::norm(change) - std::norm(change - lately.into_branch.at(side));
+  }
+  const bool rerouted = toward > 0;
+  // The edge of a forgery can pass for a trip, and then the loads stay as well when it ends.
+  const bool is_back =
+      std::norm(now.into_branch[0] - memory.before) < square(back_share) * memory.step_squared;
+  const bool tripped = remembered && (memory.tripped ? loads_stayed(lasting_share) && !is_back &&
+                                                           time < memory.since + named_for
+                                                     : stepped && rerouted && loads_stayed(trip_share));
+  if (tripped && !memory.tripped) {
+    memory.before = lately.into_branch[0];
+    memory.step_squared = std::norm(now.into_branch[0] - memory.before);
+  }
   const bool afresh = !remembered || tripped != memory.tripped;
   const double share = afresh ? 1 : std::min(to_seconds(time - memory.seen) / memory_s, 1.0);
 

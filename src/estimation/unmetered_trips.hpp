@@ -32,7 +32,9 @@ class UnmeteredTrips {
     Powers lately;
     Instant seen = Instant::min();
     bool tripped = false;
-    Instant since;  // When that last changed.
+    Instant since;   // When that last changed.
+    Complex before;  // The flow until it tripped.
+    double step_squared = 0;
   };
 
   [[nodiscard]] std::optional<Powers> powers_at(BranchIndex branch, const solver::Solution& solution,

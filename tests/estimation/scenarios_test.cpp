@@ -206,6 +206,15 @@ TEST(Scenario, LiarsThatHistoryCameToBelieveAreBackInPlainUseWithinFiveSeconds) 
   EXPECT_TRUE(replica.last.findings.empty());
 }
 
+TEST(Scenario, TheBranchesAtTheEdgeOfAHiddenBendAreNotNamedAfterIt) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    Replica replica(testing::world_of(
+        trial_grid(), "[[event]]\nwhat='bend'\nat_s=2\nfor_s=0.1\nstations='30%'\nnear='any'", seed));
+    replica.run_until(2.3);
+    EXPECT_FALSE(replica.names(Reason::model_mismatch)) << seed;
+  }
+}
+
 TEST(Scenario, AGeneratorTripAndItsSwingGetNoStationAccused) {
   for (std::uint64_t seed = 1; seed <= 6; ++seed) {
     Replica replica(
