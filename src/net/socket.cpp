@@ -105,10 +105,11 @@ Endpoint Socket::remote() const {
   return endpoint;
 }
 
-void Socket::favour_promptness() const {
+void Socket::hold_little_unsent() const { set_option(IPPROTO_TCP, TCP_NOTSENT_LOWAT, 192 << 10); }
+
+void Socket::resend_promptly() const {
   // From Linux 6.15, which this C library doesn't know. Earlier ones refuse it.
   constexpr int tcp_rto_min_us = 45;
-  set_option(IPPROTO_TCP, TCP_NOTSENT_LOWAT, 192 << 10);
   // Just over a delayed acknowledgement; the default is 200 ms.
   set_option(IPPROTO_TCP, tcp_rto_min_us, 50'000);
 }

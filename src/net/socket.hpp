@@ -45,9 +45,10 @@ class Socket {
   [[nodiscard]] std::uint16_t local_port() const;
   [[nodiscard]] Endpoint remote() const;
   int release() { return std::exchange(descriptor_, -1); }
-  // For TCP that carries records with a deadline. The kernel then holds little that it hasn't sent, so the
-  // sender sees a backlog in time to choose what goes next, and it resends a lost packet sooner.
-  void favour_promptness() const;
+  // For TCP that carries records with a deadline. With the first, the kernel holds little that it hasn't
+  // sent, so the sender sees a backlog in time to choose what goes next.
+  void hold_little_unsent() const;
+  void resend_promptly() const;
   // Joins on the interface that faces `sender`. Left to itself the kernel takes that of the default route,
   // which is seldom the stations' network. Throws Error.
   void join_group(const Endpoint& group, const Endpoint& sender) const;

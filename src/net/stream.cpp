@@ -287,6 +287,7 @@ Stream::~Stream() { state_->abandon(); }
 
 bool Stream::is_open() const { return state_->is_open(); }
 const Identity& Stream::peer() const { return state_->connection().peer; }
+const Socket& Stream::socket() const { return state_->connection().socket; }
 Endpoint Stream::remote() const { return state_->connection().socket.remote(); }
 
 Digest Stream::export_key(std::string_view label) const {

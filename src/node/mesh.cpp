@@ -23,6 +23,12 @@ net::Stream::Limits limits_for(Role self, Role peer) {
   return {message_bytes_max, 2 * message_bytes_max};
 }
 
+// On these, waiting the kernel's usual time to resend a lost packet would skip timestamps.
+bool carries_first_versions(Role self, Role peer) {
+  if (is_user(peer)) return self == Role::gateway;
+  return (self == Role::estimator || peer == Role::estimator) && self != Role::store && peer != Role::store;
+}
+
 }  // namespace
 
 Mesh::Mesh(net::Loop& loop, site::SitePtr site, site::NodeSpec self, net::TlsPtr tls,
@@ -173,7 +179,7 @@ void Mesh::on_accepted(const net::ConnectionPtr& connection) {
   const auto peer = admit(connection->peer, last_link_id_ + 1);
   if (!peer) return;
   if (is_user(peer->role) && !has_room_for(peer->role, connection->peer)) return;
-  if (is_user(peer->role) && self_.role == Role::gateway) connection->socket.favour_promptness();
+  if (is_user(peer->role) && self_.role == Role::gateway) connection->socket.hold_little_unsent();
   Link& link = add_link();
   link.peer = *peer;
   link.stream = std::make_unique<net::Stream>(loop_, connection, handlers_for(link),
@@ -247,6 +253,7 @@ void Mesh::on_datagram(ByteView datagram, const net::Endpoint& from) {
 }
 
 void Mesh::bring_up(Link& link) {
+  if (carries_first_versions(self_.role, link.peer.role)) link.stream->socket().resend_promptly();
   // The newer link wins: the older one is from before a restart or a cut.
   if (const auto old = up_.find(link.peer); old != up_.end()) drop(old->second->id, "replaced by a new link");
   link.up = true;
