@@ -66,3 +66,17 @@ On separate machines a raw full feed ran up to 518 ms late for four seconds afte
 late with no fault at all. The first was corrections: two to a first record tripled the traffic, and the kernel took them all, so the
 gateway never saw a backlog. The second looked like TCP's 200 ms wait before it resends, though no loss was counted. A subscriber's
 socket now holds 192 KB unsent at most and resends after 50 ms, and a correction goes only when nothing waits.
+
+## TCP's defaults
+
+Over loopback no packet is lost, so these showed only on separate machines.
+
+**Congestion control.** The machines' default was BBR. A subscriber that had fallen 490 ms behind stayed there, and one feed stood still for 100 ms.
+BBR paces at the rate that it last measured, and now and then holds a link to four packets, so sockets now ask for CUBIC. We expected that to shorten
+fan-out too, and it didn't: a median age of 37.6 ms against 37.5, and a p99.9 of 61 against 65, in one run each on different layouts. A feed
+stood still again afterwards, so BBR was not that stall's only cause. Unpaced bursts may also lose more packets; we didn't compare that.
+
+**The least timeout.** One check skipped 25 timestamps, where the one before, with the same agreement code, had skipped none. Their successors came
+212, 196 and 180 ms old, live replicas logged that they heard no majority, and no machine had paused. That is the kernel's 200 ms wait to resend, on links that
+carry values, votes and heartbeats alike. Subscribers' links already asked for 50 ms, and now all on an estimate's path do.
+[The promises](../docs/promises.md) have the check that followed.

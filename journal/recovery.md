@@ -71,6 +71,20 @@ At that moment every concentrator was sending three replicas their configuration
 reproduce the loss on one machine. Second offers now pause after a link comes up. The lost frames had also missed every correction, as they queued behind their
 stations' backlogs; they now go first.
 
+## Live frames lost as a partition healed
+
+Two checks on separate machines each had 5 unusable estimates, about 1.1 s after a cut of three stores and three replicas healed. In the second,
+every extra missing station was on one station machine, which resent 408 TCP segments in that 0.3 s; no concentrator dropped a datagram.
+
+| Change | Unusable, one run each |
+|---|---|
+| None | 5 |
+| Concentrators offer waiting frames to no store while links are coming up | 5 |
+| Resend credit starts again from its least, and a station gives its second concentrator 1.5 to 4.5 s to recover before it dials a spare (was 0.5) | 0 |
+
+We first blamed the concentrators' traffic to the stores. That stations dialled spares is from reading the code, not from a record, and we
+don't know which half of the last change helped.
+
 ## A writer that misses a lost disk
 
 A store answers, loses its disk and catches up. The writer, frozen or cut off, then hears from two others and calls the frame saved.
