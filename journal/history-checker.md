@@ -27,11 +27,14 @@ only the manual, and sees what a station and a subscriber see at full load.
   estimates covers readings that fail a test.
 - **The backfill was mostly absent.** The scenario's outage began before most stations had connected, and a simulated station
   measures nothing until then. In one run about 40 of 320 backfilled. The scenario now starts 6 s after the simulator.
+- **A notice of missed corrections had to come within 2 s, and one notice excused any number.** At `19a01ed` this tripped for 107
+  corrections, of which the subscriber was told about 5 s later. A gateway holds a correction for 4 s, and can't know sooner. The rule now
+  allows 6 s, and asks that the notices' counts cover every miss. The later checks held under both forms.
 
 ## Every run at size
 
 All were under attack, with W = 80 ms. Each ran once. Separate machines means 24 to 28 virtual ones in three sites.
-[The manual](../docs/promises.md) has the latest, whose concentrators had 56 cores where earlier ones had 36.
+[The manual](../docs/promises.md) has the latest. Concentrators had 36 cores up to `dd529f5`, 56 at `efc0c5d`, and 40 since.
 
 | Code | Where | What broke |
 |---|---|---|
@@ -41,3 +44,12 @@ All were under attack, with W = 80 ms. Each ran once. Separate machines means 24
 | The same, with stores at full priority | 11,000 buses, one machine | 28% skipped after a total restart; not whole at 150 s |
 | `dd529f5` | 11,000 buses, separate machines: full disks, damage, exports | With all five disks full, 70 skips; 11 more and 16 blank estimates once there was room |
 | `dd529f5` | The same: power cuts, partitions, clocks | No safety rule. 19 skips 3 s after two machines were lost. As a partition healed, 13 first records up to 22 ms late at the client, and 16 blank estimates. 33 thin estimates and 15 skips just after the recovery from a power cut. 266 late records on one gateway's full feed, in bursts, some with no fault on it. |
+| `efc0c5d` | 11,000 buses, separate machines, seed 163807 | No safety rule, here or below. As a partition healed, 2 first records 1 ms late at the client, and 15 unusable estimates. With two machines lost, 42 skips, and 86 timestamps whose acknowledgements took over 2 s; 67 more as full disks got room. |
+| `4c389a4` | 11,000 buses, one machine, seed 170611 | 2 blank timestamps, for which the simulator had run late |
+| `19a01ed` | Separate machines, seed 184011; from here on with an owned concentrator too | 5 unusable estimates 1.3 s after a partition healed. 1 record at 251 ms on one gateway's feed. The 107 corrections above. With this seed no bad signature was sent during the outage, so most faults met ages of 50 ms and not 105. |
+| `814986e` | The same, seed 192811; from here on with the package's `tcp_slow_start_after_idle = 0` | Only 5 unusable estimates, 1.1 s after the partition healed. All the stations that they lacked were on one simulator's machine, which was losing packets as its stations began to resend. |
+| `7a300b1` | The same, seed 194913 | No unusable estimate. 26 skips: 1 as a machine restarted, 24 with two lost, and 1 as one-path concentrators froze; 2 more fell between the judged phases. 2 records up to 257 ms old on one gateway's feed. Acknowledgements over 2 s for 6 timestamps, since the full disks got room 1.2 s later than the phase said. |
+
+The estimators' code was the same at `814986e` and `7a300b1`, so one run without a skip shows little. Most of the skips came as a
+live replica logged that it heard no majority, on machines that hadn't paused. The suspect was a lost packet on a link between
+replicas, which the kernel waits 200 ms to resend. Those links now ask for 50 ms. The next check had 6 skips, so that is at most part of the cause.
