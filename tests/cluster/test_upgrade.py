@@ -76,7 +76,7 @@ def test_up_follows_its_nodes_into_a_new_program(make_cluster, tmp_path, monkeyp
 def test_a_node_that_has_not_heard_of_the_upgrade_learns_of_it(make_cluster, tmp_path):
     cluster = make_cluster("--buses", 400, "--rate", 10)
     config = cluster.folder / "meridian.toml"
-    config.write_text(config.read_text().replace("format = 2", "format = 1"))
+    config.write_text(config.read_text().replace("format = 3", "format = 1"))
     stale = shutil.copytree(cluster.folder, tmp_path / "stale")
     cluster.up()
     cluster.simulate()
@@ -171,7 +171,7 @@ def test_a_released_site_is_upgraded_under_load(make_cluster, tmp_path, monkeypa
     use(RELEASED)
     straggler = cluster.spawn("node", "estimator-1")
     use(program)
-    wait_for(lambda: "refused estimator-1: it runs release 0.1" in cluster.log_tails(), "the refusal")
+    wait_for(lambda: "refused estimator-1: it runs an older release" in cluster.log_tails(), "the refusal")
     assert "estimator-1 runs 0.1.0, which the others refuse" in cluster.run("status").stdout
     watch.next()
     end(straggler)

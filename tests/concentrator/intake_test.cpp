@@ -93,7 +93,7 @@ TEST(Concentrator, AFasterStationsFramesBetweenSlotsAreSavedOrElseRefused) {
   for (const auto& [data_rate, upgraded] : {std::pair(240, true), {240, false}, {480, true}}) {
     Region region({Signing::none, Signing::none});
     auto site = std::make_shared<site::Site>(*region.site);
-    site->upgraded = upgraded;
+    site->release = upgraded ? site::Release::v0_2 : site::Release::v0_1;
     for (const int index : {0, 1}) region.concentrator(index).node().on_site(region.world.now(), site);
     TestStation& fast = region.station(2);
     fast.measuring = false;

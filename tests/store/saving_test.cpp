@@ -120,7 +120,7 @@ std::set<archive::Content> contents_written(Rig& rig, const std::function<void()
 TEST(SecondPath, OnlyAsksOnceTheSiteIsUpgraded) {
   for (const bool upgraded : {false, true}) {
     site::Site site = sample_site(Rig::station_count);
-    site.upgraded = upgraded;
+    site.release = upgraded ? site::Release::v0_2 : site::Release::v0_1;
     Rig rig(1, site);
     let_the_first_path_lead(rig);
     EXPECT_EQ(contents_written(rig, [&] { let_the_first_path_lead(rig); }),

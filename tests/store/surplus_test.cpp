@@ -114,7 +114,7 @@ TEST(Surplus, AReadThatListedItBeforeTheDropIsWhole) {
 
 TEST(Surplus, IsKeptAndNothingNewIsSentUntilTheSiteIsUpgraded) {
   site::Site site = sample_site(Rig::station_count);
-  site.upgraded = false;
+  site.release = site::Release::v0_1;
   Rig rig(1, site);
   rig.world.on_send = [&](auto&, auto, ByteView message) {
     EXPECT_TRUE(kind_of(message) < archive::AskOutline::kind ||
@@ -125,7 +125,7 @@ TEST(Surplus, IsKeptAndNothingNewIsSentUntilTheSiteIsUpgraded) {
   rig.world.run_for(30s);
   EXPECT_EQ(rig.total_of(dropped), 0);
   rig.world.on_send = nullptr;
-  rig.change_site([](site::Site& changed) { changed.upgraded = true; });
+  rig.change_site([](site::Site& changed) { changed.release = site::Release::current; });
   rig.world.run_for(20s);
   expect_exactly_three_copies(rig);
 }

@@ -29,7 +29,7 @@ void Member::advance(Instant now) {
 }
 
 void Member::on_site(const site::Site& site) {
-  site_upgraded_ = site.upgraded;
+  site_upgraded_ = site.allows(site::Release::v0_2);
   relays_.set_site(site);
 }
 

@@ -31,7 +31,7 @@ CellFeeds::CellFeeds(node::Host& host, site::SitePtr site) : host_(host) { on_si
 
 Feed& CellFeeds::feed_of(CellId cell) {
   Feed& feed = feeds_.try_emplace(cell, host_, site_->settings.rate).first->second;
-  feed.pack_records(site_->upgraded);
+  feed.pack_records(site_->allows(site::Release::v0_2));
   return feed;
 }
 

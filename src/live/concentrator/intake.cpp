@@ -48,7 +48,7 @@ Intake::Intake(node::Host& host, const site::SitePtr& site, CellFeeds& feed,
                std::function<Station*(StationId)> find)
     : host_(host),
       settings_(site->settings),
-      upgraded_(site->upgraded),
+      upgraded_(site->allows(site::Release::v0_2)),
       feed_(feed),
       find_(std::move(find)),
       replicator_(
@@ -69,7 +69,7 @@ Intake::Intake(node::Host& host, const site::SitePtr& site, CellFeeds& feed,
       turned_away_(outcomes(host, "backlog_full")) {}
 
 void Intake::on_site(Instant now, const site::SitePtr& site) {
-  upgraded_ = site->upgraded;
+  upgraded_ = site->allows(site::Release::v0_2);
   rivals_.on_site(site);
   replicator_.on_site(now, site);
 }

@@ -29,7 +29,7 @@ int solver_threads(const site::Site& site) {
 }
 
 std::uint8_t format_for(const site::Site& site) {
-  return site.upgraded ? wire::compact_format : wire::plain_format;
+  return site.allows(site::Release::v0_2) ? wire::compact_format : wire::plain_format;
 }
 
 class Estimator final : public node::Node {

@@ -141,7 +141,7 @@ class Keeper final : public node::Node {
     answer["site"] = {
         {"changes", site_->history->changes.size()},
         {"unsaved", exchange_.unsaved_count()},
-        {"upgraded", site_->upgraded},
+        {"upgraded", site_->allows(site::Release::current)},
         {"current", is_in_touch()},
         {"digest", site::abbreviate(exchange_.digest())},
         {"settings", site::abbreviate(site::digest_of(origin.settings))},

@@ -36,9 +36,9 @@ bool carries_votes(Role from, Role to) {
   return to == Role::estimator && (from == Role::estimator || from == Role::gateway);
 }
 
-Join greeting(const site::Site& site) {
-  return {site.upgraded ? Join::current_protocol : Join::first_protocol};
-}
+static_assert(Join::current_protocol == static_cast<std::uint32_t>(site::Release::current));
+
+Join greeting(const site::Site& site) { return {static_cast<std::uint32_t>(site.release)}; }
 
 Digest name_of(const net::Stream& stream) { return stream.export_key("meridian control"); }
 
@@ -216,7 +216,8 @@ void Mesh::join_control(Link& control, const JoinControl& join) {
   control.is_control = true;
   control.partner = link;
   link->partner = &control;
-  control.stream->send(encode(Join{}));
+  // Its link has settled the protocol. This is the answer that every release with such connections accepts.
+  control.stream->send(encode(Join{static_cast<std::uint32_t>(site::Release::v0_2)}));
   bring_up(control);
 }
 
@@ -248,12 +249,12 @@ void Mesh::on_join(Link& link, const Join& join) {
   if (join.protocol < Join::first_protocol || join.protocol > Join::current_protocol)
     throw Malformed("it speaks protocol {}, and this node {}", join.protocol, Join::current_protocol);
   if (!link.dialled && !dials(link.peer.role, self_.role)) throw Malformed("its role has no business here");
-  if (join.protocol < greeting(*site_).protocol) {
+  if (!link.is_control && join.protocol < greeting(*site_).protocol) {
     if (link.dialled || std::exchange(link.may_be_old, true)) return link.close("the upgrade is finished");
-    return link.stream->send(encode(Join{}));
+    return link.stream->send(encode(greeting(*site_)));
   }
   // A link that is up ignores a Join, so it does no harm if the first one said the same.
-  if (!link.dialled || join.protocol == Join::current_protocol) link.stream->send(encode(join));
+  if (!link.dialled || join.protocol > Join::first_protocol) link.stream->send(encode(join));
   refused_as_old_.erase(link.peer.id);
   link.stream->send(encode(Ping{net::steady_clock()}));
   bring_up(link);
@@ -337,7 +338,8 @@ void Mesh::drop(LinkId id, const std::string& cause) {
   if (link.seal) by_session_.erase(link.seal->session());
   if (!link.up && link.may_be_old && refused_as_old_.insert(link.peer.id).second) {
     log::warn(
-        "refused {}: it runs release 0.1, and this site's upgrade is finished. Install {} on its machine",
+        "refused {}: it runs an older release, and this site's upgrade is finished. Install {} on its "
+        "machine",
         link.stream->peer().name, version());
   }
   if (!link.up) return;
@@ -369,7 +371,7 @@ void Mesh::tick() {
   }
   for (const auto& [id, link_id] : dialled_) {
     Link& link = links_.at(link_id);
-    if (site_->upgraded && link.up && !link.closing && link.partner == nullptr &&
+    if (site_->allows(site::Release::v0_2) && link.up && !link.closing && link.partner == nullptr &&
         carries_votes(self_.role, link.peer.role))
       dial_control(link);
   }

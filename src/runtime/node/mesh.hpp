@@ -57,7 +57,7 @@ class Mesh {
     bool closing =
         false;  // Until the stream reports it. Asking the stream would cost a frame two cache misses.
     bool is_control = false;
-    bool may_be_old = false;  // It greeted as release 0.1 does, which the site has left behind.
+    bool may_be_old = false;  // It greeted as a release does that the site has left behind.
     Link* partner = nullptr;  // A link's control connection, and the other way round.
     Duration last_heard{};
     std::optional<net::Endpoint> datagram_source;

@@ -179,7 +179,7 @@ struct JoinCell {
   MERIDIAN_FIELDS(estimator, cell)
 };
 
-// Sets Site::upgraded. Release 0.1 can't read it, so every node must run a later one.
+// Raises Site::release to that of `version`, which every node must run.
 struct FinishUpgrade {
   static constexpr std::uint8_t kind = 23;
   std::string version;

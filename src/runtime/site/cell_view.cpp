@@ -32,7 +32,7 @@ SitePtr roster_of_cell(const Site& site, CellId cell) {
   return keep_nodes_of({.folder = site.folder,
                         .trial = site.trial,
                         .settings = site.settings,
-                        .upgraded = site.upgraded,
+                        .release = site.release,
                         .nodes = site.nodes,
                         .shards = site.shards},
                        site, cell);

@@ -13,9 +13,10 @@
 namespace meridian::site {
 namespace {
 
-// Release 0.1 wrote format 1, and reads no other. Format 2 adds an estimator's cell.
-constexpr int first_format = 1;
-constexpr int config_format = 2;
+// Release 0.1 wrote format 1, and reads no other. Format 2 adds an estimator's cell. Format 3 adds
+// nothing, but says that the site never had a node of an earlier release.
+constexpr int first_format = static_cast<int>(Release::v0_1);
+constexpr int config_format = static_cast<int>(Release::current);
 
 // The number in the file, times `unit`, is the field's value: microseconds, bytes, or a plain number.
 struct SettingKey {
@@ -171,7 +172,7 @@ Site parse_config(std::string_view text, const std::string& source) {
   if (format > config_format)
     fail(top.at("format").source(), "this version of Meridian reads formats up to {}", config_format);
   Site site;
-  site.upgraded = format > first_format;
+  site.release = static_cast<Release>(std::max(format, first_format));
   site.trial = top.flag("trial");
   if (top.find("data_folder") != nullptr) site.data_root = top.text("data_folder");
   if (const toml::node* settings = top.find("settings")) {
@@ -196,7 +197,7 @@ std::string format_config(const Site& site) {
       "# A Meridian site, as it was first laid out. Nodes and models change through commands, which\n"
       "# record each change. Settings are read when a node starts; keep them alike on every machine.\n"
       "format = {}\ntrial = {}\n",
-      site.upgraded ? config_format : first_format, site.trial);
+      static_cast<int>(site.release), site.trial);
   if (!site.data_root.empty()) {
     std::ostringstream line;
     line << toml::table{{"data_folder", site.data_root.string()}} << '\n';
@@ -239,7 +240,7 @@ std::string format_config(const Site& site) {
 
 // In format 1, so that nodes of release 0.1 give the same digest.
 Digest digest_of(const Settings& settings) {
-  return sha256(as_bytes(format_config({.settings = settings, .upgraded = false})));
+  return sha256(as_bytes(format_config({.settings = settings, .release = Release::v0_1})));
 }
 
 void assign_setting(Settings& settings, const std::string& assignment) {

@@ -136,7 +136,9 @@ class Fold {
     history_.certificates_before_new_authority =
         action.is_new ? std::optional{history_.certificates.size()} : std::nullopt;
   }
-  void apply(const FinishUpgrade& /*action*/) { site_.upgraded = true; }
+  void apply(const FinishUpgrade& action) {
+    site_.release = std::max(site_.release, release_of(action.version));
+  }
   void apply(const GrantToken& action) { history_.tokens[action.name] = action; }
   void apply(const RevokeToken& action) { history_.tokens.erase(action.name); }
   void apply(const SetHold& action) { site_.holds.push_back(action.hold); }

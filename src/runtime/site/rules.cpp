@@ -57,7 +57,7 @@ Fault fault_in(const NodeSpec& node, const Site& site) {
   if (node.cell < 1 || node.cell > (node.role == Role::estimator ? grid::cells_max : 1))
     return fmt::format("{} is in cell {}; only estimators have one, from 1 to {}", node.name, node.cell,
                        grid::cells_max);
-  if (node.relay && (node.role != Role::gateway || !site.upgraded))
+  if (node.relay && (node.role != Role::gateway || !site.allows(Release::v0_2)))
     return fmt::format("{} can't be a relay: only a gateway can, once the site's upgrade is finished",
                        node.name);
   if (site.trial && !node.host.starts_with("127.")) {
@@ -112,7 +112,8 @@ Fault fault_in_layout(const Site& site) {
         estimator_count, estimators.size(), machines_of(site, estimators),
         cells == 1 ? "a site" : fmt::format("cell {}", cell));
   }
-  if (cells > 1 && !site.upgraded) return "a site can't have several cells until its upgrade is finished";
+  if (cells > 1 && !site.allows(Release::v0_2))
+    return "a site can't have several cells until its upgrade is finished";
   std::vector<NodeId> direct = site.nodes_with(Role::gateway);
   if (std::erase_if(direct, [&](NodeId id) { return site.find_node(id)->relay; }) > 0 &&
       machines_of(site, direct) < 2)

@@ -12,6 +12,7 @@
 #include "base/identity.hpp"
 #include "base/time.hpp"
 #include "grid/model.hpp"
+#include "site/release.hpp"
 
 namespace meridian::site {
 
@@ -101,9 +102,7 @@ struct Site {
   std::filesystem::path data_root;  // Holds the nodes' data folders. Empty: "data" in the site's folder.
   bool trial = false;               // All nodes on one machine, on loopback.
   Settings settings;
-  // False while nodes of release 0.1 may still be running. Until then no node sends a message or a format
-  // that they don't know, though it accepts them.
-  bool upgraded = true;
+  Release release = Release::current;  // The oldest whose nodes may still be running.
   std::vector<NodeSpec> nodes;
   std::vector<Shard> shards;             // Their number never changes.
   std::vector<ModelVersion> models;      // By from_slot: the last few, and those to come.
@@ -115,6 +114,10 @@ struct Site {
   std::map<NodeId, Outlets> outlets;       // By concentrator. Empty if each has every cell and shard.
   std::shared_ptr<const History> history;  // Null in a site put together in code.
   std::shared_ptr<const Secrets> secrets;  // Only in a site that has no folder.
+
+  // Whether nodes may send the messages and write the formats that came with that release. They always
+  // accept them.
+  [[nodiscard]] bool allows(Release since) const { return release >= since; }
 
   [[nodiscard]] const NodeSpec* find_node(NodeId id) const {
     for (const NodeSpec& node : nodes) {

@@ -1,7 +1,7 @@
 #pragma once
 
 // What stores ask each other to keep the cost of comparing flat, and to give up surplus copies. They are sent
-// only once Site::upgraded is set.
+// only once the site allows release 0.2.
 
 #include "archive/messages.hpp"
 

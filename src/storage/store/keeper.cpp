@@ -283,7 +283,7 @@ void Keeper::clean(Instant now) {
   std::optional<RetentionClock::State> clock;
   if (clock_.take_fall() || is_due(next_clock_saving_, between_clock_savings)) clock = clock_.state();
   // Until the upgrade is finished, the earlier release must be able to start on this folder.
-  const bool files = site_->upgraded && summarized_until_ == archive::window_end;
+  const bool files = site_->allows(site::Release::v0_2) && summarized_until_ == archive::window_end;
   lanes_.run_expiry(
       first_retained_,
       [this, site = site_, clock, files,

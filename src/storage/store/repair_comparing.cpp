@@ -21,7 +21,7 @@ std::set<NodeId> damaged_among(const std::map<NodeId, const archive::WindowSumma
 
 void Repair::outline(Instant now) {
   Pass& pass = *pass_;
-  if (!site_->upgraded) {
+  if (!site_->allows(site::Release::v0_2)) {
     pass.to_survey.push_back({0, archive::window_end});
     return survey_next(now);
   }
@@ -151,7 +151,8 @@ bool Repair::may_have_surplus(std::size_t shard, const Summaries& summaries) con
     const auto summary = summaries.find(store);
     return summary != summaries.end() && summary->second->shards[shard] != Fingerprint{};
   };
-  return site_->upgraded && holds_some(host_.self()) && !surplus_.three_ahead(shard, holds_some).empty();
+  return site_->allows(site::Release::v0_2) && holds_some(host_.self()) &&
+         !surplus_.three_ahead(shard, holds_some).empty();
 }
 
 // What repair has copied is the same as its source. A stand-in's parts of blocks are like nobody else's, and

@@ -49,7 +49,7 @@ void write_agents_site(const site::Site& site, const std::vector<StationId>& sta
   site::Site part{.folder = folder,
                   .trial = site.trial,
                   .settings = site.settings,
-                  .upgraded = false,
+                  .release = site::Release::v0_1,
                   .shards = site.shards,
                   .models = {{0, model_without_grid(*site.models.back().model, stations)}}};
   for (const site::NodeSpec& node : site.nodes) {

@@ -96,7 +96,7 @@ grid::ModelPtr read_candidate(const site::Site& site, const std::filesystem::pat
 Slot stage_model(changes::Desk& desk, const grid::Model& model, const std::string& name, bool activate,
                  changes::Draft draft) {
   const site::SitePtr site = desk.site();
-  if (!model.limits.empty() && !site->upgraded)
+  if (!model.limits.empty() && !site->allows(site::Release::v0_2))
     throw Error("nodes of release 0.1 can't read a model with limits.csv; finish the upgrade first");
   std::set<std::string> certified;
   for (const auto& facts : live_certificates(*site)) certified.insert(holder_name(facts.identity));

@@ -100,7 +100,10 @@ std::string http_address(const site::Site& site, const site::NodeSpec& node) {
 
 json gather_status(const site::Site& site, node::StatusLinks& links) {
   const std::vector<json> answers = links.ask(site, site.nodes, 1s);
-  json status{{"ready", false}, {"trial", site.trial}, {"upgraded", site.upgraded}, {"nodes", json::array()}};
+  json status{{"ready", false},
+              {"trial", site.trial},
+              {"upgraded", site.allows(site::Release::current)},
+              {"nodes", json::array()}};
   int best_gateway = -1;
   for (std::size_t i = 0; i < site.nodes.size(); ++i) {
     const json entry = describe_node(site, site.nodes[i], answers[i]);

@@ -28,12 +28,12 @@ void require_no_old_node(const changes::Desk& desk) {
   const std::vector<json> answers = node::query_status(site, site.nodes, desk.tls());
   const auto down = nodes_where(site, answers, [](const json& answer) { return answer.contains("error"); });
   const auto old = nodes_where(site, answers, [](const json& answer) {
-    return !answer.contains("error") && version_in(answer) == first_version;
+    return !answer.contains("error") && site::release_of(version_in(answer)) < site::Release::current;
   });
   std::string causes;
   if (!old.empty())
-    causes += fmt::format("\nInstall {} for these, which run {}, and restart them: {}", version(),
-                          first_version, fmt::join(old, " "));
+    causes += fmt::format("\nInstall {} for these, which run an older release, and restart them: {}",
+                          version(), fmt::join(old, " "));
   if (!down.empty())
     causes += fmt::format("\nStart, replace or remove these, which don't answer: {}", fmt::join(down, " "));
   if (!causes.empty())
@@ -45,9 +45,9 @@ void require_no_old_node(const changes::Desk& desk) {
 std::string version_in(const json& answer) { return answer.value("version", first_version); }
 
 site::Fault fault_in_program(const site::Site& site, const site::NodeSpec& node, const json& answer) {
-  if (site.upgraded && version_in(answer) == first_version) {
+  if (site::release_of(version_in(answer)) < site.release) {
     return fmt::format("{} runs {}, which the others refuse: install {} on {}, and restart it", node.name,
-                       first_version, version(), node.machine);
+                       version_in(answer), version(), node.machine);
   }
   if (!answer.value("older_up", false)) return {};
   return fmt::format("`meridian up` on {} runs an older program than its nodes: restart the service",
@@ -55,7 +55,7 @@ site::Fault fault_in_program(const site::Site& site, const site::NodeSpec& node,
 }
 
 void finish_upgrade(changes::Desk& desk, const std::string& note, const Progress& progress) {
-  if (!desk.site()->upgraded) {
+  if (!desk.site()->allows(site::Release::current)) {
     require_no_old_node(desk);
     desk.commit({{site::FinishUpgrade{version()}}, note});
     refresh_bundles(*desk.site());

@@ -18,7 +18,8 @@ constexpr Duration span_max = 1s;
 
 StoreInquiry::StoreInquiry(node::Host& host, const site::SitePtr& site, Recollection& recollection)
     : host_(host), site_(site), recollection_(recollection) {
-  if (!site_->upgraded) recollection_.on_restored();  // The stores may not know the question.
+  if (!site_->allows(site::Release::v0_2))
+    recollection_.on_restored();  // The stores may not know the question.
 }
 
 void StoreInquiry::on_link_up(node::Peer peer) {

@@ -66,7 +66,7 @@ class Replicator::State {
   bool add_frame(Instant now, const wire::FrameRecord& record, const SharedBytes& configuration,
                  Urgency urgency, Ticket ticket) {
     if (is_full(urgency)) return false;
-    const bool asks = site_->upgraded && second_copies_.expected(record.station);
+    const bool asks = site_->allows(site::Release::v0_2) && second_copies_.expected(record.station);
     enqueue_frame(now, record, configuration,
                   urgency == Urgency::backfill ? Lane::backfill
                   : asks                       ? Lane::asking
@@ -381,7 +381,8 @@ class Replicator::State {
       if (due && link.has_room(now, id, urgency)) {
         (tried ? *attempt : parcel.attempts.emplace_back()) = {.store = store, .only_asked = may_ask};
         if (may_ask && parcel.query.empty()) parcel.make_frame_query();
-        if (!may_ask && site_->upgraded && parcel.content == Content::frames && parcel.packed.empty())
+        if (!may_ask && site_->allows(site::Release::v0_2) && parcel.content == Content::frames &&
+            parcel.packed.empty())
           wire::pack_records(parcel.items, wire::Tags::left_out, parcel.packed);
         link.enqueue(now, id, parcel, urgency, patience_,
                      parcel.content == Content::frames ? may_ask : !tried && !parcel.query.empty());
