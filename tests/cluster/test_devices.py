@@ -19,7 +19,7 @@ from http_client import Api
 from plain_device import PlainDevice
 
 MakeDevice = Callable[..., PlainDevice]
-MakeSite = Callable[[dict[int, Json]], Cluster]
+MakeSite = Callable[..., Cluster]
 
 
 @pytest.fixture
@@ -39,7 +39,7 @@ def make_device() -> Iterator[MakeDevice]:
 def make_site(tmp_path: Path, make_cluster: Callable[..., Cluster]) -> MakeSite:
     """A chain of buses, where station N measures bus N's voltage. Takes their cells of stations.csv."""
 
-    def make(stations: dict[int, Json]) -> Cluster:
+    def make(stations: dict[int, Json], *init_options: object) -> Cluster:
         buses = range(1, max(stations) + 3)  # The last has no base voltage.
         kv = {bus: 230 if bus < buses[-1] else 0 for bus in buses}
         (tmp_path / "case.m").write_text(
@@ -56,7 +56,7 @@ def make_site(tmp_path: Path, make_cluster: Callable[..., Cluster]) -> MakeSite:
         (tmp_path / "channels.csv").write_text(
             "station,channel,kind,bus\n" + "".join(f"{id},V,V,{id}\n" for id in stations))
         return make_cluster("--grid", tmp_path / "case.m", "--stations", tmp_path / "stations.csv",
-                            "--channels", tmp_path / "channels.csv")
+                            "--channels", tmp_path / "channels.csv", *init_options)
 
     return make
 
@@ -129,6 +129,21 @@ def test_a_device_that_takes_one_client_fails_over(make_site: MakeSite, make_dev
         cluster.kill(reader)
         killed = datetime.now(timezone.utc)
         watch.next(lambda record: datetime.fromisoformat(record["time"]) > killed and valued(record) == {1})
+
+
+def test_a_device_of_one_cell_among_several_fails_over(make_site: MakeSite, make_device: MakeDevice) -> None:
+    devices = {id: make_device(id, [id], rate=10, clients_max=1) for id in (1, 40)}
+    cluster = make_site({id: {"address": device.address, "paths": 1} for id, device in devices.items()},
+                        "--cells", 2, "--rate", 10)
+    cluster.up()
+    cluster.wait_ready()
+    wait_for(lambda: cluster.report("concentrator-1")["stations"] == 2, "the first to read both")
+    cluster.kill("concentrator-1")
+    wait_for(lambda: sum(cluster.report(f"concentrator-{n}")["stations"] for n in (2, 3)) == 2, "a stand-in")
+    starts = {id: len(device.delivered) for id, device in devices.items()}
+    for id, device in devices.items():
+        wait_for(lambda: len(device.delivered) > starts[id] + 12, "a second of frames")
+        expect_archived(cluster, id, 10, device.delivered[starts[id]:])
 
 
 def test_a_device_that_serves_its_newest_client_is_left_to_one(make_site: MakeSite,

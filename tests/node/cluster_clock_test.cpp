@@ -25,6 +25,20 @@ TEST(ClusterClock, SeesThroughAStepOfItsOwnAtOnce) {
   EXPECT_EQ(clock.now(boot + 11s - 50ms, 11s), boot + 11s);
 }
 
+TEST(ClusterClock, ALostCellsEstimatorsHaveNoVote) {
+  ClusterClock clock;
+  for (NodeId id = 6; id <= 10; ++id) clock.observe(id, 10s - 2ms, boot + 10s - 1ms, 10s);
+  for (Duration steady = 10s; steady <= 400s; steady += 1s) hear(clock, steady, {});
+  EXPECT_EQ(clock.now(boot + 400s + 30ms, 400s), boot + 400s);
+}
+
+TEST(ClusterClock, KeepsWhatItKnewWhileItHearsOnlyAMinority) {
+  ClusterClock clock;
+  hear(clock, 10s, {});
+  for (const NodeId id : {1, 2}) clock.observe(id, 60s - 2ms, boot + 60s - 1ms, 60s);
+  EXPECT_EQ(clock.now(boot + 60s + 1h, 60s), boot + 60s);
+}
+
 TEST(ClusterClock, FollowsAMajorityThatSteps) {
   ClusterClock clock;
   hear(clock, 10s, {});

@@ -55,7 +55,7 @@ class Concentrator final : public node::Node {
 
   void on_link_down(Instant now, node::Peer peer) override {
     if (peer.role == Role::estimator) feed_.on_link_down(peer.id);
-    if (peer.role == Role::estimator && devices_) devices_->on_estimator_lost(peer.id);
+    if (peer.role == Role::estimator && devices_) devices_->votes().forget(peer.id);
     if (Station* station = peer.role == Role::station ? find(peer.id) : nullptr;
         station != nullptr && station->link) {
       station->link.reset();
@@ -71,7 +71,8 @@ class Concentrator final : public node::Node {
     } else if (from.role == Role::estimator && kind_of(message) == wire::FeedWanted::kind) {
       feed_.on_wanted(now, from.id, decode<wire::FeedWanted>(message));
     } else if (from.role == Role::estimator && kind_of(message) == wire::FeedStandIn::kind) {
-      if (devices_) devices_->on_stand_in(from.id, decode<wire::FeedStandIn>(message));
+      if (const site::NodeSpec* voter = site_->find_node(from.id); voter != nullptr && devices_)
+        devices_->votes().set(from.id, voter->cell, decode<wire::FeedStandIn>(message));
     } else if (is_user(from.role) && kind_of(message) == wire::TapRequest::kind) {
       intake_.taps().on_request(from, decode<wire::TapRequest>(message));
     } else if (from.role == Role::store) {

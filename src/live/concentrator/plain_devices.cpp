@@ -23,6 +23,7 @@ void PlainDevices::set_roster(const site::Site& site, const std::vector<const gr
   std::map<std::string, std::vector<devices::WantedStation>> before;
   for (auto& [name, stream] : streams_) before[name] = std::exchange(stream.stations, {});
   bad_addresses_.clear();
+  cells_.clear();
 
   for (const grid::Station* station : stations) {
     if (station->address.empty()) continue;
@@ -54,6 +55,7 @@ void PlainDevices::set_roster(const site::Site& site, const std::vector<const gr
                                                          address.transport == devices::Transport::tcp_udp);
     stream.stations.push_back({station->id, address.pmu_id});
     stream.address = std::move(address);
+    cells_[station->id] = station->cells.empty() ? std::vector<CellId>{1} : station->cells;
   }
 
   std::erase_if(streams_, [](const auto& entry) { return entry.second.stations.empty(); });
@@ -62,21 +64,16 @@ void PlainDevices::set_roster(const site::Site& site, const std::vector<const gr
   }
 }
 
-void PlainDevices::on_stand_in(NodeId estimator, wire::FeedStandIn stand_in) {
-  std::ranges::sort(stand_ins_[estimator] = std::move(stand_in.stations));
-}
-
 bool PlainDevices::is_asked_for(const Stream& stream) const {
-  // Without estimators nothing is known, so nothing changes. One that is cut off from another concentrator is
-  // outvoted.
-  if (stand_ins_.empty()) return stream.reader.has_value();
-  return std::ranges::any_of(stream.stations, [&](const devices::WantedStation& wanted) {
-    const auto votes = std::ranges::count_if(stand_ins_, [&](const auto& entry) {
-      return std::ranges::equal_range(entry.second, wanted.station).size() >
-             (stream.gives_way_until ? 1U : 0U);
-    });
-    return 2 * votes > std::ssize(stand_ins_);
-  });
+  bool known = false;
+  for (const devices::WantedStation& wanted : stream.stations) {
+    const std::optional<bool> asked =
+        votes_.asks_for(wanted.station, cells_.at(wanted.station), stream.gives_way_until.has_value());
+    if (asked.value_or(false)) return true;
+    known |= asked.has_value();
+  }
+  // Without its estimators nothing is known, so nothing changes.
+  return !known && stream.reader.has_value();
 }
 
 void PlainDevices::tick(Instant now) {

@@ -2,16 +2,16 @@
 
 #include <map>
 
+#include "concentrator/stand_in_votes.hpp"
 #include "devices/reader.hpp"
 #include "devices/station_split.hpp"
 #include "devices/watchdog.hpp"
 #include "node/node.hpp"
-#include "wire/frame_feed.hpp"
 
 namespace meridian::concentrator {
 
 // Reads the plain devices that fall to this concentrator: always those for which it is one of the first
-// `paths`, and others while most estimators ask it to stand in.
+// `paths`, and others while the estimators ask it to stand in.
 class PlainDevices {
  public:
   using OnFrame = std::function<void(const frames::ConfigurationPtr&, ByteView frame, bool live)>;
@@ -21,8 +21,7 @@ class PlainDevices {
 
   // `stations` are those that list this concentrator.
   void set_roster(const site::Site& site, const std::vector<const grid::Station*>& stations);
-  void on_stand_in(NodeId estimator, wire::FeedStandIn stand_in);
-  void on_estimator_lost(NodeId estimator) { stand_ins_.erase(estimator); }
+  StandInVotes& votes() { return votes_; }
   // Every 50 ms or so.
   void tick(Instant now);
 
@@ -59,7 +58,8 @@ class PlainDevices {
   devices::DataPorts ports_;
   std::map<std::string, Stream> streams_;
   std::map<StationId, std::string> bad_addresses_;
-  std::map<NodeId, std::vector<StationId>> stand_ins_;
+  std::map<StationId, std::vector<CellId>> cells_;  // Those that use each device.
+  StandInVotes votes_;
   std::optional<devices::Watchdog> watchdog_;
 };
 

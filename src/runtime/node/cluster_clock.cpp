@@ -8,6 +8,7 @@ namespace {
 
 constexpr int majority_least = 3;
 constexpr Duration tolerance = 1ms;
+constexpr Duration silence_max = 5s;
 constexpr int drift_divisor = 5'000;  // Two free-running crystals part by at most 200 ppm.
 
 }  // namespace
@@ -23,6 +24,20 @@ void ClusterClock::observe(NodeId estimator, Duration asked, Instant its_clock, 
   const Range old = known.aged(answered);
   known = {std::max(old.low, fresh.low), std::min(old.high, fresh.high), answered};
   if (known.low > known.high) known = fresh;  // That clock has stepped.
+  forget_the_silent();
+}
+
+// Their ranges only widen, and would vote for this machine's clock for ever. Silence is measured from the
+// third latest answer, so a node that is cut off from all keeps what it knew.
+void ClusterClock::forget_the_silent() {
+  if (std::ssize(ranges_) <= majority_least) return;
+  std::vector<Duration> heard_at;
+  heard_at.reserve(ranges_.size());
+  for (const auto& [estimator, range] : ranges_) heard_at.push_back(range.as_of);
+  std::ranges::sort(heard_at, std::greater{});
+  std::erase_if(ranges_, [&](const auto& entry) {
+    return entry.second.as_of < heard_at[majority_least - 1] - silence_max;
+  });
 }
 
 Instant ClusterClock::now(Instant machine_clock, Duration steady) const {

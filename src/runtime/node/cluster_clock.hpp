@@ -26,6 +26,8 @@ class ClusterClock {
     [[nodiscard]] Range aged(Duration steady) const;
   };
 
+  void forget_the_silent();
+
   std::map<NodeId, Range> ranges_;
 };
 
