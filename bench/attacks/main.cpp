@@ -108,7 +108,7 @@ int run_benchmark(Options options) {
     jobs.reserve(outcomes.size());
     for (Outcome& outcome : outcomes) {
       jobs.push_back(std::async(std::launch::async, [&] {
-        add_baseline(outcome, *world, site->models.back().model, site->settings.wait);
+        add_baseline(outcome, *world, site->models.front().model, site->settings.wait);
       }));
     }
     for (std::future<void>& job : jobs) job.get();

@@ -22,7 +22,7 @@ class Feeder final : public Player {
   Feeder(site::SitePtr site, const ProbeOptions& options, const site::NodeSpec& self)
       : Player(std::move(site), options) {
     const std::size_t index = std::ranges::find(concentrators_, &self) - concentrators_.begin();
-    for (const grid::Station& station : site_->models.back().model->stations)
+    for (const grid::Station& station : site_->models.front().model->stations)
       bytes_ += station.paths * frame_bytes;
     if (cell_count() > 1) bytes_ = static_cast<std::size_t>(halo_share * static_cast<double>(bytes_));
     bytes_ /= cell_count() * feeders_of_a_cell();

@@ -146,7 +146,7 @@ Audience::Audience(const site::SitePtr& site, const AudienceOptions& options, Ju
     client::Options subscription{.hold_two_gateways = options.two_gateways,
                                  .first_gateway = site->find_node(gateways[number % gateways.size()])->name};
     if (number >= std::max(options.taking_everything, 1)) {
-      choose_filter(*site->models.back().model, Dice(site->settings.seed)(number), subscription);
+      choose_filter(*site->models.front().model, Dice(site->settings.seed)(number), subscription);
     }
     Thread& own = *threads_[number == 0 ? 0 : 1 + number / options.parts % shared];
     net::run_on(own.thread.loop(), [&] {

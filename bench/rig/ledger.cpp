@@ -69,7 +69,7 @@ class Ledger::Clerk final : public simulation::Witness {
 
 Ledger::Ledger(const site::Site& site, Instant from, Duration span, bool auditing)
     : auditing_(auditing),
-      model_(site.models.back().model),
+      model_(site.models.front().model),
       settings_(site.settings),
       first_(settings_.rate.nearest(from)),
       saved_hash_sums_(settings_.rate.slots_in(span)),

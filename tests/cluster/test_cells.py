@@ -91,13 +91,35 @@ def test_a_running_site_is_cut_anew_into_more_cells(make_cluster):
     cluster.run("roster add-cell")
     wait_for(lambda: all(node["up"] for node in cluster.status()["nodes"]), "the new cell")
     assert len(watch.next()["buses"]) == 300 and cluster.status()["ready"]
-    cluster.run("model recut")
+    cut_at = cluster.run("model recut").stdout.split()[-1].rstrip(".")
     after = watch.next(live(True, True))
     assert [bus["bus"] for bus in after["buses"]] == [bus["bus"] for bus in before["buses"]]
     assert all(len(record["buses"]) == 300 for record in watch.records() if record["type"] == "estimate")
     assert "not lose them" in cluster.run("model rollback", check=False).stderr
     span = ("--from", before["time"], "--to", watch.next()["time"])
-    assert len(cluster.run("history", *span, "--buses", "none").stdout.splitlines()) >= 100
+    told = [json.loads(line) for line in cluster.run("history", *span, "--buses", "none").stdout.splitlines()]
+    assert len(told) >= 100
+    firsts = [record for record in told if record["version"] == 1]
+    assert len({record["time"] for record in firsts}) == len(firsts)
+    early = cluster.run("replay", "--from", before["time"], "--to", cut_at, "--cells", 2, check=False)
+    assert list(csv.DictReader(early.stdout.splitlines())) == []
+
+
+def test_a_switch_reaches_a_cell_that_is_far_from_it(make_cluster, tmp_path):
+    buses = range(1, 61)  # In a chain, so that no halo reaches the far end.
+    (tmp_path / "chain.m").write_text(
+        "mpc.version = '2';\nmpc.baseMVA = 100;\nmpc.bus = [\n"
+        + "".join(f"{bus} {3 if bus == 1 else 1} 1 0 0 0 1 1 0 230 1 1.1 0.9;\n" for bus in buses)
+        + "];\nmpc.gen = [\n1 0 0 99 -99 1 100 1 99 0;\n];\nmpc.branch = [\n"
+        + "".join(f"{bus - 1} {bus} 0.0001 0.001 0 0 0 0 0 0 1 -360 360;\n" for bus in buses[1:]) + "];\n")
+    cluster = make_cluster("--grid", tmp_path / "chain.m", "--cells", 2, "--rate", 10)
+    cluster.up()
+    near, far = (cluster.watch("--buses", bus) for bus in (1, 60))
+    first = near.next()["model"]
+    far.next()
+    cluster.run("switch", 1, 2, "open")
+    opened = near.next(lambda record: record["model"] != first)["model"]
+    far.next(lambda record: record["model"] == opened, "the far cell to name the new model")
 
 
 def test_machines_hold_replicas_of_several_cells_and_no_cell_rests_on_one_machine_or_zone(tmp_path):

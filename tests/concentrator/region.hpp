@@ -73,7 +73,7 @@ struct TestStation : QuietNode, station::Links {
   TestStation(world::SimulatedHost& own_host, const site::Site& site, station::Route route)
       : host(own_host),
         configuration(configuration_of(sample_stream(host.self()))),
-        prover(site.models[0].model->stations[host.self() - 1].is_signed()
+        prover(site.models.front().model->stations[host.self() - 1].is_signed()
                    ? site::station_secret(site, host.self())
                    : site::StationSecret{}),
         sender(
@@ -158,10 +158,10 @@ struct Region {
     }
     world.run_for(2s);
     for (const grid::Station& station : model.stations) {
-      hosts[Role::station].push_back(
-          &world.add({Role::station, station.id}, [this](world::SimulatedHost& host) {
-            return std::make_unique<TestStation>(host, *site, station::route_of(*site, host.self()));
-          }));
+      hosts[Role::station].push_back(&world.add({Role::station, station.id}, [this](
+                                                                                 world::SimulatedHost& host) {
+        return std::make_unique<TestStation>(host, *site, station::route_of(*site, host.self(), Instant{}));
+      }));
       hosts[Role::station].back()->start();
     }
     world.run_for(2s);

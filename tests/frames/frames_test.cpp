@@ -268,7 +268,7 @@ TEST(Cover, AsksLaterConcentratorsOnlyWhileEarlierOnesDoNotDeliver) {
   const site::Site site = site::make_in_memory(model);
   const std::vector<NodeId> ids = site.nodes_with(Role::concentrator);
   Cover cover;
-  cover.set_site(site);
+  cover.set_site(site, 0);
   std::set<NodeId> asked;
   const auto hear = [&](NodeId concentrator, bool delivers) {
     cover.on_stations(concentrator, delivers ? wire::FeedStations{{{1}}} : wire::FeedStations{});
@@ -294,7 +294,7 @@ TEST(Cover, ListsADeviceTwiceForTheOneThatShouldReadItAlone) {
   const site::Site site = site::make_in_memory(model);
   const std::vector<NodeId> ids = site.nodes_with(Role::concentrator);
   Cover cover;
-  cover.set_site(site);
+  cover.set_site(site, 0);
   const auto listings_for_second = [&](bool first_delivers) {
     cover.on_stations(ids[0], first_delivers ? wire::FeedStations{{{1}}} : wire::FeedStations{});
     cover.on_stations(ids[1], {});

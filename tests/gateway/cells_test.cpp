@@ -147,6 +147,17 @@ class Cells : public ::testing::Test {
   int finding_count = 1;
 };
 
+TEST_F(Cells, TheArchiveDoesNotTellWhatACellSavedBeforeItsModelHeld) {
+  const site::Site cut_later{
+      .models = {{0, grid::seal({grid::generate_network(1500, 2)})}, {start + 1, cut_model()}}};
+  std::vector<Slot> told;
+  Retelling retelling(cut_later, {},
+                      [&](const client::Estimate& one, const auto&) { told.push_back(one.slot); });
+  for (const Slot slot : {start, start + 1}) ASSERT_TRUE(retelling.add(record_of(2, slot, 1)));
+  retelling.finish();
+  EXPECT_EQ(told, std::vector{start + 1});
+}
+
 TEST_F(Cells, EveryFilterAndProtocolAndTheArchiveGiveTheSameValues) {
   std::vector<std::int32_t> every_other;
   for (std::size_t row = 0; row < model.network.buses.size(); row += 2)

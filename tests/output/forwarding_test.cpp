@@ -46,7 +46,7 @@ struct Forwarding : ::testing::Test {
   std::array<c37118::Configuration, 2> streams{sample_stream(1),
                                                sample_stream(2, {true, false, false, false})};
   Aligner aligner{site, ids, 1, 90ms};
-  JoinedStream joined{*site->model_at(0), ids, 9, rate, 60};
+  JoinedStream joined{*site, ids, 9, rate, 60};
   c37118::Configuration known = joined.configuration();
 };
 

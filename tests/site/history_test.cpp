@@ -39,6 +39,25 @@ class Changes : public ::testing::Test {
   const Slot now = site->settings.rate.nearest(test_time);
 };
 
+TEST_F(Changes, ASpanHasEveryModelThatHeldInItAndNoOther) {
+  grid::Model renamed = *site->models.front().model;
+  renamed.stations.front().name = "for a while";
+  const grid::ModelPtr visitor = grid::seal(std::move(renamed));
+  const Bytes packed = pack_model(*visitor);
+  admit({StageModel{"visitor", visitor->hash, packed}, ActivateModel{now + 100, visitor->hash},
+         ActivateModel{now + 200, site->models.front().model->hash}});
+  const auto is_visitor = [](const grid::Model& model) {
+    return model.stations.front().name == "for a while";
+  };
+  for (const Instant time : {test_time, test_time + 1h}) {
+    const SitePtr then = apply_changes(site, {}, time);
+    EXPECT_TRUE(then->any_model_between(now, now + 300, is_visitor));
+    EXPECT_TRUE(then->any_model_between(now + 199, now + 199, is_visitor));
+    EXPECT_FALSE(then->any_model_between(now, now + 99, is_visitor));
+    EXPECT_FALSE(then->any_model_between(now + 200, now + 300, is_visitor));
+  }
+}
+
 TEST_F(Changes, GiveOneSiteInAnyOrderOfArrival) {
   std::vector<ChangePtr> changes{
       change_by(Role::administrator, 1, {PutNode{new_gateway("one")}}),

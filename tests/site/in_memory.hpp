@@ -30,7 +30,7 @@ inline Site make_in_memory(grid::Model model, const Settings& settings = {}, con
     site.station_keys.push_back(public_part(station.id, secret));
   }
   site.secrets = secrets;
-  site.models.push_back({0, grid::seal(std::move(model))});
+  site.models = {{0, grid::seal(std::move(model))}};
   return site;
 }
 

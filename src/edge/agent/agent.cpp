@@ -21,21 +21,25 @@ constexpr Duration hand_over_patience =
 constexpr int syncs_a_refresh = 5;
 constexpr int syncs_a_report = 60;
 
-const grid::Station& station_in(const site::Site& site, StationId id) {
-  const grid::Model& model = *site.models.back().model;
-  const grid::StationIndex index = model.find_station(id);
-  if (index < 0) throw Error("{} has no station {}", site.folder.string(), id);
-  if (!model.stations[index].address.empty()) {
+// It signs if any of the models wants that: a proof does no harm to a frame that needs none.
+frames::Prover prover_for(const site::Site& site, StationId id) {
+  const Slot present = site.slot_at(wall_clock());
+  if (site.models.station_from(id, present) == nullptr)
+    throw Error("{} has no station {}", site.folder.string(), id);
+  bool dials = false;
+  bool signs = false;
+  for (const site::ModelVersion& version : site.models.from(present)) {
+    const grid::StationIndex index = version.model->find_station(id);
+    if (index < 0) continue;
+    dials |= version.model->stations[index].address.empty();
+    signs |= version.model->stations[index].is_signed();
+  }
+  if (!dials) {
     throw Error(
         "station {} has an address in stations.csv, so concentrators read it themselves: remove that first",
         id);
   }
-  return model.stations[index];
-}
-
-frames::Prover prover_for(const site::Site& site, StationId id) {
-  return frames::Prover(station_in(site, id).is_signed() ? site::station_secret(site, id)
-                                                         : site::StationSecret{});
+  return frames::Prover(signs ? site::station_secret(site, id) : site::StationSecret{});
 }
 
 devices::DeviceAddress address_in(const AgentOptions& options) {
@@ -67,7 +71,8 @@ class Agent {
         spool_(*disk_, id_, options.spool_bytes_max),
         hub_(loop, site_),
         links_(hub_, std::make_shared<net::Tls>(site_->credential_of(fmt::format("station-{}", id_)))),
-        sender_(station::route_of(*site_, id_), links_, spool_,
+        route_(station::route_of(*site_, id_, wall_clock())),
+        sender_(route_, links_, spool_,
                 {.on_outcome =
                      [this](Instant, const station::SpooledFrame&, station::Outcome outcome) {
                        ++outcomes_.at(static_cast<std::size_t>(outcome));
@@ -133,8 +138,15 @@ class Agent {
     hand_over_timer_->start_in(5ms);
   }
 
+  void follow_route() {
+    const Instant now = wall_clock();
+    if (station::Route route = station::route_of(*site_, id_, now); route != route_)
+      sender_.set_route(now, route_ = std::move(route));
+  }
+
   void tick() {
     timer_.start_in(sync_interval);
+    follow_route();
     if (++ticks_ % syncs_a_report == 0) report();
     if (std::vector<NodeId> paths = sender_.live_paths(); paths != paths_) {
       paths_ = std::move(paths);
@@ -165,7 +177,7 @@ class Agent {
       loop_.post([this, site, prover = prover_for(*site, id_)] {
         prover_ = prover;
         hub_.set_site(site_ = site);
-        sender_.set_route(wall_clock(), station::route_of(*site, id_));
+        follow_route();
       });
       site_version_ = newest;
     } catch (const std::runtime_error& error) {
@@ -193,6 +205,7 @@ class Agent {
   DiskSpool spool_;
   station::Hub hub_;
   station::NetLinks links_;
+  station::Route route_;
   station::Sender sender_;
   devices::DataPorts ports_;
   devices::DeviceReader reader_;

@@ -20,7 +20,7 @@ bool is_due(const frames::StationConfiguration& configuration, Slot slot, SlotRa
 Aligner::Aligner(const site::SitePtr& site, const std::vector<StationId>& stations, Slot every, Duration wait)
     : rate_(site->settings.rate), every_(every), wait_(wait) {
   for (const StationId id : stations) {
-    if (site->models.back().model->find_station(id) < 0) throw Error("this site has no station {}", id);
+    if (site->models.station_from(id, 0) == nullptr) throw Error("this site has no station {}", id);
     if (!stations_.emplace(id, Station{stations_.size()}).second)
       throw Error("station {} is listed twice", id);
   }
@@ -30,13 +30,6 @@ Aligner::Aligner(const site::SitePtr& site, const std::vector<StationId>& statio
 void Aligner::set_site(const site::SitePtr& site) {
   if (std::exchange(site_, site) == site) return;
   verifier_.emplace(site, site::estimators_secret(*site));
-  const grid::Model& model = *site->models.back().model;
-  for (auto& [id, station] : stations_) {
-    const grid::StationIndex index = model.find_station(id);
-    if (index < 0) continue;
-    station.is_signed = model.stations[index].is_signed();
-    station.paths = model.stations[index].paths;
-  }
 }
 
 void Aligner::add(Instant now, NodeId via, const frames::ConfigurationPtr& configuration,
@@ -45,6 +38,8 @@ void Aligner::add(Instant now, NodeId via, const frames::ConfigurationPtr& confi
   if (!placement || !placement->on_grid || placement->slot != record.slot || record.slot % every_ != 0 ||
       rate_.time_of(record.slot) > now + ahead_max)
     return;
+  const grid::Station* modelled = site_->models.station_from(record.station, record.slot);
+  if (modelled == nullptr) return;
   Station& station = stations_.at(record.station);
   station.last_heard = now;
   station.configuration = configuration;
@@ -53,7 +48,7 @@ void Aligner::add(Instant now, NodeId via, const frames::ConfigurationPtr& confi
   Copies& copies = open_.try_emplace(record.slot, stations_.size()).first->second[station.place];
   if (copies.proved) return;
   // A MAC can't be checked without the estimators' secret, so then its two paths must agree.
-  if (station.is_signed && !verifier_->lacks_key_for(record)) {
+  if (modelled->is_signed() && !verifier_->lacks_key_for(record)) {
     if (verifier_->verify(*configuration, record)) return void(++dropped_.forged);
     copies = {.settled = true, .proved = true};
   }
@@ -67,7 +62,7 @@ void Aligner::add(Instant now, NodeId via, const frames::ConfigurationPtr& confi
              !std::ranges::equal(frame.bytes, record.frame)) {
     copies.disputed = true;
   }
-  copies.settled |= station.paths == 1 || via != copies.first_via;
+  copies.settled |= modelled->paths == 1 || via != copies.first_via;
 }
 
 bool Aligner::is_complete(Instant now, const std::vector<Copies>& row) const {

@@ -38,8 +38,6 @@ class Aligner {
  private:
   struct Station {
     std::size_t place = 0;
-    bool is_signed = false;
-    int paths = 0;
     frames::ConfigurationPtr configuration;  // Its latest.
     Instant last_heard;
   };

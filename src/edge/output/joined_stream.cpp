@@ -58,16 +58,17 @@ c37118::PmuData filler_for(const c37118::Pmu& pmu) {
 
 }  // namespace
 
-JoinedStream::JoinedStream(const grid::Model& model, std::span<const StationId> stations,
+JoinedStream::JoinedStream(const site::Site& site, std::span<const StationId> stations,
                            std::uint16_t stream_id, SlotRate rate, int frames_per_second)
     : rate_(rate),
       configuration_{.stream_id = stream_id, .data_rate = static_cast<std::int16_t>(frames_per_second)},
       sources_(stations.size()),
       blocks_(stations.size()) {
   for (const StationId id : stations) {
-    configuration_.pmus.push_back(as_forwarded({.name = model.stations[model.find_station(id)].name,
-                                                .nominal_hz = static_cast<int>(model.network.nominal_hz)},
-                                               id));
+    configuration_.pmus.push_back(
+        as_forwarded({.name = site.models.station_from(id, 0)->name,
+                      .nominal_hz = static_cast<int>(site.models.front().model->network.nominal_hz)},
+                     id));
   }
   if (!fits_frames(configuration_))
     throw Error("{} stations are more than a C37.118 stream holds", stations.size());

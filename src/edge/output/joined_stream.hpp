@@ -9,7 +9,7 @@ namespace meridian::output {
 // own frame, with phasors as floats in volts and amperes, or filler where it has no frame.
 class JoinedStream {
  public:
-  JoinedStream(const grid::Model& model, std::span<const StationId> stations, std::uint16_t stream_id,
+  JoinedStream(const site::Site& site, std::span<const StationId> stations, std::uint16_t stream_id,
                SlotRate rate, int frames_per_second);
 
   // A station has no signals until its first frame has come.

@@ -12,16 +12,18 @@ namespace {
 constexpr Duration silence_max = 2s;
 constexpr std::size_t message_bytes_max = 2 * frames::configuration_bytes_max;
 
-std::map<NodeId, std::vector<StationId>> by_concentrator(const site::Site& site,
-                                                         std::span<const StationId> ids) {
-  std::map<NodeId, std::vector<StationId>> lists;
-  const grid::Model& model = *site.models.back().model;
-  for (const StationId id : ids) {
-    const grid::StationIndex station = model.find_station(id);
-    if (station < 0) continue;
-    for (const std::string& name : model.stations[station].concentrators) {
-      if (const site::NodeSpec* node = site.find_node(name); node != nullptr && !node->banned)
-        lists[node->id].push_back(id);
+// In any of the site's models, so that frames flow across a change.
+std::map<NodeId, std::set<StationId>> by_concentrator(const site::Site& site,
+                                                      std::span<const StationId> ids) {
+  std::map<NodeId, std::set<StationId>> lists;
+  for (const site::ModelVersion& version : site.models) {
+    for (const StationId id : ids) {
+      const grid::StationIndex station = version.model->find_station(id);
+      if (station < 0) continue;
+      for (const std::string& name : version.model->stations[station].concentrators) {
+        if (const site::NodeSpec* node = site.find_node(name); node != nullptr && !node->banned)
+          lists[node->id].insert(id);
+      }
     }
   }
   return lists;

@@ -37,14 +37,31 @@ constexpr Duration shunned_for = 30s;  // Stretched one to three times, and doub
 constexpr int shun_doublings_max = 3;
 constexpr Duration relapse_within = 30s;
 
+// Long enough to dial a concentrator and see it through its probation.
+constexpr Duration model_lead = 3s;
+
+// The order that gets frames heard on both sides of a change of model: first those that both lists have, and
+// then one of each in turn.
+std::vector<std::string> bridge(std::vector<std::string> before, const std::vector<std::string>& after) {
+  std::vector<std::string> names;
+  std::vector<std::string> only_after;
+  for (const std::string& name : after) (std::erase(before, name) > 0 ? names : only_after).push_back(name);
+  for (std::size_t i = 0; i < std::max(before.size(), only_after.size()); ++i) {
+    if (i < before.size()) names.push_back(before[i]);
+    if (i < only_after.size()) names.push_back(only_after[i]);
+  }
+  return names;
+}
+
 }  // namespace
 
-Route route_of(const site::Site& site, StationId station) {
-  const grid::Model& model = *site.models.back().model;
-  const grid::StationIndex index = model.find_station(station);
-  if (index < 0) return {};
-  Route route{{}, model.stations[index].paths};
-  for (const std::string& name : model.stations[index].concentrators) {
+Route route_of(const site::Site& site, StationId station, Instant now) {
+  const grid::Station* today = site.models.station_from(station, site.slot_at(now));
+  if (today == nullptr) return {};
+  const grid::Station* soon = site.models.station_from(station, site.slot_at(now + model_lead));
+  Route route{{}, today->paths};
+  for (const std::string& name :
+       bridge(today->concentrators, (soon != nullptr ? soon : today)->concentrators)) {
     const site::NodeSpec* node = site.find_node(name);
     if (node != nullptr && node->role == Role::concentrator && !node->banned)
       route.concentrators.push_back(node->id);

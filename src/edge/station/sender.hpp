@@ -30,12 +30,13 @@ struct Route {
   bool operator==(const Route&) const = default;
 };
 
-// Leaves out banned and unknown concentrators. Empty if the site's latest model lacks the station.
-Route route_of(const site::Site& site, StationId station);
+// Leaves out banned and unknown concentrators. Empty if no model from `now` on has the station. It changes
+// with time as well as with the site, so ask about once a second.
+Route route_of(const site::Site& site, StationId station, Instant now);
 
 // A fleet gets its new credentials all at once, and takes them up at a hundred stations a second.
 inline Duration renewal_spread(const site::Site& site) {
-  return 10ms * std::ssize(site.models.back().model->stations);
+  return 10ms * std::ssize(site.models.largest().stations);
 }
 
 enum class Outcome : std::uint8_t {

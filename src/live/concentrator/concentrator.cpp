@@ -156,23 +156,23 @@ class Concentrator final : public node::Node {
     return by_id_[id] = station;
   }
 
-  // A station counts from the moment that a model with it is known, until no model in force has it.
+  // A station counts from the moment that a model with it is known, until a moment after the last that has
+  // it.
   void read_roster(Instant now) {
     const site::NodeSpec* self = site_->find_node(host_.self());
     draining_ = self == nullptr || self->draining || self->banned;
     const Slot current = rate().at_or_before(now);
     listed_.clear();
-    std::vector<const grid::Station*> listed;
-    const std::array models{site_->models.back().model, site_->model_at(current)};
-    for (const grid::ModelPtr& model : models) {
-      for (const grid::Station& station : model->stations) {
+    for (const site::ModelVersion& version :
+         site_->models.from(current - rate().slots_in(PlainDevices::linger))) {
+      for (const grid::Station& station : version.model->stations) {
         if (self == nullptr || std::ranges::count(station.concentrators, self->name) == 0) continue;
-        if (listed_.emplace(station.id, station.signing).second) listed.push_back(&station);
+        const grid::Station* today = site_->models.station_from(station.id, current);
+        listed_.emplace(station.id, (today != nullptr ? *today : station).signing);
       }
     }
-    if (devices_) devices_->set_roster(*site_, listed);
-    roster_expires_ = site_->models.back().from_slot > current ? site_->models.back().from_slot
-                                                               : std::numeric_limits<Slot>::max();
+    if (devices_) devices_->set_roster(*site_, current);
+    roster_read_at_ = current;
     std::erase_if(stations_, [&](const std::unique_ptr<Station>& station) {
       if (listed_.contains(station->id)) {
         station->signing = listed_[station->id];
@@ -184,6 +184,16 @@ class Concentrator final : public node::Node {
       return true;
     });
     watermark_.restart_slot();
+  }
+
+  // Whether a model has come near, taken effect or been left behind since the roster was read.
+  [[nodiscard]] bool is_roster_stale(Slot current) const {
+    const std::array<Slot, 3> offsets{rate().slots_in(PlainDevices::lead), 0,
+                                      -rate().slots_in(PlainDevices::linger)};
+    return std::ranges::any_of(offsets, [&](Slot offset) {
+      return site_->models.from(roster_read_at_ + offset).size() !=
+             site_->models.from(current + offset).size();
+    });
   }
 
   void on_station_message(Instant now, StationId id, ByteView message) {
@@ -257,7 +267,7 @@ class Concentrator final : public node::Node {
 
   void tick(Instant now) {
     const Slot current = rate().at_or_before(now);
-    if (current >= roster_expires_) read_roster(now);
+    if (is_roster_stale(current)) read_roster(now);
     for (const auto& station : stations_) prefetch_object(*station);
     if (devices_) devices_->tick(now);
     intake_.taps().tick();
@@ -301,7 +311,7 @@ class Concentrator final : public node::Node {
   std::unordered_map<StationId, grid::Signing> listed_;  // The stations that list this concentrator,
   Stations stations_;                                    // and those of them that have been heard from.
   std::vector<Station*> by_id_;
-  Slot roster_expires_ = 0;
+  Slot roster_read_at_ = 0;
   bool draining_ = false;
 
   CellFeeds feed_;

@@ -18,50 +18,90 @@ constexpr Duration give_way_time = std::chrono::hours{24};
 
 }  // namespace
 
-void PlainDevices::set_roster(const site::Site& site, const std::vector<const grid::Station*>& stations) {
+void PlainDevices::set_roster(const site::Site& site, Slot present) {
+  rate_ = site.settings.rate;
   const site::NodeSpec* self = site.find_node(self_);
-  std::map<std::string, std::vector<devices::WantedStation>> before;
-  for (auto& [name, stream] : streams_) before[name] = std::exchange(stream.stations, {});
+  if (self == nullptr) return streams_.clear();
+  const auto versions = site.models.between(present - rate_.slots_in(linger), present + rate_.slots_in(lead));
   bad_addresses_.clear();
   cells_.clear();
-
-  for (const grid::Station* station : stations) {
-    if (station->address.empty()) continue;
-    devices::DeviceAddress address;
-    try {
-      address = devices::parse_address(station->address);
-    } catch (const Error& error) {
-      log::warn("station {}: {}", station->id, bad_addresses_[station->id] = error.what());
-      continue;
+  for (auto& [name, stream] : streams_) stream.stations.clear();
+  std::set<StationId> ours;
+  for (const site::ModelVersion& version : versions) {
+    for (const grid::Station& station : version.model->stations) {
+      if (station.address.empty() || std::ranges::count(station.concentrators, self->name) == 0) continue;
+      ours.insert(station.id);
+      const grid::Station* today = site.models.station_from(station.id, present);
+      const std::vector<CellId>& cells = (today != nullptr ? *today : station).cells;
+      cells_[station.id] = cells.empty() ? std::vector<CellId>{1} : cells;
+      add_to_stream(site, *self, station);
     }
-    address.stream_id = address.stream_id.value_or(station->id);
-    if (address.transport == devices::Transport::push && address.data_port == 0)
-      address.data_port = self->c37118_port;
-
-    int better = 0;
-    for (const std::string& concentrator : station->concentrators) {
-      const site::NodeSpec* node = site.find_node(concentrator);
-      if (node == self) break;
-      if (node != nullptr && !node->banned && !node->draining) ++better;
-    }
-    // A device that sends unasked chooses for itself, and listening costs nothing.
-    const int place =
-        address.transport == devices::Transport::push ? 0 : std::max(better - station->paths + 1, 0);
-    Stream& stream = streams_[devices::name_of_stream(address)];
-    stream.rank = stream.stations.empty() ? better : std::min(stream.rank, better);
-    stream.place = stream.stations.empty() ? place : std::min(stream.place, place);
-    stream.hands_over = (self->draining || self->banned) && address.transport != devices::Transport::push;
-    stream.may_shut_others_out = station->paths == 1 && (address.transport == devices::Transport::tcp ||
-                                                         address.transport == devices::Transport::tcp_udp);
-    stream.stations.push_back({station->id, address.pmu_id});
-    stream.address = std::move(address);
-    cells_[station->id] = station->cells.empty() ? std::vector<CellId>{1} : station->cells;
   }
-
   std::erase_if(streams_, [](const auto& entry) { return entry.second.stations.empty(); });
-  for (auto& [name, stream] : streams_) {
-    if (stream.configuration && stream.stations != before[name]) bind_stations(name, stream);
+
+  // Also under a model that gives the station to others: a device with one client sends those frames only
+  // here.
+  std::map<std::string, std::vector<Binding>> bindings;
+  for (const site::ModelVersion& version : versions) {
+    for (const auto& [name, stream] : streams_) bindings[name].push_back({version.from_slot});
+    for (const StationId id : ours) {
+      const grid::StationIndex index = version.model->find_station(id);
+      const auto address = index < 0 ? std::nullopt : address_of(version.model->stations[index], *self);
+      const auto found = address ? bindings.find(devices::name_of_stream(*address)) : bindings.end();
+      if (found != bindings.end()) found->second.back().stations.push_back({id, address->pmu_id});
+    }
   }
+  for (auto& [name, stream] : streams_) {
+    std::vector<Binding>& next = bindings[name];
+    next.erase(std::ranges::unique(next, {}, &Binding::stations).begin(), next.end());
+    next.front().from_slot = 0;
+    const auto are_alike = [](const Binding& one, const Binding& other) {
+      return one.from_slot == other.from_slot && one.stations == other.stations;
+    };
+    if (std::ranges::equal(next, stream.bindings, are_alike)) continue;
+    stream.bindings = std::move(next);
+    if (stream.configuration) bind_stations(name, stream);
+  }
+}
+
+std::optional<devices::DeviceAddress> PlainDevices::address_of(const grid::Station& station,
+                                                               const site::NodeSpec& self) {
+  if (station.address.empty()) return std::nullopt;
+  try {
+    devices::DeviceAddress address = devices::parse_address(station.address);
+    address.stream_id = address.stream_id.value_or(station.id);
+    if (address.transport == devices::Transport::push && address.data_port == 0)
+      address.data_port = self.c37118_port;
+    return address;
+  } catch (const Error& error) {
+    if (bad_addresses_.emplace(station.id, error.what()).second)
+      log::warn("station {}: {}", station.id, error.what());
+    return std::nullopt;
+  }
+}
+
+void PlainDevices::add_to_stream(const site::Site& site, const site::NodeSpec& self,
+                                 const grid::Station& station) {
+  std::optional<devices::DeviceAddress> address = address_of(station, self);
+  if (!address) return;
+  int better = 0;
+  for (const std::string& concentrator : station.concentrators) {
+    const site::NodeSpec* node = site.find_node(concentrator);
+    if (node == &self) break;
+    if (node != nullptr && !node->banned && !node->draining) ++better;
+  }
+  // A device that sends unasked chooses for itself, and listening costs nothing.
+  const bool pushes = address->transport == devices::Transport::push;
+  const int place = pushes ? 0 : std::max(better - station.paths + 1, 0);
+  Stream& stream = streams_[devices::name_of_stream(*address)];
+  stream.rank = stream.stations.empty() ? better : std::min(stream.rank, better);
+  stream.place = stream.stations.empty() ? place : std::min(stream.place, place);
+  stream.hands_over = (self.draining || self.banned) && !pushes;
+  stream.may_shut_others_out = station.paths == 1 && (address->transport == devices::Transport::tcp ||
+                                                      address->transport == devices::Transport::tcp_udp);
+  if (std::ranges::count(stream.stations, station.id, &devices::WantedStation::station) == 0)
+    stream.stations.push_back({station.id, address->pmu_id});
+  stream.address = std::move(*address);
 }
 
 bool PlainDevices::is_asked_for(const Stream& stream) const {
@@ -130,21 +170,31 @@ void PlainDevices::start_reading(const std::string& name, Stream& stream) {
                 stream.configuration = configuration;
                 bind_stations(name, stream);
               },
-          .on_data =
-              [this, &stream](const c37118::Header& header, ByteView frame, bool live) {
-                stream.split->split(header, frame,
-                                    [&](const frames::ConfigurationPtr& configuration, ByteView own) {
-                                      on_frame_(configuration, own, live);
-                                    });
-              },
+          .on_data = [this, &stream](const c37118::Header& header, ByteView frame,
+                                     bool live) { on_data(stream, header, frame, live); },
           .on_trouble = [&name](const std::string& cause) { log::warn("device {}: {}", name, cause); }});
+}
+
+void PlainDevices::on_data(Stream& stream, const c37118::Header& header, ByteView frame, bool live) {
+  auto binding = stream.bindings.begin();
+  if (stream.bindings.size() > 1) {
+    const Instant stamp = c37118::time_of(header.stamp, stream.configuration->time_base);
+    const Slot slot = rate_.at_or_before(stamp + frames::off_grid_max);
+    binding = std::prev(
+        std::ranges::upper_bound(binding + 1, stream.bindings.end(), slot, {}, &Binding::from_slot));
+  }
+  binding->split->split(header, frame, [&](const frames::ConfigurationPtr& configuration, ByteView own) {
+    on_frame_(configuration, own, live);
+  });
 }
 
 void PlainDevices::bind_stations(const std::string& name, Stream& stream) {
   stream.split_trouble.clear();
-  stream.split.emplace(*stream.configuration, stream.stations, [&](const std::string& cause) {
-    log::warn("device {}: {}", name, stream.split_trouble = cause);
-  });
+  for (Binding& binding : stream.bindings) {
+    binding.split.emplace(*stream.configuration, binding.stations, [&](const std::string& cause) {
+      log::warn("device {}: {}", name, stream.split_trouble = cause);
+    });
+  }
 }
 
 nlohmann::json PlainDevices::troubles() const {

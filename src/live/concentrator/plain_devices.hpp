@@ -19,8 +19,12 @@ class PlainDevices {
   PlainDevices(net::Loop& loop, NodeId self, OnFrame on_frame)
       : loop_(loop), self_(self), on_frame_(std::move(on_frame)), ports_(loop) {}
 
-  // `stations` are those that list this concentrator.
-  void set_roster(const site::Site& site, const std::vector<const grid::Station*>& stations);
+  // A model's devices are read from `lead` before it holds, so that no frame is missed while they are
+  // dialled, until `linger` after, for the frames on their way. Each frame goes by the model of its own
+  // stamp.
+  static constexpr Duration lead = 5s;
+  static constexpr Duration linger = 2s;
+  void set_roster(const site::Site& site, Slot present);
   StandInVotes& votes() { return votes_; }
   // Every 50 ms or so.
   void tick(Instant now);
@@ -29,10 +33,18 @@ class PlainDevices {
   [[nodiscard]] nlohmann::json troubles() const;
 
  private:
+  // Whose frames a stream carries under one model.
+  struct Binding {
+    Slot from_slot = 0;
+    std::vector<devices::WantedStation> stations;
+    std::optional<devices::StationSplit> split;
+  };
+
   // One address, which several stations may share.
   struct Stream {
     devices::DeviceAddress address;
-    std::vector<devices::WantedStation> stations;
+    std::vector<devices::WantedStation> stations;  // Those that list this concentrator, in any of the models.
+    std::vector<Binding> bindings;                 // By slot. The first also serves for earlier ones.
     int place = 0;  // How far past the first `paths` this concentrator is on their lists: 0 if among them.
     int rank = 0;   // How many come before it on those lists.
     // The device seems to serve only its newest client, so it is read as if it had one path.
@@ -41,11 +53,14 @@ class PlainDevices {
     bool may_shut_others_out = false;  // Over TCP with one path, as a device that takes one client is set.
     std::optional<Instant> wish_changed_at;
     std::optional<c37118::Configuration> configuration;
-    std::optional<devices::StationSplit> split;
     std::string split_trouble;
     std::optional<devices::DeviceReader> reader;
   };
 
+  // Nothing if it has none, or one that can't be read.
+  std::optional<devices::DeviceAddress> address_of(const grid::Station& station, const site::NodeSpec& self);
+  void add_to_stream(const site::Site& site, const site::NodeSpec& self, const grid::Station& station);
+  void on_data(Stream& stream, const c37118::Header& header, ByteView frame, bool live);
   void start_reading(const std::string& name, Stream& stream);
   static void bind_stations(const std::string& name, Stream& stream);
   static void give_way_if_evicted(Instant now, const std::string& name, Stream& stream);
@@ -54,6 +69,7 @@ class PlainDevices {
 
   net::Loop& loop_;
   NodeId self_;
+  SlotRate rate_;
   OnFrame on_frame_;
   devices::DataPorts ports_;
   std::map<std::string, Stream> streams_;

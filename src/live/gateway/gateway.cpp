@@ -45,7 +45,6 @@ class Gateway final : public node::Node {
                        fmt::format(R"(status="{}")", to_string(static_cast<estimation::BusStatus>(status))));
     }
     holdings_.gateway_name = holdings_.site->find_node(host.self())->name;
-    holdings_.catalogues.of(holdings_.site->models.back().model);
     add_cells();
   }
 
@@ -58,6 +57,7 @@ class Gateway final : public node::Node {
 
   void on_start(Instant now) override {
     started_ = now;
+    holdings_.catalogues.of(holdings_.site->ready_model_at(now));
     if (door_) door_->open(*host_.loop(), [this](const net::LocalLink& link) { on_local_link(link); });
     catalogue_models(now);
     on_wake(now);
@@ -191,11 +191,9 @@ class Gateway final : public node::Node {
 
   // Ahead of their first estimates, and away from this thread.
   void catalogue_models(Instant now) {
-    const auto& models = holdings_.site->models;
-    const auto current = std::ranges::find(models, holdings_.site->ready_model_at(rate().nearest(now)),
-                                           &site::ModelVersion::model);
-    for (auto one = current; one != models.end() && one < current + wire::Plan::kept; ++one)
-      catalogue(one->model);
+    const auto models = holdings_.site->models.from(rate().nearest(now));
+    for (const site::ModelVersion& one : models.first(std::min<std::size_t>(models.size(), wire::Plan::kept)))
+      catalogue(one.model);
   }
 
   void catalogue(const grid::ModelPtr& model) {

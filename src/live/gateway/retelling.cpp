@@ -1,11 +1,14 @@
 #include "gateway/retelling.hpp"
 
+#include "site/history.hpp"
+
 namespace meridian::gateway {
 
 bool Retelling::add(ByteView record) {
   const wire::EstimateRecord head = wire::decode_without_buses(record);
   if (!held_.empty() && held_.front().first.slot != head.slot) finish();
   if (!cells_.empty() && std::ranges::count(cells_, head.cell) == 0) return true;
+  if (head.cell > 1 && head.cell > cells_at(head.slot)) return true;
   if (!model_ || model_->hash != head.model)
     model_ = site_.find_model(head.model, head.slot, head.lineage, site::Search::thorough);
   if (!model_) {
@@ -16,6 +19,17 @@ bool Retelling::add(ByteView record) {
                      model_);
   if (model_->cells.count() == 1) finish();
   return true;
+}
+
+// In release 0.2 a new cell saved estimates from before its model held, beside the ones that subscribers got.
+CellId Retelling::cells_at(Slot slot) {
+  if (!site_.history || slot >= site_.models.front().from_slot)
+    return site_.ready_model_at(slot)->cells.count();
+  const site::ModelHistory& models = *site_.history->models;
+  const Digest hash = models.activations_from(slot).front().hash;
+  const auto [count, is_new] = cell_counts_.try_emplace(hash);
+  if (is_new) count->second = models.staged_model(hash)->cells.count();
+  return count->second;
 }
 
 void Retelling::finish() {

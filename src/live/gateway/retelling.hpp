@@ -20,11 +20,14 @@ class Retelling {
   void finish();
 
  private:
+  CellId cells_at(Slot slot);
+
   const site::Site& site_;
   std::vector<CellId> cells_;
   Visit visit_;
   client::Joiner joiner_;
   grid::ModelPtr model_;
+  std::map<Digest, CellId> cell_counts_;                           // By staged model.
   std::vector<std::pair<client::Estimate, grid::ModelPtr>> held_;  // Of one timestamp.
 };
 

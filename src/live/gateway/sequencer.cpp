@@ -90,7 +90,9 @@ Instant Sequencer::skip_time(bool majority_reachable) const {
                               wire::expected_age(site_->settings.wait, site_->settings.hop));
   }
   if (const auto successor = waiting_.lower_bound({next_slot_ + 1, 0}); successor != waiting_.end()) {
-    time = std::min(time, successor->second.since + hold_max);
+    // The slots before a new cell's first will never be decided.
+    const bool is_due = cell_ <= site_->ready_model_at(next_slot_)->cells.count();
+    time = std::min(time, successor->second.since + (is_due ? hold_max : 0ms));
   }
   return time;
 }

@@ -23,7 +23,7 @@ constexpr Duration model_lead = 60s;
 int solver_threads(const site::Site& site) {
   if (site.settings.solver_threads > 0) return site.settings.solver_threads;
   constexpr int buses_per_thread = 1600;
-  const int by_size = static_cast<int>(site.models.back().model->network.buses.size()) / buses_per_thread;
+  const int by_size = static_cast<int>(site.models.largest().network.buses.size()) / buses_per_thread;
   const int by_cores = usable_cores() * 3 / (site.trial ? 32 : 4);
   return std::clamp(std::min(by_size, by_cores), 1, 8);
 }
@@ -125,7 +125,7 @@ class Estimator final : public node::Node {
     for (const Slot slot : std::exchange(finished_, {})) slots_.erase(slot);
     slots_.erase(slots_.begin(), slots_.lower_bound(member_.slot_at(-agreement::proposing_window)));
     slots_.erase(slots_.upper_bound(member_.slot_at(2 * wire::feed_early_max)), slots_.end());
-    feeds_.on_tick();
+    feeds_.on_tick(member_.slot_at(0s));
     keep_models();
     // Without a solver it would take turns only to lose them.
     member_.set_concentrators_heard(first_versions_.lane().is_ready_for(*in_use_) ? feeds_.count_heard() : 0);
@@ -245,7 +245,8 @@ nlohmann::json Estimator::status(Instant /*now*/) const {
   } else if (!fit) {
     state = "voting, but at the end of the line for being late with its turns";
   }
-  const bool flowing = latest_decided_ >= member_.slot_at(-1s);
+  // A new cell has nothing to decide until its model holds.
+  const bool flowing = std::max(latest_decided_, intake_.first_slot()) >= member_.slot_at(-1s);
   return {
       {"ready", health.voting && health.concentrators > 0 && flowing},
       {"state", state},

@@ -145,7 +145,10 @@ ModelPtr seal(Model model) {
                            [&](BreakerIndex i) { return model.breakers[i].station; });
   model.cells = CellMap(model.network);
   note_cells_of_stations(model);
-  model.hash = sha256(encode_model(model));
+  Bytes content = encode_model(model);
+  // The same rows under another whole are another model: its estimates name that whole, by its positions.
+  if (model.part) Writer{content}(model.part->whole->hash, model.part->cell);
+  model.hash = sha256(content);
   return std::make_shared<const Model>(std::move(model));
 }
 

@@ -95,7 +95,7 @@ struct Model {
   std::vector<Channel> channels;
   std::vector<Breaker> breakers;
   std::vector<InjectionLimit> limits;  // By increasing bus, and never at a zero injection.
-  Digest hash{};                       // Of everything above.
+  Digest hash{};                       // Of everything above, and in a cell's model of its whole too.
   Digest lineage{};                    // Which of a site's changes it was built from: see site::ModelHistory.
   CellMap cells;
   std::shared_ptr<const CellPart> part;  // Only in a cell's model: where its rows are in the whole.

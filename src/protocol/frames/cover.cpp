@@ -4,9 +4,9 @@
 
 namespace meridian::frames {
 
-void Cover::set_site(const site::Site& site) {
+void Cover::set_site(const site::Site& site, Slot present) {
   devices_.clear();
-  for (const grid::Station& station : site.models.back().model->stations) {
+  for (const grid::Station& station : site.ready_model_at(present)->stations) {
     if (station.address.empty()) continue;
     Device& device = devices_.emplace_back(Device{station.id, station.paths});
     for (const std::string& name : station.concentrators) {

@@ -11,7 +11,7 @@ namespace meridian::frames {
 // estimator, which hears them all, tells those further down a device's list when to stand in.
 class Cover {
  public:
-  void set_site(const site::Site& site);
+  void set_site(const site::Site& site, Slot present);  // Again whenever another model takes effect.
   void on_stations(NodeId concentrator, const wire::FeedStations& stations);
   // Its link has come up or gone down, or it has fallen silent. Pass its stations again when it is heard.
   void forget(NodeId concentrator);

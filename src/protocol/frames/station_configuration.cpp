@@ -3,12 +3,6 @@
 #include "c37118/data.hpp"
 
 namespace meridian::frames {
-namespace {
-
-// Some devices cut their stamps to whole milliseconds.
-constexpr Duration off_grid_max = 1ms;
-
-}  // namespace
 
 ConfigurationPtr parse_configuration(StationId station, ByteView frame) {
   if (frame.size() > configuration_bytes_max) {

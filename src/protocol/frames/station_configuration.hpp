@@ -8,6 +8,9 @@
 
 namespace meridian::frames {
 
+// Some devices cut their stamps to whole milliseconds.
+constexpr Duration off_grid_max = 1ms;
+
 constexpr std::size_t configuration_bytes_max = 32 << 10;
 constexpr std::size_t data_frame_bytes_max = 8 << 10;
 

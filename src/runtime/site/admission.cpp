@@ -122,18 +122,16 @@ void require_workable(const Site& site, Slot now) {
   // Each has its own allowance, so that a full schedule never keeps out a switching that is due now.
   require(waiting_past(imminent) <= pending_models_max && waiting_past(0s) <= 2 * pending_models_max,
           "at most {} model changes can wait for their time", pending_models_max);
-  for (std::size_t i = 0; i < site.models.size(); ++i) {
-    const bool over = i + 1 < site.models.size() && site.models[i + 1].from_slot <= now;
-    if (!over) require_none(fault_in(*site.models[i].model, site));
-    const CellId cells = site.models[i].model->cells.count();
-    const CellId before =
-        i == 0 || site.models[i].from_slot < now - site.settings.rate.slots_in(2 * lateness_max)
-            ? cells
-            : site.models[i - 1].model->cells.count();
+  for (const ModelVersion& version : site.models.from(now)) require_none(fault_in(*version.model, site));
+  CellId before = 0;
+  for (const ModelVersion& version :
+       site.models.from(now - site.settings.rate.slots_in(2 * lateness_max) - 1)) {
+    const CellId cells = version.model->cells.count();
     require(cells >= before,
             "a site can gain cells but not lose them, and this model has {} after {}; export it, copy in the "
             "active model's cells.csv, and stage that",
             cells, before);
+    before = cells;
   }
   require(std::ranges::any_of(site.nodes,
                               [](const NodeSpec& node) {

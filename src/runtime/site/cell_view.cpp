@@ -19,9 +19,10 @@ std::shared_ptr<Site> keep_nodes_of(Site view, const Site& site, CellId cell) {
 }
 
 grid::ModelPtr model_of_cell(const grid::ModelPtr& whole, CellId cell, const Site* before) {
-  for (std::size_t i = 0; before != nullptr && i < before->models.size(); ++i) {
-    const grid::ModelPtr& known = before->models[i].model;
-    if (&grid::whole_of(*known) == whole.get()) return known;
+  if (before != nullptr) {
+    for (const ModelVersion& known : before->models) {
+      if (&grid::whole_of(*known.model) == whole.get()) return known.model;
+    }
   }
   return grid::make_cell_model(whole, cell);
 }
@@ -40,12 +41,17 @@ SitePtr roster_of_cell(const Site& site, CellId cell) {
 
 SitePtr view_of_cell(const Site& site, CellId cell, const Site* before) {
   const std::shared_ptr<Site> view = keep_nodes_of(site, site, cell);
-  std::erase_if(view->models,
-                [&](const ModelVersion& version) { return version.model->cells.count() < cell; });
-  if (view->models.empty()) return view;
-  view->models.front().from_slot = 0;
+  std::vector<ModelVersion> versions;
+  for (const ModelVersion& version : site.models) {
+    if (version.model->cells.count() < cell) continue;
+    const bool is_oldest = &version == &site.models.front();
+    versions.push_back({is_oldest ? 0 : version.from_slot, model_of_cell(version.model, cell, before)});
+  }
+  // The cut that was to bring this cell has been overruled, and its replicas have started.
+  if (versions.empty() && before != nullptr && !before->models.empty())
+    versions.push_back({std::numeric_limits<Slot>::max(), before->models.front().model});
+  view->models = Timetable(std::move(versions));
   view->outlets.clear();
-  for (ModelVersion& version : view->models) version.model = model_of_cell(version.model, cell, before);
   return view;
 }
 

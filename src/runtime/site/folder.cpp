@@ -119,8 +119,8 @@ SitePtr load(const fs::path& folder, const std::string& for_node) {
     if (!fs::exists(folder / cells_name)) throw Error("{} is missing", (folder / cells_name).string());
   }
   const auto changes = read_changes(folder / changes_name);
-  site.models.push_back({0, is_concentrator(for_node, site, changes) ? read_only_stations(site)
-                                                                     : grid::seal(read_model_files(folder))});
+  site.models = {{0, is_concentrator(for_node, site, changes) ? read_only_stations(site)
+                                                              : grid::seal(read_model_files(folder))}};
   if (const auto fault = fault_in(*site.models.front().model, site)) {
     throw Error("{}: {}", (folder / stations_name).string(), *fault);
   }

@@ -176,12 +176,22 @@ SitePtr apply_changes(const SitePtr& site, const std::vector<ChangePtr>& more, I
   // A site put together in code may come with later versions of its own, and no steps that lead to them.
   if (fold.changes_models) {
     const SlotRate rate = next->settings.rate;
-    next->models = history->models->versions_from(rate.nearest(now - models_kept_for),
-                                                  rate.nearest(now - all_models_kept_for));
+    next->models = Timetable(history->models->versions_from(rate.nearest(now - models_kept_for),
+                                                            rate.nearest(now - all_models_kept_for)));
   }
   next->outlets = find_outlets(*next);
   next->history = history;
   return next;
+}
+
+Slot slot_for_commands(const Site& site, Instant now) {
+  Slot slot = default_effective_slot(site, now);
+  if (!site.history) return slot;
+  const Slot limit = site.settings.rate.at_or_after(now + own_notice_max);
+  for (const ActivateModel& activation : site.history->models->activations_from(slot)) {
+    if (activation.from_slot <= limit) slot = std::max(slot, activation.from_slot);
+  }
+  return slot;
 }
 
 std::optional<Identity> authenticate_token(const Site& site, std::string_view token) {

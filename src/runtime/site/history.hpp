@@ -40,4 +40,11 @@ inline Slot default_effective_slot(const Site& site, Instant now) {
   return site.settings.rate.at_or_after(now + 3s);
 }
 
+// The longest notice that a command gives a model by itself.
+constexpr Duration own_notice_max = 10s;
+
+// The slot that a command takes for the present. A model that an earlier command put in force with its own
+// notice counts as in force, so that commands take effect in their order. One scheduled for later doesn't.
+Slot slot_for_commands(const Site& site, Instant now);
+
 }  // namespace meridian::site

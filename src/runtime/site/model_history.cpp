@@ -224,11 +224,13 @@ std::vector<ModelVersion> ModelHistory::versions_from(Slot some_from, Slot all_f
   return versions;
 }
 
-std::vector<ActivateModel> ModelHistory::activations() const {
+std::vector<ActivateModel> ModelHistory::activations_from(Slot slot) const {
   std::vector<ActivateModel> activations{{0, first_->hash}};
   for (const Step& step : steps_) {
     const auto* activation = std::get_if<ActivateModel>(step.action);
-    if (activation != nullptr && step.in_force) activations.push_back(*activation);
+    if (activation == nullptr || !step.in_force) continue;
+    if (activation->from_slot <= std::max(slot, activations.back().from_slot)) activations.pop_back();
+    activations.push_back(*activation);
   }
   return activations;
 }

@@ -45,7 +45,9 @@ class ModelHistory {
 
   [[nodiscard]] const std::vector<StageModel>& staged() const { return staged_; }  // The first model too.
   [[nodiscard]] grid::ModelPtr staged_model(const Digest& hash) const;             // Null if there is none.
-  [[nodiscard]] std::vector<ActivateModel> activations() const;  // By slot; the first model's too.
+  // The one in force at `slot` and those that follow, but for any that is overruled at its own slot. The
+  // first model has one too.
+  [[nodiscard]] std::vector<ActivateModel> activations_from(Slot slot) const;
 
   // `base` with every switch and tap that is set at `slot`.
   [[nodiscard]] grid::ModelPtr with_settings(const grid::ModelPtr& base, Slot slot) const;

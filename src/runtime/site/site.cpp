@@ -6,6 +6,15 @@
 #include "site/history.hpp"
 
 namespace meridian::site {
+namespace {
+
+// It has no models but those at hand: its history's are of the whole grid.
+bool is_view_of_cell(const Site& site) {
+  return std::ranges::any_of(site.models,
+                             [](const ModelVersion& version) { return version.model->part != nullptr; });
+}
+
+}  // namespace
 
 CellId Site::cell_count() const {
   CellId count = 1;
@@ -33,13 +42,26 @@ bool Site::uses_shard(NodeId node, std::size_t shard) const {
   return found == outlets.end() || std::ranges::binary_search(found->second.shards, shard);
 }
 
-const grid::ModelPtr& Site::ready_model_at(Slot slot) const {
-  const auto later = std::ranges::upper_bound(models, slot, {}, &ModelVersion::from_slot);
-  return (later != models.begin() ? std::prev(later) : later)->model;
+grid::ModelPtr Site::model_at(Slot slot) const {
+  const bool is_at_hand = !history || is_view_of_cell(*this) || slot >= models.front().from_slot;
+  return is_at_hand ? ready_model_at(slot) : history->models->at(slot);
 }
 
-grid::ModelPtr Site::model_at(Slot slot) const {
-  return history && slot < models.front().from_slot ? history->models->at(slot) : ready_model_at(slot);
+bool Site::any_model_between(Slot first, Slot last,
+                             const std::function<bool(const grid::Model&)>& test) const {
+  if (last >= models.front().from_slot &&
+      std::ranges::any_of(models.between(first, last),
+                          [&](const auto& version) { return test(*version.model); }))
+    return true;
+  if (first >= models.front().from_slot) return false;
+  if (!history) return test(*models.front().model);
+  std::set<Digest> tried;
+  for (const ActivateModel& activation : history->models->activations_from(first)) {
+    if (activation.from_slot > last) break;
+    if (tried.insert(activation.hash).second && test(*history->models->staged_model(activation.hash)))
+      return true;
+  }
+  return false;
 }
 
 grid::ModelPtr Site::find_model(const Digest& hash, std::optional<Slot> used_at, const Digest& lineage,
@@ -47,8 +69,7 @@ grid::ModelPtr Site::find_model(const Digest& hash, std::optional<Slot> used_at,
   for (const ModelVersion& version : models) {
     if (grid::whole_of(*version.model).hash == hash) return version.model;
   }
-  if (!history || (!models.empty() && models.back().model->part))
-    return nullptr;  // A cell's view has no others.
+  if (!history || is_view_of_cell(*this)) return nullptr;
   if (const grid::ModelPtr& first = history->origin->models.front().model; first->hash == hash) return first;
   return used_at ? history->models->find(hash, *used_at, lineage, search) : nullptr;
 }

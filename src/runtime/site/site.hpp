@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <limits>
 #include <map>
 #include <memory>
@@ -13,6 +14,7 @@
 #include "base/time.hpp"
 #include "grid/model.hpp"
 #include "site/release.hpp"
+#include "site/timetable.hpp"
 
 namespace meridian::site {
 
@@ -85,11 +87,6 @@ struct Settings {
   std::uint64_t seed = 1;            // Of the simulated world; no node reads it.
 };
 
-struct ModelVersion {
-  Slot from_slot = 0;
-  grid::ModelPtr model;
-};
-
 // How long to look for a model that an estimate names without its lineage.
 enum class Search : std::uint8_t { quick, thorough };
 
@@ -104,8 +101,8 @@ struct Site {
   Settings settings;
   Release release = Release::current;  // The oldest whose nodes may still be running.
   std::vector<NodeSpec> nodes;
-  std::vector<Shard> shards;             // Their number never changes.
-  std::vector<ModelVersion> models;      // By from_slot: the last few, and those to come.
+  std::vector<Shard> shards;  // Their number never changes.
+  Timetable models;
   std::vector<StationKey> station_keys;  // By station, then key id.
   std::set<std::string> revoked_serials;
   std::vector<Hold> holds;
@@ -148,7 +145,17 @@ struct Site {
   // replica's own thread.
   [[nodiscard]] grid::ModelPtr model_at(Slot slot) const;
   // The nearest of `models`, at no cost.
-  [[nodiscard]] const grid::ModelPtr& ready_model_at(Slot slot) const;
+  [[nodiscard]] const grid::ModelPtr& ready_model_at(Slot slot) const {
+    return models.from(slot).front().model;
+  }
+  [[nodiscard]] const grid::ModelPtr& ready_model_at(Instant time) const {
+    return ready_model_at(slot_at(time));
+  }
+  [[nodiscard]] Slot slot_at(Instant time) const { return settings.rate.at_or_before(time); }
+  // Whether some model that is in force from `first` to `last` passes the test, which must not depend on
+  // switches or taps. It may unpack each of them.
+  [[nodiscard]] bool any_model_between(Slot first, Slot last,
+                                       const std::function<bool(const grid::Model&)>& test) const;
   // Null if there is none. With only a hash, it looks among those that are built. With the slot at which an
   // estimate used it, and that estimate's lineage if it has one, it may build many.
   [[nodiscard]] grid::ModelPtr find_model(const Digest& hash, std::optional<Slot> used_at = {},

@@ -31,7 +31,7 @@ class Forwarder {
         aligner_(site, options.stations,
                  site->settings.rate.per_second / options.frames_per_second(site->settings.rate.per_second),
                  options.wait_ms > 0 ? options.wait_ms * 1ms : site->settings.wait + hop_allowance),
-        stream_(*site->models.back().model, options.stations, options.stream_id, site->settings.rate,
+        stream_(*site, options.stations, options.stream_id, site->settings.rate,
                 options.frames_per_second(site->settings.rate.per_second)),
         follower_(loop, site),
         links_(loop, std::make_shared<net::Tls>(site::user_credential(*site)), options.stations,

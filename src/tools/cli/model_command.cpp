@@ -53,7 +53,7 @@ void export_model(const Options& options) {
 void list_models(const Options& options) {
   const site::SitePtr site = changes::open_current_site(options.folder);
   const SlotRate rate = site->settings.rate;
-  const auto activations = site->history->models->activations();
+  const auto activations = site->history->models->activations_from(0);
   for (const site::StageModel& staged : site->history->models->staged()) {
     std::string state = "staged";
     for (std::size_t i = 0; i < activations.size(); ++i) {
@@ -64,18 +64,24 @@ void list_models(const Options& options) {
     }
     fmt::print("{}  {:<28} {}\n", site::abbreviate(staged.hash), staged.name, state);
   }
-  const grid::ModelPtr& latest = site->models.back().model;
-  const auto settings = operations::model_difference(*operations::active_model(*site), *latest);
-  if (!settings.empty())
-    fmt::print("With these switches and taps it is {}:\n", site::abbreviate(latest->hash));
-  for (const std::string& line : settings) print_line(line);
+  const Slot present = site::slot_for_commands(*site, wall_clock());
+  std::vector<std::string> printed;
+  for (const site::ModelVersion& version : site->models.from(present)) {
+    const auto settings =
+        operations::model_difference(*operations::staged_at(*site, version.from_slot), *version.model);
+    if (std::exchange(printed, settings) == settings) continue;
+    if (version.from_slot > present) fmt::print("From {}: ", format_time(rate.time_of(version.from_slot)));
+    fmt::print("With {} switches and taps it is {}{}\n", settings.empty() ? "no" : "these",
+               site::abbreviate(version.model->hash), settings.empty() ? "." : ":");
+    for (const std::string& line : settings) print_line(line);
+  }
 }
 
 void stage(const Options& options) {
   changes::Desk desk = changes::open_desk(options.folder);
   const grid::ModelPtr model = operations::read_candidate(*desk.site(), options.files);
   print_difference(*desk.site(), *model, 20);
-  operations::stage_model(desk, *model, options.model, false, {.note = options.note});
+  operations::stage_model(desk, *model, options.model, options.note);
   fmt::print("Staged as {}. Next: `meridian model shadow`, then `meridian model activate`.\n", options.model);
 }
 
@@ -95,9 +101,10 @@ void shadow(const Options& options) {
 void activate(const Options& options) {
   changes::Desk desk = changes::open_desk(options.folder);
   const site::Site& site = *desk.site();
-  const Digest hash = options.model.empty() ? operations::previous_model(site)
+  const std::optional<Instant> at = optional_time(options.at);
+  const Digest hash = options.model.empty() ? operations::previous_model(site, at)
                                             : operations::find_staged(site, options.model).hash;
-  print_effect(desk, operations::activate_model(desk, hash, optional_time(options.at), options.note));
+  print_effect(desk, operations::activate_model(desk, hash, at, options.note));
 }
 
 const Command model("model", "Check, compare, stage, try, activate and roll back models", [](CLI::App& app) {
@@ -144,8 +151,8 @@ const Command model("model", "Check, compare, stage, try, activate and roll back
 
   CLI::App& activating =
       verbs.add("activate", "Use a staged model from a timestamp on", [options] { activate(*options); });
-  CLI::App& rollback = verbs.add("rollback", "Go back to the model before the last activation",
-                                 [options] { activate(*options); });
+  CLI::App& rollback =
+      verbs.add("rollback", "Go back to the model before the active one", [options] { activate(*options); });
   for (CLI::App* verb : {&activating, &rollback}) {
     options->add_site_and_note(*verb);
     verb->add_option("--at", options->at, "The time from which it holds (three seconds from now)");

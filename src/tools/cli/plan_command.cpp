@@ -25,7 +25,7 @@ struct Options {
 };
 
 grid::Model existing_model(const Options& options) {
-  if (!options.site.empty()) return *site::open_site(options.site)->models.back().model;
+  if (!options.site.empty()) return *site::open_site(options.site)->ready_model_at(wall_clock());
   grid::Network network = options.grid.empty() ? grid::generate_network(options.buses, options.seed)
                                                : grid::read_case(options.grid);
   if (!options.tables.stations.empty()) return grid::read_model(std::move(network), options.tables);

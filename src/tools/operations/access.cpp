@@ -92,15 +92,15 @@ std::set<std::string> serials_on_station_links(const changes::Desk& desk) {
 // Waits a while for the stations to move their links to their new certificates, and takes those that haven't
 // out of `renewals`. Silence proves nothing: a station that is cut off may have only its old one.
 std::vector<Renewal> take_lagging(const changes::Desk& desk, std::vector<Renewal>& renewals, Duration wait) {
-  const grid::Model& model = *desk.site()->models.back().model;
+  const site::SitePtr& site = desk.site();
   const auto limit = std::chrono::steady_clock::now() + wait + station::renewal_spread(*desk.site());
   while (true) {
     const std::set<std::string> in_use = serials_on_station_links(desk);
     const auto lagging = std::ranges::stable_partition(renewals, [&](const Renewal& renewal) {
       if (renewal.old.role != Role::station) return true;
-      const grid::StationIndex index =
-          model.find_station(static_cast<StationId>(std::stoi(renewal.old.name)));
-      const bool never_dials = index < 0 || !model.stations[index].address.empty();
+      const grid::Station* station = site->models.station_from(
+          static_cast<StationId>(std::stoi(renewal.old.name)), site->slot_at(wall_clock()));
+      const bool never_dials = station == nullptr || !station->address.empty();
       return !in_use.contains(renewal.old.serial) && (never_dials || in_use.contains(renewal.newest_serial));
     });
     if (lagging.empty() || std::chrono::steady_clock::now() >= limit) {

@@ -8,12 +8,15 @@
 namespace meridian::operations {
 namespace {
 
-// A model needs a bus, and a station a channel.
-grid::ModelPtr model_without_grid(const grid::Model& whole, const std::vector<StationId>& stations) {
+// A model needs a bus, and a station a channel. One that has been retired by `slot` keeps its row of `today`,
+// and the concentrators turn it away.
+grid::ModelPtr model_without_grid(const site::Site& site, const std::vector<StationId>& stations, Slot today,
+                                  Slot slot) {
   grid::Model model;
   model.network.buses.push_back({.number = 1, .type = grid::BusType::reference});
-  for (grid::Station station : whole.stations) {
-    if (std::ranges::count(stations, station.id) == 0) continue;
+  for (const StationId id : std::set(stations.begin(), stations.end())) {
+    const grid::Station* then = site.models.station_from(id, slot);
+    grid::Station station = *(then != nullptr ? then : site.models.station_from(id, today));
     station.first_channel = static_cast<grid::ChannelIndex>(model.channels.size());
     station.channel_count = 1;
     station.cells.clear();
@@ -24,10 +27,17 @@ grid::ModelPtr model_without_grid(const grid::Model& whole, const std::vector<St
   return grid::seal(std::move(model));
 }
 
-// What meridian.toml has no place for. It is never sent to a node, so it needs no signature. A later one
-// overrules any that a copy has left behind.
-site::ChangePtr whom_to_avoid(const site::Site& site) {
+// What meridian.toml has no place for: the models to come, and whom to avoid. It is never sent to a node, so
+// it needs no signature. A later one overrules any that a copy has left behind, and so has every version.
+site::ChangePtr agents_change(const site::Site& site, const std::vector<StationId>& stations, Slot today) {
   std::vector<site::Action> actions;
+  std::map<Digest, Bytes> packed;
+  for (const site::ModelVersion& version : site.models.from(today)) {
+    const grid::ModelPtr model = model_without_grid(site, stations, today, version.from_slot);
+    if (const auto [entry, is_new] = packed.try_emplace(model->hash, site::pack_model(*model)); is_new)
+      actions.emplace_back(site::StageModel{site::abbreviate(model->hash), model->hash, entry->second});
+    actions.emplace_back(site::ActivateModel{version.from_slot, model->hash});
+  }
   for (const site::NodeSpec& node : site.nodes) {
     if (node.role != Role::concentrator) continue;
     actions.emplace_back(site::SetBanned{node.name, node.banned});
@@ -46,12 +56,13 @@ site::ChangePtr whom_to_avoid(const site::Site& site) {
 
 void write_agents_site(const site::Site& site, const std::vector<StationId>& stations,
                        const std::filesystem::path& folder) {
+  const Slot today = site.slot_at(wall_clock());
   site::Site part{.folder = folder,
                   .trial = site.trial,
                   .settings = site.settings,
                   .release = site::Release::v0_1,
                   .shards = site.shards,
-                  .models = {{0, model_without_grid(*site.models.back().model, stations)}}};
+                  .models = {{0, model_without_grid(site, stations, today, today)}}};
   for (const site::NodeSpec& node : site.nodes) {
     if (node.cell != 1) continue;
     // Only the fields that release 0.1 knows.
@@ -63,7 +74,7 @@ void write_agents_site(const site::Site& site, const std::vector<StationId>& sta
       [&](const site::StationKey& key) { return std::ranges::count(stations, key.station) > 0; });
   std::filesystem::create_directories(folder);
   site::write_site(part);
-  site::write_change(*open_disk(folder / site::changes_name), *whom_to_avoid(site));
+  site::write_change(*open_disk(folder / site::changes_name), *agents_change(site, stations, today));
 }
 
 }  // namespace meridian::operations

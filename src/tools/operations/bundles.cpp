@@ -5,6 +5,7 @@
 #include "base/disk.hpp"
 #include "operations/agents_site.hpp"
 #include "site/folder.hpp"
+#include "site/history.hpp"
 #include "site/rules.hpp"
 #include "site/secrets.hpp"
 
@@ -69,15 +70,17 @@ fs::path make_bundle(const site::Site& site, const fs::path& name, const std::se
 }
 
 std::set<fs::path> secrets_of(const site::Site& site, const std::vector<StationId>& stations) {
-  const grid::Model& model = *site.models.back().model;
+  const Slot present = site::slot_for_commands(site, wall_clock());
   for (const StationId id : stations) {
-    if (model.find_station(id) < 0) throw Error("the model has no station {}", id);
+    if (site.models.station_from(id, present) == nullptr) throw Error("the model has no station {}", id);
   }
   std::set<fs::path> secrets;
-  for (const grid::Station& station : model.stations) {
-    if (!stations.empty() && std::ranges::count(stations, station.id) == 0) continue;
-    secrets.insert(site.credential_of(fmt::format("station-{}", station.id)).holder_file);
-    if (station.is_signed()) secrets.insert(site::station_secret_file(site.folder, station.id));
+  for (const site::ModelVersion& version : site.models.from(present)) {
+    for (const grid::Station& station : version.model->stations) {
+      if (!stations.empty() && std::ranges::count(stations, station.id) == 0) continue;
+      secrets.insert(site.credential_of(fmt::format("station-{}", station.id)).holder_file);
+      if (station.is_signed()) secrets.insert(site::station_secret_file(site.folder, station.id));
+    }
   }
   return secrets;
 }
@@ -144,11 +147,12 @@ void refresh_bundles(const site::Site& site) {
   }
   for (const fs::path& bundle : entries_of(site.folder / "bundles" / "users"))
     bundle_user(site, bundle.filename());
+  const auto all_stations = site.models.stations_from(site::slot_for_commands(site, wall_clock()));
   for (const fs::path& bundle : entries_of(site.folder / "bundles" / "agents")) {
     std::vector<StationId> stations;
-    for (const grid::Station& station : site.models.back().model->stations) {
-      if (fs::exists(bundle / site::credentials_name / fmt::format("station-{}.pem", station.id)))
-        stations.push_back(station.id);
+    for (const grid::Station* station : all_stations) {
+      if (fs::exists(bundle / site::credentials_name / fmt::format("station-{}.pem", station->id)))
+        stations.push_back(station->id);
     }
     if (!stations.empty()) bundle_agents(site, bundle.filename(), stations);
   }

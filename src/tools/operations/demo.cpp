@@ -57,7 +57,7 @@ void cap_disk_use(site::Site site, std::optional<double> disk_mb) {
   const double budget =
       disk_mb ? *disk_mb * 1e6 : std::min(fs::space(site.folder).available / 2.0, disk_bytes_most);
   const double bytes_per_second =
-      saved_bytes_per_frame * site.models.back().model->stations.size() * site.settings.rate.per_second;
+      saved_bytes_per_frame * site.models.largest().stations.size() * site.settings.rate.per_second;
   site::Settings& settings = site.settings;
   if (settings.disk_cap_bytes == 0) {
     settings.disk_cap_bytes =

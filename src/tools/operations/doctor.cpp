@@ -282,7 +282,7 @@ class Doctor {
   // Estimates flow even if no station is heard: they then leave every bus without a value.
   std::string stations() {
     int paths = 0;
-    for (const grid::Station& station : site_.models.back().model->stations) paths += station.paths;
+    for (const grid::Station& station : site_.ready_model_at(wall_clock())->stations) paths += station.paths;
     int heard = 0;
     for (const auto& [node, answer] : up_) {
       if (node.role == Role::concentrator && !node.banned) heard += answer.value("stations", 0);
@@ -315,7 +315,7 @@ class Doctor {
       note(Severity::warning, "{} is not ready: {}", node.name,
            answer.value("state", answer.value("waiting_for", "no estimates reach it")));
     }
-    const CellId cells = site_.models.back().model->cells.count();
+    const CellId cells = site_.ready_model_at(wall_clock())->cells.count();
     for (CellId cell = 1; cells > 1 && cell <= cells; ++cell) {
       const auto works = [&](const Answering& one) {
         return one.node.role == Role::estimator && one.node.cell == cell && one.answer.value("ready", false);

@@ -147,7 +147,7 @@ NewSite init_site(const InitOptions& options) {
   lay_out(site, model, machines, options);
   site.settings = choose_settings(options, site, model.network);
   assign_paths(model, site);
-  site.models.push_back({0, grid::seal(std::move(model))});
+  site.models = {{0, grid::seal(std::move(model))}};
   if (const auto fault = site::fault_in(*site.models.front().model, site)) {
     throw Error("{}: {}", options.stations.empty() ? "the layout" : options.stations.string(), *fault);
   }
@@ -178,7 +178,7 @@ std::string describe_zones(const site::Site& site) {
 }
 
 std::string describe_size(const site::Site& site) {
-  const grid::Model& model = *site.models.back().model;
+  const grid::Model& model = *site.models.front().model;
   std::string text =
       fmt::format("{} buses, {} stations ({} signed)", model.network.buses.size(), model.stations.size(),
                   std::ranges::count_if(model.stations, &grid::Station::is_signed));

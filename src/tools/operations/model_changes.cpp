@@ -16,14 +16,10 @@ namespace meridian::operations {
 namespace {
 
 constexpr std::size_t hash_digits_least = 6;
-// A model is megabytes, and has to reach every estimator before that can prepare for it.
-constexpr Duration time_to_spread = 2s;
-// A new cell's replicas start once they know of the model, and concentrators must then link to them.
-constexpr Duration time_to_start_a_cell = 10s;
 
-Slot soon(const site::Site& site, Duration extra = 0s) {
-  return std::max(site::default_effective_slot(site, wall_clock() + extra),
-                  site.history->models->activations().back().from_slot);
+Slot soon(const site::Site& site, Duration notice = 0s) {
+  const Instant now = wall_clock();
+  return std::max(site::slot_for_commands(site, now), site.settings.rate.at_or_after(now + notice));
 }
 
 bool has_fitting_key(const site::Site& site, const grid::Station& station) {
@@ -61,15 +57,55 @@ grid::Model gather_stations(const grid::Model& base,
   return gathered;
 }
 
+grid::ModelPtr finish_candidate(const site::Site& site, grid::Model model) {
+  assign_paths(model, site);
+  grid::ModelPtr sealed = grid::seal(std::move(model));
+  if (const auto fault = site::fault_in(*sealed, site)) throw Error("{}", *fault);
+  return sealed;
+}
+
+// Commits the draft, with a certificate and a key for each of these stations that needs one.
+void commit_with_credentials(changes::Desk& desk, changes::Draft draft,
+                             const std::map<StationId, const grid::Station*>& stations) {
+  const site::SitePtr site = desk.site();
+  const Slot present = soon(*site);
+  std::set<std::string> certified;
+  for (const auto& facts : live_certificates(*site)) certified.insert(holder_name(facts.identity));
+  std::vector<Applicant> applicants;
+  std::map<StationId, site::StationSecret> secrets;
+  for (const auto& [id, station] : stations) {
+    // A station of the site's that has no certificate had it revoked, and must not get one in passing.
+    if (site->models.station_from(id, present) == nullptr &&
+        !certified.contains(fmt::format("station-{}", id)))
+      applicants.push_back(applicant_for(id));
+    if (station->is_signed() && !has_fitting_key(*site, *station))
+      secrets[id] = next_key_into(draft, *site, *station);
+  }
+  const auto issued = issue_into(draft, *site, applicants);
+  require_newest_secret_at_nodes(desk, draft);
+  desk.commit(draft);
+  for (const auto& credential : issued) save_credential(*site, credential);
+  for (const auto& [station, secret] : secrets) site::write_station_secret(site->folder, station, secret);
+  refresh_bundles(*desk.site());
+}
+
+void require_stageable(const site::Site& site, const grid::Model& model) {
+  if (!model.limits.empty() && !site.allows(site::Release::v0_2))
+    throw Error("nodes of release 0.1 can't read a model with limits.csv; finish the upgrade first");
+  const Slot present = soon(site);
+  require_base_voltages(model, [&](const grid::Station& station) {
+    return site.models.station_from(station.id, present) == nullptr &&
+           (!site.trial || !station.address.empty());
+  });
+}
+
 }  // namespace
 
-std::string automatic_name(const site::Site& site, const std::string& purpose) {
-  return fmt::format("{}-{}", purpose, site.history->next_sequence());
+grid::ModelPtr staged_at(const site::Site& site, Slot slot) {
+  return site.history->models->staged_model(site.history->models->activations_from(slot).front().hash);
 }
 
-grid::ModelPtr active_model(const site::Site& site) {
-  return site.history->models->staged_model(site.history->models->activations().back().hash);
-}
+grid::ModelPtr active_model(const site::Site& site) { return staged_at(site, soon(site)); }
 
 site::StageModel find_staged(const site::Site& site, const std::string& name) {
   for (const site::StageModel& staged : site.history->models->staged()) {
@@ -79,13 +115,6 @@ site::StageModel find_staged(const site::Site& site, const std::string& name) {
   throw Error("no model is staged as {}; `meridian model list` shows those that are", name);
 }
 
-grid::ModelPtr finish_candidate(const site::Site& site, grid::Model model) {
-  assign_paths(model, site);
-  grid::ModelPtr sealed = grid::seal(std::move(model));
-  if (const auto fault = site::fault_in(*sealed, site)) throw Error("{}", *fault);
-  return sealed;
-}
-
 grid::ModelPtr read_candidate(const site::Site& site, const std::filesystem::path& folder) {
   grid::Model model = site::read_model_files(folder);
   if (!std::filesystem::exists(folder / site::cells_name))
@@ -93,37 +122,49 @@ grid::ModelPtr read_candidate(const site::Site& site, const std::filesystem::pat
   return finish_candidate(site, std::move(model));
 }
 
-Slot stage_model(changes::Desk& desk, const grid::Model& model, const std::string& name, bool activate,
-                 changes::Draft draft) {
-  const site::SitePtr site = desk.site();
-  if (!model.limits.empty() && !site->allows(site::Release::v0_2))
-    throw Error("nodes of release 0.1 can't read a model with limits.csv; finish the upgrade first");
-  std::set<std::string> certified;
-  for (const auto& facts : live_certificates(*site)) certified.insert(holder_name(facts.identity));
-  const grid::ModelPtr active = active_model(*site);
-  require_base_voltages(model, [&](const grid::Station& station) {
-    return active->find_station(station.id) < 0 && (!site->trial || !station.address.empty());
-  });
-  std::vector<Applicant> applicants;
-  std::map<StationId, site::StationSecret> secrets;
-  for (const grid::Station& station : model.stations) {
-    // A station of the active model that has no certificate had it revoked, and must not get one in passing.
-    const bool is_new = active->find_station(station.id) < 0;
-    if (is_new && !certified.contains(fmt::format("station-{}", station.id)))
-      applicants.push_back(applicant_for(station.id));
-    if (station.is_signed() && !has_fitting_key(*site, station))
-      secrets[station.id] = next_key_into(draft, *site, station);
-  }
-  const auto issued = issue_into(draft, *site, applicants);
+void stage_model(changes::Desk& desk, const grid::Model& model, const std::string& name,
+                 const std::string& note) {
+  require_stageable(*desk.site(), model);
+  std::map<StationId, const grid::Station*> stations;
+  for (const grid::Station& station : model.stations) stations[station.id] = &station;
   const Bytes packed = site::pack_model(model);
-  draft.actions.emplace_back(site::StageModel{name, model.hash, packed});
-  const Slot from_slot = soon(*site, time_to_spread);
-  if (activate) draft.actions.emplace_back(site::ActivateModel{from_slot, model.hash});
-  require_newest_secret_at_nodes(desk, draft);
-  desk.commit(draft);
-  for (const auto& credential : issued) save_credential(*site, credential);
-  for (const auto& [station, secret] : secrets) site::write_station_secret(site->folder, station, secret);
-  refresh_bundles(*desk.site());
+  commit_with_credentials(desk, {{site::StageModel{name, model.hash, packed}}, note}, stations);
+}
+
+Slot edit_models(changes::Desk& desk, const ModelEdit& edit, changes::Draft draft) {
+  const site::SitePtr site = desk.site();
+  const site::ModelHistory& history = *site->history->models;
+  const Slot present = soon(*site);
+  std::vector<site::ActivateModel> activations = history.activations_from(present);
+  std::vector<grid::ModelPtr> models;
+  std::vector<Bytes> packed;
+  std::map<StationId, const grid::Station*> newcomers;
+  for (const site::ActivateModel& activation : activations) {
+    grid::Model model = *history.staged_model(activation.hash);
+    try {
+      edit.apply(model);
+      models.push_back(finish_candidate(edit.roster != nullptr ? *edit.roster : *site, std::move(model)));
+      require_stageable(*site, *models.back());
+    } catch (const Error& error) {
+      if (activation.from_slot <= present) throw;
+      throw Error("nothing was changed, as this doesn't fit the model that waits for {}: {}",
+                  format_time(site->settings.rate.time_of(activation.from_slot)), error.what());
+    }
+    packed.push_back(site::pack_model(*models.back()));
+  }
+  // Only now, as the edits may have taken a while.
+  const Slot from_slot = std::max(present, site->settings.rate.at_or_after(wall_clock() + edit.notice));
+  for (std::size_t i = 0; i < models.size(); ++i) {
+    const std::string name = fmt::format("{}-{}{}", edit.purpose, site->history->next_sequence(),
+                                         i == 0 ? "" : fmt::format("-{}", i + 1));
+    draft.actions.emplace_back(site::StageModel{name, models[i]->hash, packed[i]});
+    draft.actions.emplace_back(
+        site::ActivateModel{std::max(activations[i].from_slot, from_slot), models[i]->hash});
+    for (const grid::Station& station : models[i]->stations) {
+      if (site->models.station_from(station.id, present) == nullptr) newcomers.emplace(station.id, &station);
+    }
+  }
+  commit_with_credentials(desk, std::move(draft), newcomers);
   return from_slot;
 }
 
@@ -135,10 +176,13 @@ Slot activate_model(changes::Desk& desk, const Digest& hash, std::optional<Insta
   return from_slot;
 }
 
-Digest previous_model(const site::Site& site) {
-  const std::vector<site::ActivateModel> activations = site.history->models->activations();
+Digest previous_model(const site::Site& site, std::optional<Instant> at) {
+  const Slot slot = at ? site.settings.rate.at_or_after(*at) : soon(site);
+  const site::ModelHistory& history = *site.history->models;
+  const Digest in_force = history.activations_from(slot).front().hash;
+  const std::vector<site::ActivateModel> activations = history.activations_from(0);
   for (auto earlier = activations.rbegin(); earlier != activations.rend(); ++earlier) {
-    if (earlier->hash != activations.back().hash) return earlier->hash;
+    if (earlier->from_slot <= slot && earlier->hash != in_force) return earlier->hash;
   }
   throw Error("the site has had only one model");
 }
@@ -150,44 +194,56 @@ Slot recut(changes::Desk& desk, const std::string& note) {
     if (ask(desk, node).contains("error"))
       throw Error("nothing was changed: {} of cell {} is down", node.name, node.cell);
   }
-  grid::Model model = *active_model(*site);
-  cells::cut_into_cells(model.network, site->cell_count());
-  const grid::ModelPtr cut = finish_candidate(*site, std::move(model));
-  stage_model(desk, *cut, automatic_name(*site, "recut"), false, {.note = note});
-  return activate_model(desk, cut->hash, wall_clock() + time_to_start_a_cell, note);
+  // Models that wait take the active one's cut, so that no bus changes cells when they come.
+  std::optional<grid::Network> cut;
+  const auto apply = [&](grid::Model& model) {
+    if (cut) return grid::inherit_cells(model.network, *cut);
+    cells::cut_into_cells(model.network, site->cell_count());
+    cut = model.network;
+  };
+  // A new cell's replicas start once they know of the model, and concentrators must then link to them.
+  return edit_models(desk, {.purpose = "recut", .apply = apply, .notice = site::own_notice_max},
+                     {.note = note});
 }
 
 Slot add_stations(changes::Desk& desk, const grid::TableFiles& tables, const std::string& note) {
-  const grid::ModelPtr active = active_model(*desk.site());
-  const grid::Model added = grid::read_model(active->network, tables);
-  std::vector<std::pair<const grid::Model*, grid::StationIndex>> chosen;
-  for (const grid::Model* model : {active.get(), &added}) {
-    for (grid::StationIndex i = 0; i < std::ssize(model->stations); ++i) chosen.emplace_back(model, i);
-  }
-  const grid::ModelPtr model = finish_candidate(*desk.site(), gather_stations(*active, chosen));
-  return stage_model(desk, *model, automatic_name(*desk.site(), "add-stations"), true, {.note = note});
+  bool is_active = true;
+  const auto apply = [&](grid::Model& model) {
+    const grid::Model added = grid::read_model(model.network, tables);
+    std::vector<std::pair<const grid::Model*, grid::StationIndex>> chosen;
+    chosen.reserve(model.stations.size() + added.stations.size());
+    for (grid::StationIndex i = 0; i < std::ssize(model.stations); ++i) chosen.emplace_back(&model, i);
+    for (grid::StationIndex i = 0; i < std::ssize(added.stations); ++i) {
+      // A waiting model that has the station already keeps its own rows.
+      if (is_active || model.find_station(added.stations[i].id) < 0) chosen.emplace_back(&added, i);
+    }
+    model = gather_stations(model, chosen);
+    is_active = false;
+  };
+  return edit_models(desk, {"add-stations", apply}, {.note = note});
 }
 
 Slot remove_stations(changes::Desk& desk, const std::vector<StationId>& stations, const std::string& note) {
   const site::SitePtr site = desk.site();
-  const grid::ModelPtr active = active_model(*site);
   const std::set<StationId> leaving(stations.begin(), stations.end());
+  const ModelEdit edit{"remove-stations", [&](grid::Model& model) {
+                         std::vector<std::pair<const grid::Model*, grid::StationIndex>> chosen;
+                         for (grid::StationIndex i = 0; i < std::ssize(model.stations); ++i) {
+                           if (!leaving.contains(model.stations[i].id)) chosen.emplace_back(&model, i);
+                         }
+                         model = gather_stations(model, chosen);
+                       }};
   changes::Draft draft{.note = note};
   for (const StationId id : leaving) {
-    if (active->find_station(id) < 0) throw Error("the model has no station {}", id);
+    if (site->models.station_from(id, soon(*site)) == nullptr) throw Error("the model has no station {}", id);
     for (const site::StationKey& key :
          std::ranges::equal_range(site->station_keys, id, {}, &site::StationKey::station)) {
-      draft.actions.emplace_back(site::EndStationKey{id, key.key_id, soon(*site, time_to_spread)});
+      draft.actions.emplace_back(site::EndStationKey{id, key.key_id, soon(*site, edit.notice)});
     }
     std::ranges::move(revocations_for(*site, fmt::format("station-{}", id)),
                       std::back_inserter(draft.actions));
   }
-  std::vector<std::pair<const grid::Model*, grid::StationIndex>> chosen;
-  for (grid::StationIndex i = 0; i < std::ssize(active->stations); ++i) {
-    if (!leaving.contains(active->stations[i].id)) chosen.emplace_back(active.get(), i);
-  }
-  const grid::ModelPtr model = finish_candidate(*site, gather_stations(*active, chosen));
-  return stage_model(desk, *model, automatic_name(*site, "remove-stations"), true, std::move(draft));
+  return edit_models(desk, edit, std::move(draft));
 }
 
 }  // namespace meridian::operations

@@ -8,7 +8,8 @@
 
 namespace meridian::operations {
 
-// The model activated last, as it was staged: without the operators' switches and taps.
+// The model in force at a slot, or at present, as it was staged: without the operators' switches and taps.
+grid::ModelPtr staged_at(const site::Site& site, Slot slot);
 grid::ModelPtr active_model(const site::Site& site);
 
 // By name, or by the start of its hash.
@@ -17,30 +18,35 @@ site::StageModel find_staged(const site::Site& site, const std::string& name);
 // From a folder as `meridian model export` writes it. Stations that name no concentrators get some.
 grid::ModelPtr read_candidate(const site::Site& site, const std::filesystem::path& folder);
 
-// Checks it against the site, and seals it.
-grid::ModelPtr finish_candidate(const site::Site& site, grid::Model model);
+// Also makes credentials and keys for stations that lack them.
+void stage_model(changes::Desk& desk, const grid::Model& model, const std::string& name,
+                 const std::string& note);
 
-// Also makes credentials and keys for stations that lack them. `draft` may bring other actions along.
-// With `activate`, the model takes effect in a few seconds, at the slot returned.
-Slot stage_model(changes::Desk& desk, const grid::Model& model, const std::string& name, bool activate,
-                 changes::Draft draft);
+struct ModelEdit {
+  std::string purpose;  // The new models are named for it: "add-stations-17".
+  std::function<void(grid::Model&)> apply;
+  const site::Site* roster = nullptr;  // That the results must fit, if not the desk's.
+  Duration notice = 5s;  // A model is megabytes, and has to reach every estimator before that can prepare.
+};
 
-// Without a time, in a few seconds, and after any activation that is still waiting.
+// Edits the active model and each that waits for its time, all in one change, so that nothing scheduled comes
+// early and none of it undoes the edit. `draft` may bring other actions along. Returns the slot from which
+// the edit holds.
+Slot edit_models(changes::Desk& desk, const ModelEdit& edit, changes::Draft draft);
+
+// Without a time, in a few seconds. Models that wait for a later time still follow.
 Slot activate_model(changes::Desk& desk, const Digest& hash, std::optional<Instant> at,
                     const std::string& note);
 
-// The model that the last activation displaced.
-Digest previous_model(const site::Site& site);
+// The model that was displaced by the one in force at that time, or at present.
+Digest previous_model(const site::Site& site, std::optional<Instant> at);
 
-// Cuts the active model anew, into as many cells as the site has estimators for, and activates that.
+// Cuts the grid anew, into as many cells as the site has estimators for.
 Slot recut(changes::Desk& desk, const std::string& note);
 
 Slot add_stations(changes::Desk& desk, const grid::TableFiles& tables, const std::string& note);
 
 // Their certificates are revoked and their keys ended.
 Slot remove_stations(changes::Desk& desk, const std::vector<StationId>& stations, const std::string& note);
-
-// For a model that a command makes: "add-stations-17".
-std::string automatic_name(const site::Site& site, const std::string& purpose);
 
 }  // namespace meridian::operations

@@ -76,11 +76,11 @@ void take_off_paths(changes::Desk& desk, const site::NodeSpec& node, const std::
   site::Site without = *desk.site();
   std::erase_if(without.nodes, [&](const site::NodeSpec& other) { return other.id == node.id; });
   if (const auto fault = site::fault_in_layout(without)) throw Error("{}", *fault);
-  grid::Model model = *active_model(without);
-  for (grid::Station& station : model.stations) std::erase(station.concentrators, node.name);
-  assign_paths(model, without, true);
-  const Slot from_slot = stage_model(desk, *finish_candidate(without, std::move(model)),
-                                     automatic_name(without, "without-" + node.name), true,
+  const auto apply = [&](grid::Model& model) {
+    for (grid::Station& station : model.stations) std::erase(station.concentrators, node.name);
+    assign_paths(model, without, true);
+  };
+  const Slot from_slot = edit_models(desk, {"without-" + node.name, apply, &without},
                                      {{site::SetDraining{node.name, true}}, note});
   progress(fmt::format("draining {}", node.name));
   std::this_thread::sleep_until(without.settings.rate.time_of(from_slot) + 1s);
@@ -131,10 +131,8 @@ site::NodeSpec add_node(changes::Desk& desk, Role role, const Place& place, cons
     draft.actions.insert(draft.actions.end(), shards.begin(), shards.end());
   }
   if (role == Role::concentrator) {
-    grid::Model model = *active_model(with);
-    add_to_paths(model, with, node);
-    stage_model(desk, *finish_candidate(with, std::move(model)), automatic_name(with, "with-" + node.name),
-                true, draft);
+    const auto apply = [&](grid::Model& model) { add_to_paths(model, with, node); };
+    edit_models(desk, {"with-" + node.name, apply, &with}, draft);
   } else {
     desk.commit(draft);
     refresh_bundles(*desk.site());

@@ -16,16 +16,20 @@ auto keys_of(const site::Site& site, StationId station) {
   return std::ranges::equal_range(site.station_keys, station, {}, &site::StationKey::station);
 }
 
+// Signed today or in a model to come. The last of those says how, as it did for the station's newest key.
 std::vector<grid::Station> signed_stations(const site::Site& site, const std::vector<StationId>& ids) {
-  const grid::Model& model = *site.models.back().model;
+  std::map<StationId, const grid::Station*> by_id;
+  for (const site::ModelVersion& version : site.models.from(site::slot_for_commands(site, wall_clock()))) {
+    for (const grid::Station& station : version.model->stations) {
+      if (station.is_signed()) by_id[station.id] = &station;
+    }
+  }
+  for (const StationId id : ids) {
+    if (!by_id.contains(id)) throw Error("the model has no signed station {}", id);
+  }
   std::vector<grid::Station> stations;
-  if (ids.empty())
-    std::ranges::copy_if(model.stations, std::back_inserter(stations), &grid::Station::is_signed);
-  for (const StationId id : std::set(ids.begin(), ids.end())) {
-    const grid::StationIndex index = model.find_station(id);
-    if (index < 0 || !model.stations[index].is_signed())
-      throw Error("the model has no signed station {}", id);
-    stations.push_back(model.stations[index]);
+  for (const auto& [id, station] : by_id) {
+    if (ids.empty() || std::ranges::count(ids, id) > 0) stations.push_back(*station);
   }
   if (stations.empty()) throw Error("the model has no signed station");
   return stations;

@@ -14,7 +14,7 @@ SimulatedStation::SimulatedStation(SimulatedHost& host, site::SitePtr site, Audi
       station_(model_->stations[model_->find_station(host.self())]),
       device_(*model_, model_->find_station(station_.id), site_->settings.rate),
       prover_(station_.is_signed() ? site::station_secret(*site_, station_.id) : site::StationSecret{}),
-      sender_(station::route_of(*site_, station_.id), *this, spool_,
+      sender_(station::route_of(*site_, station_.id, Instant{}), *this, spool_,
               {.on_saved =
                    [this](Instant, const station::SpooledFrame& frame, NodeId) {
                      const Audit::FrameKey key{station_.id, frame.slot};

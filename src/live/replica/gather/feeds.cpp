@@ -39,11 +39,11 @@ Feeds::Feeds(node::Host& host, site::SitePtr site, const agreement::Stopwatch& w
 
 void Feeds::on_site(site::SitePtr site) {
   site_ = std::move(site);
-  cover_.set_site(*site_);
+  cover_.set_site(*site_, present_);
   stations_listed_.clear();
-  for (const site::ModelVersion* version : {&site_->models.front(), &site_->models.back()}) {
+  for (const site::ModelVersion& version : site_->models) {
     std::map<std::string_view, int> counts;
-    for (const grid::Station& station : version->model->stations) {
+    for (const grid::Station& station : version.model->stations) {
       for (const std::string& name : station.concentrators) ++counts[name];
     }
     for (const site::NodeSpec& node : site_->nodes) {
@@ -74,7 +74,7 @@ void Feeds::on_link_up(NodeId concentrator) {
   Feed* feed = find(concentrator);
   if (!feed)
     return host_.disconnect(peer_of(concentrator));  // So that it starts afresh once a ban is lifted.
-  feed->on_link_up(*site_->models.back().model);
+  feed->on_link_up(*site_->ready_model_at(present_));
   forget_cover(concentrator);
   host_.send(peer_of(concentrator), wanted_);
 }
@@ -213,7 +213,9 @@ void Feeds::arrange_cover() {
   for (const auto& [id, stand_in] : cover_.take_changes()) host_.send(peer_of(id), stand_in);
 }
 
-void Feeds::on_tick() {
+void Feeds::on_tick(Slot present) {
+  if (site_->ready_model_at(std::exchange(present_, present)) != site_->ready_model_at(present))
+    cover_.set_site(*site_, present);
   count_live();
   arrange_cover();
   // A share at each tick, as hundreds at once would hold up a slot.

@@ -20,7 +20,7 @@ class Feeds {
   void on_link_down(NodeId concentrator);
   void on_stations(NodeId concentrator, wire::FeedStations stations);
   // Background chores, a little at a time.
-  void on_tick();
+  void on_tick(Slot present);
   // Makes a few more of the decoders for a model that is to come. True once there are all.
   bool get_ready_for(const grid::ModelPtr& model);
 
@@ -57,6 +57,7 @@ class Feeds {
 
   node::Host& host_;
   site::SitePtr site_;
+  Slot present_ = 0;  // As of the last tick.
   const agreement::Stopwatch& watch_;
   const agreement::Peers& peers_;
   std::map<NodeId, Feed> feeds_;

@@ -32,7 +32,7 @@ std::size_t unread_bytes_max(const grid::Model& model) {
 // A thread verifies about sixty signatures a millisecond. Mostly one is enough; the rest serve a replica
 // that must do a whole slot at once. One core is left for the node's thread and the network.
 int proof_threads(const site::Site& site) {
-  const auto& stations = site.models.back().model->stations;
+  const auto& stations = site.models.largest().stations;
   const auto count = std::ranges::count(stations, grid::Signing::ed25519, &grid::Station::signing);
   const int cores = usable_cores();
   return std::clamp(std::min(static_cast<int>(count / 100), cores - 1), 1, 16);
@@ -113,7 +113,8 @@ OpenSlot& Intake::open(Slot slot) {
 OpenSlot* Intake::slot_for_frame(Slot slot) {
   if (const auto found = slots_.find(slot); found != slots_.end()) return &found->second;
   const SlotRate rate = site_->settings.rate;
-  const bool current = slot > rate.at_or_before(member_.now() - site_->settings.deadline) &&
+  const bool current = slot >= first_slot() &&
+                       slot > rate.at_or_before(member_.now() - site_->settings.deadline) &&
                        slot <= rate.nearest(member_.now() + wire::feed_early_max);
   return current && feeds_.is_wanted(slot) && !member_.voter().is_proposed({slot, 1}) ? &open(slot) : nullptr;
 }
@@ -121,7 +122,7 @@ OpenSlot* Intake::slot_for_frame(Slot slot) {
 // Frames past their deadline can only make late corrections, so they are the first work to be shed. The
 // stores have them all the same.
 bool Intake::afford_late_frames(Feed& feed, int count) {
-  const auto stations = static_cast<double>(site_->models.back().model->stations.size());
+  const auto stations = static_cast<double>(site_->models.largest().stations.size());
   const double per_second =
       std::max(late_frames_share * stations * site_->settings.rate.per_second, late_frames_least);
   const Duration steady = member_.watch().steady();

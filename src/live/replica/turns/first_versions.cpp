@@ -106,7 +106,8 @@ void FirstVersions::plan() {
   const Duration steady = member_.watch().steady();
   if (!lane_.busy() && steady > solve_began_at_ + solve_memory) typical_solve_ = 0us;
   const Slot last = member_.slot_at(wanting_lead);
-  for (Slot slot = member_.slot_at(-settings_.deadline) + 1; slot <= last; ++slot) {
+  const Slot first = std::max(member_.slot_at(-settings_.deadline) + 1, intake_.first_slot());
+  for (Slot slot = first; slot <= last; ++slot) {
     if (member_.voter().is_proposed({slot, 1})) continue;
     const int ours = place(slot);
     if (ours == Line::no_place) continue;

@@ -119,8 +119,8 @@ QueryResult export_readings(ArchiveReader& reader, const Query& query, const Sin
                                        "angle", "quality"};
   if (!per_unit) header.emplace_back("unit");
   // So that `meridian estimate` doesn't apply the corrections of channels.csv a second time.
-  const bool says_corrected = has_corrections(*reader.site()->model_at(query.range.from)) ||
-                              has_corrections(*reader.site()->models.back().model);
+  const bool says_corrected =
+      reader.site()->any_model_between(query.range.from, query.range.until, has_corrections);
   if (says_corrected) header.emplace_back("corrected");
   return export_table(reader, query, sink, header, [&](CsvWriter& table, const StationSlot& slot) {
     const Instant time = slot.time();

@@ -164,23 +164,25 @@ bool Query::wants(const std::string& name) const {
 
 void validate(const site::Site& site, const Query& query) {
   if (query.range.until < query.range.from) throw Error("the span ends before it starts");
-  const std::array models{site.model_at(query.range.from), site.model_at(query.range.until),
-                          site.models.back().model};
+  // What only another time has is no mistake in the query, which then finds nothing.
+  const auto is_in_a_model = [&](const std::function<bool(const grid::Model&)>& test) {
+    return std::ranges::any_of(site.models, [&](const auto& version) { return test(*version.model); }) ||
+           site.any_model_between(query.range.from, query.range.until, test);
+  };
   for (const StationId id : query.stations) {
-    if (std::ranges::none_of(models, [&](const auto& model) { return model->find_station(id) >= 0; })) {
+    if (!is_in_a_model([&](const grid::Model& model) { return model.find_station(id) >= 0; })) {
       throw Error("this site has no station {}", id);
     }
   }
   for (const std::string& name : query.channels) {
-    const auto has_it = [&](const grid::ModelPtr& model) {
-      return std::ranges::any_of(model->channels, [&](const grid::Channel& channel) {
+    const auto has_it = [&](const grid::Model& model) {
+      return std::ranges::any_of(model.channels, [&](const grid::Channel& channel) {
         return same_name(channel.name, name) &&
                (query.stations.empty() ||
-                std::ranges::count(query.stations, model->stations[channel.station].id) > 0);
+                std::ranges::count(query.stations, model.stations[channel.station].id) > 0);
       });
     };
-    if (std::ranges::none_of(models, has_it))
-      throw Error("none of those stations has a channel named '{}'", name);
+    if (!is_in_a_model(has_it)) throw Error("none of those stations has a channel named '{}'", name);
   }
 }
 

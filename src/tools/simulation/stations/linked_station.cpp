@@ -25,7 +25,7 @@ class LinkedStation final : public Device, private station::Links {
         id_(crew.world().model().stations[index].id),
         rate_(crew.world().rate()),
         framer_(crew.world(), index),
-        route_(station::route_of(crew.site(), id_)),
+        route_(station::route_of(crew.site(), id_, wall_clock())),
         sockets_(crew.hub(),
                  std::make_shared<net::Tls>(crew.site().credential_of(fmt::format("station-{}", id_)))),
         spool_(rate_.slots_in(spool_span)),
@@ -42,6 +42,7 @@ class LinkedStation final : public Device, private station::Links {
   void on_slot(Instant now, const Moment& moment) override {
     slot_ = moment.slot;
     cut_dead_links(now);
+    if ((slot_ + id_) % rate_.per_second == 0) on_site(now, crew_.site());
     if (prover_ && (slot_ + id_) % rate_.slots_in(key_check_period) == 0) reload_key();
     switched_on_ = switched_on_ || !sender_.live_paths().empty();
     if (!switched_on_ || !crew_.measuring() || !crew_.world().reports(index_, slot_)) return;
@@ -64,7 +65,7 @@ class LinkedStation final : public Device, private station::Links {
   }
 
   void on_site(Instant now, const site::Site& site) override {
-    if (station::Route route = station::route_of(site, id_); route != route_) {
+    if (station::Route route = station::route_of(site, id_, now); route != route_) {
       route_ = std::move(route);
       sender_.set_route(now, route_);
     }
