@@ -9,7 +9,7 @@ namespace meridian::store {
 
 // Versions of blocks whose every item is on this store's shelf, because it has merged them into its own. That
 // holds whoever is present and whatever they merge themselves, so it outlives a pass that is abandoned. It
-// ends only when this store finds damage, or gives up a copy in that window.
+// ends only when this store finds damage, or gives up or deletes a copy in that window.
 class Absorbed {
  public:
   using Versions = std::set<std::pair<Stream, Fingerprint>>;

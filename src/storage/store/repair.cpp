@@ -76,6 +76,9 @@ void Repair::on_link_up(Instant now, NodeId store) {
 void Repair::on_link_down(Instant now, NodeId store) {
   if (linked_.erase(store) == 0) return;
   three_copies_ = false;
+  for (std::size_t shard = 0; shard < standing_.size(); ++shard) {
+    if (archive::is_member(site_->shards[shard], store)) standing_[shard].whole_among = 0;
+  }
   lost_at_[store] = now;
   progress_ = {};
   if (pass_ && pass_->present.contains(store)) abandon_pass();

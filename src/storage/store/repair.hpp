@@ -70,8 +70,8 @@ class Repair {
   // A window in which some shards must be compared block by block.
   struct Difference {
     Window window = 0;
-    std::map<std::size_t, Fingerprint> shards;       // Each with a fingerprint of what the others hold.
-    std::map<std::size_t, Fingerprint> rehearsed{};  // Some of them, with one of what all hold.
+    std::map<std::size_t, Fingerprint> shards;  // Each with its holdings, as they were last listed.
+    std::set<std::size_t> rehearsed{};          // Some of them.
     bool is_history = false;                         // Copying it must leave room for live frames.
     bool writes_off_damage = false;
     bool missed_blocks = false;
@@ -105,6 +105,7 @@ class Repair {
     std::uint64_t batches = 0;
     std::uint64_t batches_shelved = 0;
     std::deque<Difference> fetched_differences;
+    std::set<Window> grown;  // Where a batch has brought something new.
     bool awaits_shelf = false;
   };
 
@@ -123,6 +124,8 @@ class Repair {
                                    const std::set<NodeId>& damaged) const;
   [[nodiscard]] bool may_have_surplus(std::size_t shard, const Summaries& summaries) const;
   void suspect_surplus(Window window, const Summaries& summaries);
+  // One fingerprint of what each store holds of the shard in a window, this one included.
+  [[nodiscard]] Fingerprint holdings_of(std::size_t shard, const Summaries& summaries) const;
   [[nodiscard]] bool was_rehearsed(Comparisons::Place place, Fingerprint holdings);
   void compare_window(Instant now, Window window, const Summaries& summaries);
   void leave_unfinished(Window window) {
@@ -134,7 +137,7 @@ class Repair {
   void fetch_round(Instant now);
   void shelve_fetched(Instant now);
   void on_shelved(Instant now, const Difference& difference, std::optional<bool> changed);
-  void settle(Window window, std::size_t shard, Fingerprint compared);
+  void settle(Window window, std::size_t shard, Fingerprint holdings);
   void settle_shelved();
   void finish_pass(Instant now);
   void abandon_pass();
@@ -174,7 +177,9 @@ class Repair {
   archive::Deadline next_sealing_;
   Duration between_sealings_{0};
   std::uint64_t damage_checked_ = 0;
-  // Where the stores differ for good, because a stand-in holds a few frames: what was last compared.
+  // Where the stores differ for good, because a stand-in holds a few frames: holdings that were compared, and
+  // had nothing new for this store. A note names the very contents that it is about, this store's too, so it
+  // can't outlive a copy that is given up, damaged or deleted.
   std::map<std::pair<Window, std::size_t>, Fingerprint> settled_;
   // A rehearsal is kept once a later pass finds the same holdings, as they may have changed while it ran.
   std::map<Comparisons::Place, Fingerprint> rehearsed_;

@@ -171,6 +171,20 @@ void Repair::suspect_surplus(Window window, const Summaries& summaries) {
     leave_unfinished(window);
 }
 
+Fingerprint Repair::holdings_of(std::size_t shard, const Summaries& summaries) const {
+  Bytes holdings;
+  Fingerprint own;
+  for (const auto& [store, summary] : summaries) {
+    if (store == host_.self()) {
+      own = summary->shards[shard];
+    } else if (summary->shards[shard] != Fingerprint{}) {
+      Writer{holdings}(store, summary->shards[shard]);
+    }
+  }
+  Writer{holdings}(own, site_->shards[shard].stores);
+  return archive::fingerprint_of(holdings);
+}
+
 bool Repair::was_rehearsed(Comparisons::Place place, Fingerprint holdings) {
   const auto rehearsed = rehearsed_.extract(place);
   if (rehearsed && rehearsed.mapped() == holdings) keeper_.comparisons().add(place, holdings);
@@ -216,31 +230,22 @@ void Repair::compare_window(Instant now, Window window, const Summaries& summari
       settled_.erase({window, shard});
       continue;
     }
-    Bytes others;
-    for (const auto& [store, summary] : summaries) {
-      if (store != host_.self() && summary->shards[shard] != Fingerprint{})
-        Writer{others}(store, summary->shards[shard]);
-    }
-    const Fingerprint compared = archive::fingerprint_of(others);
+    const Fingerprint holdings = holdings_of(shard, summaries);
     if (duty.others_caught_up && damaged.empty()) {
-      const auto own = summaries.find(host_.self());
-      Writer{others}(own != summaries.end() ? own->second->shards[shard] : Fingerprint{},
-                     site_->shards[shard].stores);
-      const Fingerprint holdings = archive::fingerprint_of(others);
       const Comparisons::Place place{window, shard};
       if (was_rehearsed(place, holdings)) {
         // It needn't be compared again while one of the others is away, either.
-        settle(window, shard, compared);
+        settle(window, shard, holdings);
         continue;
       }
       if (duty.rehearses && settled_down && keeper_.comparisons().has_room_for(place)) {
-        difference.shards[shard] = compared;
-        difference.rehearsed[shard] = holdings;
+        difference.shards[shard] = holdings;
+        difference.rehearsed.insert(shard);
         leave_unfinished(window);
       }
     }
     const auto settled = settled_.find({window, shard});
-    if (settled == settled_.end() || settled->second != compared) difference.shards[shard] = compared;
+    if (settled == settled_.end() || settled->second != holdings) difference.shards[shard] = holdings;
   }
   pass_->could_write_off |= difference.writes_off_damage;
   difference.writes_off_damage &= pass_->seals_first;

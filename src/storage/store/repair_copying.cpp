@@ -22,7 +22,10 @@ void Repair::plan_fetches(const std::map<NodeId, archive::WindowListing>& listin
   std::map<std::pair<Stream, Fingerprint>, Version> versions;
   std::map<Stream, std::set<NodeId>> any_holders;
   std::set<NodeId> damaged;
+  std::deque<archive::WindowSummary> listed;
+  Summaries summaries;
   for (const auto& [store, listing] : listings) {
+    summaries[store] = &listed.emplace_back(listing.window, listing.damaged, shelf_.prints_of(listing.blocks));
     if (listing.damaged) damaged.insert(store);
     for (const archive::BlockInfo& block : listing.blocks) {
       if (!difference.shards.contains(archive::shard_of(block.stream, *site_))) continue;
@@ -32,8 +35,9 @@ void Repair::plan_fetches(const std::map<NodeId, archive::WindowListing>& listin
       any_holders[block.stream].insert(store);
     }
   }
-  // Damage may have come to light since the survey.
-  for (const auto& [shard, compared] : difference.shards) {
+  // Blocks may have come and gone since the survey, and damage come to light.
+  for (auto& [shard, holdings] : difference.shards) {
+    holdings = holdings_of(shard, summaries);
     difference.writes_off_damage &= covers(shard, damaged);
     pass_->duties[shard].catching_up &= may_catch_up(shard, damaged);
   }
@@ -163,17 +167,18 @@ void Repair::on_shelved(Instant now, const Difference& difference, std::optional
     next_pass_ = {now, between_passes};
     return abandon_pass();
   }
-  for (const auto& [shard, compared] : difference.shards) {
-    if (*changed) standing_[shard].whole_among = 0;
+  if (*changed) {
+    pass_->grown.insert(difference.window);
+    for (const auto& [shard, holdings] : difference.shards) standing_[shard].whole_among = 0;
   }
   ++pass_->batches_shelved;
   settle_shelved();
   if (pass_->awaits_shelf) next_difference(now);
 }
 
-void Repair::settle(Window window, std::size_t shard, Fingerprint compared) {
+void Repair::settle(Window window, std::size_t shard, Fingerprint holdings) {
   if (settled_.size() < settled_max || settled_.contains({window, shard}))
-    settled_[{window, shard}] = compared;
+    settled_[{window, shard}] = holdings;
 }
 
 void Repair::settle_shelved() {
@@ -182,13 +187,13 @@ void Repair::settle_shelved() {
        !fetched.empty() && fetched.front().last_batch <= pass.batches_shelved; fetched.pop_front()) {
     const Difference& difference = fetched.front();
     if (difference.missed_blocks) leave_unfinished(difference.window);
-    for (const auto& [shard, compared] : difference.shards) {
+    const bool has_grown = pass.grown.erase(difference.window) > 0;
+    for (const auto& [shard, holdings] : difference.shards) {
       if (difference.missed_blocks) {
         pass.duties[shard].left_work = true;
-      } else {
-        settle(difference.window, shard, compared);
-        if (const auto holdings = difference.rehearsed.find(shard); holdings != difference.rehearsed.end())
-          rehearsed_[{difference.window, shard}] = holdings->second;
+      } else if (!has_grown) {
+        settle(difference.window, shard, holdings);
+        if (difference.rehearsed.contains(shard)) rehearsed_[{difference.window, shard}] = holdings;
       }
     }
     if (difference.writes_off_damage && !difference.missed_blocks)

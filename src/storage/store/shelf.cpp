@@ -154,12 +154,18 @@ archive::WindowListing Shelf::list(Window window, std::span<const Stream> stream
   return listing;
 }
 
+ShardPrints Shelf::prints_of(std::span<const archive::BlockInfo> blocks) const {
+  std::vector<Bytes> contents(shards_.count);
+  for (const archive::BlockInfo& block : blocks)
+    Writer{contents[archive::shard_of(block.stream, shards_)]}(block.stream, block.fingerprint);
+  return fingerprints_of(contents);
+}
+
 const ShardPrints& Shelf::summary_of(Window window, Shelved& shelved) {
   if (shelved.summary.empty()) {
-    std::vector<Bytes> contents(shards_.count);
-    for (const Location& at : index_of(window)->all())
-      Writer{contents[archive::shard_of(at.stream, shards_)]}(at.stream, at.fingerprint);
-    shelved.summary = fingerprints_of(contents);
+    std::vector<archive::BlockInfo> blocks;
+    for (const Location& at : index_of(window)->all()) blocks.push_back({at.stream, at.fingerprint});
+    shelved.summary = prints_of(blocks);
   }
   return shelved.summary;
 }

@@ -42,7 +42,7 @@ class Shelf {
   [[nodiscard]] bool is_damaged(BlockKey key) const;
   // Checks every byte in use by those streams, as above, and returns the cost of that in bytes.
   std::uint64_t scrub(Window window, std::span<const Stream> streams = {});
-  // Whether blocks of the window may have been dropped since `drop_count` was that.
+  // Whether blocks of the window may have been dropped or have expired since `drop_count` was that.
   [[nodiscard]] bool has_dropped(Window window, std::uint64_t since_drop_count) const;
 
   // Starting. `open` takes no longer for a long archive, and then it can be read and changed. The other two
@@ -71,6 +71,8 @@ class Shelf {
   void file_old_segments(std::size_t loose_max);  // One page of them.
 
   // These don't block.
+  // What the summary of a window with these blocks is. They are by stream.
+  [[nodiscard]] ShardPrints prints_of(std::span<const archive::BlockInfo> blocks) const;
   ExpiredWindows& expired() { return expired_; }
   [[nodiscard]] std::uint64_t drop_count() const { return drop_count_; }
   [[nodiscard]] std::uint64_t bytes() const { return bytes_; }
@@ -97,6 +99,7 @@ class Shelf {
   const ShardPrints& summary_of(Window window, Shelved& shelved);
   // Adds the segment, if it has bytes, and removes the others from that generation on.
   Files install(SegmentId id, std::uint64_t bytes, std::uint32_t replaces_from);
+  void note_drop(Window window);
   void publish_totals();
 
   std::shared_ptr<const WindowIndex> lock_and_get_index(Window window);

@@ -206,11 +206,15 @@ std::optional<std::uint64_t> Shelf::drop(Window window, std::span<const archive:
     if (written->bytes > 0) disk_.remove(written->id.name());
     return std::nullopt;
   }
+  note_drop(window);
+  replaced = install(written->id, written->bytes, from);
+  return freed;
+}
+
+void Shelf::note_drop(Window window) {
   if (dropped_.size() == drops_remembered) dropped_.pop_front();
   dropped_.push_back(window);
   ++drop_count_;
-  replaced = install(written->id, written->bytes, from);
-  return freed;
 }
 
 bool Shelf::has_dropped(Window window, std::uint64_t since_drop_count) const {
@@ -238,6 +242,7 @@ void Shelf::expire(std::span<const archive::WindowSpan> spans) {
   for (const Window window : doomed) {
     Files replaced;
     const std::scoped_lock lock(mutex_);
+    note_drop(window);
     replaced = install({window, 0}, 0, 0);
   }
   expired_.save(disk_);
