@@ -63,6 +63,51 @@ TEST(Rebalance, ANewStoreGetsWorkAndDisplacesNoHolder) {
   }
 }
 
+void move_shards(site::Site& site, const std::vector<site::SetShard>& moves) {
+  for (const auto& [shard, stores] : moves) {
+    const auto is_new = [&, shard = shard](NodeId id) { return std::ranges::count(site.shards[shard].stores, id) == 0; };
+    EXPECT_LE(std::ranges::count_if(stores, is_new), 1);
+    site.shards[shard].stores = stores;
+  }
+}
+
+TEST(Rebalance, StoresJoinAndLeaveWithoutMakingAZoneIndispensable) {
+  for (const int count : {5, 6, 7, 9, 12}) {
+    const site::Site first = laid_out(count, {.stores = count, .gateways = 3});
+    for (const char* zone : {"0", "1", "2"}) {
+      site::Site site = first;
+      site.nodes.push_back({999, "store-99", Role::store, "new", zone, "10.0.1.1", 1, 2});
+      const auto moves = shards_with(site, site.nodes.back());
+      EXPECT_FALSE(moves.empty());
+      move_shards(site, moves);
+      EXPECT_EQ(site::fault_in_layout(site), std::nullopt);
+      EXPECT_EQ(layout_warnings(site), std::vector<std::string>{}) << count << " stores, and one in " << zone;
+    }
+    for (const NodeId leaving : count > 5 ? first.nodes_with(Role::store) : std::vector<NodeId>{}) {
+      site::Site site = first;
+      move_shards(site, shards_without(site, *site.find_node(leaving)));
+      std::erase_if(site.nodes, [&](const site::NodeSpec& node) { return node.id == leaving; });
+      EXPECT_EQ(site::fault_in_layout(site), std::nullopt);
+      EXPECT_EQ(layout_warnings(site), std::vector<std::string>{}) << count << " stores, without " << leaving;
+    }
+  }
+}
+
+TEST(Rebalance, ShardsThatCrowdAZoneAreSpreadAgain) {
+  site::Site site = laid_out(12, {.stores = 12, .gateways = 3});
+  EXPECT_TRUE(shards_spread(site).empty());
+  std::vector<NodeId> by_zone = site.nodes_with(Role::store);
+  std::ranges::stable_sort(by_zone, {}, [&](NodeId id) { return site.find_node(id)->zone; });
+  for (int shard = 0; shard < 8; ++shard) site.shards[shard].stores.assign(by_zone.begin() + shard, by_zone.begin() + shard + 5);
+  for (int step = 0; step < 2; ++step) {
+    EXPECT_NE(layout_warnings(site), std::vector<std::string>{});
+    move_shards(site, shards_spread(site));
+  }
+  EXPECT_TRUE(shards_spread(site).empty());
+  EXPECT_EQ(site::fault_in_layout(site), std::nullopt);
+  EXPECT_EQ(layout_warnings(site), std::vector<std::string>{});
+}
+
 TEST(Rebalance, ANewConcentratorTakesItsShareAndOldPathsStayListed) {
   site::Site site = small_site();
   const site::NodeSpec added{99, "concentrator-4", Role::concentrator, "new"};

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "site/cell_view.hpp"
+#include "site/roster.hpp"
 
 namespace meridian::site {
 namespace {
@@ -62,6 +63,9 @@ class Fold {
     }
     if (!fault) fault = fault_in_layout(site_);
     if (fault) std::tie(site_.nodes, site_.shards, history_.last_node_id) = before;
+    for (Shard& shard : site_.shards) {
+      if (shard.handover && site_.find_node(shard.handover->from) == nullptr) shard.handover.reset();
+    }
     return fault;
   }
 
@@ -94,7 +98,7 @@ class Fold {
       return std::ranges::count(before[action.shard].stores, store) == 0;
     };
     if (std::ranges::count_if(action.stores, is_new) > 1) return "a shard takes one new store at a time";
-    site_.shards[action.shard].stores = action.stores;
+    site_.shards[action.shard] = with_stores(before[action.shard], action.stores);
     return {};
   }
   Fault attempt(const JoinCell& action, const std::vector<Shard>& /*before*/) {

@@ -100,4 +100,15 @@ std::vector<Shard> make_shards(const std::vector<NodeSpec>& nodes) {
   return shards;
 }
 
+Shard with_stores(const Shard& shard, std::vector<NodeId> stores) {
+  const auto only_in = [](const std::vector<NodeId>& these, const std::vector<NodeId>& those) {
+    return std::ranges::find_if(these, [&](NodeId store) { return std::ranges::count(those, store) == 0; });
+  };
+  const auto from = only_in(shard.stores, stores);
+  const auto to = only_in(stores, shard.stores);
+  const bool hands_over = from != shard.stores.end() && to != stores.end();
+  const std::optional<Handover> handover = hands_over ? Handover{*from, *to} : shard.handover;
+  return {std::move(stores), handover};
+}
+
 }  // namespace meridian::site

@@ -35,4 +35,7 @@ std::vector<NodeSpec> make_nodes(const NodeCounts& counts);
 // a shard are in as many zones as there are. Throws Error if the stores aren't on five machines.
 std::vector<Shard> make_shards(const std::vector<NodeSpec>& nodes);
 
+// The shard with these stores, of which at most one is new to it.
+Shard with_stores(const Shard& shard, std::vector<NodeId> stores);
+
 }  // namespace meridian::site

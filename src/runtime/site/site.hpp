@@ -34,9 +34,19 @@ struct NodeSpec {
   bool banned = false;            // Concentrators: no node listens to it.
 };
 
+// One store has taken another's place in a shard.
+struct Handover {
+  NodeId from = 0;
+  NodeId to = 0;
+  bool operator==(const Handover&) const = default;
+};
+
 // Five stores on five machines, most preferred first.
 struct Shard {
   std::vector<NodeId> stores;
+  // The latest, while the store that left is still of the site. Until the newcomer has caught up, that one may
+  // hold the third copy of anything. It follows from the site's changes, and isn't stored.
+  std::optional<Handover> handover{};
 };
 
 // Which shard keeps each station's frames. That never changes.

@@ -40,6 +40,17 @@ inline bool is_member(const site::Shard& shard, NodeId store) {
   return std::ranges::count(shard.stores, store) > 0;
 }
 
+inline bool has_handed_over(const site::Shard& shard, NodeId store) {
+  return shard.handover && shard.handover->from == store;
+}
+
+// The members, and the store that one of them has taken over from.
+inline std::vector<NodeId> possible_holders(const site::Shard& shard) {
+  std::vector<NodeId> stores = shard.stores;
+  if (shard.handover) stores.push_back(shard.handover->from);
+  return stores;
+}
+
 // What one store's answer about one window of one shard is worth.
 enum class Witness : std::uint8_t {
   silent,
@@ -48,16 +59,30 @@ enum class Witness : std::uint8_t {
   sure,     // It holds every item that it ever acknowledged, or has seen three others hold it.
 };
 
-// Whether the members' answers, taken together, include every saved item. `witness_of(NodeId)` is a Witness.
-// Sure answers do if fewer than three members remain who could have been the only holders. Failing that,
-// the answers of all members do, because at most two machines are lost at a time.
+// The stores among which every saved item had three copies. `witness_of(NodeId)` is a Witness. A newcomer stands
+// for the store before it only once it has caught up: until then its empty disk shows nothing.
+template <class WitnessOf>
+std::vector<NodeId> witnesses_of(const site::Shard& shard, const WitnessOf& witness_of) {
+  return shard.handover && witness_of(shard.handover->to) != Witness::sure ? possible_holders(shard) : shard.stores;
+}
+
+template <class WitnessOf>
+bool has_heard_all(const site::Shard& shard, const WitnessOf& witness_of) {
+  return std::ranges::count(witnesses_of(shard, witness_of), Witness::silent, witness_of) == 0;
+}
+
+// Whether the answers, taken together, include every saved item. Sure answers do if fewer than three members
+// remain who could have been the only holders. That holds during a handover too: three sure members are
+// either three of the former five, or include the newcomer. Failing that, the answers of all do, because at
+// most two machines are lost at a time.
 template <class WitnessOf>
 bool covers_all_saved(const site::Shard& shard, const WitnessOf& witness_of) {
-  const auto count = [&](Witness witness) {
-    return static_cast<std::size_t>(std::ranges::count(shard.stores, witness, witness_of));
+  const auto count = [&](const std::vector<NodeId>& stores, Witness witness) {
+    return static_cast<std::size_t>(std::ranges::count(stores, witness, witness_of));
   };
-  if (shard.stores.size() - count(Witness::sure) < copies && count(Witness::sure) > 0) return true;
-  return count(Witness::silent) == 0 && count(Witness::damaged) < copies;
+  const std::size_t sure = count(shard.stores, Witness::sure);
+  if (shard.stores.size() - sure < copies && sure > 0) return true;
+  return has_heard_all(shard, witness_of) && count(witnesses_of(shard, witness_of), Witness::damaged) < copies;
 }
 
 }  // namespace meridian::archive

@@ -86,8 +86,12 @@ void Repair::on_link_down(Instant now, NodeId store) {
 
 void Repair::on_site(const site::Site& before) {
   for (std::size_t shard = 0; shard < standing_.size(); ++shard) {
-    if (before.shards[shard].stores == site_->shards[shard].stores) continue;
-    standing_[shard] = {standing_[shard].caught_up && archive::is_member(site_->shards[shard], host_.self())};
+    const site::Shard& was = before.shards[shard];
+    const site::Shard& is = site_->shards[shard];
+    if (was.stores == is.stores && was.handover == is.handover) continue;
+    // Several changes may come at once, so that it has left and come back.
+    const bool takes_over = is.handover && is.handover != was.handover && is.handover->to == host_.self();
+    standing_[shard] = {standing_[shard].caught_up && archive::is_member(is, host_.self()) && !takes_over};
     three_copies_ = false;
     settled_.clear();
     progress_ = {};
@@ -135,24 +139,32 @@ std::vector<NodeId> Repair::keepers_of(Instant now, const site::Shard& shard) co
   return keepers;
 }
 
+Witness Repair::witness_of(NodeId store, std::size_t shard, const std::set<NodeId>& damaged) const {
+  const auto reply = pass_->present.find(store);
+  if (reply == pass_->present.end()) return Witness::silent;
+  if (damaged.contains(store)) return Witness::damaged;
+  return reply->second.shards[shard].caught_up ? Witness::sure : Witness::unsure;
+}
+
 bool Repair::covers(std::size_t shard, const std::set<NodeId>& damaged) const {
-  return archive::covers_all_saved(site_->shards[shard], [&](NodeId store) {
-    const auto reply = pass_->present.find(store);
-    if (reply == pass_->present.end()) return Witness::silent;
-    if (damaged.contains(store)) return Witness::damaged;
-    return reply->second.shards[shard].caught_up ? Witness::sure : Witness::unsure;
-  });
+  return archive::covers_all_saved(site_->shards[shard],
+                                   [&](NodeId store) { return witness_of(store, shard, damaged); });
+}
+
+// A store that hasn't heard that it has left still takes writes, which its successor's catch-up would miss.
+bool Repair::awaits_handover(std::size_t shard) const {
+  const std::optional<site::Handover>& handover = site_->shards[shard].handover;
+  return handover && handover->to == host_.self() && witness_of(handover->from, shard, {}) == Witness::sure;
 }
 
 // Where three members have damage, something may be lost for good. Their own damage keeps reads of that
 // window incomplete, and this store can learn no more by waiting once it has heard them all.
 bool Repair::may_catch_up(std::size_t shard, const std::set<NodeId>& damaged) const {
-  return covers(shard, damaged) || std::cmp_equal(std::popcount(pass_->duties[shard].members_present),
-                                                  site_->shards[shard].stores.size());
+  return covers(shard, damaged) || archive::has_heard_all(site_->shards[shard], [&](NodeId store) { return witness_of(store, shard, damaged); });
 }
 
 void Repair::allow_for_losses(std::size_t shard, Duty& duty) const {
-  for (const NodeId store : site_->shards[shard].stores) {
+  for (const NodeId store : archive::possible_holders(site_->shards[shard])) {
     const auto lost = lost_at_.find(store);
     const auto back = pass_->present.find(store);
     if (lost == lost_at_.end() || (back != pass_->present.end() && back->second.shards[shard].caught_up))
@@ -200,7 +212,7 @@ void Repair::on_roll(Instant now, const std::vector<NodeId>& asked, const std::v
     // Without one of the three holders, it would have to copy the whole shard.
     const bool gathered = std::cmp_equal(std::popcount(duty.members_present), members.stores.size()) ||
                           gathering_.value_or(archive::Deadline{}).passed(now);
-    duty.catching_up = !standing_[shard].caught_up && gathered && covers(shard, {});
+    duty.catching_up = !standing_[shard].caught_up && gathered && covers(shard, {}) && !awaits_handover(shard);
     // Stores that restart together would otherwise begin a long repair, and catch up only after it.
     const bool awaits_peers = !standing_[shard].caught_up && !duty.catching_up && !starting_.passed(now);
     duty.keeps_copy = std::ranges::count(keepers, host_.self()) > 0 && !awaits_peers;

@@ -17,7 +17,7 @@ namespace meridian::store {
 //   - always, if it is among the shard's first three working members.
 //
 // Where three hold one block, and three that have caught up hold that or nothing, any other version is only a
-// stand-in's part of it, and nobody copies. models/catch_up.pml checks the rules.
+// stand-in's part of it, and nobody copies, unless a store outside the shard has it. models/catch_up.pml checks the rules.
 //
 // While the same stores take part with the same duties, a pass looks only at the pages that have changed on
 // any of them since the last one, and at those that it couldn't finish.
@@ -113,6 +113,8 @@ class Repair {
   void on_roll(Instant now, const std::vector<NodeId>& asked, const std::vector<Bytes>& replies);
   [[nodiscard]] std::vector<NodeId> keepers_of(Instant now, const site::Shard& shard) const;
   void allow_for_losses(std::size_t shard, Duty& duty) const;
+  [[nodiscard]] bool awaits_handover(std::size_t shard) const;
+  [[nodiscard]] archive::Witness witness_of(NodeId store, std::size_t shard, const std::set<NodeId>& damaged) const;
   [[nodiscard]] bool covers(std::size_t shard, const std::set<NodeId>& damaged) const;
   [[nodiscard]] bool may_catch_up(std::size_t shard, const std::set<NodeId>& damaged) const;
   void look_out(Instant now);

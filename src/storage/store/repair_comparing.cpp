@@ -118,6 +118,11 @@ bool Repair::held_by_three(std::size_t shard, const std::vector<NodeId>& holders
 bool Repair::is_conclusive(std::size_t shard, const std::vector<NodeId>& holders,
                            const std::set<NodeId>& any_holders, const std::set<NodeId>& damaged) const {
   if (!held_by_three(shard, holders)) return false;
+  // Releases before 0.3 let a shard catch up without a store that had left it with a last copy.
+  const auto is_outsider_with_another = [&](NodeId store) {
+    return !archive::is_member(site_->shards[shard], store) && std::ranges::count(holders, store) == 0;
+  };
+  if (std::ranges::any_of(any_holders, is_outsider_with_another)) return false;
   std::vector<NodeId> lack_the_rest;
   for (const auto& [store, roll] : pass_->present) {
     const bool sure = roll.shards[shard].caught_up && !damaged.contains(store) &&
@@ -181,7 +186,7 @@ Fingerprint Repair::holdings_of(std::size_t shard, const Summaries& summaries) c
       Writer{holdings}(store, summary->shards[shard]);
     }
   }
-  Writer{holdings}(own, site_->shards[shard].stores);
+  Writer{holdings}(own, archive::possible_holders(site_->shards[shard]));
   return archive::fingerprint_of(holdings);
 }
 

@@ -135,6 +135,7 @@ class Store final : public node::Node {
                           {"disk_bytes", keeper_.used_bytes()},
                           {"sealed_bytes", shelf_.bytes()},
                           {"room_bytes", keeper_.room_bytes()},
+                          {"room_for_copies_bytes", keeper_.room_for_history_bytes()},
                           {"memory_bytes", open_.bytes()}};
     if (problem) status["problem"] = *problem;
     if (const Window oldest = shelf_.oldest(); oldest != archive::window_end) {

@@ -28,9 +28,16 @@ Surplus::Surplus(node::Host& host, const site::SitePtr& site, Keeper& keeper, Re
       dropped_bytes_(host.metric(node::MetricType::counter, "meridian_store_surplus_bytes_total",
                                  "Bytes given up because three other stores hold them")) {}
 
+// A store that is leaving the site keeps all that it has: it needs no room, and its removal may be undone.
+bool Surplus::may_give_up(const site::Shard& shard) const {
+  const auto has_this_store = [&](const site::Shard& any) { return archive::is_member(any, host_.self()); };
+  return has_this_store(shard) ||
+         (archive::has_handed_over(shard, host_.self()) && std::ranges::any_of(site_->shards, has_this_store));
+}
+
 std::vector<NodeId> Surplus::three_ahead(std::size_t shard,
                                          const std::function<bool(NodeId)>& is_such) const {
-  if (!archive::is_member(site_->shards[shard], host_.self())) return {};
+  if (!may_give_up(site_->shards[shard])) return {};
   archive::MachineCount machines(*site_);
   std::vector<NodeId> found;
   for (const NodeId store : site_->shards[shard].stores) {
@@ -81,8 +88,8 @@ void Surplus::examine_next(Instant now) {
   examining_ = window;
   std::map<NodeId, std::vector<Stream>> checks;
   for (const site::Shard& shard : site_->shards) {
-    if (!archive::is_member(shard, host_.self())) continue;
-    for (const NodeId store : shard.stores) checks.try_emplace(store);
+    if (!may_give_up(shard)) continue;
+    for (const NodeId store : archive::possible_holders(shard)) checks.try_emplace(store);
   }
   ask(now, checks, [this, window](Instant listed_at, Listings& listings) {
     const std::vector<BlockInfo> blocks = surplus_among(listings);

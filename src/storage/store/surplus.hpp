@@ -4,7 +4,8 @@
 
 namespace meridian::store {
 
-// Gives up the copies that repair made while another store was away.
+// Gives up the copies that repair made while another store was away, and those of a shard that this store has
+// handed over, all of whose members stand ahead of it.
 //
 // A store drops a block only when three members that stand ahead of it in the shard's list, on three
 // machines, have just read that very block from their disks. Then:
@@ -49,6 +50,7 @@ class Surplus {
     Duration due{};  // In running time.
   };
 
+  [[nodiscard]] bool may_give_up(const site::Shard& shard) const;
   void examine_next(Instant now);
   void ask(Instant now, const std::map<NodeId, std::vector<Stream>>& checks,
            std::function<void(Instant, Listings&)> then);

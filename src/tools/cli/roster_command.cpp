@@ -1,4 +1,6 @@
 #include "cli/change_options.hpp"
+#include "operations/handover.hpp"
+#include "operations/machines.hpp"
 #include "operations/roster_changes.hpp"
 
 namespace meridian::cli {
@@ -32,6 +34,10 @@ void say_how_to_start(const site::Site& site, const site::NodeSpec& node) {
   }
 }
 
+void warn_of_zones(const site::Site& site) {
+  for (const std::string& warning : operations::layout_warnings(site)) fmt::print("Warning: {}.\n", warning);
+}
+
 const Command roster("roster", "Add and remove nodes, and replace machines", [](CLI::App& app) {
   const auto options = std::make_shared<Options>();
   Verbs verbs(app);
@@ -40,6 +46,7 @@ const Command roster("roster", "Add and remove nodes, and replace machines", [](
     const site::NodeSpec node =
         operations::add_node(desk, *parse_role(options->role), options->place, options->note);
     say_how_to_start(*desk.site(), node);
+    warn_of_zones(*desk.site());
   });
   options->add_site_and_note(adding);
   adding.add_option("ROLE", options->role)
@@ -65,9 +72,17 @@ const Command roster("roster", "Add and remove nodes, and replace machines", [](
         changes::Desk desk = changes::open_desk(options->folder);
         operations::remove_node(desk, options->name, options->note, print_line);
         fmt::print("Removed {}.\n", options->name);
+        warn_of_zones(*desk.site());
       });
   options->add_site_and_note(removing);
   removing.add_option("NODE", options->name, "Its name")->required();
+
+  options->add_site_and_note(verbs.add("mend", "Spread each shard's stores over the zones again", [options] {
+    changes::Desk desk = changes::open_desk(options->folder);
+    operations::spread_shards(desk, options->note, print_line);
+    fmt::print("Every shard is spread as well as the stores allow.\n");
+    warn_of_zones(*desk.site());
+  }));
 
   CLI::App& replacing = verbs.add("replace", "Put a dead machine's nodes on a new one", [options] {
     changes::Desk desk = changes::open_desk(options->folder);
@@ -75,6 +90,7 @@ const Command roster("roster", "Add and remove nodes, and replace machines", [](
          operations::replace_machine(desk, options->place, options->force, options->note)) {
       say_how_to_start(*desk.site(), node);
     }
+    warn_of_zones(*desk.site());
   });
   options->add_site_and_note(replacing);
   replacing.add_option("MACHINE", options->place.machine, "Its name, which the new one takes over")

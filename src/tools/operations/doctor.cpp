@@ -10,6 +10,7 @@
 #include "node/status_links.hpp"
 #include "operations/access.hpp"
 #include "operations/machines.hpp"
+#include "operations/rebalance.hpp"
 #include "operations/upgrade.hpp"
 #include "site/cell_view.hpp"
 #include "site/config_file.hpp"
@@ -259,6 +260,8 @@ class Doctor {
            "{} really run on one machine, and would be lost together", names);
     }
     for (const std::string& warning : layout_warnings(site_)) note(Severity::warning, "{}", warning);
+    if (!shards_spread(site_).empty())
+      note(Severity::warning, "`meridian roster mend` can spread the stores' shards better over the zones");
     return "the estimators, and the stores of each shard, run on separate kernels";
   }
 

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "site/roster.hpp"
+#include "site/rules.hpp"
 
 namespace meridian::operations {
 namespace {
@@ -20,8 +21,56 @@ std::map<NodeId, int> store_loads(const std::vector<site::Shard>& shards, std::s
   return loads;
 }
 
-bool uses_machine(const site::Site& site, std::span<const NodeId> stores, const std::string& machine) {
-  return std::ranges::any_of(stores, [&](NodeId store) { return site.find_node(store)->machine == machine; });
+using Stores = std::vector<NodeId>;
+
+bool is_on_five_machines(const site::Site& site, const Stores& stores) {
+  return !site::fault_in(site::Shard{stores}, site);
+}
+
+// What the loss of a zone would cost; the less the better. A zone with three of the five stops
+// acknowledgements, and one with the first three takes every copy with it.
+std::pair<int, bool> crowding(const site::Site& site, const Stores& stores) {
+  std::map<std::string_view, int> in_zone;
+  int excess = 0;
+  bool has_every_copy = false;
+  for (int rank = 0; rank < std::ssize(stores); ++rank) {
+    const int count = ++in_zone[site.find_node(stores[rank])->zone];
+    excess += count >= site::copies ? count : 0;
+    has_every_copy |= count == site::copies && rank == site::copies - 1;
+  }
+  return {excess, has_every_copy};
+}
+
+Stores with_first_three_spread(const site::Site& site, Stores stores) {
+  const auto elsewhere = std::ranges::find_if(
+      stores, [&](NodeId store) { return site.find_node(store)->zone != site.find_node(stores[0])->zone; });
+  if (elsewhere != stores.end() && elsewhere >= stores.begin() + site::copies)
+    std::swap(stores[site::copies - 1], *elsewhere);
+  return stores;
+}
+
+// The shard with another store at that rank: the least busy of those that spread it best.
+std::optional<Stores> with_successor(const site::Site& site, const std::vector<site::Shard>& shards,
+                                     const Stores& stores, std::size_t rank) {
+  std::map<NodeId, int> loads = store_loads(shards, rank < site::copies ? site::copies : site::stores_per_shard);
+  const auto cost = [&](const Stores& option) { return std::pair(crowding(site, option), loads[option[rank]]); };
+  std::optional<Stores> best;
+  for (const NodeId candidate : site.nodes_with(Role::store)) {
+    Stores option = stores;
+    if (std::exchange(option[rank], candidate) == candidate || !is_on_five_machines(site, option)) continue;
+    if (!best || cost(option) < cost(*best)) best = std::move(option);
+  }
+  if (!best) return std::nullopt;
+  return with_first_three_spread(site, *std::move(best));
+}
+
+// The shard with the new store at that rank, and without the one at the rank `leaves`.
+Stores with_newcomer(Stores stores, NodeId store, std::size_t rank, std::size_t leaves) {
+  const NodeId displaced = std::exchange(stores[rank], store);
+  if (leaves == rank) return stores;
+  stores.erase(stores.begin() + static_cast<std::ptrdiff_t>(leaves));
+  stores.insert(stores.begin() + site::copies, displaced);
+  return stores;
 }
 
 std::vector<site::SetShard> changes_between(const std::vector<site::Shard>& before,
@@ -41,25 +90,30 @@ std::vector<site::SetShard> shards_with(const site::Site& site, const site::Node
       std::max<std::size_t>(site::copies * shards.size() / site.nodes_with(Role::store).size(), 1);
   for (std::size_t taken = 0; taken < share; ++taken) {
     std::map<NodeId, int> loads = store_loads(shards, site::copies);
-    // Standing in for a store of its own zone keeps the shard's copies as far apart as they were.
-    const auto merit = [&](NodeId other) {
-      return std::pair{site.find_node(other)->zone == store.zone, loads[other]};
-    };
-    std::vector<NodeId>* best = nullptr;
-    std::size_t best_rank = 0;
+    site::Shard* best = nullptr;
+    Stores best_stores;
+    std::tuple<bool, bool, bool, int> best_merit;
     for (site::Shard& shard : shards) {
-      if (uses_machine(site, std::span(shard.stores).first(site::stores_per_shard - 1), store.machine))
-        continue;
+      if (std::ranges::count(shard.stores, store.id) > 0) continue;
+      const auto before = crowding(site, shard.stores);
       for (std::size_t rank = 0; rank < site::copies; ++rank) {
-        if (best != nullptr && merit(shard.stores[rank]) <= merit((*best)[best_rank])) continue;
-        best = &shard.stores;
-        best_rank = rank;
+        const NodeId displaced = shard.stores[rank];
+        for (const std::size_t leaves : {std::size_t{4}, std::size_t{3}, rank}) {
+          Stores option = with_newcomer(shard.stores, store.id, rank, leaves);
+          const auto after = crowding(site, option);
+          if (after > before || !is_on_five_machines(site, option)) continue;
+          // Standing in for a store of its own zone keeps the shard's copies as far apart as they were.
+          const std::tuple merit(after < before, site.find_node(displaced)->zone == store.zone, leaves != rank,
+                                 loads[displaced]);
+          if (best != nullptr && merit <= best_merit) continue;
+          best = &shard;
+          best_stores = std::move(option);
+          best_merit = merit;
+        }
       }
     }
     if (best == nullptr) break;
-    best->pop_back();
-    const NodeId displaced = std::exchange((*best)[best_rank], store.id);
-    best->insert(best->begin() + site::copies, displaced);
+    best->stores = std::move(best_stores);
   }
   return changes_between(site.shards, shards);
 }
@@ -67,18 +121,29 @@ std::vector<site::SetShard> shards_with(const site::Site& site, const site::Node
 std::vector<site::SetShard> shards_without(const site::Site& site, const site::NodeSpec& store) {
   std::vector<site::Shard> shards = site.shards;
   for (site::Shard& shard : shards) {
-    if (std::erase(shard.stores, store.id) == 0) continue;
-    std::map<NodeId, int> loads = store_loads(shards, site::stores_per_shard);
-    std::vector<NodeId> candidates = site.nodes_with(Role::store);
-    std::erase_if(candidates, [&](NodeId id) {
-      return id == store.id || uses_machine(site, shard.stores, site.find_node(id)->machine);
-    });
-    if (candidates.empty()) {
+    const auto place = std::ranges::find(shard.stores, store.id);
+    if (place == shard.stores.end()) continue;
+    auto stores = with_successor(site, shards, shard.stores, place - shard.stores.begin());
+    if (!stores) {
       throw Error(
           "without {}, a shard would be on four machines: add a store first, or replace this one's machine",
           store.name);
     }
-    shard.stores.push_back(std::ranges::min(candidates, {}, [&](NodeId id) { return loads[id]; }));
+    shard.stores = *std::move(stores);
+  }
+  return changes_between(site.shards, shards);
+}
+
+std::vector<site::SetShard> shards_spread(const site::Site& site) {
+  std::vector<site::Shard> shards = site.shards;
+  for (site::Shard& shard : shards) {
+    Stores best = with_first_three_spread(site, shard.stores);
+    // From the last, who has the least to hand over.
+    for (std::size_t rank = shard.stores.size(); rank-- > 0;) {
+      auto option = with_successor(site, shards, shard.stores, rank);
+      if (option && crowding(site, *option) < crowding(site, best)) best = *std::move(option);
+    }
+    shard.stores = std::move(best);
   }
   return changes_between(site.shards, shards);
 }

@@ -6,12 +6,17 @@
 
 namespace meridian::operations {
 
-// The new store takes the place of a busy one among a shard's first three. That one steps down to fourth and
-// the fifth leaves, so the stores that hold the shard's past stay members.
+// No shard ends with more of its stores in one zone than it must, or than it had.
+
+// The new store takes the place of a busy one among a shard's first three. As far as zones allow, that one
+// steps down to fourth and a later one leaves, so the stores that hold the shard's past stay members.
 std::vector<site::SetShard> shards_with(const site::Site& site, const site::NodeSpec& store);
 
 // Throws Error if no other machine has a store to take its place.
 std::vector<site::SetShard> shards_without(const site::Site& site, const site::NodeSpec& store);
+
+// One step towards the best spread over zones, in each shard that lacks it. None once all have it.
+std::vector<site::SetShard> shards_spread(const site::Site& site);
 
 // The new concentrator takes its share of paths from the busiest. Those stay on the stations' lists as
 // spares, so a station that hasn't heard of the change is still heard itself.

@@ -9,6 +9,7 @@
 #include "operations/access.hpp"
 #include "operations/bundles.hpp"
 #include "operations/free_ports.hpp"
+#include "operations/handover.hpp"
 #include "operations/machines.hpp"
 #include "operations/model_changes.hpp"
 #include "operations/rebalance.hpp"
@@ -18,7 +19,6 @@ namespace meridian::operations {
 namespace {
 
 constexpr Duration patience = 2min;
-constexpr Duration patience_for_repair = 24h;
 
 // Names are never used twice, so that an old credential can't pass for a new node's.
 std::string next_name(const site::Site& site, Role role) {
@@ -55,20 +55,6 @@ site::NodeSpec place_new_node(const site::Site& site, Role role, const Place& pl
   if (site.trial && !place.first_port) assign_free_ports({&node, 1});
   if (const auto fault = site::fault_in(node, site)) throw Error("{}", *fault);
   return node;
-}
-
-site::Fault lack_of_copies(const changes::Desk& desk, NodeId except = 0) {
-  for (const NodeId id : desk.site()->nodes_with(Role::store)) {
-    const site::NodeSpec& store = *desk.site()->find_node(id);
-    if (id == except) continue;
-    const nlohmann::json status = ask(desk, store);
-    // Waiting can't bring back what is damaged in every copy.
-    const bool repaired = status.value("three_copies", false) || status.value("repair_done", false);
-    if (!status.value("caught_up", false) || !repaired) {
-      return fmt::format("{} is down, or doesn't yet vouch for three copies of the archive", store.name);
-    }
-  }
-  return {};
 }
 
 void take_off_paths(changes::Desk& desk, const site::NodeSpec& node, const std::string& note,
@@ -170,20 +156,13 @@ void remove_node(changes::Desk& desk, const std::string& name, const std::string
                  const Progress& progress) {
   const site::SitePtr before = desk.site();
   const site::NodeSpec node = node_named(*before, name);
-  changes::Draft draft{revocations_for(*desk.site(), name), note};
   if (node.role == Role::concentrator) take_off_paths(desk, node, note, progress);
-  if (node.role == Role::store) {
-    std::ranges::copy(shards_without(*desk.site(), node), std::back_inserter(draft.actions));
-    wait_until_no([&] { return lack_of_copies(desk, node.id); }, patience);
-  }
+  if (node.role == Role::store) relieve_store(desk, node, note, progress);
+  changes::Draft draft{revocations_for(*desk.site(), name), note};
   draft.actions.emplace_back(site::RemoveNode{name});
   desk.commit(draft);
   tell_to_exit(*before, name, desk.tls());
   refresh_bundles(*desk.site());
-  if (node.role != Role::store) return;
-  progress(fmt::format("{} has left; keep its disk until the others have three copies again ...", name));
-  wait_until_spread(desk);
-  wait_until_no([&] { return lack_of_copies(desk); }, patience_for_repair);
 }
 
 std::vector<site::NodeSpec> replace_machine(changes::Desk& desk, const Place& place, bool force,

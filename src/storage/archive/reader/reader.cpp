@@ -145,7 +145,7 @@ class ArchiveReader::State {
   Listings list(const ListBlocks& request) {
     std::set<NodeId> stores;
     for (const std::size_t shard : shards_) {
-      for (const NodeId store : site_->shards[shard].stores) {
+      for (const NodeId store : possible_holders(site_->shards[shard])) {
         if (site_->find_node(store) != nullptr) stores.insert(store);
       }
     }
@@ -191,10 +191,10 @@ class ArchiveReader::State {
   void explain_shortfall(const Listings& listings, Completeness& completeness) {
     completeness.doubts.insert("fewer than three stores that have caught up answered");
     for (const std::size_t shard : shards_) {
-      for (const NodeId store : site_->shards[shard].stores) {
+      for (const NodeId store : possible_holders(site_->shards[shard])) {
         if (const auto listing = listings.find(store); listing == listings.end()) {
           if (!sources_[store].failure.empty()) completeness.doubts.insert(sources_[store].failure);
-        } else if (listing->second.caught_up[shard] == 0) {
+        } else if (listing->second.caught_up[shard] == 0 && is_member(site_->shards[shard], store)) {
           completeness.doubts.insert(site_->find_node(store)->name + " hasn't caught up since it started");
         }
       }

@@ -1,0 +1,127 @@
+#include "operations/handover.hpp"
+
+#include <algorithm>
+
+#include "operations/bundles.hpp"
+#include "operations/rebalance.hpp"
+#include "site/roster.hpp"
+
+namespace meridian::operations {
+namespace {
+
+constexpr Duration patience = 2min;
+constexpr Duration patience_for_copying = 24h;
+
+bool keeps_copy(const std::vector<NodeId>& stores, NodeId store) {
+  return std::ranges::count(std::span(stores).first(site::copies), store) > 0;
+}
+
+// An estimate: a store's archive is taken to be divided evenly among the shards whose copies it keeps.
+void require_room(const changes::Desk& desk, const std::vector<site::SetShard>& moves) {
+  const site::Site& site = *desk.site();
+  std::map<NodeId, nlohmann::json> answers;
+  const auto bytes_at = [&](NodeId store, const char* key, double unknown) {
+    if (!answers.contains(store)) answers[store] = ask(desk, *site.find_node(store));
+    return answers[store].value(key, unknown);
+  };
+  std::map<NodeId, double> needed_bytes;
+  for (const auto& [shard, stores] : moves) {
+    const std::vector<NodeId>& before = site.shards[shard].stores;
+    const NodeId giver = *std::ranges::find_if(before, [&](NodeId store) { return !keeps_copy(stores, store); });
+    if (!keeps_copy(before, giver)) continue;
+    const auto shares = std::ranges::count_if(site.shards, [&](const site::Shard& any) { return keeps_copy(any.stores, giver); });
+    const NodeId taker = *std::ranges::find_if(stores, [&](NodeId store) { return !keeps_copy(before, store); });
+    needed_bytes[taker] += bytes_at(giver, "sealed_bytes", 0) / static_cast<double>(shares);
+  }
+  for (const auto& [store, bytes] : needed_bytes) {
+    if (const double room = bytes_at(store, "room_for_copies_bytes", bytes); room < bytes) {
+      throw Error("{} would have to take about {:.1f} MB, and has room for {:.1f} MB: make room, or add a store first",
+                  site.find_node(store)->name, bytes / 1e6, room / 1e6);
+    }
+  }
+}
+
+void commit_moves(changes::Desk& desk, const std::vector<site::SetShard>& moves, const std::string& note) {
+  desk.commit({{moves.begin(), moves.end()}, note});
+  refresh_bundles(*desk.site());
+}
+
+// A newcomer that can't catch up would keep every later change of the roster waiting, that which makes room
+// too. So its shards go back to the stores that had them.
+void give_back_if_full(changes::Desk& desk, const std::set<std::uint32_t>& shards, const std::string& note) {
+  const site::SitePtr site = desk.site();
+  std::vector<site::SetShard> moves;
+  std::string full;
+  for (const std::uint32_t number : shards) {
+    site::Shard shard = site->shards[number];
+    if (!shard.handover) continue;
+    const site::NodeSpec& newcomer = *site->find_node(shard.handover->to);
+    if (!ask(desk, newcomer).value("repair_lacks_room", false)) continue;
+    std::ranges::replace(shard.stores, newcomer.id, shard.handover->from);
+    moves.push_back({number, shard.stores});
+    full = newcomer.name;
+  }
+  if (moves.empty()) return;
+  commit_moves(desk, moves, note);
+  throw Error("{} ran out of room, and gave back what it was taking over: make room, or add a store first", full);
+}
+
+void await_copies(changes::Desk& desk, const std::set<std::uint32_t>& shards, NodeId except, const std::string& note) {
+  wait_until_spread(desk);
+  wait_until_no(
+      [&] {
+        site::Fault lack = lack_of_copies(desk, except);
+        if (lack) give_back_if_full(desk, shards, note);
+        return lack;
+      },
+      patience_for_copying);
+}
+
+}  // namespace
+
+site::Fault lack_of_copies(const changes::Desk& desk, NodeId except) {
+  for (const NodeId id : desk.site()->nodes_with(Role::store)) {
+    const site::NodeSpec& store = *desk.site()->find_node(id);
+    if (id == except) continue;
+    const nlohmann::json status = ask(desk, store);
+    // Waiting can't bring back what is damaged in every copy.
+    const bool repaired = status.value("three_copies", false) || status.value("repair_done", false);
+    // What it says of other shards than these is worth nothing.
+    const bool is_current = status.contains("site") && status["site"].value("changes", std::size_t{0}) >= desk.site()->history->changes.size();
+    if (!status.value("caught_up", false) || !repaired || !is_current) {
+      return fmt::format("{} is down, or doesn't yet vouch for three copies of the archive", store.name);
+    }
+  }
+  return {};
+}
+
+void relieve_store(changes::Desk& desk, const site::NodeSpec& store, const std::string& note,
+                   const Progress& progress) {
+  if (const std::vector<site::SetShard> moves = shards_without(*desk.site(), store); !moves.empty()) {
+    require_room(desk, moves);
+    wait_until_no([&] { return lack_of_copies(desk, store.id); }, patience);
+    commit_moves(desk, moves, note);
+  }
+  progress(fmt::format("{} stays until the others have three copies without it ...", store.name));
+  std::set<std::uint32_t> shards;
+  for (std::uint32_t shard = 0; shard < desk.site()->shards.size(); ++shard) {
+    if (desk.site()->shards[shard].handover.value_or(site::Handover{}).from == store.id) shards.insert(shard);
+  }
+  await_copies(desk, shards, store.id, note);
+}
+
+void spread_shards(changes::Desk& desk, const std::string& note, const Progress& progress) {
+  for (std::vector<site::SetShard> moves; !(moves = shards_spread(*desk.site())).empty();) {
+    require_room(desk, moves);
+    wait_until_no([&] { return lack_of_copies(desk); }, patience);
+    std::set<std::uint32_t> shards;
+    for (const auto& [shard, stores] : moves) {
+      if (!std::ranges::is_permutation(stores, desk.site()->shards[shard].stores)) shards.insert(shard);
+    }
+    commit_moves(desk, moves, note);
+    progress(fmt::format("copying {} of the {} shards ...", moves.size(), desk.site()->shards.size()));
+    await_copies(desk, shards, 0, note);
+  }
+}
+
+}  // namespace meridian::operations
