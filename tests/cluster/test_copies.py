@@ -25,12 +25,12 @@ def lacking(cluster, blocks, stores):
 
 @pytest.fixture
 def past(make_cluster):
-    """Six stores with a few sealed windows and no more traffic, and those windows' blocks."""
-    cluster = make_cluster("--buses", 30, "--stores", 6, "--rate", 120)
+    """Six stores with a sealed past and no more frames coming, and its blocks."""
+    cluster = make_cluster("--buses", 100, "--stores", 6)
     cluster.up()
     simulator = cluster.simulate()
     folders = [cluster.data_folder(name) for name in cluster.names("store")]
-    wait_for(lambda: len({window for window, stream in copies_in(folders) if stream == 1}) > 1, "frames")
+    wait_for(lambda: any(stream == 1 for _, stream in copies_in(folders)), "sealed frames")
     simulator.terminate()
     simulator.wait()
     cluster.restart("store-6")  # A catch-up has everything sealed.

@@ -245,6 +245,23 @@ TEST_F(Changes, AreRefusedIfTheyWouldBreakAPromise) {
       << "no later change could undo it";
 }
 
+TEST_F(Changes, AShardRemembersWhoLeftItUntilThatStoreIsRemoved) {
+  NodeSpec newcomer = new_gateway("store-6");
+  newcomer.role = Role::store;
+  const NodeSpec leaving = *site->find_node("store-1");
+  std::vector<Action> actions{PutNode{newcomer}};
+  for (std::uint32_t shard = 0; shard < site->shards.size(); ++shard) {
+    std::vector<NodeId> stores = site->shards[shard].stores;
+    std::ranges::replace(stores, leaving.id, newcomer.id);
+    actions.emplace_back(SetShard{shard, stores});
+  }
+  admit(actions);
+  admit({SetShard{0, {site->shards[0].stores.rbegin(), site->shards[0].stores.rend()}}});
+  for (const Shard& shard : site->shards) EXPECT_EQ(shard.handover, (Handover{leaving.id, newcomer.id}));
+  admit({RemoveNode{leaving.name}});
+  for (const Shard& shard : site->shards) EXPECT_FALSE(shard.handover);
+}
+
 TEST_F(Changes, AFullScheduleLeavesRoomForASwitchingThatIsDue) {
   const auto switching = [&](Slot slot, int branch) {
     return SetSwitch{slot, name_of_branch(*site, branch), false};
