@@ -65,7 +65,9 @@ TEST(Rebalance, ANewStoreGetsWorkAndDisplacesNoHolder) {
 
 void move_shards(site::Site& site, const std::vector<site::SetShard>& moves) {
   for (const auto& [shard, stores] : moves) {
-    const auto is_new = [&, shard = shard](NodeId id) { return std::ranges::count(site.shards[shard].stores, id) == 0; };
+    const auto is_new = [&, shard = shard](NodeId id) {
+      return std::ranges::count(site.shards[shard].stores, id) == 0;
+    };
     EXPECT_LE(std::ranges::count_if(stores, is_new), 1);
     site.shards[shard].stores = stores;
   }
@@ -98,7 +100,8 @@ TEST(Rebalance, ShardsThatCrowdAZoneAreSpreadAgain) {
   EXPECT_TRUE(shards_spread(site).empty());
   std::vector<NodeId> by_zone = site.nodes_with(Role::store);
   std::ranges::stable_sort(by_zone, {}, [&](NodeId id) { return site.find_node(id)->zone; });
-  for (int shard = 0; shard < 8; ++shard) site.shards[shard].stores.assign(by_zone.begin() + shard, by_zone.begin() + shard + 5);
+  for (int shard = 0; shard < 8; ++shard)
+    site.shards[shard].stores.assign(by_zone.begin() + shard, by_zone.begin() + shard + 5);
   for (int step = 0; step < 2; ++step) {
     EXPECT_NE(layout_warnings(site), std::vector<std::string>{});
     move_shards(site, shards_spread(site));

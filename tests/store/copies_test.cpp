@@ -29,7 +29,8 @@ void run_sequence(std::uint64_t seed) {
   for (SimulatedHost* store : rig.stores) store->job_time = random.pick<Duration>({0ms, 5ms, 60ms});
   Oracle oracle(rig);
   const auto some_time = [&] { return random.between(100ms, random.pick<Duration>({1s, 8s, 40s})); };
-  SimulatedHost* frail = random.pick(rig.stores);  // A note of past work misleads when its circumstances recur.
+  SimulatedHost* frail =
+      random.pick(rig.stores);  // A note of past work misleads when its circumstances recur.
   for (int round = 0; round < 8 && !::testing::Test::HasFailure(); ++round) {
     std::vector<SimulatedHost*> troubled{random.pick(rig.stores)};
     if (troubled[0] != frail) troubled.insert(troubled.begin() + (random.chance(0.7) ? 1 : 0), frail);

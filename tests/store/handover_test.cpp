@@ -60,13 +60,15 @@ TEST(Handover, AFullerBlockOutsideTheShardIsTakenBack) {
   ASSERT_EQ(rig.save(0, rig.station(1).frame(rig.slot_now() - 2000)), Outcome::saved);
   rig.world.run_for(20s);
   std::vector<world::SimulatedDisk::Image> earlier;
+  earlier.reserve(rig.stores.size());
   for (SimulatedHost* store : rig.stores) earlier.push_back(store->disk().image());
   const Slot first = std::get<Slot>(rig.offered[0].identity);
   ASSERT_EQ(rig.save(0, rig.station(1).frame(first ^ 1)), Outcome::saved);
   rig.world.run_for(20s);
   earlier[5] = rig.stores[0]->disk().image();
   for (SimulatedHost* store : rig.stores) store->kill();
-  for (std::size_t store = 0; store < earlier.size(); ++store) rig.stores[store]->disk().restore(earlier[store]);
+  for (std::size_t store = 0; store < earlier.size(); ++store)
+    rig.stores[store]->disk().restore(earlier[store]);
   for (const int store : {0, 1, 2, 3, 4}) rig.stores[store]->start();
   ASSERT_TRUE(rig.wait_for("caught_up"));
   rig.stores[5]->start();
@@ -124,7 +126,8 @@ void run_handovers(std::uint64_t seed) {
     hand_over(rig, from, to, shard);
     rig.world.run_for(random.between(1ms, random.pick<Duration>({50ms, 2s, 15s})));
     if (random.chance(0.5)) from->kill();
-    for (SimulatedHost* store : {random.pick(by_membership[1]), random.pick(by_membership[1])}) oracle.destroy(store);
+    for (SimulatedHost* store : {random.pick(by_membership[1]), random.pick(by_membership[1])})
+      oracle.destroy(store);
     for (SimulatedHost* store : rig.stores) {
       if (store != from && !store->running()) store->start();
     }

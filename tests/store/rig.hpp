@@ -280,7 +280,8 @@ class Rig {
   std::size_t count_with_fewer_than_three_copies(std::optional<Duration> age = {}) {
     std::map<Identity, int> copies = sealed_copies();
     return std::ranges::count_if(saved(), [&](const Identity& frame) {
-      return copies[frame] < 3 && (!age || site->settings.rate.time_of(std::get<Slot>(frame)) <= world.now() - *age);
+      return copies[frame] < 3 &&
+             (!age || site->settings.rate.time_of(std::get<Slot>(frame)) <= world.now() - *age);
     });
   }
 

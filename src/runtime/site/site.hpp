@@ -44,8 +44,8 @@ struct Handover {
 // Five stores on five machines, most preferred first.
 struct Shard {
   std::vector<NodeId> stores;
-  // The latest, while the store that left is still of the site. Until the newcomer has caught up, that one may
-  // hold the third copy of anything. It follows from the site's changes, and isn't stored.
+  // The latest, while the store that left is still of the site. Until the newcomer has caught up, that one
+  // may hold the third copy of anything. It follows from the site's changes, and isn't stored.
   std::optional<Handover> handover{};
 };
 

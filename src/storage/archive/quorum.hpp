@@ -59,11 +59,12 @@ enum class Witness : std::uint8_t {
   sure,     // It holds every item that it ever acknowledged, or has seen three others hold it.
 };
 
-// The stores among which every saved item had three copies. `witness_of(NodeId)` is a Witness. A newcomer stands
-// for the store before it only once it has caught up: until then its empty disk shows nothing.
+// The stores among which every saved item had three copies. `witness_of(NodeId)` is a Witness. A newcomer
+// stands for the store before it only once it has caught up: until then its empty disk shows nothing.
 template <class WitnessOf>
 std::vector<NodeId> witnesses_of(const site::Shard& shard, const WitnessOf& witness_of) {
-  return shard.handover && witness_of(shard.handover->to) != Witness::sure ? possible_holders(shard) : shard.stores;
+  return shard.handover && witness_of(shard.handover->to) != Witness::sure ? possible_holders(shard)
+                                                                           : shard.stores;
 }
 
 template <class WitnessOf>
@@ -82,7 +83,8 @@ bool covers_all_saved(const site::Shard& shard, const WitnessOf& witness_of) {
   };
   const std::size_t sure = count(shard.stores, Witness::sure);
   if (shard.stores.size() - sure < copies && sure > 0) return true;
-  return has_heard_all(shard, witness_of) && count(witnesses_of(shard, witness_of), Witness::damaged) < copies;
+  return has_heard_all(shard, witness_of) &&
+         count(witnesses_of(shard, witness_of), Witness::damaged) < copies;
 }
 
 }  // namespace meridian::archive

@@ -160,7 +160,9 @@ bool Repair::awaits_handover(std::size_t shard) const {
 // Where three members have damage, something may be lost for good. Their own damage keeps reads of that
 // window incomplete, and this store can learn no more by waiting once it has heard them all.
 bool Repair::may_catch_up(std::size_t shard, const std::set<NodeId>& damaged) const {
-  return covers(shard, damaged) || archive::has_heard_all(site_->shards[shard], [&](NodeId store) { return witness_of(store, shard, damaged); });
+  return covers(shard, damaged) || archive::has_heard_all(site_->shards[shard], [&](NodeId store) {
+           return witness_of(store, shard, damaged);
+         });
 }
 
 void Repair::allow_for_losses(std::size_t shard, Duty& duty) const {
@@ -212,7 +214,8 @@ void Repair::on_roll(Instant now, const std::vector<NodeId>& asked, const std::v
     // Without one of the three holders, it would have to copy the whole shard.
     const bool gathered = std::cmp_equal(std::popcount(duty.members_present), members.stores.size()) ||
                           gathering_.value_or(archive::Deadline{}).passed(now);
-    duty.catching_up = !standing_[shard].caught_up && gathered && covers(shard, {}) && !awaits_handover(shard);
+    duty.catching_up =
+        !standing_[shard].caught_up && gathered && covers(shard, {}) && !awaits_handover(shard);
     // Stores that restart together would otherwise begin a long repair, and catch up only after it.
     const bool awaits_peers = !standing_[shard].caught_up && !duty.catching_up && !starting_.passed(now);
     duty.keeps_copy = std::ranges::count(keepers, host_.self()) > 0 && !awaits_peers;

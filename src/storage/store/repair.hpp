@@ -17,7 +17,8 @@ namespace meridian::store {
 //   - always, if it is among the shard's first three working members.
 //
 // Where three hold one block, and three that have caught up hold that or nothing, any other version is only a
-// stand-in's part of it, and nobody copies, unless a store outside the shard has it. models/catch_up.pml checks the rules.
+// stand-in's part of it, and nobody copies, unless a store outside the shard has it. models/catch_up.pml
+// checks the rules.
 //
 // While the same stores take part with the same duties, a pass looks only at the pages that have changed on
 // any of them since the last one, and at those that it couldn't finish.
@@ -72,7 +73,7 @@ class Repair {
     Window window = 0;
     std::map<std::size_t, Fingerprint> shards;  // Each with its holdings, as they were last listed.
     std::set<std::size_t> rehearsed{};          // Some of them.
-    bool is_history = false;                         // Copying it must leave room for live frames.
+    bool is_history = false;                    // Copying it must leave room for live frames.
     bool writes_off_damage = false;
     bool missed_blocks = false;
     int listings = 0;
@@ -114,7 +115,8 @@ class Repair {
   [[nodiscard]] std::vector<NodeId> keepers_of(Instant now, const site::Shard& shard) const;
   void allow_for_losses(std::size_t shard, Duty& duty) const;
   [[nodiscard]] bool awaits_handover(std::size_t shard) const;
-  [[nodiscard]] archive::Witness witness_of(NodeId store, std::size_t shard, const std::set<NodeId>& damaged) const;
+  [[nodiscard]] archive::Witness witness_of(NodeId store, std::size_t shard,
+                                            const std::set<NodeId>& damaged) const;
   [[nodiscard]] bool covers(std::size_t shard, const std::set<NodeId>& damaged) const;
   [[nodiscard]] bool may_catch_up(std::size_t shard, const std::set<NodeId>& damaged) const;
   void look_out(Instant now);

@@ -25,7 +25,8 @@ void Repair::plan_fetches(const std::map<NodeId, archive::WindowListing>& listin
   std::deque<archive::WindowSummary> listed;
   Summaries summaries;
   for (const auto& [store, listing] : listings) {
-    summaries[store] = &listed.emplace_back(listing.window, listing.damaged, shelf_.prints_of(listing.blocks));
+    summaries[store] =
+        &listed.emplace_back(listing.window, listing.damaged, shelf_.prints_of(listing.blocks));
     if (listing.damaged) damaged.insert(store);
     for (const archive::BlockInfo& block : listing.blocks) {
       if (!difference.shards.contains(archive::shard_of(block.stream, *site_))) continue;

@@ -31,8 +31,8 @@ Surplus::Surplus(node::Host& host, const site::SitePtr& site, Keeper& keeper, Re
 // A store that is leaving the site keeps all that it has: it needs no room, and its removal may be undone.
 bool Surplus::may_give_up(const site::Shard& shard) const {
   const auto has_this_store = [&](const site::Shard& any) { return archive::is_member(any, host_.self()); };
-  return has_this_store(shard) ||
-         (archive::has_handed_over(shard, host_.self()) && std::ranges::any_of(site_->shards, has_this_store));
+  return has_this_store(shard) || (archive::has_handed_over(shard, host_.self()) &&
+                                   std::ranges::any_of(site_->shards, has_this_store));
 }
 
 std::vector<NodeId> Surplus::three_ahead(std::size_t shard,

@@ -27,16 +27,21 @@ void require_room(const changes::Desk& desk, const std::vector<site::SetShard>& 
   std::map<NodeId, double> needed_bytes;
   for (const auto& [shard, stores] : moves) {
     const std::vector<NodeId>& before = site.shards[shard].stores;
-    const NodeId giver = *std::ranges::find_if(before, [&](NodeId store) { return !keeps_copy(stores, store); });
+    const NodeId giver =
+        *std::ranges::find_if(before, [&](NodeId store) { return !keeps_copy(stores, store); });
     if (!keeps_copy(before, giver)) continue;
-    const auto shares = std::ranges::count_if(site.shards, [&](const site::Shard& any) { return keeps_copy(any.stores, giver); });
-    const NodeId taker = *std::ranges::find_if(stores, [&](NodeId store) { return !keeps_copy(before, store); });
+    const auto shares = std::ranges::count_if(
+        site.shards, [&](const site::Shard& any) { return keeps_copy(any.stores, giver); });
+    const NodeId taker =
+        *std::ranges::find_if(stores, [&](NodeId store) { return !keeps_copy(before, store); });
     needed_bytes[taker] += bytes_at(giver, "sealed_bytes", 0) / static_cast<double>(shares);
   }
   for (const auto& [store, bytes] : needed_bytes) {
     if (const double room = bytes_at(store, "room_for_copies_bytes", bytes); room < bytes) {
-      throw Error("{} would have to take about {:.1f} MB, and has room for {:.1f} MB: make room, or add a store first",
-                  site.find_node(store)->name, bytes / 1e6, room / 1e6);
+      throw Error(
+          "{} would have to take about {:.1f} MB, and has room for {:.1f} MB: make room, or add a store "
+          "first",
+          site.find_node(store)->name, bytes / 1e6, room / 1e6);
     }
   }
 }
@@ -63,10 +68,12 @@ void give_back_if_full(changes::Desk& desk, const std::set<std::uint32_t>& shard
   }
   if (moves.empty()) return;
   commit_moves(desk, moves, note);
-  throw Error("{} ran out of room, and gave back what it was taking over: make room, or add a store first", full);
+  throw Error("{} ran out of room, and gave back what it was taking over: make room, or add a store first",
+              full);
 }
 
-void await_copies(changes::Desk& desk, const std::set<std::uint32_t>& shards, NodeId except, const std::string& note) {
+void await_copies(changes::Desk& desk, const std::set<std::uint32_t>& shards, NodeId except,
+                  const std::string& note) {
   wait_until_spread(desk);
   wait_until_no(
       [&] {
@@ -87,7 +94,8 @@ site::Fault lack_of_copies(const changes::Desk& desk, NodeId except) {
     // Waiting can't bring back what is damaged in every copy.
     const bool repaired = status.value("three_copies", false) || status.value("repair_done", false);
     // What it says of other shards than these is worth nothing.
-    const bool is_current = status.contains("site") && status["site"].value("changes", std::size_t{0}) >= desk.site()->history->changes.size();
+    const bool is_current = status.contains("site") && status["site"].value("changes", std::size_t{0}) >=
+                                                           desk.site()->history->changes.size();
     if (!status.value("caught_up", false) || !repaired || !is_current) {
       return fmt::format("{} is down, or doesn't yet vouch for three copies of the archive", store.name);
     }

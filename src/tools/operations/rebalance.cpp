@@ -52,8 +52,11 @@ Stores with_first_three_spread(const site::Site& site, Stores stores) {
 // The shard with another store at that rank: the least busy of those that spread it best.
 std::optional<Stores> with_successor(const site::Site& site, const std::vector<site::Shard>& shards,
                                      const Stores& stores, std::size_t rank) {
-  std::map<NodeId, int> loads = store_loads(shards, rank < site::copies ? site::copies : site::stores_per_shard);
-  const auto cost = [&](const Stores& option) { return std::pair(crowding(site, option), loads[option[rank]]); };
+  std::map<NodeId, int> loads =
+      store_loads(shards, rank < site::copies ? site::copies : site::stores_per_shard);
+  const auto cost = [&](const Stores& option) {
+    return std::pair(crowding(site, option), loads[option[rank]]);
+  };
   std::optional<Stores> best;
   for (const NodeId candidate : site.nodes_with(Role::store)) {
     Stores option = stores;
@@ -103,8 +106,8 @@ std::vector<site::SetShard> shards_with(const site::Site& site, const site::Node
           const auto after = crowding(site, option);
           if (after > before || !is_on_five_machines(site, option)) continue;
           // Standing in for a store of its own zone keeps the shard's copies as far apart as they were.
-          const std::tuple merit(after < before, site.find_node(displaced)->zone == store.zone, leaves != rank,
-                                 loads[displaced]);
+          const std::tuple merit(after < before, site.find_node(displaced)->zone == store.zone,
+                                 leaves != rank, loads[displaced]);
           if (best != nullptr && merit <= best_merit) continue;
           best = &shard;
           best_stores = std::move(option);
