@@ -102,6 +102,7 @@ TEST(Agreement, WhatAGatewayLearnsOfAnOldSlotAReplicaLearnsToo) {
   int learned = 0;
   for (Duration age = 10s; age < voting_window + 1s; age += 100ms) {
     Replicas five;
+    five.world.run_for(age);  // Nobody votes on a slot from before the start.
     for (auto* host : five.hosts) host->lag = 15ms;
     five.offer(0, {five.present() - SlotRate{}.slots_in(age), 1}, "last word");
     five.world.run_for(100ms);
@@ -162,6 +163,28 @@ TEST(Fence, ANewLifeStartsWhereTheOldOneCouldHaveVoted) {
   five.world.run_for(horizon_lead + 500ms);
   EXPECT_GE(five.replica(1).member.fence().floor(), horizon);
   EXPECT_TRUE(five.replica(1).member.health().voting);
+}
+
+TEST(Fence, FiveEmptyDisksAreNotTakenForANewSite) {
+  Replicas five;
+  const Key key = five.key_of(0);
+  five.offer(0, key, "published");
+  five.world.run_for(50ms);
+  ASSERT_EQ(five.learner().decisions.at(key), "published");
+  Slot horizon = 0;
+  for (Seat seat = 0; seat < replica_count; ++seat)
+    horizon = std::max(horizon, five.replica(seat).member.fence().horizon());
+  for (auto* host : five.hosts) host->cut_power();
+  for (auto* host : five.hosts) host->disk().restore({});
+  for (auto* host : five.hosts) host->start();
+  five.world.run_for(500ms);
+  five.offer(0, key, "another");
+  five.world.run_for(horizon_lead);
+  for (Seat seat = 0; seat < replica_count; ++seat) {
+    EXPECT_FALSE(five.replica(seat).decisions.contains(key));
+    EXPECT_GE(five.replica(seat).member.fence().floor(), horizon);
+    EXPECT_TRUE(five.replica(seat).member.health().voting);
+  }
 }
 
 TEST(Fence, TheFloorHoldsWhenEveryClockStepsBack) {

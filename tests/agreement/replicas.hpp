@@ -4,6 +4,7 @@
 
 #include "agreement/learner.hpp"
 #include "agreement/member.hpp"
+#include "agreement/timing.hpp"
 #include "base/log.hpp"
 #include "site/in_memory.hpp"
 #include "world/cluster/clients.hpp"
@@ -75,7 +76,7 @@ struct Replicas {
     gateway = &world.add({Role::gateway, site->nodes_with(Role::gateway).front()},
                          [](auto& host) { return std::make_unique<LearnerNode>(host, site); });
     for (world::SimulatedHost& host : world.hosts()) host.start();
-    world.run_for(300ms);
+    world.run_for(horizon_lead + 300ms);  // A new site sits out its first horizon, as any start does.
   }
 
   MemberNode& replica(Seat seat) { return dynamic_cast<MemberNode&>(hosts[seat]->node()); }

@@ -161,11 +161,9 @@ void Fence::try_to_settle() {
     const bool waited = answered >= majority && watch_.since(*three_answered_at_) >= straggler_wait;
     const std::optional<Instant> time = peers_.majority_time();
     if (!time || answered < majority - 1 || (unaccounted > 0 && !waited)) return;
-    const bool first_start = answered == replica_count - 1 && floor == 0;
-    if (!first_start) {
-      floor = rate_.nearest(*time + horizon_lead);
-      for (const Life& life : ledger_.lives) floor = std::max(floor, life.horizon);
-    }
+    // A new site waits too: five empty disks look just the same after a site has lost them all.
+    floor = rate_.nearest(*time + horizon_lead);
+    for (const Life& life : ledger_.lives) floor = std::max(floor, life.horizon);
   }
   floor_ = horizon_ = std::max(floor_, floor);
   settled_ = true;
