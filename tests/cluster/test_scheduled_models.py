@@ -63,6 +63,21 @@ def test_each_frame_of_a_device_goes_by_the_model_of_its_own_stamp(
         wait_for(lambda: frames_of(cluster, station, start, stop) == numbers, f"station {station}'s frames")
 
 
+def test_queries_see_a_station_that_came_and_went(make_site, make_device, tmp_path):  # noqa: F811
+    cluster = make_site({id: {"address": make_device(id, [id]).address} for id in (1, 2)})
+    cluster.up()
+    without = stage(cluster, tmp_path / "without", {2: None})
+    start = int(time.time()) + 6
+    for second, name in enumerate((without, "initial", without)):
+        cluster.run("model activate", name, "--at", iso(start + 2 * second))
+    stop = start + 5
+    cluster.watch().next(lambda record: datetime.fromisoformat(record["time"]).timestamp() > stop)
+    visit = [*range(60 * (start + 2), 60 * (start + 4))]
+    wait_for(lambda: frames_of(cluster, 2, start + 1, stop) == visit, "its frames")
+    report = cluster.run("completeness", "--from", iso(start + 1), "--to", iso(stop), check=False).stdout
+    assert {row["station"]: row["present"] for row in csv.DictReader(report.splitlines())}["2"] == "120"
+
+
 def test_an_agent_signs_and_is_forwarded_until_the_model_that_ends_that(
     make_site, make_device, tmp_path  # noqa: F811
 ):

@@ -49,19 +49,18 @@ grid::ModelPtr Site::model_at(Slot slot) const {
 
 bool Site::any_model_between(Slot first, Slot last,
                              const std::function<bool(const grid::Model&)>& test) const {
-  if (last >= models.front().from_slot &&
-      std::ranges::any_of(models.between(first, last),
-                          [&](const auto& version) { return test(*version.model); }))
-    return true;
-  if (first >= models.front().from_slot) return false;
-  if (!history) return test(*models.front().model);
-  std::set<Digest> tried;
-  for (const ActivateModel& activation : history->models->activations_from(first)) {
-    if (activation.from_slot > last) break;
-    if (tried.insert(activation.hash).second && test(*history->models->staged_model(activation.hash)))
-      return true;
+  const Slot at_hand_from = history ? models.front().from_slot : first;
+  if (first < at_hand_from) {
+    std::set<Digest> tried;
+    for (const ActivateModel& activation : history->models->activations_from(first)) {
+      if (activation.from_slot > last || activation.from_slot >= at_hand_from) break;
+      if (tried.insert(activation.hash).second && test(*history->models->staged_model(activation.hash)))
+        return true;
+    }
   }
-  return false;
+  return last >= at_hand_from && std::ranges::any_of(models.between(first, last), [&](const auto& version) {
+           return test(*version.model);
+         });
 }
 
 grid::ModelPtr Site::find_model(const Digest& hash, std::optional<Slot> used_at, const Digest& lineage,

@@ -163,7 +163,7 @@ struct Site {
   }
   [[nodiscard]] Slot slot_at(Instant time) const { return settings.rate.at_or_before(time); }
   // Whether some model that is in force from `first` to `last` passes the test, which must not depend on
-  // switches or taps. It may unpack each of them.
+  // switches or taps. It tries the oldest first, and may unpack each of them.
   [[nodiscard]] bool any_model_between(Slot first, Slot last,
                                        const std::function<bool(const grid::Model&)>& test) const;
   // Null if there is none. With only a hash, it looks among those that are built. With the slot at which an

@@ -122,14 +122,14 @@ StationReport report_stations(ArchiveReader& reader, const Query& query) {
   const site::Site& site = *reader.site();
   const SlotRate rate = site.settings.rate;
   std::map<StationId, Progress> stations;
-  for (const Slot end : {query.range.from, query.range.until}) {
-    const grid::ModelPtr model = site.model_at(end);
-    for (const grid::Station& station : model->stations) {
+  std::ignore = site.any_model_between(query.range.from, query.range.until, [&](const grid::Model& model) {
+    for (const grid::Station& station : model.stations) {
       if (!query.stations.empty() && std::ranges::count(query.stations, station.id) == 0) continue;
       const Schedule schedule(station.rate != 0 ? station.rate : rate.per_second, rate);
       stations.insert_or_assign(station.id, Progress{{station.id, station.name}, schedule, query.range.from});
     }
-  }
+    return false;
+  });
   StationReport report{scan(reader, query, ScanOrder::by_block,
                             [&] { return std::make_unique<BlockArrivals>(stations, site.settings); })};
   for (auto& [id, progress] : stations) {
