@@ -103,6 +103,29 @@ struct MockSite {
   std::shared_ptr<site::Site> site = std::make_shared<site::Site>();
 };
 
+TEST(Subscription, WithAHandlerARefusalCostsOnlyThatGatewaysLink) {
+  MockSite mock;
+  std::list<net::Stream> links;
+  const net::Listener refusing(mock.loop, {"127.0.0.1", 0}, mock.credentials.tls(Role::gateway, "behind"),
+                               [&](const net::ConnectionPtr& made) {
+                                 links
+                                     .emplace_back(mock.loop, made,
+                                                   net::Stream::Handlers{.on_message = [](ByteView) {}},
+                                                   net::Stream::Limits{})
+                                     .send(encode(wire::Refusal{"the model has no cell 2"}));
+                               });
+  mock.add(true);
+  mock.site->nodes.push_back({2, "behind", Role::gateway, "", "", "127.0.0.1", refusing.port()});
+  std::string cause;
+  bool served = false;
+  const Subscription subscription(mock.loop, mock.site, mock.credentials.tls(Role::viewer, "viewer"),
+                                  {.first_gateway = "behind"},
+                                  {.on_estimate = [&](const Estimate&) { served = !cause.empty(); },
+                                   .on_refusal = [&](const std::string& said) { cause = said; }});
+  EXPECT_TRUE(mock.run_until([&] { return served; }));
+  EXPECT_EQ(cause, "behind: the model has no cell 2");
+}
+
 TEST(Subscription, FindsTheOneGatewayOfSixThatHasEstimates) {
   MockSite mock;
   for (int number = 1; number <= 6; ++number) mock.add(number == 6);

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 #include <numeric>
+#include <random>
 
 #include "cells/cut.hpp"
 #include "client/derived.hpp"
@@ -226,6 +227,50 @@ TEST_F(Cells, ASubscriberWaitsOnlyForItsOwnAndALostCellIsSkippedByItself) {
   ASSERT_EQ(whole.corrections.size(), 3);
   EXPECT_EQ(std::pair(whole.corrections[0].mark, whole.corrections[0].first_cell()),
             std::pair(wire::Mark::late, CellId{2}));
+}
+
+TEST_F(Cells, AStandbyThatChangesWhatItWantsIsToldOnlyOfWhatEveryCellHasReleased) {
+  Client& standby = clients.emplace_back(holdings, wire::Want{});
+  for (Slot slot = start; slot <= start + 1; ++slot) decide({1, 2, 3}, slot);
+  ASSERT_EQ(standby.reports.back().slot, start + 1);
+  standby.subscriber.on_message(encode(wire::Want{{.every = 10}}));
+  for (Slot slot = start + 2; slot <= start + 10; ++slot) decide({1}, slot);
+  EXPECT_EQ(standby.reports.back().slot, start + 1);
+}
+
+// Under the sanitizers, this also looks for reads out of bounds.
+TEST_F(Cells, NoSeriesOfRequestsDoesMoreThanEndItsOwnLink) {
+  std::mt19937 random(1);
+  const auto draw = [&]<class T>(std::initializer_list<T> choices) {
+    return choices.begin()[random() % choices.size()];
+  };
+  node::LinksOnlyHost link;
+  Subscriber subscriber({link, {}}, holdings);
+  Client& bystander = subscribe({{.all_buses = false}, {1}});
+  for (Slot slot = start; slot < start + 40; ++slot) {
+    for (int request = 0; request < 8; ++request) {
+      const wire::Filter filter{.all_buses = false,
+                                .buses = draw({std::vector<std::int32_t>{}, {1}, {1, 700, 1400}, {-1}}),
+                                .every = draw({0U, 1U, 2U, 7U, ~0U}),
+                                .corrections = draw({false, true})};
+      const Slot from = draw({Slot{0}, Slot{-5}, Slot{1}, slot - 3, slot + 3, slot + 100'000});
+      const std::vector<CellId> cells = draw({std::vector<CellId>{}, {2}, {3, 1}, {0}, {9}});
+      try {
+        subscriber.on_message(
+            draw({encode(wire::Want{filter, cells, draw({false, true})}),
+                  encode(wire::WantPreviews{{filter, cells}}), encode(wire::Subscribe{filter, from}),
+                  encode(wire::Resume{{filter, from}, {1, 0, 2}}), encode(wire::Unsubscribe{}),
+                  encode(wire::Start{from, {{2, slot - 1, {1, 1}}}})}));
+      } catch (const Malformed&) {
+        continue;
+      }
+      subscriber.send_first_records();
+      subscriber.send_corrections();
+      subscriber.send_progress();
+    }
+    draw({false, true}) ? decide({1, 2, 3}, slot) : decide({1}, slot);
+  }
+  EXPECT_EQ(bystander.firsts.size(), 40);
 }
 
 TEST_F(Cells, ResumingSendsOnlyTheCellsAndVersionsThatAreLacking) {

@@ -52,6 +52,9 @@ struct Handlers {
   // Later versions, and first ones that came after a skip. Needs Filter::corrections.
   std::function<void(const Estimate&)> on_correction;
   std::function<void(std::uint64_t count)> on_missed_corrections;  // After reading too slowly.
+  // A gateway won't serve the filter. With this handler that costs only its link, and it is asked again
+  // later.
+  std::function<void(const std::string& cause)> on_refusal;
 };
 
 struct Options {

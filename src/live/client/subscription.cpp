@@ -44,6 +44,7 @@ class Subscription::Links {
         site_(std::move(site)),
         tls_(std::move(tls)),
         options_(std::move(options)),
+        on_refusal_(handlers.on_refusal),
         roster_(site_, options_.first_gateway),
         merger_(site_->settings.rate, site_->settings.deadline, options_.filter, std::move(handlers)),
         timer_(loop, [this] { on_timer(); }) {
@@ -148,10 +149,18 @@ class Subscription::Links {
         for (Link& one : links_) check_admission(one);
         return advance();
       case wire::Refusal::kind:
-        throw Error("{}: {}", link.gateway.name, decode<wire::Refusal>(message).reason);
+        return on_refusal(link,
+                          fmt::format("{}: {}", link.gateway.name, decode<wire::Refusal>(message).reason));
       default:
         return;  // A later release may say more.
     }
+  }
+
+  void on_refusal(Link& link, const std::string& cause) {
+    if (!on_refusal_) throw Error("{}", cause);
+    on_refusal_(cause);
+    give_up(link);
+    advance();
   }
 
   void settle_protocol(Link& link, int protocol) {
@@ -389,6 +398,7 @@ class Subscription::Links {
   site::SitePtr site_;
   net::TlsPtr tls_;
   Options options_;
+  decltype(Handlers::on_refusal) on_refusal_;
   Roster roster_;
   GatewayClock clock_;
   Merger merger_;

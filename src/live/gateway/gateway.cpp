@@ -99,6 +99,8 @@ class Gateway final : public node::Node {
     if (!is_open() && abs(now - started_) >= warm_up_max) open(now, rate().at_or_after(now));
     serve(now);
     admit(now);
+    if (cells_.at(1).source.learner() == nullptr && abs(now - reviewed_) >= announcement_interval / 2)
+      review_intake(now);
     if (abs(now - announced_) >= announcement_interval) announce_time(now);
     host_.wake_by(announced_ + announcement_interval);
   }
@@ -217,7 +219,12 @@ class Gateway final : public node::Node {
   void on_local_link(const net::LocalLink& link) {
     const node::Peer peer{Role::viewer, first_local_id + local_links_++ % 0x1'0000};
     link.to_server->open(*host_.loop(), [this, peer](const SharedBytes& message) {
-      if (message) return on_message(host_.loop_time(), peer, *message);
+      try {
+        if (message) return on_message(host_.loop_time(), peer, *message);
+      } catch (const Malformed& error) {
+        log::warn("dropped the HTTP port's feed: {}", error.what());
+      }
+      admissions_.remove(peer);
       if (const auto entry = subscribers_.extract(peer)) entry.mapped().outlet().hang_up();
     });
     add_subscriber(host_.loop_time(), peer, Outlet(link));
@@ -292,7 +299,6 @@ class Gateway final : public node::Node {
     announced_ = now;
     ++announcements_;
     subscriber_count_ = running_subscriptions();
-    if (cells_.at(1).source.learner() == nullptr) review_intake(now);
     if (!is_open()) return;
     catalogue_models(now);
     const auto catalogue_at = [&](Instant time) {
@@ -319,8 +325,10 @@ class Gateway final : public node::Node {
     }
   }
 
-  // A relay always takes in the first cell, to know that it works.
+  // A relay always takes in the first cell, to know that it works. Only at a wake: a decision comes from
+  // inside the subscription that this may destroy.
   void review_intake(Instant now) {
+    reviewed_ = now;
     take_in(now, std::array<CellId, 1>{1});
     for (const auto& [user, subscriber] : subscribers_) take_in(now, subscriber.cells());
     for (auto& [id, cell] : cells_) {
@@ -425,7 +433,7 @@ class Gateway final : public node::Node {
   StationUse station_use_{host_};
   std::uint32_t announcements_ = 0;
   bool has_backlog_ = false;
-  Instant started_, announced_;
+  Instant started_, announced_, reviewed_;
   std::array<node::Metric*, 5> bus_counts_{};
   node::Metric &estimates_, &skips_, &corrections_, &age_sum_, &subscriber_count_;
 };

@@ -22,12 +22,17 @@ void Source::take_in(const site::SitePtr& site, Slot from_slot) {
   const auto note_skip = [this](const client::Skipped& skipped) {
     upstream_has_majority_ = skipped.reason != no_majority && skipped.by != "client";
   };
-  upstream_.emplace(
-      *host_.loop(), site,
-      std::make_shared<net::Tls>(site->credential_of(site->find_node(host_.self())->name)),
-      client::Options{
-          .filter = {.corrections = true}, .cells = {cell_}, .for_relay = true, .from_slot = from_slot},
-      client::Handlers{pass_on, note_skip, pass_on});
+  try {
+    upstream_.emplace(
+        *host_.loop(), site,
+        std::make_shared<net::Tls>(site->credential_of(site->find_node(host_.self())->name)),
+        client::Options{
+            .filter = {.corrections = true}, .cells = {cell_}, .for_relay = true, .from_slot = from_slot},
+        client::Handlers{pass_on, note_skip, pass_on});
+  } catch (const Error& error) {  // As while its credential is being replaced.
+    if (std::exchange(trouble_, error.what()) != error.what())
+      log::warn("can't take in cell {}: {}", cell_, trouble_);
+  }
 }
 
 void Source::on_estimate(const client::Estimate& estimate) {

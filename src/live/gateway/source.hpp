@@ -1,7 +1,7 @@
 #pragma once
 
 #include "agreement/learner.hpp"
-#include "client/subscription.hpp"
+#include "gateway/node_subscription.hpp"
 
 namespace meridian::gateway {
 
@@ -17,8 +17,9 @@ class Source {
   [[nodiscard]] bool is_taken_in() const { return learner_ || upstream_; }
 
   // A relay takes in a cell only while somebody wants it. It then begins at `from_slot`, or with 0 at the
-  // next.
+  // next. If it can't, it says why in the log and tries again at the next call.
   void take_in(const site::SitePtr& site, Slot from_slot);
+  // Never from one of its own decisions, which come from inside what this destroys.
   void let_go() { upstream_.reset(); }
 
  private:
@@ -28,8 +29,9 @@ class Source {
   CellId cell_;
   agreement::Learner::OnDecision on_decision_;
   std::optional<agreement::Learner> learner_;
-  std::optional<client::Subscription> upstream_;
+  std::optional<NodeSubscription> upstream_;
   bool upstream_has_majority_ = true;
+  std::string trouble_;  // Why it could not be taken in, as last logged.
 };
 
 }  // namespace meridian::gateway

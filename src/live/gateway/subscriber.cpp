@@ -294,7 +294,9 @@ bool Subscriber::send_joined_records() {
 void Subscriber::send_progress() {
   if (protocol_ == 1 || running_ || !current_) return;
   const Slot every = want_.filter.every;
-  const Slot slot = (released_until(reported_ + every) - 1) / every * every;
+  // The last report may have been under another `every`.
+  const Slot next = (reported_ / every + 1) * every;
+  const Slot slot = (released_until(next) - 1) / every * every;
   if (slot <= reported_ || outlet_.queued_bytes() > 0) return;
   wire::Progress progress{reported_ = slot};
   for (const CellId cell : current_->selection.cells) {

@@ -260,11 +260,23 @@ void Mesh::on_join(Link& link, const Join& join) {
   bring_up(link);
 }
 
+// Whatever a peer's message runs into ends that link, and not the node. A failing disk is not the peer's
+// doing, and neither is any exception that isn't an Error: those are our own bugs.
+void Mesh::pass_on(const Link& link, ByteView message) {
+  try {
+    node_->on_message(now(), link.peer, message);
+  } catch (const DiskError&) {
+    throw;
+  } catch (const Error& error) {
+    throw Malformed("{}", error.what());
+  }
+}
+
 void Mesh::on_message(Link& link, ByteView message) {
   link.last_heard = net::steady_clock();
   const std::uint8_t kind = kind_of(message);
   if (kind > link_kind_max) {
-    node_->on_message(now(), link.peer, message);
+    pass_on(link, message);
     // Votes and deliveries can't wait while the turn's other sockets are read.
     if (link.peer.role == Role::estimator) loop_.flush();
   } else if (kind == Ping::kind) {

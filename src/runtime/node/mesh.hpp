@@ -96,6 +96,7 @@ class Mesh {
   void on_first_message(Link& link, ByteView message);
   void on_join(Link& link, const Join& join);
   void on_message(Link& link, ByteView message);
+  void pass_on(const Link& link, ByteView message);
   void preview(std::span<const ByteView> datagrams);
   void on_datagram(ByteView datagram, const net::Endpoint& from);
   void bring_up(Link& link);

@@ -2,7 +2,7 @@
 
 #include <regex>
 
-#include "client/subscription.hpp"
+#include "gateway/node_subscription.hpp"
 #include "operations/status.hpp"
 #include "site/history.hpp"
 #include "web/incident_file.hpp"
@@ -90,7 +90,7 @@ class Frontend final : public node::Frontend {
     }
 
     LiveStreams streams;
-    client::Subscription subscription;
+    gateway::NodeSubscription subscription;
   };
 
   [[nodiscard]] client::Options options_for(wire::Filter filter, std::vector<CellId> cells) const {
@@ -100,7 +100,7 @@ class Frontend final : public node::Frontend {
 
   // For incidents and timeliness. It takes no buses, so that an idle port decodes none. A relay has to take
   // in every cell for it, so there it begins only when somebody asks.
-  client::Subscription& monitor() {
+  gateway::NodeSubscription& monitor() {
     if (monitor_) return *monitor_;
     return monitor_.emplace(
         loop_, site_, tls_, options_for({.all_buses = false}, {}),
@@ -114,6 +114,8 @@ class Frontend final : public node::Frontend {
   }
 
   void open_stream(const ExchangePtr& exchange, const Request& request) {
+    request.allow_only(
+        {"buses", "areas", "cells", "every", "measurements", "corrections", "flows", "angles", "format"});
     std::size_t count = 0;
     for (const auto& [cells, feed] : feeds_) count += feed.streams.size();
     if (count >= LiveStreams::streams_max) throw HttpError(503, "this gateway has too many live streams");
@@ -214,7 +216,7 @@ class Frontend final : public node::Frontend {
   QueryPool models_, statuses_, queries_, exports_, changes_;
   std::map<std::vector<CellId>, Feed> feeds_;  // That of no particular cells is the whole grid's.
   net::Timer sweep_{loop_, [this] { drop_idle_feeds(); }};
-  std::optional<client::Subscription> monitor_;
+  std::optional<gateway::NodeSubscription> monitor_;
 };
 
 }  // namespace

@@ -29,8 +29,6 @@ std::size_t LiveStreams::size() const {
 }
 
 void LiveStreams::open(const ExchangePtr& exchange, const Request& request) {
-  request.allow_only(
-      {"buses", "areas", "cells", "every", "measurements", "corrections", "flows", "angles", "format"});
   auto found = audiences_.find(request.query);
   if (found == audiences_.end()) {
     const Slot lulls =
