@@ -1,1 +1,2 @@
-meridian_tests(estimation meridian_estimation meridian_simulation)
+find_package(Eigen3 REQUIRED)
+meridian_tests(estimation meridian_estimation meridian_simulation Eigen3::Eigen)

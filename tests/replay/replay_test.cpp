@@ -32,7 +32,7 @@ class Replay : public ::testing::Test {
       readings.stations[id - 1].unusable.reset();
       readings.values_pu[2 * id - 2] = readings.values_pu[2 * id - 1] = value_of(id);
     }
-    estimation::State state = estimation::StateEstimator(model, {}).estimate(readings);
+    estimation::State state = estimation::StateEstimator(model, options).estimate(readings);
     state.buses[0].voltage_pu += error_pu;
     Team alone(1);
     const Bytes record =
@@ -59,6 +59,7 @@ class Replay : public ::testing::Test {
 
   Rig rig;
   std::uint8_t format = wire::compact_format;
+  estimation::EstimatorOptions options;
   Slot first = rig.first_slot;
 };
 
@@ -112,6 +113,21 @@ TEST_F(Replay, HoldsAnOlderReleasesEstimateToItsSigmas) {
   EXPECT_EQ(results[1].outcome, Verdict::within_tolerance);
   EXPECT_EQ(results[1].buses_differing, 1);
   EXPECT_NEAR(results[1].largest_difference_pu, 1e-5, 1e-6);
+  EXPECT_EQ(results[2].outcome, Verdict::differs);
+}
+
+TEST_F(Replay, KnowsTheLastReleasesEstimateByItsBounds) {
+  for (const Slot slot : {first, first + 1, first + 2}) archive_frames(slot);
+  publish(first, 1);
+  options.bounds_of_release_0_2 = true;
+  publish(first + 1, 1);
+  publish(first + 2, 1, {}, 1e-3F);
+  const auto results = confirm();
+  ASSERT_EQ(results.size(), 3U);
+  EXPECT_EQ(results[0].outcome, Verdict::confirmed);
+  EXPECT_FALSE(results[0].older_release);
+  EXPECT_EQ(results[1].outcome, Verdict::confirmed);
+  EXPECT_TRUE(results[1].older_release);
   EXPECT_EQ(results[2].outcome, Verdict::differs);
 }
 

@@ -4,6 +4,7 @@
 
 #include "estimation/injections/injection_model.hpp"
 #include "estimation/signed/signed_part.hpp"
+#include "estimation/topology/fault_feeds.hpp"
 #include "estimation/topology/taps.hpp"
 
 namespace meridian::estimation {
@@ -16,12 +17,14 @@ solver::RowsPtr series_rows_of(grid::Model model);
 struct Analysis {
   Analysis(const grid::ModelPtr& model, double model_error)
       : layout(model),
-        signed_part(layout),
+        feeds(fault_feeds(layout)),
+        signed_part(layout, feeds),
         taps(layout, model_error),
         series_rows(series_rows_of(*model)),
         injections(layout) {}
 
   Layout layout;
+  std::vector<double> feeds;
   SignedPart signed_part;
   Taps taps;
   solver::RowsPtr series_rows;

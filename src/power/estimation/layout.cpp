@@ -41,7 +41,7 @@ double usual_flow_pu(const grid::Branch& branch, std::span<const Complex> usual_
 }
 
 void describe_branches(Layout& layout) {
-  constexpr double voltage_max_pu = 1.15;
+  constexpr double usual_voltage_max_pu = 1.15;
   const grid::Network& network = layout.model->network;
 
   Nested neighbours(network.buses.size());
@@ -58,8 +58,8 @@ void describe_branches(Layout& layout) {
          .transformer = branch.transformer,
          .usual_flow_squared = square(usual_flow_pu(branch, layout.usual_voltages_pu)),
          .series_squared = std::norm(y.ft),
-         .charging_squared =
-             square(voltage_max_pu) * std::max(std::norm(from.when_far_open), std::norm(to.when_far_open))});
+         .charging_squared = square(usual_voltage_max_pu) *
+                             std::max(std::norm(from.when_far_open), std::norm(to.when_far_open))});
     neighbours[branch.from].push_back(branch.to);
     neighbours[branch.to].push_back(branch.from);
   }
@@ -136,6 +136,8 @@ void describe_channels(Layout& layout) {
     for (const ChannelIndex other : currents[meter.branch]) {
       if (layout.meters[other].end != meter.end && meter.opposite < 0) meter.opposite = other;
     }
+    if (meter.opposite > index && !layout.branches[meter.branch].transformer)
+      layout.line_end_pairs.emplace_back(index, meter.opposite);
     for (const ChannelIndex other : viewers[meter.bus]) {
       const Meter& candidate = layout.meters[other];
       if (!candidate.is_current() && candidate.station == meter.station && meter.voltage < 0)

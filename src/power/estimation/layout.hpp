@@ -112,7 +112,8 @@ struct Layout {
   std::vector<Complex> usual_voltages_pu;  // By bus: the case's. Empty unless they solve its power flow.
   Stream<Meter> meters;                    // By channel.
   std::vector<ChannelIndex> signed_channels;
-  Stream<Sight> sights;           // By channel.
+  Stream<std::pair<ChannelIndex, ChannelIndex>> line_end_pairs;  // The currents at the two ends of a line.
+  Stream<Sight> sights;                                          // By channel.
   Stream<float> idle_limits;      // By channel: no |z|² above this is an open line's. Negative for a voltage.
   Stream<IdleModel> idle_models;  // By channel.
   Stream<Complex> usual_powers_pu;   // By channel: V·conj(I) of a current in the case, if that is solved.

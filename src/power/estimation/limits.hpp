@@ -15,6 +15,9 @@ constexpr double alarm_score = square(alarm_sigmas);  // A score is |error|² ov
 constexpr double charging_error = 0.03;  // Of a line's charging current, as a sigma.
 constexpr double tap_move_max = 0.075;   // A larger change of ratio is not put down to a tap.
 
+// From one end, a short circuit through more resistance than this is taken for a load.
+constexpr double fault_resistance_max_pu = 0.3;
+
 // A smaller flow may well come to nothing in an event nearby, or while nobody looks.
 constexpr double small_flow_pu = 0.1;
 

@@ -14,6 +14,7 @@
 #include "estimation/topology/branch_memory.hpp"
 #include "estimation/topology/inferred_flows.hpp"
 #include "estimation/topology/last_words.hpp"
+#include "estimation/topology/line_faults.hpp"
 #include "estimation/topology/lost_flows.hpp"
 #include "estimation/topology/rival_branches.hpp"
 #include "estimation/topology/unmetered_trips.hpp"
@@ -40,7 +41,8 @@ struct StateEstimator::Parts {
         branches(layout),
         lost_flows(layout, team),
         inferred_flows(layout, analysis->injections),
-        signed_solve(layout, analysis->signed_part, options.model_error, team),
+        signed_solve(layout, analysis->signed_part, options.model_error,
+                     options.model_error > 0 && !options.bounds_of_release_0_2, team),
         full_solve(layout, analysis->taps, options.model_error, team),
         injection_test(layout, analysis->injections, options.model_error, team),
         loose_bounds(layout, analysis->injections, team),
@@ -58,6 +60,7 @@ struct StateEstimator::Parts {
     last_verdicts.apply_to(selection);
     branches.read(intake.bits(), silent_breakers, intake.values_pu(), selection);
     branches.doubt_unheard(intake.bits(), remembered, intake.values_pu(), selection);
+    doubt_faulted_lines(layout, analysis->feeds, intake.values_pu(), model_error, selection);
     lost_flows.blame(intake.values_pu(), selection);
     full_solve.begin(
         intake.values_pu(), quarantined, usual_steps,

@@ -14,6 +14,8 @@ namespace meridian::estimation {
 struct EstimatorOptions {
   double model_error = 0.02;  // Share of each branch flow; 0 is textbook WLS.
   int threads = 1;
+  // Only to replay what that release published: its bounds don't hold through every trip or short circuit.
+  bool bounds_of_release_0_2 = false;
 };
 
 using StatePtr = std::shared_ptr<const State>;

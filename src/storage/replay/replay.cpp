@@ -167,19 +167,11 @@ bool same_claim(double published, double again, double rounding_pu, double round
          published <= (again + rounding_pu) * (1 + rounding_share) + tolerance;
 }
 
-Confirmation judge(const Archived& archived, const Job& job, Solver<estimation::StateEstimator>& solver) {
-  const wire::EstimateRecord& head = archived.head;
-  Confirmation result{.slot = head.slot,
-                      .version = head.version,
-                      .outcome = Outcome::model_unknown,
-                      .cell = head.cell,
-                      .older_release = head.format == wire::plain_format};
-  if (!job.model) return result;
-  if (!job.not_saved.empty()) {
-    result.outcome = Outcome::frames_not_saved;
-    result.stations = job.not_saved;
-    return result;
-  }
+// Fills in how the two differ. True if that is within the tolerance for an older release.
+bool compare(const Archived& archived, const Job& job, Solver<estimation::StateEstimator>& solver,
+             Confirmation& result) {
+  result.buses_differing = 0;
+  result.largest_difference_pu = 0;
   const grid::Model& whole = grid::whole_of(*job.model);
   const wire::EstimateRecord record = wire::decode_estimate(archived.bytes, whole);
   const estimation::State state =
@@ -204,8 +196,37 @@ Confirmation judge(const Archived& archived, const Job& job, Solver<estimation::
     valued_in_one += std::isnan(before.sigma_pu) != std::isnan(after.sigma_pu) ? 1 : 0;
     is_near = is_near && !(difference > older_release_sigmas * before.sigma_pu + voltage_tolerance_pu);
   }
-  is_near =
-      is_near && valued_in_one <= std::max(1.0, older_release_share * static_cast<double>(again.size()));
+  return is_near && valued_in_one <= std::max(1.0, older_release_share * static_cast<double>(again.size()));
+}
+
+struct Releases {
+  Solver<estimation::StateEstimator> current, older;
+};
+
+Confirmation judge(const Archived& archived, const Job& job, Releases& solvers) {
+  const wire::EstimateRecord& head = archived.head;
+  Confirmation result{.slot = head.slot,
+                      .version = head.version,
+                      .outcome = Outcome::model_unknown,
+                      .cell = head.cell,
+                      .older_release = head.format == wire::plain_format};
+  if (!job.model) return result;
+  if (!job.not_saved.empty()) {
+    result.outcome = Outcome::frames_not_saved;
+    result.stations = job.not_saved;
+    return result;
+  }
+  bool is_near = compare(archived, job, solvers.current, result);
+  // Release 0.2 wrote the same format, so only its narrower bounds give it away.
+  if (result.buses_differing > 0) {
+    Confirmation as_older = result;
+    as_older.older_release = true;
+    const bool is_near_older = compare(archived, job, solvers.older, as_older);
+    if (as_older.buses_differing == 0 || (result.older_release && is_near_older)) {
+      result = as_older;
+      is_near = is_near_older;
+    }
+  }
   if (result.buses_differing == 0) {
     result.outcome = Outcome::confirmed;
   } else if (result.older_release && is_near) {
@@ -234,7 +255,10 @@ archive::Completeness confirm(archive::ArchiveReader& estimates, archive::Archiv
                               const std::set<CellId>& cells) {
   const site::Site& site = *estimates.site();
   Gatherer gatherer(frames);
-  Solver<estimation::StateEstimator> solver({site.settings.model_error});
+  const double model_error = site.settings.model_error;
+  Releases solvers{
+      Solver<estimation::StateEstimator>({model_error}),
+      Solver<estimation::StateEstimator>({.model_error = model_error, .bounds_of_release_0_2 = true})};
   CellModels models(site);
   std::vector<Archived> records;  // Of one window.
   const auto judge_records = [&](std::span<const Block> blocks) {
@@ -252,7 +276,7 @@ archive::Completeness confirm(archive::ArchiveReader& estimates, archive::Archiv
       }
       gatherer.gather(blocks, jobs);
       for (std::size_t at = 0; at < jobs.size(); ++at)
-        results.push_back(judge(records[first + at], jobs[at], solver));
+        results.push_back(judge(records[first + at], jobs[at], solvers));
     }
     records.clear();
     std::ranges::stable_sort(results, {}, &Confirmation::slot);

@@ -24,7 +24,9 @@ struct Confirmation {
   int buses_differing = 0;
   double largest_difference_pu = 0;
   CellId cell = 1;
-  bool older_release = false;  // Or a site whose upgrade wasn't finished: the record is of format 1.
+  // The record has release 0.2's bounds, or is of format 1, as it also is until a site's upgrade from 0.1
+  // ends.
+  bool older_release = false;
 };
 
 // The tolerance for an older release: every voltage is within this many of its published sigmas,

@@ -8,8 +8,6 @@
 namespace meridian::estimation {
 namespace {
 
-// All that is known of a bus that no signed data and no limit holds.
-constexpr double voltage_max_pu = 1.5;
 // Every round's radii are true, and the next round's start from them. A fourth gains under 1%.
 constexpr int rounds = 3;
 constexpr int shares_max = 6;  // Each takes 100 bytes for every bus of the grid.

@@ -11,11 +11,7 @@ namespace {
 
 constexpr int rounds_max = 4;
 
-// These are multiples of the model error, so that a model declared exact has none. At the default of 2%,
-// five sigmas cover a tap that moved by 2.5%, a shunt that was switched out, and the loss of a branch
-// that nothing shows to be closed.
-constexpr double tap_error = 0.25;
-constexpr double shunt_error = 12.5;
+// A multiple of the model error. At the default, five sigmas are one and a half times a branch's flow.
 constexpr double unproven_branch_error = 15;
 
 // An inferred flow this near to zero may be an open line's.
@@ -31,7 +27,8 @@ SignedState unknown_state(const Layout& whole) {
 
 }  // namespace
 
-SignedSolve::SignedSolve(const Layout& whole, const SignedPart& part, double model_error, Team& team)
+SignedSolve::SignedSolve(const Layout& whole, const SignedPart& part, double model_error, bool proves,
+                         Team& team)
     : model_error_(model_error),
       team_(team),
       part_(part),
@@ -54,6 +51,10 @@ SignedSolve::SignedSolve(const Layout& whole, const SignedPart& part, double mod
       undisputed_problem_(*layout_.rows),
       undisputed_state_(state_),
       observability_(layout_.rows) {
+  if (proves) {
+    proof_.emplace(part, model_error);
+    state_.circles.resize(whole.bus_count);
+  }
   for (BranchIndex branch = 0; branch < std::ssize(layout_.branches); ++branch) {
     const BranchModel& model = layout_.branches[branch];
 
@@ -237,7 +238,18 @@ void SignedSolve::publish(const solver::Solution& solution, SignedState& state) 
   });
 }
 
+void SignedSolve::prove() {
+  if (!proof_) return;
+  proof_->run(selection_, inputs_.values_pu);
+  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus)
+    state_.circles[part_.buses[bus]] = proof_->circle_of(bus);
+}
+
 void SignedSolve::solve(const std::stop_token& stop) {
+  team_.run(2, [&](int task) { task == 0 ? fit(stop) : prove(); });
+}
+
+void SignedSolve::fit(const std::stop_token& stop) {
   weights_.measure_flows(selection_, inputs_.values_pu);
   team_.run_ranges(layout_.rows->branch_count(), 512,
                    [&](BranchIndex begin, BranchIndex end) { cut_measured_branches(begin, end); });

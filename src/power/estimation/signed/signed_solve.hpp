@@ -5,6 +5,7 @@
 #include "estimation/full/residual_test.hpp"
 #include "estimation/full/weights.hpp"
 #include "estimation/screening/neighbour_test.hpp"
+#include "estimation/signed/proof.hpp"
 #include "estimation/signed/signed_part.hpp"
 #include "estimation/signed/signed_state.hpp"
 #include "estimation/topology/branch_states.hpp"
@@ -19,7 +20,8 @@ namespace meridian::estimation {
 // members take and give the whole model's indices.
 class SignedSolve {
  public:
-  SignedSolve(const Layout& whole, const SignedPart& part, double model_error, Team& team);
+  // Unless it `proves`, its state has no circles.
+  SignedSolve(const Layout& whole, const SignedPart& part, double model_error, bool proves, Team& team);
 
   // What the signed data holds against its own rows and branches.
   struct Verdicts {
@@ -73,6 +75,8 @@ class SignedSolve {
   void compare_neighbours(Selection& selection);
   void solve_and_test(const std::stop_token& stop);
   void solve(const std::stop_token& stop = {});
+  void fit(const std::stop_token& stop);
+  void prove();
   void cut_measured_branches(BranchIndex begin, BranchIndex end);
   [[nodiscard]] std::optional<double> infer_flow(BranchIndex branch, const solver::Solution& first);
   [[nodiscard]] double leverage_at(BusIndex bus, BranchIndex branch) const;
@@ -107,6 +111,7 @@ class SignedSolve {
   const solver::Solution* solution_ = nullptr;
   NeighbourTest neighbour_test_;
   ResidualTest residual_test_;
+  std::optional<Proof> proof_;
   SignedState state_;
 
   solver::Problem undisputed_problem_;

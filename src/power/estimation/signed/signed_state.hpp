@@ -5,6 +5,14 @@
 
 namespace meridian::estimation {
 
+constexpr double voltage_max_pu = 1.5;  // All that is known of a bus that nothing confines.
+
+// It holds a bus's voltage.
+struct Circle {
+  Complex centre_pu;
+  double radius_pu = voltage_max_pu;
+};
+
 // What signed readings and zero injections alone say, by bus.
 struct SignedState {
   solver::Stream<Complex> voltages_pu;
@@ -12,6 +20,8 @@ struct SignedState {
   // The signed solve determines it only through a zero injection that the record has as excluded. Empty if
   // there is none such.
   std::vector<std::uint8_t> lapsed;
+  // These hold through trips and short circuits too: see Proof. Empty where the network is taken as modelled.
+  solver::Stream<Circle> circles;
 };
 
 }  // namespace meridian::estimation

@@ -28,10 +28,18 @@ bool anchors(const SignedState& solution, BusIndex bus) {
   return solution.variances[bus] <= square(anchored_sigma_max_pu);
 }
 
+// No trip or short circuit could put it further off than an anchored bus may be.
+bool is_proven(const SignedState& solution, BusIndex bus) {
+  return solution.circles.empty() || solution.circles[bus].radius_pu <= alarm_sigmas * anchored_sigma_max_pu;
+}
+
 // By the triangle inequality this holds for any value at all, however it was arrived at.
 double bound_from(const SignedState& signed_solution, BusIndex bus, Complex value_pu) {
-  return std::sqrt(std::norm(value_pu - signed_solution.voltages_pu[bus])) +
-         alarm_sigmas * std::sqrt(signed_solution.variances[bus]);
+  const double bound_pu = std::sqrt(std::norm(value_pu - signed_solution.voltages_pu[bus])) +
+                          alarm_sigmas * std::sqrt(signed_solution.variances[bus]);
+  if (signed_solution.circles.empty()) return bound_pu;
+  const Circle& circle = signed_solution.circles[bus];
+  return std::max(bound_pu, std::sqrt(std::norm(value_pu - circle.centre_pu)) + circle.radius_pu);
 }
 
 }  // namespace
@@ -276,7 +284,7 @@ void BusStates::widen_contested(const Evidence& evidence, const Selection& selec
 
 // For a bus that the signed solve anchors, or determines only with the help of something disputed.
 BusState BusStates::bounded_state(const Evidence& evidence, BusIndex bus) const {
-  const bool anchored = anchors(evidence.undisputed, bus);
+  const bool anchored = anchors(evidence.undisputed, bus) && is_proven(evidence.signed_only, bus);
   const bool use_signed =
       !determines(evidence.full, bus) || withheld_[bus] != 0 || (!anchored && keeps_signed_value_[bus] != 0);
   BusState state{
@@ -334,8 +342,8 @@ std::vector<BusState> BusStates::assess(const Evidence& evidence, bool test, Sel
     if (task == 1) {
       if (!std::exchange(examined_ahead_, false))
         witnesses_.summon(evidence.problem, selection, evidence.sole_paths, team);
-      std::ranges::transform(evidence.signed_only.variances, unanchored_.begin(),
-                             [](double variance) { return variance > square(anchored_sigma_max_pu); });
+      for (BusIndex bus = 0; bus < layout_.bus_count; ++bus)
+        unanchored_[bus] = anchors(evidence.signed_only, bus) && is_proven(evidence.signed_only, bus) ? 0 : 1;
       examine_unanchored(evidence.problem, evidence.full, selection, team);
     }
     if (task == 0) mark_adrift(evidence, selection, team);
@@ -364,8 +372,9 @@ BusState BusStates::state_of(const Evidence& evidence, BusIndex bus) const {
   if (evidence.full.observable[bus] == 0 && !evidence.undisputed.lapsed.empty() &&
       evidence.undisputed.lapsed[bus] != 0)
     return {};
-  if (anchors(evidence.signed_only, bus) || (has_signed_value && !has_value))
-    return bounded_state(evidence, bus);
+  const bool is_bounded = anchors(evidence.signed_only, bus) &&
+                          (is_proven(evidence.signed_only, bus) || keeps_signed_value_[bus] != 0);
+  if (is_bounded || (has_signed_value && !has_value)) return bounded_state(evidence, bus);
   if (!has_value) return {};
   // A voltage that no grid could have comes from a wrong reading or a wrong model, unless a sensor sees it.
   const bool is_absurd = std::norm(evidence.full.voltages_pu[bus]) > square(credible_voltage_max_pu);

@@ -4,7 +4,7 @@
 
 #include "estimation/full/weights.hpp"
 #include "estimation/limits.hpp"
-#include "estimation/topology/branch_states.hpp"
+#include "estimation/status/ties.hpp"
 #include "solver/memory.hpp"
 
 namespace meridian::estimation {
@@ -300,8 +300,7 @@ void Witnesses::examine(const solver::Problem& problem, const solver::Solution& 
         if (sharp == Outcome::contradicted || grade_ == Fleet::Grade::good) outcome = sharp;
       }
       const bool guessed =
-          outcome == Outcome::checked && (may_be_cut_off(layout_, selection, problem.values_pu, bus) ||
-                                          is_idle_spur(layout_, problem, solution.voltages_pu, bus));
+          outcome == Outcome::checked && !is_tied_to_readings(layout_, selection, problem, solution, bus);
       outcomes_[bus] = guessed ? Outcome::unchecked : outcome;
     }
   });

@@ -59,34 +59,6 @@ bool is_witnessed(const Layout& layout, const Selection& selection, std::span<co
   });
 }
 
-bool may_be_cut_off(const Layout& layout, const Selection& selection, std::span<const Complex> values_pu,
-                    BusIndex bus) {
-  for (const ChannelIndex viewer : layout.viewers_of[bus]) {
-    if (selection.in_use(viewer) && std::norm(values_pu[viewer]) > layout.idle_limits[viewer]) return false;
-  }
-  return std::ranges::all_of(layout.topology.ends_at(bus), [&](const grid::BranchEnd& end) {
-    return !selection.closed(end.branch) || may_be_open(flow_on(layout, selection, values_pu, end.branch));
-  });
-}
-
-bool is_idle_spur(const Layout& layout, const solver::Problem& problem, std::span<const Complex> voltages_pu,
-                  BusIndex bus) {
-  const auto is_present = [&](RowIndex row) { return problem.variances[row] != solver::absent; };
-  if (std::ranges::any_of(layout.channels_touching[bus], is_present)) return false;
-  BusIndex neighbour = -1;
-  Complex current;
-  for (const grid::BranchEnd& end : layout.topology.ends_at(bus)) {
-    if (problem.branch_open[end.branch] != 0) continue;
-    if (neighbour >= 0 && neighbour != end.far_bus) return false;
-    neighbour = end.far_bus;
-    const EndModel& model = layout.end_model(end.branch, end.end);
-    current += model.own * voltages_pu[bus] + model.mutual * voltages_pu[neighbour];
-  }
-  const RowIndex balance = neighbour < 0 ? -1 : layout.rows->zero_injection_row(neighbour);
-  if (balance < 0) return false;
-  return std::norm(current) < alarm_score * problem.variances[balance];
-}
-
 Flags empty_stubs(const Layout& layout) {
   Flags stubs(layout.bus_count);
   const auto is_other = [&](BusIndex bus) { return stubs[bus] == 0; };

@@ -62,15 +62,6 @@ inline bool clearly_flows(const Layout& layout, ChannelIndex channel, Complex cu
 bool lacks_charging(const Layout& layout, const Selection& selection, std::span<const Complex> values_pu,
                     BranchIndex branch);
 
-// Nothing measures the bus's voltage, and each of its branches is open or reads as if it were.
-bool may_be_cut_off(const Layout& layout, const Selection& selection, std::span<const Complex> values_pu,
-                    BusIndex bus);
-
-// The bus has no reading of its own, and hangs on one neighbour's zero injection, by which nothing flows to
-// it.
-bool is_idle_spur(const Layout& layout, const solver::Problem& problem, std::span<const Complex> voltages_pu,
-                  BusIndex bus);
-
 // By bus: it leads to no load or generator, and has no voltage channel. No reading would change if it were
 // cut off.
 Flags empty_stubs(const Layout& layout);

@@ -1,0 +1,305 @@
+#include "estimation/signed/proof.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "estimation/injections/injection_model.hpp"
+#include "estimation/limits.hpp"
+
+namespace meridian::estimation {
+namespace {
+
+constexpr int rounds_max = 8;
+constexpr std::size_t parallel_max = 4;
+
+// Just before a short circuit, a flow was no further from the case's than the case's own size and this.
+constexpr double flow_margin_pu = 0.5;
+// The sources on one side may be so much stronger, against the other side's, than fault_feeds() has them.
+constexpr double feed_margin = 2;
+
+double size_of(Complex value) { return std::sqrt(std::norm(value)); }
+
+double with_odds_times(double share, double factor) {
+  share = std::min(share, 1.0);
+  return factor * share / (1 + (factor - 1) * share);
+}
+
+// Branches in parallel. The near end's current is own·V + mutual·V_far, and the far end's likewise.
+struct TwoPort {
+  Complex own, mutual, far_own, far_mutual;
+
+  void add(const Layout& layout, const grid::BranchEnd& end) {
+    const EndModel& near = layout.end_model(end.branch, end.end);
+    const EndModel& far = layout.end_model(end.branch, grid::opposite(end.end));
+    own += near.own;
+    mutual += near.mutual;
+    far_own += far.own;
+    far_mutual += far.mutual;
+  }
+};
+
+// The far end's voltage and current, from the near end's.
+struct Transfer {
+  explicit Transfer(const TwoPort& y)
+      : voltage_per_current(std::conj(y.mutual) / std::norm(y.mutual)),
+        voltage_per_voltage(-y.own * voltage_per_current),
+        current_per_current(y.far_own * voltage_per_current),
+        current_per_voltage(y.far_own * voltage_per_voltage + y.far_mutual) {}
+
+  Complex voltage_per_current, voltage_per_voltage, current_per_current, current_per_voltage;
+};
+
+}  // namespace
+
+double Proof::Known::radius_pu() const {
+  return alarm_sigmas * std::sqrt(square(sensor_sigma_pu) + square(model_sigma_pu)) + event_pu;
+}
+
+Proof::Known Proof::Known::times(Complex factor) const {
+  const double gain = size_of(factor);
+  return {factor * value_pu, gain * sensor_sigma_pu, gain * model_sigma_pu, gain * event_pu};
+}
+
+Proof::Known Proof::Known::plus(const Known& other) const {
+  return {value_pu + other.value_pu, sensor_sigma_pu + other.sensor_sigma_pu,
+          model_sigma_pu + other.model_sigma_pu, event_pu + other.event_pu};
+}
+
+Proof::Proof(const SignedPart& part, double model_error)
+    : part_(part), layout_(part.layout), model_error_(model_error) {}
+
+Circle Proof::circle_of(BusIndex bus) const {
+  return voltages_[bus] ? Circle{voltages_[bus]->value_pu, voltages_[bus]->radius_pu()} : Circle{};
+}
+
+void Proof::wake(BusIndex bus) {
+  if (std::exchange(is_due_[bus], 1) == 0) due_.push_back(bus);
+}
+
+// Each circle holds by itself, so the smallest serves.
+void Proof::offer(BusIndex bus, const Known& voltage) {
+  if (!(voltage.radius_pu() < circle_of(bus).radius_pu)) return;
+  voltages_[bus] = voltage;
+  wake(bus);
+}
+
+void Proof::take_readings(std::span<const Complex> values_pu) {
+  for (ChannelIndex channel = 0; channel < layout_.channel_count; ++channel) {
+    if (!selection_->in_use(channel)) continue;
+    const Meter& meter = layout_.meters[channel];
+    const Known reading{values_pu[channel], std::sqrt(meter.variance_of(values_pu[channel]))};
+    if (!meter.is_current()) {
+      is_read_[meter.bus] = 1;
+      offer(meter.bus, reading);
+    } else if (auto& best = readings_[index_of({meter.branch, meter.end})];
+               !best || reading.sensor_sigma_pu < best->sensor_sigma_pu) {
+      best = reading;
+    }
+  }
+}
+
+// A short circuit of current F, at a share m of a line's length, leaves the far voltage off by the drop that
+// (1 - m)·F makes along the whole line. One before the line, on the current's way here, counts as m = 0.
+// This is the largest such current that the readings leave room for.
+//
+// This end feeds a share of F, which falls evenly with m, and that has moved the current from what it was
+// before. So F is at most the greatest possible move, over that share. It is also at least the voltage over
+// the greatest resistance, which rules out all the places where this end would feed too much of it.
+double Proof::stray_current_pu(BusIndex bus, Way way, const Current& current, double lowest_pu) const {
+  double fed_from_far = 0;
+  double fed_to_far = 0;
+  double rating_pu = 0;
+  bool has_line = false;
+  Complex usual_pu;
+  for (const grid::BranchEnd& end : way) {
+    const grid::Branch& branch = layout_.model->network.branches[end.branch];
+    has_line = has_line || !branch.transformer;
+    if (!branch.in_service) continue;
+    fed_from_far += part_.fault_feeds[index_of(end)];
+    fed_to_far += part_.fault_feeds[index_of(end) ^ 1];
+    rating_pu += branch.rating_mva / layout_.model->network.base_mva;
+    if (layout_.usual_voltages_pu.empty()) continue;
+    const EndModel& model = layout_.end_model(end.branch, end.end);
+    usual_pu +=
+        model.own * layout_.usual_voltages_pu[bus] + model.mutual * layout_.usual_voltages_pu[end.far_bus];
+  }
+  if (!has_line && current.lowest_voltage_pu == solver::absent) return 0;
+
+  const Complex now_pu = current.into.value_pu;
+  double move_pu = current.into.radius_pu() + flow_margin_pu;
+  if (layout_.usual_voltages_pu.empty()) {
+    move_pu += size_of(now_pu) + (rating_pu > 0 ? rating_pu : size_of(now_pu));
+  } else {
+    const Complex turn = direction_of(voltages_[bus]->value_pu * std::conj(layout_.usual_voltages_pu[bus]));
+    move_pu += size_of(now_pu - turn * usual_pu) + size_of(usual_pu);
+  }
+  const double near_share = 1 - with_odds_times(fed_from_far, feed_margin);
+  const double far_share = with_odds_times(fed_to_far, 1 / feed_margin);
+  const double fault_min_pu = lowest_pu / fault_resistance_max_pu;
+  if (near_share * fault_min_pu <= move_pu) return move_pu / near_share;
+  if (!has_line || far_share * fault_min_pu >= move_pu) return 0;
+  return (move_pu - far_share * fault_min_pu) / (near_share - far_share);
+}
+
+// It also notes what arrives at the far end, whether or not the way is shown to be closed.
+std::optional<Proof::Crossing> Proof::cross(BusIndex bus, Way way, const Current& current) {
+  const Known& near = *voltages_[bus];
+  const Known& into = current.into;
+  TwoPort closed;
+  double charging_pu = 0;
+  double tap_sigma = 0;
+  for (const grid::BranchEnd& end : way) {
+    const BranchModel& model = layout_.branches[end.branch];
+    if (selection_->closed(end.branch)) closed.add(layout_, end);
+    charging_pu += std::sqrt(model.charging_squared);
+    if (model.transformer) tap_sigma = tap_error * model_error_;
+  }
+  const auto arrive = [&](const Current& arrival) {
+    auto& known = arrivals_[index_of(way.front()) ^ 1];
+    if (known && known->into.radius_pu() <= arrival.into.radius_pu()) return;
+    known = arrival;
+    wake(way.front().far_bus);
+  };
+
+  // With its far end open a way draws its charging, or that of some of its branches.
+  const Complex idle_pu =
+      layout_.end_model(way.front().branch, way.front().end).when_far_open * near.value_pu;
+  const double flow_pu = way.size() == 1 ? std::min(size_of(into.value_pu), size_of(into.value_pu - idle_pu))
+                                         : size_of(into.value_pu) - charging_pu;
+  const double doubt_pu = into.radius_pu() + (alarm_sigmas * charging_error + near.radius_pu()) * charging_pu;
+  if (closed.mutual == 0.0 || flow_pu <= doubt_pu) {
+    const double idle_drop_pu =
+        size_of(layout_.end_model(way.front().branch, way.front().end).per_current * into.value_pu);
+    Known passing = into.times(-1);
+    passing.event_pu += charging_pu;
+    arrive({passing, std::clamp(size_of(near.value_pu) - near.radius_pu() - idle_drop_pu, 0.0,
+                                current.lowest_voltage_pu)});
+    return std::nullopt;
+  }
+
+  const auto carry = [&](const Transfer& by) {
+    return std::pair{near.times(by.voltage_per_voltage).plus(into.times(by.voltage_per_current)),
+                     near.times(by.current_per_voltage).plus(into.times(by.current_per_current))};
+  };
+  const Transfer transfer(closed);
+  auto [voltage, arrival] = carry(transfer);
+  const double impedance_pu = size_of(transfer.voltage_per_current);
+  const double drop_pu = impedance_pu * (size_of(into.value_pu) + charging_pu / 2);
+  voltage.model_sigma_pu +=
+      std::sqrt(square(model_error_ * drop_pu) + square(tap_sigma) * std::norm(voltage.value_pu));
+  arrival.model_sigma_pu += tap_sigma * size_of(arrival.value_pu) + charging_error * charging_pu;
+
+  // The sum shows that some of them are closed, but not which.
+  double switched_pu = 0;
+  double switched_arrival_pu = 0;
+  for (unsigned some = 1; way.size() > 1 && some < 1U << way.size(); ++some) {
+    TwoPort these;
+    for (std::size_t at = 0; at < way.size(); ++at) {
+      if ((some >> at & 1U) != 0) these.add(layout_, way[at]);
+    }
+    const auto [other_voltage, other_arrival] = carry(Transfer(these));
+    const double other_drop_pu = size_of(into.value_pu) / size_of(these.mutual);
+    switched_pu = std::max(switched_pu,
+                           size_of(other_voltage.value_pu - voltage.value_pu) +
+                               std::max(0.0, other_drop_pu / drop_pu - 1) * impedance_pu *
+                                   (into.radius_pu() + alarm_sigmas * model_error_ * size_of(into.value_pu)));
+    switched_arrival_pu = std::max(switched_arrival_pu, size_of(other_arrival.value_pu - arrival.value_pu));
+  }
+
+  const double lowest_pu = std::clamp(
+      std::min(size_of(near.value_pu), size_of(voltage.value_pu)) - square(drop_pu) / 2 - near.radius_pu(),
+      0.0, current.lowest_voltage_pu);
+  const double stray_pu = impedance_pu * stray_current_pu(bus, way, current, lowest_pu);
+  arrival.event_pu += switched_arrival_pu;
+  arrive({arrival, lowest_pu});
+  return Crossing{voltage, std::max(stray_pu, switched_pu)};
+}
+
+void Proof::cross_metered_branches(BusIndex bus) {
+  for (const grid::BranchEnd& end : layout_.topology.ends_at(bus)) {
+    const auto& reading = readings_[index_of(end)];
+    if (!reading || (is_read_[end.far_bus] != 0 && readings_[index_of(end) ^ 1])) continue;
+    const auto crossing = cross(bus, {&end, 1}, {*reading});
+    if (!crossing || is_read_[end.far_bus] != 0) continue;
+    offer(end.far_bus, crossing->with_event());
+
+    // One short circuit lies on only one of two branches, so one of their views is sound.
+    const Known& view = crossing->if_sound;
+    auto& best = views_[end.far_bus];
+    if (best && best->first != end.branch) {
+      const Known& other = best->second;
+      offer(end.far_bus,
+            {(view.value_pu + other.value_pu) / 2.0, std::max(view.sensor_sigma_pu, other.sensor_sigma_pu),
+             std::max(view.model_sigma_pu, other.model_sigma_pu),
+             std::max(view.event_pu, other.event_pu) + size_of(view.value_pu - other.value_pu) / 2});
+    }
+    if (!best || view.radius_pu() < best->second.radius_pu()) best = {end.branch, view};
+  }
+}
+
+void Proof::cross_by_balance(BusIndex bus) {
+  const RowIndex row = layout_.rows->zero_injection_row(bus);
+  if (row < 0 || !selection_->in_use(row)) return;
+  const auto ends = layout_.topology.ends_at(bus);
+  const Known& voltage = *voltages_[bus];
+  Known shunt = voltage.times(layout_.rows->terms(row).front().coefficient);
+  shunt.model_sigma_pu += shunt_error * model_error_ * size_of(shunt.value_pu);
+
+  // All the unmetered branches to one neighbour make one way.
+  const auto leads = [&](const grid::BranchEnd& end) {
+    return std::ranges::none_of(ends, [&](const grid::BranchEnd& other) {
+      return other.far_bus == end.far_bus && other.branch < end.branch && !is_metered(other.branch);
+    });
+  };
+  const auto left_for = [&](BusIndex far_bus) -> std::optional<Current> {
+    Current left{shunt, std::max(0.0, size_of(voltage.value_pu) - voltage.radius_pu())};
+    for (const grid::BranchEnd& end : ends) {
+      if (!is_metered(end.branch) && (end.far_bus == far_bus || !leads(end))) continue;
+      if (const auto& reading = readings_[index_of(end)]) {
+        left.into = left.into.plus(*reading);
+      } else if (const auto& arrival = arrivals_[index_of(end)]) {
+        left.into = left.into.plus(arrival->into);
+        left.lowest_voltage_pu = std::min(left.lowest_voltage_pu, arrival->lowest_voltage_pu);
+      } else {
+        return std::nullopt;
+      }
+    }
+    left.into.value_pu = -left.into.value_pu;
+    return left;
+  };
+  for (const grid::BranchEnd& first : ends) {
+    if (is_metered(first.branch) || !leads(first)) continue;
+    const auto left = left_for(first.far_bus);
+    if (!left) continue;
+    way_.assign(1, first);
+    std::ranges::copy_if(ends, std::back_inserter(way_), [&](const grid::BranchEnd& end) {
+      return end.far_bus == first.far_bus && end.branch != first.branch && !is_metered(end.branch);
+    });
+    if (way_.size() > parallel_max) continue;
+    if (const auto crossing = cross(bus, way_, *left)) offer(first.far_bus, crossing->with_event());
+  }
+}
+
+void Proof::run(const Selection& selection, std::span<const Complex> values_pu) {
+  selection_ = &selection;
+  voltages_.assign(layout_.bus_count, std::nullopt);
+  views_.assign(layout_.bus_count, std::nullopt);
+  is_read_.assign(layout_.bus_count, 0);
+  is_due_.assign(layout_.bus_count, 0);
+  due_.clear();
+  readings_.assign(2 * layout_.branches.size(), std::nullopt);
+  arrivals_.assign(readings_.size(), std::nullopt);
+  take_readings(values_pu);
+  std::size_t next = 0;
+  for (int round = 0; round < rounds_max; ++round) {
+    for (const std::size_t round_end = due_.size(); next < round_end; ++next) {
+      const BusIndex bus = due_[next];
+      is_due_[bus] = 0;
+      if (!voltages_[bus]) continue;
+      cross_metered_branches(bus);
+      cross_by_balance(bus);
+    }
+  }
+}
+
+}  // namespace meridian::estimation

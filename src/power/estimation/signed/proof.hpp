@@ -1,0 +1,92 @@
+#pragma once
+
+#include <optional>
+
+#include "estimation/selection.hpp"
+#include "estimation/signed/signed_part.hpp"
+#include "estimation/signed/signed_state.hpp"
+#include "solver/solver.hpp"
+
+namespace meridian::estimation {
+
+// Sigmas, as multiples of the model error, so that a model declared exact has none. At the default of 2%,
+// five of them cover a tap that moved by 2.5%, and a shunt that was switched out.
+constexpr double tap_error = 0.25;
+constexpr double shunt_error = 12.5;
+
+// Confines each bus's voltage to a circle that holds whatever branches have opened or closed, or else
+// wherever one short circuit lies. A least-squares solve can't, as it takes the network to be the model's.
+//
+// The invariant: a circle starts at a signed voltage reading, and crosses a branch only with a current that
+// signed readings show to enter it, and that no open branch could draw. That current is read there, or it is
+// what a zero injection has left over once the currents of all its other branches, in service or not, are
+// known in the same way. No current is ever worked out from two voltages, since that takes its branch to be
+// sound. What may have gone into a short circuit on the way, and not to the far end, widens the circle.
+//
+// Nothing is averaged and sigmas add up, so errors that a station's channels share do no harm.
+class Proof {
+ public:
+  Proof(const SignedPart& part, double model_error);
+
+  // All by the part's indices.
+  void run(const Selection& selection, std::span<const Complex> values_pu);
+  [[nodiscard]] Circle circle_of(BusIndex bus) const;
+
+ private:
+  // A voltage or a current.
+  struct Known {
+    Complex value_pu;
+    double sensor_sigma_pu = 0;
+    double model_sigma_pu = 0;
+    double event_pu = 0;  // The most that an event can add to its error.
+
+    [[nodiscard]] double radius_pu() const;
+    [[nodiscard]] Known times(Complex factor) const;
+    [[nodiscard]] Known plus(const Known& other) const;
+  };
+  // Into one end of a branch. Its errors leave out what a short circuit has taken on its way.
+  struct Current {
+    Known into;
+    double lowest_voltage_pu = solver::absent;  // On that way. Infinite if it was read at this very end.
+  };
+  // One branch, or those in parallel whose currents are known only as a sum, as seen from one end.
+  using Way = std::span<const grid::BranchEnd>;
+  struct Crossing {
+    Known if_sound;       // The far bus's voltage.
+    double event_pu = 0;  // The most that an event on this way can add to its error.
+
+    [[nodiscard]] Known with_event() const { return if_sound.plus({.event_pu = event_pu}); }
+  };
+
+  [[nodiscard]] static int index_of(const grid::BranchEnd& end) {
+    return 2 * end.branch + static_cast<int>(end.end);
+  }
+  [[nodiscard]] bool is_metered(BranchIndex branch) const {
+    return readings_[2 * branch] || readings_[2 * branch + 1];
+  }
+  void take_readings(std::span<const Complex> values_pu);
+  void offer(BusIndex bus, const Known& voltage);
+  void wake(BusIndex bus);
+  void cross_metered_branches(BusIndex bus);
+  void cross_by_balance(BusIndex bus);
+  std::optional<Crossing> cross(BusIndex bus, Way way, const Current& current);
+  [[nodiscard]] double stray_current_pu(BusIndex bus, Way way, const Current& current,
+                                        double lowest_pu) const;
+
+  const SignedPart& part_;
+  const Layout& layout_;
+  double model_error_;
+  const Selection* selection_ = nullptr;
+
+  std::vector<std::optional<Known>> voltages_;  // By bus.
+  // By bus: the best crossing to it with a current that was read, and that branch.
+  std::vector<std::optional<std::pair<BranchIndex, Known>>> views_;
+  Flags is_read_, is_due_;  // By bus.
+  std::vector<BusIndex> due_;
+  std::vector<grid::BranchEnd> way_;
+  // By end. What arrives by a way of several branches is at the first.
+  std::vector<std::optional<Known>> readings_;
+  std::vector<std::optional<Current>> arrivals_;
+};
+
+}  // namespace meridian::estimation

@@ -1,0 +1,55 @@
+#include "estimation/status/ties.hpp"
+
+#include <algorithm>
+
+#include "estimation/limits.hpp"
+#include "estimation/topology/branch_states.hpp"
+
+namespace meridian::estimation {
+namespace {
+
+// Beyond twice the case's flow.
+constexpr double surge_margin_pu = 1;
+
+// The zero injection at a neighbour would fail without this flow, or meters leave it no other way to go.
+bool balance_shows(const Layout& layout, const Selection& selection, const solver::Problem& problem,
+                   const solver::Solution& solution, BusIndex bus, BusIndex neighbour, double flow_squared) {
+  const RowIndex row = layout.rows->zero_injection_row(neighbour);
+  if (row < 0 || solution.used[row] == 0) return false;
+  const double score = flow_squared / std::max(problem.variances[row], solver::zero_injection_variance_min);
+  if (score * solution.redundancies[row] > alarm_score) return true;
+  return score > alarm_score &&
+         std::ranges::all_of(layout.topology.ends_at(neighbour), [&](const grid::BranchEnd& end) {
+           return end.far_bus == bus ||
+                  flow_on(layout, selection, problem.values_pu, end.branch) != Flow::unmeasured;
+         });
+}
+
+}  // namespace
+
+bool is_tied_to_readings(const Layout& layout, const Selection& selection, const solver::Problem& problem,
+                         const solver::Solution& solution, BusIndex bus) {
+  for (const ChannelIndex viewer : layout.viewers_of[bus]) {
+    if (layout.meters[viewer].is_current()) break;
+    if (selection.in_use(viewer)) return true;
+  }
+  int surges = 0;
+  for (const grid::BranchEnd& end : layout.topology.ends_at(bus)) {
+    if (problem.branch_open[end.branch] != 0) continue;
+    const EndModel& far = layout.end_model(end.branch, grid::opposite(end.end));
+    const Complex far_pu = solution.voltages_pu[end.far_bus];
+    const Complex current = far.own * far_pu + far.mutual * solution.voltages_pu[bus];
+    const double flow_squared = std::min(std::norm(current), std::norm(current - far.when_far_open * far_pu));
+    const Flow flow = flow_on(layout, selection, problem.values_pu, end.branch);
+    if (flow == Flow::unmeasured
+            ? !balance_shows(layout, selection, problem, solution, bus, end.far_bus, flow_squared)
+            : flow != Flow::flowing)
+      continue;
+    const BranchModel& model = layout.branches[end.branch];
+    const bool is_surge = flow_squared > square(2 * std::sqrt(model.usual_flow_squared) + surge_margin_pu);
+    if (!is_surge || ++surges > 1) return true;
+  }
+  return false;
+}
+
+}  // namespace meridian::estimation

@@ -1,0 +1,214 @@
+#include "estimation/fixtures.hpp"
+#include "estimation/grid_events.hpp"
+#include "grid/topology.hpp"
+
+namespace meridian::estimation {
+namespace {
+
+using testing::EventGrid;
+using testing::GridEvent;
+
+using Events = std::vector<GridEvent>;
+
+Events every_switching(const grid::Network& network) {
+  Events events;
+  for (grid::BranchIndex branch = 0; branch < std::ssize(network.branches); ++branch)
+    events.push_back({fmt::format("branch {} switched", branch), {branch}});
+  return events;
+}
+
+Events every_cleared_bus(const grid::Network& network) {
+  const grid::Topology topology(network);
+  Events events;
+  for (grid::BusIndex bus = 0; bus < std::ssize(network.buses); ++bus) {
+    GridEvent& event = events.emplace_back(fmt::format("bus {} cleared", bus));
+    for (const grid::BranchEnd& end : topology.ends_at(bus)) {
+      if (network.branches[end.branch].in_service) event.switched.push_back(end.branch);
+    }
+  }
+  return events;
+}
+
+Events every_short_circuit(const grid::Network& network) {
+  Events events;
+  for (const double resistance_pu : {0.002, 0.05, 0.3}) {
+    for (grid::BranchIndex line = 0; line < std::ssize(network.branches); ++line) {
+      if (network.branches[line].transformer || !network.branches[line].in_service) continue;
+      for (const double along : {0.1, 0.5, 0.9}) {
+        events.push_back({.name = fmt::format("line {} at {} through {} pu", line, along, resistance_pu),
+                          .faulted_line = line,
+                          .along = along,
+                          .resistance_pu = resistance_pu});
+      }
+    }
+    for (grid::BusIndex bus = 0; bus < std::ssize(network.buses); ++bus) {
+      events.push_back({.name = fmt::format("bus {} through {} pu", bus, resistance_pu),
+                        .faulted_bus = bus,
+                        .resistance_pu = resistance_pu});
+    }
+  }
+  return events;
+}
+
+void solve_case(grid::Network& network) {
+  const grid::PowerFlowResult flow = grid::PowerFlow().solve(network);
+  ASSERT_TRUE(flow.converged);
+  for (std::size_t bus = 0; bus < network.buses.size(); ++bus)
+    network.buses[bus].voltage_pu = flow.voltages_pu[bus];
+}
+
+// Takes every so-manieth branch out of service, where the grid stays whole and has a power flow without it.
+void open_some(grid::Network& network, int every) {
+  for (grid::BranchIndex branch = 0; branch < std::ssize(network.branches); branch += every) {
+    network.branches[branch].in_service = false;
+    if (std::ranges::max(grid::find_islands(network)) > 0 || !grid::PowerFlow().solve(network).converged)
+      network.branches[branch].in_service = true;
+  }
+  solve_case(network);
+}
+
+struct Layouts {
+  std::uint64_t seed;
+  bool whole_substations;
+
+  friend void PrintTo(const Layouts& layout, std::ostream* out) { *out << layout.seed; }
+};
+
+// Today's loads and machines are not the case's, and no breaker reports anything.
+class Bounds : public ::testing::TestWithParam<Layouts> {
+ protected:
+  static constexpr int buses = 100;
+
+  void hold_through(grid::Network network, Events (*events_of)(const grid::Network&)) {
+    const grid::ModelPtr model = testing::trial_model(
+        network, GetParam().seed,
+        {.signed_share = 0.2, .breaker_share = 0, .whole_substations = GetParam().whole_substations});
+    for (grid::Bus& bus : network.buses) bus.load_pu *= between(0.6, 1.2);
+    const EventGrid today(network, [&] { return between(0.18, 0.35); });
+    StateEstimator estimator(model, {});
+    const State calm = estimator.estimate(read_truth(*model, today.after({}), random_));
+    EXPECT_GE(std::ranges::count(calm.buses, BusStatus::anchored, &BusState::status), buses / 5);
+
+    for (const GridEvent& event : events_of(network)) {
+      const EventGrid::Truth truth = today.after(event);
+      for (const double absent_share : {0.0, 0.4, 1.0}) {
+        Readings readings = read_truth(*model, truth, random_);
+        for (std::size_t station = 0; station < model->stations.size(); ++station) {
+          if (!model->stations[station].is_signed() && between(0, 1) < absent_share)
+            readings.stations[station].unusable = Reason::no_frame;
+        }
+        SCOPED_TRACE(fmt::format("{}, with {} of the unsigned stations absent", event.name, absent_share));
+        expect_true_claims(estimator.estimate(readings), truth);
+      }
+    }
+  }
+
+  static void expect_true_claims(const State& state, const EventGrid::Truth& truth) {
+    for (std::size_t bus = 0; bus < state.buses.size(); ++bus) {
+      const BusState& claim = state.buses[bus];
+      const double error_pu = std::abs(claim.voltage_pu - truth.voltages_pu[bus]);
+      EXPECT_FALSE(error_pu > claim.bound_pu ||
+                   (claim.status == BusStatus::anchored && std::isnan(claim.bound_pu)))
+          << "bus " << bus << " is " << error_pu << " pu off, with a bound of " << claim.bound_pu;
+      EXPECT_FALSE(claim.status == BusStatus::checked && error_pu > std::max(0.02, 6 * claim.sigma_pu))
+          << "bus " << bus << " is checked, and " << error_pu << " pu off";
+    }
+  }
+
+  static grid::Network network() { return grid::generate_network(buses, GetParam().seed); }
+  double between(double least, double most) {
+    return std::uniform_real_distribution<double>(least, most)(random_);
+  }
+
+  std::mt19937_64 random_{GetParam().seed};
+};
+
+TEST_P(Bounds, HoldThroughEveryTrip) { hold_through(network(), every_switching); }
+
+TEST_P(Bounds, HoldThroughEveryClearedBus) { hold_through(network(), every_cleared_bus); }
+
+TEST_P(Bounds, HoldThroughEveryShortCircuit) { hold_through(network(), every_short_circuit); }
+
+TEST_P(Bounds, HoldWhenBranchesThatTheModelHasOpenAreClosed) {
+  grid::Network opened = network();
+  open_some(opened, 5);
+  hold_through(opened, every_switching);
+}
+
+INSTANTIATE_TEST_SUITE_P(SmallGrids, Bounds,
+                         ::testing::Values(Layouts{1, false}, Layouts{11, false}, Layouts{2, true}));
+
+// Every bus has a station, and only the one at the line's start is signed.
+TEST(ShortCircuit, OnALineThatIsReadAtBothEndsBlamesNoStation) {
+  const grid::Network network = grid::generate_network(100, 3);
+  std::vector<std::vector<grid::BusIndex>> groups(network.buses.size());
+  for (grid::BusIndex bus = 0; bus < std::ssize(network.buses); ++bus) groups[bus] = {bus};
+  const EventGrid today(network, [] { return 0.25; });
+  std::mt19937_64 random(1);
+  for (grid::BranchIndex line = 0; line < std::ssize(network.branches); line += 3) {
+    const grid::Branch& branch = network.branches[line];
+    if (branch.transformer || std::abs(branch.impedance_pu) < 0.02) continue;
+    grid::Model draft = grid::equip_stations(network, groups);
+    draft.stations[branch.from].signing = grid::Signing::ed25519;
+    const grid::ModelPtr model = grid::seal(std::move(draft));
+    const auto truth = today.after({.faulted_line = line, .along = 0.4, .resistance_pu = 0.05});
+    const State state = StateEstimator(model, {}).estimate(read_truth(*model, truth, random));
+    SCOPED_TRACE(line);
+    EXPECT_TRUE(testing::has_finding(state, Subject::branch, line, Verdict::flagged));
+    for (const Finding& finding : state.findings)
+      EXPECT_FALSE(finding.subject == Subject::station && finding.verdict == Verdict::excluded)
+          << finding.index;
+    EXPECT_LT(std::abs(state.buses[branch.to].voltage_pu - truth.voltages_pu[branch.to]), 0.01);
+  }
+}
+
+// Two stations at each side give it witnesses enough, but it would read the same if it were dead.
+TEST(SmallNetwork, ABusThatOnlyItsOwnZeroInjectionShowsIsNeitherAnchoredNorChecked) {
+  testing::Sketch sketch({1.0, std::polar(1.0, -0.005), std::polar(1.0, -0.01)});
+  sketch.line(0, 1);
+  sketch.line(1, 2);
+  sketch.draft.network.buses[1].load_pu = 0;
+  sketch.draft.network.buses[1].zero_injection = true;
+  std::erase_if(sketch.draft.network.generators, [](const auto& generator) { return generator.bus == 1; });
+  for (const grid::BusIndex bus : {0, 0, 2, 2}) {
+    sketch.station(grid::Signing::ed25519);
+    sketch.voltage(bus);
+  }
+  const grid::ModelPtr model = grid::seal(sketch.draft);
+  EXPECT_EQ(StateEstimator(model, {}).estimate(sketch.read(*model)).buses[1].status, BusStatus::unchecked);
+}
+
+// A station with many channels has one clock, so averaging them doesn't lessen its error.
+TEST(CommonErrors, OfTheStandardsOnePercentBreakNoBound) {
+  constexpr int buses = 400;
+  grid::Network network = grid::generate_network(buses, 5);
+  std::vector<std::vector<grid::BusIndex>> groups(buses / 20);
+  for (grid::BusIndex bus = 0; bus < buses; ++bus) groups[bus / 20].push_back(bus);
+  grid::Model draft = grid::equip_stations(network, groups);
+  for (std::size_t station = 0; station < groups.size(); station += 5)
+    draft.stations[station].signing = grid::Signing::ed25519;
+  const grid::ModelPtr model = grid::seal(std::move(draft));
+  const EventGrid::Truth truth = EventGrid(network, [] { return 0.25; }).after({});
+  StateEstimator estimator(model, {});
+  std::mt19937_64 random(1);
+  for (int draw = 0; draw < 20; ++draw) {
+    Readings readings = read_truth(*model, truth, random, 0.05);
+    for (std::size_t index = 0; index < model->stations.size(); ++index) {
+      const grid::Station& station = model->stations[index];
+      const Complex gain =
+          1.0 + std::polar(0.0095, std::uniform_real_distribution<double>(-3.14, 3.14)(random));
+      for (Complex& value :
+           std::span(readings.values_pu).subspan(station.first_channel, station.channel_count))
+        value *= gain;
+      if (!station.is_signed()) readings.stations[index].unusable = Reason::no_frame;
+    }
+    const State state = estimator.estimate(readings);
+    EXPECT_GT(std::ranges::count(state.buses, BusStatus::anchored, &BusState::status), buses / 10);
+    for (std::size_t bus = 0; bus < state.buses.size(); ++bus)
+      EXPECT_FALSE(std::abs(state.buses[bus].voltage_pu - truth.voltages_pu[bus]) > state.buses[bus].bound_pu)
+          << "bus " << bus << " in draw " << draw;
+  }
+}
+
+}  // namespace
+}  // namespace meridian::estimation
