@@ -66,11 +66,8 @@ class PosixFile final : public File {
     if (::ftruncate(descriptor_, size) != 0) fail(path_, "truncate");
   }
 
-  std::uint64_t size() override {
-    struct stat status{};
-    if (::fstat(descriptor_, &status) != 0) fail(path_, "measure");
-    return status.st_size;
-  }
+  std::uint64_t size() override { return status().st_size; }
+  Instant last_written() override { return Instant{std::chrono::seconds{status().st_mtime}}; }
 
   // Unlike read_at, this works on pipes too.
   std::string read_to_end() {
@@ -84,6 +81,12 @@ class PosixFile final : public File {
   }
 
  private:
+  [[nodiscard]] struct stat status() const {
+    struct stat status{};
+    if (::fstat(descriptor_, &status) != 0) fail(path_, "measure");
+    return status;
+  }
+
   fs::path path_;
   int descriptor_;
 };

@@ -8,6 +8,7 @@
 
 #include "base/bytes.hpp"
 #include "base/error.hpp"
+#include "base/time.hpp"
 
 namespace meridian {
 
@@ -32,6 +33,7 @@ class File {
   virtual void sync() = 0;
   virtual void truncate(std::uint64_t size) = 0;
   virtual std::uint64_t size() = 0;
+  virtual Instant last_written() = 0;  // By this machine's clock as it then stood.
 };
 
 // A folder of files: a real one, or the seeded simulation's. A file in a folder within it is "FOLDER/NAME".

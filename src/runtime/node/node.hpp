@@ -92,6 +92,10 @@ class Host {
   // a wake uses it up.
   virtual void wake_by(Instant time) = 0;
 
+  // Time since some moment of this machine's past. It never steps, and runs on while the process is stopped
+  // or the machine sleeps. Any thread may ask.
+  [[nodiscard]] virtual Duration steady_time() const = 0;
+
   // For sockets of a Node's own, such as those to plain devices. Null in the seeded simulation.
   virtual net::Loop* loop() { return nullptr; }
   // The cluster's time, for callbacks from loop(), which aren't told it.
@@ -132,6 +136,9 @@ class Node {
   virtual void on_wake(Instant now) = 0;
   // The roster, keys or models have changed.
   virtual void on_site(Instant now, site::SitePtr site) = 0;
+  // For a store: the site that it was last given has every hold that will be called saved before this
+  // Host::steady_time. It may delete nothing later.
+  virtual void on_leave_to_delete(Duration /*until*/) {}
   // A JSON object for `meridian status` and the console, with at least "ready".
   [[nodiscard]] virtual nlohmann::json status(Instant now) const = 0;
 };

@@ -80,6 +80,13 @@ class ProcessHost final : public Host {
   [[nodiscard]] Instant loop_time() const override { return mesh_.now(); }
   Disk& disk() override { return *disk_; }
 
+  // Unlike std::chrono::steady_clock, this counts the time that a machine spends suspended.
+  [[nodiscard]] Duration steady_time() const override {
+    timespec time{};
+    clock_gettime(CLOCK_BOOTTIME, &time);
+    return std::chrono::floor<Duration>(1s * time.tv_sec + 1ns * time.tv_nsec);
+  }
+
   void adopt_site(site::SitePtr site) override {
     mesh_.adopt_site(site);
     http_.adopt_site(std::move(site));

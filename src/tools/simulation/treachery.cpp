@@ -64,6 +64,7 @@ class TamperingHost final : public node::Host {
   [[nodiscard]] const Identity* identity_of(Peer peer) const override { return real_.identity_of(peer); }
   void adopt_site(site::SitePtr site) override { real_.adopt_site(std::move(site)); }
   void wake_by(Instant time) override { real_.wake_by(time); }
+  [[nodiscard]] Duration steady_time() const override { return real_.steady_time(); }
   net::Loop* loop() override { return real_.loop(); }
   [[nodiscard]] Instant loop_time() const override { return real_.loop_time(); }
   node::Worker& make_worker(const std::string& name, int threads, node::Priority priority) override {

@@ -22,6 +22,7 @@ class SimulatedDisk::Inode final : public File {
 
   void truncate(std::uint64_t size) override { change({Change::truncate, disk_.call_time(), size, {}}); }
   std::uint64_t size() override { return cached_.size(); }
+  Instant last_written() override { return written_; }
 
   void sync() override {
     disk_.spend_on_sync();
@@ -70,6 +71,7 @@ class SimulatedDisk::Inode final : public File {
   void change(Change change) {
     settle();
     apply(change, cached_);
+    if (change.type != Change::sync) written_ = change.time;
     changes_.push_back(std::move(change));
   }
 
@@ -83,6 +85,7 @@ class SimulatedDisk::Inode final : public File {
   }
 
   SimulatedDisk& disk_;
+  Instant written_;  // A file from an image has no time.
   Bytes cached_;
   Bytes durable_;
   std::deque<Change> changes_;

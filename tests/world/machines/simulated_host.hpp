@@ -28,6 +28,7 @@ class SimulatedHost final : public node::Host {
   [[nodiscard]] std::size_t queued_bytes(node::Peer to) const override;
   void disconnect(node::Peer peer) override;
   void wake_by(Instant time) override;
+  [[nodiscard]] Duration steady_time() const override { return steady(); }
   node::Worker& make_worker(const std::string& name, int threads, node::Priority priority) override;
   SimulatedDisk& disk() override { return disk_; }
   std::uint64_t random() override;
