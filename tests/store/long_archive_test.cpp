@@ -100,7 +100,7 @@ TEST_F(FlatFolder, IsFiledByPagesWhereverThePowerIsCut) {
   EXPECT_EQ(disk.list().size(), 5U + 8 + 1);  // Folders, and the last page's segments and catalogue.
 
   const std::vector<archive::WindowSpan> all{{0, archive::window_end}};
-  shelf->expire(all);
+  shelf->expire(all, [](Window) { return true; });
   EXPECT_EQ(disk.list(), std::vector<std::string>{"expired"});
 }
 

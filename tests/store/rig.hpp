@@ -77,8 +77,11 @@ class Rig {
     };
     for (StationId id = 1; id <= station_count; ++id) stations.emplace_back(*site, id);
     for (const NodeId id : site->nodes_with(Role::store)) {
-      stores.push_back(&world.add({Role::store, id},
-                                  [this](SimulatedHost& host) { return store::make_node(host, site); }));
+      stores.push_back(&world.add({Role::store, id}, [this](SimulatedHost& host) {
+        auto node = store::make_node(host, site);
+        node->on_leave_to_delete(Duration::max());  // Every store is told of a change at once.
+        return node;
+      }));
     }
     for (const NodeId id : site->nodes_with(Role::concentrator))
       concentrators.push_back(&add_client({Role::concentrator, id}));

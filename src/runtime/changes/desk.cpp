@@ -168,15 +168,19 @@ Outcome Desk::deliver(const site::ChangePtr& change) {
   return {change->id, may_be_taken ? Result::unconfirmed : Result::unavailable, first_cause};
 }
 
-void Desk::commit(const Draft& draft) {
+Digest Desk::commit(const Draft& draft) {
   const site::ChangePtr change = sign(draft);
+  const auto saved = [&] {
+    warn_if_late(*change, site_->settings.rate);
+    return change->id;
+  };
   const Duration limit = net::steady_clock() + commit_patience;
   const Outcome outcome = deliver(change);
   while (outcome.result == Result::unconfirmed && net::steady_clock() < limit) {
-    if (deliver(change).result == Result::saved) return warn_if_late(*change, site_->settings.rate);
+    if (deliver(change).result == Result::saved) return saved();
     std::this_thread::sleep_for(short_timeout);
   }
-  if (outcome.result == Result::saved) return warn_if_late(*change, site_->settings.rate);
+  if (outcome.result == Result::saved) return saved();
   if (outcome.result == Result::unconfirmed) {
     throw Error(
         "the change {} may be in force, but is not yet safe: {}; `meridian audit` shows whether it stands. "

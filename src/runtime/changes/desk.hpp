@@ -33,8 +33,9 @@ class Desk {
   // If the change was taken, site() has it afterwards.
   Outcome submit(const Draft& draft);
 
-  // The same, but it waits longer for slow disks, and throws Error unless the change is saved.
-  void commit(const Draft& draft);
+  // The same, but it waits longer for slow disks, and throws Error unless the change is saved. Returns its
+  // id.
+  Digest commit(const Draft& draft);
 
  private:
   [[nodiscard]] site::ChangePtr sign(const Draft& draft) const;

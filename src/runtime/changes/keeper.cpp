@@ -9,6 +9,7 @@
 #include "base/version.hpp"
 #include "changes/disk_probe.hpp"
 #include "changes/exchange.hpp"
+#include "changes/leave.hpp"
 #include "changes/quorum.hpp"
 #include "changes/waiting_role.hpp"
 #include "site/cell_view.hpp"
@@ -31,6 +32,12 @@ constexpr Duration pause_after_failed_build = 5s;
 bool is_at(const site::NodeSpec* node, const site::NodeSpec& place) {
   return node != nullptr && node->host == place.host && node->link_port == place.link_port &&
          node->machine == place.machine;
+}
+
+bool sets_a_hold(const site::Change& change) {
+  return std::ranges::any_of(change.actions, [](const site::Action& action) {
+    return std::holds_alternative<site::SetHold>(action);
+  });
 }
 
 struct Built {
@@ -56,6 +63,7 @@ class Keeper final : public node::Node {
         disk_worker_(host.make_worker("site-disk", 1, node::Priority::normal)),
         count_metric_(host.metric(node::MetricType::gauge, "meridian_site_changes", "Site changes in force")),
         role_(host),
+        leave_(host),
         exchange_(host, self_.role, disk_worker_,
                   {.is_authentic = [this](const site::Change& change) { return is_authentic(change); },
                    .on_received = [this](site::ChangePtr change) { unapplied_.push_back(std::move(change)); },
@@ -76,12 +84,14 @@ class Keeper final : public node::Node {
   void on_link_up(Instant now, Peer peer) override {
     if (const Identity* station = peer.role == Role::station ? host_.identity_of(peer) : nullptr)
       station_serials_[peer.id] = station->serial;
+    leave_.forget(peer);
     exchange_.on_link_up(peer);
     role_.on_link_up(now, peer);
   }
 
   void on_link_down(Instant now, Peer peer) override {
     if (peer.role == Role::station) station_serials_.erase(peer.id);
+    leave_.forget(peer);
     exchange_.on_link_down(peer);
     role_.on_link_down(now, peer);
     if (is_source(peer.role)) advance(now);
@@ -92,6 +102,11 @@ class Keeper final : public node::Node {
     if (!is_change_message(kind)) return role_.on_message(now, from, message);
     if (kind == Submit::kind) {
       on_submit(now, from, decode<Submit>(message));
+    } else if (kind == LeaveRequest::kind && from.role == Role::store && is_source(self_.role)) {
+      const LeaveGrant grant{decode<LeaveRequest>(message).asked_at};
+      if (is_in_touch()) host_.send(from, grant);
+    } else if (kind == LeaveGrant::kind && is_source(from.role) && self_.role == Role::store) {
+      leave_.on_grant(from, decode<LeaveGrant>(message));
     } else if (kind == DiskProbe::kind && from.role >= Role::operator_) {
       probe_disk(from);
     } else if (kind == RestartRequest::kind && from.role == Role::administrator) {
@@ -157,6 +172,7 @@ class Keeper final : public node::Node {
     Instant since;
     enum { waiting, judging, spreading } stage = waiting;
     std::set<NodeId> holders;
+    std::optional<Duration> saved_at;  // By steady time. It may lie ahead.
   };
 
   [[nodiscard]] bool is_authentic(const site::Change& change) {
@@ -177,12 +193,19 @@ class Keeper final : public node::Node {
   void advance(Instant now) {
     if (retired_) return;
     if (!building_ && !unapplied_.empty()) rebuild(now);
+    if (self_.role == Role::store && role_.started() != nullptr) seek_leave(now);
     const bool has_work = role_.started() == nullptr || !submissions_.empty();
     if (!has_work) return;
     const bool current = !building_ && unapplied_.empty() && is_in_touch();
     if (role_.started() == nullptr) consider_starting(now, current);
     if (current) judge_next(now);
     answer_submissions(now);
+  }
+
+  void seek_leave(Instant now) {
+    leave_.ask(now, *site_, exchange_.compared());
+    if (building_ || !unapplied_.empty() || exchange_.is_fetching()) return;
+    if (const auto until = leave_.take(*site_, self_)) role_.started()->on_leave_to_delete(*until);
   }
 
   void consider_starting(Instant now, bool current) {
@@ -315,10 +338,19 @@ class Keeper final : public node::Node {
     }
   }
 
-  [[nodiscard]] std::optional<Outcome> outcome_of(const Submission& submission, Instant now) const {
+  std::optional<Outcome> outcome_of(Submission& submission, Instant now) {
     const Digest& id = submission.change->id;
-    const site::Fault shortfall = shortfall_of(*site_, submission.holders, exchange_.compared());
-    if (submission.stage == Submission::spreading && !shortfall) return Outcome{id, Result::saved, ""};
+    const bool is_hold = sets_a_hold(*submission.change);
+    site::Fault shortfall = shortfall_of(*site_, submission.holders, exchange_.compared());
+    if (!shortfall && is_hold) shortfall = store_that_may_overlook(*site_, submission.holders);
+    if (submission.stage == Submission::spreading && !shortfall && !submission.saved_at)
+      submission.saved_at = host_.steady_time() + (is_hold ? leave_wait : 0s);
+    if (submission.saved_at) {
+      const Duration left = *submission.saved_at - host_.steady_time();
+      if (left <= 0s) return Outcome{id, Result::saved, ""};
+      host_.wake_by(now + left);
+      return {};
+    }
     if (submission.stage == Submission::judging ||
         std::chrono::abs(now - submission.since) < submission_patience)
       return {};
@@ -328,10 +360,10 @@ class Keeper final : public node::Node {
   }
 
   void answer_submissions(Instant now) {
-    submissions_.remove_if([&](const Submission& submission) {
+    submissions_.remove_if([&](Submission& submission) {
       const auto outcome = outcome_of(submission, now);
       if (outcome) host_.send(submission.from, *outcome);
-      if (!outcome && submission.stage != Submission::judging)
+      if (!outcome && submission.stage != Submission::judging && !submission.saved_at)
         host_.wake_by(submission.since + submission_patience);
       return outcome.has_value();
     });
@@ -362,6 +394,7 @@ class Keeper final : public node::Node {
   node::Metric& count_metric_;
   std::optional<trust::Verifier> authority_;
   WaitingRole role_;
+  LeaveSeeker leave_;
   Exchange exchange_;
   Instant started_;
   std::map<decltype(Peer::id), std::string> station_serials_;

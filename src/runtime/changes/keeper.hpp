@@ -25,7 +25,8 @@ void run_afresh(const std::filesystem::path& program, std::span<const int> kept 
 // A role's Node, wrapped in the keeping of site changes. The wrapper saves changes in files named change-*
 // on the host's disk, passes them on, takes new ones from users, and calls Host::adopt_site and the role's
 // on_site. The role is made in on_start; an estimator, once it has compared changes with enough other nodes
-// to know the current model. A site made in memory takes unsigned changes.
+// to know the current model. It gets a store its leave to delete. A site made in memory takes unsigned
+// changes.
 std::unique_ptr<node::Node> make_node(node::Host& host, site::SitePtr site, RoleMaker make_role,
                                       ProcessHooks hooks = {});
 

@@ -84,6 +84,20 @@ struct RetireRequest {
   MERIDIAN_FIELDS()
 };
 
+// From a store to stores and estimators, once the site allows release 0.3. Only one that knows of every saved
+// change answers. It has by then told of all that it holds, on the same link.
+struct LeaveRequest {
+  static constexpr std::uint8_t kind = 0x1B;
+  Duration asked_at{};  // The store's steady time.
+  MERIDIAN_FIELDS(asked_at)
+};
+
+struct LeaveGrant {
+  static constexpr std::uint8_t kind = 0x1C;
+  Duration asked_at{};  // As in the request.
+  MERIDIAN_FIELDS(asked_at)
+};
+
 // From an operator or administrator.
 struct DiskProbe {
   static constexpr std::uint8_t kind = 0x18;

@@ -13,6 +13,10 @@ namespace meridian::changes {
 site::Fault shortfall_of(const site::Site& site, const std::set<NodeId>& holders,
                          const std::set<node::Peer>& reached);
 
+// Stores of an earlier release delete without a leave. So until the site's upgrade is finished, a hold is
+// saved only once every store has it.
+site::Fault store_that_may_overlook(const site::Site& site, const std::set<NodeId>& holders);
+
 // Whether `heard` must include a holder of each saved change: all but two of the stores do, and so do three
 // estimators in each of over half of the cells. An estimator goes by its own cell. A node never counts
 // itself, as its own disk may be old.

@@ -5,18 +5,23 @@
 namespace meridian::store {
 namespace {
 
+using archive::Window;
 using archive::WindowSpan;
 
 const char* const file_name = "expired";
-constexpr std::uint8_t current_format = 1;
+constexpr std::uint8_t hearsay_format = 1;
+constexpr std::uint8_t current_format = 2;
 
 }  // namespace
 
 void ExpiredWindows::load(Disk& disk) {
-  const auto spans = read_record_file<std::vector<WindowSpan>>(disk, file_name, current_format);
-  if (!spans) return;
-  const std::scoped_lock lock(mutex_);
-  for (const WindowSpan span : *spans) windows_.add(span);
+  for (const std::uint8_t format : {current_format, hearsay_format}) {
+    const auto spans = read_record_file<std::vector<WindowSpan>>(disk, file_name, format);
+    if (!spans) continue;
+    const std::scoped_lock lock(mutex_);
+    windows_.add(WindowSet(*spans));
+    is_hearsay_ = format == hearsay_format;
+  }
 }
 
 void ExpiredWindows::save(Disk& disk) {
@@ -24,21 +29,39 @@ void ExpiredWindows::save(Disk& disk) {
   const std::uint64_t changes = changes_;
   if (changes == changes_saved_) return;
   const std::vector<WindowSpan> spans = windows_.spans();
+  const std::uint8_t format = is_hearsay_ ? hearsay_format : current_format;
   lock.unlock();
-  write_record_file(disk, file_name, current_format, spans);
+  write_record_file(disk, file_name, format, spans);
   changes_saved_ = changes;
 }
 
-void ExpiredWindows::add(WindowSpan span) {
+void ExpiredWindows::add(const WindowSet& windows) {
   const std::scoped_lock lock(mutex_);
-  if (windows_.add(span)) ++changes_;
+  for (const WindowSpan span : windows.spans()) changes_ += windows_.add(span) ? 1 : 0;
 }
 
-void ExpiredWindows::extend(WindowSpan span, archive::Window unheld_from) {
+void ExpiredWindows::extend(WindowSpan span, Window unheld_from) {
   const std::scoped_lock lock(mutex_);
   if (const auto earlier = windows_.before(span.from); earlier && earlier->until >= unheld_from)
     span.from = earlier->from;
   if (windows_.add(span)) ++changes_;
+}
+
+void ExpiredWindows::strike_off(const WindowSet& windows) {
+  const std::scoped_lock lock(mutex_);
+  for (const WindowSpan span : windows.spans()) changes_ += windows_.remove(span) ? 1 : 0;
+}
+
+bool ExpiredWindows::is_hearsay() const {
+  const std::scoped_lock lock(mutex_);
+  return is_hearsay_;
+}
+
+void ExpiredWindows::end_hearsay(const WindowSet& never_deleted) {
+  const std::scoped_lock lock(mutex_);
+  if (!windows_.empty()) ++changes_;
+  windows_ = windows_.without(never_deleted);
+  is_hearsay_ = false;
 }
 
 bool ExpiredWindows::overlaps(WindowSpan span) const {
@@ -46,9 +69,9 @@ bool ExpiredWindows::overlaps(WindowSpan span) const {
   return windows_.overlaps(span);
 }
 
-std::vector<WindowSpan> ExpiredWindows::spans() const {
+WindowSet ExpiredWindows::windows() const {
   const std::scoped_lock lock(mutex_);
-  return windows_.spans();
+  return windows_;
 }
 
 }  // namespace meridian::store

@@ -7,24 +7,36 @@
 
 namespace meridian::store {
 
-// The windows that retention has deleted, here or on another store. Reads of them are incomplete, and must
-// say so for good. Any thread may call; only `load` and `save` block, and those one at a time.
+// The windows that this store can't vouch for because of retention: it has deleted them, or it lacks them and
+// other stores have. Reads of them say that they are incomplete. A window is struck off only once the store
+// again holds all of it that three others don't.
+//
+// Earlier releases gave every store every other's list, so that a list of theirs is hearsay: it also names
+// windows that the store never deleted.
+//
+// Any thread may call; only `load` and `save` block, and those one at a time.
 class ExpiredWindows {
  public:
   void load(Disk& disk);
   void save(Disk& disk);  // If anything is new. Throws DiskError.
 
-  void add(archive::WindowSpan span);
-  // Also adds the gap to the span before, if that ends at `unheld_from` or later. Windows in which a store
-  // happened to have nothing then don't make the list grow.
+  void add(const WindowSet& windows);
+  // For windows that are about to be deleted. Also adds the gap to the span before, if that ends at
+  // `unheld_from` or later. Windows in which a store happened to have nothing then don't make the list grow.
   void extend(archive::WindowSpan span, archive::Window unheld_from);
+  void strike_off(const WindowSet& windows);
+
+  [[nodiscard]] bool is_hearsay() const;
+  // From then on it is saved in a format that earlier releases don't read.
+  void end_hearsay(const WindowSet& never_deleted);
 
   [[nodiscard]] bool overlaps(archive::WindowSpan span) const;
-  [[nodiscard]] std::vector<archive::WindowSpan> spans() const;
+  [[nodiscard]] WindowSet windows() const;
 
  private:
   mutable std::mutex mutex_;
   WindowSet windows_;
+  bool is_hearsay_ = true;
   std::uint64_t changes_ = 0;
   std::uint64_t changes_saved_ = 0;
 };

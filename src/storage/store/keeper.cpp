@@ -21,28 +21,6 @@ constexpr std::uint64_t spare_bytes = 4 << 20;
 constexpr double scrub_bytes_per_second = 32e6;
 constexpr Duration between_scrubs = 20s;
 
-bool is_held(const site::Site& site, Window window) {
-  return std::ranges::any_of(site.holds, [&](const site::Hold& hold) {
-    return hold.from_slot < archive::first_slot_of(window + 1) &&
-           archive::first_slot_of(window) < hold.until_slot;
-  });
-}
-
-// The spans before `until` that no hold touches.
-std::vector<archive::WindowSpan> unheld_spans(const site::Site& site, Window until) {
-  WindowSet held;
-  for (const site::Hold& hold : site.holds)
-    held.add({archive::window_of(hold.from_slot), archive::window_of(hold.until_slot - 1) + 1});
-  held.add({until, std::numeric_limits<Window>::max()});
-  std::vector<archive::WindowSpan> spans;
-  Window from = 0;
-  for (const archive::WindowSpan span : held.spans()) {
-    if (from < span.from) spans.push_back({from, span.from});
-    from = span.until;
-  }
-  return spans;
-}
-
 std::uint64_t less(std::uint64_t have, std::uint64_t need) { return have - std::min(have, need); }
 
 auto shelving(Shelf& shelf, Window window, std::vector<Addition> additions) {
@@ -66,7 +44,8 @@ Keeper::Keeper(node::Host& host, const site::SitePtr& site, Shelf& shelf, OpenBl
       log_(log),
       lanes_(host),
       scrubber_(host.make_worker("scrub", 1, node::Priority::normal)),
-      clock_(site->settings.rate) {}
+      clock_(site->settings.rate),
+      retention_(host, *site) {}
 
 void Keeper::on_tick(Instant now) {
   if (!opened_) {
@@ -230,6 +209,10 @@ void Keeper::write_off(Window window, std::uint64_t damage_count) {
   mend(window, [this, window, damage_count] { shelf_.write_off(window, damage_count); });
 }
 
+void Keeper::regain(Window window, std::uint64_t since_drop_count) {
+  mend(window, [this, window, since_drop_count] { shelf_.regain(window, since_drop_count); });
+}
+
 void Keeper::mend(Window window, std::function<void()> work) {
   lanes_.run_in_order(
       window,
@@ -258,13 +241,10 @@ void Keeper::drop(Window window, std::vector<archive::BlockInfo> surplus, DropPe
 void Keeper::advance_retention(Instant now) {
   const site::Settings& settings = site_->settings;
   const std::optional<Instant> trusted = clock_.trusted(settings.retention);
-  first_retained_ = 0;
-  if (settings.retention == Duration{0} || !trusted) return;
+  if (settings.retention == Duration{0} || !trusted) return retention_.set_first_retained(0);
   const Instant horizon = std::max(Instant{}, std::min(now, *trusted) - settings.retention);
-  first_retained_ = archive::window_of(settings.rate.at_or_before(horizon));
+  retention_.set_first_retained(archive::window_of(settings.rate.at_or_before(horizon)));
 }
-
-bool Keeper::is_kept(Window window) const { return window >= first_retained_ || is_held(*site_, window); }
 
 void Keeper::clean(Instant now) {
   cleaning_ = true;
@@ -285,14 +265,16 @@ void Keeper::clean(Instant now) {
   // Until the upgrade is finished, the earlier release must be able to start on this folder.
   const bool files = site_->allows(site::Release::v0_2) && summarized_until_ == archive::window_end;
   lanes_.run_expiry(
-      first_retained_,
+      retention_.first_retained(),
       [this, site = site_, clock, files,
        saves_catalogue = is_due(next_catalogue_saving_, between_catalogue_savings),
        saves_comparisons = is_due(next_comparisons_saving_, between_comparisons_savings),
        logs = log_.release(now, open_.oldest_log_needed(), room_bytes() > log_.bytes())](Window until) {
         Disk& disk = host_.disk();
         for (const std::string& name : logs) disk.remove(name);
-        shelf_.expire(unheld_spans(*site, until));
+        if (site->allows(site::Release::v0_3) && shelf_.expired().is_hearsay())
+          shelf_.sift_hearsay(site->settings.rate);
+        retention_.expire(shelf_, until);
         try {
           if (clock) RetentionClock::save(disk, *clock);
           if (saves_catalogue) shelf_.save_catalogue();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "store/comparisons.hpp"
+#include "store/retention.hpp"
 #include "store/retention_clock.hpp"
 #include "store/shelf_lanes.hpp"
 #include "store/write_log.hpp"
@@ -27,6 +28,7 @@ class Keeper {
   void add(Window window, std::vector<Addition> additions,
            std::function<void(Instant, std::optional<bool> changed)> done);
   void write_off(Window window, std::uint64_t damage_count);
+  void regain(Window window, std::uint64_t since_drop_count);  // As Shelf::regain.
   // As Shelf::drop; nothing also if it failed.
   void drop(Window window, std::vector<archive::BlockInfo> surplus, DropPermit permit,
             std::function<void(std::optional<std::uint64_t> freed)> done);
@@ -43,13 +45,16 @@ class Keeper {
   [[nodiscard]] bool is_open() const { return opened_; }  // The log has been read.
   // Why writes can't be taken, or nothing.
   [[nodiscard]] std::optional<std::string_view> why_not_accepting() const;
-  [[nodiscard]] bool is_kept(Window window) const;  // False once retention has passed it.
+  // False once retention has passed it.
+  [[nodiscard]] bool is_kept(Window window) const { return retention_.is_kept(window); }
   [[nodiscard]] std::uint64_t used_bytes() const { return shelf_.bytes() + log_.bytes(); }
   [[nodiscard]] std::uint64_t room_bytes() const;  // Before the disk or its cap is full.
   // What repair may use of that for copies of the past.
   [[nodiscard]] std::uint64_t room_for_history_bytes() const;
   [[nodiscard]] Window newest_at_start() const { return newest_at_start_; }
   RetentionClock& clock() { return clock_; }
+  Retention& retention() { return retention_; }
+  [[nodiscard]] const Retention& retention() const { return retention_; }
   Comparisons& comparisons() { return comparisons_; }
 
  private:
@@ -73,6 +78,7 @@ class Keeper {
   node::Worker& scrubber_;
 
   RetentionClock clock_;
+  Retention retention_;
   Comparisons comparisons_;
 
   bool opened_ = false;
@@ -100,7 +106,6 @@ class Keeper {
   archive::Deadline next_clock_saving_;
   archive::Deadline next_catalogue_saving_;
   archive::Deadline next_comparisons_saving_;
-  Window first_retained_ = 0;
   Window scrub_from_ = 0;
   Window scrub_until_ = 0;
 };

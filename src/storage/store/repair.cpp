@@ -263,6 +263,7 @@ void Repair::next_difference(Instant now) {
   const archive::ListBlocks request{
       0, {archive::first_slot_of(window), archive::first_slot_of(window + 1)}, true, true, true};
   ask_present<archive::Listing>(now, request, [this](Instant when, auto& replies) {
+    check_regaining(pass_->differences.front(), replies);
     std::map<NodeId, archive::WindowListing> listings;
     for (auto& [store, reply] : replies) {
       if (!reply.windows.empty()) listings[store] = std::move(reply.windows.front());

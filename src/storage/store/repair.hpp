@@ -79,6 +79,7 @@ class Repair {
     int listings = 0;
     std::uint64_t last_batch = 0;  // It is settled once that is on the shelf.
     Absorbed::Losses losses{};     // Before it was listed.
+    bool regains = false;          // It is listed as expired here, and won't be once it is copied.
   };
   // What a pass leaves for the next.
   struct Progress {
@@ -123,6 +124,11 @@ class Repair {
   void outline(Instant now);
   [[nodiscard]] std::set<Window> pages_to_survey(const std::map<NodeId, archive::Outline>& outlines,
                                                  bool all_are_listed) const;
+  void weigh_expired(const std::map<NodeId, archive::Outline>& outlines);
+  void check_regaining(Difference& difference, const std::map<NodeId, archive::Listing>& listings) const;
+  // Whether every shard has three such members that have caught up.
+  [[nodiscard]] bool are_whole_by(
+      const std::function<bool(NodeId store, std::size_t shard)>& is_witness) const;
   void survey_next(Instant now);
   [[nodiscard]] bool needs_nothing(std::size_t shard, const Summaries& summaries,
                                    const std::set<NodeId>& damaged) const;

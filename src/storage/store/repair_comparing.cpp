@@ -44,11 +44,11 @@ void Repair::outline(Instant now) {
           };
           if (!std::ranges::all_of(outline.pages, makes_sense)) return abandon_pass();
           pass_->progress.changes[store] = outline.changes;
-          for (const archive::WindowSpan span : outline.expired) shelf_.expired().add(span);
           if (outline.retention_time)
             retention_time = std::min(*outline.retention_time, retention_time.value_or(Instant::max()));
         }
         if (retention_time) keeper_.clock().start_from(*retention_time);
+        weigh_expired(outlines);
         std::set<Window> pages = pages_to_survey(outlines, afresh);
         if (afresh) {
           std::erase_if(settled_, [&](const auto& settled) {
@@ -199,7 +199,7 @@ bool Repair::was_rehearsed(Comparisons::Place place, Fingerprint holdings) {
 void Repair::compare_window(Instant now, Window window, const Summaries& summaries) {
   if (!keeper_.is_kept(window)) {
     // It will count as caught up without this window, which the others may not have deleted yet.
-    if (std::ranges::any_of(pass_->duties, &Duty::catching_up)) shelf_.expired().add({window, window + 1});
+    if (std::ranges::any_of(pass_->duties, &Duty::catching_up)) shelf_.expired().add(WindowSet::of(window));
     return leave_unfinished(window);
   }
   const std::set<NodeId> damaged = damaged_among(summaries);

@@ -48,6 +48,7 @@ void Repair::plan_fetches(const std::map<NodeId, archive::WindowListing>& listin
     if (is_conclusive(archive::shard_of(stream, *site_), version.holders, any_holders[stream], damaged))
       concluded.insert(stream);
   }
+  if (difference.regains) concluded.clear();  // A store that has deleted a block lacks more than it seems to.
   std::map<NodeId, std::uint64_t> assigned_bytes;
   pass_->shards_to_fetch.clear();
   pass_->own_versions.clear();
@@ -197,6 +198,8 @@ void Repair::settle_shelved() {
         if (difference.rehearsed.contains(shard)) rehearsed_[{difference.window, shard}] = holdings;
       }
     }
+    if (difference.regains && !difference.missed_blocks)
+      keeper_.regain(difference.window, difference.losses.drop_count);
     if (difference.writes_off_damage && !difference.missed_blocks)
       keeper_.write_off(difference.window, pass.damage_count);
   }

@@ -208,7 +208,7 @@ void Shelf::outline(std::uint64_t since, archive::Outline& outline) {
   const std::vector<Window> pages = catalogue_.pages_changed(since);
   lock.unlock();
   for (const Window page : pages) outline.pages.push_back(summarize_page(page));
-  outline.expired = expired_.spans();
+  outline.expired = expired_.windows().spans();
 }
 
 std::shared_ptr<const WindowIndex> Shelf::lock_and_get_index(Window window) {

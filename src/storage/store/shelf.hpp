@@ -64,7 +64,13 @@ class Shelf {
   // permitted, or the window has damage.
   std::optional<std::uint64_t> drop(Window window, std::span<const archive::BlockInfo> surplus,
                                     const std::atomic<bool>& permitted);
-  void expire(std::span<const archive::WindowSpan> spans);  // The first few windows in them.
+  // Deletes the first few windows in the spans. `may_delete` is asked just before each.
+  void expire(std::span<const archive::WindowSpan> spans, const std::function<bool(Window)>& may_delete);
+  // Strikes the window off the expired ones, unless it has lost blocks again since `drop_count` was that.
+  void regain(Window window, std::uint64_t since_drop_count);
+  // Once, for a list of expired windows from an earlier release: keeps only those that this store may itself
+  // have deleted.
+  void sift_hearsay(SlotRate rate);
 
   // These two change no window.
   void save_catalogue();

@@ -11,6 +11,7 @@ constexpr std::size_t segments_per_window_max = 6;
 constexpr std::size_t expired_at_once_max = 64;
 constexpr std::size_t drops_remembered = 4096;
 constexpr int pages_measured_at_once = 16;
+constexpr Duration first_sealed_within = 10s;  // Of a window's end.
 
 }  // namespace
 
@@ -225,13 +226,17 @@ bool Shelf::has_dropped(Window window, std::uint64_t since_drop_count) const {
          dropped_.end();
 }
 
-void Shelf::expire(std::span<const archive::WindowSpan> spans) {
+void Shelf::expire(std::span<const archive::WindowSpan> spans,
+                   const std::function<bool(Window)>& may_delete) {
+  const WindowSet before = expired_.windows();
   std::vector<Window> doomed;
   for (const auto& [from, until] : spans) {
-    const std::vector<Window> found = windows(from, until, expired_at_once_max - doomed.size());
+    std::vector<Window> found = windows(from, until, expired_at_once_max - doomed.size());
+    found.erase(std::ranges::find_if_not(found, may_delete), found.end());
     if (!found.empty()) expired_.extend({found.front(), found.back() + 1}, from);
     doomed.insert(doomed.end(), found.begin(), found.end());
   }
+  WindowSet spared = expired_.windows().without(before);
   // The record comes first, so that no crash leaves a gap that reads take for complete. But a full disk has
   // no room for it until something has gone.
   try {
@@ -242,10 +247,37 @@ void Shelf::expire(std::span<const archive::WindowSpan> spans) {
   for (const Window window : doomed) {
     Files replaced;
     const std::scoped_lock lock(mutex_);
+    if (!may_delete(window)) {
+      expired_.strike_off(spared);
+      break;
+    }
+    spared.remove({0, window + 1});
     note_drop(window);
     replaced = install({window, 0}, 0, 0);
   }
   expired_.save(disk_);
+}
+
+void Shelf::regain(Window window, std::uint64_t since_drop_count) {
+  if (!has_dropped(window, since_drop_count)) expired_.strike_off(WindowSet::of(window));
+}
+
+// Retention removes a window's first segment first. One that was written as the window ended is thus the one
+// that the store sealed, and not a copy fetched after a deletion. A file whose time is any other, as after a
+// copy that didn't keep it, proves nothing.
+void Shelf::sift_hearsay(SlotRate rate) {
+  WindowSet never_deleted;
+  for (const auto& [from, until] : expired_.windows().spans()) {
+    for (const Window window : windows(from, until, std::numeric_limits<std::size_t>::max())) {
+      const std::scoped_lock lock(mutex_);
+      const auto first = catalogue_.open_segment({window, 1});
+      const Instant written = first ? first->last_written() : Instant{};
+      if (written >= rate.time_of(archive::first_slot_of(window)) &&
+          written < rate.time_of(archive::first_slot_of(window + 1)) + first_sealed_within)
+        never_deleted.add({window, window + 1});
+    }
+  }
+  expired_.end_hearsay(never_deleted);
 }
 
 }  // namespace meridian::store

@@ -117,10 +117,13 @@ class Store final : public node::Node {
 
   void on_site(Instant /*now*/, site::SitePtr site) override {
     const site::SitePtr before = std::exchange(site_, std::move(site));
+    keeper_.retention().on_site(*site_);
     intake_.on_site();
     if (fingerprint_of_shards(*before) != fingerprint_of_shards(*site_)) surplus_.void_evidence();
     repair_.on_site(*before);
   }
+
+  void on_leave_to_delete(Duration until) override { keeper_.retention().on_leave(until); }
 
   [[nodiscard]] nlohmann::json status(Instant /*now*/) const override {
     const auto problem = keeper_.why_not_accepting();
@@ -137,6 +140,7 @@ class Store final : public node::Node {
                           {"room_bytes", keeper_.room_bytes()},
                           {"room_for_copies_bytes", keeper_.room_for_history_bytes()},
                           {"memory_bytes", open_.bytes()}};
+    if (site_->settings.retention > Duration{0}) status["may_delete"] = keeper_.retention().has_leave();
     if (problem) status["problem"] = *problem;
     if (const Window oldest = shelf_.oldest(); oldest != archive::window_end) {
       const SlotRate rate = site_->settings.rate;

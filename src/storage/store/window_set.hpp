@@ -12,6 +12,13 @@ class WindowSet {
   using Window = archive::Window;
   using Span = archive::WindowSpan;
 
+  WindowSet() = default;
+  explicit WindowSet(std::span<const Span> spans) {
+    for (const Span span : spans) add(span);
+  }
+  explicit WindowSet(Span span) { add(span); }
+  static WindowSet of(Window window) { return WindowSet(Span{window, window + 1}); }
+
   // Returns whether any was new.
   bool add(Span span) {
     if (span.from >= span.until) return false;
@@ -25,6 +32,30 @@ class WindowSet {
     until_[span.from] = span.until;
     return true;
   }
+
+  // Returns whether any was there.
+  bool remove(Span span) {
+    bool found = false;
+    while (span.from < span.until && overlaps(span)) {
+      const auto last = std::prev(until_.lower_bound(span.until));
+      const auto [from, until] = *last;
+      until_.erase(last);
+      add({from, span.from});
+      add({span.until, until});
+      found = true;
+    }
+    return found;
+  }
+
+  void add(const WindowSet& other) {
+    for (const auto& [from, until] : other.until_) add({from, until});
+  }
+  [[nodiscard]] WindowSet without(const WindowSet& other) const {
+    WindowSet rest = *this;
+    for (const auto& [from, until] : other.until_) rest.remove({from, until});
+    return rest;
+  }
+  [[nodiscard]] WindowSet shared_with(const WindowSet& other) const { return without(without(other)); }
 
   [[nodiscard]] bool empty() const { return until_.empty(); }
   Window take_first() {
@@ -44,6 +75,8 @@ class WindowSet {
   [[nodiscard]] bool overlaps(Span span) const {
     return before(span.until).value_or(Span{}).until > span.from;
   }
+
+  [[nodiscard]] bool contains(Window window) const { return overlaps({window, window + 1}); }
 
   [[nodiscard]] std::vector<Span> spans() const {
     std::vector<Span> spans;

@@ -5,6 +5,7 @@
 #include "changes/audit.hpp"
 #include "changes/desk.hpp"
 #include "cli/change_options.hpp"
+#include "operations/holds.hpp"
 
 namespace meridian::cli {
 namespace {
@@ -87,21 +88,32 @@ const Command drain("drain", "Have a concentrator send its stations elsewhere",
 const Command ban("ban", "Stop every node from listening to a concentrator",
                   define_flagging<site::SetBanned>);
 
-const Command hold("hold", "Keep a span of the archive past the retention time", [](CLI::App& app) {
-  const auto options = std::make_shared<Options>();
-  options->add_site_and_note(app);
-  app.add_option("NAME", options->name, "What the span is known by")->required();
-  auto* from = app.add_option("--from", options->from, "Its start");
-  app.add_option("--to", options->to, "Its end, which it doesn't include");
-  app.add_flag("--release", options->undo, "Let it be deleted")->excludes(from);
-  return committing(options, [](const Options& given, const site::Site& site) -> site::Action {
-    if (given.undo) return site::ReleaseHold{given.name};
-    if (given.from.empty() || given.to.empty()) throw Error("give --from and --to, or --release");
-    const SlotRate rate = site.settings.rate;
-    return site::SetHold{{given.name, rate.at_or_after(*optional_time(given.from)),
-                          rate.at_or_after(*optional_time(given.to))}};
-  });
-});
+const Command hold("hold", "Keep a span of the archive past the retention time",
+                   [](CLI::App& app) -> Command::Run {
+                     const auto options = std::make_shared<Options>();
+                     options->add_site_and_note(app);
+                     app.add_option("NAME", options->name, "What the span is known by")->required();
+                     auto* from = app.add_option("--from", options->from, "Its start");
+                     app.add_option("--to", options->to, "Its end, which it doesn't include");
+                     app.add_flag("--release", options->undo, "Let it be deleted")->excludes(from);
+                     return [options] {
+                       changes::Desk desk = changes::open_desk(options->folder);
+                       const SlotRate rate = desk.site()->settings.rate;
+                       site::Action action = site::ReleaseHold{options->name};
+                       if (options->undo) {
+                         desk.commit({{action}, options->note});
+                       } else {
+                         if (options->from.empty() || options->to.empty())
+                           throw Error("give --from and --to, or --release");
+                         const site::Hold span{options->name, rate.at_or_after(*optional_time(options->from)),
+                                               rate.at_or_after(*optional_time(options->to))};
+                         operations::set_hold(desk, span, options->note);
+                         action = site::SetHold{span};
+                       }
+                       fmt::print("Saved: {}.\n", site::describe(action, rate));
+                       return 0;
+                     };
+                   });
 
 // JSON's escapes keep a user's text from moving the cursor, or passing for a line of the record.
 std::string harmless(const std::string& text) {

@@ -208,7 +208,8 @@ class Doctor {
     std::string finding = fmt::format("the nodes run {}", fmt::join(running, " and "));
     if (running.size() > 1) note(Severity::warning, "{}", finding);
     if (!site_.allows(site::Release::current))
-      note(Severity::warning, "the upgrade is not finished: see `meridian upgrade`");
+      note(Severity::warning,
+           "the upgrade is not finished, and retention waits for that: see `meridian upgrade`");
     return finding;
   }
 

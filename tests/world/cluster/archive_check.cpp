@@ -21,10 +21,10 @@ class Mailbox final : public Client {
 
 class SimulatedStoreLink final : public archive::StoreLink {
  public:
-  SimulatedStoreLink(World& world, NodeId store)
+  SimulatedStoreLink(World& world, NodeId store, Role role = Role::viewer)
       : world_(world),
         store_{Role::store, store},
-        host_(world.add({Role::viewer, static_cast<std::uint32_t>(1000 + world.hosts().size())},
+        host_(world.add({role, static_cast<std::uint32_t>(1000 + world.hosts().size())},
                         [](SimulatedHost&) { return std::make_unique<Mailbox>(); })) {
     host_.start();
     host_.dial(store_);
@@ -57,6 +57,22 @@ class SimulatedStoreLink final : public archive::StoreLink {
 
 }  // namespace
 
+std::optional<changes::Result> Cluster::commit(SimulatedHost& store, const site::Action& action) {
+  try {
+    SimulatedStoreLink link(world, store.self(), Role::administrator);
+    link.send(submission_of(action), {});
+    return decode<changes::Outcome>(link.receive(20s)).result;
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+archive::ArchiveReader Cluster::reader() {
+  return {site, [this](const site::NodeSpec& store) {
+            return std::make_unique<SimulatedStoreLink>(world, store.id);
+          }};
+}
+
 void Cluster::expect_archive_whole(Slot estimates_from) {
   const std::set<Audit::FrameKey> acknowledged = audit.acknowledged;
   const Slot estimates_until = site->settings.rate.nearest(world.now() - 1s);
@@ -66,9 +82,7 @@ void Cluster::expect_archive_whole(Slot estimates_from) {
     if (key.slot >= estimates_from && key.slot < estimates_until && had_time) unread.insert(key);
   }
 
-  archive::ArchiveReader reader(site, [this](const site::NodeSpec& store) {
-    return std::make_unique<SimulatedStoreLink>(world, store.id);
-  });
+  archive::ArchiveReader reader = this->reader();
   const archive::SlotRange range{site->settings.rate.nearest(World::beginning), present() + 1};
   std::map<Audit::FrameKey, int> copies;
   const archive::Completeness frames =

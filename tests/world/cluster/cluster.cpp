@@ -25,10 +25,14 @@ site::SitePtr make_site(std::uint64_t seed, const Layout& layout) {
                                 .wait = layout.wait,
                                 .hop = layout.between_zones + 2ms,
                                 .solver_threads = 1,
+                                .retention = layout.retention,
                                 .seed = seed};
-  if (layout.cells == 1)
-    return std::make_shared<const site::Site>(site::make_in_memory(
+  if (layout.cells == 1) {
+    const auto site = std::make_shared<site::Site>(site::make_in_memory(
         model, settings, {.concentrators = layout.concentrators, .stores = layout.stores}));
+    site->release = layout.release;
+    return site;
+  }
 
   // Each cell has three concentrators and a shard of its own.
   site::NodeCounts counts{.concentrators = 3 * layout.cells, .stores = layout.stores, .cells = layout.cells};
@@ -134,10 +138,14 @@ void Cluster::tell_node(SimulatedHost& host, Bytes message) {
   });
 }
 
-void Cluster::change_site(SimulatedHost& host, const site::Action& action) {
+Bytes Cluster::submission_of(const site::Action& action) {
   const site::Authorship by{
       ++changes_, world.now(), {Role::administrator, "admin"}, "admin", Role::administrator};
-  tell_node(host, encode(changes::Submit{site::make_change(by, {action}, nullptr)->record}));
+  return encode(changes::Submit{site::make_change(by, {action}, nullptr)->record});
+}
+
+void Cluster::change_site(SimulatedHost& host, const site::Action& action) {
+  tell_node(host, submission_of(action));
 }
 
 bool Cluster::is_ready(const SimulatedHost& host) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include "archive/reader/reader.hpp"
+#include "changes/messages.hpp"
 #include "site/actions.hpp"
 #include "world/cluster/clients.hpp"
 
@@ -14,6 +16,8 @@ struct Layout {
   int paths = 2;
   int concentrators = 3;  // Of a site of one cell.
   int stores = 5;
+  Duration retention{0};
+  site::Release release = site::Release::current;
   int cells = 1;  // Equal arcs of the ring. With its halo each lacks some stations if it has over 12.
 };
 
@@ -40,6 +44,9 @@ class Cluster {
   // As an administrator. Nothing comes of it if the node is down.
   static void tell_node(SimulatedHost& host, Bytes message);
   void change_site(SimulatedHost& host, const site::Action& action);
+  // The same over a link to a store, running the world until the answer comes. Nothing if none does.
+  std::optional<changes::Result> commit(SimulatedHost& store, const site::Action& action);
+  archive::ArchiveReader reader();  // Its calls run the world while they wait.
 
   [[nodiscard]] static bool is_ready(const SimulatedHost& host);
   // Runs until every node says that it is ready. Notes a violation if that takes longer than `limit`.
@@ -60,6 +67,7 @@ class Cluster {
 
  private:
   [[nodiscard]] Slot last_due() const;
+  Bytes submission_of(const site::Action& action);
 
   std::map<Role, std::vector<SimulatedHost*>> hosts_;
   std::uint64_t changes_ = 0;

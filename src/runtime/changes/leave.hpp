@@ -1,0 +1,42 @@
+#pragma once
+
+// A store deletes only under a short leave, so that a hold which is called saved is never overlooked.
+//
+// The store asks, and has leave for `leave_life` from the moment of asking, once nodes that must include a
+// holder of each saved change have answered and it has applied all that they hold. A hold is called saved
+// only `leave_wait` after enough disks have it. A leave that was asked for before then has run out, and one
+// that was asked for later came with the hold. Both times are steady, so no step of a clock matters.
+
+#include <map>
+
+#include "changes/messages.hpp"
+#include "node/node.hpp"
+
+namespace meridian::changes {
+
+constexpr Duration leave_life = 3s;
+constexpr Duration leave_wait = leave_life * 11 / 10;  // Two machines' steady times differ by far less.
+
+// A store's side of it.
+class LeaveSeeker {
+ public:
+  explicit LeaveSeeker(node::Host& host) : host_(host) {}
+
+  // Asks those peers, if that is due.
+  void ask(Instant now, const site::Site& site, const std::set<node::Peer>& compared);
+  void on_grant(node::Peer from, const LeaveGrant& grant);
+  // What it offered may not have been fetched.
+  void forget(node::Peer peer) { granted_.erase(peer); }
+
+  // The end of a longer leave than it has yet returned. Call it only when `site` has every change that any
+  // linked node has told of.
+  std::optional<Duration> take(const site::Site& site, const site::NodeSpec& self);
+
+ private:
+  node::Host& host_;
+  Duration next_request_{};
+  std::map<node::Peer, Duration> granted_;  // When the latest request that each has granted was made.
+  Duration taken_{};                        // The same for the last leave.
+};
+
+}  // namespace meridian::changes

@@ -1,0 +1,94 @@
+// A span reads as deleted unless the stores prove it whole.
+
+#include "store/record_file.hpp"
+#include "store/rig.hpp"
+
+namespace meridian::testing {
+namespace {
+
+using archive::Window;
+
+class Expired : public ::testing::Test {
+ protected:
+  Expired() { rig.flow(20s, 10); }
+
+  // As a store does that hasn't heard of a hold in time.
+  void delete_at(SimulatedHost* store) {
+    store->kill();
+    store::Shelf shelf(store->disk(), rig.site->shard_map());
+    shelf.open();
+    shelf.expire(std::vector{span}, [](Window) { return true; });
+  }
+  void write_list_of_an_earlier_release(SimulatedHost* store) {
+    store->kill();
+    store::write_record_file(store->disk(), "expired", 1, std::vector{span});
+  }
+  void start_and_settle() {
+    for (SimulatedHost* store : rig.stores) {
+      if (!store->running()) store->start();
+    }
+    ASSERT_TRUE(rig.wait_for("caught_up"));
+    rig.world.run_for(10s);
+  }
+  void upgrade_with_lists_of_an_earlier_release() {
+    for (SimulatedHost* store : rig.stores) write_list_of_an_earlier_release(store);
+    rig.change_site([](site::Site& site) { site.release = site::Release::v0_2; });
+    start_and_settle();
+    EXPECT_TRUE(says_deleted());
+    rig.change_site([](site::Site& site) { site.release = site::Release::current; });
+    rig.world.run_for(10s);
+  }
+  bool says_deleted() { return rig.read_all().completeness.doubts.contains(archive::Completeness::deleted); }
+  SimulatedHost* member(std::size_t place) {
+    return *std::ranges::find(rig.stores, rig.site->shards[1].stores[place], &SimulatedHost::self);
+  }
+
+  Rig rig;
+  const Window window = archive::window_of(rig.first_slot) + 1;
+  const archive::WindowSpan span{window, window + 1};
+};
+
+TEST_F(Expired, AStoreThatDeletedWhatOthersKeptGetsItBack) {
+  for (const int place : {0, 1}) {
+    delete_at(member(place));
+    start_and_settle();
+  }
+  rig.expect_exactly_the_saved();
+  EXPECT_EQ(rig.count_with_fewer_than_three_copies(), 0U);
+}
+
+TEST_F(Expired, WhatThreeDeletedReadsAsDeletedEvenWhenTheirDisksAreReplaced) {
+  for (const int place : {0, 1, 2}) delete_at(member(place));
+  start_and_settle();
+  for (const int place : {0, 1, 2, 3, 4}) {
+    EXPECT_TRUE(says_deleted());
+    Rig::destroy(member(place));
+    start_and_settle();
+  }
+  EXPECT_TRUE(says_deleted());
+}
+
+TEST_F(Expired, AnEarlierReleasesMarkIsClearedWhereThreeNeverDeleted) {
+  for (const int place : {0, 1}) delete_at(member(place));
+  upgrade_with_lists_of_an_earlier_release();
+  rig.expect_exactly_the_saved();
+  EXPECT_EQ(rig.count_with_fewer_than_three_copies(), 0U);
+}
+
+// Repair gives three stores the same part of each block, which looks like a whole shard.
+TEST_F(Expired, AnEarlierReleasesMarkStaysWhereOnlyAStandInsPartIsLeft) {
+  member(0)->kill();
+  rig.world.run_for(2s);
+  for (StationId id = 1; id <= Rig::station_count; ++id) {
+    for (const Slot place : {1, 2})
+      ASSERT_EQ(rig.save(0, rig.station(id).frame(archive::first_slot_of(window) + place)), Outcome::saved);
+  }
+  rig.world.run_for(8s);
+  for (const int place : {0, 1, 2}) delete_at(member(place));
+  upgrade_with_lists_of_an_earlier_release();
+  EXPECT_LT(rig.read_all().frames.size(), rig.saved().size());
+  EXPECT_TRUE(says_deleted());
+}
+
+}  // namespace
+}  // namespace meridian::testing

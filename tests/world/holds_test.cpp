@@ -1,0 +1,127 @@
+#include "world/cluster/holds.hpp"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "base/log.hpp"
+
+namespace meridian::world {
+namespace {
+
+using archive::Window;
+using changes::Result;
+
+class Holds : public ::testing::Test {
+ protected:
+  void start(int store_count, site::Release release = site::Release::current) {
+    log::configure("world", log::Level::silent);
+    cluster = std::make_unique<Cluster>(1, Layout{.frames_per_second = 60,
+                                                  .stations = 4,
+                                                  .stores = store_count,
+                                                  .retention = 15s,
+                                                  .release = release});
+    ASSERT_TRUE(cluster->await_ready(10s));
+    stores = cluster->with(Role::store);
+    window = archive::window_of(cluster->present()) + 1;
+  }
+  void run_until_expiry_and(Duration more) {
+    cluster->world.run_for(time_of_expiry(*cluster, window) + more - cluster->world.now());
+  }
+  void expect_held_and_the_next_deleted() {
+    cluster->world.run_for(35s);
+    const WindowRead held = read_window(*cluster, window);
+    EXPECT_TRUE(held.is_whole()) << held.missing << " are missing; " << ::testing::PrintToString(held.doubts);
+    EXPECT_EQ(count_stores_with(*cluster, window + 1), 0);
+    EXPECT_TRUE(read_window(*cluster, window + 1).says_deleted());
+  }
+
+  std::unique_ptr<Cluster> cluster;
+  std::vector<SimulatedHost*> stores;
+  Window window = 0;
+};
+
+TEST_F(Holds, StoresThatAreCutOffDeleteNothing) {
+  start(6);
+  run_until_expiry_and(-8s);
+  const Fault cut = cut_off(*cluster, {stores[1], stores[2], stores[3]});
+  cluster->world.run_for(2s);
+  ASSERT_EQ(cluster->commit(*stores[0], hold_on(window)), Result::saved);
+  run_until_expiry_and(5s);
+  cut.undo();
+  expect_held_and_the_next_deleted();
+}
+
+// The store still has leave when the window expires, so the hold is either too late or not yet called saved.
+TEST_F(Holds, NoStoreDeletesOnceAHoldIsCalledSaved) {
+  start(5);
+  run_until_expiry_and(-400ms);
+  cut_off(*cluster, {stores[1]});
+  ASSERT_EQ(cluster->commit(*stores[0], hold_on(window)), Result::saved);
+  const int holders = count_stores_with(*cluster, window);
+  cluster->world.run_for(5s);
+  EXPECT_EQ(holders, 4) << "the store that was cut off should have deleted its copy by then";
+  EXPECT_EQ(count_stores_with(*cluster, window), holders);
+  cluster->world.mend_all();
+  expect_held_and_the_next_deleted();
+}
+
+TEST_F(Holds, StoresThatStartAloneWithoutTheHoldDeleteNothing) {
+  start(6);
+  ASSERT_EQ(cluster->commit(*stores[0], hold_on(window)), Result::saved);
+  run_until_expiry_and(5s);
+  const std::vector<SimulatedHost*> forgetful{stores[1], stores[2], stores[3]};
+  for (SimulatedHost* host : cluster->nodes()) host->kill();
+  for (SimulatedHost* store : forgetful) {
+    lose_change_files(*store);
+    store->start();
+  }
+  cluster->world.run_for(5s);
+  for (SimulatedHost* host : cluster->nodes()) {
+    if (!host->running()) host->start();
+  }
+  expect_held_and_the_next_deleted();
+}
+
+TEST_F(Holds, DeletionGoesOnWithoutTwoStoresAndTwoEstimators) {
+  start(5);
+  for (const Role role : {Role::store, Role::estimator}) {
+    for (const int index : {0, 1}) cluster->with(role)[index]->kill();
+  }
+  run_until_expiry_and(-1s);
+  EXPECT_EQ(count_stores_with(*cluster, window), 3);
+  run_until_expiry_and(3s);
+  EXPECT_EQ(count_stores_with(*cluster, window), 0);
+}
+
+TEST_F(Holds, DuringAnUpgradeEveryStoreMustHaveAHoldAndDeletionWaits) {
+  start(5, site::Release::v0_2);
+  const Fault cut = cut_off(*cluster, {stores[1]});
+  EXPECT_EQ(cluster->commit(*stores[0], hold_on(window)), Result::unconfirmed);
+  cut.undo();
+  EXPECT_EQ(cluster->commit(*stores[0], hold_on(window)), Result::saved);
+  run_until_expiry_and(12s);
+  EXPECT_TRUE(read_window(*cluster, window + 1).is_whole());
+  ASSERT_EQ(cluster->commit(*stores[0], site::FinishUpgrade{"0.3.0"}), Result::saved);
+  expect_held_and_the_next_deleted();
+}
+
+class HoldSeeds : public ::testing::TestWithParam<int> {};
+
+TEST_P(HoldSeeds, KeepWhatIsHeldAndDeleteTheRest) {
+  log::configure("world", log::Level::silent);
+  const Trial trial = run_hold_trial(GetParam());
+  EXPECT_TRUE(trial.violations.empty())
+      << fmt::format("world_seeds {} --holds --verbose\n{}\n{}", GetParam(), fmt::join(trial.story, "\n"),
+                     fmt::join(trial.violations, "\n"));
+  EXPECT_GT(trial.acknowledged, 10'000U);
+}
+
+#ifdef __SANITIZE_ADDRESS__
+constexpr int hold_seeds = 1;
+#else
+constexpr int hold_seeds = 10;
+#endif
+INSTANTIATE_TEST_SUITE_P(World, HoldSeeds, ::testing::Range(1, hold_seeds + 1));
+
+}  // namespace
+}  // namespace meridian::world
