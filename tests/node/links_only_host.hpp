@@ -19,6 +19,7 @@ struct LinksOnlyHost : Host {
   Worker& make_worker(const std::string&, int, Priority) override { return worker; }
   Disk& disk() override { std::abort(); }
   std::uint64_t random() override { std::abort(); }
+  [[nodiscard]] Duration steady_time() const override { std::abort(); }
   Metric& metric(MetricType, const std::string&, const std::string&, const std::string&) override {
     std::abort();
   }
