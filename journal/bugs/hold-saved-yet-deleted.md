@@ -18,6 +18,10 @@ While nodes of 0.2 may run, new stores delete nothing, and both the judging node
 - Asking for leave with the old `ListRequest`, which 0.2 answers. It would keep deletion going during an upgrade, but sends every change's id each time, and a judge of 0.2 doesn't wait.
 - Letting a lapse of leave make every window count as kept. Repair would then copy back whatever a slower store still has. The horizon only stands still.
 
+**Found on the way.** `cluster/test_limits.py` failed twice in five runs, with the held window reading as deleted. The marks were right. Its export began a quarter of a slot before the
+window, and so rightly reached into the deleted one before, whenever that had had frames. The test now starts inside the window. `hold` had the matching slip: it rounded its start up
+to a slot, which left out a faster device's first frames if they were kept with the window before.
+
 **What is left.** No lease covers a thread that is frozen between its check and the removal. That costs one store's copy of one window, which was past the retention time
 before the hold was Saved.
 

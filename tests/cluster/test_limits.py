@@ -28,7 +28,8 @@ def test_retention_deletes_what_is_not_held_and_reads_say_so(make_cluster):
         return [f"--{option}={end.isoformat()}" for option, end in zip(("from", "to"), ends)]
 
     def export(window):
-        return cluster.run("export", *span(window * WINDOW, (window + 1) * WINDOW), check=False)
+        # One that starts between two slots also reads the earlier, which must be of the same window.
+        return cluster.run("export", *span(window * WINDOW + 0.5, (window + 1) * WINDOW), check=False)
 
     def is_deleted(window):
         done = export(window)
