@@ -39,6 +39,7 @@ Two more faults came to light once those buses had lost their anchors:
 | More variance on the solve's rows (not built) | It would blunt the tests on signed rows and on forgeries, which use the same sigmas. |
 | Currents from two voltages, with their whole size as the allowance (not built) | That covers a trip. But a fault along such a line can cancel what the next branch feeds it, so nothing limits its size. |
 | Telling a fault by the jump from the last timestamp (not built) | A solver that starts during the fault has none, and a bound could not be recomputed. |
+| A short circuit lies on a line that is closed at both ends | Breakers open one by one. With one end open, 638 bounds broke on 24 small grids. A current that a fault could take whole now shows nothing, which costs 0.2 to 0.4% of the buses. |
 | We expected a sound bound to keep under half of the anchors | Most lines are too lightly loaded to hide 3 pu, and most of the backbone is seen twice. |
 | Locating a fault by its two ends' voltages alone | The rim of a smooth bend reads the same, and `Storm.UnderABendTheVerdictsSayWhatWasUsed` failed. Both ends must now feed their share. |
 
@@ -48,7 +49,7 @@ half the range of flows, 33.3%; faults up to 0.5 pu, 31.4%.
 ## Tests
 
 `tests/estimation/bounds_test.cpp`. With 0.2's bounds, each of its four kinds of event breaks one on at least one of its grids, and so do the common errors. Over 24 such grids that was 4,969 broken
-bounds, all but 15 in short circuits. With circles it was none on 40 grids.
+bounds, all but 15 in short circuits. With circles it was none on 40 grids. On two of those 40, a short circuit still leaves one `checked` bus wrong, by up to 0.25 pu.
 
 ## Cost
 

@@ -50,6 +50,18 @@ Events every_short_circuit(const grid::Network& network) {
   return events;
 }
 
+Events every_half_cleared_line(const grid::Network& network) {
+  Events events;
+  for (GridEvent event : every_short_circuit(network)) {
+    if (event.along != 0.5) continue;
+    for (const grid::End end : {grid::End::from, grid::End::to}) {
+      event.cleared_end = end;
+      events.push_back(event);
+    }
+  }
+  return events;
+}
+
 void solve_case(grid::Network& network) {
   const grid::PowerFlowResult flow = grid::PowerFlow().solve(network);
   ASSERT_TRUE(flow.converged);
@@ -128,6 +140,8 @@ TEST_P(Bounds, HoldThroughEveryTrip) { hold_through(network(), every_switching);
 TEST_P(Bounds, HoldThroughEveryClearedBus) { hold_through(network(), every_cleared_bus); }
 
 TEST_P(Bounds, HoldThroughEveryShortCircuit) { hold_through(network(), every_short_circuit); }
+
+TEST_P(Bounds, HoldWhileAShortCircuitIsFedFromOneEnd) { hold_through(network(), every_half_cleared_line); }
 
 TEST_P(Bounds, HoldWhenBranchesThatTheModelHasOpenAreClosed) {
   grid::Network opened = network();

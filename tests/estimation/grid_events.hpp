@@ -13,7 +13,8 @@ struct GridEvent {
   std::string name;
   std::vector<grid::BranchIndex> switched;  // Opened, or closed if the model has them open.
   grid::BranchIndex faulted_line = -1;
-  double along = 0;  // From its `from` end.
+  double along = 0;                      // From its `from` end.
+  std::optional<grid::End> cleared_end;  // Of that line: its breaker has opened, and the other's not yet.
   grid::BusIndex faulted_bus = -1;
   double resistance_pu = 0;
 };
@@ -76,13 +77,14 @@ class EventGrid {
 
  private:
   static grid::BranchAdmittance faulted(const grid::Branch& line, const GridEvent& event) {
-    const Complex near = 1.0 / (event.along * line.impedance_pu);
-    const Complex far = 1.0 / ((1 - event.along) * line.impedance_pu);
+    const Complex near = event.cleared_end == grid::End::from ? 0 : 1.0 / (event.along * line.impedance_pu);
+    const Complex far =
+        event.cleared_end == grid::End::to ? 0 : 1.0 / ((1 - event.along) * line.impedance_pu);
     const Complex all = near + far + 1 / event.resistance_pu;
     const grid::BranchAdmittance sound = admittance_of(line);
     const Complex through = -near * far / all;
-    return {sound.ff + sound.ft + near - near * near / all, through, through,
-            sound.tt + sound.tf + far - far * far / all};
+    return {near == 0.0 ? 0 : sound.ff + sound.ft + near - near * near / all, through, through,
+            far == 0.0 ? 0 : sound.tt + sound.tf + far - far * far / all};
   }
 
   grid::Network network_;

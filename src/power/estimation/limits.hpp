@@ -1,11 +1,14 @@
 #pragma once
 
 #include <algorithm>
+#include <complex>
 #include <cstddef>
 
 namespace meridian::estimation {
 
 constexpr double square(double x) { return x * x; }
+// Several times quicker than std::abs, which guards against overflow.
+inline double size_of(std::complex<double> value) { return std::sqrt(std::norm(value)); }
 
 // A complex Gaussian error exceeds five sigmas with probability e^-25, or 1.4e-11. At two million tests a
 // second that is one false alarm in ten hours.

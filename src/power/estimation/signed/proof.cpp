@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "estimation/injections/injection_model.hpp"
 #include "estimation/limits.hpp"
 
 namespace meridian::estimation {
@@ -11,18 +10,6 @@ namespace {
 
 constexpr int rounds_max = 8;
 constexpr std::size_t parallel_max = 4;
-
-// Just before a short circuit, a flow was no further from the case's than the case's own size and this.
-constexpr double flow_margin_pu = 0.5;
-// The sources on one side may be so much stronger, against the other side's, than fault_feeds() has them.
-constexpr double feed_margin = 2;
-
-double size_of(Complex value) { return std::sqrt(std::norm(value)); }
-
-double with_odds_times(double share, double factor) {
-  share = std::min(share, 1.0);
-  return factor * share / (1 + (factor - 1) * share);
-}
 
 // Branches in parallel. The near end's current is own·V + mutual·V_far, and the far end's likewise.
 struct TwoPort {
@@ -65,6 +52,10 @@ Proof::Known Proof::Known::plus(const Known& other) const {
           model_sigma_pu + other.model_sigma_pu, event_pu + other.event_pu};
 }
 
+double Proof::Known::widening_to_hold(const Known& other) const {
+  return std::max(0.0, size_of(other.value_pu - value_pu) + other.radius_pu() - radius_pu());
+}
+
 Proof::Proof(const SignedPart& part, double model_error)
     : part_(part), layout_(part.layout), model_error_(model_error) {}
 
@@ -98,53 +89,35 @@ void Proof::take_readings(std::span<const Complex> values_pu) {
   }
 }
 
-// A short circuit of current F, at a share m of a line's length, leaves the far voltage off by the drop that
-// (1 - m)·F makes along the whole line. One before the line, on the current's way here, counts as m = 0.
-// This is the largest such current that the readings leave room for.
-//
-// This end feeds a share of F, which falls evenly with m, and that has moved the current from what it was
-// before. So F is at most the greatest possible move, over that share. It is also at least the voltage over
-// the greatest resistance, which rules out all the places where this end would feed too much of it.
-double Proof::stray_current_pu(BusIndex bus, Way way, const Current& current, double lowest_pu) const {
-  double fed_from_far = 0;
-  double fed_to_far = 0;
-  double rating_pu = 0;
-  bool has_line = false;
-  Complex usual_pu;
-  for (const grid::BranchEnd& end : way) {
-    const grid::Branch& branch = layout_.model->network.branches[end.branch];
-    has_line = has_line || !branch.transformer;
-    if (!branch.in_service) continue;
-    fed_from_far += part_.fault_feeds[index_of(end)];
-    fed_to_far += part_.fault_feeds[index_of(end) ^ 1];
-    rating_pu += branch.rating_mva / layout_.model->network.base_mva;
-    if (layout_.usual_voltages_pu.empty()) continue;
-    const EndModel& model = layout_.end_model(end.branch, end.end);
-    usual_pu +=
-        model.own * layout_.usual_voltages_pu[bus] + model.mutual * layout_.usual_voltages_pu[end.far_bus];
-  }
-  if (!has_line && current.lowest_voltage_pu == solver::absent) return 0;
+void Proof::note_arrival(Way way, const Current& arrival) {
+  auto& known = arrivals_[index_of(way.front()) ^ 1];
+  if (known && known->into.radius_pu() <= arrival.into.radius_pu()) return;
+  known = arrival;
+  wake(way.front().far_bus);
+}
 
-  const Complex now_pu = current.into.value_pu;
-  double move_pu = current.into.radius_pu() + flow_margin_pu;
-  if (layout_.usual_voltages_pu.empty()) {
-    move_pu += size_of(now_pu) + (rating_pu > 0 ? rating_pu : size_of(now_pu));
-  } else {
-    const Complex turn = direction_of(voltages_[bus]->value_pu * std::conj(layout_.usual_voltages_pu[bus]));
-    move_pu += size_of(now_pu - turn * usual_pu) + size_of(usual_pu);
+// Open or closed, it takes no more to its far end than enters it, times its ratio, and its charging.
+void Proof::pass_unproven(BusIndex bus, Way way, const Current& current) {
+  const double most_pu = size_of(current.into.value_pu) + current.into.radius_pu();
+  Known passing = current.into.times(-1);
+  double drop_pu = 0;
+  for (const grid::BranchEnd& end : way) {
+    TwoPort alone;
+    alone.add(layout_, end);
+    const Transfer transfer(alone);
+    passing.event_pu += std::sqrt(layout_.branches[end.branch].charging_squared) +
+                        size_of(1.0 + transfer.current_per_current) * most_pu;
+    drop_pu = std::max(drop_pu, size_of(transfer.voltage_per_current) * most_pu);
   }
-  const double near_share = 1 - with_odds_times(fed_from_far, feed_margin);
-  const double far_share = with_odds_times(fed_to_far, 1 / feed_margin);
-  const double fault_min_pu = lowest_pu / fault_resistance_max_pu;
-  if (near_share * fault_min_pu <= move_pu) return move_pu / near_share;
-  if (!has_line || far_share * fault_min_pu >= move_pu) return 0;
-  return (move_pu - far_share * fault_min_pu) / (near_share - far_share);
+  const double lowest_pu = size_of(voltages_[bus]->value_pu) - voltages_[bus]->radius_pu() - drop_pu;
+  note_arrival(way, {passing, std::clamp(lowest_pu, 0.0, current.lowest_voltage_pu)});
 }
 
 // It also notes what arrives at the far end, whether or not the way is shown to be closed.
 std::optional<Proof::Crossing> Proof::cross(BusIndex bus, Way way, const Current& current) {
   const Known& near = *voltages_[bus];
   const Known& into = current.into;
+  const double size_pu = size_of(into.value_pu);
   TwoPort closed;
   double charging_pu = 0;
   double tap_sigma = 0;
@@ -154,40 +127,30 @@ std::optional<Proof::Crossing> Proof::cross(BusIndex bus, Way way, const Current
     charging_pu += std::sqrt(model.charging_squared);
     if (model.transformer) tap_sigma = tap_error * model_error_;
   }
-  const auto arrive = [&](const Current& arrival) {
-    auto& known = arrivals_[index_of(way.front()) ^ 1];
-    if (known && known->into.radius_pu() <= arrival.into.radius_pu()) return;
-    known = arrival;
-    wake(way.front().far_bus);
-  };
 
   // With its far end open a way draws its charging, or that of some of its branches.
   const Complex idle_pu =
       layout_.end_model(way.front().branch, way.front().end).when_far_open * near.value_pu;
-  const double flow_pu = way.size() == 1 ? std::min(size_of(into.value_pu), size_of(into.value_pu - idle_pu))
-                                         : size_of(into.value_pu) - charging_pu;
+  const double flow_pu =
+      way.size() == 1 ? std::min(size_pu, size_of(into.value_pu - idle_pu)) : size_pu - charging_pu;
   const double doubt_pu = into.radius_pu() + (alarm_sigmas * charging_error + near.radius_pu()) * charging_pu;
   if (closed.mutual == 0.0 || flow_pu <= doubt_pu) {
-    const double idle_drop_pu =
-        size_of(layout_.end_model(way.front().branch, way.front().end).per_current * into.value_pu);
-    Known passing = into.times(-1);
-    passing.event_pu += charging_pu;
-    arrive({passing, std::clamp(size_of(near.value_pu) - near.radius_pu() - idle_drop_pu, 0.0,
-                                current.lowest_voltage_pu)});
+    pass_unproven(bus, way, current);
     return std::nullopt;
   }
 
-  const auto carry = [&](const Transfer& by) {
-    return std::pair{near.times(by.voltage_per_voltage).plus(into.times(by.voltage_per_current)),
-                     near.times(by.current_per_voltage).plus(into.times(by.current_per_current))};
+  // The far end's voltage and current.
+  const auto carry = [&](const TwoPort& branches) {
+    const Transfer by(branches);
+    Known voltage = near.times(by.voltage_per_voltage).plus(into.times(by.voltage_per_current));
+    Known arrival = near.times(by.current_per_voltage).plus(into.times(by.current_per_current));
+    voltage.model_sigma_pu +=
+        std::sqrt(square(model_error_ * (size_pu + charging_pu / 2)) * std::norm(by.voltage_per_current) +
+                  square(tap_sigma) * std::norm(voltage.value_pu));
+    arrival.model_sigma_pu += tap_sigma * size_of(arrival.value_pu) + charging_error * charging_pu;
+    return std::pair{voltage, arrival};
   };
-  const Transfer transfer(closed);
-  auto [voltage, arrival] = carry(transfer);
-  const double impedance_pu = size_of(transfer.voltage_per_current);
-  const double drop_pu = impedance_pu * (size_of(into.value_pu) + charging_pu / 2);
-  voltage.model_sigma_pu +=
-      std::sqrt(square(model_error_ * drop_pu) + square(tap_sigma) * std::norm(voltage.value_pu));
-  arrival.model_sigma_pu += tap_sigma * size_of(arrival.value_pu) + charging_error * charging_pu;
+  auto [voltage, arrival] = carry(closed);
 
   // The sum shows that some of them are closed, but not which.
   double switched_pu = 0;
@@ -197,22 +160,20 @@ std::optional<Proof::Crossing> Proof::cross(BusIndex bus, Way way, const Current
     for (std::size_t at = 0; at < way.size(); ++at) {
       if ((some >> at & 1U) != 0) these.add(layout_, way[at]);
     }
-    const auto [other_voltage, other_arrival] = carry(Transfer(these));
-    const double other_drop_pu = size_of(into.value_pu) / size_of(these.mutual);
-    switched_pu = std::max(switched_pu,
-                           size_of(other_voltage.value_pu - voltage.value_pu) +
-                               std::max(0.0, other_drop_pu / drop_pu - 1) * impedance_pu *
-                                   (into.radius_pu() + alarm_sigmas * model_error_ * size_of(into.value_pu)));
-    switched_arrival_pu = std::max(switched_arrival_pu, size_of(other_arrival.value_pu - arrival.value_pu));
+    const auto [other_voltage, other_arrival] = carry(these);
+    switched_pu = std::max(switched_pu, voltage.widening_to_hold(other_voltage));
+    switched_arrival_pu = std::max(switched_arrival_pu, arrival.widening_to_hold(other_arrival));
   }
-
-  const double lowest_pu = std::clamp(
-      std::min(size_of(near.value_pu), size_of(voltage.value_pu)) - square(drop_pu) / 2 - near.radius_pu(),
-      0.0, current.lowest_voltage_pu);
-  const double stray_pu = impedance_pu * stray_current_pu(bus, way, current, lowest_pu);
   arrival.event_pu += switched_arrival_pu;
-  arrive({arrival, lowest_pu});
-  return Crossing{voltage, std::max(stray_pu, switched_pu)};
+
+  const double lowest_pu = std::clamp(lowest_between(near.value_pu, voltage.value_pu) - near.radius_pu(), 0.0,
+                                      current.lowest_voltage_pu);
+  const double stray_pu = stray_current_pu(
+      layout_, part_.fault_feeds, way,
+      {bus, near.value_pu, into.value_pu, doubt_pu, lowest_pu, current.lowest_voltage_pu == solver::absent});
+  if (stray_pu == solver::absent) arrival.event_pu += size_pu;
+  note_arrival(way, {arrival, lowest_pu});
+  return Crossing{voltage, std::max(stray_pu / size_of(closed.mutual), switched_pu)};
 }
 
 void Proof::cross_metered_branches(BusIndex bus) {

@@ -5,6 +5,7 @@
 #include "estimation/selection.hpp"
 #include "estimation/signed/signed_part.hpp"
 #include "estimation/signed/signed_state.hpp"
+#include "estimation/topology/stray_current.hpp"
 #include "solver/solver.hpp"
 
 namespace meridian::estimation {
@@ -43,14 +44,13 @@ class Proof {
     [[nodiscard]] double radius_pu() const;
     [[nodiscard]] Known times(Complex factor) const;
     [[nodiscard]] Known plus(const Known& other) const;
+    [[nodiscard]] double widening_to_hold(const Known& other) const;
   };
   // Into one end of a branch. Its errors leave out what a short circuit has taken on its way.
   struct Current {
     Known into;
     double lowest_voltage_pu = solver::absent;  // On that way. Infinite if it was read at this very end.
   };
-  // One branch, or those in parallel whose currents are known only as a sum, as seen from one end.
-  using Way = std::span<const grid::BranchEnd>;
   struct Crossing {
     Known if_sound;       // The far bus's voltage.
     double event_pu = 0;  // The most that an event on this way can add to its error.
@@ -69,9 +69,9 @@ class Proof {
   void wake(BusIndex bus);
   void cross_metered_branches(BusIndex bus);
   void cross_by_balance(BusIndex bus);
+  void note_arrival(Way way, const Current& arrival);
+  void pass_unproven(BusIndex bus, Way way, const Current& current);
   std::optional<Crossing> cross(BusIndex bus, Way way, const Current& current);
-  [[nodiscard]] double stray_current_pu(BusIndex bus, Way way, const Current& current,
-                                        double lowest_pu) const;
 
   const SignedPart& part_;
   const Layout& layout_;

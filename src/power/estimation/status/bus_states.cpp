@@ -46,7 +46,7 @@ double bound_from(const SignedState& signed_solution, BusIndex bus, Complex valu
 
 BusStates::BusStates(const Analysis& analysis, double model_error)
     : layout_(analysis.layout),
-      witnesses_(layout_, model_error),
+      witnesses_(layout_, analysis.feeds, model_error),
       taps_(analysis.taps),
       observability_(analysis.series_rows),
       stray_max_pu_(model_error > 0 ? anchored_sigma_max_pu / 2 : solver::absent),

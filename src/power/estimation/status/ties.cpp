@@ -1,15 +1,16 @@
 #include "estimation/status/ties.hpp"
 
 #include <algorithm>
+#include <optional>
 
 #include "estimation/limits.hpp"
 #include "estimation/topology/branch_states.hpp"
+#include "estimation/topology/stray_current.hpp"
 
 namespace meridian::estimation {
 namespace {
 
-// Beyond twice the case's flow.
-constexpr double surge_margin_pu = 1;
+constexpr double flow_error = 0.1;  // Five sigmas of an estimated flow, as a share of it.
 
 // The zero injection at a neighbour would fail without this flow, or meters leave it no other way to go.
 bool balance_shows(const Layout& layout, const Selection& selection, const solver::Problem& problem,
@@ -27,13 +28,14 @@ bool balance_shows(const Layout& layout, const Selection& selection, const solve
 
 }  // namespace
 
-bool is_tied_to_readings(const Layout& layout, const Selection& selection, const solver::Problem& problem,
-                         const solver::Solution& solution, BusIndex bus) {
+bool is_tied_to_readings(const Layout& layout, std::span<const double> feeds, const Selection& selection,
+                         const solver::Problem& problem, const solver::Solution& solution, BusIndex bus) {
   for (const ChannelIndex viewer : layout.viewers_of[bus]) {
     if (layout.meters[viewer].is_current()) break;
     if (selection.in_use(viewer)) return true;
   }
-  int surges = 0;
+  // Ways that may feed a short circuit. The unmetered branches from one neighbour are one way.
+  std::optional<std::pair<BusIndex, BranchIndex>> doubtful;
   for (const grid::BranchEnd& end : layout.topology.ends_at(bus)) {
     if (problem.branch_open[end.branch] != 0) continue;
     const EndModel& far = layout.end_model(end.branch, grid::opposite(end.end));
@@ -45,9 +47,19 @@ bool is_tied_to_readings(const Layout& layout, const Selection& selection, const
             ? !balance_shows(layout, selection, problem, solution, bus, end.far_bus, flow_squared)
             : flow != Flow::flowing)
       continue;
-    const BranchModel& model = layout.branches[end.branch];
-    const bool is_surge = flow_squared > square(2 * std::sqrt(model.usual_flow_squared) + surge_margin_pu);
-    if (!is_surge || ++surges > 1) return true;
+    const grid::BranchEnd way{end.branch, grid::opposite(end.end), bus};
+    const double stray_pu =
+        stray_current_pu(layout, feeds, {&way, 1},
+                         {.bus = end.far_bus,
+                          .voltage_pu = far_pu,
+                          .current_pu = current,
+                          .current_error_pu = flow_error * size_of(current),
+                          .lowest_voltage_pu = lowest_between(far_pu, solution.voltages_pu[bus]),
+                          .is_read = flow != Flow::unmeasured});
+    const std::pair name{end.far_bus, flow == Flow::unmeasured ? -1 : end.branch};
+    if (stray_pu * size_of(far.per_current) < checked_shift_max_pu || (doubtful && *doubtful != name))
+      return true;
+    doubtful = name;
   }
   return false;
 }

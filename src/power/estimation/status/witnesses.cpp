@@ -168,8 +168,9 @@ class Witnesses::Hearing {
   std::span<const Summand> last_sum_;
 };
 
-Witnesses::Witnesses(const Layout& layout, double model_error)
+Witnesses::Witnesses(const Layout& layout, std::span<const double> feeds, double model_error)
     : layout_(layout),
+      feeds_(feeds),
       speakers_(layout.rows->size()),
       views_(layout.channel_count),
       outcomes_(layout.bus_count),
@@ -299,8 +300,8 @@ void Witnesses::examine(const solver::Problem& problem, const solver::Solution& 
         const Outcome sharp = sharp_hearing.examine(bus);
         if (sharp == Outcome::contradicted || grade_ == Fleet::Grade::good) outcome = sharp;
       }
-      const bool guessed =
-          outcome == Outcome::checked && !is_tied_to_readings(layout_, selection, problem, solution, bus);
+      const bool guessed = outcome == Outcome::checked &&
+                           !is_tied_to_readings(layout_, feeds_, selection, problem, solution, bus);
       outcomes_[bus] = guessed ? Outcome::unchecked : outcome;
     }
   });
