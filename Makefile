@@ -4,6 +4,8 @@ BUILD ?= build
 JOBS ?= $(shell nproc)
 # Each test cluster is 15 processes that keep time.
 CLUSTERS ?= $(shell echo $$(( ($(JOBS) + 7) / 8 )))
+# Those of the known issues have a few buses each, and mostly wait.
+TINY_CLUSTERS ?= $(shell echo $$(( ($(JOBS) + 1) / 2 )))
 PYTEST = /usr/bin/python3 -m pytest
 
 .PHONY: build demo test test-sanitized bench lint package clean
@@ -19,7 +21,8 @@ test:
 	tools/install-packages build test
 	$(call compile,$(BUILD),,all)
 	ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure
-	MERIDIAN_BINARY=$(abspath $(BUILD))/meridian $(PYTEST) --numprocesses $(CLUSTERS) --dist loadfile tests
+	MERIDIAN_BINARY=$(abspath $(BUILD))/meridian $(PYTEST) --numprocesses $(CLUSTERS) --dist loadfile --ignore tests/known tests
+	MERIDIAN_BINARY=$(abspath $(BUILD))/meridian $(PYTEST) --numprocesses $(TINY_CLUSTERS) tests/known
 
 test-sanitized:
 	tools/install-packages build

@@ -1,0 +1,221 @@
+"""Open bugs of the file readers and the operator's procedures."""
+
+import re
+import shutil
+import time
+
+from circuit import chain
+from harness import meridian, read_rows, wait_for, write_rows
+from lab import USUAL_TIMES, let_pass, promise, soon, time_of
+
+
+def init(lab, *options, **texts):
+    """Makes a site from a small grid whose tables are replaced by `texts`."""
+    tables = chain(2).write(lab.folder)
+    for name, text in texts.items():
+        (lab.folder / f"{name}.csv").write_text(text)
+    return meridian("init", lab.folder / "site", *tables, *options, check=False)
+
+
+def test_a_point_that_marks_thousands_is_not_read_as_decimal(lab):
+    done = init(lab, "--limits", lab.folder / "limits.csv",
+                limits="bus;p_min;p_max\n1;-20;1.450\n2;-20;900\n")
+    if "limits.csv:2" not in done.stderr:
+        read = read_rows(lab.folder / "site" / "limits.csv")[0]["p_max"]
+        promise(float(read) == 1450, f"1.450 among whole numbers and semicolons is read as {read}")
+
+
+def test_a_row_that_is_commented_out_is_not_in_force(lab):
+    done = init(lab, stations="name,station\nNorth,1\nSouth,2\n# Closed down,3\n")
+    if "stations.csv:4" not in done.stderr:
+        promise(len(read_rows(lab.folder / "site" / "stations.csv")) == 2, "station 3 is in the model")
+
+
+def test_a_comment_may_hold_a_comma(lab):
+    done = init(lab, stations="station,name\n# North, then south\n1,North\n2,South\n")
+    promise(done.returncode == 0, done.stderr)
+
+
+def raw_case(lab, circuits, name="TOWN"):
+    """Two buses, and lines between them that are (circuit, reactance)."""
+    (lab.folder / "case.raw").write_bytes("\n".join([
+        "0,100,33,0,0,60", "", "", "1,'WORKS',230,3", f"2,'{name}',230,1", "0", "2,'1',1,1,1,40,5", "0", "0",
+        "1,'1',40,5,300,-300,1", "0", *(f"1,2,'{circuit}',0,{x}" for circuit, x in circuits), "0", "Q", "",
+    ]).encode("cp1252"))
+    return lab.folder / "case.raw"
+
+
+def test_a_circuit_that_a_raw_file_names_once_keeps_its_name(lab):
+    case = raw_case(lab, [(1, 0.1), (1, 0.4), (2, 0.1)])
+    (lab.folder / "stations.csv").write_text("station\n1\n")
+    channels = "station,channel,kind,bus,to_bus,circuit\n1,V,V,1,,\n1,I,I,1,2,2\n"
+    (lab.folder / "channels.csv").write_text(channels)
+    write_rows(lab.folder / "readings.csv", [
+        {"time": "2027-01-01T00:00:00Z", "station": 1, "channel": name, "magnitude": size, "angle": angle}
+        for name, size, angle in [("V", 1, 0), ("I", 0.05, -90)]])
+    tables = [
+        word for one in ("stations", "channels", "readings")
+        for word in (f"--{one}", lab.folder / f"{one}.csv")
+    ]
+    meridian("estimate", "--grid", case, *tables, "--out", lab.folder)
+    far = float(read_rows(lab.folder / "states.csv")[1]["vm"])
+    promise(
+        abs(far - 0.995) < 0.002, f"the current lands on another line, and the far bus is {far}, not 0.995")
+
+
+def test_names_in_windows_1252_are_kept_or_reported(lab):
+    done = meridian("import", raw_case(lab, [(1, 0.1)], "ÉVRY"), "--out", lab.folder / "case.m", check=False)
+    promise("UTF-8" in done.stdout + done.stderr or "ÉVRY" in (lab.folder / "case.m").read_text(),
+            "the accent is lost, with no note")
+
+
+def test_an_export_in_volts_and_amperes_can_be_estimated(lab):
+    site = lab.wired().begin()
+    (site.logs / "readings.csv").write_text(site.query("export", *let_pass(1), "--units", "si").stdout)
+    done = meridian("estimate", *chain(3).write(site.logs), "--readings", site.logs / "readings.csv",
+                    "--out", site.logs / "out", check=False)
+    promise(done.returncode == 0, done.stderr)
+
+
+def back_up(site):
+    return shutil.copytree(site.folder, site.logs / "backup", ignore=shutil.ignore_patterns("data"))
+
+
+def test_a_backup_from_before_users_were_renewed_can_issue_credentials(lab):
+    site = lab.wired().begin()
+    backup = back_up(site)
+    site.run("credential renew", "users")
+    site.run("credential retire")
+    done = meridian("credential", "renew", backup, "users", check=False)
+    promise(done.returncode == 0, done.stderr)
+
+
+def test_a_backup_from_before_a_new_mac_secret_does_not_hand_out_the_old_one(lab):
+    lab.needs("ip")  # Its ports are fixed.
+    write_rows(lab.folder / "machines.csv", [{"name": f"m{n}", "host": f"127.0.8.{n}"} for n in range(1, 6)])
+    site = lab.simulated("--mac", "--machines", lab.folder / "machines.csv").begin()
+    backup = back_up(site)
+    site.run("key renew-secret")
+    shutil.copy(site.folder / "credentials" / "estimators.key", backup / "credentials")
+    meridian("credential", "renew", backup, "nodes")
+    meridian("bundle", backup)
+    current = (site.folder / "credentials" / "stores.key").read_text()
+    handed_out = {file.read_text() for file in (backup / "bundles").rglob("stores.key")}
+    assert handed_out
+    promise(handed_out == {current}, "the stores' bundles lack the current secret")
+
+
+def test_restart_keeps_a_cells_majority_while_another_cell_is_lost(lab):
+    site = lab.wired(chain(40), "--cells", 2, **USUAL_TIMES)
+    site.up()
+    site.wait_ready()
+    watch = site.watch("--cells", 1)
+    site.kill(*site.role("estimator", cell=2)[:3])
+    wait_for(lambda: not site.status()["ready"], "the loss to show")
+    start = time.time()
+    site.run("restart", *site.role("estimator", cell=1), "--pause", 0.5, check=False)
+    time.sleep(3)
+    skips = sum("majority" in one.get("reason", "") and time_of(one) > start for one in watch.records())
+    promise(not skips, f"the healthy cell had no majority for {skips} timestamps")
+
+
+def test_an_interrupted_restart_can_be_run_again(lab):
+    site = lab.wired()
+    site.up()
+    site.wait_ready()
+
+    def drained():
+        return [node["name"] for node in site.status()["nodes"] if node.get("draining")]
+
+    first = site.spawn("restart", "concentrator-1")
+    wait_for(drained, "the drain")
+    first.terminate()
+    first.wait()
+    site.run("restart", "concentrator-1", check=False)
+    promise(soon(lambda: not drained(), 3), f"still drained: {drained()}")
+
+
+def test_resume_works_from_a_bundle_that_is_older_than_a_replacement(lab):
+    site = lab.wired().begin()
+    older = back_up(site)
+    site.wipe("estimator-2")
+    site.run("roster replace", "estimator-2", "--first-port", 7100)
+    site.start("estimator-2")
+    site.wait_ready()
+    site.kill(*site.role("estimator"))
+    site.start(*site.role("estimator")[:3])
+    done = meridian("resume", older, "--dead", "estimator-4,estimator-5", check=False)
+    promise(soon(lambda: site.status()["ready"], 10),
+            f"no estimates flow, and `resume` said: {done.stderr[-150:]}")
+
+
+def test_bundle_mends_a_file_that_was_cut_short(lab):
+    site = lab.wired().begin()
+    site.run("user add", "tester")
+    site.run("bundle")
+    copy = next((site.folder / "bundles").rglob("change-*"))
+    copy.write_bytes(b"")  # As a full disk leaves it.
+    site.run("bundle")
+    promise(copy.read_bytes(), "`bundle` exits with 0, and the change's file is still empty")
+
+
+def test_status_is_not_ready_while_nobody_gets_a_cell(lab):
+    site = lab.wired(chain(40), "--cells", 2, "--gateways", 3)
+    site.make_relay("gateway-3")
+    site.begin().feed.process.kill()
+    site.restart("gateway-3")
+    site.cut(["gateway-1", "gateway-2"], site.role("estimator", cell=2))
+    wait_for(lambda: not site.node("gateway-1")["ready"] and not site.node("gateway-2")["ready"], "the cut")
+    promise(not site.status()["ready"], "status says ready, because an idle relay does")
+
+
+def test_a_healthy_site_at_one_frame_a_second_is_always_ready(lab):
+    site = lab.wired(rate=1).begin()
+    site.meters[1].silent = True  # So that each estimate takes its whole wait.
+    start, answers = time.time(), []
+    while time.time() < start + 8:
+        answers.append(site.status()["ready"])
+    assert all(one["type"] == "estimate" for one in site.feed.records() if time_of(one) > start)
+    promise(all(answers),
+            f"with no skip, status said not ready {answers.count(False)} times of {len(answers)}")
+
+
+def test_restart_does_not_undo_a_drain_that_was_saved_meanwhile(lab):
+    site = lab.wired()
+    site.up()
+    site.wait_ready()
+    restart = site.spawn("restart", "gateway-2", "concentrator-3", "--pause", 3)
+    time.sleep(1.5)
+    site.run("drain", "concentrator-3")
+    restart.wait()
+    promise(site.node("concentrator-3")["draining"], "the drained concentrator is at work again")
+
+
+def test_a_rollback_brings_back_a_removed_station_or_says_why_not(lab):
+    site = lab.simulated().begin()
+    site.change_model("station remove", 1)
+    rollback = site.run("model rollback", check=False)
+    if rollback.returncode == 0 and "station" not in rollback.stdout + rollback.stderr:
+        time.sleep(4)
+        renewal = site.run("credential renew", "station-1", check=False)
+        promise(renewal.returncode == 0, f"it is in the model, and: {renewal.stderr.splitlines()[-1]}")
+
+
+def test_a_new_site_does_not_obey_the_changes_in_an_earlier_sites_data(lab):
+    earlier = lab.wired(chain(4)).begin()
+    earlier.change_model("switch", 2, 3, "open")
+    earlier.kill(*earlier.nodes)
+    site = lab.wired(chain(4))
+    shutil.copytree(earlier.folder / "data", site.folder / "data", dirs_exist_ok=True)
+    site.launch(*site.nodes)
+    obeyed = soon(lambda: site.node("gateway-1")["detail"].get("site", {}).get("changes"), 4)
+    promise(not obeyed, "the earlier site's switch is in force")
+
+
+def test_model_diff_lists_changed_loads(lab):
+    site = lab.wired().begin()
+    site.run("model export", site.logs / "next")
+    (site.logs / "next" / "grid.m").write_text(re.sub(
+        r"(?m)^(\s*2\s+1\s+)\S+", r"\g<1>500", (site.logs / "next" / "grid.m").read_text(), count=1))
+    said = site.run("model diff", site.logs / "next").stdout
+    promise(" 0 differences" not in said, f"a load went from 3 to 500 MW, and it says: {said}")
