@@ -11,7 +11,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   static const Bytes sound = [] {
     agent::DiskSpool spool(*disk, 7, 1 << 20);
     spool.add_configuration(1, Bytes(9));
-    for (std::uint8_t i = 0; i < 8; ++i) spool.append(i, 1, Bytes(20, i), {});
+    for (std::uint8_t i = 0; i < 8; ++i) spool.append(i, 1, Bytes(20, i), {}, station::Birth{});
     return disk->read_whole(disk->list().front()).value();
   }();
 

@@ -13,7 +13,7 @@ struct DiskSpoolTest : ::testing::Test {
   void append(int count, wire::ConfigTag tag) {
     spool->add_configuration(tag, Bytes(30, tag));
     for (int i = 0; i < count; ++i)
-      spool->append(static_cast<Slot>(spool->end()), tag, Bytes(100, spool->end()), Bytes{1, 2});
+      spool->append(static_cast<Slot>(spool->end()), tag, Bytes(100, spool->end()), Bytes{1, 2}, {});
   }
   std::vector<Sequence> unreadable() {
     std::vector<Sequence> lost;
@@ -47,6 +47,19 @@ TEST_F(DiskSpoolTest, FramesAndTheirConfigurationsOutlastRestarts) {
   EXPECT_LE(spool->first(), 5000U);
   EXPECT_GT(spool->first() + DiskSpool::segment_frames, 5000U);
   EXPECT_TRUE(unreadable().empty());
+}
+
+TEST_F(DiskSpoolTest, AFramesBirthOutlastsARestart) {
+  append(1, 1);
+  const std::array<station::Birth, 2> births{{{{9, 5s}, 3, std::nullopt}, {{9, 6s}, 0, Instant{7s}}}};
+  for (const station::Birth& birth : births) spool->append(0, 1, Bytes(100, spool->end()), {}, birth);
+  append(1, 1);
+  reopen();
+  ASSERT_TRUE(unreadable().empty());
+  for (Sequence sequence = 0; sequence < 4; ++sequence) {
+    const auto expected = sequence == 1 || sequence == 2 ? std::optional(births[sequence - 1]) : std::nullopt;
+    EXPECT_EQ(encode(spool->read(sequence)->birth), encode(expected));
+  }
 }
 
 TEST_F(DiskSpoolTest, DamageCostsOnlyTheDamagedFrames) {

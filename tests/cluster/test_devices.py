@@ -264,6 +264,27 @@ def test_the_agent_signs_and_outlasts_an_outage_and_its_own_death(make_site: Mak
     assert agent.returncode == 0
 
 
+def test_frames_that_were_ahead_stay_marked_through_an_agents_restart(make_site: MakeSite,
+                                                                      make_device: MakeDevice) -> None:
+    device = make_device(60, [1])
+    device.clock_error_s = 2
+    cluster = make_site({1: {"signed": "yes"}})
+    agent = cluster.spawn("agent", 1, device.address)
+    wait_for(lambda: len(device.delivered) > 120, "frames to pile up")
+    end(agent)
+    first, device.clock_error_s = device.delivered[0] + 2 * 60, 0
+    time.sleep(2.5)  # Every stamp is then past, and no concentrator has seen one early.
+    cluster.up()
+    cluster.spawn("agent", 1, device.address)
+    start, stop = (datetime.fromtimestamp((n - 0.5) / 60, timezone.utc).isoformat() for n in (first, first + 60))
+
+    def exported() -> list[str] | None:
+        rows = cluster.run("export", "--from", start, "--to", stop, check=False).stdout.splitlines()[1:]
+        return rows if len(rows) == 60 else None
+
+    assert all(row.endswith(",stamp far from now") for row in wait_for(exported, "the spooled frames"))
+
+
 def test_an_agents_bundle_tells_nothing_of_the_grid_or_other_devices(make_site: MakeSite,
                                                                      make_device: MakeDevice) -> None:
     device, other = make_device(60, [1]), make_device(2, [2])

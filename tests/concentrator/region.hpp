@@ -70,7 +70,7 @@ struct NotingEstimator : QuietNode {
 };
 
 struct TestStation : QuietNode, station::Links {
-  TestStation(world::SimulatedHost& own_host, const site::Site& site, station::Route route)
+  TestStation(world::SimulatedHost& own_host, const site::Site& site, station::Route route, bool timed)
       : host(own_host),
         configuration(configuration_of(sample_stream(host.self()))),
         prover(site.models.front().model->stations[host.self() - 1].is_signed()
@@ -78,9 +78,9 @@ struct TestStation : QuietNode, station::Links {
                    : site::StationSecret{}),
         sender(
             std::move(route), *this, spool,
-            {.on_outcome = [this](Instant now, const station::SpooledFrame& frame, station::Outcome outcome) {
-              outcomes[outcome].emplace(frame.slot, now);
-            }}) {
+            {.on_outcome = [this](Instant now, const station::SpooledFrame& frame,
+                                  station::Outcome outcome) { outcomes[outcome].emplace(frame.slot, now); }},
+            {.clock = timed ? std::function([this] { return read_clock(); }) : nullptr}) {
     sender.set_configuration(*configuration);
   }
 
@@ -105,12 +105,15 @@ struct TestStation : QuietNode, station::Links {
     for (next = std::max(next, rate.at_or_before(now - delay)); rate.time_of(next) + delay <= now; ++next) {
       if (!measuring) continue;
       if (before_frame) before_frame(now, next);
-      const Bytes frame = frame_of(next);
-      sender.submit(now, next, frame, prover.prove(*configuration, frame));
+      const Bytes frame = frame_of(next, measurement);
+      sender.submit(now, next, frame, prover.prove(*configuration, frame), true,
+                    station::Birth{read_clock(), 0, clock_error != 0s ? std::optional(now) : std::nullopt});
       ++measured;
     }
     host.wake_by(std::min(next_tick, rate.time_of(next) + delay));
   }
+
+  [[nodiscard]] station::ClockReading read_clock() const { return {boot, host.steady_time() - steady_clock_lost}; }
 
   [[nodiscard]] Bytes frame_of(Slot slot, const c37118::PmuData& data = sample_data()) const {
     return sample_frame(configuration->parsed, rate.time_of(slot) + clock_error, data);
@@ -125,7 +128,10 @@ struct TestStation : QuietNode, station::Links {
   bool measuring = true;
   bool datagrams_blocked = false;
   Duration delay = 5ms;
+  c37118::PmuData measurement = sample_data();
   Duration clock_error{};
+  std::uint32_t boot = 0;
+  Duration steady_clock_lost{};
   std::function<void(Instant now, Slot slot)> before_frame;
 
   int messages = 0;  // Received.
@@ -137,7 +143,8 @@ struct TestStation : QuietNode, station::Links {
 
 // Every station lists the three concentrators in the same order. The first estimator wants every slot.
 struct Region {
-  explicit Region(const std::vector<grid::Signing>& signings, int paths = 2, std::uint64_t seed = 1)
+  explicit Region(const std::vector<grid::Signing>& signings, int paths = 2, std::uint64_t seed = 1,
+                  bool timed = false)
       : world(seed) {
     log::configure("test", log::Level::silent);
     grid::Model model = sample_model(signings);
@@ -158,9 +165,9 @@ struct Region {
     }
     world.run_for(2s);
     for (const grid::Station& station : model.stations) {
-      hosts[Role::station].push_back(&world.add({Role::station, station.id}, [this](
+      hosts[Role::station].push_back(&world.add({Role::station, station.id}, [this, timed](
                                                                                  world::SimulatedHost& host) {
-        return std::make_unique<TestStation>(host, *site, station::route_of(*site, host.self(), Instant{}));
+        return std::make_unique<TestStation>(host, *site, station::route_of(*site, host.self(), Instant{}), timed);
       }));
       hosts[Role::station].back()->start();
     }

@@ -20,7 +20,8 @@ struct SessionTest : ::testing::Test {
     Session::Handlers handlers{
         .on_configuration = [this](const c37118::Configuration& configuration) { known = configuration; },
         .on_data =
-            [this](const c37118::Header&, ByteView frame, bool) {
+            [this](const c37118::Header&, ByteView frame, Arrival arrival) {
+              read_at.push_back(arrival.at);
               volts.push_back(std::lround(std::abs(decode_data(known, frame).pmus[0].phasors[0]) / 100));
             },
         .on_trouble = [this](const std::string& cause) { trouble = cause; }};
@@ -43,9 +44,18 @@ struct SessionTest : ::testing::Test {
   std::optional<Session> session;
   Duration now{};
   std::vector<Command> commands;
+  std::vector<Duration> read_at;
   std::vector<long> volts;  // In hundreds.
   std::string trouble;
 };
+
+TEST_F(SessionTest, AHeldFrameKeepsTheTimeAtWhichItWasRead) {
+  start(false);
+  receive_data(2);
+  now += 1min;
+  receive_configuration();
+  EXPECT_EQ(read_at, (std::vector<Duration>{17ms, 34ms}));
+}
 
 TEST_F(SessionTest, DataMayComeBeforeTheConfiguration) {
   start(true);

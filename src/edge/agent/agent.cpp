@@ -5,11 +5,13 @@
 
 #include <csignal>
 
+#include "agent/boot_clock.hpp"
 #include "agent/disk_spool.hpp"
 #include "base/log.hpp"
 #include "devices/station_split.hpp"
 #include "frames/proof.hpp"
 #include "station/net_links.hpp"
+#include "wire/frame_feed.hpp"
 
 namespace meridian::agent {
 namespace {
@@ -57,6 +59,18 @@ net::Socket lock_folder(const std::filesystem::path& folder) {
   return lock;
 }
 
+station::Birth birth_of(Instant stamp, devices::Arrival arrival) {
+  // In this order, so that a delay between the readings makes no frame seem older than it is.
+  const Duration held = net::steady_clock() - arrival.at;
+  const station::ClockReading clock = read_boot_clock();
+  const Instant read_at = wall_clock() - held;
+  const bool agrees =
+      stamp <= read_at + wire::feed_early_max && stamp >= read_at - arrival.doubt - wire::feed_late_max;
+  return {{clock.boot, clock.time - held},
+          static_cast<std::uint32_t>(arrival.doubt / 1ms),
+          agrees ? std::nullopt : std::optional(read_at)};
+}
+
 class Agent {
  public:
   Agent(net::Loop& loop, const AgentOptions& options, site::SitePtr site, devices::DeviceSockets inherited)
@@ -77,7 +91,7 @@ class Agent {
                      [this](Instant, const station::SpooledFrame&, station::Outcome outcome) {
                        ++outcomes_.at(static_cast<std::size_t>(outcome));
                      }},
-                {.datagrams = options.datagrams, .seed = id_}),
+                {.datagrams = options.datagrams, .seed = id_, .clock = read_boot_clock}),
         ports_(loop),
         reader_(loop, ports_, address_in(options),
                 {.on_configuration =
@@ -86,7 +100,7 @@ class Agent {
                        split_.emplace(stream, std::span(&wanted, 1), complain);
                      },
                  .on_data = [this](const c37118::Header& header, ByteView frame,
-                                   bool live) { on_data(header, frame, live); },
+                                   devices::Arrival arrival) { on_data(header, frame, arrival); },
                  .on_trouble = complain},
                 std::move(inherited)),
         timer_(loop, [this] { tick(); }),
@@ -115,15 +129,16 @@ class Agent {
  private:
   static void complain(const std::string& cause) { log::warn("the device: {}", cause); }
 
-  void on_data(const c37118::Header& header, ByteView stream_frame, bool live) {
+  void on_data(const c37118::Header& header, ByteView stream_frame, devices::Arrival arrival) {
     split_->split(header, stream_frame, [&](const frames::ConfigurationPtr& configuration, ByteView frame) {
       const auto placement = frames::place(*configuration, frame, site_->settings.rate);
       if (std::exchange(config_, configuration->tag) != configuration->tag)
         sender_.set_configuration(*configuration);
-      const Instant now = wall_clock();
       const Slot slot = placement ? placement->slot : 0;
-      sender_.submit(now, slot, frame, prover_.prove_next(*configuration, frame, last_link_),
-                     live || now - site_->settings.rate.time_of(slot) < held_live_max);
+      const Duration held = net::steady_clock() - arrival.at;
+      sender_.submit(wall_clock(), slot, frame, prover_.prove_next(*configuration, frame, last_link_),
+                     arrival.live || held < held_live_max,
+                     birth_of(site_->settings.rate.time_of(slot), arrival));
     });
   }
 

@@ -30,23 +30,46 @@ struct SpoolRecord {
   MERIDIAN_FIELDS(sequence, frame, configuration)
 };
 
+// Goes before its frame's record. It is shorter than any of those, so earlier releases pass over it as
+// damage, and read all the frames.
+struct BirthRecord {
+  Sequence sequence = 0;
+  station::Birth birth;
+  MERIDIAN_FIELDS(sequence, birth)
+};
+constexpr std::size_t birth_bytes_max = 33;
+
 std::string segment_name(Sequence first) { return fmt::format("{}{:020}", segment_prefix, first); }
 
-// Moves past the record, or if there is none, past one byte.
-std::optional<SpoolRecord> take_record(ByteView& bytes) {
-  try {
+void append_record(Bytes& out, const Bytes& body) {
+  Writer{out}(std::uint64_t{XXH3_64bits(body.data(), body.size())}, ByteView(body));
+}
+
+// Moves past the record and returns its body, or if there is none, moves past one byte.
+std::optional<ByteView> take_record(ByteView& bytes) {
+  constexpr std::size_t head_bytes = 12;
+  if (bytes.size() >= head_bytes) {
     Reader reader(bytes);
     const auto checksum = reader.read<std::uint64_t>();
-    const auto body = reader.read<ByteView>();
-    if (body.size() <= record_bytes_max && XXH3_64bits(body.data(), body.size()) == checksum) {
-      auto record = decode<SpoolRecord>(body);
+    const std::size_t size = reader.read<std::uint32_t>();
+    if (size <= std::min(record_bytes_max, reader.rest().size()) &&
+        XXH3_64bits(reader.rest().data(), size) == checksum) {
+      const ByteView body = reader.raw(size);
       bytes = reader.rest();
-      return record;
+      return body;
     }
-  } catch (const Malformed&) {  // NOLINT(bugprone-empty-catch): damage, like a wrong checksum.
   }
   bytes = bytes.subspan(1);
   return std::nullopt;
+}
+
+template <class Record>
+std::optional<Record> decode_if_sound(ByteView body) {
+  try {
+    return decode<Record>(body);
+  } catch (const Malformed&) {
+    return std::nullopt;
+  }
 }
 
 }  // namespace
@@ -81,9 +104,17 @@ DiskSpool::Frames DiskSpool::load_segment(Sequence first) {
   Frames frames;
   try {
     const Bytes content = disk_.read_whole(segment_name(first)).value_or(Bytes{});
+    std::optional<BirthRecord> born;
     for (ByteView rest = content; !rest.empty();) {
-      auto record = take_record(rest);
+      const std::optional<ByteView> body = take_record(rest);
+      if (!body) continue;
+      if (body->size() <= birth_bytes_max) {
+        born = decode_if_sound<BirthRecord>(*body);
+        continue;
+      }
+      auto record = decode_if_sound<SpoolRecord>(*body);
       if (!record || record->sequence - first >= segment_frames) continue;
+      if (born && born->sequence == record->sequence) record->frame.birth = born->birth;
       if (!record->configuration.empty()) {
         configurations_.try_emplace(record->frame.config, record->configuration.begin(),
                                     record->configuration.end());
@@ -107,8 +138,9 @@ void DiskSpool::begin_segment() {
   open_configurations_.clear();
 }
 
-void DiskSpool::append(Slot slot, wire::ConfigTag config, ByteView bytes, ByteView proof) {
-  SpooledFrame frame{slot, config, {bytes.begin(), bytes.end()}, {proof.begin(), proof.end()}};
+void DiskSpool::append(Slot slot, wire::ConfigTag config, ByteView bytes, ByteView proof,
+                       const std::optional<station::Birth>& birth) {
+  SpooledFrame frame{slot, config, {bytes.begin(), bytes.end()}, {proof.begin(), proof.end()}, birth};
   if (open_frames_.empty() || open_frames_.size() == segment_frames) begin_segment();
   try {
     write(frame);
@@ -128,9 +160,9 @@ void DiskSpool::write(const SpooledFrame& frame) {
     names_unsynced_ = true;
   }
   const bool is_new = std::ranges::count(open_configurations_, frame.config) == 0;
-  const Bytes body = encode(SpoolRecord{end_, frame, is_new ? configuration(frame.config) : ByteView{}});
   Bytes record;
-  Writer{record}(std::uint64_t{XXH3_64bits(body.data(), body.size())}, ByteView(body));
+  if (frame.birth) append_record(record, encode(BirthRecord{end_, *frame.birth}));
+  append_record(record, encode(SpoolRecord{end_, frame, is_new ? configuration(frame.config) : ByteView{}}));
   open_file_->write_at(segment.bytes, record);
   segment.bytes += record.size();
   bytes_ += record.size();

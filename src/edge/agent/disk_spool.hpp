@@ -23,7 +23,8 @@ class DiskSpool final : public station::Spool {
 
   [[nodiscard]] wire::Sequence first() const override { return first_; }
   [[nodiscard]] wire::Sequence end() const override { return end_; }
-  void append(Slot slot, wire::ConfigTag config, ByteView frame, ByteView proof) override;
+  void append(Slot slot, wire::ConfigTag config, ByteView frame, ByteView proof,
+              const std::optional<station::Birth>& birth) override;
   const station::SpooledFrame* read(wire::Sequence sequence) override;
   void release(wire::Sequence sequence) override;
   [[nodiscard]] bool was_released(wire::Sequence sequence) const override;

@@ -108,8 +108,8 @@ ProbeResult probe(const std::string& address_text, Duration span, std::optional<
              changed = true;
            },
        .on_data =
-           [&](const c37118::Header& header, ByteView frame, bool live) {
-             if (!live && result.stamps.size() <= 1) return;  // They came before the listening began.
+           [&](const c37118::Header& header, ByteView frame, devices::Arrival arrival) {
+             if (!arrival.live && result.stamps.size() <= 1) return;  // They came before the listening began.
              if (result.stamps.empty()) end.start_in(span);
              if (result.stamps.size() == frames_max) return loop.stop();
              if (std::exchange(changed, false)) result.configuration = latest;
@@ -121,7 +121,7 @@ ProbeResult probe(const std::string& address_text, Duration span, std::optional<
                result.idle.push_back(frames::is_idle({layout, blocks.raw(c37118::block_bytes(pmu))}, layout));
              }
              result.stamps.push_back(c37118::time_of(header.stamp, latest.time_base));
-             if (live) result.delays.push_back(wall_clock() - result.stamps.back());
+             if (arrival.live) result.delays.push_back(wall_clock() - result.stamps.back());
            },
        .on_trouble = [](const std::string&) {}});
   loop.run();

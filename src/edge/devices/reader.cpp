@@ -6,6 +6,7 @@ namespace meridian::devices {
 namespace {
 
 constexpr Duration tick_interval = 500ms;
+static_assert(tick_interval < PauseWatch::pause_least);
 constexpr Duration connect_timeout = 5s;
 constexpr Duration redial_min = 100ms;
 constexpr int redial_doublings_max = 4;
@@ -36,6 +37,7 @@ DeviceReader::~DeviceReader() {
 void DeviceReader::tick() {
   timer_.start_in(tick_interval);
   const Duration now = net::steady_clock();
+  pauses_.note_running(now);
   if (!attempt_) {
     connect();
   } else if (session_ ? session_->is_stuck(now) : now - attempt_began_ > connect_timeout) {
@@ -117,6 +119,7 @@ DeviceSockets DeviceReader::hand_over() {
 
 void DeviceReader::hang_up() {
   session_.reset();
+  pauses_.on_hang_up();
   stream_.reset();
   datagrams_.reset();
   attempt_.reset();
@@ -139,10 +142,11 @@ void DeviceReader::start_session() {
   Session::Handlers handlers{
       .on_configuration = handlers_.on_configuration,
       .on_data =
-          [this](const c37118::Header& header, ByteView frame, bool live) {
+          [this](const c37118::Header& header, ByteView frame, Arrival arrival) {
+            pauses_.note_running(net::steady_clock());
             failures_ = 0;
             if (!trouble_.empty() && net::steady_clock() - trouble_at_ > trouble_remembered) trouble_.clear();
-            handlers_.on_data(header, frame, live);
+            handlers_.on_data(header, frame, pauses_.date(arrival, session_->time_of(header)));
           },
       .on_trouble = [this](const std::string& cause) { report(cause); }};
   if (address_.transport != Transport::push) {

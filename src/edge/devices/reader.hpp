@@ -3,6 +3,7 @@
 #include "c37118/splitter.hpp"
 #include "devices/address.hpp"
 #include "devices/data_ports.hpp"
+#include "devices/pause_watch.hpp"
 #include "devices/session.hpp"
 
 namespace meridian::devices {
@@ -69,6 +70,7 @@ class DeviceReader {
   std::optional<Session> session_;
   c37118::Splitter stream_splitter_, datagram_splitter_;
   Duration attempt_began_{};
+  PauseWatch pauses_{net::steady_clock()};
   int failures_ = 0;  // In a row.
   int evictions_ = 0;
   std::string trouble_;

@@ -105,14 +105,15 @@ void Session::on_configuration(Duration now, const c37118::Header& header, ByteV
         fmt::format("it changed its configuration unannounced, so its last {} frames are archived under both",
                     unconfirmed_.size() / data_frame_bytes_));
     const Bytes frames(unconfirmed_.begin(), unconfirmed_.end());
-    for (Reader rest(frames); !rest.done();) {
+    Reader rest(frames);
+    for (const Duration at : unconfirmed_at_) {
       const ByteView doubted = rest.raw(data_frame_bytes_);
-      handlers_.on_data(*c37118::read_header(doubted), doubted, false);
+      handlers_.on_data(*c37118::read_header(doubted), doubted, {false, at});
     }
   }
-  unconfirmed_.clear();
   release_held(now, changed);
   unconfirmed_.clear();
+  unconfirmed_at_.clear();
 }
 
 void Session::adopt(c37118::Configuration configuration) {
@@ -130,18 +131,21 @@ void Session::adopt(c37118::Configuration configuration) {
 void Session::release_held(Duration now, bool changed) {
   // Only the frames since the last sign of a change are surely of a new configuration.
   auto first = held_.end();
-  for (; first != held_.begin() && std::prev(first)->size() == data_frame_bytes_; --first) {
+  for (; first != held_.begin() && std::prev(first)->frame.size() == data_frame_bytes_; --first) {
     if (changed && first != held_.end() &&
-        changes_announced_in(*std::prev(first)) > changes_announced_in(*first))
+        changes_announced_in(std::prev(first)->frame) > changes_announced_in(first->frame))
       break;
   }
-  // One that has only just come goes first, and live: it shows whether the clock of the others is right.
-  const bool last_is_live = first != held_.end() && now - held_at_ < answer_patience;
-  if (last_is_live) hand_on(now, *c37118::read_header(held_.back()), held_.back(), true);
+  const auto release = [&](const Kept& kept, bool live) {
+    hand_on(now, *c37118::read_header(kept.frame), kept.frame, {live, kept.at});
+  };
+  // One that has only just come goes first, and live.
+  const bool last_is_live = first != held_.end() && now - held_.back().at < answer_patience;
+  if (last_is_live) release(held_.back(), true);
   for (; first != held_.end(); ++first) {
-    changes_announced_ = changes_announced_in(*first);
-    steps_.take(*first);
-    if (!last_is_live || &*first != &held_.back()) hand_on(now, *c37118::read_header(*first), *first, false);
+    changes_announced_ = changes_announced_in(first->frame);
+    steps_.take(first->frame);
+    if (!last_is_live || &*first != &held_.back()) release(*first, false);
   }
   held_.clear();
   held_bytes_ = 0;
@@ -154,13 +158,16 @@ void Session::let_jump_pass(Duration now) {
   release_held(now, false);
 }
 
-void Session::hand_on(Duration now, const c37118::Header& header, ByteView frame, bool live) {
+void Session::hand_on(Duration now, const c37118::Header& header, ByteView frame, Arrival arrival) {
   progress_at_ = now;
-  handlers_.on_data(header, frame, live);
+  handlers_.on_data(header, frame, arrival);
+  unconfirmed_at_.push_back(arrival.at);
   unconfirmed_.insert(unconfirmed_.end(), frame.begin(), frame.end());
   const double frames_max = unconfirmed_seconds_max * std::max(configuration_->frames_per_second(), 1.0);
-  if (unconfirmed_.size() > std::min(held_bytes_max, static_cast<std::size_t>(frames_max) * frame.size()))
+  if (unconfirmed_.size() > std::min(held_bytes_max, static_cast<std::size_t>(frames_max) * frame.size())) {
     unconfirmed_.erase(unconfirmed_.begin(), unconfirmed_.begin() + std::ssize(frame));
+    unconfirmed_at_.pop_front();
+  }
 }
 
 Session::Hold Session::reason_to_hold(Duration now, ByteView frame, Step step) {
@@ -191,13 +198,12 @@ void Session::on_data(Duration now, const c37118::Header& header, ByteView frame
     const Step step = fits ? steps_.take(frame) : Step::none;
     hold_ = reason_to_hold(now, frame, step);
     passed_a_step_ |= hold_ == Hold::none && step != Step::none;
-    if (hold_ == Hold::none) return hand_on(now, header, frame, true);
+    if (hold_ == Hold::none) return hand_on(now, header, frame, {true, now});
     if (fits || now - asked_at_ >= answer_patience / 10) ask(now);
   }
-  held_at_ = now;
-  held_.emplace_back(frame.begin(), frame.end());
+  held_.push_back({{frame.begin(), frame.end()}, now});
   for (held_bytes_ += frame.size(); held_bytes_ > held_bytes_max; held_.pop_front())
-    held_bytes_ -= held_.front().size();
+    held_bytes_ -= held_.front().frame.size();
 }
 
 void Session::ask(Duration now) {

@@ -7,9 +7,13 @@
 
 namespace meridian::devices {
 
-// `live` is false for a frame that was held or is handed on again: its age says nothing of the device's
-// clock.
-using OnData = std::function<void(const c37118::Header&, ByteView frame, bool live)>;
+// How a data frame came from its device.
+struct Arrival {
+  bool live = true;  // False if it was held, or is handed on again.
+  Duration at{};     // On the steady clock: it was made by then,
+  Duration doubt{};  // and at most so much earlier, but for its way here.
+};
+using OnData = std::function<void(const c37118::Header&, ByteView frame, Arrival)>;
 
 // The client's side of the conversation with a plain device, with no clock or socket of its own. It hands on
 // a data frame only after the configuration that the frame was made under, and holds frames until it has
@@ -35,6 +39,10 @@ class Session {
   // No data has come through for so long that it is time to connect afresh.
   [[nodiscard]] bool is_stuck(Duration now) const;
   [[nodiscard]] bool is_configured() const { return configuration_.has_value(); }
+  // Of a data frame that is being handed on.
+  [[nodiscard]] Instant time_of(const c37118::Header& header) const {
+    return c37118::time_of(header.stamp, configuration_->time_base);
+  }
   [[nodiscard]] bool holds_frames() const { return !held_.empty(); }
   [[nodiscard]] std::size_t data_frame_bytes() const { return data_frame_bytes_; }
 
@@ -47,10 +55,15 @@ class Session {
     change,        // From the first held frame on, if at all.
   };
 
+  struct Kept {
+    Bytes frame;
+    Duration at{};
+  };
+
   void adopt(c37118::Configuration configuration);
   Hold reason_to_hold(Duration now, ByteView frame, Step step);
   void let_jump_pass(Duration now);
-  void hand_on(Duration now, const c37118::Header& header, ByteView frame, bool live);
+  void hand_on(Duration now, const c37118::Header& header, ByteView frame, Arrival arrival);
   void release_held(Duration now, bool changed);
   void on_configuration(Duration now, const c37118::Header& header, ByteView frame);
   void on_data(Duration now, const c37118::Header& header, ByteView frame);
@@ -76,12 +89,13 @@ class Session {
   std::optional<Duration> jump_held_at_;
 
   Hold hold_ = Hold::change;
-  std::deque<Bytes> held_;
+  std::deque<Kept> held_;
   std::size_t held_bytes_ = 0;
-  std::deque<std::uint8_t>
-      unconfirmed_;       // The frames handed on since the last configuration came, end to end.
+  // The frames handed on since the last configuration came, end to end, and when each was read.
+  std::deque<std::uint8_t> unconfirmed_;
+  std::deque<Duration> unconfirmed_at_;
   std::size_t asks_ = 0;  // Unanswered.
-  Duration asked_at_{}, held_at_{}, progress_at_{};
+  Duration asked_at_{}, progress_at_{};
 };
 
 }  // namespace meridian::devices

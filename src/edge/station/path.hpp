@@ -68,6 +68,7 @@ struct Path {
   Duration wish_expires{};
   std::array<std::optional<wire::ConfigTag>, wire::link_configurations_kept> configurations;  // Latest first.
 
+  bool takes_timing = false;
   bool datagrams_work = false;  // A probe has come back.
   Duration probe_at{};
   Duration stream_until{};  // No datagrams before then.

@@ -190,7 +190,7 @@ void Paths::watch(Path& path) {
     if (clock_ - path.last_heard > Path::datagram_silence_max + path.round_trip && path.datagrams_work) {
       path.fall_back_on_stream(clock_);
     }
-    if (options_.datagrams && !path.datagrams_work && clock_ >= path.probe_at) {
+    if (datagrams_ && !path.datagrams_work && clock_ >= path.probe_at) {
       links_.send_datagram(path.concentrator, encode(wire::LinkProbe{}));
       path.probe_at = clock_ + probe_interval;
     }

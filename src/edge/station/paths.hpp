@@ -21,8 +21,11 @@ class Paths {
     virtual void on_lone_path_cut_off() = 0;
   };
 
-  Paths(Links& links, Owner& owner, SenderOptions options)
-      : links_(links), owner_(owner), options_(options), random_(options.seed * 2'654'435'761 + 1) {}
+  Paths(Links& links, Owner& owner, const SenderOptions& options)
+      : links_(links),
+        owner_(owner),
+        datagrams_(options.datagrams),
+        random_(options.seed * 2'654'435'761 + 1) {}
 
   void set_route(Route route);
   void renew_connections(Duration spread);
@@ -62,7 +65,7 @@ class Paths {
 
   Links& links_;
   Owner& owner_;
-  SenderOptions options_;
+  bool datagrams_;
   std::minstd_rand random_;
   double patience_factor_ = 1 + static_cast<double>(random_() % 1000) / 500;
 

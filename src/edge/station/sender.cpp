@@ -24,16 +24,30 @@ bool contains(const std::vector<wire::SequenceRange>& ranges, Sequence sequence)
       ranges, [&](const auto& range) { return range.first <= sequence && sequence < range.end; });
 }
 
+wire::LinkTiming timing_of(const Birth& birth, Instant now, ClockReading clock) {
+  constexpr std::int64_t ms_max = std::numeric_limits<std::uint32_t>::max();
+  // After a boot only the machine's own clock is left, which may have been set since. So it doesn't speak
+  // against a stamp that it agreed with at the time: of that frame it is only told that it predates the boot.
+  const bool same_boot = birth.latest.boot == clock.boot;
+  const Duration age = same_boot        ? clock.time - birth.latest.time
+                       : birth.disputed ? now - *birth.disputed
+                                        : clock.time;
+  const bool bounded = (same_boot || birth.disputed) && age / 1ms < ms_max;
+  return {clock.time, static_cast<std::uint32_t>(std::clamp<std::int64_t>(age / 1ms, 0, ms_max)),
+          bounded ? birth.doubt_ms : static_cast<std::uint32_t>(ms_max)};
+}
+
 }  // namespace
 
 // Tracks each frame from its submission to its outcome.
 class Sender::State final : Paths::Owner {
  public:
-  State(Links& links, Spool& spool, Observer observer, SenderOptions options)
+  State(Links& links, Spool& spool, Observer observer, const SenderOptions& options)
       : links_(links),
         spool_(spool),
         observer_(std::move(observer)),
         datagrams_(options.datagrams),
+        clock_(options.clock),
         paths_(links, *this, options),
         first_(spool.first()),
         progress_(spool.end() - first_),
@@ -57,15 +71,25 @@ class Sender::State final : Paths::Owner {
     release_settled(now);
   }
 
-  void submit(Instant now, Slot slot, ByteView frame, ByteView proof, bool live) {
+  void on_connected(NodeId concentrator) {
+    paths_.on_connected(concentrator);
+    const Path* path = paths_.find(concentrator);
+    if (!clock_ || path == nullptr || path->phase != Path::Phase::greeting) return;
+    links_.send(concentrator, encode(wire::LinkWish{wire::link_offer_of_timing}));
+    links_.send(concentrator, encode(wire::LinkWish{0}));
+  }
+
+  void submit(Instant now, Slot slot, ByteView frame, ByteView proof, bool live,
+              const std::optional<Birth>& birth) {
     MERIDIAN_CHECK(config_.has_value());
     const Sequence sequence = spool_.end();
     progress_.emplace_back();
     ++unsettled_;
     for (Path& path : paths_.all()) {
-      if (live && path.live) transmit(now, path, {sequence, wire::FrameWay::live, *config_, frame, proof});
+      if (live && path.live)
+        transmit(now, path, {sequence, wire::FrameWay::live, *config_, frame, proof}, birth);
     }
-    spool_.append(slot, *config_, frame, proof);
+    spool_.append(slot, *config_, frame, proof, birth);
     if (sequence >= first_ + frames_kept()) release_if_settled(sequence - frames_kept());
     release_settled(now);
   }
@@ -77,6 +101,10 @@ class Sender::State final : Paths::Owner {
       path->datagrams_work = datagrams_;
       path->datagrams_lost = 0;
       return;
+    }
+    if (message.size() == 1 && message[0] == wire::LinkClockWanted::kind && clock_) {
+      path->takes_timing = true;
+      return links_.send(concentrator, encode(wire::LinkClock{clock_().time}));
     }
     try {
       Reader reader(message);
@@ -140,7 +168,7 @@ class Sender::State final : Paths::Owner {
       progress->repeat = !progress->released;
   }
 
-  void transmit(Instant now, Path& path, wire::LinkFrame frame) {
+  void transmit(Instant now, Path& path, wire::LinkFrame frame, const std::optional<Birth>& birth) {
     constexpr std::size_t datagram_payload_max = 1300;
     if (path.in_flight.size() >= in_flight_max) {
       give_up(path, path.in_flight.front().sequence);
@@ -159,7 +187,11 @@ class Sender::State final : Paths::Owner {
     if (as_datagram) frame.way = wire::FrameWay::live_datagram;
     message_.clear();
     Writer writer(message_);
-    writer(wire::LinkFrame::kind, frame);
+    if (path.takes_timing && birth) {
+      writer(wire::LinkTimedFrame::kind, wire::LinkTimedFrame{timing_of(*birth, now, clock_()), frame});
+    } else {
+      writer(wire::LinkFrame::kind, frame);
+    }
     as_datagram ? links_.send_datagram(path.concentrator, message_)
                 : links_.send(path.concentrator, message_);
 
@@ -282,7 +314,8 @@ class Sender::State final : Paths::Owner {
   void resend_one(Instant now, Path& path, Sequence sequence) {
     progress_of(sequence)->repeat = false;
     if (const SpooledFrame* frame = spool_.read(sequence)) {
-      transmit(now, path, {sequence, wire::FrameWay::resent, frame->config, frame->frame, frame->proof});
+      transmit(now, path, {sequence, wire::FrameWay::resent, frame->config, frame->frame, frame->proof},
+               frame->birth);
     } else {
       settle(now, sequence, Outcome::dropped);
     }
@@ -328,6 +361,7 @@ class Sender::State final : Paths::Owner {
   Spool& spool_;
   Observer observer_;
   bool datagrams_;
+  std::function<ClockReading()> clock_;
   Paths paths_;
 
   std::optional<wire::ConfigTag> config_;
@@ -340,7 +374,7 @@ class Sender::State final : Paths::Owner {
   static inline thread_local wire::LinkReceipt receipt_;
 };
 
-Sender::Sender(Route route, Links& links, Spool& spool, Observer observer, SenderOptions options)
+Sender::Sender(Route route, Links& links, Spool& spool, Observer observer, const SenderOptions& options)
     : state_(std::make_unique<State>(links, spool, std::move(observer), options)) {
   state_->paths().set_route(std::move(route));
 }
@@ -350,8 +384,9 @@ Sender::~Sender() = default;
 void Sender::set_configuration(const frames::StationConfiguration& configuration) {
   state_->set_configuration(configuration);
 }
-void Sender::submit(Instant now, Slot slot, ByteView frame, ByteView proof, bool live) {
-  state_->submit(now, slot, frame, proof, live);
+void Sender::submit(Instant now, Slot slot, ByteView frame, ByteView proof, bool live,
+                    const std::optional<Birth>& birth) {
+  state_->submit(now, slot, frame, proof, live, birth);
 }
 void Sender::set_route(Instant now, Route route) {
   state_->paths().set_route(std::move(route));
@@ -365,9 +400,7 @@ bool Sender::has_backfill_credit() const {
 }
 void Sender::on_tick(Instant now) { state_->paths().on_tick(now); }
 void Sender::on_dial_queued(NodeId concentrator) { state_->paths().on_dial_queued(concentrator); }
-void Sender::on_connected(Instant /*now*/, NodeId concentrator) {
-  state_->paths().on_connected(concentrator);
-}
+void Sender::on_connected(Instant /*now*/, NodeId concentrator) { state_->on_connected(concentrator); }
 void Sender::on_disconnected(Instant /*now*/, NodeId concentrator) {
   state_->paths().on_disconnected(concentrator);
 }

@@ -54,8 +54,9 @@ struct Observer {
 };
 
 struct SenderOptions {
-  bool datagrams = true;   // For live frames and receipts, for as long as they get through.
-  std::uint64_t seed = 0;  // Spreads the redials of many stations.
+  bool datagrams = true;                // For live frames and receipts, for as long as they get through.
+  std::uint64_t seed = 0;               // Spreads the redials of many stations.
+  std::function<ClockReading()> clock;  // That of the frames' births. Without it none is told.
 };
 
 class Sender {
@@ -63,7 +64,7 @@ class Sender {
   static constexpr Duration tick_interval = 50ms;
 
   // Frames already in the spool are resent.
-  Sender(Route route, Links& links, Spool& spool, Observer observer = {}, SenderOptions options = {});
+  Sender(Route route, Links& links, Spool& spool, Observer observer = {}, const SenderOptions& options = {});
   Sender(const Sender&) = delete;
   Sender& operator=(const Sender&) = delete;
   ~Sender();
@@ -72,7 +73,8 @@ class Sender {
   void set_configuration(const frames::StationConfiguration& configuration);
   // Sends a new frame at once on every path. It needn't be sound or in order. `proof` may be empty.
   // One that isn't `live`, as it has waited somewhere, goes with the resends.
-  void submit(Instant now, Slot slot, ByteView frame, ByteView proof, bool live = true);
+  void submit(Instant now, Slot slot, ByteView frame, ByteView proof, bool live = true,
+              const std::optional<Birth>& birth = {});
   void set_route(Instant now, Route route);
   // For a new credential: dials every path afresh, one at a time from some moment within `spread`, with no
   // gap in the live frames unless the route has a single concentrator.

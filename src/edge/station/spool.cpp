@@ -11,13 +11,15 @@ constexpr std::size_t places_per_frame_max = 16;
 
 }  // namespace
 
-void MemorySpool::append(Slot slot, wire::ConfigTag config, ByteView frame, ByteView proof) {
+void MemorySpool::append(Slot slot, wire::ConfigTag config, ByteView frame, ByteView proof,
+                         const std::optional<Birth>& birth) {
   if (spares_.empty()) spares_.push_back(std::make_unique<SpooledFrame>());
   SpooledFrame& place = *frames_.emplace_back(std::move(spares_.back()));
   spares_.pop_back();
   ++held_;
   place.slot = slot;
   place.config = config;
+  place.birth = birth;
   place.frame.assign(frame.begin(), frame.end());
   place.proof.assign(proof.begin(), proof.end());
 }

@@ -9,12 +9,29 @@ namespace meridian::station {
 
 using wire::Sequence;
 
+// Of a clock that never steps, and starts anew when its machine boots.
+struct ClockReading {
+  std::uint32_t boot = 0;
+  Duration time{};
+  MERIDIAN_FIELDS(boot, time)
+};
+
+// When a station got a frame. Concentrators judge the device's clock by that, however late the frame is sent.
+struct Birth {
+  ClockReading latest;
+  std::uint32_t doubt_ms = 0;  // It may have been so much earlier.
+  // `latest` on the machine's own clock, kept only if the frame's stamp disagreed with that.
+  std::optional<Instant> disputed;
+  MERIDIAN_FIELDS(latest, doubt_ms, disputed)
+};
+
 struct SpooledFrame {
   Slot slot = 0;  // The owner's label, handed back with the outcome.
   wire::ConfigTag config = 0;
   Bytes frame;
   Bytes proof;
-  MERIDIAN_FIELDS(slot, config, frame, proof)
+  std::optional<Birth> birth;
+  MERIDIAN_FIELDS(slot, config, frame, proof)  // A spool on disk writes the birth apart.
 };
 
 // The frames that a station has not let go of, numbered from first() up to but not including end().
@@ -27,7 +44,8 @@ class Spool {
 
   [[nodiscard]] virtual Sequence first() const = 0;
   [[nodiscard]] virtual Sequence end() const = 0;
-  virtual void append(Slot slot, wire::ConfigTag config, ByteView frame, ByteView proof) = 0;
+  virtual void append(Slot slot, wire::ConfigTag config, ByteView frame, ByteView proof,
+                      const std::optional<Birth>& birth) = 0;
   // Null if it can't be read back. Valid until the next call on the spool.
   virtual const SpooledFrame* read(Sequence sequence) = 0;
   // Lets go of a frame that has older ones before it. At most once for each.
@@ -49,7 +67,8 @@ class MemorySpool final : public Spool {
 
   [[nodiscard]] Sequence first() const override { return first_; }
   [[nodiscard]] Sequence end() const override { return first_ + frames_.size(); }
-  void append(Slot slot, wire::ConfigTag config, ByteView frame, ByteView proof) override;
+  void append(Slot slot, wire::ConfigTag config, ByteView frame, ByteView proof,
+              const std::optional<Birth>& birth) override;
   const SpooledFrame* read(Sequence sequence) override { return frames_[sequence - first_].get(); }
   void release(Sequence sequence) override;
   void release_before(Sequence sequence) override;

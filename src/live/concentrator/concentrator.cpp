@@ -38,9 +38,8 @@ class Concentrator final : public node::Node {
   void on_start(Instant now) override {
     if (net::Loop* loop = host_.loop()) {
       devices_.emplace(*loop, host_.self(),
-                       [this](const frames::ConfigurationPtr& configuration, ByteView frame, bool live) {
-                         on_device_frame(host_.loop_time(), configuration, frame, live);
-                       });
+                       [this](const frames::ConfigurationPtr& configuration, ByteView frame,
+                              devices::Arrival arrival) { on_device_frame(configuration, frame, arrival); });
     }
     read_roster(now);
     on_wake(now);
@@ -214,17 +213,28 @@ class Concentrator final : public node::Node {
       if (station->pay_for_extra_frame(1))
         host_.send_datagram({Role::station, id}, encode(wire::LinkProbe{}));
     } else if (kind == wire::LinkWish::kind) {
-      resend_budget_.note_wanted(*station->link, decode<wire::LinkWish>(message).frames);
+      const std::uint16_t frames = decode<wire::LinkWish>(message).frames;
+      if (frames != wire::link_offer_of_timing) {
+        resend_budget_.note_wanted(*station->link, frames);
+      } else if (!std::exchange(station->link->asked_for_clock, true)) {
+        host_.send({Role::station, id}, wire::LinkClockWanted{});
+      }
+    } else if (kind == wire::LinkClock::kind) {
+      station->link->ages.note_clock(host_.steady_time(), decode<wire::LinkClock>(message).sent);
     } else if (kind == wire::LinkConfiguration::kind) {
       if (!station->pay_for_configuration())
         throw Malformed("station {} changes its configuration too often", id);
       station->link->add_configuration(decode<wire::LinkConfiguration>(message).frame);
+    } else if (kind == wire::LinkTimedFrame::kind) {
+      const auto timed = decode<wire::LinkTimedFrame>(message);
+      on_station_frame(now, *station, timed.frame, station->link->ages.age_of(host_.steady_time(), timed.timing));
     } else {
-      on_station_frame(now, *station, decode<wire::LinkFrame>(message));
+      const auto frame = decode<wire::LinkFrame>(message);
+      on_station_frame(now, *station, frame, station->link->ages.age_of(host_.steady_time(), frame));
     }
   }
 
-  void on_station_frame(Instant now, Station& station, const wire::LinkFrame& frame) {
+  void on_station_frame(Instant now, Station& station, const wire::LinkFrame& frame, const FrameAge& age) {
     if (!station.link->receive(frame)) return;
     const frames::ConfigurationPtr* configuration = station.link->find_configuration(frame.config);
     if (configuration == nullptr) {
@@ -232,14 +242,16 @@ class Concentrator final : public node::Node {
       return;
     }
     intake_.take(now, station, *configuration, frame.frame, frame.proof, frame.way != wire::FrameWay::resent,
-                 {station.id, station.link->number(), frame.sequence});
+                 age, {station.id, station.link->number(), frame.sequence});
     wake_if_complete(now);
   }
 
-  void on_device_frame(Instant now, const frames::ConfigurationPtr& configuration, ByteView frame,
-                       bool live) {
-    intake_.take(now, *admit(configuration->station), configuration, frame, {}, live,
-                 {configuration->station});
+  void on_device_frame(const frames::ConfigurationPtr& configuration, ByteView frame,
+                       devices::Arrival arrival) {
+    const Duration held = net::steady_clock() - arrival.at;
+    const Instant now = host_.loop_time();
+    intake_.take(now, *admit(configuration->station), configuration, frame, {}, arrival.live,
+                 {held, held + arrival.doubt}, {configuration->station});
     wake_if_complete(now);
   }
 

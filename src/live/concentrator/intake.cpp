@@ -38,6 +38,11 @@ void count(node::Metric& metric) {
   metric.store(metric.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
 }
 
+std::uint16_t delay_to_record(Duration delay) {
+  const std::int64_t delay_ms = std::max<std::int64_t>(delay / 1ms, 0);
+  return delay_ms < wire::delay_of_wrong_clock ? static_cast<std::uint16_t>(delay_ms) : 0xFFFF;
+}
+
 StationLink* link_of(Station& station, Origin origin) {
   return station.link && station.link->number() == origin.link ? &*station.link : nullptr;
 }
@@ -82,7 +87,7 @@ void Intake::note_sockets_read(Instant now) {
 }
 
 void Intake::take(Instant now, Station& station, const frames::ConfigurationPtr& configuration,
-                  ByteView frame, ByteView proof, bool live, Origin origin) {
+                  ByteView frame, ByteView proof, bool live, FrameAge age, Origin origin) {
   const SlotRate rate = settings_.rate;
   const Slot current = rate.at_or_before(now);
   const auto placement = frames::place(*configuration, frame, rate);
@@ -96,11 +101,24 @@ void Intake::take(Instant now, Station& station, const frames::ConfigurationPtr&
   };
   if (!placement || delay < -wire::feed_early_max) {
     complain(placement ? Reason::stamp_far_from_now : Reason::undecodable_frame);
-    if (!placement || (delay < -early_resent_max && is_sure_of_time(now))) refuse(station, origin);
+    if (!placement || (delay < -early_resent_max && is_sure_of_time(now))) return refuse(station, origin);
+    if (StationLink* link = link_of(station, origin); link != nullptr && !age.told)
+      link->ages.note_ahead(host_.steady_time(), origin.sequence);
     return;
   }
 
-  const std::uint16_t delay_ms = delay_to_record(now, stamp, live);
+  if (age.most) *age.most += now - sockets_read_at_;  // It may have waited in a socket.
+  const StampVerdict verdict = judge_stamp(delay, age);
+  const bool sure = is_sure_of_time(now);
+  // Where it may be our clock that is wrong, a frame that would get the same verdict again is left to be
+  // resent.
+  const bool can_wait =
+      origin.link != 0 && (verdict == StampVerdict::ahead || (verdict == StampVerdict::behind && age.told));
+  if (verdict == StampVerdict::in_doubt || (can_wait && !sure)) return;
+  // Nothing shows when such a resent frame was made, so it shares the verdict on its station's live ones.
+  const bool suspect = !age.most && station.describe(current).trouble == Reason::stamp_far_from_now;
+  const bool marked = verdict == StampVerdict::ahead || (sure && (suspect || verdict != StampVerdict::right));
+  const std::uint16_t delay_ms = marked ? wire::delay_of_wrong_clock : delay_to_record(delay);
   const Arrival arrival{station,
                         configuration,
                         {station.id, placement->slot, configuration->tag, delay_ms, frame, proof},
@@ -111,13 +129,8 @@ void Intake::take(Instant now, Station& station, const frames::ConfigurationPtr&
   } else if (!placement->on_grid && !between_slots) {
     complain(Reason::stamp_off_grid);
     save_extra(now, arrival);
-  } else if (!live && station.describe(current).trouble == Reason::stamp_far_from_now) {
-    // Its clock is wrong, and time has merely caught up with this stamp.
-    Arrival marked = arrival;
-    if (is_sure_of_time(now)) marked.record.delay_ms = wire::delay_of_wrong_clock;
-    save_extra(now, marked);
-  } else if (between_slots) {
-    save_extra(now, arrival);
+  } else if (suspect || verdict == StampVerdict::ahead || (marked && !live) || between_slots) {
+    save_extra(now, arrival);  // Time may merely have caught up with its stamp.
   } else if (SlotCopies* copies = station.copies_of(placement->slot, current)) {
     if (live)
       station.note_live_frame(*configuration, placement->slot, current, may_be_on_time(placement->slot));
@@ -125,7 +138,7 @@ void Intake::take(Instant now, Station& station, const frames::ConfigurationPtr&
       station.metrics.add(frame, placement->time_quality, delay, may_be_on_time(placement->slot));
     take_recent(now, arrival, *copies);
   } else {
-    complain(Reason::stamp_far_from_now);
+    if (verdict == StampVerdict::behind) complain(Reason::stamp_far_from_now);
     save_extra(now, arrival);
   }
 }
@@ -148,16 +161,6 @@ bool Intake::is_too_fast(Station& station, frames::FrameShape shape) const {
                           : "they are kept once `meridian upgrade` has been run");
   }
   return true;
-}
-
-// A frame's delay alone wouldn't tell a reader of the archive a wrong clock from a resend or a fast link.
-std::uint16_t Intake::delay_to_record(Instant now, Instant stamp, bool live) const {
-  // No device stamps a frame before it has measured it. This allows for our own clock's error.
-  constexpr Duration early_max = 20ms;
-  const bool far = stamp > now + early_max || (live && stamp < sockets_read_at_ - wire::feed_late_max);
-  if (far && is_sure_of_time(now)) return wire::delay_of_wrong_clock;
-  const std::int64_t delay_ms = std::max<std::int64_t>((now - stamp) / 1ms, 0);
-  return delay_ms < wire::delay_of_wrong_clock ? static_cast<std::uint16_t>(delay_ms) : 0xFFFF;
 }
 
 // Until we have compared clocks with a majority of estimators, it may be ours that is wrong.

@@ -18,7 +18,7 @@ class Intake {
          std::function<Station*(StationId)> find);
 
   void take(Instant now, Station& station, const frames::ConfigurationPtr& configuration, ByteView frame,
-            ByteView proof, bool live, Origin origin);
+            ByteView proof, bool live, FrameAge age, Origin origin);
   // Sockets are read in turns, so a frame may have waited in one since the last.
   void note_sockets_read(Instant now);
   // Rivals have come lately, and a genuine one has no time to wait in a socket.
@@ -70,7 +70,6 @@ class Intake {
     return sockets_read_at_ < settings_.rate.time_of(slot) + settings_.wait;
   }
   [[nodiscard]] bool is_too_fast(Station& station, frames::FrameShape shape) const;
-  [[nodiscard]] std::uint16_t delay_to_record(Instant now, Instant stamp, bool live) const;
   [[nodiscard]] bool is_sure_of_time(Instant now) const;
   [[nodiscard]] std::uint64_t fingerprint_of(const wire::FrameRecord& record) const;
 

@@ -171,11 +171,11 @@ void PlainDevices::start_reading(const std::string& name, Stream& stream) {
                 bind_stations(name, stream);
               },
           .on_data = [this, &stream](const c37118::Header& header, ByteView frame,
-                                     bool live) { on_data(stream, header, frame, live); },
+                                     devices::Arrival arrival) { on_data(stream, header, frame, arrival); },
           .on_trouble = [&name](const std::string& cause) { log::warn("device {}: {}", name, cause); }});
 }
 
-void PlainDevices::on_data(Stream& stream, const c37118::Header& header, ByteView frame, bool live) {
+void PlainDevices::on_data(Stream& stream, const c37118::Header& header, ByteView frame, devices::Arrival arrival) {
   auto binding = stream.bindings.begin();
   if (stream.bindings.size() > 1) {
     const Instant stamp = c37118::time_of(header.stamp, stream.configuration->time_base);
@@ -184,7 +184,7 @@ void PlainDevices::on_data(Stream& stream, const c37118::Header& header, ByteVie
         std::ranges::upper_bound(binding + 1, stream.bindings.end(), slot, {}, &Binding::from_slot));
   }
   binding->split->split(header, frame, [&](const frames::ConfigurationPtr& configuration, ByteView own) {
-    on_frame_(configuration, own, live);
+    on_frame_(configuration, own, arrival);
   });
 }
 

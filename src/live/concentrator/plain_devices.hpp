@@ -14,7 +14,7 @@ namespace meridian::concentrator {
 // `paths`, and others while the estimators ask it to stand in.
 class PlainDevices {
  public:
-  using OnFrame = std::function<void(const frames::ConfigurationPtr&, ByteView frame, bool live)>;
+  using OnFrame = std::function<void(const frames::ConfigurationPtr&, ByteView frame, devices::Arrival)>;
 
   PlainDevices(net::Loop& loop, NodeId self, OnFrame on_frame)
       : loop_(loop), self_(self), on_frame_(std::move(on_frame)), ports_(loop) {}
@@ -60,7 +60,7 @@ class PlainDevices {
   // Nothing if it has none, or one that can't be read.
   std::optional<devices::DeviceAddress> address_of(const grid::Station& station, const site::NodeSpec& self);
   void add_to_stream(const site::Site& site, const site::NodeSpec& self, const grid::Station& station);
-  void on_data(Stream& stream, const c37118::Header& header, ByteView frame, bool live);
+  void on_data(Stream& stream, const c37118::Header& header, ByteView frame, devices::Arrival arrival);
   void start_reading(const std::string& name, Stream& stream);
   static void bind_stations(const std::string& name, Stream& stream);
   static void give_way_if_evicted(Instant now, const std::string& name, Stream& stream);

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "concentrator/frame_age.hpp"
 #include "concentrator/range_set.hpp"
 #include "frames/station_configuration.hpp"
 #include "node/node.hpp"
@@ -50,6 +51,8 @@ class StationLink {
     bool wished = false;  // That credit was asked for, and so is given only once.
     int last_credit = 0;
   } resends;
+  AgeGauge ages;
+  bool asked_for_clock = false;
 
  private:
   void answer(RangeSet& answers, wire::Sequence sequence);

@@ -13,7 +13,7 @@ namespace meridian::wire {
 // configuration: a proof covers the whole hash.
 using ConfigTag = std::uint64_t;
 
-// In place of a delay: the frame was sent live, and came so far from its stamp that its clock must be wrong.
+// In place of a delay: the frame was made so far from its stamp that its clock must be wrong.
 constexpr std::uint16_t delay_of_wrong_clock = 0xFFFE;
 
 // One station's untouched data frame as it travels to estimators and stores. The views point into the

@@ -14,6 +14,9 @@ constexpr Duration link_receipt_interval = 50ms;
 constexpr std::size_t link_configurations_kept = 4;
 constexpr std::size_t link_ranges_max = 24;  // In each list of a receipt.
 constexpr int link_wish_max = 1024;
+// A wish for this many frames says that the station can tell their timing. An agent doesn't know its
+// concentrators' releases, and those before 0.3 hang up on any other news. A wish for none must follow.
+constexpr std::uint16_t link_offer_of_timing = 0xFFFF;
 
 // A station numbers its frames. The numbers mean something only within one connection.
 using Sequence = std::uint64_t;
@@ -54,6 +57,35 @@ struct LinkFrame {
   ByteView frame;
   ByteView proof;
   MERIDIAN_FIELDS(sequence, way, config, frame, proof)
+};
+
+// When a frame was made, on a clock of the station's that never steps.
+struct LinkTiming {
+  Duration sent{};
+  std::uint32_t age_ms = 0;    // The frame was made at least this long before it was sent,
+  std::uint32_t doubt_ms = 0;  // and at most this much longer.
+  MERIDIAN_FIELDS(sent, age_ms, doubt_ms)
+};
+
+// In place of a LinkFrame, once the concentrator has sent a LinkClockWanted.
+struct LinkTimedFrame {
+  static constexpr std::uint8_t kind = 0x26;
+  LinkTiming timing;
+  LinkFrame frame;
+  MERIDIAN_FIELDS(timing, frame)
+};
+
+// Concentrator to station, only in answer to link_offer_of_timing.
+struct LinkClockWanted {
+  static constexpr std::uint8_t kind = 0x27;
+  MERIDIAN_FIELDS()
+};
+
+// The station's answer, which shows the link's delay before any frame can have waited in it.
+struct LinkClock {
+  static constexpr std::uint8_t kind = 0x28;
+  Duration sent{};
+  MERIDIAN_FIELDS(sent)
 };
 
 // A datagram from the station, which the concentrator sends back as one. Until it returns, frames keep to the

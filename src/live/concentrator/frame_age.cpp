@@ -1,0 +1,76 @@
+#include "concentrator/frame_age.hpp"
+
+#include <algorithm>
+
+#include "wire/frame_feed.hpp"
+
+namespace meridian::concentrator {
+namespace {
+
+// No device stamps a frame before it has measured it. This allows for our own clock's error.
+constexpr Duration early_max = 20ms;
+constexpr int drift_divisor = 10'000;  // A free-running crystal errs by up to 100 ppm.
+constexpr Duration jitter_max = 250ms;
+// In a second. A link that drains or fills changes faster, and a clock that is being slewed slower.
+constexpr Duration steady_change_max = 100ms;
+constexpr Duration clock_max = std::chrono::years{1000};  // Keeps the arithmetic inside 64 bits.
+constexpr Duration sighting_span = 100ms;
+constexpr std::size_t sightings_max = 2048;
+
+StampVerdict judge(Duration delay, const FrameAge& age, Duration in_link) {
+  const Duration drift = age.least / drift_divisor;
+  const Duration lead = age.least + in_link - drift - delay;
+  if (lead > wire::feed_early_max) return StampVerdict::ahead;
+  if (lead > early_max) return StampVerdict::slightly_ahead;
+  const bool behind = age.most && delay - (*age.most + in_link + drift) > wire::feed_late_max;
+  return behind ? StampVerdict::behind : StampVerdict::right;
+}
+
+}  // namespace
+
+StampVerdict judge_stamp(Duration delay, const FrameAge& age) {
+  const StampVerdict verdict = judge(delay, age, age.in_link);
+  const bool rests_on_link = verdict != StampVerdict::right && judge(delay, age, 0us) == StampVerdict::right;
+  return rests_on_link ? StampVerdict::in_doubt : verdict;
+}
+
+void AgeGauge::note_clock(Duration steady, Duration stations_clock) {
+  if (stations_clock < -clock_max || stations_clock > clock_max)
+    throw Malformed("a station's steady clock is out of range");
+  const Duration gap = steady - stations_clock;
+  // Only time that has passed on both clocks counts, so a stall and the burst that ends it are a moment.
+  if (usual_gap_)
+    traffic_ += std::max(std::min(steady - last_steady_, stations_clock - last_stations_clock_), 0us);
+  last_steady_ = steady;
+  last_stations_clock_ = stations_clock;
+  usual_gap_ = std::min(usual_gap_.value_or(gap), gap);
+  least_gap_ = std::min(least_gap_, gap);
+  if (traffic_ < 1s) return;
+  if (least_before_ && std::chrono::abs(least_gap_ - *least_before_) <= steady_change_max)
+    usual_gap_ = least_gap_;
+  least_before_ = std::exchange(least_gap_, Duration::max());
+  traffic_ = {};
+}
+
+FrameAge AgeGauge::age_of(Duration steady, const wire::LinkTiming& timing) {
+  note_clock(steady, timing.sent);
+  const Duration in_link = steady - timing.sent - *usual_gap_;
+  const Duration age = timing.age_ms * 1ms;
+  return {age, age + timing.doubt_ms * 1ms, in_link > jitter_max ? in_link : 0us, true};
+}
+
+FrameAge AgeGauge::age_of(Duration steady, const wire::LinkFrame& frame) const {
+  if (frame.way != wire::FrameWay::resent) return {.most = 0us};
+  const auto sighting = std::ranges::lower_bound(ahead_, frame.sequence, {}, &Sighting::through);
+  return {.least = sighting == ahead_.end() ? 0us : steady - sighting->last};
+}
+
+void AgeGauge::note_ahead(Duration steady, wire::Sequence sequence) {
+  if (!ahead_.empty() && sequence <= ahead_.back().through) return;
+  if (ahead_.size() == sightings_max) ahead_.erase(ahead_.begin());
+  if (ahead_.empty() || steady - ahead_.back().first > sighting_span) ahead_.push_back({.first = steady});
+  ahead_.back().through = sequence;
+  ahead_.back().last = steady;
+}
+
+}  // namespace meridian::concentrator

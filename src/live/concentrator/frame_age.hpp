@@ -1,0 +1,60 @@
+#pragma once
+
+// A device's clock is judged by when it made a frame, which can be long before the frame arrives.
+
+#include <optional>
+#include <vector>
+
+#include "wire/station_link.hpp"
+
+namespace meridian::concentrator {
+
+// How long before its arrival a frame was made, by clocks that never step.
+struct FrameAge {
+  Duration least{};
+  std::optional<Duration> most;
+  // To add to both: it seems to have waited so long in the link. Or else the station's steady clock has
+  // stood still, as a virtual machine's can.
+  Duration in_link{};
+  bool told = false;  // By its station, which will tell the same if it resends the frame.
+};
+
+enum class StampVerdict : std::uint8_t {
+  right,
+  slightly_ahead,  // By no more than wire::feed_early_max.
+  ahead,
+  behind,
+  in_doubt,  // Wrong only if it did wait in the link. A resend will show.
+};
+
+// `delay` is from the frame's stamp until now, on the cluster's clock. Only ages are ever remembered, so a
+// frame that came while that clock was wrong is judged afresh when it is resent.
+StampVerdict judge_stamp(Duration delay, const FrameAge& age);
+
+// Finds the ages of one connection's frames. `steady` is this machine's steady clock.
+class AgeGauge {
+ public:
+  // Both throw Malformed.
+  void note_clock(Duration steady, Duration stations_clock);
+  FrameAge age_of(Duration steady, const wire::LinkTiming& timing);
+
+  // For a frame with no timing: a live one is taken to be new. A resent one is no younger than a later frame
+  // that was seen ahead of its time, so it stays wrong when time has caught up with its stamp.
+  [[nodiscard]] FrameAge age_of(Duration steady, const wire::LinkFrame& frame) const;
+  void note_ahead(Duration steady, wire::Sequence sequence);
+
+ private:
+  // Of (our steady clock - the station's) as messages arrive: the clocks' offset and the link's delay.
+  std::optional<Duration> usual_gap_;
+  Duration least_gap_ = Duration::max();  // In this second of traffic,
+  std::optional<Duration> least_before_;  // and in the one before.
+  Duration traffic_{}, last_steady_{}, last_stations_clock_{};
+
+  struct Sighting {
+    wire::Sequence through = 0;
+    Duration first{}, last{};
+  };
+  std::vector<Sighting> ahead_;  // In order.
+};
+
+}  // namespace meridian::concentrator

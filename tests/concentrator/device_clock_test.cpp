@@ -1,0 +1,154 @@
+// A device's clock is judged by when it made each frame, however and whenever that frame arrives.
+
+#include "archive/messages.hpp"
+#include "concentrator/frame_age.hpp"
+#include "concentrator/region.hpp"
+
+namespace meridian::testing {
+namespace {
+
+// One station. It keeps the truth about each frame, and sees what is written to the stores.
+struct Trial : Region {
+  explicit Trial(bool timed) : Region({grid::Signing::none}, 2, 1, timed) {
+    station(1).before_frame = [this](Instant, Slot slot) {
+      if (station(1).clock_error != 0s) station(1).measurement.phasors[0] = sample_data().phasors[0] * 1.5;
+      (station(1).clock_error != 0s ? wrong : right)
+          .insert(station(1).frame_of(slot, station(1).measurement));
+    };
+    world.on_send = [this](const world::SimulatedHost& from, node::Peer to, ByteView message) {
+      if (from.peer().role != Role::concentrator || to.role != Role::store ||
+          kind_of(message) != archive::Write::kind)
+        return;
+      for (const archive::Parcel& parcel : decode<archive::Write>(message).parcels) note(parcel);
+    };
+  }
+
+  void note(const archive::Parcel& parcel) {
+    if (parcel.content != archive::Content::packed_frames) return;
+    Bytes buffer;
+    for (Reader records(wire::unpack_records(parcel.items, wire::Tags::left_out, 1 << 24, buffer));
+         !records.done();) {
+      const wire::FrameRecord record = wire::read_frame_record(records);
+      (record.delay_ms == wire::delay_of_wrong_clock ? marked : unmarked)
+          .emplace(record.frame.begin(), record.frame.end());
+    }
+  }
+
+  void run_with_clock(Duration error, Duration span) {
+    station(1).clock_error = error;
+    station(1).measurement = sample_data();
+    world.run_for(span);
+  }
+  void cut_uplink() {
+    for (const int index : {0, 1, 2}) world.cut(*hosts[Role::station][0], concentrator(index));
+  }
+
+  void expect_true_verdicts() {
+    expect_all_acknowledged(1);
+    const auto count_in = [](const std::set<Bytes>& frames, const std::set<Bytes>& among) {
+      return std::ranges::count_if(frames, [&](const Bytes& frame) { return among.contains(frame); });
+    };
+    std::set<Bytes> used;
+    for (const auto& [key, copies] : estimator().copies) {
+      for (const NotingEstimator::Copy& copy : copies) used.insert(copy.frame);
+    }
+    EXPECT_EQ(count_in(wrong, used), 0);
+    EXPECT_EQ(count_in(wrong, unmarked), 0);
+    EXPECT_EQ(count_in(wrong, marked), std::ssize(wrong));
+    EXPECT_EQ(count_in(right, marked), 0);
+    EXPECT_EQ(count_in(right, unmarked), std::ssize(right));
+  }
+
+  std::set<Bytes> right, wrong, marked, unmarked;
+};
+
+TEST(DeviceClock, FramesThatWereAheadStayUnusedOnceTheClockIsRight) {
+  for (const bool timed : {true, false}) {
+    SCOPED_TRACE(timed);
+    Trial trial(timed);
+    trial.run_with_clock(18s, 25s);
+    trial.run_with_clock(0s, 25s);
+    trial.expect_true_verdicts();
+  }
+}
+
+TEST(DeviceClock, FramesThatWereAheadStayUnusedOnceTheDeviceIsOff) {
+  for (const bool timed : {true, false}) {
+    SCOPED_TRACE(timed);
+    Trial trial(timed);
+    trial.run_with_clock(4s, 10s);
+    trial.expect_true_verdicts();
+  }
+}
+
+TEST(DeviceClock, OneThatIsWrongOnlyDuringAnOutageIsFound) {
+  for (const Duration error : {18s, -3600s}) {
+    for (const bool boots : {false, true}) {
+      SCOPED_TRACE(fmt::format("{} s, boots {}", to_seconds(error), boots));
+      Trial trial(true);
+      trial.cut_uplink();
+      trial.run_with_clock(0s, 15s);
+      trial.run_with_clock(error, 5s);
+      trial.run_with_clock(0s, 20s);
+      if (boots) {
+        ++trial.station(1).boot;
+        trial.station(1).steady_clock_lost += trial.station(1).read_clock().time;
+      }
+      trial.world.mend_all();
+      trial.run_with_clock(0s, 20s);
+      trial.expect_true_verdicts();
+    }
+  }
+}
+
+TEST(DeviceClock, ABacklogIsNotBlamedForALaterClock) {
+  Trial trial(true);
+  trial.cut_uplink();
+  trial.run_with_clock(0s, 20s);
+  trial.world.mend_all();
+  trial.run_with_clock(-1h, 15s);
+  trial.expect_true_verdicts();
+}
+
+TEST(DeviceClock, AStationWhoseSteadyClockStandsStillIsSoonUsedAgain) {
+  Trial trial(true);
+  trial.station(1).measuring = false;
+  trial.world.run_for(3s);
+  trial.station(1).steady_clock_lost += 3s;
+  trial.station(1).measuring = true;
+  trial.world.run_for(4s);
+  EXPECT_EQ(trial.count_late(1, trial.run(1s)), 0U);
+  trial.expect_true_verdicts();
+}
+
+TEST(DeviceClock, FramesMadeWhileTheClustersClockWasBehindAreNotBlamed) {
+  Trial trial(true);
+  const auto step = [&](Duration by) {
+    for (const Role role : {Role::estimator, Role::concentrator, Role::store}) {
+      for (world::SimulatedHost* host : trial.hosts[role]) host->step_clock(by);
+    }
+  };
+  step(-10s);
+  trial.world.run_for(3s);
+  step(10s);
+  trial.world.run_for(10s);
+  trial.expect_true_verdicts();
+}
+
+TEST(DeviceClock, TimeSpentInAStalledLinkNeitherBlamesAClockNorClearsOne) {
+  using concentrator::StampVerdict;
+  concentrator::AgeGauge gauge;
+  gauge.note_clock(100s, 5s);
+  // Forty seconds of frames come at three times the live rate, from 40 s after the first was made.
+  for (Duration made{}; made < 40s; made += 20ms) {
+    const Duration arrives = 40s + made / 3;
+    const concentrator::FrameAge age = gauge.age_of(100s + arrives, wire::LinkTiming{5s + made});
+    ASSERT_EQ(judge_stamp(arrives - made, age), StampVerdict::right);
+    ASSERT_NE(judge_stamp(arrives - made - 18s, age), StampVerdict::right);
+    ASSERT_EQ(judge_stamp(arrives - made + 1h, age), StampVerdict::behind);
+  }
+  EXPECT_THROW(gauge.note_clock(200s, Duration::min()), Malformed);
+}
+
+}  // namespace
+}  // namespace meridian::testing
