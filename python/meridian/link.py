@@ -1,4 +1,4 @@
-"""One connection to a gateway. Apart from looking up its name, nothing here blocks."""
+"""One connection to a gateway. Nothing here blocks."""
 
 from __future__ import annotations
 
@@ -7,6 +7,7 @@ import ssl
 import struct
 import time
 
+from .names import Lookup
 from .site import Gateway, holder_of
 
 MESSAGE_BYTES_MAX = 32 << 20
@@ -24,11 +25,17 @@ class Link:
         self._tls = tls
         self._incoming = bytearray()
         self._outgoing = bytearray()
-        address = socket.gethostbyname(gateway.host), gateway.port
+        self._lookup: Lookup | None = Lookup(gateway.host)
         self.socket = socket.socket()
         self.socket.setblocking(False)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        self.socket.connect_ex(address)
+
+    def try_to_dial(self) -> bool:
+        """False while the gateway's address is not known. The socket is not to be served until then."""
+        if self._lookup and (address := self._lookup.address()):
+            self._lookup = None
+            self.socket.connect_ex((address, self.gateway.port))
+        return self._lookup is None
 
     def is_connected(self) -> bool:
         return isinstance(self.socket, ssl.SSLSocket)

@@ -68,8 +68,8 @@ class Subscription:
     If neither has estimates, it goes through the rest.
     With `two_gateways` it always takes the first of two copies.
 
-    Later versions, and first ones that come after a skip, go only to `on_correction`. All work is done in the
-    thread that iterates.
+    Later versions, and first ones that come after a skip, go only to `on_correction`. All work but looking up
+    names is done in the thread that iterates.
     """
 
     def __init__(
@@ -166,10 +166,17 @@ class Subscription:
             self._roster.note_failure(gateway)
             log.warning("%s: %s", gateway.name, error)
 
+    def _is_dialled(self, source: Source) -> bool:
+        try:
+            return source.link is not None and source.link.try_to_dial()
+        except OSError as error:
+            self._hang_up(source, error)
+            return False
+
     def _serve_links(self, wait_s: float) -> None:
         with selectors.PollSelector() as selector:
             for source in self._sources:
-                if source.link:
+                if self._is_dialled(source) and source.link:
                     writing = selectors.EVENT_WRITE if source.link.wants_to_write() else 0
                     selector.register(source.link.socket, selectors.EVENT_READ | writing, source)
             ready = selector.select(wait_s)

@@ -50,6 +50,10 @@ class PlainDevice:
         for each in [self._socket, *self._clients]:
             each.close()
 
+    def hang_up(self) -> None:
+        for client in list(self._clients):
+            client.shutdown(socket.SHUT_RDWR)
+
     def change_scale(self) -> None:
         """Announces it for half a second, as the standard does for a minute."""
         self._change_at = int((time.time() + 0.5) * self.rate)

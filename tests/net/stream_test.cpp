@@ -74,7 +74,7 @@ TEST_F(Streams, NeitherEndPacesItsBursts) {
     controls.push_back(control_of(connection->socket));
   };
   listener.emplace(loop, Address{"127.0.0.1", 0}, nullptr, note);
-  net::dial(loop, Address{"127.0.0.1", listener->port()}, nullptr, note);
+  net::dial(loop, resolve({"127.0.0.1", listener->port()}), nullptr, note);
   run_until([&] { return controls.size() == 2; });
   for (const std::string& control : controls) EXPECT_TRUE(control == "cubic" || control == "reno") << control;
 }

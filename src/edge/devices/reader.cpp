@@ -48,19 +48,9 @@ void DeviceReader::tick() {
 }
 
 void DeviceReader::connect() {
-  attempt_ = std::make_shared<DeviceReader*>(this);
   attempt_began_ = net::steady_clock();
-  loop_.helper().post([&loop = loop_, attempt = std::weak_ptr(attempt_), device = address_.device] {
-    const auto finish = [&](const auto& step) {
-      loop.post([attempt, step] {
-        if (const auto reader = attempt.lock()) step(**reader);
-      });
-    };
-    try {
-      finish([endpoint = net::resolve(device)](DeviceReader& reader) { reader.on_resolved(endpoint); });
-    } catch (const Error& error) {
-      finish([cause = std::string(error.what())](DeviceReader& reader) { reader.disconnect(cause); });
-    }
+  attempt_.emplace(loop_, address_.device, [this](const std::optional<net::Endpoint>& device, const std::string& failure) {
+    device ? on_resolved(*device) : disconnect(failure);
   });
 }
 
@@ -191,6 +181,7 @@ std::string DeviceReader::explain_silence() const {
     if (!protocol.empty())
       return fmt::format("it speaks {}; set it to IEEE C37.118 of 2005 or 2011", protocol);
   }
+  if (!session_ && !stream_) return "its name couldn't be looked up in time";
   if (!session_) return "no connection could be made in time";
   if (!trouble_.empty() && trouble_at_ > attempt_began_) return trouble_;
   if (session_->is_configured()) return "it sends no data";

@@ -5,6 +5,7 @@
 #include "devices/data_ports.hpp"
 #include "devices/pause_watch.hpp"
 #include "devices/session.hpp"
+#include "net/lookup.hpp"
 
 namespace meridian::devices {
 
@@ -64,7 +65,7 @@ class DeviceReader {
   DeviceSockets inherited_;  // For the first connection.
   net::Timer timer_;
 
-  std::shared_ptr<DeviceReader*> attempt_;  // Null between connections. A look-up that finds it gone is void.
+  std::optional<net::Lookup> attempt_;  // Nothing between connections.
   std::optional<net::Stream> stream_;
   std::optional<DataPorts::Subscription> datagrams_;
   std::optional<Session> session_;

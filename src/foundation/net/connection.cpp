@@ -92,9 +92,9 @@ class Handshake {
   Timer timeout_;
 };
 
-void dial(Loop& loop, const Address& address, TlsPtr tls, Handshake::Done done) {
+void dial(Loop& loop, const Endpoint& endpoint, TlsPtr tls, Handshake::Done done) {
   Loop& helper = loop.helper();
-  helper.post([&loop, &helper, address, tls = std::move(tls), done = std::move(done)] {
+  helper.post([&loop, &helper, endpoint, tls = std::move(tls), done = std::move(done)] {
     // Destroyed as the helper's thread ends, which is before its loop goes.
     thread_local std::list<std::unique_ptr<Handshake>> handshakes;
     const auto entry = handshakes.emplace(handshakes.end());
@@ -103,7 +103,7 @@ void dial(Loop& loop, const Address& address, TlsPtr tls, Handshake::Done done) 
       loop.post([done, connection, failure] { done(connection, failure); });
     };
     try {
-      *entry = std::make_unique<Handshake>(helper, Socket::start_connecting(resolve(address)), tls,
+      *entry = std::make_unique<Handshake>(helper, Socket::start_connecting(endpoint), tls,
                                            Handshake::Side::dialer, report);
     } catch (const Error& error) {
       report(nullptr, error.what());

@@ -20,7 +20,7 @@ using ConnectionPtr = std::shared_ptr<Connection>;
 
 // Connects on `loop`'s helper thread, and calls back on `loop` with a connection, or null and the cause.
 // Without `tls` the connection is plain.
-void dial(Loop& loop, const Address& address, TlsPtr tls,
+void dial(Loop& loop, const Endpoint& endpoint, TlsPtr tls,
           std::function<void(ConnectionPtr, const std::string& failure)> done);
 
 // Accepts and shakes hands on threads of its own, so that strangers cost the loop nothing.

@@ -79,7 +79,7 @@ class Loop {
   std::function<Duration()> nap;
 
   [[nodiscard]] event_base* base() const { return base_.get(); }
-  // For name look-ups and TLS handshakes, which would stall this loop.
+  // For TLS handshakes, which would stall this loop.
   Loop& helper();
   // Scratch space for reads; its content lasts until the callback returns.
   static constexpr std::size_t buffer_bytes = 256 << 10;

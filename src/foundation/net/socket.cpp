@@ -41,6 +41,7 @@ Endpoint resolve(const Address& address) {
   const addrinfo hints{.ai_family = AF_INET};
   addrinfo* found = nullptr;
   if (const int code = getaddrinfo(address.host.c_str(), nullptr, &hints, &found); code != 0) {
+    if (code == EAI_AGAIN) throw NoAnswer("can't look up {}: {}", address.host, gai_strerror(code));
     throw Error("can't look up {}: {}", address.host, gai_strerror(code));
   }
   Endpoint endpoint = *reinterpret_cast<const Endpoint*>(found->ai_addr);

@@ -6,6 +6,8 @@
 #include <string>
 #include <utility>
 
+#include "base/error.hpp"
+
 namespace meridian::net {
 
 struct Address {
@@ -17,7 +19,13 @@ struct Address {
 
 using Endpoint = sockaddr_in;
 
-// May block on a name server. Throws Error.
+// The name server didn't answer, so the name may well exist.
+class NoAnswer : public Error {
+ public:
+  using Error::Error;
+};
+
+// May block on a name server, so a running loop uses a Lookup. Throws Error.
 Endpoint resolve(const Address& address);
 Address address_of(const Endpoint& endpoint);
 

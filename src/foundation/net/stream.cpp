@@ -7,6 +7,7 @@
 
 #include "base/codec.hpp"
 #include "base/log.hpp"
+#include "net/lookup.hpp"
 
 namespace meridian::net {
 namespace {
@@ -83,6 +84,16 @@ class Stream::State final : public Loop::Output, public std::enable_shared_from_
     readable_->start();
   }
 
+  void begin_dialling(const Address& address, TlsPtr tls) {
+    const auto finish = [weak = weak_from_this()](const ConnectionPtr& connection, const std::string& failure) {
+      if (const auto state = weak.lock()) state->finish_dialling(connection, failure);
+    };
+    lookup_ = std::make_unique<Lookup>(loop_, address, [this, tls = std::move(tls), finish](const std::optional<Endpoint>& endpoint, const std::string& failure) {
+      lookup_.reset();
+      endpoint ? dial(loop_, *endpoint, tls, finish) : finish(nullptr, failure);
+    });
+  }
+
   void finish_dialling(const ConnectionPtr& connection, const std::string& failure) {
     if (abandoned_) return;
     if (!connection) return fail(failure);
@@ -92,6 +103,7 @@ class Stream::State final : public Loop::Output, public std::enable_shared_from_
 
   void abandon() {
     abandoned_ = true;
+    lookup_.reset();
     flush();
     close();
   }
@@ -261,6 +273,7 @@ class Stream::State final : public Loop::Output, public std::enable_shared_from_
   Loop& loop_;
   Handlers handlers_;
   Limits limits_;
+  std::unique_ptr<Lookup> lookup_;
   Ciphertext wire_;
   Connection connection_;
   std::optional<Event> readable_, writable_;
@@ -284,10 +297,7 @@ Stream::Stream(Loop& loop, const ConnectionPtr& connection, Handlers handlers, L
 
 Stream::Stream(Loop& loop, const Address& address, TlsPtr tls, Handlers handlers, Limits limits)
     : state_(std::make_shared<State>(loop, std::move(handlers), limits)) {
-  dial(loop, address, std::move(tls),
-       [weak = std::weak_ptr(state_)](const ConnectionPtr& connection, const std::string& failure) {
-         if (const auto state = weak.lock()) state->finish_dialling(connection, failure);
-       });
+  state_->begin_dialling(address, std::move(tls));
 }
 
 Stream::~Stream() { state_->abandon(); }

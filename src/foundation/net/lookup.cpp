@@ -1,0 +1,106 @@
+#include "net/lookup.hpp"
+
+#include <arpa/inet.h>
+
+#include <map>
+#include <system_error>
+
+namespace meridian::net {
+namespace {
+
+constexpr Duration fresh_answer_patience = 200ms;
+
+}  // namespace
+
+// The C library's resolver is the only one that knows all of a machine's sources of names. It blocks, and can't
+// be cancelled. So each name that is being looked up has one thread, which all its look-ups share and nobody joins.
+class Lookup::Names {
+ public:
+  // Never destroyed, as those threads may outlast main().
+  static Names& instance() {
+    static auto* const names = new Names;
+    return *names;
+  }
+
+  // Returns the last known address.
+  std::optional<in_addr> add(Lookup& lookup) {
+    const std::scoped_lock lock(mutex_);
+    Name& name = names_[lookup.address_.host];
+    name.waiting.emplace(&lookup, lookup.alive_);
+    if (!std::exchange(name.is_asked, true)) {
+      try {
+        std::thread([this, host = lookup.address_.host] { ask(host); }).detach();
+      } catch (const std::system_error& error) {
+        answer(name, fmt::format("can't look up {}: {}", lookup.address_.host, error.what()));
+      }
+    }
+    return name.known;
+  }
+
+  void remove(Lookup& lookup) {
+    const std::scoped_lock lock(mutex_);
+    if (const auto name = names_.find(lookup.address_.host); name != names_.end())
+      name->second.waiting.erase(&lookup);
+  }
+
+ private:
+  struct Name {
+    bool is_asked = false;
+    std::optional<in_addr> known;
+    std::map<Lookup*, std::weak_ptr<Lookup*>> waiting;
+  };
+
+  void ask(const std::string& host) {
+    name_thread("lookup");
+    set_precedence(Precedence::connecting);
+    std::optional<in_addr> found;
+    std::string failure;
+    bool unanswered = false;
+    try {
+      found = resolve({host}).sin_addr;
+    } catch (const Error& error) {
+      failure = error.what();
+      unanswered = dynamic_cast<const NoAnswer*>(&error) != nullptr;
+    }
+    const std::scoped_lock lock(mutex_);
+    Name& name = names_[host];
+    if (!unanswered) name.known = found;
+    answer(name, failure);
+  }
+
+  // Under the lock, which keeps each waiting look-up, and so its loop, alive.
+  static void answer(Name& name, const std::string& failure) {
+    name.is_asked = false;
+    for (const auto& [lookup, alive] : std::exchange(name.waiting, {})) {
+      lookup->loop_.post([alive, host = name.known, failure] {
+        if (const auto waiting = alive.lock()) (*waiting)->finish(host, failure);
+      });
+    }
+  }
+
+  std::mutex mutex_;
+  std::map<std::string, Name> names_;
+};
+
+Lookup::Lookup(Loop& loop, Address address, Done done)
+    : loop_(loop),
+      address_(std::move(address)),
+      done_(std::move(done)),
+      use_known_(loop, [this] { finish(known_, ""); }),
+      alive_(std::make_shared<Lookup*>(this)) {
+  const bool numeric = inet_pton(AF_INET, address_.host.c_str(), &known_.emplace()) == 1;
+  if (!numeric) known_ = Names::instance().add(*this);
+  if (known_) use_known_.start_in(numeric ? 0ms : fresh_answer_patience);
+}
+
+Lookup::~Lookup() { Names::instance().remove(*this); }
+
+void Lookup::finish(std::optional<in_addr> host, const std::string& failure) {
+  alive_.reset();
+  use_known_.stop();
+  const Done done = std::move(done_);
+  if (!host) return done(std::nullopt, failure);
+  done(Endpoint{.sin_family = AF_INET, .sin_port = htons(address_.port), .sin_addr = *host}, "");
+}
+
+}  // namespace meridian::net
