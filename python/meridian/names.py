@@ -50,7 +50,8 @@ class Lookup:
         if self._question is None:
             return self._host
         if self._question.thread.is_alive():
-            return self._question.address if time.monotonic() - self._began > FRESH_ANSWER_PATIENCE_S else None
+            overdue = time.monotonic() - self._began > FRESH_ANSWER_PATIENCE_S
+            return self._question.address if overdue else None
         if self._question.address is None:
             raise self._question.failure or OSError(f"can't look up {self._host}")
         return self._question.address

@@ -276,7 +276,8 @@ def test_frames_that_were_ahead_stay_marked_through_an_agents_restart(make_site:
     time.sleep(2.5)  # Every stamp is then past, and no concentrator has seen one early.
     cluster.up()
     cluster.spawn("agent", 1, device.address)
-    start, stop = (datetime.fromtimestamp((n - 0.5) / 60, timezone.utc).isoformat() for n in (first, first + 60))
+    start, stop = (datetime.fromtimestamp((n - 0.5) / 60, timezone.utc).isoformat()
+                   for n in (first, first + 60))
 
     def exported() -> list[str] | None:
         rows = cluster.run("export", "--from", start, "--to", stop, check=False).stdout.splitlines()[1:]

@@ -2,14 +2,12 @@
 
 import itertools
 import os
-import re
-import shutil
 import socket
 import subprocess
 import sys
 
 import pytest
-from harness import BINARY, PATIENCE_S, ROOT, Watch, end, wait_for
+from harness import PATIENCE_S, ROOT, end, wait_for, write_rows
 from test_devices import make_device, make_site, valued  # noqa: F401
 
 sys.path.insert(0, str(ROOT / "python"))
@@ -28,8 +26,8 @@ def test_a_silent_name_server(case, tmp_path):
         pytest.skip("it takes iproute2, and the privileges for namespaces")
     environment = {key: value for key, value in os.environ.items() if not key.startswith("PYTEST_")}
     done = subprocess.run(
-        [*unshare, sys.executable, "-m", "pytest", "-p", "no:cacheprovider", "--basetemp", tmp_path / "inside",
-         f"{__file__}::test_inside_{case}"],
+        [*unshare, sys.executable, "-m", "pytest", "-p", "no:cacheprovider",
+         "--basetemp", tmp_path / "inside", f"{__file__}::test_inside_{case}"],
         env={**environment, INSIDE: "1"}, capture_output=True, text=True, timeout=2 * PATIENCE_S)
     assert done.returncode == 0 and "1 passed" in done.stdout, done.stdout
 
@@ -48,14 +46,24 @@ def hosts(tmp_path):
         yield tmp_path / "hosts"
 
 
-def copy_with_a_name(cluster, node, folder):
-    """The site as seen by one who knows `node` by a name that gets no answer."""
-    shutil.copytree(cluster.folder, folder, ignore=shutil.ignore_patterns("data", "gateways.json"))
-    text, count = re.subn(rf'(name = "{node}".*?host = )"[^"]*"', r'\1"silent.test"',
-                          (folder / "meridian.toml").read_text(), count=1, flags=re.DOTALL)
-    assert count == 1
-    (folder / "meridian.toml").write_text(text)
-    return folder
+@pytest.fixture
+def machines(tmp_path):
+    """Options of `init`. The machine of gateway-1 and concentrator-1 has a name that gets no answer."""
+    rows = [{"name": "named", "host": "silent.test", "roles": "gateway concentrator"}]
+    rows += [{"name": f"m{n}", "host": f"127.0.8.{n}",
+              "roles": "estimator store" + (" gateway concentrator" if n < 3 else "")} for n in range(1, 6)]
+    write_rows(tmp_path / "machines.csv", rows)
+    return "--machines", tmp_path / "machines.csv"
+
+
+@pytest.fixture
+def running(hosts, machines, make_cluster):
+    """All but the named machine."""
+    cluster = make_cluster(*machines)
+    for number in range(1, 6):
+        cluster.spawn("up", "--machine", f"m{number}")
+    cluster.simulate()
+    return cluster
 
 
 @inside
@@ -81,33 +89,25 @@ def test_inside_concentrator(hosts, make_site, make_device):  # noqa: F811
 
 
 @inside
-def test_inside_agent(hosts, make_site, make_device, tmp_path):  # noqa: F811
+def test_inside_agent(hosts, machines, make_site, make_device):  # noqa: F811
     device = make_device(1, [1])
-    site = copy_with_a_name(make_site({1: {"signed": "yes"}}), "concentrator-1", tmp_path / "copy")
-    agent = subprocess.Popen([BINARY, "agent", site, "1", device.address])
-    try:
-        wait_for(lambda: len(device.delivered) > 30, "the device to be read")
-        device.hang_up()
-        wait_for(lambda: device.connections > 1, "the device to be dialled again")
-    finally:
-        end(agent)
+    agent = make_site({1: {"signed": "yes"}}, *machines).spawn("agent", 1, device.address)
+    wait_for(lambda: len(device.delivered) > 30, "the device to be read")
+    device.hang_up()
+    wait_for(lambda: device.connections > 1, "the device to be dialled again")
+    end(agent)
     assert agent.returncode == 0
 
 
 @inside
-def test_inside_watch(hosts, cluster, tmp_path):
-    site = copy_with_a_name(cluster, "gateway-1", tmp_path / "copy")
-    with (tmp_path / "records").open("wb") as output:
-        process = subprocess.Popen([BINARY, "watch", site, "--json", "--gateway", "gateway-1"], stdout=output)
-    try:
-        Watch(process, tmp_path / "records").next()
-    finally:
-        end(process)
-    assert process.returncode == 0
+def test_inside_watch(running):
+    watch = running.watch("--gateway", "gateway-1")
+    watch.next()
+    end(watch.process)
+    assert watch.process.returncode == 0
 
 
 @inside
-def test_inside_python(hosts, cluster, tmp_path):
-    site = Site.load(copy_with_a_name(cluster, "gateway-1", tmp_path / "copy"))
-    with Subscription(site, first_gateway="gateway-1") as feed:
+def test_inside_python(running):
+    with Subscription(Site.load(running.folder), first_gateway="gateway-1") as feed:
         assert any(isinstance(record, Estimate) for record in itertools.islice(feed, int(60 * PATIENCE_S)))

@@ -165,10 +165,11 @@ struct Region {
     }
     world.run_for(2s);
     for (const grid::Station& station : model.stations) {
-      hosts[Role::station].push_back(&world.add({Role::station, station.id}, [this, timed](
-                                                                                 world::SimulatedHost& host) {
-        return std::make_unique<TestStation>(host, *site, station::route_of(*site, host.self(), Instant{}), timed);
-      }));
+      hosts[Role::station].push_back(
+          &world.add({Role::station, station.id}, [this, timed](world::SimulatedHost& host) {
+            return std::make_unique<TestStation>(host, *site,
+                                                 station::route_of(*site, host.self(), Instant{}), timed);
+          }));
       hosts[Role::station].back()->start();
     }
     world.run_for(2s);

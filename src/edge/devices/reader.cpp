@@ -49,9 +49,10 @@ void DeviceReader::tick() {
 
 void DeviceReader::connect() {
   attempt_began_ = net::steady_clock();
-  attempt_.emplace(loop_, address_.device, [this](const std::optional<net::Endpoint>& device, const std::string& failure) {
-    device ? on_resolved(*device) : disconnect(failure);
-  });
+  attempt_.emplace(loop_, address_.device,
+                   [this](const std::optional<net::Endpoint>& device, const std::string& failure) {
+                     device ? on_resolved(*device) : disconnect(failure);
+                   });
 }
 
 void DeviceReader::on_resolved(const net::Endpoint& device) {

@@ -12,8 +12,9 @@ constexpr Duration fresh_answer_patience = 200ms;
 
 }  // namespace
 
-// The C library's resolver is the only one that knows all of a machine's sources of names. It blocks, and can't
-// be cancelled. So each name that is being looked up has one thread, which all its look-ups share and nobody joins.
+// The C library's resolver is the only one that knows all of a machine's sources of names. It blocks, and
+// can't be cancelled. So each name that is being looked up has one thread, which all its look-ups share and
+// nobody joins.
 class Lookup::Names {
  public:
   // Never destroyed, as those threads may outlast main().

@@ -85,13 +85,17 @@ class Stream::State final : public Loop::Output, public std::enable_shared_from_
   }
 
   void begin_dialling(const Address& address, TlsPtr tls) {
-    const auto finish = [weak = weak_from_this()](const ConnectionPtr& connection, const std::string& failure) {
+    const auto finish = [weak = weak_from_this()](const ConnectionPtr& connection,
+                                                  const std::string& failure) {
       if (const auto state = weak.lock()) state->finish_dialling(connection, failure);
     };
-    lookup_ = std::make_unique<Lookup>(loop_, address, [this, tls = std::move(tls), finish](const std::optional<Endpoint>& endpoint, const std::string& failure) {
-      lookup_.reset();
-      endpoint ? dial(loop_, *endpoint, tls, finish) : finish(nullptr, failure);
-    });
+    lookup_ =
+        std::make_unique<Lookup>(loop_, address,
+                                 [this, tls = std::move(tls), finish](const std::optional<Endpoint>& endpoint,
+                                                                      const std::string& failure) {
+                                   lookup_.reset();
+                                   endpoint ? dial(loop_, *endpoint, tls, finish) : finish(nullptr, failure);
+                                 });
   }
 
   void finish_dialling(const ConnectionPtr& connection, const std::string& failure) {

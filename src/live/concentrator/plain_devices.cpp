@@ -175,7 +175,8 @@ void PlainDevices::start_reading(const std::string& name, Stream& stream) {
           .on_trouble = [&name](const std::string& cause) { log::warn("device {}: {}", name, cause); }});
 }
 
-void PlainDevices::on_data(Stream& stream, const c37118::Header& header, ByteView frame, devices::Arrival arrival) {
+void PlainDevices::on_data(Stream& stream, const c37118::Header& header, ByteView frame,
+                           devices::Arrival arrival) {
   auto binding = stream.bindings.begin();
   if (stream.bindings.size() > 1) {
     const Instant stamp = c37118::time_of(header.stamp, stream.configuration->time_base);
