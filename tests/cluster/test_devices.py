@@ -81,6 +81,18 @@ def expect_archived(cluster: Cluster, station: int, rate: int, numbers: list[int
     wait_for(lambda: archived(cluster, station, rate, numbers) == numbers, f"station {station}'s frames")
 
 
+def expect_marked(cluster: Cluster, first: int, count: int) -> None:
+    """These frames, at 60 a second, are archived as those of a wrong clock."""
+    start, stop = (datetime.fromtimestamp((number - 0.5) / 60, timezone.utc).isoformat()
+                   for number in (first, first + count))
+
+    def exported() -> list[str] | None:
+        rows = cluster.run("export", "--from", start, "--to", stop, check=False).stdout.splitlines()[1:]
+        return rows if len(rows) == count else None
+
+    assert all(row.endswith(",stamp far from now") for row in wait_for(exported, "the frames"))
+
+
 def test_a_mixed_fleet_loses_nothing_to_a_change_or_a_dead_concentrator(make_site: MakeSite,
                                                                         make_device: MakeDevice) -> None:
     devices = [make_device(1, [1], rate=120), make_device(2, [2], rate=20), make_device(60, [3, 4, 99]),
@@ -207,6 +219,19 @@ def test_bad_status_and_a_clock_that_jumps_are_named(make_site: MakeSite, make_d
     assert all(row.endswith(",stamp far from now") for row in old)
 
 
+def test_a_lone_devices_wrong_clock_is_marked_though_it_is_read_before_any_estimator_is_up(
+        make_site: MakeSite, make_device: MakeDevice) -> None:
+    device = make_device(1, [1])
+    device.clock_error_s = -600
+    cluster = make_site({1: {"address": device.address}})
+    nodes = [node["name"] for node in tomllib.loads((cluster.folder / "meridian.toml").read_text())["node"]]
+    cluster.start(*(name for name in nodes if not name.startswith("estimator")))
+    wait_for(lambda: len(device.delivered) > 60, "a second of frames")
+    first = device.delivered[0] - 600 * 60
+    cluster.start(*(name for name in nodes if name.startswith("estimator")))
+    expect_marked(cluster, first, 60)
+
+
 def test_a_new_stations_first_frames_are_not_taken_for_forged(make_site: MakeSite, make_device: MakeDevice,
                                                               tmp_path: Path) -> None:
     cluster = make_site({1: {"address": make_device(1, [1]).address}})
@@ -276,14 +301,7 @@ def test_frames_that_were_ahead_stay_marked_through_an_agents_restart(make_site:
     time.sleep(2.5)  # Every stamp is then past, and no concentrator has seen one early.
     cluster.up()
     cluster.spawn("agent", 1, device.address)
-    start, stop = (datetime.fromtimestamp((n - 0.5) / 60, timezone.utc).isoformat()
-                   for n in (first, first + 60))
-
-    def exported() -> list[str] | None:
-        rows = cluster.run("export", "--from", start, "--to", stop, check=False).stdout.splitlines()[1:]
-        return rows if len(rows) == 60 else None
-
-    assert all(row.endswith(",stamp far from now") for row in wait_for(exported, "the spooled frames"))
+    expect_marked(cluster, first, 60)
 
 
 def test_an_agents_bundle_tells_nothing_of_the_grid_or_other_devices(make_site: MakeSite,

@@ -7,9 +7,10 @@
 namespace meridian::testing {
 namespace {
 
-// One station. It keeps the truth about each frame, and sees what is written to the stores.
+// It keeps the truth about each frame of the first station, and sees what is written to the stores.
 struct Trial : Region {
-  explicit Trial(bool timed) : Region({grid::Signing::none}, 2, 1, timed) {
+  explicit Trial(bool timed, std::size_t stations = 1)
+      : Region(std::vector(stations, grid::Signing::none), 2, 1, timed) {
     station(1).before_frame = [this](Instant, Slot slot) {
       if (station(1).clock_error != 0s) station(1).measurement.phasors[0] = sample_data().phasors[0] * 1.5;
       (station(1).clock_error != 0s ? wrong : right)
@@ -38,6 +39,11 @@ struct Trial : Region {
     station(1).clock_error = error;
     station(1).measurement = sample_data();
     world.run_for(span);
+  }
+  void step_clusters_clocks(Duration by) {
+    for (const Role role : {Role::estimator, Role::concentrator, Role::store}) {
+      for (world::SimulatedHost* host : hosts[role]) host->step_clock(by);
+    }
   }
   void cut_uplink() {
     for (const int index : {0, 1, 2}) world.cut(*hosts[Role::station][0], concentrator(index));
@@ -121,17 +127,54 @@ TEST(DeviceClock, AStationWhoseSteadyClockStandsStillIsSoonUsedAgain) {
   trial.expect_true_verdicts();
 }
 
-TEST(DeviceClock, FramesMadeWhileTheClustersClockWasBehindAreNotBlamed) {
-  Trial trial(true);
-  const auto step = [&](Duration by) {
-    for (const Role role : {Role::estimator, Role::concentrator, Role::store}) {
-      for (world::SimulatedHost* host : trial.hosts[role]) host->step_clock(by);
+TEST(DeviceClock, NoFrameIsLostOrBlamedWhileTheClustersClockIsWrong) {
+  for (const Duration error : {-10s, -300s, 300s}) {
+    for (const bool timed : {true, false}) {
+      SCOPED_TRACE(fmt::format("{} s, timed {}", to_seconds(error), timed));
+      Trial trial(timed, 3);
+      trial.step_clusters_clocks(error);
+      trial.world.run_for(6s);
+      trial.step_clusters_clocks(-error);
+      trial.world.run_for(10s);
+      trial.expect_true_verdicts();
     }
-  };
-  step(-10s);
-  trial.world.run_for(3s);
-  step(10s);
+  }
+}
+
+TEST(DeviceClock, ALoneStationLosesNoFrameToAClusterThatIsBehind) {
+  Trial trial(false);
+  trial.step_clusters_clocks(-5min);
+  trial.world.run_for(6s);
+  trial.step_clusters_clocks(5min);
   trial.world.run_for(10s);
+  trial.expect_true_verdicts();
+}
+
+TEST(DeviceClock, AConcentratorThatStartedAheadBlamesNothingOnceItIsRight) {
+  Trial trial(false);
+  for (world::SimulatedHost* host : trial.hosts[Role::estimator]) host->kill();
+  for (const int index : {0, 1}) {
+    trial.concentrator(index).kill();
+    trial.concentrator(index).step_clock(1h);
+    trial.concentrator(index).start();
+  }
+  trial.concentrator(2).kill();
+  trial.world.run_for(6s);
+  for (world::SimulatedHost* host : trial.hosts[Role::estimator]) host->start();
+  trial.world.run_for(5s);
+  for (world::SimulatedHost* host : trial.hosts[Role::store]) host->kill();
+  trial.world.run_for(3s);
+  for (world::SimulatedHost* host : trial.hosts[Role::store]) host->start();
+  trial.world.run_for(5s);
+  trial.expect_true_verdicts();
+}
+
+TEST(DeviceClock, OneThatIsBehindIsMarkedWithNoEstimatorInReach) {
+  Trial trial(false, 3);
+  for (world::SimulatedHost* host : trial.hosts[Role::estimator]) host->kill();
+  trial.world.run_for(3s);
+  trial.run_with_clock(-1h, 5s);
+  for (world::SimulatedHost* host : trial.hosts[Role::estimator]) host->start();
   trial.expect_true_verdicts();
 }
 

@@ -113,7 +113,9 @@ struct TestStation : QuietNode, station::Links {
     host.wake_by(std::min(next_tick, rate.time_of(next) + delay));
   }
 
-  [[nodiscard]] station::ClockReading read_clock() const { return {boot, host.steady_time() - steady_clock_lost}; }
+  [[nodiscard]] station::ClockReading read_clock() const {
+    return {boot, host.steady_time() - steady_clock_lost};
+  }
 
   [[nodiscard]] Bytes frame_of(Slot slot, const c37118::PmuData& data = sample_data()) const {
     return sample_frame(configuration->parsed, rate.time_of(slot) + clock_error, data);

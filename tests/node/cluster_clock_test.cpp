@@ -39,6 +39,16 @@ TEST(ClusterClock, KeepsWhatItKnewWhileItHearsOnlyAMinority) {
   EXPECT_EQ(clock.now(boot + 60s + 1h, 60s), boot + 60s);
 }
 
+TEST(ClusterClock, GoesOnlyAsFarAsThreeOfFourDo) {
+  for (const int sign : {1, -1}) {
+    ClusterClock clock;
+    NodeId id = 0;
+    for (const Duration error : std::array<Duration, 4>{1h, 1h, 5ms, 0ms})
+      clock.observe(++id, 10s, boot + 10s + sign * error, 10s);
+    EXPECT_EQ(clock.now(boot + 10s, 10s), boot + 10s + sign * 5ms);
+  }
+}
+
 TEST(ClusterClock, FollowsAMajorityThatSteps) {
   ClusterClock clock;
   hear(clock, 10s, {});

@@ -227,7 +227,8 @@ class Concentrator final : public node::Node {
       station->link->add_configuration(decode<wire::LinkConfiguration>(message).frame);
     } else if (kind == wire::LinkTimedFrame::kind) {
       const auto timed = decode<wire::LinkTimedFrame>(message);
-      on_station_frame(now, *station, timed.frame, station->link->ages.age_of(host_.steady_time(), timed.timing));
+      on_station_frame(now, *station, timed.frame,
+                       station->link->ages.age_of(host_.steady_time(), timed.timing));
     } else {
       const auto frame = decode<wire::LinkFrame>(message);
       on_station_frame(now, *station, frame, station->link->ages.age_of(host_.steady_time(), frame));
@@ -283,6 +284,7 @@ class Concentrator final : public node::Node {
     for (const auto& station : stations_) prefetch_object(*station);
     if (devices_) devices_->tick(now);
     intake_.taps().tick();
+    intake_.review_clock(now, stations_);
     archive::Replicator& replicator = intake_.replicator();
     Tempo& tempo = intake_.tempo();
     const ResendBudget::Load load{intake_.take_late_majority(), tempo.slowest_save(),

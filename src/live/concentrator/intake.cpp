@@ -10,10 +10,10 @@ namespace {
 
 using estimation::Reason;
 
-// It may be the cluster's clock that is wrong, so a frame this far ahead is left to be resent and not
-// refused.
+// A frame further ahead would clog its station's spool, and is refused if other stations confirm our clock.
 constexpr Duration early_resent_max = 60s;
-constexpr Duration clock_comparison_time = 1s;
+constexpr std::size_t unjudged_bytes_max = 8 << 20;  // Further frames are judged by our clock as it is.
+constexpr int judged_at_once_max = 500;
 constexpr Duration report_within = 70ms;  // Of a frame's arrival.
 constexpr Duration report_gathering = wire::link_receipt_interval / 2;
 // Past this nothing is gained by hurrying, and more receipts would add to the overload.
@@ -81,8 +81,6 @@ void Intake::on_site(Instant now, const site::SitePtr& site) {
 
 void Intake::note_sockets_read(Instant now) {
   sockets_read_at_ = now;
-  const bool in_touch = feed_.reaches_a_cell(now);
-  out_of_touch_at_ = in_touch ? std::min(out_of_touch_at_.value_or(now), now) : now;
   rivals_.start_checks();
 }
 
@@ -99,46 +97,52 @@ void Intake::take(Instant now, Station& station, const frames::ConfigurationPtr&
   const auto complain = [&](Reason reason) {
     if (live) station.note_trouble(reason, current);
   };
-  if (!placement || delay < -wire::feed_early_max) {
-    complain(placement ? Reason::stamp_far_from_now : Reason::undecodable_frame);
-    if (!placement || (delay < -early_resent_max && is_sure_of_time(now))) return refuse(station, origin);
-    if (StationLink* link = link_of(station, origin); link != nullptr && !age.told)
-      link->ages.note_ahead(host_.steady_time(), origin.sequence);
-    return;
+  if (!placement) {
+    complain(Reason::undecodable_frame);
+    return refuse(station, origin);
   }
 
-  if (age.most) *age.most += now - sockets_read_at_;  // It may have waited in a socket.
+  const Duration steady = host_.steady_time();
+  if (live) station.clock = {stamp, steady - age.least - age.in_link};
+  if (age.most) *age.most += std::max(now - sockets_read_at_, 0us);  // It may have waited in a socket.
   const StampVerdict verdict = judge_stamp(delay, age);
-  const bool sure = is_sure_of_time(now);
-  // Where it may be our clock that is wrong, a frame that would get the same verdict again is left to be
-  // resent.
-  const bool can_wait =
-      origin.link != 0 && (verdict == StampVerdict::ahead || (verdict == StampVerdict::behind && age.told));
-  if (verdict == StampVerdict::in_doubt || (can_wait && !sure)) return;
+  const bool early = delay < -wire::feed_early_max;
+  const bool far = early || verdict == StampVerdict::ahead || verdict == StampVerdict::behind;
   // Nothing shows when such a resent frame was made, so it shares the verdict on its station's live ones.
   const bool suspect = !age.most && station.describe(current).trouble == Reason::stamp_far_from_now;
-  const bool marked = verdict == StampVerdict::ahead || (sure && (suspect || verdict != StampVerdict::right));
+  const bool sure = clock_.is_sure(now, steady);
+  const bool plain = origin.link == 0;
+  if (far) complain(Reason::stamp_far_from_now);
+  if (StationLink* link = link_of(station, origin); link != nullptr && early && !age.told)
+    link->ages.note_ahead(steady, origin.sequence);
+
+  // What isn't answered is resent, and judged again.
+  if (plain && far && !sure && unjudged_bytes_ < unjudged_bytes_max)
+    return keep_unjudged(configuration, frame, age);
+  if (delay < -early_resent_max && clock_.is_confirmed(now, steady)) return refuse(station, origin);
+  if (early || verdict == StampVerdict::in_doubt || (!plain && !sure && (far || suspect))) return;
+
+  const bool marked = far || suspect || (sure && verdict != StampVerdict::right);
   const std::uint16_t delay_ms = marked ? wire::delay_of_wrong_clock : delay_to_record(delay);
   const Arrival arrival{station,
                         configuration,
                         {station.id, placement->slot, configuration->tag, delay_ms, frame, proof},
                         origin};
   const bool between_slots = placement->past_slot > 0us;
+  // A wrong stamp stays unused when time has caught up with it.
+  const bool usable = !far && (live || !marked) && !between_slots;
   if (!placement->on_grid && is_too_fast(station, configuration->shape)) {
     refuse(station, origin);
   } else if (!placement->on_grid && !between_slots) {
     complain(Reason::stamp_off_grid);
     save_extra(now, arrival);
-  } else if (suspect || verdict == StampVerdict::ahead || (marked && !live) || between_slots) {
-    save_extra(now, arrival);  // Time may merely have caught up with its stamp.
-  } else if (SlotCopies* copies = station.copies_of(placement->slot, current)) {
+  } else if (SlotCopies* copies = usable ? station.copies_of(placement->slot, current) : nullptr) {
     if (live)
       station.note_live_frame(*configuration, placement->slot, current, may_be_on_time(placement->slot));
     if (live && copies->passed == 0)
       station.metrics.add(frame, placement->time_quality, delay, may_be_on_time(placement->slot));
     take_recent(now, arrival, *copies);
   } else {
-    if (verdict == StampVerdict::behind) complain(Reason::stamp_far_from_now);
     save_extra(now, arrival);
   }
 }
@@ -163,9 +167,26 @@ bool Intake::is_too_fast(Station& station, frames::FrameShape shape) const {
   return true;
 }
 
-// Until we have compared clocks with a majority of estimators, it may be ours that is wrong.
-bool Intake::is_sure_of_time(Instant now) const {
-  return now - out_of_touch_at_.value_or(now) >= clock_comparison_time;
+void Intake::keep_unjudged(const frames::ConfigurationPtr& configuration, ByteView frame,
+                           const FrameAge& age) {
+  unjudged_.push_back({configuration, {frame.begin(), frame.end()}, age, host_.steady_time()});
+  unjudged_bytes_ += sizeof(Unjudged) + frame.size();
+}
+
+void Intake::review_clock(Instant now, std::span<const std::unique_ptr<Station>> stations) {
+  const Duration steady = host_.steady_time();
+  clock_.review(now, steady, feed_.reaches_a_cell(now), stations);
+  if (!clock_.is_sure(now, steady)) return;
+  for (int count = 0; count < judged_at_once_max && !unjudged_.empty() && unjudged_.front().since < steady;
+       ++count) {
+    Unjudged kept = std::move(unjudged_.front());
+    unjudged_.pop_front();
+    unjudged_bytes_ -= sizeof(Unjudged) + kept.frame.size();
+    kept.age.least += steady - kept.since;
+    *kept.age.most += steady - kept.since;
+    if (Station* station = find_(kept.configuration->station))
+      take(now, *station, kept.configuration, kept.frame, {}, false, kept.age, {station->id});
+  }
 }
 
 void Intake::take_recent(Instant now, const Arrival& arrival, SlotCopies& copies) {

@@ -2,6 +2,7 @@
 
 #include "archive/writer/replicator.hpp"
 #include "concentrator/cell_feeds.hpp"
+#include "concentrator/clock_trust.hpp"
 #include "concentrator/rival_checker.hpp"
 #include "concentrator/station.hpp"
 #include "concentrator/taps.hpp"
@@ -21,6 +22,8 @@ class Intake {
             ByteView proof, bool live, FrameAge age, Origin origin);
   // Sockets are read in turns, so a frame may have waited in one since the last.
   void note_sockets_read(Instant now);
+  // Every 50 ms or so.
+  void review_clock(Instant now, std::span<const std::unique_ptr<Station>> stations);
   // Rivals have come lately, and a genuine one has no time to wait in a socket.
   [[nodiscard]] bool is_under_attack(Instant now) const {
     return std::chrono::abs(now - last_rival_at_) < 1s;
@@ -53,6 +56,15 @@ class Intake {
     std::optional<Instant> live_since;
   };
 
+  // A plain device's frame whose stamp is far from a clock that may itself be wrong. It can't be resent.
+  struct Unjudged {
+    frames::ConfigurationPtr configuration;
+    Bytes frame;
+    FrameAge age;
+    Duration since{};  // On the steady clock.
+  };
+
+  void keep_unjudged(const frames::ConfigurationPtr& configuration, ByteView frame, const FrameAge& age);
   void take_recent(Instant now, const Arrival& arrival, SlotCopies& copies);
   void check_rival(Instant now, const Arrival& arrival, const SlotCopies& copies);
   void sift_mac_rival(Instant now, const Arrival& arrival, SlotCopies& copies);
@@ -70,7 +82,6 @@ class Intake {
     return sockets_read_at_ < settings_.rate.time_of(slot) + settings_.wait;
   }
   [[nodiscard]] bool is_too_fast(Station& station, frames::FrameShape shape) const;
-  [[nodiscard]] bool is_sure_of_time(Instant now) const;
   [[nodiscard]] std::uint64_t fingerprint_of(const wire::FrameRecord& record) const;
 
   node::Host& host_;
@@ -84,7 +95,9 @@ class Intake {
   Taps taps_{host_};
   Instant last_rival_at_;
   Instant sockets_read_at_;
-  std::optional<Instant> out_of_touch_at_;  // When it last reached no majority of estimators.
+  ClockTrust clock_;
+  std::deque<Unjudged> unjudged_;
+  std::size_t unjudged_bytes_ = 0;
   Tempo tempo_;
   bool has_news_ = false;
   int late_balance_ = 0;

@@ -52,13 +52,18 @@ void Station::note_trouble(estimation::Reason reason, Slot current) {
   trouble_until_ = current + rate_.slots_in(heard_span);
 }
 
+// A trouble that lies in the future was noted by a clock that has since been put back.
+bool Station::is_troubled(Slot current) const {
+  return current <= trouble_until_ && trouble_until_ <= current + 2 * rate_.slots_in(heard_span);
+}
+
 bool Station::is_due(Slot slot) const {
   return data_rate_ < 0 ? slot % (-data_rate_ * rate_.per_second) == 0
                         : slot * data_rate_ % rate_.per_second == 0;
 }
 
 wire::FeedStation Station::describe(Slot current) const {
-  return {id, is_awaited(current), current <= trouble_until_ ? trouble_ : estimation::Reason::no_frame};
+  return {id, is_awaited(current), is_troubled(current) ? trouble_ : estimation::Reason::no_frame};
 }
 
 bool Station::pay_for_extra_frame(int frames_a_slot) {

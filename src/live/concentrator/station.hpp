@@ -41,9 +41,7 @@ class Station {
                        bool on_time);
   void note_trouble(estimation::Reason reason, Slot current);
   void note_gone() { heard_until_ = awaited_until_ = trouble_until_ = -1; }
-  [[nodiscard]] bool is_heard(Slot current) const {
-    return current <= std::max(heard_until_, trouble_until_);
-  }
+  [[nodiscard]] bool is_heard(Slot current) const { return current <= heard_until_ || is_troubled(current); }
   [[nodiscard]] bool is_awaited(Slot slot) const { return slot <= awaited_until_; }
   [[nodiscard]] bool is_due(Slot slot) const;
   [[nodiscard]] wire::FeedStation describe(Slot current) const;
@@ -66,8 +64,16 @@ class Station {
   int frames_held = 0;  // By the replicator.
   bool warned_of_rate = false;
   StationMetrics metrics;
+  // Its last live frame's stamp, and when that frame was made, on the steady clock.
+  struct Clock {
+    Instant stamp;
+    Duration read_at{};
+  };
+  std::optional<Clock> clock;
 
  private:
+  [[nodiscard]] bool is_troubled(Slot current) const;
+
   SlotRate rate_;
   std::vector<SlotCopies> recent_;
   Slot latest_ = 0;  // Of those in recent_.

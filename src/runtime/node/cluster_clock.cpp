@@ -56,7 +56,8 @@ Instant ClusterClock::now(Instant machine_clock, Duration steady) const {
   offsets.reserve(ranges_.size());
   for (const auto& [estimator, range] : ranges_) offsets.push_back(range.low + (range.high - range.low) / 2);
   std::ranges::sort(offsets);
-  return Instant{steady + offsets[offsets.size() / 2]};
+  // Only as far as a majority goes: of four clocks, two mustn't move it with a third that is barely off.
+  return Instant{steady + (ahead >= majority ? offsets[offsets.size() - majority] : offsets[majority - 1])};
 }
 
 }  // namespace meridian::node

@@ -8,8 +8,8 @@
 namespace meridian::node {
 
 // The cluster's time: this machine's clock, unless three of the five estimators' clocks are provably all
-// ahead of it or all behind it; then their median. Other clocks are remembered against the steady clock,
-// so a step of this machine's own is seen through at once.
+// ahead of it or all behind it; then it goes as far as three do. Other clocks are remembered against the
+// steady clock, so a step of this machine's own is seen through at once.
 class ClusterClock {
  public:
   // An estimator read `its_clock` between two readings of our steady clock.

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "concentrator/station.hpp"
+
+namespace meridian::concentrator {
+
+// When a stamp is far from now, either clock may be the wrong one. Estimators alone can't settle that: one
+// may share this machine, and all may share a bad time server. The stations' own clocks are the other
+// witness.
+class ClockTrust {
+ public:
+  // Every 50 ms or so. `in_touch` is with a majority of some cell's estimators.
+  void review(Instant now, Duration steady, bool in_touch,
+              std::span<const std::unique_ptr<Station>> stations);
+
+  // Most of its stations agree with it. Only then may a frame be refused for good for its stamp.
+  [[nodiscard]] bool is_confirmed(Instant now, Duration steady) const {
+    return confirmed_ && !has_stepped(now, steady);
+  }
+  // That, or it has been compared with the estimators' and not just been outvoted. It may then mark a frame.
+  [[nodiscard]] bool is_sure(Instant now, Duration steady) const {
+    return sure_ && !has_stepped(now, steady);
+  }
+
+ private:
+  [[nodiscard]] bool has_stepped(Instant now, Duration steady) const;
+
+  Instant zero_;  // The time at which the steady clock read zero, as of the last review.
+  Duration compared_since_{}, outvoted_since_{};
+  bool confirmed_ = false, sure_ = false;
+};
+
+}  // namespace meridian::concentrator
