@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "changes/exchange.hpp"
+#include "changes/pending_secrets.hpp"
 #include "node/session.hpp"
 #include "site/folder.hpp"
 #include "site/gateway_list.hpp"
@@ -16,7 +17,6 @@ constexpr Duration short_timeout = 700ms;  // So that a frozen node costs little
 constexpr Duration long_timeout = 3s;
 constexpr std::size_t patient_tries = 4;
 constexpr Duration outcome_timeout = 20s;
-// A command that gives up on a change must drop the secrets that it made for it.
 constexpr Duration commit_patience = 30s;
 constexpr std::size_t requests_at_once = 32;
 
@@ -85,7 +85,8 @@ bool Desk::refresh_from(const site::NodeSpec& node, Duration timeout) {
         throw Error("{}: it gave a forged change", node.name);
     }
   }
-  keep(fetched);
+  if (!fetched.empty()) site_ = site::apply_changes(site_, fetched, wall_clock());
+  file(fetched);
   return holdings.current;
 }
 
@@ -117,10 +118,12 @@ bool Desk::try_refresh() {
   }
 }
 
-void Desk::keep(const std::vector<site::ChangePtr>& changes) {
-  if (changes.empty()) return;
-  site_ = site::apply_changes(site_, changes, wall_clock());
-  if (!is_user(identity_.role)) return;
+bool Desk::has(const site::ChangePtr& change) const {
+  return std::ranges::count(site_->history->changes, change->id, &site::Change::id) > 0;
+}
+
+void Desk::file(const std::vector<site::ChangePtr>& changes) const {
+  if (changes.empty() || !is_user(identity_.role)) return;
   try {
     const auto disk = open_disk(site_->folder / site::changes_name);
     for (const site::ChangePtr& change : changes) site::write_change(*disk, *change);
@@ -138,7 +141,12 @@ site::ChangePtr Desk::sign(const Draft& draft) const {
       draft.actions, &holder_);
 }
 
-Outcome Desk::submit(const Draft& draft) { return deliver(sign(draft)); }
+Outcome Desk::submit(const Draft& draft) {
+  const site::ChangePtr change = sign(draft);
+  Outcome outcome = deliver(change);
+  if (has(change)) file({change});
+  return outcome;
+}
 
 Outcome Desk::deliver(const site::ChangePtr& change) {
   if (const auto fault = site::fault_in_permission(*change)) return {change->id, Result::refused, *fault};
@@ -157,7 +165,7 @@ Outcome Desk::deliver(const site::ChangePtr& change) {
       auto outcome = decode<Outcome>(session.receive(outcome_timeout));
       sent = false;
       if (outcome.result == Result::unavailable) throw Error("{}: {}", node.name, outcome.reason);
-      if (outcome.result != Result::refused) keep({change});
+      if (outcome.result != Result::refused) site_ = site::apply_changes(site_, {change}, wall_clock());
       if (outcome.result == Result::refused && may_be_taken) break;
       return outcome;
     } catch (const Error& error) {
@@ -170,24 +178,60 @@ Outcome Desk::deliver(const site::ChangePtr& change) {
 
 Digest Desk::commit(const Draft& draft) {
   const site::ChangePtr change = sign(draft);
-  const auto saved = [&] {
-    warn_if_late(*change, site_->settings.rate);
-    return change->id;
-  };
+  PendingSecrets secrets(site_->folder, change->id, draft.secrets);
   const Duration limit = net::steady_clock() + commit_patience;
-  const Outcome outcome = deliver(change);
-  while (outcome.result == Result::unconfirmed && net::steady_clock() < limit) {
-    if (deliver(change).result == Result::saved) return saved();
-    std::this_thread::sleep_for(short_timeout);
-  }
-  if (outcome.result == Result::saved) return saved();
-  if (outcome.result == Result::unconfirmed) {
+  Outcome outcome = deliver(change);
+  if (outcome.result == Result::refused || outcome.result == Result::unavailable) {
+    secrets.discard();
     throw Error(
-        "the change {} may be in force, but is not yet safe: {}; `meridian audit` shows whether it stands. "
-        "If so, issue again any key or certificate that it names: none was kept",
-        site::abbreviate(outcome.id), outcome.reason);
+        "{}: {}",
+        has_committed_ ? "this step changed nothing, and the earlier ones stand" : "nothing was changed",
+        outcome.reason);
   }
-  throw Error("nothing was changed: {}", outcome.reason);
+  has_committed_ = true;
+  while (outcome.result == Result::unconfirmed && net::steady_clock() < limit) {
+    if (deliver(change).result == Result::saved) outcome.result = Result::saved;
+    if (outcome.result != Result::saved) std::this_thread::sleep_for(short_timeout);
+  }
+  const bool saved = outcome.result == Result::saved;
+  if (saved) warn_if_late(*change, site_->settings.rate);
+  if (saved && draft.before_secrets) draft.before_secrets();
+  if (has(change)) {
+    // Secrets first: on a trial site, `meridian up` starts a new node as soon as its change is filed.
+    std::optional<std::filesystem::path> overtaken;
+    try {
+      overtaken = secrets.put_in_place();
+    } catch (const std::exception& error) {
+      throw Error(
+          "the change {} is in force, and `meridian bundle` puts its keys in place once this is mended: {}",
+          site::abbreviate(change->id), error.what());
+    }
+    file({change});
+    if (overtaken)
+      throw Error(
+          "the change {} is in force, but another command replaced {} meanwhile: renew or rotate that again",
+          site::abbreviate(change->id), overtaken->string());
+  }
+  if (saved) return change->id;
+  throw Error(
+      "the change {} may be in force, but is not yet safe: {}; `meridian audit` shows whether it stands{}",
+      site::abbreviate(change->id), outcome.reason,
+      draft.secrets.empty() ? ""
+                            : ". If so, `meridian bundle` puts its keys and certificates into the bundles");
+}
+
+void finish_interrupted(const site::Site& site) {
+  try {
+    for (const Digest& change : PendingSecrets::finish_left(site)) {
+      fmt::print(
+          stderr,
+          "Note: the command that made the change {} didn't finish. Its keys and certificates are now in "
+          "this folder, and `meridian bundle` puts them into the bundles.\n",
+          site::abbreviate(change));
+    }
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "Note: the keys of an earlier command can't be put in place: {}\n", error.what());
+  }
 }
 
 site::SitePtr open_current_site(const std::filesystem::path& folder) {
@@ -203,6 +247,7 @@ Desk open_desk(const std::filesystem::path& folder) {
   const site::SitePtr site = site::open_site(folder);
   Desk desk(site, site::user_credential(*site));
   desk.refresh();
+  finish_interrupted(*desk.site());
   return desk;
 }
 

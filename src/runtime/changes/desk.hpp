@@ -3,6 +3,7 @@
 #include "changes/messages.hpp"
 #include "net/tls.hpp"
 #include "site/history.hpp"
+#include "site/secrets.hpp"
 
 namespace meridian::changes {
 
@@ -11,6 +12,9 @@ struct Draft {
   std::string note;
   // For a gateway: the user whom it has authenticated, by certificate or by site::authenticate_token.
   std::optional<Identity> on_behalf_of;
+  // For Desk::commit: files of the site's credentials that are written if, and only if, the change is taken.
+  site::SecretFiles secrets;
+  std::function<void()> before_secrets;  // Called once the change is saved.
 };
 
 // Where a command, or a gateway's HTTP interface, reads and submits changes. Its calls block for up to
@@ -42,7 +46,8 @@ class Desk {
   Outcome deliver(const site::ChangePtr& change);
   [[nodiscard]] std::vector<site::NodeSpec> nodes_to_try() const;
   bool refresh_from(const site::NodeSpec& node, Duration timeout);
-  void keep(const std::vector<site::ChangePtr>& changes);
+  void file(const std::vector<site::ChangePtr>& changes) const;
+  [[nodiscard]] bool has(const site::ChangePtr& change) const;
 
   site::SitePtr site_;
   net::TlsPtr tls_;
@@ -50,12 +55,17 @@ class Desk {
   trust::Verifier authority_;
   Identity identity_;
   NodeId last_helpful_ = 0;
+  bool has_committed_ = false;
 };
+
+// Puts in place the secrets of any change whose command was interrupted. It only warns if it can't.
+void finish_interrupted(const site::Site& site);
 
 // For commands: site::open_site, brought up to date as its default user if the cluster answers.
 site::SitePtr open_current_site(const std::filesystem::path& folder);
 
-// The same for a command that must have the cluster: throws Error if it doesn't answer.
+// The same for a command that must have the cluster: throws Error if it doesn't answer. It also
+// finishes what was interrupted.
 Desk open_desk(const std::filesystem::path& folder);
 
 }  // namespace meridian::changes

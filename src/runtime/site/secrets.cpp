@@ -172,17 +172,19 @@ std::string format_station_secret(const StationSecret& secret) {
       {"mac", secret.key_id, {secret.secret, secret.for_stores, secret.for_concentrators}});
 }
 
-void write_station_secret(const fs::path& folder, StationId station, const StationSecret& secret) {
-  write_secret(station_secret_file(folder, station), format_station_secret(secret));
+SecretFiles format_mac_secrets(const fs::path& folder, const MacSecrets& estimators) {
+  SecretFiles files;
+  MacSecrets secrets = estimators;
+  for (const Role role : mac_roles) {
+    files[mac_secrets_file(folder, role)] =
+        format_key_file({std::string(to_string(role)), 0, secrets.generations});
+    secrets = secrets.for_next_role();
+  }
+  return files;
 }
 
 void write_mac_secrets(const fs::path& folder, const MacSecrets& estimators) {
-  MacSecrets secrets = estimators;
-  for (const Role role : mac_roles) {
-    write_secret(mac_secrets_file(folder, role),
-                 format_key_file({std::string(to_string(role)), 0, secrets.generations}));
-    secrets = secrets.for_next_role();
-  }
+  write_secrets(format_mac_secrets(folder, estimators));
 }
 
 }  // namespace meridian::site

@@ -57,9 +57,9 @@ void write_secrets(const SecretFiles& files);
 void sync_file_system(const std::filesystem::path& folder);
 
 std::string format_station_secret(const StationSecret& secret);
-void write_station_secret(const std::filesystem::path& folder, StationId station,
-                          const StationSecret& secret);
-void write_mac_secrets(const std::filesystem::path& folder, const MacSecrets& estimators);  // Every role's.
+SecretFiles format_mac_secrets(const std::filesystem::path& folder,
+                               const MacSecrets& estimators);  // Every role's.
+void write_mac_secrets(const std::filesystem::path& folder, const MacSecrets& estimators);
 
 std::filesystem::path station_secret_file(const std::filesystem::path& folder, StationId station);
 // Empty for a role that checks no MAC.

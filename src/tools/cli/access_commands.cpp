@@ -27,7 +27,7 @@ void add_user(const Options& options) {
   changes::Desk desk = changes::open_desk(options.folder);
   const Role role = *parse_role(options.role);
   if (options.token) {
-    print_line(operations::grant_token(desk, options.name, role, options.note));
+    operations::grant_token(desk, options.name, role, options.note, print_line);
     fmt::print(stderr, "This is the only time that the token is shown.\n");
   } else {
     fmt::print("Hand {} to {}.\n", operations::add_user(desk, options.name, role, options.note).string(),
@@ -176,6 +176,7 @@ const Command bundle(
       app.add_option("--stations", options->stations, "Those whose agents share a machine")->delimiter(',');
       return [options] {
         const site::SitePtr site = changes::open_current_site(options->folder);
+        changes::finish_interrupted(*site);
         operations::refresh_bundles(*site);
         print_line(options->stations.empty() ? site->folder / "bundles"
                                              : operations::bundle_stations(*site, options->stations));

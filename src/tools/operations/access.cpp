@@ -53,6 +53,19 @@ void require_free_user_name(const site::Site& site, const std::string& name, Rol
   }
 }
 
+// As after a `user add` that was interrupted.
+bool lacks_only_a_bundle(const site::Site& site, const std::string& name, Role role) {
+  const std::filesystem::path file = site.credential_of(name).holder_file;
+  if (!std::filesystem::exists(file) || !std::filesystem::exists(site.folder / site::authority_key_name) ||
+      has_user_bundle(site, name))
+    return false;
+  const Identity held = load_holder(file).facts().identity;
+  return held.role == role && !site.revoked_serials.contains(held.serial) &&
+         std::ranges::any_of(site.history->certificates, [&](const site::NoteCertificate& noted) {
+           return noted.holder.serial == held.serial;
+         });
+}
+
 void retire_node_certificate(changes::Desk& desk, const Identity& old, const std::string& note) {
   const site::NodeSpec node = node_named(*desk.site(), old.name);
   const nlohmann::json before = ask(desk, node);
@@ -133,34 +146,41 @@ std::vector<site::Action> revocations_for(const site::Site& site, const std::str
   return actions;
 }
 
-std::vector<trust::IssuedCredential> issue_into(changes::Draft& draft, const site::Site& site,
-                                                const std::vector<Applicant>& applicants) {
-  if (applicants.empty()) return {};
-  std::vector<trust::IssuedCredential> issued = issue_credentials(site, applicants);
-  for (const auto& credential : issued) {
-    draft.actions.emplace_back(site::NoteCertificate{credential.facts.identity, credential.facts.expires});
+void issue_into(changes::Draft& draft, const site::Site& site, const std::vector<Applicant>& applicants) {
+  if (applicants.empty()) return;
+  for (const auto& [facts, pem] : issue_credentials(site, applicants)) {
+    draft.actions.emplace_back(site::NoteCertificate{facts.identity, facts.expires});
+    draft.secrets[site.credential_of(holder_name(facts.identity)).holder_file] = pem;
   }
-  return issued;
+}
+
+void wait_or_warn_until_spread(const changes::Desk& desk) {
+  try {
+    wait_until_spread(desk);
+  } catch (const Error& error) {
+    fmt::print(stderr, "Note: {}. That node accepts nothing new until it is back in touch.\n", error.what());
+  }
 }
 
 std::filesystem::path add_user(changes::Desk& desk, const std::string& name, Role role,
                                const std::string& note) {
   require_free_user_name(*desk.site(), name, role);
+  if (lacks_only_a_bundle(*desk.site(), name, role)) return bundle_user(*desk.site(), name);
   if (!revocations_for(*desk.site(), name).empty())
     throw Error("{} already has a credential: renew it, or revoke it first", name);
   changes::Draft draft{.note = note};
-  const auto issued = issue_into(draft, *desk.site(), {{role, name, ""}});
+  issue_into(draft, *desk.site(), {{role, name, ""}});
   desk.commit(draft);
-  save_credential(*desk.site(), issued.front());
   return bundle_user(*desk.site(), name);
 }
 
-std::string grant_token(changes::Desk& desk, const std::string& name, Role role, const std::string& note) {
+void grant_token(changes::Desk& desk, const std::string& name, Role role, const std::string& note,
+                 const Progress& show) {
   require_free_user_name(*desk.site(), name, role);
-  std::string token = "meridian_" + to_hex(trust::random_secret());
+  const std::string token = "meridian_" + to_hex(trust::random_secret());
   desk.commit({{site::GrantToken{name, role, sha256(as_bytes(token))}}, note});
-  wait_until_spread(desk);
-  return token;
+  show(token);
+  wait_or_warn_until_spread(desk);
 }
 
 void revoke(changes::Desk& desk, const std::vector<std::string>& holders, const std::string& note) {
@@ -189,14 +209,10 @@ std::size_t renew_certificates(changes::Desk& desk, const std::vector<std::strin
   applicants.reserve(by_holder.size());
   for (const auto& [holder, applicant] : by_holder) applicants.push_back(applicant);
   changes::Draft draft{.note = note};
-  const auto issued = issue_into(draft, *desk.site(), applicants);
+  issue_into(draft, *desk.site(), applicants);
   desk.commit(draft);
-  site::SecretFiles files;
-  for (const auto& [facts, pem] : issued)
-    files[desk.site()->credential_of(holder_name(facts.identity)).holder_file] = pem;
-  site::write_secrets(files);
   refresh_bundles(*desk.site());
-  return issued.size();
+  return applicants.size();
 }
 
 std::size_t retire_certificates(changes::Desk& desk, const std::vector<std::string>& holders,
@@ -218,6 +234,7 @@ std::size_t retire_certificates(changes::Desk& desk, const std::vector<std::stri
     }
     renewals.push_back({identity, serial});
   }
+  refresh_bundles(*desk.site());  // The command that renewed them may have been interrupted.
   const std::vector<Renewal> lagging =
       wait_for_stations ? take_lagging(desk, renewals, *wait_for_stations) : std::vector<Renewal>{};
   changes::Draft others{.note = note};

@@ -13,16 +13,20 @@ std::vector<trust::CertificateFacts> live_certificates(const site::Site& site);
 // `holder` is a node's name, "station-12", a user's name, or a serial number.
 std::vector<site::Action> revocations_for(const site::Site& site, const std::string& holder);
 
-// Issues credentials, and adds their records to the draft. Save them once it is committed.
-std::vector<trust::IssuedCredential> issue_into(changes::Draft& draft, const site::Site& site,
-                                                const std::vector<Applicant>& applicants);
+// Issues credentials, and adds their records and files to the draft.
+void issue_into(changes::Draft& draft, const site::Site& site, const std::vector<Applicant>& applicants);
+
+// As wait_until_spread, for a saved change whose command must finish all the same. It only warns.
+void wait_or_warn_until_spread(const changes::Desk& desk);
 
 // Returns the user's bundle.
 std::filesystem::path add_user(changes::Desk& desk, const std::string& name, Role role,
                                const std::string& note);
 
-// Returns the token, of which the site keeps only a digest. It takes the place of any under that name.
-std::string grant_token(changes::Desk& desk, const std::string& name, Role role, const std::string& note);
+// Shows the token as soon as it is saved, since the site keeps only a digest. It takes the place of any under
+// that name.
+void grant_token(changes::Desk& desk, const std::string& name, Role role, const std::string& note,
+                 const Progress& show);
 
 // Every certificate of these holders, and any token under their names.
 void revoke(changes::Desk& desk, const std::vector<std::string>& holders, const std::string& note);

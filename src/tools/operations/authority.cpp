@@ -22,11 +22,12 @@ void renew_authority(changes::Desk& desk, const std::string& note) {
   const fs::path folder = desk.site()->folder;
   newest_certificate(folder);
   const std::string pem = trust::make_authority_pem(wall_clock());
-  // Recorded last, so that a failure can only make a new certificate count as an old authority's.
-  site::write_secret(folder / site::authority_name,
-                     read_file(folder / site::authority_name) + trust::Holder(pem, "").certificate_pem());
-  site::write_secret(folder / site::authority_key_name, pem);
-  desk.commit({{site::NoteAuthority{true}}, note});
+  const std::string trusted =
+      read_file(folder / site::authority_name) + trust::Holder(pem, "").certificate_pem();
+  desk.commit(
+      {.actions = {site::NoteAuthority{true}},
+       .note = note,
+       .secrets = {{folder / site::authority_name, trusted}, {folder / site::authority_key_name, pem}}});
   refresh_bundles(*desk.site());
 }
 
@@ -47,9 +48,10 @@ void retire_authorities(changes::Desk& desk, const std::string& note) {
   }
   const fs::path former = site->folder / site::former_authorities_name;
   const fs::path trusted = site->folder / site::authority_name;
-  site::write_secret(former, (fs::exists(former) ? read_file(former) : "") + read_file(trusted));
-  site::write_secret(trusted, newest);
-  desk.commit({{site::NoteAuthority{false}}, note});
+  desk.commit({.actions = {site::NoteAuthority{false}},
+               .note = note,
+               .secrets = {{former, (fs::exists(former) ? read_file(former) : "") + read_file(trusted)},
+                           {trusted, newest}}});
   refresh_bundles(*desk.site());
 }
 

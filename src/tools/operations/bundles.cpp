@@ -14,6 +14,11 @@ namespace {
 
 namespace fs = std::filesystem;
 
+std::vector<fs::path> entries_of(const fs::path& folder) {
+  std::error_code none_yet;
+  return {fs::directory_iterator(folder, none_yet), fs::directory_iterator()};
+}
+
 // Only if it differs: a station renews its links when the authority's file has a new time.
 void update_file(const fs::path& from, const fs::path& to) {
   const std::string content = read_file(from);
@@ -62,9 +67,13 @@ fs::path make_bundle(const site::Site& site, const fs::path& name, const std::se
     if (fs::exists(site.folder / file) && !fs::exists(bundle / file))
       fs::create_hard_link(site.folder / file, bundle / file);
   }
-  if (fs::exists(site.folder / site::changes_name)) {
-    fs::copy(site.folder / site::changes_name, bundle / site::changes_name,
-             fs::copy_options::recursive | fs::copy_options::skip_existing);
+  // A change never changes, so one of another size was cut short.
+  for (const fs::path& change : entries_of(site.folder / site::changes_name)) {
+    const fs::path copy = bundle / site::changes_name / change.filename();
+    std::error_code missing;
+    if (change.has_extension() || fs::file_size(copy, missing) == fs::file_size(change)) continue;
+    fs::create_directories(copy.parent_path());
+    fs::copy_file(change, copy, fs::copy_options::overwrite_existing);
   }
   return bundle;
 }
@@ -83,11 +92,6 @@ std::set<fs::path> secrets_of(const site::Site& site, const std::vector<StationI
     }
   }
   return secrets;
-}
-
-std::vector<fs::path> entries_of(const fs::path& folder) {
-  std::error_code none_yet;
-  return {fs::directory_iterator(folder, none_yet), fs::directory_iterator()};
 }
 
 fs::path bundle_agents(const site::Site& site, const fs::path& name, const std::vector<StationId>& stations) {
@@ -130,6 +134,10 @@ fs::path bundle_user(const site::Site& site, const std::string& user) {
   fs::path bundle = make_bundle(site, fs::path("users") / user, {site.credential_of(user).holder_file});
   write_file(bundle / site::default_user_name, user + "\n");
   return bundle;
+}
+
+bool has_user_bundle(const site::Site& site, const std::string& user) {
+  return !site::read_marker(site.folder / "bundles" / "users" / user / site::default_user_name).empty();
 }
 
 fs::path bundle_stations(const site::Site& site, const std::vector<StationId>& stations) {

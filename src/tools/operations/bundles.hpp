@@ -10,6 +10,7 @@ namespace meridian::operations {
 
 std::filesystem::path bundle_machine(const site::Site& site, const std::string& machine);
 std::filesystem::path bundle_user(const site::Site& site, const std::string& user);
+bool has_user_bundle(const site::Site& site, const std::string& user);  // A finished one.
 // For every station if none is named: that one is for the simulator.
 std::filesystem::path bundle_stations(const site::Site& site, const std::vector<StationId>& stations);
 

@@ -49,10 +49,6 @@ std::vector<trust::IssuedCredential> issue_credentials(const site::Site& site,
   return issued;
 }
 
-void save_credential(const site::Site& site, const trust::IssuedCredential& credential) {
-  site::write_secret(site.credential_of(holder_name(credential.facts.identity)).holder_file, credential.pem);
-}
-
 void write_first_certificates(const site::Site& site,
                               const std::vector<trust::IssuedCredential>& credentials) {
   tables::CsvWriter table(site.folder / site::certificates_name, {"name", "role", "serial", "expires"});

@@ -25,8 +25,6 @@ void create_authority(const std::filesystem::path& folder);
 std::vector<trust::IssuedCredential> issue_credentials(const site::Site& site,
                                                        const std::vector<Applicant>& applicants);
 
-void save_credential(const site::Site& site, const trust::IssuedCredential& credential);
-
 trust::Holder load_holder(const std::filesystem::path& file);
 
 // The table of what `init` issued.

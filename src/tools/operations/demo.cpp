@@ -114,7 +114,8 @@ std::string address_for_operator(const site::SitePtr& site, const nlohmann::json
   try {
     changes::Desk desk(site, site::user_credential(*site));
     desk.refresh();
-    address += "#token=" + grant_token(desk, "demo", Role::operator_, "");
+    grant_token(desk, "demo", Role::operator_, "",
+                [&](const std::string& token) { address += "#token=" + token; });
   } catch (const Error& error) {
     fmt::print("The console can only look, as no operator's token could be made: {}\n", error.what());
   }

@@ -72,20 +72,16 @@ void commit_with_credentials(changes::Desk& desk, changes::Draft draft,
   std::set<std::string> certified;
   for (const auto& facts : live_certificates(*site)) certified.insert(holder_name(facts.identity));
   std::vector<Applicant> applicants;
-  std::map<StationId, site::StationSecret> secrets;
   for (const auto& [id, station] : stations) {
     // A station of the site's that has no certificate had it revoked, and must not get one in passing.
     if (site->models.station_from(id, present) == nullptr &&
         !certified.contains(fmt::format("station-{}", id)))
       applicants.push_back(applicant_for(id));
-    if (station->is_signed() && !has_fitting_key(*site, *station))
-      secrets[id] = next_key_into(draft, *site, *station);
+    if (station->is_signed() && !has_fitting_key(*site, *station)) next_key_into(draft, *site, *station);
   }
-  const auto issued = issue_into(draft, *site, applicants);
+  issue_into(draft, *site, applicants);
   require_newest_secret_at_nodes(desk, draft);
   desk.commit(draft);
-  for (const auto& credential : issued) save_credential(*site, credential);
-  for (const auto& [station, secret] : secrets) site::write_station_secret(site->folder, station, secret);
   refresh_bundles(*desk.site());
 }
 

@@ -108,8 +108,7 @@ site::NodeSpec add_node(changes::Desk& desk, Role role, const Place& place, cons
   site::Site with = *desk.site();
   with.nodes.push_back(node);
   changes::Draft draft{{site::PutNode{node}}, note};
-  // Saved first: on a trial site, `meridian up` starts the node as soon as the change is made.
-  save_credential(with, issue_into(draft, with, {applicant_for(node)}).front());
+  issue_into(draft, with, {applicant_for(node)});
   if (role == Role::store) {
     wait_until_no([&] { return lack_of_copies(desk); }, 30s);
     const std::vector<site::SetShard> shards = shards_with(with, node);
@@ -146,7 +145,7 @@ std::vector<site::NodeSpec> add_cell(changes::Desk& desk, const std::vector<std:
     applicants.push_back(applicant_for(node));
   }
   if (const auto fault = site::fault_in_layout(with)) throw Error("{}", *fault);
-  for (const auto& credential : issue_into(draft, with, applicants)) save_credential(with, credential);
+  issue_into(draft, with, applicants);
   desk.commit(draft);
   refresh_bundles(*desk.site());
   return nodes;
@@ -189,9 +188,8 @@ std::vector<site::NodeSpec> replace_machine(changes::Desk& desk, const Place& pl
     draft.actions.emplace_back(site::PutNode{node});
     applicants.push_back(applicant_for(node));
   }
-  const auto issued = issue_into(draft, *site, applicants);
+  issue_into(draft, *site, applicants);
   desk.commit(draft);
-  for (const auto& credential : issued) save_credential(*site, credential);
   for (std::size_t i = 0; i < nodes.size(); ++i) {
     // At the same address, the one that answers next may be the replacement.
     const site::NodeSpec& old = *site->find_node(nodes[i].id);

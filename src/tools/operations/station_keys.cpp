@@ -5,7 +5,9 @@
 
 #include "archive/reader/frame_checker.hpp"
 #include "archive/reader/reader.hpp"
+#include "operations/access.hpp"
 #include "operations/bundles.hpp"
+#include "site/folder.hpp"
 
 namespace meridian::operations {
 namespace {
@@ -73,6 +75,18 @@ std::vector<StationId> wait_for_new_keys(const site::SitePtr& site, std::vector<
   return stations;
 }
 
+// Only the folder that makes keys can tell.
+void require_newest_key_kept(const site::Site& site, StationId station) {
+  if (!std::filesystem::exists(site.folder / site::authority_key_name)) return;
+  const site::StationKey held = site::public_part(station, site::station_secret(site, station));
+  const site::StationKey& newest = keys_of(site, station).back();
+  if (held.key_id == newest.key_id && held.public_key == newest.public_key) return;
+  throw Error(
+      "nothing was changed: {} isn't the station's newest key, so it might be left with none: run `meridian "
+      "key rotate` first",
+      site::station_secret_file(site.folder, station).string());
+}
+
 site::MacSecrets issuers_secrets(const site::Site& site) {
   if (auto secrets = site::estimators_secret(site)) return std::move(*secrets);
   throw Error("{} is missing: keys are made in the folder that `meridian init` made",
@@ -81,8 +95,7 @@ site::MacSecrets issuers_secrets(const site::Site& site) {
 
 }  // namespace
 
-site::StationSecret next_key_into(changes::Draft& draft, const site::Site& site,
-                                  const grid::Station& station) {
+void next_key_into(changes::Draft& draft, const site::Site& site, const grid::Station& station) {
   const auto keys = keys_of(site, station.id);
   const site::MacSecrets estimators = issuers_secrets(site);
   int key_id = keys.empty() ? 1 : keys.back().key_id + 1;
@@ -91,7 +104,7 @@ site::StationSecret next_key_into(changes::Draft& draft, const site::Site& site,
   const auto secret = site::make_station_secret(
       station.id, station.signing, static_cast<std::uint16_t>(key_id), estimators, trust::random_secret());
   draft.actions.emplace_back(site::AddStationKey{site::public_part(station.id, secret)});
-  return secret;
+  draft.secrets[site::station_secret_file(site.folder, station.id)] = site::format_station_secret(secret);
 }
 
 void require_newest_secret_at_nodes(const changes::Desk& desk, const changes::Draft& draft) {
@@ -116,26 +129,23 @@ void renew_mac_secret(changes::Desk& desk, const std::string& note) {
   }
   if (generation == site::MacSecrets::generations_max)
     throw Error("a site has at most {} MAC secrets", site::MacSecrets::generations_max);
-  desk.commit({{site::NoteMacSecret{static_cast<std::uint8_t>(generation)}}, note});
   secrets.generations.push_back(trust::random_secret());
-  site::write_mac_secrets(site->folder, secrets);
+  desk.commit({.actions = {site::NoteMacSecret{static_cast<std::uint8_t>(generation)}},
+               .note = note,
+               .secrets = site::format_mac_secrets(site->folder, secrets)});
   refresh_bundles(*desk.site());
 }
 
 std::size_t rotate_keys(changes::Desk& desk, const std::vector<StationId>& stations,
                         const std::string& note) {
-  changes::Draft draft{.note = note};
-  site::SecretFiles secrets;
-  for (const grid::Station& station : signed_stations(*desk.site(), stations)) {
-    secrets[site::station_secret_file(desk.site()->folder, station.id)] =
-        site::format_station_secret(next_key_into(draft, *desk.site(), station));
-  }
+  // A station that signs with a key which an estimator lacks has its frames left out there.
+  changes::Draft draft{.note = note, .before_secrets = [&] { wait_or_warn_until_spread(desk); }};
+  for (const grid::Station& station : signed_stations(*desk.site(), stations))
+    next_key_into(draft, *desk.site(), station);
   require_newest_secret_at_nodes(desk, draft);
   desk.commit(draft);
-  wait_until_spread(desk);  // No station may sign with a key that an estimator lacks.
-  site::write_secrets(secrets);
   refresh_bundles(*desk.site());
-  return secrets.size();
+  return draft.secrets.size();
 }
 
 std::size_t retire_keys(changes::Desk& desk, const std::vector<StationId>& stations,
@@ -153,6 +163,7 @@ std::size_t retire_keys(changes::Desk& desk, const std::vector<StationId>& stati
     }
   }
   if (endings.empty()) return 0;
+  for (const StationId station : affected) require_newest_key_kept(*site, station);
   const std::vector<StationId> lagging =
       from ? std::vector<StationId>{} : wait_for_new_keys(site, affected, patience);
   std::erase_if(endings, [&](const site::EndStationKey& ending) {
@@ -164,6 +175,7 @@ std::size_t retire_keys(changes::Desk& desk, const std::vector<StationId>& stati
     draft.actions.emplace_back(ending);
   }
   if (!endings.empty()) desk.commit(draft);
+  refresh_bundles(*desk.site());  // The command that rotated them may have been interrupted.
   if (!lagging.empty()) {
     throw Error(
         "ended {} keys, but kept those of {} stations, {} among them, that aren't seen to sign with a new "

@@ -8,9 +8,8 @@
 
 namespace meridian::operations {
 
-// Makes the station's next key, and adds its record to the draft. Save it once that is committed.
-site::StationSecret next_key_into(changes::Draft& draft, const site::Site& site,
-                                  const grid::Station& station);
+// Makes the station's next key, and adds its record and file to the draft.
+void next_key_into(changes::Draft& draft, const site::Site& site, const grid::Station& station);
 
 // If the draft adds a MAC key, every node that answers must be able to derive it.
 void require_newest_secret_at_nodes(const changes::Desk& desk, const changes::Draft& draft);
