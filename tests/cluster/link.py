@@ -31,7 +31,7 @@ class Link:
         self._socket = context.wrap_socket(plain, server_hostname="127.0.0.1")
         self._input = self._socket.makefile("rb")
         if join:
-            self.send(JOIN, struct.pack("<I", 2))
+            self.send(JOIN, struct.pack("<I", 3))
 
     def __enter__(self) -> Link:
         return self
