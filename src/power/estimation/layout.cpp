@@ -184,11 +184,16 @@ Layout::Layout(grid::ModelPtr part, std::vector<Complex> usual_voltages)
       channel_count(rows->channel_count()),
       usual_voltages_pu(std::move(usual_voltages)),
       island(grid::find_islands(model->network)),
-      has_source(bus_count) {
+      has_source(bus_count),
+      may_have_source(bus_count) {
   describe_branches(*this);
   describe_channels(*this);
   for (const grid::Generator& generator : model->network.generators) {
     if (generator.in_service) has_source[generator.bus] = 1;
+    if (generator.in_service || generator.power_max_pu > 0) may_have_source[generator.bus] = 1;
+  }
+  for (BusIndex bus = 0; bus < bus_count; ++bus) {
+    if (model->network.buses[bus].load_pu.real() < 0) may_have_source[bus] = 1;
   }
 }
 

@@ -125,6 +125,7 @@ struct Layout {
   Lists neighbours_of;               // By bus.
   std::vector<std::int32_t> island;  // By bus, with the branches as the model has them.
   Flags has_source;                  // By bus: a generator in service.
+  Flags may_have_source;  // By bus: that, one that may have been started since, or a load that gives power.
   std::vector<ChannelIndex> first_channels;  // By station, and one more.
 
   [[nodiscard]] const EndModel& end_model(BranchIndex branch, grid::End end) const {

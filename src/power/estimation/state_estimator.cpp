@@ -444,8 +444,15 @@ State StateEstimator::recompute(const Readings& readings, const std::vector<Find
   // by its own verdicts. It reaches them again, as they follow from the signed readings alone.
   p.signed_solve.run(p.signed_solve.pick(p.intake.values_pu(), p.intake.bits(), silent_breakers, p.selection))
       .apply_to(p.selection);
+  // The currents of a branch that is not closed are named with it, though no test has demoted them.
+  const auto only_follows_branch = [&](const Finding& finding) {
+    return finding.subject == Subject::channel &&
+           static_cast<std::size_t>(finding.index) < p.layout.meters.size() &&
+           p.layout.meters[finding.index].is_current() &&
+           (finding.reason == Reason::branch_open || finding.reason == Reason::branch_in_doubt);
+  };
   for (const Finding& finding : findings) {
-    if (!concerns_refused_copy(finding)) p.selection.apply(finding);
+    if (!concerns_refused_copy(finding) && !only_follows_branch(finding)) p.selection.apply(finding);
   }
   p.injection_test.take_findings(findings);
   p.signed_solve.follow_exclusions(p.selection);

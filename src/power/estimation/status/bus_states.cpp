@@ -104,10 +104,14 @@ void BusStates::mark_dead(const Evidence& evidence, const Selection& selection) 
   const auto shows_life = [](const auto& solution, BusIndex bus) {
     return determines(solution, bus) && std::norm(solution.voltages_pu[bus]) > square(live_voltage_min_pu);
   };
+  // A machine that the case has out of service may be running, unless a voltage there shows otherwise.
+  Flags seen(layout_.bus_count);
+  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus)
+    seen[islands.find(bus)] |= determines(evidence.full, bus) ? 1 : 0;
   Flags live(layout_.bus_count);
   for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
-    if (layout_.has_source[bus] != 0 || shows_life(evidence.full, bus) ||
-        shows_life(evidence.signed_only, bus)) {
+    if (layout_.has_source[bus] != 0 || layout_.may_have_source[bus] > seen[islands.find(bus)] ||
+        shows_life(evidence.full, bus) || shows_life(evidence.signed_only, bus)) {
       live[islands.find(bus)] = 1;
     }
   }

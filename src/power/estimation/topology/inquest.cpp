@@ -40,7 +40,7 @@ Inquest::Pocket Inquest::pocket_at(BusIndex entrance, BusIndex across, Lost lost
     const BusIndex bus = buses[next];
     if (bus == across || next == pocket_buses_max)
       return {.entrance = entrance, .cut_off = false, .live = true, .lost_another = pocket.lost_another};
-    pocket.has_source |= layout_.has_source[bus] != 0;
+    pocket.has_source |= layout_.may_have_source[bus] != 0;
     pocket.has_load |= layout_.model->network.buses[bus].load_pu != 0.0;
     if (const auto voltage = voltage_at(bus))
       (std::norm(*voltage) > square(live_voltage_min_pu) ? pocket.live : pocket.shows_dead) = true;
@@ -110,6 +110,11 @@ bool Inquest::lost_another_near(BranchIndex branch) const {
   return pocket_at(from, to, Lost::avoided).lost_another || pocket_at(to, from, Lost::avoided).lost_another;
 }
 
+bool Inquest::leads_to_source(BranchIndex branch) const {
+  const auto [from, to] = layout_.rows->ends_of(branch);
+  return pocket_at(from, to, Lost::crossed).has_source || pocket_at(to, from, Lost::crossed).has_source;
+}
+
 bool Inquest::ends_are_live(BranchIndex branch) const {
   const auto [from, to] = layout_.rows->ends_of(branch);
   return pocket_at(from, to, Lost::avoided).live && pocket_at(to, from, Lost::avoided).live;
@@ -121,8 +126,12 @@ BranchState Inquest::beside_unlit(BranchIndex branch, const Pocket& unlit, const
     return !side.has_load && !side.shows_dead &&
            pocket_at(side.entrance, opposite.entrance, Lost::crossed).live;
   };
+  const auto may_be_live = [&](const Pocket& side, const Pocket& opposite) {
+    return (side.has_source && !side.shows_dead && opposite.shows_dead) || passes_on(side, opposite);
+  };
   if (!other.live)
-    return passes_on(unlit, other) || passes_on(other, unlit) ? BranchState::in_doubt : BranchState::closed;
+    return may_be_live(unlit, other) || may_be_live(other, unlit) ? BranchState::in_doubt
+                                                                  : BranchState::closed;
   if (lacks_charging(layout_, selection_, values_pu_, branch)) return BranchState::open;
   if (unlit.has_source && !unlit.shows_dead) return BranchState::in_doubt;
   return layout_.rows->zero_injection_row(unlit.entrance) < 0 ? BranchState::open : BranchState::in_doubt;
@@ -144,7 +153,7 @@ BranchState Inquest::outcome_for(BranchIndex branch) const {
     if (side.has_load || side.has_source)
       return ends_are_seen(branch) ? BranchState::closed : BranchState::in_doubt;
     if (side.lost_another || pocket_at(side.entrance, across, Lost::crossed).cut_off)
-      return BranchState::closed;
+      return ends_are_seen(branch) ? BranchState::closed : BranchState::in_doubt;
     passed_through = true;
   }
   if (passed_through) return BranchState::in_doubt;

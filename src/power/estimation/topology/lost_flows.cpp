@@ -49,6 +49,20 @@ bool LostFlows::is_incidental(ChannelIndex channel, std::span<const Complex> val
   });
 }
 
+// Whatever it used to carry, a current there says only that the far bus is dead too or the branch is open.
+bool LostFlows::is_at_dead_bus(ChannelIndex channel, std::span<const Complex> values_pu,
+                               const Selection& delivered) const {
+  const ChannelIndex voltage = layout_.idle_models[channel].voltage;
+  if (voltage < 0 || !delivered.in_use(voltage) ||
+      std::norm(values_pu[voltage]) > square(live_voltage_min_pu))
+    return false;
+  return layout_.rows->out_of_service()[layout_.meters[channel].branch] == 0 &&
+         std::ranges::none_of(layout_.topology.ends_at(layout_.meters[channel].bus),
+                              [&](const grid::BranchEnd& end) {
+                                return flow_on(layout_, delivered, values_pu, end.branch) == Flow::flowing;
+                              });
+}
+
 void LostFlows::find(Instant time, std::span<const Complex> values_pu, const Selection& delivered,
                      std::span<const BranchIndex> recalled) {
   const auto reads_open = [&](BranchIndex branch) {
@@ -61,12 +75,12 @@ void LostFlows::find(Instant time, std::span<const Complex> values_pu, const Sel
            });
   };
   std::vector<ChannelIndex> idle;
-  gather(team_, layout_.channel_count, 2048, idle,
-         [&](ChannelIndex channel, std::vector<ChannelIndex>& found) {
-           if (flows_[channel].carried && delivered.in_use(channel) &&
-               flow_at(layout_, delivered, values_pu, channel) == Flow::like_open)
-             found.push_back(channel);
-         });
+  gather(
+      team_, layout_.channel_count, 2048, idle, [&](ChannelIndex channel, std::vector<ChannelIndex>& found) {
+        if ((flows_[channel].carried || is_at_dead_bus(channel, values_pu, delivered)) &&
+            delivered.in_use(channel) && flow_at(layout_, delivered, values_pu, channel) == Flow::like_open)
+          found.push_back(channel);
+      });
   std::set<BranchIndex> lost;
   std::set<BranchIndex> surely_lost;
   incidental_.clear();
@@ -85,9 +99,13 @@ void LostFlows::find(Instant time, std::span<const Complex> values_pu, const Sel
     if (!was_watched(branch) && !std::ranges::binary_search(recalled, branch)) presumed_.push_back(branch);
   }
   hearsay_.clear();
+  const Inquest inquest(layout_, values_pu, delivered, recalled);
   for (const BranchIndex branch : recalled) {
+    // Doubt of an idle branch may have come from a trip beside it, and must then end with that. But a plant
+    // that is idle in the case may have run today.
     const auto usually_idle = [&](ChannelIndex channel) { return flows_[channel].usually_idle; };
-    if (std::ranges::any_of(layout_.currents_on[branch], usually_idle)) continue;
+    if (std::ranges::any_of(layout_.currents_on[branch], usually_idle) && !inquest.leads_to_source(branch))
+      continue;
     if (!was_watched(branch) && reads_open(branch) && lost.insert(branch).second) hearsay_.push_back(branch);
   }
   lost_.assign(lost.begin(), lost.end());
@@ -132,7 +150,8 @@ void LostFlows::follow(std::span<const Complex> values_pu, const Selection& deli
     flow.watched = true;
     flow.slight = false;
     flow.usual_squared += share * (squared - flow.usual_squared);
-    flow.carried = flows && !flow.usually_idle && squared > steady_share_squared * flow.usual_squared;
+    const bool is_telling = !flow.usually_idle || flow.usual_squared > square(small_flow_pu);
+    flow.carried = flows && is_telling && squared > steady_share_squared * flow.usual_squared;
   }
 }
 

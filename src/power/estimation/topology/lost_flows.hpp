@@ -42,7 +42,7 @@ class LostFlows {
     float usual_squared = 0;  // |I|², averaged over the last moments.
     bool carried = false;
     bool lost = false;
-    bool usually_idle = false;  // Then it is no surprise if a flow comes and goes.
+    bool usually_idle = false;  // Then it is no surprise if a small flow comes and goes.
     bool slight = false;        // It was small, and may have gone in an event nearby or while nobody looked.
     bool watched = false;       // It was read just before. If it has lost its flow, that was seen to fall.
   };
@@ -51,6 +51,8 @@ class LostFlows {
               ChannelIndex end);
   [[nodiscard]] BranchState outcome_for(BranchIndex branch, const Inquest& inquest,
                                         std::span<const Complex> values_pu) const;
+  [[nodiscard]] bool is_at_dead_bus(ChannelIndex channel, std::span<const Complex> values_pu,
+                                    const Selection& delivered) const;
   [[nodiscard]] bool is_incidental(ChannelIndex channel, std::span<const Complex> values_pu,
                                    const Selection& delivered) const;
 

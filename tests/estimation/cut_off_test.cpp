@@ -1,0 +1,86 @@
+#include "estimation/fixtures.hpp"
+
+namespace meridian::estimation {
+namespace {
+
+using testing::Sketch;
+
+// A second of these readings, and then the state that the next ones get.
+State after_calm(StateEstimator& estimator, Readings calm, Readings next) {
+  for (calm.time = {}; calm.time < Instant{1s}; calm.time += 50ms) {
+    EXPECT_TRUE(estimator.estimate(calm).findings.empty());
+  }
+  next.time = calm.time;
+  return estimator.estimate(next);
+}
+
+TEST(CutOff, APlantThatIsIdleInTheCaseIsMissedWhenItsFlowStops) {
+  Sketch sketch({1.0, std::polar(1.0, 0.07)});
+  for (grid::Bus& bus : sketch.draft.network.buses) bus.load_pu = 0;
+  sketch.draft.network.generators[1] = {.bus = 1, .power_max_pu = 2};
+  const grid::BranchIndex line = sketch.line(0, 1);
+  sketch.station();
+  sketch.voltage(0);
+  sketch.current(0, line);
+  const grid::ModelPtr model = grid::seal(sketch.draft);
+  StateEstimator estimator(model, {});
+  const State state = after_calm(estimator, sketch.read(*model), sketch.read(*model, {}, line));
+  EXPECT_EQ(state.buses[1].status, BusStatus::unobservable);
+
+  // So it is by a solver that didn't see that, such as a correction's.
+  const Remembered remembered{.branches = {line}};
+  StateEstimator other(model, {});
+  EXPECT_EQ(other.conclude(sketch.read(*model, 2s, line), &remembered)->buses[1].status,
+            BusStatus::unobservable);
+}
+
+// Bus 0 is the plant, 1 is its empty switchyard, and 2 begins a long chain that nothing else sees.
+TEST(CutOff, APlantsSwitchyardGivesTheGridNoValueOnceItsLineCarriesNothing) {
+  std::vector<Complex> voltages_pu(80, std::polar(1.0, -0.2));
+  voltages_pu[0] = 1;
+  voltages_pu[1] = (voltages_pu[0] + voltages_pu[2]) / 2.0;
+  Sketch sketch(voltages_pu);
+  for (grid::BusIndex bus = 1; bus < std::ssize(voltages_pu); ++bus) sketch.line(bus - 1, bus);
+  sketch.draft.network.buses[1].load_pu = 0;
+  sketch.draft.network.buses[1].zero_injection = true;
+  sketch.draft.network.generators.erase(sketch.draft.network.generators.begin() + 1);
+  sketch.station();
+  sketch.voltage(1);
+  sketch.current(1, 0);
+  sketch.current(1, 1);
+  const grid::ModelPtr model = grid::seal(sketch.draft);
+  const Readings calm = sketch.read(*model);
+  sketch.voltages_pu[0] = sketch.voltages_pu[1] = std::polar(1.0, 0.5);
+  StateEstimator estimator(model, {});
+  EXPECT_EQ(after_calm(estimator, calm, sketch.read(*model, {}, 1)).buses[2].status, BusStatus::unobservable);
+}
+
+TEST(CutOff, ADeadStationGivesItsLiveNeighbourNoValue) {
+  Sketch sketch({1.0, 0.0});
+  const grid::BranchIndex line = sketch.line(0, 1);
+  sketch.station();
+  sketch.voltage(1);
+  sketch.current(1, line);
+  const grid::ModelPtr model = grid::seal(sketch.draft);
+  const State state = StateEstimator(model, {}).estimate(sketch.read(*model, {}, line));
+  EXPECT_EQ(state.buses[0].status, BusStatus::unobservable);
+  EXPECT_FALSE(state.buses[0].dead);
+}
+
+TEST(CutOff, ABusIsNotDeadIfItsPlantMayHaveBeenStarted) {
+  for (const double rating_pu : {0.0, 2.0}) {
+    Sketch sketch({1.0, 0.96});
+    sketch.draft.network.generators[1].power_max_pu = rating_pu;
+    const grid::BranchIndex line = sketch.line(0, 1);
+    sketch.station();
+    sketch.voltage(0);
+    sketch.breaker(0, line);
+    const grid::ModelPtr model = grid::seal(sketch.draft);
+    Readings readings = sketch.read(*model);
+    readings.breakers[0] = BreakerReading::open;
+    EXPECT_EQ(StateEstimator(model, {}).estimate(readings).buses[1].dead, rating_pu == 0);
+  }
+}
+
+}  // namespace
+}  // namespace meridian::estimation
