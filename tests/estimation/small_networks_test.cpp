@@ -1,4 +1,5 @@
 #include "estimation/fixtures.hpp"
+#include "estimation/memory/frozen_memory.hpp"
 
 namespace meridian::estimation {
 namespace {
@@ -135,6 +136,46 @@ TEST_F(Triangle, NeighboursSettleCopiesThatDiffer) {
   EXPECT_TRUE(has_finding(state, Subject::concentrator, 7, Verdict::flagged));
   EXPECT_FALSE(has_finding(state, Subject::concentrator, 8, Verdict::flagged));
   EXPECT_NEAR(std::abs(state.buses[1].voltage_pu - sketch_.voltages_pu[1]), 0, 1e-9);
+}
+
+TEST_F(Triangle, TheCopyThatIsSettledForBringsItsOwnBits) {
+  const grid::StationIndex station = model_->breakers[0].station;
+  const auto first = std::next(model_->stations.begin(), station)->first_channel;
+  for (const bool honest_came_first : {false, true}) {
+    Readings readings = sketch_.read(*model_);
+    const auto values = std::span(readings.values_pu).subspan(first, model_->stations[station].channel_count);
+    RivalCopy& rival = readings.rivals.emplace_back(RivalCopy{station, 8, {values.begin(), values.end()}});
+    for (Complex& value : honest_came_first ? std::span(rival.values_pu) : values)
+      value *= std::polar(1.0, to_radians(3));
+    readings.breakers[0] = honest_came_first ? BreakerReading::open : BreakerReading::closed;
+    rival.breakers = {{0, honest_came_first ? BreakerReading::closed : BreakerReading::open}};
+    EXPECT_TRUE(
+        has_finding(StateEstimator(model_, {}).estimate(readings), Subject::breaker, 0, Verdict::excluded));
+  }
+}
+
+TEST_F(Triangle, AFrozenReadingStaysFlaggedForASolverThatHasNotWatchedIt) {
+  StateEstimator live(model_, {});
+  FrozenMemory memory;
+  const auto solve = [&](StateEstimator& estimator, Duration at, bool is_frozen) {
+    Readings readings = sketch_.read(*model_, at);
+    const Complex stuck_pu = readings.values_pu[3];
+    for (Complex& value : readings.values_pu) value *= 1 + 1e-6 * to_seconds(at);
+    if (is_frozen) readings.values_pu[3] = stuck_pu;
+    const Remembered remembered{.frozen = memory.recall(*model_, readings.time)};
+    const StatePtr state = estimator.conclude(readings, &remembered);
+    memory.learn(*model_, readings.time, state->findings);
+    return has_finding(*state, Subject::channel, 3, Verdict::flagged);
+  };
+  for (Duration at = 100ms; at <= 2s; at += 100ms) EXPECT_EQ(solve(live, at, true), at >= 600ms);
+  StateEstimator corrections(model_, {});
+  EXPECT_TRUE(solve(corrections, 1500ms, true));
+  StateEstimator next_model(model_, {});
+  EXPECT_TRUE(solve(next_model, 2100ms, true));
+  EXPECT_TRUE(solve(next_model, 2200ms, true));
+  EXPECT_FALSE(solve(next_model, 2300ms, false));
+  EXPECT_TRUE(solve(corrections, 2200ms, true));
+  EXPECT_FALSE(solve(corrections, 3s, false));
 }
 
 TEST_F(Triangle, NeitherCopyIsUsedIfNothingTellsThemApart) {

@@ -30,6 +30,10 @@ Readings readings_in(const grid::Model& model, const Readings& whole) {
     for (const grid::ChannelIndex channel :
          std::span(part.channels).subspan(station.first_channel, station.channel_count))
       copy.values_pu.push_back(rival.values_pu[channel - part.whole->stations[rival.station].first_channel]);
+    for (const auto& [breaker, bit] : rival.breakers) {
+      if (const grid::BreakerIndex own = grid::position_in(part.breakers, breaker); own >= 0)
+        copy.breakers.emplace_back(own, bit);
+    }
   }
   return readings;
 }

@@ -34,6 +34,7 @@ struct RivalCopy {
   grid::StationIndex station = 0;
   NodeId via = 0;
   std::vector<Complex> values_pu;  // One for each of the station's channels; all NaN if it can't be used.
+  std::vector<std::pair<grid::BreakerIndex, BreakerReading>> breakers;  // Those that differ.
 };
 
 // What earlier estimates took otherwise than the model has it, and nothing has put right since.
@@ -43,6 +44,7 @@ struct Remembered {
   bool may_lack_some = false;  // Then any silent breaker may be among them.
   // Silent now, and perhaps last heard at a timestamp whose estimate isn't known here yet.
   std::vector<grid::StationIndex> unread;
+  std::vector<grid::ChannelIndex> frozen;  // In increasing order.
 
   bool operator==(const Remembered&) const = default;
 };

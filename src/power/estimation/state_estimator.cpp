@@ -244,7 +244,7 @@ struct StateEstimator::Parts {
       const Team::Urgency urgency(!signed_is_urgent);
       team.run(3, [&](int part) {
         if (part == 0) lost_flows.find(time, intake.values_pu(), delivered, remembered.branches);
-        if (part == 1) history.find_frozen(time, intake.values_pu(), delivered);
+        if (part == 1) history.find_frozen(time, intake.values_pu(), delivered, remembered.frozen);
         if (part == 2) quarantined = history.quarantined(time);
       });
       if (together && !stop.stop_requested()) {

@@ -138,7 +138,8 @@ void SlotReadings::add_rival(grid::StationIndex station, const frames::Decoder& 
     std::ranges::fill(rival.values_pu, Complex{no_value, no_value});
   } else if (usable) {
     for (std::size_t i = 0; i < breakers.size(); ++i) {
-      if (breakers[i] != readings.breakers[i]) readings.breakers[i] = BreakerReading::unknown;
+      if (breakers[i] != readings.breakers[i])
+        rival.breakers.emplace_back(static_cast<grid::BreakerIndex>(i), breakers[i]);
     }
     input_->frequencies[station] = {};
   } else {

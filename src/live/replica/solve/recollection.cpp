@@ -61,6 +61,7 @@ Recollection::Recollection(node::Host& host, SlotRate rate)
 void Recollection::on_solved(const grid::Model& model, Instant time,
                              std::span<const estimation::Finding> findings) {
   memory_.learn(model, time, findings);
+  frozen_.learn(model, time, findings);
   const auto [entry, is_new] = silent_.try_emplace(rate_.nearest(time));
   if (!is_new) return;
   for (const estimation::Finding& finding : findings) {
@@ -123,6 +124,7 @@ estimation::Remembered Recollection::recall(const grid::Model& model, const esti
   estimation::Remembered remembered = memory_.recall(model, readings.time);
   remembered.may_lack_some = is_blank_ || timestamps_decided_ < timestamps_to_learn;
   remembered.unread = find_unread(model, readings);
+  remembered.frozen = frozen_.recall(model, readings.time);
   return remembered;
 }
 

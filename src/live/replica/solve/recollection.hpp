@@ -1,5 +1,6 @@
 #pragma once
 
+#include "estimation/memory/frozen_memory.hpp"
 #include "estimation/topology/branch_memory.hpp"
 #include "node/node.hpp"
 
@@ -36,6 +37,7 @@ class Recollection {
   Disk& disk_;
   node::Worker& worker_;
   estimation::BranchMemory memory_;
+  estimation::FrozenMemory frozen_;  // Not kept on disk, as half a second of readings shows it again.
   bool disk_busy_ = false;
   bool is_blank_ = true;
   std::optional<Names> saved_;

@@ -16,7 +16,8 @@ History::History(const Layout& layout)
       last_change_(layout.channel_count),
       grounds_(layout.rows->size()) {}
 
-void History::find_frozen(Instant time, std::span<const Complex> values_pu, const Selection& delivered) {
+void History::find_frozen(Instant time, std::span<const Complex> values_pu, const Selection& delivered,
+                          std::span<const ChannelIndex> recalled) {
   constexpr double noise_floor_pu = 0.01;  // A dead circuit may rightly read the same for ever.
   frozen_.clear();
   std::size_t changing = 0;
@@ -31,6 +32,14 @@ void History::find_frozen(Instant time, std::span<const Complex> values_pu, cons
   }
   // Computed readings have no noise, and then standing still is no fault.
   if (frozen_.size() > changing) frozen_.clear();
+
+  // Only a solver that read it a moment ago can tell that it has come back to life.
+  const bool has_watched = time > latest_ && time - frozen_after < latest_;
+  for (const ChannelIndex channel : recalled) {
+    const bool has_moved = has_watched && !std::isnan(last_values_pu_[channel].real()) &&
+                           values_pu[channel] != last_values_pu_[channel];
+    if (delivered.in_use(channel) && !has_moved) frozen_.push_back(channel);
+  }
 }
 
 void History::flag(Selection& selection) const {

@@ -14,7 +14,9 @@ class History {
   explicit History(const Layout& layout);
 
   // These leave the memory as it is.
-  void find_frozen(Instant time, std::span<const Complex> values_pu, const Selection& delivered);
+  // `recalled` are the channels that other estimates have named as frozen.
+  void find_frozen(Instant time, std::span<const Complex> values_pu, const Selection& delivered,
+                   std::span<const ChannelIndex> recalled);
   void flag(Selection& selection) const;  // What is frozen, and the fringes of bends in quarantine.
   [[nodiscard]] Culprits quarantined(Instant time) const;
 

@@ -30,6 +30,7 @@ struct Intake::Dispute {
     std::span<const Complex> values_pu;
     NodeId via = 0;
     NodeId also_via = 0;
+    std::span<const std::pair<grid::BreakerIndex, BreakerReading>> other_bits;  // Than the first copy's.
     bool believed = false;
   };
   StationIndex station = 0;
@@ -205,7 +206,7 @@ void Intake::settle(const Readings& readings, Selection& selection) {
       const auto values = std::span(readings.values_pu).subspan(first, last - first);
       disputes.push_back({rival.station, {{values, reading.via, reading.also_via}}});
     }
-    disputes[entry->second].copies.push_back({rival.values_pu, rival.via});
+    disputes[entry->second].copies.push_back({rival.values_pu, rival.via, 0, rival.breakers});
   }
 
   // An honest concentrator disagrees with one other at most, as long as only one lies.
@@ -239,6 +240,9 @@ void Intake::settle(const Readings& readings, Selection& selection) {
       selection.demote_station(dispute.station, Standing::excluded, Reason::copies_differ);
     }
     for (const Dispute::Copy& copy : dispute.copies) {
+      for (const auto& [breaker, bit] : copy.other_bits) {
+        if (copy.believed || !settled) bits_[breaker] = settled ? bit : BreakerReading::unknown;
+      }
       if (settled && copy.believed) {
         std::ranges::copy(copy.values_pu, values_pu_.begin() + layout_.channels_of(dispute.station).first);
         sole_paths_[dispute.station] = copy.via;

@@ -1,0 +1,73 @@
+#include "estimation/memory/frozen_memory.hpp"
+
+#include <algorithm>
+
+namespace meridian::estimation {
+namespace {
+
+// No correction is this much older than the newest estimate, unless a clock has stepped.
+constexpr Duration disorder_max = 15s;
+
+// The channels [first, second) that a finding is about. It may come from outside, and be out of range.
+std::pair<grid::ChannelIndex, grid::ChannelIndex> channels_of(const grid::Model& model,
+                                                              const Finding& finding) {
+  const auto index = static_cast<std::size_t>(finding.index);
+  if (finding.subject == Subject::channel && index < model.channels.size())
+    return {finding.index, finding.index + 1};
+  if (finding.subject != Subject::station || index >= model.stations.size()) return {};
+  const grid::Station& station = model.stations[index];
+  return {station.first_channel, station.first_channel + station.channel_count};
+}
+
+}  // namespace
+
+// -1 if this model has none such.
+grid::ChannelIndex FrozenMemory::find(const grid::Model& model, const Name& name) {
+  const grid::StationIndex index = model.find_station(name.first);
+  if (index < 0) return -1;
+  const grid::Station& station = model.stations[index];
+  for (int at = station.first_channel; at < station.first_channel + station.channel_count; ++at) {
+    if (model.channels[at].name == name.second) return at;
+  }
+  return -1;
+}
+
+void FrozenMemory::learn(const grid::Model& model, Instant time, std::span<const Finding> findings) {
+  if (entries_.empty() && std::ranges::count(findings, Reason::frozen_value, &Finding::reason) == 0) return;
+  std::erase_if(entries_, [&](const auto& entry) {
+    return entry.second.until < time - disorder_max || entry.second.last_seen > time + disorder_max;
+  });
+  // A channel has one finding at most, so any other may hide that it is still frozen.
+  std::vector<bool> is_named(model.channels.size());
+  for (const Finding& finding : findings) {
+    const auto [first, last] = channels_of(model, finding);
+    for (grid::ChannelIndex index = first; index < last; ++index) {
+      is_named[index] = true;
+      if (finding.reason != Reason::frozen_value) continue;
+      const grid::Channel& channel = model.channels[index];
+      Entry& entry =
+          entries_.try_emplace({model.stations[channel.station].id, channel.name}, Entry{time, time})
+              .first->second;
+      entry.since = std::min(entry.since, time);
+      entry.last_seen = std::max(entry.last_seen, time);
+      if (time >= entry.until) entry.until = Instant::max();
+    }
+  }
+  for (auto& [name, entry] : entries_) {
+    if (time <= entry.last_seen || time >= entry.until) continue;
+    if (const grid::ChannelIndex channel = find(model, name); channel < 0 || !is_named[channel])
+      entry.until = time;
+  }
+}
+
+std::vector<grid::ChannelIndex> FrozenMemory::recall(const grid::Model& model, Instant time) const {
+  std::vector<grid::ChannelIndex> channels;
+  for (const auto& [name, entry] : entries_) {
+    if (time < entry.since || time >= entry.until) continue;
+    if (const grid::ChannelIndex channel = find(model, name); channel >= 0) channels.push_back(channel);
+  }
+  std::ranges::sort(channels);
+  return channels;
+}
+
+}  // namespace meridian::estimation

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <map>
+
+#include "base/time.hpp"
+#include "estimation/readings.hpp"
+
+namespace meridian::estimation {
+
+// Remembers which channels estimates have named as frozen, for solvers that haven't watched them: those of
+// corrections, of a new model, and of a replica that has just started. The estimates may be anyone's, of any
+// version and model, and in any order.
+class FrozenMemory {
+ public:
+  void learn(const grid::Model& model, Instant time, std::span<const Finding> findings);
+  // In increasing order.
+  [[nodiscard]] std::vector<grid::ChannelIndex> recall(const grid::Model& model, Instant time) const;
+
+ private:
+  using Name = std::pair<StationId, std::string>;  // It outlasts a model.
+  struct Entry {
+    Instant since, last_seen;
+    Instant until = Instant::max();  // When an estimate first used it with nothing against it.
+  };
+
+  static grid::ChannelIndex find(const grid::Model& model, const Name& name);
+
+  std::map<Name, Entry> entries_;
+};
+
+}  // namespace meridian::estimation
