@@ -1,4 +1,6 @@
+#include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <unistd.h>
 
 #include <random>
 
@@ -203,6 +205,34 @@ TEST_F(Streams, DatagramsLeaveAesAtItsLimitAndStillOpen) {
   for (std::uint8_t count = 10; count-- > 0;) {
     EXPECT_EQ(sealed[count][flags_at] >= 0x80, has_aes && count < 5);
     EXPECT_EQ(receiver.open(sealed[count], plain).value()[0], count);
+  }
+}
+
+TEST_F(Streams, AnAnswerThatIsCutOffDoesNotLookWholeOverHttp10) {
+  const std::uint16_t port = Socket::listen_tcp({"127.0.0.1", 0}).local_port();
+  std::shared_ptr<HttpExchange> held;
+  const HttpServer http(loop, {"127.0.0.1", port}, nullptr, [&](const auto& exchange) { held = exchange; });
+  for (const bool whole : {true, false}) {
+    const int descriptor = ::socket(AF_INET, SOCK_STREAM, 0);
+    const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}, {}};
+    ASSERT_EQ(::connect(descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
+    const std::string_view request = "GET / HTTP/1.0\r\n\r\n";
+    ASSERT_EQ(::send(descriptor, request.data(), request.size(), 0), request.size());
+    run_until([&] { return held != nullptr; });
+    held->begin(200, {});
+    held->write(share("hello"));
+    run_until([&] { return held->queued_bytes() == 0; });
+    if (whole) held->end();
+    held.reset();
+    std::optional<bool> ended_well;
+    run_until([&] {
+      std::array<char, 1024> bytes{};
+      const ssize_t count = ended_well ? 1 : ::recv(descriptor, bytes.data(), bytes.size(), MSG_DONTWAIT);
+      if (count == 0 || (count < 0 && errno != EAGAIN)) ended_well = count == 0;
+      return ended_well.has_value();
+    });
+    EXPECT_EQ(ended_well, whole);
+    ::close(descriptor);
   }
 }
 

@@ -5,6 +5,7 @@
 #include <event2/bufferevent_ssl.h>
 #include <event2/event.h>
 #include <event2/http.h>
+#include <event2/http_struct.h>
 #include <event2/keyvalq_struct.h>
 #include <netinet/tcp.h>
 #include <openssl/ssl.h>
@@ -49,6 +50,18 @@ void add_reference(evbuffer* buffer, const SharedText& text) {
     std::ignore = holder.release();
 }
 
+// libevent would first shut the socket down in good order. Linux resets one that is connected to AF_UNSPEC.
+void reset(evhttp_connection* connection, void* /*unused*/ = nullptr) {
+  const sockaddr nowhere{.sa_family = AF_UNSPEC};
+  std::ignore =
+      ::connect(bufferevent_getfd(evhttp_connection_get_bufferevent(connection)), &nowhere, sizeof nowhere);
+}
+
+void reset_on_close(evhttp_request* request, bool resets) {
+  const linger option{resets ? 1 : 0, 0};
+  ::setsockopt(bufferevent_getfd(socket_of(request)), SOL_SOCKET, SO_LINGER, &option, sizeof option);
+}
+
 }  // namespace
 
 HttpExchange::HttpExchange(evhttp_request* request, HttpDoor& door) : request_(request), door_(door) {
@@ -72,7 +85,8 @@ HttpExchange::HttpExchange(evhttp_request* request, HttpDoor& door) : request_(r
   evbuffer_remove(input, body.data(), body.size());
   if (const SSL* session = bufferevent_openssl_get_ssl(socket_of(request))) peer = peer_identity(session);
 
-  const auto on_close = [](evhttp_connection*, void* self) {
+  const auto on_close = [](evhttp_connection* connection, void* self) {
+    if (static_cast<HttpExchange*>(self)->ends_by_closing_) reset(connection);
     evhttp_request* orphan = std::exchange(static_cast<HttpExchange*>(self)->request_, nullptr);
     // libevent frees an unanswered request only if it is still attached to the connection.
     if (evhttp_request_get_connection(orphan) == nullptr) evhttp_request_free(orphan);
@@ -87,7 +101,8 @@ HttpExchange::~HttpExchange() {
 }
 
 evhttp_request* HttpExchange::release() {
-  evhttp_connection_set_closecb(evhttp_request_get_connection(request_), nullptr, nullptr);
+  evhttp_connection_set_closecb(evhttp_request_get_connection(request_), ends_by_closing_ ? reset : nullptr,
+                                nullptr);
   return std::exchange(request_, nullptr);
 }
 
@@ -121,6 +136,17 @@ void HttpExchange::begin(int status, const HttpFields& reply_headers) {
   // The client says nothing more, so only a stalled write may time out.
   const timeval timeout{idle_timeout_s, 0};
   bufferevent_set_timeouts(socket_of(request_), nullptr, &timeout);
+  // HTTP/1.0 has no chunks, so a closed connection is all that marks an answer's end. Until the last byte is
+  // out, any close is made a reset, that of a crash too.
+  ends_by_closing_ = request_->major == 1 && request_->minor == 0;
+  if (ends_by_closing_) {
+    reset_on_close(request_, true);
+    const auto on_complete = [](evhttp_request* whole, void*) {
+      reset_on_close(whole, false);
+      evhttp_connection_set_closecb(evhttp_request_get_connection(whole), nullptr, nullptr);
+    };
+    evhttp_request_set_on_complete_cb(request_, on_complete, nullptr);
+  }
   evhttp_send_reply_start(request_, status, nullptr);
 }
 

@@ -55,6 +55,7 @@ class HttpExchange {
   HttpDoor& door_;
   bool admitted_ = false;
   bool begun_ = false;
+  bool ends_by_closing_ = false;
 };
 
 // HTTP/1.1 on a loop, over TLS if `tls` is given. Clients may show a certificate but need not.
