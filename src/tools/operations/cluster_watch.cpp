@@ -20,6 +20,10 @@ void wait_until_no(const std::function<site::Fault()>& objection, Duration patie
   }
 }
 
+bool takes_no_writes(const changes::Desk& desk, const site::NodeSpec& node) {
+  return node.role == Role::store && !ask(desk, node).value("accepting", true);
+}
+
 site::Fault objection_to_sparing(const changes::Desk& desk, const site::NodeSpec& node, bool ready) {
   std::vector<site::NodeSpec> others;
   for (const site::NodeSpec& other : desk.site()->nodes) {
@@ -27,8 +31,12 @@ site::Fault objection_to_sparing(const changes::Desk& desk, const site::NodeSpec
         !other.draining)
       others.push_back(other);
   }
+  // Acknowledgements lose nothing by the absence of a store that takes no writes, and another like it may be
+  // unable to catch up until it too has been restarted.
+  const bool is_idle = takes_no_writes(desk, node);
   const std::vector<json> answers = node::query_status(*desk.site(), others, desk.tls());
   for (std::size_t i = 0; i < others.size(); ++i) {
+    if (is_idle && !answers[i].value("accepting", true)) continue;
     const char* trouble = answers[i].contains("error")                 ? "is down"
                           : ready && !answers[i].value("ready", false) ? "is not ready"
                           : !answers[i].value("caught_up", true)       ? "has not caught up"

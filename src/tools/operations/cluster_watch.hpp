@@ -17,6 +17,9 @@ nlohmann::json ask(const changes::Desk& desk, const site::NodeSpec& node);
 // Calls `objection` until it gives none. Throws Error with the last one if `patience` runs out.
 void wait_until_no(const std::function<site::Fault()>& objection, Duration patience);
 
+// Whether it is a store that answers, and says so.
+bool takes_no_writes(const changes::Desk& desk, const site::NodeSpec& node);
+
 // Why one of this role's nodes can't be spared now: another is down or, if `ready` is wanted, not at work.
 site::Fault objection_to_sparing(const changes::Desk& desk, const site::NodeSpec& node, bool ready);
 

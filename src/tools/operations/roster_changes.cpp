@@ -209,8 +209,16 @@ void restart_nodes(changes::Desk& desk, const std::vector<std::string>& names, D
   desk.commit(record);
   node::StatusLinks links(desk.tls());
   const bool flowing = gather_status(*desk.site(), links)["ready"];
-  for (site::NodeSpec& node : nodes) {
-    wait_until_no([&] { return objection_to_sparing(desk, node, flowing); }, patience);
+  for (auto next = nodes.begin(); next != nodes.end(); ++next) {
+    site::NodeSpec& node = *next;
+    const auto objection = [&] {
+      // Full stores go first: the restart may be what gives them room, and the others wait for that.
+      const auto is_full = [&](const site::NodeSpec& other) { return takes_no_writes(desk, other); };
+      if (const auto full = std::find_if(next, nodes.end(), is_full); full != nodes.end())
+        std::rotate(next, full, full + 1);
+      return objection_to_sparing(desk, node, flowing);
+    };
+    wait_until_no(objection, patience);
     // Left to find it gone, its stations would all dial their spares in the same instant.
     const bool drain = node.role == Role::concentrator && !node.draining && !node.banned;
     if (drain) {
