@@ -48,6 +48,13 @@ TEST(Time, ReadsCommonSpellingsAndRefusesAmbiguousOnes) {
   EXPECT_FALSE(parse_time("2027-02-30"));
 }
 
+// Not even root may write to a running program, as to a file system that has turned read-only.
+TEST(Disk, ReadsAFileThatItMayNotWrite) {
+  const std::filesystem::path program = std::filesystem::read_symlink("/proc/self/exe");
+  std::array<std::uint8_t, 4> start{};
+  EXPECT_EQ(open_disk(program.parent_path())->open(program.filename())->read_at(0, start), start.size());
+}
+
 TEST(Disk, ReplacesWholeFiles) {
   const testing::ScratchFolder folder;
   const auto disk = open_disk(folder.path() / "new");

@@ -21,6 +21,18 @@ TEST(Copies, AStandInCopiesAgainWhatItHasGivenUp) {
   oracle.await_claim();
 }
 
+TEST(Copies, AreNotClaimedWhileTheOnlyOneIsAway) {
+  Rig rig;
+  rig.shelve_past(3);
+  rig.stores[0]->kill();
+  for (const int store : {1, 2}) Rig::destroy(rig.stores[store]);
+  for (const int store : {1, 2}) rig.stores[store]->start();
+  Oracle oracle(rig);
+  oracle.watch(40s);
+  rig.stores[0]->start();
+  oracle.await_claim();
+}
+
 // Each round troubles one or two stores, which come back in any order, or stay away while the others repair.
 void run_sequence(std::uint64_t seed) {
   Rig rig(seed);

@@ -20,6 +20,7 @@ namespace fs = std::filesystem;
   const std::string text =
       fmt::format("{}: can't {}: {}", path.string(), action, std::generic_category().message(cause));
   if (cause == ENOSPC || cause == EDQUOT) throw DiskFull("{}", text);
+  if (cause == EIO || cause == EUCLEAN || cause == EBADMSG || cause == ESTALE) throw FileUnusable("{}", text);
   throw DiskError("{}", text);
 }
 
@@ -107,7 +108,12 @@ class PosixDisk final : public Disk {
 
   std::shared_ptr<File> open(const std::string& name) override {
     if (::access((folder_ / name).c_str(), F_OK) != 0 && errno == ENOENT) return nullptr;
-    return std::make_shared<PosixFile>(folder_ / name, O_RDWR);
+    try {
+      return std::make_shared<PosixFile>(folder_ / name, O_RDWR);
+    } catch (const DiskError&) {
+      // A file system turns read-only after an error, and its files can still be read.
+      return std::make_shared<PosixFile>(folder_ / name, O_RDONLY);
+    }
   }
 
   std::vector<std::string> list(const std::string& folder) override {

@@ -22,6 +22,12 @@ class DiskFull : public DiskError {
   using DiskError::DiskError;
 };
 
+// The fault lies with that one file, as when its inode is damaged, and not with the process's resources.
+class FileUnusable : public DiskError {
+ public:
+  using DiskError::DiskError;
+};
+
 // Every call blocks and may throw DiskError, so a node makes them on a worker. Safe to share between threads.
 class File {
  public:

@@ -46,4 +46,19 @@ struct CheckBlocks {
   MERIDIAN_FIELDS(id, shards, window, streams)
 };
 
+// A store has lost something of this window that no other store has.
+struct Loss {
+  std::uint64_t id = 0;  // Random, and never 0.
+  Window window = 0;
+  bool made_good = false;  // That store has since got it back. This is never undone.
+  MERIDIAN_FIELDS(id, window, made_good)
+};
+
+// All that the sender knows of: first on every link, and then when there is news. Only from release 0.3.
+struct KnownLosses {
+  static constexpr std::uint8_t kind = 0x5D;
+  std::vector<Loss> losses;
+  MERIDIAN_FIELDS(losses)
+};
+
 }  // namespace meridian::archive

@@ -4,6 +4,7 @@
 
 #include "base/log.hpp"
 #include "store/checksum.hpp"
+#include "store/unusable_files.hpp"
 
 namespace meridian::store {
 namespace {
@@ -90,6 +91,10 @@ Shelved& Catalogue::find_or_add(Window window) {
     make_room(page);
   }
   return use_page(page)[window];
+}
+
+std::shared_ptr<File> Catalogue::open_segment(SegmentId id) {
+  return unless_unusable([&] { return disk_.open(folders_.path_of(id)); });
 }
 
 void Catalogue::add_segment(SegmentId id, std::uint64_t bytes) {
@@ -200,7 +205,7 @@ void Catalogue::make_room(Window page_in_use) {
   while (windows_in_memory() > windows_kept_) {
     auto idlest = in_memory_.end();
     for (auto page = in_memory_.begin(); page != in_memory_.end(); ++page) {
-      // Nothing on the disk tells of damage, so it must stay.
+      // A page's file doesn't tell of damage, so it must stay.
       const bool stays = page->first == page_in_use || has_damage(page->second.windows);
       if (!stays && (idlest == in_memory_.end() || page->second.used < idlest->second.used)) idlest = page;
     }

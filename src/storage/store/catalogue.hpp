@@ -12,6 +12,7 @@ struct Damage {
   std::optional<IndexEntry> block;  // Nothing if the segment's own index is lost.
   std::uint64_t number = 0;
   bool standing = true;
+  std::uint64_t loss = 0;  // The id of its Loss, if no other store could make it good.
 };
 
 using ShardPrints = std::vector<Fingerprint>;  // One for each shard. Empty until they have been worked out.
@@ -53,7 +54,7 @@ class Catalogue {
   Shelved& find_or_add(Window window);
   std::vector<Window> windows(Window from, Window until, std::size_t count_max);
   std::vector<Window> latest(std::size_t count_max);  // The newest first.
-  std::shared_ptr<File> open_segment(SegmentId id) { return disk_.open(folders_.path_of(id)); }
+  std::shared_ptr<File> open_segment(SegmentId id);   // Null if it is missing or unusable.
 
   void add_segment(SegmentId id, std::uint64_t bytes);
   void remove_segment(SegmentId id);  // And its file.

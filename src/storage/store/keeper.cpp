@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/log.hpp"
+#include "store/layout_file.hpp"
+#include "store/unusable_files.hpp"
 
 namespace meridian::store {
 namespace {
@@ -13,8 +15,10 @@ constexpr Duration clean_every = 500ms;
 constexpr Duration between_clock_savings_max = 10s;
 constexpr Duration between_catalogue_savings = 30s;
 constexpr Duration between_comparisons_savings = 10s;
+constexpr Duration between_second_looks = 30s;          // At damage, and at the record of the layout.
 constexpr std::size_t loose_segments_max = 10'000;      // About a day's.
 constexpr std::uint64_t kept_from_repair_divisor = 10;  // Of all the space that the store can have.
+constexpr std::uint64_t windows_past_cap = 4;
 constexpr std::size_t probe_bytes = 4096;
 const char* const probe_file = "probe";
 constexpr std::uint64_t spare_bytes = 4 << 20;
@@ -49,10 +53,12 @@ Keeper::Keeper(node::Host& host, const site::SitePtr& site, Shelf& shelf, OpenBl
 
 void Keeper::on_tick(Instant now) {
   if (!opened_) {
-    if (!recovering_ && retry_.passed(now)) recover(now);
+    if (!recovering_ && !contradiction_ && retry_.passed(now)) recover(now);
     return;
   }
   clock_.on_tick(now);
+  disk_hung_ = log_.is_hung(now);
+  if (disk_hung_) fail_waiting(now);
   if (next_study_.passed(now)) study_next();
   if (!probing_ && (disk_failed_ || room_bytes() == 0)) probe();
   // Once live frames are past the last unsynced one, they can't be taken for duplicates of it.
@@ -69,16 +75,21 @@ void Keeper::recover(Instant now) {
   retry_ = {now, retry_after};
   run_job(
       scrubber_,
-      [this] {
+      [this, site = site_] {
+        Disk& disk = host_.disk();
         shelf_.open();
-        comparisons_.load(host_.disk());
-        return std::tuple(recover_log(host_.disk()), RetentionClock::load(host_.disk()),
-                          host_.disk().free_bytes());
+        comparisons_.load(disk);
+        RecoveredLog recovered = recover_log(disk);
+        const bool has_data = shelf_.oldest() != archive::window_end || !recovered.blocks.empty();
+        return std::tuple(std::move(recovered), RetentionClock::load(disk), disk.free_bytes(),
+                          contradiction_in_layout(disk, *site, has_data));
       },
       [this](Instant when, auto& result) {
         recovering_ = false;
         if (!result.value) return log::warn("can't read the store's folder: {}", result.error);
-        auto& [recovered, clock, free_bytes] = *result.value;
+        auto& [recovered, clock, free_bytes, contradiction] = *result.value;
+        contradiction_ = contradiction;
+        if (contradiction) return log::warn("the store can't start: {}", *contradiction);
         log_.adopt(recovered.files);
         for (auto& [key, block] : recovered.blocks) open_.restore(when, std::move(block));
         free_bytes_ = free_bytes;
@@ -162,6 +173,10 @@ void Keeper::seal_all(Instant now, Done done) {
   seal_next(now);
 }
 
+void Keeper::fail_waiting(Instant now) {
+  for (const auto& [hurry, waiter] : std::exchange(waiting_, {})) waiter(now, false);
+}
+
 void Keeper::seal_next(Instant now) {
   if (open_.is_sealed(restoring_)) {
     memory_unsynced_ = disk_failed_ = false;
@@ -187,7 +202,7 @@ void Keeper::seal(Window window, bool late) {
     if (!sealed) {
       retry_ = {now, retry_after};
       if (restoring_through_ >= 0) on_log_failed();  // A failing disk gets no more to do.
-      for (const auto& [hurry, waiter] : std::exchange(waiting_, {})) waiter(now, false);
+      fail_waiting(now);
     }
     seal_next(now);
   };
@@ -205,8 +220,10 @@ void Keeper::add(Window window, std::vector<Addition> additions,
       [done = std::move(done)](Instant now, const Result<bool>& result) { done(now, outcome_of(result)); });
 }
 
-void Keeper::write_off(Window window, std::uint64_t damage_count) {
-  mend(window, [this, window, damage_count] { shelf_.write_off(window, damage_count); });
+void Keeper::judge_damage(Window window, std::uint64_t damage_count, Evidence evidence) {
+  mend(window, [this, window, damage_count, evidence = std::move(evidence), loss_id = host_.random() | 1] {
+    shelf_.judge_damage(window, damage_count, evidence, loss_id);
+  });
 }
 
 void Keeper::regain(Window window, std::uint64_t since_drop_count) {
@@ -266,23 +283,25 @@ void Keeper::clean(Instant now) {
   const bool files = site_->allows(site::Release::v0_2) && summarized_until_ == archive::window_end;
   lanes_.run_expiry(
       retention_.first_retained(),
-      [this, site = site_, clock, files,
+      [this, site = site_, clock, files, looks_again = is_due(next_second_look_, between_second_looks),
        saves_catalogue = is_due(next_catalogue_saving_, between_catalogue_savings),
        saves_comparisons = is_due(next_comparisons_saving_, between_comparisons_savings),
        logs = log_.release(now, open_.oldest_log_needed(), room_bytes() > log_.bytes())](Window until) {
         Disk& disk = host_.disk();
-        for (const std::string& name : logs) disk.remove(name);
+        for (const std::string& name : logs) unless_unusable([&] { disk.remove(name); });
         if (site->allows(site::Release::v0_3) && shelf_.expired().is_hearsay())
           shelf_.sift_hearsay(site->settings.rate);
         retention_.expire(shelf_, until);
         try {
-          if (clock) RetentionClock::save(disk, *clock);
+          shelf_.save_damage();
+          if (clock) unless_unusable([&] { RetentionClock::save(disk, *clock); });
+          if (looks_again) record_layout(disk, *site);
           if (saves_catalogue) shelf_.save_catalogue();
-          if (saves_comparisons) comparisons_.save(disk, shelf_.oldest());
+          if (saves_comparisons) unless_unusable([&] { comparisons_.save(disk, shelf_.oldest()); });
           if (files) shelf_.file_old_segments(loose_segments_max);
         } catch (const DiskFull&) {  // NOLINT(bugprone-empty-catch): all of these can wait.
         }
-        return std::pair(disk.free_bytes(), shelf_.take_segments_to_salvage());
+        return std::pair(disk.free_bytes(), shelf_.take_segments_to_salvage(looks_again));
       },
       [this](Instant, const auto& result) {
         cleaning_ = false;
@@ -324,10 +343,16 @@ void Keeper::scrub_next(Instant now) {
 }
 
 // What is in memory needs room for its segment before its log can go.
-std::uint64_t Keeper::room_bytes() const {
+std::uint64_t Keeper::room_bytes_past_cap(std::uint64_t excess_bytes) const {
   const std::uint64_t on_disk = less(free_bytes_, open_.bytes() + spare_bytes);
   const std::uint64_t cap = site_->settings.disk_cap_bytes;
-  return cap == 0 ? on_disk : std::min(on_disk, less(cap, used_bytes() + open_.bytes()));
+  return cap == 0 ? on_disk : std::min(on_disk, less(cap + excess_bytes, used_bytes() + open_.bytes()));
+}
+
+std::uint64_t Keeper::room_bytes() const { return room_bytes_past_cap(0); }
+
+std::uint64_t Keeper::room_past_limits_bytes() const {
+  return room_bytes_past_cap(windows_past_cap * shelf_.typical_window_bytes());
 }
 
 std::uint64_t Keeper::room_for_history_bytes() const {
@@ -335,9 +360,11 @@ std::uint64_t Keeper::room_for_history_bytes() const {
 }
 
 std::optional<std::string_view> Keeper::why_not_accepting() const {
+  if (contradiction_) return *contradiction_;
   // A cap can be kept only once the archive's size is known.
   if (!opened_ || (site_->settings.disk_cap_bytes > 0 && measured_until_ < archive::window_end))
     return "starting";
+  if (disk_hung_) return "the disk has stopped completing writes";
   if (memory_unsynced_) return "sealing what its log held";
   if (room_bytes() == 0) return "the disk is full";
   if (!open_.has_room_for_live()) return "the disk is too slow";

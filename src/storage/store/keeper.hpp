@@ -22,13 +22,13 @@ class Keeper {
   static constexpr Duration tick = 100ms;
   void on_tick(Instant now);
 
-  // Seals all that is in memory now.
+  // Seals all that is in memory now. It fails if the disk does, or hangs.
   void seal_all(Instant now, Done done);
   // `changed` tells whether anything was new; nothing if it failed.
   void add(Window window, std::vector<Addition> additions,
            std::function<void(Instant, std::optional<bool> changed)> done);
-  void write_off(Window window, std::uint64_t damage_count);
-  void regain(Window window, std::uint64_t since_drop_count);  // As Shelf::regain.
+  void judge_damage(Window window, std::uint64_t damage_count, Evidence evidence);  // As the Shelf's.
+  void regain(Window window, std::uint64_t since_drop_count);                       // As Shelf::regain.
   // As Shelf::drop; nothing also if it failed.
   void drop(Window window, std::vector<archive::BlockInfo> surplus, DropPermit permit,
             std::function<void(std::optional<std::uint64_t> freed)> done);
@@ -51,6 +51,8 @@ class Keeper {
   [[nodiscard]] std::uint64_t room_bytes() const;  // Before the disk or its cap is full.
   // What repair may use of that for copies of the past.
   [[nodiscard]] std::uint64_t room_for_history_bytes() const;
+  // What is left on the disk, and under the cap if that were a few windows higher.
+  [[nodiscard]] std::uint64_t room_past_limits_bytes() const;
   [[nodiscard]] Window newest_at_start() const { return newest_at_start_; }
   RetentionClock& clock() { return clock_; }
   Retention& retention() { return retention_; }
@@ -58,9 +60,11 @@ class Keeper {
   Comparisons& comparisons() { return comparisons_; }
 
  private:
+  [[nodiscard]] std::uint64_t room_bytes_past_cap(std::uint64_t excess_bytes) const;
   void recover(Instant now);
   void distrust_memory();
   void probe();
+  void fail_waiting(Instant now);
   void seal_next(Instant now);
   void seal(Window window, bool late);
   void clean(Instant now);
@@ -85,6 +89,8 @@ class Keeper {
   bool memory_unsynced_ = true;
   Slot restoring_through_ = -1;
   bool disk_failed_ = false;
+  bool disk_hung_ = false;
+  std::optional<std::string> contradiction_;  // Of the folder by the site. It isn't opened then.
   bool probing_ = false;
   bool recovering_ = false;
   std::array<bool, 2> sealing_{};  // A live window, and a late one.
@@ -105,6 +111,7 @@ class Keeper {
   std::vector<std::function<void()>> awaiting_summaries_;
   archive::Deadline next_clock_saving_;
   archive::Deadline next_catalogue_saving_;
+  archive::Deadline next_second_look_;
   archive::Deadline next_comparisons_saving_;
   Window scrub_from_ = 0;
   Window scrub_until_ = 0;

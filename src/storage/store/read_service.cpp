@@ -25,6 +25,10 @@ archive::Listing list_blocks(Shelf& shelf, const archive::ListBlocks& request,
   const Window from = archive::window_of(request.range.from);
   const Window until = archive::window_of(request.range.until - 1) + 1;
   std::vector<Window> windows = shelf.windows(from, until, windows_per_reply_max + 1);
+  // Repair goes by the damage that a store itself has, and a reader by all that is known.
+  const std::vector<Window> lost =
+      request.sealed_only ? std::vector<Window>{} : shelf.losses().windows(from, until);
+  windows.insert(windows.end(), lost.begin(), lost.end());
   for (const WindowListing& open : unsealed) windows.push_back(open.window);
   std::ranges::sort(windows);
   windows.erase(std::unique(windows.begin(), windows.end()), windows.end());
@@ -36,6 +40,7 @@ archive::Listing list_blocks(Shelf& shelf, const archive::ListBlocks& request,
       break;
     }
     WindowListing& listed = listing.windows.emplace_back(shelf.list(window, streams));
+    listed.damaged |= std::ranges::binary_search(lost, window);
     if (const auto open = std::ranges::find(unsealed, window, &WindowListing::window);
         open != unsealed.end()) {
       const auto by_stream = &archive::BlockInfo::stream;
@@ -68,7 +73,11 @@ ReadService::ReadService(node::Host& host, const site::SitePtr& site, Shelf& she
       worker_(host.make_worker("read", 2, node::Priority::normal)) {}
 
 void ReadService::serve(Instant now, Asker& asker, ByteView request, Reply reply) {
-  if (!keeper_.is_open()) return refuse(archive::request_id_of(request), "it is starting", std::move(reply));
+  if (!keeper_.is_open()) {
+    const std::string_view problem = keeper_.why_not_accepting().value_or("");
+    return refuse(archive::request_id_of(request), problem == "starting" ? "it is starting" : problem,
+                  std::move(reply));
+  }
   switch (kind_of(request)) {
     case archive::ListBlocks::kind:
       asker.drops_at_listing = shelf_.drop_count();

@@ -5,6 +5,7 @@
 #include "base/codec.hpp"
 #include "base/disk.hpp"
 #include "store/checksum.hpp"
+#include "store/unusable_files.hpp"
 
 namespace meridian::store {
 
@@ -17,10 +18,10 @@ void write_record_file(Disk& disk, const std::string& name, std::uint8_t format,
   disk.replace_whole(name, file);
 }
 
-// Nothing if the file is missing, damaged or in another format.
+// Nothing if the file is missing, unusable, damaged or in another format.
 template <class Content>
 std::optional<Content> read_record_file(Disk& disk, const std::string& name, std::uint8_t format) {
-  const auto file = disk.read_whole(name);
+  const auto file = unless_unusable([&] { return disk.read_whole(name); });
   if (!file || file->size() <= sizeof(std::uint64_t)) return std::nullopt;
   Reader reader(*file);
   const auto expected = reader.read<std::uint64_t>();

@@ -12,6 +12,7 @@ constexpr Duration roll_patience = 3s;
 constexpr Duration grace = 15s;  // A store that is away for less than this is waited for, not replaced.
 constexpr Duration links_return_within = 2s;    // After a start.
 constexpr Duration writers_notice_within = 2s;  // That a store has gone.
+constexpr Duration verdict_within = 3s;         // Whether damage is a loss.
 constexpr Duration between_sealings_least = 250ms;
 constexpr Duration between_sealings_max = 30s;
 constexpr int rest_when_short_of_room = 10;           // Times as long as the pass took.
@@ -44,6 +45,8 @@ void Repair::on_tick(Instant now) {
   exchange_.on_tick(now);
   lookout_.on_tick(now);
   look_out(now);
+  if (const std::uint64_t count = shelf_.damage_count(); std::exchange(damage_noticed_, count) != count)
+    next_pass_ = {};
   if (!pass_ && shelving_bytes_ == 0 && keeper_.is_open() && next_pass_.passed(now)) call_roll(now);
 }
 
@@ -52,7 +55,7 @@ void Repair::look_out(Instant now) {
   if (!pass_ || pass_->present.empty() || lookout_.is_waiting()) return;
   bool asked = false;
   for (const NodeId store : linked_) {
-    if (pass_->present.contains(store)) continue;
+    if (pass_->present.contains(store) || pass_->left_out.contains(store)) continue;
     lookout_.ask(now, store, archive::Survey{});
     asked = true;
   }
@@ -80,6 +83,7 @@ void Repair::on_link_down(Instant now, NodeId store) {
     if (archive::is_member(site_->shards[shard], store)) standing_[shard].whole_among = 0;
   }
   lost_at_[store] = now;
+  unable_to_seal_.clear();
   progress_ = {};
   if (pass_ && pass_->present.contains(store)) abandon_pass();
 }
@@ -117,6 +121,8 @@ void Repair::call_roll(Instant now) {
   if (!gathering_) gathering_ = {now, links_return_within};
   next_pass_ = {now, between_passes_when_behind};
   std::vector<NodeId> asked(linked_.begin(), linked_.end());
+  pass_->left_out = unable_to_seal_;
+  std::erase_if(asked, [&](NodeId store) { return unable_to_seal_.contains(store); });
   asked.push_back(host_.self());
   for (const NodeId store : asked) exchange_.ask(now, store, archive::Survey{});
   exchange_.await(now, roll_patience, [this, asked](Instant when, const std::vector<Bytes>& replies) {
@@ -160,9 +166,29 @@ bool Repair::awaits_handover(std::size_t shard) const {
 // Where three members have damage, something may be lost for good. Their own damage keeps reads of that
 // window incomplete, and this store can learn no more by waiting once it has heard them all.
 bool Repair::may_catch_up(std::size_t shard, const std::set<NodeId>& damaged) const {
-  return covers(shard, damaged) || archive::has_heard_all(site_->shards[shard], [&](NodeId store) {
-           return witness_of(store, shard, damaged);
-         });
+  return covers(shard, damaged) || has_heard_all(shard, damaged);
+}
+
+bool Repair::has_heard_all(std::size_t shard, const std::set<NodeId>& damaged) const {
+  return archive::has_heard_all(site_->shards[shard],
+                                [&](NodeId store) { return witness_of(store, shard, damaged); });
+}
+
+// Unless three sure members vouch for it, a damaged copy may have been the last. Once caught up, this store
+// would vouch for the window, so it gives the damaged one time to tell of a loss.
+void Repair::expect_verdict(Instant now, Window window, std::size_t shard, const std::set<NodeId>& damaged) {
+  const auto if_sure = [&](NodeId store) {
+    return witness_of(store, shard, damaged) == Witness::sure ? Witness::sure : Witness::silent;
+  };
+  if (pass_->duties[shard].catching_up && !damaged.empty() &&
+      !archive::covers_all_saved(site_->shards[shard], if_sure))
+    verdicts_due_.try_emplace(window, now, verdict_within);
+}
+
+bool Repair::awaits_verdict(Instant now) const {
+  return std::ranges::any_of(verdicts_due_, [&](const auto& due) {
+    return !due.second.passed(now) && !shelf_.losses().contains(due.first);
+  });
 }
 
 void Repair::allow_for_losses(std::size_t shard, Duty& duty) const {
@@ -214,8 +240,8 @@ void Repair::on_roll(Instant now, const std::vector<NodeId>& asked, const std::v
     // Without one of the three holders, it would have to copy the whole shard.
     const bool gathered = std::cmp_equal(std::popcount(duty.members_present), members.stores.size()) ||
                           gathering_.value_or(archive::Deadline{}).passed(now);
-    duty.catching_up =
-        !standing_[shard].caught_up && gathered && covers(shard, {}) && !awaits_handover(shard);
+    duty.is_covered = covers(shard, {});
+    duty.catching_up = !standing_[shard].caught_up && gathered && duty.is_covered && !awaits_handover(shard);
     // Stores that restart together would otherwise begin a long repair, and catch up only after it.
     const bool awaits_peers = !standing_[shard].caught_up && !duty.catching_up && !starting_.passed(now);
     duty.keeps_copy = std::ranges::count(keepers, host_.self()) > 0 && !awaits_peers;
@@ -226,7 +252,7 @@ void Repair::on_roll(Instant now, const std::vector<NodeId>& asked, const std::v
     duty.rehearses = duty.others_caught_up && duty.keeps_copy && standing_[shard].caught_up;
     pass.seals_first |= duty.catching_up;
     allow_for_losses(shard, duty);
-    three_copies_ &= !duty.awaits_sealing && keepers.size() == archive::copies &&
+    three_copies_ &= duty.is_covered && !duty.awaits_sealing && keepers.size() == archive::copies &&
                      std::ranges::all_of(keepers, [&](NodeId store) {
                        return pass.present.contains(store) &&
                               pass.present[store].shards[shard].whole_among == duty.members_present;
@@ -241,9 +267,29 @@ void Repair::on_roll(Instant now, const std::vector<NodeId>& asked, const std::v
   } else if (is_caught_up() && shelf_.damage_standing() == 0) {
     between_sealings_ = {};
   }
-  if (!pass.seals_first) return outline(now);
-  ask_present<archive::SurveyReply>(now, archive::Survey{.seal_first = true},
-                                    [this](Instant when, auto&) { outline(when); });
+  pass.seals_first ? ask_to_seal(now) : outline(now);
+}
+
+// A store with a full or hung disk can't show all that it has acknowledged, so it is no better than one that
+// is away. It must be no worse either.
+void Repair::ask_to_seal(Instant now) {
+  for (const auto& [store, roll] : pass_->present)
+    exchange_.ask(now, store, archive::Survey{.seal_first = true});
+  exchange_.await(now, patience, [this](Instant when, const std::vector<Bytes>& replies) {
+    std::set<NodeId> unable;
+    auto reply = replies.begin();
+    for (const auto& [store, roll] : pass_->present) {
+      if (reply++->empty()) unable.insert(store);
+    }
+    if (unable.empty()) return outline(when);
+    for (const NodeId store : unable) pass_->present.erase(store);
+    for (std::size_t shard = 0; shard < standing_.size() && !unable.contains(host_.self()); ++shard) {
+      const Duty& duty = pass_->duties[shard];
+      if ((duty.catching_up || (duty.member && could_write_off_)) && covers(shard, {}))
+        unable_to_seal_.insert(unable.begin(), unable.end());
+    }
+    abandon_pass();
+  });
 }
 
 void Repair::next_difference(Instant now) {
@@ -268,7 +314,7 @@ void Repair::next_difference(Instant now) {
     for (auto& [store, reply] : replies) {
       if (!reply.windows.empty()) listings[store] = std::move(reply.windows.front());
     }
-    plan_fetches(listings);
+    plan_fetches(when, listings);
     fetch_round(when);
   });
 }
@@ -278,16 +324,21 @@ void Repair::finish_pass(Instant now) {
   bool changed = false;
   for (std::size_t shard = 0; shard < standing_.size(); ++shard) {
     const Duty& duty = pass_->duties[shard];
-    if (duty.catching_up && !duty.left_work) standing_[shard].caught_up = true;
+    if (duty.catching_up && !duty.left_work && !awaits_verdict(now)) standing_[shard].caught_up = true;
     const std::uint32_t whole_among =
-        duty.keeps_copy && !duty.left_work && !duty.awaits_sealing ? duty.members_present : 0;
+        duty.keeps_copy && duty.is_covered && !duty.left_work && !duty.awaits_sealing ? duty.members_present
+                                                                                      : 0;
     changed |= std::exchange(standing_[shard].whole_among, whole_among) != whole_among;
   }
   if (!was_caught_up && is_caught_up()) log::info("caught up with the other stores");
   damage_checked_ = pass_->damage_count;
+  if (pass_->seals_first || !could_write_off_) unable_to_seal_.clear();
   settled_.erase(settled_.begin(), settled_.lower_bound({shelf_.oldest(), 0}));
   rehearsed_.erase(rehearsed_.begin(), rehearsed_.lower_bound({shelf_.oldest(), 0}));
-  if (is_caught_up()) absorbed_.clear();
+  if (is_caught_up()) {
+    absorbed_.clear();
+    verdicts_due_.clear();
+  }
   progress_ = std::move(pass_->progress);
   could_write_off_ = pass_->could_write_off;
   const bool lacks_room = std::ranges::any_of(pass_->duties, &Duty::lacks_room);

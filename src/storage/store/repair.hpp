@@ -35,7 +35,9 @@ class Repair {
   [[nodiscard]] bool is_caught_up() const;
   // Whether every sealed item that is saved in this store's shards was on three machines when they last
   // compared.
-  [[nodiscard]] bool has_three_copies() const { return three_copies_ && !had_damage_; }
+  [[nodiscard]] bool has_three_copies() const {
+    return three_copies_ && !had_damage_ && shelf_.lost_windows() == 0;
+  }
   // The same, but for damage that no other store can make good.
   [[nodiscard]] bool is_done() const {
     return three_copies_ && !could_write_off_ && damage_checked_ == shelf_.damage_count();
@@ -62,6 +64,7 @@ class Repair {
     // It then compares as it would after a start, when its own word counts for nothing, and keeps the
     // results.
     bool rehearses = false;
+    bool is_covered = false;  // Those present include a holder of every saved item.
     bool left_work = false;
     bool lacks_room = false;  // Then it has left work too.
     // A member that has gone may have held the third copy of anything that it was sent.
@@ -76,6 +79,7 @@ class Repair {
     bool is_history = false;                    // Copying it must leave room for live frames.
     bool writes_off_damage = false;
     bool missed_blocks = false;
+    Evidence evidence{};  // From its last listing, if this store has damage in it.
     int listings = 0;
     std::uint64_t last_batch = 0;  // It is settled once that is on the shelf.
     Absorbed::Losses losses{};     // Before it was listed.
@@ -90,7 +94,8 @@ class Repair {
   struct Pass {
     Instant called_at;                               // No reply to the roll is older.
     std::map<NodeId, archive::SurveyReply> present;  // This store too.
-    std::vector<Duty> duties;                        // By shard.
+    std::set<NodeId> left_out;
+    std::vector<Duty> duties;  // By shard.
     bool seals_first = false;
     std::uint64_t damage_count = 0;
     bool could_write_off = false;
@@ -120,6 +125,10 @@ class Repair {
                                             const std::set<NodeId>& damaged) const;
   [[nodiscard]] bool covers(std::size_t shard, const std::set<NodeId>& damaged) const;
   [[nodiscard]] bool may_catch_up(std::size_t shard, const std::set<NodeId>& damaged) const;
+  [[nodiscard]] bool has_heard_all(std::size_t shard, const std::set<NodeId>& damaged) const;
+  void expect_verdict(Instant now, Window window, std::size_t shard, const std::set<NodeId>& damaged);
+  [[nodiscard]] bool awaits_verdict(Instant now) const;
+  void ask_to_seal(Instant now);
   void look_out(Instant now);
   void outline(Instant now);
   [[nodiscard]] std::set<Window> pages_to_survey(const std::map<NodeId, archive::Outline>& outlines,
@@ -143,7 +152,10 @@ class Repair {
   }
   void pass_over_what_lacks_room();
   void next_difference(Instant now);
-  void plan_fetches(const std::map<NodeId, archive::WindowListing>& listings);
+  void plan_fetches(Instant now, const std::map<NodeId, archive::WindowListing>& listings);
+  [[nodiscard]] Evidence evidence_of(const std::map<NodeId, archive::WindowListing>& listings,
+                                     const std::set<NodeId>& damaged) const;
+  [[nodiscard]] bool may_borrow_room();
   void fetch_round(Instant now);
   void shelve_fetched(Instant now);
   void on_shelved(Instant now, const Difference& difference, std::optional<bool> changed);
@@ -186,7 +198,12 @@ class Repair {
   // Sealing early is costly for the others, so a store that keeps falling short asks ever more rarely.
   archive::Deadline next_sealing_;
   Duration between_sealings_{0};
+  // They couldn't seal when last asked, and the others suffice. The next pass takes them for absent.
+  std::set<NodeId> unable_to_seal_;
+  std::map<Window, archive::Deadline> verdicts_due_;  // Until this store has caught up.
+  std::set<Window> borrowed_for_;
   std::uint64_t damage_checked_ = 0;
+  std::uint64_t damage_noticed_ = 0;
   // Where the stores differ for good, because a stand-in holds a few frames: holdings that were compared, and
   // had nothing new for this store. A note names the very contents that it is about, this store's too, so it
   // can't outlive a copy that is given up, damaged or deleted.

@@ -219,7 +219,7 @@ void Repair::compare_window(Instant now, Window window, const Summaries& summari
   // The rest is no more than what live frames would have brought, and a store can't catch up without it.
   const bool is_history =
       !is_recent && !damaged_here && std::abs(window - keeper_.newest_at_start()) > cut_short_by_a_stop;
-  Difference difference{window, {}, {}, is_history, damaged_here};
+  Difference difference{window, {}, {}, is_history, damaged_here && !shelf_.losses().contains(window)};
 
   for (std::size_t shard = 0; shard < standing_.size(); ++shard) {
     Duty& duty = pass_->duties[shard];
@@ -227,6 +227,7 @@ void Repair::compare_window(Instant now, Window window, const Summaries& summari
     if (!damaged.empty()) {
       difference.writes_off_damage &= covers(shard, damaged);
       duty.catching_up &= may_catch_up(shard, damaged);
+      expect_verdict(now, window, shard, damaged);
     }
     if (!(duty.catching_up || (damaged_here && (settled_down || pass_->seals_first)) ||
           (duty.keeps_copy && (settled_down || is_owed(shard)))))

@@ -6,14 +6,15 @@ namespace meridian::store {
 namespace {
 
 constexpr int fetches_per_store = 4;
-constexpr int listings_max = 3;  // Of one window in one pass.
+constexpr int listings_max = 3;                   // Of one window in one pass.
+constexpr std::size_t borrowing_windows_max = 8;  // After each start.
 constexpr std::size_t fetched_bytes_max = 64 << 20;
 // About 8 MB. Further differences are compared again in every pass, which costs time and no safety.
 constexpr std::size_t settled_max = 100'000;
 
 }  // namespace
 
-void Repair::plan_fetches(const std::map<NodeId, archive::WindowListing>& listings) {
+void Repair::plan_fetches(Instant now, const std::map<NodeId, archive::WindowListing>& listings) {
   Difference& difference = pass_->differences.front();
   struct Version {
     std::uint32_t bytes = 0;
@@ -41,7 +42,11 @@ void Repair::plan_fetches(const std::map<NodeId, archive::WindowListing>& listin
     holdings = holdings_of(shard, summaries);
     difference.writes_off_damage &= covers(shard, damaged);
     pass_->duties[shard].catching_up &= may_catch_up(shard, damaged);
+    expect_verdict(now, difference.window, shard, damaged);
   }
+  difference.evidence = damaged.contains(host_.self()) ? evidence_of(listings, damaged) : Evidence{};
+  // A loss is made good only by the very block coming back to the store that lost it.
+  const bool takes_all = damaged.contains(host_.self()) && shelf_.losses().contains(difference.window);
   std::set<Stream> concluded;
   for (const auto& [identity, version] : versions) {
     const Stream stream = identity.first;
@@ -57,14 +62,29 @@ void Repair::plan_fetches(const std::map<NodeId, archive::WindowListing>& listin
     const auto& [stream, fingerprint] = identity;
     const bool is_own = std::ranges::count(version.holders, host_.self()) > 0;
     if (is_own) pass_->own_versions[stream] = fingerprint;
-    if (is_own || concluded.contains(stream) || absorbed.contains(identity)) continue;
-    if (held_by_three(archive::shard_of(stream, *site_), version.holders)) continue;
+    if (is_own || absorbed.contains(identity)) continue;
+    if (!takes_all &&
+        (concluded.contains(stream) || held_by_three(archive::shard_of(stream, *site_), version.holders)))
+      continue;
     const NodeId source =
         std::ranges::min(version.holders, {}, [&](NodeId store) { return assigned_bytes[store]; });
     assigned_bytes[source] += version.bytes;
     pass_->shards_to_fetch.insert(archive::shard_of(stream, *site_));
     pass_->to_fetch[source].push_back({stream, fingerprint, version.bytes});
   }
+}
+
+// Where a write-off is in sight, the judgement waits for it, as all have then sealed what they hold.
+Evidence Repair::evidence_of(const std::map<NodeId, archive::WindowListing>& listings,
+                             const std::set<NodeId>& damaged) const {
+  Evidence evidence{.covers_all_saved = pass_->differences.front().writes_off_damage};
+  for (std::size_t shard = 0; shard < standing_.size(); ++shard) {
+    if (std::ranges::count(archive::possible_holders(site_->shards[shard]), host_.self()) == 0) continue;
+    if (covers(shard, damaged) ? pass_->seals_first : has_heard_all(shard, damaged))
+      evidence.shards.insert(shard);
+  }
+  for (const auto& [store, listing] : listings) evidence.listings.push_back(listing);
+  return evidence;
 }
 
 // Once a shard has run out of room, listing the rest of its history would be in vain.
@@ -79,13 +99,25 @@ void Repair::pass_over_what_lacks_room() {
   }
 }
 
+// Where stores filled up, each holds its own parts of a window or two. One that has restarted can't catch up
+// without merging them, so it may pass the limits by that much.
+bool Repair::may_borrow_room() {
+  const auto is_catching_up = [&](std::size_t shard) { return pass_->duties[shard].catching_up; };
+  const Window window = pass_->differences.front().window;
+  if (std::ranges::none_of(pass_->shards_to_fetch, is_catching_up) ||
+      keeper_.room_past_limits_bytes() <= pass_->fetched_bytes + shelving_bytes_)
+    return false;
+  if (borrowed_for_.size() < borrowing_windows_max) borrowed_for_.insert(window);
+  return borrowed_for_.contains(window);
+}
+
 void Repair::fetch_round(Instant now) {
   Pass& pass = *pass_;
   std::erase_if(pass.to_fetch, [](const auto& source) { return source.second.empty(); });
   if (Difference& difference = pass.differences.front(); !pass.to_fetch.empty()) {
     const std::uint64_t room =
         difference.is_history ? keeper_.room_for_history_bytes() : keeper_.room_bytes();
-    if (room <= pass.fetched_bytes + shelving_bytes_) {
+    if (room <= pass.fetched_bytes + shelving_bytes_ && !may_borrow_room()) {
       pass.to_fetch.clear();
       difference.missed_blocks = true;
       difference.listings = listings_max;
@@ -200,8 +232,8 @@ void Repair::settle_shelved() {
     }
     if (difference.regains && !difference.missed_blocks)
       keeper_.regain(difference.window, difference.losses.drop_count);
-    if (difference.writes_off_damage && !difference.missed_blocks)
-      keeper_.write_off(difference.window, pass.damage_count);
+    if (!difference.evidence.listings.empty() && !difference.missed_blocks)
+      keeper_.judge_damage(difference.window, pass.damage_count, difference.evidence);
   }
 }
 

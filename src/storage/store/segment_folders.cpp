@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "archive/upkeep_messages.hpp"
+#include "store/unusable_files.hpp"
 
 namespace meridian::store {
 namespace {
@@ -33,11 +34,11 @@ std::set<Window> SegmentFolders::open() {
     } else if (const auto page = page_named(name, catalogue_name)) {
       catalogued.push_back(*page);
     } else if (name.ends_with(unfinished_suffix)) {
-      disk_.remove(name);
+      discard(name);
     }
   }
   for (const Window page : catalogued) {
-    if (!pages.contains(page) || folders_.contains(page)) disk_.remove(catalogue_name(page));
+    if (!pages.contains(page) || folders_.contains(page)) discard(catalogue_name(page));
   }
   return pages;
 }
@@ -66,15 +67,23 @@ std::string SegmentFolders::catalogue_path(Window page) const {
   return folders_.contains(page) ? folder_name(page) + "/" + catalogue_name(page) : catalogue_name(page);
 }
 
+void SegmentFolders::discard(const std::string& path) {
+  unless_unusable([&] { disk_.remove(path); });
+}
+
+void SegmentFolders::move(const std::string& from, const std::string& to) {
+  if (unless_unusable([&] { return disk_.open(from); })) disk_.rename(from, to);
+}
+
 void SegmentFolders::remove(SegmentId id) {
-  if (loose_.erase(id) > 0) disk_.remove(id.name());
+  if (loose_.erase(id) > 0) discard(id.name());
   // A restored backup can have it in both places.
-  if (folders_.contains(archive::page_start(id.window))) disk_.remove(path_of(id));
+  if (folders_.contains(archive::page_start(id.window))) discard(path_of(id));
 }
 
 // In the store's own folder, the next segment's sync does it.
 void SegmentFolders::remove_catalogue(Window page) {
-  disk_.remove(catalogue_path(page));
+  discard(catalogue_path(page));
   if (folders_.contains(page)) disk_.sync_names(folder_name(page));
 }
 
@@ -92,10 +101,10 @@ void SegmentFolders::file_oldest_page() {
     disk_.make_folder(folder);
     disk_.sync_names();
     folders_.insert(page);
-    if (disk_.open(catalogue_name(page))) disk_.rename(catalogue_name(page), catalogue_path(page));
+    move(catalogue_name(page), catalogue_path(page));
   }
   for (const SegmentId id : loose_in(page)) {
-    if (disk_.open(id.name())) disk_.rename(id.name(), folder + "/" + id.name());
+    move(id.name(), folder + "/" + id.name());
     loose_.erase(id);
   }
   disk_.sync_names(folder);

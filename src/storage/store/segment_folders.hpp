@@ -31,6 +31,8 @@ class SegmentFolders {
   void file_oldest_page();
 
  private:
+  void discard(const std::string& path);
+  void move(const std::string& from, const std::string& to);  // If it is there.
   [[nodiscard]] std::vector<SegmentId> loose_in(Window page) const;
 
   Disk& disk_;

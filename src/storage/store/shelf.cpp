@@ -67,6 +67,7 @@ void Shelf::open() {
   indexes_.clear();
   catalogue_.open();
   expired_.load(disk_);
+  load_damage();
   publish_totals();
 }
 
@@ -105,22 +106,6 @@ std::shared_ptr<const WindowIndex> Shelf::index_of(Window window) {
 
 void Shelf::forget_index(Window window) {
   std::erase_if(indexes_, [&](const auto& cached) { return cached.first == window; });
-}
-
-void Shelf::note_damage(Window window, std::uint32_t generation, const std::optional<IndexEntry>& block) {
-  Shelved* found = catalogue_.find(window);
-  // A segment that was replaced while it was being read is no loss.
-  if (found == nullptr || !found->segment_bytes.contains(generation)) return;
-  Shelved& shelved = *found;
-  if (shelved.hides(generation, block ? std::optional(block->stream) : std::nullopt)) return;
-  log::warn("{} is damaged, in {}", SegmentId{window, generation}.name(),
-            block ? fmt::format("the block of stream {}", block->stream) : "its index");
-  if (shelved.damage.empty()) shelved.summary_before_damage = shelved.summary;
-  if (!block) to_salvage_.push_back({window, generation});
-  shelved.damage.push_back({generation, block, ++damage_count_});
-  ++damage_standing_;
-  forget_index(window);
-  catalogue_.note_change(window);
 }
 
 void Shelf::publish_totals() {
@@ -291,6 +276,10 @@ bool Shelf::add(Window window, std::vector<Addition> additions) {
     batch.clear();
   }
   if (!writer) return false;
+  // The new segment may hide a damaged block, whose items it lacks.
+  if (std::ranges::any_of(additions,
+                          [&](const Addition& added) { return is_damaged({window, added.stream}); }))
+    save_damage();
   const std::uint64_t bytes = writer->finish();
   {
     const std::scoped_lock lock(mutex_);

@@ -7,6 +7,7 @@
 #include "archive/shards.hpp"
 #include "store/catalogue.hpp"
 #include "store/expired_windows.hpp"
+#include "store/losses.hpp"
 #include "store/window_index.hpp"
 
 namespace meridian::store {
@@ -19,12 +20,20 @@ struct Addition {
   Bytes encoded;
 };
 
+// What repair has seen of a window in which this store has damage.
+struct Evidence {
+  std::vector<archive::WindowListing> listings;  // Of every store that took part.
+  std::set<std::size_t> shards;                  // Those in which no other store need be heard.
+  bool covers_all_saved = false;                 // In all this store's shards, if no loss comes to light.
+};
+
 // The sealed part of one store: its segments, by window. All calls block on the disk, so they are made on
 // workers, and may throw Error. Any number of threads may read, but only one may change a window at a time.
 //
 // Whatever fails its checksum is hidden at once and recorded as damage. The damage stands until the same
-// block has been added again, the window's summary is as it was, or `write_off` is called. Only then are the
-// bad bytes removed.
+// block has been added again, the window's summary is as it was, or `judge_damage` writes it off. Only then
+// are the bad bytes removed. It is kept on the disk, as a later segment can hide those bytes from the
+// scrubber.
 class Shelf {
  public:
   Shelf(Disk& disk, site::ShardMap shards)
@@ -55,10 +64,13 @@ class Shelf {
   // Changing.
   // A union, durable on return. Returns whether anything was new.
   bool add(Window window, std::vector<Addition> additions);
-  // Gives up on the damage found in the window up to that count: repair has shown that nothing saved is lost.
-  void write_off(Window window, std::uint64_t damage_count);
-  // Segments whose index has been found damaged. If their blocks are all sound, `salvage` makes that good.
-  std::vector<SegmentId> take_segments_to_salvage();
+  // Of the damage found in the window up to that count: what no store can make good becomes a Loss with this
+  // id. If there is none, and the evidence covers all that was saved, the damage is written off.
+  void judge_damage(Window window, std::uint64_t damage_count, const Evidence& evidence,
+                    std::uint64_t loss_id);
+  // Segments in which damage has been found: lately, or `again` at any time. `salvage` makes good what can be
+  // read after all: blocks that met a passing error, and all those of a bad index if they are sound.
+  std::vector<SegmentId> take_segments_to_salvage(bool again);
   void salvage(SegmentId id);
   // Removes those of the blocks that haven't changed, and returns their size. Nothing if it is no longer
   // permitted, or the window has damage.
@@ -72,13 +84,16 @@ class Shelf {
   // have deleted.
   void sift_hearsay(SlotRate rate);
 
-  // These two change no window.
+  // These change no window.
+  void save_damage();  // And the losses, if anything is new.
   void save_catalogue();
   void file_old_segments(std::size_t loose_max);  // One page of them.
 
   // These don't block.
   // What the summary of a window with these blocks is. They are by stream.
   [[nodiscard]] ShardPrints prints_of(std::span<const archive::BlockInfo> blocks) const;
+  Losses& losses() { return losses_; }
+  [[nodiscard]] std::size_t lost_windows() const;  // That retention hasn't deleted.
   ExpiredWindows& expired() { return expired_; }
   [[nodiscard]] std::uint64_t drop_count() const { return drop_count_; }
   [[nodiscard]] std::uint64_t bytes() const { return bytes_; }
@@ -100,6 +115,8 @@ class Shelf {
   std::shared_ptr<const WindowIndex> index_of(Window window);
   void forget_index(Window window);
   void note_damage(Window window, std::uint32_t generation, const std::optional<IndexEntry>& block);
+  void load_damage();
+  [[nodiscard]] bool is_lost(const Shelved& shelved, const Damage& known, const Evidence& evidence) const;
   void note_made_good(Window window, Shelved& shelved);
   void settle(Window window, Damage& known);
   const ShardPrints& summary_of(Window window, Shelved& shelved);
@@ -122,7 +139,13 @@ class Shelf {
   std::deque<std::pair<Window, std::shared_ptr<const WindowIndex>>>
       indexes_;  // Those last read, the oldest first.
   ExpiredWindows expired_;
-  std::vector<SegmentId> to_salvage_;
+  Losses losses_;
+  std::set<Window> damaged_windows_;  // And some that no longer are.
+  std::uint64_t damage_changes_ = 0;
+  std::mutex saving_damage_;  // Taken before the other mutex.
+  std::uint64_t damage_changes_saved_ = 0;
+  std::set<SegmentId> to_salvage_;
+  Window salvaged_again_until_ = -1;
   std::deque<Window> dropped_;  // Where the latest drops were.
   std::atomic<std::uint64_t> drop_count_{0};
   std::atomic<std::uint64_t> bytes_{0};

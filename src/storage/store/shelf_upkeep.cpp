@@ -1,7 +1,5 @@
-// The half of Shelf that removes and rewrites segments, and looks after the catalogue.
+// The part of Shelf that removes and rewrites segments, and looks after the catalogue.
 
-#include "archive/block_codec.hpp"
-#include "base/log.hpp"
 #include "store/shelf.hpp"
 
 namespace meridian::store {
@@ -61,6 +59,7 @@ Shelf::Files Shelf::install(SegmentId id, std::uint64_t bytes, std::uint32_t rep
   }
   if (shelved.segment_bytes.empty()) {
     damage_standing_ -= std::ranges::count_if(shelved.damage, &Damage::standing);
+    damage_changes_ += damaged_windows_.erase(id.window);
     catalogue_.erase(id.window);
   } else {
     std::erase_if(shelved.damage,
@@ -80,26 +79,6 @@ std::optional<Shelf::Written> Shelf::rewrite(Window window, std::span<const Loca
     writer.add(location.stream, location.fingerprint, *bytes);
   }
   return Written{id, writer.finish()};
-}
-
-void Shelf::note_made_good(Window window, Shelved& shelved) {
-  // Repair may have brought blocks of other shards too.
-  const auto is_back = [](Fingerprint before, Fingerprint now) {
-    return before == Fingerprint{} || before == now;
-  };
-  const bool is_as_before = shelved.is_damaged() && std::ranges::equal(shelved.summary_before_damage,
-                                                                       summary_of(window, shelved), is_back);
-  const auto index = index_of(window);
-  for (Damage& known : shelved.damage) {
-    const auto now = known.block ? index->find(known.block->stream) : std::nullopt;
-    if (is_as_before || (now && now->fingerprint == known.block->fingerprint)) settle(window, known);
-  }
-}
-
-void Shelf::settle(Window window, Damage& known) {
-  if (!std::exchange(known.standing, false)) return;
-  --damage_standing_;
-  catalogue_.note_change(window);
 }
 
 // Rewrites the latest segments as one, if there are too many or some hold damage that has been made good.
@@ -124,6 +103,7 @@ void Shelf::tidy(Window window) {
     }
     damage_before = shelved.damage.size();
   }
+  if (damage_before > 0) save_damage();
   std::vector<Location> blocks = index->all();
   std::erase_if(blocks, [&](const Location& location) { return location.generation < from; });
   const auto written = rewrite(window, blocks);
@@ -132,50 +112,6 @@ void Shelf::tidy(Window window) {
   const std::scoped_lock lock(mutex_);
   const bool is_sound = catalogue_.find_or_add(window).damage.size() == damage_before;
   replaced = install(written->id, written->bytes, is_sound ? from : replaces_none);
-}
-
-void Shelf::write_off(Window window, std::uint64_t damage_count) {
-  {
-    const std::scoped_lock lock(mutex_);
-    Shelved* shelved = catalogue_.find(window);
-    if (shelved == nullptr) return;
-    for (Damage& known : shelved->damage) {
-      if (known.number <= damage_count) settle(window, known);
-    }
-  }
-  tidy(window);
-}
-
-std::vector<SegmentId> Shelf::take_segments_to_salvage() {
-  const std::scoped_lock lock(mutex_);
-  return std::exchange(to_salvage_, {});
-}
-
-void Shelf::salvage(SegmentId id) {
-  const auto find_damage = [&]() -> Damage* {
-    Shelved* shelved = catalogue_.find(id.window);
-    if (shelved == nullptr) return nullptr;
-    const auto found = std::ranges::find_if(shelved->damage, [&](const Damage& known) {
-      return known.standing && !known.block && known.generation == id.generation;
-    });
-    return found == shelved->damage.end() ? nullptr : &*found;
-  };
-  std::unique_lock lock(mutex_);
-  const auto file = find_damage() != nullptr ? catalogue_.open_segment(id) : nullptr;
-  lock.unlock();
-  if (!file) return;
-  std::vector<Addition> additions;
-  for (Bytes& encoded : salvage_blocks(*file, id)) {
-    const archive::Block block = archive::decode_block(encoded);
-    additions.push_back({block.key().stream, nullptr, block.fingerprint(), std::move(encoded)});
-  }
-  if (additions.empty()) return;
-  add(id.window, std::move(additions));
-  log::info("every block of {} was sound, and has been saved anew", id.name());
-  lock.lock();
-  if (Damage* known = find_damage()) settle(id.window, *known);
-  lock.unlock();
-  tidy(id.window);
 }
 
 std::optional<std::uint64_t> Shelf::drop(Window window, std::span<const archive::BlockInfo> surplus,

@@ -4,6 +4,7 @@
 
 #include "archive/last_estimates.hpp"
 #include "store/intake.hpp"
+#include "store/loss_teller.hpp"
 #include "store/repair.hpp"
 #include "store/writers.hpp"
 
@@ -25,6 +26,7 @@ class Store final : public node::Node {
         keeper_(host, site_, shelf_, open_, log_),
         intake_(host, site_, shelf_, open_, log_, keeper_),
         writers_(host, shelf_, keeper_),
+        loss_teller_(host, site_, shelf_.losses()),
         reads_(host, site_, shelf_, open_, keeper_, standing_),
         surplus_(host, site_, keeper_, reads_),
         repair_(host, site_, shelf_, open_, keeper_, reads_, surplus_, standing_) {
@@ -45,6 +47,7 @@ class Store final : public node::Node {
   void on_link_up(Instant now, node::Peer peer) override {
     forget(peer);
     if (peer.role == Role::store) repair_.on_link_up(now, static_cast<NodeId>(peer.id));
+    if (peer.role == Role::store) loss_teller_.on_link_up(peer);
     if (Writers::includes(peer)) writers_.on_round(peer, 0);
   }
 
@@ -73,6 +76,7 @@ class Store final : public node::Node {
         if (!from_store) break;
         if (decode<archive::Survey>(message).seal_first) {
           writers_.on_catch_up();
+          loss_teller_.tell();
           surplus_.void_evidence();
         }
         return serve(now, from, message);
@@ -84,6 +88,9 @@ class Store final : public node::Node {
           return;
         }
         return serve(now, from, message);
+      case archive::KnownLosses::kind:
+        if (from_store) return loss_teller_.on_message(decode<archive::KnownLosses>(message));
+        break;
       case archive::AskOutline::kind:
         if (from_store) return serve(now, from, message);
         break;
@@ -108,6 +115,7 @@ class Store final : public node::Node {
       next_tick_ = {now, Keeper::tick};
       keeper_.on_tick(now);
       writers_.on_tick();
+      loss_teller_.tell();
       repair_.on_tick(now);
       surplus_.on_tick(now);
       for (const auto& [metric, value] : gauges_) *metric = value();
@@ -134,6 +142,8 @@ class Store final : public node::Node {
                           {"repair_done", repair_.is_done()},
                           {"repair_lacks_room", repair_.lacks_room()},
                           {"damaged_blocks", shelf_.damage_standing()},
+                          {"lost_windows", shelf_.lost_windows()},
+                          {"rate", site_->settings.rate.per_second},
                           {"lasting_differences", repair_.lasting_differences()},
                           {"disk_bytes", keeper_.used_bytes()},
                           {"sealed_bytes", shelf_.bytes()},
@@ -174,6 +184,7 @@ class Store final : public node::Node {
     writers_.on_link_down(peer);
     reads_by_peer_.erase(peer);
     if (peer.role != Role::store) return;
+    loss_teller_.on_link_down(peer);
     for (Exchange* exchange : exchanges()) exchange->on_link_down(static_cast<NodeId>(peer.id));
     surplus_.void_evidence();
   }
@@ -202,6 +213,7 @@ class Store final : public node::Node {
   Keeper keeper_;
   Intake intake_;
   Writers writers_;
+  LossTeller loss_teller_;
   ReadService reads_;
   Surplus surplus_;
   Repair repair_;

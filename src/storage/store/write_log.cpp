@@ -5,6 +5,7 @@
 
 #include "base/log.hpp"
 #include "store/checksum.hpp"
+#include "store/unusable_files.hpp"
 
 namespace meridian::store {
 namespace {
@@ -14,6 +15,7 @@ constexpr std::array<std::uint8_t, 4> group_mark{'M', 'L', 'G', '1'};  // The di
 constexpr std::size_t checked_from = group_mark.size() + sizeof(std::uint64_t);
 constexpr std::size_t header_bytes = checked_from + sizeof(std::uint32_t);
 constexpr Duration file_span = 1s;
+constexpr Duration hung_after = 10s;
 constexpr LogNumber spare_number = 0;
 constexpr Duration spare_for = 12s;  // Files come free a window at a time.
 
@@ -68,7 +70,10 @@ RecoveredLog recover_log(Disk& disk) {
   for (const std::string& name : disk.list()) {
     auto file = parse_name(name);
     if (!file) continue;
-    const Bytes content = file->number == spare_number ? Bytes{} : disk.read_whole(name).value_or(Bytes{});
+    const std::optional<Bytes> found =
+        file->number == spare_number ? Bytes{} : unless_unusable([&] { return disk.read_whole(name); });
+    if (!found) continue;  // It is left where it is, for a later start to try.
+    const Bytes& content = *found;
     file->bytes = content.size();
     recovered.files.push_back(*file);
     for (auto at = content.begin();
@@ -149,6 +154,7 @@ void WriteLog::commit(Instant now, OnCommitted done) {
   current_.bytes = std::max(current_.bytes, current_end_);
   current_.reusable = true;
   committing_ = current_.number;
+  commit_due_ = {now, hung_after};
   worker_.submit([appender = appender_, &disk = host_.disk(), target = current_, offset,
                   reused_name] { appender->append(disk, target, offset, reused_name); },
                  [this, done = std::move(done)](Instant when) {

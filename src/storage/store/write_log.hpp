@@ -25,7 +25,8 @@ struct RecoveredLog {
   std::map<BlockKey, archive::Block> blocks;
 };
 
-// Blocks. It passes over whatever is torn or damaged: every start catches up from other stores anyway.
+// Blocks. It passes over whatever is torn, damaged or unusable: every start catches up from other stores
+// anyway.
 RecoveredLog recover_log(Disk& disk);
 
 class WriteLog {
@@ -46,6 +47,7 @@ class WriteLog {
   // One at a time. After a failure that file is never written again.
   void commit(Instant now, OnCommitted done);
   [[nodiscard]] bool is_committing() const { return committing_.has_value(); }
+  [[nodiscard]] bool is_hung(Instant now) const { return committing_ && commit_due_.passed(now); }
   void discard_uncommitted() { group_.clear(); }
 
   // Gives up the files before `oldest_needed`, and returns the names of those to remove.
@@ -69,6 +71,7 @@ class WriteLog {
   std::uint64_t current_end_ = 0;
   archive::Deadline current_until_;
   std::optional<LogNumber> committing_;
+  archive::Deadline commit_due_;
 };
 
 }  // namespace meridian::store

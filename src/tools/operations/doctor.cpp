@@ -272,6 +272,9 @@ class Doctor {
       if (answer.contains("problem"))
         note(Severity::failure, "{} takes no writes: {}", node.name, answer.value("problem", ""));
       if (answer.value("damaged_blocks", 0) > 0) note(Severity::warning, "{} is repairing damage", node.name);
+      if (const int lost = answer.value("lost_windows", 0); lost > 0)
+        note(Severity::failure, "{} knows of saved data in {} windows that no store has any more", node.name,
+             lost);
       if (answer.value("repair_lacks_room", false))
         note(Severity::warning, "{} has too little room to repair", node.name);
       if (!answer.value("caught_up", false)) {

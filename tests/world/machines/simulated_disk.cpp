@@ -102,7 +102,12 @@ std::shared_ptr<File> SimulatedDisk::create(const std::string& name) {
   return names_[name];
 }
 
+void SimulatedDisk::require_usable(const std::string& name) const {
+  if (unusable.contains(name)) throw FileUnusable("{}: a simulated inode is bad", name);
+}
+
 std::shared_ptr<File> SimulatedDisk::open(const std::string& name) {
+  require_usable(name);
   const auto found = names_.find(name);
   return found == names_.end() ? nullptr : found->second;
 }
@@ -118,6 +123,7 @@ std::vector<std::string> SimulatedDisk::list(const std::string& folder) {
 }
 
 void SimulatedDisk::rename(const std::string& from, const std::string& to) {
+  for (const std::string& name : {from, to}) require_usable(name);
   auto entry = names_.extract(from);
   if (!entry) throw DiskError("{}: no such file", from);
   names_[to] = std::move(entry.mapped());
@@ -125,6 +131,7 @@ void SimulatedDisk::rename(const std::string& from, const std::string& to) {
 }
 
 void SimulatedDisk::remove(const std::string& name) {
+  require_usable(name);
   if (names_.erase(name) > 0) note_names(false);
 }
 

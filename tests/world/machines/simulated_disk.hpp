@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "base/disk.hpp"
 #include "world/machines/scheduler.hpp"
@@ -29,6 +30,7 @@ class SimulatedDisk final : public Disk {
 
   Duration sync_time = 2ms;  // Each takes between half of this and all of it.
   bool full = false;
+  std::set<std::string> unusable;  // Files that can't be opened, removed or replaced.
   double sync_failure_chance = 0;  // A failed sync loses what it should have made durable.
 
   // Unsynced writes are kept, torn or dropped, each on its own. Unsynced names survive up to some point.
@@ -51,6 +53,7 @@ class SimulatedDisk final : public Disk {
 
   [[nodiscard]] Instant call_time() const { return scheduler_.now() + spent_; }
   void spend_on_sync() { spent_ += random_.between(sync_time / 2, sync_time); }
+  void require_usable(const std::string& name) const;
   void note_names(bool sync);
   void settle_names();
 

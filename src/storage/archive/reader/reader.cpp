@@ -2,12 +2,14 @@
 
 #include <deque>
 #include <map>
+#include <nlohmann/json.hpp>
 
 #include "archive/block_codec.hpp"
 #include "archive/deadline.hpp"
 #include "archive/messages.hpp"
 #include "archive/quorum.hpp"
 #include "archive/reader/parallel.hpp"
+#include "node/link_messages.hpp"
 #include "node/session.hpp"
 
 namespace meridian::archive {
@@ -25,12 +27,28 @@ constexpr int attempts_max = 12;  // For one batch. Each failure rules out a sto
 class TlsLink final : public StoreLink {
  public:
   TlsLink(const site::Site& site, const site::NodeSpec& store, net::TlsPtr tls)
-      : session_(site, store, std::move(tls)) {}
-  void send(ByteView message, Duration patience) override { session_.send(message, patience); }
-  Bytes receive(Duration patience) override { return session_.receive(patience); }
+      : session_(site, store, std::move(tls)), name_(store.name), rate_(site.settings.rate.per_second) {}
+
+  void send(ByteView message, Duration patience) override {
+    if (!std::exchange(has_asked_rate_, true)) session_.send(node::StatusRequest{}, patience);
+    session_.send(message, patience);
+  }
+
+  // At another rate, the slots that are asked for are of another time. The status is answered first.
+  Bytes receive(Duration patience) override {
+    Bytes message = session_.receive(patience);
+    if (kind_of(message) != node::StatusReply::kind) return message;
+    const auto status = nlohmann::json::parse(decode<node::StatusReply>(message).json, nullptr, false);
+    if (status.contains("rate") && status["rate"] != rate_)
+      throw Error("{}: its rate is {}, and this folder's is {}", name_, status["rate"].dump(), rate_);
+    return session_.receive(patience);
+  }
 
  private:
   node::Session session_;
+  std::string name_;
+  int rate_;
+  bool has_asked_rate_ = false;
 };
 
 // One content of one block, and who has it. Open blocks can't be compared, so each is a version of its own.
@@ -183,7 +201,9 @@ class ArchiveReader::State {
         const auto listing = listings.find(store);
         if (listing == listings.end()) return Witness::silent;
         if (damaged.contains(store)) return Witness::damaged;
-        return listing->second.caught_up[shard] != 0 ? Witness::sure : Witness::unsure;
+        if (listing->second.caught_up[shard] != 0) return Witness::sure;
+        // Its disk may be new, and then the damaged copy may have been the last.
+        return damaged.empty() ? Witness::unsure : Witness::damaged;
       });
     });
   }

@@ -1,0 +1,216 @@
+// The part of Shelf that keeps track of damage, until it is made good or known to be a loss.
+
+#include "archive/block_codec.hpp"
+#include "base/log.hpp"
+#include "store/record_file.hpp"
+#include "store/shelf.hpp"
+
+namespace meridian::store {
+namespace {
+
+const char* const file_name = "damage";
+constexpr std::uint8_t current_format = 1;
+constexpr std::size_t salvaged_again_max = 16;  // Segments at a time. Each may be read whole.
+
+struct KeptDamage {
+  SegmentId segment;
+  std::optional<IndexEntry> block;
+  std::uint64_t loss = 0;
+  ShardPrints summary_before;
+  MERIDIAN_FIELDS(segment, block, loss, summary_before)
+};
+
+struct DamageFile {
+  std::vector<KeptDamage> damage;
+  std::vector<archive::Loss> losses;
+  MERIDIAN_FIELDS(damage, losses)
+};
+
+}  // namespace
+
+void Shelf::note_damage(Window window, std::uint32_t generation, const std::optional<IndexEntry>& block) {
+  Shelved* found = catalogue_.find(window);
+  // A segment that was replaced while it was being read is no loss.
+  if (found == nullptr || !found->segment_bytes.contains(generation)) return;
+  Shelved& shelved = *found;
+  if (shelved.hides(generation, block ? std::optional(block->stream) : std::nullopt)) return;
+  log::warn("{} is damaged, in {}", SegmentId{window, generation}.name(),
+            block ? fmt::format("the block of stream {}", block->stream) : "its index");
+  if (shelved.damage.empty()) shelved.summary_before_damage = shelved.summary;
+  to_salvage_.insert({window, generation});
+  damaged_windows_.insert(window);
+  ++damage_changes_;
+  shelved.damage.push_back({generation, block, ++damage_count_});
+  ++damage_standing_;
+  forget_index(window);
+  catalogue_.note_change(window);
+}
+
+void Shelf::note_made_good(Window window, Shelved& shelved) {
+  // Repair may have brought blocks of other shards too.
+  const auto is_back = [](Fingerprint before, Fingerprint now) {
+    return before == Fingerprint{} || before == now;
+  };
+  const bool is_as_before = shelved.is_damaged() && std::ranges::equal(shelved.summary_before_damage,
+                                                                       summary_of(window, shelved), is_back);
+  const auto index = index_of(window);
+  for (Damage& known : shelved.damage) {
+    const auto now = known.block ? index->find(known.block->stream) : std::nullopt;
+    if (is_as_before || (now && now->fingerprint == known.block->fingerprint)) settle(window, known);
+  }
+}
+
+void Shelf::settle(Window window, Damage& known) {
+  if (!std::exchange(known.standing, false)) return;
+  --damage_standing_;
+  ++damage_changes_;
+  const auto is_of_that_loss = [&](const Damage& other) {
+    return other.standing && other.loss == known.loss;
+  };
+  if (known.loss != 0 && std::ranges::none_of(catalogue_.find_or_add(window).damage, is_of_that_loss))
+    losses_.add({known.loss, window, true});
+  catalogue_.note_change(window);
+}
+
+void Shelf::load_damage() {
+  const auto file = read_record_file<DamageFile>(disk_, file_name, current_format);
+  damage_standing_ = 0;
+  if (!file) return;
+  for (const archive::Loss& loss : file->losses) losses_.add(loss);
+  for (const KeptDamage& kept : file->damage) {
+    const std::uint64_t before = damage_count_;
+    note_damage(kept.segment.window, kept.segment.generation, kept.block);
+    if (damage_count_ == before) continue;
+    Shelved& shelved = catalogue_.find_or_add(kept.segment.window);
+    shelved.damage.back().loss = kept.loss;
+    shelved.summary_before_damage = kept.summary_before;
+  }
+}
+
+void Shelf::save_damage() {
+  const std::scoped_lock saving(saving_damage_);
+  std::unique_lock lock(mutex_);
+  const std::uint64_t changes = damage_changes_ + losses_.changes();
+  if (changes == damage_changes_saved_) return;
+  DamageFile file{.losses = losses_.all()};
+  std::erase_if(damaged_windows_, [&](Window window) {
+    const Shelved* shelved = catalogue_.find(window);
+    return shelved == nullptr || !shelved->is_damaged();
+  });
+  for (const Window window : damaged_windows_) {
+    const Shelved& shelved = catalogue_.find_or_add(window);
+    for (const Damage& known : shelved.damage) {
+      if (known.standing)
+        file.damage.push_back(
+            {{window, known.generation}, known.block, known.loss, shelved.summary_before_damage});
+    }
+  }
+  lock.unlock();
+  unless_unusable([&] { write_record_file(disk_, file_name, current_format, file); });
+  damage_changes_saved_ = changes;
+}
+
+std::size_t Shelf::lost_windows() const {
+  return std::ranges::count_if(losses_.windows(0, archive::window_end),
+                               [&](Window window) { return !expired_.overlaps({window, window + 1}); });
+}
+
+// The items of a damaged block can't be looked for. But a block that includes them is that very one, or a
+// larger one; and where its holder has damage too, that may be backfill which lacks them just the same.
+bool Shelf::is_lost(const Shelved& shelved, const Damage& known, const Evidence& evidence) const {
+  const auto is_anywhere = [&](const auto& is_such) {
+    return std::ranges::any_of(evidence.listings, [&](const archive::WindowListing& listing) {
+      return std::ranges::any_of(
+          listing.blocks, [&](const archive::BlockInfo& block) { return is_such(block, listing.damaged); });
+    });
+  };
+  if (const std::optional<IndexEntry>& lost = known.block) {
+    return evidence.shards.contains(archive::shard_of(lost->stream, shards_)) &&
+           !is_anywhere([&](const archive::BlockInfo& block, bool beside_damage) {
+             return block.stream == lost->stream &&
+                    (block.fingerprint == lost->fingerprint || (!beside_damage && block.bytes >= lost->size));
+           });
+  }
+  // Without its index, all that is known is which shards had anything.
+  return std::ranges::any_of(evidence.shards, [&](std::size_t shard) {
+    return shard < shelved.summary_before_damage.size() &&
+           shelved.summary_before_damage[shard] != Fingerprint{} &&
+           !is_anywhere([&](const archive::BlockInfo& block, bool) {
+             return archive::shard_of(block.stream, shards_) == shard;
+           });
+  });
+}
+
+void Shelf::judge_damage(Window window, std::uint64_t damage_count, const Evidence& evidence,
+                         std::uint64_t loss_id) {
+  std::unique_lock lock(mutex_);
+  Shelved* shelved = catalogue_.find(window);
+  if (shelved == nullptr) return;
+  bool has_loss = false;
+  for (Damage& known : shelved->damage) {
+    if (known.standing && known.loss == 0 && known.number <= damage_count &&
+        is_lost(*shelved, known, evidence)) {
+      log::warn("no store can make good the damage in {}", SegmentId{window, known.generation}.name());
+      known.loss = loss_id;
+      ++damage_changes_;
+      losses_.add({loss_id, window});
+    }
+    has_loss |= known.standing && known.loss != 0;
+  }
+  if (has_loss || !evidence.covers_all_saved) return;
+  for (Damage& known : shelved->damage) {
+    if (known.number <= damage_count) settle(window, known);
+  }
+  lock.unlock();
+  tidy(window);
+}
+
+std::vector<SegmentId> Shelf::take_segments_to_salvage(bool again) {
+  const std::scoped_lock lock(mutex_);
+  // In turn, so that none waits behind those that are past saving.
+  auto next = damaged_windows_.upper_bound(salvaged_again_until_);
+  for (std::size_t count = 0; again && count < std::min(damaged_windows_.size(), salvaged_again_max);
+       ++count, ++next) {
+    if (next == damaged_windows_.end()) next = damaged_windows_.begin();
+    const Shelved* shelved = catalogue_.find(salvaged_again_until_ = *next);
+    if (shelved == nullptr) continue;
+    for (const Damage& known : shelved->damage) to_salvage_.insert({*next, known.generation});
+  }
+  const std::set<SegmentId> taken = std::exchange(to_salvage_, {});
+  return {taken.begin(), taken.end()};
+}
+
+void Shelf::salvage(SegmentId id) {
+  std::unique_lock lock(mutex_);
+  Shelved* shelved = catalogue_.find(id.window);
+  if (shelved == nullptr) return;
+  std::vector<Damage> damage = shelved->damage;
+  std::erase_if(damage,
+                [&](const Damage& known) { return !known.standing || known.generation != id.generation; });
+  const auto file = damage.empty() ? nullptr : catalogue_.open_segment(id);
+  lock.unlock();
+  if (!file) return;
+  std::vector<Addition> additions;
+  std::set<std::uint64_t> read_after_all;
+  for (const Damage& known : damage) {
+    std::vector<Bytes> blocks = known.block ? std::vector<Bytes>{} : salvage_blocks(*file, id);
+    if (auto block = known.block ? read_block(*file, *known.block) : std::nullopt)
+      blocks.push_back(*std::move(block));
+    for (Bytes& encoded : blocks) {
+      const archive::Block block = archive::decode_block(encoded);
+      additions.push_back({block.key().stream, nullptr, block.fingerprint(), std::move(encoded)});
+      read_after_all.insert(known.number);
+    }
+  }
+  if (additions.empty()) return;
+  log::info("{} blocks of {} are sound after all, and are saved anew", additions.size(), id.name());
+  add(id.window, std::move(additions));
+  lock.lock();
+  for (Damage& known : catalogue_.find_or_add(id.window).damage) {
+    if (read_after_all.contains(known.number)) settle(id.window, known);
+  }
+  lock.unlock();
+  tidy(id.window);
+}
+
+}  // namespace meridian::store

@@ -1,0 +1,111 @@
+// What is lost for good stays known, and what only seemed lost comes back.
+
+#include "store/rig.hpp"
+
+namespace meridian::testing {
+namespace {
+
+constexpr StationId victim = 5;  // Its shard's first three are the first three stores.
+
+// Twice undoes it.
+void flip_bit_in_block(SimulatedHost* store, const std::string& segment) {
+  const auto file = store->disk().open(segment);
+  const store::IndexEntry entry =
+      store::read_index(*file, store::SegmentId::parse(segment).value()).value().find(victim).value();
+  std::array<std::uint8_t, 1> byte{};
+  file->read_at(entry.offset + entry.size / 2, byte);
+  byte[0] ^= 1;
+  file->write_at(entry.offset + entry.size / 2, byte);
+  file->sync();
+}
+
+void expect_loss_known(Rig& rig) {
+  const Rig::Contents contents = rig.read_all();
+  EXPECT_LT(contents.frames.size(), rig.saved().size());
+  EXPECT_FALSE(contents.completeness.complete());
+  for (const SimulatedHost* store : rig.stores) {
+    EXPECT_EQ(Rig::status(store)["lost_windows"], 1);
+    EXPECT_EQ(Rig::status(store)["three_copies"], false);
+  }
+}
+
+void renew_each_store(Rig& rig, bool with_a_new_disk) {
+  for (SimulatedHost* store : rig.stores) {
+    with_a_new_disk ? Rig::destroy(store) : store->cut_power();
+    store->start();
+    ASSERT_TRUE(rig.wait_for("caught_up"));
+    rig.world.run_for(5s);
+  }
+}
+
+std::string lose_two_disks_and_damage_the_third(Rig& rig) {
+  rig.shelve_past(2);
+  std::string segment = Rig::segments_of(rig.stores[2]).front();
+  for (const int store : {0, 1}) Rig::destroy(rig.stores[store]);
+  flip_bit_in_block(rig.stores[2], segment);
+  for (const int store : {0, 1}) rig.stores[store]->start();
+  EXPECT_TRUE(rig.wait_for("caught_up"));
+  return segment;
+}
+
+TEST(Losses, OutlastRestartsAndEveryDisk) {
+  Rig rig;
+  lose_two_disks_and_damage_the_third(rig);
+  EXPECT_FALSE(rig.read_all().completeness.complete());
+  rig.world.run_for(40s);
+  expect_loss_known(rig);
+  EXPECT_TRUE(rig.wait_for("repair_done"));
+  for (const bool with_a_new_disk : {false, true}) {
+    renew_each_store(rig, with_a_new_disk);
+    expect_loss_known(rig);
+  }
+  const Slot after = std::get<Slot>(rig.offered.front().identity);
+  EXPECT_TRUE(rig.reader().read_frames({after, rig.slot_now()}, {}, [](auto) {}).complete());
+}
+
+TEST(Losses, EndIfTheLastCopyCanBeReadAfterAll) {
+  Rig rig;
+  const std::string segment = lose_two_disks_and_damage_the_third(rig);
+  rig.world.run_for(40s);
+  ASSERT_EQ(Rig::segments_of(rig.stores[2]).front(), segment);
+  flip_bit_in_block(rig.stores[2], segment);
+  rig.world.run_for(40s);
+  EXPECT_TRUE(rig.wait_for("three_copies"));
+  EXPECT_EQ(rig.count_with_fewer_than_three_copies(), 0U);
+  rig.expect_exactly_the_saved();
+}
+
+TEST(Losses, AreNotHiddenByBackfill) {
+  Rig rig;
+  rig.shelve_past(1);
+  for (const int store : {0, 1, 2})
+    flip_bit_in_block(rig.stores[store], Rig::segments_of(rig.stores[store]).front());
+  for (const Slot later : {1, 2, 3})
+    rig.offer(0, rig.station(victim).frame(std::get<Slot>(rig.offered.front().identity) + later),
+              archive::Urgency::backfill);
+  ASSERT_TRUE(rig.wait_all_saved());
+  rig.world.run_for(20s);
+  for (const bool with_a_new_disk : {false, true}) {
+    renew_each_store(rig, with_a_new_disk);
+    expect_loss_known(rig);
+  }
+}
+
+TEST(Layout, AStoreWithFramesRefusesAnotherRate) {
+  Rig rig;
+  rig.shelve_past(1);
+  const site::SitePtr right = rig.site;
+  const auto wrong = std::make_shared<site::Site>(*right);
+  wrong->settings.rate.per_second /= 2;
+  for (const site::SitePtr& site : {site::SitePtr(wrong), right}) {
+    rig.site = site;
+    for (SimulatedHost* store : rig.stores) store->kill();
+    for (SimulatedHost* store : rig.stores) store->start();
+    EXPECT_EQ(rig.wait_for("accepting", 5s), site == right);
+    EXPECT_EQ(rig.read_all().completeness.complete(), site == right);
+  }
+  rig.expect_exactly_the_saved();
+}
+
+}  // namespace
+}  // namespace meridian::testing
