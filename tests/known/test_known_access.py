@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import shutil
 import struct
 import threading
 import time
@@ -161,3 +162,13 @@ def test_a_trial_sites_metrics_refuse_a_foreign_host(lab):
     site.start("gateway-1")
     status = Api(site).open("/metrics", headers={"Host": "elsewhere.example"}).status
     promise(status == 401, f"the answer is {status}")
+
+
+def test_a_banned_concentrator_admits_no_removed_user(lab):
+    site = lab.wired().begin()
+    site.run("ban", "concentrator-1")
+    credential = shutil.copy(site.folder / "credentials" / "viewer.pem", site.logs / "viewer.pem")
+    site.run("user remove", "viewer")
+    time.sleep(2)
+    with suppress(OSError), Link(site, "concentrator-1", credential) as link:
+        promise(not link.is_heard(), "the removed user's link is open")

@@ -11,6 +11,7 @@ import time
 from contextlib import ExitStack, suppress
 from dataclasses import replace
 
+import pytest
 from circuit import LINE, Circuit, chain, iso, polar
 from harness import BINARY, end, meridian, read_rows, wait_for
 from lab import FIRST_GROUP, USUAL_TIMES, bus_of, estimates, following, let_pass, next_second, promise
@@ -201,12 +202,13 @@ def test_a_multicast_device_that_answers_the_asker_is_read(lab):
     promise(probe.returncode == 0, f"the device answered {asked} requests, and the probe hasn't read it")
 
 
-def test_a_removed_concentrator_that_boots_again_leaves_its_devices_alone(lab):
+@pytest.mark.parametrize("dismissal", ["roster remove", "ban"])
+def test_a_dismissed_concentrator_that_boots_again_leaves_its_devices_alone(lab, dismissal):
     site = lab.wired(apart=[1], paths=1)
     site.meters[1].clients_max, site.meters[1].serves_newest = 1, True
     site.begin().kill("concentrator-1")
     shutil.copytree(site.folder, site.logs / "old", ignore=shutil.ignore_patterns("*-?"))
-    site.run("roster remove", "concentrator-1")
+    site.run(dismissal, "concentrator-1")
     wait_for(lambda: not site.lacking(1, *let_pass(1)), "its successor")
     site.launch("concentrator-1", folder=site.logs / "old")
     time.sleep(4)

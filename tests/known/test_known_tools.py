@@ -1,12 +1,15 @@
 """Open bugs of the file readers and the operator's procedures."""
 
+import cmath
+import math
 import re
 import shutil
 import time
 
-from circuit import chain
+from circuit import LINE, Circuit, chain, iso
 from harness import meridian, read_rows, wait_for, write_rows
-from lab import USUAL_TIMES, let_pass, promise, soon, time_of
+from http_client import Api
+from lab import USUAL_TIMES, edit_rows, let_pass, promise, soon, time_of
 
 
 def init(lab, *options, **texts):
@@ -219,3 +222,55 @@ def test_model_diff_lists_changed_loads(lab):
         r"(?m)^(\s*2\s+1\s+)\S+", r"\g<1>500", (site.logs / "next" / "grid.m").read_text(), count=1))
     said = site.run("model diff", site.logs / "next").stdout
     promise(" 0 differences" not in said, f"a load went from 3 to 500 MW, and it says: {said}")
+
+
+def test_commission_finds_a_reversed_current_whose_first_rows_are_marked(lab):
+    grid = Circuit({(1, 2): LINE, (1, 3): LINE, (2, 3): LINE}, {2: 200 + 30j, 3: 50 + 10j}, {1: 1.03})
+    readings = grid.snapshot() | {(2, "I1"): -grid.current(2, 1)}
+
+    def finds_it(marked):
+        write_rows(lab.folder / "readings.csv", [{
+            "time": iso(1.8e9 + step / 60),
+            "station": station,
+            "channel": name,
+            "magnitude": abs(value),
+            "angle": math.degrees(cmath.phase(value)),
+            "quality": "unlocked" * (station == 2 and step in marked)
+        } for step in range(60) for (station, name), value in readings.items()])
+        return meridian("commission", *grid.write(lab.folder), "--readings", lab.folder / "readings.csv",
+                        check=False).returncode == 3
+
+    assert finds_it(range(54, 60))
+    promise(finds_it(range(6)), "it finds nothing, though nine tenths of the file are good")
+
+
+def site_in_three_zones(lab, *options):
+    zones = "east", "east", "west", "west", "north"
+    write_rows(lab.folder / "machines.csv", [{"name": f"m{n}", "host": f"192.0.2.{n}", "zone": zone}
+                                             for n, zone in enumerate(zones, 1)])
+    return lab.simulated("--buses", 300, "--machines", lab.folder / "machines.csv", *options)
+
+
+def test_init_gives_no_station_all_its_concentrators_in_one_zone(lab):
+    site = site_in_three_zones(lab, "--paths", 1, "--concentrators", 7)
+    exposed = [row["station"] for row in read_rows(site.folder / "stations.csv")
+               if len({site.nodes[name]["zone"] for name in row["concentrators"].split()}) == 1]
+    promise(not exposed, f"stations {exposed} are lost with one zone")
+
+
+def test_inits_default_layout_keeps_a_gateway_when_two_machines_are_lost(lab):
+    site = site_in_three_zones(lab)
+    machines = {site.nodes[name]["machine"] for name in site.role("gateway")}
+    promise(len(machines) > 2, f"all gateways are on {sorted(machines)}")
+
+
+def test_a_model_that_names_no_concentrators_keeps_its_stations_on_theirs(lab):
+    site = lab.simulated("--paths", 1, "--concentrators", 9).begin()
+    site.change_model("roster add", "concentrator")
+    before = Api(site).get("model")["stations"]["concentrators"]
+    site.stage("next", lambda model: edit_rows(model / "stations.csv", lambda row: {"concentrators": ""}))
+    site.run("model activate", "next")
+    time.sleep(4)
+    after = Api(site).get("model")["stations"]["concentrators"]
+    moved = sum(not set(old) & set(new) for old, new in zip(before, after))
+    promise(not moved, f"{moved} stations keep none of the concentrators that their bundles name")
