@@ -73,9 +73,9 @@ class Circuit:
             for near, far in self.breakers if near == station
         }
 
-    def case(self, stopped=()):
-        """As a MATPOWER case. `stopped` are further buses with a plant, which is out of service."""
-        buses, plants = [], [f"{bus} 0 0 200 -200 1 100 0 300 0;" for bus in stopped]
+    def case(self):
+        """In MATPOWER's form."""
+        buses, plants = [], []
         for bus, voltage in self.voltage.items():
             load = self.loads.get(bus, 0j) * abs(voltage) ** 2
             kind = 3 if bus == min(self.plants) else 2 if bus in self.plants else 1

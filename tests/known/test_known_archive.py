@@ -243,6 +243,7 @@ def fill_stores(lab):
     stores = site.role("store")
     wait_for(lambda: site.says("caught_up", *stores), "the stores")
     wait_for(lambda: sum(not site.report(one)["accepting"] for one in stores) >= 3, "the stores to fill")
+    time.sleep(6)  # Sealing frees a little room again.
     return site, stores
 
 
@@ -250,9 +251,8 @@ def test_the_cap_of_full_stores_can_be_raised(lab):
     site, stores = fill_stores(lab)
     site.set("disk_cap_mb", 500)
     site.run("bundle")
-    site.spawn("restart", *stores, "--pause", 0)
-    promise(soon(lambda: site.says("accepting", *stores), 20),
-            "20 s into `restart`, stores still take nothing")
+    restart = site.spawn("restart", *stores, "--pause", 0)
+    promise(soon(lambda: restart.poll() == 0, 20), "after 20 s, `restart` hasn't got past the full stores")
 
 
 def test_full_stores_catch_up_after_a_restart(lab):

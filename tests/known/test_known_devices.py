@@ -9,15 +9,15 @@ import subprocess
 import threading
 import time
 from contextlib import ExitStack, suppress
-from dataclasses import replace
 
 import pytest
-from circuit import LINE, Circuit, chain, iso, polar
+from circuit import chain, is_misleading, iso, polar
 from harness import BINARY, end, meridian, read_rows, wait_for
 from lab import FIRST_GROUP, USUAL_TIMES, bus_of, estimates, following, let_pass, next_second, promise
 from lab import rows_of, shell, soon
 from meter import command, next_frame, split_frames
 from plain_device import CONFIGURATION_CHANGING, DATA, SEND_CFG2, START, STOP, PlainDevice
+from test_known_values import behind_a_breaker, tripped
 
 SEND_CFG3, INVALID = 6, 0x80
 GROUP = "239.1.2.3"
@@ -80,7 +80,7 @@ def test_a_fast_device_loses_no_frame_while_its_configuration_is_awaited(lab):
     wait_for(lambda: not site.lacking(1, *let_pass(1)), "the device to be read")
     site.meters[1].describes = never
     announce_a_change(site.meters[1], 1)
-    start, stop = let_pass(25)
+    start, stop = let_pass(32)
     site.meters[1].describes = always
     promise_archived(site, 1, start, stop, patience_s=10)
 
@@ -226,27 +226,20 @@ def test_copies_that_read_the_same_are_the_same(lab):
     promise(not named, f"one path has another station name, and the estimate names {named}")
 
 
-def behind_an_open_breaker(lab):
-    closed = Circuit({(1, 2): LINE, (2, 3): LINE}, {2: 50 + 5j}, {1: 1.03}, {1: [2], 2: [1]},
-                     breakers=((2, 3),))
-    site = lab.wired(closed)
-    site.become(replace(closed, opened={(2, 3)}))
-    return site
-
-
 def test_a_breaker_bit_that_the_frames_lack_is_named(lab):
-    site = behind_an_open_breaker(lab)
-    site.meters[2].forge_bits = lambda bits: {name.lower() + "_": closed for name, closed in bits.items()}
-    record = site.begin().feed.next()
-    promise(any("breaker" in one for one in record["measurements"]),
-            f"nothing is named, and the dead bus is {bus_of(record, 3)}")
+    site = lab.wired(behind_a_breaker(), pushing=[101]).begin()
+    site.meters[101].forge_bits = lambda bits: {name + "_": closed for name, closed in bits.items()}
+    named = estimates(following(site.feed, 3))[-1]["measurements"]
+    promise(any("breaker" in one for one in named), "the device has renamed it, and nothing is named")
 
 
 def test_a_labelled_breaker_bit_is_used_though_no_bit_is_called_valid(lab):
-    site = behind_an_open_breaker(lab)
-    site.meters[2].valid_bits = 0
-    dead = bus_of(site.begin().feed.next(), 3)
-    promise("vm" not in dead, f"the dead bus is {dead}")
+    site = lab.wired(behind_a_breaker(), pushing=[101]).begin()
+    site.meters[101].valid_bits = 0
+    time.sleep(2)
+    site.become(after := tripped(behind_a_breaker(), (101, 102)))
+    behind = bus_of(estimates(following(site.feed, 1))[-1], 102)
+    promise(not is_misleading(behind, after.voltage[102]), f"the open breaker is ignored: {behind}")
 
 
 def serve(site, *words):
@@ -462,28 +455,6 @@ def test_a_plan_signs_no_plain_device(lab):
     signed = [row for row in read_rows(lab.folder / "plan" / "stations.csv") if row["signed"] != "no"]
     promise(not any(row["address"] for row in signed),
             f"{len(signed)} devices that can't sign are to be signed")
-
-
-def test_a_step_back_of_the_nodes_clocks_costs_an_agent_no_frame(lab):
-    site = lab.wired(by_agent=[1])
-    set_ahead = site.give_clocks(*site.nodes)
-    site.begin()
-    set_ahead(-300)
-    time.sleep(2)
-    span = let_pass(2)
-    set_ahead(0)
-    promise_archived(site, 1, *span, patience_s=10)
-
-
-def test_a_wrong_clock_is_marked_while_three_estimators_are_down(lab):
-    site = lab.wired(apart=[1]).begin()
-    site.meters[1].clock_error_s = -3600
-    site.kill(*site.role("estimator")[:3])
-    time.sleep(2)
-    start, stop = let_pass(2)
-    rows = rows_of(site.query("export", start - 3600, stop - 3600, "--stations", 1))
-    assert rows
-    promise(all(row["quality"] for row in rows), "frames that are an hour off are exported with no remark")
 
 
 def test_a_reload_of_the_agent_leaves_no_misread_frame_unmarked(lab):

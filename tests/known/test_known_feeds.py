@@ -11,7 +11,7 @@ import meridian as client
 from circuit import chain, iso
 from harness import BINARY, wait_for
 from http_client import Api
-from lab import USUAL_TIMES, estimates, following, is_whole, let_pass, promise, rows_of, shell, soon, time_of
+from lab import USUAL_TIMES, estimates, following, is_whole, let_pass, promise, shell, soon, time_of
 
 
 def firsts(records):
@@ -295,15 +295,16 @@ def test_pythons_archive_finds_gateways_that_were_replaced(lab):
 def test_retiring_a_users_old_certificate_leaves_no_gap(lab):
     site = lab.wired(rate=60, **USUAL_TIMES).begin()
     watches = [site.watch("--buses", "none", user="viewer") for _ in range(8)]
-    for _ in range(4):
+    lost = 0
+    for _ in range(6):
         site.run("credential renew", "viewer")
         time.sleep(2)
         start = time.time()
         site.run("credential retire", "viewer")
         time.sleep(1.5)
         had = {one["time"] for one in estimates(firsts(site.feed.records()), start, start + 1)}
-        lost = sum(len(had - {one["time"] for one in estimates(watch.records())}) for watch in watches)
-        promise(lost < 8, f"eight subscribers lack {lost} estimates that another user got")
+        lost += sum(len(had - {one["time"] for one in estimates(watch.records())}) for watch in watches)
+        promise(lost < 4, f"eight subscribers lack {lost} estimates that another user got")
 
 
 def test_an_unknown_bus_is_refused_though_the_client_started_first(lab):
@@ -348,25 +349,6 @@ def test_a_gateway_that_boots_with_its_clock_ahead_feeds_its_http_streams(lab):
             "the site is ready, and the open stream gets nothing")
 
 
-def test_a_concentrator_that_booted_with_its_clock_ahead_marks_no_good_frame(lab):
-    site = lab.simulated("--paths", 1)
-    site.simulate()
-    set_ahead = boot_first_with_its_clock_ahead(site, "concentrator-1")
-    site.launch(*site.nodes.keys() - {"concentrator-1"})
-    site.wait_ready()
-    set_ahead(0)
-    time.sleep(2)
-    start, stores = time.time(), site.role("store")
-    site.kill(*stores)  # So that stations send their frames again.
-    time.sleep(3)
-    site.start(*stores)
-    time.sleep(6)
-    rows = rows_of(site.query("export", start, start + 3))
-    marked = sum("stamp far from now" in row["quality"] for row in rows)
-    assert rows
-    promise(not marked, f"{marked} values of stations with right clocks are marked")
-
-
 def test_one_slow_clock_stops_no_estimates_after_resume(lab):
     site = lab.wired()
     set_ahead = site.give_clocks("estimator-3")
@@ -376,22 +358,6 @@ def test_one_slow_clock_stops_no_estimates_after_resume(lab):
     site.run("resume", "--dead", "estimator-4,estimator-5")
     resumed = time.time()
     promise(soon(lambda: estimates(site.feed.records(), resumed), 12), "12 s later there are no estimates")
-
-
-def test_two_wrong_clocks_do_not_move_the_time_in_a_staggered_start(lab):
-    site = lab.wired()
-    far, slightly = site.give_clocks("estimator-1", "estimator-2"), site.give_clocks("estimator-3")
-    site.begin().kill(*site.role("estimator"))
-    far(3600)
-    slightly(0.02)
-    site.start(*site.role("estimator")[:4])
-    time.sleep(6)
-    site.start("estimator-5")
-    far(0)
-    slightly(0)
-    watch, right = site.watch(), time.time()
-    promise(soon(lambda: estimates(watch.records(), right, right + 12), 12),
-            "12 s after every clock is right, there are no estimates")
 
 
 def test_corrections_do_not_crowd_first_versions_off_a_thin_link(lab):

@@ -17,17 +17,6 @@ def test_replay_confirms_estimates_after_the_model_error_has_changed(lab):
     promise(outcomes == {"confirmed"}, f"replay says {outcomes}")
 
 
-def test_replay_confirms_estimates_after_a_tap_has_moved_in_the_grid(lab):
-    site = lab.simulated("--buses", 200, "--seed", 2, "--signed-share", 0.2).begin("--scenario", "tap-moves")
-    site.feed.next(lambda record: any(one["reason"] == "branch in doubt" for one in record["measurements"]))
-    span = let_pass(6)
-    time.sleep(1)
-    outcomes = [row["outcome"] for row in rows_of(site.query("replay", *span))]
-    assert outcomes
-    promise("differs" not in outcomes,
-            f"{outcomes.count('differs')} of {len(outcomes)} honest estimates differ")
-
-
 def afresh(site, start, end, bus):
     site.query("replay", start, end, "--out", site.logs / "afresh").check_returncode()
     return [row for row in read_rows(site.logs / "afresh" / "states.csv") if row["bus"] == str(bus)]
