@@ -19,7 +19,7 @@ from meter import command, next_frame, split_frames
 from plain_device import CONFIGURATION_CHANGING, DATA, SEND_CFG2, START, STOP, PlainDevice
 from test_known_values import behind_a_breaker, tripped
 
-SEND_CFG3, INVALID = 6, 0x80
+CFG1, SEND_CFG3, INVALID = 0x21, 6, 0x80
 GROUP = "239.1.2.3"
 
 
@@ -526,3 +526,20 @@ def test_forward_follows_a_new_key_with_only_the_concentrators_in_reach(lab):
                   for frame in (next_frame(reader) for _ in range(20)))
     assert not site.lacking(1, *let_pass(1))
     promise(fillers < 10, f"{fillers} of 20 frames are filler, though the archive has the station")
+
+
+def test_held_frames_wait_for_the_kind_of_configuration_that_fits_them(lab):
+    site = lab.wired(pushing=[1], by_agent=[1])
+    meter = site.meters[1]
+    meter.push_to = [4713]
+    agent = site.spawn("agent", 1, meter.address)
+    site.begin()
+    meter.describes = never
+    agent.send_signal(signal.SIGUSR2)
+    span = let_pass(2)
+    able = lab.meter(chain(3), [1], site.rate)  # A CFG-1 lists all that the device could send.
+    able.forge = lambda station, readings: readings | {"SPARE": 0j}
+    number = int(time.time() * site.rate)
+    meter._socket.sendto(able._frame(CFG1, number, able._configuration(number)[14:-2]), ("127.0.0.1", 4713))
+    meter.describes = always
+    promise_archived(site, 1, *span)

@@ -92,3 +92,21 @@ def test_rounding_moves_no_flow_on_a_bus_tie_by_1_mva(lab):
     flows = [one["flows"][1] for one in estimates(records)]
     worst = max(abs(complex(flow["mw"], flow["mvar"]) - truth) for flow in flows if "mw" in flow)
     promise(worst < 1, f"from exact readings, a flow is {worst:.1f} MVA off")
+
+
+def test_no_angle_is_trusted_across_an_unmetered_line_that_has_tripped(lab):
+    ends = chain(6)
+    grid = replace(ends, lines=ends.lines | {(3, 4): 100 * LINE}, meters=ends.meters | {3: [2], 4: [5]},
+                   loads=ends.loads | {3: 150 + 30j, 4: 150 + 30j})
+    site = lab.wired(grid, apart=[4, 5, 6]).begin()
+    site.become(tripped(grid, (3, 4)))
+    for station in 4, 5, 6:
+        site.meters[station].hz = 60.3
+    time.sleep(1)
+    records = site.stream(Api(site).open("live", angles="1,6"))
+    time.sleep(4)
+    angles = [one["angles"][0] for one in estimates(records)]
+    trusted = [round(one["degrees"]) for one in angles if one["status"] in TRUSTED]
+    assert angles
+    promise(not trusted,
+            f"between two islands, {len(trusted)} of {len(angles)} angles are trusted: {trusted}")
