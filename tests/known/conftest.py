@@ -16,7 +16,7 @@ import pytest
 from lab import BugShown, Lab
 
 TIME_LIMIT_S = 90
-CLONE_NEWNS, CLONE_NEWNET = 0x0002_0000, 0x4000_0000
+CLONE_NEWNET = 0x4000_0000
 SHOWN, UNREACHED, PASSED = "showed its bug", "didn't reach its check", "passed"
 
 
@@ -76,10 +76,10 @@ def two_cores():
 
 
 def isolate():
-    """Gives this thread new network and mount namespaces, so that cuts and disks touch nobody else."""
-    if ctypes.CDLL(None).unshare(CLONE_NEWNS | CLONE_NEWNET) != 0:
+    """Gives this thread a new network namespace, so that its ports and its cuts touch nobody else."""
+    if ctypes.CDLL(None).unshare(CLONE_NEWNET) != 0:
         return False
-    subprocess.run("mount --make-rprivate / && ip link set lo up", shell=True, check=True)
+    subprocess.run("ip link set lo up".split(), check=True)
     return True
 
 

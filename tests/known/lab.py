@@ -270,39 +270,17 @@ class Lab(ExitStack):
     def heal(self):
         shell("nft delete table ip lab")
 
-    def disk(self, folder):
-        """Mounts a small ext4 of its own there."""
-        self.needs("mkfs.ext4")
-        image = self.folder / f"{folder.name}.image"
-        folder.mkdir(parents=True, exist_ok=True)
-        shell(f"mkfs.ext4 -q -m 0 {image} 48M")
-        if subprocess.run(["mount", "-o", "loop", image, folder]).returncode:
-            pytest.skip("it takes a loop device")
-        image.unlink()
-        self.callback(subprocess.run, ["umount", "--lazy", folder])
-        return folder
-
-    def turn_read_only(self, disk):
-        """As ext4 does after an error. Every byte stays readable."""
-        shell(f"sync -f {disk}")
-        subprocess.run(["mount", "-o", "remount,abort", disk], capture_output=True)
-        with pytest.raises(OSError):
-            (disk / "probe").touch()
-
-    def spoil_writes(self, processes, how):
-        """From now on, their writes to files and their syncs get what strace can inject."""
+    def hang_disks(self, *processes):
+        """From now on, their writes to files and their syncs don't return."""
         self.needs("strace")
         calls = "pwrite64,fsync,fdatasync"
         tracer = subprocess.Popen([
-            "strace", "-fqq", "-o/dev/null", f"-etrace={calls}", f"-einject={calls}:{how}",
-            *(f"-p{process.pid}" for process in processes)
+            "strace", "-fqq", "-o/dev/null", f"-etrace={calls}", f"-einject={calls}:delay_enter=100s",
+            *(f"-p{one.pid}" for one in processes)
         ])
         self.callback(tracer.wait)
         self.callback(tracer.kill)
         assert not soon(lambda: tracer.poll() is not None, 0.5), "strace couldn't attach"
-
-    def hang_disks(self, *processes):
-        self.spoil_writes(processes, "delay_enter=100s")
 
 
 def next_second():

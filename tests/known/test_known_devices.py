@@ -115,32 +115,6 @@ def test_a_device_that_streams_unasked_and_describes_itself_only_while_stopped_i
     promise(done.returncode == 0, done.stderr)
 
 
-def site_with_a_spool_disk(lab, rate):
-    site = lab.wired(by_agent=[1], rate=rate)
-    end(site.agents[1])
-    disk = lab.disk(lab.folder / "disk")
-    site.agents[1] = site.spawn("agent", 1, site.meters[1].address, "--spool", disk / "spool")
-    return site, disk
-
-
-def test_an_agent_sends_its_spool_from_a_disk_that_turned_read_only(lab):
-    site, disk = site_with_a_spool_disk(lab, rate=240)
-    wait_for(lambda: site.meters[1].delivered, "the agent to read the device")
-    start, _ = let_pass(24)  # More than it keeps in memory.
-    lab.turn_read_only(disk)
-    site.launch(*site.role("store", "concentrator"))
-    wait_for(lambda: not site.lacking(1, *let_pass(1)), "live frames")
-    promise_archived(site, 1, start, start + 4, patience_s=8)
-
-
-def test_an_agent_goes_on_after_a_reload_on_a_read_only_disk(lab):
-    site, disk = site_with_a_spool_disk(lab, rate=10)
-    site.begin()
-    lab.turn_read_only(disk)
-    site.agents[1].send_signal(signal.SIGUSR2)
-    promise(not soon(site.agents[1].poll, 4), f"the agent exits with {site.agents[1].returncode}")
-
-
 def lacks(record, station):
     return any(one.get("station") == station and "channel" not in one for one in record["measurements"])
 

@@ -98,8 +98,10 @@ def test_no_angle_is_trusted_across_an_unmetered_line_that_has_tripped(lab):
     ends = chain(6)
     grid = replace(ends, lines=ends.lines | {(3, 4): 100 * LINE}, meters=ends.meters | {3: [2], 4: [5]},
                    loads=ends.loads | {3: 150 + 30j, 4: 150 + 30j})
-    site = lab.wired(grid, apart=[4, 5, 6]).begin()
-    site.become(tripped(grid, (3, 4)))
+    site = lab.wired(grid, apart=[4, 5, 6])
+    for meter in site.meters.values():
+        meter.hz = 60.01  # Readings that never move would be taken for frozen.
+    site.begin().become(tripped(grid, (3, 4)))
     for station in 4, 5, 6:
         site.meters[station].hz = 60.3
     time.sleep(1)
