@@ -134,6 +134,54 @@ TEST(Retention, NoStepsDeleteAYoungFrameAndDeletionGoesOnAfterThem) {
   }
 }
 
+// One station's stamps are behind, by less than the retention time.
+void flow_with_a_slow_station(Rig& rig, Duration span, Duration behind, std::uint16_t delay_ms) {
+  for (Duration sent{0}; sent < span; sent += 250ms) {
+    rig.flow(250ms, 10);
+    SampleFrame frame = rig.station(1).frame(rig.site->settings.rate.at_or_before(rig.world.now() - behind));
+    frame.delay_ms = delay_ms;
+    rig.offer(0, frame);
+  }
+}
+
+TEST(Retention, KeepsTheYoungFramesOfAStationWhoseClockIsBehindThroughRestarts) {
+  Rig rig(1, sample_site(Rig::station_count, {.retention = 60s}));
+  rig.flow(70s, 10);
+  flow_with_a_slow_station(rig, 10s, 45s, wire::delay_of_wrong_clock);
+  EXPECT_TRUE(rig.wait_all_saved());
+  rig.flow(2s, 10);
+  restart_stores(rig);
+  for (int round = 0; round < 6; ++round) {
+    rig.flow(10s, 10);
+    expect_the_young_frames(rig);
+  }
+  rig.flow(10s, 10);
+  rig.reader().read_frames({0, rig.slot_now() - 75 * 60}, {},
+                           [](auto) { ADD_FAILURE() << "old frames are kept"; });
+}
+
+TEST(Retention, KeepsLiveFramesThatComeAmongFarLaterOnes) {
+  Rig rig(1, sample_site(Rig::station_count, {.retention = 60s}));
+  rig.flow(70s, 10);
+  for (StationId id = 1; id <= Rig::station_count; ++id)
+    rig.offer(0, rig.station(id).frame(rig.slot_now() - 45 * 60 + 3));
+  rig.flow(40s, 10);
+  EXPECT_TRUE(rig.wait_all_saved());
+  expect_the_young_frames(rig);
+}
+
+TEST(Retention, ASlowStationAtMostDoublesItAndBackfillDoesNotLengthenIt) {
+  for (const auto& [delay_ms, kept_s] :
+       {std::pair<std::uint16_t, int>{wire::delay_of_wrong_clock, 40}, {15'000, 20}}) {
+    Rig rig(1, sample_site(Rig::station_count, {.retention = 20s}));
+    for (const Duration behind : {15s, 30s, 45s}) flow_with_a_slow_station(rig, 60s, behind, delay_ms);
+    flow_with_a_slow_station(rig, 60s, 19s, delay_ms);
+    const archive::Window first_kept = archive::window_of(rig.slot_now() - (kept_s + 3) * 60);
+    rig.reader().read_frames({0, archive::first_slot_of(first_kept)}, {},
+                             [](auto) { ADD_FAILURE() << "old frames are kept"; });
+  }
+}
+
 TEST(Retention, ADeletedSpanStaysIncompleteWhenEveryDiskIsReplaced) {
   Rig rig(1, sample_site(Rig::station_count, {.retention = 20s}));
   rig.flow(50s, 10);

@@ -93,6 +93,24 @@ TEST_F(Holds, DeletionGoesOnWithoutTwoStoresAndTwoEstimators) {
   EXPECT_EQ(count_stores_with(*cluster, window), 0);
 }
 
+TEST_F(Holds, AShorterRetentionTimeActsOnlyOnceMostStoresHaveIt) {
+  start(5);
+  const auto longer = std::make_shared<site::Site>(*cluster->site);
+  longer->settings.retention = 1h;
+  const auto restart_with = [&](SimulatedHost* store, const site::SitePtr& bundle) {
+    store->kill();
+    cluster->other_bundles[store->self()] = bundle;
+    store->start();
+  };
+  for (const int index : {0, 1, 2}) restart_with(stores[index], longer);
+  run_until_expiry_and(5s);
+  EXPECT_TRUE(read_window(*cluster, window).is_whole());
+  EXPECT_EQ(count_stores_with(*cluster, window), 5);
+  restart_with(stores[2], cluster->site);
+  cluster->world.run_for(20s);
+  EXPECT_EQ(count_stores_with(*cluster, window), 2);
+}
+
 TEST_F(Holds, DuringAnUpgradeEveryStoreMustHaveAHoldAndDeletionWaits) {
   start(5, site::Release::v0_2);
   const Fault cut = cut_off(*cluster, {stores[1]});

@@ -103,8 +103,9 @@ class Keeper final : public node::Node {
     if (kind == Submit::kind) {
       on_submit(now, from, decode<Submit>(message));
     } else if (kind == LeaveRequest::kind && from.role == Role::store && is_source(self_.role)) {
-      const LeaveGrant grant{decode<LeaveRequest>(message).asked_at};
-      if (is_in_touch()) host_.send(from, grant);
+      const auto request = decode<LeaveRequest>(message);
+      if (is_in_touch() && agrees_to(request, *site_, self_.role))
+        host_.send(from, LeaveGrant{request.asked_at});
     } else if (kind == LeaveGrant::kind && is_source(from.role) && self_.role == Role::store) {
       leave_.on_grant(from, decode<LeaveGrant>(message));
     } else if (kind == DiskProbe::kind && from.role >= Role::operator_) {

@@ -11,6 +11,12 @@ constexpr Duration between_requests = leave_life / 4;
 
 }  // namespace
 
+// Other roles needn't be restarted for a new retention time, so theirs may be old.
+bool agrees_to(const LeaveRequest& request, const site::Site& site, Role own_role) {
+  const Duration own = site.settings.retention;
+  return own_role != Role::store || (own > Duration{0} && own <= request.retention);
+}
+
 void LeaveSeeker::ask(Instant now, const site::Site& site, const std::set<node::Peer>& compared) {
   // Nodes of an earlier release grant nothing, and call a hold saved without waiting.
   if (site.settings.retention == Duration{0} || !site.allows(site::Release::v0_3)) return;
@@ -18,7 +24,7 @@ void LeaveSeeker::ask(Instant now, const site::Site& site, const std::set<node::
   if (steady >= next_request_) {
     next_request_ = steady + between_requests;
     for (const node::Peer peer : compared) {
-      if (peer.role != Role::gateway) host_.send(peer, LeaveRequest{steady});
+      if (peer.role != Role::gateway) host_.send(peer, LeaveRequest{steady, site.settings.retention});
     }
   }
   host_.wake_by(now + (next_request_ - steady));
@@ -36,7 +42,9 @@ std::optional<Duration> LeaveSeeker::take(const site::Site& site, const site::No
   std::set<node::Peer> heard;
   for (const auto& [asked_at, peers] : newest_first) {
     heard.insert(peers.begin(), peers.end());
-    if (!includes_a_holder(site, self, heard)) continue;
+    const auto stores = 1 + std::ranges::count(heard, Role::store, &node::Peer::role);
+    if (2 * stores <= std::ssize(site.nodes_with(Role::store)) || !includes_a_holder(site, self, heard))
+      continue;
     taken_ = asked_at;
     return asked_at + leave_life;
   }

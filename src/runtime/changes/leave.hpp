@@ -6,6 +6,9 @@
 // holder of each saved change have answered and it has applied all that they hold. A hold is called saved
 // only `leave_wait` after enough disks have it. A leave that was asked for before then has run out, and one
 // that was asked for later came with the hold. Both times are steady, so no step of a clock matters.
+//
+// Most of the site's stores must also agree to the retention time. One that comes back with old settings
+// then deletes nothing that the others count on.
 
 #include <map>
 
@@ -16,6 +19,8 @@ namespace meridian::changes {
 
 constexpr Duration leave_life = 3s;
 constexpr Duration leave_wait = leave_life * 11 / 10;  // Two machines' steady times differ by far less.
+
+bool agrees_to(const LeaveRequest& request, const site::Site& site, Role own_role);
 
 // A store's side of it.
 class LeaveSeeker {

@@ -88,8 +88,9 @@ struct RetireRequest {
 // change answers. It has by then told of all that it holds, on the same link.
 struct LeaveRequest {
   static constexpr std::uint8_t kind = 0x1B;
-  Duration asked_at{};  // The store's steady time.
-  MERIDIAN_FIELDS(asked_at)
+  Duration asked_at{};   // The store's steady time.
+  Duration retention{};  // Its setting. A store that keeps frames for longer doesn't answer.
+  MERIDIAN_FIELDS(asked_at, retention)
 };
 
 struct LeaveGrant {

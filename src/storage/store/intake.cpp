@@ -32,6 +32,12 @@ node::Metric& frame_counter(node::Host& host, std::string_view outcome) {
                      fmt::format(R"(outcome="{}")", outcome));
 }
 
+// By its concentrator's word. Backfill is as old as its stamp says.
+bool came_live(const wire::FrameRecord& record) {
+  constexpr std::uint16_t delay_max_ms = 10'000;
+  return record.delay_ms <= delay_max_ms || record.delay_ms == wire::delay_of_wrong_clock;
+}
+
 }  // namespace
 
 Intake::Intake(node::Host& host, const site::SitePtr& site, Shelf& shelf, OpenBlocks& open, WriteLog& log,
@@ -175,7 +181,7 @@ void Intake::parse_frames(Instant now, NodeId concentrator, const archive::Parce
       if (admission_.check_time(trusted, frame.record.slot) != Outcome::too_old)
         frame.outcome = Outcome::try_later;
     }
-    if (frame.outcome == Outcome::saved && !keeper_.is_kept(key_of(frame.record).window))
+    if (frame.outcome == Outcome::saved && keeper_.is_too_old(key_of(frame.record).window))
       frame.outcome = Outcome::too_old;
   }
 }
@@ -295,6 +301,7 @@ archive::Holding Intake::admit(Instant now, node::Peer from, std::uint64_t id, s
                     ? admission_.check_new_frame(now, *route, record, *configuration, block, live)
                     : Outcome::try_later;
       if (outcome == Outcome::saved) insert(now, record.station, item, configuration);
+      if (outcome == Outcome::saved && came_live(record)) keeper_.clock().on_live_frame(record.slot);
     }
     if (outcome != Outcome::saved) answer.refusals.push_back({index, outcome});
   }

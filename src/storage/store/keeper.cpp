@@ -25,6 +25,12 @@ constexpr std::uint64_t spare_bytes = 4 << 20;
 constexpr double scrub_bytes_per_second = 32e6;
 constexpr Duration between_scrubs = 20s;
 
+// Running time that a crash loses puts deletion off, so it is kept to a hundredth of the retention time.
+Duration between_clock_savings(Duration retention) {
+  return retention > Duration{0} ? std::min(retention / 100, between_clock_savings_max)
+                                 : between_clock_savings_max;
+}
+
 std::uint64_t less(std::uint64_t have, std::uint64_t need) { return have - std::min(have, need); }
 
 auto shelving(Shelf& shelf, Window window, std::vector<Addition> additions) {
@@ -255,12 +261,25 @@ void Keeper::drop(Window window, std::vector<archive::BlockInfo> surplus, DropPe
       });
 }
 
+std::optional<Instant> Keeper::retention_time() const {
+  const Duration retention = site_->settings.retention;
+  const std::optional<Instant> typical = clock_.trusted(retention);
+  // A crash forgets the frames that came since the last saving.
+  const std::optional<Instant> slowest =
+      clock_.slowest(retention + between_clock_savings(retention) + clean_every);
+  return typical && slowest ? std::min(typical, slowest) : typical;
+}
+
 void Keeper::advance_retention(Instant now) {
   const site::Settings& settings = site_->settings;
-  const std::optional<Instant> trusted = clock_.trusted(settings.retention);
-  if (settings.retention == Duration{0} || !trusted) return retention_.set_first_retained(0);
-  const Instant horizon = std::max(Instant{}, std::min(now, *trusted) - settings.retention);
-  retention_.set_first_retained(archive::window_of(settings.rate.at_or_before(horizon)));
+  const auto first_window_by = [&](std::optional<Instant> trusted) -> Window {
+    if (settings.retention == Duration{0} || !trusted) return 0;
+    const Instant horizon = std::max(Instant{}, std::min(now, *trusted) - settings.retention);
+    return archive::window_of(settings.rate.at_or_before(horizon));
+  };
+  const Window by_median = first_window_by(clock_.trusted(settings.retention));
+  if (retention_.has_leave() || by_median < first_taken_) first_taken_ = by_median;
+  retention_.set_first_retained(std::min(first_taken_, first_window_by(retention_time())));
 }
 
 void Keeper::clean(Instant now) {
@@ -272,13 +291,9 @@ void Keeper::clean(Instant now) {
     next = {now, between};
     return true;
   };
-  // Running time that a crash loses puts deletion off, so it is kept to a hundredth of the retention time.
-  const Duration retention = site_->settings.retention;
-  const Duration between_clock_savings = retention > Duration{0}
-                                             ? std::min(retention / 100, between_clock_savings_max)
-                                             : between_clock_savings_max;
   std::optional<RetentionClock::State> clock;
-  if (clock_.take_fall() || is_due(next_clock_saving_, between_clock_savings)) clock = clock_.state();
+  if (clock_.take_fall() || is_due(next_clock_saving_, between_clock_savings(site_->settings.retention)))
+    clock = clock_.state();
   // Until the upgrade is finished, the earlier release must be able to start on this folder.
   const bool files = site_->allows(site::Release::v0_2) && summarized_until_ == archive::window_end;
   lanes_.run_expiry(
@@ -294,7 +309,7 @@ void Keeper::clean(Instant now) {
         retention_.expire(shelf_, until);
         try {
           shelf_.save_damage();
-          if (clock) unless_unusable([&] { RetentionClock::save(disk, *clock); });
+          if (clock) unless_unusable([&] { RetentionClock::save(disk, *clock, *site); });
           if (looks_again) record_layout(disk, *site);
           if (saves_catalogue) shelf_.save_catalogue();
           if (saves_comparisons) unless_unusable([&] { comparisons_.save(disk, shelf_.oldest()); });

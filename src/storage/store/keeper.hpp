@@ -47,6 +47,10 @@ class Keeper {
   [[nodiscard]] std::optional<std::string_view> why_not_accepting() const;
   // False once retention has passed it.
   [[nodiscard]] bool is_kept(Window window) const { return retention_.is_kept(window); }
+  // Whether new frames of it are refused. Retention passes a window no sooner.
+  [[nodiscard]] bool is_too_old(Window window) const {
+    return window < first_taken_ && !retention_.is_held(window);
+  }
   [[nodiscard]] std::uint64_t used_bytes() const { return shelf_.bytes() + log_.bytes(); }
   [[nodiscard]] std::uint64_t room_bytes() const;  // Before the disk or its cap is full.
   // What repair may use of that for copies of the past.
@@ -55,6 +59,8 @@ class Keeper {
   [[nodiscard]] std::uint64_t room_past_limits_bytes() const;
   [[nodiscard]] Window newest_at_start() const { return newest_at_start_; }
   RetentionClock& clock() { return clock_; }
+  // What a store with a new disk should start from.
+  [[nodiscard]] std::optional<Instant> retention_time() const;
   Retention& retention() { return retention_; }
   [[nodiscard]] const Retention& retention() const { return retention_; }
   Comparisons& comparisons() { return comparisons_; }
@@ -113,6 +119,7 @@ class Keeper {
   archive::Deadline next_catalogue_saving_;
   archive::Deadline next_second_look_;
   archive::Deadline next_comparisons_saving_;
+  Window first_taken_ = 0;
   Window scrub_from_ = 0;
   Window scrub_until_ = 0;
 };

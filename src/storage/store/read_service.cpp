@@ -187,8 +187,7 @@ void ReadService::survey(Instant now, const archive::Survey& request, Reply repl
 // Until the start has summarized every page, an outline would keep a thread from readers for long.
 void ReadService::outline(const archive::AskOutline& request, Reply reply) {
   keeper_.when_summarized([this, request, reply = std::move(reply)] {
-    archive::Outline answer{.id = request.id,
-                            .retention_time = keeper_.clock().trusted(site_->settings.retention)};
+    archive::Outline answer{.id = request.id, .retention_time = keeper_.retention_time()};
     run(
         request.id,
         [this, since = request.since, answer]() mutable {

@@ -36,6 +36,11 @@ bool Retention::is_kept(Window window) const {
   return window >= first_retained_ || held_.contains(window);
 }
 
+bool Retention::is_held(Window window) const {
+  const std::scoped_lock lock(mutex_);
+  return held_.contains(window);
+}
+
 WindowSet Retention::unkept() const {
   const std::scoped_lock lock(mutex_);
   return WindowSet(archive::WindowSpan{0, first_retained_}).without(held_);

@@ -20,6 +20,7 @@ class Retention {
   void set_first_retained(Window window);
   [[nodiscard]] Window first_retained() const;
   [[nodiscard]] bool is_kept(Window window) const;
+  [[nodiscard]] bool is_held(Window window) const;
   [[nodiscard]] WindowSet unkept() const;
 
   // What other stores can't vouch for.

@@ -6,7 +6,14 @@ namespace meridian::store {
 namespace {
 
 const char* const file_name = "clock";
-constexpr std::uint8_t current_format = 1;
+constexpr std::uint8_t first_format = 1;
+constexpr std::uint8_t current_format = 2;
+
+struct FirstState {
+  Duration running{};
+  std::vector<RetentionClock::Offset> offsets;
+  MERIDIAN_FIELDS(running, offsets)
+};
 
 // A longer gap between ticks is a step or a stall. Counting too little only keeps frames longer.
 constexpr Duration tick_gap_max = 250ms;
@@ -25,11 +32,14 @@ bool is_known(const RetentionClock::Offset& offset) { return offset.stamp_less_r
 
 std::optional<RetentionClock::State> RetentionClock::load(Disk& disk) {
   auto state = read_record_file<State>(disk, file_name, current_format);
+  if (auto first = state ? std::nullopt : read_record_file<FirstState>(disk, file_name, first_format))
+    state = State{first->running, std::move(first->offsets)};
   return state && !state->offsets.empty() ? std::move(state) : std::nullopt;
 }
 
-void RetentionClock::save(Disk& disk, const State& state) {
-  write_record_file(disk, file_name, current_format, state);
+void RetentionClock::save(Disk& disk, const State& state, const site::Site& site) {
+  if (site.allows(site::Release::v0_3)) return write_record_file(disk, file_name, current_format, state);
+  write_record_file(disk, file_name, first_format, FirstState{state.running, state.offsets});
 }
 
 void RetentionClock::start_from(Instant time) {
@@ -41,9 +51,14 @@ void RetentionClock::on_tick(Instant now) {
   // Gaps count with their sign, so that a clock that flaps gains nothing.
   state_.running += std::clamp(now - last_tick_.value_or(now), -tick_gap_max, tick_gap_max);
   last_tick_ = now;
+  if (const auto oldest = std::exchange(oldest_live_, std::nullopt))
+    note(offset_of(rate_.time_of(*oldest), state_.running), state_.slowest);
   if (state_.running - noted_at_ < between_offsets) return;
   noted_at_ = state_.running;
-  if (const auto stamp = take_typical_stamp()) note(offset_of(rate_.time_of(*stamp), state_.running));
+  if (const auto stamp = take_typical_stamp()) {
+    state_.offsets.back().until = state_.running;
+    note(offset_of(rate_.time_of(*stamp), state_.running), state_.offsets);
+  }
 }
 
 // The median station's newest, which neither backfill nor a few wrong clocks move. Estimates have the
@@ -61,10 +76,8 @@ std::optional<Slot> RetentionClock::take_typical_stamp() {
   return *median;
 }
 
-void RetentionClock::note(Duration offset) {
-  std::vector<Offset>& offsets = state_.offsets;
-  offsets.back().until = state_.running;
-  has_fallen_ |= offset + 1s < offsets.back().stamp_less_running;
+void RetentionClock::note(Duration offset, std::vector<Offset>& offsets) {
+  has_fallen_ |= !offsets.empty() && offset + 1s < offsets.back().stamp_less_running;
   // One that is both older and higher can never be the least.
   while (!offsets.empty() && offsets.back().stamp_less_running >= offset) offsets.pop_back();
   offsets.push_back({offset, state_.running});
@@ -95,6 +108,14 @@ std::optional<Instant> RetentionClock::trusted(Duration span) const { return ear
 
 std::optional<Instant> RetentionClock::trusted_since_known(Duration span) const {
   return earliest(span, std::span(state_.offsets).subspan(is_known(state_.offsets.front()) ? 0 : 1));
+}
+
+std::optional<Instant> RetentionClock::slowest(Duration span) const {
+  // They rise, so the first that is in force is the least.
+  for (const Offset& offset : state_.slowest) {
+    if (offset.until >= state_.running - span) return Instant{state_.running + offset.stamp_less_running};
+  }
+  return std::nullopt;
 }
 
 }  // namespace meridian::store

@@ -2,6 +2,7 @@
 
 #include "archive/block.hpp"
 #include "base/disk.hpp"
+#include "site/site.hpp"
 
 namespace meridian::store {
 
@@ -12,6 +13,10 @@ namespace meridian::store {
 // least such offset of the last `span`. So a frame that came live less than `span` ago has a stamp above
 // `trusted(span) - span`, whatever any clock has said since: a step forward, of the stations too, counts only
 // once the store has run for `span` with it. Time spent switched off looks like such a step.
+//
+// That goes by the median station, and says what is too old to be taken. Deletion also waits for the oldest
+// stamp of any live frame that was taken. A station whose clock is behind can thus double the retention time,
+// but no more, as frames that are further behind are refused.
 class RetentionClock {
  public:
   // In force until `until` of running time. The last one stays so until there is another.
@@ -23,12 +28,13 @@ class RetentionClock {
   struct State {
     Duration running{};
     std::vector<Offset> offsets{Offset{}};
-    MERIDIAN_FIELDS(running, offsets)
+    std::vector<Offset> slowest{};  // Of the oldest live stamps. Each ends at its `until`.
+    MERIDIAN_FIELDS(running, offsets, slowest)
   };
 
   // These two block. A state that is old, as after a power cut or from a backup, keeps things longer.
   static std::optional<State> load(Disk& disk);
-  static void save(Disk& disk, const State& state);
+  static void save(Disk& disk, const State& state, const site::Site& site);
 
   explicit RetentionClock(SlotRate rate) : rate_(rate) {}
 
@@ -47,15 +53,19 @@ class RetentionClock {
     newest = std::max(newest, slot);
   }
 
+  void on_live_frame(Slot slot) { oldest_live_ = std::min(slot, oldest_live_.value_or(slot)); }
+
   [[nodiscard]] Duration running() const { return state_.running; }
   // Nothing if the store knew no time at some moment of that span.
   [[nodiscard]] std::optional<Instant> trusted(Duration span) const;
   // The same from the moments at which it knew one. Nothing if there were none.
   [[nodiscard]] std::optional<Instant> trusted_since_known(Duration span) const;
+  // As `trusted`, for every frame that came live in that span, up to the last tick. Nothing if none did.
+  [[nodiscard]] std::optional<Instant> slowest(Duration span) const;
 
  private:
   std::optional<Slot> take_typical_stamp();
-  void note(Duration offset);
+  void note(Duration offset, std::vector<Offset>& offsets);
   [[nodiscard]] std::optional<Instant> earliest(Duration span, std::span<const Offset> offsets) const;
 
   SlotRate rate_;
@@ -63,6 +73,7 @@ class RetentionClock {
   std::optional<Instant> last_tick_;
   Duration noted_at_{};
   bool has_fallen_ = false;
+  std::optional<Slot> oldest_live_;  // Since the last tick.
   // Since the last offset was noted:
   std::vector<Slot> newest_by_station_ = std::vector<Slot>(archive::estimate_streams);
   std::vector<archive::Stream> heard_;

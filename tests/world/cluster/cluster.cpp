@@ -96,7 +96,8 @@ SimulatedHost& Cluster::add_machine(const site::NodeSpec& node) {
                          : node.role == Role::estimator  ? estimator::make_node
                                                          : gateway::make_node;
   SimulatedHost& host = world.add({node.role, node.id}, [=, this](SimulatedHost& self) {
-    return changes::make_node(self, site, make_node);
+    const auto other = other_bundles.find(self.self());
+    return changes::make_node(self, other != other_bundles.end() ? other->second : site, make_node);
   });
   host.zone = node.id % zones;
   if (node.role == Role::estimator) {

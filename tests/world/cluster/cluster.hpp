@@ -62,6 +62,7 @@ class Cluster {
 
   Layout layout;
   site::SitePtr site;
+  std::map<NodeId, site::SitePtr> other_bundles;  // What a node starts from, if not `site`.
   World world;
   Audit audit;
 
