@@ -67,6 +67,23 @@ TEST(CutOff, ADeadStationGivesItsLiveNeighbourNoValue) {
   EXPECT_FALSE(state.buses[0].dead);
 }
 
+TEST(CutOff, AnIdleSpursLooseBoundReachesToNothing) {
+  for (const bool is_idle : {true, false}) {
+    Sketch sketch({1.0, is_idle ? 1.0 : 0.995});
+    sketch.draft.network.generators.resize(1);
+    const grid::BranchIndex line = sketch.line(0, 1);
+    sketch.station(grid::Signing::ed25519);
+    sketch.voltage(0);
+    sketch.station();
+    sketch.voltage(0);
+    sketch.current(0, line);
+    const grid::ModelPtr model = grid::seal(sketch.draft);
+    const BusState spur = StateEstimator(model, {}).estimate(sketch.read(*model)).buses[1];
+    EXPECT_EQ(spur.status, BusStatus::unchecked);
+    EXPECT_EQ(spur.loose_bound_pu >= std::abs(spur.voltage_pu), is_idle);
+  }
+}
+
 TEST(CutOff, ABusIsNotDeadIfItsPlantMayHaveBeenStarted) {
   for (const double rating_pu : {0.0, 2.0}) {
     Sketch sketch({1.0, 0.96});

@@ -32,6 +32,26 @@ TEST(Instruments, AFleetAtTheStandardsLimitRaisesNextToNoFindings) {
   EXPECT_EQ(score.count(BusStatus::unobservable) + score.outside_bound + score.beyond_six_sigmas, 0);
 }
 
+TEST(Instruments, ErrorsThatAStationsChannelsShareRaiseNoFindings) {
+  const grid::ModelPtr model = testing::with_default_sigmas(*testing::trial_grid());
+  const simulation::World world(model, {}, {.start = testing::trial_start});
+  std::mt19937_64 random(1);
+  testing::Score score;
+  for (int draw = 0; draw < 10; ++draw) {
+    simulation::Snapshot snapshot = take_snapshot(world, testing::trial_start);
+    const simulation::Moment moment = world.at(testing::trial_start);
+    for (const grid::Station& station : model->stations) {
+      const Complex gain =
+          1.0 + std::polar(0.009, to_radians(std::uniform_real_distribution(0.0, 360.0)(random)));
+      for (int at = station.first_channel; at < station.first_channel + station.channel_count; ++at)
+        snapshot.readings.values_pu[at] = moment.value_of(moment.flow->channels[at]) * gain;
+    }
+    score.add(*model, snapshot, StateEstimator(model, {}).estimate(snapshot.readings));
+  }
+  EXPECT_EQ(score.honest_excluded + score.honest_flagged, 0);
+  EXPECT_EQ(score.count(BusStatus::unobservable) + score.outside_bound + score.far_checked, 0);
+}
+
 TEST(Instruments, AGoodFleetKeepsItsCheckedBusesThoughItsTableStatesNoSigma) {
   const auto checked_share = [](const grid::ModelPtr& model) {
     const simulation::World world(model, {}, {.start = testing::trial_start});

@@ -4,7 +4,9 @@
 #include <utility>
 
 #include "estimation/limits.hpp"
+#include "grid/placement.hpp"
 #include "grid/power_flow.hpp"
+#include "solver/solver.hpp"
 
 namespace meridian::estimation {
 namespace {
@@ -153,6 +155,12 @@ void describe_channels(Layout& layout) {
   tabulate(layout.idle_limits, idle_limit_of);
   tabulate(layout.idle_models, idle_model_of);
   tabulate(layout.usual_powers_pu, usual_power_of);
+  // What calibration would take out is a fixed error, and nothing says that each channel has its own.
+  layout.common_variances.assign(model.stations.size(), solver::absent);
+  for (const Meter& meter : layout.meters) {
+    double& common = layout.common_variances[meter.station];
+    common = std::min(common, std::max(0.0, meter.variance_relative - square(grid::calibrated_sigma_rel)));
+  }
   layout.first_channels.push_back(0);
   for (const grid::Station& station : model.stations)
     layout.first_channels.push_back(layout.first_channels.back() + station.channel_count);

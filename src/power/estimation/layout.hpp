@@ -126,6 +126,8 @@ struct Layout {
   std::vector<std::int32_t> island;  // By bus, with the branches as the model has them.
   Flags has_source;                  // By bus: a generator in service.
   Flags may_have_source;  // By bus: that, one that may have been started since, or a load that gives power.
+  // By station: of the relative error that all its channels may share, as from its clock.
+  std::vector<double> common_variances;
   std::vector<ChannelIndex> first_channels;  // By station, and one more.
 
   [[nodiscard]] const EndModel& end_model(BranchIndex branch, grid::End end) const {

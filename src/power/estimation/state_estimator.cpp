@@ -32,6 +32,7 @@ struct StateEstimator::Parts {
       : analysis(analysis_of(model, options.model_error)),
         layout(analysis->layout),
         model_error(options.model_error),
+        bounds_of_release_0_2(options.bounds_of_release_0_2),
         team(options.threads),
         untouched(layout),
         delivered(layout),
@@ -130,6 +131,8 @@ struct StateEstimator::Parts {
   void add_loose_bounds(std::vector<BusState>& states) {
     loose_bounds.enclose(signed_solve, full_solve.problem().branch_open);
     loose_bounds.fill(states);
+    if (!bounds_of_release_0_2)
+      bus_states.widen_untied(full_solve.problem(), full_solve.solution(), selection, states, team);
     bus_states.widen_doubtful_sigmas(states);
   }
 
@@ -318,6 +321,7 @@ struct StateEstimator::Parts {
   std::shared_ptr<const Analysis> analysis;
   const Layout& layout;
   double model_error;
+  bool bounds_of_release_0_2;
   Team team;
   const Selection untouched;
   Selection delivered;  // Before any test on values.

@@ -56,6 +56,7 @@ void ResidualTest::score_station(StationIndex station, const solver::Problem& pr
         !layout_.meters[channel].is_current() && std::abs(relative.imag()) > 2 * std::abs(relative.real());
     found.push_back({channel, scaled_residual(channel) / redundancy, turned});
   }
+  if (weight > 0) weight *= 1 + weight * layout_.common_variances[station];
   if (square(across) <= turn_score * weight) return;
 
   ChannelIndex worst = -1;

@@ -20,6 +20,20 @@ constexpr double leverage_max = 1000;
 // Signed data backs a current if it puts the error that others see in it this far out.
 constexpr double backing_score = 16;
 
+// By bus. The solve averages a station's channels, but not the error that they share. A bus that no channel
+// touches may have any station's.
+std::vector<double> shared_variances(const Layout& layout) {
+  double largest = 0;
+  std::vector<double> variances(layout.bus_count, -1);
+  for (const Meter& meter : layout.meters) {
+    const double common = layout.common_variances[meter.station];
+    largest = std::max(largest, common);
+    for (const BusIndex bus : {meter.bus, meter.seen_bus}) variances[bus] = std::max(variances[bus], common);
+  }
+  std::ranges::replace(variances, -1, largest);
+  return variances;
+}
+
 SignedState unknown_state(const Layout& whole) {
   return {Stream<Complex>(whole.bus_count, {no_value, no_value}),
           Stream<double>(whole.bus_count, solver::absent)};
@@ -35,6 +49,7 @@ SignedSolve::SignedSolve(const Layout& whole, const SignedPart& part, double mod
       layout_(part_.layout),
       branches_(layout_),
       empty_stubs_(empty_stubs(layout_)),
+      variances_min_(proves ? shared_variances(layout_) : std::vector<double>(layout_.bus_count)),
       untouched_(layout_),
       selection_(layout_),
       view_weights_(layout_, {.flow = model_error}, &team),
@@ -233,7 +248,7 @@ void SignedSolve::publish(const solver::Solution& solution, SignedState& state) 
   team_.run_ranges(layout_.bus_count, 2048, [&](BusIndex begin, BusIndex end) {
     for (BusIndex bus = begin; bus < end; ++bus) {
       state.voltages_pu[part_.buses[bus]] = solution.voltages_pu[bus];
-      state.variances[part_.buses[bus]] = solution.variances[bus];
+      state.variances[part_.buses[bus]] = std::max(solution.variances[bus], variances_min_[bus]);
     }
   });
 }

@@ -20,7 +20,7 @@ namespace meridian::estimation {
 // members take and give the whole model's indices.
 class SignedSolve {
  public:
-  // Unless it `proves`, its state has no circles.
+  // Unless it `proves`, its state has no circles, and takes every channel's error as its own.
   SignedSolve(const Layout& whole, const SignedPart& part, double model_error, bool proves, Team& team);
 
   // What the signed data holds against its own rows and branches.
@@ -90,7 +90,8 @@ class SignedSolve {
   BranchReader branches_;
   std::vector<BranchIndex> balanced_branches_;  // Those with a zero injection at an end.
 
-  const Flags empty_stubs_;  // By bus.
+  const Flags empty_stubs_;                  // By bus.
+  const std::vector<double> variances_min_;  // By bus.
   const Selection untouched_;
   Selection selection_;
   Inputs inputs_;

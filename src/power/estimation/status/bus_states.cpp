@@ -9,6 +9,7 @@
 #include "estimation/limits.hpp"
 #include "estimation/screening/polarity.hpp"
 #include "estimation/screening/side_verdicts.hpp"
+#include "estimation/status/ties.hpp"
 #include "grid/disjoint_sets.hpp"
 
 namespace meridian::estimation {
@@ -17,6 +18,7 @@ namespace {
 constexpr int withheld_hops = 3;
 constexpr int beside_liars_hops = 3;
 constexpr int near_crowd_hops = 6;
+constexpr double dead_voltage_max_pu = 0.01;
 constexpr double tying_redundancy_min = 0.01;
 
 template <class Solution>
@@ -46,7 +48,8 @@ double bound_from(const SignedState& signed_solution, BusIndex bus, Complex valu
 
 BusStates::BusStates(const Analysis& analysis, double model_error)
     : layout_(analysis.layout),
-      witnesses_(layout_, analysis.feeds, model_error),
+      feeds_(analysis.feeds),
+      witnesses_(layout_, feeds_, model_error),
       taps_(analysis.taps),
       observability_(analysis.series_rows),
       stray_max_pu_(model_error > 0 ? anchored_sigma_max_pu / 2 : solver::absent),
@@ -398,6 +401,21 @@ BusState BusStates::state_of(const Evidence& evidence, BusIndex bus) const {
     if (has_signed_value) state.bound_pu = bound_from(evidence.signed_only, bus, state.voltage_pu);
   }
   return state;
+}
+
+void BusStates::widen_untied(const solver::Problem& problem, const solver::Solution& full,
+                             const Selection& selection, std::span<BusState> states, Team& team) const {
+  team.run_ranges(layout_.bus_count, 1024, [&](BusIndex begin, BusIndex end) {
+    for (BusIndex bus = begin; bus < end; ++bus) {
+      BusState& state = states[bus];
+      if (state.status == BusStatus::checked || std::isnan(state.loose_bound_pu) ||
+          tie_of(layout_, feeds_, selection, problem, full, bus) != Tie::none)
+        continue;
+      const double furthest_pu = size_of(state.voltage_pu) +
+                                 (layout_.may_have_source[bus] != 0 ? voltage_max_pu : dead_voltage_max_pu);
+      state.loose_bound_pu = std::max(state.loose_bound_pu, furthest_pu);
+    }
+  });
 }
 
 void BusStates::widen_doubtful_sigmas(std::span<BusState> states) const {

@@ -31,7 +31,12 @@ class BusStates {
 
   // With `test`, stations whose buses contradict their witnesses are flagged in `selection`.
   std::vector<BusState> assess(const Evidence& evidence, bool test, Selection& selection, Team& team);
-  // After that, once the states have their loose bounds. A bus that is contested, or that only accused
+  // After that, once the states have their loose bounds. An unchecked or contested bus that no reading ties
+  // to the grid may have been cut off unseen, so its loose bound must reach to nothing or, if it may have a
+  // generator, to any voltage.
+  void widen_untied(const solver::Problem& problem, const solver::Solution& full, const Selection& selection,
+                    std::span<BusState> states, Team& team) const;
+  // Then this. A bus that is contested, or that only accused
   // stations see, may rest on false readings, so its sigma comes from its bound.
   void widen_doubtful_sigmas(std::span<BusState> states) const;
 
@@ -53,6 +58,7 @@ class BusStates {
   [[nodiscard]] BusState bounded_state(const Evidence& evidence, BusIndex bus) const;
 
   const Layout& layout_;
+  std::span<const double> feeds_;
   Witnesses witnesses_;
   const Taps& taps_;
   solver::Observability observability_;

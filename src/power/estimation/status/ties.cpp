@@ -28,11 +28,11 @@ bool balance_shows(const Layout& layout, const Selection& selection, const solve
 
 }  // namespace
 
-bool is_tied_to_readings(const Layout& layout, std::span<const double> feeds, const Selection& selection,
-                         const solver::Problem& problem, const solver::Solution& solution, BusIndex bus) {
+Tie tie_of(const Layout& layout, std::span<const double> feeds, const Selection& selection,
+           const solver::Problem& problem, const solver::Solution& solution, BusIndex bus) {
   for (const ChannelIndex viewer : layout.viewers_of[bus]) {
     if (layout.meters[viewer].is_current()) break;
-    if (selection.in_use(viewer)) return true;
+    if (selection.in_use(viewer)) return Tie::sound;
   }
   // Ways that may feed a short circuit. The unmetered branches from one neighbour are one way.
   std::optional<std::pair<BusIndex, BranchIndex>> doubtful;
@@ -58,10 +58,10 @@ bool is_tied_to_readings(const Layout& layout, std::span<const double> feeds, co
                           .is_read = flow != Flow::unmeasured});
     const std::pair name{end.far_bus, flow == Flow::unmeasured ? -1 : end.branch};
     if (stray_pu * size_of(far.per_current) < checked_shift_max_pu || (doubtful && *doubtful != name))
-      return true;
+      return Tie::sound;
     doubtful = name;
   }
-  return false;
+  return doubtful ? Tie::doubtful : Tie::none;
 }
 
 }  // namespace meridian::estimation

@@ -5,9 +5,15 @@
 
 namespace meridian::estimation {
 
-// Readings show the bus's voltage, or that current flows to it. Any other value is only what the model would
-// give it, and stays the same if the bus is cut off. One line is not enough if it may feed a short circuit.
-bool is_tied_to_readings(const Layout& layout, std::span<const double> feeds, const Selection& selection,
-                         const solver::Problem& problem, const solver::Solution& solution, BusIndex bus);
+// What readings show of a bus's connection to the grid.
+enum class Tie : std::uint8_t {
+  none,      // Its value is only what the model would give it, and would stay the same if it were cut off.
+  doubtful,  // A current flows towards it by one way, but a short circuit there could be taking that.
+  sound      // Its voltage is read, or a current flows to it.
+};
+
+// `feeds` are fault_feeds().
+Tie tie_of(const Layout& layout, std::span<const double> feeds, const Selection& selection,
+           const solver::Problem& problem, const solver::Solution& solution, BusIndex bus);
 
 }  // namespace meridian::estimation

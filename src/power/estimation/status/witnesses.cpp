@@ -301,7 +301,7 @@ void Witnesses::examine(const solver::Problem& problem, const solver::Solution& 
         if (sharp == Outcome::contradicted || grade_ == Fleet::Grade::good) outcome = sharp;
       }
       const bool guessed = outcome == Outcome::checked &&
-                           !is_tied_to_readings(layout_, feeds_, selection, problem, solution, bus);
+                           tie_of(layout_, feeds_, selection, problem, solution, bus) != Tie::sound;
       outcomes_[bus] = guessed ? Outcome::unchecked : outcome;
     }
   });

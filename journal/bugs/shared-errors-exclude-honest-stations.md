@@ -1,0 +1,17 @@
+# Errors within the standard got honest stations excluded
+
+Found by a model testing the estimate at the default sigmas. With each station's clock off by up to 24 µs, most timestamps had dozens of honest channels excluded and
+buses dark. With a shared error of 0.9% in any direction it was about 400 findings in every one.
+
+Two tests took a station's channels as independent. The test for a common turn averaged n of them, and so tripped at 1/√n of a channel's limit. The signed solve's sigma shrank
+in the same way, and the distance test then blamed the unsigned neighbours for the signed station's error.
+
+Whatever a station's `sigma_rel` has beyond a calibrated instrument's 0.2% now counts as shared: in the turn test's variance, and as a floor under the signed solve's. We had expected to need correlated
+weights in both solves. The turn test alone cured the clocks, and left findings in 3 of 20 draws with errors in any direction. With the floor that was 1 of 100 on five grids, of one channel.
+
+It is not wholly fixed: on the tester's own draws of 0.9% in any direction, 3 of 40 still have findings. The full solve still averages a large station's voltages, and a current between two such stations
+can then fail its test.
+
+`Instruments.ErrorsThatAStationsChannelsShareRaiseNoFindings` failed before the fix.
+
+The cost falls on tables at the default sigmas: however many channels a station has, its clock must be about 1.3° off to be named, and the two solves 0.023 pu apart. Stations that state 0.2% are tested as before.
