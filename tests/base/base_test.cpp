@@ -55,6 +55,12 @@ TEST(Disk, ReadsAFileThatItMayNotWrite) {
   EXPECT_EQ(open_disk(program.parent_path())->open(program.filename())->read_at(0, start), start.size());
 }
 
+TEST(Disk, SaysWhenTheFaultLiesWithOneFile) {
+  const testing::ScratchFolder folder;
+  std::filesystem::create_symlink("loop", folder.path() / "loop");
+  EXPECT_THROW(open_disk(folder.path())->open("loop"), FileUnusable);
+}
+
 TEST(Disk, ReplacesWholeFiles) {
   const testing::ScratchFolder folder;
   const auto disk = open_disk(folder.path() / "new");

@@ -20,7 +20,8 @@ namespace fs = std::filesystem;
   const std::string text =
       fmt::format("{}: can't {}: {}", path.string(), action, std::generic_category().message(cause));
   if (cause == ENOSPC || cause == EDQUOT) throw DiskFull("{}", text);
-  if (cause == EIO || cause == EUCLEAN || cause == EBADMSG || cause == ESTALE) throw FileUnusable("{}", text);
+  constexpr std::array of_the_file{EIO, EUCLEAN, EBADMSG, ESTALE, ELOOP, EISDIR, ENXIO};
+  if (std::ranges::count(of_the_file, cause) > 0) throw FileUnusable("{}", text);
   throw DiskError("{}", text);
 }
 
