@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "c37118/samples.hpp"
+#include "c37118/splitter.hpp"
 #include "devices/address.hpp"
 #include "devices/station_split.hpp"
 
@@ -25,9 +26,11 @@ struct SessionTest : ::testing::Test {
               volts.push_back(std::lround(std::abs(decode_data(known, frame).pmus[0].phasors[0]) / 100));
             },
         .on_trouble = [this](const std::string& cause) { trouble = cause; }};
+    handlers.is_ours_alone = ours_alone;
     if (takes_commands)
       handlers.send = [this](ByteView frame) { commands.push_back(c37118::decode_command(frame).value()); };
     session.emplace(7, FrameType::cfg2, handlers);
+    if (memory) session->recall(decode<Session::Memory>(encode(*memory)), unbroken);
     session->start(now);
   }
   void receive(const Bytes& frame) {
@@ -44,6 +47,8 @@ struct SessionTest : ::testing::Test {
   std::optional<Session> session;
   Duration now{};
   std::vector<Command> commands;
+  bool ours_alone = true, unbroken = false;
+  std::optional<Session::Memory> memory;
   std::vector<Duration> read_at;
   std::vector<long> volts;  // In hundreds.
   std::string trouble;
@@ -195,6 +200,133 @@ TEST_F(SessionTest, AnAnnouncementThatEndsAfterTheChangeVouchesForNothing) {
   EXPECT_EQ(std::exchange(volts, {}), (std::vector<long>{1320, 1320, 660, 660}));
   receive_configuration();
   EXPECT_EQ(volts, (std::vector<long>{2640, 2640, 1320, 1320, 1320}));
+}
+
+TEST_F(SessionTest, FramesThatWereHeldAtAHangUpAreKept) {
+  for (const bool changes : {false, true}) {
+    start(true);
+    receive_configuration();
+    volts.clear();
+    if (changes) stream.pmus[0].phasors[0].scale *= 2;
+    receive_data(2, configuration_changing);
+    session->start(now);
+    receive_configuration();
+    EXPECT_EQ(commands.back(), Command::start);
+    EXPECT_EQ(volts, changes ? (std::vector<long>{660, 660, 1320, 1320}) : right(2));
+  }
+}
+
+TEST_F(SessionTest, TwoChangesBeforeOneConfigurationLoseNoFrame) {
+  start(false);
+  receive_configuration();
+  receive_data(1, configuration_changing);
+  receive_data(2);
+  receive_data(1, configuration_changing);
+  stream.pmus[0].phasors[0].scale *= 2;
+  receive_data(1);
+  receive_configuration();
+  EXPECT_EQ(volts, (std::vector<long>{1320, 1320, 1320, 1320, 2640, 2640, 2640, 1320}));
+}
+
+TEST_F(SessionTest, FramesThatNoConfigurationFitsAreCounted) {
+  start(false);
+  receive_data(3);
+  stream.pmus[0].format.float_phasors = true;
+  receive_configuration();
+  EXPECT_EQ(trouble, "3 of its frames are dropped, as their configuration never came");
+}
+
+TEST_F(SessionTest, ASmallChangeThatIsAnnouncedAsItIsMadeIsKeptUnderBoth) {
+  start(false);
+  receive_configuration();
+  stream.pmus[0].phasors[0].scale *= 1.01;
+  receive_data(2, configuration_changing);
+  receive_configuration();
+  receive_data(1, configuration_changing);
+  EXPECT_EQ(volts, (std::vector<long>{1307, 1307, 1320, 1320, 1320}));
+}
+
+TEST_F(SessionTest, ASuccessorDoubtsWhatItsPredecessorWouldHave) {
+  const c37118::Configuration before = stream;
+  for (const bool reloads : {true, false}) {
+    stream = before;
+    memory.reset();
+    start(false);
+    receive_configuration();
+    receive_data(1);
+    volts.clear();
+    memory = session->memory();
+    unbroken = reloads;
+    start(false);
+    stream.pmus[0].phasors[0].scale *= 1.01;
+    receive_data(1);
+    EXPECT_EQ(volts.size(), reloads ? 1U : 0U) << "after a gap it waits for the configuration";
+    receive_configuration();
+    EXPECT_EQ(volts, (std::vector<long>{1307, 1333, 1320}));
+  }
+}
+
+TEST_F(SessionTest, ASuccessorReleasesWhatItsPredecessorHeld) {
+  start(false);
+  receive_data(4);
+  memory = session->memory();
+  start(false);
+  receive_data(1);
+  receive_configuration();
+  EXPECT_EQ(volts, right(5));
+}
+
+TEST_F(SessionTest, StopsOnlyItsOwnStreamToGetAnAnswer) {
+  for (const bool ours : {true, false}) {
+    ours_alone = ours;
+    start(true);
+    receive_data(70);
+    commands.clear();
+    session->on_tick(now);
+    EXPECT_EQ(commands, ours ? (std::vector{Command::stop, Command::send_cfg2, Command::start}) : std::vector{Command::send_cfg2});
+  }
+}
+
+TEST_F(SessionTest, HeldFramesAreNoSilence) {
+  start(true);
+  receive_configuration();
+  receive_data(300, configuration_changing);
+  EXPECT_FALSE(session->is_stuck(now));
+}
+
+TEST_F(SessionTest, LeavesAStreamOnThatHasGoneToAnotherReader) {
+  start(true);
+  receive_configuration();
+  receive_data(1);
+  session->stop(now + 2s);
+  EXPECT_EQ(commands.back(), Command::start);
+  session->stop(now);
+  EXPECT_EQ(commands.back(), Command::stop);
+}
+
+TEST_F(SessionTest, ANewPositionIsNoNewConfiguration) {
+  stream.type = FrameType::cfg3;
+  stream.pmus[0].elevation_m = 10;
+  start(false);
+  receive_configuration();
+  stream.pmus[0].elevation_m = 11;
+  receive_configuration();
+  EXPECT_EQ(known.pmus[0].elevation_m, 10);
+  stream.data_rate = 30;
+  receive_configuration();
+  EXPECT_EQ(trouble, "it has a new configuration, of 30 frames a second");
+}
+
+TEST(Splitter, ADamagedSizeHoldsBackNoSoundFrame) {
+  const Bytes frame = sample_frame(sample_stream(7), noon);
+  Bytes damaged = frame;
+  damaged[2] ^= 0x80;
+  c37118::Splitter splitter;
+  splitter.expect_data_bytes(frame.size());
+  int found = 0;
+  for (const Bytes& piece : {frame, damaged, frame, frame})
+    splitter.feed(piece, [&](const c37118::Header&, ByteView) { ++found; });
+  EXPECT_EQ(found, 3);
 }
 
 TEST_F(SessionTest, FallsBackOnOtherConfigurationsAndThenGivesUp) {

@@ -7,6 +7,7 @@
 
 #include "agent/boot_clock.hpp"
 #include "agent/disk_spool.hpp"
+#include "agent/session_file.hpp"
 #include "base/log.hpp"
 #include "devices/station_split.hpp"
 #include "frames/proof.hpp"
@@ -18,8 +19,7 @@ namespace {
 
 constexpr Duration sync_interval = 1s;
 constexpr Duration held_live_max = 1s;  // A frame that was held no longer than this still goes out at once.
-constexpr Duration hand_over_patience =
-    70s;  // A pushed stream's frames may wait a minute for their configuration.
+constexpr Duration hand_over_patience = 3s;
 constexpr int syncs_a_refresh = 5;
 constexpr int syncs_a_report = 60;
 
@@ -83,6 +83,7 @@ class Agent {
         disk_(open_disk(folder_)),
         lock_(lock_folder(folder_)),
         spool_(*disk_, id_, options.spool_bytes_max),
+        session_file_(*disk_, devices::name_of_stream(address_in(options))),
         hub_(loop, site_),
         links_(hub_, std::make_shared<net::Tls>(site_->credential_of(fmt::format("station-{}", id_)))),
         route_(station::route_of(*site_, id_, wall_clock())),
@@ -98,6 +99,7 @@ class Agent {
                      [this, wanted = devices::WantedStation{id_, address_in(options).pmu_id}](
                          const c37118::Configuration& stream) {
                        split_.emplace(stream, std::span(&wanted, 1), complain);
+                       session_changed_ = true;
                      },
                  .on_data = [this](const c37118::Header& header, ByteView frame,
                                    devices::Arrival arrival) { on_data(header, frame, arrival); },
@@ -114,6 +116,7 @@ class Agent {
         log::warn("{}: {}", node->name, cause);
     };
     log::info("spool {} holds {} frames", folder_.string(), sender_.unsettled());
+    session_file_.restore(reader_);
     timer_.start_in(sync_interval);
     asked_to_hand_over_.start();
   }
@@ -122,6 +125,7 @@ class Agent {
     chores_.join();
     if (running_sync_) running_sync_();
     spool_.take_sync()();
+    session_file_.take_save(reader_, true)();
     report();
     return std::move(handed_over_);
   }
@@ -142,10 +146,10 @@ class Agent {
     });
   }
 
-  // Waits for a moment at which no frame is held or half read.
+  // Waits for a moment at which no frame is half read or held. Those that stay held pass by the session's file.
   void hand_over(Duration at_the_latest) {
     if (handed_over_) return;
-    if (reader_.is_at_rest() || net::steady_clock() > at_the_latest) {
+    if ((reader_.is_at_rest() && reader_.frames_held() == 0) || net::steady_clock() > at_the_latest) {
       handed_over_ = reader_.hand_over();
       return loop_.stop();
     }
@@ -170,6 +174,13 @@ class Agent {
     }
     if (running_sync_) return;
     running_sync_ = spool_.take_sync();
+    // Held frames are nowhere else. The spool comes first, as it has those that have just been released.
+    if (const bool holds = reader_.frames_held() > 0; std::exchange(session_changed_, holds) || holds) {
+      running_sync_ = [sync = running_sync_, save = session_file_.take_save(reader_, false)] {
+        sync();
+        save();
+      };
+    }
     chores_.loop().post(
         [this, sync = running_sync_, folder = site_->folder, refresh = ticks_ % syncs_a_refresh == 0] {
           sync();
@@ -206,7 +217,7 @@ class Agent {
       paths += " " + site_->find_node(concentrator)->name;
     log::info("streaming to{}; frames acknowledged {}, refused {}, dropped {}, waiting {}",
               paths.empty() ? " no concentrator" : paths, outcomes_[0], outcomes_[1], outcomes_[2],
-              sender_.unsettled());
+              sender_.unsettled() + reader_.frames_held());
   }
 
   net::Loop& loop_;
@@ -218,6 +229,8 @@ class Agent {
   std::unique_ptr<Disk> disk_;
   net::Socket lock_;
   DiskSpool spool_;
+  SessionFile session_file_;
+  bool session_changed_ = false;  // Since it was saved.
   station::Hub hub_;
   station::NetLinks links_;
   station::Route route_;

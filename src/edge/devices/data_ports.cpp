@@ -38,13 +38,18 @@ DataPorts::Subscription::Subscription(DataPorts& ports, const net::Address& loca
     port_ = std::make_shared<Port>(ports.loop_,
                                    bound.descriptor() >= 0 ? std::move(bound) : net::Socket::bind_udp(local));
   if (local.port != 0) ports.ports_[local.text()] = port_;
-  if (is_multicast_group(local.host)) port_->socket.join_group(net::resolve(local), device);
+  if (is_multicast_group(local.host)) group_ = net::resolve(local);
+  join_group();
   if (!port_->handlers.emplace(source_, std::move(handler)).second) {
     throw Error("another address already takes stream {} of that host on port {}", stream_id, local.port);
   }
 }
 
 DataPorts::Subscription::~Subscription() { port_->handlers.erase(source_); }
+
+void DataPorts::Subscription::join_group() const {
+  if (group_) port_->socket.join_group(*group_, device_);
+}
 
 void DataPorts::Subscription::send(ByteView datagram) const { port_->socket.send(datagram, device_); }
 

@@ -26,12 +26,15 @@ class DataPorts {
     Subscription& operator=(const Subscription&) = delete;
     ~Subscription();
 
+    // Again, if its port is a group's. Throws Error.
+    void join_group() const;
     void send(ByteView datagram) const;
     [[nodiscard]] const net::Socket& socket() const;
 
    private:
     std::shared_ptr<Port> port_;
     net::Endpoint device_;
+    std::optional<net::Endpoint> group_;
     Source source_;
   };
 

@@ -22,15 +22,15 @@ DeviceReader::DeviceReader(net::Loop& loop, DataPorts& ports, DeviceAddress addr
       address_(std::move(address)),
       handlers_(std::move(handlers)),
       inherited_(std::move(inherited)),
-      timer_(loop, [this] { tick(); }) {
-  MERIDIAN_CHECK(address_.stream_id.has_value());
+      timer_(loop, [this] { tick(); }),
+      session_(address_.stream_id.value(), address_.configuration, session_handlers()) {
   timer_.start_in(0ms);
 }
 
 DeviceReader::~DeviceReader() {
   // Only datagrams would go on for ever. They may also be another reader's, if they go to a group.
-  if (!session_ || !datagrams_ || !address_.group.empty()) return;
-  session_->stop();
+  if (!in_session_ || !datagrams_ || !address_.group.empty()) return;
+  session_.stop(net::steady_clock());
   if (stream_) stream_->flush();
 }
 
@@ -40,10 +40,16 @@ void DeviceReader::tick() {
   pauses_.note_running(now);
   if (!attempt_) {
     connect();
-  } else if (session_ ? session_->is_stuck(now) : now - attempt_began_ > connect_timeout) {
+  } else if (in_session_ ? session_.is_stuck(now) : now - attempt_began_ > connect_timeout) {
     disconnect(explain_silence());
-  } else if (session_) {
-    session_->on_tick(now);
+  } else if (in_session_) {
+    session_.on_tick(now);
+    // A group's membership ends with its interface, which may since have been made again.
+    try {
+      if (datagrams_ && session_.is_silent(now)) datagrams_->join_group();
+    } catch (const Error& error) {
+      disconnect(error.what());
+    }
   }
 }
 
@@ -63,18 +69,10 @@ void DeviceReader::on_resolved(const net::Endpoint& device) {
                                    ? net::listening_address(resolved.host, address_.data_port)
                                    : net::Address{address_.group, address_.data_port};
     try {
-      datagrams_.emplace(
-          ports_, local, device, *address_.stream_id,
-          [this](ByteView datagram) {
-            // A whole frame needs no splitter, where the start of one whose rest was lost would hold it up.
-            if (const auto header = c37118::read_header(datagram); header && session_) {
-              datagram_splitter_ = {};
-              session_->on_frame(net::steady_clock(), *header, datagram);
-            } else {
-              on_bytes(datagram_splitter_, datagram);
-            }
-          },
-          std::move(inherited_.datagrams));
+      const auto handler = [this](ByteView datagram) { on_datagram(datagram); };
+      datagrams_.emplace(ports_, local, device, *address_.stream_id, handler, std::move(inherited_.datagrams));
+      if (address_.transport == Transport::udp && !address_.group.empty())
+        answers_.emplace(ports_, net::listening_address(resolved.host, 0), device, *address_.stream_id, handler);
     } catch (const Error& error) {
       return disconnect(error.what());
     }
@@ -95,8 +93,7 @@ void DeviceReader::on_resolved(const net::Endpoint& device) {
 }
 
 bool DeviceReader::is_at_rest() const {
-  return !session_ || (!session_->holds_frames() && stream_splitter_.is_between_frames() &&
-                       datagram_splitter_.is_between_frames());
+  return !in_session_ || (stream_splitter_.is_between_frames() && datagram_splitter_.is_between_frames());
 }
 
 DeviceSockets DeviceReader::hand_over() {
@@ -109,7 +106,8 @@ DeviceSockets DeviceReader::hand_over() {
 }
 
 void DeviceReader::hang_up() {
-  session_.reset();
+  in_session_ = false;
+  answers_.reset();
   pauses_.on_hang_up();
   stream_.reset();
   datagrams_.reset();
@@ -117,7 +115,7 @@ void DeviceReader::hang_up() {
 }
 
 void DeviceReader::on_hang_up(const std::string& cause) {
-  if (session_ && !session_->is_configured()) {
+  if (in_session_ && !session_.is_configured()) {
     return disconnect(
         fmt::format("it hangs up without a word: its stream id may not be {} (then put ?id=N in its "
                     "address), or it takes "
@@ -125,11 +123,11 @@ void DeviceReader::on_hang_up(const std::string& cause) {
                     *address_.stream_id));
   }
   const bool soon = net::steady_clock() - attempt_began_ < eviction_time_max;
-  evictions_ = !session_ ? 0 : soon ? evictions_ + 1 : 1;
+  evictions_ = !in_session_ ? 0 : soon ? evictions_ + 1 : 1;
   disconnect(evictions_ > 1 ? "it keeps hanging up; it may serve only its newest client" : cause);
 }
 
-void DeviceReader::start_session() {
+Session::Handlers DeviceReader::session_handlers() {
   Session::Handlers handlers{
       .on_configuration = handlers_.on_configuration,
       .on_data =
@@ -137,23 +135,42 @@ void DeviceReader::start_session() {
             pauses_.note_running(net::steady_clock());
             failures_ = 0;
             if (!trouble_.empty() && net::steady_clock() - trouble_at_ > trouble_remembered) trouble_.clear();
-            handlers_.on_data(header, frame, pauses_.date(arrival, session_->time_of(header)));
+            handlers_.on_data(header, frame, pauses_.date(arrival, session_.time_of(header)));
           },
-      .on_trouble = [this](const std::string& cause) { report(cause); }};
-  if (address_.transport != Transport::push) {
-    handlers.send = [this](ByteView command) {
-      stream_ ? stream_->write(command) : datagrams_->send(command);
-    };
+      .on_trouble = [this](const std::string& cause) { report(cause); },
+      .is_ours_alone = address_.group.empty()};
+  if (address_.transport != Transport::push) handlers.send = [this](ByteView command) { send(command); };
+  return handlers;
+}
+
+void DeviceReader::start_session() {
+  in_session_ = true;
+  session_.start(net::steady_clock());
+}
+
+void DeviceReader::recall(const Session::Memory& memory, bool is_recent) { session_.recall(memory, is_recent && inherited_.datagrams.descriptor() >= 0); }
+
+void DeviceReader::send(ByteView command) {
+  if (stream_) return stream_->write(command);
+  datagrams_->send(command);
+  if (answers_ && c37118::decode_command(command) != c37118::Command::start) answers_->send(command);
+}
+
+void DeviceReader::on_datagram(ByteView datagram) {
+  // A whole frame needs no splitter, where the start of one whose rest was lost would hold it up.
+  if (const auto header = c37118::read_header(datagram); header && in_session_) {
+    datagram_splitter_ = {};
+    session_.on_frame(net::steady_clock(), *header, datagram);
+  } else {
+    on_bytes(datagram_splitter_, datagram);
   }
-  session_.emplace(*address_.stream_id, address_.configuration, std::move(handlers));
-  session_->start(net::steady_clock());
 }
 
 void DeviceReader::on_bytes(c37118::Splitter& splitter, ByteView bytes) {
-  if (!session_) return;
-  splitter.expect_data_bytes(session_->data_frame_bytes());
+  if (!in_session_) return;
+  splitter.expect_data_bytes(session_.data_frame_bytes());
   splitter.feed(bytes, [this](const c37118::Header& header, ByteView frame) {
-    session_->on_frame(net::steady_clock(), header, frame);
+    session_.on_frame(net::steady_clock(), header, frame);
   });
 }
 
@@ -173,7 +190,7 @@ void DeviceReader::report(const std::string& cause) {
 }
 
 std::string DeviceReader::trouble() const {
-  return trouble_.empty() && session_ && !session_->is_configured() ? explain_silence() : trouble_;
+  return trouble_.empty() && in_session_ && !session_.is_configured() ? explain_silence() : trouble_;
 }
 
 std::string DeviceReader::explain_silence() const {
@@ -182,10 +199,10 @@ std::string DeviceReader::explain_silence() const {
     if (!protocol.empty())
       return fmt::format("it speaks {}; set it to IEEE C37.118 of 2005 or 2011", protocol);
   }
-  if (!session_ && !stream_) return "its name couldn't be looked up in time";
-  if (!session_) return "no connection could be made in time";
+  if (!in_session_ && !stream_) return "its name couldn't be looked up in time";
+  if (!in_session_) return "no connection could be made in time";
   if (!trouble_.empty() && trouble_at_ > attempt_began_) return trouble_;
-  if (session_->is_configured()) return "it sends no data";
+  if (session_.is_configured()) return "it sends no data";
   if (stream_splitter_.skipped_bytes() + datagram_splitter_.skipped_bytes() > 0)
     return "what it sends isn't C37.118";
   if (address_.transport == Transport::push)

@@ -34,14 +34,19 @@ class DeviceReader {
   DeviceReader& operator=(const DeviceReader&) = delete;
   ~DeviceReader();
 
-  [[nodiscard]] bool is_connected() const { return session_ && session_->is_configured(); }
+  [[nodiscard]] bool is_connected() const { return in_session_ && session_.is_configured(); }
   // How many connections in a row the device has served and then soon closed, as one does that drops its
   // client for a newer one.
   [[nodiscard]] int evictions() const { return evictions_; }
   // Why no data comes, as far as it can tell. Empty while all is well.
   [[nodiscard]] std::string trouble() const;
 
-  // Whether all that it has read has been handed on.
+  // For a reader of a later process, which recalls it before its loop runs. That throws Malformed.
+  [[nodiscard]] Session::Memory memory() const { return session_.memory(); }
+  void recall(const Session::Memory& memory, bool is_recent);
+  [[nodiscard]] std::size_t frames_held() const { return session_.frames_held(); }
+
+  // Whether no frame is half read.
   [[nodiscard]] bool is_at_rest() const;
   // Stops reading for good, unknown to the device. Not from a handler.
   DeviceSockets hand_over();
@@ -49,7 +54,10 @@ class DeviceReader {
  private:
   void connect();
   void on_resolved(const net::Endpoint& device);
+  Session::Handlers session_handlers();
   void start_session();
+  void send(ByteView command);
+  void on_datagram(ByteView datagram);
   void on_bytes(c37118::Splitter& splitter, ByteView bytes);
   void on_hang_up(const std::string& cause);
   void tick();
@@ -68,7 +76,9 @@ class DeviceReader {
   std::optional<net::Lookup> attempt_;  // Nothing between connections.
   std::optional<net::Stream> stream_;
   std::optional<DataPorts::Subscription> datagrams_;
-  std::optional<Session> session_;
+  std::optional<DataPorts::Subscription> answers_;  // A socket that is bound to a group hears no answer to itself.
+  Session session_;  // Outlasts connections, with the frames that it holds.
+  bool in_session_ = false;
   c37118::Splitter stream_splitter_, datagram_splitter_;
   Duration attempt_began_{};
   PauseWatch pauses_{net::steady_clock()};

@@ -2,6 +2,7 @@
 
 #include "c37118/big_endian.hpp"
 #include "c37118/data.hpp"
+#include "c37118/splitter.hpp"
 
 namespace meridian::devices {
 namespace {
@@ -16,6 +17,8 @@ constexpr Duration refresh_interval = 5s;  // Some devices change without announ
 constexpr Duration jump_patience = 50ms;
 constexpr Duration jump_interval = 1s;
 constexpr Duration silence_max = 3s;
+constexpr Duration unanswered_max = 20s;  // While data come. A new connection may get an answer.
+constexpr Duration ours_within = 500ms;
 constexpr Duration unconfigured_max = 7s;  // Time to ask for each type twice.
 // A device that takes no commands repeats its configuration once a minute. This holds a minute of a stream of
 // 40 ordinary stations.
@@ -32,6 +35,27 @@ bool read_alike(const c37118::Configuration& left, const c37118::Configuration& 
   return left.time_base == right.time_base && std::ranges::equal(left.pmus, right.pmus, c37118::reads_like);
 }
 
+// A receiver's position wanders, and each new configuration takes one of the few places in an archive's block.
+bool differ_only_in_position(const c37118::Configuration& left, const c37118::Configuration& right) {
+  const auto labels = [](const c37118::Pmu& pmu) {
+    return std::tie(pmu.name, pmu.change_count, pmu.global_id, pmu.service_class, pmu.window_us, pmu.group_delay_us);
+  };
+  return read_alike(left, right) && left.type == right.type && left.data_rate == right.data_rate &&
+         std::ranges::equal(left.pmus, right.pmus, {}, labels, labels);
+}
+
+std::vector<std::size_t> status_offsets_of(const c37118::Configuration& configuration) {
+  std::vector<std::size_t> offsets;
+  std::size_t offset = c37118::header_bytes;
+  for (const c37118::Pmu& pmu : configuration.pmus)
+    offsets.push_back(std::exchange(offset, offset + c37118::block_bytes(pmu)));
+  return offsets;
+}
+
+bool announces(ByteView frame, std::size_t status_offset) {
+  return (c37118::load<std::uint16_t>(&frame[status_offset]) & c37118::status::configuration_changing) != 0;
+}
+
 }  // namespace
 
 Session::Session(std::uint16_t stream_id, FrameType preferred, Handlers handlers)
@@ -43,8 +67,48 @@ Session::Session(std::uint16_t stream_id, FrameType preferred, Handlers handlers
 }
 
 void Session::start(Duration now) {
-  progress_at_ = now;
+  progress_at_ = flowed_at_ = now;
+  reader_ = {};
+  asks_ = 0;
+  data_since_ask_ = false;
+  if (std::exchange(goes_on_unbroken_, false)) return;
+  let_jump_pass(now);
+  is_configured_ = false;
+  held_before_dial_ = held_.size();
+  passed_a_step_ |= hold_ == Hold::announcement;
+  hold_ = handlers_.send ? Hold::change : Hold::gap;
   ask(now);
+}
+
+void Session::stop(Duration now) const {
+  if (!data_at_ || now - *data_at_ < silence_allowed(ours_within)) command(Command::stop);
+}
+
+Session::Memory Session::memory() const {
+  return {configuration_ ? c37118::encode_configuration_frames(*configuration_, {}) : Bytes{}, unconfirmed(),
+                {held_.begin(), held_.end()}, passed_a_step_};
+}
+
+void Session::recall(const Memory& memory, bool unbroken) {
+  for (const auto* frames : {&memory.unconfirmed, &memory.held}) {
+    if (!std::ranges::all_of(*frames, [](const Kept& kept) { return c37118::read_header(kept.frame).has_value(); }))
+      throw Malformed("a frame is damaged");
+  }
+  c37118::Splitter().feed(memory.configuration, [&](const c37118::Header&, ByteView frame) {
+    if (auto configuration = reader_.read(frame)) adopt(std::move(*configuration));
+  });
+  for (const Kept& kept : memory.unconfirmed) {
+    if (kept.frame.size() != data_frame_bytes_) continue;
+    unconfirmed_.insert(unconfirmed_.end(), kept.frame.begin(), kept.frame.end());
+    unconfirmed_at_.push_back(kept.arrival);
+    changes_announced_ = changes_announced_in(kept.frame);
+    steps_.take(kept.frame);
+  }
+  for (const Kept& kept : memory.held) hold(kept);
+  passed_a_step_ = memory.passed_a_step;
+  // One that takes commands is simply asked.
+  goes_on_unbroken_ = is_configured_ = unbroken && configuration_ && held_.empty() && !handlers_.send;
+  if (goes_on_unbroken_) hold_ = Hold::none;
 }
 
 void Session::on_frame(Duration now, const c37118::Header& header, ByteView frame) {
@@ -66,12 +130,18 @@ void Session::on_tick(Duration now) {
 
 bool Session::is_stuck(Duration now) const {
   if (!handlers_.send) return false;
-  if (!configuration_) return now - progress_at_ > unconfigured_max;
-  return now - progress_at_ > silence_max + std::chrono::seconds{std::max(-2 * configuration_->data_rate, 0)};
+  if (!is_configured_) return now - progress_at_ > unconfigured_max;
+  return now - progress_at_ > silence_allowed(silence_max) || now - flowed_at_ > silence_allowed(unanswered_max);
+}
+
+bool Session::is_silent(Duration now) const { return now - progress_at_ > silence_allowed(silence_max); }
+
+Duration Session::silence_allowed(Duration least) const {
+  return least + (configuration_ ? from_seconds(2 / std::max(configuration_->frames_per_second(), 1e-5)) : 0s);
 }
 
 void Session::on_configuration(Duration now, const c37118::Header& header, ByteView frame) {
-  if (configuration_ && rank_of(header.type) > rank_of(configuration_->type)) return;
+  if (is_configured_ && rank_of(header.type) > rank_of(configuration_->type)) return;
   std::optional<c37118::Configuration> configuration;
   try {
     configuration = reader_.read(frame);
@@ -79,89 +149,131 @@ void Session::on_configuration(Duration now, const c37118::Header& header, ByteV
     handlers_.on_trouble(fmt::format("its configuration can't be read: {}", error.what()));
   }
   if (!configuration) return;
-
-  const bool is_first = !configuration_;
-  const bool changed = is_first || !read_alike(*configuration_, *configuration);
-  const std::size_t bytes_before = data_frame_bytes_;
-  const ByteView body = c37118::body_of(frame);
-  // The last fragment of a CFG-3 says nothing of the others.
-  if (changed || !std::ranges::equal(body, configuration_frame_)) {
-    changed_while_announced_ = !is_first && changes_announced_ > 0;
-    configuration_frame_.assign(body.begin(), body.end());
-    adopt(std::move(*configuration));
-  }
   asks_ = 0;
-  if (is_first) {
+  flowed_at_ = now;
+  if (!std::exchange(is_configured_, true)) {
     progress_at_ = now;
     command(Command::start);
   }
 
-  // The change came with the first held frame, or is announced and still to come, unless the data stepped
-  // before: a device may announce a change long after it has made it.
-  const bool is_placed = hold_ == Hold::none ? changes_announced_ > 0 : hold_ != Hold::announcement;
-  const bool time_of_change_is_known = !std::exchange(passed_a_step_, false) && is_placed;
-  if (changed && !time_of_change_is_known && data_frame_bytes_ == bytes_before && !unconfirmed_.empty()) {
-    handlers_.on_trouble(
-        fmt::format("it changed its configuration unannounced, so its last {} frames are archived under both",
-                    unconfirmed_.size() / data_frame_bytes_));
-    const Bytes frames(unconfirmed_.begin(), unconfirmed_.end());
-    Reader rest(frames);
-    for (const Duration at : unconfirmed_at_) {
-      const ByteView doubted = rest.raw(data_frame_bytes_);
-      handlers_.on_data(*c37118::read_header(doubted), doubted, {false, at});
-    }
+  const bool changed = !configuration_ || !read_alike(*configuration_, *configuration);
+  const std::size_t bytes_before = data_frame_bytes_;
+  const std::size_t first = first_held_under(*configuration, changed);
+  // The held frames before those were made under the old configuration, the new one, or one in between.
+  const std::vector<Kept> doubted(held_.begin(), held_.begin() + static_cast<std::ptrdiff_t>(first));
+  if (changed) hand_on_again(doubted);
+  std::vector<Kept> before = changed ? unconfirmed() : std::vector<Kept>{};
+  if (changed || !differ_only_in_position(*configuration_, *configuration)) {
+    changed_while_announced_ = configuration_ && changes_announced_ > 0;
+    if (configuration_ && (changed || configuration->data_rate != configuration_->data_rate))
+      handlers_.on_trouble(fmt::format("it has a new configuration, of {} frames a second", configuration->frames_per_second()));
+    adopt(std::move(*configuration));
   }
-  release_held(now, changed);
+
+  // The change came with a held frame, or is announced and may be still to come, unless the data stepped
+  // before: a device may announce a change long after it has made it.
+  const bool is_placed = hold_ == Hold::change || hold_ == Hold::jump || (hold_ == Hold::gap && first < held_.size());
+  const bool stepped = std::exchange(passed_a_step_, false);
+  if (bytes_before != data_frame_bytes_ || (is_placed && !stepped)) before.clear();
+  if (changed) announced_ = hold_ == Hold::none && changes_announced_ > 0 && !stepped ? std::exchange(before, {}) : std::vector<Kept>{};
+  if (changed && bytes_before == data_frame_bytes_) before.insert(before.end(), doubted.begin(), doubted.end());
+  doubt(before);
+
+  const auto lost = std::ranges::count_if(doubted, [&](const Kept& kept) { return !changed || kept.frame.size() != bytes_before; });
+  if (const std::size_t dropped = lost + std::exchange(overflowed_, 0); dropped > 0)
+    handlers_.on_trouble(fmt::format("{} of its frames are dropped, as their configuration never came", dropped));
+  release_held(now, first);
   unconfirmed_.clear();
   unconfirmed_at_.clear();
 }
 
-void Session::adopt(c37118::Configuration configuration) {
-  configuration_ = std::move(configuration);
-  status_offsets_.clear();
-  std::size_t offset = c37118::header_bytes;
-  for (const c37118::Pmu& pmu : configuration_->pmus) {
-    status_offsets_.push_back(std::exchange(offset, offset + c37118::block_bytes(pmu)));
+// Only the frames since the last sign of a change are surely of a new configuration.
+std::size_t Session::first_held_under(const c37118::Configuration& configuration, bool changed) const {
+  const std::size_t bytes = c37118::data_frame_bytes(configuration);
+  std::size_t first = held_.size();
+  while (first > 0 && held_[first - 1].frame.size() == bytes) --first;
+  if (!changed) return first;
+
+  // Where a frame can be kept under both configurations, a doubt loses nothing, and any sign raises it.
+  const bool both_fit = bytes == data_frame_bytes_;
+  const std::vector<std::size_t> offsets = status_offsets_of(configuration);
+  StepDetector steps(configuration);
+  std::optional<std::size_t> last_sign;
+  for (std::size_t i = first; i < held_.size(); ++i) {
+    const Step step = steps.take(held_[i].frame);
+    const auto falls = [&](std::size_t offset) { return announces(held_[i - 1].frame, offset) && !announces(held_[i].frame, offset); };
+    const bool doubts = step == Step::jump || (handlers_.send && i == held_before_dial_);
+    if (i > first && (std::ranges::any_of(offsets, falls) || step == Step::exchange || (both_fit && doubts))) last_sign = i;
   }
+  const bool unplaced = hold_ == Hold::gap || (handlers_.send && held_before_dial_ == held_.size());
+  if (both_fit && unplaced && (!last_sign || handlers_.send)) return held_.size();
+  return last_sign.value_or(first);
+}
+
+void Session::doubt(std::span<const Kept> frames) {
+  const auto count = std::ranges::count_if(frames, [&](const Kept& kept) { return kept.frame.size() == data_frame_bytes_; });
+  if (count == 0) return;
+  handlers_.on_trouble(fmt::format("nothing shows when its configuration changed, so {} of its frames are archived under both", count));
+  hand_on_again(frames);
+}
+
+// Those that fit the present configuration.
+void Session::hand_on_again(std::span<const Kept> frames) {
+  for (const auto& [frame, arrival] : frames) {
+    if (frame.size() == data_frame_bytes_) handlers_.on_data(*c37118::read_header(frame), frame, {false, arrival.at, arrival.doubt});
+  }
+}
+
+std::vector<Session::Kept> Session::unconfirmed() const {
+  std::vector<Kept> frames;
+  auto begin = unconfirmed_.begin();
+  for (const Arrival& arrival : unconfirmed_at_) {
+    const auto end = begin + static_cast<std::ptrdiff_t>(data_frame_bytes_);
+    frames.push_back({{std::exchange(begin, end), end}, arrival});
+  }
+  return frames;
+}
+
+void Session::adopt(c37118::Configuration configuration) {
+  if (c37118::data_frame_bytes(configuration) != data_frame_bytes_) {
+    unconfirmed_.clear();
+    unconfirmed_at_.clear();
+  }
+  configuration_ = std::move(configuration);
+  status_offsets_ = status_offsets_of(*configuration_);
   data_frame_bytes_ = c37118::data_frame_bytes(*configuration_);
   steps_ = StepDetector(*configuration_);
   handlers_.on_configuration(*configuration_);
 }
 
-void Session::release_held(Duration now, bool changed) {
-  // Only the frames since the last sign of a change are surely of a new configuration.
-  auto first = held_.end();
-  for (; first != held_.begin() && std::prev(first)->frame.size() == data_frame_bytes_; --first) {
-    if (changed && first != held_.end() &&
-        changes_announced_in(std::prev(first)->frame) > changes_announced_in(first->frame))
-      break;
-  }
+// Those from `first` on fit the configuration.
+void Session::release_held(Duration now, std::size_t first) {
   const auto release = [&](const Kept& kept, bool live) {
-    hand_on(now, *c37118::read_header(kept.frame), kept.frame, {live, kept.at});
+    hand_on(now, *c37118::read_header(kept.frame), kept.frame, {live, kept.arrival.at, kept.arrival.doubt});
   };
   // One that has only just come goes first, and live.
-  const bool last_is_live = first != held_.end() && now - held_.back().at < answer_patience;
+  const bool last_is_live = first < held_.size() && held_.back().arrival.live && now - held_.back().arrival.at < answer_patience;
   if (last_is_live) release(held_.back(), true);
-  for (; first != held_.end(); ++first) {
-    changes_announced_ = changes_announced_in(first->frame);
-    steps_.take(first->frame);
-    if (!last_is_live || &*first != &held_.back()) release(*first, false);
+  for (std::size_t i = first; i < held_.size(); ++i) {
+    changes_announced_ = changes_announced_in(held_[i].frame);
+    steps_.take(held_[i].frame);
+    if (!last_is_live || i + 1 < held_.size()) release(held_[i], false);
   }
   held_.clear();
-  held_bytes_ = 0;
+  held_bytes_ = held_before_dial_ = 0;
   hold_ = Hold::none;
 }
 
 void Session::let_jump_pass(Duration now) {
   if (hold_ != Hold::jump) return;
   passed_a_step_ = true;
-  release_held(now, false);
+  release_held(now, 0);
 }
 
 void Session::hand_on(Duration now, const c37118::Header& header, ByteView frame, Arrival arrival) {
-  progress_at_ = now;
+  flowed_at_ = now;
   handlers_.on_data(header, frame, arrival);
-  unconfirmed_at_.push_back(arrival.at);
+  unconfirmed_at_.push_back(arrival);
   unconfirmed_.insert(unconfirmed_.end(), frame.begin(), frame.end());
   const double frames_max = unconfirmed_seconds_max * std::max(configuration_->frames_per_second(), 1.0);
   if (unconfirmed_.size() > std::min(held_bytes_max, static_cast<std::size_t>(frames_max) * frame.size())) {
@@ -192,25 +304,46 @@ Session::Hold Session::reason_to_hold(Duration now, ByteView frame, Step step) {
 }
 
 void Session::on_data(Duration now, const c37118::Header& header, ByteView frame) {
+  data_at_ = now;
+  data_since_ask_ = true;
+  if (is_configured_ || !handlers_.send) progress_at_ = now;
   const bool fits = frame.size() == data_frame_bytes_;
+  // Some devices send the new configuration just before they switch and clear the bit. Others set the bit as
+  // they switch.
+  if (const std::vector<Kept> frames = std::exchange(announced_, {}); !frames.empty() && fits && changes_announced_in(frame) >= changes_announced_)
+    doubt(frames);
   if (!fits || now - asked_at_ > jump_patience) let_jump_pass(now);
   if (hold_ == Hold::none) {
     const Step step = fits ? steps_.take(frame) : Step::none;
     hold_ = reason_to_hold(now, frame, step);
     passed_a_step_ |= hold_ == Hold::none && step != Step::none;
     if (hold_ == Hold::none) return hand_on(now, header, frame, {true, now});
+    asks_ = 0;
     if (fits || now - asked_at_ >= answer_patience / 10) ask(now);
   }
-  held_.push_back({{frame.begin(), frame.end()}, now});
-  for (held_bytes_ += frame.size(); held_bytes_ > held_bytes_max; held_.pop_front())
+  hold({{frame.begin(), frame.end()}, {true, now}});
+}
+
+void Session::hold(Kept kept) {
+  for (held_bytes_ += held_.emplace_back(std::move(kept)).frame.size(); held_bytes_ > held_bytes_max; held_.pop_front()) {
     held_bytes_ -= held_.front().frame.size();
+    held_before_dial_ -= held_before_dial_ > 0 ? 1 : 0;
+    if (overflowed_++ == 0) handlers_.on_trouble("its configuration doesn't come, so its oldest frames are dropped");
+  }
 }
 
 void Session::ask(Duration now) {
+  // Some devices describe themselves only while they are stopped. The three commands go together, so the stream
+  // hardly pauses. A routine request is no reason to risk a frame.
+  const bool stops = handlers_.is_ours_alone && hold_ != Hold::none && asks_ > 0 && data_since_ask_;
   asked_at_ = now;
+  data_since_ask_ = false;
+  if (stops) command(Command::stop);
   // Each type gets two tries, so that one lost datagram doesn't give two concentrators different
   // configurations.
-  command(request_for(configuration_ ? configuration_->type : types_[asks_++ / 2 % types_.size()]));
+  command(request_for(is_configured_ ? configuration_->type : types_[asks_ / 2 % types_.size()]));
+  ++asks_;
+  if (stops) command(Command::start);
 }
 
 void Session::command(Command what) const {
@@ -222,9 +355,7 @@ std::size_t Session::rank_of(FrameType type) const {
 }
 
 std::size_t Session::changes_announced_in(ByteView frame) const {
-  return std::ranges::count_if(status_offsets_, [&](std::size_t offset) {
-    return (c37118::load<std::uint16_t>(&frame[offset]) & c37118::status::configuration_changing) != 0;
-  });
+  return std::ranges::count_if(status_offsets_, [&](std::size_t offset) { return announces(frame, offset); });
 }
 
 }  // namespace meridian::devices

@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 
+#include "base/codec.hpp"
 #include "devices/step_detector.hpp"
 
 namespace meridian::devices {
@@ -12,6 +13,7 @@ struct Arrival {
   bool live = true;  // False if it was held, or is handed on again.
   Duration at{};     // On the steady clock: it was made by then,
   Duration doubt{};  // and at most so much earlier, but for its way here.
+  MERIDIAN_FIELDS(live, at, doubt)
 };
 using OnData = std::function<void(const c37118::Header&, ByteView frame, Arrival)>;
 
@@ -26,24 +28,45 @@ class Session {
     std::function<void(const c37118::Configuration&)> on_configuration;
     OnData on_data;
     std::function<void(const std::string& cause)> on_trouble;
+    bool is_ours_alone = false;  // No other reader gets this stream's data, so it may be stopped for a moment.
+  };
+
+  struct Kept {
+    Bytes frame;
+    Arrival arrival;
+    MERIDIAN_FIELDS(frame, arrival)
+  };
+  // What a session of another process needs in order to go on from this one.
+  struct Memory {
+    Bytes configuration;  // As a frame. Empty if there is none yet.
+    std::vector<Kept> unconfirmed, held;
+    bool passed_a_step = false;
+    MERIDIAN_FIELDS(configuration, unconfirmed, held, passed_a_step)
   };
 
   // `now` here is any time that never steps.
   Session(std::uint16_t stream_id, c37118::FrameType preferred, Handlers handlers);
 
+  // For each connection. What was held on the last one stays held.
   void start(Duration now);
-  void stop() const { command(c37118::Command::stop); }
+  // Only if the data come to us: a device with one stream may have given it to another reader.
+  void stop(Duration now) const;
+  [[nodiscard]] Memory memory() const;  // Throws Error.
+  // Before `start`. `unbroken` if no frame can have been missed since. Throws Malformed.
+  void recall(const Memory& memory, bool unbroken);
   void on_frame(Duration now, const c37118::Header& header, ByteView frame);
   void on_tick(Duration now);
 
   // No data has come through for so long that it is time to connect afresh.
   [[nodiscard]] bool is_stuck(Duration now) const;
-  [[nodiscard]] bool is_configured() const { return configuration_.has_value(); }
+  [[nodiscard]] bool is_silent(Duration now) const;
+  // On this connection.
+  [[nodiscard]] bool is_configured() const { return is_configured_; }
   // Of a data frame that is being handed on.
   [[nodiscard]] Instant time_of(const c37118::Header& header) const {
     return c37118::time_of(header.stamp, configuration_->time_base);
   }
-  [[nodiscard]] bool holds_frames() const { return !held_.empty(); }
+  [[nodiscard]] std::size_t frames_held() const { return held_.size(); }
   [[nodiscard]] std::size_t data_frame_bytes() const { return data_frame_bytes_; }
 
  private:
@@ -53,18 +76,20 @@ class Session {
     jump,          // It may be the grid's, so only for a moment.
     announcement,  // The change may have come before it.
     change,        // From the first held frame on, if at all.
-  };
-
-  struct Kept {
-    Bytes frame;
-    Duration at{};
+    gap,           // The stream was lost for a time, and the device can't be asked.
   };
 
   void adopt(c37118::Configuration configuration);
   Hold reason_to_hold(Duration now, ByteView frame, Step step);
   void let_jump_pass(Duration now);
   void hand_on(Duration now, const c37118::Header& header, ByteView frame, Arrival arrival);
-  void release_held(Duration now, bool changed);
+  void release_held(Duration now, std::size_t first);
+  void doubt(std::span<const Kept> frames);
+  [[nodiscard]] std::size_t first_held_under(const c37118::Configuration& configuration, bool changed) const;
+  void hand_on_again(std::span<const Kept> frames);
+  [[nodiscard]] std::vector<Kept> unconfirmed() const;
+  void hold(Kept kept);
+  [[nodiscard]] Duration silence_allowed(Duration least) const;
   void on_configuration(Duration now, const c37118::Header& header, ByteView frame);
   void on_data(Duration now, const c37118::Header& header, ByteView frame);
   void ask(Duration now);
@@ -78,7 +103,8 @@ class Session {
 
   c37118::ConfigurationReader reader_;
   std::optional<c37118::Configuration> configuration_;
-  Bytes configuration_frame_;  // Without its stamp.
+  bool is_configured_ = false;
+  bool goes_on_unbroken_ = false;
   std::vector<std::size_t> status_offsets_;
   std::size_t data_frame_bytes_ = 0;
   std::size_t changes_announced_ = 0;
@@ -91,11 +117,18 @@ class Session {
   Hold hold_ = Hold::change;
   std::deque<Kept> held_;
   std::size_t held_bytes_ = 0;
+  std::size_t held_before_dial_ = 0;  // So many came on earlier connections.
+  std::size_t overflowed_ = 0;        // Frames dropped from this hold.
+  // Handed on before a configuration that came while bit 10 was up. The next frame shows if they are in doubt.
+  std::vector<Kept> announced_;
   // The frames handed on since the last configuration came, end to end, and when each was read.
   std::deque<std::uint8_t> unconfirmed_;
-  std::deque<Duration> unconfirmed_at_;
+  std::deque<Arrival> unconfirmed_at_;
+  bool data_since_ask_ = false;
   std::size_t asks_ = 0;  // Unanswered.
   Duration asked_at_{}, progress_at_{};
+  std::optional<Duration> data_at_;
+  Duration flowed_at_{};  // When a frame or a configuration last came through.
 };
 
 }  // namespace meridian::devices

@@ -33,6 +33,10 @@ StationSplit::StationSplit(const c37118::Configuration& stream, std::span<const 
   }
 }
 
+bool StationSplit::has(StationId station) const {
+  return std::ranges::any_of(parts_, [&](const Part& part) { return part.configuration->station == station; });
+}
+
 void StationSplit::split(
     const c37118::Header& header, ByteView frame,
     const std::function<void(const frames::ConfigurationPtr&, ByteView frame)>& on_frame) {

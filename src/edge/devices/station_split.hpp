@@ -24,6 +24,7 @@ class StationSplit {
                const std::function<void(const std::string& cause)>& on_trouble);
 
   // `frame` has the size that the configuration gives. The view passed on lasts only for the call.
+  [[nodiscard]] bool has(StationId station) const;
   void split(const c37118::Header& header, ByteView frame,
              const std::function<void(const frames::ConfigurationPtr&, ByteView frame)>& on_frame);
 

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/log.hpp"
 #include "base/prefetch.hpp"
 #include "concentrator/intake.hpp"
 #include "concentrator/pacer.hpp"
@@ -15,6 +16,7 @@ namespace {
 using wire::ConcentratorState;
 
 constexpr int frames_a_look_max = 200;
+constexpr int intervals_a_loss_report = 10s / wire::link_receipt_interval;
 constexpr Duration look_under_attack = 500us;
 constexpr Duration look_gap_max = 10ms;
 
@@ -282,7 +284,8 @@ class Concentrator final : public node::Node {
     const Slot current = rate().at_or_before(now);
     if (is_roster_stale(current)) read_roster(now);
     for (const auto& station : stations_) prefetch_object(*station);
-    if (devices_) devices_->tick(now);
+    if (devices_) devices_->tick(now, feed_.replicas_reached(now) == 0 && !intake_.replicator().can_save());
+    if (interval_ % intervals_a_loss_report == 0) report_losses();
     intake_.taps().tick();
     intake_.review_clock(now, stations_);
     archive::Replicator& replicator = intake_.replicator();
@@ -305,6 +308,13 @@ class Concentrator final : public node::Node {
     stations_heard_ = static_cast<double>(heard.size());
     backlog_bytes_ = static_cast<double>(intake_.backlog_bytes());
     feed_.set_stations(heard);
+  }
+
+  void report_losses() {
+    for (const auto& station : stations_) {
+      if (const int lost = std::exchange(station->frames_lost, 0); lost > 0)
+        log::warn("station {}: {} frames could not be saved from here, and a plain device can't resend", station->id, lost);
+    }
   }
 
   void begin_interval(Station& station, Instant now) const {

@@ -257,7 +257,7 @@ void Intake::pass_on(Instant now, const Arrival& arrival, SlotCopies& copies) {
 void Intake::save_extra(Instant now, const Arrival& arrival) {
   const bool has_share = arrival.origin.link == 0 || arrival.station.frames_held < Station::extra_held_max;
   const int frames_a_slot = frames::frames_a_slot(arrival.configuration->shape.data_rate, settings_.rate);
-  has_share&& arrival.station.pay_for_extra_frame(frames_a_slot) ? save(now, arrival) : count(over_limit_);
+  has_share&& arrival.station.pay_for_extra_frame(frames_a_slot) ? save(now, arrival) : pass_over(over_limit_, arrival.station, arrival.origin);
 }
 
 // A frame that isn't taken goes unmentioned in receipts, and so its station resends it.
@@ -267,7 +267,7 @@ void Intake::save(Instant now, const Arrival& arrival) {
   const bool fresh = arrival.record.delay_ms * 1ms <= wire::feed_resend_span;
   const bool can_save = replicator_.can_save(arrival.station.id);
   const bool has_share = plain || ((can_save || fresh) && arrival.station.frames_held < Station::held_max);
-  if (!has_share || backlog_bytes() >= backlog_bytes_max) return count(turned_away_);
+  if (!has_share || backlog_bytes() >= backlog_bytes_max) return pass_over(turned_away_, arrival.station, arrival.origin);
   use_configuration(arrival);
   if (!plain && !can_save) {
     if (waiting_.bytes() >= waiting_bytes_max) return count(turned_away_);
@@ -275,7 +275,7 @@ void Intake::save(Instant now, const Arrival& arrival) {
   } else if (!replicate(now, arrival.record, arrival.station.configuration_frame,
                         fresh ? archive::Urgency::live : archive::Urgency::backfill,
                         {arrival.origin, fresh && can_save ? std::optional(now) : std::nullopt})) {
-    return count(turned_away_);
+    return pass_over(turned_away_, arrival.station, arrival.origin);
   }
   ++arrival.station.frames_held;
   if (StationLink* link = link_of(arrival.station, arrival.origin)) link->hold(arrival.origin.sequence);
@@ -316,8 +316,13 @@ Station* Intake::let_go(Origin origin) {
   return station;
 }
 
+void Intake::pass_over(node::Metric& outcome, Station& station, Origin origin) {
+  count(outcome);
+  if (origin.link == 0) ++station.frames_lost;
+}
+
 void Intake::refuse(Station& station, Origin origin) {
-  count(refused_);
+  pass_over(refused_, station, origin);
   if (StationLink* link = link_of(station, origin)) link->refuse(origin.sequence);
 }
 
@@ -347,7 +352,7 @@ void Intake::on_receipts(Instant now, std::span<const archive::Receipt> receipts
       if (link != nullptr)
         link->acknowledge(origin.sequence, now + (in_time ? report_within - took : report_gathering));
     } else if (receipt.outcome == archive::Outcome::try_later) {
-      count(over_limit_);
+      pass_over(over_limit_, *station, origin);
       if (link != nullptr) link->release(origin.sequence);
     } else {
       refuse(*station, origin);

@@ -76,6 +76,7 @@ class Intake {
   bool replicate(Instant now, const wire::FrameRecord& record, const SharedBytes& configuration,
                  archive::Urgency urgency, const Held& held);
   Station* let_go(Origin origin);
+  static void pass_over(node::Metric& outcome, Station& station, Origin origin);
   void refuse(Station& station, Origin origin);
   void on_receipts(Instant now, std::span<const archive::Receipt> receipts);
   [[nodiscard]] bool may_be_on_time(Slot slot) const {

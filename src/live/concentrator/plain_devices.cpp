@@ -15,6 +15,8 @@ constexpr Duration hand_over_time = 2s;
 constexpr Duration freeze_max = 2s;
 // Then it tries again, in case the device has been changed or was misjudged.
 constexpr Duration give_way_time = std::chrono::hours{24};
+// More than it takes those further down the list to give way, so that not all do when all are cut off.
+constexpr int evictions_to_yield = 5;
 
 }  // namespace
 
@@ -107,6 +109,9 @@ void PlainDevices::add_to_stream(const site::Site& site, const site::NodeSpec& s
 bool PlainDevices::is_asked_for(const Stream& stream) const {
   bool known = false;
   for (const devices::WantedStation& wanted : stream.stations) {
+    // Nobody delivers a station that the stream lacks, and that is no reason to evict its reader.
+    const auto has_it = [&](const Binding& binding) { return binding.split->has(wanted.station); };
+    if (stream.gives_way_until && stream.configuration && std::ranges::none_of(stream.bindings, has_it)) continue;
     const std::optional<bool> asked =
         votes_.asks_for(wanted.station, cells_.at(wanted.station), stream.gives_way_until.has_value());
     if (asked.value_or(false)) return true;
@@ -116,8 +121,16 @@ bool PlainDevices::is_asked_for(const Stream& stream) const {
   return !known && stream.reader.has_value();
 }
 
-void PlainDevices::tick(Instant now) {
+void PlainDevices::tick(Instant now, bool cut_off) {
   for (auto& [name, stream] : streams_) {
+    // It may have been replaced, and would never be told. Whoever can deliver the frames should have them.
+    if (cut_off && stream.reader && stream.reader->evictions() >= evictions_to_yield) {
+      log::warn("device {}: another reader keeps taking it, and is left to it until this one reaches the site", name);
+      stream.reader.reset();
+      stream.has_yielded = true;
+    }
+    stream.has_yielded &= cut_off;
+    if (stream.has_yielded) continue;
     give_way_if_evicted(now, name, stream);
     const int place = stream.gives_way_until ? stream.rank : stream.place;
     const bool wanted = !stream.hands_over && (place == 0 || is_asked_for(stream));

@@ -26,8 +26,8 @@ class PlainDevices {
   static constexpr Duration linger = 2s;
   void set_roster(const site::Site& site, Slot present);
   StandInVotes& votes() { return votes_; }
-  // Every 50 ms or so.
-  void tick(Instant now);
+  // Every 50 ms or so. `cut_off` if it reaches no estimator, and too few stores.
+  void tick(Instant now, bool cut_off);
 
   // The streams that it should read and can't, as a JSON array.
   [[nodiscard]] nlohmann::json troubles() const;
@@ -49,6 +49,7 @@ class PlainDevices {
     int rank = 0;   // How many come before it on those lists.
     // The device seems to serve only its newest client, so it is read as if it had one path.
     std::optional<Instant> gives_way_until;
+    bool has_yielded = false;  // To another reader, for as long as this concentrator is cut off.
     bool hands_over = false;
     bool may_shut_others_out = false;  // Over TCP with one path, as a device that takes one client is set.
     std::optional<Instant> wish_changed_at;

@@ -10,7 +10,9 @@ constexpr Duration heard_span = 1s;
 constexpr int periods_missed_max = 3;  // For a station so slow that the spans above hold fewer frames.
 
 constexpr int allowance_burst = 128;
-constexpr int plain_allowance_burst = 4096;  // A minute of frames that waited for their configuration.
+// A plain device's frames wait for their configuration, and may then all come under two. It can't resend, so
+// there is room for several configurations to have been lost.
+constexpr Duration plain_allowance_span = 10min;
 constexpr int configuration_cost = 5;        // In receipts, not in time: the clock can step.
 constexpr int configuration_burst = 16;
 
@@ -20,7 +22,7 @@ Station::Station(StationId station, SlotRate rate)
     : id(station),
       rate_(rate),
       recent_(rate.slots_in(wire::feed_late_max) + rate.slots_in(wire::feed_early_max) + 3),
-      allowance_(plain_allowance_burst) {}
+      allowance_(static_cast<double>(rate.slots_in(plain_allowance_span))) {}
 
 void Station::prefetch() const {
   prefetch_object(recent_[(latest_ + 1) % recent_.size()]);
@@ -76,7 +78,7 @@ void Station::top_up(int resend_credit) {
   configuration_debt_ = std::max(configuration_debt_ - 1, 0);
   const int live_frames = static_cast<int>(rate_.slots_in(wire::link_receipt_interval)) + 1;
   allowance_ = std::min<double>(allowance_ + live_frames + resend_credit,
-                                link ? allowance_burst + resend_credit : plain_allowance_burst);
+                                link ? allowance_burst + resend_credit : rate_.slots_in(plain_allowance_span));
 }
 
 bool Station::pay_for_configuration() {

@@ -63,6 +63,7 @@ class Station {
   SharedBytes configuration_frame;
   int frames_held = 0;  // By the replicator.
   bool warned_of_rate = false;
+  int frames_lost = 0;  // Of a plain device, which can't resend them. Since they were last logged.
   StationMetrics metrics;
   // Its last live frame's stamp, and when that frame was made, on the steady clock.
   struct Clock {

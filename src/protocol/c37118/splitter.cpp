@@ -52,21 +52,33 @@ bool Splitter::may_start_frame(ByteView bytes) const {
          (size <= hunting_budget_ && (type != FrameType::data || data_bytes_ == 0 || size == data_bytes_));
 }
 
+bool Splitter::holds_a_data_frame(ByteView unfinished) {
+  if (data_bytes_ == 0) return false;
+  for (searched_ = std::max<std::size_t>(searched_, 1); searched_ + data_bytes_ <= unfinished.size(); ++searched_) {
+    const ByteView frame = unfinished.subspan(searched_, data_bytes_);
+    if (frame[0] != sync_byte || load<std::uint16_t>(&frame[2]) != data_bytes_ || hunting_budget_ < data_bytes_) continue;
+    if (read_header(frame)) return true;
+    hunting_budget_ -= data_bytes_;
+  }
+  return false;
+}
+
 // Returns how many bytes it has dealt with.
 std::size_t Splitter::split(ByteView bytes, const OnFrame& on_frame) {
   ByteView rest = bytes;
   while (rest.size() >= frame_bytes_min) {
     if (may_start_frame(rest)) {
       const std::size_t size = load<std::uint16_t>(&rest[2]);
-      if (size > rest.size()) break;
-      if (const auto header = read_header(rest.first(size))) {
+      if (size > rest.size() && !holds_a_data_frame(rest)) break;
+      searched_ = 0;
+      if (const auto header = size <= rest.size() ? read_header(rest.first(size)) : std::nullopt) {
         hunting_ = false;
         found_any_ = true;
         on_frame(*header, rest.first(size));
         rest = rest.subspan(size);
         continue;
       }
-      hunting_budget_ -= std::min(size, hunting_budget_);
+      hunting_budget_ -= std::min({size, rest.size(), hunting_budget_});
     }
     hunting_ = true;
     ++skipped_bytes_;

@@ -16,7 +16,8 @@ class Splitter {
   void feed(ByteView bytes, const OnFrame& on_frame);
 
   // Damage that looks like the start of a long frame holds back all that follows. Knowing the size of data
-  // frames keeps that rare: while hunting, one of another size is passed over.
+  // frames keeps that rare: while hunting, one of another size is passed over. And a frame
+  // that has a sound data frame within it is taken for damage at once.
   void expect_data_bytes(std::size_t size) { data_bytes_ = size; }
 
   [[nodiscard]] bool is_between_frames() const { return partial_.empty(); }
@@ -28,7 +29,10 @@ class Splitter {
   std::size_t split(ByteView bytes, const OnFrame& on_frame);
   [[nodiscard]] bool may_start_frame(ByteView bytes) const;
 
+  bool holds_a_data_frame(ByteView unfinished);
+
   Bytes partial_;
+  std::size_t searched_ = 0;  // Of the unfinished frame, for a sound one within it.
   std::size_t data_bytes_ = 0;
   std::uint64_t skipped_bytes_ = 0;
   Bytes first_skipped_;

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "base/disk.hpp"
+#include "devices/reader.hpp"
+
+namespace meridian::agent {
+
+// Keeps the device's configuration, and the frames that await the next, from one agent to its successor.
+// A failure of the disk is logged, and no more.
+class SessionFile {
+ public:
+  SessionFile(Disk& disk, std::string stream_name) : disk_(disk), stream_name_(std::move(stream_name)) {}
+
+  void restore(devices::DeviceReader& reader) const;
+  // Saves the reader's present memory, when it is run. That blocks, and may be on any thread.
+  // `is_last` if the reader reads no more.
+  [[nodiscard]] std::function<void()> take_save(const devices::DeviceReader& reader, bool is_last) const;
+
+ private:
+  Disk& disk_;
+  std::string stream_name_;
+};
+
+}  // namespace meridian::agent
