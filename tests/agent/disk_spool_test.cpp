@@ -1,5 +1,7 @@
 #include "agent/disk_spool.hpp"
 
+#include <thread>
+
 #include "support/files.hpp"
 
 namespace meridian::agent {
@@ -60,6 +62,19 @@ TEST_F(DiskSpoolTest, AFramesBirthOutlastsARestart) {
     const auto expected = sequence == 1 || sequence == 2 ? std::optional(births[sequence - 1]) : std::nullopt;
     EXPECT_EQ(encode(spool->read(sequence)->birth), encode(expected));
   }
+}
+
+TEST_F(DiskSpoolTest, AStalledDiskHoldsUpNoFrameAndLosesNone) {
+  std::vector<std::function<void()>> jobs;
+  spool.emplace(*disk, 7, 1 << 30, [&](std::function<void()> job) { jobs.push_back(std::move(job)); });
+  append(7000, 1);
+  EXPECT_NE(spool->read(6999), nullptr);
+  EXPECT_EQ(spool->read(0), nullptr);
+  EXPECT_TRUE(spool->is_out_of_reach(0));
+  for (const auto& job : jobs) job();
+  std::this_thread::sleep_for(1100ms);
+  EXPECT_TRUE(unreadable().empty());
+  EXPECT_FALSE(spool->is_out_of_reach(0));
 }
 
 TEST_F(DiskSpoolTest, DamageCostsOnlyTheDamagedFrames) {

@@ -283,7 +283,8 @@ TEST_F(SessionTest, StopsOnlyItsOwnStreamToGetAnAnswer) {
     receive_data(70);
     commands.clear();
     session->on_tick(now);
-    EXPECT_EQ(commands, ours ? (std::vector{Command::stop, Command::send_cfg2, Command::start}) : std::vector{Command::send_cfg2});
+    EXPECT_EQ(commands, ours ? (std::vector{Command::stop, Command::send_cfg2, Command::start})
+                             : std::vector{Command::send_cfg2});
   }
 }
 

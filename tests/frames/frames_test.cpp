@@ -50,6 +50,18 @@ TEST_F(DecoderTest, ANameThatIsMissingOrDoubledGivesNoValue) {
             (std::vector{0, 1}));
 }
 
+TEST_F(DecoderTest, ABitIsUsedIfNoneIsCalledValidAndNamedIfItCannotBeRead) {
+  const auto absent = [&] {
+    return Decoder(configuration_of(stream), *grid::seal(model), rate).absent_breakers();
+  };
+  stream.pmus[0].digitals[0].valid_bits = 0;
+  decode(sample_frame(stream, noon));
+  EXPECT_EQ(breakers[0], BreakerReading::closed);
+  EXPECT_TRUE(absent().empty());
+  stream.pmus[0].digitals[0].names[2] = "CB2";
+  EXPECT_EQ(absent(), std::vector{0});
+}
+
 TEST_F(DecoderTest, PhasorsOfOneLabelGoByTheirCount) {
   stream.pmus[0].phasors[0].name = "I";
   model.channels[0].name = "I#1";

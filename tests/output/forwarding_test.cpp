@@ -50,6 +50,17 @@ struct Forwarding : ::testing::Test {
   c37118::Configuration known = joined.configuration();
 };
 
+TEST_F(Forwarding, CopiesThatReadTheSameAreTheSame) {
+  for (const Slot slot : {first, first + 1}) {
+    offer(1, slot, 1);
+    offer(2, slot, 1);
+    ++streams[1].pmus[0].change_count;
+    if (slot != first) streams[1].pmus[0].phasors[0].name = "other";
+    offer(2, slot, 2);
+    EXPECT_EQ((sent_at(slot, 10ms).at(1).status & status::invalid) != 0, slot != first);
+  }
+}
+
 TEST_F(Forwarding, ASlotGoesOnceBothPathsAreInOrItsWaitIsOver) {
   offer(1, first, 1);
   offer(2, first, 1);

@@ -54,6 +54,27 @@ TEST_F(SlotReadingsTest, EqualCopiesAreOneFrameByTwoPaths) {
   EXPECT_LT(error_of(plain_station), 1e-6);
 }
 
+TEST_F(SlotReadingsTest, ACopyUnderAnotherConfigurationIsARivalOnlyIfItReadsOtherwise) {
+  add(plain_station, 7);
+  const world::RingStation device(*model_, plain_station, {});
+  const Bytes frame = device.frame(slot, slot);
+  c37118::Configuration stream = device.configuration->parsed;
+  const auto offer = [&](NodeId via) {
+    const auto other =
+        frames::parse_configuration(device.configuration->station, encode_configuration(stream));
+    const wire::FrameRecord record{other->station, slot, other->tag, 0, frame};
+    readings_.add(plain_station, frames::Decoder(other, *model_, {}), record, Fingerprinter(1, 2).of(record),
+                  via);
+  };
+  ++stream.pmus[0].change_count;
+  offer(8);
+  EXPECT_TRUE(seen().rivals.empty());
+  EXPECT_EQ(seen().stations[plain_station].also_via, 8);
+  std::swap(stream.pmus[0].phasors[1], stream.pmus[0].phasors[2]);
+  offer(9);
+  EXPECT_EQ(seen().rivals.size(), 1U);
+}
+
 TEST_F(SlotReadingsTest, AFloodOfRivalsLeavesRoomForTheOtherPath) {
   for (int bend = 1; bend < 50; ++bend) add(plain_station, 7, bend);
   add(plain_station, 8);

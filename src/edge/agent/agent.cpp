@@ -11,6 +11,7 @@
 #include "base/log.hpp"
 #include "devices/station_split.hpp"
 #include "frames/proof.hpp"
+#include "net/run_on.hpp"
 #include "station/net_links.hpp"
 #include "wire/frame_feed.hpp"
 
@@ -82,7 +83,8 @@ class Agent {
                                       : options.spool),
         disk_(open_disk(folder_)),
         lock_(lock_folder(folder_)),
-        spool_(*disk_, id_, options.spool_bytes_max),
+        spool_(*disk_, id_, options.spool_bytes_max,
+               [this](std::function<void()> job) { writing_.loop().post(std::move(job)); }),
         session_file_(*disk_, devices::name_of_stream(address_in(options))),
         hub_(loop, site_),
         links_(hub_, std::make_shared<net::Tls>(site_->credential_of(fmt::format("station-{}", id_)))),
@@ -108,7 +110,8 @@ class Agent {
         timer_(loop, [this] { tick(); }),
         asked_to_hand_over_(loop, net::Event::On::signal, SIGUSR2,
                             [this] { hand_over(net::steady_clock() + hand_over_patience); }),
-        chores_("spool") {
+        writing_("spool"),
+        chores_("chores") {
     links_.drive(sender_);
     links_.on_failure = [this](NodeId concentrator, const std::string& cause) {
       const site::NodeSpec* node = site_->find_node(concentrator);
@@ -124,7 +127,8 @@ class Agent {
   std::optional<devices::DeviceSockets> finish() {
     chores_.join();
     if (running_sync_) running_sync_();
-    spool_.take_sync()();
+    net::run_on(writing_.loop(), [] {}).wait();
+    spool_.sync();
     session_file_.take_save(reader_, true)();
     report();
     return std::move(handed_over_);
@@ -146,7 +150,8 @@ class Agent {
     });
   }
 
-  // Waits for a moment at which no frame is half read or held. Those that stay held pass by the session's file.
+  // Waits for a moment at which no frame is half read or held. Those that stay held pass by the session's
+  // file.
   void hand_over(Duration at_the_latest) {
     if (handed_over_) return;
     if ((reader_.is_at_rest() && reader_.frames_held() == 0) || net::steady_clock() > at_the_latest) {
@@ -173,7 +178,7 @@ class Agent {
       report();
     }
     if (running_sync_) return;
-    running_sync_ = spool_.take_sync();
+    running_sync_ = [this] { spool_.sync(); };
     // Held frames are nowhere else. The spool comes first, as it has those that have just been released.
     if (const bool holds = reader_.frames_held() > 0; std::exchange(session_changed_, holds) || holds) {
       running_sync_ = [sync = running_sync_, save = session_file_.take_save(reader_, false)] {
@@ -250,7 +255,8 @@ class Agent {
   std::optional<devices::DeviceSockets> handed_over_;
   std::function<void()> running_sync_;
   std::filesystem::file_time_type site_version_;
-  net::LoopThread chores_;  // What may block. Last, so that it stops first.
+  // What may block. Last, so that they stop first. A write mustn't wait for a sync.
+  net::LoopThread writing_, chores_;
 };
 
 }  // namespace

@@ -16,6 +16,7 @@ using wire::Sequence;
 constexpr std::string_view label_file = "spool";
 constexpr std::string_view segment_prefix = "frames-";
 constexpr std::size_t loaded_segments_max = 4;  // Each path resends from a place of its own.
+constexpr Duration retry_interval = 1s;
 constexpr std::size_t record_bytes_max = 64 << 10;
 // Each sequence number from the oldest unsettled one on takes memory, so they are limited too: to several
 // times the frames that fit.
@@ -74,8 +75,8 @@ std::optional<Record> decode_if_sound(ByteView body) {
 
 }  // namespace
 
-DiskSpool::DiskSpool(Disk& disk, StationId station, std::uint64_t bytes_max)
-    : disk_(disk), bytes_max_(bytes_max) {
+DiskSpool::DiskSpool(Disk& disk, StationId station, std::uint64_t bytes_max, SpoolWriter::Run run)
+    : disk_(disk), bytes_max_(bytes_max), writer_(disk, std::move(run)) {
   const std::string label = fmt::format("Meridian spool, format 1, station {}\n", station);
   const auto found = disk_.read_whole(std::string(label_file));
   if (!found) {
@@ -94,13 +95,23 @@ DiskSpool::DiskSpool(Disk& disk, StationId station, std::uint64_t bytes_max)
   }
   if (segments_.empty()) return;
   first_ = segments_.begin()->first;
-  end_ = segments_.rbegin()->first + load_segment(segments_.rbegin()->first).size();
+  // One that can't be read just now may be full, and mustn't be written over.
+  const std::optional<Frames> last = load_segment(segments_.rbegin()->first);
+  end_ = segments_.rbegin()->first + (last ? last->size() : segment_frames);
   // A longer span is a damaged name, and would take all memory to track.
   if (end_ - first_ > sequences_max + segment_frames)
     throw Error("the spool's file {} is far out of sequence", segment_name(first_));
 }
 
-DiskSpool::Frames DiskSpool::load_segment(Sequence first) {
+// Nothing if a later try may do better.
+std::optional<DiskSpool::Frames> DiskSpool::load_segment(Sequence first) {
+  Segment& segment = segments_.at(first);
+  const auto now = std::chrono::steady_clock::now();
+  if (segment.out_of_reach && now < segment.retry_at) return std::nullopt;
+  const bool failed_before = std::exchange(segment.out_of_reach, true);
+  segment.retry_at = now + retry_interval;
+  const auto next = segments_.upper_bound(first);
+  if (writer_.is_behind(next != segments_.end() ? next->first : end_)) return std::nullopt;
   Frames frames;
   try {
     const Bytes content = disk_.read_whole(segment_name(first)).value_or(Bytes{});
@@ -123,8 +134,10 @@ DiskSpool::Frames DiskSpool::load_segment(Sequence first) {
       frames[record->sequence - first] = std::move(record->frame);
     }
   } catch (const DiskError& error) {
-    log::warn("the spool can't be read: {}", error.what());
+    if (!failed_before) log::warn("the spool can't be read: {}", error.what());
+    return std::nullopt;
   }
+  segment.out_of_reach = false;
   return frames;
 }
 
@@ -134,7 +147,6 @@ void DiskSpool::begin_segment() {
   loaded_.resize(std::min(loaded_.size(), loaded_segments_max));
   bytes_ -= std::exchange(segments_[end_], {}).bytes;
   if (segments_.size() > 1) empty_if_released(std::prev(segments_.end(), 2));
-  open_file_ = nullptr;
   open_configurations_.clear();
 }
 
@@ -142,44 +154,23 @@ void DiskSpool::append(Slot slot, wire::ConfigTag config, ByteView bytes, ByteVi
                        const std::optional<station::Birth>& birth) {
   SpooledFrame frame{slot, config, {bytes.begin(), bytes.end()}, {proof.begin(), proof.end()}, birth};
   if (open_frames_.empty() || open_frames_.size() == segment_frames) begin_segment();
-  try {
-    write(frame);
-    failing_ = false;
-  } catch (const DiskError& error) {
-    if (!std::exchange(failing_, true))
-      log::warn("the spool can't be written, so an outage will lose frames: {}", error.what());
-  }
+  write(frame);
   open_frames_.emplace_back(std::move(frame));
   ++end_;
 }
 
 void DiskSpool::write(const SpooledFrame& frame) {
   auto& [first, segment] = *segments_.rbegin();
-  if (!open_file_) {
-    open_file_ = disk_.create(segment_name(first));
-    names_unsynced_ = true;
-  }
   const bool is_new = std::ranges::count(open_configurations_, frame.config) == 0;
   Bytes record;
   if (frame.birth) append_record(record, encode(BirthRecord{end_, *frame.birth}));
   append_record(record, encode(SpoolRecord{end_, frame, is_new ? configuration(frame.config) : ByteView{}}));
-  open_file_->write_at(segment.bytes, record);
-  segment.bytes += record.size();
-  bytes_ += record.size();
   if (is_new) open_configurations_.push_back(frame.config);
-  if (unsynced_.empty() || unsynced_.back() != open_file_) unsynced_.push_back(open_file_);
-}
-
-std::function<void()> DiskSpool::take_sync() {
-  return
-      [&disk = disk_, files = std::exchange(unsynced_, {}), names = std::exchange(names_unsynced_, false)] {
-        try {
-          for (const auto& file : files) file->sync();
-          if (names) disk.sync_names();
-        } catch (const DiskError& error) {
-          log::warn("the spool can't be synced, so a power cut may lose frames: {}", error.what());
-        }
-      };
+  // What a failing disk doesn't take mustn't push out what it has.
+  const std::size_t bytes = writer_.is_failing() ? 0 : record.size();
+  segment.bytes += bytes;
+  bytes_ += bytes;
+  writer_.append(segment_name(first), std::move(record), end_ + 1);
 }
 
 const SpooledFrame* DiskSpool::read(Sequence sequence) {
@@ -188,14 +179,20 @@ const SpooledFrame* DiskSpool::read(Sequence sequence) {
   if (open_frames_.empty() || first != segments_.rbegin()->first) {
     auto loaded = std::ranges::find(loaded_, first, &decltype(loaded_)::value_type::first);
     if (loaded == loaded_.end()) {
+      std::optional<Frames> content = load_segment(first);
+      if (!content) return nullptr;
       loaded_.resize(std::min(loaded_.size(), loaded_segments_max - 1));
-      loaded = loaded_.emplace(loaded_.begin(), first, load_segment(first));
+      loaded = loaded_.emplace(loaded_.begin(), first, std::move(*content));
     }
     frames = &loaded->second;
   }
   if (sequence - first >= frames->size()) return nullptr;
   const auto& frame = (*frames)[sequence - first];
   return frame && configurations_.contains(frame->config) ? &*frame : nullptr;
+}
+
+bool DiskSpool::is_out_of_reach(Sequence sequence) const {
+  return std::prev(segments_.upper_bound(sequence))->second.out_of_reach;
 }
 
 void DiskSpool::release(Sequence sequence) {
@@ -209,11 +206,7 @@ void DiskSpool::empty_if_released(Segments::iterator segment) {
   auto& [first, kept] = *segment;
   const auto next = std::next(segment);
   if (next == segments_.end() || kept.released < next->first - first) return;
-  try {
-    if (const auto file = disk_.open(segment_name(first))) file->truncate(0);
-  } catch (const DiskError& error) {
-    log::warn("a file of the spool can't be emptied: {}", error.what());
-  }
+  writer_.empty(segment_name(first));
   bytes_ -= std::exchange(kept.bytes, 0);
 }
 
@@ -224,12 +217,7 @@ bool DiskSpool::was_released(Sequence sequence) const {
 void DiskSpool::release_before(Sequence sequence) {
   first_ = sequence;
   while (segments_.size() > 1 && std::next(segments_.begin())->first <= first_) {
-    try {
-      const std::string name = segment_name(segments_.begin()->first);
-      if (segments_.begin()->second.bytes > 0 || disk_.open(name)) disk_.remove(name);
-    } catch (const DiskError& error) {
-      log::warn("a file of the spool can't be removed: {}", error.what());
-    }
+    writer_.remove(segment_name(segments_.begin()->first));
     bytes_ -= segments_.begin()->second.bytes;
     segments_.erase(segments_.begin());
   }

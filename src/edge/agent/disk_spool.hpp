@@ -3,29 +3,32 @@
 #include <deque>
 #include <functional>
 
-#include "base/disk.hpp"
+#include "agent/spool_writer.hpp"
 #include "station/spool.hpp"
 
 namespace meridian::agent {
 
 // A spool that outlasts its process. docs/agent.md gives the files' format.
 //
-// A frame is written as it is appended, so a crash loses nothing, and a power cut loses what came since the
-// last sync. Files go only when all their frames are released, so a restart resends a few that were saved;
-// the archive keeps one copy. A disk that fails costs the frames that then leave memory unsettled, and never
-// the live ones.
+// A frame is written as soon as the disk takes it, so a crash loses next to nothing, and a power cut loses
+// what came since the last sync. Files go only when all their frames are released, so a restart resends a few
+// that were saved; the archive keeps one copy. A disk that fails costs the frames that then leave memory
+// unsettled, and never the live ones.
 class DiskSpool final : public station::Spool {
  public:
   static constexpr std::size_t segment_frames = 1024;
 
   // Throws Error if the folder holds a spool of another station or format.
-  DiskSpool(Disk& disk, StationId station, std::uint64_t bytes_max);
+  DiskSpool(
+      Disk& disk, StationId station, std::uint64_t bytes_max,
+      SpoolWriter::Run run = [](const std::function<void()>& job) { job(); });
 
   [[nodiscard]] wire::Sequence first() const override { return first_; }
   [[nodiscard]] wire::Sequence end() const override { return end_; }
   void append(Slot slot, wire::ConfigTag config, ByteView frame, ByteView proof,
               const std::optional<station::Birth>& birth) override;
   const station::SpooledFrame* read(wire::Sequence sequence) override;
+  [[nodiscard]] bool is_out_of_reach(wire::Sequence sequence) const override;
   void release(wire::Sequence sequence) override;
   [[nodiscard]] bool was_released(wire::Sequence sequence) const override;
   void release_before(wire::Sequence sequence) override;
@@ -33,8 +36,8 @@ class DiskSpool final : public station::Spool {
   void add_configuration(wire::ConfigTag tag, ByteView frame) override;
   [[nodiscard]] ByteView configuration(wire::ConfigTag tag) const override { return configurations_.at(tag); }
 
-  // Makes all that has been appended durable, when it is run. That blocks, and may be on any thread.
-  std::function<void()> take_sync();
+  // Makes all that has been written durable. It blocks, and may be on any thread.
+  void sync() { writer_.sync(); }
 
   [[nodiscard]] std::uint64_t bytes() const { return bytes_; }
 
@@ -44,11 +47,13 @@ class DiskSpool final : public station::Spool {
     std::uint64_t bytes = 0;
     std::size_t released = 0;  // Frames.
     bool found_empty = false;
+    bool out_of_reach = false;  // The last try to read it failed.
+    std::chrono::steady_clock::time_point retry_at;
   };
   using Segments = std::map<wire::Sequence, Segment>;  // By their first frame.
 
   void empty_if_released(Segments::iterator segment);
-  Frames load_segment(wire::Sequence first);
+  std::optional<Frames> load_segment(wire::Sequence first);
   void begin_segment();
   void write(const station::SpooledFrame& frame);
 
@@ -62,11 +67,8 @@ class DiskSpool final : public station::Spool {
   std::deque<std::pair<wire::Sequence, Frames>> loaded_;  // A few older segments, the latest loaded first.
 
   Frames open_frames_;  // Of the last segment, if this process began it.
-  std::shared_ptr<File> open_file_;
   std::vector<wire::ConfigTag> open_configurations_;
-  std::vector<std::shared_ptr<File>> unsynced_;
-  bool names_unsynced_ = false;
-  bool failing_ = false;
+  SpoolWriter writer_;
 };
 
 }  // namespace meridian::agent

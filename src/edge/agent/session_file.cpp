@@ -34,14 +34,17 @@ void SessionFile::restore(devices::DeviceReader& reader) const {
         for (devices::Session::Kept& kept : *frames) kept.arrival = {false, 0us, unknown_age};
       }
     }
-    reader.recall(saved.memory, saved.is_last && saved.at.boot == clock.boot && clock.time - saved.at.time < recent_within);
+    reader.recall(saved.memory,
+                  saved.is_last && saved.at.boot == clock.boot && clock.time - saved.at.time < recent_within);
   } catch (const Error& error) {
     log::warn("the spool's file '{}' is of no use: {}", file_name, error.what());
   }
 }
 
 std::function<void()> SessionFile::take_save(const devices::DeviceReader& reader, bool is_last) const {
-  const auto complain = [](const Error& error) { log::warn("the spool's file '{}' can't be saved: {}", file_name, error.what()); };
+  const auto complain = [](const Error& error) {
+    log::warn("the spool's file '{}' can't be saved: {}", file_name, error.what());
+  };
   Saved saved{format, read_boot_clock(), is_last, stream_name_};
   try {
     saved.memory = reader.memory();

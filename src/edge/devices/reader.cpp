@@ -70,9 +70,11 @@ void DeviceReader::on_resolved(const net::Endpoint& device) {
                                    : net::Address{address_.group, address_.data_port};
     try {
       const auto handler = [this](ByteView datagram) { on_datagram(datagram); };
-      datagrams_.emplace(ports_, local, device, *address_.stream_id, handler, std::move(inherited_.datagrams));
+      datagrams_.emplace(ports_, local, device, *address_.stream_id, handler,
+                         std::move(inherited_.datagrams));
       if (address_.transport == Transport::udp && !address_.group.empty())
-        answers_.emplace(ports_, net::listening_address(resolved.host, 0), device, *address_.stream_id, handler);
+        answers_.emplace(ports_, net::listening_address(resolved.host, 0), device, *address_.stream_id,
+                         handler);
     } catch (const Error& error) {
       return disconnect(error.what());
     }
@@ -148,7 +150,9 @@ void DeviceReader::start_session() {
   session_.start(net::steady_clock());
 }
 
-void DeviceReader::recall(const Session::Memory& memory, bool is_recent) { session_.recall(memory, is_recent && inherited_.datagrams.descriptor() >= 0); }
+void DeviceReader::recall(const Session::Memory& memory, bool is_recent) {
+  session_.recall(memory, is_recent && inherited_.datagrams.descriptor() >= 0);
+}
 
 void DeviceReader::send(ByteView command) {
   if (stream_) return stream_->write(command);

@@ -76,7 +76,8 @@ class DeviceReader {
   std::optional<net::Lookup> attempt_;  // Nothing between connections.
   std::optional<net::Stream> stream_;
   std::optional<DataPorts::Subscription> datagrams_;
-  std::optional<DataPorts::Subscription> answers_;  // A socket that is bound to a group hears no answer to itself.
+  std::optional<DataPorts::Subscription>
+      answers_;      // A socket that is bound to a group hears no answer to itself.
   Session session_;  // Outlasts connections, with the frames that it holds.
   bool in_session_ = false;
   c37118::Splitter stream_splitter_, datagram_splitter_;

@@ -17,6 +17,11 @@ Bytes answer_command(const c37118::Configuration& configuration, ByteView frame,
   const auto describe_as = [&](FrameType type) {
     c37118::Configuration typed = configuration;
     typed.type = type;
+    // What a CFG-2's analog unit means is up to its user, but a client would multiply by a CFG-3's.
+    for (c37118::Pmu& pmu : typed.pmus) {
+      if (type != FrameType::cfg3 || pmu.is_from_cfg3) continue;
+      for (c37118::AnalogChannel& analog : pmu.analogs) analog.scale = 1;
+    }
     try {
       return c37118::encode_configuration_frames(typed, stamp);
     } catch (const Error&) {
@@ -57,6 +62,11 @@ void DeviceServer::accept_client() {
   const auto connection = std::make_shared<net::Connection>(net::Connection{net::Socket(descriptor)});
   if (clients_.size() >= clients_max_) return;
   connection->socket.set_option(IPPROTO_TCP, TCP_NODELAY, 1);
+  // One that vanishes while it gets no data would keep its place for ever. This frees it in 15 s.
+  connection->socket.set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+  connection->socket.set_option(IPPROTO_TCP, TCP_KEEPIDLE, 5);
+  connection->socket.set_option(IPPROTO_TCP, TCP_KEEPINTVL, 2);
+  connection->socket.set_option(IPPROTO_TCP, TCP_KEEPCNT, 5);
   const auto client = clients_.emplace(clients_.end());
   const auto on_bytes = [this, client](ByteView bytes) {
     client->splitter.feed(bytes, [&](const c37118::Header&, ByteView frame) {

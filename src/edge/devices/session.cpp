@@ -35,10 +35,12 @@ bool read_alike(const c37118::Configuration& left, const c37118::Configuration& 
   return left.time_base == right.time_base && std::ranges::equal(left.pmus, right.pmus, c37118::reads_like);
 }
 
-// A receiver's position wanders, and each new configuration takes one of the few places in an archive's block.
+// A receiver's position wanders, and each new configuration takes one of the few places in an archive's
+// block.
 bool differ_only_in_position(const c37118::Configuration& left, const c37118::Configuration& right) {
   const auto labels = [](const c37118::Pmu& pmu) {
-    return std::tie(pmu.name, pmu.change_count, pmu.global_id, pmu.service_class, pmu.window_us, pmu.group_delay_us);
+    return std::tie(pmu.name, pmu.change_count, pmu.global_id, pmu.service_class, pmu.window_us,
+                    pmu.group_delay_us);
   };
   return read_alike(left, right) && left.type == right.type && left.data_rate == right.data_rate &&
          std::ranges::equal(left.pmus, right.pmus, {}, labels, labels);
@@ -46,6 +48,7 @@ bool differ_only_in_position(const c37118::Configuration& left, const c37118::Co
 
 std::vector<std::size_t> status_offsets_of(const c37118::Configuration& configuration) {
   std::vector<std::size_t> offsets;
+  offsets.reserve(configuration.pmus.size());
   std::size_t offset = c37118::header_bytes;
   for (const c37118::Pmu& pmu : configuration.pmus)
     offsets.push_back(std::exchange(offset, offset + c37118::block_bytes(pmu)));
@@ -85,13 +88,16 @@ void Session::stop(Duration now) const {
 }
 
 Session::Memory Session::memory() const {
-  return {configuration_ ? c37118::encode_configuration_frames(*configuration_, {}) : Bytes{}, unconfirmed(),
-                {held_.begin(), held_.end()}, passed_a_step_};
+  return {configuration_ ? c37118::encode_configuration_frames(*configuration_, {}) : Bytes{},
+          unconfirmed(),
+          {held_.begin(), held_.end()},
+          passed_a_step_};
 }
 
 void Session::recall(const Memory& memory, bool unbroken) {
   for (const auto* frames : {&memory.unconfirmed, &memory.held}) {
-    if (!std::ranges::all_of(*frames, [](const Kept& kept) { return c37118::read_header(kept.frame).has_value(); }))
+    if (!std::ranges::all_of(*frames,
+                             [](const Kept& kept) { return c37118::read_header(kept.frame).has_value(); }))
       throw Malformed("a frame is damaged");
   }
   c37118::Splitter().feed(memory.configuration, [&](const c37118::Header&, ByteView frame) {
@@ -131,13 +137,15 @@ void Session::on_tick(Duration now) {
 bool Session::is_stuck(Duration now) const {
   if (!handlers_.send) return false;
   if (!is_configured_) return now - progress_at_ > unconfigured_max;
-  return now - progress_at_ > silence_allowed(silence_max) || now - flowed_at_ > silence_allowed(unanswered_max);
+  return now - progress_at_ > silence_allowed(silence_max) ||
+         now - flowed_at_ > silence_allowed(unanswered_max);
 }
 
 bool Session::is_silent(Duration now) const { return now - progress_at_ > silence_allowed(silence_max); }
 
 Duration Session::silence_allowed(Duration least) const {
-  return least + (configuration_ ? from_seconds(2 / std::max(configuration_->frames_per_second(), 1e-5)) : 0s);
+  return least +
+         (configuration_ ? from_seconds(2 / std::max(configuration_->frames_per_second(), 1e-5)) : 0s);
 }
 
 void Session::on_configuration(Duration now, const c37118::Header& header, ByteView frame) {
@@ -166,22 +174,29 @@ void Session::on_configuration(Duration now, const c37118::Header& header, ByteV
   if (changed || !differ_only_in_position(*configuration_, *configuration)) {
     changed_while_announced_ = configuration_ && changes_announced_ > 0;
     if (configuration_ && (changed || configuration->data_rate != configuration_->data_rate))
-      handlers_.on_trouble(fmt::format("it has a new configuration, of {} frames a second", configuration->frames_per_second()));
+      handlers_.on_trouble(fmt::format("it has a new configuration, of {} frames a second",
+                                       configuration->frames_per_second()));
     adopt(std::move(*configuration));
   }
 
   // The change came with a held frame, or is announced and may be still to come, unless the data stepped
   // before: a device may announce a change long after it has made it.
-  const bool is_placed = hold_ == Hold::change || hold_ == Hold::jump || (hold_ == Hold::gap && first < held_.size());
+  const bool is_placed =
+      hold_ == Hold::change || hold_ == Hold::jump || (hold_ == Hold::gap && first < held_.size());
   const bool stepped = std::exchange(passed_a_step_, false);
   if (bytes_before != data_frame_bytes_ || (is_placed && !stepped)) before.clear();
-  if (changed) announced_ = hold_ == Hold::none && changes_announced_ > 0 && !stepped ? std::exchange(before, {}) : std::vector<Kept>{};
-  if (changed && bytes_before == data_frame_bytes_) before.insert(before.end(), doubted.begin(), doubted.end());
+  if (changed)
+    announced_ = hold_ == Hold::none && changes_announced_ > 0 && !stepped ? std::exchange(before, {})
+                                                                           : std::vector<Kept>{};
+  if (changed && bytes_before == data_frame_bytes_)
+    before.insert(before.end(), doubted.begin(), doubted.end());
   doubt(before);
 
-  const auto lost = std::ranges::count_if(doubted, [&](const Kept& kept) { return !changed || kept.frame.size() != bytes_before; });
+  const auto lost = std::ranges::count_if(
+      doubted, [&](const Kept& kept) { return !changed || kept.frame.size() != bytes_before; });
   if (const std::size_t dropped = lost + std::exchange(overflowed_, 0); dropped > 0)
-    handlers_.on_trouble(fmt::format("{} of its frames are dropped, as their configuration never came", dropped));
+    handlers_.on_trouble(
+        fmt::format("{} of its frames are dropped, as their configuration never came", dropped));
   release_held(now, first);
   unconfirmed_.clear();
   unconfirmed_at_.clear();
@@ -201,9 +216,12 @@ std::size_t Session::first_held_under(const c37118::Configuration& configuration
   std::optional<std::size_t> last_sign;
   for (std::size_t i = first; i < held_.size(); ++i) {
     const Step step = steps.take(held_[i].frame);
-    const auto falls = [&](std::size_t offset) { return announces(held_[i - 1].frame, offset) && !announces(held_[i].frame, offset); };
+    const auto falls = [&](std::size_t offset) {
+      return announces(held_[i - 1].frame, offset) && !announces(held_[i].frame, offset);
+    };
     const bool doubts = step == Step::jump || (handlers_.send && i == held_before_dial_);
-    if (i > first && (std::ranges::any_of(offsets, falls) || step == Step::exchange || (both_fit && doubts))) last_sign = i;
+    if (i > first && (std::ranges::any_of(offsets, falls) || step == Step::exchange || (both_fit && doubts)))
+      last_sign = i;
   }
   const bool unplaced = hold_ == Hold::gap || (handlers_.send && held_before_dial_ == held_.size());
   if (both_fit && unplaced && (!last_sign || handlers_.send)) return held_.size();
@@ -211,16 +229,19 @@ std::size_t Session::first_held_under(const c37118::Configuration& configuration
 }
 
 void Session::doubt(std::span<const Kept> frames) {
-  const auto count = std::ranges::count_if(frames, [&](const Kept& kept) { return kept.frame.size() == data_frame_bytes_; });
+  const auto count =
+      std::ranges::count_if(frames, [&](const Kept& kept) { return kept.frame.size() == data_frame_bytes_; });
   if (count == 0) return;
-  handlers_.on_trouble(fmt::format("nothing shows when its configuration changed, so {} of its frames are archived under both", count));
+  handlers_.on_trouble(fmt::format(
+      "nothing shows when its configuration changed, so {} of its frames are archived under both", count));
   hand_on_again(frames);
 }
 
 // Those that fit the present configuration.
 void Session::hand_on_again(std::span<const Kept> frames) {
   for (const auto& [frame, arrival] : frames) {
-    if (frame.size() == data_frame_bytes_) handlers_.on_data(*c37118::read_header(frame), frame, {false, arrival.at, arrival.doubt});
+    if (frame.size() == data_frame_bytes_)
+      handlers_.on_data(*c37118::read_header(frame), frame, {false, arrival.at, arrival.doubt});
   }
 }
 
@@ -252,7 +273,8 @@ void Session::release_held(Duration now, std::size_t first) {
     hand_on(now, *c37118::read_header(kept.frame), kept.frame, {live, kept.arrival.at, kept.arrival.doubt});
   };
   // One that has only just come goes first, and live.
-  const bool last_is_live = first < held_.size() && held_.back().arrival.live && now - held_.back().arrival.at < answer_patience;
+  const bool last_is_live =
+      first < held_.size() && held_.back().arrival.live && now - held_.back().arrival.at < answer_patience;
   if (last_is_live) release(held_.back(), true);
   for (std::size_t i = first; i < held_.size(); ++i) {
     changes_announced_ = changes_announced_in(held_[i].frame);
@@ -310,7 +332,8 @@ void Session::on_data(Duration now, const c37118::Header& header, ByteView frame
   const bool fits = frame.size() == data_frame_bytes_;
   // Some devices send the new configuration just before they switch and clear the bit. Others set the bit as
   // they switch.
-  if (const std::vector<Kept> frames = std::exchange(announced_, {}); !frames.empty() && fits && changes_announced_in(frame) >= changes_announced_)
+  if (const std::vector<Kept> frames = std::exchange(announced_, {});
+      !frames.empty() && fits && changes_announced_in(frame) >= changes_announced_)
     doubt(frames);
   if (!fits || now - asked_at_ > jump_patience) let_jump_pass(now);
   if (hold_ == Hold::none) {
@@ -325,16 +348,18 @@ void Session::on_data(Duration now, const c37118::Header& header, ByteView frame
 }
 
 void Session::hold(Kept kept) {
-  for (held_bytes_ += held_.emplace_back(std::move(kept)).frame.size(); held_bytes_ > held_bytes_max; held_.pop_front()) {
+  for (held_bytes_ += held_.emplace_back(std::move(kept)).frame.size(); held_bytes_ > held_bytes_max;
+       held_.pop_front()) {
     held_bytes_ -= held_.front().frame.size();
     held_before_dial_ -= held_before_dial_ > 0 ? 1 : 0;
-    if (overflowed_++ == 0) handlers_.on_trouble("its configuration doesn't come, so its oldest frames are dropped");
+    if (overflowed_++ == 0)
+      handlers_.on_trouble("its configuration doesn't come, so its oldest frames are dropped");
   }
 }
 
 void Session::ask(Duration now) {
-  // Some devices describe themselves only while they are stopped. The three commands go together, so the stream
-  // hardly pauses. A routine request is no reason to risk a frame.
+  // Some devices describe themselves only while they are stopped. The three commands go together, so the
+  // stream hardly pauses. A routine request is no reason to risk a frame.
   const bool stops = handlers_.is_ours_alone && hold_ != Hold::none && asks_ > 0 && data_since_ask_;
   asked_at_ = now;
   data_since_ask_ = false;

@@ -28,7 +28,8 @@ class Session {
     std::function<void(const c37118::Configuration&)> on_configuration;
     OnData on_data;
     std::function<void(const std::string& cause)> on_trouble;
-    bool is_ours_alone = false;  // No other reader gets this stream's data, so it may be stopped for a moment.
+    bool is_ours_alone =
+        false;  // No other reader gets this stream's data, so it may be stopped for a moment.
   };
 
   struct Kept {
@@ -119,7 +120,8 @@ class Session {
   std::size_t held_bytes_ = 0;
   std::size_t held_before_dial_ = 0;  // So many came on earlier connections.
   std::size_t overflowed_ = 0;        // Frames dropped from this hold.
-  // Handed on before a configuration that came while bit 10 was up. The next frame shows if they are in doubt.
+  // Handed on before a configuration that came while bit 10 was up. The next frame shows if they are in
+  // doubt.
   std::vector<Kept> announced_;
   // The frames handed on since the last configuration came, end to end, and when each was read.
   std::deque<std::uint8_t> unconfirmed_;

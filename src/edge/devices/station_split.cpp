@@ -34,7 +34,8 @@ StationSplit::StationSplit(const c37118::Configuration& stream, std::span<const 
 }
 
 bool StationSplit::has(StationId station) const {
-  return std::ranges::any_of(parts_, [&](const Part& part) { return part.configuration->station == station; });
+  return std::ranges::any_of(parts_,
+                             [&](const Part& part) { return part.configuration->station == station; });
 }
 
 void StationSplit::split(

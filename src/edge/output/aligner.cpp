@@ -15,6 +15,21 @@ bool is_due(const frames::StationConfiguration& configuration, Slot slot, SlotRa
                        : slot * data_rate % rate.per_second == 0;
 }
 
+// Whatever their kinds, names and positions, they give the same bytes the same meaning.
+bool read_alike(const frames::StationConfiguration& one, const frames::StationConfiguration& other) {
+  if (one.hash == other.hash) return true;
+  const auto meaning = [](c37118::Pmu pmu) {
+    for (c37118::PhasorChannel& phasor : pmu.phasors)
+      phasor = {phasor.name, phasor.is_current, pmu.scales_phasors() ? phasor.scale : 1,
+                phasor.angle_offset_rad};
+    for (c37118::AnalogChannel& analog : pmu.analogs)
+      analog = {analog.name, 0, pmu.is_from_cfg3 ? analog.scale : 1, analog.offset};
+    return pmu;
+  };
+  return one.parsed.time_base == other.parsed.time_base &&
+         c37118::reads_like(meaning(one.pmu()), meaning(other.pmu()));
+}
+
 }  // namespace
 
 Aligner::Aligner(const site::SitePtr& site, const std::vector<StationId>& stations, Slot every, Duration wait)
@@ -58,7 +73,7 @@ void Aligner::add(Instant now, NodeId via, const frames::ConfigurationPtr& confi
              {record.frame.begin(), record.frame.end()},
              record.delay_ms == wire::delay_of_wrong_clock};
     copies.first_via = via;
-  } else if (frame.configuration->hash != configuration->hash ||
+  } else if (!read_alike(*frame.configuration, *configuration) ||
              !std::ranges::equal(frame.bytes, record.frame)) {
     copies.disputed = true;
   }

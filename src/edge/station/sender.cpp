@@ -299,26 +299,35 @@ class Sender::State final : Paths::Owner {
 
   int resend(Instant now, Path& path, int credit) {
     int sent = 0;
+    Sequence passed_over = spool_.end();
     Sequence& sequence = path.resend_cursor;
     sequence = std::max(sequence, first_);
     for (const Sequence end = std::min(spool_.end(), sequence + resend_scan_max); sequence < end;
          ++sequence) {
       if (!needs_resending(path, *progress_of(sequence))) continue;
       if (sent == credit || path.in_flight.size() >= in_flight_max) break;
-      resend_one(now, path, sequence);
-      ++sent;
+      if (resend_one(now, path, sequence)) {
+        ++sent;
+      } else {
+        passed_over = std::min(passed_over, sequence);
+      }
     }
+    sequence = std::min(sequence, passed_over);
     return sent;
   }
 
-  void resend_one(Instant now, Path& path, Sequence sequence) {
+  // False if the spool can't give it just now.
+  bool resend_one(Instant now, Path& path, Sequence sequence) {
     progress_of(sequence)->repeat = false;
     if (const SpooledFrame* frame = spool_.read(sequence)) {
       transmit(now, path, {sequence, wire::FrameWay::resent, frame->config, frame->frame, frame->proof},
                frame->birth);
+    } else if (spool_.is_out_of_reach(sequence)) {
+      return false;
     } else {
       settle(now, sequence, Outcome::dropped);
     }
+    return true;
   }
 
   void settle_if_answered(Instant now, Sequence sequence) {

@@ -48,6 +48,8 @@ class Spool {
                       const std::optional<Birth>& birth) = 0;
   // Null if it can't be read back. Valid until the next call on the spool.
   virtual const SpooledFrame* read(Sequence sequence) = 0;
+  // After a null: whether a later read may yet succeed.
+  [[nodiscard]] virtual bool is_out_of_reach(Sequence /*sequence*/) const { return false; }
   // Lets go of a frame that has older ones before it. At most once for each.
   virtual void release(Sequence sequence) = 0;
   // Whether an earlier process let go of it so. It may say false of one that was.

@@ -313,7 +313,8 @@ class Concentrator final : public node::Node {
   void report_losses() {
     for (const auto& station : stations_) {
       if (const int lost = std::exchange(station->frames_lost, 0); lost > 0)
-        log::warn("station {}: {} frames could not be saved from here, and a plain device can't resend", station->id, lost);
+        log::warn("station {}: {} frames could not be saved from here, and a plain device can't resend",
+                  station->id, lost);
     }
   }
 

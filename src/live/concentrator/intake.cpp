@@ -257,7 +257,9 @@ void Intake::pass_on(Instant now, const Arrival& arrival, SlotCopies& copies) {
 void Intake::save_extra(Instant now, const Arrival& arrival) {
   const bool has_share = arrival.origin.link == 0 || arrival.station.frames_held < Station::extra_held_max;
   const int frames_a_slot = frames::frames_a_slot(arrival.configuration->shape.data_rate, settings_.rate);
-  has_share&& arrival.station.pay_for_extra_frame(frames_a_slot) ? save(now, arrival) : pass_over(over_limit_, arrival.station, arrival.origin);
+  has_share&& arrival.station.pay_for_extra_frame(frames_a_slot)
+      ? save(now, arrival)
+      : pass_over(over_limit_, arrival.station, arrival.origin);
 }
 
 // A frame that isn't taken goes unmentioned in receipts, and so its station resends it.
@@ -267,7 +269,8 @@ void Intake::save(Instant now, const Arrival& arrival) {
   const bool fresh = arrival.record.delay_ms * 1ms <= wire::feed_resend_span;
   const bool can_save = replicator_.can_save(arrival.station.id);
   const bool has_share = plain || ((can_save || fresh) && arrival.station.frames_held < Station::held_max);
-  if (!has_share || backlog_bytes() >= backlog_bytes_max) return pass_over(turned_away_, arrival.station, arrival.origin);
+  if (!has_share || backlog_bytes() >= backlog_bytes_max)
+    return pass_over(turned_away_, arrival.station, arrival.origin);
   use_configuration(arrival);
   if (!plain && !can_save) {
     if (waiting_.bytes() >= waiting_bytes_max) return count(turned_away_);

@@ -111,7 +111,8 @@ bool PlainDevices::is_asked_for(const Stream& stream) const {
   for (const devices::WantedStation& wanted : stream.stations) {
     // Nobody delivers a station that the stream lacks, and that is no reason to evict its reader.
     const auto has_it = [&](const Binding& binding) { return binding.split->has(wanted.station); };
-    if (stream.gives_way_until && stream.configuration && std::ranges::none_of(stream.bindings, has_it)) continue;
+    if (stream.gives_way_until && stream.configuration && std::ranges::none_of(stream.bindings, has_it))
+      continue;
     const std::optional<bool> asked =
         votes_.asks_for(wanted.station, cells_.at(wanted.station), stream.gives_way_until.has_value());
     if (asked.value_or(false)) return true;
@@ -125,7 +126,9 @@ void PlainDevices::tick(Instant now, bool cut_off) {
   for (auto& [name, stream] : streams_) {
     // It may have been replaced, and would never be told. Whoever can deliver the frames should have them.
     if (cut_off && stream.reader && stream.reader->evictions() >= evictions_to_yield) {
-      log::warn("device {}: another reader keeps taking it, and is left to it until this one reaches the site", name);
+      log::warn(
+          "device {}: another reader keeps taking it, and is left to it until this one reaches the site",
+          name);
       stream.reader.reset();
       stream.has_yielded = true;
     }

@@ -13,7 +13,7 @@ constexpr int allowance_burst = 128;
 // A plain device's frames wait for their configuration, and may then all come under two. It can't resend, so
 // there is room for several configurations to have been lost.
 constexpr Duration plain_allowance_span = 10min;
-constexpr int configuration_cost = 5;        // In receipts, not in time: the clock can step.
+constexpr int configuration_cost = 5;  // In receipts, not in time: the clock can step.
 constexpr int configuration_burst = 16;
 
 }  // namespace
@@ -77,8 +77,9 @@ bool Station::pay_for_extra_frame(int frames_a_slot) {
 void Station::top_up(int resend_credit) {
   configuration_debt_ = std::max(configuration_debt_ - 1, 0);
   const int live_frames = static_cast<int>(rate_.slots_in(wire::link_receipt_interval)) + 1;
-  allowance_ = std::min<double>(allowance_ + live_frames + resend_credit,
-                                link ? allowance_burst + resend_credit : rate_.slots_in(plain_allowance_span));
+  allowance_ =
+      std::min<double>(allowance_ + live_frames + resend_credit,
+                       link ? allowance_burst + resend_credit : rate_.slots_in(plain_allowance_span));
 }
 
 bool Station::pay_for_configuration() {

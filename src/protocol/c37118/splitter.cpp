@@ -54,9 +54,12 @@ bool Splitter::may_start_frame(ByteView bytes) const {
 
 bool Splitter::holds_a_data_frame(ByteView unfinished) {
   if (data_bytes_ == 0) return false;
-  for (searched_ = std::max<std::size_t>(searched_, 1); searched_ + data_bytes_ <= unfinished.size(); ++searched_) {
+  for (searched_ = std::max<std::size_t>(searched_, 1); searched_ + data_bytes_ <= unfinished.size();
+       ++searched_) {
     const ByteView frame = unfinished.subspan(searched_, data_bytes_);
-    if (frame[0] != sync_byte || load<std::uint16_t>(&frame[2]) != data_bytes_ || hunting_budget_ < data_bytes_) continue;
+    if (frame[0] != sync_byte || load<std::uint16_t>(&frame[2]) != data_bytes_ ||
+        hunting_budget_ < data_bytes_)
+      continue;
     if (read_header(frame)) return true;
     hunting_budget_ -= data_bytes_;
   }

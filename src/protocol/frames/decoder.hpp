@@ -41,6 +41,8 @@ class Decoder {
   [[nodiscard]] const StationConfiguration& configuration() const { return *configuration_; }
   // The model's channels that the configuration lacks, or names twice (Reason::channel_not_in_frame).
   [[nodiscard]] const std::vector<grid::ChannelIndex>& absent_channels() const { return absent_channels_; }
+  // Likewise its breaker bits, and those that the configuration calls invalid.
+  [[nodiscard]] const std::vector<grid::BreakerIndex>& absent_breakers() const { return absent_breakers_; }
 
  private:
   // Where one channel or breaker is in the frame.
@@ -62,6 +64,7 @@ class Decoder {
 
   ConfigurationPtr configuration_;
   std::vector<grid::ChannelIndex> absent_channels_;
+  std::vector<grid::BreakerIndex> absent_breakers_;
 };
 
 // What a status word and a time quality byte say against using their frame.

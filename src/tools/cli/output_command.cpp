@@ -54,8 +54,8 @@ int serve(const OutputArguments& arguments) {
 
   const BusStatus status = status_named(arguments.status);
   const output::VirtualStations::LeastStatus least_status{
-      status, arguments.frequency_status.empty() ? std::max(status, BusStatus::unchecked)
-                                                 : status_named(arguments.frequency_status)};
+      status,
+      arguments.frequency_status.empty() ? BusStatus::unchecked : status_named(arguments.frequency_status)};
 
   net::Loop loop;
   loop.stop_on_signals();

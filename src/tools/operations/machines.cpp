@@ -7,6 +7,7 @@
 
 #include "grid/placement.hpp"
 #include "operations/free_ports.hpp"
+#include "operations/shared_streams.hpp"
 #include "site/rules.hpp"
 #include "tables/csv_reader.hpp"
 
@@ -163,6 +164,18 @@ void assign_paths(grid::Model& model, const site::Site& site, bool may_reorder) 
     names.push_back(node->name);
     nodes[node->name] = node;
   }
+  // Those of a stream follow the one with the longest list, unless theirs says otherwise.
+  std::vector<std::pair<grid::Station*, const grid::Station*>> followers;
+  for (const std::vector<grid::Station*>& stream : shared_streams(model)) {
+    const grid::Station* leader = std::ranges::max(stream, {}, [](const grid::Station* station) {
+      return std::pair{station->concentrators.size(), station->paths};
+    });
+    for (grid::Station* station : stream) {
+      if (std::ranges::mismatch(station->concentrators, leader->concentrators).in1 ==
+          station->concentrators.end())
+        followers.emplace_back(station, leader);
+    }
+  }
   std::vector<std::size_t> chosen_by_user;
   chosen_by_user.reserve(model.stations.size());
   for (const grid::Station& station : model.stations) chosen_by_user.push_back(station.concentrators.size());
@@ -182,6 +195,9 @@ void assign_paths(grid::Model& model, const site::Site& site, bool may_reorder) 
     if (!distance(*second).first) continue;
     if (std::erase(list, *second) == 0) list.pop_back();
     list.insert(list.begin() + 1, *second);
+  }
+  for (const auto& [station, leader] : followers) {
+    if (std::ssize(leader->concentrators) >= station->paths) station->concentrators = leader->concentrators;
   }
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "operations/shared_streams.hpp"
 #include "site/roster.hpp"
 #include "site/rules.hpp"
 
@@ -159,6 +160,11 @@ void add_to_paths(grid::Model& model, const site::Site& site, const site::NodeSp
       paths[station.concentrators[path]].emplace_back(&station, path);
   }
   const std::size_t share = total / site.nodes_with(Role::concentrator).size();
+  const std::vector<std::vector<grid::Station*>> streams = shared_streams(model);
+  std::map<const grid::Station*, std::span<grid::Station* const>> mates;
+  for (const std::vector<grid::Station*>& stream : streams) {
+    for (const grid::Station* station : stream) mates[station] = stream;
+  }
   for (std::size_t taken = 0; taken < share;) {
     auto& busiest =
         std::ranges::max_element(paths, {}, [](const auto& entry) { return entry.second.size(); })->second;
@@ -169,11 +175,19 @@ void add_to_paths(grid::Model& model, const site::Site& site, const site::NodeSp
     const auto shares_machine = [&](const std::string& name) {
       return site.find_node(name)->machine == concentrator.machine;
     };
-    if (std::ranges::any_of(std::span(list).first(station->paths), shares_machine)) continue;
+    if (std::ranges::any_of(std::span(list).first(station->paths), shares_machine) ||
+        std::ranges::count(list, concentrator.name) > 0)
+      continue;
+    const std::vector<std::string> before = list;
     const std::string displaced = std::exchange(list[path], concentrator.name);
     list.insert(list.begin() + station->paths, displaced);
     list.resize(std::min(list.size(), listed_concentrators_max));
     ++taken;
+    for (grid::Station* mate : mates[station]) {
+      if (mate->concentrators != before) continue;
+      mate->concentrators = list;
+      ++taken;
+    }
   }
 }
 

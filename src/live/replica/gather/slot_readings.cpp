@@ -11,6 +11,14 @@ namespace meridian::estimator {
 using estimation::BreakerReading;
 using estimation::Reason;
 
+namespace {
+
+std::uint16_t checksum_of(const wire::FrameRecord& record) {
+  return record.frame.size() < 2 ? 0 : Reader(record.frame.last(2)).read<std::uint16_t>();
+}
+
+}  // namespace
+
 std::uint64_t Fingerprinter::of(const wire::FrameRecord& record, std::uint64_t more_of_hash) const {
   // Each part's hash keys the next.
   std::array key{key_[0] ^ record.config, key_[1] ^ more_of_hash};
@@ -24,7 +32,8 @@ std::uint64_t Fingerprinter::of(const wire::FrameRecord& record, std::uint64_t m
   return key[0];
 }
 
-SlotReadings::SlotReadings(grid::ModelPtr model, Slot slot, SlotRate rate) : copies_(model->stations.size()) {
+SlotReadings::SlotReadings(grid::ModelPtr model, Slot slot, SlotRate rate, bool names_absent_bits)
+    : names_absent_bits_(names_absent_bits), copies_(model->stations.size()) {
   estimation::Readings readings(*model, rate.time_of(slot));
   input_ = std::make_shared<SlotInput>(
       SlotInput{std::move(model), std::move(readings), std::vector<StationFrequency>(copies_.size())});
@@ -88,7 +97,7 @@ void SlotReadings::add(grid::StationIndex station, const frames::Decoder& decode
     }
   } else if (copies.is_signed) {
     return;
-  } else if (fingerprint != copies.fingerprint) {
+  } else if (fingerprint != copies.fingerprint && !reads_as_main(station, decoder, record)) {
     add_rival(station, decoder, record, fingerprint, via);
   } else if (const auto& known = input_->readings.stations[station];
              known.via != via && known.also_via == 0) {
@@ -96,10 +105,34 @@ void SlotReadings::add(grid::StationIndex station, const frames::Decoder& decode
   }
 }
 
+// Two paths may have been given configurations that differ only in their kind, or in a name or position.
+bool SlotReadings::reads_as_main(grid::StationIndex station, const frames::Decoder& decoder,
+                                 const wire::FrameRecord& record) const {
+  const Copies& spec = copies_[station];
+  if (checksum_of(record) != spec.checksum) return false;
+  const estimation::Readings& main = input_->readings;
+  std::vector<Complex> values_pu(spec.channel_count);
+  std::vector<BreakerReading> breakers = main.breakers;
+  const frames::Decoded decoded = decoder.decode(record, values_pu, breakers);
+  const auto are_same = [](double one, double other) {
+    return one == other || (std::isnan(one) && std::isnan(other));
+  };
+  const StationFrequency& frequency = input_->frequencies[station];
+  return decoded.unusable == main.stations[station].unusable && breakers == main.breakers &&
+         (decoded.unusable || (are_same(static_cast<float>(decoded.frequency_hz), frequency.hz) &&
+                               are_same(static_cast<float>(decoded.rocof_hz_s), frequency.hz_per_s))) &&
+         std::ranges::equal(values_pu,
+                            std::span(main.values_pu).subspan(spec.first_channel, spec.channel_count),
+                            [&](Complex one, Complex other) {
+                              return are_same(one.real(), other.real()) && are_same(one.imag(), other.imag());
+                            });
+}
+
 void SlotReadings::decode_as_main(grid::StationIndex station, const frames::Decoder& decoder,
                                   const wire::FrameRecord& record, NodeId via) {
   SlotInput& input = writable();
-  const Copies& spec = copies_[station];
+  Copies& spec = copies_[station];
+  spec.checksum = checksum_of(record);
   const frames::Decoded decoded = decoder.decode(
       record, std::span(input.readings.values_pu).subspan(spec.first_channel, spec.channel_count),
       input.readings.breakers);
@@ -110,6 +143,11 @@ void SlotReadings::decode_as_main(grid::StationIndex station, const frames::Deco
   for (const grid::ChannelIndex channel : decoder.absent_channels()) {
     input.readings.remarks.push_back(
         {estimation::Subject::channel, channel, estimation::Verdict::missing, Reason::channel_not_in_frame});
+  }
+  for (const grid::BreakerIndex breaker : decoder.absent_breakers()) {
+    if (!names_absent_bits_) break;
+    input.readings.remarks.push_back(
+        {estimation::Subject::breaker, breaker, estimation::Verdict::missing, Reason::channel_not_in_frame});
   }
   ++revision_;
 }

@@ -34,7 +34,8 @@ struct SlotInput {
 // size depends on the model alone, whatever a concentrator sends.
 class SlotReadings {
  public:
-  SlotReadings(grid::ModelPtr model, Slot slot, SlotRate rate);
+  // Replicas before release 0.3 would take a breaker bit that is named for one that reads open.
+  SlotReadings(grid::ModelPtr model, Slot slot, SlotRate rate, bool names_absent_bits = true);
 
   // The decoder must be for this model. The caller has verified a signed station's frame; the first such
   // frame stands. An unsigned station's differing frames become rivals. `via` is 0 if paths don't count.
@@ -83,6 +84,7 @@ class SlotReadings {
     std::int32_t last_rival = -1;
     grid::ChannelIndex first_channel = 0;  // These four repeat the model, to spare a cache miss a frame.
     std::int32_t channel_count = 0;
+    std::uint16_t checksum = 0;  // The frame's own.
     bool is_signed = false;
     bool due = false;
     bool present = false;
@@ -97,11 +99,14 @@ class SlotReadings {
   void remark_on_refusal(grid::StationIndex station);
   void decode_as_main(grid::StationIndex station, const frames::Decoder& decoder,
                       const wire::FrameRecord& record, NodeId via);
+  [[nodiscard]] bool reads_as_main(grid::StationIndex station, const frames::Decoder& decoder,
+                                   const wire::FrameRecord& record) const;
   void add_rival(grid::StationIndex station, const frames::Decoder& decoder, const wire::FrameRecord& record,
                  std::uint64_t fingerprint, NodeId via);
 
   std::shared_ptr<SlotInput> input_;
   bool shared_ = false;
+  bool names_absent_bits_;
   std::vector<Copies> copies_;  // By station.
   std::vector<Rival> rivals_;
   int stations_due_ = 0;

@@ -43,7 +43,8 @@ class BranchMemory::Report {
       const bool unheard = is_about_delivery(finding) || finding.reason == Reason::copies_differ;
       if (finding.subject == Subject::station && unheard) unheard_stations_.push_back(finding.index);
       if (finding.subject == Subject::channel && unheard) unheard_channels_.push_back(finding.index);
-      if (finding.subject == Subject::breaker && within(model.breakers)) {
+      if (finding.subject == Subject::breaker && within(model.breakers) &&
+          finding.reason != Reason::channel_not_in_frame) {
         with_bits.push_back(model.breakers[finding.index].branch);
         if (finding.reason != Reason::no_frame) breakers.insert(finding.index);
       }

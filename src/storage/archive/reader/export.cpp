@@ -1,6 +1,7 @@
 #include "archive/reader/export.hpp"
 
 #include "archive/reader/export_table.hpp"
+#include "c37118/big_endian.hpp"
 
 namespace meridian::archive {
 namespace {
@@ -12,10 +13,12 @@ bool has_corrections(const grid::Model& model) {
                              [](const grid::Channel& channel) { return channel.correction != Complex{1}; });
 }
 
+// By stream id, which two devices may share: a reader goes by the last configuration with a frame's id.
+using Announced = std::map<std::uint16_t, wire::ConfigTag>;
+
 class OriginalFrames final : public Part {
  public:
-  OriginalFrames(const Sink& sink, std::map<StationId, wire::ConfigTag>& announced)
-      : sink_(sink), announced_(announced) {}
+  OriginalFrames(const Sink& sink, Announced& announced) : sink_(sink), announced_(announced) {}
 
   void add(const StationSlot& slot) override {
     for (const CheckedFrame& frame : slot.frames) {
@@ -27,7 +30,7 @@ class OriginalFrames final : public Part {
     std::string bytes;
     for (const auto& [block, item] : frames_) {
       const auto [known, is_new] =
-          announced_.try_emplace(static_cast<StationId>(block->key().stream), item.tag);
+          announced_.try_emplace(c37118::load<std::uint16_t>(&item.body[4]), item.tag);
       if (is_new || std::exchange(known->second, item.tag) != item.tag)
         bytes += as_text(*block->find_configuration(item.tag)->bytes);
       bytes += as_text(item.body);
@@ -37,7 +40,7 @@ class OriginalFrames final : public Part {
 
  private:
   const Sink& sink_;
-  std::map<StationId, wire::ConfigTag>& announced_;
+  Announced& announced_;
   std::vector<std::pair<const Block*, Item>> frames_;
 };
 
@@ -162,7 +165,7 @@ QueryResult export_frame_list(ArchiveReader& reader, const Query& query, const S
 }
 
 QueryResult export_c37118(ArchiveReader& reader, const Query& query, const Sink& sink) {
-  std::map<StationId, wire::ConfigTag> announced;
+  Announced announced;
   return scan(reader, query, ScanOrder::by_time,
               [&] { return std::make_unique<OriginalFrames>(sink, announced); });
 }
