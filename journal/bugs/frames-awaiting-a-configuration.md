@@ -10,7 +10,7 @@
 | A stopped agent lost 20 s of held frames; a reload near an unannounced change left 600 misread | Only sockets were handed over | The file `session` in the spool |
 | A push device that set bit 10 at its change was misread for 20 s | A raised bit was taken to mean that the change was still to come | That holds only if the very next frame clears the bit |
 | A device that describes itself only while stopped lost 3 s to each edge of bit 10, or was never read | No stop was ever sent, and held frames counted as silence | After an unanswered request, stop, ask and start go together; never to a multicast stream |
-| A PMU with its live height in each CFG-3 lost a fifth of its frames at 10 a second | Each height made a new configuration, and a block takes eight | A new position alone isn't adopted |
+| A PMU with its live height in each CFG-3 lost a fifth of its frames at 10 a second | Each height made a new configuration, and a block takes eight | One that reads as the last is adopted at most every ten minutes. Leaving out only the position wasn't enough: a changing name did the same. |
 | A flipped bit in a frame's size cost 3 s | The splitter waited for up to 64 KB | A sound data frame within the unfinished one shows the damage |
 
 Frames that fit no configuration are counted in the log, and so are a plain device's that a concentrator can't save.

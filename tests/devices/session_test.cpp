@@ -305,7 +305,7 @@ TEST_F(SessionTest, LeavesAStreamOnThatHasGoneToAnotherReader) {
   EXPECT_EQ(commands.back(), Command::stop);
 }
 
-TEST_F(SessionTest, ANewPositionIsNoNewConfiguration) {
+TEST_F(SessionTest, ANewPositionIsSeldomANewConfiguration) {
   stream.type = FrameType::cfg3;
   stream.pmus[0].elevation_m = 10;
   start(false);
@@ -313,6 +313,9 @@ TEST_F(SessionTest, ANewPositionIsNoNewConfiguration) {
   stream.pmus[0].elevation_m = 11;
   receive_configuration();
   EXPECT_EQ(known.pmus[0].elevation_m, 10);
+  now += 11min;
+  receive_configuration();
+  EXPECT_EQ(known.pmus[0].elevation_m, 11);
   stream.data_rate = 30;
   receive_configuration();
   EXPECT_EQ(trouble, "it has a new configuration, of 30 frames a second");

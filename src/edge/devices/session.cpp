@@ -18,6 +18,9 @@ constexpr Duration jump_patience = 50ms;
 constexpr Duration jump_interval = 1s;
 constexpr Duration silence_max = 3s;
 constexpr Duration unanswered_max = 20s;  // While data come. A new connection may get an answer.
+// A name, a count or a receiver's position may change at any time, and each configuration takes one of the
+// few places in an archive's block. One that reads as the last is adopted only this long after it.
+constexpr Duration trifle_interval = 10min;
 constexpr Duration ours_within = 500ms;
 constexpr Duration unconfigured_max = 7s;  // Time to ask for each type twice.
 // A device that takes no commands repeats its configuration once a minute. This holds a minute of a stream of
@@ -33,17 +36,6 @@ Command request_for(FrameType type) {
 
 bool read_alike(const c37118::Configuration& left, const c37118::Configuration& right) {
   return left.time_base == right.time_base && std::ranges::equal(left.pmus, right.pmus, c37118::reads_like);
-}
-
-// A receiver's position wanders, and each new configuration takes one of the few places in an archive's
-// block.
-bool differ_only_in_position(const c37118::Configuration& left, const c37118::Configuration& right) {
-  const auto labels = [](const c37118::Pmu& pmu) {
-    return std::tie(pmu.name, pmu.change_count, pmu.global_id, pmu.service_class, pmu.window_us,
-                    pmu.group_delay_us);
-  };
-  return read_alike(left, right) && left.type == right.type && left.data_rate == right.data_rate &&
-         std::ranges::equal(left.pmus, right.pmus, {}, labels, labels);
 }
 
 std::vector<std::size_t> status_offsets_of(const c37118::Configuration& configuration) {
@@ -171,8 +163,12 @@ void Session::on_configuration(Duration now, const c37118::Header& header, ByteV
   const std::vector<Kept> doubted(held_.begin(), held_.begin() + static_cast<std::ptrdiff_t>(first));
   if (changed) hand_on_again(doubted);
   std::vector<Kept> before = changed ? unconfirmed() : std::vector<Kept>{};
-  if (changed || !differ_only_in_position(*configuration_, *configuration)) {
-    changed_while_announced_ = configuration_ && changes_announced_ > 0;
+  const auto count = &c37118::Pmu::change_count;
+  if (changed || !std::ranges::equal(configuration_->pmus, configuration->pmus, {}, count, count))
+    changed_while_announced_ |= configuration_ && changes_announced_ > 0;
+  if (changed || configuration->type != configuration_->type ||
+      configuration->data_rate != configuration_->data_rate || now - adopted_at_ > trifle_interval) {
+    adopted_at_ = now;
     if (configuration_ && (changed || configuration->data_rate != configuration_->data_rate))
       handlers_.on_trouble(fmt::format("it has a new configuration, of {} frames a second",
                                        configuration->frames_per_second()));

@@ -128,7 +128,7 @@ class Session {
   std::deque<Arrival> unconfirmed_at_;
   bool data_since_ask_ = false;
   std::size_t asks_ = 0;  // Unanswered.
-  Duration asked_at_{}, progress_at_{};
+  Duration asked_at_{}, progress_at_{}, adopted_at_{};
   std::optional<Duration> data_at_;
   Duration flowed_at_{};  // When a frame or a configuration last came through.
 };
