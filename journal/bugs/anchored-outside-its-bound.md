@@ -43,28 +43,38 @@ Two more faults came to light once those buses had lost their anchors:
 | We expected a sound bound to keep under half of the anchors | Most lines are too lightly loaded to hide 3 pu, and most of the backbone is seen twice. |
 | Locating a fault by its two ends' voltages alone | The rim of a smooth bend reads the same, and `Storm.UnderABendTheVerdictsSayWhatWasUsed` failed. Both ends must now feed their share. |
 
-What each assumption costs, as the share of 1,000 generated buses that is anchored (35.0% before, 32.5% now): no allowance for short circuits, 33.7%; sources exactly as modelled, 33.3%;
+What each assumption costs, as the share of 1,000 generated buses that is anchored (35.0% before, 32.5% with the first circles): no allowance for short circuits, 33.7%; sources exactly as modelled, 33.3%;
 half the range of flows, 33.3%; faults up to 0.5 pu, 31.4%.
 
 ## Tests
 
-`tests/estimation/bounds_test.cpp`. With 0.2's bounds, each of its four kinds of event breaks one on at least one of its grids, and so do the common errors. Over 24 such grids that was 4,969 broken
+`tests/estimation/bounds_test.cpp`. With 0.2's bounds, trips, cleared buses, short circuits and reclosings each break one on at least one of its grids, and so do the common errors. Over 24 such grids that was 4,969 broken
 bounds, all but 15 in short circuits. With circles it was none on 40 grids. On two of those 40, a short circuit still leaves one `checked` bus wrong, by up to 0.25 pu.
+
+The tester's own solver then found no bound broken, and no `checked` bus wrong, in 4,072 events on grids and seeds that had no part in the fix: 700 generated buses, ACTIVSg10k and case_ieee30, with half
+or more of the unsigned stations absent. One line fault in five still leaves an `unchecked` bus wrong there. A site of 0.2 ran the storm, and this release confirmed all its 120 estimates as `older`.
 
 ## Cost
 
+Median milliseconds for a timestamp at 11,000 buses, on one thread, in seven runs of each in turn (`checks_bench --absent 0.003 --from 6 --seconds 2 quiet storm`). The machine was shared, with a load of 17 to 24 on 32 cores.
+
+| | Before | After |
+|---|---|---|
+| Calm | 10.8 (10.2 to 15.4) | 14.7 (13.2 to 18.9) |
+| Storm | 20.4 (18.5 to 26.4) | 26.0 (23.1 to 29.1) |
+
 | Anchored, before and after | Calm | Storm |
 |---|---|---|
-| Generated, 11,000 | 36.0%, 33.2% | 31.5%, 28.7% |
-| ACTIVSg10k | 30.1%, 26.9% | 26.6%, 23.6% |
-| case9241pegase | 37.7%, 28.5% | 33.2%, 24.7% |
-| case2383wp | 29.5%, 26.9% | 25.5%, 22.9% |
-| case10192_epigrids | 25.9%, 16.7% | 22.6%, 14.2% |
+| Generated, 11,000 | 36.0%, 33.1% | 31.5%, 28.5% |
+| ACTIVSg10k | 30.1%, 26.7% | 26.6%, 23.3% |
+| case9241pegase | 37.7%, 28.1% | 33.2%, 24.3% |
+| case2383wp | 29.5%, 26.8% | 25.5%, 22.8% |
+| case10192_epigrids | 25.9%, 16.7% | 22.6%, 14.1% |
 
 | Checked, before and after | Calm | Storm |
 |---|---|---|
-| Generated, 11,000 | 42.3%, 44.9% | 23.2%, 24.9% |
-| ACTIVSg10k | 47.5%, 50.5% | 24.2%, 25.9% |
-| case9241pegase | 36.5%, 44.5% | 18.6%, 23.0% |
-| case2383wp | 21.0%, 23.2% | 5.5%, 6.3% |
-| case10192_epigrids | 43.8%, 52.2% | 20.7%, 25.0% |
+| Generated, 11,000 | 42.3%, 45.0% | 23.2%, 25.0% |
+| ACTIVSg10k | 47.5%, 50.8% | 24.2%, 26.0% |
+| case9241pegase | 36.5%, 44.2% | 18.6%, 23.0% |
+| case2383wp | 21.0%, 23.0% | 5.5%, 6.2% |
+| case10192_epigrids | 43.8%, 50.1% | 20.7%, 24.4% |
