@@ -214,6 +214,45 @@ TEST(Keeper, ANodeThatMissedARevocationTakesNothingFromTheRevoked) {
   for (const site::NodeSpec& node : cluster.site->nodes) EXPECT_FALSE(has(cluster.seen[node.name].site, ban));
 }
 
+TEST(Keeper, ANodeThatHasJustBeenCutOffTakesNothingFromTheRevoked) {
+  Cluster cluster;
+  cluster["user"].dial(cluster["store-5"].peer());
+  cluster.world.run_for(20ms);
+  cluster.isolate("store-5");
+  const site::RevokeCertificate revocation{{Role::operator_, "operator", "SERIAL-operator"}};
+  ASSERT_EQ(cluster.submit("store-1", cluster.next_change(Role::administrator, revocation)), Result::saved);
+  const site::ChangePtr ban = cluster.next_change(Role::operator_, site::SetBanned{"concentrator-1"});
+  EXPECT_EQ(cluster.submit("store-5", ban), Result::unavailable);
+  cluster.world.mend_all();
+  cluster.world.run_for(3s);
+  for (const site::NodeSpec& node : cluster.site->nodes) EXPECT_FALSE(has(cluster.seen[node.name].site, ban));
+}
+
+TEST(Keeper, JudgesTheUserForWhomAGatewaySigns) {
+  Cluster cluster;
+  const auto administer = [&](const site::Action& action) {
+    ASSERT_EQ(cluster.submit("store-1", cluster.next_change(Role::administrator, action)), Result::saved);
+  };
+  const auto result_for = [&](const Identity& user) {
+    const site::ChangePtr change = site::make_change(
+        {100, cluster.world.now(), {Role::gateway, "gateway-1", "SERIAL-gateway"}, user.name, user.role},
+        {site::AcknowledgeIncident{"incident"}}, nullptr);
+    cluster.send("user", "store-1", encode(SubmitForUser{change->record, user.serial}));
+    cluster.world.run_for(1s);
+    return cluster.seen["user"].outcomes.at(change->id).result;
+  };
+  administer(site::GrantToken{"wall", Role::operator_, sha256(as_bytes("first"))});
+  const Identity by_token =
+      site::authenticate_token(*cluster.seen["store-1"].site, "first").value_or(Identity{});
+  const Identity by_certificate{Role::operator_, "operator", "SERIAL-operator"};
+  EXPECT_EQ(result_for(by_token), Result::saved);
+  EXPECT_EQ(result_for(by_certificate), Result::saved);
+  administer(site::GrantToken{"wall", Role::operator_, sha256(as_bytes("second"))});
+  administer(site::RevokeCertificate{by_certificate});
+  EXPECT_EQ(result_for(by_token), Result::refused);
+  EXPECT_EQ(result_for(by_certificate), Result::refused);
+}
+
 TEST(Keeper, TakesNoWordFromAConcentrator) {
   Cluster cluster;
   const site::ChangePtr ban = cluster.next_change(Role::administrator, site::SetBanned{"concentrator-2"});

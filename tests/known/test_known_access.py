@@ -1,7 +1,6 @@
 """Open bugs in who may act, and in what one caller can cost the others."""
 
 import http.client
-import json
 import shutil
 import struct
 import threading
@@ -9,9 +8,9 @@ import time
 from contextlib import suppress
 
 from circuit import chain, iso
-from harness import wait_for, write_rows
+from harness import write_rows
 from http_client import Api, operator_token
-from lab import USUAL_TIMES, following, let_pass, promise, time_of
+from lab import USUAL_TIMES, following, let_pass, promise
 from link import Link
 
 STATUS_REQUEST = 0x04
@@ -23,68 +22,11 @@ def connect(lab, site, gateway="gateway-1"):
     return client
 
 
-def post(client, token, **fields):
-    headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
-    client.request("POST", "/api/v1/changes", json.dumps(fields), headers)
-
-
 def signed_in(lab, site, token):
     client = connect(lab, site)
     client.request("GET", "/api/v1/session", headers={"Authorization": f"Bearer {token}"})
     client.getresponse().read()
     return client
-
-
-def site_with_an_operator(lab):
-    site = lab.wired().begin()
-    token = operator_token(site)
-    wait_for(lambda: Api(site, token=token).open("session").status == 200, "the gateway to know the token")
-    return site, token
-
-
-def promise_no_change_since(site, removed):
-    time.sleep(4)
-    late = [one for one in map(json.loads, site.run("audit", "--json").stdout.splitlines())
-            if one["user"] == "tester" and time_of(one) > removed and "void" not in one]
-    promise(not late, f"{len(late)} changes of the removed user were made after `user remove` returned")
-
-
-def test_a_removed_user_changes_nothing_through_a_gateway_that_was_cut_off(lab):
-    site, token = site_with_an_operator(lab)
-    site.cut(["gateway-1"], site.role("estimator", "store"))
-    site.pause("gateway-1")
-    site.run("user remove", "tester")
-    removed = time.time()
-    site.resume("gateway-1")
-    post(connect(lab, site), token, action="switch", bus=1, to_bus=2, closed=False)
-    time.sleep(0.5)
-    lab.heal()
-    promise_no_change_since(site, removed)
-
-
-def test_a_removed_users_waiting_changes_are_dropped(lab):
-    site, token = site_with_an_operator(lab)
-    for number, client in enumerate([signed_in(lab, site, token) for _ in range(200)]):
-        post(client, token, action="acknowledge", incident=str(number))
-    site.run("user remove", "tester")
-    promise_no_change_since(site, time.time())
-
-
-def test_a_removed_users_download_ends(lab):
-    site = lab.simulated("--buses", 300, rate=60).begin()
-    api = Api(site, token=operator_token(site))
-    start, end = let_pass(10)
-    download = api.open("readings", **{"from": iso(start), "to": iso(end)})
-    assert download.status == 200 and download.read(1000)
-    site.run("user remove", "tester")
-    wait_for(lambda: api.open("session").status == 401, "the gateway to know")
-    with suppress(http.client.IncompleteRead, ConnectionError):
-        promise(False, f"the removed user read {len(download.read())} bytes more, to the answer's end")
-
-
-def test_user_remove_revokes_no_node(lab):
-    site = lab.wired().begin()
-    promise(site.run("user remove", "estimator-1", check=False).returncode, "it revoked estimator-1")
 
 
 def test_a_viewers_status_requests_cost_no_estimate(lab):

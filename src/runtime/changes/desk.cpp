@@ -143,12 +143,12 @@ site::ChangePtr Desk::sign(const Draft& draft) const {
 
 Outcome Desk::submit(const Draft& draft) {
   const site::ChangePtr change = sign(draft);
-  Outcome outcome = deliver(change);
+  Outcome outcome = deliver(change, draft.on_behalf_of);
   if (has(change)) file({change});
   return outcome;
 }
 
-Outcome Desk::deliver(const site::ChangePtr& change) {
+Outcome Desk::deliver(const site::ChangePtr& change, const std::optional<Identity>& on_behalf_of) {
   if (const auto fault = site::fault_in_permission(*change)) return {change->id, Result::refused, *fault};
   std::string first_cause;
   bool may_be_taken = false;
@@ -161,7 +161,11 @@ Outcome Desk::deliver(const site::ChangePtr& change) {
       if (!decode<Holdings>(session.receive()).current)
         throw Error("{}: it is in touch with too few nodes", node.name);
       sent = true;
-      session.send(Submit{change->record}, outcome_timeout);
+      if (on_behalf_of && site_->allows(site::Release::v0_3)) {
+        session.send(SubmitForUser{change->record, on_behalf_of->serial}, outcome_timeout);
+      } else {
+        session.send(Submit{change->record}, outcome_timeout);
+      }
       auto outcome = decode<Outcome>(session.receive(outcome_timeout));
       sent = false;
       if (outcome.result == Result::unavailable) throw Error("{}: {}", node.name, outcome.reason);
@@ -180,7 +184,7 @@ Digest Desk::commit(const Draft& draft) {
   const site::ChangePtr change = sign(draft);
   PendingSecrets secrets(site_->folder, change->id, draft.secrets);
   const Duration limit = net::steady_clock() + commit_patience;
-  Outcome outcome = deliver(change);
+  Outcome outcome = deliver(change, draft.on_behalf_of);
   if (outcome.result == Result::refused || outcome.result == Result::unavailable) {
     secrets.discard();
     throw Error(
@@ -190,7 +194,7 @@ Digest Desk::commit(const Draft& draft) {
   }
   has_committed_ = true;
   while (outcome.result == Result::unconfirmed && net::steady_clock() < limit) {
-    if (deliver(change).result == Result::saved) outcome.result = Result::saved;
+    if (deliver(change, draft.on_behalf_of).result == Result::saved) outcome.result = Result::saved;
     if (outcome.result != Result::saved) std::this_thread::sleep_for(short_timeout);
   }
   const bool saved = outcome.result == Result::saved;

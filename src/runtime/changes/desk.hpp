@@ -43,7 +43,7 @@ class Desk {
 
  private:
   [[nodiscard]] site::ChangePtr sign(const Draft& draft) const;
-  Outcome deliver(const site::ChangePtr& change);
+  Outcome deliver(const site::ChangePtr& change, const std::optional<Identity>& on_behalf_of);
   [[nodiscard]] std::vector<site::NodeSpec> nodes_to_try() const;
   bool refresh_from(const site::NodeSpec& node, Duration timeout);
   void file(const std::vector<site::ChangePtr>& changes) const;

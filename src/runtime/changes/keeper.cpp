@@ -11,6 +11,7 @@
 #include "changes/exchange.hpp"
 #include "changes/leave.hpp"
 #include "changes/quorum.hpp"
+#include "changes/roll.hpp"
 #include "changes/waiting_role.hpp"
 #include "site/cell_view.hpp"
 #include "site/config_file.hpp"
@@ -64,6 +65,7 @@ class Keeper final : public node::Node {
         count_metric_(host.metric(node::MetricType::gauge, "meridian_site_changes", "Site changes in force")),
         role_(host),
         leave_(host),
+        roll_(host),
         exchange_(host, self_.role, disk_worker_,
                   {.is_authentic = [this](const site::Change& change) { return is_authentic(change); },
                    .on_received = [this](site::ChangePtr change) { unapplied_.push_back(std::move(change)); },
@@ -85,6 +87,7 @@ class Keeper final : public node::Node {
     if (const Identity* station = peer.role == Role::station ? host_.identity_of(peer) : nullptr)
       station_serials_[peer.id] = station->serial;
     leave_.forget(peer);
+    roll_.forget(peer);
     exchange_.on_link_up(peer);
     role_.on_link_up(now, peer);
   }
@@ -92,6 +95,7 @@ class Keeper final : public node::Node {
   void on_link_down(Instant now, Peer peer) override {
     if (peer.role == Role::station) station_serials_.erase(peer.id);
     leave_.forget(peer);
+    roll_.forget(peer);
     exchange_.on_link_down(peer);
     role_.on_link_down(now, peer);
     if (is_source(peer.role)) advance(now);
@@ -101,7 +105,14 @@ class Keeper final : public node::Node {
     const std::uint8_t kind = kind_of(message);
     if (!is_change_message(kind)) return role_.on_message(now, from, message);
     if (kind == Submit::kind) {
-      on_submit(now, from, decode<Submit>(message));
+      on_submit(now, from, decode<Submit>(message).record, "");
+    } else if (kind == SubmitForUser::kind) {
+      const auto submit = decode<SubmitForUser>(message);
+      on_submit(now, from, submit.record, submit.serial);
+    } else if (kind == RollCall::kind && is_source(from.role) && is_source(self_.role)) {
+      host_.send(from, RollAnswer{decode<RollCall>(message).asked_at});
+    } else if (kind == RollAnswer::kind && is_source(from.role)) {
+      roll_.on_answer(from, decode<RollAnswer>(message));
     } else if (kind == LeaveRequest::kind && from.role == Role::store && is_source(self_.role)) {
       const auto request = decode<LeaveRequest>(message);
       if (is_in_touch() && agrees_to(request, *site_, self_.role))
@@ -171,6 +182,8 @@ class Keeper final : public node::Node {
     Peer from;
     site::ChangePtr change;
     Instant since;
+    Duration steady_since{};
+    std::string user_serial;  // If a gateway signed it, and said.
     enum { waiting, judging, spreading } stage = waiting;
     std::set<NodeId> holders;
     std::optional<Duration> saved_at;  // By steady time. It may lie ahead.
@@ -274,9 +287,9 @@ class Keeper final : public node::Node {
     if (old.view) builder_.submit([old = std::move(old)]() mutable { old = {}; }, {});
   }
 
-  void on_submit(Instant now, Peer from, const Submit& submit) {
+  void on_submit(Instant now, Peer from, ByteView record, const std::string& user_serial) {
     if (!is_user(from.role) || !is_source(self_.role)) throw Malformed("it may not submit a change here");
-    const auto change = std::make_shared<site::Change>(Bytes(submit.record.begin(), submit.record.end()));
+    const auto change = std::make_shared<site::Change>(Bytes(record.begin(), record.end()));
     const Identity* sender = host_.identity_of(from);
     site::Fault fault = site::fault_in_permission(*change);
     // Before the signature, so that a viewer can't make this thread check one.
@@ -290,7 +303,7 @@ class Keeper final : public node::Node {
     } else if (submissions_.size() == submissions_max) {
       host_.send(from, Outcome{change->id, Result::unavailable, "too many changes are under way"});
     } else {
-      submissions_.push_back({from, change, now});
+      submissions_.push_back({from, change, now, host_.steady_time(), user_serial});
     }
   }
 
@@ -303,9 +316,16 @@ class Keeper final : public node::Node {
         exchange_.recount(submission.change->id);
         continue;
       }
+      if (site_->allows(site::Release::v0_3) &&
+          !roll_.has_heard_since(now, submission.steady_since, *site_, self_, exchange_.compared()))
+        continue;
       submission.stage = Submission::judging;
       return build(
-          [site = site_, change = submission.change, now] { return site::admit_change(site, change, now); },
+          [site = site_, change = submission.change, serial = submission.user_serial, now] {
+            if (!site::is_in_force(*site, {change->by.user_role, change->by.user, serial}))
+              throw Error("the credential of {} is revoked", change->by.user);
+            return site::admit_change(site, change, now);
+          },
           [this, &submission](Instant then, Built next, const std::string& reason) {
             on_judged(then, submission, std::move(next), reason);
           });
@@ -396,6 +416,7 @@ class Keeper final : public node::Node {
   std::optional<trust::Verifier> authority_;
   WaitingRole role_;
   LeaveSeeker leave_;
+  Roll roll_;
   Exchange exchange_;
   Instant started_;
   std::map<decltype(Peer::id), std::string> station_serials_;

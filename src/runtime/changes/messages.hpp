@@ -56,6 +56,14 @@ struct Submit {
   MERIDIAN_FIELDS(record)
 };
 
+// In place of Submit, from a gateway that signs for a user, once the site allows release 0.3.
+struct SubmitForUser {
+  static constexpr std::uint8_t kind = 0x1D;
+  ByteView record;
+  std::string serial;  // Of the credential that the user showed, as site::is_in_force takes it.
+  MERIDIAN_FIELDS(record, serial)
+};
+
 enum class Result : std::uint8_t {
   saved,        // Three stores and three estimators have it on disk.
   refused,      // No node would take it.
@@ -96,6 +104,20 @@ struct LeaveRequest {
 struct LeaveGrant {
   static constexpr std::uint8_t kind = 0x1C;
   Duration asked_at{};  // As in the request.
+  MERIDIAN_FIELDS(asked_at)
+};
+
+// From a node that is to judge a change, once the site allows release 0.3. Whoever answers has by then told
+// of all that it holds, on the same link.
+struct RollCall {
+  static constexpr std::uint8_t kind = 0x1E;
+  Duration asked_at{};  // The sender's steady time.
+  MERIDIAN_FIELDS(asked_at)
+};
+
+struct RollAnswer {
+  static constexpr std::uint8_t kind = 0x1F;
+  Duration asked_at{};  // As in the call.
   MERIDIAN_FIELDS(asked_at)
 };
 

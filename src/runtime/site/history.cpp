@@ -11,6 +11,10 @@ namespace {
 constexpr Duration models_kept_for = 30s;     // Longer than corrections go on.
 constexpr Duration all_models_kept_for = 1s;  // Longer than a first version can take.
 
+// A token has no serial number, so its digest stands in for one.
+constexpr std::string_view token_prefix = "token-";
+std::string serial_of(const GrantToken& grant) { return std::string(token_prefix) + to_hex(grant.digest); }
+
 auto key_order(const StationKey& key) { return std::pair{key.station, key.key_id}; }
 
 // Every node folds the same changes in the same order, so an action that doesn't fit is void everywhere.
@@ -203,9 +207,15 @@ std::optional<Identity> authenticate_token(const Site& site, std::string_view to
   // Timing can tell at most the digest, which every user may read anyway.
   const Digest digest = sha256(as_bytes(token));
   for (const auto& [name, grant] : site.history->tokens) {
-    if (grant.digest == digest) return Identity{grant.role, name, ""};
+    if (grant.digest == digest) return Identity{grant.role, name, serial_of(grant)};
   }
   return std::nullopt;
+}
+
+bool is_in_force(const Site& site, const Identity& user) {
+  if (!user.serial.starts_with(token_prefix)) return !site.revoked_serials.contains(user.serial);
+  const auto grant = site.history->tokens.find(user.name);
+  return grant != site.history->tokens.end() && serial_of(grant->second) == user.serial;
 }
 
 }  // namespace meridian::site

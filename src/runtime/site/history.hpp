@@ -34,6 +34,9 @@ SitePtr admit_change(const SitePtr& site, const ChangePtr& change, Instant now);
 // Whose token this is. Nothing if it is unknown or revoked.
 std::optional<Identity> authenticate_token(const Site& site, std::string_view token);
 
+// Whether the certificate or token by which a user was once authenticated has not been revoked or replaced.
+bool is_in_force(const Site& site, const Identity& user);
+
 // When a model change takes effect unless its author says otherwise: every estimator has then had the time
 // to prepare.
 inline Slot default_effective_slot(const Site& site, Instant now) {

@@ -49,11 +49,11 @@ void list_credentials(const Options& options, bool users_only) {
 }
 
 void add_revoking(Verbs& verbs, const std::shared_ptr<Options>& options, const char* verb,
-                  const char* holders) {
+                  const char* holders, decltype(&operations::revoke) revoke) {
   CLI::App& revoking =
-      verbs.add(verb, "Revoke every certificate and token of these holders, at once", [options] {
+      verbs.add(verb, "Revoke every certificate and token of these holders, at once", [options, revoke] {
         changes::Desk desk = changes::open_desk(options->folder);
-        operations::revoke(desk, options->holders, options->note);
+        revoke(desk, options->holders, options->note);
         print_line("Revoked, at every node that answers.");
       });
   options->add_site_and_note(revoking);
@@ -74,7 +74,7 @@ const Command user("user", "Add, list and remove users", [](CLI::App& app) {
                   "Print a token for the gateways' HTTP ports, in place of a certificate");
   options->add_site(
       verbs.add("list", "Users and tokens in force", [options] { list_credentials(*options, true); }));
-  add_revoking(verbs, options, "remove", "Users' names");
+  add_revoking(verbs, options, "remove", "Users' names", operations::remove_users);
   return verbs.chosen();
 });
 
@@ -107,7 +107,8 @@ const Command credential("credential", "List, renew and revoke certificates", []
   retiring.add_option("HOLDERS", options->holders, "As for renew; all of them if none is named");
   options->add_wait(retiring);
   retiring.add_flag("--force", options->force, "Even a station's that is in use, or whose station is silent");
-  add_revoking(verbs, options, "revoke", "Names such as store-2, station-17 or admin, or serial numbers");
+  add_revoking(verbs, options, "revoke", "Names such as store-2, station-17 or admin, or serial numbers",
+               operations::revoke);
   return verbs.chosen();
 });
 

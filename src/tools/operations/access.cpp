@@ -195,6 +195,18 @@ void revoke(changes::Desk& desk, const std::vector<std::string>& holders, const 
   wait_until_spread(desk);
 }
 
+void remove_users(changes::Desk& desk, const std::vector<std::string>& users, const std::string& note) {
+  for (const std::string& user : users) {
+    for (const site::Action& action : revocations_for(*desk.site(), user)) {
+      const Role role = std::get<site::RevokeCertificate>(action).holder.role;
+      if (is_user(role)) continue;
+      throw Error("nothing was changed: {} is no user, and `meridian credential revoke` is for a {}", user,
+                  to_string(role));
+    }
+  }
+  revoke(desk, users, note);
+}
+
 std::size_t renew_certificates(changes::Desk& desk, const std::vector<std::string>& holders,
                                const std::string& note) {
   require_same_at_nodes(desk, "authorities", site::authorities_fingerprint(*desk.site()),

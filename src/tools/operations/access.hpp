@@ -31,6 +31,9 @@ void grant_token(changes::Desk& desk, const std::string& name, Role role, const 
 // Every certificate of these holders, and any token under their names.
 void revoke(changes::Desk& desk, const std::vector<std::string>& holders, const std::string& note);
 
+// The same, but it refuses unless all are users.
+void remove_users(changes::Desk& desk, const std::vector<std::string>& users, const std::string& note);
+
 // New certificates beside the old ones. A holder may also be "nodes", "stations" or "users". Returns how
 // many.
 std::size_t renew_certificates(changes::Desk& desk, const std::vector<std::string>& holders,

@@ -70,9 +70,10 @@ void get_changes(const Request& request, Answer& answer) {
 void post_change(const Request& request, Answer& answer) {
   if (request.user.role == Role::viewer) throw HttpError(403, "a viewer can't change anything");
   const Json body = parse_flat(request.body);
-  changes::Desk desk(request.site, answer.credential());
+  action_of(body, *request.site);  // A wrong request is told so even if no node answers.
+  changes::Desk& desk = answer.desk();
   const changes::Outcome outcome =
-      desk.submit({{action_of(body, *request.site)}, body.value("note", ""), request.user});
+      desk.submit({{action_of(body, *desk.site())}, body.value("note", ""), request.user});
   if (outcome.result == changes::Result::refused) throw HttpError(409, outcome.reason);
   if (outcome.result == changes::Result::unavailable) throw HttpError(503, outcome.reason);
   if (outcome.result == changes::Result::unconfirmed) throw HttpError(504, outcome.reason);

@@ -72,6 +72,9 @@ class Frontend final : public node::Frontend {
   void on_site(site::SitePtr site) override {
     site_ = std::move(site);
     incidents_text_.reset();
+    // A change that is under way may have been taken, and gets its true answer. One that waits is refused in
+    // its turn.
+    for (QueryPool* pool : {&models_, &statuses_, &queries_, &exports_}) pool->drop_revoked(*site_);
     for (auto& [cells, feed] : feeds_)
       feed.streams.close_if(
           [this](const net::HttpExchange& exchange) { return !authenticate(exchange, *site_); });

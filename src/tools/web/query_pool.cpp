@@ -10,12 +10,15 @@ constexpr std::size_t queued_bytes_max = 2 << 20;  // And the longest answer tha
 
 struct DownloadMustWait {};
 
+HttpError revoked() { return {401, "this credential has been revoked"}; }
+
 }  // namespace
 
 struct QueryPool::Job {
   std::uint64_t number = 0;
   Request request;
   Query query;
+  std::shared_ptr<std::atomic<bool>> dropped;
 };
 
 // Tasks posted to the loop can outlive the pool, so they hold this and name their exchange by number.
@@ -25,8 +28,14 @@ struct QueryPool::Shared {
   const int downloads_max;  // 0 where the pool makes no difference.
   std::atomic<bool> stopping = false;
   std::uint64_t last_number = 0;
-  std::map<std::uint64_t, ExchangePtr> exchanges;  // The loop's alone.
-  std::mutex mutex;                                // For the rest.
+  struct Caller {
+    ExchangePtr exchange;
+    Identity user;
+    std::shared_ptr<std::atomic<bool>> dropped;
+    bool begun = false;  // Its answer.
+  };
+  std::map<std::uint64_t, Caller> exchanges;  // The loop's alone.
+  std::mutex mutex;                           // For the rest.
   int downloads = 0;
   std::deque<Job> waiting_downloads;
 
@@ -60,7 +69,25 @@ class QueryPool::Reply final : public Answer {
 
   [[nodiscard]] bool is_download() const { return is_download_; }
 
+  changes::Desk& desk() override {
+    // It remembers which node answered last, so that a frozen one costs time only once.
+    thread_local std::optional<changes::Desk> desk;
+    thread_local site::SitePtr desk_made_from;
+    if (knows_latest_ && desk) return *desk;
+    if (!desk || desk_made_from != job_.request.site) desk.emplace(job_.request.site, credential());
+    desk_made_from = job_.request.site;
+    try {
+      desk->refresh();
+    } catch (const Error& error) {
+      throw HttpError(503, error.what());
+    }
+    if (!site::is_in_force(*desk->site(), job_.request.user)) throw revoked();
+    knows_latest_ = true;
+    return *desk;
+  }
+
   archive::ArchiveReader& archive() override {
+    desk();
     thread_local std::optional<archive::ArchiveReader> reader;  // Keeps its connections between queries.
     const int threads = std::clamp<int>(std::thread::hardware_concurrency() / 2, 1, 8);
     if (!reader || reader->site() != job_.request.site)
@@ -71,6 +98,7 @@ class QueryPool::Reply final : public Answer {
   [[nodiscard]] const Credential& credential() const override { return shared_->credential; }
 
   void write(const std::string& content_type, std::string_view bytes) override {
+    if (*job_.dropped) throw revoked();
     if (content_type_.empty()) content_type_ = content_type;
     pending_ += bytes;
     if (!is_download_ && shared_->downloads_max > 0) {
@@ -89,7 +117,9 @@ class QueryPool::Reply final : public Answer {
 
   void finish(const std::exception_ptr& error) {
     on_loop([error, begun = begun_, type = content_type_,
-             rest = whole_ ? whole_ : net::share(std::move(pending_))](net::HttpExchange& exchange) {
+             rest = whole_ ? whole_ : net::share(std::move(pending_))](Shared::Caller& caller) {
+      net::HttpExchange& exchange = *caller.exchange;
+      caller.begun = true;
       if (!begun)
         return error ? respond_with_error(exchange, error) : exchange.respond(200, headers_for(type), rest);
       if (error) return;
@@ -100,10 +130,10 @@ class QueryPool::Reply final : public Answer {
   }
 
  private:
-  void on_loop(std::function<void(net::HttpExchange&)> task) {
+  void on_loop(std::function<void(Shared::Caller&)> task) {
     shared_->loop.post([shared = shared_, number = job_.number, task = std::move(task)] {
       if (const auto found = shared->exchanges.find(number); found != shared->exchanges.end())
-        task(*found->second);
+        task(found->second);
     });
   }
 
@@ -112,13 +142,16 @@ class QueryPool::Reply final : public Answer {
     const auto queued = std::make_shared<std::promise<std::optional<std::size_t>>>();
     auto outcome = queued->get_future();
     on_loop([queued, begun = std::exchange(begun_, true), type = content_type_,
-             chunk = net::share(std::exchange(pending_, {}))](net::HttpExchange& exchange) {
+             chunk = net::share(std::exchange(pending_, {}))](Shared::Caller& caller) {
+      net::HttpExchange& exchange = *caller.exchange;
+      caller.begun = true;
       if (!begun) exchange.begin(200, headers_for(type));
       exchange.write(chunk);
       queued->set_value(exchange.is_open() ? std::optional(exchange.queued_bytes()) : std::nullopt);
     });
     while (outcome.wait_for(50ms) != std::future_status::ready) {
       if (shared_->stopping) throw Error("the gateway is stopping");
+      if (*job_.dropped) throw revoked();
     }
     if (const auto bytes = outcome.get()) return *bytes;
     throw Error("the client has gone");
@@ -131,6 +164,7 @@ class QueryPool::Reply final : public Answer {
   std::string pending_;
   net::SharedText whole_;
   bool begun_ = false;
+  bool knows_latest_ = false;
 };
 
 QueryPool::QueryPool(net::Loop& loop, Credential credential, int threads, Precedence precedence,
@@ -147,10 +181,22 @@ QueryPool::~QueryPool() {
 void QueryPool::submit(const ExchangePtr& exchange, Request request, Query query) {
   if (shared_->exchanges.size() >= waiting_max) throw HttpError(503, "too many queries are waiting");
   const std::uint64_t number = ++shared_->last_number;
-  shared_->exchanges[number] = exchange;
-  worker_.submit(
-      [shared = shared_, job = Job{number, std::move(request), std::move(query)}] { run(shared, job); },
-      nullptr);
+  const auto dropped = std::make_shared<std::atomic<bool>>(false);
+  shared_->exchanges[number] = {exchange, request.user, dropped};
+  worker_.submit([shared = shared_,
+                  job = Job{number, std::move(request), std::move(query), dropped}] { run(shared, job); },
+                 nullptr);
+}
+
+// An answer that has begun is cut off when its exchange goes.
+void QueryPool::drop_revoked(const site::Site& site) {
+  std::erase_if(shared_->exchanges, [&](const auto& entry) {
+    const Shared::Caller& caller = entry.second;
+    if (site::is_in_force(site, caller.user)) return false;
+    *caller.dropped = true;
+    if (!caller.begun) respond_with_error(*caller.exchange, std::make_exception_ptr(revoked()));
+    return true;
+  });
 }
 
 void QueryPool::run(const std::shared_ptr<Shared>& shared, Job job) {
@@ -158,7 +204,7 @@ void QueryPool::run(const std::shared_ptr<Shared>& shared, Job job) {
     {
       Reply reply(shared, job, is_download);
       try {
-        job.query(job.request, reply);
+        if (!*job.dropped) job.query(job.request, reply);
         reply.finish(nullptr);
       } catch (const DownloadMustWait&) {
         return;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "archive/reader/reader.hpp"
+#include "changes/desk.hpp"
 #include "node/thread_worker.hpp"
 #include "web/request.hpp"
 
@@ -10,7 +11,10 @@ namespace meridian::web {
 class Answer {
  public:
   virtual ~Answer() = default;
+  // These two first learn the site's latest changes from a node that is in touch, as the gateway may have
+  // missed some. They throw HttpError if none answers, or if the user has been removed.
   virtual archive::ArchiveReader& archive() = 0;
+  virtual changes::Desk& desk() = 0;
   [[nodiscard]] virtual const Credential& credential() const = 0;  // The gateway's own.
   // The first call sets the type. It waits for a slow client, and throws Error once the client has gone.
   virtual void write(const std::string& content_type, std::string_view bytes) = 0;
@@ -38,6 +42,8 @@ class QueryPool {
   ~QueryPool();
 
   void submit(const ExchangePtr& exchange, Request request, Query query);
+  // Ends the queries, waiting or running, of users whose credential is no longer in force.
+  void drop_revoked(const site::Site& site);
 
  private:
   class Reply;
