@@ -89,6 +89,7 @@ class Site(Cluster):
         self.config = self.folder / "meridian.toml"
         self.nodes = {node["name"]: node for node in tomllib.loads(self.config.read_text())["node"]}
         self.environments, self.running, self.meters = {}, {}, {}
+        self.wrapper = []  # A command through which nodes are started.
         lab.sites.append(self)
         lab.callback(self.close)
 
@@ -109,7 +110,7 @@ class Site(Cluster):
         for name in names:
             with (self.logs / f"{name}.log").open("ab") as log:
                 self.running[name] = subprocess.Popen(
-                    [BINARY, "node", folder or self.folder, name], stdout=log, stderr=log,
+                    [*self.wrapper, BINARY, "node", folder or self.folder, name], stdout=log, stderr=log,
                     env=os.environ | self.environments.get(name, {}),
                     group=self._group(name) if self.lab.is_isolated else None)
             self._processes.append(self.running[name])

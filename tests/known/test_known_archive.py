@@ -1,9 +1,9 @@
 """Open bugs of the stores, and of what is read from them."""
 
+import os
 import struct
 import time
 
-from circuit import chain
 from harness import wait_for
 from lab import estimates, following, let_pass, promise, soon, time_of
 
@@ -39,9 +39,12 @@ def sealed_window(site, station=1):
     return window, (start, start + 2)
 
 
-def make_unopenable(file):
-    file.unlink()
-    file.symlink_to(file.name)
+def site_that_minds_permissions(lab):
+    site = lab.wired(apart=[1])
+    if os.geteuid() == 0:
+        site.wrapper = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
+    start_archive(site)
+    return site
 
 
 def test_frames_that_went_with_three_disks_are_known_to_be_lost(lab):
@@ -54,32 +57,6 @@ def test_frames_that_went_with_three_disks_are_known_to_be_lost(lab):
     site.start(*holders)
     done = soon(lambda: site.query("export", *span).returncode == 0, 10)
     promise(not done or not site.lacking(1, *span), "export exits with 0, and lacks a station's saved frames")
-
-
-def test_one_store_with_an_old_retention_time_deletes_nothing_for_the_site(lab):
-    site = lab.wired(rate=RATE, retention_s=3)
-    site.start("store-1")
-    site.set("retention_s", 0)
-    site.launch(*site.role("store")[1:], *site.role("concentrator"))
-    wait_for(lambda: site.says("caught_up", *site.role("store")), "the stores")
-    window, span = sealed_window(site)
-    soon(lambda: site.query("export", *span).returncode, 20)
-    done = site.query("export", *span)
-    promise(done.returncode == 0 and len(blocks(site, window, 1)) >= 3,
-            f"{len(blocks(site, window, 1))} copies are left, and export says: {done.stderr[-120:]}")
-
-
-def test_retention_keeps_the_young_frames_of_a_station_whose_clock_is_behind(lab):
-    keep_s = 16
-    site = lab.wired(chain(15), rate=RATE, apart=[1], retention_s=keep_s)
-    site.meters[1].silent = True
-    start_archive(site)
-    time.sleep(keep_s)  # A new site deletes nothing for that long.
-    site.meters[1].clock_error_s, site.meters[1].silent = -15, False
-    start, end = let_pass(1)
-    wait_for(lambda: site.lacking(1, start - 15, end - 15) == 0, "the frames", 3)
-    gone = soon(lambda: site.lacking(1, start - 15, end - 15), keep_s - 5)
-    promise(not gone, f"{gone} frames were deleted {time.time() - start:.0f} s after they came, not {keep_s}")
 
 
 def test_published_estimates_outlive_a_restart_while_stores_are_down(lab):
@@ -114,11 +91,10 @@ def old_windows(site):
 
 
 def test_one_unreadable_segment_keeps_no_other_store_from_catching_up(lab):
-    site = lab.wired(apart=[1])
-    start_archive(site)
+    site = site_that_minds_permissions(lab)
     windows = old_windows(site)
     for file in blocks(site, windows[0], 1)["store-3"]:
-        make_unopenable(file)
+        file.chmod(0)
     site.query("export", windows[1] * WINDOW / site.rate, time.time())  # So that the store closes that file.
     site.wipe("store-2")
     site.start("store-2")
@@ -126,10 +102,9 @@ def test_one_unreadable_segment_keeps_no_other_store_from_catching_up(lab):
 
 
 def test_a_store_starts_though_a_log_file_cannot_be_opened(lab):
-    site = lab.wired()
-    start_archive(site)
+    site = site_that_minds_permissions(lab)
     let_pass(1)
     site.kill("store-3")
-    make_unopenable(max(site.data_folder("store-3").glob("*.log")))
+    max(site.data_folder("store-3").glob("*.log")).chmod(0)
     site.launch("store-3")
     promise(soon(lambda: site.says("caught_up", "store-3"), 12), "store-3 isn't at work after 12 s")

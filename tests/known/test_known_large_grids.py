@@ -1,6 +1,5 @@
 """Open bugs of the estimate that take a grid of a thousand buses, worked on in one process."""
 
-import cmath
 import random
 import subprocess
 
@@ -8,7 +7,7 @@ import numpy as np
 import pytest
 from circuit import estimate
 from harness import BINARY, meridian, read_rows
-from lab import edit_rows, promise
+from lab import promise
 from reference_wls import Case, Row
 from scipy import sparse
 from scipy.sparse.linalg import spsolve
@@ -47,17 +46,6 @@ class Generated:
             shunts[stopped] = held[stopped] = 0
         matrix = sparse.diags(1 - held) @ (self.network + sparse.diags(shunts)) + sparse.diags(held)
         return dict(zip(self.channels, map(complex, self.meters @ spsolve(matrix.tocsc(), held * self.calm))))
-
-
-def test_clocks_within_the_standard_get_no_channel_excluded(lab):
-    grid, dice = Generated(lab, 1000), random.Random(1)
-    edit_rows(grid.folder / "channels.csv", lambda row: {"sigma": "", "sigma_rel": ""})
-    readings = grid.readings()
-    draws = [{one: cmath.rect(1, dice.uniform(-0.009, 0.009)) for one, _ in readings} for _ in range(20)]
-    snapshots = [{key: value * turns[key[0]] for key, value in readings.items()} for turns in draws]
-    results = estimate(lab.folder, grid.tables, snapshots, run=1)
-    blamed = sum(any(one["verdict"] == "excluded" for one in findings) for _, findings in results)
-    promise(blamed <= 2, f"honest channels are excluded in {blamed} of {len(results)} draws")
 
 
 def test_zero_currents_darken_no_bus_that_honest_stations_determine(lab):

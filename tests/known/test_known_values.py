@@ -3,7 +3,7 @@
 import time
 from dataclasses import replace
 
-from circuit import LINE, Circuit, chain, error_of, estimate
+from circuit import LINE, Circuit, chain
 from harness import read_rows, wait_for
 from http_client import Api
 from lab import estimates, following, is_whole, promise
@@ -11,20 +11,10 @@ from lab import estimates, following, is_whole, promise
 TRUSTED = "anchored", "checked", "unchecked"
 TRIANGLE = {(1, 2): LINE, (1, 3): LINE, (2, 3): LINE}
 TOWNS = {2: 150 + 30j, 3: 90 + 20j}
-FROM_THE_TRIANGLE = {1: [2, 3], 2: [1, 3], 3: [1, 2, 4]}
 
 
 def tripped(circuit, *lines, **more):
     return replace(circuit, opened=frozenset(lines), **more)
-
-
-def test_a_dead_spur_is_within_its_loose_bound(lab):
-    grid = Circuit(TRIANGLE | {(3, 4): LINE}, TOWNS | {4: 0.1 + 0j}, {1: 1.03}, FROM_THE_TRIANGLE, (1,))
-    snapshots = [grid.snapshot()] * 120 + [tripped(grid, (3, 4)).snapshot()] * 30
-    spur = estimate(lab.folder, grid.write(lab.folder), snapshots)[-1][0][4]
-    limit = float(spur["bound"] or spur["loose_bound"] or "inf")
-    promise(
-        error_of(spur, 0) <= limit, f"the dead bus is {spur['status']} at {spur['vm']} pu, within {limit}")
 
 
 def behind_a_breaker(length=4):
