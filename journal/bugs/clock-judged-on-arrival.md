@@ -28,4 +28,4 @@ a stalled link are still marked. After a reboot ages rest on the machine's clock
 
 **Tests.** `tests/concentrator/device_clock_test.cpp`, `tests/devices/pause_watch_test.cpp`, and `test_frames_that_were_ahead_stay_marked_through_an_agents_restart` in `tests/cluster/test_devices.py`.
 
-**Cost.** 16 bytes a frame on an agent's links, and 37 in its spool. If an agent's steady clock stands still for over 0.25 s, as a paused virtual machine's can, its frames go by resend for about 3 s.
+**Cost.** 17 bytes a frame on an agent's links, and 38 in its spool. If an agent's steady clock stands still for over 0.25 s, as a paused virtual machine's can, its frames go by resend for about 3 s.

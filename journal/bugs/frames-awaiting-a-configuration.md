@@ -11,9 +11,12 @@
 | A push device that set bit 10 at its change was misread for 20 s | A raised bit was taken to mean that the change was still to come | That holds only if the very next frame clears the bit |
 | A device that describes itself only while stopped lost 3 s to each edge of bit 10, or was never read | No stop was ever sent, and held frames counted as silence | After an unanswered request, stop, ask and start go together; never to a multicast stream |
 | A PMU with its live height in each CFG-3 lost a fifth of its frames at 10 a second | Each height made a new configuration, and a block takes eight | One that reads as the last is adopted at most every ten minutes. Leaving out only the position wasn't enough: a changing name did the same. |
+| A push device sent two kinds of configuration in a row: 900 held frames were lost, or misread | They were released under the first | A lesser kind waits a second for a better |
 | A flipped bit in a frame's size cost 3 s | The splitter waited for up to 64 KB | A sound data frame within the unfinished one shows the damage |
 
 Frames that fit no configuration are counted in the log, and so are a plain device's that a concentrator can't save.
+
+A first version let held frames that go under two configurations reach the estimators. Of a signed station's copies the first stands, so a correction could have used the misread one. They are now only archived.
 
 **What is left.** With no earlier configuration, as in a concentrator's first minute, or where the frames' size changed in between, those before the last sign of a change are still dropped, for the whole stream.
 A device that describes itself only while stopped isn't stopped for the routine request, so a change with no sign at all goes unseen until it is next dialled.

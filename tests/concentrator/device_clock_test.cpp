@@ -178,6 +178,19 @@ TEST(DeviceClock, OneThatIsBehindIsMarkedWithNoEstimatorInReach) {
   trial.expect_true_verdicts();
 }
 
+TEST(Concentrator, AFrameWhoseConfigurationIsInDoubtIsSavedAndNotPassedOn) {
+  Region region({grid::Signing::none}, 2, 1, true);
+  TestStation& station = region.station(1);
+  station.measuring = false;
+  region.world.run_for(200ms);
+  const Slot slot = rate.at_or_before(region.world.now());
+  station.sender.submit(region.world.now(), slot, station.frame_of(slot), {}, true,
+                        station::Birth{.latest = station.read_clock(), .archive_only = true});
+  region.world.run_for(1s);
+  EXPECT_TRUE((region.estimator().copies[{1, slot}].empty()));
+  EXPECT_EQ(station.outcomes[station::Outcome::acknowledged].count(slot), 1U);
+}
+
 TEST(DeviceClock, TimeSpentInAStalledLinkNeitherBlamesAClockNorClearsOne) {
   using concentrator::StampVerdict;
   concentrator::AgeGauge gauge;

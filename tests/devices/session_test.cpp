@@ -23,6 +23,7 @@ struct SessionTest : ::testing::Test {
         .on_data =
             [this](const c37118::Header&, ByteView frame, Arrival arrival) {
               read_at.push_back(arrival.at);
+              only_for_archive += arrival.may_be_misread ? 1 : 0;
               volts.push_back(std::lround(std::abs(decode_data(known, frame).pmus[0].phasors[0]) / 100));
             },
         .on_trouble = [this](const std::string& cause) { trouble = cause; }};
@@ -47,6 +48,7 @@ struct SessionTest : ::testing::Test {
   std::optional<Session> session;
   Duration now{};
   std::vector<Command> commands;
+  int only_for_archive = 0;
   bool ours_alone = true, unbroken = false;
   std::optional<Session::Memory> memory;
   std::vector<Duration> read_at;
@@ -226,6 +228,7 @@ TEST_F(SessionTest, TwoChangesBeforeOneConfigurationLoseNoFrame) {
   receive_data(1);
   receive_configuration();
   EXPECT_EQ(volts, (std::vector<long>{1320, 1320, 1320, 1320, 2640, 2640, 2640, 1320}));
+  EXPECT_EQ(only_for_archive, 6);
 }
 
 TEST_F(SessionTest, FramesThatNoConfigurationFitsAreCounted) {
@@ -349,6 +352,20 @@ TEST_F(SessionTest, WhatADeviceCouldSendNeverReplacesWhatItSends) {
   receive(encode_configuration(capability));
   receive_data(1);
   EXPECT_EQ(volts, right(1));
+}
+
+TEST_F(SessionTest, HeldFramesWaitAMomentForABetterKindOfConfiguration) {
+  for (const bool better_follows : {true, false}) {
+    volts.clear();
+    start(false);
+    receive_data(2);
+    c37118::Configuration capability = better_follows ? sample_stream(7) : stream;
+    capability.type = FrameType::cfg1;
+    receive(encode_configuration(capability));
+    if (better_follows) receive_configuration();
+    session->on_tick(now + 1s);
+    EXPECT_EQ(volts, right(2));
+  }
 }
 
 TEST_F(SessionTest, NamesAnUnexpectedStream) {

@@ -38,7 +38,7 @@ struct BirthRecord {
   station::Birth birth;
   MERIDIAN_FIELDS(sequence, birth)
 };
-constexpr std::size_t birth_bytes_max = 33;
+constexpr std::size_t birth_bytes_max = 34;
 
 std::string segment_name(Sequence first) { return fmt::format("{}{:020}", segment_prefix, first); }
 

@@ -122,6 +122,7 @@ void Session::on_frame(Duration now, const c37118::Header& header, ByteView fram
 }
 
 void Session::on_tick(Duration now) {
+  if (lesser_ && now - lesser_at_ >= answer_patience) take_up(now, std::move(*lesser_));
   if (now - asked_at_ > jump_patience) let_jump_pass(now);
   if (now - asked_at_ >= (hold_ != Hold::none ? answer_patience : refresh_interval)) ask(now);
 }
@@ -149,6 +150,18 @@ void Session::on_configuration(Duration now, const c37118::Header& header, ByteV
     handlers_.on_trouble(fmt::format("its configuration can't be read: {}", error.what()));
   }
   if (!configuration) return;
+  // One that can't be asked may send several kinds in a row, and the held frames get only one chance.
+  const std::size_t rank_hoped = configuration_ ? rank_of(configuration_->type) : 0;
+  if (!handlers_.send && !is_configured_ && !held_.empty() && rank_of(header.type) > rank_hoped) {
+    if (!lesser_) lesser_at_ = now;
+    if (!lesser_ || rank_of(header.type) <= rank_of(lesser_->type)) lesser_ = std::move(configuration);
+    return;
+  }
+  take_up(now, std::move(*configuration));
+}
+
+void Session::take_up(Duration now, c37118::Configuration next) {
+  lesser_.reset();
   asks_ = 0;
   flowed_at_ = now;
   if (!std::exchange(is_configured_, true)) {
@@ -156,23 +169,24 @@ void Session::on_configuration(Duration now, const c37118::Header& header, ByteV
     command(Command::start);
   }
 
-  const bool changed = !configuration_ || !read_alike(*configuration_, *configuration);
+  const bool changed = !configuration_ || !read_alike(*configuration_, next);
   const std::size_t bytes_before = data_frame_bytes_;
-  const std::size_t first = first_held_under(*configuration, changed);
+  const std::size_t first = first_held_under(next, changed);
   // The held frames before those were made under the old configuration, the new one, or one in between.
-  const std::vector<Kept> doubted(held_.begin(), held_.begin() + static_cast<std::ptrdiff_t>(first));
+  std::vector<Kept> doubted(held_.begin(), held_.begin() + static_cast<std::ptrdiff_t>(first));
+  for (Kept& kept : doubted) kept.arrival.may_be_misread = true;
   if (changed) hand_on_again(doubted);
   std::vector<Kept> before = changed ? unconfirmed() : std::vector<Kept>{};
   const auto count = &c37118::Pmu::change_count;
-  if (changed || !std::ranges::equal(configuration_->pmus, configuration->pmus, {}, count, count))
+  if (changed || !std::ranges::equal(configuration_->pmus, next.pmus, {}, count, count))
     changed_while_announced_ |= configuration_ && changes_announced_ > 0;
-  if (changed || configuration->type != configuration_->type ||
-      configuration->data_rate != configuration_->data_rate || now - adopted_at_ > trifle_interval) {
+  if (changed || next.type != configuration_->type ||
+      next.data_rate != configuration_->data_rate || now - adopted_at_ > trifle_interval) {
     adopted_at_ = now;
-    if (configuration_ && (changed || configuration->data_rate != configuration_->data_rate))
+    if (configuration_ && (changed || next.data_rate != configuration_->data_rate))
       handlers_.on_trouble(fmt::format("it has a new configuration, of {} frames a second",
-                                       configuration->frames_per_second()));
-    adopt(std::move(*configuration));
+                                       next.frames_per_second()));
+    adopt(std::move(next));
   }
 
   // The change came with a held frame, or is announced and may be still to come, unless the data stepped
@@ -237,7 +251,7 @@ void Session::doubt(std::span<const Kept> frames) {
 void Session::hand_on_again(std::span<const Kept> frames) {
   for (const auto& [frame, arrival] : frames) {
     if (frame.size() == data_frame_bytes_)
-      handlers_.on_data(*c37118::read_header(frame), frame, {false, arrival.at, arrival.doubt});
+      handlers_.on_data(*c37118::read_header(frame), frame, {false, arrival.at, arrival.doubt, arrival.may_be_misread});
   }
 }
 

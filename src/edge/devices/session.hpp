@@ -13,7 +13,8 @@ struct Arrival {
   bool live = true;  // False if it was held, or is handed on again.
   Duration at{};     // On the steady clock: it was made by then,
   Duration doubt{};  // and at most so much earlier, but for its way here.
-  MERIDIAN_FIELDS(live, at, doubt)
+  bool may_be_misread = false;  // It is handed on under two configurations, so it is only for the archive.
+  MERIDIAN_FIELDS(live, at, doubt, may_be_misread)
 };
 using OnData = std::function<void(const c37118::Header&, ByteView frame, Arrival)>;
 
@@ -80,6 +81,7 @@ class Session {
     gap,           // The stream was lost for a time, and the device can't be asked.
   };
 
+  void take_up(Duration now, c37118::Configuration next);
   void adopt(c37118::Configuration configuration);
   Hold reason_to_hold(Duration now, ByteView frame, Step step);
   void let_jump_pass(Duration now);
@@ -104,6 +106,8 @@ class Session {
 
   c37118::ConfigurationReader reader_;
   std::optional<c37118::Configuration> configuration_;
+  std::optional<c37118::Configuration> lesser_;  // A better kind may follow it.
+  Duration lesser_at_{};
   bool is_configured_ = false;
   bool goes_on_unbroken_ = false;
   std::vector<std::size_t> status_offsets_;

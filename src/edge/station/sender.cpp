@@ -34,7 +34,7 @@ wire::LinkTiming timing_of(const Birth& birth, Instant now, ClockReading clock) 
                                         : clock.time;
   const bool bounded = (same_boot || birth.disputed) && age / 1ms < ms_max;
   return {clock.time, static_cast<std::uint32_t>(std::clamp<std::int64_t>(age / 1ms, 0, ms_max)),
-          bounded ? birth.doubt_ms : static_cast<std::uint32_t>(ms_max)};
+          bounded ? birth.doubt_ms : static_cast<std::uint32_t>(ms_max), birth.archive_only};
 }
 
 }  // namespace

@@ -22,7 +22,8 @@ struct Birth {
   std::uint32_t doubt_ms = 0;  // It may have been so much earlier.
   // `latest` on the machine's own clock, kept only if the frame's stamp disagreed with that.
   std::optional<Instant> disputed;
-  MERIDIAN_FIELDS(latest, doubt_ms, disputed)
+  bool archive_only = false;  // See wire::LinkTiming.
+  MERIDIAN_FIELDS(latest, doubt_ms, disputed, archive_only)
 };
 
 struct SpooledFrame {

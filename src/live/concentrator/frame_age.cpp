@@ -56,7 +56,7 @@ FrameAge AgeGauge::age_of(Duration steady, const wire::LinkTiming& timing) {
   note_clock(steady, timing.sent);
   const Duration in_link = steady - timing.sent - *usual_gap_;
   const Duration age = timing.age_ms * 1ms;
-  return {age, age + timing.doubt_ms * 1ms, in_link > jitter_max ? in_link : 0us, true};
+  return {age, age + timing.doubt_ms * 1ms, in_link > jitter_max ? in_link : 0us, true, timing.archive_only};
 }
 
 FrameAge AgeGauge::age_of(Duration steady, const wire::LinkFrame& frame) const {

@@ -17,6 +17,7 @@ struct FrameAge {
   // stood still, as a virtual machine's can.
   Duration in_link{};
   bool told = false;  // By its station, which will tell the same if it resends the frame.
+  bool archive_only = false;  // It may have been made before its configuration held, or after.
 };
 
 enum class StampVerdict : std::uint8_t {

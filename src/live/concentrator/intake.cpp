@@ -130,7 +130,7 @@ void Intake::take(Instant now, Station& station, const frames::ConfigurationPtr&
                         origin};
   const bool between_slots = placement->past_slot > 0us;
   // A wrong stamp stays unused when time has caught up with it.
-  const bool usable = !far && (live || !marked) && !between_slots;
+  const bool usable = !far && (live || !marked) && !between_slots && !age.archive_only;
   if (!placement->on_grid && is_too_fast(station, configuration->shape)) {
     refuse(station, origin);
   } else if (!placement->on_grid && !between_slots) {

@@ -64,7 +64,8 @@ struct LinkTiming {
   Duration sent{};
   std::uint32_t age_ms = 0;    // The frame was made at least this long before it was sent,
   std::uint32_t doubt_ms = 0;  // and at most this much longer.
-  MERIDIAN_FIELDS(sent, age_ms, doubt_ms)
+  bool archive_only = false;  // Nothing shows that it was made under this configuration.
+  MERIDIAN_FIELDS(sent, age_ms, doubt_ms, archive_only)
 };
 
 // In place of a LinkFrame, once the concentrator has sent a LinkClockWanted.
