@@ -22,6 +22,6 @@ A first version let held frames that go under two configurations reach the estim
 A device that describes itself only while stopped isn't stopped for the routine request, so a change with no sign at all goes unseen until it is next dialled.
 A concentrator keeps no configuration over a restart, so a push device is then out of the estimates until it sends one.
 
-**Tests.** `tests/devices/session_test.cpp`.
+**Tests.** `tests/devices/session_test.cpp`, and `tests/known/test_fixed_devices.py`.
 
 **Cost.** More frames are archived under two configurations, and so marked as conflicts. While an agent holds frames it rewrites `session` every second.

@@ -14,6 +14,6 @@
 
 **What is left.** A site whose lists for one stream differ already, or are written so, keeps them. A device that hangs up twice within seconds is still taken for one that serves a single client.
 
-**Tests.** `tests/agent/disk_spool_test.cpp`, `tests/devices/session_test.cpp`, and the tests of these faults in `tests/known/test_known_devices.py`.
+**Tests.** `tests/agent/disk_spool_test.cpp`, `tests/devices/session_test.cpp`, and `tests/known/test_fixed_devices.py`.
 
 **Cost.** An agent that is killed also loses the frames that its disk had not yet taken, if they weren't acknowledged.

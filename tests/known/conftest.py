@@ -1,7 +1,8 @@
 """Every test here asserts the right behaviour where the program has an open bug, and is expected to fail.
 
 No outcome fails the run, since many of the bugs are races. The summary tells the tests that showed their bug
-from those that never reached their check, and from those that passed.
+from those that never reached their check, and from those that passed. Files named test_fixed_* only
+share the lab: their tests must pass.
 """
 
 import ctypes
@@ -20,9 +21,13 @@ CLONE_NEWNET = 0x4000_0000
 SHOWN, UNREACHED, PASSED = "showed its bug", "didn't reach its check", "passed"
 
 
+def is_known(path):
+    return path.parent == Path(__file__).parent and not path.name.startswith("test_fixed_")
+
+
 def pytest_collection_modifyitems(items):
     for item in items:
-        if item.path.parent == Path(__file__).parent:
+        if is_known(item.path):
             item.add_marker(pytest.mark.xfail(reason="see the README's known issues", strict=False))
 
 
@@ -46,8 +51,10 @@ def pytest_pyfunc_call(pyfuncitem):
 
 
 @pytest.hookimpl(hookwrapper=True)
-def pytest_runtest_makereport(call):
+def pytest_runtest_makereport(item, call):
     report = (yield).get_result()
+    if not is_known(item.path):
+        return
     if call.excinfo is None:
         if call.when == "call":
             report.known = PASSED, "its bug is fixed, or didn't show this time"

@@ -69,7 +69,8 @@ station::Birth birth_of(Instant stamp, devices::Arrival arrival) {
       stamp <= read_at + wire::feed_early_max && stamp >= read_at - arrival.doubt - wire::feed_late_max;
   return {{clock.boot, clock.time - held},
           static_cast<std::uint32_t>(arrival.doubt / 1ms),
-          agrees ? std::nullopt : std::optional(read_at), arrival.may_be_misread};
+          agrees ? std::nullopt : std::optional(read_at),
+          arrival.may_be_misread};
 }
 
 class Agent {

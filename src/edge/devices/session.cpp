@@ -180,12 +180,12 @@ void Session::take_up(Duration now, c37118::Configuration next) {
   const auto count = &c37118::Pmu::change_count;
   if (changed || !std::ranges::equal(configuration_->pmus, next.pmus, {}, count, count))
     changed_while_announced_ |= configuration_ && changes_announced_ > 0;
-  if (changed || next.type != configuration_->type ||
-      next.data_rate != configuration_->data_rate || now - adopted_at_ > trifle_interval) {
+  if (changed || next.type != configuration_->type || next.data_rate != configuration_->data_rate ||
+      now - adopted_at_ > trifle_interval) {
     adopted_at_ = now;
     if (configuration_ && (changed || next.data_rate != configuration_->data_rate))
-      handlers_.on_trouble(fmt::format("it has a new configuration, of {} frames a second",
-                                       next.frames_per_second()));
+      handlers_.on_trouble(
+          fmt::format("it has a new configuration, of {} frames a second", next.frames_per_second()));
     adopt(std::move(next));
   }
 
@@ -251,7 +251,8 @@ void Session::doubt(std::span<const Kept> frames) {
 void Session::hand_on_again(std::span<const Kept> frames) {
   for (const auto& [frame, arrival] : frames) {
     if (frame.size() == data_frame_bytes_)
-      handlers_.on_data(*c37118::read_header(frame), frame, {false, arrival.at, arrival.doubt, arrival.may_be_misread});
+      handlers_.on_data(*c37118::read_header(frame), frame,
+                        {false, arrival.at, arrival.doubt, arrival.may_be_misread});
   }
 }
 

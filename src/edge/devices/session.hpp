@@ -10,9 +10,9 @@ namespace meridian::devices {
 
 // How a data frame came from its device.
 struct Arrival {
-  bool live = true;  // False if it was held, or is handed on again.
-  Duration at{};     // On the steady clock: it was made by then,
-  Duration doubt{};  // and at most so much earlier, but for its way here.
+  bool live = true;             // False if it was held, or is handed on again.
+  Duration at{};                // On the steady clock: it was made by then,
+  Duration doubt{};             // and at most so much earlier, but for its way here.
   bool may_be_misread = false;  // It is handed on under two configurations, so it is only for the archive.
   MERIDIAN_FIELDS(live, at, doubt, may_be_misread)
 };

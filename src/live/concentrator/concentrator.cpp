@@ -254,7 +254,8 @@ class Concentrator final : public node::Node {
     const Duration held = net::steady_clock() - arrival.at;
     const Instant now = host_.loop_time();
     intake_.take(now, *admit(configuration->station), configuration, frame, {}, arrival.live,
-                 {.least = held, .most = held + arrival.doubt, .archive_only = arrival.may_be_misread}, {configuration->station});
+                 {.least = held, .most = held + arrival.doubt, .archive_only = arrival.may_be_misread},
+                 {configuration->station});
     wake_if_complete(now);
   }
 

@@ -16,7 +16,7 @@ struct FrameAge {
   // To add to both: it seems to have waited so long in the link. Or else the station's steady clock has
   // stood still, as a virtual machine's can.
   Duration in_link{};
-  bool told = false;  // By its station, which will tell the same if it resends the frame.
+  bool told = false;          // By its station, which will tell the same if it resends the frame.
   bool archive_only = false;  // It may have been made before its configuration held, or after.
 };
 

@@ -64,7 +64,7 @@ struct LinkTiming {
   Duration sent{};
   std::uint32_t age_ms = 0;    // The frame was made at least this long before it was sent,
   std::uint32_t doubt_ms = 0;  // and at most this much longer.
-  bool archive_only = false;  // Nothing shows that it was made under this configuration.
+  bool archive_only = false;   // Nothing shows that it was made under this configuration.
   MERIDIAN_FIELDS(sent, age_ms, doubt_ms, archive_only)
 };
 

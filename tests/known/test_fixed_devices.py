@@ -1,0 +1,213 @@
+"""Reading devices and passing their frames on, under faults that need the lab. These must pass."""
+
+import math
+import shutil
+import socket
+import struct
+import subprocess
+import time
+from contextlib import ExitStack
+
+import pytest
+from circuit import chain, iso
+from harness import BINARY, end, wait_for
+from lab import let_pass, promise, shell, soon
+from meter import command, next_frame, split_frames
+from plain_device import CONFIGURATION_CHANGING, DATA, SEND_CFG2, START
+
+SEND_CFG3, INVALID = 6, 0x80
+GROUP = "239.1.2.3"
+
+
+def never(streaming):
+    return False
+
+
+def always(streaming):
+    return True
+
+
+def promise_archived(site, station, start, end, spare=0, patience_s=4):
+    soon(lambda: site.lacking(station, start, end) <= spare, patience_s)
+    lacking = site.lacking(station, start, end)
+    promise(lacking <= spare, f"{lacking} of {(end - start) * site.rate} frames are not in the archive")
+
+
+def announce_a_change(meter, station):
+    meter.statuses[station] = CONFIGURATION_CHANGING
+    time.sleep(0.5)
+    meter.statuses[station] = 0
+
+
+def test_a_fast_device_loses_no_frame_while_its_configuration_is_awaited(lab):
+    site = lab.wired(pushing=[1], rate=240)
+    site.launch(*site.role("store", "concentrator"))
+    wait_for(lambda: not site.lacking(1, *let_pass(1)), "the device to be read")
+    site.meters[1].describes = never
+    announce_a_change(site.meters[1], 1)
+    start, stop = let_pass(32)
+    site.meters[1].describes = always
+    promise_archived(site, 1, start, stop, patience_s=10)
+
+
+def test_frames_that_await_a_configuration_outlive_their_agent(lab):
+    site = lab.wired(pushing=[1], by_agent=[1])
+    meter = site.meters[1]
+    meter.push_to = [4713]
+    agent = site.spawn("agent", 1, meter.address)
+    site.begin()
+    meter.describes = never
+    announce_a_change(meter, 1)
+    span = let_pass(2)
+    end(agent)
+    site.spawn("agent", 1, meter.address)
+    meter.describes = always
+    promise_archived(site, 1, *span, patience_s=6)
+
+
+def make_field_link(lab):
+    lab.needs("ip")
+    shell("ip link add field up type veth peer name far")
+    shell("ip link set far up")
+    shell("ip address add 192.0.2.1/24 dev field")
+
+
+def multicaster(lab, port=0):
+    sender = lab.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+    sender.bind(("192.0.2.1", port))
+    return sender
+
+
+def test_a_multicast_device_is_read_again_after_its_interface_is_remade(lab):
+    make_field_link(lab)
+    site = lab.wired(pushing=[1], by_agent=[1])
+    site.spawn("agent", 1, f"push://192.0.2.1?data_port=4800&group={GROUP}")
+
+    def is_joined():
+        return GROUP in subprocess.check_output("ip maddress show dev field".split(), text=True)
+
+    wait_for(is_joined, "the agent to join the group")
+    shell("ip link delete field")
+    make_field_link(lab)
+    promise(soon(is_joined, 20), "20 s later, the agent hasn't joined the device's group again")
+
+
+def test_a_multicast_device_that_answers_the_asker_is_read(lab):
+    make_field_link(lab)
+    meter, device = lab.meter(chain(3), [1], 10), multicaster(lab, 4713)
+    device.settimeout(0.1)
+    probe = subprocess.Popen([
+        BINARY, "probe", f"udp://192.0.2.1?data_port=4800&group={GROUP}", "--seconds", "1", "--timeout", "5"
+    ])
+    lab.callback(probe.kill)
+    asked = 0
+    while probe.poll() is None:
+        number = int(time.time() * meter.rate)
+        try:
+            request, asker = device.recvfrom(18)
+            asked += request[15] == SEND_CFG2 and bool(device.sendto(meter._configuration(number), asker))
+        except TimeoutError:
+            device.sendto(meter.measure(number), (GROUP, 4800))
+    assert asked
+    promise(probe.returncode == 0, f"the device answered {asked} requests, and the probe hasn't read it")
+
+
+@pytest.mark.parametrize("dismissal", ["roster remove", "ban"])
+def test_a_dismissed_concentrator_that_boots_again_leaves_its_devices_alone(lab, dismissal):
+    site = lab.wired(apart=[1], paths=1)
+    site.meters[1].clients_max, site.meters[1].serves_newest = 1, True
+    site.begin().kill("concentrator-1")
+    shutil.copytree(site.folder, site.logs / "old", ignore=shutil.ignore_patterns("*-?"))
+    site.run(dismissal, "concentrator-1")
+    wait_for(lambda: not site.lacking(1, *let_pass(1)), "its successor")
+    site.launch("concentrator-1", folder=site.logs / "old")
+    time.sleep(4)
+    promise_archived(site, 1, *let_pass(5), spare=2, patience_s=0)
+
+
+def serve(site, *words):
+    """Starts `output` or `forward`. Returns its port."""
+    with socket.create_server(("127.0.0.1", 0)) as spare:
+        port = spare.getsockname()[1]
+    site.spawn(*words, "--port", port)
+    time.sleep(2)
+    return port
+
+
+def ask(lab, port, *codes):
+    client = lab.enter_context(socket.create_connection(("127.0.0.1", port), 10))
+    client.sendall(b"".join(command(1, code) for code in codes))
+    return lab.enter_context(client.makefile("rb"))
+
+
+def next_valid_data(reader):
+    return wait_for(lambda: (frame := next_frame(reader))[1] >> 4 == 0 and frame[14] < INVALID and frame,
+                    "data")
+
+
+def test_forward_gives_the_same_analog_value_through_cfg_3(lab):
+    site = lab.wired()
+    site.meters[1].analogs = [(425, 1000)]
+    reader = ask(lab, serve(site.begin(), "forward", "--stations", 1), SEND_CFG3, START)
+    configuration, data = next_frame(reader), next_valid_data(reader)
+    scale, offset = struct.unpack(">ff", configuration[-37:-29])
+    is_float = configuration[42 + configuration[22]] & 0b100
+    value, = struct.unpack(">f", data[-6:-2]) if is_float else struct.unpack(">h", data[-4:-2])
+    promise(scale * value + offset == 425,
+            f"the device sent 425, and the client reads {scale * value + offset}")
+
+
+def test_output_sends_no_contested_frequency_by_default(lab):
+    site = lab.wired(chain(2))
+    site.meters[1].claimed_hz = {2: 58}
+    assert site.begin().feed.next()["frequencies"][0]["status"] == "contested"
+    reader = ask(lab, serve(site, "output", "--buses", 1, "--status", "contested"), START)
+    hz, = struct.unpack_from(">f", next_valid_data(reader), 24)
+    promise(math.isnan(hz), f"it sends {hz} Hz")
+
+
+def test_output_lets_go_of_clients_that_have_vanished(lab):
+    port = serve(lab.wired().begin(), "output", "--buses", 1)
+    lab.needs("nft")
+    with ExitStack() as vanishing:
+        for _ in range(8):
+            next_frame(ask(vanishing, port, SEND_CFG2))
+        lab.firewall(f"tcp dport {port} drop;")
+    shell(f"ss --kill dport = :{port}")
+    lab.heal()
+
+    def is_served():
+        try:
+            return ask(lab, port, SEND_CFG2).read(4)
+        except ConnectionError:
+            return False
+
+    promise(soon(is_served, 30), "30 s after eight clients vanished, a new one is turned away")
+
+
+def raw_export(site, start, stop):
+    return subprocess.run([BINARY, "export", site.folder, "--from", iso(start), "--to", iso(stop),
+                           "--format", "c37118"], capture_output=True)
+
+
+def test_a_c37118_export_keeps_two_devices_with_one_stream_id_apart(lab):
+    site = lab.wired(chain(2), apart=[1, 2], streams={2: 1}).begin()
+    done, described, frames = raw_export(site, *let_pass(1)), {}, {1: 0, 2: 0}
+    for frame in split_frames(done.stdout):
+        if frame[1] == DATA:
+            frames[described[frame[4:6]]] += 1
+        else:
+            described[frame[4:6]] = int.from_bytes(frame[36:38], "big")
+    promise(done.returncode or frames[1] == frames[2] > 0,
+            f"each sent 10 frames, and a reader finds {frames}")
+
+
+def test_a_new_concentrator_does_not_split_a_pdc_that_takes_one_client(lab):
+    site = lab.wired(chain(6), paths=1)
+    site.meters[1].clients_max, site.meters[1].serves_newest = 1, True
+    site.begin().run("roster add", "concentrator")
+    site.start("concentrator-4")
+    time.sleep(7)
+    start, stop = let_pass(4)
+    for station in site.meters:
+        promise_archived(site, station, start, stop, spare=1, patience_s=0)
