@@ -17,6 +17,10 @@ segment: one written as the window ended was never deleted. At the upgrade each 
 **What is left.** A backup restored without its files' times proves nothing, and neither do disks replaced since: such a span still reads as deleted. The file's time also can't show that a
 store was restored from a backup older than some backfill, and then passed the window over. That misleads only if both other holders deleted the window too.
 
+**On real programs.** A site of 0.2 was given such a mark by one store with an old `retention_s`, then stopped, started on this release and upgraded. In 7 of 8 runs the span exported whole with exit code 0
+within 10 s. In the other it had all its frames and still read as deleted, and its disks weren't kept. The guess is that two stores had rewritten their first segments to give up a stand-in's copies,
+which leaves too few witnesses. One run that paused two stores to provoke that was among those that cleared.
+
 **Tests.** `tests/store/expired_test.cpp`. The two that clear a mark fail with the old spreading; the other two check that a true loss keeps its mark.
 
 **Cost.** Format 2 of `expired`.
