@@ -84,6 +84,26 @@ TEST(CutOff, AnIdleSpursLooseBoundReachesToNothing) {
   }
 }
 
+// Its line is in no equation, and the loads at its ends are not known.
+TEST(CutOff, ALineWithNoMeterIsNamedWhileItsEndsSlip) {
+  Sketch sketch({1.0, 1.0, 1.0});
+  const grid::BranchIndex line = sketch.line(0, 1);
+  sketch.line(1, 2);
+  for (const grid::BusIndex bus : {0, 1}) {
+    sketch.station();
+    sketch.voltage(bus);
+  }
+  const grid::ModelPtr model = grid::seal(sketch.draft);
+  StateEstimator estimator(model, {});
+  const auto is_named = [&](Duration at, double angle_deg) {
+    sketch.voltages_pu[1] = std::polar(1.0, to_radians(angle_deg));
+    return testing::has_finding(estimator.estimate(sketch.read(*model, at)), Subject::branch, line, Verdict::flagged);
+  };
+  for (Duration at{}; at < 8s; at += 100ms) EXPECT_EQ(is_named(at, 108 * to_seconds(at)), at > 500ms);
+  for (Duration at = 8s; at < 19s; at += 100ms) is_named(at, 0);
+  EXPECT_FALSE(is_named(19s, 0));
+}
+
 TEST(CutOff, ABusIsNotDeadIfItsPlantMayHaveBeenStarted) {
   for (const double rating_pu : {0.0, 2.0}) {
     Sketch sketch({1.0, 0.96});

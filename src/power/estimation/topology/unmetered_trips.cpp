@@ -14,6 +14,8 @@ namespace {
 constexpr double memory_s = 0.3;
 constexpr Duration stale_after = 2s;
 constexpr Duration named_for = 600s;  // At most, since nothing but history says so.
+// An island's ends come together again at every turn. This covers a slip of 0.04 Hz or more.
+constexpr Duration parted_for = 10s;
 // How nearly the loads must have stayed, as shares of the flow that the model gives the branch.
 constexpr double trip_share = 0.25;
 constexpr double lasting_share = 0.5;
@@ -68,6 +70,18 @@ std::optional<UnmeteredTrips::Powers> UnmeteredTrips::powers_at(BranchIndex bran
     powers.into_others.at(side) = total - powers.into_branch.at(side);
   }
   return powers;
+}
+
+// By over 60°, leaving aside a phase shift. A fault can do that too, but only to a voltage that has sagged.
+bool UnmeteredTrips::ends_have_parted(BranchIndex branch, const solver::Solution& solution) const {
+  constexpr double cosine_min = 0.5;
+  constexpr double sound_voltage_pu = 0.8;
+  const auto [from, to] = layout_->rows->ends_of(branch);
+  const Complex idle_pu = layout_->end_model(branch, grid::End::from).per_voltage * solution.voltages_pu[from];
+  const Complex to_pu = solution.voltages_pu[to];
+  return solution.variances[from] + solution.variances[to] <= square(observable_sigma_max_pu) &&
+         std::min(std::norm(idle_pu), std::norm(to_pu)) > square(sound_voltage_pu) &&
+         (idle_pu * std::conj(to_pu)).real() < cosine_min * size_of(idle_pu * to_pu);
 }
 
 void UnmeteredTrips::update(Memory& memory, Instant time, Powers now) {
@@ -128,6 +142,11 @@ void UnmeteredTrips::follow(Instant time, const solver::Solution& solution, cons
   });
   gather(team, static_cast<int>(memories_.size()), 256, suspects_, [&](int index, auto& found) {
     Memory& memory = memories_[index];
+    if (selection.closed(memory.branch) && ends_have_parted(memory.branch, solution)) {
+      if (time >= memory.parted_until) memory.parted_since = time;
+      memory.parted_until = time + parted_for;
+    }
+    if (time < memory.parted_until) found.emplace_back(memory.branch, memory.parted_since);
     const std::optional<Powers> now = powers_at(memory.branch, solution, selection, by_bus);
     if (!now) return;
     update(memory, time, *now);

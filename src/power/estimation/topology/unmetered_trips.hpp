@@ -12,7 +12,8 @@ namespace meridian::estimation {
 //
 // Between two buses with loads such a branch is in no equation, so the estimate stays right and no test
 // fails. But the model then has it carry a great flow, which the loads at its two ends would have had to take
-// up at once, and to the last megawatt. Without the branch, they are as they were.
+// up at once, and to the last megawatt. Without the branch, they are as they were. It is also named if its ends
+// are further apart than a closed branch's can be, as when an island slips.
 class UnmeteredTrips {
  public:
   explicit UnmeteredTrips(const Layout& layout);
@@ -36,6 +37,7 @@ class UnmeteredTrips {
     Instant since;   // When that last changed.
     Complex before;  // The flow until it tripped.
     double step_squared = 0;
+    Instant parted_since, parted_until = Instant::min();
   };
 
   [[nodiscard]] std::optional<Powers> powers_at(BranchIndex branch, const solver::Solution& solution,
@@ -43,6 +45,7 @@ class UnmeteredTrips {
                                                 std::span<const Complex> by_bus) const;
   [[nodiscard]] Complex power_from(BusIndex bus, const solver::Solution& solution,
                                    const Selection& selection) const;
+  [[nodiscard]] bool ends_have_parted(BranchIndex branch, const solver::Solution& solution) const;
   static void update(Memory& memory, Instant time, Powers now);
 
   const Layout* layout_;
