@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "replica/gather/feed.hpp"
+#include "grid/cell_model.hpp"
 #include "replica/solve/area_frequencies.hpp"
 #include "site/in_memory.hpp"
 #include "world/cluster/tiny_grid.hpp"
@@ -152,6 +153,34 @@ TEST_F(SlotReadingsTest, AWrongFrequencyIsLeftOutOrClaimsLess) {
   EXPECT_EQ(area_with({{}, {}, {61, 0}, {}, {}}).second, unchecked);
   EXPECT_EQ(area_with({{50, 0}, {50, 0}, {}, {}, {}}).first, 50) << "a case need not state its frequency";
   EXPECT_EQ(area_with({{0, 0}, {}, {}, {}, {}}).second, unobservable);
+}
+
+TEST_F(SlotReadingsTest, OnlySignedStationsGiveAnAnchoredFrequency) {
+  using enum estimation::BusStatus;
+  const auto area_with = [&](std::vector<StationFrequency> frequencies) {
+    SlotInput input = *readings_.snapshot();
+    input.frequencies = std::move(frequencies);
+    const auto areas = AreaFrequencies(*model_).of(input, {std::vector<estimation::BusState>(5, {anchored})});
+    return std::pair(areas.at(0).hz, areas.at(0).status);
+  };
+  EXPECT_EQ(area_with({{60, 0}, {}, {59.95, 0}, {59.95, 0}, {}}), std::pair(60.0F, anchored));
+  EXPECT_EQ(area_with({{60, 0}, {}, {57, 0}, {57, 0}, {}}), std::pair(60.0F, contested));
+  EXPECT_EQ(area_with({{60, 0}, {}, {60, -20}, {}, {}}).second, contested);
+  EXPECT_EQ(area_with({{}, {}, {60, 0}, {60, 0}, {}}).second, checked);
+}
+
+TEST(AreaFrequencies, ACellGivesNoneForAnAreaThatIsOnlyInItsHalo) {
+  constexpr int buses = 40;
+  grid::Model ring = world::make_ring(buses);
+  for (grid::BusIndex bus = 0; bus < buses; ++bus)
+    ring.network.buses[bus].area = ring.network.buses[bus].cell = bus < buses / 2 ? 1 : 2;
+  const grid::ModelPtr cell = grid::make_cell_model(site::make_in_memory(ring).model_at(0), 1);
+  SlotInput input = *SlotReadings(cell, slot, {}).snapshot();
+  std::ranges::fill(input.frequencies, StationFrequency{60, 0});
+  const auto areas = AreaFrequencies(*cell).of(
+      input, {std::vector<estimation::BusState>(cell->network.buses.size(), {estimation::BusStatus::checked})});
+  ASSERT_EQ(areas.size(), 1U);
+  EXPECT_EQ(areas[0].area, 1);
 }
 
 TEST_F(SlotReadingsTest, AConcentratorIsHeardOnlyForStationsThatListIt) {

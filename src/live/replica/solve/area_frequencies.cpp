@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "grid/cell_model.hpp"
+
 namespace meridian::estimator {
 namespace {
 
@@ -15,6 +17,7 @@ constexpr double highest_of_nominal = 1.1;
 constexpr double rocof_max_hz_s = 100;
 // If the two middle values differ by more, half of the stations contradict the other half.
 constexpr float split_max_hz = 0.1F;
+constexpr float split_max_hz_s = 1;
 
 // One value twice, if their count is odd.
 struct Middle {
@@ -29,6 +32,35 @@ Middle middle_of(std::vector<float>& values) {
   return {values.size() % 2 == 1 ? *middle : *std::max_element(values.begin(), middle), *middle};
 }
 
+// What some stations say.
+struct Claims {
+  std::vector<float> hz, hz_per_s;
+
+  void add(const StationFrequency& frequency) {
+    hz.push_back(frequency.hz);
+    if (std::abs(frequency.hz_per_s) <= rocof_max_hz_s) hz_per_s.push_back(frequency.hz_per_s);
+  }
+};
+
+// `status` is the worst of their buses'. The tests of a station's phasors say nothing of its frequency, so
+// that status is earned only as far as the stations' number and signatures go.
+wire::AreaFrequency conclude(std::int32_t area, BusStatus status, Claims& all, Claims& signed_only) {
+  const Middle hz = middle_of(all.hz);
+  const Middle hz_per_s = middle_of(all.hz_per_s);
+  wire::AreaFrequency frequency{area, status, hz.median(), hz_per_s.median()};
+  if (signed_only.hz.empty()) {
+    frequency.status = std::max(status, all.hz.size() == 1 ? BusStatus::unchecked : BusStatus::checked);
+  } else if (status == BusStatus::anchored) {
+    frequency.hz = middle_of(signed_only.hz).median();
+    frequency.hz_per_s = middle_of(signed_only.hz_per_s).median();
+  }
+  if (hz.high - hz.low > split_max_hz || hz_per_s.high - hz_per_s.low > split_max_hz_s ||
+      std::abs(frequency.hz - hz.median()) > split_max_hz ||
+      std::abs(frequency.hz_per_s - hz_per_s.median()) > split_max_hz_s)
+    frequency.status = std::max(frequency.status, BusStatus::contested);
+  return frequency;
+}
+
 }  // namespace
 
 AreaFrequencies::AreaFrequencies(const grid::Model& model) : nominal_hz_(model.network.nominal_hz) {
@@ -39,6 +71,13 @@ AreaFrequencies::AreaFrequencies(const grid::Model& model) : nominal_hz_(model.n
     const grid::BusIndex bus = model.channels[spec.first_channel].bus;
     areas_[model.network.buses[bus].area].push_back({station, bus, spec.is_signed()});
   }
+  if (!model.part) return;
+  // The few stations that a halo has of another cell's area must not speak for it.
+  const auto is_own = [&](const Member& member) {
+    const grid::BusIndex bus = model.part->buses[member.bus];
+    return model.part->whole->cells.cell_of_bus(bus) == model.part->cell;
+  };
+  std::erase_if(areas_, [&](const auto& area) { return std::ranges::none_of(area.second, is_own); });
 }
 
 std::vector<wire::AreaFrequency> AreaFrequencies::of(const SlotInput& input,
@@ -52,8 +91,6 @@ std::vector<wire::AreaFrequency> AreaFrequencies::of(const SlotInput& input,
   }
 
   std::vector<wire::AreaFrequency> frequencies;
-  std::vector<float> hz;
-  std::vector<float> hz_per_s;
   for (const auto& [area, members] : areas_) {
     const auto counts = [&](const Member& member) {
       const double own_hz = input.frequencies[member.station].hz;
@@ -67,23 +104,15 @@ std::vector<wire::AreaFrequency> AreaFrequencies::of(const SlotInput& input,
     const bool has_sound = std::ranges::any_of(
         members, [&](const Member& member) { return counts(member) && !in_doubt(member); });
     BusStatus worst = BusStatus::anchored;
-    bool any_signed = false;
-    hz.clear();
-    hz_per_s.clear();
+    Claims all;
+    Claims signed_only;
     for (const Member& member : members) {
       if (!counts(member) || (has_sound && in_doubt(member))) continue;
-      const StationFrequency& frequency = input.frequencies[member.station];
       worst = std::max(worst, state.buses[member.bus].status);
-      any_signed |= member.is_signed;
-      hz.push_back(frequency.hz);
-      if (std::abs(frequency.hz_per_s) <= rocof_max_hz_s) hz_per_s.push_back(frequency.hz_per_s);
+      all.add(input.frequencies[member.station]);
+      if (member.is_signed) signed_only.add(input.frequencies[member.station]);
     }
-    if (hz.empty()) continue;
-    // The tests of its phasors say nothing of a lone station's frequency.
-    if (hz.size() == 1 && !any_signed) worst = std::max(worst, BusStatus::unchecked);
-    const Middle middle = middle_of(hz);
-    if (middle.high - middle.low > split_max_hz) worst = std::max(worst, BusStatus::contested);
-    frequencies.push_back({area, worst, middle.median(), middle_of(hz_per_s).median()});
+    if (!all.hz.empty()) frequencies.push_back(conclude(area, worst, all, signed_only));
   }
   return frequencies;
 }
