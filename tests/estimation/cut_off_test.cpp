@@ -97,7 +97,8 @@ TEST(CutOff, ALineWithNoMeterIsNamedWhileItsEndsSlip) {
   StateEstimator estimator(model, {});
   const auto is_named = [&](Duration at, double angle_deg) {
     sketch.voltages_pu[1] = std::polar(1.0, to_radians(angle_deg));
-    return testing::has_finding(estimator.estimate(sketch.read(*model, at)), Subject::branch, line, Verdict::flagged);
+    return testing::has_finding(estimator.estimate(sketch.read(*model, at)), Subject::branch, line,
+                                Verdict::flagged);
   };
   for (Duration at{}; at < 8s; at += 100ms) EXPECT_EQ(is_named(at, 108 * to_seconds(at)), at > 500ms);
   for (Duration at = 8s; at < 19s; at += 100ms) is_named(at, 0);

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "replica/gather/feed.hpp"
 #include "grid/cell_model.hpp"
+#include "replica/gather/feed.hpp"
 #include "replica/solve/area_frequencies.hpp"
 #include "site/in_memory.hpp"
 #include "world/cluster/tiny_grid.hpp"
@@ -178,7 +178,8 @@ TEST(AreaFrequencies, ACellGivesNoneForAnAreaThatIsOnlyInItsHalo) {
   SlotInput input = *SlotReadings(cell, slot, {}).snapshot();
   std::ranges::fill(input.frequencies, StationFrequency{60, 0});
   const auto areas = AreaFrequencies(*cell).of(
-      input, {std::vector<estimation::BusState>(cell->network.buses.size(), {estimation::BusStatus::checked})});
+      input,
+      {std::vector<estimation::BusState>(cell->network.buses.size(), {estimation::BusStatus::checked})});
   ASSERT_EQ(areas.size(), 1U);
   EXPECT_EQ(areas[0].area, 1);
 }

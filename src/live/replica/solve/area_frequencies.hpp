@@ -8,8 +8,8 @@
 namespace meridian::estimator {
 
 // By increasing area. A station counts in the area of its first channel's bus, if any of its channels was
-// used and its frequency is one that a grid can have. An area with no such station is left out, and so is one that a
-// cell has only in its halo.
+// used and its frequency is one that a grid can have. An area with no such station is left out, and so is one
+// that a cell has only in its halo.
 class AreaFrequencies {
  public:
   explicit AreaFrequencies(const grid::Model& model);

@@ -77,7 +77,8 @@ bool UnmeteredTrips::ends_have_parted(BranchIndex branch, const solver::Solution
   constexpr double cosine_min = 0.5;
   constexpr double sound_voltage_pu = 0.8;
   const auto [from, to] = layout_->rows->ends_of(branch);
-  const Complex idle_pu = layout_->end_model(branch, grid::End::from).per_voltage * solution.voltages_pu[from];
+  const Complex idle_pu =
+      layout_->end_model(branch, grid::End::from).per_voltage * solution.voltages_pu[from];
   const Complex to_pu = solution.voltages_pu[to];
   return solution.variances[from] + solution.variances[to] <= square(observable_sigma_max_pu) &&
          std::min(std::norm(idle_pu), std::norm(to_pu)) > square(sound_voltage_pu) &&

@@ -12,8 +12,8 @@ namespace meridian::estimation {
 //
 // Between two buses with loads such a branch is in no equation, so the estimate stays right and no test
 // fails. But the model then has it carry a great flow, which the loads at its two ends would have had to take
-// up at once, and to the last megawatt. Without the branch, they are as they were. It is also named if its ends
-// are further apart than a closed branch's can be, as when an island slips.
+// up at once, and to the last megawatt. Without the branch, they are as they were. It is also named if its
+// ends are further apart than a closed branch's can be, as when an island slips.
 class UnmeteredTrips {
  public:
   explicit UnmeteredTrips(const Layout& layout);
