@@ -22,7 +22,7 @@ class Merger:
     ) -> None:
         self.next_slot: int | None = None
         self.last_estimate = 0  # Its slot.
-        self.cells = [1]  # Those that a first record waits for.
+        self.cells = [1]  # Those that a first record waits for, until a part tells its own model.
         self._rate = rate
         self._deadline_s = deadline_s
         self._every = every
@@ -79,25 +79,31 @@ class Merger:
         for key in sorted(key for key in self._waiting if key[0] < slot):
             self._release_correction(self._waiting.pop(key))
         self._skips = [skip for skip in self._skips if skip.until_slot > slot]
+        held = sorted(key for key in self._waiting if key[:2] == (slot, 1))
+        cells = (self._waiting[held[0]].cells_wanted if held else ()) or tuple(self.cells)
         skipped = []
-        for cell in self.cells:
+        for cell in cells:
             if (slot, 1, cell) not in self._waiting:
                 if not (skip := self._skip_due(slot, cell, now_s, may_give_up, sources)):
                     return None
                 skipped.append(skip)
         self.next_slot = slot + self._every
+        parts = [part for cell in cells if (part := self._waiting.get((slot, 1, cell)))]
+        # One that `join` lists as skipped stays here, and so comes late, by itself.
+        taken = [part.cell for part in parts if part.estimate.model == parts[0].estimate.model]
+        for cell in taken:
+            del self._waiting[slot, 1, cell]
         if self._on_correction:
-            self._note_versions(slot)
-        parts = [part for cell in self.cells if (part := self._waiting.pop((slot, 1, cell), None))]
+            self._note_versions(slot, {cell: int(cell in taken) for cell in cells})
         if not parts:
             return Skipped(slot, wire.time_of(slot, self._rate), skipped[0].by, skipped[0].skipped or "")
         self.last_estimate = slot
         return join(parts, skipped)
 
-    def _note_versions(self, slot: int) -> None:
-        for cell in self.cells:
+    def _note_versions(self, slot: int, by_cell: dict[int, int]) -> None:
+        for cell, version in by_cell.items():
             versions = self._versions.setdefault(cell, {})
-            versions[slot] = int((slot, 1, cell) in self._waiting)
+            versions[slot] = version
             while (oldest := next(iter(versions))) < slot - CORRECTION_SPAN_S * self._rate:
                 del versions[oldest]
 

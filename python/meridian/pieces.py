@@ -17,6 +17,8 @@ from .wire import SUBJECTS, VERDICTS, Reader, time_of
 COMPACT_FORMAT = 2
 PLANS_KEPT = 4
 
+MODEL_CHANGED = "its cells changed their model"
+
 
 class CellPlan(NamedTuple):
     numbers: Array
@@ -37,6 +39,7 @@ class Part(NamedTuple):
 
     estimate: Estimate
     positions: Array | None = None  # Of its buses in the model; only on a site of several cells.
+    cells_wanted: tuple[int, ...] = ()  # Under its model, if a plan says.
 
     @property
     def cell(self) -> int:
@@ -111,11 +114,18 @@ class PieceReader:
             dict(zip(Status, counts)), frequencies, findings, own.numbers[near],
             **columns.take(near)._asdict(), cells=[outcome] if plan.cell_count > 1 else [],
         )
-        return Part(estimate, own.positions if plan.cell_count > 1 else None)
+        return Part(estimate, own.positions if plan.cell_count > 1 else None, tuple(plan.cells))
 
 
 def join(parts: Sequence[Part], skipped: Sequence[Cell]) -> Estimate:
-    """One record of several cells' estimates, with the buses in the model's order."""
+    """One record of several cells' estimates, with the buses in the model's order.
+
+    A position means nothing under another model, so a part of another than the first's is listed as skipped.
+    """
+    model = parts[0].estimate.model
+    others = [part for part in parts if part.estimate.model != model]
+    skipped = [*skipped, *(Cell(part.cell, 0, "", part.estimate.estimator, MODEL_CHANGED) for part in others)]
+    parts = [part for part in parts if part.estimate.model == model]
     estimates = [part.estimate for part in parts]
     positions = [part.positions for part in parts if part.positions is not None]
     if len(positions) < len(parts) or (len(parts) == 1 and not skipped):

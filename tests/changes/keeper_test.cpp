@@ -127,6 +127,24 @@ TEST(Keeper, SpreadsALargeChangeToEveryNode) {
     EXPECT_TRUE(has(cluster.seen[node.name].site, change)) << node.name;
 }
 
+TEST(Keeper, ANodeThatStartedWithItsClockAheadGetsTodaysModelBack) {
+  Cluster cluster;
+  const Slot later = cluster.site->slot_at(cluster.world.now() + 30min);
+  const auto change =
+      cluster.next_change(Role::operator_, site::SetSwitch{later, name_of_branch(*cluster.site, 0), false});
+  ASSERT_EQ(cluster.submit("store-1", change), Result::saved);
+  cluster.world.run_for(1s);
+  world::SimulatedHost& host = cluster["estimator-1"];
+  host.cut_power();
+  host.step_clock(1h);
+  host.start();
+  cluster.world.run_for(3s);
+  host.step_clock(-1h);
+  cluster.world.run_for(3s);
+  EXPECT_EQ(cluster.seen["estimator-1"].site->ready_model_at(cluster.world.now())->hash,
+            cluster.site->models.front().model->hash);
+}
+
 TEST(Keeper, SaysSavedOnlyWithThreeStoresAndThreeEstimators) {
   for (const std::string role : {"store-", "estimator-"}) {
     Cluster cluster;

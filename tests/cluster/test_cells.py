@@ -4,8 +4,10 @@ import csv
 import json
 import tomllib
 from collections import Counter
+from datetime import datetime
 
 from harness import meridian, read_rows, wait_for, write_rows
+from http_client import Api
 
 
 def cells_of(record):
@@ -120,6 +122,42 @@ def test_a_switch_reaches_a_cell_that_is_far_from_it(make_cluster, tmp_path):
     cluster.run("switch", 1, 2, "open")
     opened = near.next(lambda record: record["model"] != first)["model"]
     far.next(lambda record: record["model"] == opened, "the far cell to name the new model")
+
+
+def test_http_follows_a_bus_into_another_cell(make_cluster, tmp_path):
+    cluster = make_cluster("--buses", 200, "--cells", 2, "--rate", 10)
+    cluster.up()
+    cluster.run("model export", tmp_path / "model")
+    rows = read_rows(tmp_path / "model" / "cells.csv")
+    write_rows(tmp_path / "model" / "cells.csv", [row | {"cell": 3 - int(row["cell"])} for row in rows])
+    cluster.run("model stage", tmp_path / "model", "exchanged")
+    cluster.watch("--buses", "none").next(lambda record: cells_of(record) == {1: True, 2: True})
+    api, records = Api(cluster), []
+    with api.open("live", buses=1) as stream:
+
+        def read_until(wanted):
+            wait_for(lambda: any(map(wanted, read_some())), "an estimate")
+
+        def read_some():
+            records.extend(json.loads(stream.readline()) for _ in range(5))
+            return [record for record in records[-5:] if record["type"] == "estimate"]
+
+        read_until(bool)
+        model = cluster.run("model activate", "exchanged").stdout.split()[-3]
+        read_until(lambda record: record["model"].startswith(model))
+        read_until(bool)
+    times = [datetime.fromisoformat(record["time"]).timestamp() for record in records]
+    assert {round(10 * (later - earlier)) for earlier, later in zip(times, times[1:])} == {1}
+    estimates = [record for record in records if record["type"] == "estimate"]
+    assert all([bus["bus"] for bus in record["buses"]] == [1] for record in estimates)
+
+    def archived():
+        span = {"from": estimates[0]["time"], "to": estimates[-1]["time"]}
+        with api.open("estimates", buses=1, **span) as answer:
+            told = [json.loads(line) for line in answer] if answer.status == 200 else []
+        return {record["digest"] for record in told if len(record["buses"]) == 1}
+
+    wait_for(lambda: archived() >= {record["digest"] for record in estimates[:-1]}, "the same in the archive")
 
 
 def test_machines_hold_replicas_of_several_cells_and_no_cell_rests_on_one_machine_or_zone(tmp_path):

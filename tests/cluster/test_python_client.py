@@ -23,6 +23,8 @@ sys.path.insert(0, str(ROOT / "python"))
 from meridian import Estimate, Filter, Gateway, Refused, Site, Skipped, Status, Subscription  # noqa: E402
 from meridian import Archive, Incomplete  # noqa: E402
 from meridian.merger import Merger  # noqa: E402
+from meridian.pieces import Part  # noqa: E402
+from meridian.records import Cell  # noqa: E402
 from meridian.roster import Roster  # noqa: E402
 from meridian.wire import MALFORMED, Kind, Reader, Skip  # noqa: E402
 
@@ -225,6 +227,24 @@ def test_bent_messages_are_read_or_refused():
         except MALFORMED:
             refused += 1
     assert 0 < refused < 20_000
+
+
+def test_the_merger_joins_only_the_parts_of_one_model():
+    def part(cell, model):
+        made = dataclasses.replace(made_up(100), model=model, counts=dict.fromkeys(Status, 0),
+                                   cells=[Cell(cell, 1, "", "estimator-1", None)])
+        return Part(made, np.zeros(0, int), (1, 2))
+
+    late = []
+    merger = Merger(10, 0.25, 1, late.append)
+    merger.cells = [2]  # As a later timestamp's model has it.
+    merger.add(part(2, "new"))
+    assert merger.release(10.1, True) is None
+    merger.add(part(1, "old"))
+    record = merger.release(10.1, True)
+    assert record.model == "old"
+    assert [cell.skipped for cell in record.cells] == [None, "its cells changed their model"]
+    assert merger.release(10.1, True) is None and [one.model for one in late] == ["new"]
 
 
 def test_the_merger_prefers_an_estimate_to_one_gateways_skip_and_repeats_nothing():

@@ -69,7 +69,7 @@ struct Client {
     for (const Bytes& message : std::exchange(link.sent, {})) {
       if (kind_of(message) == wire::Plan::kind) {
         reader.add(decode<wire::Plan>(message));
-        merger.await_cells(reader.cells_under(cut_model()->hash));
+        merger.await_cells(cut_model()->hash, reader.cells_under(cut_model()->hash));
       } else if (kind_of(message) == wire::Names::kind) {
         reader.add(decode<wire::Names>(message));
         names += decode<wire::Names>(message).entries.size();
@@ -179,11 +179,13 @@ TEST_F(Cells, EveryFilterAndProtocolAndTheArchiveGiveTheSameValues) {
   for (const wire::Want& want : wants) {
     const Selection selection = select_buses(want.filter, model, want.cells);
     std::string retold;
-    Retelling retelling(*site, selection.cells, [&](const client::Estimate& estimate, const auto&) {
-      client::Estimate part = narrow(estimate, selection, want.filter.findings);
-      part.time = {};
-      retold += to_json(part);
-    });
+    Retelling retelling(
+        *site, [&](const auto&) { return selection.cells; },
+        [&](const client::Estimate& estimate, const auto&) {
+          client::Estimate part = narrow(estimate, selection, want.filter.findings);
+          part.time = {};
+          retold += to_json(part);
+        });
     for (const CellId cell : {3, 1, 2}) ASSERT_TRUE(retelling.add(record_of(cell, start, 1)));
     retelling.finish();
     EXPECT_EQ(*client->firsts.at(0).bus_numbers, selection.numbers);

@@ -8,7 +8,7 @@ from collections import Counter
 from datetime import UTC, datetime
 
 import meridian as client
-from circuit import chain, iso
+from circuit import chain
 from harness import BINARY, wait_for
 from http_client import Api
 from lab import USUAL_TIMES, estimates, following, is_whole, let_pass, promise, shell, soon, time_of
@@ -314,20 +314,6 @@ def test_an_unknown_bus_is_refused_though_the_client_started_first(lab):
     site.begin()
     promise(soon(watch.process.poll, 5),
             f"it has got {len(estimates(watch.records()))} estimates without the bus")
-
-
-def test_an_estimator_that_boots_with_its_clock_ahead_uses_no_future_model(lab):
-    site = lab.wired(chain(4))
-    set_ahead = site.give_clocks("estimator-1")
-    model = site.begin().feed.next()["model"]
-    site.run("switch", 2, 3, "open", "--at", iso(time.time() + 1800))
-    site.kill("estimator-1")
-    set_ahead(3600)
-    site.start("estimator-1")
-    time.sleep(2)
-    set_ahead(0)
-    used = site.feed.next(lambda record: record["estimator"] == "estimator-1")["model"]
-    promise(used == model, "it publishes by the model that is due in half an hour")
 
 
 def boot_first_with_its_clock_ahead(site, name):

@@ -8,38 +8,8 @@ import pytest
 from circuit import LINE, Circuit, chain, edit_branches, is_misleading
 from harness import read_rows, wait_for, write_rows
 from http_client import Api
-from lab import bus_of, edit_rows, estimates, following, is_whole, let_pass, next_second, promise, rows_of
+from lab import bus_of, following, is_whole, let_pass, next_second, promise, rows_of
 from test_known_values import behind_a_breaker, tripped
-
-
-def site_with_swapped_cells(lab):
-    """Its staged model "swapped" has each bus in the other cell."""
-    site = lab.wired(chain(41), "--cells", 2, rate=60).begin()
-    site.stage("swapped",
-               lambda model: edit_rows(model / "cells.csv", lambda row: {"cell": 3 - int(row["cell"])}))
-    return site
-
-
-def test_parts_of_different_models_are_not_joined(lab):
-    site = site_with_swapped_cells(lab)
-    for name in ["swapped", "initial"] * 6:
-        site.run("model activate", name, "--at", "now")
-        time.sleep(1.2)
-        for record in site.feed.records():
-            if is_whole(record) and record["version"] == 1 and not record.get("late"):
-                buses = [one["bus"] for one in record["buses"]]
-                promise(sorted(buses) == list(range(1, 42)),
-                        f"a whole record has {len(buses)} rows of {len(set(buses))} buses of 41")
-
-
-def test_an_http_stream_follows_its_bus_into_another_cell(lab):
-    site = site_with_swapped_cells(lab)
-    records = site.stream(Api(site).open("live", buses=1))
-    site.change_model("model activate", "swapped")
-    time.sleep(2)
-    last = estimates(records)[-1]
-    promise(records[-1]["type"] != "ended" and last["buses"],
-            f"the stream goes on with buses {last['buses']}")
 
 
 def recut(site):

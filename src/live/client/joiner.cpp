@@ -39,6 +39,11 @@ void Joiner::order_rows(const std::vector<Estimate>& parts) {
 }
 
 Estimate Joiner::join(std::vector<Estimate> parts, std::vector<CellOutcome> skipped) {
+  std::erase_if(parts, [&, model = parts.front().model](const Estimate& part) {
+    if (part.model != model)
+      skipped.push_back({.cell = part.first_cell(), .by = part.estimator, .skip_reason = model_changed});
+    return part.model != model;
+  });
   // Only an estimate of a site of one cell has no positions, and it is the whole grid's.
   if (const auto whole = std::ranges::find(parts, nullptr, &Estimate::bus_positions); whole != parts.end())
     return std::move(*whole);

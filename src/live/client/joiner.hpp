@@ -4,10 +4,16 @@
 
 namespace meridian::client {
 
+// Cells can change over to a new model at different timestamps, and a bus's position means nothing under
+// another model. So a record has one: that of its lowest cell. Any other cell is listed as skipped, with this
+// reason.
+inline constexpr const char* model_changed = "its cells changed their model";
+
 // Makes one record of several cells' estimates for a timestamp, with the buses in the model's order.
 class Joiner {
  public:
-  // There must be at least one part, and each is of one cell.
+  // There must be at least one part, each of one cell, by cell. Those of another model than the first are
+  // listed as skipped.
   Estimate join(std::vector<Estimate> parts, std::vector<CellOutcome> skipped);
 
  private:

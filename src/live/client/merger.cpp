@@ -29,6 +29,22 @@ void Merger::start_at(Slot slot) {
   versions_.clear();
 }
 
+void Merger::await_cells(const Digest& model, const std::vector<CellId>& cells) {
+  cells_ = cells;
+  if (!cells_by_model_.try_emplace(model, cells).second) return;
+  std::erase_if(cells_by_model_, [&](const auto& entry) {
+    return entry.first != model &&
+           std::ranges::none_of(waiting_, [&](const auto& held) { return held.second.model == entry.first; });
+  });
+}
+
+const std::vector<CellId>& Merger::cells_due() const {
+  const auto lowest = waiting_.lower_bound({*next_slot_, 1, 0});
+  if (lowest == waiting_.lower_bound({*next_slot_, 2, 0})) return cells_;
+  const auto found = cells_by_model_.find(lowest->second.model);
+  return found != cells_by_model_.end() ? found->second : cells_;
+}
+
 std::size_t Merger::estimates_held(Slot slot) const {
   return std::distance(waiting_.lower_bound({slot, 1, 0}), waiting_.lower_bound({slot, 2, 0}));
 }
@@ -85,7 +101,8 @@ Instant Merger::release(Instant now, bool may_give_up, const std::function<std::
     }
     const Instant deadline = rate_.time_of(*next_slot_) + deadline_;
     std::vector<CellOutcome> skipped;
-    for (const CellId cell : cells_) {
+    const std::vector<CellId>& cells = cells_due();
+    for (const CellId cell : cells) {
       if (waiting_.contains({*next_slot_, 1, cell})) continue;
       if (const auto skips = skips_due(cell); !skips.empty()) {
         if (now < deadline - lone_skip_lead && skips.size() < sources(*next_slot_))
@@ -97,7 +114,7 @@ Instant Merger::release(Instant now, bool may_give_up, const std::function<std::
         return deadline - own_skip_lead;
       }
     }
-    release_first(std::move(skipped));
+    release_first(cells, std::move(skipped));
   }
   return Instant::max();
 }
@@ -111,15 +128,18 @@ std::vector<const wire::Skip*> Merger::skips_due(CellId cell) {
   return due;
 }
 
-void Merger::release_first(std::vector<CellOutcome> skipped) {
+void Merger::release_first(const std::vector<CellId>& cells, std::vector<CellOutcome> skipped) {
   const Slot slot = std::exchange(*next_slot_, *next_slot_ + every_);
   std::vector<Estimate> parts;
-  for (const CellId cell : cells_) {
-    const auto part = waiting_.extract({slot, 1, cell});
-    if (part) parts.push_back(std::move(part.mapped()));
+  for (const CellId cell : cells) {
+    const auto part = waiting_.find({slot, 1, cell});
+    const bool fits = part != waiting_.end() && (parts.empty() || part->second.model == parts.front().model);
+    // One that the joiner lists as skipped also stays here, and so comes late, by itself.
+    if (part != waiting_.end())
+      parts.push_back(fits ? std::move(waiting_.extract(part).mapped()) : part->second);
     if (!corrections_) continue;
     auto& versions = versions_[cell];
-    versions[slot] = part ? 1 : 0;
+    versions[slot] = fits ? 1 : 0;
     versions.erase(versions.begin(), versions.lower_bound(slot - rate_.slots_in(correction_span)));
   }
   if (parts.empty()) {

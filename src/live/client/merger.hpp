@@ -17,7 +17,9 @@ class Merger {
   [[nodiscard]] std::optional<Slot> next_slot() const { return next_slot_; }
   [[nodiscard]] std::optional<Slot> last_estimate() const { return last_estimate_; }
   void start_at(Slot slot);  // Forgets all that it holds.
-  void await_cells(const std::vector<CellId>& cells) { cells_ = cells; }
+  // The cells that hold what is wanted under a model. A timestamp waits for those of its own model, and until
+  // that is known for the ones given last.
+  void await_cells(const Digest& model, const std::vector<CellId>& cells);
   // For how many cells it has the first version of a slot that is still to be handed over.
   [[nodiscard]] std::size_t estimates_held(Slot slot) const;
 
@@ -42,7 +44,8 @@ class Merger {
   [[nodiscard]] Slot subscribed_from(Slot slot) const { return (slot + every_ - 1) / every_ * every_; }
   [[nodiscard]] std::vector<std::uint32_t> versions_of(CellId cell) const;
   [[nodiscard]] std::vector<const wire::Skip*> skips_due(CellId cell);
-  void release_first(std::vector<CellOutcome> skipped);
+  [[nodiscard]] const std::vector<CellId>& cells_due() const;
+  void release_first(const std::vector<CellId>& cells, std::vector<CellOutcome> skipped);
   void release_correction(Estimate& estimate);
 
   SlotRate rate_;
@@ -52,6 +55,7 @@ class Merger {
   Handlers handlers_;
   Joiner joiner_;
   std::vector<CellId> cells_{1};
+  std::map<Digest, std::vector<CellId>> cells_by_model_;
   std::optional<Slot> next_slot_;
   std::optional<Slot> last_estimate_;
   std::map<Key, Estimate> waiting_;

@@ -201,7 +201,7 @@ class Subscription::Links {
   void on_plan(Link& link, wire::Plan plan) {
     const Digest model = plan.model;
     link.reader.add(std::move(plan));
-    if (!merger_.last_estimate()) merger_.await_cells(link.reader.cells_under(model));
+    if (!merger_.last_estimate()) merger_.await_cells(model, link.reader.cells_under(model));
   }
 
   void on_progress(Link& link, const wire::Progress& progress) {
@@ -220,7 +220,7 @@ class Subscription::Links {
 
   void on_piece(Link& link, Estimate estimate) {
     if (estimate.mark == wire::Mark::first && estimate.slot >= merger_.next_slot())
-      merger_.await_cells(link.reader.cells_under(estimate.model));
+      merger_.await_cells(estimate.model, link.reader.cells_under(estimate.model));
     on_estimate(link, std::move(estimate));
   }
 

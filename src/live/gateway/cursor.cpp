@@ -33,8 +33,13 @@ void Cursor::resume(std::vector<std::uint32_t> versions, Sink& sink) {
   if (out_of_reach > 0) sink.report_missed_corrections(out_of_reach);
 }
 
-bool Cursor::send_first_records(Sink& sink) {
-  for (; next_slot_ < sequence_.next_slot(); ++next_slot_) {
+void Cursor::skip_next(Sink& sink, const char* reason) {
+  send_skip(sink, next_slot_ + 1, reason);
+  ++next_slot_;
+}
+
+bool Cursor::send_first_records(Sink& sink, Slot until_slot) {
+  for (; next_slot_ < until_slot; ++next_slot_) {
     if (!sink.has_room()) return false;
     if (next_slot_ < sequence_.oldest_slot()) {
       send_skip(sink, sequence_.oldest_slot(), sent_any_ ? too_slow : too_old);
@@ -55,7 +60,7 @@ bool Cursor::has_corrections() const {
 
 void Cursor::send_corrections(Sink& sink) {
   // One might be of a slot whose first record is still to be sent. Whoever sends that calls this again.
-  if (next_slot_ < sequence_.next_slot()) return;
+  if (!retired_ && next_slot_ < sequence_.next_slot()) return;
   const Slot slots_passed = sequence_.next_slot() - std::exchange(credited_until_, sequence_.next_slot());
   correction_credit_ =
       std::min(correction_credit_ + slots_passed * corrections_per_slot, corrections_per_slot);
@@ -101,6 +106,7 @@ bool Cursor::lacked_on_resuming(Slot slot, std::uint32_t version) const {
 
 bool Cursor::wants(const Publication& correction) const {
   const Slot slot = correction.slot();
+  if (retired_ && slot >= next_slot_) return false;
   if (slot < resumed_at_) return lacked_on_resuming(slot, correction.version());
   // Version 1 is news only to whom this gateway told "skipped": any other may have had it from another.
   const auto covers = [slot](const auto& range) { return range.first <= slot && slot < range.second; };

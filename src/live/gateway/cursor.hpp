@@ -31,7 +31,11 @@ class Cursor {
   }
 
   // Sends what the link has room for, and returns whether that was everything.
-  bool send_first_records(Sink& sink);
+  bool send_first_records(Sink& sink) { return send_first_records(sink, sequence_.next_slot()); }
+  bool send_first_records(Sink& sink, Slot until_slot);
+  void skip_next(Sink& sink, const char* reason);
+  // Another cell has the later timestamps. The corrections of those that it has sent still follow.
+  void retire() { retired_ = true; }
   // Only while the link has no backlog, or first records would fall behind them.
   void send_corrections(Sink& sink);
 
@@ -55,6 +59,7 @@ class Cursor {
   std::vector<std::uint32_t> versions_held_;
   std::list<PublicationPtr> skipped_elsewhere_;  // First records here, and so late for this subscriber.
   bool sent_any_ = false;
+  bool retired_ = false;
   std::list<std::pair<Slot, Slot>> skipped_;  // The latest ranges that it was told are skipped.
 };
 

@@ -7,7 +7,6 @@ namespace meridian::gateway {
 bool Retelling::add(ByteView record) {
   const wire::EstimateRecord head = wire::decode_without_buses(record);
   if (!held_.empty() && held_.front().first.slot != head.slot) finish();
-  if (!cells_.empty() && std::ranges::count(cells_, head.cell) == 0) return true;
   if (head.cell > 1 && head.cell > cells_at(head.slot)) return true;
   if (!model_ || model_->hash != head.model)
     model_ = site_.find_model(head.model, head.slot, head.lineage, site::Search::thorough);
@@ -15,10 +14,18 @@ bool Retelling::add(ByteView record) {
     finish();
     return false;
   }
+  if (!wants(head.cell, model_)) return true;
   held_.emplace_back(make_delivery(wire::decode_estimate(record, *model_), sha256(record), *model_, site_),
                      model_);
-  if (model_->cells.count() == 1) finish();
+  if (site_.cell_count() == 1 && model_->cells.count() == 1) finish();
   return true;
+}
+
+bool Retelling::wants(CellId cell, const grid::ModelPtr& model) {
+  if (!cells_under_) return true;
+  const auto [cells, is_new] = wanted_.try_emplace(model->hash);
+  if (is_new) cells->second = cells_under_(model);
+  return cells->second.empty() || std::ranges::count(cells->second, cell) > 0;
 }
 
 // In release 0.2 a new cell saved estimates from before its model held, beside the ones that subscribers got.
@@ -37,19 +44,25 @@ void Retelling::finish() {
   std::ranges::sort(held, {},
                     [](const auto& one) { return std::pair(one.first.version, one.first.first_cell()); });
   std::vector<client::Estimate> firsts;
-  auto next = held.begin();
-  for (; next != held.end() && next->first.version == 1; ++next) firsts.push_back(std::move(next->first));
+  std::vector<decltype(held)::pointer> later;
+  for (auto& one : held) {
+    const bool fits = one.first.version == 1 && one.second->hash == held.front().second->hash;
+    if (one.first.version == 1) firsts.push_back(fits ? std::move(one.first) : one.first);
+    if (!fits) later.push_back(&one);
+  }
   if (!firsts.empty()) {
     const grid::ModelPtr& model = held.front().second;
     std::vector<client::CellOutcome> absent;
     for (CellId cell = 1; cell <= model->cells.count(); ++cell) {
-      if ((cells_.empty() || std::ranges::count(cells_, cell) > 0) &&
-          std::ranges::count(firsts, cell, &client::Estimate::first_cell) == 0)
+      if (wants(cell, model) && std::ranges::count(firsts, cell, &client::Estimate::first_cell) == 0)
         absent.push_back({.cell = cell, .by = "archive", .skip_reason = "the archive has no estimate"});
     }
     visit_(joiner_.join(std::move(firsts), std::move(absent)), model);
   }
-  for (; next != held.end(); ++next) visit_(next->first, next->second);
+  for (auto* one : later) {
+    if (one->first.version == 1) one->first.mark = wire::Mark::late;
+    visit_(one->first, one->second);
+  }
 }
 
 }  // namespace meridian::gateway

@@ -79,6 +79,7 @@ void Subscriber::start(const wire::Start& request) {
     if (!catching_up && current_->cells.contains(cell)) from_slot = std::max(from_slot, sequence.next_slot());
   }
   next_joined_ = from_slot;
+  serving_ = current_->selection.cells.front();
   if (protocol_ == 1 && current_->cells.size() > 1) return;
   for (const auto& [cell, sequence] : holdings_.sequences) {
     if (!current_->cells.contains(cell)) continue;
@@ -124,9 +125,7 @@ void Subscriber::send_bus_list(const FeedPlanPtr& plan) {
 
 // A new model may have moved the buses that are wanted into other cells.
 void Subscriber::follow(const FeedPlanPtr& plan, Slot slot) {
-  if (std::exchange(current_, plan) == plan) return;
-  if (protocol_ == 1 && plan->cells.size() > 1) return outlet_.hang_up();  // It resumes, and is joined.
-  add_cursors(*plan, slot);
+  if (std::exchange(current_, plan) != plan && protocol_ == 2) add_cursors(*plan, slot);
 }
 
 void Subscriber::add_cursors(const FeedPlan& plan, Slot slot) {
@@ -188,7 +187,7 @@ void Subscriber::send_preview(const Publication& proposal) {
 void Subscriber::send_skip(CellId cell, Slot slot, Slot until_slot, const char* reason) {
   wire::Skip skip{slot, until_slot, holdings_.gateway_name, reason};
   if (protocol_ == 2) return outlet_.send(wire::CellSkip{cell, std::move(skip)});
-  if (cell == 0 || current_->cells.contains(cell)) outlet_.send(skip);
+  outlet_.send(skip);
 }
 
 void Subscriber::report_missed_corrections(std::uint64_t count) {
@@ -210,6 +209,7 @@ bool Subscriber::note_decoding(CellId cell, std::vector<bool>& chunks) const {
 bool Subscriber::send_first_records(CellId cell) {
   if (!running_) return true;
   if (cursors_.empty()) return send_joined_records();
+  if (protocol_ == 1) return send_from_one_cell();
   if (cell != 0) {
     const auto found = cursors_.find(cell);
     return found == cursors_.end() || found->second.send_first_records(*this);
@@ -236,6 +236,42 @@ Slot Subscriber::released_until(Slot floor) const {
     if (until <= floor) break;
   }
   return until;
+}
+
+// Goes over to another cell at the first estimate whose model has the buses there. If that cell's estimate
+// for the same timestamp has them in the first, neither has values for them.
+bool Subscriber::send_from_one_cell() {
+  while (true) {
+    Cursor& cursor = cursors_.at(serving_);
+    const Sequencer& sequence = holdings_.sequences.at(serving_);
+    Slot slot = std::max(cursor.next_slot(), sequence.oldest_slot());
+    FeedPlanPtr elsewhere;
+    for (; slot < sequence.next_slot(); ++slot) {
+      const PublicationPtr& estimate = sequence.first_record(slot).estimate;
+      if (!estimate || slot % want_.filter.every != 0) continue;
+      const FeedPlanPtr& plan = introduce(estimate->catalogue()).plan;
+      if (plan->cells.size() == 1 && plan->cells.contains(serving_)) continue;
+      elsewhere = plan;
+      break;
+    }
+    if (!cursor.send_first_records(*this, std::min(slot, sequence.next_slot()))) return false;
+    if (!elsewhere) return true;
+    const auto next = holdings_.sequences.find(elsewhere->selection.cells.front());
+    if (elsewhere->cells.size() > 1 || next == holdings_.sequences.end()) {
+      running_ = false;
+      outlet_.hang_up();  // It resumes, and is joined.
+      return true;
+    }
+    if (std::exchange(changed_cell_at_, slot) == slot) {
+      cursor.skip_next(*this, client::model_changed);
+      continue;
+    }
+    cursor.retire();
+    current_ = elsewhere;
+    serving_ = next->first;
+    cursors_.erase(serving_);
+    cursors_.try_emplace(serving_, next->second, want_.filter, slot, true);
+  }
 }
 
 // Protocol 1 can't say that a part is missing, so a timestamp is skipped if any of its cells is.
@@ -267,7 +303,7 @@ bool Subscriber::send_joined_records() {
       }
       const FeedPlanPtr plan = introduce(record.estimate->catalogue()).plan;
       if (plan->selection.cells != planned->selection.cells || (!parts.empty() && plan != current_))
-        skip_reason = "its cells changed their model";
+        skip_reason = client::model_changed;
       current_ = plan;
       try {
         if (skip_reason == nullptr) parts.push_back(record.estimate->estimate_for(*plan));

@@ -73,6 +73,7 @@ class Subscriber final : private Cursor::Sink {
   void add_cursors(const FeedPlan& plan, Slot slot);
   void send_names(Known& known, const Publication& estimate);
   void send_bus_list(const FeedPlanPtr& plan);
+  bool send_from_one_cell();
   bool send_joined_records();
   // Of its slowest cell; or of any that hasn't got past `floor`.
   [[nodiscard]] Slot released_until(Slot floor) const;
@@ -90,6 +91,9 @@ class Subscriber final : private Cursor::Sink {
   std::map<std::pair<Slot, CellId>, Digest> previewed_;
   Slot reported_ = 0;
   Slot reported_holding_ = 0;
+  // Protocol 1 has one order, so only one cursor sends first records, and it last changed at this slot.
+  CellId serving_ = 1;
+  Slot changed_cell_at_ = 0;
   // Protocol 1 knows nothing of cells, so several are joined here, in place of cursors.
   Slot next_joined_ = 0;
   client::Joiner joiner_;

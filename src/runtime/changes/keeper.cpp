@@ -76,7 +76,7 @@ class Keeper final : public node::Node {
   }
 
   void on_start(Instant now) override {
-    started_ = now;
+    started_ = built_at_ = now;
     site::SitePtr current = site::apply_changes(site_, exchange_.load(), now);
     for (const site::ChangePtr& change : current->history->changes) exchange_.add(change);
     adopt(now, with_view(std::move(current), self_, nullptr));
@@ -204,9 +204,15 @@ class Keeper final : public node::Node {
            includes_a_holder(*site_, self_, exchange_.compared());
   }
 
+  // A site keeps at hand only the models from about the time that it was built at, and a clock that had been
+  // compared with no other may have been far ahead then.
+  [[nodiscard]] bool lacks_present_model(Instant now) const {
+    return now < built_at_ && site_->slot_at(now) < site_->models.front().from_slot;
+  }
+
   void advance(Instant now) {
     if (retired_) return;
-    if (!building_ && !unapplied_.empty()) rebuild(now);
+    if (!building_ && (!unapplied_.empty() || lacks_present_model(now))) rebuild(now);
     if (self_.role == Role::store && role_.started() != nullptr) seek_leave(now);
     const bool has_work = role_.started() == nullptr || !submissions_.empty();
     if (!has_work) return;
@@ -257,6 +263,7 @@ class Keeper final : public node::Node {
 
   void rebuild(Instant now) {
     if (build_again_at_ && now < *build_again_at_) return host_.wake_by(*build_again_at_);
+    built_at_ = now;
     const auto more = std::exchange(unapplied_, {});
     build([site = site_, more, now] { return site::apply_changes(site, more, now); },
           [this, more](Instant then, Built next, const std::string& failure) {
@@ -419,6 +426,7 @@ class Keeper final : public node::Node {
   Roll roll_;
   Exchange exchange_;
   Instant started_;
+  Instant built_at_;
   std::map<decltype(Peer::id), std::string> station_serials_;
   std::vector<site::ChangePtr> unapplied_;
   std::optional<Instant> build_again_at_;

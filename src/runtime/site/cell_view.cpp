@@ -44,8 +44,7 @@ SitePtr view_of_cell(const Site& site, CellId cell, const Site* before) {
   std::vector<ModelVersion> versions;
   for (const ModelVersion& version : site.models) {
     if (version.model->cells.count() < cell) continue;
-    const bool is_oldest = &version == &site.models.front();
-    versions.push_back({is_oldest ? 0 : version.from_slot, model_of_cell(version.model, cell, before)});
+    versions.push_back({version.from_slot, model_of_cell(version.model, cell, before)});
   }
   // The cut that was to bring this cell has been overruled, and its replicas have started.
   if (versions.empty() && before != nullptr && !before->models.empty())

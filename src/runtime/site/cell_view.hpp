@@ -10,11 +10,10 @@ namespace meridian::site {
 // keys or history, and is cheap to make.
 SitePtr roster_of_cell(const Site& site, CellId cell);
 
-// What a replica runs on: the same with the keys and the cell's models. The oldest of those stands for all
-// before it, so model_at never builds one. Making the view does, unless `before` is one that has them.
+// What a replica runs on: the same with the keys and the cell's models. It estimates no slot before the
+// oldest of those, so model_at never builds one. Making the view does, unless `before` is one that has them.
 // Its find_model gives the cell's part of the model that a record names.
-// A new cell has no models until one that is cut for it has been activated, and its first keeps its own slot:
-// the cell estimates none before that.
+// A new cell has no models until one that is cut for it has been activated.
 SitePtr view_of_cell(const Site& site, CellId cell, const Site* before = nullptr);
 
 // For Site::outlets.

@@ -53,12 +53,12 @@ void get_estimates(const Request& request, Answer& answer) {
   const auto write = [&](const std::string& bytes) { answer.write(rendering.content_type(), bytes); };
   write(rendering.preamble(site.settings));
   Digest listed{};
-  gateway::Retelling retelling(site, rendering.cells(),
-                               [&](const client::Estimate& estimate, const grid::ModelPtr& model) {
-                                 if (std::exchange(listed, model->hash) != model->hash)
-                                   write(rendering.bus_list(model));
-                                 write(rendering.render(estimate, model));
-                               });
+  gateway::Retelling retelling(
+      site, [&](const grid::ModelPtr& model) { return rendering.cells_under(model); },
+      [&](const client::Estimate& estimate, const grid::ModelPtr& model) {
+        if (std::exchange(listed, model->hash) != model->hash) write(rendering.bus_list(model));
+        write(rendering.render(estimate, model));
+      });
   const auto visit = [&](Slot, std::uint32_t, ByteView bytes) {
     if (!retelling.add(bytes)) throw HttpError(503, "this gateway doesn't have an estimate's model");
   };

@@ -75,7 +75,8 @@ class Frontend final : public node::Frontend {
     // A change that is under way may have been taken, and gets its true answer. One that waits is refused in
     // its turn.
     for (QueryPool* pool : {&models_, &statuses_, &queries_, &exports_}) pool->drop_revoked(*site_);
-    for (auto& [cells, feed] : feeds_)
+    hand_over_streams();
+    for (Feed& feed : feeds_)
       feed.streams.close_if(
           [this](const net::HttpExchange& exchange) { return !authenticate(exchange, *site_); });
   }
@@ -83,10 +84,11 @@ class Frontend final : public node::Frontend {
  private:
   // All buses of some cells, and the streams that need just those.
   struct Feed {
-    Feed(Frontend& owner, const std::vector<CellId>& cells)
-        : streams(owner.loop_),
+    Feed(Frontend& owner, const std::vector<CellId>& cells, Slot from_slot)
+        : streams(owner.loop_, cells, from_slot, [&owner] { owner.hand_over_.start_in(0ms); }),
           subscription(
-              owner.loop_, owner.site_, owner.tls_, owner.options_for({.corrections = true}, cells),
+              owner.loop_, owner.site_, owner.tls_,
+              owner.options_for({.corrections = true}, cells, from_slot),
               {.on_estimate = [&owner, this](const auto& estimate) { owner.publish(streams, estimate); },
                .on_skip = [this](const auto& skipped) { streams.publish(skipped); },
                .on_correction = [&owner, this](const auto& estimate) { owner.publish(streams, estimate); }}) {
@@ -96,9 +98,13 @@ class Frontend final : public node::Frontend {
     gateway::NodeSubscription subscription;
   };
 
-  [[nodiscard]] client::Options options_for(wire::Filter filter, std::vector<CellId> cells) const {
-    return {
-        .filter = std::move(filter), .first_gateway = name_, .cells = std::move(cells), .local_door = door_};
+  [[nodiscard]] client::Options options_for(wire::Filter filter, std::vector<CellId> cells,
+                                            Slot from_slot = 0) const {
+    return {.filter = std::move(filter),
+            .first_gateway = name_,
+            .cells = std::move(cells),
+            .local_door = door_,
+            .from_slot = from_slot};
   }
 
   // For incidents and timeliness. It takes no buses, so that an idle port decodes none. A relay has to take
@@ -112,22 +118,36 @@ class Frontend final : public node::Frontend {
   }
 
   void drop_idle_feeds() {
-    std::erase_if(feeds_, [](const auto& entry) { return entry.second.streams.size() == 0; });
+    std::erase_if(feeds_, [](const Feed& feed) { return feed.streams.size() == 0; });
     if (!feeds_.empty()) sweep_.start_in(sweep_interval);
+  }
+
+  // A feed that is already running may be past the slot that they need, so they get a new one.
+  void hand_over_streams() {
+    std::map<std::pair<std::vector<CellId>, Slot>, LiveStreams*> made;
+    for (Feed& feed : feeds_) {
+      feed.streams.hand_over([&](const std::vector<CellId>& cells, Slot from_slot) -> LiveStreams& {
+        LiveStreams*& streams = made[{cells, from_slot}];
+        if (streams == nullptr) streams = &feeds_.emplace_back(*this, cells, from_slot).streams;
+        return *streams;
+      });
+    }
   }
 
   void open_stream(const ExchangePtr& exchange, const Request& request) {
     request.allow_only(
         {"buses", "areas", "cells", "every", "measurements", "corrections", "flows", "angles", "format"});
     std::size_t count = 0;
-    for (const auto& [cells, feed] : feeds_) count += feed.streams.size();
+    for (const Feed& feed : feeds_) count += feed.streams.size();
     if (count >= LiveStreams::streams_max) throw HttpError(503, "this gateway has too many live streams");
     const std::vector<CellId> cells =
         site_->cell_count() > 1 ? Rendering(request).cells() : std::vector<CellId>{};
-    if (!feeds_.contains(cells) && feeds_.size() >= feeds_max)
+    const auto found =
+        std::ranges::find_if(feeds_, [&](const Feed& feed) { return feed.streams.cells() == cells; });
+    if (found == feeds_.end() && feeds_.size() >= feeds_max)
       throw HttpError(503, "this gateway has live streams of too many different sets of cells");
     if (feeds_.empty()) sweep_.start_in(sweep_interval);
-    feeds_.try_emplace(cells, *this, cells).first->second.streams.open(exchange, request);
+    (found != feeds_.end() ? *found : feeds_.emplace_back(*this, cells, 0)).streams.open(exchange, request);
   }
 
   void route(const ExchangePtr& exchange) {
@@ -217,7 +237,8 @@ class Frontend final : public node::Frontend {
   Timeliness timeliness_;
   // Apart, so that no export and no frozen node holds up a console or an operator.
   QueryPool models_, statuses_, queries_, exports_, changes_;
-  std::map<std::vector<CellId>, Feed> feeds_;  // That of no particular cells is the whole grid's.
+  std::list<Feed> feeds_;  // That of no particular cells is the whole grid's.
+  net::Timer hand_over_{loop_, [this] { hand_over_streams(); }};
   net::Timer sweep_{loop_, [this] { drop_idle_feeds(); }};
   std::optional<gateway::NodeSubscription> monitor_;
 };

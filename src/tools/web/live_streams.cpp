@@ -1,5 +1,7 @@
 #include "web/live_streams.hpp"
 
+#include "client/joiner.hpp"
+
 namespace meridian::web {
 namespace {
 
@@ -16,8 +18,12 @@ bool is_closed(const net::HttpExchange& exchange) { return !exchange.is_open(); 
 
 }  // namespace
 
-LiveStreams::LiveStreams(net::Loop& loop)
-    : lull_(loop, [this] {
+LiveStreams::LiveStreams(net::Loop& loop, std::vector<CellId> cells, Slot from_slot,
+                         std::function<void()> on_leaving)
+    : cells_(std::move(cells)),
+      from_slot_(from_slot),
+      on_leaving_(std::move(on_leaving)),
+      lull_(loop, [this] {
         lull_awaited_ = false;
         for (auto& [query, audience] : audiences_) send_held(audience, audience.bytes_per_lull);
       }) {}
@@ -25,6 +31,7 @@ LiveStreams::LiveStreams(net::Loop& loop)
 std::size_t LiveStreams::size() const {
   std::size_t count = 0;
   for (const auto& [query, audience] : audiences_) count += audience.streams.size();
+  for (const Leaver& leaver : leavers_) count += leaver.audience.mapped().streams.size();
   return count;
 }
 
@@ -33,7 +40,7 @@ void LiveStreams::open(const ExchangePtr& exchange, const Request& request) {
   if (found == audiences_.end()) {
     const Slot lulls =
         std::min<Slot>(request.filter().every / 2, request.site->settings.rate.slots_in(spread_max));
-    found = audiences_.emplace(request.query, Audience{Rendering(request), std::max<Slot>(lulls, 1)}).first;
+    found = audiences_.emplace(request.query, Audience{Rendering(request), std::max<Slot>(lulls, 1)});
   }
   Audience& audience = found->second;
   exchange->begin(200, headers_for(audience.rendering.content_type()));
@@ -41,15 +48,41 @@ void LiveStreams::open(const ExchangePtr& exchange, const Request& request) {
   audience.streams.push_back({exchange});
 }
 
+void LiveStreams::hand_over(const std::function<LiveStreams&(const std::vector<CellId>&, Slot)>& find) {
+  for (Leaver& leaver : std::exchange(leavers_, {})) {
+    leaver.audience.mapped().fitting_model = {};
+    find(leaver.cells, leaver.from_slot).audiences_.insert(std::move(leaver.audience));
+  }
+}
+
+bool LiveStreams::fits(Audience& audience, const grid::ModelPtr& model) const {
+  if (audience.fitting_model != model->hash && audience.rendering.cells_under(model) != cells_) return false;
+  audience.fitting_model = model->hash;
+  return true;
+}
+
 void LiveStreams::publish(const client::Estimate& whole, const grid::ModelPtr& model) {
   close_if(is_closed);
   const bool first_record = whole.mark == wire::Mark::first;
   if (first_record) await_lull();
-  for (auto& [query, audience] : audiences_) {
+  for (auto next = audiences_.begin(); next != audiences_.end();) {
+    const auto entry = next++;
+    Audience& audience = entry->second;
     Rendering& rendering = audience.rendering;
     if (whole.slot % rendering.filter().every != 0 || !(first_record || rendering.filter().corrections))
       continue;
     if (first_record) send_held(audience, everything);
+    if (first_record && !fits(audience, model)) {
+      // If it came here for this very timestamp, each cell has the buses in the other.
+      if (whole.slot == from_slot_) {
+        send_skip(audience, {whole.slot, whole.time, "http", client::model_changed});
+      } else {
+        std::vector<CellId> cells = rendering.cells();
+        leavers_.push_back({audiences_.extract(entry), std::move(cells), whole.slot});
+        on_leaving_();
+      }
+      continue;
+    }
     net::SharedText bus_list;
     net::SharedText record;
     for (Stream& stream : audience.streams) {
@@ -69,13 +102,16 @@ void LiveStreams::publish(const client::Skipped& skipped) {
   close_if(is_closed);
   await_lull();
   for (auto& [query, audience] : audiences_) {
-    if (skipped.slot % audience.rendering.filter().every != 0) continue;
-    const net::SharedText record = net::share(audience.rendering.render(skipped, skipped.slot + 1));
-    for (Stream& stream : audience.streams) {
-      if (has_room(stream, audience.rendering, skipped.slot, true)) stream.held.push_back(record);
-    }
-    send_held(audience, everything);
+    if (skipped.slot % audience.rendering.filter().every == 0) send_skip(audience, skipped);
   }
+}
+
+void LiveStreams::send_skip(Audience& audience, const client::Skipped& skipped) {
+  const net::SharedText record = net::share(audience.rendering.render(skipped, skipped.slot + 1));
+  for (Stream& stream : audience.streams) {
+    if (has_room(stream, audience.rendering, skipped.slot, true)) stream.held.push_back(record);
+  }
+  send_held(audience, everything);
 }
 
 void LiveStreams::await_lull() {

@@ -19,7 +19,15 @@ class LiveStreams {
   static constexpr Duration spread_max = 250ms;  // And at most half the time between a stream's records.
   static constexpr std::size_t lull_bytes_min = 256 << 10;  // So much isn't worth holding back.
 
-  explicit LiveStreams(net::Loop& loop);
+  // It is given the estimates of these cells, or with none of all. A feed for streams that a new cut has
+  // moved begins at `from_slot`, and `on_leaving` is called when some must move on.
+  explicit LiveStreams(net::Loop& loop, std::vector<CellId> cells = {}, Slot from_slot = 0,
+                       std::function<void()> on_leaving = {});
+
+  [[nodiscard]] const std::vector<CellId>& cells() const { return cells_; }
+  // Passes on those whose buses now lie in other cells, each to the streams that `find` gives for those cells
+  // from a slot on. They have been sent nothing of that slot.
+  void hand_over(const std::function<LiveStreams&(const std::vector<CellId>&, Slot)>& find);
 
   [[nodiscard]] std::size_t size() const;
   void open(const ExchangePtr& exchange, const Request& request);
@@ -39,14 +47,27 @@ class LiveStreams {
     Slot lulls = 1;  // Over which a record is spread.
     std::list<Stream> streams;
     std::size_t bytes_per_lull = 0;
+    Digest fitting_model{};  // The last under which these cells were the ones that it needs.
+  };
+  using Audiences = std::multimap<net::HttpFields, Audience>;
+  struct Leaver {
+    Audiences::node_type audience;
+    std::vector<CellId> cells;
+    Slot from_slot = 0;
   };
 
   static bool has_room(Stream& stream, const Rendering& rendering, Slot slot, bool first_record);
   static void send_held(Audience& audience, std::size_t bytes);
   static void pace(Audience& audience);
+  static void send_skip(Audience& audience, const client::Skipped& skipped);
+  bool fits(Audience& audience, const grid::ModelPtr& model) const;
   void await_lull();
 
-  std::map<net::HttpFields, Audience> audiences_;
+  std::vector<CellId> cells_;
+  Slot from_slot_;
+  std::function<void()> on_leaving_;
+  Audiences audiences_;
+  std::vector<Leaver> leavers_;
   net::Timer lull_;
   bool lull_awaited_ = false;
 };

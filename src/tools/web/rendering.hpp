@@ -44,8 +44,13 @@ class Rendering {
   explicit Rendering(const Request& request);
 
   [[nodiscard]] const wire::Filter& filter() const { return filter_; }
-  // Those that it needs estimates of; none if that is all.
+  // Those that it needs estimates of, under the model that it last used or under another; none if that is
+  // all.
   [[nodiscard]] std::vector<CellId> cells() const;
+  std::vector<CellId> cells_under(const grid::ModelPtr& model) {
+    adopt(model);
+    return cells();
+  }
   [[nodiscard]] std::string content_type() const {
     return binary_ ? "application/octet-stream" : "application/x-ndjson";
   }

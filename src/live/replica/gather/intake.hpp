@@ -18,7 +18,7 @@ class Intake {
          OpenSlots& slots, ModelFor model_for, std::function<void(Instant now)> on_proofs);
 
   void on_site(site::SitePtr site);
-  // No earlier slot is this cell's to estimate: other cells had its buses then.
+  // It has no model for an earlier slot. If the cell is new, other cells had its buses then.
   [[nodiscard]] Slot first_slot() const { return site_->models.front().from_slot; }
   // True if a slot may now be ready to close, or to be solved ahead.
   bool on_message(NodeId concentrator, ByteView message);

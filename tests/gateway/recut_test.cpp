@@ -1,0 +1,122 @@
+// Two cells that exchange their buses, and don't change over at the same timestamp.
+
+#include <gtest/gtest.h>
+
+#include "cells/cut.hpp"
+#include "client/merger.hpp"
+#include "client/piece_reader.hpp"
+#include "gateway/retelling.hpp"
+#include "gateway/subscriber.hpp"
+#include "grid/cell_model.hpp"
+#include "grid/generator.hpp"
+#include "node/links_only_host.hpp"
+
+namespace meridian::gateway {
+namespace {
+
+constexpr Slot start = 6000;
+
+grid::ModelPtr make_model(bool exchanged) {
+  grid::Network network = grid::generate_network(200, 2);
+  cells::cut_into_cells(network, 2);
+  for (grid::Bus& bus : network.buses) bus.cell = exchanged ? 3 - bus.cell : bus.cell;
+  return grid::seal({std::move(network)});
+}
+
+class Recut : public ::testing::Test {
+ protected:
+  Recut() {
+    const auto find = [this](const auto& record) {
+      return holdings.catalogues.of(site->find_model(record.model));
+    };
+    for (const CellId cell : {1, 2}) holdings.sequences.try_emplace(cell, site, cell, find, start);
+  }
+
+  static Bytes record_of(const grid::ModelPtr& whole, CellId cell, Slot slot) {
+    const grid::ModelPtr part = grid::make_cell_model(whole, cell);
+    estimation::State state;
+    state.buses.resize(part->network.buses.size());
+    Team team(1);
+    return wire::EstimateEncoder(part).encode({.slot = slot, .version = 1}, state, team,
+                                              [] { return std::vector<wire::AreaFrequency>(); });
+  }
+
+  void decide(const grid::ModelPtr& whole, CellId cell, Slot slot) {
+    const auto bytes = std::make_shared<const Bytes>(record_of(whole, cell, slot));
+    now = SlotRate{}.time_of(slot) + 30ms;
+    holdings.sequences.at(cell).add(now, {slot, 1, sha256(*bytes), bytes});
+    holdings.sequences.at(cell).advance(now, true);
+    subscriber.send_first_records(cell);
+  }
+
+  void expect_one_model_each(const std::vector<client::Estimate>& told) const {
+    ASSERT_EQ(told.size(), 2);
+    EXPECT_EQ(told[0].model, before->hash);
+    EXPECT_EQ(*told[0].bus_numbers, select_buses({}, *before, std::vector<CellId>{1}).numbers);
+    EXPECT_EQ(told[0].cells.at(1).skip_reason, "its cells changed their model");
+    EXPECT_EQ(std::tuple(told[1].mark, told[1].model, told[1].first_cell()),
+              std::tuple(wire::Mark::late, after->hash, 2));
+  }
+
+  grid::ModelPtr before = make_model(false), after = make_model(true);
+  site::SitePtr site =
+      std::make_shared<site::Site>(site::Site{.models = {{0, before}, {start + 1000, after}}});
+  Holdings holdings{site, "gateway-1"};
+  node::LinksOnlyHost link;
+  Subscriber subscriber{{link, {}}, holdings};
+  Instant now;
+};
+
+TEST_F(Recut, AClientListsAPartOfAnotherModelAsSkippedAndGivesItLate) {
+  const wire::Filter filter{.corrections = true};
+  subscriber.on_message(encode(wire::Want{filter}));
+  subscriber.on_message(encode(wire::Start{}));
+  decide(after, 2, start);
+  decide(before, 1, start);
+  std::vector<client::Estimate> told;
+  const auto tell = [&](const client::Estimate& one) { told.push_back(one); };
+  client::Merger merger({}, 250ms, filter, {tell, {}, tell});
+  client::PieceReader reader(true);
+  for (const Bytes& message : link.sent) {
+    if (kind_of(message) == wire::Plan::kind) reader.add(decode<wire::Plan>(message));
+    if (kind_of(message) != wire::Piece::kind) continue;
+    client::Estimate part = reader.read(decode<wire::Piece>(message));
+    merger.await_cells(part.model, reader.cells_under(part.model));
+    merger.add(std::move(part));
+    merger.release(now, false);
+  }
+  expect_one_model_each(told);
+}
+
+TEST_F(Recut, TheArchiveTellsEachPartUnderItsOwnModel) {
+  std::vector<client::Estimate> told;
+  Retelling retelling(*site, {}, [&](const client::Estimate& one, const grid::ModelPtr& model) {
+    EXPECT_EQ(one.model, model->hash);
+    told.push_back(one);
+  });
+  ASSERT_TRUE(retelling.add(record_of(after, 2, start)) && retelling.add(record_of(before, 1, start)));
+  retelling.finish();
+  expect_one_model_each(told);
+}
+
+TEST_F(Recut, ProtocolOneHasOneRecordForEachTimestampInOrder) {
+  const std::int32_t bus = select_buses({}, *before, std::vector<CellId>{1}).numbers.front();
+  subscriber.on_message(encode(wire::Subscribe{{.all_buses = false, .buses = {bus}}}));
+  // The models of cells 1 and 2. The bus is in cell 1 under B, and in cell 2 under A.
+  const std::vector<std::string> models{"BB", "BA", "AA", "AA", "AB", "AB", "BB", "AA", "BA", "BB"};
+  for (Slot slot = start; slot < start + std::ssize(models); ++slot) {
+    for (const CellId cell : slot % 2 == 0 ? std::array{1, 2} : std::array{2, 1})
+      decide(models[slot - start][cell - 1] == 'B' ? before : after, cell, slot);
+  }
+  std::string told;
+  for (const Bytes& message : link.sent) {
+    if (kind_of(message) == wire::Delivery::kind)
+      told += fmt::format("{} ", decode<wire::Delivery>(message).slot - start);
+    if (kind_of(message) == wire::Skip::kind)
+      told += fmt::format("({}) ", decode<wire::Skip>(message).slot - start);
+  }
+  EXPECT_EQ(told, "0 1 2 3 (4) (5) 6 7 8 9 ");
+}
+
+}  // namespace
+}  // namespace meridian::gateway
