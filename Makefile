@@ -6,9 +6,9 @@ JOBS ?= $(shell nproc)
 CLUSTERS ?= $(shell echo $$(( ($(JOBS) + 7) / 8 )))
 # Those of the known issues have a few buses each, and mostly wait.
 TINY_CLUSTERS ?= $(shell echo $$(( ($(JOBS) + 1) / 2 )))
-PYTEST = /usr/bin/python3 -m pytest
+PYTEST = /usr/bin/python3 -m pytest -rfEs
 
-.PHONY: build demo test test-sanitized bench lint package clean
+.PHONY: build demo released test test-sanitized bench lint package clean
 
 build:
 	tools/install-packages build
@@ -16,6 +16,11 @@ build:
 
 demo: build
 	$(BUILD)/meridian demo $(ARGS)
+
+# For the tests of upgrades, which are skipped without them.
+released:
+	tools/install-packages build
+	tools/build-released $(BUILD)
 
 test:
 	tools/install-packages build test

@@ -23,8 +23,8 @@ class StationSplit {
   StationSplit(const c37118::Configuration& stream, std::span<const WantedStation> stations,
                const std::function<void(const std::string& cause)>& on_trouble);
 
-  // `frame` has the size that the configuration gives. The view passed on lasts only for the call.
   [[nodiscard]] bool has(StationId station) const;
+  // `frame` has the size that the configuration gives. The view passed on lasts only for the call.
   void split(const c37118::Header& header, ByteView frame,
              const std::function<void(const frames::ConfigurationPtr&, ByteView frame)>& on_frame);
 
