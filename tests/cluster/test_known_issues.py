@@ -11,3 +11,10 @@ def test_each_known_issue_has_its_test_and_each_test_its_line():
                for name in re.findall(r"(?m)^def (test_\w+)", file.read_text())]
     assert len(written) == len(set(written))
     assert set(re.findall(r"`(test_\w+)`", section)) == set(written)
+
+
+def test_each_disabled_unit_test_is_run_as_a_known_issue():
+    disabled = {name for file in (ROOT / "tests").glob("*/*.cpp")
+                for name in re.findall(r"\bDISABLED_(\w+)", file.read_text())}
+    runner = (ROOT / "tests" / "known" / "test_known_units.py").read_text()
+    assert disabled == set(re.findall(r'unit\(lab, "\w+",\s+"(\w+)"', runner))

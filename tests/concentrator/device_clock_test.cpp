@@ -3,6 +3,7 @@
 #include "archive/messages.hpp"
 #include "concentrator/frame_age.hpp"
 #include "concentrator/region.hpp"
+#include "support/known.hpp"
 
 namespace meridian::testing {
 namespace {
@@ -139,6 +140,17 @@ TEST(DeviceClock, NoFrameIsLostOrBlamedWhileTheClustersClockIsWrong) {
       trial.expect_true_verdicts();
     }
   }
+}
+
+TEST(DeviceClock, DISABLED_NoFrameIsBlamedWhileTheClustersClockIsAheadForLong) {
+  Trial trial(true, 3);
+  trial.step_clusters_clocks(5min);
+  trial.world.run_for(70s);
+  trial.step_clusters_clocks(-5min);
+  trial.world.run_for(10s);
+  trial.expect_all_acknowledged(1);
+  PROMISE();
+  trial.expect_true_verdicts();
 }
 
 TEST(DeviceClock, ALoneStationLosesNoFrameToAClusterThatIsBehind) {

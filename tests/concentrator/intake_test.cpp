@@ -1,5 +1,6 @@
 #include "concentrator/range_set.hpp"
 #include "concentrator/region.hpp"
+#include "support/known.hpp"
 
 namespace meridian::testing {
 namespace {
@@ -192,6 +193,50 @@ TEST(Concentrator, AMacStationsFrameIsPassedOnAndSavedAfterAnyNumberOfForgeries)
   EXPECT_EQ((region.estimator().copies[{1, slot}].back().frame), station.frame_of(slot));
   EXPECT_EQ(station.outcomes[Outcome::acknowledged].count(slot), 1U);
   EXPECT_EQ(station.sender.unsettled(), 0U);
+}
+
+TEST(Concentrator, DISABLED_AForgerWithAConcentratorsSecretKeepsNoMacFrameOut) {
+  Region region({Signing::mac}, 1);
+  TestStation& station = region.station(1);
+  station.measuring = false;
+  region.world.run_for(100ms);
+  site::StationSecret stolen = site::station_secret(*region.site, 1);
+  stolen.secret = {};
+  stolen.for_stores = {};
+  const Slot slot = rate.at_or_before(region.world.now());
+  for (int i = 0; i < 60; ++i) {
+    const Bytes forged = forgery(station, slot, i);
+    station.sender.submit(region.world.now(), 0, forged,
+                          frames::Prover(stolen).prove(*station.configuration, forged));
+  }
+  const Bytes genuine = station.frame_of(slot);
+  station.sender.submit(region.world.now(), slot, genuine,
+                        station.prover.prove(*station.configuration, genuine));
+  region.world.run_for(3s);
+  const auto& copies = region.estimator().copies[{1, slot}];
+  ASSERT_FALSE(copies.empty());
+  PROMISE();
+  EXPECT_EQ(std::ranges::count(copies, genuine, &NotingEstimator::Copy::frame), 1);
+}
+
+TEST(Concentrator, DISABLED_BackfillKeepsNoStationOnAThinLinkOutOfTheEstimates) {
+  Region region(std::vector(4, Signing::none));
+  world::SimulatedHost& uplink = *region.hosts[Role::station][0];
+  region.station(1).datagrams_blocked = true;
+  region.world.run_for(5s);
+  std::size_t live_bytes = 0;
+  region.world.on_send = [&](const world::SimulatedHost& from, node::Peer, ByteView message) {
+    if (&from == &uplink) live_bytes += message.size();
+  };
+  region.world.run_for(1s);
+  uplink.bytes_per_second = 3.0 * static_cast<double>(live_bytes);
+  ASSERT_EQ(region.count_late(1, region.run(2s)), 0U);
+  for (const int index : {0, 1, 2}) region.world.cut(uplink, region.concentrator(index));
+  region.world.run_for(40s);
+  region.world.mend_all();
+  region.world.run_for(5s);
+  PROMISE();
+  EXPECT_LT(region.count_late(1, region.run(5s)), 15U);
 }
 
 TEST(Concentrator, AFloodCostsOnlyItsStation) {

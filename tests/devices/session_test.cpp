@@ -7,6 +7,7 @@
 #include "c37118/splitter.hpp"
 #include "devices/address.hpp"
 #include "devices/station_split.hpp"
+#include "support/known.hpp"
 
 namespace meridian::devices {
 namespace {
@@ -139,6 +140,26 @@ TEST_F(SessionTest, HeldFramesFromBeforeAChangeAreNeverReadWithTheNewScale) {
   receive_data(4);
   receive_configuration();
   EXPECT_EQ(volts, right(4));
+}
+
+TEST_F(SessionTest, DISABLED_HeldFramesWithNoEarlierConfigurationAreKept) {
+  start(false);
+  receive_data(5, configuration_changing);
+  receive_data(4);
+  receive_configuration();
+  PROMISE();
+  EXPECT_EQ(volts.size(), 9U) << trouble;
+}
+
+TEST_F(SessionTest, DISABLED_AnUnannouncedChangeOfScaleIsNotMisreadLive) {
+  start(false);
+  receive_configuration();
+  receive_data(5);
+  ASSERT_EQ(std::exchange(volts, {}), right(5));
+  stream.pmus[0].phasors[0].scale *= 2;
+  receive_data(60);
+  PROMISE();
+  EXPECT_LE(std::ranges::count(volts, 660), only_for_archive) << "frames went on at half their value";
 }
 
 TEST_F(SessionTest, AJumpWaitsForTheConfigurationButNotForLong) {

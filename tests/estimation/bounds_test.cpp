@@ -1,6 +1,7 @@
 #include "estimation/fixtures.hpp"
 #include "estimation/grid_events.hpp"
 #include "grid/topology.hpp"
+#include "support/known.hpp"
 
 namespace meridian::estimation {
 namespace {
@@ -174,6 +175,29 @@ TEST(ShortCircuit, OnALineThatIsReadAtBothEndsBlamesNoStation) {
           << finding.index;
     EXPECT_LT(std::abs(state.buses[branch.to].voltage_pu - truth.voltages_pu[branch.to]), 0.01);
   }
+}
+
+TEST(ShortCircuit, DISABLED_LeavesNoUncheckedBusWrongWhileStationsAreAbsent) {
+  const grid::Network network = grid::generate_network(100, 1);
+  const grid::ModelPtr model = testing::trial_model(network, 1);
+  const EventGrid today(network, [] { return 0.25; });
+  std::mt19937_64 random(1);
+  int misleading = 0;
+  for (const GridEvent& event : every_short_circuit(network)) {
+    if (event.along != 0.5 || event.resistance_pu != 0.05) continue;
+    const EventGrid::Truth truth = today.after(event);
+    Readings readings = read_truth(*model, truth, random);
+    for (std::size_t station = 0; station < model->stations.size(); station += 7)
+      readings.stations[station].unusable = Reason::no_frame;
+    const State state = StateEstimator(model, {}).estimate(readings);
+    for (std::size_t bus = 0; bus < state.buses.size(); ++bus) {
+      const BusState& claim = state.buses[bus];
+      const double error_pu = std::abs(claim.voltage_pu - truth.voltages_pu[bus]);
+      misleading += claim.status == BusStatus::unchecked && error_pu > std::max(0.02, 6 * claim.sigma_pu);
+    }
+  }
+  PROMISE();
+  EXPECT_EQ(misleading, 0);
 }
 
 // Two stations at each side give it witnesses enough, but it would read the same if it were dead.

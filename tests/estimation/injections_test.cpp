@@ -2,6 +2,7 @@
 
 #include "estimation/fixtures.hpp"
 #include "estimation/injections/sparse_factor.hpp"
+#include "support/known.hpp"
 
 namespace meridian::estimation {
 namespace {
@@ -70,7 +71,8 @@ TEST(Injections, GiveAwayAHiddenBendHoweverItCame) {
   }
 }
 
-TEST(Injections, GiveAwayABendThatHasOnlyJustBegunAmongLoadsUnlikeTheCases) {
+// Of the buses that it moves.
+double share_trusted_in_a_bend_that_has_just_begun() {
   const std::string scenario = std::string(hidden_bend) + "ramp_s=60\n[[event]]\nwhat='loads'";
   int moved = 0;
   int left = 0;
@@ -82,7 +84,18 @@ TEST(Injections, GiveAwayABendThatHasOnlyJustBegunAmongLoadsUnlikeTheCases) {
     EXPECT_LT(outcome.score.honest_excluded, outcome.score.honest_channels / 200) << seed;
   }
   EXPECT_GT(moved, 200);
-  EXPECT_LE(left, 0.04 * moved);  // One load behind its own transformer can move its bus as far.
+  return static_cast<double>(left) / moved;
+}
+
+// One load behind its own transformer can move its bus as far.
+TEST(Injections, GiveAwayABendThatHasOnlyJustBegunAmongLoadsUnlikeTheCases) {
+  EXPECT_LE(share_trusted_in_a_bend_that_has_just_begun(), 0.04);
+}
+
+TEST(Injections, DISABLED_LeaveAtMostTwoPercentOfABendThatHasOnlyJustBegun) {
+  const double share = share_trusted_in_a_bend_that_has_just_begun();
+  PROMISE();
+  EXPECT_LE(share, 0.02);
 }
 
 TEST(SparseFactor, GivesTheDiagonalOfTheInverse) {

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "estimation/fixtures.hpp"
+#include "support/known.hpp"
 
 namespace meridian::estimation {
 namespace {
@@ -85,6 +86,12 @@ TEST_F(Wiring, RotatedPhases) {
 TEST_F(Wiring, TwoPhasesSwapped) { expect_mostly_mended(WiringCause::reads_nothing, times(0)); }
 TEST_F(Wiring, LineToLine) {
   expect_mostly_mended(WiringCause::thirty_degrees, times(std::polar(std::numbers::sqrt3, to_radians(30))));
+}
+
+TEST_F(Wiring, DISABLED_NoReversedChannelIsMissedOrMisnamed) {
+  const Tally tally = try_everywhere(WiringCause::reversed_polarity, times(-1), 1);
+  PROMISE();
+  EXPECT_EQ(tally.unseen + tally.wrong, 0);
 }
 
 TEST_F(Wiring, AWholeStationOffByThirtyDegrees) {

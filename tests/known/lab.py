@@ -35,6 +35,12 @@ def promise(holds, otherwise):
         raise BugShown(otherwise)
 
 
+def built(program):
+    if not (BINARY.parent / program).exists():
+        pytest.skip(f"it takes {program}, beside the program")
+    return BINARY.parent / program
+
+
 def soon(probe, seconds):
     """Like `wait_for`, but gives the last result if none is true."""
     limit = time.monotonic() + seconds
@@ -224,8 +230,10 @@ class Lab(ExitStack):
         self.folder, self.is_isolated, self.sites = folder, is_isolated, []
 
     def needs(self, *programs):
-        if not self.is_isolated or not all(map(shutil.which, programs)):
-            pytest.skip(f"it takes the privilege to make namespaces, and {' and '.join(programs)}")
+        if not self.is_isolated:
+            pytest.skip("it takes root, for a network namespace of its own")
+        if not all(map(shutil.which, programs)):
+            pytest.skip(f"it takes {' and '.join(programs)}")
 
     def simulated(self, *options, **settings):
         """A generated grid of 100 buses, unless the options name another. Nothing runs yet."""
@@ -273,10 +281,12 @@ class Lab(ExitStack):
 
     def hang_disks(self, *processes):
         """From now on, their writes to files and their syncs don't return."""
+        self.delay_calls("pwrite64,fsync,fdatasync", 100, processes, "-o/dev/null")
+
+    def delay_calls(self, calls, seconds, processes, *options):
         self.needs("strace")
-        calls = "pwrite64,fsync,fdatasync"
         tracer = subprocess.Popen([
-            "strace", "-fqq", "-o/dev/null", f"-etrace={calls}", f"-einject={calls}:delay_enter=100s",
+            "strace", "-fqq", *options, f"-etrace={calls}", f"-einject={calls}:delay_enter={seconds}s",
             *(f"-p{one.pid}" for one in processes)
         ])
         self.callback(tracer.wait)

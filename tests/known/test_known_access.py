@@ -2,6 +2,7 @@
 
 import http.client
 import shutil
+import socket
 import struct
 import threading
 import time
@@ -10,7 +11,7 @@ from contextlib import suppress
 from circuit import chain, iso
 from harness import write_rows
 from http_client import Api, operator_token
-from lab import USUAL_TIMES, following, let_pass, promise
+from lab import USUAL_TIMES, following, let_pass, promise, shell, soon
 from link import Link
 
 STATUS_REQUEST = 0x04
@@ -114,3 +115,31 @@ def test_a_banned_concentrator_admits_no_removed_user(lab):
     time.sleep(2)
     with suppress(OSError), Link(site, "concentrator-1", credential) as link:
         promise(not link.is_heard(), "the removed user's link is open")
+
+
+def test_a_retired_authoritys_links_are_closed(lab):
+    site = lab.wired().begin()
+    old_key, forged = site.folder / "credentials" / "authority.key", site.logs / "eve.pem"
+    shell("openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes "
+          f"-subj /OU=administrator/CN=eve -CA {old_key} -CAkey {old_key} -keyout {forged} -out {forged}")
+    site.run("authority renew")
+    site.run("credential renew", "nodes", "stations", "users")
+    site.run("credential retire", "--force")
+    with Link(site, "store-1", forged) as link:
+        retiring = site.spawn("authority retire")
+        while retiring.poll() is None:
+            link.is_heard()
+        assert retiring.returncode == 0
+        promise(soon(lambda: not link.is_heard(), 3), "an administrator of that authority is still heard")
+
+
+def test_a_flood_of_connections_does_not_hold_up_a_new_user(lab):
+    site = lab.wired().begin()
+    api = Api(site)
+    assert seconds_for(lambda: api.get("session")) < 1
+    for _ in range(3000):
+        with socket.socket() as stranger:
+            stranger.setblocking(False)
+            stranger.connect_ex(("127.0.0.1", site.nodes["gateway-1"]["http_port"]))
+    waited = seconds_for(lambda: api.get("session"))
+    promise(waited < 1, f"a user waited {waited:.1f} s behind connections that had closed")

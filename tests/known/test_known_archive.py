@@ -4,8 +4,9 @@ import os
 import struct
 import time
 
+from circuit import iso
 from harness import wait_for
-from lab import estimates, following, let_pass, promise, soon, time_of
+from lab import estimates, following, let_pass, promise, rows_of, soon, time_of
 
 WINDOW = 512  # Slots.
 RATE = 120  # So that a window lasts about 4 s.
@@ -108,3 +109,31 @@ def test_a_store_starts_though_a_log_file_cannot_be_opened(lab):
     max(site.data_folder("store-3").glob("*.log")).chmod(0)
     site.launch("store-3")
     promise(soon(lambda: site.says("caught_up", "store-3"), 12), "store-3 isn't at work after 12 s")
+
+
+def test_a_store_that_stands_still_as_it_deletes_respects_a_hold(lab):
+    lab.needs("strace")
+    site = lab.wired(rate=RATE, retention_s=5)
+    start_archive(site)
+    site.launch(*site.role("estimator"))
+    window = int(time.time() * RATE) // WINDOW + 1
+    store, [file, *_] = wait_for(lambda: blocks(site, window, 1), "the window to be sealed").popitem()
+    trace = lab.folder / "trace"
+    lab.delay_calls("unlink,unlinkat", 8, [site.running[store]], f"-o{trace}", f"-P{file}")
+    wait_for(lambda: file.name in trace.read_text(), "its deletion to begin", 30)
+    start = window * WINDOW / RATE
+    site.run("hold", "late", "--from", iso(start + 1), "--to", iso(start + 2))
+    assert file.exists()
+    promise(not soon(lambda: "= 0" in trace.read_text(), 8), "it deleted a window after its hold was Saved")
+
+
+def test_an_unverified_trend_shows_no_forgery(lab):
+    site = lab.simulated("--signed-share", 1).begin()
+    (site.logs / "forge.toml").write_text(
+        '[[event]]\nwhat = "bad-signatures"\nstations = [1]\ngenuine_follows = false\n')
+    site.run("disturb", site.logs / "forge.toml")
+    site.feed.next(lambda one: any("signature" in entry["reason"] for entry in one["measurements"]))
+    query = "trend", *let_pass(1), "--stations", 1, "--points", 1
+    assert not any(row["mean"] for row in rows_of(site.query(*query)))
+    promise(not any(row["mean"] for row in rows_of(site.query(*query, "--unverified"))),
+            "every frame of the span is forged, and it gives a mean")

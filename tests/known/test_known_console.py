@@ -2,13 +2,15 @@
 
 import re
 import time
+from contextlib import suppress
 from dataclasses import replace
 
 from browser import Browser
-from circuit import chain
+from circuit import chain, iso
 from harness import wait_for
 from http_client import Api, operator_api, operator_token
-from lab import promise, soon
+from lab import promise, soon, time_of
+from selenium.common.exceptions import TimeoutException
 
 
 def going_on(api):
@@ -119,3 +121,52 @@ def test_the_console_counts_a_lost_cells_skips(lab):
     site.kill(*site.role("estimator", cell=2))
     promise(soon(lambda: skips() > before + 30, 9),
             f"a cell is skipped for 9 s, and it counts {skips() - before}")
+
+
+def test_a_token_that_is_pasted_into_an_open_tab_signs_in(lab):
+    site = lab.wired().begin()
+    browser = open_console(lab, site)
+    browser.run("location.hash = arguments[0]", f"token={operator_token(site)}")
+    promise(soon(lambda: "(operator)" in browser.text("#gateway"), 3), "it stays a viewer, with no message")
+
+
+def test_a_seventh_tab_loads(lab):
+    site = lab.wired().begin()
+    browser = open_console(lab, site)
+    browser.driver.set_page_load_timeout(5)
+    for number in range(2, 8):
+        browser.driver.switch_to.new_window("tab")
+        with suppress(TimeoutException):
+            browser.driver.get(Api(site).address)
+        promise(soon(lambda: "gateway-" in browser.text("#gateway"), 5), f"tab {number} has no gateway")
+
+
+def open_history(site, browser, moment):
+    wait_for(lambda: Api(site).open("estimates", time=moment).read(), "the estimate to be saved")
+    browser.click("history")
+    browser.type(".moment input", f"{moment}\n")
+    browser.wait_text(".version", "version 1")
+
+
+def test_history_shows_no_state_under_another_time(lab):
+    site = lab.wired().begin()
+    browser = open_console(lab, site)
+    typed = iso(time_of(site.feed.next()) + 0.04)
+    open_history(site, browser, typed)
+    shown = Api(site).get("estimates", time=typed)["time"]
+    page = browser.text(".archive") + browser.run("return document.querySelector('.moment input').value")
+    promise(shown[11:22] in page, f"it shows the state of {shown} under {typed}")
+
+
+def test_history_shows_a_correction_that_comes_later(lab):
+    site = lab.wired(apart=[1]).begin()
+    browser = open_console(lab, site)
+    site.meters[1].behind = 6 * site.rate
+    time.sleep(1)
+    site.meters[1].silent = True
+    moment = site.feed.next()["time"]
+    open_history(site, browser, moment)
+    site.meters[1].silent = False
+    wait_for(lambda: len(Api(site).open("estimates", time=moment).readlines()) > 1, "its correction", 15)
+    promise(soon(lambda: "only one version" not in browser.text(".archive, aside, #difference"), 5),
+            "it goes on saying that the moment has only one version")

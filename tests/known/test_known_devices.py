@@ -130,3 +130,26 @@ def test_forward_follows_a_new_key_with_only_the_concentrators_in_reach(lab):
                   for frame in (next_frame(reader) for _ in range(20)))
     assert not site.lacking(1, *let_pass(1))
     promise(fillers < 10, f"{fillers} of 20 frames are filler, though the archive has the station")
+
+
+def test_an_agent_that_restarts_loses_no_frame(lab):
+    site = lab.wired(by_agent=[1]).begin()
+    start = next_second()
+    site.agents[1].kill()
+    time.sleep(1)
+    site.spawn("agent", 1, site.meters[1].address)
+    wait_for(lambda: not site.lacking(1, *let_pass(1)), "the agent to be back")
+    promise_archived(site, 1, start, start + 2, patience_s=0)
+
+
+def test_a_stalled_uplink_gets_no_frame_marked_as_a_wrong_clock(lab):
+    """The simulator, like agents before release 0.3, doesn't tell when it made a frame."""
+    site = lab.simulated().begin()
+    ports = ",".join(str(site.nodes[name]["link_port"]) for name in site.role("concentrator"))
+    start = next_second()
+    lab.firewall(f"meta skgid < {FIRST_GROUP} th dport {{ {ports} }} drop;")
+    time.sleep(14)
+    lab.heal()
+    wait_for(lambda: not site.lacking(1, start, start + 3), "the frames")
+    marked = sum(bool(row["quality"]) for row in rows_of(site.query("export", start, start + 3)))
+    promise(not marked, f"{marked} rows of stations whose clocks are right are marked")

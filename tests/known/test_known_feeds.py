@@ -2,6 +2,7 @@
 
 import fcntl
 import json
+import socket
 import subprocess
 import time
 from collections import Counter
@@ -374,3 +375,20 @@ def test_corrections_do_not_crowd_first_versions_off_a_thin_link(lab):
         site.meters[station].behind = frames
     time.sleep(8)
     promise(prompt() >= 6, "with twice the room that they need, first versions no longer come in time")
+
+
+def test_pythons_archive_does_not_wait_for_a_silent_name_server(lab, monkeypatch):
+    site = lab.wired().begin()
+    span, look_up = [datetime.fromtimestamp(second, UTC) for second in let_pass(1)], socket.getaddrinfo
+
+    def slow_look_up(host, *more):
+        if host != "silent.test":
+            return look_up(host, *more)
+        time.sleep(5)
+        raise socket.gaierror(socket.EAI_AGAIN)
+
+    monkeypatch.setattr(socket, "getaddrinfo", slow_look_up)
+    archive = client.Archive(client.Site.load(site.folder), ["http://silent.test", Api(site).address], 1)
+    start = time.monotonic()
+    assert archive.readings(*span, [1])
+    promise((waited := time.monotonic() - start) < 4, f"with a timeout of 1 s it waited {waited:.1f} s")

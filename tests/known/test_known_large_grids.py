@@ -1,13 +1,14 @@
 """Open bugs of the estimate that take a grid of a thousand buses, worked on in one process."""
 
 import random
+import re
 import subprocess
 
 import numpy as np
 import pytest
 from circuit import estimate
-from harness import BINARY, meridian, read_rows
-from lab import promise
+from harness import meridian, read_rows
+from lab import built, promise
 from reference_wls import Case, Row
 from scipy import sparse
 from scipy.sparse.linalg import spsolve
@@ -70,9 +71,7 @@ def test_a_generators_trip_gets_no_closed_branch_named_open(lab):
 
 def benchmark(command):
     program, *arguments = command.split()
-    if not (BINARY.parent / program).exists():
-        pytest.skip(f"it takes {program}, beside the program")
-    return subprocess.check_output([BINARY.parent / program, *arguments], text=True).splitlines()
+    return subprocess.check_output([built(program), *arguments], text=True).splitlines()
 
 
 def test_a_storm_leaves_no_trusted_bus_wrong(lab):
@@ -101,3 +100,24 @@ def test_no_moved_tap_goes_unnamed(lab):
     ]
     missed = int(row.split("|")[1].split()[-1])
     promise(not missed, f"{missed} moves of 1.25% leave a trace, and are not named")
+
+
+@pytest.mark.parametrize("attack", [
+    "storm --buses 200 --seed 21 --seeds 2 --from 2.9 --seconds 2.4",
+    "gaps-and-bent --buses 3000 --seed 17 --from 4 --seconds 0.15",
+    "all-unsigned-forged --buses 1000 --seeds 8 --from 4 --seconds 0.3",
+], ids=lambda attack: attack.split()[0])
+def test_estimates_stay_usable_under_attack(lab, attack):
+    unusable = re.search(r"\d+/\d+", benchmark(f"checks_bench {attack}")[-1])[0]
+    promise(unusable.startswith("0/"), f"{unusable} estimates are unusable")
+
+
+def test_an_unreported_trip_leaves_no_trusted_bus_wrong(lab):
+    row = benchmark("fault_sweep --buses 300 --seed 2 --only unreported")[-1]
+    anchored, _, checked, unchecked, _ = map(int, row.split("|")[2].split())
+    promise(not (wrong := anchored + checked + unchecked), f"{wrong} trips leave a trusted bus wrong")
+
+
+def test_a_cells_sigmas_are_near_the_global_estimates(lab):
+    row = benchmark("cells_bench --buses 3000 --cells 6 --seed 1 --seconds 0.1 smooth-bend")[-1]
+    promise((growth := float(row.split()[3])) < 3, f"a cell's sigma is {growth} times the global one")

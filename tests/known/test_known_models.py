@@ -1,14 +1,16 @@
 """Open bugs that a change of the model brings out."""
 
+import os
 import shutil
+import subprocess
 import time
 from pathlib import Path
 
 import pytest
-from circuit import LINE, Circuit, chain, edit_branches, is_misleading
-from harness import read_rows, wait_for, write_rows
+from circuit import LINE, Circuit, chain, edit_branches, is_misleading, iso
+from harness import BINARY, end, read_rows, wait_for, write_rows
 from http_client import Api
-from lab import bus_of, following, is_whole, let_pass, next_second, promise, rows_of
+from lab import bus_of, edit_rows, following, is_whole, let_pass, next_second, promise, rows_of, soon
 from test_known_values import behind_a_breaker, tripped
 
 
@@ -154,3 +156,36 @@ def test_a_tap_keeps_its_side_when_a_later_model_lists_the_transformer_from_its_
         rows[0], ["3", "2", *rows[1][2:8], "1", *rows[1][9:]]]))
     after = bus_of(site.change_model("model activate", "turned"), 3)["vm"]
     promise(abs(after - before) < 0.01, f"the bus behind it goes from {before} to {after} pu")
+
+
+def schedule(site, edit):
+    """Has a model with that edit of station 1 take effect in half an hour."""
+    site.stage("later", lambda model: edit_rows(
+        model / "stations.csv", lambda row: edit if row["station"] == "1" else {}))
+    site.run("model activate", "later", "--at", iso(time.time() + 1800))
+
+
+def test_a_concentrator_that_boots_with_its_clock_ahead_uses_no_future_model(lab):
+    site = lab.wired(apart=[1]).begin()
+    schedule(site, {"address": ""})
+    time.sleep(1)
+    site.kill(*site.role("concentrator", "estimator"))
+    site.give_clocks("concentrator-1")(3600)
+    before = site.meters[1].connections, site.meters[2].connections
+    site.start("concentrator-1")
+    wait_for(lambda: site.meters[2].connections > before[1], "the other device to be dialled")
+    promise(soon(lambda: site.meters[1].connections > before[0], 3),
+            "it doesn't read a device that retires in half an hour")
+
+
+def test_an_agent_that_boots_with_its_clock_ahead_uses_no_future_model(lab):
+    site = lab.wired(chain(3, signed=(1,))).begin()
+    schedule(site, {"signed": "no"})
+    end(site.agents[1])
+    site.give_clocks("agent")(3600)
+    lab.callback(subprocess.Popen([BINARY, "agent", site.folder, "1", site.meters[1].address],
+                                  env=os.environ | site.environments["agent"]).kill)
+    options = "--stations", 1, "--format", "frames"
+    rows = wait_for(lambda: rows_of(site.query("export", *let_pass(1), *options)), "its frames")
+    judgements = {row["judgement"] for row in rows}
+    promise(judgements == {"verified"}, f"it must sign for half an hour yet, and frames are {judgements}")

@@ -57,3 +57,13 @@ def test_rounding_moves_no_flow_on_a_bus_tie_by_1_mva(lab):
     flows = [one["flows"][1] for one in estimates(records)]
     worst = max(abs(complex(flow["mw"], flow["mvar"]) - truth) for flow in flows if "mw" in flow)
     promise(worst < 1, f"from exact readings, a flow is {worst:.1f} MVA off")
+
+
+def test_an_area_in_two_cells_has_the_frequency_of_most_of_its_stations(lab):
+    few, most = {1: 2, 2: 2, 79: 3, 80: 3}, dict.fromkeys(range(3, 13), 3) | dict.fromkeys(range(69, 79), 2)
+    site = lab.wired(chain(80, areas=few | most), "--cells", 2).begin()
+    site.meters[1].claimed_hz = dict.fromkeys(few, 59.5)
+    time.sleep(1)
+    wrong = [one for one in site.feed.next(is_whole)["frequencies"]
+             if one["status"] in TRUSTED and abs(one["hz"] - 60) > 0.1]
+    promise(not wrong, f"ten of its twelve stations say 60 Hz, and it is {wrong}")

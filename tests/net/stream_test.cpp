@@ -7,6 +7,7 @@
 #include "net/credentials.hpp"
 #include "net/datagrams.hpp"
 #include "net/http_server.hpp"
+#include "support/known.hpp"
 
 namespace meridian::net {
 namespace {
@@ -131,6 +132,18 @@ TEST_F(Streams, AdmitNobodyFromAnotherAuthority) {
       Credential{credentials.authority_file(), other.issue(Role::viewer, "eve").holder_file}));
   run_until([&] { return !client_closed.empty(); });
   EXPECT_FALSE(server);
+}
+
+// As `rsync -a` brings them: one by one, each with the sender's time.
+TEST_F(Streams, DISABLED_ANewCredentialIsLoadedThoughItsFileIsOlderThanTheAuthoritys) {
+  const Credential own = credentials.issue(Role::viewer, "ada");
+  const auto now = std::filesystem::file_time_type::clock::now();
+  std::filesystem::last_write_time(own.holder_file, now - 1h);
+  const Tls tls(own);
+  const auto version = tls.version();
+  std::filesystem::last_write_time(credentials.issue(Role::viewer, "ada").holder_file, now - 1min);
+  PROMISE();
+  EXPECT_TRUE(tls.version() != version);
 }
 
 TEST_F(Streams, AWriteToABrokenLinkOnTheHandshakesThreadDoesNotKillTheProgram) {

@@ -6,6 +6,7 @@
 
 #include "agreement/line.hpp"
 #include "base/log.hpp"
+#include "support/known.hpp"
 #include "wire/frame_feed.hpp"
 #include "world/cluster/cluster.hpp"
 #include "world/cluster/faults.hpp"
@@ -69,6 +70,17 @@ class Estimators : public ::testing::Test {
     return cluster_->world.run_until([&] { return cluster_->audit.estimates.rbegin()->first.slot > now; },
                                      span);
   }
+
+  void cut_all_zones_apart_but(int bridge) {
+    for (const SimulatedHost* one : cluster_->nodes()) {
+      for (const SimulatedHost* other : cluster_->nodes()) {
+        if (one->zone != other->zone && one->zone != bridge && other->zone != bridge)
+          cluster_->world.cut(*one, *other);
+      }
+    }
+  }
+
+  bool cluster_has_kept_its_promises() { return !cluster_ || cluster_->audit.violations.empty(); }
 
   std::optional<Cluster> cluster_;
   Slot from_ = 0;
@@ -190,12 +202,7 @@ TEST_F(Estimators, SlowReplicasCostNoSkip) {
 TEST_F(Estimators, TwoZonesThatHearOnlyTheThirdCostNoSkip) {
   for (const int bridge : {0, 1, 2}) {
     start({.wait = 80ms, .between_zones = 8ms, .solve_time = 16ms});
-    for (const SimulatedHost* one : cluster_->nodes()) {
-      for (const SimulatedHost* other : cluster_->nodes()) {
-        if (one->zone != other->zone && one->zone != bridge && other->zone != bridge)
-          cluster_->world.cut(*one, *other);
-      }
-    }
+    cut_all_zones_apart_but(bridge);
     run_for(4s);
     for (const std::size_t gateway : {0, 1}) {
       const auto& records = cluster_->watcher(gateway).first_records;
@@ -219,13 +226,7 @@ TEST_F(Estimators, TurnsGoToTheZoneThatHearsEveryConcentrator) {
            .paths = 1,
            .concentrators = 6},
           seed);
-    const int middle = estimator(0).zone;
-    for (const SimulatedHost* one : cluster_->nodes()) {
-      for (const SimulatedHost* other : cluster_->nodes()) {
-        if (one->zone != other->zone && one->zone != middle && other->zone != middle)
-          cluster_->world.cut(*one, *other);
-      }
-    }
+    cut_all_zones_apart_but(estimator(0).zone);
     run_for(1500ms);
     for (const auto& [author, count] : recent_authors())
       EXPECT_TRUE(author == cluster_->name_of(estimator(0)) || author == cluster_->name_of(estimator(3)));
@@ -239,6 +240,92 @@ TEST_F(Estimators, TurnsGoToTheZoneThatHearsEveryConcentrator) {
     cluster_->expect_no_skips(0, settled);
     ASSERT_EQ(cluster_->audit.violations, std::vector<std::string>{}) << seed;
   }
+}
+
+TEST_F(Estimators, DISABLED_ACutBetweenTwoZonesCostsNoSkipWithOnePath) {
+  for (std::uint64_t seed = 1; seed <= 10 && cluster_has_kept_its_promises(); ++seed) {
+    start({.wait = 80ms,
+           .between_zones = 8ms,
+           .solve_time = 24ms,
+           .stations = 6,
+           .paths = 1,
+           .concentrators = 6},
+          seed);
+    cut_all_zones_apart_but(estimator(0).zone);
+    run_for(2s);
+    cluster_->expect_no_skips(0, from_);
+  }
+  PROMISE();
+  EXPECT_EQ(std::exchange(cluster_->audit.violations, {}), std::vector<std::string>{});
+}
+
+TEST_F(Estimators, DISABLED_FrozenConcentratorsCostNoSkip) {
+  for (std::uint64_t seed = 1; seed <= 20 && cluster_has_kept_its_promises(); ++seed) {
+    start({.wait = 80ms,
+           .between_zones = 6ms,
+           .solve_time = 36ms,
+           .stations = 12,
+           .paths = 1,
+           .concentrators = 9},
+          seed);
+    run_for(7ms * static_cast<int>(seed));
+    for (const int index : {0, 3, 6}) host(Role::concentrator, index).freeze();
+    run_for(1500ms);
+    cluster_->expect_no_skips(0, from_, {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12});
+  }
+  PROMISE();
+  EXPECT_EQ(std::exchange(cluster_->audit.violations, {}), std::vector<std::string>{});
+}
+
+TEST_F(Estimators, DISABLED_TheRoundTripOfReplicasThatHaveDiedIsForgotten) {
+  start();
+  estimator(3).lag = estimator(4).lag = 40ms;
+  run_for(3s);
+  for (const int index : {3, 4}) estimator(index).cut_power();
+  run_for(5s);
+  PROMISE();
+  EXPECT_LT(estimator(0).node().status(estimator(0).now()).at("round_trip_ms"), 10);
+}
+
+TEST_F(Estimators, DISABLED_FramesThatComeJustInTimeAreInAVersionByTheDeadline) {
+  start({.between_zones = 8ms, .solve_time = 24ms});
+  host(Role::station, 2).lag = 60ms;
+  host(Role::station, 3).lag = 150ms;
+  run_for(2s);
+  const Slot from = cluster_->present();
+  estimator(0).freeze();
+  run_for(3s);
+  int late = 0;
+  for (Slot slot = from - 30; slot < from + 120; ++slot) {
+    bool whole = false;
+    for (std::uint32_t number = 1; has_version(slot, number); ++number)
+      whole |= version(slot, number).absent.empty() && version(slot, number).age <= 250ms;
+    late += !whole;
+  }
+  PROMISE();
+  EXPECT_EQ(late, 0);
+}
+
+TEST_F(Estimators, DISABLED_NoneUsesTheOlderModelPastAChangesTime) {
+  start();
+  for (const SimulatedHost* replica : cluster_->with(Role::estimator)) {
+    for (const Role role : {Role::store, Role::gateway}) {
+      for (const SimulatedHost* other : cluster_->with(role)) cluster_->world.cut(*other, *replica);
+    }
+  }
+  run_for(2s);
+  const Slot first = cluster_->present() + 30;
+  cluster_->change_site(host(Role::store, 0), site::SetTap{first, {1, 2}, 1.0001});
+  run_for(2s);
+  cluster_->world.mend_all();
+  run_for(4s);
+  const Digest older = cluster_->site->model_at(0)->hash;
+  ASSERT_NE(version(cluster_->present() - 20, 1).model, older);
+  int stale = 0;
+  for (const auto& [key, estimate] : cluster_->audit.estimates)
+    stale += key.slot >= first && estimate.model == older;
+  PROMISE();
+  EXPECT_EQ(stale, 0);
 }
 
 // Each replica notices before it hears that the others have, and they must not all take themselves for cut
@@ -263,28 +350,19 @@ TEST_F(Estimators, ConcentratorsThatFallSilentForEveryoneLeaveFourInTheLine) {
   }
 }
 
-// A long wait, three sites and a storm's solves leave the third in line no time to spare. Signatures take as
-// long as a solve here, and at 16 ms one timestamp in several thousand waits too long for them.
+// A long wait, three sites and a storm's solves leave the third in line no time to spare.
 TEST_F(Estimators, TheThirdInLineIsInTimeWithFieldLinksBetweenSites) {
-  for (const auto& [solve_time, skips_max] : {std::pair(12ms, 0U), std::pair(16ms, 1U)}) {
-    std::set<std::pair<int, Slot>> skipped;
+  for (const Duration solve_time : {12ms, 16ms}) {
     for (int first = 0; first < agreement::replica_count; ++first) {
       start({.wait = 80ms, .between_zones = 8ms, .solve_time = solve_time});
       estimator(first).job_time = estimator(agreement::in_line(first, 1)).job_time = 400ms;
       run_for(3s);
       for (const std::size_t gateway : {0, 1}) {
-        for (Slot slot = from_; slot < cluster_->present() - 15; ++slot) {
-          if (cluster_->watcher(gateway).first_records.at(slot).skip_reason) {
-            skipped.emplace(first, slot);
-          } else {
-            EXPECT_TRUE(version(slot, 1).absent.empty());
-          }
-        }
+        cluster_->expect_no_skips(gateway, from_);
+        cluster_->expect_first_records_in_time(gateway, from_);
       }
-      for (const std::size_t gateway : {0, 1}) cluster_->expect_first_records_in_time(gateway, from_);
       ASSERT_EQ(cluster_->audit.violations, std::vector<std::string>{}) << first;
     }
-    EXPECT_LE(skipped.size(), skips_max);
   }
 }
 

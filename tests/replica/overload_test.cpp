@@ -3,16 +3,18 @@
 #include <gtest/gtest.h>
 
 #include "base/log.hpp"
+#include "support/known.hpp"
 #include "world/cluster/cluster.hpp"
 
 namespace meridian::world {
 namespace {
 
-TEST(Overload, SomeTimestampsAreGivenUpAndTheRestAreOnTime) {
+void expect_some_given_up_and_the_rest_on_time(std::uint64_t seed) {
+  SCOPED_TRACE(seed);
   log::configure("test", log::Level::silent);
   Layout layout;
   layout.frames_per_second = 60;
-  Cluster cluster(1, layout);
+  Cluster cluster(seed, layout);
   ASSERT_TRUE(cluster.await_ready(10s));
   // A turn comes every 83 ms, and a solve takes 90 on average.
   for (SimulatedHost* replica : cluster.with(Role::estimator)) replica->job_time = 120ms;
@@ -28,6 +30,14 @@ TEST(Overload, SomeTimestampsAreGivenUpAndTheRestAreOnTime) {
   EXPECT_GT(on_time, 50);
   EXPECT_LT(late, on_time / 4);
   EXPECT_EQ(cluster.audit.violations, std::vector<std::string>{});
+}
+
+TEST(Overload, SomeTimestampsAreGivenUpAndTheRestAreOnTime) { expect_some_given_up_and_the_rest_on_time(1); }
+
+TEST(Overload, DISABLED_TheRestAreOnTimeOnEverySeed) {
+  PROMISE();
+  for (std::uint64_t seed = 1; seed <= 24 && !HasFailure(); ++seed)
+    expect_some_given_up_and_the_rest_on_time(seed);
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "base/log.hpp"
+#include "support/known.hpp"
 #include "world/cluster/cluster.hpp"
 
 namespace meridian::world {
@@ -140,6 +141,23 @@ TEST(Recollection, AStationIsUnreadUntilTheEstimatesOfItsLastFramesAreKnown) {
   EXPECT_EQ(unread_at(122), Stations{6});
   learn(120, {5});
   EXPECT_EQ(unread_at(122), Stations{});
+}
+
+TEST(Recollection, DISABLED_StationsThatFallSilentTogetherAreUnreadToo) {
+  Cluster cluster(1, Layout{.frames_per_second = 60, .stations = 20});
+  const grid::Model& model = *cluster.site->model_at(0);
+  const SlotRate rate = cluster.site->settings.rate;
+  estimator::Recollection recollection(*cluster.with(Role::gateway).front(), rate);
+  for (Slot slot = 100; slot < 120; ++slot) recollection.on_solved(model, rate.time_of(slot), {});
+  recollection.on_restored();
+  const auto unread_without = [&](int silent) {
+    estimation::Readings readings(model, rate.time_of(121));
+    for (auto& station : std::span(readings.stations).subspan(silent)) station.unusable.reset();
+    return std::ssize(recollection.recall(model, readings).unread);
+  };
+  ASSERT_EQ(unread_without(2), 2);
+  PROMISE();
+  EXPECT_EQ(unread_without(8), 8);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include "archive/messages.hpp"
 #include "store/rig.hpp"
+#include "support/known.hpp"
 
 namespace meridian::testing {
 namespace {
@@ -127,6 +128,39 @@ TEST(Admission, AFloodOfLargeFramesCostsOnlyItsOwnAllowance) {
   EXPECT_EQ(rig.save(0, rig.station(3).frame(rig.slot_now())), Outcome::saved);
   EXPECT_EQ(rig.save(0, rig.station(4).frame(rig.first_slot - 1000)), Outcome::saved);
   EXPECT_EQ(rig.save(1, rig.station(3).frame(rig.first_slot - 1000)), Outcome::saved);
+}
+
+TEST(Admission, DISABLED_FramesThatTakeConfigurationsInTurnSendEachOnlyOnce) {
+  const auto bytes_sent = [](int configurations) {
+    Rig rig(1, sample_site(Rig::station_count, {}, 5, 100));
+    const std::array<SampleStation, 2> devices{
+        {{*rig.site, 3, {.polar = false}}, {*rig.site, 3, {.polar = true}}}};
+    std::size_t bytes = 0;
+    rig.world.on_send = [&](const SimulatedHost& from, node::Peer, ByteView message) {
+      if (&from == rig.concentrators[0]) bytes += message.size();
+    };
+    for (int back = 0; back < 100; ++back)
+      rig.offer(0, devices.at(back % configurations).frame(rig.first_slot - back));
+    EXPECT_TRUE(rig.wait_all_saved());
+    return bytes;
+  };
+  const std::size_t with_one = bytes_sent(1), with_two = bytes_sent(2);
+  PROMISE();
+  EXPECT_LT(with_two, with_one * 3 / 2);
+}
+
+TEST(Admission, DISABLED_ForgeriesTakeLittleMoreRoomThanGenuineFrames) {
+  Rig rig;
+  constexpr int slots = 600;
+  const SampleStation& station = rig.station(signed_station);
+  for (Slot slot = rig.first_slot - slots; slot < rig.first_slot; ++slot) {
+    SampleFrame forged = station.frame(slot, 0.1);
+    forged.frame.resize(8000);
+    rig.offer(0, forged);
+  }
+  rig.world.run_for(3s);
+  PROMISE();
+  EXPECT_LT(rig.saved().size() * 8000, slots * station.frame(0).frame.size() * 10);
 }
 
 TEST(Admission, AStationMaySendTheLargestFramesAtFullRate) {

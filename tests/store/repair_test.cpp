@@ -1,6 +1,7 @@
 #include "archive/messages.hpp"
 #include "store/open_blocks.hpp"
 #include "store/rig.hpp"
+#include "support/known.hpp"
 
 namespace meridian::testing {
 namespace {
@@ -150,6 +151,41 @@ TEST(CatchUp, DoesNotCompareStandInsFramesAgain) {
   rig.stores[0]->start();
   ASSERT_TRUE(rig.wait_for("caught_up"));
   EXPECT_EQ(rig.stores[0]->metric_value("meridian_store_repair_bytes_total"), 0);
+}
+
+TEST(CatchUp, DISABLED_DoesNotCompareStandInsFramesAgainWhenAllRestart) {
+  Rig rig(1, one_shard());
+  flow_with_stalls(rig, 60s);
+  for (SimulatedHost* store : rig.stores) store->kill();
+  for (SimulatedHost* store : rig.stores) store->start();
+  ASSERT_TRUE(rig.wait_for("caught_up"));
+  PROMISE();
+  EXPECT_EQ(rig.total_of("meridian_store_repair_bytes_total"), 0);
+}
+
+TEST(CatchUp, DISABLED_AThirdStoreRestartsWhileTwoAreGone) {
+  Rig rig;
+  for (const int store : {0, 1}) Rig::destroy(rig.stores[store]);
+  flow_and_seal(rig);
+  ASSERT_TRUE(rig.wait_for("three_copies"));
+  rig.stores[2]->kill();
+  rig.stores[2]->start();
+  PROMISE();
+  EXPECT_TRUE(rig.wait_for("caught_up"));
+}
+
+TEST(Damage, DISABLED_ToThreeStoresLeavesNoDoubtIfNoFrameIsLost) {
+  for (int sound = 0; sound < 5; ++sound) {
+    Rig rig(1, one_shard());
+    flow_with_stalls(rig, 3s);
+    for (const int step : {1, 2, 3}) {
+      for (const double share : {0.1, 0.5}) damage_segments(rig.stores[(sound + step) % 5], share);
+    }
+    rig.world.run_for(120s);
+    const Rig::Contents contents = rig.read_all();
+    PROMISE();
+    EXPECT_TRUE(contents.frames != rig.saved() || contents.completeness.complete()) << sound;
+  }
 }
 
 TEST(CatchUp, KeptComparisonsDoNotVouchForSegmentsThatAreGone) {

@@ -1,5 +1,6 @@
 #include "archive/upkeep_messages.hpp"
 #include "store/rig.hpp"
+#include "support/known.hpp"
 
 namespace meridian::testing {
 namespace {
@@ -172,6 +173,20 @@ TEST(Repair, LeavesRoomForLiveFrames) {
   rig.change_site([](site::Site& site) { site.settings.disk_cap_bytes = 0; });
   rig.world.run_for(15s);
   EXPECT_TRUE(rig.wait_for("three_copies"));
+  EXPECT_EQ(rig.count_with_fewer_than_three_copies(), 0U);
+}
+
+// Four stores that are 75% full have room for a fifth's copies.
+TEST(Repair, DISABLED_RestoresThreeCopiesWhileTheyFit) {
+  Rig rig;
+  rig.shelve_past(400);
+  std::uint64_t fullest = 0;
+  for (const SimulatedHost* store : rig.stores)
+    fullest = std::max(fullest, Rig::status(store)["disk_bytes"].get<std::uint64_t>());
+  rig.change_site([&](site::Site& site) { site.settings.disk_cap_bytes = fullest * 100 / 75; });
+  rig.stores[0]->kill();
+  rig.world.run_for(120s);
+  PROMISE();
   EXPECT_EQ(rig.count_with_fewer_than_three_copies(), 0U);
 }
 

@@ -1,0 +1,105 @@
+"""Open bugs that a C++ test shows. Each is named DISABLED_* there: see tests/support/known.hpp."""
+
+import json
+import subprocess
+
+from lab import built, promise
+
+
+def unit(lab, folder, name):
+    report = lab.folder / "report.json"
+    subprocess.run([built(f"{folder}_tests"), "--gtest_also_run_disabled_tests",
+                    f"--gtest_filter=*.DISABLED_{name}", f"--gtest_output=json:{report}"], timeout=80)
+    [test] = [one for suite in json.loads(report.read_text())["testsuites"] for one in suite["testsuite"]]
+    for failure in test.get("failures", []):
+        what, _, trace = failure["failure"].partition("Google Test trace:")
+        assert "the promise" in trace, what
+        promise(False, what)
+
+
+def test_held_frames_with_no_earlier_configuration_are_kept(lab):
+    unit(lab, "devices", "HeldFramesWithNoEarlierConfigurationAreKept")
+
+
+def test_an_unannounced_change_of_scale_is_not_misread_live(lab):
+    unit(lab, "devices", "AnUnannouncedChangeOfScaleIsNotMisreadLive")
+
+
+def test_a_cluster_clock_that_is_ahead_for_long_marks_no_frame(lab):
+    unit(lab, "concentrator", "NoFrameIsBlamedWhileTheClustersClockIsAheadForLong")
+
+
+def test_backfill_keeps_no_station_on_a_thin_link_out(lab):
+    unit(lab, "concentrator", "BackfillKeepsNoStationOnAThinLinkOutOfTheEstimates")
+
+
+def test_a_concentrators_secret_keeps_no_mac_frame_out(lab):
+    unit(lab, "concentrator", "AForgerWithAConcentratorsSecretKeepsNoMacFrameOut")
+
+
+def test_three_copies_are_restored_while_they_fit(lab):
+    unit(lab, "store", "RestoresThreeCopiesWhileTheyFit")
+
+
+def test_damage_that_loses_no_frame_leaves_no_doubt(lab):
+    unit(lab, "store", "ToThreeStoresLeavesNoDoubtIfNoFrameIsLost")
+
+
+def test_a_third_store_restarts_while_two_are_gone(lab):
+    unit(lab, "store", "AThirdStoreRestartsWhileTwoAreGone")
+
+
+def test_a_restart_of_all_stores_compares_no_frames_again(lab):
+    unit(lab, "store", "DoesNotCompareStandInsFramesAgainWhenAllRestart")
+
+
+def test_configurations_in_turn_go_to_the_stores_once(lab):
+    unit(lab, "store", "FramesThatTakeConfigurationsInTurnSendEachOnlyOnce")
+
+
+def test_forgeries_take_little_room_in_the_stores(lab):
+    unit(lab, "store", "ForgeriesTakeLittleMoreRoomThanGenuineFrames")
+
+
+def test_a_new_credential_with_an_older_file_time_is_loaded(lab):
+    unit(lab, "net", "ANewCredentialIsLoadedThoughItsFileIsOlderThanTheAuthoritys")
+
+
+def test_no_estimate_uses_the_older_model_past_a_changes_time(lab):
+    unit(lab, "replica", "NoneUsesTheOlderModelPastAChangesTime")
+
+
+def test_stations_that_fall_silent_together_may_have_switched(lab):
+    unit(lab, "replica", "StationsThatFallSilentTogetherAreUnreadToo")
+
+
+def test_a_cut_between_two_sites_costs_no_skip(lab):
+    unit(lab, "replica", "ACutBetweenTwoZonesCostsNoSkipWithOnePath")
+
+
+def test_frozen_concentrators_cost_no_skip(lab):
+    unit(lab, "replica", "FrozenConcentratorsCostNoSkip")
+
+
+def test_the_round_trip_of_dead_estimators_is_forgotten(lab):
+    unit(lab, "replica", "TheRoundTripOfReplicasThatHaveDiedIsForgotten")
+
+
+def test_frames_that_come_just_in_time_are_in_a_version_by_the_deadline(lab):
+    unit(lab, "replica", "FramesThatComeJustInTimeAreInAVersionByTheDeadline")
+
+
+def test_under_overload_the_rest_are_on_time_on_every_seed(lab):
+    unit(lab, "replica", "TheRestAreOnTimeOnEverySeed")
+
+
+def test_a_short_circuit_leaves_no_unchecked_bus_wrong(lab):
+    unit(lab, "estimation", "LeavesNoUncheckedBusWrongWhileStationsAreAbsent")
+
+
+def test_a_bend_that_has_just_begun_leaves_at_most_2_percent_trusted(lab):
+    unit(lab, "estimation", "LeaveAtMostTwoPercentOfABendThatHasOnlyJustBegun")
+
+
+def test_commission_misses_no_reversed_channel(lab):
+    unit(lab, "estimation", "NoReversedChannelIsMissedOrMisnamed")
