@@ -73,6 +73,10 @@ def is_whole(record):
     return record["type"] == "estimate" and not any("skipped" in cell for cell in record.get("cells", []))
 
 
+def lacks_a_station(record):
+    return any(entry["verdict"] == "missing" and "breaker" not in entry for entry in record["measurements"])
+
+
 def rows_of(done):
     return list(csv.DictReader(done.stdout.splitlines()))
 
@@ -133,8 +137,7 @@ class Site(Cluster):
             self.simulate(*simulation)
         self.wait_ready()
         self.feed = self.watch("--corrections")
-        self.feed.next(lambda one: is_whole(one) and not any(
-            entry["verdict"] == "missing" and "breaker" not in entry for entry in one["measurements"]))
+        self.feed.next(lambda one: is_whole(one) and not lacks_a_station(one))
         return self
 
     def says(self, claim, *names):

@@ -137,3 +137,14 @@ def test_an_unverified_trend_shows_no_forgery(lab):
     assert not any(row["mean"] for row in rows_of(site.query(*query)))
     promise(not any(row["mean"] for row in rows_of(site.query(*query, "--unverified"))),
             "every frame of the span is forged, and it gives a mean")
+
+
+def test_a_site_that_has_filled_up_takes_another_store(lab):
+    site = lab.simulated(rate=RATE, disk_cap_mb=5)
+    stores = start_archive(site)
+    site.start(*site.role("estimator"))
+    site.simulate()
+    wait_for(lambda: sum(not site.says("accepting", store) for store in stores) >= 3, "them to fill")
+    time.sleep(8)
+    adding = site.spawn("roster add", "store")
+    promise(soon(lambda: adding.poll() == 0, 10), "`roster add` waits for copies that have no room")

@@ -2,14 +2,17 @@
 
 import cmath
 import math
+import os
 import re
 import shutil
+import subprocess
 import time
 
+import harness
 from circuit import LINE, Circuit, chain, iso
 from harness import meridian, read_rows, wait_for, write_rows
 from http_client import Api
-from lab import USUAL_TIMES, edit_rows, estimates, let_pass, promise, soon, time_of
+from lab import USUAL_TIMES, built, edit_rows, estimates, lacks_a_station, let_pass, promise, soon, time_of
 
 
 def init(lab, *options, **texts):
@@ -265,3 +268,70 @@ def test_a_model_that_names_no_concentrators_keeps_its_stations_on_theirs(lab):
     after = Api(site).get("model")["stations"]["concentrators"]
     moved = sum(not set(old) & set(new) for old, new in zip(before, after))
     promise(not moved, f"{moved} stations keep none of the concentrators that their bundles name")
+
+
+def test_a_restored_folder_hands_out_no_ended_key(lab):
+    site = lab.simulated("--signed-share", 1).begin()
+    backup = back_up(site)
+    site.run("key rotate", 1)
+    site.run("key retire", 1)
+    ended = (backup / "credentials" / "station-1.key").read_bytes()
+    done = [meridian("credential", "renew", backup, "station-1", check=False),
+            meridian("bundle", backup, "--stations", 1, check=False)]
+    handed_out = [file.read_bytes() for file in (backup / "bundles").rglob("station-1.key")]
+    promise(ended not in handed_out or any(one.returncode or "ended" in one.stderr for one in done),
+            "the station's new bundle has the key that was ended, with no warning")
+
+
+def test_restart_works_on_a_cell_that_is_not_yet_cut(lab):
+    site = lab.wired(chain(24)).begin()
+    site.run("roster add-cell")
+    site.start(*(added := [node["name"] for node in site.status()["nodes"] if not node["up"]]))
+    restart = site.spawn("restart", added[0], "--pause", 0.5)
+    promise(soon(lambda: restart.poll() == 0, 12), "it waits for idle estimators to be ready")
+
+
+def test_stations_with_one_path_miss_no_estimate_at_a_new_certificate(lab):
+    site = lab.simulated("--paths", 1, rate=60, **USUAL_TIMES).begin()
+
+    def lacking(start):
+        return sum(lacks_a_station(one) for one in estimates(site.feed.records(), start))
+
+    start = time.time()
+    time.sleep(3)
+    assert not lacking(start)
+    site.run("credential renew", "concentrator-1")
+    site.run("credential retire", "concentrator-1")
+    time.sleep(1)
+    promise(not lacking(start), f"{lacking(start)} estimates lack stations")
+
+
+def test_status_gives_up_on_no_running_node_of_a_crowded_machine(lab):
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:2])  # For this test's thread and its processes.
+    site = lab.simulated(rate=60)
+    if os.geteuid() == 0:
+        site.wrapper = ["setpriv", "--bounding-set=-sys_nice"]
+    site.begin()
+    for _ in range(60):
+        lab.callback(subprocess.Popen(["timeout", "20", "sha1sum", "/dev/zero"]).terminate)
+    start = time.time()
+    while time.time() < start + 10:
+        silent = [node["name"] for node in site.status(tries=1)["nodes"] if not node["up"]]
+        promise(not silent, f"it calls {silent} down")
+
+
+def test_the_first_releases_watch_starts_once_a_model_has_limits(lab, monkeypatch):
+    released = built("released/0.1.0/build/meridian")
+    with monkeypatch.context() as patch:
+        patch.setattr(harness, "BINARY", released)
+        site = lab.simulated()
+    site.begin().run("upgrade")
+
+    def watch():
+        words = released, "watch", site.folder, "--seconds", "1"
+        return subprocess.run(words, capture_output=True, text=True, timeout=30)
+
+    assert watch().returncode == 0
+    site.stage("limited", lambda model: write_rows(model / "limits.csv", [{"bus": 6, "p_max": 500}]))
+    site.change_model("model activate", "limited")
+    promise((done := watch()).returncode == 0, done.stderr)

@@ -103,3 +103,7 @@ def test_a_bend_that_has_just_begun_leaves_at_most_2_percent_trusted(lab):
 
 def test_commission_misses_no_reversed_channel(lab):
     unit(lab, "estimation", "NoReversedChannelIsMissedOrMisnamed")
+
+
+def test_a_slow_stations_young_frames_are_copied_when_a_holder_goes(lab):
+    unit(lab, "store", "ASlowStationsYoungFramesAreCopiedWhenAHolderGoes")

@@ -1,5 +1,6 @@
 #include "store/retention_clock.hpp"
 #include "store/rig.hpp"
+#include "support/known.hpp"
 
 namespace meridian::testing {
 namespace {
@@ -158,6 +159,27 @@ TEST(Retention, KeepsTheYoungFramesOfAStationWhoseClockIsBehindThroughRestarts) 
   rig.flow(10s, 10);
   rig.reader().read_frames({0, rig.slot_now() - 75 * 60}, {},
                            [](auto) { ADD_FAILURE() << "old frames are kept"; });
+}
+
+TEST(Retention, DISABLED_ASlowStationsYoungFramesAreCopiedWhenAHolderGoes) {
+  Rig rig(1, sample_site(Rig::station_count, {.retention = 120s}));
+  rig.flow(130s, 10);
+  ASSERT_TRUE(rig.wait_all_saved());
+  const std::set<Rig::Identity> older = rig.saved();
+  flow_with_a_slow_station(rig, 5s, 110s, wire::delay_of_wrong_clock);
+  ASSERT_TRUE(rig.wait_all_saved());
+  std::set<Rig::Identity> young = rig.saved();
+  std::erase_if(young, [&](const Rig::Identity& frame) { return older.contains(frame); });
+  const auto short_of_copies = [&] {
+    auto copies = rig.sealed_copies();
+    return std::ranges::count_if(young, [&](const Rig::Identity& frame) { return copies[frame] < 3; });
+  };
+  rig.flow(25s, 10);
+  ASSERT_EQ(short_of_copies(), 0);
+  for (const int store : {0, 3}) Rig::destroy(rig.stores[store]);
+  rig.flow(40s, 10);
+  PROMISE();
+  EXPECT_EQ(short_of_copies(), 0);
 }
 
 TEST(Retention, KeepsLiveFramesThatComeAmongFarLaterOnes) {
