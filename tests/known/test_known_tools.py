@@ -324,7 +324,7 @@ def test_the_first_releases_watch_starts_once_a_model_has_limits(lab, monkeypatc
     released = built("released/0.1.0/build/meridian")
     with monkeypatch.context() as patch:
         patch.setattr(harness, "BINARY", released)
-        site = lab.simulated()
+        site = lab.simulated("--buses", 300)
     site.begin().run("upgrade")
 
     def watch():
