@@ -253,7 +253,7 @@ paths:
                 bus: {type: integer, description: "switch and tap: one end of the branch."}
                 to_bus: {type: integer}
                 circuit: {type: string}
-                time: {type: string, description: "switch and tap: when it takes effect. The default is at once."}
+                time: {type: string, description: "switch and tap: when it takes effect. The default is 3 s from now."}
                 closed: {type: boolean, nullable: true, description: "switch: null gives the say back to the model."}
                 tap: {type: number, nullable: true}
                 shift_degrees: {type: number, nullable: true}

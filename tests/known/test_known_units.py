@@ -107,3 +107,7 @@ def test_commission_misses_no_reversed_channel(lab):
 
 def test_a_slow_stations_young_frames_are_copied_when_a_holder_goes(lab):
     unit(lab, "store", "ASlowStationsYoungFramesAreCopiedWhenAHolderGoes")
+
+
+def test_lost_disks_and_clocks_stepped_back_let_none_vote_twice(lab):
+    unit(lab, "replica", "LostDisksAndClocksSteppedBackLetNoReplicaVoteTwice")

@@ -404,6 +404,20 @@ TEST_F(Estimators, GatewaysFollowAFreshStartAfterThreeClocksJumped) {
   EXPECT_NEAR(host(Role::gateway, 0).metric_value("meridian_gateway_estimates_total") - delivered, 60, 1);
 }
 
+TEST_F(Estimators, DISABLED_LostDisksAndClocksSteppedBackLetNoReplicaVoteTwice) {
+  start();
+  run_for(8s);
+  for (SimulatedHost* replica : cluster_->with(Role::estimator)) {
+    replica->cut_power();
+    replica->disk().restore({});
+    replica->step_clock(-8s);
+  }
+  for (SimulatedHost* replica : cluster_->with(Role::estimator)) replica->start();
+  run_for(15s);
+  PROMISE();
+  EXPECT_EQ(std::exchange(cluster_->audit.violations, {}), std::vector<std::string>{});
+}
+
 TEST_F(Estimators, AModelAtShortNoticeCostsNoSkip) {
   start();
   for (int change = 1; change <= 6; ++change, run_for(150ms))
