@@ -13,6 +13,7 @@ from circuit import LINE, Circuit, chain, iso
 from harness import meridian, read_rows, wait_for, write_rows
 from http_client import Api
 from lab import USUAL_TIMES, built, edit_rows, estimates, lacks_a_station, let_pass, promise, soon, time_of
+from lab import next_second, rows_of
 
 
 def init(lab, *options, **texts):
@@ -335,3 +336,23 @@ def test_the_first_releases_watch_starts_once_a_model_has_limits(lab, monkeypatc
     site.stage("limited", lambda model: write_rows(model / "limits.csv", [{"bus": 6, "p_max": 500}]))
     site.change_model("model activate", "limited")
     promise((done := watch()).returncode == 0, done.stderr)
+
+
+def test_a_rollback_just_before_a_scheduled_model_cancels_nothing(lab):
+    site = lab.wired().begin()
+    for name, sigma in ("bad", 0.002), ("next", 0.003):
+        site.stage(name, lambda model: edit_rows(model / "channels.csv", lambda row: {"sigma": sigma}))
+    bad, due = site.change_model("model activate", "bad")["model"], time.time() + 7
+    site.run("model activate", "next", "--at", iso(due))
+    site.run("model rollback")
+    used = site.feed.next(lambda record: time_of(record) > due + 1)["model"]
+    promise(used != bad, "the model that was rolled back stays, and the scheduled one never comes")
+
+
+def test_completeness_has_nothing_due_from_a_removed_station(lab):
+    site = lab.wired().begin()
+    start = next_second()
+    removed = time_of(site.change_model("station remove", 2))
+    [row] = rows_of(site.query("completeness", start, let_pass(3)[1], "--stations", 2))
+    promise(int(row["due"]) <= (removed - start) * site.rate + 1,
+            f"it was in the model for {removed - start:.1f} s, and {row['due']} frames are due")
