@@ -42,8 +42,12 @@ class QueryPoolTest : public ::testing::Test {
   }
 
   // A download stops half way for as long as `held` is set, as it would for a slow client.
-  void answer(bool is_download, Answer& out) {
-    if (is_download) {
+  void answer(const std::string& path, Answer& out) {
+    if (path == "/endless") {
+      ++under_way;
+      for (; held; std::this_thread::sleep_for(1ms)) out.write("text/plain", "");
+    }
+    if (path == "/long") {
       ++attempts;
       out.write("text/plain", std::string(download_bytes, '#'));
       ++under_way;
@@ -53,6 +57,7 @@ class QueryPoolTest : public ::testing::Test {
   }
 
   std::atomic<bool> held = true;
+  int submitted = 0;
   std::atomic<int> attempts = 0;
   std::atomic<int> under_way = 0;
   site::SitePtr site = testing::with_history(testing::small_site());
@@ -60,9 +65,10 @@ class QueryPoolTest : public ::testing::Test {
   net::Address address{"127.0.0.1", net::Socket::listen_tcp({"127.0.0.1", 0}).local_port()};
   net::HttpServer server{loop, address, nullptr, [this](const ExchangePtr& exchange) {
                            exchange->admit();
-                           pool.submit(exchange, {site, {}, {}},
-                                       [this, is_download = exchange->path == "/long"](
-                                           const Request&, Answer& out) { answer(is_download, out); });
+                           const std::string path = exchange->path;
+                           pool.submit(exchange, {site, {.name = path == "/other" ? "other" : ""}, {}},
+                                       [this, path](const Request&, Answer& out) { answer(path, out); });
+                           ++submitted;
                          }};
   QueryPool pool{loop, {}, 1, Precedence::background, 2};
   std::deque<Client> clients;
@@ -79,6 +85,21 @@ TEST_F(QueryPoolTest, DownloadsTakeTurnsAndNeverHoldUpAShortQuery) {
   ASSERT_TRUE(run_until([&] { return std::ranges::all_of(clients, &Client::is_done); }));
   for (int count = 0; count < 6; ++count)
     EXPECT_EQ(std::ranges::count(clients[count].text, '#'), download_bytes);
+}
+
+TEST_F(QueryPoolTest, OneUsersQueriesLeaveThreadsForOthers) {
+  for (int count = 0; count < 6; ++count) connect("/endless");
+  ASSERT_TRUE(run_until([&] { return submitted == 6 && under_way > 0; }));
+  const Client& other = connect("/other");
+  EXPECT_TRUE(run_until([&] { return other.is_done(); }));
+}
+
+TEST_F(QueryPoolTest, QueriesEndWhenTheirClientsHaveGone) {
+  for (int count = 0; count < 6; ++count) connect("/endless");
+  ASSERT_TRUE(run_until([&] { return submitted == 6 && under_way > 0; }));
+  clients.clear();
+  const Client& quick = connect("/short");
+  EXPECT_TRUE(run_until([&] { return quick.is_done(); }));
 }
 
 }  // namespace

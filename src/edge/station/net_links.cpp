@@ -15,12 +15,6 @@ constexpr int backfill_portion = 100;
 constexpr Duration backfill_pause_least = 500us;
 constexpr Duration backfill_pause_max = 10ms;
 
-Duration thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds{time.tv_sec} + Duration{time.tv_nsec / 1000};
-}
-
 constexpr net::Stream::Limits stream_limits{.message_bytes = 4 << 10, .queued_bytes = 4 << 20};
 
 }  // namespace
@@ -84,7 +78,7 @@ void Hub::tick() {
   // Backfill gets only this thread's spare time. Each concentrator's credit knows nothing of the others', nor
   // of how many stations share the thread.
   const Duration span = net::steady_clock() - last_tick_;
-  const Duration worked = thread_cpu_time() - cpu_at_last_tick_;
+  const Duration worked = net::thread_cpu_time() - cpu_at_last_tick_;
   last_tick_ += span;
   cpu_at_last_tick_ += worked;
   busy_share_ += (to_seconds(worked) / to_seconds(span + 1us) - busy_share_) / 4;

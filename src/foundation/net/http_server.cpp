@@ -9,8 +9,10 @@
 #include <event2/keyvalq_struct.h>
 #include <netinet/tcp.h>
 #include <openssl/ssl.h>
+#include <poll.h>
 
 #include <algorithm>
+#include <regex>
 
 #include "base/log.hpp"
 
@@ -98,6 +100,18 @@ HttpExchange::~HttpExchange() {
   if (!is_open()) return;
   begun_ ? evhttp_connection_free(evhttp_request_get_connection(release()))
          : evhttp_send_error(release(), HTTP_INTERNAL, nullptr);
+}
+
+bool HttpExchange::has_hung_up() const {
+  if (!is_open()) return true;
+  pollfd socket{.fd = bufferevent_getfd(socket_of(request_)), .events = POLLRDHUP};
+  return ::poll(&socket, 1, 0) > 0;
+}
+
+bool HttpExchange::names_loopback() const {
+  static const std::regex loopback(R"((localhost|127\.\d+\.\d+\.\d+)(:\d+)?)");
+  const auto host = headers.find("host");
+  return host != headers.end() && host->second.size() < 64 && std::regex_match(host->second, loopback);
 }
 
 evhttp_request* HttpExchange::release() {

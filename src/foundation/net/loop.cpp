@@ -162,4 +162,10 @@ void LoopThread::join() {
   thread_.join();
 }
 
+Duration thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds{time.tv_sec} + Duration{time.tv_nsec / 1000};
+}
+
 }  // namespace meridian::net

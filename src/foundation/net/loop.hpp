@@ -118,6 +118,9 @@ class LoopThread {
   std::thread thread_;
 };
 
+// What the calling thread has used.
+Duration thread_cpu_time();
+
 // Time that never steps, from an arbitrary start.
 inline Duration steady_clock() {
   return std::chrono::floor<Duration>(std::chrono::steady_clock::now().time_since_epoch());

@@ -51,6 +51,9 @@ Mesh::Mesh(net::Loop& loop, site::SitePtr site, site::NodeSpec self, net::TlsPtr
       self_(std::move(self)),
       tls_(std::move(tls)),
       status_(std::move(status)),
+      // Serving users is a gateway's real work.
+      user_turns_(loop, self_.role == Role::gateway ? 1 : 5,
+                  [this](LinkId id, ByteView request) { serve_user(id, request); }),
       tick_timer_(loop, [this] { tick(); }),
       listener_(loop, net::listening_address(self_.host, self_.link_port), tls_,
                 [this](const net::ConnectionPtr& connection) { on_accepted(connection); }) {
@@ -274,6 +277,22 @@ void Mesh::pass_on(const Link& link, ByteView message) {
 
 void Mesh::on_message(Link& link, ByteView message) {
   link.last_heard = net::steady_clock();
+  if (!is_user(link.peer.role)) return serve(link, message);
+  user_turns_.take(link.id, link.stream->peer().serial, message);
+}
+
+void Mesh::serve_user(LinkId id, ByteView request) {
+  Link& link = links_.at(id);
+  if (link.closing || !link.stream->is_open()) return;
+  try {
+    serve(link, request);
+  } catch (const Malformed& error) {
+    log::warn("dropped a link to {}: {}", link.stream->peer().name, error.what());
+    link.close(error.what());
+  }
+}
+
+void Mesh::serve(Link& link, ByteView message) {
   const std::uint8_t kind = kind_of(message);
   if (kind > link_kind_max) {
     pass_on(link, message);
@@ -346,6 +365,7 @@ void Mesh::drop(LinkId id, const std::string& cause) {
     if (!link.is_control || link.up) drop(link.partner->id, cause);
   }
   if (link.is_control) return;
+  user_turns_.forget(id);
   if (link.dialled) dialled_.erase(link.peer.id);
   if (link.seal) by_session_.erase(link.seal->session());
   if (!link.up && link.may_be_old && refused_as_old_.insert(link.peer.id).second) {

@@ -9,6 +9,7 @@
 #include "node/cluster_clock.hpp"
 #include "node/link_messages.hpp"
 #include "node/node.hpp"
+#include "node/user_turns.hpp"
 
 namespace meridian::node {
 
@@ -96,6 +97,8 @@ class Mesh {
   void on_first_message(Link& link, ByteView message);
   void on_join(Link& link, const Join& join);
   void on_message(Link& link, ByteView message);
+  void serve(Link& link, ByteView message);
+  void serve_user(LinkId id, ByteView request);
   void pass_on(const Link& link, ByteView message);
   void preview(std::span<const ByteView> datagrams);
   void on_datagram(ByteView datagram, const net::Endpoint& from);
@@ -122,6 +125,7 @@ class Mesh {
   Bytes opened_, sealed_;
   std::vector<const Link*> previewed_;  // Reused, like the next.
   std::vector<Peer> expected_;
+  UserTurns user_turns_;
   net::Timer tick_timer_;
   std::optional<net::DatagramSocket> datagrams_;
   net::Listener listener_;

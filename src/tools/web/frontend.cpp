@@ -1,7 +1,5 @@
 #include "web/frontend.hpp"
 
-#include <regex>
-
 #include "gateway/node_subscription.hpp"
 #include "operations/status.hpp"
 #include "site/history.hpp"
@@ -34,10 +32,7 @@ std::optional<Identity> authenticate(const net::HttpExchange& exchange, const si
   if (const auto& peer = exchange.peer) {
     return is_user(peer->role) && !site.revoked_serials.contains(peer->serial) ? peer : std::nullopt;
   }
-  // This machine may look at a trial site, but no web page whose own name has been pointed at loopback.
-  static const std::regex loopback(R"((localhost|127\.\d+\.\d+\.\d+)(:\d+)?)");
-  const std::string host = header(exchange, "host");
-  if (site.trial && host.size() < 64 && std::regex_match(host, loopback))
+  if (site.trial && exchange.names_loopback())
     return Identity{Role::viewer, "trial"};
   return std::nullopt;
 }
@@ -163,7 +158,10 @@ class Frontend final : public node::Frontend {
     if (call == "GET /api/v1/live") return open_stream(exchange, request);
     if (call == "GET /api/v1/incidents") return respond_with_incidents(*exchange);
     if (call == "GET /api/v1/timeliness") return respond(*exchange, timeliness_.describe(monitor().now()));
-    if (call == "GET /api/v1/model") return models_.submit(exchange, std::move(request), get_model);
+    if (call == "GET /api/v1/model") {
+      QueryPool& pool = may_search_for_model(request) ? queries_ : models_;
+      return pool.submit(exchange, std::move(request), get_model);
+    }
     if (call == "GET /api/v1/status") return statuses_.submit(exchange, std::move(request), get_status);
     if (call == "GET /api/v1/readings") return exports_.submit(exchange, std::move(request), get_readings);
     static const std::map<std::string, Query> queries{{"GET /api/v1/estimates", get_estimates},

@@ -6,6 +6,7 @@
 
 namespace meridian::web {
 
+bool may_search_for_model(const Request& request);  // Then get_model can take minutes.
 void get_model(const Request& request, Answer& answer);
 void get_status(const Request& request, Answer& answer);
 

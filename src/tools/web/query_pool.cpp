@@ -8,7 +8,12 @@ namespace {
 constexpr std::size_t chunk_bytes = 256 << 10;
 constexpr std::size_t queued_bytes_max = 2 << 20;  // And the longest answer that isn't a download.
 
+constexpr Duration sweep_interval = 100ms;
+
 struct DownloadMustWait {};
+
+using UserKey = std::pair<std::string, std::string>;
+UserKey key_of(const Identity& user) { return {user.name, user.serial}; }
 
 HttpError revoked() { return {401, "this credential has been revoked"}; }
 
@@ -32,12 +37,21 @@ struct QueryPool::Shared {
     ExchangePtr exchange;
     Identity user;
     std::shared_ptr<std::atomic<bool>> dropped;
-    bool begun = false;  // Its answer.
+    std::optional<Job> job;  // Until it has its turn.
+    bool begun = false;      // Its answer.
   };
-  std::map<std::uint64_t, Caller> exchanges;  // The loop's alone.
+  std::map<std::uint64_t, Caller> exchanges;  // The loop's alone, like the next two.
+  std::map<std::uint64_t, UserKey> turns;     // The jobs that have or await one of the `threads`.
+  std::function<void()> on_turn_ended;
   std::mutex mutex;                           // For the rest.
   int downloads = 0;
   std::deque<Job> waiting_downloads;
+
+  static void end_turn(const std::shared_ptr<Shared>& shared, const Job& job) {
+    shared->loop.post([shared, number = job.number] {
+      if (shared->turns.erase(number) > 0 && !shared->stopping) shared->on_turn_ended();
+    });
+  }
 
   // Otherwise the job waits, and is run by the thread of a download that ends.
   bool admit_download(const Job& job) {
@@ -92,6 +106,9 @@ class QueryPool::Reply final : public Answer {
     const int threads = std::clamp<int>(std::thread::hardware_concurrency() / 2, 1, 8);
     if (!reader || reader->site() != job_.request.site)
       reader.emplace(job_.request.site, archive::dial_with(job_.request.site, credential()), threads);
+    reader->set_checkpoint([dropped = job_.dropped] {
+      if (*dropped) throw revoked();
+    });
     return *reader;
   }
 
@@ -103,6 +120,7 @@ class QueryPool::Reply final : public Answer {
     pending_ += bytes;
     if (!is_download_ && shared_->downloads_max > 0) {
       if (pending_.size() <= queued_bytes_max) return;
+      Shared::end_turn(shared_, job_);
       if (!shared_->admit_download(job_)) throw DownloadMustWait{};
       is_download_ = true;
     }
@@ -127,6 +145,7 @@ class QueryPool::Reply final : public Answer {
       exchange.end();
     });
     shared_->loop.post([shared = shared_, number = job_.number] { shared->exchanges.erase(number); });
+    Shared::end_turn(shared_, job_);
   }
 
  private:
@@ -169,8 +188,12 @@ class QueryPool::Reply final : public Answer {
 
 QueryPool::QueryPool(net::Loop& loop, Credential credential, int threads, Precedence precedence,
                      int downloads)
-    : shared_(new Shared{loop, std::move(credential), downloads}),
-      worker_(loop, wall_clock, "query", threads + downloads, precedence) {}
+    : threads_per_user_(std::max(threads / 2, 1)),
+      shared_(new Shared{loop, std::move(credential), downloads}),
+      worker_(loop, wall_clock, "query", threads + downloads, precedence),
+      sweep_(loop, [this] { drop_abandoned(); }) {
+  shared_->on_turn_ended = [this] { start_next(); };
+}
 
 QueryPool::~QueryPool() {
   shared_->stopping = true;
@@ -179,13 +202,39 @@ QueryPool::~QueryPool() {
 }
 
 void QueryPool::submit(const ExchangePtr& exchange, Request request, Query query) {
-  if (shared_->exchanges.size() >= waiting_max) throw HttpError(503, "too many queries are waiting");
+  const auto own = std::ranges::count(shared_->exchanges, key_of(request.user),
+                                      [](const auto& entry) { return key_of(entry.second.user); });
+  if (own >= waiting_per_user_max || shared_->exchanges.size() >= waiting_max)
+    throw HttpError(503, "too many queries are waiting");
+  if (shared_->exchanges.empty()) sweep_.start_in(sweep_interval);
   const std::uint64_t number = ++shared_->last_number;
   const auto dropped = std::make_shared<std::atomic<bool>>(false);
-  shared_->exchanges[number] = {exchange, request.user, dropped};
-  worker_.submit([shared = shared_,
-                  job = Job{number, std::move(request), std::move(query), dropped}] { run(shared, job); },
-                 nullptr);
+  Identity user = request.user;
+  shared_->exchanges[number] = {exchange, std::move(user), dropped,
+                                Job{number, std::move(request), std::move(query), dropped}};
+  start_next();
+}
+
+void QueryPool::start_next() {
+  std::map<UserKey, int> taken;
+  for (const auto& [number, user] : shared_->turns) ++taken[user];
+  for (auto& [number, caller] : shared_->exchanges) {
+    if (!caller.job || ++taken[key_of(caller.user)] > threads_per_user_) continue;
+    shared_->turns[number] = key_of(caller.user);
+    worker_.submit([shared = shared_, job = *std::exchange(caller.job, std::nullopt)] { run(shared, job); },
+                   nullptr);
+  }
+}
+
+// One whose answer has begun finds out by itself, and a change is wanted whether or not its outcome is.
+void QueryPool::drop_abandoned() {
+  std::erase_if(shared_->exchanges, [](const auto& entry) {
+    const Shared::Caller& caller = entry.second;
+    if (caller.begun || caller.exchange->method != "GET" || !caller.exchange->has_hung_up()) return false;
+    *caller.dropped = true;
+    return true;
+  });
+  if (!shared_->exchanges.empty()) sweep_.start_in(sweep_interval);
 }
 
 // An answer that has begun is cut off when its exchange goes.

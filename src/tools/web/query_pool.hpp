@@ -33,9 +33,13 @@ using Query = std::function<void(const Request&, Answer&)>;
 // goes at the client's pace and holds a thread and much memory meanwhile. Only `downloads` run at a time, on
 // top of `threads`. A further one is stopped before it has sent anything and run again in its turn, so a
 // query that writes a long answer must only read.
+//
+// One credential's queries take at most half of the `threads`. A GET whose client has gone is ended.
 class QueryPool {
  public:
-  static constexpr int waiting_max = 256;  // Beyond that the answer is a 503.
+  // Beyond these the answer is a 503.
+  static constexpr int waiting_per_user_max = 256;
+  static constexpr int waiting_max = 4 * waiting_per_user_max;
 
   QueryPool(net::Loop& loop, Credential credential, int threads,
             Precedence precedence = Precedence::background, int downloads = 0);
@@ -52,8 +56,13 @@ class QueryPool {
 
   static void run(const std::shared_ptr<Shared>& shared, Job job);
 
+  void start_next();
+  void drop_abandoned();
+
+  int threads_per_user_;
   std::shared_ptr<Shared> shared_;
   node::ThreadWorker worker_;
+  net::Timer sweep_;
 };
 
 }  // namespace meridian::web

@@ -78,6 +78,12 @@ class Memo {
 
 }  // namespace
 
+bool may_search_for_model(const Request& request) {
+  return request.has("hash") && std::ranges::none_of(request.site->models, [&](const auto& version) {
+           return to_hex(version.model->hash) == request.text("hash");
+         });
+}
+
 void get_model(const Request& request, Answer& answer) {
   request.allow_only({"time", "hash"});
   const Slot slot =

@@ -104,6 +104,7 @@ class ArchiveReader::State {
     visited_.reset();
 
     for (int attempt = 1; request.range.from < request.range.until; ++attempt) {
+      checkpoint();
       const Listings listings = list(request);
       Window next = window_end;
       for (const auto& [store, listing] : listings) next = std::min(next, listing.next);
@@ -118,6 +119,8 @@ class ArchiveReader::State {
 
   [[nodiscard]] const site::SitePtr& site() const { return site_; }
   [[nodiscard]] int threads() const { return threads_; }
+
+  std::function<void()> checkpoint = [] {};
 
  private:
   using Listings = std::map<NodeId, Listing>;
@@ -255,6 +258,7 @@ class ArchiveReader::State {
         if (!last_attempt) return batches[batch].front().key.window;
         completeness.doubts.insert("stores kept failing during the read");
       }
+      checkpoint();
       fetched = start_fetching(batch + 1);
       visited_ = batches[batch].back().key;
       if (std::vector<FetchedBlock> blocks = take_blocks(batches[batch]); !blocks.empty())
@@ -387,6 +391,8 @@ ArchiveReader::ArchiveReader(site::SitePtr site, Dial dial, int threads)
     : state_(std::make_unique<State>(std::move(site), std::move(dial), threads)) {}
 
 ArchiveReader::~ArchiveReader() = default;
+
+void ArchiveReader::set_checkpoint(std::function<void()> checkpoint) { state_->checkpoint = std::move(checkpoint); }
 
 ArchiveReader::OnFetched ArchiveReader::decoding_for(OnBlocks visit) const {
   return [visit = std::move(visit), threads = threads()](std::vector<FetchedBlock> fetched) {

@@ -68,6 +68,9 @@ class ArchiveReader {
   using OnEstimate = std::function<void(Slot slot, std::uint32_t version, ByteView estimate)>;
   Completeness read_estimates(SlotRange range, const OnEstimate& visit, const std::set<CellId>& cells = {});
 
+  // It is called between the steps of every read, and may throw to stop it.
+  void set_checkpoint(std::function<void()> checkpoint);
+
   [[nodiscard]] const site::SitePtr& site() const;
   [[nodiscard]] int threads() const;
 
