@@ -66,7 +66,7 @@ paths:
                 properties:
                   now: {$ref: "#/components/schemas/time"}
                   estimates: {type: integer}
-                  skips: {type: integer}
+                  skips: {type: integer, description: Timestamps at which any cell was skipped}
                   age_median_ms: {type: number}
                   age_worst_ms: {type: number}
                   last_skip:

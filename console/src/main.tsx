@@ -12,12 +12,10 @@ import { Choice, Navigation } from "./panels/common";
 import { IncidentAlert } from "./panels/Incidents";
 import { Search } from "./panels/Search";
 import { HealthView } from "./views/HealthView";
-import { HistoryView } from "./views/HistoryView";
+import { correctionsWithinMs, HistoryView } from "./views/HistoryView";
 import { LiveView } from "./views/LiveView";
 import { SignIn } from "./views/SignIn";
 import "./style.css";
-
-const usualLookBackMs = 15_000; // By then no more corrections come.
 
 function Page({ feed }: { feed: Live }) {
   const live = useSyncExternalStore(feed.subscribe, () => feed.state);
@@ -43,10 +41,10 @@ function Console({ feed, live, signIn }: { feed: Live; live: LiveState; signIn: 
   );
 
   const { picture, session } = live;
-  const stale = live.stale && view !== "history";
+  const stale = live.stale && view === "live";
   const choose = (next: View) =>
     next === "history"
-      ? navigation.goBack(1000 * Math.floor((live.nowMs - usualLookBackMs) / 1000))
+      ? navigation.goBack(1000 * Math.floor((live.nowMs - correctionsWithinMs) / 1000))
       : goTo(next);
   return (
     <Navigation.Provider value={navigation}>
@@ -62,11 +60,19 @@ function Console({ feed, live, signIn }: { feed: Live; live: LiveState; signIn: 
           <LiveView {...{ picture, session, attention, incidents }} />
         )}
         {view === "history" && session && <HistoryView {...{ moment, session, attention, feed }} />}
-        {view === "health" && <HealthView picture={picture} />}
+        {view === "health" && <HealthView picture={live.stale ? undefined : picture} />}
         {stale && <StaleNotice live={live} />}
       </main>
     </Navigation.Provider>
   );
 }
 
-createRoot(document.getElementById("root")!).render(<Page feed={new Live()} />);
+// Loading the page again would need the gateway that served it, which may have died.
+const root = createRoot(document.getElementById("root")!);
+const feed = new Live();
+let signings = 0;
+gateways.onNewUser = () => {
+  feed.startOver();
+  root.render(<Page key={++signings} feed={feed} />);
+};
+root.render(<Page key={signings} feed={feed} />);

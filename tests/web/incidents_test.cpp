@@ -190,6 +190,27 @@ TEST_F(IncidentsTest, AnAcknowledgementLapsesWhenTroubleSpreadsOrReturns) {
   EXPECT_TRUE(list()[1].contains("acknowledged"));
 }
 
+TEST_F(IncidentsTest, AnAcknowledgementIsOfOneIncidentThoughAStationHasBeenInTwo) {
+  for (const int chosen : {0, 1}) {
+    play(20s);
+    incidents = {};
+    play(11s);
+    play(1s, stations_with(Reason::no_frame, {1, 2}));
+    play(11s, stations_with(Reason::no_frame, {2}));
+    play(1s, stations_with(Reason::no_frame, {1, 2}));
+    ASSERT_EQ(list().size(), 2U);
+    acknowledge(list()[chosen]);
+    EXPECT_TRUE(list()[chosen].contains("acknowledged"));
+    EXPECT_FALSE(list()[1 - chosen].contains("acknowledged"));
+  }
+}
+
+TEST_F(IncidentsTest, ABranchThatIsOpenAsModelledIsNoTrouble) {
+  play(1s, {{estimation::Subject::channel, estimation::Verdict::excluded, Reason::branch_open, 1, "I1"},
+            {estimation::Subject::breaker, estimation::Verdict::flagged, Reason::branch_open, 1, "CB1"}});
+  EXPECT_TRUE(list().empty());
+}
+
 TEST_F(IncidentsTest, AnotherGatewayHonoursTheAcknowledgement) {
   Incidents other;
   play(100ms, stations_with(Reason::no_frame, {1, 2}));

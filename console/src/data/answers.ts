@@ -86,6 +86,8 @@ export interface NodeStatus {
 
 export interface ArchivedEstimate {
   time: string;
+  version: number;
+  cells?: unknown[];
   buses: { bus: number; vm?: number }[];
   flows?: { bus: number; to_bus: number; circuit: string; mw?: number; mvar?: number }[];
   angles?: { degrees?: number }[];
@@ -94,9 +96,11 @@ export interface ArchivedEstimate {
 export interface ReadingTrend {
   from: string;
   step_s: number;
+  doubts: string[];
   series: { channel: string; quantity: string; mean: (number | null)[] }[];
 }
 
 export interface Completeness {
+  doubts: string[];
   stations: { due: number; present: number; late: number; delay_median_ms: number | null }[];
 }

@@ -13,6 +13,10 @@ export const lostCells = ({ grid, estimate }: Picture) =>
       buses: grid.buses.number.flatMap((_, row) => (grid.cellOf(row) === lost.cell ? row : [])),
     }));
 
+/** The cell of the bus in that row, if it has no estimate at this timestamp. */
+export const lostCellAt = ({ grid, estimate }: Picture, row: number) =>
+  estimate.cells.find(({ cell, version }) => cell === grid.cellOf(row) && version === 0);
+
 /** The whole grid's picture with one cell's correction in its place. */
 export function withCorrection({ grid, estimate: before }: Picture, correction: Estimate): Picture {
   const [corrected] = correction.cells;

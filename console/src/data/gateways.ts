@@ -28,17 +28,24 @@ class Gateways {
   private position = 0;
   private leaving = new AbortController();
 
+  onNewUser = () => {};
+
   /** An address may end in `#token=…`, which is then taken out of the address bar and the history. */
   constructor() {
-    const token = /^#token=(\w+)$/.exec(location.hash)?.[1];
-    if (!token) return;
-    this.setToken(token);
-    history.replaceState(null, "", location.pathname + location.search);
+    const takeToken = () => {
+      const token = /^#token=(.+)$/.exec(location.hash)?.[1];
+      if (!token) return;
+      history.replaceState(null, "", location.pathname + location.search);
+      this.setToken(token);
+    };
+    takeToken();
+    addEventListener("hashchange", takeToken);
   }
 
   /** The token lasts as long as the tab, and goes only to the site's gateways. */
-  setToken(token: string) {
+  private setToken(token: string) {
     sessionStorage.setItem(tokenKey, token);
+    this.onNewUser();
   }
 
   hasToken = () => sessionStorage.getItem(tokenKey) !== null;
@@ -53,15 +60,16 @@ class Gateways {
       );
     }
     if (!token) throw new Error("the token is empty");
-    const init = { headers: { Authorization: `Bearer ${token}` } };
-    await this.read("session", {}, new AbortController().signal, (response) => response.json(), init);
+    // Not by `read`, since a feed whose own token is refused keeps turning to the next gateway.
+    const asking = new AbortController();
+    setTimeout(() => asking.abort(new Error("the gateway doesn't answer")), answerPatienceMs);
+    await this.open("session", {}, { headers: { Authorization: `Bearer ${token}` }, signal: asking.signal });
     this.setToken(token);
-    location.reload();
   }
 
   signOut() {
     sessionStorage.removeItem(tokenKey);
-    location.reload();
+    this.onNewUser();
   }
 
   async greet(signal: AbortSignal): Promise<Session> {

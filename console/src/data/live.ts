@@ -29,6 +29,7 @@ export class Live {
   private intervalMs = 1000 / picturesPerSecond;
   private receivedAt = -Infinity;
   private loadingModel = false;
+  private user = new AbortController();
 
   constructor() {
     void this.follow();
@@ -41,6 +42,13 @@ export class Live {
     this.listeners.add(listener);
     return () => this.listeners.delete(listener);
   };
+
+  /** For another user, who must see nothing that was fetched for the last. */
+  startOver() {
+    this.user.abort();
+    this.user = new AbortController();
+    this.update({ session: undefined, picture: undefined, needsToken: false });
+  }
 
   private update(change: Partial<LiveState>) {
     const state = { ...this.state, ...change };
@@ -62,10 +70,10 @@ export class Live {
         const asking = new AbortController();
         setTimeout(() => asking.abort(), silenceMaxMs);
         const timeliness = await gateways.get<Timeliness>("timeliness", {}, asking.signal);
-        this.clockOffsetsMs = [
-          ...this.clockOffsetsMs.slice(-clockSamplesKept),
-          Date.parse(timeliness.now) - Date.now(),
-        ];
+        const offsetMs = Date.parse(timeliness.now) - Date.now();
+        // No delay explains a greater difference, so one of the clocks has stepped.
+        const valid = this.clockOffsetsMs.filter((earlierMs) => earlierMs - offsetMs <= silenceMaxMs);
+        this.clockOffsetsMs = [...valid.slice(-clockSamplesKept), offsetMs];
         this.update({ timeliness });
       } catch {
         this.update({ timeliness: undefined });
@@ -75,22 +83,25 @@ export class Live {
 
   private async follow() {
     for (; ; await sleep(retryMs)) {
+      const user = this.user.signal;
       try {
-        await this.followOneGateway();
+        await this.followOneGateway(user);
       } catch (error) {
+        if (user.aborted) continue;
         if (error instanceof Refused && error.status === 401) {
           this.update({ needsToken: true, picture: undefined });
           await sleep(1000);
-          // Turning away would abandon a sign-in that is on its way.
-          if (!gateways.hasToken()) continue;
+          // Another gateway may know a new token already.
+          if (!gateways.hasToken() || user.aborted) continue;
         }
       }
       gateways.turnToNext();
     }
   }
 
-  private async followOneGateway() {
+  private async followOneGateway(user: AbortSignal) {
     const stream = new AbortController();
+    user.addEventListener("abort", () => stream.abort(), { signal: stream.signal });
     let watchdog = 0;
     const expectMore = () => {
       clearTimeout(watchdog);
@@ -113,7 +124,7 @@ export class Live {
       for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
         expectMore();
         const newest = decoder.add(chunk.value).at(-1);
-        if (newest && !this.loadingModel) this.show(newest).catch(() => stream.abort());
+        if (newest && !this.loadingModel) this.show(newest, user).catch(() => stream.abort());
       }
     } finally {
       clearTimeout(watchdog);
@@ -121,11 +132,12 @@ export class Live {
     }
   }
 
-  private async show(estimate: Estimate) {
+  private async show(estimate: Estimate, user: AbortSignal) {
     const receivedAt = performance.now();
     this.loadingModel = true;
     try {
       const picture = await pictureOf(estimate, new AbortController().signal);
+      if (user.aborted) return;
       this.receivedAt = receivedAt;
       this.update({ picture });
     } finally {

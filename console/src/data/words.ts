@@ -51,9 +51,12 @@ const reasonMeanings: Record<string, string> = {
 
 export const explainReason = (reason: string) => reasonMeanings[reason] ?? reason;
 
-export function explain({ verdict, reason }: Finding) {
+export function explain({ subject, verdict, reason }: Finding) {
   const opening = { excluded: "Excluded", flagged: "Used but flagged", missing: "Missing" }[verdict];
-  return `${opening}: ${explainReason(reason)}.`;
+  // Only the branch itself is named for differing from the model.
+  const cause =
+    reason === "branch open" && subject !== "branch" ? "its branch is open" : explainReason(reason);
+  return `${opening}: ${cause}.`;
 }
 
 export const isoTime = (timeMs: number) => new Date(Math.round(timeMs)).toISOString();

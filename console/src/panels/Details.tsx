@@ -1,4 +1,5 @@
 import { useContext } from "react";
+import { lostCellAt } from "../data/cells";
 import { loadingOf } from "../data/derived";
 import { isOut, Status, statusOf, widen } from "../data/feed";
 import type { Picture, Subject } from "../data/grid";
@@ -38,7 +39,7 @@ function Bus({ picture, row }: Part) {
   const { grid, estimate } = picture;
   const { status, vm, va, sigma, bound, looseBound } = estimate.buses;
   const loosePu = widen(looseBound[row]);
-  const lost = estimate.cells.find(({ cell, version }) => cell === grid.cellOf(row) && version === 0);
+  const lost = lostCellAt(picture, row);
   if (lost)
     return (
       <p className="warning">
@@ -184,15 +185,18 @@ function Channels(props: { picture: Picture; channels: number[]; withStation?: b
                 (finding.subject === "channel" && finding.name === name[row])),
           );
           const measured = branch[row] < 0 ? grid.bus(bus[row]) : grid.line(branch[row]);
+          const lost = lostCellAt(props.picture, bus[row]);
           return (
-            <li key={row} className={named.at(-1)?.verdict ?? "used"}>
+            <li key={row} className={named.at(-1)?.verdict ?? (lost ? "missing" : "used")}>
               {name[row]}, {branch[row] < 0 ? "voltage" : "current"} at{" "}
               <SubjectLink grid={grid} subject={props.withStation ? grid.station(station[row]) : measured} />
               {props.withStation && grid.stations.signed[station[row]] && ", signed"}.{" "}
               {named.length > 0 ? (
                 <p>{named.map(explain).join(" ")}</p>
               ) : (
-                <span className="quiet">Used.</span>
+                <span className="quiet">
+                  {lost ? `Unknown: cell ${lost.cell} has no estimate.` : "Used."}
+                </span>
               )}
             </li>
           );

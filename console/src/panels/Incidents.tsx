@@ -18,8 +18,25 @@ const isGrave = ({ kind }: Incident) => kind === "likely attack" || kind === "co
 const urgency = (incident: Incident) =>
   4 * Number(incident.open) + 2 * Number(!incident.acknowledged) + Number(incident.open && isGrave(incident));
 
-/** An incident's id changes as it grows, and a sensor's can turn into an attack. */
-const keyOf = ({ id, start }: Incident) => id.slice(0, id.indexOf(":")) + start;
+/** An incident's id changes as it grows, and a sensor's can turn into an attack. Two may share a start. */
+function keysOf(incidents: Incident[]) {
+  const counts = new Map<string, number>();
+  return new Map(
+    incidents.map((incident) => {
+      const key = incident.id.slice(0, incident.id.indexOf(":")) + incident.start;
+      counts.set(key, (counts.get(key) ?? 0) + 1);
+      return [incident, `${key} ${counts.get(key)}`];
+    }),
+  );
+}
+
+/** What the operator has typed or sent. It outlasts its card, which goes with any failed poll. */
+interface Draft {
+  title: string;
+  note: string;
+  /** Of the incident as it was then: once it has grown, it can be acknowledged again. */
+  attempt?: { id: string; failure?: string };
+}
 
 const some = (names: (string | number)[]) =>
   names.slice(0, namesMax).join(", ") +
@@ -65,6 +82,9 @@ export function Incidents(props: {
 }) {
   const { grid, answer, failure, mayAcknowledge } = props;
   const [showAll, setShowAll] = useState(false);
+  const [drafts, setDrafts] = useState<Record<string, Draft | undefined>>({});
+  const keys = keysOf(answer ?? []);
+  const keyOf = (incident: Incident) => keys.get(incident)!;
   const incidents = [...(answer ?? [])].sort((one, other) => urgency(other) - urgency(one));
   const going = incidents.filter(({ open }) => open).length;
   // Cards keep their places for a moment after a click or an acknowledgement, however slow, so that the
@@ -84,14 +104,36 @@ export function Incidents(props: {
     held.shown = Math.max(shownAtFirst, Math.min(going, openShownMax));
   }
   const { shown } = held;
+  const cards = incidents.slice(0, showAll ? undefined : shown);
+  const setDraft = (key: string, draft?: Draft) => setDrafts((before) => ({ ...before, [key]: draft }));
+  const isUnsaved = ({ note, attempt }: Draft) => (attempt ? attempt.failure : note);
   return (
     <section id="incidents" onClickCapture={hold}>
       <h2>Incidents {answer && <small>{going} going on</small>}</h2>
       {failure && <p className="warning">Unknown: {failure}</p>}
       {answer?.length === 0 && <p className="quiet">None.</p>}
-      {incidents.slice(0, showAll ? undefined : shown).map((incident) => (
-        <Card key={keyOf(incident)} {...{ grid, incident, mayAcknowledge }} />
+      {cards.map((incident) => (
+        <Card
+          key={keyOf(incident)}
+          {...{ grid, incident, mayAcknowledge }}
+          draft={drafts[keyOf(incident)]}
+          setDraft={(draft) => setDraft(keyOf(incident), draft)}
+        />
       ))}
+      {Object.entries(drafts).map(
+        ([key, draft]) =>
+          draft &&
+          isUnsaved(draft) &&
+          !cards.some((incident) => keyOf(incident) === key) && (
+            <p key={key} className="warning">
+              {draft.title}: {draft.attempt?.failure ?? "Not sent"}.{" "}
+              {draft.note && `Your note: “${draft.note}” `}
+              <button className="link" onClick={() => setDraft(key)}>
+                Dismiss
+              </button>
+            </p>
+          ),
+      )}
       {incidents.length > shown && (
         <button className="link" onClick={() => setShowAll(!showAll)}>
           {showAll ? "Show fewer" : `Show ${incidents.length - shown} more`}
@@ -105,17 +147,22 @@ function Card({
   grid,
   incident,
   mayAcknowledge,
+  draft,
+  setDraft,
 }: {
   grid: Grid;
   incident: Incident;
   mayAcknowledge: boolean;
+  draft?: Draft;
+  setDraft: (draft: Draft) => void;
 }) {
   const { attend, goBack } = useContext(Navigation);
   const [allReasons, setAllReasons] = useState(false);
-  const [note, setNote] = useState("");
   const [listing, setListing] = useState(false);
-  // Of the incident as it was then: once it has grown, it can be acknowledged again.
-  const [attempt, setAttempt] = useState<{ id: string; failure?: string }>();
+  const { note = "", attempt } = draft ?? {};
+  const title = `${incident.kind} since ${clockTime(incident.start)}`;
+  const setNote = (typed: string) => setDraft({ title, note: typed });
+  const setAttempt = (made: Draft["attempt"]) => setDraft({ title, note, attempt: made });
   const { acknowledged, areas, stations, others } = incident;
   const show = () => attend({ subjects: subjectsOf(grid, incident), closeUp: true });
   const { id } = incident;

@@ -1,7 +1,7 @@
 import { useEffect, useState } from "react";
 import type { ArchivedEstimate, Completeness, ReadingTrend } from "../data/answers";
 import { angleBetween } from "../data/derived";
-import { gateways, type Parameters } from "../data/gateways";
+import { gateways, type Parameters, Refused } from "../data/gateways";
 import type { Picture, Subject } from "../data/grid";
 import { useAnswer } from "../data/useAnswer";
 import { amount, isoTime, whole } from "../data/words";
@@ -32,22 +32,39 @@ export function Trends(props: Props) {
   );
 }
 
+type Values = (number | undefined)[];
+
+interface Sample {
+  timeMs: number;
+  values: Values;
+}
+
+/** It says nothing of what needs another cell. */
+const isOneCellsCorrection = ({ version, cells }: ArchivedEstimate) => version > 1 && cells !== undefined;
+
 /** The quantities of a bus or line, and how to read them from the archive and from a picture. */
 interface Quantities {
   titles: string[];
   parameters: Parameters;
-  archived(record: ArchivedEstimate): (number | undefined)[];
+  /** `earlier` are those of the same timestamp's earlier versions. */
+  archived(record: ArchivedEstimate, earlier: Values): Values;
   current(): number[];
 }
 
 function busQuantities({ picture, row }: Props): Quantities {
   const { buses, branchesAtBus, farEnd } = picture.grid;
   const bus = buses.number[row];
-  const neighbour = branchesAtBus[row].length > 0 ? buses.number[farEnd(branchesAtBus[row][0], row)] : bus;
+  const neighbourRow = branchesAtBus[row].length > 0 ? farEnd(branchesAtBus[row][0], row) : row;
+  const neighbour = buses.number[neighbourRow];
+  const crossesCells = picture.grid.cellOf(row) !== picture.grid.cellOf(neighbourRow);
   return {
     titles: ["Voltage, pu", `Angle less that of bus ${neighbour}, degrees`],
     parameters: { buses: bus, angles: `${neighbour},${bus}` },
-    archived: (record) => [record.buses[0]?.vm, record.angles?.[0].degrees],
+    archived: (record, earlier) => {
+      if (isOneCellsCorrection(record) && record.buses.length === 0) return earlier;
+      const lacksNeighbour = isOneCellsCorrection(record) && crossesCells;
+      return [record.buses[0]?.vm, lacksNeighbour ? earlier[1] : record.angles?.[0].degrees];
+    },
     current: () => [picture.estimate.buses.vm[row], angleBetween(picture, bus, neighbour).degrees],
   };
 }
@@ -56,7 +73,8 @@ function lineQuantities({ picture: { grid, estimate }, subject, row }: Props): Q
   return {
     titles: ["MW", "Mvar"],
     parameters: { buses: grid.buses.number[grid.branches.from[row]], flows: true },
-    archived: (record) => {
+    archived: (record, earlier) => {
+      if (isOneCellsCorrection(record) && record.buses.length === 0) return earlier;
       const flow = record.flows?.find(
         ({ bus, to_bus, circuit }) => `${bus}-${to_bus}/${circuit}` === subject.key,
       );
@@ -80,32 +98,44 @@ function EstimateCharts(props: Props & { spanMs: number }) {
       to: isoTime(toMs),
       every: (stepMs / 1000) * framesPerSecond,
     };
-    const parameters = { ...span, ...quantities.parameters, measurements: false, allow_incomplete: true };
-    const text = await gateways.read("estimates", parameters, signal, (response) => response.text());
-    const records = text
-      .split("\n")
-      .flatMap((record): ArchivedEstimate[] => (record ? [JSON.parse(record)] : []));
-    return new Map(records.map((record) => [stepOf(Date.parse(record.time)), quantities.archived(record)]));
+    const parameters = { ...span, ...quantities.parameters, measurements: false };
+    const read = (more: Parameters) =>
+      gateways.read("estimates", { ...parameters, ...more }, signal, (response) => response.text());
+    let doubt = "";
+    const text = await read({}).catch((error) => {
+      doubt = error instanceof Refused ? error.message : "this may be incomplete";
+      return read({ allow_incomplete: true });
+    });
+    const samples = new Map<number, Sample>();
+    for (const line of text.split("\n").filter(Boolean)) {
+      const record: ArchivedEstimate = JSON.parse(line);
+      const timeMs = Date.parse(record.time);
+      const values = quantities.archived(record, samples.get(stepOf(timeMs))?.values ?? []);
+      samples.set(stepOf(timeMs), { timeMs, values });
+    }
+    return { samples, doubt };
   });
-  const [passed, setPassed] = useState(new Map<number, number[]>());
+  const [passed, setPassed] = useState(new Map<number, Sample>());
   useEffect(() => {
-    setPassed((before) => new Map([...before].slice(-pointCount)).set(stepOf(toMs), quantities.current()));
+    const sample = { timeMs: toMs, values: quantities.current() };
+    setPassed((before) => new Map([...before].slice(-pointCount)).set(stepOf(toMs), sample));
   }, [picture]);
 
   const steps = Array.from({ length: pointCount + 1 }, (_, position) => stepOf(toMs) - pointCount + position);
+  const problem = failure ?? answer?.doubt;
   return (
     <>
-      {failure && <p className="warning">The archive: {failure}</p>}
+      {problem && <p className="warning">The archive: {problem}</p>}
       {quantities.titles.map((title, column) => (
         <Chart
           key={title}
           title={title}
-          points={steps.map((step): Point => [
-            step * stepMs,
-            (passed.get(step) ?? answer?.get(step))?.[column] ?? NaN,
-          ])}
+          points={steps.map((step): Point => {
+            const sample = passed.get(step) ?? answer?.samples.get(step);
+            return [sample?.timeMs ?? step * stepMs, sample?.values[column] ?? NaN];
+          })}
           fromMs={steps[0] * stepMs}
-          toMs={stepOf(toMs) * stepMs}
+          toMs={toMs}
         />
       ))}
     </>
@@ -128,14 +158,20 @@ function ReadingCharts({ picture, subject, spanMs }: Props & { spanMs: number })
   useEffect(() => setShown((before) => answer ?? before), [answer]);
   if (failure) return <p className="warning">The archive: {failure}</p>;
   if (!shown) return <p className="quiet">Reading the archive…</p>;
-  const [trend, { stations }] = shown;
+  const [trend, { stations, doubts }] = shown;
+  const [doubt] = [...trend.doubts, ...doubts];
   const fromMs = Date.parse(trend.from);
   return (
     <>
+      {doubt && <p className="warning">The archive: this may be incomplete: {doubt}</p>}
       {stations.length > 0 && (
         <Facts
           facts={{
-            "Frames saved": amount(Math.floor((1000 * stations[0].present) / stations[0].due) / 10, 1, "%"),
+            [doubt ? "Frames found" : "Frames saved"]: amount(
+              Math.floor((1000 * stations[0].present) / stations[0].due) / 10,
+              1,
+              "%",
+            ),
             Late: whole(stations[0].late),
             "Median delay": amount(stations[0].delay_median_ms, 0, " ms"),
           }}

@@ -17,6 +17,9 @@ import { Frequencies } from "../panels/Derived";
 import { Details } from "../panels/Details";
 
 const nearbyMs = 60_000;
+const lookAgainMs = 2000;
+
+export const correctionsWithinMs = 15_000;
 
 type Version = Picture & { name: string };
 
@@ -53,7 +56,10 @@ export const HistoryView = memo(function HistoryView({ moment, session, attentio
   const [chosen, setChosen] = useState(["", ""]);
   // What was last asked for with Go, and how often, so that the same moment is fetched again.
   const [asked, setAsked] = useState({ moment, text: moment, count: 0 });
-  if (asked.moment !== moment) setAsked({ moment, text: moment, count: asked.count });
+  if (asked.moment !== moment) {
+    setAsked({ moment, text: moment, count: asked.count });
+    setChosen(["", ""]);
+  }
   const read = readMoment(asked.text);
   const timeMs = typeof read === "number" ? read : NaN;
   const go = (text: string) => {
@@ -62,8 +68,11 @@ export const HistoryView = memo(function HistoryView({ moment, session, attentio
     if (typeof typed === "number") goBack(typed);
   };
   const question = `${timeMs} ${asked.count}`;
-  const { answer: versions, failure } = useAnswer(question, async (signal) =>
-    Number.isNaN(timeMs) ? undefined : readVersions(timeMs, signal),
+  const mayBeCorrected = Math.abs(feed.state.nowMs - timeMs) < correctionsWithinMs;
+  const { answer: versions, failure } = useAnswer(
+    question,
+    async (signal) => (Number.isNaN(timeMs) ? undefined : readVersions(timeMs, signal)),
+    mayBeCorrected ? lookAgainMs : undefined,
   );
   const shown = [versions?.[0], versions?.slice(1).at(-1)].flatMap((usual, side) =>
     usual ? (versions?.find((version) => nameOf(version) === chosen[side]) ?? usual) : [],
@@ -100,6 +109,7 @@ export const HistoryView = memo(function HistoryView({ moment, session, attentio
                   }
                 />
                 <span className="quiet">
+                  {isoTime(picture.estimate.timeMs)} ·{" "}
                   {picture.estimate.estimator && `${picture.estimate.estimator} · `}digest{" "}
                   {picture.estimate.digest.slice(0, 12)}
                 </span>
@@ -128,7 +138,7 @@ export const HistoryView = memo(function HistoryView({ moment, session, attentio
             {shown.length === 2 ? (
               <Difference before={shown[0]} after={shown[1]} />
             ) : (
-              <p>Nothing was compared: this moment has only one version.</p>
+              <p>Nothing was compared: this moment has only one version{mayBeCorrected && " so far"}.</p>
             )}
           </section>
           <Frequencies picture={detailed} />
@@ -226,8 +236,11 @@ function Difference({ before, after }: { before: Version; after: Version }) {
   const moves = now.vm.map((vm, bus) => Math.abs(vm - old.vm[bus])).filter(Number.isFinite);
   const moved = moves.reduce((most, move) => Math.max(most, move), 0);
   const keyOf = (finding: Finding) => Object.values(finding).join();
-  const stillNamed = new Set(after.estimate.findings.map(keyOf));
-  const cleared = before.estimate.findings.filter((finding) => !stillNamed.has(keyOf(finding)));
+  const onlyIn = (one: Version, other: Version) => {
+    const named = new Set(other.estimate.findings.map(keyOf));
+    return one.estimate.findings.filter((finding) => !named.has(keyOf(finding)));
+  };
+  const [cleared, added] = [onlyIn(before, after), onlyIn(after, before)];
   return (
     <>
       <h2>
@@ -241,6 +254,8 @@ function Difference({ before, after }: { before: Version; after: Version }) {
       </p>
       <h3>No longer so: {cleared.length}</h3>
       <Findings grid={before.grid} findings={cleared} most={5} />
+      <h3>Newly so: {added.length}</h3>
+      <Findings grid={after.grid} findings={added} most={5} />
     </>
   );
 }

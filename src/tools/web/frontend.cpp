@@ -212,7 +212,7 @@ class Frontend final : public node::Frontend {
   }
 
   void observe(const client::Estimate& estimate) {
-    timeliness_.add(estimate.time, monitor_->now());
+    timeliness_.add(estimate, monitor_->now());
     if (abs(estimate.time - last_sampled_) < incident_sample_interval) return;
     last_sampled_ = estimate.time;
     if (const grid::ModelPtr model = site_->find_model(estimate.model, estimate.slot))

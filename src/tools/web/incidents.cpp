@@ -61,6 +61,10 @@ std::string Incidents::Trouble::key() const {
 
 std::optional<Incidents::Kind> Incidents::kind_of(const wire::NamedFinding& finding) {
   if (finding.subject == Subject::concentrator) return Kind::concentrator;
+  // An open branch's currents and breakers are named whatever the model says, and the branch only against it.
+  if (finding.reason == Reason::branch_open &&
+      (finding.subject == Subject::channel || finding.subject == Subject::breaker))
+    return std::nullopt;
   if (finding.subject != Subject::station && finding.subject != Subject::channel) return Kind::model;
   switch (finding.reason) {
     case Reason::not_due:
@@ -315,7 +319,12 @@ const Incidents::Acknowledgement* Incidents::acknowledgement_of(const Incident& 
     // Troubles of a kind that begin so close together are one incident.
     const bool same_start =
         one.key.starts_with(kind) && one.start && abs(*one.start - incident.start) <= debounce;
-    const auto is_named = [&](const auto& member) { return member.first.key() == one.key; };
+    // A subject is in one incident at a time, and the one that is named was in its own when that last grew.
+    const auto is_named = [&, grown = entry->first](const auto& item) {
+      const auto& [trouble, member] = item;
+      return trouble.key() == one.key && member.began.value_or(grown) <= grown + joining_span &&
+             member.last_seen >= grown - joining_span;
+    };
     if (same_start || std::ranges::any_of(incident.troubles, is_named)) return &one;
   }
   return nullptr;
@@ -342,11 +351,12 @@ Json Incidents::describe(const Incident& incident) const {
   Json reasons = Json::array();
   for (const auto& [count, reason] : commonest_first) reasons.push_back(reason);
   // The id changes as the incident grows, so that it can be acknowledged again.
-  const auto still_going = std::ranges::find_if(
-      incident.troubles, [&](const auto& member) { return tracks_.contains(member.first); });
-  const Trouble& named =
-      (incident.open && still_going != incident.troubles.end() ? still_going : incident.troubles.begin())
-          ->first;
+  const auto fitness = [&](const auto& item) {
+    const auto track = tracks_.find(item.first);
+    return std::pair(item.second.last_seen >= incident.last_grown,
+                     track != tracks_.end() && track->second.incident == &incident);
+  };
+  const Trouble& named = std::ranges::max_element(incident.troubles, {}, fitness)->first;
   return {
       {"id", fmt::format("{}{} since {}{}", named.key(), format_time(incident.last_grown),
                          format_time(incident.start), incident.attack ? " attack" : "")},

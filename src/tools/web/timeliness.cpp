@@ -2,7 +2,11 @@
 
 namespace meridian::web {
 
-void Timeliness::add(Instant time, Instant received) { keep({time, received - time}); }
+void Timeliness::add(const client::Estimate& estimate, Instant received) {
+  const auto lost = std::ranges::find(estimate.cells, 0U, &client::CellOutcome::version);
+  if (lost == estimate.cells.end()) return keep({estimate.time, received - estimate.time});
+  add({estimate.slot, estimate.time, lost->by, fmt::format("cell {}: {}", lost->cell, lost->skip_reason)});
+}
 
 void Timeliness::add(const client::Skipped& skipped) {
   keep({skipped.time, std::nullopt});

@@ -12,7 +12,7 @@ class Timeliness {
  public:
   static constexpr Duration span = 60s;
 
-  void add(Instant time, Instant received);
+  void add(const client::Estimate& estimate, Instant received);  // One that lacks a cell counts as a skip.
   void add(const client::Skipped& skipped);
   [[nodiscard]] Json describe(Instant now) const;
 

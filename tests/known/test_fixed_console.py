@@ -1,0 +1,108 @@
+"""The console and its incidents say what is so, and lose nothing of the operator's."""
+
+import re
+import time
+
+from browser import Browser
+from circuit import chain, iso
+from harness import wait_for
+from http_client import Api, operator_token
+from lab import promise
+
+
+def going_on(api):
+    return [one for one in api.get("incidents") if one["open"]]
+
+
+def open_console(lab, site, token=""):
+    browser = lab.enter_context(Browser())
+    browser.open(Api(site).address + (f"#token={token}" if token else ""))
+    browser.wait_text("#freshness", "LIVE")
+    return browser
+
+
+def test_a_lost_cells_channels_are_not_called_used(lab):
+    site = lab.wired(chain(40), "--cells", 2).begin()
+    browser = open_console(lab, site)
+    site.kill(*site.role("estimator", cell=2))
+    record = site.feed.next(lambda one: not one.get("correction") and len(one["buses"]) < 40)
+    browser.wait_text("#freshness", "CELL LOST")
+    browser.type(".search input", f"station {40 if record['buses'][0]['bus'] == 1 else 1}\n")
+    browser.wait_text("#details", "voltage at")
+    promise("Used." not in browser.text("#details"), "nothing is known of the station, and it says Used")
+
+
+def test_a_trend_from_an_incomplete_archive_says_so(lab):
+    site = lab.wired().begin()
+    browser = open_console(lab, site)
+    site.kill(*site.role("store"))
+    browser.type(".search input", "station 1\n")
+    wait_for(lambda: "Frames saved" in browser.text("#details") or browser.text("#details .warning"),
+             "the trend")
+    promise(browser.text("#details .warning"), "with every store down, it gives the frames saved as fact")
+
+
+def test_signing_out_works_after_the_pages_own_gateway_has_died(lab):
+    site = lab.wired().begin()
+    browser = open_console(lab, site, operator_token(site))
+    site.kill("gateway-1")
+    browser.wait_text("#gateway", "gateway-2")
+    browser.click("Sign out")
+    browser.wait_text("#gateway", "(viewer)")
+
+
+def test_a_note_is_kept_when_its_gateway_dies_during_the_acknowledgement(lab):
+    site = lab.wired(apart=[1]).begin()
+    browser = open_console(lab, site, operator_token(site))
+    wait_for(lambda: not going_on(Api(site)), "a quiet site")
+    site.meters[1].silent = True
+    browser.type("[data-kind=link] input", "crew is on its way")
+    site.pause("gateway-1")
+    browser.click("Acknowledge", "[data-kind=link]")
+    time.sleep(0.2)
+    site.kill("gateway-1")
+    browser.wait_text("#gateway", "gateway-2")
+    time.sleep(4)
+    shown = browser.text("body") + browser.run(
+        "return [...document.querySelectorAll('input')].map(x => x.value).join()")
+    promise("crew is on its way" in shown, "the note is gone from the page, and isn't saved")
+
+
+def test_the_console_counts_a_lost_cells_skips(lab):
+    site = lab.wired(chain(40), "--cells", 2).begin()
+    browser = open_console(lab, site)
+
+    def skips():
+        return int(wait_for(lambda: re.search(r"(\d+) of", browser.text("#skips")), "the count")[1])
+
+    before = skips()
+    site.kill(*site.role("estimator", cell=2))
+    wait_for(lambda: skips() > before + 30, "the cell's skips to be counted")
+
+
+def test_a_token_that_is_pasted_into_an_open_tab_signs_in_or_says_why_not(lab):
+    site = lab.wired().begin()
+    token, browser = operator_token(site), open_console(lab, site)
+    browser.run(f"location.hash = 'token={token}.'")
+    browser.wait_text(".sign-in", "no longer accepted")
+    browser.run(f"location.hash = 'token={token}'")
+    browser.wait_text("#gateway", "(operator)")
+    assert browser.run("return location.hash") == ""
+
+
+def test_the_nodes_health_is_not_called_stale_with_the_estimates(lab):
+    site = lab.wired().begin()
+    browser = open_console(lab, site)
+    browser.click("health")
+    site.kill(*site.role("estimator")[:3])
+    browser.wait_text("#freshness", "STALE")
+    browser.wait_text("[data-node=estimator-1]", "down")
+    assert browser.text(".stale-notice") == ""
+
+
+def test_history_names_the_timestamp_that_it_shows_and_looks_again_at_a_young_one(lab):
+    site = lab.wired().begin()
+    browser = open_console(lab, site)
+    second = int(time.time()) + 3
+    browser.run(f"location.hash = 'history={iso(second + 0.01)}'")
+    browser.wait_text(".version", iso(second)[:19] + ".000Z")
