@@ -7,6 +7,7 @@ import subprocess
 from pathlib import Path
 
 from harness import BINARY, Cluster, end, meridian, read_rows, wait_for
+from http_client import operator_api
 
 
 def credentials_of(cluster: Cluster) -> dict[str, bytes]:
@@ -111,3 +112,21 @@ def test_bundle_mends_a_change_that_was_cut_short(idle_cluster):
     copy.write_bytes(whole[:10])
     idle_cluster.run("bundle")
     assert copy.read_bytes() == whole
+
+
+def test_a_gateway_signs_with_its_new_certificate_as_soon_as_it_shows_it(idle_cluster, tmp_path):
+    cluster, name = idle_cluster, "credentials/gateway-1.pem"
+    own = copy_of(cluster, tmp_path / "gateway")
+    cluster.kill("gateway-1")
+    gateway = subprocess.Popen([BINARY, "node", own, "gateway-1"])
+    try:
+        wait_for(lambda: cluster.node("gateway-1")["up"], "the gateway to start")
+        api = operator_api(cluster)
+        cluster.run("credential renew", "gateway-1")
+        wait_for(lambda: len({node["detail"]["site"]["digest"] for node in cluster.status()["nodes"]}) == 1,
+                 "the change to spread")
+        assert api.change(action="switch", bus=7, to_bus=9999, closed=False).status == 409
+        Path(shutil.copy(cluster.folder / name, own / "new")).replace(own / name)
+        assert api.change(action="drain", concentrator="concentrator-1", on=True).status == 200
+    finally:
+        end(gateway)

@@ -249,6 +249,29 @@ TEST_F(Streams, AnAnswerThatIsCutOffDoesNotLookWholeOverHttp10) {
   }
 }
 
+TEST_F(Streams, AnAnswerOfUnknownLengthEndsItsConnectionOverHttp10WithKeepAlive) {
+  const std::uint16_t port = Socket::listen_tcp({"127.0.0.1", 0}).local_port();
+  const HttpServer http(loop, {"127.0.0.1", port}, nullptr, [&](const auto& exchange) {
+    exchange->admit();
+    exchange->begin(200, {});
+    exchange->write(share("hello"));
+    exchange->end();
+  });
+  std::string answer;
+  bool closed = false;
+  std::optional<Stream> client;
+  client.emplace(
+      loop, Address{"127.0.0.1", port}, nullptr,
+      Stream::Handlers{
+          .on_open = [&] { client->write(as_bytes("GET / HTTP/1.0\r\nConnection: keep-alive\r\n\r\n")); },
+          .on_bytes = [&](ByteView bytes) { answer += as_text(bytes); },
+          .on_close = [&](const std::string&) { closed = true; }},
+      Stream::Limits{});
+  run_until([&] { return answer.ends_with("hello"); });
+  ASSERT_EQ(answer.find("Content-Length"), std::string::npos) << answer;
+  run_until([&] { return closed; });
+}
+
 TEST_F(Streams, HttpExchangeOutlivesAClientThatLeaves) {
   const std::uint16_t port = Socket::listen_tcp({"127.0.0.1", 0}).local_port();
   std::shared_ptr<HttpExchange> held;

@@ -10,8 +10,7 @@ namespace {
 class UserTurnsTest : public ::testing::Test {
  protected:
   void ask(UserTurns::LinkId link, const std::string& serial, int count) {
-    for (int number = 0; number < count; ++number)
-      turns.take(link, serial, as_bytes(std::to_string(number)));
+    for (int number = 0; number < count; ++number) turns.take(link, serial, as_bytes(std::to_string(number)));
   }
 
   void run_turn() {

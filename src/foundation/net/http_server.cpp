@@ -154,6 +154,9 @@ void HttpExchange::begin(int status, const HttpFields& reply_headers) {
   // out, any close is made a reset, that of a crash too.
   ends_by_closing_ = request_->major == 1 && request_->minor == 0;
   if (ends_by_closing_) {
+    // To keep the connection alive, libevent would state a length of 0.
+    while (evhttp_remove_header(evhttp_request_get_input_headers(request_), "Connection") == 0) {
+    }
     reset_on_close(request_, true);
     const auto on_complete = [](evhttp_request* whole, void*) {
       reset_on_close(whole, false);

@@ -46,7 +46,8 @@ class HttpExchange {
   void end();
   [[nodiscard]] std::size_t queued_bytes() const;
   [[nodiscard]] bool is_open() const { return request_ != nullptr; }  // False once the client has gone.
-  // Asks the socket, as nothing reads it while an answer is awaited. It is enough that the client's end is shut.
+  // Asks the socket, as nothing reads it while an answer is awaited. It is enough that the client's end is
+  // shut.
   [[nodiscard]] bool has_hung_up() const;
   // Its Host is this machine's own. That of a web page whose name has been pointed at loopback isn't.
   [[nodiscard]] bool names_loopback() const;

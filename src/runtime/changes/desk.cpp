@@ -50,9 +50,12 @@ void warn_if_late(const site::Change& change, SlotRate rate) {
 Desk::Desk(site::SitePtr site, const Credential& credential)
     : site_(std::move(site)),
       tls_(std::make_shared<net::Tls>(credential)),
-      holder_(read_file(credential.holder_file), credential.holder_file),
+      holder_file_(credential.holder_file),
       authority_(site::read_authorities(site_->folder)),
-      identity_(holder_.facts().identity) {}
+      identity_(read_holder().facts().identity) {}
+
+// Links show the certificate that is in the file now, and a node takes a change only from its signer.
+trust::Holder Desk::read_holder() const { return {read_file(holder_file_), holder_file_}; }
 
 // Stores first: a large change then spreads from a node that is off the estimate's path.
 std::vector<site::NodeSpec> Desk::nodes_to_try() const {
@@ -135,10 +138,12 @@ void Desk::file(const std::vector<site::ChangePtr>& changes) const {
 }
 
 site::ChangePtr Desk::sign(const Draft& draft) const {
-  const Identity& user = draft.on_behalf_of ? *draft.on_behalf_of : identity_;
+  const trust::Holder holder = read_holder();
+  const Identity signer = holder.facts().identity;
+  const Identity& user = draft.on_behalf_of ? *draft.on_behalf_of : signer;
   return site::make_change(
-      {site_->history->next_sequence(), wall_clock(), identity_, user.name, user.role, draft.note},
-      draft.actions, &holder_);
+      {site_->history->next_sequence(), wall_clock(), signer, user.name, user.role, draft.note},
+      draft.actions, &holder);
 }
 
 Outcome Desk::submit(const Draft& draft) {

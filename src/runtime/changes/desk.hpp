@@ -42,6 +42,7 @@ class Desk {
   Digest commit(const Draft& draft);
 
  private:
+  [[nodiscard]] trust::Holder read_holder() const;
   [[nodiscard]] site::ChangePtr sign(const Draft& draft) const;
   Outcome deliver(const site::ChangePtr& change, const std::optional<Identity>& on_behalf_of);
   [[nodiscard]] std::vector<site::NodeSpec> nodes_to_try() const;
@@ -51,7 +52,7 @@ class Desk {
 
   site::SitePtr site_;
   net::TlsPtr tls_;
-  trust::Holder holder_;
+  std::filesystem::path holder_file_;
   trust::Verifier authority_;
   Identity identity_;
   NodeId last_helpful_ = 0;

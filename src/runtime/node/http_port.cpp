@@ -31,8 +31,9 @@ void HttpPort::adopt_site(site::SitePtr site) {
 
 void HttpPort::serve(const std::shared_ptr<net::HttpExchange>& exchange) {
   const auto& peer = exchange->peer;
-  const bool allowed = site_->trial ? exchange->names_loopback()
-                                    : peer && is_user(peer->role) && !site_->revoked_serials.contains(peer->serial);
+  const bool allowed = site_->trial
+                           ? exchange->names_loopback()
+                           : peer && is_user(peer->role) && !site_->revoked_serials.contains(peer->serial);
   if (exchange->path == "/metrics" && allowed) {
     return exchange->respond(200, {{"Content-Type", "text/plain; version=0.0.4"}}, metrics_.render());
   }

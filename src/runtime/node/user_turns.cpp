@@ -7,7 +7,8 @@ namespace meridian::node {
 
 UserTurns::UserTurns(net::Loop& loop, int share_divisor, std::function<void(LinkId, ByteView)> serve,
                      std::function<Duration()> cost_clock)
-    : share_divisor_(share_divisor), serve_(std::move(serve)),
+    : share_divisor_(share_divisor),
+      serve_(std::move(serve)),
       cost_clock_(std::move(cost_clock)),
       next_turn_(loop, [this] { begin_turn(); }) {}
 

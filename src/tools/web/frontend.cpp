@@ -32,8 +32,7 @@ std::optional<Identity> authenticate(const net::HttpExchange& exchange, const si
   if (const auto& peer = exchange.peer) {
     return is_user(peer->role) && !site.revoked_serials.contains(peer->serial) ? peer : std::nullopt;
   }
-  if (site.trial && exchange.names_loopback())
-    return Identity{Role::viewer, "trial"};
+  if (site.trial && exchange.names_loopback()) return Identity{Role::viewer, "trial"};
   return std::nullopt;
 }
 

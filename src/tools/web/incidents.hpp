@@ -56,7 +56,8 @@ class Incidents {
   [[nodiscard]] std::uint64_t revision() const { return revision_; }
 
   // Newest first. Acknowledgements are site changes. Gateways group on their own, so one is matched by kind
-  // and time, and by start or by a subject that it then had. It lapses when the incident spreads or turns out to be an attack.
+  // and time, and by start or by a subject that it then had. It lapses when the incident spreads or turns out
+  // to be an attack.
   [[nodiscard]] Json describe(const site::Site& site) const;
 
  private:

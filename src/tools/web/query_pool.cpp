@@ -43,7 +43,7 @@ struct QueryPool::Shared {
   std::map<std::uint64_t, Caller> exchanges;  // The loop's alone, like the next two.
   std::map<std::uint64_t, UserKey> turns;     // The jobs that have or await one of the `threads`.
   std::function<void()> on_turn_ended;
-  std::mutex mutex;                           // For the rest.
+  std::mutex mutex;  // For the rest.
   int downloads = 0;
   std::deque<Job> waiting_downloads;
 

@@ -392,7 +392,9 @@ ArchiveReader::ArchiveReader(site::SitePtr site, Dial dial, int threads)
 
 ArchiveReader::~ArchiveReader() = default;
 
-void ArchiveReader::set_checkpoint(std::function<void()> checkpoint) { state_->checkpoint = std::move(checkpoint); }
+void ArchiveReader::set_checkpoint(std::function<void()> checkpoint) {
+  state_->checkpoint = std::move(checkpoint);
+}
 
 ArchiveReader::OnFetched ArchiveReader::decoding_for(OnBlocks visit) const {
   return [visit = std::move(visit), threads = threads()](std::vector<FetchedBlock> fetched) {

@@ -135,14 +135,16 @@ Trend read_trend(ArchiveReader& reader, const Query& query, std::size_t points) 
   all.points = divide_up(slots, all.slots_per_point);
 
   std::set<std::pair<StationId, std::string>> wanted;
-  std::ignore = reader.site()->any_model_between(query.range.from, query.range.until, [&](const grid::Model& model) {
-    for (const grid::Channel& channel : model.channels) {
-      const StationId station = model.stations[channel.station].id;
-      if (query.wants(channel) && (query.stations.empty() || std::ranges::count(query.stations, station) > 0))
-        wanted.emplace(station, channel.name);
-    }
-    return false;
-  });
+  std::ignore =
+      reader.site()->any_model_between(query.range.from, query.range.until, [&](const grid::Model& model) {
+        for (const grid::Channel& channel : model.channels) {
+          const StationId station = model.stations[channel.station].id;
+          if (query.wants(channel) &&
+              (query.stations.empty() || std::ranges::count(query.stations, station) > 0))
+            wanted.emplace(station, channel.name);
+        }
+        return false;
+      });
   const std::size_t channels = wanted.size();
   if (channels * all.points > trend_cells_max) {
     throw Error("{} channels of {} points are more than {} in all: ask for fewer", channels, all.points,
