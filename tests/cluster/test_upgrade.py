@@ -39,7 +39,7 @@ def runs(pid, program):
 
 
 def bytes_for_an_estimate(cluster):
-    """What a gateway takes in. Compact ones are far smaller, and a stall only adds other traffic to either."""
+    """What a gateway takes in. Compact ones are far smaller, and a stall only adds other traffic."""
     first = cluster.report("gateway-1")
     wait_for(lambda: cluster.report("gateway-1")["estimates"] > first["estimates"] + 10, "estimates")
     last = cluster.report("gateway-1")

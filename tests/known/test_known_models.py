@@ -189,14 +189,3 @@ def test_an_agent_that_boots_with_its_clock_ahead_uses_no_future_model(lab):
     rows = wait_for(lambda: rows_of(site.query("export", *let_pass(1), *options)), "its frames")
     judgements = {row["judgement"] for row in rows}
     promise(judgements == {"verified"}, f"it must sign for half an hour yet, and frames are {judgements}")
-
-
-def test_staging_a_model_changes_no_stations_way_of_signing(lab):
-    site = lab.simulated("--signed-share", 1).begin()
-    site.stage("later", lambda model: edit_rows(model / "stations.csv", lambda row: {"signed": "mac"}))
-    site.simulator.kill()
-    site.simulate()
-    options = "--stations", 1, "--format", "frames"
-    rows = wait_for(lambda: rows_of(site.query("export", *let_pass(1), *options)), "its frames")
-    size = min(len(row["proof"]) // 2 for row in rows)
-    promise(size > 64, f"the model in force has Ed25519, and the station sends a MAC of {size} bytes")

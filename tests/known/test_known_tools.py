@@ -84,79 +84,6 @@ def test_an_export_in_volts_and_amperes_can_be_estimated(lab):
     promise(done.returncode == 0, done.stderr)
 
 
-def back_up(site):
-    return shutil.copytree(site.folder, site.logs / "backup", ignore=shutil.ignore_patterns("data"))
-
-
-def test_a_backup_from_before_users_were_renewed_can_issue_credentials(lab):
-    site = lab.wired().begin()
-    backup = back_up(site)
-    site.run("credential renew", "users")
-    site.run("credential retire")
-    done = meridian("credential", "renew", backup, "users", check=False)
-    promise(done.returncode == 0, done.stderr)
-
-
-def test_a_backup_from_before_a_new_mac_secret_does_not_hand_out_the_old_one(lab):
-    lab.needs("ip")  # Its ports are fixed.
-    write_rows(lab.folder / "machines.csv", [{"name": f"m{n}", "host": f"127.0.8.{n}"} for n in range(1, 6)])
-    site = lab.simulated("--mac", "--machines", lab.folder / "machines.csv").begin()
-    backup = back_up(site)
-    site.run("key renew-secret")
-    shutil.copy(site.folder / "credentials" / "estimators.key", backup / "credentials")
-    meridian("credential", "renew", backup, "nodes")
-    meridian("bundle", backup)
-    current = (site.folder / "credentials" / "stores.key").read_text()
-    handed_out = {file.read_text() for file in (backup / "bundles").rglob("stores.key")}
-    assert handed_out
-    promise(handed_out == {current}, "the stores' bundles lack the current secret")
-
-
-def test_restart_keeps_a_cells_majority_while_another_cell_is_lost(lab):
-    site = lab.wired(chain(40), "--cells", 2, **USUAL_TIMES)
-    site.up()
-    site.wait_ready()
-    watch = site.watch("--cells", 1)
-    site.kill(*site.role("estimator", cell=2)[:3])
-    wait_for(lambda: not site.status()["ready"], "the loss to show")
-    start = time.time()
-    site.run("restart", *site.role("estimator", cell=1), "--pause", 0.5, check=False)
-    time.sleep(3)
-    skips = sum("majority" in one.get("reason", "") and time_of(one) > start for one in watch.records())
-    promise(not skips, f"the healthy cell had no majority for {skips} timestamps")
-
-
-def test_an_interrupted_restart_can_be_run_again(lab):
-    site = lab.wired()
-    site.up()
-    site.wait_ready()
-
-    def drained():
-        return [node["name"] for node in site.status()["nodes"] if node.get("draining")]
-
-    first = site.spawn("restart", "concentrator-1")
-    wait_for(drained, "the drain")
-    first.terminate()
-    first.wait()
-    site.run("restart", "concentrator-1", check=False)
-    promise(soon(lambda: not drained(), 3), f"still drained: {drained()}")
-
-
-def test_resume_works_from_a_bundle_that_is_older_than_a_replacement(lab):
-    site = lab.wired().begin()
-    older = back_up(site)
-    site.wipe("estimator-2")
-    site.run("roster replace", "estimator-2", "--first-port", 7100)
-    site.start("estimator-2")
-    site.wait_ready()
-    site.kill(*site.role("estimator"))
-    site.start(*site.role("estimator")[:3])
-    done = meridian("resume", older, "--dead", "estimator-4,estimator-5", check=False)
-    resumed = time.time()
-    promise(soon(lambda: estimates(site.feed.records(), resumed), 10),
-            f"no estimates flow, and `resume` said: {done.stderr[-150:]}")
-
-
 def test_status_is_not_ready_while_nobody_gets_a_cell(lab):
     site = lab.wired(chain(40), "--cells", 2, "--gateways", 3)
     site.make_relay("gateway-3")
@@ -176,17 +103,6 @@ def test_a_healthy_site_at_one_frame_a_second_is_always_ready(lab):
     assert all(one["type"] == "estimate" for one in site.feed.records() if time_of(one) > start)
     promise(all(answers),
             f"with no skip, status said not ready {answers.count(False)} times of {len(answers)}")
-
-
-def test_restart_does_not_undo_a_drain_that_was_saved_meanwhile(lab):
-    site = lab.wired()
-    site.up()
-    site.wait_ready()
-    restart = site.spawn("restart", "gateway-2", "concentrator-3", "--pause", 3)
-    time.sleep(1.5)
-    site.run("drain", "concentrator-3")
-    restart.wait()
-    promise(site.node("concentrator-3")["draining"], "the drained concentrator is at work again")
 
 
 def test_a_rollback_brings_back_a_removed_station_or_says_why_not(lab):
@@ -271,27 +187,6 @@ def test_a_model_that_names_no_concentrators_keeps_its_stations_on_theirs(lab):
     promise(not moved, f"{moved} stations keep none of the concentrators that their bundles name")
 
 
-def test_a_restored_folder_hands_out_no_ended_key(lab):
-    site = lab.simulated("--signed-share", 1).begin()
-    backup = back_up(site)
-    site.run("key rotate", 1)
-    site.run("key retire", 1)
-    ended = (backup / "credentials" / "station-1.key").read_bytes()
-    done = [meridian("credential", "renew", backup, "station-1", check=False),
-            meridian("bundle", backup, "--stations", 1, check=False)]
-    handed_out = [file.read_bytes() for file in (backup / "bundles").rglob("station-1.key")]
-    promise(ended not in handed_out or any(one.returncode or "ended" in one.stderr for one in done),
-            "the station's new bundle has the key that was ended, with no warning")
-
-
-def test_restart_works_on_a_cell_that_is_not_yet_cut(lab):
-    site = lab.wired(chain(24)).begin()
-    site.run("roster add-cell")
-    site.start(*(added := [node["name"] for node in site.status()["nodes"] if not node["up"]]))
-    restart = site.spawn("restart", added[0], "--pause", 0.5)
-    promise(soon(lambda: restart.poll() == 0, 12), "it waits for idle estimators to be ready")
-
-
 def test_stations_with_one_path_miss_no_estimate_at_a_new_certificate(lab):
     site = lab.simulated("--paths", 1, rate=60, **USUAL_TIMES).begin()
 
@@ -336,17 +231,6 @@ def test_the_first_releases_watch_starts_once_a_model_has_limits(lab, monkeypatc
     site.stage("limited", lambda model: write_rows(model / "limits.csv", [{"bus": 6, "p_max": 500}]))
     site.change_model("model activate", "limited")
     promise((done := watch()).returncode == 0, done.stderr)
-
-
-def test_a_rollback_just_before_a_scheduled_model_cancels_nothing(lab):
-    site = lab.wired().begin()
-    for name, sigma in ("bad", 0.002), ("next", 0.003):
-        site.stage(name, lambda model: edit_rows(model / "channels.csv", lambda row: {"sigma": sigma}))
-    bad, due = site.change_model("model activate", "bad")["model"], time.time() + 7
-    site.run("model activate", "next", "--at", iso(due))
-    site.run("model rollback")
-    used = site.feed.next(lambda record: time_of(record) > due + 1)["model"]
-    promise(used != bad, "the model that was rolled back stays, and the scheduled one never comes")
 
 
 def test_completeness_has_nothing_due_from_a_removed_station(lab):

@@ -1,7 +1,8 @@
 import { useEffect, useState } from "react";
 import type { ArchivedEstimate, Completeness, ReadingTrend } from "../data/answers";
+import { readEstimates } from "../data/archive";
 import { angleBetween } from "../data/derived";
-import { gateways, type Parameters, Refused } from "../data/gateways";
+import { gateways, type Parameters } from "../data/gateways";
 import type { Picture, Subject } from "../data/grid";
 import { useAnswer } from "../data/useAnswer";
 import { amount, isoTime, whole } from "../data/words";
@@ -99,13 +100,7 @@ function EstimateCharts(props: Props & { spanMs: number }) {
       every: (stepMs / 1000) * framesPerSecond,
     };
     const parameters = { ...span, ...quantities.parameters, measurements: false };
-    const read = (more: Parameters) =>
-      gateways.read("estimates", { ...parameters, ...more }, signal, (response) => response.text());
-    let doubt = "";
-    const text = await read({}).catch((error) => {
-      doubt = error instanceof Refused ? error.message : "this may be incomplete";
-      return read({ allow_incomplete: true });
-    });
+    const { body: text, doubt } = await readEstimates(parameters, signal, (response) => response.text());
     const samples = new Map<number, Sample>();
     for (const line of text.split("\n").filter(Boolean)) {
       const record: ArchivedEstimate = JSON.parse(line);

@@ -1,5 +1,6 @@
 import { type FormEvent, memo, useContext, useState } from "react";
 import type { ArchivedEstimate, Session } from "../data/answers";
+import { readEstimates } from "../data/archive";
 import { withCorrection } from "../data/cells";
 import { FeedDecoder, type Finding, statusOf } from "../data/feed";
 import { gateways } from "../data/gateways";
@@ -24,9 +25,14 @@ export const correctionsWithinMs = 15_000;
 type Version = Picture & { name: string };
 
 /** Oldest first. Each correction of a cell is shown with all that came before it. */
-async function readVersions(timeMs: number, signal: AbortSignal): Promise<Version[]> {
+async function readVersions(
+  timeMs: number,
+  signal: AbortSignal,
+): Promise<{ versions: Version[]; doubt: string }> {
   const parameters = { time: isoTime(timeMs), format: "binary", flows: true };
-  const bytes = await gateways.read("estimates", parameters, signal, (response) => response.arrayBuffer());
+  const { body: bytes, doubt } = await readEstimates(parameters, signal, (response) =>
+    response.arrayBuffer(),
+  );
   const versions: Version[] = [];
   for (const estimate of new FeedDecoder().add(new Uint8Array(bytes))) {
     const name = `version ${estimate.version}`;
@@ -36,7 +42,7 @@ async function readVersions(timeMs: number, signal: AbortSignal): Promise<Versio
     else if (before)
       versions.push({ ...withCorrection(before, estimate), name: `cell ${estimate.cells[0].cell}, ${name}` });
   }
-  return versions;
+  return { versions, doubt };
 }
 
 const nameOf = ({ name }: Version) => name;
@@ -69,11 +75,12 @@ export const HistoryView = memo(function HistoryView({ moment, session, attentio
   };
   const question = `${timeMs} ${asked.count}`;
   const mayBeCorrected = Math.abs(feed.state.nowMs - timeMs) < correctionsWithinMs;
-  const { answer: versions, failure } = useAnswer(
+  const { answer, failure } = useAnswer(
     question,
     async (signal) => (Number.isNaN(timeMs) ? undefined : readVersions(timeMs, signal)),
     mayBeCorrected ? lookAgainMs : undefined,
   );
+  const { versions, doubt } = answer ?? {};
   const shown = [versions?.[0], versions?.slice(1).at(-1)].flatMap((usual, side) =>
     usual ? (versions?.find((version) => nameOf(version) === chosen[side]) ?? usual) : [],
   );
@@ -85,7 +92,7 @@ export const HistoryView = memo(function HistoryView({ moment, session, attentio
           <MomentPicker key={moment} {...{ moment, timeMs, go }} frameMs={1000 / session.frames_per_second} />
           <Choice options={modes} chosen={mode} choose={setMode} />
         </div>
-        {failure && <p className="message warning">The archive: {failure}</p>}
+        {(failure || doubt) && <p className="message warning">The archive: {failure ?? doubt}</p>}
         {typeof read === "string" && (
           <p className="message warning">
             “{asked.text}” is not a time. {read}
@@ -94,7 +101,7 @@ export const HistoryView = memo(function HistoryView({ moment, session, attentio
         {!Number.isNaN(timeMs) && !versions && !failure && (
           <p className="message quiet">Reading the archive…</p>
         )}
-        {versions?.length === 0 && (
+        {versions?.length === 0 && !doubt && (
           <Absence key={question} {...{ timeMs, session }} nowMs={feed.state.nowMs} />
         )}
         <div className="versions">
@@ -138,7 +145,10 @@ export const HistoryView = memo(function HistoryView({ moment, session, attentio
             {shown.length === 2 ? (
               <Difference before={shown[0]} after={shown[1]} />
             ) : (
-              <p>Nothing was compared: this moment has only one version{mayBeCorrected && " so far"}.</p>
+              <p>
+                Nothing was compared: this moment has only one version{(mayBeCorrected || doubt) && " so far"}
+                .
+              </p>
             )}
           </section>
           <Frequencies picture={detailed} />

@@ -196,8 +196,14 @@ Slot slot_for_commands(const Site& site, Instant now) {
   Slot slot = default_effective_slot(site, now);
   if (!site.history) return slot;
   const Slot limit = site.settings.rate.at_or_after(now + own_notice_max);
-  for (const ActivateModel& activation : site.history->models->activations_from(slot)) {
-    if (activation.from_slot <= limit) slot = std::max(slot, activation.from_slot);
+  // Only an edit gives more than the default notice. It stages what it activates, and today's model first.
+  const auto stages = [](const Action& action) { return std::holds_alternative<StageModel>(action); };
+  const auto activates = [](const Action& action) { return std::holds_alternative<ActivateModel>(action); };
+  for (const ChangePtr& change : site.history->changes) {
+    const auto first = std::ranges::find_if(change->actions, activates);
+    if (first == change->actions.end() || std::ranges::none_of(change->actions, stages)) continue;
+    if (const Slot from = std::get<ActivateModel>(*first).from_slot; from <= limit)
+      slot = std::max(slot, from);
   }
   return slot;
 }

@@ -2,6 +2,7 @@
 #include "operations/access.hpp"
 #include "operations/authority.hpp"
 #include "operations/bundles.hpp"
+#include "operations/lost_secrets.hpp"
 #include "operations/station_keys.hpp"
 
 namespace meridian::cli {
@@ -84,10 +85,9 @@ const Command credential("credential", "List, renew and revoke certificates", []
   options->add_site(verbs.add("list", "Certificates and tokens in force",
                               [options] { list_credentials(*options, false); }));
   CLI::App& renewing = verbs.add("renew", "Issue new certificates, leaving the old ones in force", [options] {
-    changes::Desk desk = changes::open_desk(options->folder);
     fmt::print(
         "Issued {}. Once their holders have the new files, `meridian credential retire` ends the old ones.\n",
-        operations::renew_certificates(desk, options->holders, options->note));
+        operations::renew_certificates_in(options->folder, options->holders, options->note));
   });
   options->add_site_and_note(renewing);
   renewing
@@ -178,6 +178,7 @@ const Command bundle(
       return [options] {
         const site::SitePtr site = changes::open_current_site(options->folder);
         changes::finish_interrupted(*site);
+        if (const site::Fault fault = operations::fault_in_secrets(*site)) throw Error("{}", *fault);
         operations::refresh_bundles(*site);
         print_line(options->stations.empty() ? site->folder / "bundles"
                                              : operations::bundle_stations(*site, options->stations));

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "agreement/messages.hpp"
+#include "changes/desk.hpp"
 #include "cli/command.hpp"
 #include "node/session.hpp"
 #include "node/status_links.hpp"
@@ -32,7 +33,7 @@ agreement::DeclareDead declaration_of(const site::Site& site, const std::vector<
 }
 
 int run(const Options& options) {
-  const site::SitePtr site = site::open_site(options.folder);
+  const site::SitePtr site = changes::open_current_site(options.folder);
   const auto tls = std::make_shared<net::Tls>(site::user_credential(*site));
   const agreement::DeclareDead declaration = declaration_of(*site, options.dead);
 

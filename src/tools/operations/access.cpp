@@ -5,6 +5,8 @@
 
 #include "node/status_links.hpp"
 #include "operations/bundles.hpp"
+#include "operations/lost_secrets.hpp"
+#include "operations/station_keys.hpp"
 #include "site/folder.hpp"
 #include "site/secrets.hpp"
 #include "station/sender.hpp"
@@ -211,8 +213,10 @@ std::size_t renew_certificates(changes::Desk& desk, const std::vector<std::strin
                                const std::string& note) {
   require_same_at_nodes(desk, "authorities", site::authorities_fingerprint(*desk.site()),
                         "other authorities");
+  std::vector<std::string> wanted = find_lost_secrets(*desk.site()).holders;
+  wanted.insert(wanted.end(), holders.begin(), holders.end());
   std::map<std::string, Applicant> by_holder;
-  for (const Facts& facts : certificates_of(*desk.site(), holders)) {
+  for (const Facts& facts : certificates_of(*desk.site(), wanted)) {
     const Identity& identity = facts.identity;
     const std::string host = is_node(identity.role) ? node_named(*desk.site(), identity.name).host : "";
     by_holder[holder_name(identity)] = {identity.role, identity.name, host};
@@ -222,9 +226,34 @@ std::size_t renew_certificates(changes::Desk& desk, const std::vector<std::strin
   for (const auto& [holder, applicant] : by_holder) applicants.push_back(applicant);
   changes::Draft draft{.note = note};
   issue_into(draft, *desk.site(), applicants);
+  replace_lost_keys_into(draft, *desk.site());
+  require_newest_secret_at_nodes(desk, draft);
   desk.commit(draft);
   refresh_bundles(*desk.site());
   return applicants.size();
+}
+
+// Nodes admit any certificate of the authority's that isn't revoked. This one's key lasts only for the call.
+std::size_t renew_certificates_in(const std::filesystem::path& folder,
+                                  const std::vector<std::string>& holders, const std::string& note) {
+  const site::SitePtr site = site::open_site(folder);
+  Credential credential = site::user_credential(*site);
+  changes::Desk usual(site, credential);
+  if (usual.try_refresh() || !std::filesystem::exists(folder / site::authority_key_name)) {
+    changes::Desk desk = changes::open_desk(folder);
+    return renew_certificates(desk, holders, note);
+  }
+  const Identity user = usual.identity();
+  credential.holder_file = folder / site::credentials_name / "way-in";
+  const std::unique_ptr<const char, int (*)(const char*)> removal(credential.holder_file.c_str(),
+                                                                  std::remove);
+  site::write_secret(credential.holder_file,
+                     issue_credentials(*site, {{user.role, user.name, ""}}).front().pem);
+  changes::Desk desk(site, credential);
+  desk.refresh();
+  if (revocations_for(*desk.site(), user.name).empty()) throw Error("{} has been removed", user.name);
+  changes::finish_interrupted(*desk.site());
+  return renew_certificates(desk, holders, note);
 }
 
 std::size_t retire_certificates(changes::Desk& desk, const std::vector<std::string>& holders,

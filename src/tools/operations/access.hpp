@@ -35,9 +35,12 @@ void revoke(changes::Desk& desk, const std::vector<std::string>& holders, const 
 void remove_users(changes::Desk& desk, const std::vector<std::string>& users, const std::string& note);
 
 // New certificates beside the old ones. A holder may also be "nodes", "stations" or "users". Returns how
-// many.
+// many. It also replaces all that a restored folder has lost.
 std::size_t renew_certificates(changes::Desk& desk, const std::vector<std::string>& holders,
                                const std::string& note);
+// The same, even if the folder's own user is among those lost.
+std::size_t renew_certificates_in(const std::filesystem::path& folder,
+                                  const std::vector<std::string>& holders, const std::string& note);
 
 // Revokes certificates that have a successor: one node at a time, and only once it shows the new one.
 // With no holders named, all of them. With `wait_for_stations`, a station's only once its links use the new

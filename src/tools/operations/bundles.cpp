@@ -4,6 +4,7 @@
 
 #include "base/disk.hpp"
 #include "operations/agents_site.hpp"
+#include "operations/lost_secrets.hpp"
 #include "site/folder.hpp"
 #include "site/history.hpp"
 #include "site/rules.hpp"
@@ -147,6 +148,17 @@ fs::path bundle_stations(const site::Site& site, const std::vector<StationId>& s
 
 void refresh_bundles(const site::Site& site) {
   if (!fs::exists(site.folder / site::authority_key_name)) return;
+  if (const site::Fault fault = site.history ? fault_in_secrets(site) : site::Fault{})
+    return fmt::print(stderr, "Note: the bundles are out of date, so copy none: {}.\n", *fault);
+  // The other roles' secrets follow from the estimators', which may have been copied back.
+  if (const auto secrets = site::estimators_secret(site)) {
+    site::SecretFiles files = site::format_mac_secrets(site.folder, *secrets);
+    files.erase(site::mac_secrets_file(site.folder, Role::estimator));
+    std::erase_if(files, [](const auto& file) {
+      return !fs::exists(file.first) || read_file(file.first) == file.second;
+    });
+    site::write_secrets(files);
+  }
   if (!site.trial) {
     std::set<std::string> machines;
     for (const site::NodeSpec& node : site.nodes) machines.insert(node.machine);

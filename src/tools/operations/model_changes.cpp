@@ -25,7 +25,7 @@ Slot soon(const site::Site& site, Duration notice = 0s) {
 bool has_fitting_key(const site::Site& site, const grid::Station& station) {
   const auto keys = std::ranges::equal_range(site.station_keys, station.id, {}, &site::StationKey::station);
   return !keys.empty() && keys.back().until_slot == site::StationKey{}.until_slot &&
-         keys.back().public_key.empty() == (station.signing == grid::Signing::mac);
+         keys.back().public_key.empty() == (kind_of_key(site, station) == grid::Signing::mac);
 }
 
 // The chosen stations of several models on the network of `base`, as one model.

@@ -1,6 +1,7 @@
 #include "operations/roster_changes.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <sstream>
 #include <thread>
 
@@ -81,6 +82,34 @@ void tell_to_exit(const site::Site& before, const std::string& name, const net::
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
     // It has gone, now or earlier. If it is only out of reach, no node listens to it any more.
   }
+}
+
+// Nodes that stand in for each other.
+using Group = std::pair<Role, CellId>;
+
+// One in which no node is ready has nothing to keep going, and a restart needn't make it ready.
+std::set<Group> groups_at_work(const changes::Desk& desk) {
+  const site::Site& site = *desk.site();
+  const std::vector<nlohmann::json> answers = node::query_status(site, site.nodes, desk.tls());
+  std::set<Group> groups;
+  for (std::size_t i = 0; i < answers.size(); ++i) {
+    const site::NodeSpec& node = site.nodes[i];
+    if (!node.relay && answers[i].value("ready", false)) groups.emplace(node.role, node.cell);
+  }
+  return groups;
+}
+
+// A restart's own drain is in one change with the note of it, so any later restart can tell it from an
+// operator's.
+bool is_drained_for_restart(const site::Site& site, const std::string& name) {
+  for (const site::ChangePtr& change : site.history->changes | std::views::reverse) {
+    for (const site::Action& action : change->actions) {
+      const auto* drain = std::get_if<site::SetDraining>(&action);
+      if (drain != nullptr && drain->concentrator == name)
+        return drain->draining && std::holds_alternative<site::NoteRestart>(change->actions.front());
+    }
+  }
+  return false;
 }
 
 void restart_one(changes::Desk& desk, const site::NodeSpec& node, bool flowing) {
@@ -206,9 +235,12 @@ void restart_nodes(changes::Desk& desk, const std::vector<std::string>& names, D
   for (const std::string& name : names) nodes.push_back(node_named(*desk.site(), name));
   changes::Draft record{.note = note};
   for (const site::NodeSpec& node : nodes) record.actions.emplace_back(site::NoteRestart{node.name});
+  for (const site::NodeSpec& node : desk.site()->nodes) {
+    if (is_drained_for_restart(*desk.site(), node.name))
+      record.actions.emplace_back(site::SetDraining{node.name, false});
+  }
   desk.commit(record);
-  node::StatusLinks links(desk.tls());
-  const bool flowing = gather_status(*desk.site(), links)["ready"];
+  const std::set<Group> at_work = groups_at_work(desk);
   for (auto next = nodes.begin(); next != nodes.end(); ++next) {
     site::NodeSpec& node = *next;
     const auto objection = [&] {
@@ -216,17 +248,21 @@ void restart_nodes(changes::Desk& desk, const std::vector<std::string>& names, D
       const auto is_full = [&](const site::NodeSpec& other) { return takes_no_writes(desk, other); };
       if (const auto full = std::find_if(next, nodes.end(), is_full); full != nodes.end())
         std::rotate(next, full, full + 1);
-      return objection_to_sparing(desk, node, flowing);
+      return objection_to_sparing(desk, node, at_work.contains({node.role, node.cell}));
     };
     wait_until_no(objection, patience);
+    desk.refresh();
+    node = node_named(*desk.site(), node.name);
     // Left to find it gone, its stations would all dial their spares in the same instant.
     const bool drain = node.role == Role::concentrator && !node.draining && !node.banned;
     if (drain) {
-      desk.commit({{site::SetDraining{node.name, node.draining = true}}, note});
+      desk.commit({{site::NoteRestart{node.name}, site::SetDraining{node.name, node.draining = true}}, note});
       std::this_thread::sleep_for(pause);
     }
-    restart_one(desk, node, flowing);
-    if (drain) desk.commit({{site::SetDraining{node.name, false}}, note});
+    restart_one(desk, node, at_work.contains({node.role, node.cell}));
+    if (drain) desk.refresh();
+    if (is_drained_for_restart(*desk.site(), node.name))
+      desk.commit({{site::SetDraining{node.name, false}}, note});
     progress(fmt::format("{} is back", node.name));
     std::this_thread::sleep_for(pause);
   }

@@ -7,6 +7,7 @@
 #include "archive/reader/reader.hpp"
 #include "operations/access.hpp"
 #include "operations/bundles.hpp"
+#include "operations/lost_secrets.hpp"
 #include "site/folder.hpp"
 
 namespace meridian::operations {
@@ -18,7 +19,7 @@ auto keys_of(const site::Site& site, StationId station) {
   return std::ranges::equal_range(site.station_keys, station, {}, &site::StationKey::station);
 }
 
-// Signed today or in a model to come. The last of those says how, as it did for the station's newest key.
+// Today or in a model to come.
 std::vector<grid::Station> signed_stations(const site::Site& site, const std::vector<StationId>& ids) {
   std::map<StationId, const grid::Station*> by_id;
   for (const site::ModelVersion& version : site.models.from(site::slot_for_commands(site, wall_clock()))) {
@@ -95,16 +96,35 @@ site::MacSecrets issuers_secrets(const site::Site& site) {
 
 }  // namespace
 
+grid::Signing kind_of_key(const site::Site& site, const grid::Station& station) {
+  const auto wants_ed25519 = [&](const site::ModelVersion& version) {
+    const grid::StationIndex index = version.model->find_station(station.id);
+    return index >= 0 && version.model->stations[index].signing == grid::Signing::ed25519;
+  };
+  const auto versions = site.models.from(site::default_effective_slot(site, wall_clock()));
+  return std::ranges::any_of(versions, wants_ed25519) ? grid::Signing::ed25519 : station.signing;
+}
+
 void next_key_into(changes::Draft& draft, const site::Site& site, const grid::Station& station) {
   const auto keys = keys_of(site, station.id);
   const site::MacSecrets estimators = issuers_secrets(site);
   int key_id = keys.empty() ? 1 : keys.back().key_id + 1;
-  if (station.signing == grid::Signing::mac) key_id = std::max(key_id, estimators.first_key_id_of_newest());
+  const grid::Signing kind = kind_of_key(site, station);
+  if (kind == grid::Signing::mac) key_id = std::max(key_id, estimators.first_key_id_of_newest());
   if (key_id > 0xFFFF) throw Error("station {} has used all its key ids", station.id);
-  const auto secret = site::make_station_secret(
-      station.id, station.signing, static_cast<std::uint16_t>(key_id), estimators, trust::random_secret());
+  const auto secret = site::make_station_secret(station.id, kind, static_cast<std::uint16_t>(key_id),
+                                                estimators, trust::random_secret());
   draft.actions.emplace_back(site::AddStationKey{site::public_part(station.id, secret)});
   draft.secrets[site::station_secret_file(site.folder, station.id)] = site::format_station_secret(secret);
+}
+
+void replace_lost_keys_into(changes::Draft& draft, const site::Site& site) {
+  for (const StationId id : find_lost_secrets(site).stations) {
+    const grid::Station* station = site.models.station_from(id, site.slot_at(wall_clock()));
+    const bool was_mac = keys_of(site, id).back().public_key.empty();
+    const grid::Station as_before{.id = id, .signing = was_mac ? grid::Signing::mac : grid::Signing::ed25519};
+    next_key_into(draft, site, station != nullptr && station->is_signed() ? *station : as_before);
+  }
 }
 
 void require_newest_secret_at_nodes(const changes::Desk& desk, const changes::Draft& draft) {
@@ -121,12 +141,8 @@ void renew_mac_secret(changes::Desk& desk, const std::string& note) {
   const site::SitePtr site = desk.site();
   site::MacSecrets secrets = issuers_secrets(*site);
   // A folder from an old backup lacks generations that are in use, and must not give their numbers again.
+  if (const site::Fault fault = fault_in_mac_secret(*site)) throw Error("{}", *fault);
   const std::size_t generation = secrets.generations.size();
-  for (const site::StationKey& key : site->station_keys) {
-    if (!key.public_key.empty() || site::MacSecrets::generation_of(key.key_id) < generation) continue;
-    throw Error("{} is older than the keys in use: copy it back from an estimator's machine",
-                site::mac_secrets_file(site->folder, Role::estimator).string());
-  }
   if (generation == site::MacSecrets::generations_max)
     throw Error("a site has at most {} MAC secrets", site::MacSecrets::generations_max);
   secrets.generations.push_back(trust::random_secret());

@@ -8,8 +8,16 @@
 
 namespace meridian::operations {
 
+// The kind of key for a station that a model has sign as `station` does. A station has one key at a time,
+// which is good under either kind of model, so it keeps Ed25519 while any model in force or to come asks for
+// that.
+grid::Signing kind_of_key(const site::Site& site, const grid::Station& station);
+
 // Makes the station's next key, and adds its record and file to the draft.
 void next_key_into(changes::Draft& draft, const site::Site& site, const grid::Station& station);
+
+// The same for each station whose key the folder has lost.
+void replace_lost_keys_into(changes::Draft& draft, const site::Site& site);
 
 // If the draft adds a MAC key, every node that answers must be able to derive it.
 void require_newest_secret_at_nodes(const changes::Desk& desk, const changes::Draft& draft);

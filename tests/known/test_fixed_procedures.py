@@ -1,0 +1,137 @@
+"""The operator's procedures are safe at a bad time, from an old folder, and to run again."""
+
+import shutil
+import time
+
+from circuit import chain, iso
+from harness import meridian, wait_for, write_rows
+from lab import USUAL_TIMES, edit_rows, estimates, let_pass, promise, soon, time_of
+from lab import rows_of
+
+
+def back_up(site):
+    return shutil.copytree(site.folder, site.logs / "backup", ignore=shutil.ignore_patterns("data"))
+
+
+def test_a_backup_from_before_users_were_renewed_can_issue_credentials(lab):
+    site = lab.wired().begin()
+    backup = back_up(site)
+    site.run("credential renew", "users")
+    site.run("credential retire")
+    meridian("credential", "renew", backup, "admin")
+    for user in "admin", "operator", "viewer":
+        meridian("status", backup, user=user)
+
+
+def test_a_backup_from_before_a_new_mac_secret_does_not_hand_out_the_old_one(lab):
+    lab.needs("ip")  # Its ports are fixed.
+    write_rows(lab.folder / "machines.csv", [{"name": f"m{n}", "host": f"127.0.8.{n}"} for n in range(1, 6)])
+    site = lab.simulated("--mac", "--machines", lab.folder / "machines.csv").begin()
+    backup = back_up(site)
+    site.run("key renew-secret")
+    shutil.copy(site.folder / "credentials" / "estimators.key", backup / "credentials")
+    meridian("credential", "renew", backup, "nodes")
+    meridian("bundle", backup)
+    current = (site.folder / "credentials" / "stores.key").read_text()
+    handed_out = {file.read_text() for file in (backup / "bundles").rglob("stores.key")}
+    assert handed_out
+    promise(handed_out == {current}, "the stores' bundles lack the current secret")
+
+
+def test_restart_keeps_a_cells_majority_while_another_cell_is_lost(lab):
+    site = lab.wired(chain(40), "--cells", 2, **USUAL_TIMES)
+    site.up()
+    site.wait_ready()
+    watch = site.watch("--cells", 1)
+    site.kill(*site.role("estimator", cell=2)[:3])
+    wait_for(lambda: not site.status()["ready"], "the loss to show")
+    start = time.time()
+    site.run("restart", *site.role("estimator", cell=1), "--pause", 0.5, check=False)
+    time.sleep(3)
+    skips = sum("majority" in one.get("reason", "") and time_of(one) > start for one in watch.records())
+    promise(not skips, f"the healthy cell had no majority for {skips} timestamps")
+
+
+def test_an_interrupted_restart_can_be_run_again(lab):
+    site = lab.wired()
+    site.up()
+    site.wait_ready()
+
+    def drained():
+        return [node["name"] for node in site.status()["nodes"] if node.get("draining")]
+
+    first = site.spawn("restart", "concentrator-1")
+    wait_for(drained, "the drain")
+    first.terminate()
+    first.wait()
+    site.run("restart", "concentrator-1", check=False)
+    promise(soon(lambda: not drained(), 3), f"still drained: {drained()}")
+
+
+def test_restart_does_not_undo_a_drain_that_was_saved_meanwhile(lab):
+    site = lab.wired()
+    site.up()
+    site.wait_ready()
+    restart = site.spawn("restart", "gateway-2", "concentrator-3", "--pause", 3)
+    wait_for(lambda: "restart" in site.run("audit").stdout, "the restart to begin")
+    site.run("drain", "concentrator-3")
+    restart.wait()
+    promise(site.node("concentrator-3")["draining"], "the drained concentrator is at work again")
+
+
+def test_restart_works_on_a_cell_that_is_not_yet_cut(lab):
+    site = lab.wired(chain(24)).begin()
+    site.run("roster add-cell")
+    site.start(*(added := [node["name"] for node in site.status()["nodes"] if not node["up"]]))
+    site.run("restart", added[0], "--pause", 0.5)
+
+
+def test_resume_works_from_a_bundle_that_is_older_than_a_replacement(lab):
+    site = lab.wired().begin()
+    older = back_up(site)
+    site.wipe("estimator-2")
+    site.run("roster replace", "estimator-2", "--first-port", 7100)
+    site.start("estimator-2")
+    site.wait_ready()
+    site.kill(*site.role("estimator"))
+    site.start(*site.role("estimator")[:3])
+    done = meridian("resume", older, "--dead", "estimator-4,estimator-5", check=False)
+    resumed = time.time()
+    assert done.returncode == 0, done.stderr
+    wait_for(lambda: estimates(site.feed.records(), resumed), "estimates")
+
+
+def test_a_rollback_just_before_a_scheduled_model_cancels_nothing(lab):
+    site = lab.wired().begin()
+    for name, sigma in ("bad", 0.002), ("next", 0.003):
+        site.stage(name, lambda model: edit_rows(model / "channels.csv", lambda row: {"sigma": sigma}))
+    bad, due = site.change_model("model activate", "bad")["model"], time.time() + 9
+    site.run("model activate", "next", "--at", iso(due))
+    site.run("model rollback")
+    used = site.feed.next(lambda record: time_of(record) > due + 1)["model"]
+    promise(used != bad, "the model that was rolled back stays, and the scheduled one never comes")
+
+
+def test_staging_a_model_changes_no_stations_way_of_signing(lab):
+    site = lab.simulated("--signed-share", 1).begin()
+    site.stage("later", lambda model: edit_rows(model / "stations.csv", lambda row: {"signed": "mac"}))
+    site.simulator.kill()
+    site.simulate()
+    options = "--stations", 1, "--format", "frames"
+    rows = wait_for(lambda: rows_of(site.query("export", *let_pass(1), *options)), "its frames")
+    size = min(len(row["proof"]) // 2 for row in rows)
+    promise(size > 64, f"the model in force has Ed25519, and the station sends a MAC of {size} bytes")
+
+
+def test_a_restored_folder_hands_out_no_ended_key(lab):
+    site = lab.simulated("--signed-share", 1).begin()
+    backup = back_up(site)
+    site.run("key rotate", 1)
+    site.run("key retire", 1, "--from", "now")
+    ended = (backup / "credentials" / "station-1.key").read_bytes()
+    refusal = meridian("bundle", backup, "--stations", 1, check=False)
+    assert refusal.returncode == 1 and "credential renew" in refusal.stderr
+    meridian("credential", "renew", backup, "station-1")
+    meridian("bundle", backup, "--stations", 1)
+    [handed_out] = (backup / "bundles").rglob("station-1.key")
+    assert handed_out.read_bytes() != ended
