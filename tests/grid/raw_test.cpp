@@ -99,6 +99,28 @@ TEST(Raw, ATableInDegreesGoesByTheAngleWhateverTheControlMode) {
   expect_near(network.branches.at(0).impedance_pu, {0, 0.15});
 }
 
+TEST(Raw, ACircuitThatIsNamedOnceKeepsItsName) {
+  const Network network = raw(33, {{"branch", "1,2,'1',0,0.1\n1,2,'1',0,0.2\n2,1,'2',0,0.3"}});
+  EXPECT_EQ(network.branches[1].circuit, "3");
+  EXPECT_EQ(network.branches[2].circuit, "2");
+}
+
+TEST(Raw, ANameThatIsNotUtf8IsNoted) {
+  const auto notes_for = [](const std::string& circuit) {
+    return parse_case(raw_text(33, {{"branch", "1,2,'" + circuit + "',0,0.1"}}), "x.raw").notes;
+  };
+  EXPECT_NE(fmt::format("{}", fmt::join(notes_for("\xC9"), "")).find("isn't UTF-8"), std::string::npos);
+  EXPECT_EQ(notes_for("\xC3\x89"), notes_for("E"));
+}
+
+TEST(Raw, ALineKeepsItsCircuitAndShuntsWhenItsRowInTheWrittenCaseIsTurned) {
+  std::string text = format_case(raw(33, {{"branch", "1,2,'A',0.01,0.1,0.02,300,0,0,0,0.03,0,0.04"}}));
+  text.replace(text.find("\t1\t2\t0.01"), 4, "\t2\t1");
+  const Branch turned = parse_case(text, "x.m").network.branches[0];
+  EXPECT_EQ(turned.circuit, "A");
+  EXPECT_EQ(turned.to_shunt_pu, Complex(0, 0.03));
+}
+
 TEST(Raw, ARatioOfZeroIsOne) {
   for (const int units : {1, 2, 3})
     EXPECT_EQ(raw(33, {{"transformer", fmt::format("1,2,0,'1',{}\n0,0.1\n0\n0", units)}}).branches.at(0).tap,

@@ -53,6 +53,31 @@ TEST(CsvReader, RefusesNumbersWithTwoMeanings) {
   EXPECT_REFUSED(read("to_bus;value\n12.000;1"), "t.csv:2: to_bus is \"12.000\"");
 }
 
+TEST(CsvReader, APointThatMayMarkThousandsNeedsAnotherNumberToTell) {
+  const auto first = [](std::string_view text) {
+    CsvReader table = CsvReader::from_text(text, "t.csv", {"mw"});
+    std::vector<double> values;
+    while (table.next()) values.push_back(table.quantity(table.column("mw")));
+    return values.front();
+  };
+  EXPECT_REFUSED(first("bus;mw\n1;-1.450\n2;900"), "t.csv:2: mw is \"-1.450\", and its point may be");
+  EXPECT_REFUSED(first("bus\tmw\n1\t1.450\n2\t0,5"), "t.csv:2: mw is \"1.450\"");
+  EXPECT_EQ(first("bus;mw\n1;1.450\n2;0.125"), 1.45);
+  EXPECT_EQ(first("bus;mw\n1;1.45"), 1.45);
+  EXPECT_EQ(first("bus,mw\n1,1.450"), 1.45);
+}
+
+TEST(CsvReader, PassesOverCommentsThatHoldSeparators) {
+  EXPECT_EQ(read("to_bus,value\n# West, then east, then north\n#1,5\n\"# a, b\",\n2,3\n"),
+            (Rows{{2, "", 3}}));
+  ::testing::internal::CaptureStderr();
+  EXPECT_EQ(read("name,to_bus,value\n# West,,\n# Retired,1,5\n#2,2,3\n"), (Rows{{2, "#2", 3}}));
+  const std::string said = ::testing::internal::GetCapturedStderr();
+  EXPECT_EQ(said.find("t.csv:2"), std::string::npos);
+  EXPECT_NE(said.find("t.csv:3: \"# Retired\" is taken for a comment"), std::string::npos);
+  EXPECT_NE(said.find("t.csv:4: \"#2\" is taken for text"), std::string::npos);
+}
+
 TEST(CsvReader, CountsLinesAcrossItsBuffer) {
   std::string text = "to_bus,value\r\n";
   for (int row = 1; row <= 99'999; ++row) text += fmt::format("{},1\r\n", row);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <cmath>
 #include <cstring>
@@ -18,6 +19,10 @@ namespace {
 
 constexpr int title_lines_max = 100;
 constexpr std::string_view separators = ",;\t|";
+constexpr int warnings_max = 10;
+// By key_of. In any table, no cell of these starts with #.
+constexpr std::array<std::string_view, 7> columns_without_text{"station", "bus",  "tobus", "branch",
+                                                               "cell",    "kind", "time"};
 
 // "To Bus", "to_bus" and "ToBus" are one name.
 std::string key_of(std::string_view name) {
@@ -46,14 +51,17 @@ struct CsvReader::State {
   State(std::unique_ptr<std::istream> in, std::string name) : scanner(std::move(in), std::move(name)) {}
 
   void find_header(const std::vector<std::string_view>& required);
-  [[nodiscard]] bool is_filler(const std::vector<std::string_view>& cells) const;
+  bool is_filler(const std::vector<std::string_view>& cells);
+  bool is_comment(const std::vector<std::string_view>& cells);
 
   RowScanner scanner;
   char separator = ',';
   std::vector<std::string> header;
   std::set<int> columns_read;
   std::int64_t header_line = 0;
-  char decimal_mark = 0;  // As first seen.
+  char decimal_mark = 0;       // As first seen.
+  std::string point_in_doubt;  // The error, should no number show that points are decimal.
+  int warnings = 0;
   std::string last_time_text;
   Instant last_time;
 };
@@ -86,8 +94,25 @@ void CsvReader::State::find_header(const std::vector<std::string_view>& required
               fmt::join(fewest_missing, " or "), fmt::join(required, ", "));
 }
 
-bool CsvReader::State::is_filler(const std::vector<std::string_view>& cells) const {
-  if (cells.size() == 1 && cells.front().starts_with('#')) return true;
+// For a row that starts with #. A name may do that too, as in "#2 unit".
+bool CsvReader::State::is_comment(const std::vector<std::string_view>& cells) {
+  if (std::all_of(cells.begin() + 1, cells.end(), [](std::string_view cell) { return cell.empty(); }) ||
+      std::ranges::count(columns_without_text, key_of(header.front())) > 0)
+    return true;
+  const bool comment =
+      cells.front() == "#" || cells.front().starts_with("# ") || cells.front().starts_with("##");
+  if (++warnings <= warnings_max) {
+    fmt::print(
+        stderr, "meridian: {}:{}: {} is taken for {}{}\n", scanner.name(), scanner.row_line(),
+        excerpt(cells.front()),
+        comment ? "a comment, and its row is left out" : "text; for a comment, put a blank after the #",
+        warnings == warnings_max ? " (no more such rows are named)" : "");
+  }
+  return comment;
+}
+
+bool CsvReader::State::is_filler(const std::vector<std::string_view>& cells) {
+  if (cells.front().starts_with('#') && is_comment(cells)) return true;
   return std::ranges::all_of(cells, &std::string_view::empty) || std::ranges::equal(cells, header);
 }
 
@@ -133,7 +158,11 @@ std::string CsvReader::unread_columns() const {
 
 bool CsvReader::next() {
   do {
-    if (!state_->scanner.next_row(state_->separator, cells_)) return false;
+    if (!state_->scanner.next_row(state_->separator, cells_)) {
+      if (state_->decimal_mark != '.' && !state_->point_in_doubt.empty())
+        throw Error("{}", state_->point_in_doubt);
+      return false;
+    }
   } while (state_->is_filler(cells_));
   for (std::size_t i = state_->header.size(); i < cells_.size(); ++i) {
     if (cells_[i].empty()) continue;
@@ -152,7 +181,11 @@ void CsvReader::fail_cell(Column column, std::string_view expected) const {
   fail("{} is {}; it should be {}", name, excerpt(text(column)), expected);
 }
 
-double CsvReader::number(Column column) const {
+double CsvReader::number(Column column) const { return parse(column, false); }
+
+double CsvReader::quantity(Column column) const { return parse(column, true); }
+
+double CsvReader::parse(Column column, bool may_be_large) const {
   const std::string_view cell = text(column);
   std::optional<double> value = parse_number(cell);
   char mark = '.';
@@ -171,6 +204,15 @@ double CsvReader::number(Column column) const {
     value = parse_number(plain);
   }
   if (!value || !std::isfinite(*value)) fail_cell(column, "a number");
+  // Where commas separate the cells, they aren't the decimal mark.
+  if (may_be_large && state_->decimal_mark == 0 && state_->separator != ',' &&
+      may_mark_thousands(cell.substr(cell.find_first_of("0123456789.")), '.')) {
+    if (state_->point_in_doubt.empty())
+      state_->point_in_doubt =
+          fmt::format("{}: {} is {}, and its point may be decimal or mark thousands; write {:g} or {:.4f}",
+                      where(), printable(state_->header[column.index]), excerpt(cell), *value * 1000, *value);
+    return *value;
+  }
   if (mark != state_->decimal_mark && cell.find(mark) != std::string_view::npos) {
     if (state_->decimal_mark != 0) {
       fail_cell(column, fmt::format("a number with the decimal mark \"{}\", like those before it",

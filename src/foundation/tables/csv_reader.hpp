@@ -27,7 +27,8 @@ struct Column {
 //
 // The header is the first row that names every required column, so titles above it do no harm, and it
 // decides the separator: comma, semicolon, tab or bar. Names match whatever their letter case and
-// spacing. Empty rows and repeats of the header are passed over. Every Error names the file and line.
+// spacing. Empty rows, comments and repeats of the header are passed over. Every Error names the file and
+// line.
 class CsvReader {
  public:
   CsvReader(const std::filesystem::path& path, const std::vector<std::string_view>& required);
@@ -58,6 +59,9 @@ class CsvReader {
 
   // These throw if the cell is empty or holds anything else.
   [[nodiscard]] double number(Column column) const;  // Finite.
+  // A number that may well be in the thousands. If nothing in the file tells what the point in 1.450 is,
+  // `next` throws at its end.
+  [[nodiscard]] double quantity(Column column) const;
   [[nodiscard]] std::int64_t integer(Column column, std::int64_t least, std::int64_t most) const;
   [[nodiscard]] Instant time(Column column) const;  // Cheap when it repeats the row before.
   [[nodiscard]] bool yes_no(Column column) const;
@@ -77,6 +81,8 @@ class CsvReader {
   [[noreturn]] void fail_cell(Column column, std::string_view expected) const;
 
  private:
+  [[nodiscard]] double parse(Column column, bool may_be_large) const;
+
   struct State;
   std::unique_ptr<State> state_;
   std::vector<std::string_view> cells_;

@@ -215,8 +215,8 @@ std::vector<InjectionLimit> limits_in(CsvReader table, const Network& network) {
     table.fail("this table needs a column named p_min, p_max, q_min or q_max");
   name_unread_columns(table);
   const auto limit_in = [&](Column column, double none) {
-    return table.keyword(column) == "none" ? none
-                                           : table.number_or(column, no_value) + 0.0;  // Never minus zero.
+    if (!table.has(column)) return no_value;
+    return table.keyword(column) == "none" ? none : table.quantity(column) + 0.0;  // Never minus zero.
   };
   std::vector<InjectionLimit> limits;
   std::map<BusIndex, std::int64_t> lines;

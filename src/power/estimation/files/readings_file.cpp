@@ -13,16 +13,16 @@ namespace {
 constexpr Duration same_timestamp = 1ms;
 
 // NaN and the infinities are what a device sent, not a fault of the file.
-double measured_number(const tables::CsvReader& table, tables::Column column) {
+double measured_number(const tables::CsvReader& table, tables::Column column, bool may_be_large) {
   if (!table.has(column)) return no_value;
   const std::optional<double> plain = tables::parse_number(table.text(column));
-  return plain && !std::isfinite(*plain) ? *plain : table.number(column);
+  if (plain && !std::isfinite(*plain)) return *plain;
+  return may_be_large ? table.quantity(column) : table.number(column);
 }
 
 }  // namespace
 
-const std::vector<std::string_view> ReadingsFile::required_columns{"time", "station", "channel", "magnitude",
-                                                                   "angle"};
+const std::vector<std::string_view> ReadingsFile::required_columns{"time", "station", "channel", "angle"};
 
 tables::CsvReader ReadingsFile::open(const std::filesystem::path& path) { return {path, required_columns}; }
 
@@ -38,6 +38,12 @@ ReadingsFile::ReadingsFile(grid::ModelPtr model, tables::CsvReader table, Units 
       corrected_(table_.column("corrected")),
       units_(units),
       followed_by_(model_->channels.size() + model_->breakers.size()) {
+  if (!magnitude_) {
+    magnitude_ = table_.column("rms");
+    if (!magnitude_) table_.fail("there is no column named magnitude");
+    if (units_ == Units::per_unit) table_.fail("the column rms holds volts and amperes, not per unit");
+    units_ = Units::si;
+  }
   for (grid::ChannelIndex index = 0; index < first_bit(); ++index) {
     by_name_.emplace(
         std::pair{model_->channels[index].station, tables::lower_case(model_->channels[index].name)}, index);
@@ -92,7 +98,7 @@ std::optional<ReadingRow> ReadingsFile::parse_row() {
   if (!table_.next()) return std::nullopt;
   const Instant time = table_.time(time_);
   const grid::ChannelIndex channel = find_channel();
-  const double magnitude = measured_number(table_, magnitude_);
+  const double magnitude = measured_number(table_, magnitude_, units_ != Units::per_unit);
   const bool marked = table_.has(quality_) && table_.keyword(quality_) != "good" &&
                       table_.keyword(quality_) != "ok" && table_.text(quality_) != "0";
   if (channel >= first_bit()) {
@@ -101,7 +107,7 @@ std::optional<ReadingRow> ReadingsFile::parse_row() {
                   tables::excerpt(table_.text(channel_)));
     return ReadingRow{time, channel, marked, magnitude};
   }
-  const double angle = to_radians(measured_number(table_, angle_));
+  const double angle = to_radians(measured_number(table_, angle_, false));
   const bool corrected = table_.has(corrected_) && table_.yes_no(corrected_);
   const Complex value = magnitude * Complex{std::cos(angle), std::sin(angle)};
   return ReadingRow{time, channel, marked, corrected ? value : value * model_->channels[channel].correction};

@@ -17,13 +17,21 @@ std::int32_t CaseBuilder::whole_number(double value, std::string_view what, std:
   return static_cast<std::int32_t>(value);
 }
 
+std::string CaseBuilder::clean_name(std::string_view name) {
+  constexpr std::string_view replacement = "\uFFFD";
+  const std::string clean = tables::printable(name);
+  if (clean.find(replacement) != std::string::npos && name.find(replacement) == std::string_view::npos)
+    note("a name isn't UTF-8, and has lost letters; save the case as UTF-8 to keep them");
+  return std::string(tables::trim(clean));
+}
+
 BusIndex CaseBuilder::add_bus(Bus bus) {
   std::vector<Bus>& buses = network().buses;
   if (buses.size() == case_buses_max) fail("a case can have at most {} buses", case_buses_max);
   if (bus.base_kv < 0) fail("bus {} has a negative base voltage", bus.number);
   const auto index = static_cast<BusIndex>(buses.size());
   if (!by_number_.emplace(bus.number, index).second) fail("bus {} is listed twice", bus.number);
-  bus.name = tables::trim(tables::printable(bus.name));
+  bus.name = clean_name(bus.name);
   bus.zero_injection = true;
   buses.push_back(std::move(bus));
   return index;
@@ -60,16 +68,22 @@ void CaseBuilder::add_branch(Branch branch) {
   branch.transformer |= branch.tap != 1 || branch.shift_rad != 0 || from.base_kv != to.base_kv;
 
   std::set<std::string>& taken = circuits_[std::minmax(branch.from, branch.to)];
-  branch.circuit = tables::trim(tables::printable(branch.circuit));
-  if (!branch.circuit.empty() && taken.contains(tables::lower_case(branch.circuit))) {
+  branch.circuit = clean_name(branch.circuit);
+  if (!branch.circuit.empty() && !taken.insert(tables::lower_case(branch.circuit)).second) {
     note("a parallel branch repeats a circuit's name, and was given the next free number");
     branch.circuit.clear();
   }
-  for (std::size_t number = taken.size() + 1; branch.circuit.empty(); ++number) {
-    if (!taken.contains(std::to_string(number))) branch.circuit = std::to_string(number);
-  }
-  taken.insert(tables::lower_case(branch.circuit));
   network().branches.push_back(std::move(branch));
+}
+
+void CaseBuilder::number_circuits() {
+  std::map<std::pair<BusIndex, BusIndex>, int> counts;
+  for (Branch& branch : network().branches) {
+    const std::pair<BusIndex, BusIndex> ends = std::minmax(branch.from, branch.to);
+    for (int number = ++counts[ends]; branch.circuit.empty(); ++number) {
+      if (circuits_[ends].insert(std::to_string(number)).second) branch.circuit = std::to_string(number);
+    }
+  }
 }
 
 void CaseBuilder::add_loop(const Branch& branch) {
@@ -84,6 +98,7 @@ void CaseBuilder::note(const std::string& text) {
 }
 
 ImportedCase CaseBuilder::finish(std::string format) {
+  number_circuits();
   Network& built = network();
   DisjointSets substations(built.buses.size());
   for (const Branch& branch : built.branches) {

@@ -29,7 +29,8 @@ class CaseBuilder {
   [[nodiscard]] bool has_bus(std::int32_t number) const { return by_number_.contains(number); }
   void add_load(BusIndex bus, Complex power_pu);
   void add_generator(Generator generator);
-  // An empty circuit becomes the branch's count among those in parallel, or the next free number.
+  // An empty circuit becomes the branch's count among those in parallel, or the next number that the
+  // whole case leaves free. So does one that repeats a name.
   void add_branch(Branch branch);
 
   // One note stands for all that share its text, with their count and the first one's line.
@@ -53,6 +54,8 @@ class CaseBuilder {
   };
 
   void add_loop(const Branch& branch);
+  std::string clean_name(std::string_view name);
+  void number_circuits();
 
   std::string name_;
   int line_ = 1;

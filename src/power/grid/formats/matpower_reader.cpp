@@ -148,10 +148,13 @@ class MatpowerReader {
                   .in_service = row[11] != 0,
                   .rating_mva = row.limit(6)};
     const int count = ++parallel_counts_[std::minmax(branch.from, branch.to)];
-    if (const auto found = branch_details_.find({row[1], row[2], count}); found != branch_details_.end()) {
+    auto found = branch_details_.find({row[1], row[2], count});
+    const bool is_turned = found == branch_details_.end();
+    if (is_turned) found = branch_details_.find({row[2], row[1], count});
+    if (found != branch_details_.end()) {
       branch.circuit = found->second.text(4);
-      branch.from_shunt_pu = found->second.pair(5);
-      branch.to_shunt_pu = found->second.pair(7);
+      branch.from_shunt_pu = found->second.pair(is_turned ? 7 : 5);
+      branch.to_shunt_pu = found->second.pair(is_turned ? 5 : 7);
     }
     builder_.add_branch(std::move(branch));
   }
