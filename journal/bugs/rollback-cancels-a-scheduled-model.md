@@ -11,3 +11,5 @@
 **Wrong guess.** Counting those that were made at under 10 s of notice would still have taken `activate --at`, a few seconds ahead, for an edit.
 
 **Test.** `test_a_rollback_just_before_a_scheduled_model_cancels_nothing`.
+
+**The last 3 s.** No slot before the scheduled model is left then, so `activate` and `rollback` without `--at` are refused. `Changes.CommandsTakeNoScheduledModelForTheActiveOneEvenJustBeforeItsTime` shows it.

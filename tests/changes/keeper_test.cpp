@@ -7,6 +7,7 @@
 #include "base/log.hpp"
 #include "changes/messages.hpp"
 #include "site/small_site.hpp"
+#include "support/known.hpp"
 #include "world/machines/world.hpp"
 
 namespace meridian::changes {
@@ -255,7 +256,7 @@ TEST(Keeper, JudgesTheUserForWhomAGatewaySigns) {
     const site::ChangePtr change = site::make_change(
         {100, cluster.world.now(), {Role::gateway, "gateway-1", "SERIAL-gateway"}, user.name, user.role},
         {site::AcknowledgeIncident{"incident"}}, nullptr);
-    cluster.send("user", "store-1", encode(SubmitForUser{change->record, user.serial}));
+    cluster.send("user", "store-1", encode(SubmitInFull{change->record, user.serial}));
     cluster.world.run_for(1s);
     return cluster.seen["user"].outcomes.at(change->id).result;
   };
@@ -269,6 +270,66 @@ TEST(Keeper, JudgesTheUserForWhomAGatewaySigns) {
   administer(site::RevokeCertificate{by_certificate});
   EXPECT_EQ(result_for(by_token), Result::refused);
   EXPECT_EQ(result_for(by_certificate), Result::refused);
+}
+
+TEST(Keeper, OfTwoRivalsAtDifferentNodesOneIsSavedAndTheOtherIsNowhere) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    Cluster cluster(seed);
+    if (seed % 2 == 0) cluster["store-5"].kill();
+    const std::array<std::string, 2> judges{"store-1", seed % 4 < 2 ? "store-2" : "estimator-3"};
+    for (const std::string& judge : judges) cluster["user"].dial(cluster[judge].peer());
+    cluster.world.run_for(2s);
+    const site::ActivateModel activation{cluster.site->slot_at(cluster.world.now() + 1min),
+                                         cluster.site->models.front().model->hash};
+    // The second is numbered higher, as when its author has seen some switching that the first one's hasn't.
+    const std::array rivals{cluster.next_change(Role::operator_, activation),
+                            cluster.next_change(Role::operator_, activation)};
+    for (const int i : {0, 1}) cluster.send("user", judges.at(i), encode(SubmitInFull{rivals.at(i)->record}));
+    const site::ChangePtr switching = cluster.next_switching();
+    EXPECT_EQ(cluster.submit("store-3", switching), Result::saved);
+    cluster.world.run_for(6s);
+    std::multiset<Result> results;
+    for (const site::ChangePtr& rival : rivals) {
+      const Result result = cluster.seen["user"].outcomes.at(rival->id).result;
+      results.insert(result);
+      EXPECT_EQ(has(cluster.seen["gateway-1"].site, rival), result == Result::saved) << seed;
+    }
+    EXPECT_EQ(results, (std::multiset{Result::saved, Result::overtaken})) << seed;
+  }
+}
+
+TEST(Keeper, DISABLED_AChangeThatOnlyALostNodeHadUndoesNoSavedOne) {
+  Cluster cluster;
+  const auto add_gateway = [&](const std::string& name) {
+    const site::NodeSpec node{100, name, Role::gateway, name, "main", "127.0.0.1", 3000, 4000};
+    return change_by(Role::administrator, 1, {site::PutNode{node}}, cluster.world.now());
+  };
+  cluster["user"].dial(cluster["store-1"].peer());
+  cluster.world.run_for(1s);
+  const site::ChangePtr stranded = add_gateway("one");
+  cluster.send("user", "store-1", encode(Submit{stranded->record}));
+  for (int step = 0; step < 100'000 && !has(cluster.seen["store-1"].site, stranded); ++step)
+    cluster.world.run_for(10us);
+  cluster.isolate("store-1");
+  cluster.world.run_for(3s);
+  ASSERT_EQ(cluster.submit("store-2", add_gateway("other")), Result::saved);
+  cluster.world.mend_all();
+  cluster.world.run_for(5s);
+  PROMISE();
+  EXPECT_NE(cluster.seen["store-2"].site->find_node("other"), nullptr);
+}
+
+TEST(Keeper, ASwitchOrRevocationIsNeverStale) {
+  Cluster cluster;
+  const Slot later = cluster.site->slot_at(cluster.world.now() + 1min);
+  const auto result_of = [&](const site::Action& action) {
+    return cluster.submit("store-1", change_by(Role::administrator, 1, {action}, cluster.world.now()));
+  };
+  const site::ActivateModel activation{later, cluster.site->models.front().model->hash};
+  EXPECT_EQ(result_of(activation), Result::saved);
+  EXPECT_EQ(result_of(activation), Result::refused);
+  EXPECT_EQ(result_of(site::SetSwitch{later, name_of_branch(*cluster.site, 0), false}), Result::saved);
+  EXPECT_EQ(result_of(site::RevokeCertificate{{Role::viewer, "viewer", "SERIAL"}}), Result::saved);
 }
 
 TEST(Keeper, TakesNoWordFromAConcentrator) {

@@ -99,6 +99,32 @@ TEST_F(Changes, ASwitchHoldsFromItsSlotThroughNewModelsUntilReleased) {
   EXPECT_EQ(site->model_at(now + 30)->hash, next->hash);
 }
 
+TEST_F(Changes, AModelIsFoundByALineageFromBeforeManyStepsThatChangedNothing) {
+  admit({SetSwitch{now, name_of_branch(*site, 0), false}});
+  const grid::ModelPtr used = site->model_at(now);
+  admit(std::vector<Action>(300, SetSwitch{now + 1, name_of_branch(*site, 1), true}));
+  admit({SetSwitch{now + 10, name_of_branch(*site, 0), true}});
+  const SitePtr later = apply_changes(site, {}, test_time + 1h);
+  EXPECT_NE(later->find_model(used->hash, now + 9, used->lineage), nullptr);
+  EXPECT_NE(later->find_model(used->hash, now + 10, used->lineage, Search::thorough), nullptr);
+}
+
+TEST_F(Changes, CommandsTakeNoScheduledModelForTheActiveOneEvenJustBeforeItsTime) {
+  const grid::ModelPtr first = site->model_at(now);
+  const Slot due = site->slot_at(test_time + 1min);
+  admit({ActivateModel{due, first->hash}});
+  EXPECT_LT(slot_for_commands(*site, test_time + 52s), due);
+  EXPECT_EQ(scheduled_before_commands(*site, test_time + 52s), std::nullopt);
+  EXPECT_EQ(scheduled_before_commands(*site, test_time + 58s), due);
+  EXPECT_EQ(scheduled_before_commands(*site, test_time + 61s), std::nullopt);
+
+  const Bytes packed = pack_model(*first);
+  const Slot cut = site->slot_at(test_time + own_notice_max);
+  admit({StageModel{"recut", first->hash, packed}, ActivateModel{cut, first->hash}});
+  EXPECT_EQ(slot_for_commands(*site, test_time + 1s), cut);
+  EXPECT_EQ(scheduled_before_commands(*site, test_time + 1s), std::nullopt);
+}
+
 TEST_F(Changes, AViewOfOnlyTheStationsFollowsActivationsAndRollbacks) {
   const grid::ModelPtr first = site->model_at(now);
   grid::Model edited = *first;

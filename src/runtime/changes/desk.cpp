@@ -9,6 +9,7 @@
 #include "node/session.hpp"
 #include "site/folder.hpp"
 #include "site/gateway_list.hpp"
+#include "site/rivals.hpp"
 
 namespace meridian::changes {
 namespace {
@@ -155,6 +156,7 @@ Outcome Desk::submit(const Draft& draft) {
 
 Outcome Desk::deliver(const site::ChangePtr& change, const std::optional<Identity>& on_behalf_of) {
   if (const auto fault = site::fault_in_permission(*change)) return {change->id, Result::refused, *fault};
+  const std::vector<Digest> basis = site::basis_of(*site_, *change);
   std::string first_cause;
   bool may_be_taken = false;
   // Sending one change to several nodes does no harm: it has one id.
@@ -166,16 +168,18 @@ Outcome Desk::deliver(const site::ChangePtr& change, const std::optional<Identit
       if (!decode<Holdings>(session.receive()).current)
         throw Error("{}: it is in touch with too few nodes", node.name);
       sent = true;
-      if (on_behalf_of && site_->allows(site::Release::v0_3)) {
-        session.send(SubmitForUser{change->record, on_behalf_of->serial}, outcome_timeout);
+      if (site_->allows(site::Release::v0_3)) {
+        session.send(SubmitInFull{change->record, on_behalf_of ? on_behalf_of->serial : "", basis},
+                     outcome_timeout);
       } else {
         session.send(Submit{change->record}, outcome_timeout);
       }
       auto outcome = decode<Outcome>(session.receive(outcome_timeout));
       sent = false;
       if (outcome.result == Result::unavailable) throw Error("{}: {}", node.name, outcome.reason);
-      if (outcome.result != Result::refused) site_ = site::apply_changes(site_, {change}, wall_clock());
-      if (outcome.result == Result::refused && may_be_taken) break;
+      const bool is_refused = outcome.result == Result::refused || outcome.result == Result::overtaken;
+      if (!is_refused) site_ = site::apply_changes(site_, {change}, wall_clock());
+      if (is_refused && may_be_taken) break;
       return outcome;
     } catch (const Error& error) {
       may_be_taken = may_be_taken || sent;
@@ -190,8 +194,10 @@ Digest Desk::commit(const Draft& draft) {
   PendingSecrets secrets(site_->folder, change->id, draft.secrets);
   const Duration limit = net::steady_clock() + commit_patience;
   Outcome outcome = deliver(change, draft.on_behalf_of);
-  if (outcome.result == Result::refused || outcome.result == Result::unavailable) {
+  if (outcome.result != Result::saved && outcome.result != Result::unconfirmed) {
     secrets.discard();
+    if (outcome.result == Result::overtaken && !has_committed_)
+      throw Overtaken("nothing was changed: {}", outcome.reason);
     throw Error(
         "{}: {}",
         has_committed_ ? "this step changed nothing, and the earlier ones stand" : "nothing was changed",

@@ -17,6 +17,11 @@ struct Draft {
   std::function<void()> before_secrets;  // Called once the change is saved.
 };
 
+// A change was refused because a rival came first. The command has changed nothing, and may start again.
+struct Overtaken : Error {
+  using Error::Error;
+};
+
 // Where a command, or a gateway's HTTP interface, reads and submits changes. Its calls block for up to
 // several seconds. One thread at a time.
 class Desk {

@@ -9,6 +9,7 @@
 #include "base/version.hpp"
 #include "changes/disk_probe.hpp"
 #include "changes/exchange.hpp"
+#include "changes/floor.hpp"
 #include "changes/leave.hpp"
 #include "changes/quorum.hpp"
 #include "changes/roll.hpp"
@@ -16,6 +17,7 @@
 #include "site/cell_view.hpp"
 #include "site/config_file.hpp"
 #include "site/history.hpp"
+#include "site/rivals.hpp"
 #include "site/secrets.hpp"
 
 namespace meridian::changes {
@@ -66,6 +68,7 @@ class Keeper final : public node::Node {
         role_(host),
         leave_(host),
         roll_(host),
+        floor_(host),
         exchange_(host, self_.role, disk_worker_,
                   {.is_authentic = [this](const site::Change& change) { return is_authentic(change); },
                    .on_received = [this](site::ChangePtr change) { unapplied_.push_back(std::move(change)); },
@@ -105,14 +108,17 @@ class Keeper final : public node::Node {
     const std::uint8_t kind = kind_of(message);
     if (!is_change_message(kind)) return role_.on_message(now, from, message);
     if (kind == Submit::kind) {
-      on_submit(now, from, decode<Submit>(message).record, "");
-    } else if (kind == SubmitForUser::kind) {
-      const auto submit = decode<SubmitForUser>(message);
-      on_submit(now, from, submit.record, submit.serial);
+      on_submit(now, from, decode<Submit>(message).record, "", {});
+    } else if (kind == SubmitInFull::kind) {
+      const auto submit = decode<SubmitInFull>(message);
+      on_submit(now, from, submit.record, submit.serial, submit.basis);
     } else if (kind == RollCall::kind && is_source(from.role) && is_source(self_.role)) {
-      host_.send(from, RollAnswer{decode<RollCall>(message).asked_at});
+      const auto call = decode<RollCall>(message);
+      host_.send(from, RollAnswer{call.asked_at, floor_.grant(from.id, call.floor)});
     } else if (kind == RollAnswer::kind && is_source(from.role)) {
-      roll_.on_answer(from, decode<RollAnswer>(message));
+      const auto answer = decode<RollAnswer>(message);
+      roll_.on_answer(from, answer);
+      floor_.on_answer(*site_, from.id, answer);
     } else if (kind == LeaveRequest::kind && from.role == Role::store && is_source(self_.role)) {
       const auto request = decode<LeaveRequest>(message);
       if (is_in_touch() && agrees_to(request, *site_, self_.role))
@@ -184,9 +190,11 @@ class Keeper final : public node::Node {
     Instant since;
     Duration steady_since{};
     std::string user_serial;  // If a gateway signed it, and said.
+    std::optional<std::vector<Digest>> basis;
     enum { waiting, judging, spreading } stage = waiting;
     std::set<NodeId> holders;
     std::optional<Duration> saved_at;  // By steady time. It may lie ahead.
+    std::optional<Outcome> refusal;
   };
 
   [[nodiscard]] bool is_authentic(const site::Change& change) {
@@ -218,6 +226,8 @@ class Keeper final : public node::Node {
     if (!has_work) return;
     const bool current = !building_ && unapplied_.empty() && is_in_touch();
     if (role_.started() == nullptr) consider_starting(now, current);
+    if (std::ranges::any_of(submissions_, [&](const Submission& one) { return needs_floor(one); }))
+      floor_.seek(now, *site_, exchange_.compared());
     if (current) judge_next(now);
     answer_submissions(now);
   }
@@ -294,7 +304,8 @@ class Keeper final : public node::Node {
     if (old.view) builder_.submit([old = std::move(old)]() mutable { old = {}; }, {});
   }
 
-  void on_submit(Instant now, Peer from, ByteView record, const std::string& user_serial) {
+  void on_submit(Instant now, Peer from, ByteView record, const std::string& user_serial,
+                 std::optional<std::vector<Digest>> basis) {
     if (!is_user(from.role) || !is_source(self_.role)) throw Malformed("it may not submit a change here");
     const auto change = std::make_shared<site::Change>(Bytes(record.begin(), record.end()));
     const Identity* sender = host_.identity_of(from);
@@ -310,8 +321,16 @@ class Keeper final : public node::Node {
     } else if (submissions_.size() == submissions_max) {
       host_.send(from, Outcome{change->id, Result::unavailable, "too many changes are under way"});
     } else {
-      submissions_.push_back({from, change, now, host_.steady_time(), user_serial});
+      submissions_.push_back({from, change, now, host_.steady_time(), user_serial, std::move(basis)});
     }
+  }
+
+  [[nodiscard]] bool needs_floor(const Submission& submission) const {
+    return site_->allows(site::Release::v0_3) && site::must_be_judged_in_turn(*submission.change);
+  }
+
+  static std::string words_for_rival(const site::Change& rival) {
+    return fmt::format("{} made the change {} at the same time", rival.by.user, site::abbreviate(rival.id));
   }
 
   // Only a node that is in touch judges, so one that is cut off can't let a revoked credential in.
@@ -323,9 +342,20 @@ class Keeper final : public node::Node {
         exchange_.recount(submission.change->id);
         continue;
       }
+      if (needs_floor(submission)) {
+        const std::optional<Duration> since = floor_.held_since(*site_);
+        if (!since) continue;
+        submission.steady_since = std::max(submission.steady_since, *since);
+      }
       if (site_->allows(site::Release::v0_3) &&
           !roll_.has_heard_since(now, submission.steady_since, *site_, self_, exchange_.compared()))
         continue;
+      if (const site::ChangePtr rival = site::find_rival(*site_, *submission.change, submission.basis)) {
+        submission.refusal =
+            Outcome{submission.change->id, submission.basis ? Result::overtaken : Result::refused,
+                    words_for_rival(*rival) + ", and that came first; run this again"};
+        continue;
+      }
       submission.stage = Submission::judging;
       return build(
           [site = site_, change = submission.change, serial = submission.user_serial, now] {
@@ -341,6 +371,11 @@ class Keeper final : public node::Node {
 
   void on_judged(Instant now, Submission& submission, Built next, const std::string& reason) {
     const site::ChangePtr change = submission.change;
+    if (next.site && needs_floor(submission) &&
+        floor_.held_since(*site_).value_or(Duration::max()) > submission.steady_since) {
+      submission.stage = Submission::waiting;  // Another node may have had the floor meanwhile.
+      return;
+    }
     // A node that the change cuts off couldn't pass it on.
     const auto revokes_this_node = [&](const site::Action& action) {
       const auto* revocation = std::get_if<site::RevokeCertificate>(&action);
@@ -366,8 +401,19 @@ class Keeper final : public node::Node {
     }
   }
 
+  // A rival can still be there if the node that took this change was lost before it could pass it on.
+  [[nodiscard]] Outcome final_outcome_of(const Submission& submission) const {
+    const Digest& id = submission.change->id;
+    if (const auto found = site_->history->void_changes.find(id); found != site_->history->void_changes.end())
+      return {id, Result::refused, found->second};
+    if (const site::ChangePtr rival = site::find_earlier_rival(*site_, *submission.change, submission.basis))
+      return {id, Result::unconfirmed, words_for_rival(*rival) + ", and one may have undone the other"};
+    return {id, Result::saved, ""};
+  }
+
   std::optional<Outcome> outcome_of(Submission& submission, Instant now) {
     const Digest& id = submission.change->id;
+    if (submission.refusal) return submission.refusal;
     const bool is_hold = sets_a_hold(*submission.change);
     site::Fault shortfall = shortfall_of(*site_, submission.holders, exchange_.compared());
     if (!shortfall && is_hold) shortfall = store_that_may_overlook(*site_, submission.holders);
@@ -375,7 +421,7 @@ class Keeper final : public node::Node {
       submission.saved_at = host_.steady_time() + (is_hold ? leave_wait : 0s);
     if (submission.saved_at) {
       const Duration left = *submission.saved_at - host_.steady_time();
-      if (left <= 0s) return Outcome{id, Result::saved, ""};
+      if (left <= 0s) return final_outcome_of(submission);
       host_.wake_by(now + left);
       return {};
     }
@@ -424,6 +470,7 @@ class Keeper final : public node::Node {
   WaitingRole role_;
   LeaveSeeker leave_;
   Roll roll_;
+  Floor floor_;
   Exchange exchange_;
   Instant started_;
   Instant built_at_;

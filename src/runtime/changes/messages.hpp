@@ -56,12 +56,14 @@ struct Submit {
   MERIDIAN_FIELDS(record)
 };
 
-// In place of Submit, from a gateway that signs for a user, once the site allows release 0.3.
-struct SubmitForUser {
+// In place of Submit, once the site allows release 0.3.
+struct SubmitInFull {
   static constexpr std::uint8_t kind = 0x1D;
   ByteView record;
-  std::string serial;  // Of the credential that the user showed, as site::is_in_force takes it.
-  MERIDIAN_FIELDS(record, serial)
+  // From a gateway that signs for a user: that of the credential shown, as site::is_in_force takes it.
+  std::string serial;
+  std::vector<Digest> basis;  // As site::basis_of gave it to the author.
+  MERIDIAN_FIELDS(record, serial, basis)
 };
 
 enum class Result : std::uint8_t {
@@ -69,6 +71,7 @@ enum class Result : std::uint8_t {
   refused,      // No node would take it.
   unavailable,  // This node didn't take it, but another may.
   unconfirmed,  // It is in force and spreading, but too few disks have it yet.
+  overtaken,    // Refused, as a rival came first. Only in answer to SubmitInFull.
 };
 
 struct Outcome {
@@ -107,18 +110,23 @@ struct LeaveGrant {
   MERIDIAN_FIELDS(asked_at)
 };
 
+// What a RollCall wants of a store: see floor.hpp.
+enum class FloorWish : std::uint8_t { none, take, keep };
+
 // From a node that is to judge a change, once the site allows release 0.3. Whoever answers has by then told
 // of all that it holds, on the same link.
 struct RollCall {
   static constexpr std::uint8_t kind = 0x1E;
   Duration asked_at{};  // The sender's steady time.
-  MERIDIAN_FIELDS(asked_at)
+  FloorWish floor = FloorWish::none;
+  MERIDIAN_FIELDS(asked_at, floor)
 };
 
 struct RollAnswer {
   static constexpr std::uint8_t kind = 0x1F;
-  Duration asked_at{};  // As in the call.
-  MERIDIAN_FIELDS(asked_at)
+  Duration asked_at{};   // As in the call.
+  Duration floor_for{};  // For how long this store gives the floor to no other node.
+  MERIDIAN_FIELDS(asked_at, floor_for)
 };
 
 // From an operator or administrator.

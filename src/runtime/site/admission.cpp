@@ -167,6 +167,14 @@ SitePtr admit_change(const SitePtr& site, const ChangePtr& change, Instant now) 
   SitePtr next = apply_changes(site, {change}, now);
   for (const auto& [id, reason] : next->history->void_changes)
     require(site->history->void_changes.contains(id), "{}", reason);
+  for (const Action& action : change->actions) {
+    const auto* activation = std::get_if<ActivateModel>(&action);
+    const Fault doubt =
+        activation != nullptr ? next->history->models->doubt_in_settings(activation->from_slot) : Fault{};
+    // One that was there already must not keep out a change of the stations.
+    if (doubt && doubt != site->history->models->doubt_in_settings(activation->from_slot))
+      require_none(doubt);
+  }
   if (!revokes) require_workable(*next, rate.nearest(now));
   return next;
 }

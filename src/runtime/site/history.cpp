@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "site/cell_view.hpp"
+#include "site/rivals.hpp"
 #include "site/roster.hpp"
 
 namespace meridian::site {
@@ -25,10 +26,10 @@ class Fold {
   void add(const ChangePtr& change) {
     if (const Fault fault = change_roster(*change)) {
       history_.void_changes[change->id] = *fault;
-      entries.push_back({change.get(), false});
+      entries.push_back({change.get(), false, site_.allows(Release::v0_3)});
       return;
     }
-    entries.push_back({change.get(), true});
+    entries.push_back({change.get(), true, site_.allows(Release::v0_3)});
     changes_models |= std::ranges::any_of(
         change->actions, [](const Action& action) { return effective_slot(action).has_value(); });
     for (const Action& action : change->actions) {
@@ -45,11 +46,7 @@ class Fold {
  private:
   // Only the roster can clash, so it is tried first, and put back if it does.
   Fault change_roster(const Change& change) {
-    const auto touches_roster = [](const Action& action) {
-      return std::holds_alternative<PutNode>(action) || std::holds_alternative<RemoveNode>(action) ||
-             std::holds_alternative<SetShard>(action) || std::holds_alternative<JoinCell>(action);
-    };
-    if (std::ranges::none_of(change.actions, touches_roster)) return {};
+    if (!changes_roster(change)) return {};
     last_id_before_ = history_.last_node_id;
     const auto before = std::tuple{site_.nodes, site_.shards, history_.last_node_id};
     Fault fault;
@@ -67,6 +64,9 @@ class Fold {
     }
     if (!fault) fault = fault_in_layout(site_);
     if (fault) std::tie(site_.nodes, site_.shards, history_.last_node_id) = before;
+    for (const NodeSpec& node : std::get<0>(before)) {
+      if (site_.find_node(node.id) == nullptr) history_.removed_nodes[node.id] = node.name;
+    }
     for (Shard& shard : site_.shards) {
       if (shard.handover && site_.find_node(shard.handover->from) == nullptr) shard.handover.reset();
     }
@@ -160,6 +160,21 @@ class Fold {
   NodeId last_id_before_ = 0;  // The change at hand.
 };
 
+// Nothing unless the change activates a model at a time that its command chose. One that stages the model too
+// has edited today's, and its further activations are of waiting ones.
+std::optional<Slot> slot_by_own_notice(const Site& site, const Change& change) {
+  bool stages = false;
+  for (const Action& action : change.actions) {
+    stages = stages || std::holds_alternative<StageModel>(action);
+    const auto* activation = std::get_if<ActivateModel>(&action);
+    if (activation == nullptr) continue;
+    if (stages || activation->from_slot <= default_effective_slot(site, change.by.issued))
+      return activation->from_slot;
+    break;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 SitePtr apply_changes(const SitePtr& site, const std::vector<ChangePtr>& more, Instant now) {
@@ -196,16 +211,29 @@ Slot slot_for_commands(const Site& site, Instant now) {
   Slot slot = default_effective_slot(site, now);
   if (!site.history) return slot;
   const Slot limit = site.settings.rate.at_or_after(now + own_notice_max);
-  // Only an edit gives more than the default notice. It stages what it activates, and today's model first.
-  const auto stages = [](const Action& action) { return std::holds_alternative<StageModel>(action); };
-  const auto activates = [](const Action& action) { return std::holds_alternative<ActivateModel>(action); };
   for (const ChangePtr& change : site.history->changes) {
-    const auto first = std::ranges::find_if(change->actions, activates);
-    if (first == change->actions.end() || std::ranges::none_of(change->actions, stages)) continue;
-    if (const Slot from = std::get<ActivateModel>(*first).from_slot; from <= limit)
-      slot = std::max(slot, from);
+    const auto own = slot_by_own_notice(site, *change);
+    if (own && *own <= limit && !site.history->void_changes.contains(change->id)) slot = std::max(slot, *own);
   }
   return slot;
+}
+
+std::optional<Slot> scheduled_before_commands(const Site& site, Instant now) {
+  std::set<Slot> own;
+  for (const ChangePtr& change : site.history->changes)
+    own.insert(slot_by_own_notice(site, *change).value_or(0));
+  const Slot present = site.slot_at(now), last = slot_for_commands(site, now);
+  for (const ActivateModel& activation : site.history->models->activations_from(present)) {
+    if (activation.from_slot > present && activation.from_slot <= last && !own.contains(activation.from_slot))
+      return activation.from_slot;
+  }
+  return std::nullopt;
+}
+
+std::string name_of_node(const Site& site, NodeId id) {
+  if (const NodeSpec* node = site.find_node(id)) return node->name;
+  if (site.history && site.history->removed_nodes.contains(id)) return site.history->removed_nodes.at(id);
+  return fmt::format("node {}", id);
 }
 
 std::optional<Identity> authenticate_token(const Site& site, std::string_view token) {

@@ -16,7 +16,8 @@ struct History {
   std::vector<NoteCertificate> certificates;                     // Issued since `init`, oldest first.
   std::optional<std::size_t> certificates_before_new_authority;  // While older ones are still trusted.
   std::vector<std::string> revoked_gateway_serials;
-  NodeId last_node_id = 0;  // Removed nodes too.
+  NodeId last_node_id = 0;                      // Removed nodes too.
+  std::map<NodeId, std::string> removed_nodes;  // Their names.
   std::optional<ModelHistory> models;
 
   [[nodiscard]] std::uint64_t next_sequence() const {
@@ -30,6 +31,9 @@ SitePtr apply_changes(const SitePtr& site, const std::vector<ChangePtr>& more, I
 // The same for a change that no node has yet: throws Error, with the reason, if it must be refused.
 // The site must have a history, as every result of load_site and apply_changes does.
 SitePtr admit_change(const SitePtr& site, const ChangePtr& change, Instant now);
+
+// A node that has been removed keeps its name, since the archive knows it by its id.
+std::string name_of_node(const Site& site, NodeId id);
 
 // Whose token this is. Nothing if it is unknown or revoked.
 std::optional<Identity> authenticate_token(const Site& site, std::string_view token);
@@ -49,5 +53,8 @@ constexpr Duration own_notice_max = 10s;
 // The slot that a command takes for the present. A model that an earlier command put in force with its own
 // notice counts as in force, so that commands take effect in their order. One scheduled for later doesn't.
 Slot slot_for_commands(const Site& site, Instant now);
+
+// The time of a scheduled model that isn't in force yet, but will be by that slot.
+std::optional<Slot> scheduled_before_commands(const Site& site, Instant now);
 
 }  // namespace meridian::site

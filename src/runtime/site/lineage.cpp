@@ -10,8 +10,6 @@ namespace {
 
 using Positions = std::vector<std::size_t>;
 
-// 32 fewer than a lineage's bits, so that one which has an unknown step is solved by chance once in 2^32.
-constexpr std::size_t unknowns_max = 8 * sizeof(Digest) - 32;
 constexpr std::size_t mask_bits_max = 16;
 
 // Each list has the likeliest to be a departure first.

@@ -11,6 +11,9 @@
 
 namespace meridian::site {
 
+// 32 fewer than a lineage's bits, so that one which has an unknown step is solved by chance once in 2^32.
+constexpr std::size_t unknowns_max = 8 * sizeof(Digest) - 32;
+
 // A switching, a tap's move or an activation.
 struct StepFacts {
   Digest id{};

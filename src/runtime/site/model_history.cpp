@@ -58,7 +58,7 @@ ModelHistory::ModelHistory(grid::ModelPtr first, const std::vector<Entry>& entri
       cache_(before != nullptr ? before->cache_ : std::make_shared<Cache>()) {
   std::map<std::uint64_t, int> with_sequence;
   for (const Entry& entry : entries) ++with_sequence[entry.change->by.sequence];
-  for (const auto& [change, in_force] : entries) {
+  for (const auto& [change, in_force, follows_branches] : entries) {
     for (std::uint32_t index = 0; index < change->actions.size(); ++index) {
       const Action& action = change->actions[index];
       if (const auto* stage = std::get_if<StageModel>(&action))
@@ -80,7 +80,8 @@ ModelHistory::ModelHistory(grid::ModelPtr first, const std::vector<Entry>& entri
                          .order = steps_.size(),
                          .in_force = in_force && is_staged,
                          .raced = with_sequence[change->by.sequence] > 1},
-                        &action});
+                        &action,
+                        follows_branches});
     }
   }
   std::ranges::stable_sort(steps_, {}, &Step::slot);
@@ -111,39 +112,57 @@ grid::ModelPtr ModelHistory::staged_model(const Digest& hash) const {
   return has_only_stations(*first_) ? first_ : nullptr;
 }
 
-void ModelHistory::edit(grid::Network& network, const grid::Network& base, const Steps& steps) {
-  const grid::Topology topology(base);
-  // A branch that this model lacks is passed over.
-  const auto with_branch = [&](const BranchName& name, auto&& change) {
-    const grid::BusIndex bus = topology.find_bus(name.bus);
-    const grid::BusIndex far_bus = topology.find_bus(name.to_bus);
-    const auto end = bus < 0 || far_bus < 0 ? std::nullopt : topology.find_end(bus, far_bus, name.circuit);
-    if (end) change(network.branches[end->branch], base.branches[end->branch]);
+Fault ModelHistory::edit(grid::Network& network, const grid::Network& base, const Steps& steps,
+                         bool always_follow) const {
+  Steps activations;
+  std::ranges::copy_if(steps, std::back_inserter(activations),
+                       [](const Step* step) { return std::holds_alternative<ActivateModel>(*step->action); });
+  always_follow = always_follow || (!activations.empty() && activations.back()->follows_branches);
+
+  grid::ModelPtr seen;  // Steps that follow each other were mostly set on one model.
+  std::optional<grid::Topology> seen_topology;
+  const auto meaning_for = [&](const Step& step) {
+    const auto known = std::ranges::find_if(activations.rbegin(), activations.rend(), [&](const Step* other) {
+      return other->slot <= step.slot && other->order < step.order;
+    });
+    const Digest hash =
+        known == activations.rend() ? first_->hash : std::get<ActivateModel>(*(*known)->action).hash;
+    {
+      const std::scoped_lock lock(cache_->mutex);
+      if (const auto found = cache_->meanings.find({step.id, hash}); found != cache_->meanings.end())
+        return found->second;
+    }
+    if (!seen || seen->hash != hash) seen_topology.emplace((seen = staged_model(hash))->network);
+    const MeantBranch meant = meaning_of(*branch_named_by(*step.action), seen->network, *seen_topology);
+    const std::scoped_lock lock(cache_->mutex);
+    return cache_->meanings[{step.id, hash}] = meant;
   };
+
+  BranchSettings settings(network, base);
   for (const Step* step : steps) {
-    if (const auto* set = std::get_if<SetSwitch>(step->action)) {
-      with_branch(set->branch, [&](grid::Branch& branch, const grid::Branch& modelled) {
-        branch.in_service = set->closed.value_or(modelled.in_service);
-      });
-    } else if (const auto* move = std::get_if<SetTap>(step->action)) {
-      with_branch(move->branch, [&](grid::Branch& branch, const grid::Branch& modelled) {
-        const bool released = !move->tap && !move->shift_rad;
-        branch.tap = move->tap.value_or(released ? modelled.tap : branch.tap);
-        branch.shift_rad = move->shift_rad.value_or(released ? modelled.shift_rad : branch.shift_rad);
-      });
+    if (branch_named_by(*step->action) == nullptr) continue;
+    if ((always_follow || step->follows_branches) && settings.needs_meaning(*step->action)) {
+      settings.apply(*step->action, meaning_for(*step));
+    } else {
+      settings.apply(*step->action);
     }
   }
+  return settings.doubt();
 }
 
-grid::ModelPtr ModelHistory::build(const Steps& steps) const {
+grid::ModelPtr ModelHistory::base_of(const Steps& steps) const {
   Digest hash = first_->hash;
   for (const Step* step : steps) {
     if (const auto* activation = std::get_if<ActivateModel>(step->action)) hash = activation->hash;
   }
-  grid::ModelPtr base = staged_model(hash);
+  return staged_model(hash);
+}
+
+grid::ModelPtr ModelHistory::build(const Steps& steps) const {
+  grid::ModelPtr base = base_of(steps);
   if (has_only_stations(*base)) return base;
   grid::Model model = *base;
-  edit(model.network, base->network, steps);
+  edit(model.network, base->network, steps, false);
   model.lineage = lineage_of(steps);
   return grid::seal(std::move(model));
 }
@@ -168,8 +187,15 @@ grid::ModelPtr ModelHistory::at(Slot slot) const { return build_once(steps_of(sl
 
 grid::ModelPtr ModelHistory::with_settings(const grid::ModelPtr& base, Slot slot) const {
   grid::Model model = *base;
-  edit(model.network, base->network, steps_of(slot));
+  edit(model.network, base->network, steps_of(slot), true);
   return grid::seal(std::move(model));
+}
+
+Fault ModelHistory::doubt_in_settings(Slot slot) const {
+  const Steps steps = steps_of(slot);
+  const grid::ModelPtr base = base_of(steps);
+  grid::Network network = base->network;
+  return edit(network, base->network, steps, false);
 }
 
 grid::ModelPtr ModelHistory::find(const Digest& hash, Slot used_at, const Digest& lineage,
@@ -185,9 +211,11 @@ grid::ModelPtr ModelHistory::find(const Digest& hash, Slot used_at, const Digest
       if (grid::ModelPtr model = build_once(steps_of(used_at, *departures)); model->hash == hash)
         return model;
     }
-    if (known == lineage) return nullptr;  // One of its changes hasn't come yet.
   }
+  // Steps that change nothing give no new solver, so an estimate's lineage can lack any number of them.
   if (grid::ModelPtr model = at(used_at); model->hash == hash) return model;
+  // Most likely one of its changes hasn't come yet.
+  if (lineage != Digest{} && (search == Search::quick || steps_.size() <= unknowns_max)) return nullptr;
   return search_for(hash, used_at, search);
 }
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <mutex>
 
+#include "site/branch_settings.hpp"
 #include "site/change.hpp"
 #include "site/lineage.hpp"
 
@@ -28,6 +29,9 @@ class ModelHistory {
   struct Entry {
     const Change* change = nullptr;
     bool in_force = true;  // A void change may have been in force somewhere before its rival was known.
+    // Since release 0.3, a switch or tap follows its branch into a model that lists it otherwise. Models of
+    // before the upgrade must come out as they did, since estimates name them.
+    bool follows_branches = true;
   };
 
   // The changes are in their order, and must outlive this. Models that `before` has built, and that are
@@ -51,23 +55,28 @@ class ModelHistory {
 
   // `base` with every switch and tap that is set at `slot`.
   [[nodiscard]] grid::ModelPtr with_settings(const grid::ModelPtr& base, Slot slot) const;
+  // Whether one that is set at `slot` may have gone to the wrong circuit of that slot's model.
+  [[nodiscard]] Fault doubt_in_settings(Slot slot) const;
 
  private:
   struct Step : StepFacts {
     const Action* action = nullptr;
+    bool follows_branches = true;
   };
   using Steps = std::vector<const Step*>;  // In the order of `steps_`.
   struct Cache {
     std::mutex mutex;
     std::map<Digest, std::weak_ptr<const grid::Model>> by_lineage;
-    std::map<Digest, Digest> lineage_by_hash;  // What searches have found.
+    std::map<Digest, Digest> lineage_by_hash;                   // What searches have found.
+    std::map<std::pair<Digest, Digest>, MeantBranch> meanings;  // By step, and the model that it was set on.
   };
 
   [[nodiscard]] Steps steps_of(Slot slot, const Departures& departures = {}) const;
   [[nodiscard]] grid::ModelPtr build(const Steps& steps) const;
   [[nodiscard]] grid::ModelPtr build_once(const Steps& steps) const;
   [[nodiscard]] grid::ModelPtr search_for(const Digest& hash, Slot used_at, Search search) const;
-  static void edit(grid::Network& network, const grid::Network& base, const Steps& steps);
+  [[nodiscard]] grid::ModelPtr base_of(const Steps& steps) const;
+  Fault edit(grid::Network& network, const grid::Network& base, const Steps& steps, bool always_follow) const;
   static Digest lineage_of(const Steps& steps);
 
   grid::ModelPtr first_;

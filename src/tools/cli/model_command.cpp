@@ -102,6 +102,12 @@ void activate(const Options& options) {
   changes::Desk desk = changes::open_desk(options.folder);
   const site::Site& site = *desk.site();
   const std::optional<Instant> at = optional_time(options.at);
+  if (const auto due = at ? std::nullopt : site::scheduled_before_commands(site, wall_clock())) {
+    throw Error(
+        "nothing was changed, as this would overrule the model that comes at {}; run it again after that, or "
+        "give --at",
+        format_time(site.settings.rate.time_of(*due)));
+  }
   const Digest hash = options.model.empty() ? operations::previous_model(site, at)
                                             : operations::find_staged(site, options.model).hash;
   print_effect(desk, operations::activate_model(desk, hash, at, options.note));
@@ -161,12 +167,27 @@ const Command model("model", "Check, compare, stage, try, activate and roll back
   return verbs.chosen();
 });
 
+// It means the same on any model, and a removal revokes credentials, so it starts again if a rival came
+// first.
+void edit_stations(const Options& options, const std::function<Slot(changes::Desk&)>& edit) {
+  constexpr int tries_max = 10;
+  for (int tries = 1;; ++tries) {
+    changes::Desk desk = changes::open_desk(options.folder);
+    try {
+      return print_effect(desk, edit(desk));
+    } catch (const changes::Overtaken&) {
+      if (tries == tries_max) throw;
+    }
+  }
+}
+
 const Command station("station", "Add or remove stations", [](CLI::App& app) {
   const auto options = std::make_shared<Options>();
   Verbs verbs(app);
   CLI::App& adding = verbs.add("add", "Add stations to the model, and make their credentials", [options] {
-    changes::Desk desk = changes::open_desk(options->folder);
-    print_effect(desk, operations::add_stations(desk, options->tables, options->note));
+    edit_stations(*options, [&](changes::Desk& desk) {
+      return operations::add_stations(desk, options->tables, options->note);
+    });
   });
   options->add_site_and_note(adding);
   adding.add_option("--stations", options->tables.stations, "stations.csv, with only the new ones")
@@ -176,8 +197,9 @@ const Command station("station", "Add or remove stations", [](CLI::App& app) {
 
   CLI::App& removing =
       verbs.add("remove", "Take stations out of the model, and revoke their credentials", [options] {
-        changes::Desk desk = changes::open_desk(options->folder);
-        print_effect(desk, operations::remove_stations(desk, options->stations, options->note));
+        edit_stations(*options, [&](changes::Desk& desk) {
+          return operations::remove_stations(desk, options->stations, options->note);
+        });
       });
   options->add_site_and_note(removing);
   removing.add_option("STATIONS", options->stations, "Their ids")->required()->delimiter(',');

@@ -74,7 +74,8 @@ void post_change(const Request& request, Answer& answer) {
   changes::Desk& desk = answer.desk();
   const changes::Outcome outcome =
       desk.submit({{action_of(body, *desk.site())}, body.value("note", ""), request.user});
-  if (outcome.result == changes::Result::refused) throw HttpError(409, outcome.reason);
+  if (outcome.result == changes::Result::refused || outcome.result == changes::Result::overtaken)
+    throw HttpError(409, outcome.reason);
   if (outcome.result == changes::Result::unavailable) throw HttpError(503, outcome.reason);
   if (outcome.result == changes::Result::unconfirmed) throw HttpError(504, outcome.reason);
   answer.write({{"id", to_hex(outcome.id)}});

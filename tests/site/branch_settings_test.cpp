@@ -1,0 +1,117 @@
+#include <gtest/gtest.h>
+
+#include "site/small_site.hpp"
+
+namespace meridian::site {
+namespace {
+
+using namespace meridian::testing;
+using Branches = std::vector<grid::Branch>;
+
+// Buses 1 and 100, between which each model has branches of its own, at the end of its table.
+class SetBranches : public ::testing::Test {
+ protected:
+  static grid::Branch line(const std::string& circuit, double reactance_pu = 0.1) {
+    return {.from = 0, .to = 99, .circuit = circuit, .impedance_pu = {0, reactance_pu}, .transformer = true};
+  }
+  [[nodiscard]] BranchName name(const std::string& circuit = "") const {
+    return {first->network.buses[0].number, first->network.buses[99].number, circuit};
+  }
+  void admit(const std::vector<Action>& actions) {
+    site = admit_change(site, change_by(Role::administrator, site->history->next_sequence(), actions),
+                        test_time);
+  }
+  void activate(const Branches& branches, Slot after = 1) {
+    grid::Model model = *first;
+    model.network.branches.insert(model.network.branches.end(), branches.begin(), branches.end());
+    const grid::ModelPtr sealed = grid::seal(std::move(model));
+    const Bytes packed = pack_model(*sealed);
+    admit({StageModel{fmt::format("m{}", ++models), sealed->hash, packed},
+           ActivateModel{slot += after, sealed->hash}});
+  }
+  [[nodiscard]] Branches branches() const {
+    const grid::ModelPtr model = site->model_at(slot + 100);
+    return {model->network.branches.begin() + std::ssize(first->network.branches),
+            model->network.branches.end()};
+  }
+  [[nodiscard]] std::string states() const {
+    std::string text;
+    for (const grid::Branch& branch : branches()) text += branch.in_service ? '-' : 'o';
+    return text;
+  }
+
+  SitePtr site = with_history(small_site());
+  const grid::ModelPtr first = site->models.front().model;
+  Slot slot = site->settings.rate.nearest(test_time);
+  int models = 0;
+};
+
+TEST_F(SetBranches, ASwitchStaysWhenCircuitsAreAdded) {
+  activate({line("1")});
+  admit({SetSwitch{slot, name(), false}});
+  activate({line("1"), line("2")});
+  EXPECT_EQ(states(), "o-");
+  activate({line("1", 0.3), line("2")});
+  EXPECT_EQ(states(), "-o") << "the new circuit's row comes first";
+  admit({SetSwitch{slot, name("2"), {}}});
+  EXPECT_EQ(states(), "--");
+}
+
+TEST_F(SetBranches, AScheduledSwitchMeansWhatItsAuthorSaw) {
+  activate({line("1")});
+  admit({SetSwitch{slot + 50, name(), false}});
+  activate({line("1"), line("2")});
+  EXPECT_EQ(states(), "o-");
+}
+
+TEST_F(SetBranches, ASwitchGoesWithItsCircuitWhenRowsAreDropped) {
+  activate({line("1"), line("2", 0.2), line("3", 0.3)});
+  admit({SetSwitch{slot, name("2"), false}});
+  activate({line("1", 0.2), line("2", 0.3)});
+  EXPECT_EQ(states(), "o-");
+  activate({line("1"), line("2", 0.3)});
+  EXPECT_EQ(states(), "--");
+}
+
+TEST_F(SetBranches, AModelIsRefusedIfNothingShowsWhichCircuitIsLeft) {
+  activate({line("1"), line("2")});
+  admit({SetSwitch{slot, name("1"), false}});
+  EXPECT_NE(error_of([&] { activate({line("1")}); }).find("Release it"), std::string::npos);
+  activate({line("2")});
+  EXPECT_EQ(states(), "-");
+  activate({line("1"), line("2")});
+  admit({SetSwitch{slot + 1, name("1"), {}}});
+  activate({line("1")});
+  EXPECT_EQ(states(), "-");
+}
+
+TEST_F(SetBranches, ATapIsTheSameTransformerFromEitherEnd) {
+  grid::Branch modelled = line("1");
+  modelled.tap = 1.02;
+  activate({modelled});
+  admit({SetTap{slot, name(), 1.05, 0.1}});
+  const grid::BranchAdmittance before = admittance_of(branches()[0]);
+  std::swap(modelled.from, modelled.to);
+  modelled.impedance_pu *= modelled.tap * modelled.tap;
+  modelled.tap = 1 / modelled.tap;
+  activate({modelled});
+  const grid::BranchAdmittance after = admittance_of(branches()[0]);
+  EXPECT_LT(std::abs(after.ff - before.tt) + std::abs(after.tt - before.ff) + std::abs(after.ft - before.tf),
+            1e-9);
+  admit({SetTap{slot, name(), {}, {}}});
+  EXPECT_TRUE(encode(branches()[0]) == encode(modelled));
+}
+
+TEST_F(SetBranches, ModelsOfBeforeTheUpgradeComeOutAsTheyDid) {
+  Site older = small_site();
+  older.release = Release::v0_2;
+  site = with_history(older);
+  activate({line("1")});
+  admit({SetSwitch{slot, name(), false}});
+  activate({line("1"), line("2")});
+  admit({FinishUpgrade{"0.3.0"}});
+  EXPECT_EQ(states(), "--");
+}
+
+}  // namespace
+}  // namespace meridian::site
