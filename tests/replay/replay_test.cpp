@@ -138,9 +138,10 @@ TEST_F(Replay, EstimatesAfreshWithAnotherModelAndWithoutForgeries) {
   grid::Model other = *rig.site->model_at(first);
   other.network.buses[0].base_kv *= 1.01;
   archive::ArchiveReader frames = rig.reader();
+  archive::ArchiveReader estimates = rig.reader();
   std::vector<estimation::State> states;
   for (const grid::ModelPtr& model : {grid::ModelPtr{}, grid::seal(other)}) {
-    replay::estimate_afresh(frames, {first - 5, first + 5}, model, 0.02,
+    replay::estimate_afresh(estimates, frames, {first - 5, first + 5}, model, 0.02,
                             [&](auto&, Instant, const auto& joined) { states.push_back(joined.state); });
   }
   ASSERT_EQ(states.size(), 2U);

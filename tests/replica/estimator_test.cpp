@@ -636,6 +636,20 @@ TEST_F(Estimators, ANewModelTakesEffectAtItsSlot) {
   cluster_->expect_no_skips(0, from_);
 }
 
+TEST_F(Estimators, EachOfABurstOfChangesTakesEffectAtItsSlot) {
+  start();
+  const Slot first = from_ + 180;
+  for (int change = 0; change < 16; ++change)
+    cluster_->change_site(estimator(0), site::SetTap{first + 2 * change, {1, 2}, 1 + (change + 1) * 1e-6});
+  run_for(5s);
+  std::set<Digest> models{version(first - 1, 1).model};
+  for (Slot slot = first; slot < first + 32; slot += 2) {
+    EXPECT_TRUE(models.insert(version(slot, 1).model).second) << slot - first;
+    EXPECT_EQ(version(slot + 1, 1).model, version(slot, 1).model);
+  }
+  cluster_->expect_no_skips(0, from_);
+}
+
 TEST_F(Estimators, ABannedConcentratorIsNotHeard) {
   start();
   cluster_->change_site(estimator(0), site::SetBanned{"concentrator-1"});

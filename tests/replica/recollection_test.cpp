@@ -5,11 +5,22 @@
 #include <gtest/gtest.h>
 
 #include "base/log.hpp"
+#include "site/model_history.hpp"
 #include "support/known.hpp"
 #include "world/cluster/cluster.hpp"
 
 namespace meridian::world {
 namespace {
+
+Slot activate(Cluster& cluster, grid::Model model, Duration notice = 1s) {
+  const grid::ModelPtr sealed = grid::seal(std::move(model));
+  const Bytes packed = site::pack_model(*sealed);
+  SimulatedHost& store = *cluster.with(Role::store).front();
+  EXPECT_EQ(cluster.commit(store, site::StageModel{"next", sealed->hash, packed}), changes::Result::saved);
+  const Slot slot = cluster.site->slot_at(cluster.world.now() + notice);
+  EXPECT_EQ(cluster.commit(store, site::ActivateModel{slot, sealed->hash}), changes::Result::saved);
+  return slot;
+}
 
 class OpenedAndSilent : public ::testing::Test {
  protected:
@@ -21,6 +32,8 @@ class OpenedAndSilent : public ::testing::Test {
     cluster_.emplace(1, Layout{.frames_per_second = 60, .stations = 7});
     ASSERT_TRUE(cluster_->await_ready(10s));
     run_for(1s);
+    for (SimulatedHost* replica : cluster_->with(Role::estimator))
+      old_disks_[replica->self()] = replica->disk().image();
     // For two timestamps only, so that most replicas never see it themselves.
     for (const std::size_t station : its_stations) cluster_->station(station).open_branch(branch);
     run_for(34ms);
@@ -46,6 +59,7 @@ class OpenedAndSilent : public ::testing::Test {
   }
 
   std::optional<Cluster> cluster_;
+  std::map<NodeId, SimulatedDisk::Image> old_disks_;
   Slot silent_from_ = 0;
 };
 
@@ -101,6 +115,64 @@ TEST_F(OpenedAndSilent, IsReadFromTheStoresAfterEveryReplicaHasLostItsDisk) {
   // The last estimates are then two windows back, and those made without the memory reach the stores
   // first.
   wipe_replicas(20s, true);
+}
+
+TEST_F(OpenedAndSilent, IsReadFromTheStoresAfterEveryReplicaIsBackWithAnOldDisk) {
+  run_for(1s);
+  for (SimulatedHost* replica : cluster_->with(Role::estimator)) {
+    replica->cut_power();
+    replica->disk().restore(old_disks_.at(replica->self()));
+  }
+  run_for(1s);
+  const Slot restart = cluster_->present();
+  for (SimulatedHost* replica : cluster_->with(Role::estimator)) replica->start();
+  ASSERT_TRUE(cluster_->await_ready(20s));
+  run_for(1s);
+  EXPECT_GT(expect_named_since(restart, true), 50);
+}
+
+TEST_F(OpenedAndSilent, OutlastsItsMetersAndThenEveryDiskUntilTheOperatorSwitchesIt) {
+  grid::Model model = *cluster_->site->model_at(0);
+  std::erase_if(model.channels, [](const grid::Channel& channel) { return channel.branch == branch; });
+  std::swap(model.network.branches[branch].from, model.network.branches[branch].to);
+  activate(*cluster_, std::move(model));
+  run_for(3s);
+  for (SimulatedHost* replica : cluster_->with(Role::estimator)) {
+    replica->cut_power();
+    replica->disk().restore({});
+    replica->start();
+  }
+  ASSERT_TRUE(cluster_->await_ready(20s));
+  run_for(1s);
+  EXPECT_GT(expect_named_since(silent_from_, true), 200);
+
+  const Slot switched = cluster_->present() + 60;
+  cluster_->change_site(host(Role::store, 0), site::SetSwitch{switched, {4, 5}, false});
+  cluster_->change_site(host(Role::store, 0), site::SetSwitch{switched + 30, {4, 5}, {}});
+  run_for(3s);
+  EXPECT_GT(expect_named_since(switched, false), 100);
+}
+
+TEST(Recollection, GoesWithABranchThatMovesToAnotherCell) {
+  log::configure("test", log::Level::silent);
+  // The branch is in the middle of cell 1, far from the halo of cell 2.
+  Cluster cluster(1, Layout{.stations = 42, .cells = 2});
+  ASSERT_TRUE(cluster.await_ready(10s));
+  cluster.world.run_for(1s);
+  for (const std::size_t station : {10, 11}) cluster.station(station).open_branch(10);
+  cluster.world.run_for(500ms);
+  for (const std::size_t station : {10, 11}) cluster.with(Role::station)[station]->kill();
+  const Slot silent_from = cluster.present();
+  grid::Model model = *cluster.site->model_at(0);
+  for (grid::Bus& bus : model.network.buses) bus.cell = static_cast<CellId>(3 - bus.cell);
+  const Slot cut = activate(cluster, std::move(model), 5s);
+  cluster.world.run_for(9s);
+  int after_cut = 0;
+  for (const auto& [key, estimate] : cluster.audit.estimates) {
+    EXPECT_TRUE(key.slot < silent_from || estimate.names_a_branch) << cluster.audit.name_of(key.slot);
+    after_cut += key.slot >= cut && estimate.model != cluster.site->model_at(0)->hash ? 1 : 0;
+  }
+  EXPECT_GT(after_cut, 30);
 }
 
 TEST_F(OpenedAndSilent, IsLearntByAReplicaThatComesBackWithAnEmptyDisk) {

@@ -1,6 +1,7 @@
 #include "replica/replica.hpp"
 
 #include <nlohmann/json.hpp>
+#include <ranges>
 #include <thread>
 
 #include "agreement/timing.hpp"
@@ -19,6 +20,12 @@ using agreement::Value;
 
 // Models are analysed when they are due within this time.
 constexpr Duration model_lead = 60s;
+// Each takes tens of megabytes on a large grid. So past the first few, only those that are about due are
+// analysed, as far as their buses add up to no more than this.
+constexpr std::size_t early_models_max = 4;
+constexpr Duration burst_lead = 10s;
+constexpr std::size_t burst_buses_max = 120'000;
+constexpr std::size_t models_reported_max = 8;
 
 int solver_threads(const site::Site& site) {
   if (site.settings.solver_threads > 0) return site.settings.solver_threads;
@@ -130,24 +137,31 @@ class Estimator final : public node::Node {
     // Without a solver it would take turns only to lose them.
     member_.set_concentrators_heard(first_versions_.lane().is_ready_for(*in_use_) ? feeds_.count_heard() : 0);
     saver_.on_tick();
-    inquiry_.on_tick();
+    inquiry_.on_tick(member_.slot_at(0s));
     corrections_.advance_late();
   }
 
   // A model that came at short notice is used once it is ready. Until then estimates name the one before.
   [[nodiscard]] grid::ModelPtr model_for(Slot slot) const {
-    const grid::ModelPtr model = site_->model_at(slot);
-    return in_use_ && !ready_.contains(model->hash) ? in_use_ : model;
+    grid::ModelPtr model = site_->model_at(slot);
+    if (!in_use_ || ready_.contains(model->hash)) return model;
+    for (const site::ModelVersion& version :
+         site_->models.between(std::min(slot, member_.slot_at(0s)), slot) | std::views::reverse) {
+      if (ready_.contains(version.model->hash)) return version.model;
+    }
+    return in_use_;
   }
 
   void keep_models() {
     const auto models_between = [&](Slot first, Slot last) {
       std::vector<grid::ModelPtr> models{site_->model_at(first)};
       for (const site::ModelVersion& version : site_->models) {
-        // Each takes tens of megabytes, so of a burst of changes only the first few are analysed early.
-        if (version.from_slot > first && version.from_slot <= last && models.size() < 4) {
-          models.push_back(version.model);
-        }
+        if (version.from_slot <= first) continue;
+        const bool fits_burst = version.from_slot <= member_.slot_at(burst_lead) &&
+                                version.model->wiring == models.back()->wiring &&
+                                models.size() * version.model->network.buses.size() < burst_buses_max;
+        if (version.from_slot > last || (models.size() >= early_models_max && !fits_burst)) break;
+        models.push_back(version.model);
       }
       return models;
     };
@@ -176,6 +190,7 @@ class Estimator final : public node::Node {
     latest_decided_ = std::max(latest_decided_, key.slot);
     bool ours = false;
     const wire::EstimateRecord record = wire::decode_without_buses(*value.record);
+    if (key.version == 1) note_model_used(record.model, key.slot);
     const auto found = slots_.find(key.slot);
     const bool has_its_model =
         found != slots_.end() && grid::whole_of(*found->second.model).hash == record.model;
@@ -193,6 +208,12 @@ class Estimator final : public node::Node {
       if (!corrections_.on_decided(found->second, record, findings, seat)) finished_.push_back(key.slot);
     }
     saver_.on_decided(key, value.record, ours);
+  }
+
+  void note_model_used(const Digest& model, Slot slot) {
+    last_uses_[model] = std::max(last_uses_[model], slot);
+    if (last_uses_.size() > models_reported_max)
+      last_uses_.erase(std::ranges::min_element(last_uses_, {}, [](const auto& use) { return use.second; }));
   }
 
   node::Metric& decided_counter(const std::string& version) {
@@ -220,6 +241,7 @@ class Estimator final : public node::Node {
   Duration next_tick_at_{};
   std::vector<Slot> finished_;  // To be dropped at the next tick, away from any loop over the slots.
   Slot latest_decided_ = 0;
+  std::map<Digest, Slot> last_uses_;  // By model, so that `status` can tell of a late changeover.
 
   node::Metric& firsts_decided_ = decided_counter("first");
   node::Metric& corrections_decided_ = decided_counter("correction");
@@ -247,6 +269,9 @@ nlohmann::json Estimator::status(Instant /*now*/) const {
   }
   // A new cell has nothing to decide until its model holds.
   const bool flowing = std::max(latest_decided_, intake_.first_slot()) >= member_.slot_at(-1s);
+  nlohmann::json models_used = nlohmann::json::object();
+  for (const auto& [model, slot] : last_uses_)
+    models_used[to_hex(model)] = format_time(settings_.rate.time_of(slot));
   return {
       {"ready", health.voting && health.concentrators > 0 && flowing},
       {"state", state},
@@ -255,6 +280,7 @@ nlohmann::json Estimator::status(Instant /*now*/) const {
       {"concentrators_heard", health.concentrators},
       {"round_trip_ms", to_milliseconds(member_.peers().round_trip())},
       {"solve_ms", to_milliseconds(first_versions_.typical_solve())},
+      {"models_used_until", models_used},
       {"open_slots", slots_.size()},
       {"can_save", saver_.replicator().can_save()},
       {"latest_decided",

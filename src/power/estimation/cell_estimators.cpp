@@ -61,6 +61,17 @@ std::vector<State> CellEstimators::estimate_each(const Readings& readings) {
   return states;
 }
 
+std::vector<BranchMemory::Name> CellEstimators::switched_branches() const {
+  std::vector<BranchMemory::Name> names;
+  for (const auto& estimator : estimators_)
+    std::ranges::move(estimator->switched_branches(), std::back_inserter(names));
+  return names;
+}
+
+void CellEstimators::adopt_switched_branches(std::span<const BranchMemory::Name> names) {
+  for (const auto& estimator : estimators_) estimator->adopt_switched_branches(names);
+}
+
 JoinedState CellEstimators::join(std::vector<State> states) const {
   if (states.size() == 1) return {std::move(states[0])};
   JoinedState joined;

@@ -26,6 +26,10 @@ class CellEstimators {
   [[nodiscard]] JoinedState join(std::vector<State> states) const;
   JoinedState estimate(const Readings& readings) { return join(estimate_each(readings)); }
 
+  // As in StateEstimator, for all cells together.
+  [[nodiscard]] std::vector<BranchMemory::Name> switched_branches() const;
+  void adopt_switched_branches(std::span<const BranchMemory::Name> names);
+
  private:
   grid::ModelPtr whole_;
   std::vector<grid::ModelPtr> models_;

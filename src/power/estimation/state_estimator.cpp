@@ -422,6 +422,16 @@ void StateEstimator::adopt_steps(const LearntSteps& steps, Instant now) {
   if (parts_->usual_steps.adopt(steps, now)) parts_->state.reset();
 }
 
+std::vector<BranchMemory::Name> StateEstimator::switched_branches() const {
+  const std::scoped_lock lock(parts_->memory_mutex);
+  return parts_->own_memory.standing();
+}
+
+void StateEstimator::adopt_switched_branches(std::span<const BranchMemory::Name> names) {
+  const std::scoped_lock lock(parts_->memory_mutex);
+  parts_->own_memory.restore(names);
+}
+
 State StateEstimator::estimate(const Readings& readings) {
   parts_->check(readings, nullptr, true);
   const std::shared_ptr<State> state = parts_->state;

@@ -8,6 +8,7 @@
 #include "estimation/readings.hpp"
 #include "estimation/signed/signed_state.hpp"
 #include "estimation/state.hpp"
+#include "estimation/topology/branch_memory.hpp"
 
 namespace meridian::estimation {
 
@@ -55,6 +56,10 @@ class StateEstimator {
   // So that a new solver needn't start from the case. It takes only steps that are well ahead of its own.
   LearntSteps learnt_steps();
   void adopt_steps(const LearntSteps& steps, Instant now);
+
+  // So that the solver of another model can go on from this one's own memory.
+  [[nodiscard]] std::vector<BranchMemory::Name> switched_branches() const;
+  void adopt_switched_branches(std::span<const BranchMemory::Name> names);
 
   // Solves with exactly the exclusions and branch states of `findings`, and runs no tests of its own.
   State recompute(const Readings& readings, const std::vector<Finding>& findings);

@@ -149,6 +149,11 @@ ModelPtr seal(Model model) {
   // The same rows under another whole are another model: its estimates name that whole, by its positions.
   if (model.part) Writer{content}(model.part->whole->hash, model.part->cell);
   model.hash = sha256(content);
+  content.clear();
+  Writer{content}(model.stations, model.channels, model.breakers, model.network.base_mva,
+                  model.network.nominal_hz);
+  for (const Bus& bus : model.network.buses) Writer{content}(bus.base_kv);
+  model.wiring = sha256(content);
   return std::make_shared<const Model>(std::move(model));
 }
 

@@ -97,6 +97,7 @@ struct Model {
   std::vector<InjectionLimit> limits;  // By increasing bus, and never at a zero injection.
   Digest hash{};                       // Of everything above, and in a cell's model of its whole too.
   Digest lineage{};                    // Which of a site's changes it was built from: see site::ModelHistory.
+  Digest wiring{};  // Of all that decoding a frame depends on, which no switch or tap changes.
   CellMap cells;
   std::shared_ptr<const CellPart> part;  // Only in a cell's model: where its rows are in the whole.
 

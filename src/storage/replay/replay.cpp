@@ -7,6 +7,7 @@
 #include "estimation/cell_state.hpp"
 #include "estimation/state_estimator.hpp"
 #include "replica/gather/slot_readings.hpp"
+#include "replica/solve/archived_memory.hpp"
 #include "wire/estimate_record.hpp"
 
 namespace meridian::replay {
@@ -18,6 +19,7 @@ using estimation::Reason;
 using Outcome = Confirmation::Outcome;
 
 constexpr std::size_t slots_per_round = 64;
+constexpr Duration look_back = 5s;  // For estimates from before a span: past a short run of skips.
 // Beyond what the record's format rounds away.
 constexpr double voltage_tolerance_pu = 2e-6;
 constexpr double claim_tolerance = 0.02;
@@ -65,7 +67,9 @@ void add_station(Job& job, grid::StationIndex station, const Block& block, archi
   for (const CheckedFrame& frame : checker.check_slot(block, index, job.model)) {
     // A MAC that can't be checked here is no proof. An estimate that took the frame has checked it.
     const bool proved = frame.judgement != archive::Judgement::unverified || !job.had.empty();
-    if (frame.is_reading() && proved) {
+    if (job.had.empty() && frame.has_wrong_clock && frame.is_reading()) {
+      readings.explain_absence(station, Reason::stamp_far_from_now);
+    } else if (frame.is_reading() && proved) {
       copies.push_back(&frame);
     } else if (frame.judgement != archive::Judgement::repeat) {
       readings.explain_absence(station, frame.judgement == archive::Judgement::undecodable
@@ -120,12 +124,11 @@ class Gatherer {
 };
 
 // Analyses a model only when it changes.
-template <class Estimator>
 class Solver {
  public:
   explicit Solver(estimation::EstimatorOptions options) : options_(options) {}
 
-  Estimator& of(const grid::ModelPtr& model) {
+  estimation::StateEstimator& of(const grid::ModelPtr& model) {
     if (!estimator_ || hash_ != model->hash) estimator_.emplace(model, options_);
     hash_ = model->hash;
     return *estimator_;
@@ -134,7 +137,7 @@ class Solver {
  private:
   estimation::EstimatorOptions options_;
   Digest hash_{};
-  std::optional<Estimator> estimator_;
+  std::optional<estimation::StateEstimator> estimator_;
 };
 
 // The model that a record was solved on. Null if the site has none such.
@@ -168,8 +171,7 @@ bool same_claim(double published, double again, double rounding_pu, double round
 }
 
 // Fills in how the two differ. True if that is within the tolerance for an older release.
-bool compare(const Archived& archived, const Job& job, Solver<estimation::StateEstimator>& solver,
-             Confirmation& result) {
+bool compare(const Archived& archived, const Job& job, Solver& solver, Confirmation& result) {
   result.buses_differing = 0;
   result.largest_difference_pu = 0;
   const grid::Model& whole = grid::whole_of(*job.model);
@@ -200,7 +202,7 @@ bool compare(const Archived& archived, const Job& job, Solver<estimation::StateE
 }
 
 struct Releases {
-  Solver<estimation::StateEstimator> current, older;
+  Solver current, older;
 };
 
 Confirmation judge(const Archived& archived, const Job& job, Releases& solvers) {
@@ -256,9 +258,8 @@ archive::Completeness confirm(archive::ArchiveReader& estimates, archive::Archiv
   const site::Site& site = *estimates.site();
   Gatherer gatherer(frames);
   const double model_error = site.settings.model_error;
-  Releases solvers{
-      Solver<estimation::StateEstimator>({model_error}),
-      Solver<estimation::StateEstimator>({.model_error = model_error, .bounds_of_release_0_2 = true})};
+  Releases solvers{Solver({model_error}),
+                   Solver({.model_error = model_error, .bounds_of_release_0_2 = true})};
   CellModels models(site);
   std::vector<Archived> records;  // Of one window.
   const auto judge_records = [&](std::span<const Block> blocks) {
@@ -307,11 +308,25 @@ archive::Completeness confirm(archive::ArchiveReader& estimates, archive::Archiv
   return completeness;
 }
 
-archive::Completeness estimate_afresh(archive::ArchiveReader& frames, archive::SlotRange range,
-                                      const grid::ModelPtr& model, double model_error,
-                                      const OnState& on_state) {
+archive::Completeness estimate_afresh(archive::ArchiveReader& estimates, archive::ArchiveReader& frames,
+                                      archive::SlotRange range, const grid::ModelPtr& model,
+                                      double model_error, const OnState& on_state) {
   Gatherer gatherer(frames);
-  Solver<estimation::CellEstimators> solver({model_error});
+  // Where the span begins, the published estimates knew which silent branches were open.
+  std::vector<wire::EstimateRecord> earlier;
+  estimates.read_estimates(
+      {std::max<Slot>(0, range.from - frames.site()->settings.rate.slots_in(look_back)), range.from},
+      [&](Slot, std::uint32_t, ByteView bytes) { earlier.push_back(wire::decode_without_buses(bytes)); });
+  std::optional<estimation::CellEstimators> solver;
+  Digest hash{};
+  const auto solver_of = [&](const grid::ModelPtr& next) -> estimation::CellEstimators& {
+    if (solver && hash == next->hash) return *solver;
+    const auto switched =
+        solver ? solver->switched_branches() : estimator::memory_in(*frames.site(), std::move(earlier));
+    hash = next->hash;
+    solver.emplace(next, estimation::EstimatorOptions{model_error}).adopt_switched_branches(switched);
+    return *solver;
+  };
   return frames.read_frames(range, {}, [&](std::span<const Block> batch) {
     while (!batch.empty()) {
       const std::span<const Block> blocks = archive::take_window(batch);
@@ -325,7 +340,7 @@ archive::Completeness estimate_afresh(archive::ArchiveReader& frames, archive::S
         for (const Job& job : jobs) {
           if (job.has_frames)
             on_state(*job.model, job.input->readings.time,
-                     solver.of(job.model).estimate(job.input->readings));
+                     solver_of(job.model).estimate(job.input->readings));
         }
       }
     }

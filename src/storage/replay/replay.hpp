@@ -44,11 +44,11 @@ archive::Completeness confirm(archive::ArchiveReader& estimates, archive::Archiv
                               const std::set<CellId>& cells = {});
 
 // Estimates each slot that has frames, from all that the archive holds now. A null `model` means the one of
-// each slot's time.
+// each slot's time. Of `estimates` it reads only those just before the span, for their switched branches.
 using OnState =
     std::function<void(const grid::Model& model, Instant time, const estimation::JoinedState& joined)>;
-archive::Completeness estimate_afresh(archive::ArchiveReader& frames, archive::SlotRange range,
-                                      const grid::ModelPtr& model, double model_error,
-                                      const OnState& on_state);
+archive::Completeness estimate_afresh(archive::ArchiveReader& estimates, archive::ArchiveReader& frames,
+                                      archive::SlotRange range, const grid::ModelPtr& model,
+                                      double model_error, const OnState& on_state);
 
 }  // namespace meridian::replay

@@ -62,10 +62,11 @@ int estimate_afresh(Options& options) {
       options.grid.empty() ? nullptr
                            : grid::seal(grid::read_model(grid::read_case(options.grid), options.tables));
   estimation::StateTables tables(options.out, !model && options.reader().site()->cell_count() > 1);
+  const site::SitePtr site = options.reader().site();
+  archive::ArchiveReader estimates(site, archive::dial_with(site, site::user_credential(*site)));
   int count = 0;
   const auto completeness = replay::estimate_afresh(
-      options.reader(), range, model,
-      options.model_error.value_or(options.reader().site()->settings.model_error),
+      estimates, options.reader(), range, model, options.model_error.value_or(site->settings.model_error),
       [&](const grid::Model& used, Instant time, const estimation::JoinedState& joined) {
         tables.write(used, time, joined.state, joined.cells);
         ++count;

@@ -1,5 +1,6 @@
 #include "operations/status.hpp"
 
+#include "operations/late_models.hpp"
 #include "operations/upgrade.hpp"
 #include "site/roster.hpp"
 
@@ -87,7 +88,7 @@ std::string remarks_on(const json& status) {
       text += node.value("advice", "") + ".\n";
   }
   if (!status.value("upgraded", true)) text += "The upgrade is not finished: see `meridian upgrade`.\n";
-  return text;
+  return text + describe_late_models(status.value("late_models", json::array()));
 }
 
 }  // namespace
@@ -133,9 +134,13 @@ json gather_current_status(changes::Desk& desk) {
     return node.value("/detail/site/changes"_json_pointer, std::size_t{0}) >
            desk.site()->history->changes.size();
   };
-  if (std::ranges::none_of(status["nodes"], knows_more)) return status;
-  desk.try_refresh();
-  return gather_status(*desk.site(), links);
+  if (std::ranges::any_of(status["nodes"], knows_more)) {
+    desk.try_refresh();
+    status = gather_status(*desk.site(), links);
+  }
+  if (std::ranges::none_of(status["nodes"], knows_more))
+    status["late_models"] = late_models(*desk.site(), status["nodes"], wall_clock());
+  return status;
 }
 
 std::string format_status(const json& status) {

@@ -7,7 +7,7 @@ namespace {
 
 // A concentrator may hear of a new station before we do, so strangers' configurations are kept, up to here.
 constexpr std::size_t unlisted_bytes_max = 1 << 20;
-// The model in use, one that corrections still need, and the next.
+// The wiring in use, one that corrections still need, and the next.
 constexpr std::size_t tables_max = 3;
 
 constexpr double records_per_second_least = 20'000;
@@ -66,8 +66,8 @@ void Feed::on_configuration(const wire::FeedConfiguration& message, const grid::
 }
 
 const std::vector<Feed::Listed>& Feed::listed_stations(const grid::Model& model) const {
-  if (listed_for_ == model.hash) return listed_;
-  listed_for_ = model.hash;
+  if (listed_for_ == model.wiring) return listed_;
+  listed_for_ = model.wiring;
   listed_.clear();
   for (const wire::FeedStation& entry : stations_) {
     const grid::StationIndex index = model.find_station(entry.station);
@@ -100,10 +100,10 @@ bool Feed::on_batch(const wire::FeedBatch& batch, Duration steady) {
 }
 
 Feed::Table& Feed::table_for(const grid::Model& model) {
-  const auto found = std::ranges::find(tables_, model.hash, &Table::model);
+  const auto found = std::ranges::find(tables_, model.wiring, &Table::wiring);
   if (found != tables_.end()) return *found;
   if (tables_.size() == tables_max) tables_.pop_back();
-  return *tables_.insert(tables_.begin(), {model.hash, std::vector<std::uint16_t>(model.by_id.size())});
+  return *tables_.insert(tables_.begin(), {model.wiring, std::vector<std::uint16_t>(model.by_id.size())});
 }
 
 const Route* Feed::make_route(Table& table, Configuration& configuration, const grid::Model& model) {
@@ -112,10 +112,10 @@ const Route* Feed::make_route(Table& table, Configuration& configuration, const 
   if (station < 0 || !is_listed_by(model.stations[station])) return nullptr;
 
   auto& decoders = configuration.decoders;
-  auto decoder = std::ranges::find(decoders, model.hash, &std::pair<Digest, DecoderPtr>::first);
+  auto decoder = std::ranges::find(decoders, model.wiring, &std::pair<Digest, DecoderPtr>::first);
   if (decoder == decoders.end()) {
     if (decoders.size() == tables_max) decoders.erase(decoders.begin());
-    decoder = decoders.emplace(decoders.end(), model.hash,
+    decoder = decoders.emplace(decoders.end(), model.wiring,
                                std::make_shared<const frames::Decoder>(configuration.parsed, model, rate_));
     work_.spend(decoder_cost + static_cast<double>(parsed.frame.size()) / decoder_bytes_per_record);
   }

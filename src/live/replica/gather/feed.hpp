@@ -71,12 +71,12 @@ class Feed {
   // Its decoders are kept, or going to and fro between two configurations would build one for every frame.
   struct Configuration {
     frames::ConfigurationPtr parsed;
-    std::vector<std::pair<Digest, DecoderPtr>> decoders;  // By model, oldest first.
+    std::vector<std::pair<Digest, DecoderPtr>> decoders;  // By Model::wiring, oldest first.
   };
 
-  // For one model: each station's route under the configuration that it last used.
+  // For one wiring: each station's route under the configuration that it last used.
   struct Table {
-    Digest model{};
+    Digest wiring{};
     std::vector<std::uint16_t> place_by_id;  // In `routes`, plus one.
     std::vector<Route> routes;
     bool made_ahead = false;
@@ -97,7 +97,7 @@ class Feed {
   std::array<Slot, wire::feed_turns> complete_through_{};
   std::vector<wire::FeedStation> stations_;
   mutable std::vector<Listed> listed_;
-  mutable std::optional<Digest> listed_for_;  // The model.
+  mutable std::optional<Digest> listed_for_;  // The wiring.
   std::vector<wire::FeedStation> troubled_;
   std::unordered_map<StationId, std::vector<Configuration>> configurations_;  // Newest first.
   std::size_t unlisted_bytes_ = 0;

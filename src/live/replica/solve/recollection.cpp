@@ -122,7 +122,8 @@ std::vector<grid::StationIndex> Recollection::find_unread(const grid::Model& mod
 
 estimation::Remembered Recollection::recall(const grid::Model& model, const estimation::Readings& readings) {
   estimation::Remembered remembered = memory_.recall(model, readings.time);
-  remembered.may_lack_some = is_blank_ || timestamps_decided_ < timestamps_to_learn;
+  remembered.may_lack_some =
+      rate_.nearest(readings.time) >= incomplete_from_ || timestamps_decided_ < timestamps_to_learn;
   remembered.unread = find_unread(model, readings);
   remembered.frozen = frozen_.recall(model, readings.time);
   return remembered;

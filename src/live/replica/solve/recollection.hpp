@@ -12,13 +12,15 @@ class Recollection {
  public:
   Recollection(node::Host& host, SlotRate rate);
 
-  // It found no file, and hasn't been given the stores' last estimates yet.
-  [[nodiscard]] bool is_blank() const { return is_blank_; }
   [[nodiscard]] std::optional<Instant> first_decided() const { return first_decided_; }
-  void on_stored(const grid::Model& model, Instant time, std::span<const estimation::Finding> findings) {
-    memory_.learn(model, time, findings);
+  // What archived estimates remembered.
+  void on_stored(std::span<const estimation::BranchMemory::Name> names, Instant now) {
+    memory_.restore(names, now);
   }
+  // It has been given the cell's own last estimates.
   void on_restored() { is_blank_ = false; }
+  // The first slot for which something may still have to come from the stores.
+  void set_incomplete_from(Slot slot) { incomplete_from_ = slot; }
 
   // Ours, which the next timestamp may need before it is decided.
   void on_solved(const grid::Model& model, Instant time, std::span<const estimation::Finding> findings);
@@ -39,7 +41,8 @@ class Recollection {
   estimation::BranchMemory memory_;
   estimation::FrozenMemory frozen_;  // Not kept on disk, as half a second of readings shows it again.
   bool disk_busy_ = false;
-  bool is_blank_ = true;
+  bool is_blank_ = true;  // It found no file, and hasn't been restored yet.
+  Slot incomplete_from_ = 0;
   std::optional<Names> saved_;
   std::map<Slot, std::vector<StationId>>
       silent_;  // In each of the last estimates known, in increasing order.

@@ -2,8 +2,9 @@
 
 #include "archive/last_estimates.hpp"
 #include "archive/messages.hpp"
-#include "estimation/cell_state.hpp"
-#include "wire/estimate_record.hpp"
+#include "base/log.hpp"
+#include "replica/solve/archived_memory.hpp"
+#include "site/history.hpp"
 
 namespace meridian::estimator {
 namespace {
@@ -11,69 +12,178 @@ namespace {
 // Two stores may be behind.
 constexpr std::ptrdiff_t answers_needed = 3;
 constexpr int ticks_to_retry = 20;
-// Older estimates are from a store that is behind, and may remember what has ended since.
-constexpr Duration span_max = 1s;
+// Rounds begin this long before a gain, so that the first estimate after it has nearly everything.
+constexpr Duration lead = 3s;
+constexpr Duration between_rounds = 200ms;
+// An estimate is on the stores this long after its timestamp.
+constexpr Duration saving_time = 1s;
+constexpr Slot never = std::numeric_limits<Slot>::max();
 
 }  // namespace
 
 StoreInquiry::StoreInquiry(node::Host& host, const site::SitePtr& site, Recollection& recollection)
-    : host_(host), site_(site), recollection_(recollection) {
-  if (!site_->allows(site::Release::v0_2))
-    recollection_.on_restored();  // The stores may not know the question.
+    : host_(host),
+      site_(site),
+      recollection_(recollection),
+      worker_(host.make_worker("inquiry", 1, node::Priority::normal)),
+      cell_(site->find_node(host.self())->cell) {
+  if (site_->allows(site::Release::v0_2)) {
+    begin({}, {cell_});
+    return;
+  }
+  // The stores may not know the question, and the site has only ever had one cell.
+  settled_ = 0;
+  surveyed_changes_ = 0;
+  recollection_.on_restored();
+  tell_recollection();
 }
 
 void StoreInquiry::on_link_up(node::Peer peer) {
-  if (peer.role != Role::store || !recollection_.is_blank() || answers_.contains(peer)) return;
-  due_[peer] = 0;
-  on_tick();
+  if (peer.role != Role::store) return;
+  stores_.insert(peer);
+  if (!round_) return;
+  for (auto& [id, question] : round_->open) {
+    if (!question.answered.contains(peer)) question.due[peer] = 0;
+  }
+  ask(*round_);
 }
 
-// What was decided since the start may lack just what is sought.
-void StoreInquiry::on_tick() {
+void StoreInquiry::on_link_down(node::Peer peer) {
+  stores_.erase(peer);
+  if (!round_) return;
+  for (auto& [id, question] : round_->open) question.due.erase(peer);
+}
+
+void StoreInquiry::on_tick(Slot present) {
+  present_ = present;
+  if (round_) return ask(*round_);
+  if (is_busy_ || !settled_) return;
+  if (surveyed_changes_ != (site_->history ? site_->history->changes.size() : 0)) return survey(*settled_);
   const SlotRate rate = site_->settings.rate;
+  if (gains_.empty() || gains_.begin()->first > present + rate.slots_in(lead) ||
+      (present < next_round_at_ && present >= next_round_at_ - rate.slots_in(lead)))
+    return;
+  next_round_at_ = present + std::max<Slot>(1, rate.slots_in(between_rounds));
+  std::vector<CellId> others;
+  for (CellId cell = 1; cell <= gains_.begin()->second; ++cell) {
+    if (cell != cell_) others.push_back(cell);
+  }
+  begin(gains_.begin()->first, others);
+}
+
+void StoreInquiry::begin(std::optional<Slot> gain, const std::vector<CellId>& cells) {
+  round_ = Round{gain, present_};
+  for (const CellId cell : cells) {
+    Question& question = round_->open[next_id_++] = {cell};
+    for (const node::Peer store : stores_) question.due[store] = 0;
+  }
+  cells.empty() ? conclude(*round_) : ask(*round_);
+}
+
+void StoreInquiry::ask(Round& round) {
+  // What was decided since the start may lack just what is sought.
   const std::optional<Instant> first = recollection_.first_decided();
-  const Slot before = first ? rate.nearest(*first - span_max) : archive::first_slot_of(archive::window_end);
-  for (auto& [store, ticks] : due_) {
-    if (ticks == 0)
-      host_.send(store, archive::AskLastEstimates{0, site_->find_node(host_.self())->cell, before});
-    if (ticks >= 0) --ticks;
+  const Slot before = round.gain.value_or(first ? site_->settings.rate.nearest(*first - saving_time)
+                                                : archive::first_slot_of(archive::window_end));
+  for (auto& [id, question] : round.open) {
+    for (auto& [store, ticks] : question.due) {
+      if (ticks == 0) host_.send(store, archive::AskLastEstimates{id, question.cell, before});
+      if (ticks >= 0) --ticks;
+    }
   }
 }
 
 bool StoreInquiry::on_message(node::Peer from, ByteView message) {
   const bool refused = kind_of(message) == archive::Unable::kind;
   if (!refused && kind_of(message) != archive::LastEstimates::kind) return false;
-  if (!recollection_.is_blank()) return true;
+  const std::uint64_t id = archive::request_id_of(message);
+  if (!round_ || !round_->open.contains(id)) return true;
+  Question& question = round_->open.at(id);
   if (refused) {
-    due_[from] = ticks_to_retry;
+    question.due[from] = ticks_to_retry;
     return true;
   }
-  answers_[from] = decode<archive::LastEstimates>(message).records;
-  if (std::ssize(answers_) >=
-      std::min(answers_needed, std::ranges::count(site_->nodes, Role::store, &site::NodeSpec::role)))
-    conclude();
+  for (const Bytes& bytes : decode<archive::LastEstimates>(message).records)
+    round_->records.push_back(wire::decode_without_buses(bytes));
+  question.answered.insert(from);
+  if (std::ssize(question.answered) >= std::min(answers_needed, std::ssize(site_->nodes_with(Role::store))))
+    round_->open.erase(id);
+  if (round_->open.empty()) conclude(*round_);
   return true;
 }
 
-void StoreInquiry::conclude() {
-  const auto answers = std::exchange(answers_, {});
-  std::map<Instant, wire::EstimateRecord> records;
-  for (const auto& [store, answer] : answers) {
-    for (const Bytes& bytes : answer) {
-      wire::EstimateRecord record = wire::decode_without_buses(bytes);
-      const Instant time = site_->settings.rate.time_of(record.slot);
-      records.emplace(time, std::move(record));
-    }
+void StoreInquiry::conclude(Round& answered) {
+  const auto round = std::make_shared<Round>(std::move(answered));
+  const auto names = std::make_shared<std::vector<estimation::BranchMemory::Name>>();
+  round_.reset();
+  if (round->records.empty()) return finish(*round);
+  is_busy_ = true;
+  worker_.submit(
+      [site = site_, round, names] {
+        try {
+          *names = memory_in(*site, round->records);
+        } catch (const Error& error) {
+          log::warn("can't read the switched branches of archived estimates: {}", error.what());
+        }
+      },
+      [this, round, names](Instant now) {
+        is_busy_ = false;
+        recollection_.on_stored(*names, now);
+        finish(*round);
+      });
+}
+
+void StoreInquiry::finish(const Round& round) {
+  const SlotRate rate = site_->settings.rate;
+  if (!round.gain) {
+    recollection_.on_restored();
+    // The cell's estimates have what it gained, unless that was just before the last of them.
+    Slot settled = 0;
+    for (const wire::EstimateRecord& record : round.records)
+      settled = std::max(settled, record.slot - rate.slots_in(lead));
+    settled_ = settled;
+    return survey(settled);
   }
-  for (const auto& [time, record] : records) {
-    const grid::ModelPtr model =
-        time + span_max < records.rbegin()->first ? nullptr : site_->find_model(record.model);
-    if (model)
-      recollection_.on_stored(
-          *model, time, estimation::findings_in(*model, {record.findings.begin(), record.findings.end()}));
+  if (round.begun < *round.gain + rate.slots_in(saving_time)) return;
+  settled_ = round.gain;
+  gains_.erase(*round.gain);
+  tell_recollection();
+}
+
+void StoreInquiry::survey(Slot after) {
+  const std::size_t changes = site_->history ? site_->history->changes.size() : 0;
+  std::vector<Digest> activated;
+  if (changes > 0) {
+    for (const site::ActivateModel& activation : site_->history->models->activations_from(after))
+      activated.push_back(sha256(encode(activation)));
   }
-  due_.clear();
-  recollection_.on_restored();
+  // Most changes are switchings, which move no branch between cells.
+  const bool is_same = std::exchange(surveyed_activations_, activated) == activated;
+  if (is_same || activated.size() < 2) {
+    if (!is_same) gains_.clear();
+    surveyed_changes_ = changes;
+    return tell_recollection();
+  }
+  const auto gains = std::make_shared<std::map<Slot, CellId>>();
+  is_busy_ = true;
+  worker_.submit(
+      [site = site_, cell = cell_, after, gains] {
+        try {
+          *gains = gains_of_cell(*site, cell, after);
+        } catch (const Error& error) {
+          log::warn("can't compare the site's models: {}", error.what());
+        }
+      },
+      [this, changes, gains](Instant) {
+        is_busy_ = false;
+        gains_ = std::move(*gains);
+        surveyed_changes_ = changes;
+        tell_recollection();
+      });
+}
+
+void StoreInquiry::tell_recollection() {
+  recollection_.set_incomplete_from(gains_.empty() ? never : gains_.begin()->first);
 }
 
 }  // namespace meridian::estimator

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "estimation/state_estimator.hpp"
+#include "grid/cell_model.hpp"
 
 namespace meridian::estimation {
 namespace {
@@ -15,6 +16,8 @@ using Name = BranchMemory::Name;
 constexpr Duration disorder_max = 15s;
 // For this long after a memory has ended, solvers that haven't heard so may still repeat it.
 constexpr Duration echo_max = 1s;
+// In the name of a breaker that the model no longer has.
+constexpr StationId former_station = grid::station_id_max + 1;
 
 Name name_of_branch(const grid::Network& network, BranchIndex index) {
   const grid::Branch& branch = network.branches[index];
@@ -25,8 +28,19 @@ Name name_of_branch(const grid::Network& network, BranchIndex index) {
 bool is_of_branch(const Name& name, const grid::Network& network, BranchIndex index) {
   if (index >= std::ssize(network.branches)) return false;
   const grid::Branch& branch = network.branches[index];
-  return network.buses[branch.from].number == name.from && network.buses[branch.to].number == name.to &&
+  return std::minmax(network.buses[branch.from].number, network.buses[branch.to].number) ==
+             std::minmax(name.from, name.to) &&
          branch.circuit == name.circuit;
+}
+
+grid::End opposite_of(grid::End end) { return end == grid::End::from ? grid::End::to : grid::End::from; }
+
+// -1 if there is none.
+grid::BreakerIndex any_breaker_at(const grid::Model& model, BranchIndex branch, grid::End end) {
+  const auto found = std::ranges::find_if(model.breakers, [&](const grid::Breaker& breaker) {
+    return breaker.branch == branch && breaker.end == end;
+  });
+  return found == model.breakers.end() ? -1 : static_cast<grid::BreakerIndex>(found - model.breakers.begin());
 }
 
 }  // namespace
@@ -49,8 +63,10 @@ class BranchMemory::Report {
         if (finding.reason != Reason::no_frame) breakers.insert(finding.index);
       }
       if (finding.subject == Subject::branch && within(model.network.branches) &&
-          finding.reason != Reason::model_mismatch)
+          finding.reason != Reason::model_mismatch) {
         branches.insert(finding.index);
+        if (finding.verdict == Verdict::excluded) unwatched.insert(finding.index);
+      }
     }
     // The bit that accounts for a branch's state will also say when that is over.
     for (const BranchIndex branch : with_bits) branches.erase(branch);
@@ -65,32 +81,35 @@ class BranchMemory::Report {
     return heard_station(model_.channels[channel].station) &&
            !std::ranges::binary_search(unheard_channels_, channel);
   }
+  [[nodiscard]] bool heard_as_modelled(grid::BreakerIndex breaker) const {
+    return breaker >= 0 && heard_station(model_.breakers[breaker].station) && !breakers.contains(breaker);
+  }
 
   // Those that it takes otherwise than the model has them.
   std::set<grid::BreakerIndex> breakers;
   std::set<BranchIndex> branches;
+  std::set<BranchIndex> unwatched;  // Remembered, and what showed them is no longer in the model.
 
  private:
   const grid::Model& model_;
   std::vector<std::int32_t> unheard_stations_, unheard_channels_;
 };
 
-// The breaker's or the branch's index; -1 if this model has none such.
-std::int32_t BranchMemory::find(const grid::Model& model, const Name& name, Entry& entry) {
+BranchMemory::Place BranchMemory::find(const grid::Model& model, const Name& name, Entry& entry) const {
   const grid::Network& network = model.network;
   if (!is_of_branch(name, network, entry.branch)) {
     BranchIndex branch = 0;
     while (branch < std::ssize(network.branches) && !is_of_branch(name, network, branch)) ++branch;
-    if (branch == std::ssize(network.branches)) return -1;
+    if (branch == std::ssize(network.branches)) return {};
     entry.branch = branch;
   }
-  if (network.branches[entry.branch].in_service != name.in_service) return -1;
-  if (name.station == 0) return entry.branch;
+  const bool is_turned = network.buses[network.branches[entry.branch].from].number != name.from;
+  Place place{entry.branch, is_turned ? opposite_of(name.end) : name.end};
   for (const grid::BreakerIndex breaker : model.breakers_of(model.find_station(name.station))) {
-    if (model.breakers[breaker].branch == entry.branch && model.breakers[breaker].end == name.end)
-      return breaker;
+    if (model.breakers[breaker].branch == place.branch && model.breakers[breaker].end == place.end)
+      return {place.branch, place.end, breaker};
   }
-  return -1;
+  return first_meter_[place.branch] < 0 && watched_elsewhere_[place.branch] ? Place{} : place;
 }
 
 void BranchMemory::list_meters(const grid::Model& model) {
@@ -101,6 +120,19 @@ void BranchMemory::list_meters(const grid::Model& model) {
     if (const BranchIndex branch = model.channels[channel].branch; branch >= 0)
       next_meter_[channel] = std::exchange(first_meter_[branch], channel);
   }
+  watched_elsewhere_.assign(model.network.branches.size(), false);
+  if (!model.part) return;
+  const auto count_watchers = [](const grid::Model& of) {
+    std::vector<int> counts(of.network.branches.size());
+    for (const grid::Channel& channel : of.channels) {
+      if (channel.branch >= 0) ++counts[channel.branch];
+    }
+    for (const grid::Breaker& breaker : of.breakers) ++counts[breaker.branch];
+    return counts;
+  };
+  const std::vector<int> own = count_watchers(model), all = count_watchers(*model.part->whole);
+  for (std::size_t branch = 0; branch < own.size(); ++branch)
+    watched_elsewhere_[branch] = own[branch] < all[model.part->branches[branch]];
 }
 
 // What wasn't heard is only another solver's memory.
@@ -110,6 +142,17 @@ void BranchMemory::note(const Name& name, BranchIndex branch, Instant time, bool
   if (!heard && time - echo_max < entry.until) return;
   entry.last_seen = std::max(entry.last_seen, time);
   if (time >= entry.until) entry.until = Instant::max();
+}
+
+// An estimate doesn't say which end it was, but one that has a breaker would have been named by that.
+void BranchMemory::note_unwatched(const grid::Model& model, BranchIndex branch, Instant time) {
+  Name name = name_of_branch(model.network, branch);
+  const bool has_from = any_breaker_at(model, branch, grid::End::from) >= 0;
+  if (has_from != (any_breaker_at(model, branch, grid::End::to) >= 0)) {
+    name.station = former_station;
+    name.end = has_from ? grid::End::to : grid::End::from;
+  }
+  note(name, branch, time, false);
 }
 
 void BranchMemory::learn(const grid::Model& model, Instant time, std::span<const Finding> findings) {
@@ -129,13 +172,20 @@ void BranchMemory::learn(const grid::Model& model, Instant time, std::span<const
   for (auto& [name, entry] : entries_) {
     if (entry.last_seen > time + disorder_max) entry.since = entry.last_seen = Instant::min();
     if (time <= entry.last_seen || time >= entry.until) continue;
-    const std::int32_t index = find(model, name, entry);
+    const Place place = find(model, name, entry);
     const auto is_over = [&] {
-      if (name.station != 0)
-        return report.heard_station(model.breakers[index].station) && !report.breakers.contains(index);
-      return first_meter_[index] < 0 || (heard_meter(index) && !report.branches.contains(index));
+      // It may have been handed over for a cut that is about to come.
+      if (place.branch < 0) return time - disorder_max > entry.last_seen;
+      if (model.network.branches[place.branch].in_service != name.in_service) return true;
+      if (place.breaker >= 0) return report.heard_as_modelled(place.breaker);
+      if (heard_meter(place.branch) && !report.branches.contains(place.branch)) return true;
+      const auto is_heard_at = [&](grid::End end) {
+        return report.heard_as_modelled(any_breaker_at(model, place.branch, end));
+      };
+      if (name.station != 0) return is_heard_at(place.end);
+      return first_meter_[place.branch] < 0 && (is_heard_at(grid::End::from) || is_heard_at(grid::End::to));
     };
-    if (index < 0 || is_over()) entry.until = time;
+    if (is_over()) entry.until = time;
   }
   for (const grid::BreakerIndex index : report.breakers) {
     const grid::Breaker& breaker = model.breakers[index];
@@ -148,18 +198,24 @@ void BranchMemory::learn(const grid::Model& model, Instant time, std::span<const
     if (first_meter_[branch] >= 0)
       note(name_of_branch(model.network, branch), branch, time, heard_meter(branch));
   }
+  for (const BranchIndex branch : report.unwatched) note_unwatched(model, branch, time);
 }
 
 Remembered BranchMemory::recall(const grid::Model& model, Instant time) {
   Remembered remembered;
+  if (!entries_.empty()) list_meters(model);
   for (auto& [name, entry] : entries_) {
     const bool still_to_come = time < entry.since && entry.since < time + disorder_max;
     if (still_to_come || time > entry.until) continue;
-    if (const std::int32_t index = find(model, name, entry); index >= 0)
-      (name.station != 0 ? remembered.breakers : remembered.branches).push_back(index);
+    const Place place = find(model, name, entry);
+    if (place.branch < 0 || model.network.branches[place.branch].in_service != name.in_service) continue;
+    place.breaker >= 0 ? remembered.breakers.push_back(place.breaker)
+                       : remembered.branches.push_back(place.branch);
   }
-  std::ranges::sort(remembered.breakers);
-  std::ranges::sort(remembered.branches);
+  for (auto* indices : {&remembered.breakers, &remembered.branches}) {
+    std::ranges::sort(*indices);
+    indices->erase(std::ranges::unique(*indices).begin(), indices->end());
+  }
   return remembered;
 }
 
@@ -171,8 +227,8 @@ std::vector<Name> BranchMemory::standing() const {
   return names;
 }
 
-void BranchMemory::restore(std::span<const Name> names) {
-  for (const Name& name : names) entries_.try_emplace(name);
+void BranchMemory::restore(std::span<const Name> names, Instant time) {
+  for (const Name& name : names) entries_.try_emplace(name, Entry{.last_seen = time});
 }
 
 }  // namespace meridian::estimation

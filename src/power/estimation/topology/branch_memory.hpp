@@ -13,6 +13,7 @@ namespace meridian::estimation {
 // It goes by nothing but the findings of estimates, which may be anyone's, of any version and model, and in
 // any order. Only an estimate that heard from a breaker's station or a branch's meter can end such a memory.
 // So a solver that knew nothing does no harm to those that do, and learns from the first of their estimates.
+// A model that takes the breaker or meter away ends nothing, as that says nothing of the branch.
 class BranchMemory {
  public:
   // In terms that outlast a model. This is stored.
@@ -33,7 +34,8 @@ class BranchMemory {
 
   // Those that nothing has ended yet.
   [[nodiscard]] std::vector<Name> standing() const;
-  void restore(std::span<const Name> names);
+  // Another's, which only estimates later than `time` can end. What it has seen end stays ended.
+  void restore(std::span<const Name> names, Instant time = Instant::min());
 
  private:
   struct Entry {
@@ -42,15 +44,23 @@ class BranchMemory {
     Instant until = Instant::max();
     grid::BranchIndex branch = 0;  // Where it was last found.
   };
+  // A name in one model.
+  struct Place {
+    grid::BranchIndex branch = -1;    // -1 if the model lacks it, or only another cell can watch it.
+    grid::End end{};                  // A breaker's.
+    grid::BreakerIndex breaker = -1;  // -1 if the name's station has none there.
+  };
   class Report;
 
-  static std::int32_t find(const grid::Model& model, const Name& name, Entry& entry);
+  Place find(const grid::Model& model, const Name& name, Entry& entry) const;
+  void note_unwatched(const grid::Model& model, grid::BranchIndex branch, Instant time);
   void note(const Name& name, grid::BranchIndex branch, Instant time, bool heard);
   void list_meters(const grid::Model& model);
 
   std::map<Name, Entry> entries_;
-  Digest listed_{};                                           // The model that these two are of.
+  Digest listed_{};                                           // The model that the rest are of.
   std::vector<grid::ChannelIndex> first_meter_, next_meter_;  // By branch and by channel; -1 for none.
+  std::vector<bool> watched_elsewhere_;  // By branch: it has a meter or breaker that this cell lacks.
 };
 
 }  // namespace meridian::estimation

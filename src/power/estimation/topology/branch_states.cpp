@@ -255,6 +255,14 @@ bool BranchReader::doubt_unwitnessed(Bits bits, std::span<const Complex> values_
 
 void BranchReader::append_findings(Bits bits, const Remembered& remembered, const Selection& selection,
                                    std::vector<Finding>& findings) const {
+  for (const BranchIndex branch : remembered.branches) {
+    if (!layout_.currents_on[branch].empty()) continue;
+    const auto named = std::ranges::find_if(findings, [&](const Finding& finding) {
+      return finding.subject == Subject::branch && finding.index == branch &&
+             finding.reason == Reason::branch_in_doubt;
+    });
+    if (named != findings.end()) named->verdict = Verdict::excluded;
+  }
   for (grid::BreakerIndex breaker = 0; breaker < std::ssize(bits); ++breaker) {
     if (bits[breaker] == modelled_[breaker]) continue;
     const BranchIndex branch = layout_.model->breakers[breaker].branch;

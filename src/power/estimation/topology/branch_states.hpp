@@ -115,7 +115,8 @@ class BranchReader {
   // doubt each one that no current or bit in good standing still shows switched. True if there are any.
   bool doubt_unwitnessed(Bits bits, std::span<const Complex> values_pu, Selection& selection) const;
 
-  // Names the bits that differ from the model, or may. BranchMemory goes by these.
+  // Names the bits that differ from the model, or may, and turns the finding of a remembered branch that has
+  // no meter from flagged to excluded. BranchMemory goes by these.
   void append_findings(Bits bits, const Remembered& remembered, const Selection& selection,
                        std::vector<Finding>& findings) const;
 
