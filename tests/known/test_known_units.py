@@ -119,3 +119,7 @@ def test_deleted_spans_stay_known_before_an_upgrade(lab):
 
 def test_a_spool_keeps_an_old_frame_however_many_pass_it(lab):
     unit(lab, "station", "KeepsAnOldFrameHoweverManyPassIt")
+
+
+def test_a_change_that_only_a_lost_node_had_undoes_no_saved_one(lab):
+    unit(lab, "changes", "AChangeThatOnlyALostNodeHadUndoesNoSavedOne")

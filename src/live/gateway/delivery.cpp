@@ -1,6 +1,7 @@
 #include "gateway/delivery.hpp"
 
 #include "estimation/finding_names.hpp"
+#include "site/history.hpp"
 
 namespace meridian::gateway {
 
@@ -20,9 +21,8 @@ wire::Welcome make_welcome(const site::Settings& settings, Instant now) {
 wire::NamedFinding name_finding(const estimation::Finding& finding, const grid::Model& model,
                                 const site::Site& site) {
   auto [station, name] = estimation::name_of(model, finding);
-  if (finding.subject == estimation::Subject::concentrator) {
-    if (const site::NodeSpec* node = site.find_node(static_cast<NodeId>(finding.index))) name = node->name;
-  }
+  if (finding.subject == estimation::Subject::concentrator)
+    name = site::name_of_node(site, static_cast<NodeId>(finding.index));
   const StationId id = station < 0 ? 0 : model.stations[station].id;
   return {finding.subject, finding.verdict, finding.reason, id, std::move(name)};
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "tables/text.hpp"
 
@@ -14,7 +15,7 @@ constexpr Duration span_max = std::chrono::days{100};
 
 struct Recording {
   std::string station_name;
-  std::vector<grid::Channel> channels;  // Those of its first frame.
+  std::vector<grid::Channel> channels;  // Those of every model in the span.
   Instant start;
   std::int64_t samples = 0;
   int worst_time_quality = 0;  // COMTRADE has C37.118's codes.
@@ -69,6 +70,26 @@ std::string describe(const Query& query, StationId station, const Recording& rec
                             recording.leap_second);
 }
 
+bool is_same(const grid::Channel& one, const grid::Channel& other) {
+  return one.name == other.name && one.kind == other.kind;
+}
+
+// One for each station that the span's models have, with no samples yet.
+std::map<StationId, Recording> recordings_for(const site::Site& site, const Query& query) {
+  std::map<StationId, Recording> recordings;
+  const auto add_channels = [&](const grid::Model& model) {
+    for (const grid::Channel& channel : model.channels) {
+      std::vector<grid::Channel>& known = recordings[model.stations[channel.station].id].channels;
+      if (query.wants(channel) && std::ranges::none_of(known, std::bind_front(is_same, channel)))
+        known.push_back(channel);
+    }
+    return false;
+  };
+  std::ignore = site.any_model_between(query.range.from, std::max(query.range.from, query.range.until - 1),
+                                       add_channels);
+  return recordings;
+}
+
 class Samples final : public Part {
  public:
   Samples(const Query& query, std::map<StationId, Recording>& recordings, const FileSink& sink)
@@ -85,14 +106,11 @@ class Samples final : public Part {
 
   void finish() override {
     if (samples_.empty()) return;
-    const auto [entry, is_new] = recordings_.try_emplace(station_);
-    Recording& recording = entry->second;
-    if (is_new) {
+    Recording& recording = recordings_[station_];
+    if (recording.samples == 0) {
       const Sample& first = samples_.front();
-      recording = {first.model->stations[first.model->find_station(station_)].name, {}, first.frame.time};
-      for (const grid::Channel& channel : first.channels) {
-        if (query_.wants(channel)) recording.channels.push_back(channel);
-      }
+      recording.station_name = first.model->stations[first.model->find_station(station_)].name;
+      recording.start = first.frame.time;
     }
     fmt::memory_buffer text;
     for (const Sample& sample : samples_) write(sample, recording, text);
@@ -116,7 +134,8 @@ class Samples final : public Part {
     };
     fmt::format_to(out, "{},{}", ++recording.samples, (frame.time - recording.start).count());
     for (const grid::Channel& recorded : recording.channels) {
-      const auto channel = std::ranges::find(sample.channels, recorded.name, &grid::Channel::name);
+      const auto channel = std::ranges::find_if(
+          sample.channels, [&](const grid::Channel& one) { return is_same(one, recorded); });
       const Complex value =
           channel != sample.channels.end() ? sample.values_pu[channel - sample.channels.begin()] : no_value;
       analog(std::abs(value));
@@ -143,12 +162,14 @@ QueryResult export_comtrade(ArchiveReader& reader, const Query& query, const Fil
   const SlotRate rate = reader.site()->settings.rate;
   if (query.range.until - query.range.from > rate.slots_in(span_max))
     throw Error("a COMTRADE record spans at most 100 days");
-  std::map<StationId, Recording> recordings;
+  std::map<StationId, Recording> recordings = recordings_for(*reader.site(), query);
   QueryResult result = scan(reader, query, ScanOrder::by_block,
                             [&] { return std::make_unique<Samples>(query, recordings, sink); });
   const double nominal_hz = reader.site()->model_at(query.range.from)->network.nominal_hz;
-  for (const auto& [station, recording] : recordings)
-    sink(file_name(station, "cfg"), describe(query, station, recording, nominal_hz));
+  for (const auto& [station, recording] : recordings) {
+    if (recording.samples > 0)
+      sink(file_name(station, "cfg"), describe(query, station, recording, nominal_hz));
+  }
   return result;
 }
 

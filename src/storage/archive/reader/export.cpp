@@ -2,6 +2,7 @@
 
 #include "archive/reader/export_table.hpp"
 #include "c37118/big_endian.hpp"
+#include "site/history.hpp"
 
 namespace meridian::archive {
 namespace {
@@ -155,11 +156,10 @@ QueryResult export_frame_list(ArchiveReader& reader, const Query& query, const S
                       [&](CsvWriter& table, const StationSlot& slot) {
                         for (const CheckedFrame& frame : slot.frames) {
                           const Item& item = frame.item;
-                          const site::NodeSpec* via = site.find_node(item.via);
                           table.row(slot.time(), slot.station(), to_string(frame.judgement),
                                     frame.is_reading() ? frame.quality() : "",
-                                    via != nullptr ? via->name : "", item.delay_ms, to_hex(encode(item.tag)),
-                                    to_hex(item.body), to_hex(item.proof));
+                                    item.via != 0 ? site::name_of_node(site, item.via) : "", item.delay_ms,
+                                    to_hex(encode(item.tag)), to_hex(item.body), to_hex(item.proof));
                         }
                       });
 }
