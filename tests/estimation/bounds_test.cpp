@@ -200,6 +200,73 @@ TEST(ShortCircuit, DISABLED_LeavesNoUncheckedBusWrongWhileStationsAreAbsent) {
   EXPECT_EQ(misleading, 0);
 }
 
+// Buses in a row, with a plant at the first and at the last. Only the second bus's station is signed.
+grid::Network five_buses(const std::vector<Complex>& impedances_pu, double first_plant_pu,
+                         double first_max_pu, double last_max_pu) {
+  grid::Network network;
+  for (const Complex load_pu : std::vector<Complex>{0, {0.1, 0.03}, {0.4, 0.1}, {0.2, 0.05}, {1, 0.2}})
+    network.buses.push_back({.number = static_cast<int>(network.buses.size()) + 1, .load_pu = load_pu});
+  network.buses.front().type = grid::BusType::generator;
+  network.buses.back().type = grid::BusType::reference;
+  network.generators = {
+      {.bus = 0, .power_pu = first_plant_pu, .power_max_pu = first_max_pu, .voltage_setpoint_pu = 1.02},
+      {.bus = 4, .power_max_pu = last_max_pu, .voltage_setpoint_pu = 1.02}};
+  for (grid::BusIndex bus = 0; bus < 4; ++bus)
+    network.branches.push_back({.from = bus, .to = bus + 1, .impedance_pu = impedances_pu[bus]});
+  return network;
+}
+
+// By faults along the second line, after a switching.
+int count_broken_bounds(grid::Network network, grid::BranchIndex switched) {
+  solve_case(network);
+  grid::Model draft = grid::equip_stations(network, {{0}, {1}, {4}});
+  draft.stations[1].signing = grid::Signing::ed25519;
+  draft.breakers = {{1, "behind", 0, grid::End::to}, {1, "faulted", 1, grid::End::from}};
+  for (grid::Channel& channel : draft.channels) channel.sigma_rel = grid::calibrated_sigma_rel;
+  const grid::ModelPtr model = grid::seal(std::move(draft));
+  const EventGrid today(network, [] { return 0.25; });
+  std::mt19937_64 random(1);
+  const auto before = today.after({.switched = {switched}});
+  int broken = 0;
+  for (const double resistance_pu : {0.002, 0.1, 0.2, 0.3}) {
+    for (const double along : {0.1, 0.5, 0.9}) {
+      const auto truth = today.after(
+          {.switched = {switched}, .faulted_line = 1, .along = along, .resistance_pu = resistance_pu});
+      StateEstimator estimator(model, {});
+      State state;
+      for (int step = 0; step < 65; ++step) {
+        Readings readings = read_truth(*model, step < 60 ? before : truth, random);
+        readings.time += step * 16'667us;
+        readings.breakers = {switched == 0 ? BreakerReading::open : BreakerReading::closed,
+                             BreakerReading::closed};
+        state = estimator.estimate(readings);
+      }
+      for (std::size_t bus = 0; bus < state.buses.size(); ++bus)
+        broken += std::abs(state.buses[bus].voltage_pu - truth.voltages_pu[bus]) > state.buses[bus].bound_pu;
+    }
+  }
+  return broken;
+}
+
+TEST(ShortCircuit, DISABLED_BreaksNoBoundAfterATripBehindTheSignedBus) {
+  const int broken = count_broken_bounds(
+      five_buses({{0.001, 0.01}, {0.003, 0.03}, {0.002, 0.015}, {0.002, 0.015}}, 0.35, 20, 10), 0);
+  PROMISE();
+  EXPECT_EQ(broken, 0);
+}
+
+TEST(ShortCircuit, DISABLED_BreaksNoBoundOnALineThatTheModelHasOpen) {
+  grid::Network network = five_buses({{0.01, 0.1}, {0.002, 0.02}, {0.001, 0.01}, {0.001, 0.01}}, 0.55, 2, 20);
+  network.branches.push_back({.from = 0, .to = 4, .impedance_pu = {0.02, 0.2}});
+  network.branches[1].in_service = false;
+  const auto powers = grid::injections_at(network, grid::PowerFlow().solve(network).voltages_pu);
+  for (grid::Generator& plant : network.generators)
+    plant.power_pu = powers[plant.bus] + network.buses[plant.bus].load_pu;
+  const int broken = count_broken_bounds(network, 1);
+  PROMISE();
+  EXPECT_EQ(broken, 0);
+}
+
 // Two stations at each side give it witnesses enough, but it would read the same if it were dead.
 TEST(SmallNetwork, ABusThatOnlyItsOwnZeroInjectionShowsIsNeitherAnchoredNorChecked) {
   testing::Sketch sketch({1.0, std::polar(1.0, -0.005), std::polar(1.0, -0.01)});

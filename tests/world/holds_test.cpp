@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "base/log.hpp"
+#include "support/known.hpp"
 
 namespace meridian::world {
 namespace {
@@ -79,6 +80,29 @@ TEST_F(Holds, StoresThatStartAloneWithoutTheHoldDeleteNothing) {
   for (SimulatedHost* host : cluster->nodes()) {
     if (!host->running()) host->start();
   }
+  expect_held_and_the_next_deleted();
+}
+
+// Of the three machines that have the hold, two lose their disks and one is down.
+TEST_F(Holds, DISABLED_NodesWithEmptyDisksDoNotOutvoteASavedHold) {
+  start(5);
+  const auto machines = [&](const std::vector<int>& indices) {
+    std::vector<SimulatedHost*> hosts;
+    for (const int index : indices) {
+      for (const Role role : {Role::store, Role::estimator}) hosts.push_back(cluster->with(role)[index]);
+    }
+    return hosts;
+  };
+  run_until_expiry_and(-10s);
+  for (SimulatedHost* host : machines({3, 4})) host->kill();
+  ASSERT_EQ(cluster->commit(*stores[0], hold_on(window)), Result::saved);
+  for (SimulatedHost* host : cluster->with(Role::gateway)) host->kill();
+  for (SimulatedHost* host : machines({0, 1, 2})) host->kill();
+  for (SimulatedHost* host : machines({0, 1})) host->disk().restore({});
+  for (SimulatedHost* host : machines({0, 1, 3, 4})) host->start();
+  cluster->world.run_for(45s);
+  for (SimulatedHost* host : machines({2})) host->start();
+  PROMISE();
   expect_held_and_the_next_deleted();
 }
 
