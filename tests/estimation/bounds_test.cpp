@@ -177,19 +177,16 @@ TEST(ShortCircuit, OnALineThatIsReadAtBothEndsBlamesNoStation) {
   }
 }
 
-TEST(ShortCircuit, DISABLED_LeavesNoUncheckedBusWrongWhileStationsAreAbsent) {
+TEST(ShortCircuit, DISABLED_LeavesNoUncheckedBusWrong) {
   const grid::Network network = grid::generate_network(100, 1);
-  const grid::ModelPtr model = testing::trial_model(network, 1);
+  const grid::ModelPtr model = testing::trial_model(network, 1, {.whole_substations = false});
   const EventGrid today(network, [] { return 0.25; });
   std::mt19937_64 random(1);
   int misleading = 0;
   for (const GridEvent& event : every_short_circuit(network)) {
     if (event.along != 0.5 || event.resistance_pu != 0.05) continue;
     const EventGrid::Truth truth = today.after(event);
-    Readings readings = read_truth(*model, truth, random);
-    for (std::size_t station = 0; station < model->stations.size(); station += 7)
-      readings.stations[station].unusable = Reason::no_frame;
-    const State state = StateEstimator(model, {}).estimate(readings);
+    const State state = StateEstimator(model, {}).estimate(read_truth(*model, truth, random));
     for (std::size_t bus = 0; bus < state.buses.size(); ++bus) {
       const BusState& claim = state.buses[bus];
       const double error_pu = std::abs(claim.voltage_pu - truth.voltages_pu[bus]);

@@ -94,7 +94,7 @@ def test_under_overload_the_rest_are_on_time_on_every_seed(lab):
 
 
 def test_a_short_circuit_leaves_no_unchecked_bus_wrong(lab):
-    unit(lab, "estimation", "LeavesNoUncheckedBusWrongWhileStationsAreAbsent")
+    unit(lab, "estimation", "LeavesNoUncheckedBusWrong")
 
 
 def test_a_bend_that_has_just_begun_leaves_at_most_2_percent_trusted(lab):
@@ -123,9 +123,15 @@ def test_a_spool_keeps_an_old_frame_however_many_pass_it(lab):
 
 def test_a_change_that_only_a_lost_node_had_undoes_no_saved_one(lab):
     unit(lab, "changes", "AChangeThatOnlyALostNodeHadUndoesNoSavedOne")
+
+
 def test_a_short_circuit_after_a_trip_breaks_no_bound(lab):
     unit(lab, "estimation", "BreaksNoBoundAfterATripBehindTheSignedBus")
+
+
 def test_a_short_circuit_on_a_reclosed_line_breaks_no_bound(lab):
     unit(lab, "estimation", "BreaksNoBoundOnALineThatTheModelHasOpen")
+
+
 def test_nodes_with_empty_disks_do_not_outvote_a_saved_hold(lab):
     unit(lab, "world", "NodesWithEmptyDisksDoNotOutvoteASavedHold")

@@ -4,7 +4,7 @@ import random
 import time
 from dataclasses import replace
 
-from circuit import LINE, Circuit, chain
+from circuit import LINE, Circuit, chain, estimate, is_misleading
 from harness import wait_for
 from http_client import Api
 from lab import estimates, is_whole, promise
@@ -86,3 +86,21 @@ def test_a_frozen_reading_is_believed_again_at_two_frames_a_second(lab):
     stuck.clear()
     time.sleep(5)
     promise(not is_frozen(site.feed.next()), "it has moved for 5 s, and is still flagged as frozen")
+
+
+def test_a_trip_after_a_short_circuit_leaves_no_trusted_bus_wrong(lab):
+    """The fault is on the line 2-3, and takes most of the current that came to its only meter."""
+    feeder = {(1, 2): LINE / 3, (1, 3): 3 * LINE}
+    grid = Circuit(feeder | {(2, 3): LINE}, {2: 20 + 5j, 3: 300 + 30j}, {1: 1.03}, {1: [3], 3: [1, 2]})
+    after = tripped(grid, (2, 3))
+
+    def misleads(fault_mw):
+        lines = feeder | {(2, 9): LINE / 2, (9, 3): LINE / 2}
+        faulted = Circuit(lines, grid.loads | {9: fault_mw}, grid.plants, {1: [3], 3: [1, 9]})
+        during = {(one, name.replace("9", "2")): value for (one, name), value in faulted.snapshot().items()}
+        snapshots = [grid.snapshot()] * 120 + [during] * 4 + [after.snapshot()] * 60
+        states, _ = estimate(lab.folder, grid.write(lab.folder), snapshots)[-1]
+        return is_misleading(states[2], after.voltage[2])
+
+    assert not misleads(0j)
+    promise(not misleads(800 + 0j), "a second later the line is taken as closed, and its far bus is wrong")
