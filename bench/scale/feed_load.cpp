@@ -25,7 +25,7 @@ constexpr Duration catch_up_max = 200ms;  // Frames that would be later than thi
 class StandIn final : public node::Node {
  public:
   StandIn(node::Host& host, const site::Site& site, const simulation::World& world)
-      : host_(host), world_(world), wait_(site.settings.wait), feed_(host, world.rate()), pacer_(wait_) {
+      : host_(host), world_(world), wait_(site.settings.wait), feed_(host, site.settings), pacer_(wait_) {
     std::vector<wire::FeedStation> heard;
     for (grid::StationIndex index = 0; index < std::ssize(world.model().stations); ++index) {
       const grid::Station& spec = world.model().stations[index];

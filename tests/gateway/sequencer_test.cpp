@@ -8,7 +8,7 @@ namespace {
 
 constexpr Slot start = 6000;
 
-site::SitePtr three_bus_site() {
+std::shared_ptr<site::Site> three_bus_site() {
   grid::Model model;
   model.network.buses = {{.number = 7}, {.number = 8, .area = 2}, {.number = 9}};
   model.cells = grid::CellMap(model.network);
@@ -41,7 +41,7 @@ class Sequence : public ::testing::Test {
     return ask(encode(wire::Subscribe{std::move(filter), from_slot}));
   }
 
-  site::SitePtr site = three_bus_site();
+  std::shared_ptr<site::Site> site = three_bus_site();
   node::LinksOnlyHost link;
   Holdings holdings{site, "gateway-1"};
   CataloguePtr catalogue = holdings.catalogues.of(site->models.front().model);
@@ -81,6 +81,34 @@ TEST_F(Sequence, AStuckSlotDoesNotHoldItsSuccessorsToTheirDeadlinesAndComesLate)
   ASSERT_EQ(sequence.next_correction(), 2);
   EXPECT_EQ(mark(0), wire::Mark::correction);
   EXPECT_EQ(mark(1), wire::Mark::late);
+}
+
+TEST_F(Sequence, ASlotThatWaitsOutALongWaitIsNotSkippedForItsSuccessor) {
+  site->settings = {.wait = 180ms, .hop = 30ms, .deadline = 500ms};
+  decide(start + 1, 20ms);
+  sequence.advance(at(start, 240ms), true);
+  decide(start, 240ms);
+  EXPECT_TRUE(sequence.first_record(start).estimate);
+}
+
+TEST_F(Sequence, APromptSubscriberIsNeverCalledSlowUnderALongDeadline) {
+  site->settings.deadline = 5s;
+  Subscriber& subscriber = subscribe({});
+  link.sent.clear();
+  for (Slot slot = start; slot < start + 600; ++slot) {
+    // Five seconds of slots fall due at once when a later one is decided.
+    slot < start + 400 ? void(sequence.advance(at(slot, 30ms), false)) : decide(slot, 30ms);
+    subscriber.send_first_records();
+  }
+  ASSERT_EQ(link.sent.size(), 600);
+  for (int index = 0; index < 400; ++index) EXPECT_NE(decode<wire::Skip>(link.sent[index]).reason, too_slow);
+}
+
+TEST_F(Sequence, ADecisionOfTheFutureSkipsNothing) {
+  for (const Slot ahead : {60, 60 * 3600})
+    sequence.add(at(start, 0ms), {start + ahead, 1, {}, std::make_shared<Bytes>(Bytes{99})});
+  sequence.advance(at(start, 160ms), true);
+  EXPECT_EQ(sequence.next_slot(), start);
 }
 
 TEST_F(Sequence, SendsALateEstimateOnlyToWhomItWasSkippedFor) {

@@ -328,6 +328,62 @@ TEST_F(Estimators, DISABLED_NoneUsesTheOlderModelPastAChangesTime) {
   EXPECT_EQ(stale, 0);
 }
 
+TEST_F(Estimators, TurnsGoToTheOneReplicaThatHearsEveryConcentrator) {
+  for (const int concentrators : {3, 6}) {
+    start({.wait = 80ms, .between_zones = 8ms, .stations = 6, .paths = 1, .concentrators = concentrators});
+    const int middle = estimator(2).zone;
+    for (const SimulatedHost* one : cluster_->nodes()) {
+      for (const SimulatedHost* other : cluster_->nodes()) {
+        if (one->zone != other->zone && one->zone != middle && other->zone != middle)
+          cluster_->world.cut(*one, *other);
+      }
+    }
+    run_for(4s);
+    EXPECT_EQ(recent_authors(), (std::map<std::string, int>{{"estimator-3", 30}}));
+    for (const std::size_t gateway : {0, 1}) cluster_->expect_no_skips(gateway, from_ + 30);
+    cluster_->world.mend_all();
+    run_for(4s);
+    EXPECT_EQ(recent_authors().size(), 5U);
+    ASSERT_EQ(cluster_->audit.violations, std::vector<std::string>{}) << concentrators;
+  }
+}
+
+TEST_F(Estimators, AStallUnderALongDeadlineGivesNoEstimateWithoutItsFrames) {
+  for (const Duration deadline : {500ms, 1500ms, 5000ms}) {
+    start({.wait = 80ms, .deadline = deadline});
+    for (const int index : {0, 1, 2}) estimator(index).freeze();
+    run_for(1300ms);
+    for (const int index : {0, 1, 2}) estimator(index).thaw();
+    run_for(deadline + 3s);
+    for (const auto& [key, estimate] : cluster_->audit.estimates)
+      ASSERT_TRUE(key.slot < from_ || estimate.absent.empty()) << deadline.count() << " " << key.slot - from_;
+    cluster_->expect_first_records_in_time(0, from_);
+    cluster_->expect_no_skips(0, from_ + 150);
+    ASSERT_EQ(cluster_->audit.violations, std::vector<std::string>{}) << deadline.count();
+  }
+}
+
+TEST_F(Estimators, TheLastInLineStillGetsItsFramesUnderTheLongestWait) {
+  start({.wait = 180ms, .deadline = 1s, .between_zones = 30ms});
+  const Slot turn = run_to_a_turn(0ms);
+  for (const int step : {0, 1, 2}) estimator(agreement::in_line(turn % 5, step)).job_time = 900ms;
+  run_for(2s);
+  EXPECT_EQ(version(turn, 1).absent, std::set<StationId>{});
+  EXPECT_LT(version(turn, 1).age, 600ms);
+}
+
+TEST_F(Estimators, TheRoundTripToReplicasThatAreGoneIsForgotten) {
+  start({.wait = 50ms, .deadline = 100ms});
+  estimator(0).lag = estimator(1).lag = 45ms;
+  run_for(2s);
+  estimator(0).cut_power();
+  estimator(1).cut_power();
+  run_for(500ms);
+  const Slot gone = cluster_->present();
+  run_for(1s);
+  cluster_->expect_no_skips(0, gone);
+}
+
 // Each replica notices before it hears that the others have, and they must not all take themselves for cut
 // off.
 TEST_F(Estimators, ConcentratorsThatFallSilentForEveryoneLeaveFourInTheLine) {

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "agreement/messages.hpp"
 #include "base/log.hpp"
 #include "world/cluster/cluster.hpp"
 
@@ -25,6 +26,117 @@ TEST(FalseClock, AConcentratorWithNoEstimatorsToCorrectItRefusesNoFrameForGood) 
     unacknowledged += frame.second <= restored && !cluster.audit.acknowledged.contains(frame);
   }
   EXPECT_EQ(unacknowledged, 0);
+}
+
+class FalseClocks : public ::testing::Test {
+ protected:
+  Cluster& start(const Layout& layout = {}) {
+    log::configure("world", log::Level::silent);
+    cluster_.emplace(1, layout);
+    EXPECT_TRUE(cluster_->await_ready(10s));
+    cluster_->world.run_for(2s);
+    from_ = cluster_->present();
+    return *cluster_;
+  }
+
+  void TearDown() override { EXPECT_EQ(cluster_->audit.violations, std::vector<std::string>{}); }
+
+  SimulatedHost& estimator(std::size_t index) { return *cluster_->with(Role::estimator).at(index); }
+  void step(std::size_t first, std::size_t count, Duration by) {
+    for (std::size_t index = first; index < first + count; ++index) estimator(index).step_clock(by);
+  }
+
+  std::optional<Cluster> cluster_;
+  Slot from_ = 0;
+};
+
+TEST_F(FalseClocks, OfMostEstimatorsCostNothingWhileTheStationsBearTheTimeOut) {
+  for (const Duration by : std::initializer_list<Duration>{200ms, 5s, 1h, -10s}) {
+    for (const std::size_t count : {3, 5}) {
+      Cluster& cluster = start();
+      step(0, count, by);
+      cluster.world.run_for(6s);
+      step(0, count, -by);
+      cluster.world.run_for(2s);
+      cluster.expect_no_skips(0, from_);
+      ASSERT_EQ(cluster.audit.violations, std::vector<std::string>{}) << count << " " << by.count();
+    }
+  }
+}
+
+TEST_F(FalseClocks, AreNotBelievedAfterARollingRestartEither) {
+  Cluster& cluster = start();
+  step(0, 3, 1h);
+  for (std::size_t index = 0; index < 5; ++index) {
+    estimator(index).kill();
+    estimator(index).start();
+    cluster.world.run_for(7s);
+  }
+  cluster.expect_no_skips(0, from_);
+}
+
+TEST_F(FalseClocks, AreNotBelievedWhileTheStationsAreSilentOrLate) {
+  Cluster& cluster = start();
+  step(0, 3, 1h);
+  for (SimulatedHost* station : cluster.with(Role::station)) station->lag = 400ms;
+  cluster.world.run_for(4s);
+  for (SimulatedHost* station : cluster.with(Role::station)) station->cut_power();
+  cluster.world.run_for(4s);
+  cluster.expect_first_records_in_time(0, from_);
+  EXPECT_LE(cluster.watcher(0).first_records.rbegin()->first, cluster.present());
+}
+
+TEST_F(FalseClocks, ThatWereSlowAtTheStartAreFollowedWhenTheyArePutRight) {
+  Cluster& cluster = start();
+  for (SimulatedHost* replica : cluster.with(Role::estimator)) replica->cut_power();
+  step(0, 5, -1h);
+  for (SimulatedHost* replica : cluster.with(Role::estimator)) replica->start();
+  for (SimulatedHost* gateway : cluster.with(Role::gateway)) gateway->freeze();
+  cluster.world.run_for(8s);
+  step(0, 5, 1h);
+  cluster.world.run_for(1s);
+  for (SimulatedHost* gateway : cluster.with(Role::gateway)) gateway->thaw();
+  cluster.world.run_for(4s);
+  const Slot right = cluster.present();
+  cluster.world.run_for(2s);
+  cluster.expect_no_skips(0, right);
+}
+
+// As when every machine was suspended, and its steady clock stood still.
+TEST_F(FalseClocks, AStepThatTheStationsMakeTooIsFollowed) {
+  Cluster& cluster = start();
+  for (SimulatedHost* node : cluster.nodes()) node->step_clock(20s);
+  for (SimulatedHost* station : cluster.with(Role::station)) station->step_clock(20s);
+  cluster.world.run_for(2s);
+  for (const SimulatedHost* node : cluster.nodes()) EXPECT_EQ(node->now(), cluster.world.now() + 20s);
+}
+
+TEST_F(FalseClocks, OfOneCellAtItsStartTakeNoFeedIntoTheFuture) {
+  Cluster& cluster = start({.stations = 28, .cells = 2});
+  for (std::size_t index = 5; index < 10; ++index) estimator(index).cut_power();
+  step(5, 3, 1h);
+  for (std::size_t index = 5; index < 10; ++index) estimator(index).start();
+  cluster.world.run_for(8s);
+  cluster.expect_first_records_in_time(0, from_);
+  EXPECT_LE(cluster.watcher(0).first_records.rbegin()->first, cluster.present());
+  const double delivered = cluster.with(Role::gateway)[0]->metric_value("meridian_gateway_estimates_total");
+  cluster.world.run_for(2s);
+  EXPECT_NEAR(cluster.with(Role::gateway)[0]->metric_value("meridian_gateway_estimates_total") - delivered, 20, 1);
+}
+
+TEST_F(FalseClocks, OneThatIsSlowStopsNoEstimatesAmongTheLastThree) {
+  Cluster& cluster = start();
+  for (SimulatedHost* replica : cluster.with(Role::estimator)) replica->cut_power();
+  step(2, 1, -60s);
+  for (const int index : {0, 1, 2}) estimator(index).start();
+  cluster.world.run_for(1s);
+  for (const int index : {0, 1, 2}) {
+    Cluster::tell_node(estimator(index), encode(agreement::DeclareDead{{estimator(3).self(), estimator(4).self()}}));
+  }
+  cluster.world.run_for(6s);
+  const Slot resumed = cluster.present();
+  cluster.world.run_for(3s);
+  cluster.expect_no_skips(0, resumed);
 }
 
 }  // namespace

@@ -3,7 +3,9 @@
 #include <arpa/inet.h>
 #include <fcntl.h>
 #include <netdb.h>
+#include <linux/sockios.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <array>
@@ -114,6 +116,12 @@ Endpoint Socket::remote() const {
 }
 
 void Socket::hold_little_unsent() const { set_option(IPPROTO_TCP, TCP_NOTSENT_LOWAT, 192 << 10); }
+
+std::size_t Socket::unsent_bytes() const {
+  int bytes = 0;
+  ioctl(descriptor_, SIOCOUTQNSD, &bytes);
+  return bytes;
+}
 
 void Socket::resend_promptly() const {
   // From Linux 6.15, which this C library doesn't know. Earlier ones refuse it.

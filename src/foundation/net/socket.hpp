@@ -58,6 +58,7 @@ class Socket {
   // For TCP that carries records with a deadline. With the first, the kernel holds little that it hasn't
   // sent, so the sender sees a backlog in time to choose what goes next.
   void hold_little_unsent() const;
+  [[nodiscard]] std::size_t unsent_bytes() const;  // That wait in the kernel for the network to have room.
   void resend_promptly() const;
   // Joins on the interface that faces `sender`. Left to itself the kernel takes that of the default route,
   // which is seldom the stations' network. Throws Error.

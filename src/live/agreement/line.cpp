@@ -39,10 +39,11 @@ BySeat<Line::Standing> Line::standings(Slot slot) const {
   BySeat<Standing> standings{};
   for (Seat seat = 0; seat < replica_count; ++seat) {
     const bool is_demoted = slot >= demotions_[seat].from && slot < demotions_[seat].until;
-    standings[seat] = !peers_.can_propose(seat, slot, rate_) ? out : is_demoted ? demoted : fit;
+    standings[seat] = !peers_.can_propose(seat, slot, rate_) ? out : peers_.health(seat).lacks_stations != 0 ? lacking : is_demoted ? demoted : fit;
   }
   // If most are slow, fewer of them would be slower still.
   if (std::ranges::count(standings, fit) < majority) std::ranges::replace(standings, demoted, fit);
+  if (std::ranges::count(standings, fit) == 0) std::ranges::replace(standings, lacking, fit);
   return standings;
 }
 
@@ -61,7 +62,7 @@ BySeat<int> Line::places(Slot slot) const {
 
   const Seat proposer = taker_of(seat_of(slot), fit);
   int next = 0;
-  for (const Standing group : {Standing::fit, Standing::demoted}) {
+  for (const Standing group : {Standing::fit, Standing::demoted, Standing::lacking}) {
     for (int step = 0; step < replica_count; ++step) {
       if (const Seat seat = in_line(proposer, step); standing[seat] == group) places[seat] = next++;
     }

@@ -34,7 +34,7 @@ class Line {
   void apply(const Demotion& demotion);  // Throws Malformed.
 
  private:
-  enum class Standing : std::uint8_t { fit, demoted, out };
+  enum class Standing : std::uint8_t { fit, demoted, lacking, out };
 
   [[nodiscard]] BySeat<Standing> standings(Slot slot) const;
   [[nodiscard]] static std::bitset<replica_count> fit_of(const BySeat<Standing>& standings);

@@ -30,6 +30,7 @@ void Member::advance(Instant now) {
 
 void Member::on_site(const site::Site& site) {
   site_upgraded_ = site.allows(site::Release::v0_2);
+  speaks_0_3_ = site.allows(site::Release::v0_3);
   relays_.set_site(site);
 }
 
@@ -68,7 +69,8 @@ void Member::on_message(node::Peer from, ByteView message) {
   }
 }
 
-void Member::on_heartbeat(Seat from, const Heartbeat& heartbeat) {
+void Member::on_heartbeat(Seat from, Heartbeat heartbeat) {
+  if (!speaks_0_3_) heartbeat.health.lacks_stations = 0;
   peers_.on_heartbeat(from, heartbeat);
   for (const Outcome& outcome : heartbeat.decided) voter_.learn(outcome);
   for (const Key key : heartbeat.saved) events_.on_saved_elsewhere(key);

@@ -124,8 +124,10 @@ struct Health {
   Slot horizon = 0;                 // up to but not including here.
   bool voting = false;              // The present lies in that range, and it hears a majority.
   std::uint16_t concentrators = 0;  // How many it hears, or 0 until their links are back after a cut.
-  std::array<std::int64_t, 4> unused{};
-  MERIDIAN_FIELDS(floor, horizon, voting, unused[0], unused[1], unused[2], concentrators, unused[3])
+  // Not 0 if its slots are thin while another hears more of them. Release 0.1 has something else here.
+  std::int64_t lacks_stations = 0;
+  std::array<std::int64_t, 3> unused{};
+  MERIDIAN_FIELDS(floor, horizon, voting, unused[0], unused[1], unused[2], concentrators, lacks_stations)
 };
 
 // From a replica that has had to take slots over: this one goes to the end of their lines. It names slots, so
@@ -136,6 +138,14 @@ struct Demotion {
   Slot from = 0;
   Slot until = 0;
   MERIDIAN_FIELDS(seat, from, until)
+};
+
+// To a gateway whose link has come up, from release 0.3: these were decided, and the sender no longer holds
+// their values. So the gateway can tell its subscribers exactly what it has missed.
+struct Bygones {
+  static constexpr std::uint8_t kind = 0x70;
+  std::vector<Key> decided;
+  MERIDIAN_FIELDS(decided)
 };
 
 // To the other replicas and to gateways.

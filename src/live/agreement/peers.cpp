@@ -73,16 +73,18 @@ std::optional<Instant> Peers::majority_time() const {
 
 Duration Peers::round_trip() const {
   BySeat<Duration> trips{};
-  for (Seat seat = 0; seat < replica_count; ++seat) trips[seat] = others_[seat].round_trip;
-  return nth_highest(trips, 2);
+  for (Seat seat = 0; seat < replica_count; ++seat) {
+    if (hears(seat)) trips[seat] = others_[seat].round_trip;
+  }
+  return nth_highest(trips, count_heard_within(silence_max) > majority ? 2 : 1);
 }
 
-int Peers::concentrators_heard_by_others() const {
+int Peers::concentrators_heard_by(int others) const {
   BySeat<int> counts{};
   for (Seat seat = 0; seat < replica_count; ++seat) {
     if (seat != self_ && hears(seat)) counts[seat] = health(seat).concentrators;
   }
-  return nth_highest(counts, 2);
+  return nth_highest(counts, others);
 }
 
 }  // namespace meridian::agreement

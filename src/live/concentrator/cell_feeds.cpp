@@ -30,7 +30,7 @@ std::map<StationId, std::set<CellId>> cells_by_station(const site::Site& site,
 CellFeeds::CellFeeds(node::Host& host, site::SitePtr site) : host_(host) { on_site(std::move(site)); }
 
 Feed& CellFeeds::feed_of(CellId cell) {
-  Feed& feed = feeds_.try_emplace(cell, host_, site_->settings.rate).first->second;
+  Feed& feed = feeds_.try_emplace(cell, host_, site_->settings).first->second;
   feed.pack_records(site_->allows(site::Release::v0_2));
   return feed;
 }

@@ -7,7 +7,7 @@
 namespace meridian::concentrator {
 namespace {
 
-// Frames older than feed_resend_span can only make a late correction, so they yield to all else.
+// Frames older than the resend span can only make a late correction, so they yield to all else.
 constexpr Duration late_batch_delay = 50ms;
 constexpr std::size_t late_bytes_max = 1 << 20;  // For each replica. Beyond that they only go to the stores.
 constexpr std::size_t idle_link_bytes = 128 << 10;
@@ -23,8 +23,8 @@ node::Peer peer_of(NodeId estimator) { return {Role::estimator, estimator}; }
 
 }  // namespace
 
-Feed::Feed(node::Host& host, SlotRate rate)
-    : host_(host), rate_(rate), recent_(rate.slots_in(wire::feed_resend_span + wire::feed_early_max) + 3) {}
+Feed::Feed(node::Host& host, const site::Settings& settings)
+    : host_(host), rate_(settings.rate), resend_span_(wire::resend_span(settings.wait, settings.hop, settings.deadline)), recent_(rate_.slots_in(resend_span_ + wire::feed_early_max) + 3) {}
 
 void Feed::on_link_up(NodeId estimator) {
   replicas_[estimator] = {};
@@ -50,7 +50,7 @@ void Feed::on_wanted(Instant now, NodeId estimator, wire::FeedWanted wanted) {
 }
 
 void Feed::add_recent(Instant now, Replica& replica, std::uint8_t turns) {
-  const Slot oldest = rate_.at_or_after(now - wire::feed_resend_span);
+  const Slot oldest = rate_.at_or_after(now - resend_span_);
   for (const RecentSlot& recent : recent_) {
     if (recent.slot >= oldest && wire::FeedWanted{turns}.wants(recent.slot))
       Writer(replica.live).raw(recent.records);
@@ -58,7 +58,7 @@ void Feed::add_recent(Instant now, Replica& replica, std::uint8_t turns) {
 }
 
 void Feed::drop_stale(Instant now, Replica& replica) const {
-  const Slot oldest = rate_.at_or_after(now - wire::feed_resend_span);
+  const Slot oldest = rate_.at_or_after(now - resend_span_);
   const Bytes held = std::exchange(replica.live, {});
   for (Reader reader(held); !reader.done();) {
     if (const wire::FrameRecord record = wire::read_frame_record(reader); record.slot >= oldest)
@@ -79,7 +79,7 @@ bool Feed::has_room(Instant now, NodeId estimator, Replica& replica) {
 }
 
 void Feed::add(Instant now, const wire::FrameRecord& record, bool on_time) {
-  if (rate_.time_of(record.slot) < now - wire::feed_resend_span) {
+  if (rate_.time_of(record.slot) < now - resend_span_) {
     for (auto& [estimator, replica] : replicas_) {
       const bool wanted = replica.wanted.wants(record.slot) ||
                           record.slot <= replica.wanted_through[record.slot % wire::feed_turns];

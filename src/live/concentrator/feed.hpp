@@ -11,7 +11,7 @@ namespace meridian::concentrator {
 // Batches frames for the estimators whose turn it is.
 class Feed {
  public:
-  Feed(node::Host& host, SlotRate rate);
+  Feed(node::Host& host, const site::Settings& settings);
 
   void pack_records(bool packs) { packs_ = packs; }  // Only once the site is upgraded.
   void on_link_up(NodeId estimator);
@@ -55,6 +55,7 @@ class Feed {
 
   node::Host& host_;
   SlotRate rate_;
+  Duration resend_span_;
   // What every replica has been sent of each station, oldest first.
   std::map<StationId, std::vector<frames::ConfigurationPtr>> configurations_;
   std::map<NodeId, Replica> replicas_;

@@ -266,7 +266,7 @@ void Intake::save_extra(Instant now, const Arrival& arrival) {
 void Intake::save(Instant now, const Arrival& arrival) {
   // A plain device can't resend, so its frames may take all the room that there is, for as long as need be.
   const bool plain = arrival.origin.link == 0;
-  const bool fresh = arrival.record.delay_ms * 1ms <= wire::feed_resend_span;
+  const bool fresh = arrival.record.delay_ms * 1ms <= wire::feed_resend_span_least;
   const bool can_save = replicator_.can_save(arrival.station.id);
   const bool has_share = plain || ((can_save || fresh) && arrival.station.frames_held < Station::held_max);
   if (!has_share || backlog_bytes() >= backlog_bytes_max)

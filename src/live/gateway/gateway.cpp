@@ -265,7 +265,7 @@ class Gateway final : public node::Node {
 
   void decide(Instant now, CellId cell, const agreement::Decision& decision) {
     if (!is_open()) {
-      if (now - rate().time_of(decision.slot) > holdings_.site->settings.deadline) return;
+      if (abs(now - rate().time_of(decision.slot)) > holdings_.site->settings.deadline) return;
       open(now, decision.slot);
     }
     Sequencer& sequence = holdings_.sequences.at(cell);

@@ -9,6 +9,10 @@ namespace {
 constexpr std::size_t waiting_max = 256;
 constexpr std::size_t corrections_kept_max = 256;
 constexpr Duration outage_least = 500ms;
+// After the age that is expected, the time for the third replica in line to come in.
+constexpr Duration takeover_time = 60ms;
+// A decision that is further ahead was made by clocks that are false.
+constexpr Duration future_max = 2s;
 constexpr Duration correction_span = 30s;  // Longer than replicas vote on a slot and gateways fetch it.
 
 }  // namespace
@@ -20,7 +24,8 @@ Sequencer::Sequencer(site::SitePtr site, CellId cell, FindCatalogue find_catalog
       next_slot_(first_slot) {}
 
 void Sequencer::add(Instant now, const agreement::Decision& decision) {
-  if (decision.slot < next_slot_ - site_->settings.rate.slots_in(correction_span)) return;
+  if (decision.slot < next_slot_ - site_->settings.rate.slots_in(correction_span) ||
+      decision.slot > site_->settings.rate.at_or_after(now + future_max)) return;
   waiting_.try_emplace({decision.slot, decision.version}, Waiting{decision, now});
   if (waiting_.size() > waiting_max) waiting_.erase(waiting_.begin());
 }
@@ -33,7 +38,7 @@ PublicationPtr Sequencer::preview(const agreement::Decision& proposal) {
 
 Instant Sequencer::advance(Instant now, bool majority_reachable) {
   // After a long pause, the slots that would at once fall out of the history aren't walked through.
-  if (const Slot oldest = site_->settings.rate.nearest(now - history); next_slot_ < oldest) {
+  if (const Slot oldest = site_->settings.rate.nearest(now - site_->settings.deadline - history); next_slot_ < oldest) {
     next_slot_ = oldest;
     for (const FirstRecord& record : std::exchange(firsts_, {})) forget(record.estimate);
   }
@@ -43,13 +48,13 @@ Instant Sequencer::advance(Instant now, bool majority_reachable) {
     FirstRecord record = decided ? publish(found->second.decision, wire::Mark::first) : FirstRecord{};
     if (decided && !record.awaits_model) {
       waiting_.erase(found);
-      release_first(std::move(record));
+      release_first(now, std::move(record));
     } else if (now < skip_time(majority_reachable)) {
       break;
     } else if (decided) {
-      release_first(std::move(record));
+      release_first(now, std::move(record));
     } else {
-      release_first({nullptr, majority_reachable ? "no estimate was decided in time" : no_majority});
+      release_first(now, {nullptr, majority_reachable ? "no estimate was decided in time" : no_majority});
     }
   }
   release_corrections(now);
@@ -82,28 +87,33 @@ Sequencer::FirstRecord Sequencer::publish(const agreement::Decision& decision, w
 
 Instant Sequencer::skip_time(bool majority_reachable) const {
   const bool outage = !majority_reachable && skips_in_a_row_ >= site_->settings.rate.slots_in(outage_least);
-  Instant time = site_->settings.rate.time_of(next_slot_) + site_->settings.deadline -
-                 (outage ? outage_allowance : delivery_allowance);
+  const Instant stamp = site_->settings.rate.time_of(next_slot_);
+  const Instant expected = stamp + wire::expected_age(site_->settings.wait, site_->settings.hop);
+  Instant time = stamp + site_->settings.deadline - (outage ? outage_allowance : delivery_allowance);
   // Other cells' estimates wait for this one's skip.
-  if (outage && site_->cell_count() > 1) {
-    time = std::min(time, site_->settings.rate.time_of(next_slot_) +
-                              wire::expected_age(site_->settings.wait, site_->settings.hop));
-  }
+  if (outage && site_->cell_count() > 1) time = std::min(time, expected);
   if (const auto successor = waiting_.lower_bound({next_slot_ + 1, 0}); successor != waiting_.end()) {
     // The slots before a new cell's first will never be decided.
     const bool is_due = cell_ <= site_->ready_model_at(next_slot_)->cells.count();
-    time = std::min(time, successor->second.since + (is_due ? hold_max : 0ms));
+    // A successor may have closed early, while this one rightly waits until t + W + hop.
+    const Instant since = successor->second.since;
+    time = std::min(time, is_due ? std::max(since + hold_max, expected + takeover_time) : std::max(since, stamp));
   }
   return time;
 }
 
-void Sequencer::release_first(FirstRecord record) {
+void Sequencer::release_first(Instant now, FirstRecord record) {
+  record.released = now;
   skips_in_a_row_ = record.estimate ? 0 : skips_in_a_row_ + 1;
   firsts_.push_back(std::move(record));
   ++next_slot_;
-  if (std::ssize(firsts_) <= site_->settings.rate.slots_in(history)) return;
-  forget(firsts_.front().estimate);
-  firsts_.pop_front();
+  // Under a long deadline more than the history's slots can fall due at once, and nobody has had them yet.
+  const Slot kept = site_->settings.rate.slots_in(history);
+  const Slot kept_max = site_->settings.rate.slots_in(history + site_->settings.deadline);
+  while (std::ssize(firsts_) > (firsts_.front().released > now - history / 2 ? kept_max : kept)) {
+    forget(firsts_.front().estimate);
+    firsts_.pop_front();
+  }
 }
 
 void Sequencer::forget(const PublicationPtr& estimate) {
@@ -121,7 +131,7 @@ void Sequencer::release_corrections(Instant now) {
       one = waiting_.erase(one);
       continue;
     }
-    auto [estimate, failure, awaits_model] =
+    auto [estimate, failure, awaits_model, released] =
         publish(decision, decision.version == 1 ? wire::Mark::late : wire::Mark::correction);
     if (estimate) newest = decision.version;
     one = !awaits_model || now - one->second.since > history ? waiting_.erase(one) : std::next(one);

@@ -21,6 +21,7 @@ class Sequencer {
     PublicationPtr estimate;  // Null for a skip.
     const char* skip_reason = "";
     bool awaits_model = false;
+    Instant released;
   };
 
   static constexpr Duration history = 2s;
@@ -76,7 +77,7 @@ class Sequencer {
 
   [[nodiscard]] FirstRecord publish(const agreement::Decision& decision, wire::Mark mark) const;
   [[nodiscard]] Instant skip_time(bool majority_reachable) const;
-  void release_first(FirstRecord record);
+  void release_first(Instant now, FirstRecord record);
   void release_corrections(Instant now);
   void forget(const PublicationPtr& estimate);
 

@@ -135,7 +135,7 @@ class Estimator final : public node::Node {
     feeds_.on_tick(member_.slot_at(0s));
     keep_models();
     // Without a solver it would take turns only to lose them.
-    member_.set_concentrators_heard(first_versions_.lane().is_ready_for(*in_use_) ? feeds_.count_heard() : 0);
+    member_.set_concentrators_heard(first_versions_.lane().is_ready_for(*in_use_) ? feeds_.count_heard() : 0, feeds_.lacks_stations());
     saver_.on_tick();
     inquiry_.on_tick(member_.slot_at(0s));
     corrections_.advance_late();
@@ -264,6 +264,8 @@ nlohmann::json Estimator::status(Instant /*now*/) const {
                 : "waiting for three disks to sync its horizon";
   } else if (health.concentrators == 0) {
     state = "voting, but waiting for its concentrators";
+  } else if (!fit && health.lacks_stations != 0) {
+    state = "voting, but at the end of the line: another replica hears stations that it doesn't";
   } else if (!fit) {
     state = "voting, but at the end of the line for being late with its turns";
   }

@@ -3,6 +3,8 @@
 // Between a concentrator and an estimator. A concentrator may lie in any of these, and is heard only for the
 // stations that list it.
 
+#include <algorithm>
+
 #include "estimation/state.hpp"
 #include "wire/packed_records.hpp"
 
@@ -11,8 +13,11 @@ namespace meridian::wire {
 constexpr int feed_turns = 5;
 // A concentrator sends each replica a FeedBatch at least this often, if only an empty one.
 constexpr Duration feed_heartbeat = 50ms;
-// Frames of newly wanted slots are resent this far back.
-constexpr Duration feed_resend_span = 300ms;
+// Frames of newly wanted slots are resent this far back: long enough for the last replica in line to ask.
+constexpr Duration feed_resend_span_least = 300ms;
+constexpr Duration resend_span(Duration wait, Duration hop, Duration deadline) {
+  return std::clamp<Duration>(deadline + 50ms, feed_resend_span_least, wait + hop + feed_resend_span_least);
+}
 // Later frames only go to the stores.
 constexpr Duration feed_late_max = 10s;
 // Frames stamped further ahead go nowhere.

@@ -1,6 +1,7 @@
 #include "node/cluster_clock.hpp"
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 namespace meridian::node {
@@ -40,18 +41,42 @@ void ClusterClock::forget_the_silent() {
   });
 }
 
+void ClusterClock::observe_own(NodeId self, Duration before, Instant machine_clock, Duration after) {
+  observe(self, before, own(machine_clock, after), after);
+  const Instant zero = now(machine_clock, after) - after;
+  // The others have moved the time, and the stations' word was about the old one.
+  if (abs(zero - std::exchange(zero_, zero)) > stations_.doubt) refuses_earlier_ = refuses_later_ = false;
+}
+
+void ClusterClock::note(StationsTime stations) {
+  using enum StationsTime::Is;
+  stations_ = stations;
+  refuses_earlier_ = stations.is == the_same || (refuses_earlier_ && stations.is == later);
+  refuses_later_ = stations.is == the_same || (refuses_later_ && stations.is == earlier);
+}
+
+Instant ClusterClock::own(Instant machine_clock, Duration steady) const {
+  const Instant counted = zero_ + steady;
+  const bool refused = (refuses_earlier_ && machine_clock < counted - stations_.doubt) ||
+                       (refuses_later_ && machine_clock > counted + stations_.doubt);
+  return refused ? counted : machine_clock;
+}
+
 Instant ClusterClock::now(Instant machine_clock, Duration steady) const {
-  const Duration own = machine_clock.time_since_epoch() - steady;
+  const Instant own_clock = own(machine_clock, steady);
+  const Duration offset = own_clock.time_since_epoch() - steady;
   int ahead = 0;
   int behind = 0;
   for (const auto& [estimator, known] : ranges_) {
     const Range range = known.aged(steady);
-    ahead += static_cast<int>(range.low > own + tolerance);
-    behind += static_cast<int>(range.high < own - tolerance);
+    ahead += static_cast<int>(range.low > offset + tolerance);
+    behind += static_cast<int>(range.high < offset - tolerance);
   }
   // A node that hears several cells goes by most of their estimators, so no one cell moves its time.
-  const int majority = std::max(majority_least, static_cast<int>(ranges_.size()) / 2 + 1);
-  if (ahead < majority && behind < majority) return machine_clock;
+  int majority = std::max(majority_least, static_cast<int>(ranges_.size()) / 2 + 1);
+  // Of the last three estimators, two can outvote the third only with the stations on their side.
+  if (std::ssize(ranges_) == majority_least && ahead == 2 && stations_.is == StationsTime::Is::later) majority = 2;
+  if (ahead < majority && behind < majority) return own_clock;
   std::vector<Duration> offsets;
   offsets.reserve(ranges_.size());
   for (const auto& [estimator, range] : ranges_) offsets.push_back(range.low + (range.high - range.low) / 2);

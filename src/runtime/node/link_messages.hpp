@@ -35,8 +35,8 @@ struct Ping {
 struct Pong {
   static constexpr std::uint8_t kind = 0x03;
   Duration ping_sent{};
-  Instant machine_clock;
-  MERIDIAN_FIELDS(ping_sent, machine_clock)
+  Instant clock;  // An estimator's own, and from any other node the cluster's time.
+  MERIDIAN_FIELDS(ping_sent, clock)
 };
 
 struct StatusRequest {

@@ -117,6 +117,12 @@ std::size_t Mesh::queued_bytes(Peer to) const {
   return link != nullptr ? link->stream->queued_bytes() : 0;
 }
 
+std::size_t Mesh::unsent_bytes(Peer to) const {
+  const Link* link = find(to);
+  if (link == nullptr || !link->stream->is_open()) return 0;
+  return link->stream->queued_bytes() + link->stream->socket().unsent_bytes();
+}
+
 const Identity* Mesh::identity_of(Peer peer) const {
   const auto found = up_.find(peer);
   return found != up_.end() ? &found->second->stream->peer() : nullptr;
@@ -136,6 +142,14 @@ void Mesh::adopt_site(site::SitePtr site) {
 bool Mesh::should_dial(const site::NodeSpec& node) const {
   return dials(self_.role, node.role) && (self_.role != node.role || self_.id < node.id) &&
          site::have_business(*site_, self_, node);
+}
+
+// A relay has no link to an estimator, so the stores pass the cluster's time on to it.
+bool Mesh::takes_time_from(Role role) const { return role == (self_.relay ? Role::store : Role::estimator); }
+
+// Estimators' clocks make the cluster's time, so each tells its own.
+Instant Mesh::time_to_tell() const {
+  return self_.role == Role::estimator ? clock_.own(wall_clock(), net::steady_clock()) : now();
 }
 
 // A concentrator decides for itself which stations are its own.
@@ -299,12 +313,12 @@ void Mesh::serve(Link& link, ByteView message) {
     // Votes and deliveries can't wait while the turn's other sockets are read.
     if (link.peer.role == Role::estimator) loop_.flush();
   } else if (kind == Ping::kind) {
-    link.stream->send(encode(Pong{decode<Ping>(message).sent, wall_clock()}));
-  } else if (kind == Pong::kind && link.peer.role == Role::estimator) {
+    link.stream->send(encode(Pong{decode<Ping>(message).sent, time_to_tell()}));
+  } else if (kind == Pong::kind && takes_time_from(link.peer.role)) {
     const auto pong = decode<Pong>(message);
-    check_plausible(pong.ping_sent, pong.machine_clock);
+    check_plausible(pong.ping_sent, pong.clock);
     if (pong.ping_sent > link.last_heard) throw Malformed("an answer came before its ping");
-    clock_.observe(link.peer.id, pong.ping_sent, pong.machine_clock, link.last_heard);
+    clock_.observe(link.peer.id, pong.ping_sent, pong.clock, link.last_heard);
   } else if (kind == StatusRequest::kind && is_user(link.peer.role)) {
     link.stream->send(encode(StatusReply{status_()}));
   }
@@ -385,7 +399,7 @@ void Mesh::tick() {
   const Duration steady = net::steady_clock();
   // After a pause of our own, the silence says nothing about the others.
   const bool paused = steady - std::exchange(last_tick_, steady) > 2 * tick_interval;
-  if (self_.role == Role::estimator) clock_.observe(self_.id, steady, wall_clock(), net::steady_clock());
+  if (self_.role == Role::estimator) clock_.observe_own(self_.id, steady, wall_clock(), net::steady_clock());
   for (auto& [id, link] : links_) {
     if (!link.stream->is_open() || is_user(link.peer.role)) continue;
     if (paused) link.last_heard = steady;
@@ -393,8 +407,8 @@ void Mesh::tick() {
     if (steady - link.last_heard > (to_node ? node_silence_max : station_silence_max)) {
       link.close("silent for too long");
     } else if (to_node && link.up &&
-               (!std::exchange(link.written, false) || link.peer.role == Role::estimator)) {
-      // Any message shows that we are alive, but only an answer tells an estimator's clock.
+               (!std::exchange(link.written, false) || takes_time_from(link.peer.role))) {
+      // Any message shows that we are alive, but only an answer tells the time.
       link.stream->send(encode(Ping{steady}));
     }
   }

@@ -42,6 +42,8 @@ class Mesh {
   bool send_control(Peer to, ByteView message);
   bool send_datagram(Peer to, ByteView message);
   [[nodiscard]] std::size_t queued_bytes(Peer to) const;
+  [[nodiscard]] std::size_t unsent_bytes(Peer to) const;
+  void note_stations_time(StationsTime time) { clock_.note(time); }
   [[nodiscard]] const Identity* identity_of(Peer peer) const;
   void disconnect(Peer peer);
   void adopt_site(site::SitePtr site);
@@ -84,6 +86,8 @@ class Mesh {
   };
 
   [[nodiscard]] bool should_dial(const site::NodeSpec& node) const;
+  [[nodiscard]] bool takes_time_from(Role role) const;
+  [[nodiscard]] Instant time_to_tell() const;
   [[nodiscard]] std::optional<Peer> admit(const Identity& identity, LinkId id) const;
   [[nodiscard]] bool still_admitted(const Link& link) const;
   [[nodiscard]] Link* find(Peer peer) const;

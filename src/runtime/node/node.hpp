@@ -15,6 +15,7 @@
 
 #include "base/codec.hpp"
 #include "base/disk.hpp"
+#include "node/stations_time.hpp"
 #include "site/site.hpp"
 
 namespace meridian::net {
@@ -78,6 +79,8 @@ class Host {
   virtual bool send_control(Peer to, ByteView message) { return send(to, message); }
   // Sent but not yet taken by the network. Bulk traffic waits for this to be small.
   [[nodiscard]] virtual std::size_t queued_bytes(Peer to) const = 0;
+  // The same, with what this machine's kernel holds and has yet to send. It costs a system call.
+  [[nodiscard]] virtual std::size_t unsent_bytes(Peer to) const { return queued_bytes(to); }
   virtual void disconnect(Peer peer) = 0;
   // To a station: as a sealed datagram if it has sent one, so it may be lost or overtaken. A station's own
   // datagrams come to on_message like any other message.
@@ -95,6 +98,9 @@ class Host {
   // Time since some moment of this machine's past. It never steps, and runs on while the process is stopped
   // or the machine sleeps. Any thread may ask.
   [[nodiscard]] virtual Duration steady_time() const = 0;
+
+  // For an estimator, twice a second while stations send. See ClusterClock.
+  virtual void note_stations_time(StationsTime /*time*/) {}
 
   // For sockets of a Node's own, such as those to plain devices. Null in the seeded simulation.
   virtual net::Loop* loop() { return nullptr; }

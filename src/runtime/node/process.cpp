@@ -74,6 +74,8 @@ class ProcessHost final : public Host {
   bool send_control(Peer to, ByteView message) override { return mesh_.send_control(to, message); }
   bool send_datagram(Peer to, ByteView message) override { return mesh_.send_datagram(to, message); }
   [[nodiscard]] std::size_t queued_bytes(Peer to) const override { return mesh_.queued_bytes(to); }
+  [[nodiscard]] std::size_t unsent_bytes(Peer to) const override { return mesh_.unsent_bytes(to); }
+  void note_stations_time(StationsTime time) override { mesh_.note_stations_time(time); }
   [[nodiscard]] const Identity* identity_of(Peer peer) const override { return mesh_.identity_of(peer); }
   void disconnect(Peer peer) override { mesh_.disconnect(peer); }
   net::Loop* loop() override { return &loop_; }

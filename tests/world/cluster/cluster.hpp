@@ -10,6 +10,7 @@ namespace meridian::world {
 struct Layout {
   int frames_per_second = 10;
   Duration wait = 20ms;
+  Duration deadline = 250ms;
   Duration between_zones = 100us;  // Nodes are dealt out over three zones.
   Duration solve_time = 4ms;
   int stations = 5;

@@ -236,7 +236,7 @@ void World::excuse_silence(SimulatedHost& host) {
 void World::tend_links(SimulatedHost& host) {
   const Role role = host.peer().role;
   if (role == Role::estimator) {
-    host.cluster_clock_.observe(host.self(), host.steady(), host.machine_clock(), host.steady());
+    host.cluster_clock_.observe_own(host.self(), host.steady(), host.machine_clock(), host.steady());
   }
   for (const auto& [peer, link] : std::map(host.links_)) {
     const int side = link->side_of(host);
@@ -250,8 +250,8 @@ void World::tend_links(SimulatedHost& host) {
       if (peer.role == Role::estimator && !is_cut(host, other)) {
         const Duration out = delay(host, other);
         const Duration in = delay(other, host);
-        host.cluster_clock_.observe(other.self(), host.steady() - out - in, other.machine_clock() - in,
-                                    host.steady());
+        const Instant told = other.cluster_clock_.own(other.machine_clock(), other.steady());
+        host.cluster_clock_.observe(other.self(), host.steady() - out - in, told - in, host.steady());
       }
     }
     const bool reset = !held && other.running() && !is_cut(other, host) &&

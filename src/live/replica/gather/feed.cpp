@@ -93,6 +93,7 @@ bool Feed::on_batch(const wire::FeedBatch& batch, Duration steady) {
   const auto before = complete_through_;
   linked_ = true;
   heard_at_ = steady;
+  told_complete_ = batch.complete_through;
   for (int turn = 0; turn < wire::feed_turns; ++turn) {
     if (wire::FeedWanted{batch.turns}.wants(turn)) complete_through_[turn] = batch.complete_through;
   }

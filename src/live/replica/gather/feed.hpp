@@ -45,6 +45,7 @@ class Feed {
   [[nodiscard]] bool is_complete(Slot slot) const {
     return complete_through_[slot % wire::feed_turns] >= slot;
   }
+  [[nodiscard]] Slot told_complete() const { return told_complete_; }  // Its time, less W at most.
   [[nodiscard]] bool was_heard() const { return heard_at_ != Duration{}; }
   [[nodiscard]] bool linked() const { return linked_; }
   [[nodiscard]] Duration heard_at() const { return heard_at_; }
@@ -95,6 +96,7 @@ class Feed {
   bool linked_ = false;
   Duration heard_at_{};
   std::array<Slot, wire::feed_turns> complete_through_{};
+  Slot told_complete_ = 0;
   std::vector<wire::FeedStation> stations_;
   mutable std::vector<Listed> listed_;
   mutable std::optional<Digest> listed_for_;  // The wiring.

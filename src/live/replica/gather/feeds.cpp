@@ -33,7 +33,7 @@ node::Peer peer_of(NodeId concentrator) { return {Role::concentrator, concentrat
 
 Feeds::Feeds(node::Host& host, site::SitePtr site, const agreement::Stopwatch& watch,
              const agreement::Peers& peers)
-    : host_(host), watch_(watch), peers_(peers) {
+    : host_(host), watch_(watch), peers_(peers), witness_(site->settings) {
   on_site(std::move(site));
 }
 
@@ -123,10 +123,13 @@ void Feeds::count_live() {
   live_ = static_cast<int>(
       std::ranges::count_if(feeds_, [&](const auto& entry) { return is_live(entry.second); }));
   counted_at_ = watch_.steady();
-  others_hear_more_ = !peers_.hears_majority() || peers_.concentrators_heard_by_others() > live_;
+  const bool hears_most = peers_.concentrators_heard_by(1) <= live_;
+  others_hear_more_ = !peers_.hears_majority() || !hears_most;
+  if (hears_most) heard_most_at_ = counted_at_;
+  lacks_stations_ &= !hears_most;
   // One may be a liar that talks only to the replicas that it wants overloaded. The two that hear the most
   // always keep up, so some stay in the line.
-  if (peers_.concentrators_heard_by_others() <= live_ + 1) kept_up_at_ = counted_at_;
+  if (peers_.concentrators_heard_by(2) <= live_ + 1) kept_up_at_ = counted_at_;
   if (peers_.hears_majority()) majority_heard_at_ = counted_at_;
   if (watch_.since(majority_heard_at_) > round_trip_max ||
       (watch_.since(unsettled_at_) < settling_time && hears_fewer())) {
@@ -136,6 +139,32 @@ void Feeds::count_live() {
   relinking_ = live_ == 0;
   if (live_ > 0) usually_live_ = live_;
   usual_at_ = watch_.steady();
+}
+
+// It leaves the line only for two others, and otherwise goes to its end: one alone may be unable to solve
+// every slot, and a lying concentrator could choose that one.
+void Feeds::note_thin_slot() {
+  if (hears_fewer()) unsettled_at_ = watch_.steady();
+  lacks_stations_ |= counted_at_ - heard_most_at_ > counts_lag;
+}
+
+void Feeds::judge_the_time() {
+  if (watch_.since(judged_at_) < TimeWitness::interval) return;
+  judged_at_ = watch_.steady();
+  const Slot well_ahead = site_->settings.rate.at_or_after(watch_.clock() + wire::feed_early_max);
+  TimeWitness::Reports reports;
+  for (const auto& [id, feed] : feeds_) {
+    if (!is_live(feed)) continue;
+    // No concentrator speaks for more stations than list it.
+    const int stations = std::min<int>(std::ssize(feed.stations()), feed.stations_listed);
+    const int far_off =
+        std::min<int>(stations, std::ranges::count(feed.troubled_stations(), estimation::Reason::stamp_far_from_now,
+                                                   &wire::FeedStation::trouble));
+    reports.stations += stations;
+    reports.far_off += far_off;
+    if (feed.told_complete() > well_ahead) reports.ahead += stations - far_off;
+  }
+  if (const auto time = witness_.judge(reports)) host_.note_stations_time(*time);
 }
 
 int Feeds::count_heard() const {
@@ -155,14 +184,15 @@ bool Feeds::is_thin(Slot slot, const SlotReadings& readings) const {
   if (unfinished == 0) return false;
   const grid::Model& model = readings.model();
   // What has been said of each station. A path that has finished without its frame shows that it is late,
-  // unless it is usually on time on another.
-  enum Word : std::uint8_t { none, may_come, late, awaited };
+  // unless it is usually on time on another. The word of one that has long been silent is out of date.
+  enum Word : std::uint8_t { none, may_come, was_awaited, late, awaited };
   std::vector<Word> words(model.stations.size());
   for (const auto& [id, feed] : feeds_) {
     if (is_gone(feed)) continue;
     const bool finished = feed.is_complete(slot);
+    const Word usual = counted_at_ - feed.heard_at() > round_trip_max ? was_awaited : awaited;
     for (const auto [index, is_awaited] : feed.listed_stations(model))
-      words[index] = std::max(words[index], finished ? late : is_awaited ? awaited : may_come);
+      words[index] = std::max(words[index], finished ? late : is_awaited ? usual : may_come);
     if (feed.was_heard()) continue;
     for (std::size_t index = 0; index < words.size(); ++index) {
       const grid::Station& station = model.stations[index];
@@ -178,7 +208,7 @@ bool Feeds::is_thin(Slot slot, const SlotReadings& readings) const {
     if (words[index] == none || words[index] == late || readings.has_frame(index) || !readings.is_due(index))
       continue;
     const grid::Station& station = model.stations[index];
-    if (several || (station.paths == 1 && words[index] == awaited))
+    if (several || (station.paths == 1 && words[index] != may_come))
       channels_in_doubt += station.channel_count;
     if (channels_in_doubt > channels_in_doubt_max * static_cast<double>(model.channels.size())) return true;
   }
@@ -217,6 +247,7 @@ void Feeds::on_tick(Slot present) {
   if (site_->ready_model_at(std::exchange(present_, present)) != site_->ready_model_at(present))
     cover_.set_site(*site_, present);
   count_live();
+  judge_the_time();
   arrange_cover();
   // A share at each tick, as hundreds at once would hold up a slot.
   repeat_phase_ = (repeat_phase_ + 1) % wanted_repeat_ticks;

@@ -6,6 +6,7 @@
 #include "frames/cover.hpp"
 #include "replica/gather/feed.hpp"
 #include "replica/gather/slot_readings.hpp"
+#include "replica/gather/time_witness.hpp"
 
 namespace meridian::estimator {
 
@@ -34,9 +35,12 @@ class Feeds {
 
   // Zero after a cut, until they are back and have settled.
   [[nodiscard]] int count_heard() const;
-  // A slot is thin at its latest close. If two replicas hear more concentrators, they are left the turns.
-  void note_thin_slot() {
-    if (hears_fewer()) unsettled_at_ = watch_.steady();
+  // A slot is thin at its latest close. Replicas that hear more concentrators are then left the turns.
+  void note_thin_slot();
+  // It has had a thin slot, and another replica has heard more concentrators ever since.
+  [[nodiscard]] bool lacks_stations() const { return lacks_stations_; }
+  void count_frames(Slot slot, int count) {
+    witness_.count_frames(watch_.clock() - site_->settings.rate.time_of(slot), count);
   }
   // All but the silent ones.
   [[nodiscard]] bool have_finished(Slot slot) const;
@@ -52,6 +56,7 @@ class Feeds {
   [[nodiscard]] bool is_gone(const Feed& feed) const;
   [[nodiscard]] bool hears_fewer() const;
   void count_live();
+  void judge_the_time();
   void arrange_cover();
   void forget_cover(NodeId concentrator);
 
@@ -71,10 +76,14 @@ class Feeds {
   Duration majority_heard_at_{};
   Duration kept_up_at_{};    // It last heard about as many concentrators as two others.
   Duration unsettled_at_{};  // It was last cut off from the majority, or from concentrators that it needs.
+  Duration heard_most_at_{};  // It last heard as many concentrators as any other.
+  bool lacks_stations_ = false;
   bool others_hear_more_ = false;  // Or may.
   std::array<Duration, wire::feed_turns> last_wanted_at_{};
   int repeat_phase_ = 0;
   frames::Cover cover_;
+  TimeWitness witness_;
+  Duration judged_at_{};
 };
 
 }  // namespace meridian::estimator

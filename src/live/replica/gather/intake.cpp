@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/precedence.hpp"
+#include "base/time_limits.hpp"
 
 namespace meridian::estimator {
 namespace {
@@ -151,6 +152,7 @@ bool Intake::on_batch(NodeId via, Feed& feed, const wire::FeedBatch& batch) {
     const ByteView records = rest.first(rest.size() - reader.rest().size());
 
     feed.charge(count, member_.watch().steady());
+    if (is_plausible(slot)) feeds_.count_frames(slot, count);
     OpenSlot* open = slot_for_frame(slot);
     if (open && open->count_records(via, count) > feed.records_per_slot_max()) {
       frames_surplus_ += count;
@@ -298,6 +300,11 @@ Instant Intake::latest_close(Slot slot) const {
   return site_->settings.rate.time_of(slot) + site_->settings.wait + site_->settings.hop;
 }
 
+bool Intake::is_past_resending(Slot slot) const {
+  const site::Settings& settings = site_->settings;
+  return member_.now() > settings.rate.time_of(slot) + wire::resend_span(settings.wait, settings.hop, settings.deadline);
+}
+
 // A slot closes when all that is expected has come, and at the latest at t + W + hop. One that is thin then
 // is left to the others in line, who may have its frames; if none has, a thin estimate is better than a skip.
 void Intake::try_to_close(Slot slot, OpenSlot& open) {
@@ -306,6 +313,8 @@ void Intake::try_to_close(Slot slot, OpenSlot& open) {
   const Duration steady = member_.watch().steady();
   const Instant latest = latest_close(slot);
   if (open.closed_at) return note_absences(slot, open, latest);
+  // By then a concentrator calls a slot complete though it has held frames back, or never resent them.
+  if (!open.frames_in_at && is_past_resending(slot) && !has_usual_attendance(open)) return;
   // A concentrator takes a forgery for the station's frame, but the genuine one follows.
   const bool complete =
       feeds_.have_finished(slot) && has_usual_attendance(open) && open.readings->stations_refused() == 0;

@@ -27,6 +27,8 @@ class Intake {
   // Decodes and verifies the frames kept so far, and from now on each as it comes.
   void read(Slot slot, OpenSlot& open);
   [[nodiscard]] Instant latest_close(Slot slot) const;  // Of one that isn't thin.
+  // Whatever frames of it haven't come yet never will. Only a long deadline leaves time beyond that.
+  [[nodiscard]] bool is_past_resending(Slot slot) const;
   // For a slot that is being read. Sets frames_in_at and closed_at once they are due; otherwise asks for a
   // wake when they may be.
   void try_to_close(Slot slot, OpenSlot& open);

@@ -90,9 +90,9 @@ bool FirstVersions::has_backlog(Duty of) const {
     const auto& [slot, open] = entry;
     if (!open.frames_in_at) {
       return of == Duty::overdue && open.readings && member_.now() >= overdue_at(slot, 1) &&
-             awaits_solve(slot, open) && place(slot) == 0;
+             !intake_.is_past_resending(slot) && awaits_solve(slot, open) && place(slot) == 0;
     }
-    return !open.closed_at || (awaits_solve(slot, open) && duty(slot, place(slot)) <= of);
+    return awaits_solve(slot, open) && (!open.closed_at || duty(slot, place(slot)) <= of);
   };
   return std::any_of(slots_.upper_bound(member_.slot_at(-settings_.deadline)), slots_.end(), is_backlog);
 }
@@ -108,7 +108,8 @@ void FirstVersions::plan() {
   const Slot last = member_.slot_at(wanting_lead);
   const Slot first = std::max(member_.slot_at(-settings_.deadline) + 1, intake_.first_slot());
   for (Slot slot = first; slot <= last; ++slot) {
-    if (member_.voter().is_proposed({slot, 1})) continue;
+    const auto known = slots_.find(slot);
+    if (member_.voter().is_proposed({slot, 1}) || (known == slots_.end() && intake_.is_past_resending(slot))) continue;
     const int ours = place(slot);
     if (ours == Line::no_place) continue;
     const Instant start = start_time(slot, ours);
@@ -117,10 +118,9 @@ void FirstVersions::plan() {
     if (!due && start > intake_.latest_close(slot)) member_.wake_by(start);
     // Signatures take about as long as the solve.
     const bool admitted = due && can_finish(slot, 2 * typical_solve_);
-    const auto known = slots_.find(slot);
     const bool is_read = known != slots_.end() && known->second.readings;
     const bool reads = admitted && (is_read || !has_backlog(duty(slot, ours)));
-    if (ours < holders || reads) wanted_until_[slot % wire::feed_turns] = steady + wanting_linger;
+    if ((ours < holders || reads) && !intake_.is_past_resending(slot)) wanted_until_[slot % wire::feed_turns] = steady + wanting_linger;
     if (!admitted) continue;
     // Promises void the round of whoever is ahead, so only the proposer gathers them early.
     if (ours == 0) member_.voter().prepare({slot, 1});
