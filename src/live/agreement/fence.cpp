@@ -164,6 +164,8 @@ void Fence::try_to_settle() {
     // A new site waits too: five empty disks look just the same after a site has lost them all.
     floor = rate_.nearest(*time + horizon_lead);
     for (const Life& life : ledger_.lives) floor = std::max(floor, life.horizon);
+    // From now on a start believes our ledger, so that must cover whatever this disk has forgotten of it.
+    for (Life& life : ledger_.lives) life.horizon = floor;
   }
   floor_ = horizon_ = std::max(floor_, floor);
   settled_ = true;
