@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 
 from . import wire
 from .pieces import Part, join
@@ -23,6 +23,8 @@ class Merger:
         self.next_slot: int | None = None
         self.last_estimate = 0  # Its slot.
         self.cells = [1]  # Those that a first record waits for, until a part tells its own model.
+        self.missed_corrections = 0
+        self._first_slot = 0
         self._rate = rate
         self._deadline_s = deadline_s
         self._every = every
@@ -31,19 +33,33 @@ class Merger:
         self._skips: list[Skip] = []
         # By cell, the newest version handed over, oldest slot first; 0 after a skip.
         self._versions: dict[int, dict[int, int]] = {}
+        # By slot and cell, the newest versions that gateways have said won't come; and those it has counted.
+        self._missed: dict[tuple[int, int], int] = {}
+        self._counted: dict[tuple[int, int], int] = {}
 
     def start_at(self, slot: int) -> None:
         if self.next_slot is None:
-            self.next_slot = -(-slot // self._every) * self._every
+            self.next_slot = self._first_slot = -(-slot // self._every) * self._every
 
     def start_over(self, slot: int) -> None:
         self.next_slot, self.last_estimate = None, 0
         self._waiting, self._skips, self._versions = {}, [], {}
+        self._missed, self._counted = {}, {}
         self.start_at(slot)
 
     def estimates_held(self, slot: int) -> int:
         """For how many cells it has the first version of a slot that is still to be handed over."""
         return sum((slot, 1, cell) in self._waiting for cell in self.cells)
+
+    def lacks_a_cell(self, slot: int, but: Collection[int]) -> bool:
+        return any(cell not in but and (slot, 1, cell) not in self._waiting for cell in self.cells)
+
+    def add_missed(self, cell: int, slot: int, version: int) -> None:
+        self._missed[slot, cell] = max(version, self._missed.get((slot, cell), 0))
+
+    def drop_skips_after(self, gateway: str, slot: int) -> None:
+        """Those were made by a clock that was ahead, which the gateway may have put right."""
+        self._skips = [skip for skip in self._skips if skip.by != gateway or skip.until_slot <= slot + 1]
 
     def request(self, wanted: Filter, protocol: int) -> bytes:
         """What to ask of a gateway, so that it goes on from here."""
@@ -78,6 +94,8 @@ class Merger:
             return None
         for key in sorted(key for key in self._waiting if key[0] < slot):
             self._release_correction(self._waiting.pop(key))
+        if self._missed:
+            self._count_missed(slot)
         self._skips = [skip for skip in self._skips if skip.until_slot > slot]
         held = sorted(key for key in self._waiting if key[:2] == (slot, 1))
         cells = (self._waiting[held[0]].cells_wanted if held else ()) or tuple(self.cells)
@@ -99,6 +117,19 @@ class Merger:
             return Skipped(slot, wire.time_of(slot, self._rate), skipped[0].by, skipped[0].skipped or "")
         self.last_estimate = slot
         return join(parts, skipped)
+
+    def _count_missed(self, next_slot: int) -> None:
+        """Each timestamp and cell counts once, and not at all if another gateway has brought that version."""
+        oldest = next_slot - CORRECTION_SPAN_S * self._rate
+        for slot, cell in [key for key in self._missed if key[0] < next_slot]:
+            version, counted = self._missed.pop((slot, cell)), self._counted.get((slot, cell), 0)
+            is_forgotten = self._first_slot <= slot < oldest  # And so has been missed for sure.
+            handed = self._versions.get(cell, {}).get(slot, 0 if is_forgotten else version)
+            if version > max(handed, counted):
+                self.missed_corrections += counted <= handed
+                self._counted[slot, cell] = version
+        kept_from = oldest - CORRECTION_SPAN_S * self._rate
+        self._counted = {key: version for key, version in self._counted.items() if key[0] >= kept_from}
 
     def _note_versions(self, slot: int, by_cell: dict[int, int]) -> None:
         for cell, version in by_cell.items():

@@ -19,6 +19,7 @@ class Roster:
         self._revoked_serials = set(site.revoked_serials)
         self._zones = site.zones
         self._rests: dict[Gateway, tuple[float, float]] = {}  # Until when, and the next limit.
+        self._serving: set[Gateway] = set()  # When they were last dialled.
         self._shunned = {name for name in site.relays if name != first_gateway}
         self._in_turn = [gateway for gateway in site.gateways if gateway.name not in self._shunned]
         random.shuffle(self._in_turn)
@@ -41,13 +42,19 @@ class Roster:
         return gateway in self._in_turn and serial not in self._revoked_serials
 
     def next_apart_from(self, taken: list[Gateway]) -> Gateway | None:
-        """It comes from the data centre with the fewest of those taken, so that one loss spares some."""
+        """It comes from the data centre with the fewest of those taken, so that one loss spares some.
+
+        With no link left, one that was serving gets one try at once: all hang up together when the
+        subscriber's own certificate is retired.
+        """
         steady = time.monotonic()
         zones = [self._zones.get(one.name) for one in taken]
-        resting = [one for one, (until, _) in self._rests.items() if until > steady]
+        resting = [one for one, (until, _) in self._rests.items() if until > steady
+                   and (taken or one not in self._serving)]
         free = (one for one in self._in_turn if one not in taken + resting)
         gateway = min(free, key=lambda one: zones.count(self._zones.get(one.name)), default=None)
         if gateway:
+            self._serving.discard(gateway)
             self._in_turn.remove(gateway)
             self._in_turn.append(gateway)
         return gateway
@@ -59,3 +66,4 @@ class Roster:
 
     def note_service(self, gateway: Gateway) -> None:
         self._rests.pop(gateway, None)
+        self._serving.add(gateway)

@@ -42,7 +42,7 @@ class Site:
     deadline_s: float = 0.25
     revoked_serials: frozenset[str] = frozenset()  # Of gateways' certificates, in upper-case hexadecimal.
     changes: int = 0  # How many changes to the site the gateways and serials take in.
-    http_urls: tuple[str, ...] = ()  # Of the gateways in meridian.toml.
+    http_urls: tuple[str, ...] = ()
     zones: dict[str, str] = field(default_factory=dict)  # Each gateway's data centre, by name.
     relays: frozenset[str] = frozenset()  # Gateways that serve only those who name them first.
 
@@ -71,11 +71,15 @@ class Site:
         latest = json.loads(changed.read_text(encoding="utf-8-sig"))
         if latest["format"] != GATEWAYS_FORMAT:
             raise ValueError(f"{changed}: its format is {latest['format']}, not {GATEWAYS_FORMAT}")
+        # Releases before 0.3 wrote no HTTP ports there.
+        urls = [f"{scheme}://{one['host']}:{one['http_port']}" for one in latest["gateways"]
+                if "http_port" in one]
         return replace(
             site,
             gateways=[Gateway(one["name"], one["host"], one["port"]) for one in latest["gateways"]],
             revoked_serials=frozenset(latest["revoked_serials"]),
             changes=latest["changes"],
+            http_urls=tuple(urls) or site.http_urls,
         )
 
     def tls(self) -> ssl.SSLContext:

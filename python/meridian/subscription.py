@@ -8,6 +8,7 @@ import selectors
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -29,6 +30,7 @@ SILENCE_MAX_S = 1.5  # A gateway speaks four times a second.
 FIRST_CHOICE_GRACE_S = 0.3
 FIRST_RECORD_WAIT_S = 2.0
 READING_SPAN_S = 0.008  # Records may still be on their way this long after the last one.
+CATCHING_UP_SPAN_S = 0.5  # And this long while it works off a backlog that a gateway has said it holds.
 CLOCK_SAMPLE_LIFE_S = 2.0
 TRAVEL_MAX_S = 0.015  # A gateway's clock reads behind by as long as its messages take to come.
 SEARCH_DELAY_S = 0.08  # When no gateway has had news for this long, others are tried.
@@ -43,6 +45,14 @@ TICK_S = 0.004
 log = logging.getLogger("meridian")
 
 
+class Report(NamedTuple):
+    """What a standby has of a slot."""
+
+    estimates: int  # Of how many cells.
+    skipped_cells: list[int]  # If it has only some, and has said which.
+    heard: float
+
+
 @dataclass(eq=False)
 class Source:
     """One of the links, and what has been said on it."""
@@ -53,8 +63,10 @@ class Source:
     protocol: int = 0  # 0 until it is known whether the gateway makes an offer.
     subscribed: bool = False
     reader: PieceReader = field(default_factory=lambda: PieceReader(True))
-    # By slot: for how many cells the gateway has said that it has an estimate, and when it did.
-    reports: dict[int, tuple[int, float]] = field(default_factory=dict)
+    reports: dict[int, Report] = field(default_factory=dict)  # By slot.
+    offered: int = 0  # The newest slot that it has said it has an estimate for.
+    skipped_cells: list[int] = field(default_factory=list)  # For its next report.
+    named_missed: bool = False  # Its next count of missed corrections is of those.
     bus: NDArray[np.int32] = field(default_factory=lambda: np.empty(0, np.int32))
     clock_offset_s: float | None = None  # The gateway's time less our steady clock.
     clock_sampled: float = 0
@@ -83,9 +95,8 @@ class Subscription:
     ) -> None:
         if not site.gateways or first_gateway not in (None, *(gateway.name for gateway in site.gateways)):
             raise ValueError(f"the site has no gateway {first_gateway or ''}".strip())
-        self.missed_corrections = 0  # Those that a gateway dropped because they were read too slowly.
         self._site = site
-        self._tls = site.tls()
+        site.tls()  # Raises if there is no credential.
         self._wanted = wanted
         self._two_gateways = two_gateways
         self._merger = Merger(site.frames_per_second, site.deadline_s, wanted.every, on_correction)
@@ -102,6 +113,16 @@ class Subscription:
         self._overdue = False
         self._interval_s = wanted.every / site.frames_per_second
         self._last_news = self._last_search = self._steered = 0.0
+        self._polled = 0.0  # Silence counts only up to the last look at the sockets.
+        self._catching_up = False
+        self._returned = 0.0  # When the caller was last given a record.
+        # A gateway has taken the filter, so a bus that is unknown now is one that the model has lost.
+        self._was_served = False
+
+    @property
+    def missed_corrections(self) -> int:
+        """At least so many won't come: they were read too slowly, or the gateway missed them itself."""
+        return self._merger.missed_corrections
 
     def __enter__(self) -> Subscription:
         return self
@@ -118,22 +139,35 @@ class Subscription:
             self._started = self._last_news = time.monotonic()
         # The caller may have been away for long, so nothing is given up before the sockets have been read.
         idle, wait_s = False, 0.0
+        if self._catching_up:
+            self._last_read = min(self._last_read + time.monotonic() - self._returned, time.monotonic())
         while not (record := self._merger.release(self._now_s(), idle, self._sources_of_next())):
             if wait_s:  # Not before the sockets have been read, or the active gateway would seem behind.
                 wait_s = min(wait_s, self._steer(time.monotonic() - self._started))
             self._serve_links(wait_s)
             wait_s = TICK_S
-            idle = time.monotonic() - self._last_read > READING_SPAN_S
+            idle = not self._awaits_records()
         if self._sender:
             self._move_to(self._sender)
         self._sender = None
         if time.monotonic() - self._steered > SEARCH_DELAY_S:  # A slow reader never waits.
             self._steer(time.monotonic() - self._started)
+        self._returned = time.monotonic()
         return record
 
     def close(self) -> None:
         for source in self._sources:
             self._hang_up(source)
+
+    def _awaits_records(self) -> bool:
+        """A timestamp that is past its deadline loses nothing by a longer wait, if a gateway has it."""
+        slot = self._merger.next_slot or math.inf
+        is_late = self._now_s() > slot / self._site.frames_per_second + self._site.deadline_s
+        if is_late and not self._catching_up and any(one.offered >= slot for one in self._linked()):
+            self._catching_up, self._last_read = True, time.monotonic()
+        self._catching_up &= is_late
+        span_s = CATCHING_UP_SPAN_S if self._catching_up else READING_SPAN_S
+        return time.monotonic() - self._last_read <= span_s
 
     def _now_s(self) -> float:
         """This machine's clock, held to the median of it and the gateways': no one clock causes skips."""
@@ -149,10 +183,13 @@ class Subscription:
     def _hang_up(self, source: Source, cause: object = None) -> None:
         if source.link:
             source.link.socket.close()
+            last_slot = math.ceil((self._now_s() + FUTURE_MAX_S) * self._site.frames_per_second)
+            self._merger.drop_skips_after(source.link.gateway.name, last_slot)
             if cause:
                 self._roster.note_failure(source.link.gateway)
                 log.warning("%s: %s", source.link.gateway.name, cause)
         source.link, source.reasons, source.protocol, source.subscribed = None, None, 0, False
+        source.offered, source.skipped_cells, source.named_missed = 0, [], False
         source.reports.clear()
 
     def _dial(self, source: Source) -> None:
@@ -161,7 +198,7 @@ class Subscription:
         if gateway is None:
             return
         try:
-            source.link = Link(gateway, self._tls)
+            source.link = Link(gateway, self._site.tls())  # The credential may have been renewed.
         except OSError as error:
             self._roster.note_failure(gateway)
             log.warning("%s: %s", gateway.name, error)
@@ -179,6 +216,7 @@ class Subscription:
                 if self._is_dialled(source) and source.link:
                     writing = selectors.EVENT_WRITE if source.link.wants_to_write() else 0
                     selector.register(source.link.socket, selectors.EVENT_READ | writing, source)
+            self._polled = time.monotonic()
             ready = selector.select(wait_s)
         for key, _ in ready:
             try:
@@ -222,9 +260,13 @@ class Subscription:
             case Kind.PROGRESS:
                 slot, estimates = read.take("<qH")
                 if estimates:
+                    source.offered = slot
                     self._note_news(source, slot)
                 if len(source.reports) < REPORTS_MAX:
-                    source.reports[slot] = estimates, time.monotonic()
+                    source.reports[slot] = Report(estimates, source.skipped_cells, time.monotonic())
+                source.skipped_cells = []
+            case Kind.SKIPPED_CELLS:
+                source.skipped_cells = read.array("<u2").tolist()
             case Kind.HOLDING:
                 self._note_news(source, *read.take("<q"))
             case Kind.BUS_LIST:
@@ -235,10 +277,16 @@ class Subscription:
             case Kind.SKIP | Kind.CELL_SKIP:
                 cell = read.take("<H")[0] if read.kind == Kind.CELL_SKIP else 1
                 slot, until_slot = read.take("<qq")
+                self._was_served = True
                 self._note_reading(until_slot - 1)
                 self._merger.add(wire.Skip(slot, until_slot, read.text(), read.text(), cell))
+            case Kind.MISSED_VERSIONS:
+                (cell,), source.named_missed = read.take("<H"), True
+                for _ in range(read.count()):
+                    self._merger.add_missed(cell, *read.take("<qI"))
             case Kind.MISSED_CORRECTIONS:
-                self.missed_corrections += read.take("<Q")[0]
+                self._merger.missed_corrections += 0 if source.named_missed else read.take("<Q")[0]
+                source.named_missed = False
             case Kind.GATEWAYS:
                 self._roster.learn(*read.gateways())
             case Kind.REFUSAL:
@@ -248,10 +296,10 @@ class Subscription:
         if source.link and source.reasons and not source.protocol:
             source.protocol, source.reader = protocol, PieceReader(self._wanted.findings)
             if protocol == 2:
-                source.link.send(wire.want(self._wanted, self._corrections, bool(self._merger.next_slot)))
+                source.link.send(wire.want(self._wanted, self._corrections, self._was_served))
 
     def _on_estimate(self, source: Source, part: Part) -> None:
-        slot = part.estimate.slot
+        slot, self._was_served = part.estimate.slot, True
         if part.estimate.version == 1:
             self._note_news(source, slot)
         self._note_reading(slot)
@@ -286,9 +334,13 @@ class Subscription:
     def _sources_of_next(self) -> int:
         """How many gateways may have more of the next slot than we do, counting those that skipped it."""
         slot, linked = self._merger.next_slot or 0, self._linked()
-        held = self._merger.estimates_held(slot)
-        counts = [one.reports[slot][0] for one in linked if not one.subscribed and slot in one.reports]
-        return max(len(linked), LINKS_IN_CALM) - sum(count <= held for count in counts)
+        reports = [one.reports[slot] for one in linked if not one.subscribed and slot in one.reports]
+        return max(len(linked), LINKS_IN_CALM) - sum(not self._offers_more(slot, one) for one in reports)
+
+    def _offers_more(self, slot: int, report: Report) -> bool:
+        if report.skipped_cells:
+            return self._merger.lacks_a_cell(slot, report.skipped_cells)
+        return report.estimates > self._merger.estimates_held(slot)
 
     def _is_overdue(self, running_s: float) -> bool:
         rate = self._site.frames_per_second
@@ -316,7 +368,7 @@ class Subscription:
         if self._merger.last_estimate < present or sum(clock < limit_s for clock in clocks) > 1:
             self._merger.start_over(present)
             for source in self._sources:
-                source.subscribed = False
+                source.subscribed, source.offered = False, 0
                 source.reports.clear()
 
     def _trial_end(self, source: Source) -> float:
@@ -328,18 +380,18 @@ class Subscription:
 
     def _keep_links(self, steady: float) -> None:
         """While no gateway has news it holds more links, and gives the one that has done least to another."""
-        searching = self._overdue and steady - self._last_news > self._interval_s + SEARCH_DELAY_S
+        searching = self._overdue and self._polled - self._last_news > self._interval_s + SEARCH_DELAY_S
         if searching:
             self._last_search = steady
         for source in self._sources:
             if link := source.link:
                 patience_s = HANDSHAKE_MAX_S if link.is_connected() else CONNECT_MAX_S
-                if steady - link.last_heard > (SILENCE_MAX_S if source.reasons else patience_s):
+                if self._polled - link.last_heard > (SILENCE_MAX_S if source.reasons else patience_s):
                     self._hang_up(source, "it has gone silent")
         linked, wanted = self._linked(), LINKS_MAX if searching else LINKS_IN_CALM
         worst = min(linked, key=self._trial_end, default=self._active)
         surplus = len(linked) > LINKS_IN_CALM and steady - self._last_search > TRIAL_S
-        failed = len(linked) == wanted < len(self._roster) and steady > self._trial_end(worst)
+        failed = len(linked) == wanted < len(self._roster) and self._polled > self._trial_end(worst)
         if (surplus or failed) and self._patience.allows_hanging_up(steady):
             self._patience.note_hanging_up(steady, len(self._roster) - wanted)
             self._hang_up(worst, None if surplus else "it brings no estimates")
@@ -356,13 +408,13 @@ class Subscription:
 
     def _race_time(self, source: Source, steady: float) -> float:
         """When a standby should be asked, because it has said that it has what we lack."""
-        next_slot, held = self._merger.next_slot or math.inf, self._merger.estimates_held
+        next_slot = self._merger.next_slot or math.inf
         source.reports = {slot: one for slot, one in source.reports.items() if slot >= next_slot}
         age_s = self._now_s() - next_slot / self._site.frames_per_second
         # Past the deadline and still reading, it is we who are behind, and a second copy would add to that.
         if age_s > self._site.deadline_s and steady - self._last_read < SEARCH_DELAY_S:
             return math.inf
-        better = (heard for slot, (count, heard) in source.reports.items() if count > held(slot))
+        better = (one.heard for slot, one in source.reports.items() if self._offers_more(slot, one))
         return next(better, math.inf) + self._grace.at(steady)
 
     def _steer(self, running_s: float) -> float:

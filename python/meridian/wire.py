@@ -46,6 +46,8 @@ class Kind(enum.IntEnum):
     CELL_SKIP = 0x92
     PROGRESS = 0x93
     HOLDING = 0x94
+    MISSED_VERSIONS = 0x98
+    SKIPPED_CELLS = 0x99
 
 
 class Refused(Exception):

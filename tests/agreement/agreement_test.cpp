@@ -128,6 +128,21 @@ TEST(Learner, FetchesWhatItMissedAcrossOneWayCuts) {
   EXPECT_EQ(five.learner().decisions, (Decisions{{key, "far away"}}));
 }
 
+TEST(Learner, SaysWhatWasDecidedWhileItWasAwayAndCanNoLongerBeHad) {
+  Replicas five;
+  five.gateway->freeze();
+  five.world.run_for(2s);
+  const Key gone = five.key_of(0);
+  five.offer(0, gone, "gone");
+  five.world.run_for(value_retention + 1s);
+  const Key held = five.key_of(0);
+  five.offer(0, held, "held");
+  five.gateway->thaw();
+  five.world.run_for(2s);
+  EXPECT_EQ(five.learner().decisions, (Decisions{{held, "held"}}));
+  EXPECT_EQ(five.learner().losses, std::set{gone});
+}
+
 TEST(Learner, SaysWhetherAMajorityCanVote) {
   Replicas five;
   five.hosts[0]->cut_power();
@@ -163,6 +178,31 @@ TEST(Fence, ANewLifeStartsWhereTheOldOneCouldHaveVoted) {
   five.world.run_for(horizon_lead + 500ms);
   EXPECT_GE(five.replica(1).member.fence().floor(), horizon);
   EXPECT_TRUE(five.replica(1).member.health().voting);
+}
+
+// Seats 3 and 4 have missed the latest horizons, and seat 0 has lost them with its disk.
+TEST(Fence, AReplicaThatSettledByTheClockVouchesForNoLowerFloor) {
+  Replicas five;
+  for (const Seat one : {0, 1, 2}) {
+    for (const Seat other : {3, 4}) {
+      five.world.cut(*five.hosts[one], *five.hosts[other]);
+      five.world.cut(*five.hosts[other], *five.hosts[one]);
+    }
+  }
+  five.world.run_for(7s);
+  const Slot horizon = five.replica(1).member.fence().horizon();
+  for (const Seat seat : {0, 1, 2}) {
+    five.hosts[seat]->cut_power();
+    five.hosts[seat]->disk().restore({});
+  }
+  five.world.mend_all();
+  for (const Seat seat : {0, 2}) five.hosts[seat]->start();
+  five.world.run_for(3s);
+  ASSERT_TRUE(five.replica(0).member.fence().settled());
+  five.hosts[1]->start();
+  five.world.run_for(1s);
+  ASSERT_TRUE(five.replica(1).member.fence().settled());
+  EXPECT_GE(five.replica(1).member.fence().floor(), horizon);
 }
 
 TEST(Fence, FiveEmptyDisksAreNotTakenForANewSite) {

@@ -44,12 +44,15 @@ class MemberNode final : public world::Client {
 class LearnerNode final : public world::Client {
  public:
   LearnerNode(node::Host& host, const site::SitePtr& site)
-      : learner(host, site, [this](Instant, const Decision& decision) {
-          MERIDIAN_CHECK(sha256(*decision.record) == decision.digest);
-          const auto [known, is_new] =
-              decisions.emplace(Key{decision.slot, decision.version}, as_text(*decision.record));
-          MERIDIAN_CHECK(is_new || (may_start_afresh && known->second == as_text(*decision.record)));
-        }) {}
+      : learner(
+            host, site,
+            [this](Instant, const Decision& decision) {
+              MERIDIAN_CHECK(sha256(*decision.record) == decision.digest);
+              const auto [known, is_new] =
+                  decisions.emplace(Key{decision.slot, decision.version}, as_text(*decision.record));
+              MERIDIAN_CHECK(is_new || (may_start_afresh && known->second == as_text(*decision.record)));
+            },
+            {}, [this](Instant, Slot slot, std::uint32_t version) { losses.insert({slot, version}); }) {}
 
   void on_link_up(Instant now, node::Peer peer) override { learner.on_link_up(now, peer); }
   void on_link_down(Instant now, node::Peer peer) override { learner.on_link_down(now, peer); }
@@ -59,6 +62,7 @@ class LearnerNode final : public world::Client {
   void on_wake(Instant now) override { learner.on_wake(now); }
 
   Decisions decisions;
+  std::set<Key> losses;
   bool may_start_afresh = false;  // It then forgets what it has delivered, and may deliver it again.
   Learner learner;
 };

@@ -27,7 +27,8 @@ struct Merging {
                 [this](const Estimate& one) {
                   log += fmt::format("{}v{}{} ", one.slot, one.version,
                                      one.mark == wire::Mark::late ? "late" : "");
-                }}) {}
+                },
+                [this](std::uint64_t count) { log += fmt::format("missed:{} ", count); }}) {}
 
   std::string release(Slot slot, Duration age, bool may_give_up = true) {
     merger.release(rate.time_of(slot) + age, may_give_up);
@@ -66,6 +67,28 @@ TEST(Merger, SkipsInItsOwnNameBeforeTheDeadlineAndPassesOnTheLateEstimate) {
   EXPECT_EQ(m.release(606, 245ms), "603:client 606:client ");
   m.merger.add(estimate(606));
   EXPECT_EQ(m.release(606, 260ms), "606v1late ");
+}
+
+TEST(Merger, CountsEachMissedTimestampOnceAndNoneThatAnotherGatewayBrought) {
+  Merging m;
+  for (const auto& one : {estimate(600), estimate(601), estimate(601, 2)}) m.merger.add(one);
+  const wire::MissedVersions missed{1, {{599, 2}, {600, 2}, {601, 2}}};
+  m.merger.add(missed);
+  EXPECT_EQ(m.release(601, 30ms), "600 missed:1 601 601v2 ");
+  m.merger.add(missed);
+  EXPECT_EQ(m.release(601, 31ms), "");
+}
+
+TEST(Merger, DropsNoEstimateThatWaitsBehindALoneSkipByASlowClock) {
+  Merging m;
+  m.merger.add("a", {600, 601, "a", ""});
+  std::string expected = "600:a ", log;
+  for (Slot slot = 601; slot < 1600; ++slot) {
+    m.merger.add(estimate(slot));
+    log += m.release(slot, -20s);
+    expected += fmt::format("{} ", slot);
+  }
+  EXPECT_EQ(log, expected);
 }
 
 TEST(Json, GivesAnUnobservableBusNoValueAndKeepsNamesAsText) {

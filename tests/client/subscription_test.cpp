@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <list>
+#include <thread>
 
 #include "client/grace.hpp"
 #include "client/patience.hpp"
@@ -205,6 +206,69 @@ TEST(Subscription, AsksAStandbyThatHasWhatItsOwnGatewayHasNotSent) {
   EXPECT_EQ(served, slot);
 }
 
+// The next estimate comes while a handler is at work, and another correction has been read before it.
+TEST(Subscription, ASlowHandlerOfCorrectionsCostsNoEstimate) {
+  MockSite mock;
+  std::optional<net::Stream> stream;
+  const Slot slot = SlotRate{}.at_or_before(wall_clock());
+  const net::Listener listener(
+      mock.loop, {"127.0.0.1", 0}, mock.credentials.tls(Role::gateway, "gateway-1"),
+      [&](const net::ConnectionPtr& made) {
+        stream.emplace(mock.loop, made, net::Stream::Handlers{.on_message = [](ByteView) {}},
+                       net::Stream::Limits{});
+        stream->send(encode(wire::Welcome{.now = wall_clock()}));
+        stream->send(encode(wire::BusList{}));
+        for (const std::uint32_t version : {1, 2, 3})
+          stream->send(encode(wire::Delivery{{.slot = slot + 60, .version = version}}));
+      });
+  mock.site->nodes.push_back({1, "gateway-1", Role::gateway, "", "", "127.0.0.1", listener.port()});
+  std::vector<bool> are_estimates;
+  const auto on_correction = [&](const Estimate& correction) {
+    if (correction.version != 2) return;
+    stream->send(encode(wire::Delivery{{.slot = slot + 61}}));
+    stream->flush();
+    std::this_thread::sleep_for(1600ms);
+  };
+  const Subscription subscription(mock.loop, mock.site, mock.credentials.tls(Role::viewer, "viewer"),
+                                  {.filter = {.corrections = true}},
+                                  {.on_estimate = [&](const Estimate&) { are_estimates.push_back(true); },
+                                   .on_skip = [&](const Skipped&) { are_estimates.push_back(false); },
+                                   .on_correction = on_correction});
+  ASSERT_TRUE(mock.run_until([&] { return are_estimates.size() > 1; }));
+  EXPECT_TRUE(are_estimates[1]);
+}
+
+// The gateway takes a round trip of 80 ms to answer.
+TEST(Subscription, OneThatBeginsASecondBackWaitsForItsBacklog) {
+  MockSite mock;
+  std::optional<net::Stream> stream;
+  Slot asked = 0;
+  net::Timer answer(mock.loop, [&] { stream->send(encode(wire::Delivery{{.slot = asked}})); });
+  const auto on_message = [&](ByteView message) {
+    if (kind_of(message) != wire::Start::kind) return;
+    asked = decode<wire::Start>(message).from_slot;
+    answer.start_in(80ms);
+  };
+  const net::Listener listener(mock.loop, {"127.0.0.1", 0}, mock.credentials.tls(Role::gateway, "gateway-1"),
+                               [&](const net::ConnectionPtr& made) {
+                                 stream.emplace(mock.loop, made,
+                                                net::Stream::Handlers{.on_message = on_message},
+                                                net::Stream::Limits{});
+                                 stream->send(encode(wire::Welcome{.now = wall_clock()}));
+                                 stream->send(encode(wire::BusList{}));
+                                 stream->send(encode(wire::Offer{}));
+                               });
+  mock.site->nodes.push_back({1, "gateway-1", Role::gateway, "", "", "127.0.0.1", listener.port()});
+  std::optional<bool> is_estimate;
+  const Subscription subscription(
+      mock.loop, mock.site, mock.credentials.tls(Role::viewer, "viewer"),
+      {.from_slot = SlotRate{}.at_or_before(wall_clock() - 1s)},
+      {.on_estimate = [&](const Estimate&) { is_estimate = is_estimate.value_or(true); },
+       .on_skip = [&](const Skipped&) { is_estimate = is_estimate.value_or(false); }});
+  ASSERT_TRUE(mock.run_until([&] { return is_estimate.has_value(); }));
+  EXPECT_TRUE(*is_estimate);
+}
+
 TEST(Grace, MovesAfterThreeRacesAndGrowsPatientWhenMovingDoesNotHelp) {
   Grace grace;
   EXPECT_FALSE(grace.note_race(100s) || grace.note_race(101s) || grace.note_race(101100ms));
@@ -245,6 +309,17 @@ TEST(Roster, SpreadsLinksOverDataCentresAndRestsAGatewayThatFailed) {
   roster.note_failure("b1", 1s);
   EXPECT_NE(roster.take_next(linked, 1s)->name, "b1");
   EXPECT_EQ(roster.take_next(linked, 1s + Roster::rest_least)->name, "b1");
+}
+
+TEST(Roster, WithNoLinkLeftAGatewayThatWasServingGetsOneTryAtOnce) {
+  const auto site = std::make_shared<site::Site>();
+  site->nodes.push_back({1, "a", Role::gateway});
+  Roster roster(site, "");
+  roster.note_service("a");
+  roster.note_failure("a", 1s);
+  EXPECT_TRUE(roster.take_next({}, 1s));
+  roster.note_failure("a", 1s);
+  EXPECT_FALSE(roster.take_next({}, 1s));
 }
 
 }  // namespace

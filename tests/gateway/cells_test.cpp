@@ -77,6 +77,8 @@ struct Client {
         merger.add("gateway-1", decode<wire::CellSkip>(message).skip, decode<wire::CellSkip>(message).cell);
       } else if (kind_of(message) == wire::Progress::kind) {
         reports.push_back(decode<wire::Progress>(message));
+      } else if (kind_of(message) == wire::SkippedCells::kind) {
+        skipped_cells = decode<wire::SkippedCells>(message).cells;
       } else if (kind_of(message) == wire::Preview::kind) {
         reader.add(decode<wire::Preview>(message));
         ++previews;
@@ -97,6 +99,7 @@ struct Client {
   std::vector<client::Estimate> firsts, corrections;
   std::vector<client::Skipped> skips;
   std::vector<wire::Progress> reports;
+  std::vector<CellId> skipped_cells;
   int pieces = 0;
   int previews = 0;
   std::size_t names = 0;
@@ -217,6 +220,7 @@ TEST_F(Cells, ASubscriberWaitsOnlyForItsOwnAndALostCellIsSkippedByItself) {
   pass_until(start, 230ms);
   EXPECT_EQ(second.skips.at(0).reason, "no estimate was decided in time");
   EXPECT_EQ(std::pair(standby.reports.at(0).estimates, standby.pieces), std::pair(std::uint16_t{2}, 0));
+  EXPECT_EQ(standby.skipped_cells, std::vector<CellId>{2});
   const auto json = nlohmann::json::parse(to_json(whole.firsts.at(0)));
   EXPECT_EQ(json["cells"][1],
             R"({"cell":2,"skipped":"no estimate was decided in time","by":"gateway-1"})"_json);

@@ -41,6 +41,15 @@ class Sequence : public ::testing::Test {
     return ask(encode(wire::Subscribe{std::move(filter), from_slot}));
   }
 
+  [[nodiscard]] std::uint64_t told_of() const {
+    std::uint64_t count = 0;
+    for (const Bytes& message : link.sent) {
+      if (kind_of(message) == wire::MissedCorrections::kind)
+        count += decode<wire::MissedCorrections>(message).count;
+    }
+    return count;
+  }
+
   std::shared_ptr<site::Site> site = three_bus_site();
   node::LinksOnlyHost link;
   Holdings holdings{site, "gateway-1"};
@@ -158,6 +167,54 @@ TEST_F(Sequence, AResumedFeedIsToldOfTheCorrectionsThatAreGone) {
   EXPECT_EQ(decode<wire::MissedCorrections>(link.sent.back()).count, 2);
 }
 
+TEST_F(Sequence, AResumedFeedThatLacksNothingIsToldOfNothing) {
+  for (Slot slot = start; slot < start + 200; ++slot) {
+    decide(slot, 30ms);
+    decide(slot, 40ms, 2);
+  }
+  Subscriber& subscriber =
+      ask(encode(wire::Resume{{{.corrections = true}, start + 200}, std::vector<std::uint32_t>(200, 2)}));
+  link.queued = 1;
+  for (Slot slot = start + 200; slot < start + 300; ++slot) decide(slot, 30ms);
+  link.queued = 0;
+  subscriber.send_first_records();
+  subscriber.send_corrections();
+  EXPECT_EQ(told_of(), 0);
+}
+
+TEST_F(Sequence, TellsOfWhatTheGatewayItselfMissedOnlyThoseWhoLackIt) {
+  Subscriber& subscriber = subscribe({.every = 2, .corrections = true});
+  for (Slot slot = start; slot < start + 6; ++slot) decide(slot, 30ms);
+  sequence.advance(at(start + 6, 235ms), true);
+  subscriber.send_first_records();
+  sequence.add_loss(start - 2, 2);  // Before it began.
+  sequence.add_loss(start, 2);
+  sequence.add_loss(start, 3);      // The same timestamp.
+  sequence.add_loss(start + 1, 2);  // Not one of its own.
+  sequence.add_loss(start + 2, 1);  // It came after all.
+  sequence.add_loss(start + 4, 2);  // A newer one comes.
+  sequence.add_loss(start + 6, 1);  // Skipped, and decided.
+  sequence.advance(at(start + 6, 236ms), true);
+  decide(start + 4, 270ms, 3);
+  subscriber.send_corrections();
+  EXPECT_EQ(told_of(), 2);
+  EXPECT_EQ(decode<wire::Delivery>(link.sent.back()).version, 3);
+}
+
+TEST_F(Sequence, NoCorrectionGoesWhileTheKernelStillHoldsAFirstRecord) {
+  Subscriber& subscriber = subscribe({.corrections = true});
+  decide(start, 30ms);
+  subscriber.send_first_records();
+  decide(start, 100ms, 2);
+  link.sent.clear();
+  link.in_kernel = 5000;
+  EXPECT_FALSE(subscriber.send_corrections());
+  EXPECT_TRUE(link.sent.empty());
+  link.in_kernel = 0;
+  EXPECT_TRUE(subscriber.send_corrections());
+  EXPECT_EQ(link.sent.size(), 1);
+}
+
 TEST_F(Sequence, AResumedFeedGetsAsLateWhatOnlyTheOtherGatewaySkipped) {
   for (Slot slot = start; slot < start + 3; ++slot) decide(slot, 30ms);
   decide(start + 1, 70ms, 2);
@@ -209,7 +266,7 @@ TEST_F(Sequence, SkipsAnEstimateOfAnUnknownFormatAndGoesOn) {
   ASSERT_EQ(sequence.next_slot(), start + 2);
   EXPECT_STREQ(sequence.first_record(start).skip_reason, "this gateway can't read the estimate");
   EXPECT_TRUE(sequence.first_record(start + 1).estimate);
-  EXPECT_EQ(sequence.next_correction(), 0);
+  EXPECT_EQ(sequence.corrections_released(), 0);
 }
 
 TEST_F(Sequence, FiltersByBusAreaAndRateButCountsEverything) {

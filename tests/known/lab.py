@@ -57,6 +57,10 @@ def estimates(records, start=0, end=float("inf")):
     return [one for one in records if one["type"] == "estimate" and start <= time_of(one) < end]
 
 
+def firsts(records):
+    return [one for one in records if "time" in one and not one.get("correction") and not one.get("late")]
+
+
 def following(watch, seconds):
     """The records of the timestamps in the next `seconds`."""
     start = time.time()

@@ -81,10 +81,6 @@ def test_frozen_concentrators_cost_no_skip(lab):
     unit(lab, "replica", "FrozenConcentratorsCostNoSkip")
 
 
-def test_the_round_trip_of_dead_estimators_is_forgotten(lab):
-    unit(lab, "replica", "TheRoundTripOfReplicasThatHaveDiedIsForgotten")
-
-
 def test_frames_that_come_just_in_time_are_in_a_version_by_the_deadline(lab):
     unit(lab, "replica", "FramesThatComeJustInTimeAreInAVersionByTheDeadline")
 

@@ -14,6 +14,7 @@ struct LinksOnlyHost : Host {
     return true;
   }
   [[nodiscard]] std::size_t queued_bytes(Peer) const override { return queued; }
+  [[nodiscard]] std::size_t unsent_bytes(Peer) const override { return queued + in_kernel; }
   void disconnect(Peer) override { std::abort(); }
   void wake_by(Instant) override { std::abort(); }
   Worker& make_worker(const std::string&, int, Priority) override { return worker; }
@@ -29,6 +30,7 @@ struct LinksOnlyHost : Host {
   } worker;
   std::vector<Bytes> sent;
   std::size_t queued = 0;
+  std::size_t in_kernel = 0;
 };
 
 }  // namespace meridian::node

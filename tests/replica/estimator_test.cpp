@@ -277,13 +277,12 @@ TEST_F(Estimators, DISABLED_FrozenConcentratorsCostNoSkip) {
   EXPECT_EQ(std::exchange(cluster_->audit.violations, {}), std::vector<std::string>{});
 }
 
-TEST_F(Estimators, DISABLED_TheRoundTripOfReplicasThatHaveDiedIsForgotten) {
+TEST_F(Estimators, TheRoundTripOfReplicasThatHaveDiedIsForgotten) {
   start();
   estimator(3).lag = estimator(4).lag = 40ms;
   run_for(3s);
   for (const int index : {3, 4}) estimator(index).cut_power();
   run_for(5s);
-  PROMISE();
   EXPECT_LT(estimator(0).node().status(estimator(0).now()).at("round_trip_ms"), 10);
 }
 
@@ -331,13 +330,7 @@ TEST_F(Estimators, DISABLED_NoneUsesTheOlderModelPastAChangesTime) {
 TEST_F(Estimators, TurnsGoToTheOneReplicaThatHearsEveryConcentrator) {
   for (const int concentrators : {3, 6}) {
     start({.wait = 80ms, .between_zones = 8ms, .stations = 6, .paths = 1, .concentrators = concentrators});
-    const int middle = estimator(2).zone;
-    for (const SimulatedHost* one : cluster_->nodes()) {
-      for (const SimulatedHost* other : cluster_->nodes()) {
-        if (one->zone != other->zone && one->zone != middle && other->zone != middle)
-          cluster_->world.cut(*one, *other);
-      }
-    }
+    cut_all_zones_apart_but(estimator(2).zone);
     run_for(4s);
     EXPECT_EQ(recent_authors(), (std::map<std::string, int>{{"estimator-3", 30}}));
     for (const std::size_t gateway : {0, 1}) cluster_->expect_no_skips(gateway, from_ + 30);
@@ -372,7 +365,7 @@ TEST_F(Estimators, TheLastInLineStillGetsItsFramesUnderTheLongestWait) {
   EXPECT_LT(version(turn, 1).age, 600ms);
 }
 
-TEST_F(Estimators, TheRoundTripToReplicasThatAreGoneIsForgotten) {
+TEST_F(Estimators, TwoThatWereSlowAndHaveDiedCostNoSkipUnderAShortDeadline) {
   start({.wait = 50ms, .deadline = 100ms});
   estimator(0).lag = estimator(1).lag = 45ms;
   run_for(2s);

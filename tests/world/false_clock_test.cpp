@@ -121,7 +121,8 @@ TEST_F(FalseClocks, OfOneCellAtItsStartTakeNoFeedIntoTheFuture) {
   EXPECT_LE(cluster.watcher(0).first_records.rbegin()->first, cluster.present());
   const double delivered = cluster.with(Role::gateway)[0]->metric_value("meridian_gateway_estimates_total");
   cluster.world.run_for(2s);
-  EXPECT_NEAR(cluster.with(Role::gateway)[0]->metric_value("meridian_gateway_estimates_total") - delivered, 20, 1);
+  EXPECT_NEAR(cluster.with(Role::gateway)[0]->metric_value("meridian_gateway_estimates_total") - delivered,
+              20, 1);
 }
 
 TEST_F(FalseClocks, OneThatIsSlowStopsNoEstimatesAmongTheLastThree) {
@@ -131,7 +132,8 @@ TEST_F(FalseClocks, OneThatIsSlowStopsNoEstimatesAmongTheLastThree) {
   for (const int index : {0, 1, 2}) estimator(index).start();
   cluster.world.run_for(1s);
   for (const int index : {0, 1, 2}) {
-    Cluster::tell_node(estimator(index), encode(agreement::DeclareDead{{estimator(3).self(), estimator(4).self()}}));
+    Cluster::tell_node(estimator(index),
+                       encode(agreement::DeclareDead{{estimator(3).self(), estimator(4).self()}}));
   }
   cluster.world.run_for(6s);
   const Slot resumed = cluster.present();

@@ -19,12 +19,15 @@ constexpr Duration fetch_retry = 30ms;
 // A gateway that has just started, or was cut off, lacks seconds of values. The newest go first, a few at a
 // time. Those past their deadline come singly, since the replicas' links have live work.
 constexpr int fetches_max = 6;
+// What one replica no longer holds, another may. Its link comes up within about this time.
+constexpr Duration other_replicas_wait = 500ms;
 
 }  // namespace
 
 class Learner::Impl {
  public:
-  Impl(node::Host& host, const site::Site& site, OnDecision on_decision, OnDecision on_proposal)
+  Impl(node::Host& host, const site::Site& site, OnDecision on_decision, OnDecision on_proposal,
+       OnLoss on_loss)
       : host_(host),
         seats_(site),
         watch_(host),
@@ -32,6 +35,7 @@ class Learner::Impl {
         deadline_(site.settings.rate.slots_in(site.settings.deadline)),
         on_decision_(std::move(on_decision)),
         on_proposal_(std::move(on_proposal)),
+        on_loss_(std::move(on_loss)),
         fetches_(host.metric(node::MetricType::counter, "meridian_agreement_fetches_total",
                              "Requests for a decided estimate that no relay had passed on")) {}
 
@@ -46,8 +50,11 @@ class Learner::Impl {
          holding_.pop_front()) {
       const auto found = instances_.find(holding_.front().second);
       if (found != instances_.end()) found->second.tally.drop_values();
-      lacking_.erase(holding_.front().second);
+      if (lacking_.erase(holding_.front().second) > 0) report_if_lost(holding_.front().second);
     }
+    for (; !bygones_.empty() && watch_.since(bygones_.front().first) > other_replicas_wait;
+         bygones_.pop_front())
+      report_if_lost(bygones_.front().second);
     fetch_lacking();
   }
 
@@ -79,6 +86,14 @@ class Learner::Impl {
         follow_fresh_start();
         for (const Outcome& outcome : heartbeat.decided) {
           hear(seat, outcome.key, 0, [&](Tally& tally) { tally.decide(outcome.digest); });
+        }
+        return;
+      }
+      case Bygones::kind: {
+        const auto bygones = decode<Bygones>(message);
+        for (const Key key : bygones.decided) {
+          check_key(key);
+          bygones_.emplace_back(watch_.steady(), key);
         }
         return;
       }
@@ -116,6 +131,13 @@ class Learner::Impl {
     floor_ = 0;
     instances_.clear();
     lacking_.clear();
+  }
+
+  void report_if_lost(Key key) const {
+    const auto found = instances_.find(key);
+    const bool delivered = found != instances_.end() && found->second.delivered;
+    if (on_loss_ && key.slot >= floor_ && !delivered && !lacking_.contains(key))
+      on_loss_(watch_.clock(), key.slot, key.version);
   }
 
   void keep_checked(Tally& tally, Key key, const Digest& digest, ByteView record) {
@@ -183,6 +205,7 @@ class Learner::Impl {
   Slot deadline_;
   OnDecision on_decision_;
   OnDecision on_proposal_;
+  OnLoss on_loss_;
   node::Metric& fetches_;
 
   BySeat<Replica> replicas_;
@@ -191,11 +214,14 @@ class Learner::Impl {
   std::map<Key, Instance> instances_;
   std::set<Key> lacking_;                         // Decided, with no value yet.
   std::deque<std::pair<Duration, Key>> holding_;  // When each began to hold a value, or to lack one.
+  std::deque<std::pair<Duration, Key>> bygones_;  // And when each was heard of.
 };
 
 // NOLINTNEXTLINE(*-value-param)
-Learner::Learner(node::Host& host, site::SitePtr site, OnDecision on_decision, OnDecision on_proposal)
-    : impl_(std::make_unique<Impl>(host, *site, std::move(on_decision), std::move(on_proposal))) {}
+Learner::Learner(node::Host& host, site::SitePtr site, OnDecision on_decision, OnDecision on_proposal,
+                 OnLoss on_loss)
+    : impl_(std::make_unique<Impl>(host, *site, std::move(on_decision), std::move(on_proposal),
+                                   std::move(on_loss))) {}
 
 Learner::~Learner() = default;
 

@@ -22,9 +22,12 @@ class Learner {
  public:
   // Called at most once for each (slot, version), as soon as it is known: so in no particular order.
   using OnDecision = std::function<void(Instant now, const Decision&)>;
+  // For a version that was decided, and whose value is no longer to be had. It may be called more than once.
+  using OnLoss = std::function<void(Instant now, Slot, std::uint32_t version)>;
 
   // `on_proposal` gets first versions that come before their decision, and may never be decided.
-  Learner(node::Host& host, site::SitePtr site, OnDecision on_decision, OnDecision on_proposal = {});
+  Learner(node::Host& host, site::SitePtr site, OnDecision on_decision, OnDecision on_proposal = {},
+          OnLoss on_loss = {});
   ~Learner();
 
   // Pass on every link event and wake; those that don't concern it are ignored.

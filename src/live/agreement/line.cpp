@@ -39,7 +39,10 @@ BySeat<Line::Standing> Line::standings(Slot slot) const {
   BySeat<Standing> standings{};
   for (Seat seat = 0; seat < replica_count; ++seat) {
     const bool is_demoted = slot >= demotions_[seat].from && slot < demotions_[seat].until;
-    standings[seat] = !peers_.can_propose(seat, slot, rate_) ? out : peers_.health(seat).lacks_stations != 0 ? lacking : is_demoted ? demoted : fit;
+    standings[seat] = !peers_.can_propose(seat, slot, rate_)    ? out
+                      : peers_.health(seat).lacks_stations != 0 ? lacking
+                      : is_demoted                              ? demoted
+                                                                : fit;
   }
   // If most are slow, fewer of them would be slower still.
   if (std::ranges::count(standings, fit) < majority) std::ranges::replace(standings, demoted, fit);

@@ -40,6 +40,7 @@ void Member::on_link_up(node::Peer peer) {
   Heartbeat greeting = heartbeat();
   greeting.decided = voter_.recent_outcomes();
   host_.send(peer, greeting);
+  if (!seat && speaks_0_3_) host_.send(peer, voter_.bygones());
   seat ? fence_.on_link_up(*seat) : voter_.add_gateway(peer);
 }
 

@@ -35,7 +35,8 @@ class Peers {
 
   // The latest time that three clocks have reached, so no two wild clocks can push it ahead.
   [[nodiscard]] std::optional<Instant> majority_time() const;
-  // To the second-furthest replica that is heard, so that one slow machine doesn't stretch it; or to the furthest, if no decision can do without that one.
+  // To the second-furthest replica that is heard, so that one slow machine doesn't stretch it; or to the
+  // furthest, if no decision can do without that one.
   [[nodiscard]] Duration round_trip() const;
   // The most that so many of the others each hear.
   [[nodiscard]] int concentrators_heard_by(int others) const;

@@ -272,6 +272,14 @@ std::vector<Outcome> Voter::recent_outcomes() const {
   return outcomes;
 }
 
+Bygones Voter::bygones() const {
+  Bygones bygones;
+  for (const auto& [key, instance] : instances_) {
+    if (instance.tally.decision() && !instance.tally.decided_record()) bygones.decided.push_back(key);
+  }
+  return bygones;
+}
+
 void Voter::send_proposal(Key key, Instance& instance) {
   Attempt& attempt = instance.attempt;
   if (attempt.unsent.none() || attempt.round != instance.promised) return;

@@ -46,6 +46,8 @@ class Voter {
   void tell_gateways(ByteView message);
   // Every decision whose value can still be fetched.
   [[nodiscard]] std::vector<Outcome> recent_outcomes() const;
+  // And every other that is still known.
+  [[nodiscard]] Bygones bygones() const;
 
  private:
   // Our latest round for an instance.

@@ -24,7 +24,9 @@ void GatewayClock::sample(const std::string& gateway, Instant its_time, Duration
 }
 
 Instant GatewayClock::now(Instant machine_time, Duration steady) const {
-  const Duration own = machine_time.time_since_epoch() - steady;
+  const auto trusted = samples_.find(trusted_);
+  const Duration own =
+      trusted != samples_.end() ? trusted->second.offset : machine_time.time_since_epoch() - steady;
   std::vector offsets{own};
   for (const auto& [gateway, sample] : samples_) offsets.push_back(sample.offset);
   std::ranges::sort(offsets);

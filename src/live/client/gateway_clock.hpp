@@ -10,6 +10,8 @@ namespace meridian::client {
 class GatewayClock {
  public:
   void sample(const std::string& gateway, Instant its_time, Duration steady);
+  // A gateway in this process knows the cluster's time, which then counts in place of the machine's.
+  void trust(const std::string& gateway) { trusted_ = gateway; }
 
   [[nodiscard]] Instant now(Instant machine_time, Duration steady) const;
   // How many of the clocks, this machine's included, haven't reached `time`.
@@ -22,6 +24,7 @@ class GatewayClock {
   };
 
   std::map<std::string, Sample> samples_;
+  std::string trusted_;
 };
 
 }  // namespace meridian::client

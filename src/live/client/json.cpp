@@ -108,4 +108,8 @@ std::string to_json(const Skipped& skipped) {
                {"reason", skipped.reason}});
 }
 
+std::string to_json(wire::MissedCorrections missed) {
+  return fmt::format(R"({{"type":"missed_corrections","count":{}}})", missed.count);
+}
+
 }  // namespace meridian::client

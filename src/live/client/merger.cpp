@@ -10,7 +10,9 @@ namespace {
 constexpr Duration lone_skip_lead = 22ms;
 constexpr Duration own_skip_lead = 16ms;
 constexpr Duration correction_span = 15s;
-constexpr std::size_t waiting_max = 256;  // For each cell.
+// Records wait behind a lone skip until its deadline, and a gateway sends up to two seconds of them at once.
+constexpr Duration backlog_span = 2s;
+constexpr Slot waiting_least = 256;
 
 }  // namespace
 
@@ -18,15 +20,33 @@ Merger::Merger(SlotRate rate, Duration deadline, const wire::Filter& filter, Han
     : rate_(rate),
       deadline_(deadline),
       every_(std::max<Slot>(filter.every, 1)),
+      waiting_max_(std::max(waiting_least, rate.slots_in(deadline + backlog_span))),
       corrections_(filter.corrections && handlers.on_correction),
       handlers_(std::move(handlers)) {}
 
 void Merger::start_at(Slot slot) {
-  next_slot_ = subscribed_from(slot);
+  next_slot_ = first_slot_ = subscribed_from(slot);
   last_estimate_.reset();
   waiting_.clear();
   skips_.clear();
   versions_.clear();
+  missed_.clear();
+  reported_.clear();
+}
+
+void Merger::reach_back(CellId cell) {
+  std::vector<Missed> firsts;
+  for (Slot slot = *next_slot_ - rate_.slots_in(correction_span); slot < *next_slot_; ++slot) {
+    versions_[cell][slot] = 1;
+    firsts.push_back({cell, slot, 1});
+  }
+  if (handlers_.on_missed_versions) handlers_.on_missed_versions(firsts);
+}
+
+bool Merger::lacks_a_cell(Slot slot, std::span<const CellId> but) const {
+  return std::ranges::any_of(cells_, [&](CellId cell) {
+    return std::ranges::count(but, cell) == 0 && !waiting_.contains({slot, 1, cell});
+  });
 }
 
 void Merger::await_cells(const Digest& model, const std::vector<CellId>& cells) {
@@ -79,7 +99,7 @@ void Merger::add(Estimate estimate) {
   if (!next_slot_) start_at(estimate.slot);
   const Key key{estimate.slot, estimate.version, estimate.first_cell()};
   if (!waiting_.contains(key)) waiting_[key] = std::move(estimate);
-  if (waiting_.size() > waiting_max * cells_.size()) waiting_.erase(std::prev(waiting_.end()));
+  if (waiting_.size() > 2 * waiting_max_ * cells_.size()) waiting_.erase(std::prev(waiting_.end()));
 }
 
 void Merger::add(const std::string& source, wire::Skip skip, CellId cell) {
@@ -87,11 +107,50 @@ void Merger::add(const std::string& source, wire::Skip skip, CellId cell) {
   auto& skips = skips_[cell][source];
   skips.erase(skips.begin(), skips.upper_bound(*next_slot_));
   skips.insert_or_assign(Slot{skip.until_slot}, std::move(skip));
-  if (skips.size() > waiting_max) skips.erase(std::prev(skips.end()));
+  if (skips.size() > 2 * waiting_max_) skips.erase(std::prev(skips.end()));
 }
 
 void Merger::report_missed_corrections(std::uint64_t count) const {
   if (handlers_.on_missed_corrections) handlers_.on_missed_corrections(count);
+  if (handlers_.on_missed_versions) handlers_.on_missed_versions({Missed{}});
+}
+
+void Merger::add(const wire::MissedVersions& missed) {
+  if (!corrections_) return;
+  for (const auto [slot, version] : missed.entries) {
+    std::uint32_t& newest = missed_[{slot, missed.cell}];
+    newest = std::max(newest, version);
+  }
+}
+
+void Merger::release_missed() {
+  std::vector<Missed> news;
+  std::uint64_t count = 0;  // Of timestamps and cells, each once.
+  for (; !missed_.empty() && missed_.begin()->first.first < *next_slot_; missed_.erase(missed_.begin())) {
+    const auto [key, version] = *missed_.begin();
+    const auto& versions = versions_[key.second];
+    const auto handed = versions.find(key.first);
+    // One that is older than all that it remembers has been missed for sure.
+    const bool is_forgotten =
+        key.first >= first_slot_ && key.first < *next_slot_ - rate_.slots_in(correction_span);
+    if (handed == versions.end() ? !is_forgotten : handed->second >= version) continue;
+    std::uint32_t& reported = reported_[key];
+    if (version <= reported) continue;
+    count += reported <= (handed == versions.end() ? 0 : handed->second) ? 1 : 0;
+    reported = version;
+    news.push_back({key.second, key.first, version});
+  }
+  reported_.erase(reported_.begin(),
+                  reported_.lower_bound({*next_slot_ - rate_.slots_in(2 * correction_span), 0}));
+  if (count > 0 && handlers_.on_missed_corrections) handlers_.on_missed_corrections(count);
+  if (!news.empty() && handlers_.on_missed_versions) handlers_.on_missed_versions(news);
+}
+
+void Merger::drop_skips_after(const std::string& source, Slot slot) {
+  for (auto& [cell, by_source] : skips_) {
+    auto& skips = by_source[source];
+    skips.erase(skips.upper_bound(slot + 1), skips.end());
+  }
 }
 
 Instant Merger::release(Instant now, bool may_give_up, const std::function<std::size_t(Slot)>& sources) {
@@ -99,13 +158,16 @@ Instant Merger::release(Instant now, bool may_give_up, const std::function<std::
     while (!waiting_.empty() && waiting_.begin()->second.slot < *next_slot_) {
       release_correction(waiting_.extract(waiting_.begin()).mapped());
     }
+    release_missed();
+    // By a clock that is far behind, a lone skip would be held until there is no room for what follows it.
+    const bool crowded = waiting_.size() > waiting_max_ * cells_.size();
     const Instant deadline = rate_.time_of(*next_slot_) + deadline_;
     std::vector<CellOutcome> skipped;
     const std::vector<CellId>& cells = cells_due();
     for (const CellId cell : cells) {
       if (waiting_.contains({*next_slot_, 1, cell})) continue;
       if (const auto skips = skips_due(cell); !skips.empty()) {
-        if (now < deadline - lone_skip_lead && skips.size() < sources(*next_slot_))
+        if (!crowded && now < deadline - lone_skip_lead && skips.size() < sources(*next_slot_))
           return deadline - lone_skip_lead;
         skipped.push_back({.cell = cell, .by = skips.front()->by, .skip_reason = skips.front()->reason});
       } else if (may_give_up && now >= deadline - own_skip_lead) {

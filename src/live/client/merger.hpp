@@ -22,6 +22,11 @@ class Merger {
   void await_cells(const Digest& model, const std::vector<CellId>& cells);
   // For how many cells it has the first version of a slot that is still to be handed over.
   [[nodiscard]] std::size_t estimates_held(Slot slot) const;
+  // Whether it lacks one of them that isn't among these.
+  [[nodiscard]] bool lacks_a_cell(Slot slot, std::span<const CellId> but) const;
+  // For a relay, whose subscribers may hold the timestamps before its first. It takes their corrections too,
+  // and reports their first versions as missed.
+  void reach_back(CellId cell);
 
   // What to ask of a gateway, so that it goes on from here: in protocol 1, and in protocol 2.
   [[nodiscard]] Bytes request(const wire::Filter& filter) const;
@@ -29,7 +34,10 @@ class Merger {
 
   void add(Estimate estimate);  // Of one cell.
   void add(const std::string& source, wire::Skip skip, CellId cell = 1);
-  void report_missed_corrections(std::uint64_t count) const;
+  void add(const wire::MissedVersions& missed);
+  void report_missed_corrections(std::uint64_t count) const;  // Unnamed ones.
+  // Its skips of timestamps after this one were made by a clock that was ahead, which it may have put right.
+  void drop_skips_after(const std::string& source, Slot slot);
 
   // Calls the handlers with all that is due. `may_give_up` allows skips in the client's own name; withhold
   // it while records are still being read. A skip is passed on at once only if as many have sent it as
@@ -47,20 +55,25 @@ class Merger {
   [[nodiscard]] const std::vector<CellId>& cells_due() const;
   void release_first(const std::vector<CellId>& cells, std::vector<CellOutcome> skipped);
   void release_correction(Estimate& estimate);
+  void release_missed();
 
   SlotRate rate_;
   Duration deadline_;
   Slot every_;
+  std::size_t waiting_max_;  // For each cell.
   bool corrections_;
   Handlers handlers_;
   Joiner joiner_;
   std::vector<CellId> cells_{1};
   std::map<Digest, std::vector<CellId>> cells_by_model_;
+  Slot first_slot_ = 0;
   std::optional<Slot> next_slot_;
   std::optional<Slot> last_estimate_;
   std::map<Key, Estimate> waiting_;
   std::map<CellId, std::map<std::string, std::map<Slot, wire::Skip>>> skips_;  // By source and until_slot.
   std::map<CellId, std::map<Slot, std::uint32_t>> versions_;  // The newest handed over; 0 after a skip.
+  // The newest versions that gateways have said won't come; and of those, the ones that it has reported.
+  std::map<std::pair<Slot, CellId>, std::uint32_t> missed_, reported_;
 };
 
 }  // namespace meridian::client

@@ -45,16 +45,27 @@ struct Skipped {
   std::string reason;
 };
 
+// The newest version of one cell's timestamp, which won't come.
+struct Missed {
+  CellId cell = 1;
+  Slot slot = 0;
+  std::uint32_t version = 0;  // 0, like the slot, if a gateway can't say which it missed.
+};
+
 struct Handlers {
   // Between them, these two get exactly one first record for each subscribed timestamp, in order.
   std::function<void(const Estimate&)> on_estimate;
   std::function<void(const Skipped&)> on_skip;  // No cell that was asked for has an estimate.
   // Later versions, and first ones that came after a skip. Needs Filter::corrections.
   std::function<void(const Estimate&)> on_correction;
-  std::function<void(std::uint64_t count)> on_missed_corrections;  // After reading too slowly.
+  // At least so many won't come: they were read too slowly, or the gateway missed them itself.
+  std::function<void(std::uint64_t count)> on_missed_corrections;
   // A gateway won't serve the filter. With this handler that costs only its link, and it is asked again
   // later.
   std::function<void(const std::string& cause)> on_refusal;
+  std::function<void(const std::vector<Missed>&)> on_missed_versions;  // The same as the count, one by one.
+  // The gateway behind Options::local_door has begun afresh, as it does when its time has stepped back.
+  std::function<void()> on_local_restart;
 };
 
 struct Options {
@@ -65,6 +76,7 @@ struct Options {
   std::shared_ptr<net::LocalDoor> local_door;  // The first gateway's, if that runs in this process.
   bool for_relay = false;                      // Of one whole cell.
   Slot from_slot = 0;                          // Within the last two seconds; 0 for the next one published.
+  std::function<Instant()> clock;              // In place of this machine's.
 };
 
 }  // namespace meridian::client

@@ -27,6 +27,11 @@ void Roster::learn(site::GatewayList list) {
   std::ranges::shuffle(in_turn_, random_);
 }
 
+void Roster::set_site(site::SitePtr site) {
+  site_ = std::move(site);
+  learn(site::list_gateways(*site_));
+}
+
 bool Roster::admits(const site::GatewayAddress& gateway, const Identity& shown) const {
   return site::identifies(shown, Role::gateway, gateway.name, revoked_serials_) &&
          std::ranges::count(in_turn_, gateway, &Entry::gateway) > 0;
@@ -40,12 +45,14 @@ std::string Roster::zone_of(const std::string& name) const {
 std::optional<site::GatewayAddress> Roster::take_next(std::span<const std::string> linked, Duration steady) {
   constexpr auto never = std::numeric_limits<std::ptrdiff_t>::max();
   const auto crowding = [&](const Entry& entry) {
-    if (steady < entry.rests_until || std::ranges::count(linked, entry.gateway.name) > 0) return never;
+    const bool rests = steady < entry.rests_until && !(linked.empty() && entry.was_serving);
+    if (rests || std::ranges::count(linked, entry.gateway.name) > 0) return never;
     return std::ranges::count(linked, zone_of(entry.gateway.name),
                               [this](const std::string& name) { return zone_of(name); });
   };
   const auto best = std::ranges::min_element(in_turn_, {}, crowding);
   if (crowding(*best) == never) return std::nullopt;
+  best->was_serving = false;
   std::rotate(best, best + 1, in_turn_.end());
   return in_turn_.back().gateway;
 }
@@ -61,7 +68,9 @@ void Roster::note_failure(const std::string& name, Duration steady) {
 
 void Roster::note_service(const std::string& name) {
   for (Entry& entry : in_turn_) {
-    if (entry.gateway.name == name) entry.rest_limit = rest_least;
+    if (entry.gateway.name != name) continue;
+    entry.rest_limit = rest_least;
+    entry.was_serving = true;
   }
 }
 

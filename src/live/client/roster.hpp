@@ -21,13 +21,15 @@ class Roster {
 
   // A gateway may be behind, so an older list is ignored.
   void learn(site::GatewayList list);
+  void set_site(site::SitePtr site);
   [[nodiscard]] bool admits(const site::GatewayAddress& gateway, const Identity& shown) const;
   [[nodiscard]] std::size_t size() const { return in_turn_.size(); }
   // Empty for a gateway that was added after the subscriber read the site.
   [[nodiscard]] std::string zone_of(const std::string& name) const;
 
   // The next in turn that is neither linked nor resting. It comes from the data centre that has the fewest
-  // of the links, so that the loss of one doesn't take them all.
+  // of the links, so that the loss of one doesn't take them all. With no link left, one that was serving
+  // gets one try at once: all hang up together when the subscriber's own certificate is retired.
   std::optional<site::GatewayAddress> take_next(std::span<const std::string> linked, Duration steady);
   void note_failure(const std::string& name, Duration steady);
   void note_service(const std::string& name);
@@ -37,6 +39,7 @@ class Roster {
     site::GatewayAddress gateway;
     Duration rest_limit = rest_least;
     Duration rests_until{};
+    bool was_serving = false;  // When it was last dialled.
   };
 
   site::SitePtr site_;

@@ -23,7 +23,9 @@ constexpr Duration silence_max = 1500ms;  // A gateway speaks four times a secon
 constexpr Duration welcome_wait = 10s;    // It may be busy with a crowd, and to dial again would add to that.
 constexpr Duration first_choice_grace = 300ms;
 constexpr Duration first_record_wait = 2s;
-constexpr Duration reading_span = 8ms;   // Records may still be in the socket this long after the last one.
+constexpr Duration reading_span = 8ms;  // Records may still be in the socket this long after the last one.
+// And this long while it works off a backlog that a gateway has said it holds: many round trips.
+constexpr Duration catching_up_span = 500ms;
 constexpr Duration search_delay = 80ms;  // When no gateway has had news for this long, others are tried.
 constexpr Duration trial_span = 1s;      // What a gateway is given to show that it has estimates.
 // A handshake isn't hurried: in a crowd, giving one up wastes what the gateway has spent on it.
@@ -45,18 +47,28 @@ class Subscription::Links {
         tls_(std::move(tls)),
         options_(std::move(options)),
         on_refusal_(handlers.on_refusal),
+        on_local_restart_(handlers.on_local_restart),
         roster_(site_, options_.first_gateway),
         merger_(site_->settings.rate, site_->settings.deadline, options_.filter, std::move(handlers)),
         timer_(loop, [this] { on_timer(); }) {
     if (options_.from_slot > 0) merger_.start_at(options_.from_slot);
+    if (options_.local_door) clock_.trust(options_.first_gateway);
     timer_.start_in(0ms);
   }
 
-  [[nodiscard]] Instant now() const { return clock_.now(wall_clock(), net::steady_clock()); }
+  [[nodiscard]] Instant now() const { return clock_.now(own_clock(), net::steady_clock()); }
+
+  void set_site(site::SitePtr site) {
+    roster_.set_site(std::move(site));
+    for (Link& link : links_) check_admission(link);
+    timer_due_ = std::min(timer_due_, net::steady_clock());
+    timer_.start_in(0ms);
+  }
 
  private:
   struct Report : wire::Progress {
     Duration heard{};
+    std::vector<CellId> skipped_cells;  // If it has estimates of only some, and has said which.
   };
 
   struct Link {
@@ -69,8 +81,13 @@ class Subscription::Links {
     int protocol = 0;  // 0 until it is known whether the gateway makes an offer.
     bool subscribed = false;
     Numbers bus_numbers;
-    std::deque<Report> reports;  // Of slots still to be handed over.
+    std::deque<Report> reports;         // Of slots still to be handed over.
+    Slot offered = 0;                   // The newest that it has said it has an estimate for.
+    std::vector<CellId> skipped_cells;  // For its next report.
+    bool named_missed = false;          // Its next count of missed corrections is of those.
   };
+
+  [[nodiscard]] Instant own_clock() const { return options_.clock ? options_.clock() : wall_clock(); }
 
   void dial(const site::GatewayAddress& gateway, Duration steady) {
     Link& link = links_.emplace_back(
@@ -84,6 +101,8 @@ class Subscription::Links {
         .on_message = [this, &link](ByteView message) { on_message(link, message); },
         .on_close =
             [this, &link](const std::string&) {
+              if (link.channel && link.channel->is_local() && link.welcomed && on_local_restart_)
+                on_local_restart_();
               give_up(link);
               advance();
             }};
@@ -102,6 +121,7 @@ class Subscription::Links {
 
   void give_up(Link& link) {
     roster_.note_failure(link.gateway.name, net::steady_clock());
+    merger_.drop_skips_after(link.gateway.name, site_->settings.rate.at_or_after(now() + future_max));
     link.channel.reset();
   }
 
@@ -142,7 +162,15 @@ class Subscription::Links {
       case wire::GatewayTime::kind:
         sample_clock(link, decode<wire::GatewayTime>(message).now);
         return settle_protocol(link, 1);
+      case wire::SkippedCells::kind:
+        link.skipped_cells = decode<wire::SkippedCells>(message).cells;
+        return;
+      case wire::MissedVersions::kind:
+        link.named_missed = true;
+        merger_.add(decode<wire::MissedVersions>(message));
+        return advance();
       case wire::MissedCorrections::kind:
+        if (std::exchange(link.named_missed, false)) return;
         return merger_.report_missed_corrections(decode<wire::MissedCorrections>(message).count);
       case site::GatewayList::kind:
         roster_.learn(decode<site::GatewayList>(message));
@@ -167,8 +195,7 @@ class Subscription::Links {
     if (!link.welcomed || link.protocol != 0) return;
     link.protocol = protocol;
     if (protocol == 2)
-      link.channel->send(
-          encode(wire::WantPreviews{{options_.filter, options_.cells, merger_.next_slot().has_value()}}));
+      link.channel->send(encode(wire::WantPreviews{{options_.filter, options_.cells, was_served_}}));
     advance();
   }
 
@@ -205,13 +232,16 @@ class Subscription::Links {
   }
 
   void on_progress(Link& link, const wire::Progress& progress) {
+    const Report report{progress, link.last_heard, std::exchange(link.skipped_cells, {})};
+    if (progress.estimates > 0) link.offered = progress.slot;
     if (progress.estimates > 0 && is_fresh(progress.slot)) note_news(link);
     if (progress.slot < merger_.next_slot()) return;
-    if (link.reports.size() < reports_max) link.reports.push_back({progress, link.last_heard});
+    if (link.reports.size() < reports_max) link.reports.push_back(report);
     advance();
   }
 
   void on_skip(const Link& link, wire::CellSkip message) {
+    was_served_ = true;
     std::ignore = checked_time_of(message.skip.slot);
     if (message.skip.until_slot > 0) note_reading(message.skip.until_slot - 1);
     merger_.add(link.gateway.name, std::move(message.skip), message.cell);
@@ -235,6 +265,7 @@ class Subscription::Links {
   void on_estimate(Link& link, Estimate estimate) {
     const Slot slot = estimate.slot;
     estimate.time = checked_time_of(slot);
+    was_served_ = true;
     const bool first = estimate.version == 1;
     if (first && is_fresh(slot)) note_news(link);
     note_reading(slot);
@@ -244,14 +275,28 @@ class Subscription::Links {
     advance(needed && link.subscribed ? &link : nullptr);
   }
 
+  // Having overslept, in a handler or anywhere else on the loop, we don't know what the sockets hold.
+  void excuse_own_pause(Duration steady) {
+    if (timer_due_ >= steady - 2 * reading_span) return;
+    last_read_ = steady;
+    last_news_ = std::min(last_news_ + (steady - std::exchange(timer_due_, steady)), steady);
+    for (Link& link : links_) link.last_heard = steady;
+  }
+
+  // Whether records may be on their way, so that it mustn't skip in its own name. A timestamp whose deadline
+  // has already passed loses nothing by a longer wait, if a gateway has it.
+  bool awaits_records(Duration steady) {
+    const auto slot = merger_.next_slot();
+    const bool is_late = slot && now() > site_->settings.rate.time_of(*slot) + site_->settings.deadline;
+    const auto has_it = [&](const Link& link) { return link.channel && link.offered >= *slot; };
+    catching_up_ = is_late && (catching_up_ || std::ranges::any_of(links_, has_it));
+    return steady - last_read_ < (catching_up_ ? catching_up_span : reading_span);
+  }
+
   void on_timer() {
     const Duration steady = net::steady_clock();
-    // Having overslept, we don't know what the sockets hold.
-    if (const Duration late = steady - std::exchange(timer_due_, Duration::max()); late > 2 * reading_span) {
-      last_read_ = steady;
-      last_news_ = std::min(last_news_ + late, steady);
-      for (Link& link : links_) link.last_heard = steady;
-    }
+    excuse_own_pause(steady);
+    timer_due_ = Duration::max();
     for (Link& link : links_) {
       const Duration limit = link.welcomed ? silence_max : welcome_wait;
       if (link.channel && link.channel->is_open() && steady - link.last_heard > limit) give_up(link);
@@ -269,19 +314,32 @@ class Subscription::Links {
     if (!merger_.next_slot()) return;
     const Instant limit = site_->settings.rate.time_of(*merger_.next_slot()) - interval_ - future_max;
     // Gateways' clocks also seem to step back when their messages are read late. Our own doesn't.
-    if (now() >= limit || wall_clock() >= limit) return;
+    if (now() >= limit || own_clock() >= limit) return;
     const Slot present = site_->settings.rate.at_or_after(now());
-    if (merger_.last_estimate() >= present && clock_.count_before(limit, wall_clock(), steady) < 2) return;
+    if (merger_.last_estimate() >= present && clock_.count_before(limit, own_clock(), steady) < 2) return;
     merger_.start_at(present);
+    reached_back_ = false;
     for (Link& link : links_) {
       link.reports.clear();
+      link.offered = 0;
+    }
+    subscribe_again();
+  }
+
+  void subscribe_again() {
+    for (Link& link : links_) {
       if (link.channel && link.subscribed) subscribe(link, true);
     }
   }
 
   // `sender` has just brought an estimate that the next record needed.
   void advance(Link* sender = nullptr) {
-    const bool reading = net::steady_clock() - last_read_ < reading_span;
+    excuse_own_pause(net::steady_clock());
+    const bool reading = awaits_records(net::steady_clock());
+    if (options_.for_relay && merger_.next_slot() && !std::exchange(reached_back_, true)) {
+      merger_.reach_back(options_.cells.at(0));
+      subscribe_again();
+    }
     const auto slot_before = merger_.next_slot();
     const Instant release_due =
         merger_.release(now(), !reading, [this](Slot slot) { return sources_of(slot); });
@@ -302,12 +360,16 @@ class Subscription::Links {
     timer_.start_in(sleep);
   }
 
+  [[nodiscard]] bool offers_more(const Report& report) const {
+    return report.skipped_cells.empty() ? report.estimates > merger_.estimates_held(report.slot)
+                                        : merger_.lacks_a_cell(report.slot, report.skipped_cells);
+  }
+
   // How many gateways may have more of this slot than we do, those that have skipped it included.
   [[nodiscard]] std::size_t sources_of(Slot slot) const {
     const auto has_no_more = [&](const Link& link) {
       const auto report = std::ranges::find(link.reports, slot, &Report::slot);
-      return !link.subscribed && report != link.reports.end() &&
-             report->estimates <= merger_.estimates_held(slot);
+      return !link.subscribed && report != link.reports.end() && !offers_more(*report);
     };
     return std::max(links_.size(), links_in_calm) - std::ranges::count_if(links_, has_no_more);
   }
@@ -358,8 +420,8 @@ class Subscription::Links {
   // When a standby should be asked, because it has said that it has what we lack.
   Duration race_time(Link& link, Duration steady) {
     while (!link.reports.empty() && link.reports.front().slot < merger_.next_slot()) link.reports.pop_front();
-    const auto better = std::ranges::find_if(
-        link.reports, [this](const Report& one) { return one.estimates > merger_.estimates_held(one.slot); });
+    const auto better =
+        std::ranges::find_if(link.reports, [this](const Report& one) { return offers_more(one); });
     if (better == link.reports.end()) return Duration::max();
     return better->heard + (link.channel->is_local() ? 0ms : grace_.at(steady));
   }
@@ -399,6 +461,7 @@ class Subscription::Links {
   net::TlsPtr tls_;
   Options options_;
   decltype(Handlers::on_refusal) on_refusal_;
+  decltype(Handlers::on_local_restart) on_local_restart_;
   Roster roster_;
   GatewayClock clock_;
   Merger merger_;
@@ -410,7 +473,11 @@ class Subscription::Links {
   Duration started_ = net::steady_clock();
   Duration last_news_ = started_;  // When any gateway last showed that it had a fresh estimate.
   Duration last_search_{};
-  Duration last_read_{};
+  Duration last_read_ = started_;
+  // A gateway has taken the filter, so a bus that is unknown now is one that the model has lost.
+  bool was_served_ = options_.from_slot > 0;
+  bool catching_up_ = options_.from_slot > 0;
+  bool reached_back_ = false;
   Duration timer_due_ = started_;
   net::Timer timer_;
 };
@@ -421,6 +488,8 @@ Subscription::Subscription(net::Loop& loop, site::SitePtr site, net::TlsPtr tls,
                                      std::move(handlers))) {}
 
 Subscription::~Subscription() = default;
+
+void Subscription::set_site(site::SitePtr site) { links_->set_site(std::move(site)); }
 
 Instant Subscription::now() const { return links_->now(); }
 

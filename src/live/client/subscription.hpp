@@ -18,6 +18,8 @@ class Subscription {
 
   // This machine's clock, unless the gateways' contradict it.
   [[nodiscard]] Instant now() const;
+  // For a program that follows the site's changes itself, and so may know of gateways that no link tells of.
+  void set_site(site::SitePtr site);
 
  private:
   class Links;

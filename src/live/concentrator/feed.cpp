@@ -24,7 +24,10 @@ node::Peer peer_of(NodeId estimator) { return {Role::estimator, estimator}; }
 }  // namespace
 
 Feed::Feed(node::Host& host, const site::Settings& settings)
-    : host_(host), rate_(settings.rate), resend_span_(wire::resend_span(settings.wait, settings.hop, settings.deadline)), recent_(rate_.slots_in(resend_span_ + wire::feed_early_max) + 3) {}
+    : host_(host),
+      rate_(settings.rate),
+      resend_span_(wire::resend_span(settings.wait, settings.hop, settings.deadline)),
+      recent_(rate_.slots_in(resend_span_ + wire::feed_early_max) + 3) {}
 
 void Feed::on_link_up(NodeId estimator) {
   replicas_[estimator] = {};

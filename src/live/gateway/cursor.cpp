@@ -15,6 +15,7 @@ Cursor::Cursor(const Sequencer& sequence, const wire::Filter& filter, Slot slot,
       every_(filter.every),
       corrections_(filter.corrections),
       next_slot_(slot),
+      first_slot_(catching_up ? 0 : slot),
       next_correction_(catching_up && corrections_
                            ? sequence.first_correction_since(std::min(slot, sequence.next_slot()))
                            : sequence.next_correction()) {}
@@ -25,12 +26,16 @@ void Cursor::resume(std::vector<std::uint32_t> versions, Sink& sink) {
   next_correction_ = sequence_.oldest_correction();
   for (Slot slot = sequence_.oldest_slot(); slot < std::min(resumed_at_, sequence_.next_slot()); ++slot) {
     const PublicationPtr& estimate = sequence_.first_record(slot).estimate;
-    if (estimate && wants(*estimate)) skipped_elsewhere_.push_back(estimate);
+    if (estimate && lacked_on_resuming(slot, 1)) skipped_elsewhere_.push_back(estimate);
   }
-  const auto out_of_reach = std::ranges::count_if(sequence_.forgotten(), [this](const auto& entry) {
-    return entry.first < resumed_at_ && lacked_on_resuming(entry.first, entry.second);
-  });
-  if (out_of_reach > 0) sink.report_missed_corrections(out_of_reach);
+  if (!versions_held_.empty() && sequence_.has_dropped_since(resumed_at_))
+    sink.report_missed({sequence_.cell()});
+  wire::MissedVersions missed{sequence_.cell()};
+  for (const Slot slot : sequence_.forgotten()) {
+    if (slot < resumed_at_ && lacked_on_resuming(slot, 1) && !sequence_.has_corrected(slot))
+      missed.entries.push_back({slot, 1});
+  }
+  pass_over_lost(sink, std::move(missed));
 }
 
 void Cursor::skip_next(Sink& sink, const char* reason) {
@@ -58,45 +63,74 @@ bool Cursor::has_corrections() const {
   return corrections_ && (!skipped_elsewhere_.empty() || next_correction_ < sequence_.next_correction());
 }
 
-void Cursor::send_corrections(Sink& sink) {
+bool Cursor::send_corrections(Sink& sink) {
   // One might be of a slot whose first record is still to be sent. Whoever sends that calls this again.
-  if (!retired_ && next_slot_ < sequence_.next_slot()) return;
+  if (!has_corrections() || (!retired_ && next_slot_ < sequence_.next_slot())) return true;
   const Slot slots_passed = sequence_.next_slot() - std::exchange(credited_until_, sequence_.next_slot());
   correction_credit_ =
       std::min(correction_credit_ + slots_passed * corrections_per_slot, corrections_per_slot);
-  if (const std::uint64_t oldest = sequence_.oldest_correction(); corrections_ && next_correction_ < oldest) {
-    const std::uint64_t gone = oldest - std::exchange(next_correction_, oldest);
-    const auto sent = std::erase_if(sent_fresh_, [oldest](std::uint64_t one) { return one < oldest; });
-    if (gone > sent) sink.report_missed_corrections(gone - sent);
+  if (const std::uint64_t oldest = sequence_.oldest_correction(); next_correction_ < oldest) {
+    next_correction_ = oldest;
+    std::erase_if(sent_fresh_, [oldest](std::uint64_t one) { return one < oldest; });
+    sink.report_missed({sequence_.cell()});
   }
-  if (corrections_ && skipped_elsewhere_.empty()) send_fresh_corrections(sink);
+  pass_over_lost(sink, {sequence_.cell()});
+  if (skipped_elsewhere_.empty() && !send_fresh_corrections(sink)) return false;
   while (has_corrections()) {
-    if (!skipped_elsewhere_.empty()) {
-      if (correction_credit_ <= 0) return;  // The next slot brings more, and another call.
-      sink.send(*skipped_elsewhere_.front(), wire::Mark::late);
-      skipped_elsewhere_.pop_front();
-    } else if (const Publication& next = sequence_.correction(next_correction_);
-               sent_fresh_.erase(next_correction_) > 0 || !wants(next)) {
+    const bool from_log = skipped_elsewhere_.empty();
+    if (from_log && !sequence_.entry(next_correction_).estimate) {
+      pass_over_lost(sink, {sequence_.cell()});
+    } else if (from_log &&
+               (sent_fresh_.erase(next_correction_) > 0 || !wants(sequence_.entry(next_correction_)))) {
       ++next_correction_;
-      continue;
     } else {
-      if (correction_credit_ <= 0) return;
-      sink.send(next, next.mark());
-      ++next_correction_;
+      if (correction_credit_ <= 0) return true;  // The next slot brings more, and another call.
+      if (!sink.is_idle()) return false;
+      const PublicationPtr next =
+          from_log ? sequence_.entry(next_correction_++).estimate : skipped_elsewhere_.front();
+      if (!from_log) skipped_elsewhere_.pop_front();
+      send_correction(sink, *next, from_log ? next->mark() : wire::Mark::late);
+      --correction_credit_;
     }
-    --correction_credit_;
   }
+  return true;
 }
 
 // These can still make the deadline, so they overtake older timestamps' and need no credit.
-void Cursor::send_fresh_corrections(Sink& sink) {
+bool Cursor::send_fresh_corrections(Sink& sink) {
   for (next_fresh_ = std::max(next_fresh_, next_correction_); next_fresh_ < sequence_.next_correction();
        ++next_fresh_) {
-    const Publication& correction = sequence_.correction(next_fresh_);
-    if (!sequence_.is_fresh(correction.slot()) || !wants(correction)) continue;
-    sink.send(correction, correction.mark());
+    const Sequencer::Correction& correction = sequence_.entry(next_fresh_);
+    if (!correction.estimate || !sequence_.is_fresh(correction.slot) || !wants(correction)) continue;
+    if (!sink.is_idle()) return false;
+    send_correction(sink, *correction.estimate, correction.estimate->mark());
     sent_fresh_.insert(next_fresh_);
   }
+  return true;
+}
+
+void Cursor::send_correction(Sink& sink, const Publication& estimate, wire::Mark mark) const {
+  if (!sink.send(estimate, mark))
+    sink.report_missed({sequence_.cell(), {{estimate.slot(), estimate.version()}}});
+}
+
+// Up to the next entry that has its estimate, or whose slot's first record is still to be sent.
+void Cursor::pass_over_lost(Sink& sink, wire::MissedVersions missed) {
+  bool some_unknown = false;
+  for (; next_correction_ < sequence_.next_correction(); ++next_correction_) {
+    const Sequencer::Correction& entry = sequence_.entry(next_correction_);
+    if (entry.estimate || (!retired_ && entry.slot >= next_slot_)) break;
+    if (sent_fresh_.erase(next_correction_) > 0) continue;
+    some_unknown |= entry.version == Sequencer::Correction::unknown;
+    if (misses(entry)) missed.entries.push_back({entry.slot, entry.version});
+  }
+  if (!missed.entries.empty()) sink.report_missed(missed);
+  if (some_unknown) sink.report_missed({sequence_.cell()});
+}
+
+bool Cursor::misses(const Sequencer::Correction& correction) const {
+  return correction.version != Sequencer::Correction::unknown && !correction.superseded &&
+         correction.slot >= first_slot_ && wants(correction);
 }
 
 bool Cursor::lacked_on_resuming(Slot slot, std::uint32_t version) const {
@@ -104,13 +138,13 @@ bool Cursor::lacked_on_resuming(Slot slot, std::uint32_t version) const {
   return wants(slot) && back < std::ssize(versions_held_) && version > versions_held_.rbegin()[back];
 }
 
-bool Cursor::wants(const Publication& correction) const {
-  const Slot slot = correction.slot();
+bool Cursor::wants(const Sequencer::Correction& correction) const {
+  const Slot slot = correction.slot;
   if (retired_ && slot >= next_slot_) return false;
-  if (slot < resumed_at_) return lacked_on_resuming(slot, correction.version());
+  if (slot < resumed_at_) return lacked_on_resuming(slot, correction.version);
   // Version 1 is news only to whom this gateway told "skipped": any other may have had it from another.
   const auto covers = [slot](const auto& range) { return range.first <= slot && slot < range.second; };
-  return wants(slot) && (correction.mark() != wire::Mark::late || std::ranges::any_of(skipped_, covers));
+  return wants(slot) && (correction.version > 1 || std::ranges::any_of(skipped_, covers));
 }
 
 void Cursor::send_skip(Sink& sink, Slot until_slot, const char* reason) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "gateway/sequencer.hpp"
+#include "wire/compact_feed.hpp"
 
 namespace meridian::gateway {
 
@@ -15,7 +16,10 @@ class Cursor {
     [[nodiscard]] virtual bool has_room() const = 0;
     virtual bool send(const Publication& estimate, wire::Mark mark) = 0;  // False if it can't be read.
     virtual void send_skip(CellId cell, Slot slot, Slot until_slot, const char* reason) = 0;
-    virtual void report_missed_corrections(std::uint64_t count) = 0;
+    // Whether a correction sent now would be in nobody's way.
+    [[nodiscard]] virtual bool is_idle() const = 0;
+    // With no entries, it isn't known which or how many.
+    virtual void report_missed(const wire::MissedVersions& missed) = 0;
   };
 
   // From `slot` on. With `catching_up`, also the corrections released since that slot's time.
@@ -36,20 +40,24 @@ class Cursor {
   void skip_next(Sink& sink, const char* reason);
   // Another cell has the later timestamps. The corrections of those that it has sent still follow.
   void retire() { retired_ = true; }
-  // Only while the link has no backlog, or first records would fall behind them.
-  void send_corrections(Sink& sink);
+  // Only while the link is idle, or first records would fall behind them. False if that held any back.
+  bool send_corrections(Sink& sink);
 
  private:
   [[nodiscard]] bool wants(Slot slot) const { return slot % every_ == 0; }
   [[nodiscard]] bool lacked_on_resuming(Slot slot, std::uint32_t version) const;
-  [[nodiscard]] bool wants(const Publication& correction) const;
+  [[nodiscard]] bool wants(const Sequencer::Correction& correction) const;
+  [[nodiscard]] bool misses(const Sequencer::Correction& correction) const;
+  void pass_over_lost(Sink& sink, wire::MissedVersions missed);
+  void send_correction(Sink& sink, const Publication& estimate, wire::Mark mark) const;
   void send_skip(Sink& sink, Slot until_slot, const char* reason);
-  void send_fresh_corrections(Sink& sink);
+  bool send_fresh_corrections(Sink& sink);
 
   const Sequencer& sequence_;
   Slot every_;
   bool corrections_;
   Slot next_slot_;
+  Slot first_slot_;  // It is owed no correction of an earlier one. 0 if it is catching up.
   std::uint64_t next_correction_;
   std::uint64_t next_fresh_ = 0;
   std::set<std::uint64_t> sent_fresh_;  // Those from next_correction_ on that have gone ahead.

@@ -108,6 +108,7 @@ class Gateway final : public node::Node {
   void on_site(Instant now, site::SitePtr site) override {
     const site::GatewayList before = site::list_gateways(*std::exchange(holdings_.site, std::move(site)));
     add_cells();
+    for (auto& [id, cell] : cells_) cell.source.on_site(holdings_.site);
     catalogue_models(now);
     if (!is_open()) return;
     if (const site::GatewayList list = site::list_gateways(*holdings_.site); !list.says_the_same_as(before)) {
@@ -147,10 +148,12 @@ class Gateway final : public node::Node {
 
   struct Cell {
     Cell(node::Host& host, const site::Site& site, CellId id, agreement::Learner::OnDecision on_decision,
-         agreement::Learner::OnDecision on_proposal)
-        : source(host, site, id, std::move(on_decision), std::move(on_proposal)) {}
+         agreement::Learner::OnDecision on_proposal, agreement::Learner::OnLoss on_loss)
+        : source(host, site, id, std::move(on_decision), std::move(on_proposal), std::move(on_loss)) {}
 
     Source source;
+    // Old decisions that came before the gateway opened, some without a record. A subscriber may lack them.
+    std::vector<agreement::Decision> early;
     Instant wanted_at;
     std::optional<Instant> last_estimate;
     std::array<std::uint32_t, 5> counts{};
@@ -178,7 +181,10 @@ class Gateway final : public node::Node {
       if (cells_.contains(id)) continue;
       const auto on_decision = [this, id](Instant now, const auto& decision) { decide(now, id, decision); };
       const auto on_proposal = [this, id](Instant, const auto& proposal) { preview(id, proposal); };
-      Cell& cell = cells_.try_emplace(id, host_, site, id, on_decision, on_proposal).first->second;
+      const auto on_loss = [this, id](Instant now, Slot slot, std::uint32_t version) {
+        lose(now, id, slot, version);
+      };
+      Cell& cell = cells_.try_emplace(id, host_, site, id, on_decision, on_proposal, on_loss).first->second;
       for (const NodeId estimator : site.estimators_of(id)) by_estimator_[estimator] = cell.source.learner();
     }
   }
@@ -265,7 +271,8 @@ class Gateway final : public node::Node {
 
   void decide(Instant now, CellId cell, const agreement::Decision& decision) {
     if (!is_open()) {
-      if (abs(now - rate().time_of(decision.slot)) > holdings_.site->settings.deadline) return;
+      if (abs(now - rate().time_of(decision.slot)) > holdings_.site->settings.deadline)
+        return cells_.at(cell).early.push_back(decision);
       open(now, decision.slot);
     }
     Sequencer& sequence = holdings_.sequences.at(cell);
@@ -284,8 +291,18 @@ class Gateway final : public node::Node {
     for (auto& [peer, one] : subscribers_) one.note_holding(cell, decision.slot);
   }
 
+  void lose(Instant now, CellId cell, Slot slot, std::uint32_t version) {
+    if (!is_open()) return cells_.at(cell).early.push_back({slot, version});
+    holdings_.sequences.at(cell).add_loss(slot, version);
+    host_.wake_by(now);
+  }
+
   void open(Instant now, Slot first_slot) {
     add_sequences(first_slot);
+    for (auto& [id, sequence] : holdings_.sequences) {
+      for (const agreement::Decision& one : std::exchange(cells_.at(id).early, {}))
+        one.record ? sequence.add(now, one) : sequence.add_loss(one.slot, one.version);
+    }
     for (const auto& [user, subscriber] : subscribers_) welcome(now, subscriber.outlet());
   }
 
@@ -390,8 +407,9 @@ class Gateway final : public node::Node {
     Cell& cell = cells_.at(id);
     const Slot slot_before = sequence.next_slot();
     const std::uint64_t correction_before = sequence.next_correction();
+    const std::uint64_t released_before = sequence.corrections_released();
     host_.wake_by(sequence.advance(now, cell.source.majority_reachable(now)));
-    corrections_ += sequence.next_correction() - correction_before;
+    corrections_ += sequence.corrections_released() - released_before;
     for (Slot slot = std::max(slot_before, sequence.oldest_slot()); slot < sequence.next_slot(); ++slot) {
       const PublicationPtr& estimate = sequence.first_record(slot).estimate;
       if (!cell.source.is_taken_in() || !is_due(id, slot)) continue;

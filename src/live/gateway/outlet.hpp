@@ -20,6 +20,11 @@ class Outlet {
     return local_ ? local_->to_client->waiting_bytes() : host_->queued_bytes(peer_);
   }
 
+  // On a thin link the kernel holds up to a second's worth, which the host's queue doesn't show.
+  [[nodiscard]] std::size_t unsent_bytes() const {
+    return local_ ? queued_bytes() : host_->unsent_bytes(peer_);
+  }
+
   void hang_up() const {
     if (!local_) return host_->disconnect(peer_);
     local_->to_server->close();

@@ -8,6 +8,7 @@ namespace {
 
 constexpr std::size_t waiting_max = 256;
 constexpr std::size_t corrections_kept_max = 256;
+constexpr Duration log_span = 16s;  // Longer than a subscriber says what it holds.
 constexpr Duration outage_least = 500ms;
 // After the age that is expected, the time for the third replica in line to come in.
 constexpr Duration takeover_time = 60ms;
@@ -25,9 +26,17 @@ Sequencer::Sequencer(site::SitePtr site, CellId cell, FindCatalogue find_catalog
 
 void Sequencer::add(Instant now, const agreement::Decision& decision) {
   if (decision.slot < next_slot_ - site_->settings.rate.slots_in(correction_span) ||
-      decision.slot > site_->settings.rate.at_or_after(now + future_max)) return;
+      decision.slot > site_->settings.rate.at_or_after(now + future_max))
+    return;
   waiting_.try_emplace({decision.slot, decision.version}, Waiting{decision, now});
-  if (waiting_.size() > waiting_max) waiting_.erase(waiting_.begin());
+  if (waiting_.size() <= waiting_max) return;
+  const auto [slot, version] = waiting_.extract(waiting_.begin()).key();
+  add_loss(slot, version);
+}
+
+void Sequencer::add_loss(Slot slot, std::uint32_t version) {
+  const bool is_open = std::abs(slot - next_slot_) <= site_->settings.rate.slots_in(correction_span);
+  if (is_open || version == Correction::unknown) losses_[slot] = std::max(losses_[slot], version);
 }
 
 PublicationPtr Sequencer::preview(const agreement::Decision& proposal) {
@@ -38,7 +47,8 @@ PublicationPtr Sequencer::preview(const agreement::Decision& proposal) {
 
 Instant Sequencer::advance(Instant now, bool majority_reachable) {
   // After a long pause, the slots that would at once fall out of the history aren't walked through.
-  if (const Slot oldest = site_->settings.rate.nearest(now - site_->settings.deadline - history); next_slot_ < oldest) {
+  if (const Slot oldest = site_->settings.rate.nearest(now - site_->settings.deadline - history);
+      next_slot_ < oldest) {
     next_slot_ = oldest;
     for (const FirstRecord& record : std::exchange(firsts_, {})) forget(record.estimate);
   }
@@ -58,13 +68,15 @@ Instant Sequencer::advance(Instant now, bool majority_reachable) {
     }
   }
   release_corrections(now);
+  release_losses(now);
+  trim_log(now);
   return skip_time(majority_reachable);
 }
 
 std::uint64_t Sequencer::first_correction_since(Slot slot) const {
   const Instant time = site_->settings.rate.time_of(slot);
   const auto found =
-      std::ranges::find_if(corrections_, [&](const auto& one) { return one.released >= time; });
+      std::ranges::partition_point(corrections_, [&](const auto& one) { return one.released < time; });
   return oldest_correction() + (found - corrections_.begin());
 }
 
@@ -97,7 +109,8 @@ Instant Sequencer::skip_time(bool majority_reachable) const {
     const bool is_due = cell_ <= site_->ready_model_at(next_slot_)->cells.count();
     // A successor may have closed early, while this one rightly waits until t + W + hop.
     const Instant since = successor->second.since;
-    time = std::min(time, is_due ? std::max(since + hold_max, expected + takeover_time) : std::max(since, stamp));
+    time = std::min(time,
+                    is_due ? std::max(since + hold_max, expected + takeover_time) : std::max(since, stamp));
   }
   return time;
 }
@@ -117,36 +130,69 @@ void Sequencer::release_first(Instant now, FirstRecord record) {
 }
 
 void Sequencer::forget(const PublicationPtr& estimate) {
-  if (!estimate) return;
-  std::uint32_t& newest = forgotten_[estimate->slot()];
-  newest = std::max(newest, estimate->version());
+  if (estimate) forgotten_.insert(estimate->slot());
 }
 
 void Sequencer::release_corrections(Instant now) {
   for (auto one = waiting_.begin(); one != waiting_.end() && one->first.first < next_slot_;) {
-    const agreement::Decision& decision = one->second.decision;
+    const auto [slot, version] = one->first;
     // Decisions can overtake each other, and whoever applies corrections as they come must end on the newest.
-    std::uint32_t& newest = corrected_to_[decision.slot];
-    if (decision.version <= newest) {
-      one = waiting_.erase(one);
-      continue;
+    if (const auto known = corrected_.find(slot);
+        known == corrected_.end() || version > known->second.released) {
+      FirstRecord record =
+          publish(one->second.decision, version == 1 ? wire::Mark::late : wire::Mark::correction);
+      if (record.awaits_model && now - one->second.since <= history) {
+        ++one;
+        continue;
+      }
+      record.estimate ? log({slot, version, std::move(record.estimate), now}) : add_loss(slot, version);
     }
-    auto [estimate, failure, awaits_model, released] =
-        publish(decision, decision.version == 1 ? wire::Mark::late : wire::Mark::correction);
-    if (estimate) newest = decision.version;
-    one = !awaits_model || now - one->second.since > history ? waiting_.erase(one) : std::next(one);
-    if (!estimate) continue;
-    corrections_.push_back({std::move(estimate), now});
-    ++next_correction_;
+    one = waiting_.erase(one);
   }
+}
+
+void Sequencer::release_losses(Instant now) {
+  while (!losses_.empty() && losses_.begin()->first < next_slot_) {
+    const auto [slot, version] = *losses_.begin();
+    losses_.erase(losses_.begin());
+    const bool had_first =
+        slot >= oldest_slot() ? first_record(slot).estimate != nullptr : forgotten_.contains(slot);
+    const std::uint32_t known = has_corrected(slot) ? corrected_.at(slot).known : had_first ? 1 : 0;
+    if (version > known || version == Correction::unknown) log({slot, version, nullptr, now});
+  }
+}
+
+void Sequencer::log(Correction correction) {
+  if (correction.version != Correction::unknown) {
+    Corrected& slot = corrected_[correction.slot];
+    if (correction.estimate) slot.released = correction.version;
+    correction.superseded = correction.version < slot.known;
+    if (!correction.superseded) {
+      if (slot.known > 0 && slot.entry >= oldest_correction())
+        corrections_[slot.entry - oldest_correction()].superseded = true;
+      slot = {slot.released, correction.version, next_correction_};
+    }
+  }
+  if (correction.estimate) {
+    held_.push_back(next_correction_);
+    ++corrections_released_;
+  }
+  corrections_.push_back(std::move(correction));
+  ++next_correction_;
+}
+
+void Sequencer::trim_log(Instant now) {
   const Slot oldest_open = next_slot_ - site_->settings.rate.slots_in(correction_span);
-  corrected_to_.erase(corrected_to_.begin(), corrected_to_.lower_bound(oldest_open));
+  corrected_.erase(corrected_.begin(), corrected_.lower_bound(oldest_open));
   forgotten_.erase(forgotten_.begin(), forgotten_.lower_bound(oldest_open));
-  while (!corrections_.empty() &&
-         (corrections_.front().released < now - 2 * history || corrections_.size() > corrections_kept_max)) {
-    forget(corrections_.front().estimate);
-    corrections_.pop_front();
-  }
+  for (; !held_.empty() &&
+         (entry(held_.front()).released < now - 2 * history || held_.size() > corrections_kept_max);
+       held_.pop_front())
+    corrections_[held_.front() - oldest_correction()].estimate.reset();
+  for (; !corrections_.empty() && !corrections_.front().estimate &&
+         corrections_.front().released < now - log_span;
+       corrections_.pop_front())
+    dropped_until_ = corrections_.front().released;
 }
 
 }  // namespace meridian::gateway

@@ -24,6 +24,17 @@ class Sequencer {
     Instant released;
   };
 
+  // An entry of the log. It outlives its estimate, so that a subscriber is told exactly what it has missed.
+  struct Correction {
+    static constexpr std::uint32_t unknown = 0;  // As a version: some were missed upstream, of any slots.
+
+    Slot slot = 0;
+    std::uint32_t version = unknown;
+    PublicationPtr estimate;  // Null if it is no longer held, or never came.
+    Instant released;
+    bool superseded = false;  // Another entry has this version or a newer one.
+  };
+
   static constexpr Duration history = 2s;
   static constexpr Duration delivery_allowance = 25ms;  // A skip leaves this long before the deadline.
   // And this long in an outage, so that even a distant client hears the reason before it gives up itself.
@@ -40,6 +51,8 @@ class Sequencer {
   [[nodiscard]] CellId cell() const { return cell_; }
   void set_site(site::SitePtr site) { site_ = std::move(site); }
   void add(Instant now, const agreement::Decision& decision);
+  // This version was decided, and won't come.
+  void add_loss(Slot slot, std::uint32_t version);
   // For a first version that has been proposed. Null unless it can be read, and is one of the next few.
   PublicationPtr preview(const agreement::Decision& proposal);
   // Releases and skips what is due, and says when to call again.
@@ -57,28 +70,40 @@ class Sequencer {
   // Corrections are numbered in the order of release, each after its slot's first record.
   [[nodiscard]] std::uint64_t oldest_correction() const { return next_correction_ - corrections_.size(); }
   [[nodiscard]] std::uint64_t next_correction() const { return next_correction_; }
+  [[nodiscard]] std::uint64_t corrections_released() const {
+    return corrections_released_;
+  }  // Less the lost.
   [[nodiscard]] std::uint64_t first_correction_since(Slot slot) const;
-  [[nodiscard]] const Publication& correction(std::uint64_t number) const {
-    return *corrections_[number - oldest_correction()].estimate;
+  [[nodiscard]] const Correction& entry(std::uint64_t number) const {
+    return corrections_[number - oldest_correction()];
   }
-
-  // By slot, the newest version that was held and no longer is. For as long as the slot can change.
-  [[nodiscard]] const std::map<Slot, std::uint32_t>& forgotten() const { return forgotten_; }
+  [[nodiscard]] const Publication& correction(std::uint64_t number) const { return *entry(number).estimate; }
+  // Whether the log has dropped any entry that was released since this slot's time.
+  [[nodiscard]] bool has_dropped_since(Slot slot) const {
+    return dropped_until_ >= site_->settings.rate.time_of(slot);
+  }
+  // The slots whose first record was an estimate that is no longer held, while they can still change.
+  [[nodiscard]] const std::set<Slot>& forgotten() const { return forgotten_; }
+  [[nodiscard]] bool has_corrected(Slot slot) const { return corrected_.contains(slot); }
 
  private:
   struct Waiting {
     agreement::Decision decision;
     Instant since;
   };
-  struct Correction {
-    PublicationPtr estimate;
-    Instant released;
+  struct Corrected {
+    std::uint32_t released = 0;  // The newest version that came.
+    std::uint32_t known = 0;     // That or a lost one,
+    std::uint64_t entry = 0;     // and its number in the log.
   };
 
   [[nodiscard]] FirstRecord publish(const agreement::Decision& decision, wire::Mark mark) const;
   [[nodiscard]] Instant skip_time(bool majority_reachable) const;
   void release_first(Instant now, FirstRecord record);
   void release_corrections(Instant now);
+  void release_losses(Instant now);
+  void log(Correction correction);
+  void trim_log(Instant now);
   void forget(const PublicationPtr& estimate);
 
   site::SitePtr site_;
@@ -87,10 +112,13 @@ class Sequencer {
   Slot next_slot_;
   Slot skips_in_a_row_ = 0;
   std::uint64_t next_correction_ = 0;
+  std::uint64_t corrections_released_ = 0;
   std::map<std::pair<Slot, std::uint32_t>, Waiting> waiting_;
-  // The newest version in the log, for slots that can still change.
-  std::map<Slot, std::uint32_t> corrected_to_;
-  std::map<Slot, std::uint32_t> forgotten_;
+  std::map<Slot, std::uint32_t> losses_;  // The newest of each slot, until its first record is out.
+  std::map<Slot, Corrected> corrected_;   // For slots that can still change.
+  std::set<Slot> forgotten_;
+  std::deque<std::uint64_t> held_;  // The entries that have their estimate.
+  Instant dropped_until_;
   std::map<Slot, PublicationPtr> previews_;
   std::deque<FirstRecord> firsts_;
   std::deque<Correction> corrections_;

@@ -6,10 +6,11 @@
 namespace meridian::gateway {
 
 Source::Source(node::Host& host, const site::Site& site, CellId cell,
-               agreement::Learner::OnDecision on_decision, agreement::Learner::OnDecision on_proposal)
-    : host_(host), cell_(cell), on_decision_(std::move(on_decision)) {
+               agreement::Learner::OnDecision on_decision, agreement::Learner::OnDecision on_proposal,
+               agreement::Learner::OnLoss on_loss)
+    : host_(host), cell_(cell), on_decision_(std::move(on_decision)), on_loss_(std::move(on_loss)) {
   if (!site.find_node(host.self())->relay)
-    learner_.emplace(host, site::roster_of_cell(site, cell), on_decision_, std::move(on_proposal));
+    learner_.emplace(host, site::roster_of_cell(site, cell), on_decision_, std::move(on_proposal), on_loss_);
 }
 
 bool Source::majority_reachable(Instant now) const {
@@ -26,9 +27,18 @@ void Source::take_in(const site::SitePtr& site, Slot from_slot) {
     upstream_.emplace(
         *host_.loop(), site,
         std::make_shared<net::Tls>(site->credential_of(site->find_node(host_.self())->name)),
-        client::Options{
-            .filter = {.corrections = true}, .cells = {cell_}, .for_relay = true, .from_slot = from_slot},
-        client::Handlers{pass_on, note_skip, pass_on});
+        client::Options{.filter = {.corrections = true},
+                        .cells = {cell_},
+                        .for_relay = true,
+                        .from_slot = from_slot,
+                        .clock = [this] { return host_.loop_time(); }},
+        client::Handlers{.on_estimate = pass_on,
+                         .on_skip = note_skip,
+                         .on_correction = pass_on,
+                         .on_missed_versions = [this](const std::vector<client::Missed>& missed) {
+                           for (const client::Missed& one : missed)
+                             on_loss_(host_.loop_time(), one.slot, one.version);
+                         }});
   } catch (const Error& error) {  // As while its credential is being replaced.
     if (std::exchange(trouble_, error.what()) != error.what())
       log::warn("can't take in cell {}: {}", cell_, trouble_);

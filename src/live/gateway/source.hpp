@@ -9,7 +9,7 @@ namespace meridian::gateway {
 class Source {
  public:
   Source(node::Host& host, const site::Site& site, CellId cell, agreement::Learner::OnDecision on_decision,
-         agreement::Learner::OnDecision on_proposal);
+         agreement::Learner::OnDecision on_proposal, agreement::Learner::OnLoss on_loss);
 
   // Null in a relay.
   [[nodiscard]] agreement::Learner* learner() { return learner_ ? &*learner_ : nullptr; }
@@ -19,6 +19,9 @@ class Source {
   // A relay takes in a cell only while somebody wants it. It then begins at `from_slot`, or with 0 at the
   // next. If it can't, it says why in the log and tries again at the next call.
   void take_in(const site::SitePtr& site, Slot from_slot);
+  void on_site(const site::SitePtr& site) {
+    if (upstream_) upstream_->set_site(site);
+  }
   // Never from one of its own decisions, which come from inside what this destroys.
   void let_go() { upstream_.reset(); }
 
@@ -28,6 +31,7 @@ class Source {
   node::Host& host_;
   CellId cell_;
   agreement::Learner::OnDecision on_decision_;
+  agreement::Learner::OnLoss on_loss_;
   std::optional<agreement::Learner> learner_;
   std::optional<NodeSubscription> upstream_;
   bool upstream_has_majority_ = true;

@@ -4,6 +4,9 @@ namespace meridian::gateway {
 namespace {
 
 constexpr std::size_t queued_bytes_max = 256 << 10;  // For each cell.
+// Small corrections go together, up to a few packets. Larger ones go one at a time, each once the last has
+// left.
+constexpr std::size_t idle_bytes_max = 4 << 10;
 constexpr std::size_t joined_kept = 8;
 
 }  // namespace
@@ -138,6 +141,8 @@ bool Subscriber::has_room() const {
   return outlet_.queued_bytes() < queued_bytes_max * current_->cells.size();
 }
 
+bool Subscriber::is_idle() const { return outlet_.unsent_bytes() <= idle_bytes_max; }
+
 bool Subscriber::send(const Publication& estimate, wire::Mark mark) {
   Known& known = introduce(estimate.catalogue());
   if (mark == wire::Mark::first) follow(known.plan, estimate.slot());
@@ -190,8 +195,9 @@ void Subscriber::send_skip(CellId cell, Slot slot, Slot until_slot, const char* 
   outlet_.send(skip);
 }
 
-void Subscriber::report_missed_corrections(std::uint64_t count) {
-  outlet_.send(wire::MissedCorrections{count});
+void Subscriber::report_missed(const wire::MissedVersions& missed) {
+  if (protocol_ == 2 && !missed.entries.empty()) outlet_.send(missed);
+  outlet_.send(wire::MissedCorrections{std::max<std::uint64_t>(missed.entries.size(), 1)});
 }
 
 bool Subscriber::note_decoding(CellId cell, std::vector<bool>& chunks) const {
@@ -223,9 +229,10 @@ bool Subscriber::send_corrections() {
   if (!want_.filter.corrections) return true;
   const auto has_some = [](const auto& entry) { return entry.second.has_corrections(); };
   if (std::ranges::none_of(cursors_, has_some)) return true;
-  if (outlet_.queued_bytes() > 0) return false;
-  for (auto& [cell, cursor] : cursors_) cursor.send_corrections(*this);
-  return true;
+  if (outlet_.unsent_bytes() > 0) return false;
+  bool all_sent = true;
+  for (auto& [cell, cursor] : cursors_) all_sent &= cursor.send_corrections(*this);
+  return all_sent;
 }
 
 Slot Subscriber::released_until(Slot floor) const {
@@ -335,11 +342,13 @@ void Subscriber::send_progress() {
   const Slot slot = (released_until(next) - 1) / every * every;
   if (slot <= reported_ || outlet_.queued_bytes() > 0) return;
   wire::Progress progress{reported_ = slot};
+  wire::SkippedCells skipped;
   for (const CellId cell : current_->selection.cells) {
     const Sequencer& sequence = holdings_.sequences.at(cell);
     if (slot < sequence.oldest_slot()) return;
-    progress.estimates += sequence.first_record(slot).estimate ? 1 : 0;
+    sequence.first_record(slot).estimate ? void(++progress.estimates) : skipped.cells.push_back(cell);
   }
+  if (progress.estimates > 0 && !skipped.cells.empty()) outlet_.send(skipped);
   outlet_.send(progress);
 }
 

@@ -63,7 +63,8 @@ class Subscriber final : private Cursor::Sink {
   [[nodiscard]] bool has_room() const override;
   bool send(const Publication& estimate, wire::Mark mark) override;
   void send_skip(CellId cell, Slot slot, Slot until_slot, const char* reason) override;
-  void report_missed_corrections(std::uint64_t count) override;
+  [[nodiscard]] bool is_idle() const override;
+  void report_missed(const wire::MissedVersions& missed) override;
 
   bool adopt(wire::Want want);
   void start(const wire::Start& request);

@@ -135,7 +135,8 @@ class Estimator final : public node::Node {
     feeds_.on_tick(member_.slot_at(0s));
     keep_models();
     // Without a solver it would take turns only to lose them.
-    member_.set_concentrators_heard(first_versions_.lane().is_ready_for(*in_use_) ? feeds_.count_heard() : 0, feeds_.lacks_stations());
+    member_.set_concentrators_heard(first_versions_.lane().is_ready_for(*in_use_) ? feeds_.count_heard() : 0,
+                                    feeds_.lacks_stations());
     saver_.on_tick();
     inquiry_.on_tick(member_.slot_at(0s));
     corrections_.advance_late();

@@ -129,6 +129,29 @@ struct CellSkip {
   MERIDIAN_FIELDS(cell, skip)
 };
 
+// Comes just before a MissedCorrections, and says which they are. A subscriber that has another gateway can
+// so leave out what it got there, or has been told of already.
+struct MissedVersions {
+  static constexpr std::uint8_t kind = 0x98;
+
+  struct Entry {
+    Slot slot = 0;
+    std::uint32_t version = 0;
+    MERIDIAN_FIELDS(slot, version)
+  };
+
+  CellId cell = 1;
+  std::vector<Entry> entries;
+  MERIDIAN_FIELDS(cell, entries)
+};
+
+// Comes just before a Progress that has estimates of some cells only: these are the others.
+struct SkippedCells {
+  static constexpr std::uint8_t kind = 0x99;
+  std::vector<CellId> cells;
+  MERIDIAN_FIELDS(cells)
+};
+
 // To a standby: the gateway has a first record of this slot for each cell that it wants.
 struct Progress {
   static constexpr std::uint8_t kind = 0x93;

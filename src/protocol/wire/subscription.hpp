@@ -133,7 +133,8 @@ struct Refusal {
   MERIDIAN_FIELDS(reason)
 };
 
-// This many corrections were not sent: the subscriber read too slowly, or resumed when they were gone.
+// The newest versions of at least this many timestamps were not sent: the subscriber read too slowly or
+// resumed when they were gone, or the gateway missed them itself.
 struct MissedCorrections {
   static constexpr std::uint8_t kind = 0x88;
   std::uint64_t count = 0;

@@ -131,8 +131,7 @@ void Desk::file(const std::vector<site::ChangePtr>& changes) const {
   try {
     const auto disk = open_disk(site_->folder / site::changes_name);
     for (const site::ChangePtr& change : changes) site::write_change(*disk, *change);
-    site::replace_file(site_->folder / site::gateways_name,
-                       site::format_gateway_list(site::list_gateways(*site_)));
+    site::replace_file(site_->folder / site::gateways_name, site::format_gateway_list(*site_));
   } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
     // The folder may be read-only. The nodes have the changes, and the next command asks them again.
   }

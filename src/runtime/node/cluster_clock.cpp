@@ -75,7 +75,8 @@ Instant ClusterClock::now(Instant machine_clock, Duration steady) const {
   // A node that hears several cells goes by most of their estimators, so no one cell moves its time.
   int majority = std::max(majority_least, static_cast<int>(ranges_.size()) / 2 + 1);
   // Of the last three estimators, two can outvote the third only with the stations on their side.
-  if (std::ssize(ranges_) == majority_least && ahead == 2 && stations_.is == StationsTime::Is::later) majority = 2;
+  if (std::ssize(ranges_) == majority_least && ahead == 2 && stations_.is == StationsTime::Is::later)
+    majority = 2;
   if (ahead < majority && behind < majority) return own_clock;
   std::vector<Duration> offsets;
   offsets.reserve(ranges_.size());

@@ -41,7 +41,8 @@ class ClusterClock {
   std::map<NodeId, Range> ranges_;
   Instant zero_;  // The cluster's time at which the steady clock read zero, as of the last observe_own.
   StationsTime stations_;
-  bool refuses_earlier_ = false, refuses_later_ = false;  // A machine clock, by more than the stations' doubt.
+  bool refuses_earlier_ = false,
+       refuses_later_ = false;  // A machine clock, by more than the stations' doubt.
 };
 
 }  // namespace meridian::node

@@ -17,11 +17,13 @@ GatewayList list_gateways(const Site& site) {
   return list;
 }
 
-std::string format_gateway_list(const GatewayList& list) {
+std::string format_gateway_list(const Site& site) {
+  const GatewayList list = list_gateways(site);
   nlohmann::json document{
       {"format", 1}, {"changes", list.changes}, {"revoked_serials", list.revoked_serials}};
   for (const auto& [name, host, port] : list.gateways)
-    document["gateways"].push_back({{"name", name}, {"host", host}, {"port", port}});
+    document["gateways"].push_back(
+        {{"name", name}, {"host", host}, {"port", port}, {"http_port", site.find_node(name)->http_port}});
   return document.dump(2) + "\n";
 }
 

@@ -31,6 +31,6 @@ struct GatewayList {
 GatewayList list_gateways(const Site& site);
 
 // The content of gateways.json, for clients that can't read changes.
-std::string format_gateway_list(const GatewayList& list);
+std::string format_gateway_list(const Site& site);
 
 }  // namespace meridian::site

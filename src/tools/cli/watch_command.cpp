@@ -63,7 +63,7 @@ int watch(WatchArguments& arguments) {
     print_line(arguments.json ? to_json(record) : to_text(record));
   };
   const auto print_missed = [&](std::uint64_t count) {
-    print_line(arguments.json ? fmt::format(R"({{"type":"missed_corrections","count":{}}})", count)
+    print_line(arguments.json ? client::to_json(wire::MissedCorrections{count})
                               : fmt::format("{} corrections missed", count));
   };
   const client::Subscription subscription(loop, site,

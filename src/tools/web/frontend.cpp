@@ -70,6 +70,8 @@ class Frontend final : public node::Frontend {
     // its turn.
     for (QueryPool* pool : {&models_, &statuses_, &queries_, &exports_}) pool->drop_revoked(*site_);
     hand_over_streams();
+    if (monitor_) monitor_->set_site(site_);
+    for (Feed& feed : feeds_) feed.subscription.set_site(site_);
     for (Feed& feed : feeds_)
       feed.streams.close_if(
           [this](const net::HttpExchange& exchange) { return !authenticate(exchange, *site_); });
@@ -85,8 +87,9 @@ class Frontend final : public node::Frontend {
               owner.options_for({.corrections = true}, cells, from_slot),
               {.on_estimate = [&owner, this](const auto& estimate) { owner.publish(streams, estimate); },
                .on_skip = [this](const auto& skipped) { streams.publish(skipped); },
-               .on_correction = [&owner, this](const auto& estimate) { owner.publish(streams, estimate); }}) {
-    }
+               .on_correction = [&owner, this](const auto& estimate) { owner.publish(streams, estimate); },
+               .on_missed_versions = [this](const auto& missed) { streams.publish(missed); },
+               .on_local_restart = [&owner] { owner.restart_.start_in(0ms); }}) {}
 
     LiveStreams streams;
     gateway::NodeSubscription subscription;
@@ -107,8 +110,17 @@ class Frontend final : public node::Frontend {
     if (monitor_) return *monitor_;
     return monitor_.emplace(
         loop_, site_, tls_, options_for({.all_buses = false}, {}),
-        client::Handlers{[this](const client::Estimate& estimate) { observe(estimate); },
-                         [this](const client::Skipped& skipped) { timeliness_.add(skipped); }});
+        client::Handlers{.on_estimate = [this](const client::Estimate& estimate) { observe(estimate); },
+                         .on_skip = [this](const client::Skipped& skipped) { timeliness_.add(skipped); },
+                         .on_local_restart = [this] { restart_.start_in(0ms); }});
+  }
+
+  // The gateway's time has stepped back. A stream ends rather than go back with it.
+  void restart_feeds() {
+    feeds_.clear();
+    if (!monitor_) return;
+    monitor_.reset();
+    monitor();
   }
 
   void drop_idle_feeds() {
@@ -205,9 +217,11 @@ class Frontend final : public node::Frontend {
   void publish(LiveStreams& streams, const client::Estimate& estimate) {
     if (const grid::ModelPtr model = site_->find_model(estimate.model, estimate.slot))
       return streams.publish(estimate, model);
-    if (estimate.mark == wire::Mark::first)
-      streams.publish(
-          {estimate.slot, estimate.time, name_, "this gateway doesn't have the estimate's model yet"});
+    if (estimate.mark != wire::Mark::first)
+      return streams.publish(
+          std::vector{client::Missed{estimate.first_cell(), estimate.slot, estimate.version}});
+    streams.publish(client::Skipped{estimate.slot, estimate.time, name_,
+                                    "this gateway doesn't have the estimate's model yet"});
   }
 
   void observe(const client::Estimate& estimate) {
@@ -236,6 +250,7 @@ class Frontend final : public node::Frontend {
   QueryPool models_, statuses_, queries_, exports_, changes_;
   std::list<Feed> feeds_;  // That of no particular cells is the whole grid's.
   net::Timer hand_over_{loop_, [this] { hand_over_streams(); }};
+  net::Timer restart_{loop_, [this] { restart_feeds(); }};
   net::Timer sweep_{loop_, [this] { drop_idle_feeds(); }};
   std::optional<gateway::NodeSubscription> monitor_;
 };

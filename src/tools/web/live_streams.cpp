@@ -106,6 +106,23 @@ void LiveStreams::publish(const client::Skipped& skipped) {
   }
 }
 
+void LiveStreams::publish(const std::vector<client::Missed>& missed) {
+  close_if(is_closed);
+  for (auto& [query, audience] : audiences_) {
+    const wire::Filter& filter = audience.rendering.filter();
+    if (!filter.corrections) continue;
+    for (Stream& stream : audience.streams) {
+      const std::uint64_t count = std::ranges::count_if(missed, [&](const client::Missed& one) {
+        return stream.first_slot &&
+               (one.version == 0 || (one.slot >= *stream.first_slot && one.slot % filter.every == 0));
+      });
+      if (count > 0 && has_room(stream, audience.rendering, 0, false))
+        stream.held.push_back(net::share(audience.rendering.render(wire::MissedCorrections{count})));
+    }
+    send_held(audience, everything);
+  }
+}
+
 void LiveStreams::send_skip(Audience& audience, const client::Skipped& skipped) {
   const net::SharedText record = net::share(audience.rendering.render(skipped, skipped.slot + 1));
   for (Stream& stream : audience.streams) {
@@ -147,6 +164,7 @@ void LiveStreams::close_if(const std::function<bool(const net::HttpExchange&)>& 
 }
 
 bool LiveStreams::has_room(Stream& stream, const Rendering& rendering, Slot slot, bool first_record) {
+  if (first_record && !stream.first_slot) stream.first_slot = slot;
   if (stream.exchange->queued_bytes() + bytes_of(stream.held) > queued_bytes_max) {
     // Nothing can stand in for a missed correction, so the stream ends, which its client will notice.
     if (!first_record) stream.exchange.reset();

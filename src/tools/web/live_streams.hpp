@@ -33,6 +33,7 @@ class LiveStreams {
   void open(const ExchangePtr& exchange, const Request& request);
   void publish(const client::Estimate& whole, const grid::ModelPtr& model);
   void publish(const client::Skipped& skipped);
+  void publish(const std::vector<client::Missed>& missed);
   void close_if(const std::function<bool(const net::HttpExchange&)>& condition);
 
  private:
@@ -41,6 +42,7 @@ class LiveStreams {
     Digest model{};                   // The one whose buses it has been told.
     std::optional<Slot> missed_from;  // While its queue is full.
     std::vector<net::SharedText> held;
+    std::optional<Slot> first_slot;
   };
   struct Audience {
     Rendering rendering;

@@ -107,6 +107,10 @@ std::string Rendering::render(const client::Skipped& skipped, Slot until_slot) c
   return lines;
 }
 
+std::string Rendering::render(wire::MissedCorrections missed) const {
+  return binary_ ? framed(missed) : client::to_json(missed) + "\n";
+}
+
 Json Rendering::describe_flows(const client::FlowColumns& flows) const {
   const grid::Network& network = model_->network;
   std::vector<bool> selected(network.buses.size());

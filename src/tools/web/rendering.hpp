@@ -61,6 +61,7 @@ class Rendering {
   std::string bus_list(const grid::ModelPtr& model);
   std::string render(const client::Estimate& whole, const grid::ModelPtr& model);
   [[nodiscard]] std::string render(const client::Skipped& skipped, Slot until_slot) const;
+  [[nodiscard]] std::string render(wire::MissedCorrections missed) const;
 
  private:
   void adopt(const grid::ModelPtr& model);

@@ -24,7 +24,7 @@ site::SitePtr make_site(std::uint64_t seed, const Layout& layout) {
   const site::Settings settings{.rate = {layout.frames_per_second},
                                 .wait = layout.wait,
                                 .hop = layout.between_zones + 2ms,
-.deadline = layout.deadline,
+                                .deadline = layout.deadline,
                                 .solver_threads = 1,
                                 .retention = layout.retention,
                                 .seed = seed};

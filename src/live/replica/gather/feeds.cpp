@@ -157,9 +157,9 @@ void Feeds::judge_the_time() {
     if (!is_live(feed)) continue;
     // No concentrator speaks for more stations than list it.
     const int stations = std::min<int>(std::ssize(feed.stations()), feed.stations_listed);
-    const int far_off =
-        std::min<int>(stations, std::ranges::count(feed.troubled_stations(), estimation::Reason::stamp_far_from_now,
-                                                   &wire::FeedStation::trouble));
+    const int far_off = std::min<int>(
+        stations, std::ranges::count(feed.troubled_stations(), estimation::Reason::stamp_far_from_now,
+                                     &wire::FeedStation::trouble));
     reports.stations += stations;
     reports.far_off += far_off;
     if (feed.told_complete() > well_ahead) reports.ahead += stations - far_off;

@@ -74,8 +74,8 @@ class Feeds {
   Duration usual_at_{};   // It last heard that many, or none.
   bool relinking_ = true;
   Duration majority_heard_at_{};
-  Duration kept_up_at_{};    // It last heard about as many concentrators as two others.
-  Duration unsettled_at_{};  // It was last cut off from the majority, or from concentrators that it needs.
+  Duration kept_up_at_{};     // It last heard about as many concentrators as two others.
+  Duration unsettled_at_{};   // It was last cut off from the majority, or from concentrators that it needs.
   Duration heard_most_at_{};  // It last heard as many concentrators as any other.
   bool lacks_stations_ = false;
   bool others_hear_more_ = false;  // Or may.

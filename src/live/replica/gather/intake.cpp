@@ -302,7 +302,8 @@ Instant Intake::latest_close(Slot slot) const {
 
 bool Intake::is_past_resending(Slot slot) const {
   const site::Settings& settings = site_->settings;
-  return member_.now() > settings.rate.time_of(slot) + wire::resend_span(settings.wait, settings.hop, settings.deadline);
+  return member_.now() >
+         settings.rate.time_of(slot) + wire::resend_span(settings.wait, settings.hop, settings.deadline);
 }
 
 // A slot closes when all that is expected has come, and at the latest at t + W + hop. One that is thin then

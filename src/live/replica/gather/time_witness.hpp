@@ -21,7 +21,9 @@ class TimeWitness {
 
   explicit TimeWitness(const site::Settings& settings) : age_max_(settings.wait + settings.hop + leeway) {}
 
-  void count_frames(Duration age, int count) { (age < -leeway ? early_ : age > age_max_ ? late_ : timely_) += count; }
+  void count_frames(Duration age, int count) {
+    (age < -leeway ? early_ : age > age_max_ ? late_ : timely_) += count;
+  }
 
   // On the frames since the last call. Nothing if none has come, or if they are split.
   std::optional<node::StationsTime> judge(const Reports& reports) {

@@ -109,7 +109,8 @@ void FirstVersions::plan() {
   const Slot first = std::max(member_.slot_at(-settings_.deadline) + 1, intake_.first_slot());
   for (Slot slot = first; slot <= last; ++slot) {
     const auto known = slots_.find(slot);
-    if (member_.voter().is_proposed({slot, 1}) || (known == slots_.end() && intake_.is_past_resending(slot))) continue;
+    if (member_.voter().is_proposed({slot, 1}) || (known == slots_.end() && intake_.is_past_resending(slot)))
+      continue;
     const int ours = place(slot);
     if (ours == Line::no_place) continue;
     const Instant start = start_time(slot, ours);
@@ -120,7 +121,8 @@ void FirstVersions::plan() {
     const bool admitted = due && can_finish(slot, 2 * typical_solve_);
     const bool is_read = known != slots_.end() && known->second.readings;
     const bool reads = admitted && (is_read || !has_backlog(duty(slot, ours)));
-    if ((ours < holders || reads) && !intake_.is_past_resending(slot)) wanted_until_[slot % wire::feed_turns] = steady + wanting_linger;
+    if ((ours < holders || reads) && !intake_.is_past_resending(slot))
+      wanted_until_[slot % wire::feed_turns] = steady + wanting_linger;
     if (!admitted) continue;
     // Promises void the round of whoever is ahead, so only the proposer gathers them early.
     if (ours == 0) member_.voter().prepare({slot, 1});

@@ -1,0 +1,114 @@
+"""What subscribers get, or are told, when clocks are wrong and gateways are lost, cut off or replaced."""
+
+import time
+from datetime import UTC, datetime
+
+import meridian as client
+from circuit import chain
+from harness import wait_for
+from http_client import Api
+from lab import estimates, firsts, is_whole, let_pass, time_of
+
+
+def gateway_feed(site, gateway, **query):
+    """What that gateway itself gives, with no client that could go elsewhere."""
+    return site.stream(Api(site, gateway).open("live", **query))
+
+
+def site_with_a_relay(lab, **options):
+    site = lab.wired(None, "--gateways", 3, **options)
+    site.make_relay("gateway-3")
+    return site
+
+
+def delivers(site, gateway):
+    before = site.report(gateway)["estimates"]
+    return wait_for(lambda: site.report(gateway)["estimates"] > before + 10, f"estimates at {gateway}")
+
+
+def test_a_relay_goes_by_the_clusters_time(lab):
+    site = site_with_a_relay(lab)
+    set_ahead = site.give_clocks("gateway-3")
+    delivers(site.begin(), "gateway-3")
+    set_ahead(3600)
+    delivers(site, "gateway-3")
+    assert datetime.fromisoformat(site.report("gateway-3")["cluster_clock"]).timestamp() < time.time() + 60
+
+
+def test_a_gateway_that_boots_with_its_clock_ahead_leaves_no_http_stream_silent(lab):
+    site = lab.wired()
+    site.give_clocks("gateway-1")(3600)
+    site.launch("gateway-1")
+    records = gateway_feed(site, "gateway-1")
+    wait_for(lambda: records, "a skip by its own clock")
+    site.launch(*site.nodes.keys() - {"gateway-1"})
+    site.wait_ready()
+    wait_for(lambda: records[-1]["type"] == "ended", "the stream to end rather than go back in time")
+    records = gateway_feed(site, "gateway-1")
+    wait_for(lambda: estimates(records), "estimates on a new stream")
+
+
+def test_every_kind_of_subscriber_is_told_of_corrections_that_its_gateway_missed(lab):
+    site = site_with_a_relay(lab, apart=[1])
+    site.begin().meters[1].behind = round(1.5 * site.rate)
+    site.kill("gateway-2")
+    direct, relayed = (gateway_feed(site, name, corrections="true") for name in ("gateway-1", "gateway-3"))
+    wait_for(lambda: all(any(one.get("correction") for one in got) for got in (direct, relayed)),
+             "corrections")
+    with client.Subscription(client.Site.load(site.folder), on_correction=lambda _: None) as feed:
+        wait_for(lambda: isinstance(next(feed), client.Estimate), "an estimate")
+        site.pause("gateway-1")
+        time.sleep(8)
+        site.resume("gateway-1")
+        wait_for(lambda: [next(feed) for _ in range(10)] and feed.missed_corrections, "a notice in Python")
+    for name, read in ("HTTP", direct.copy), ("the relay", relayed.copy), ("watch", site.feed.records):
+        wait_for(lambda: any(one["type"] == "missed_corrections" for one in read()), f"a notice from {name}")
+
+
+def test_both_clients_take_each_cell_from_the_gateway_that_has_it(lab):
+    site = lab.wired(chain(40), "--cells", 2).begin()
+    for number in 1, 2:
+        site.cut([f"gateway-{number}"], site.role("estimator", cell=number))
+    start = time.time() + 3
+    wait_for(lambda: sum(is_whole(one) for one in firsts(site.feed.records()) if time_of(one) > start) > 10,
+             "records with both cells")
+    with client.Subscription(client.Site.load(site.folder)) as feed:
+        def whole():
+            records = [next(feed) for _ in range(20)]
+            return sum(isinstance(one, client.Estimate) and len(one.bus) == 40 for one in records)
+
+        wait_for(lambda: whole() > 10, "records with both cells in Python")
+
+
+def test_a_python_subscriber_does_not_take_its_own_pause_for_its_gateways_silence(lab, caplog):
+    site = lab.wired().begin()
+    with client.Subscription(client.Site.load(site.folder)) as feed:
+        wait_for(lambda: isinstance(next(feed), client.Estimate), "an estimate")
+        time.sleep(0.6)
+        next(feed)  # Which leaves some that are ready.
+        caplog.clear()
+        time.sleep(1.6)
+        next(feed)
+    assert "gone silent" not in caplog.text
+
+
+def test_a_relay_and_pythons_archive_find_gateways_that_were_replaced_together(lab):
+    site = site_with_a_relay(lab).begin()
+    span = [datetime.fromtimestamp(second, UTC) for second in let_pass(1)]
+    gateways = ["gateway-1", "gateway-2"]
+    site.wipe(*gateways)
+    for name in gateways:
+        site.run("roster replace", name, "--first-port", 7000 + 10 * site.nodes[name]["id"])
+    site.start(*gateways)
+    delivers(site, "gateway-3")
+    site.kill("gateway-3")
+    assert client.Archive(client.Site.load(site.folder)).readings(*span, [1], allow_incomplete=True)
+
+
+def test_an_unknown_bus_is_refused_though_the_client_started_first(lab):
+    site = lab.wired()
+    watch = site.watch("--buses", "1,999")
+    wait_for(watch.records, "skips in its own name")
+    site.begin()
+    wait_for(watch.process.poll, "it to be refused")
+    assert not estimates(watch.records())
