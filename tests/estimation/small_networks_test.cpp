@@ -176,6 +176,10 @@ TEST_F(Triangle, AFrozenReadingStaysFlaggedForASolverThatHasNotWatchedIt) {
   EXPECT_FALSE(solve(next_model, 2300ms, false));
   EXPECT_TRUE(solve(corrections, 2200ms, true));
   EXPECT_FALSE(solve(corrections, 3s, false));
+
+  // At one frame a second, no solver has read it a moment ago.
+  StateEstimator slow(model_, {});
+  for (Duration at = 10s; at < 16s; at += 1s) EXPECT_EQ(solve(slow, at, at < 13s), at > 10s && at < 13s);
 }
 
 TEST_F(Triangle, NeitherCopyIsUsedIfNothingTellsThemApart) {

@@ -1,6 +1,5 @@
 """Open bugs that publish a wrong value under a trusted status, or throw honest data out."""
 
-import random
 import time
 from dataclasses import replace
 
@@ -68,24 +67,6 @@ def test_an_area_in_two_cells_has_the_frequency_of_most_of_its_stations(lab):
     wrong = [one for one in site.feed.next(is_whole)["frequencies"]
              if one["status"] in TRUSTED and abs(one["hz"] - 60) > 0.1]
     promise(not wrong, f"ten of its twelve stations say 60 Hz, and it is {wrong}")
-
-
-def test_a_frozen_reading_is_believed_again_at_two_frames_a_second(lab):
-    site = lab.wired(chain(6), rate=2)
-    stuck = set()
-    site.meters[1].forge = lambda station, readings: {
-        name: value + (station not in stuck) * random.gauss(0, 1e-4) for name, value in readings.items()}
-
-    def is_frozen(record):
-        return any(one["reason"] == "frozen value" for one in record["measurements"])
-
-    site.begin()
-    stuck.add(3)
-    site.feed.next(is_frozen, "the freeze to show")
-    time.sleep(3)
-    stuck.clear()
-    time.sleep(5)
-    promise(not is_frozen(site.feed.next()), "it has moved for 5 s, and is still flagged as frozen")
 
 
 def test_a_trip_after_a_short_circuit_leaves_no_trusted_bus_wrong(lab):

@@ -4,7 +4,6 @@
 #include <gtest/gtest.h>
 
 #include "base/log.hpp"
-#include "support/known.hpp"
 
 namespace meridian::world {
 namespace {
@@ -84,7 +83,7 @@ TEST_F(Holds, StoresThatStartAloneWithoutTheHoldDeleteNothing) {
 }
 
 // Of the three machines that have the hold, two lose their disks and one is down.
-TEST_F(Holds, DISABLED_NodesWithEmptyDisksDoNotOutvoteASavedHold) {
+TEST_F(Holds, NodesWithEmptyDisksDoNotOutvoteASavedHold) {
   start(5);
   const auto machines = [&](const std::vector<int>& indices) {
     std::vector<SimulatedHost*> hosts;
@@ -102,7 +101,30 @@ TEST_F(Holds, DISABLED_NodesWithEmptyDisksDoNotOutvoteASavedHold) {
   for (SimulatedHost* host : machines({0, 1, 3, 4})) host->start();
   cluster->world.run_for(45s);
   for (SimulatedHost* host : machines({2})) host->start();
-  PROMISE();
+  expect_held_and_the_next_deleted();
+}
+
+TEST_F(Holds, StoresThatHaveLostAHoldGiveNoLeaveToThoseThatNeverHadIt) {
+  start(5);
+  run_until_expiry_and(-12s);
+  const Fault cut = cut_off(*cluster, {stores[3], stores[4]});
+  cluster->world.run_for(2s);
+  ASSERT_EQ(cluster->commit(*stores[0], hold_on(window)), Result::saved);
+  run_until_expiry_and(2s);
+  const std::vector<SimulatedHost*> others = cluster->nodes();
+  for (SimulatedHost* host : others) {
+    if (host != stores[3] && host != stores[4]) host->kill();
+  }
+  for (SimulatedHost* store : {stores[0], stores[1]}) {
+    lose_change_files(*store);
+    store->start();
+  }
+  cut.undo();
+  cluster->world.run_for(10s);
+  EXPECT_EQ(count_stores_with(*cluster, window + 1), 5) << "nothing may be deleted yet";
+  for (SimulatedHost* host : others) {
+    if (!host->running()) host->start();
+  }
   expect_held_and_the_next_deleted();
 }
 

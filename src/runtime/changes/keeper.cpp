@@ -119,11 +119,10 @@ class Keeper final : public node::Node {
       const auto answer = decode<RollAnswer>(message);
       roll_.on_answer(from, answer);
       floor_.on_answer(*site_, from.id, answer);
-    } else if (kind == LeaveRequest::kind && from.role == Role::store && is_source(self_.role)) {
+    } else if (kind == LeaveRequest::kind && from.role == Role::store && self_.role == Role::store) {
       const auto request = decode<LeaveRequest>(message);
-      if (is_in_touch() && agrees_to(request, *site_, self_.role))
-        host_.send(from, LeaveGrant{request.asked_at});
-    } else if (kind == LeaveGrant::kind && is_source(from.role) && self_.role == Role::store) {
+      if (leave_.grants(request, *site_)) host_.send(from, LeaveGrant{request.asked_at});
+    } else if (kind == LeaveGrant::kind && from.role == Role::store && self_.role == Role::store) {
       leave_.on_grant(from, decode<LeaveGrant>(message));
     } else if (kind == DiskProbe::kind && from.role >= Role::operator_) {
       probe_disk(from);
@@ -235,7 +234,8 @@ class Keeper final : public node::Node {
   void seek_leave(Instant now) {
     leave_.ask(now, *site_, exchange_.compared());
     if (building_ || !unapplied_.empty() || exchange_.is_fetching()) return;
-    if (const auto until = leave_.take(*site_, self_)) role_.started()->on_leave_to_delete(*until);
+    if (const auto until = leave_.take(*site_, exchange_.compared()))
+      role_.started()->on_leave_to_delete(*until);
   }
 
   void consider_starting(Instant now, bool current) {

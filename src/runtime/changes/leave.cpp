@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "changes/quorum.hpp"
+#include "site/roster.hpp"
 
 namespace meridian::changes {
 namespace {
@@ -11,10 +11,9 @@ constexpr Duration between_requests = leave_life / 4;
 
 }  // namespace
 
-// Other roles needn't be restarted for a new retention time, so theirs may be old.
-bool agrees_to(const LeaveRequest& request, const site::Site& site, Role own_role) {
+bool LeaveSeeker::grants(const LeaveRequest& request, const site::Site& site) const {
   const Duration own = site.settings.retention;
-  return own_role != Role::store || (own > Duration{0} && own <= request.retention);
+  return is_sure_ && own > Duration{0} && own <= request.retention;
 }
 
 void LeaveSeeker::ask(Instant now, const site::Site& site, const std::set<node::Peer>& compared) {
@@ -24,7 +23,7 @@ void LeaveSeeker::ask(Instant now, const site::Site& site, const std::set<node::
   if (steady >= next_request_) {
     next_request_ = steady + between_requests;
     for (const node::Peer peer : compared) {
-      if (peer.role != Role::gateway) host_.send(peer, LeaveRequest{steady, site.settings.retention});
+      if (peer.role == Role::store) host_.send(peer, LeaveRequest{steady, site.settings.retention});
     }
   }
   host_.wake_by(now + (next_request_ - steady));
@@ -35,20 +34,20 @@ void LeaveSeeker::on_grant(node::Peer from, const LeaveGrant& grant) {
   granted_[from] = grant.asked_at;
 }
 
-std::optional<Duration> LeaveSeeker::take(const site::Site& site, const site::NodeSpec& self) {
+std::optional<Duration> LeaveSeeker::take(const site::Site& site, const std::set<node::Peer>& compared) {
   std::erase_if(granted_, [&](const auto& grant) { return grant.second <= taken_; });
-  std::map<Duration, std::vector<node::Peer>, std::greater<>> newest_first;
-  for (const auto& [peer, asked_at] : granted_) newest_first[asked_at].push_back(peer);
-  std::set<node::Peer> heard;
-  for (const auto& [asked_at, peers] : newest_first) {
-    heard.insert(peers.begin(), peers.end());
-    const auto stores = 1 + std::ranges::count(heard, Role::store, &node::Peer::role);
-    if (2 * stores <= std::ssize(site.nodes_with(Role::store)) || !includes_a_holder(site, self, heard))
-      continue;
-    taken_ = asked_at;
-    return asked_at + leave_life;
-  }
-  return std::nullopt;
+  if (is_sure_ && granted_.empty()) return std::nullopt;
+  const std::ptrdiff_t stores = std::ssize(site.nodes_with(Role::store));
+  is_sure_ |= std::ranges::count(compared, Role::store, &node::Peer::role) >= stores - 1;
+  const std::ptrdiff_t needed = stores - (site::copies - 1) - (is_sure_ ? 1 : 0);
+  if (std::ssize(granted_) < needed) return std::nullopt;
+  std::vector<Duration> newest_first;
+  newest_first.reserve(granted_.size());
+  for (const auto& [peer, asked_at] : granted_) newest_first.push_back(asked_at);
+  std::ranges::sort(newest_first, std::greater{});
+  is_sure_ = true;
+  taken_ = newest_first.at(needed - 1);
+  return taken_ + leave_life;
 }
 
 }  // namespace meridian::changes

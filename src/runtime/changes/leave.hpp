@@ -2,12 +2,17 @@
 
 // A store deletes only under a short leave, so that a hold which is called saved is never overlooked.
 //
-// The store asks, and has leave for `leave_life` from the moment of asking, once nodes that must include a
-// holder of each saved change have answered and it has applied all that they hold. A hold is called saved
-// only `leave_wait` after enough disks have it. A leave that was asked for before then has run out, and one
-// that was asked for later came with the hold. Both times are steady, so no step of a clock matters.
+// The store asks, and has leave for `leave_life` from the moment of asking, once all but two of the stores
+// have answered and it has applied all that they hold. They include a holder of each saved change. A hold is
+// called saved only `leave_wait` after enough disks have it. A leave that was asked for before then has run
+// out, and one that was asked for later came with the hold. Both times are steady, so no step of a clock
+// matters.
 //
-// Most of the site's stores must also agree to the retention time. One that comes back with old settings
+// A store that has just started may have an old or empty disk. It neither answers nor counts itself until it
+// is sure to have all that was saved before: from its first leave, or from hearing every store, as at most
+// two machines are lost at a time.
+//
+// Those stores must also agree to the retention time. One that comes back with old settings
 // then deletes nothing that the others count on.
 
 #include <map>
@@ -20,25 +25,24 @@ namespace meridian::changes {
 constexpr Duration leave_life = 3s;
 constexpr Duration leave_wait = leave_life * 11 / 10;  // Two machines' steady times differ by far less.
 
-bool agrees_to(const LeaveRequest& request, const site::Site& site, Role own_role);
-
-// A store's side of it.
 class LeaveSeeker {
  public:
   explicit LeaveSeeker(node::Host& host) : host_(host) {}
 
   // Asks those peers, if that is due.
   void ask(Instant now, const site::Site& site, const std::set<node::Peer>& compared);
+  [[nodiscard]] bool grants(const LeaveRequest& request, const site::Site& site) const;
   void on_grant(node::Peer from, const LeaveGrant& grant);
   // What it offered may not have been fetched.
   void forget(node::Peer peer) { granted_.erase(peer); }
 
   // The end of a longer leave than it has yet returned. Call it only when `site` has every change that any
   // linked node has told of.
-  std::optional<Duration> take(const site::Site& site, const site::NodeSpec& self);
+  std::optional<Duration> take(const site::Site& site, const std::set<node::Peer>& compared);
 
  private:
   node::Host& host_;
+  bool is_sure_ = false;
   Duration next_request_{};
   std::map<node::Peer, Duration> granted_;  // When the latest request that each has granted was made.
   Duration taken_{};                        // The same for the last leave.

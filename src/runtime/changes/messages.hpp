@@ -95,8 +95,8 @@ struct RetireRequest {
   MERIDIAN_FIELDS()
 };
 
-// From a store to stores and estimators, once the site allows release 0.3. Only one that knows of every saved
-// change answers. It has by then told of all that it holds, on the same link.
+// Between stores, once the site allows release 0.3. Only one that is sure to have forgotten no change
+// answers. It has by then told of all that it holds, on the same link.
 struct LeaveRequest {
   static constexpr std::uint8_t kind = 0x1B;
   Duration asked_at{};   // The store's steady time.

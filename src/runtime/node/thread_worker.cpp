@@ -39,7 +39,8 @@ void ThreadWorker::serve(const std::stop_token& stop) {
     lock.unlock();
     std::exchange(job.work, nullptr)();
     if (job.done)
-      loop_.post([this, done = std::move(job.done)] {
+      loop_.post([this, alive = std::weak_ptr(alive_), done = std::move(job.done)] {
+        if (alive.expired()) return;
         done(clock_());
         loop_.flush();
       });

@@ -8,7 +8,7 @@
 
 namespace meridian::node {
 
-// A Worker on real threads. Destroying it waits for running jobs and drops the rest.
+// A Worker on real threads. Destroying it waits for running jobs, drops the rest, and calls no more `done`.
 class ThreadWorker final : public Worker {
  public:
   ThreadWorker(net::Loop& loop, std::function<Instant()> clock, const std::string& name, int threads,
@@ -30,6 +30,7 @@ class ThreadWorker final : public Worker {
 
   net::Loop& loop_;
   std::function<Instant()> clock_;
+  std::shared_ptr<bool> alive_ = std::make_shared<bool>();  // What it has posted can outlast it.
   std::mutex mutex_;
   std::condition_variable_any waiting_;
   std::deque<Job> jobs_;

@@ -14,6 +14,7 @@ History::History(const Layout& layout)
     : layout_(layout),
       last_values_pu_(layout.channel_count, {no_value, no_value}),
       last_change_(layout.channel_count),
+      was_frozen_(layout.channel_count),
       grounds_(layout.rows->size()) {}
 
 void History::find_frozen(Instant time, std::span<const Complex> values_pu, const Selection& delivered,
@@ -33,9 +34,9 @@ void History::find_frozen(Instant time, std::span<const Complex> values_pu, cons
   // Computed readings have no noise, and then standing still is no fault.
   if (frozen_.size() > changing) frozen_.clear();
 
-  // Only a solver that read it a moment ago can tell that it has come back to life.
-  const bool has_watched = time > latest_ && time - frozen_after < latest_;
+  // Only a solver that read it a moment ago, or while it stood still, can tell that it has come back to life.
   for (const ChannelIndex channel : recalled) {
+    const bool has_watched = time > latest_ && (time - frozen_after < latest_ || was_frozen_[channel] != 0);
     const bool has_moved = has_watched && !std::isnan(last_values_pu_[channel].real()) &&
                            values_pu[channel] != last_values_pu_[channel];
     if (delivered.in_use(channel) && !has_moved) frozen_.push_back(channel);
@@ -77,7 +78,9 @@ void History::remember(Instant time, std::span<const Complex> values_pu, const S
     if (!delivered.in_use(channel) || values_pu[channel] == last_values_pu_[channel]) continue;
     last_values_pu_[channel] = values_pu[channel];
     last_change_[channel] = time;
+    was_frozen_[channel] = 0;
   }
+  for (const ChannelIndex channel : frozen_) was_frozen_[channel] = 1;
   for (Quarantine* quarantine : {&rows_, &open_branches_, &doubtful_branches_}) quarantine->release_due(time);
   for (const RowIndex row : convicted.rows) {
     rows_.convict(row, time);

@@ -33,6 +33,7 @@ class History {
 
   Stream<Complex> last_values_pu_;  // By channel.
   Stream<Instant> last_change_;
+  Flags was_frozen_;  // When it was last read.
   std::vector<ChannelIndex> frozen_;
 
   std::vector<Reason> grounds_;  // By row: why it was last excluded, other than for its quarantine.
