@@ -309,6 +309,28 @@ TEST_F(Queries, AClockThatIsWholeSecondsBehindIsToldFromASlowLinkAndABacklog) {
   EXPECT_EQ(marked, (std::map<std::string, int>{{"3", 150}}));
 }
 
+TEST_F(Queries, AGuessIsMarkedUnlessAnotherReaderKnewAndARetractionAlways) {
+  using enum frames::Doubt;
+  const std::vector<std::vector<frames::Doubt>> cases{
+      {guess}, {guess, none}, {none, guess}, {none, retraction}};
+  for (std::size_t index = 0; index < cases.size(); ++index) {
+    for (const frames::Doubt doubt : cases[index]) {
+      SampleFrame frame = rig.station(4).frame(first + static_cast<Slot>(index));
+      if (doubt != none) {
+        const auto marked = frames::with_doubt(*frames::parse_configuration(4, *frame.configuration), doubt);
+        frame.tag = marked->tag;
+        frame.configuration = SharedBytes(marked, &marked->frame);
+      }
+      rig.offer(0, frame);
+    }
+  }
+  ASSERT_TRUE(rig.wait_all_saved());
+  const auto rows = split(run(archive::export_readings, {{first, first + 4}, {4}, {"V1"}}));
+  ASSERT_EQ(rows.size(), 5U);
+  for (std::size_t index = 0; index < cases.size(); ++index)
+    EXPECT_EQ(rows[index + 1].back() == "unknown configuration", index == 0 || index == 3) << index;
+}
+
 TEST_F(Queries, EverySignalOfAFrameCanBeExported) {
   c37118::Configuration stream = sample_stream(4, {.polar = true});
   stream.pmus[0].digitals[0].valid_bits = 0b11;

@@ -186,8 +186,13 @@ def test_a_frozen_concentrator_lets_go_of_a_device_that_takes_one_client(make_si
     cluster.up()
     cluster.wait_ready()
     watch = cluster.watch("--buses", "all")
-    wait_for(lambda: cluster.report("concentrator-1")["stations"] == 1, "the first to read it")
-    cluster.pause("concentrator-1")
+
+    def find_reader() -> str | None:
+        """The first on the list, unless it was so slow to start that a stand-in has the connection."""
+        names = ("concentrator-1", "concentrator-2", "concentrator-3")
+        return next((name for name in names if cluster.report(name)["stations"] == 1), None)
+
+    cluster.pause(wait_for(find_reader, "one to read it"))
     watch.next(lambda record: not valued(record))
     watch.next(lambda record: valued(record) == {1})
 

@@ -31,6 +31,7 @@ struct Trial : Region {
     for (Reader records(wire::unpack_records(parcel.items, wire::Tags::left_out, 1 << 24, buffer));
          !records.done();) {
       const wire::FrameRecord record = wire::read_frame_record(records);
+      if (record.station == 1) first_delays_ms.try_emplace(record.slot, record.delay_ms);
       (record.delay_ms == wire::delay_of_wrong_clock ? marked : unmarked)
           .emplace(record.frame.begin(), record.frame.end());
     }
@@ -67,6 +68,7 @@ struct Trial : Region {
   }
 
   std::set<Bytes> right, wrong, marked, unmarked;
+  std::map<Slot, int> first_delays_ms;
 };
 
 TEST(DeviceClock, FramesThatWereAheadStayUnusedOnceTheClockIsRight) {
@@ -105,6 +107,70 @@ TEST(DeviceClock, OneThatIsWrongOnlyDuringAnOutageIsFound) {
       trial.run_with_clock(0s, 20s);
       trial.expect_true_verdicts();
     }
+  }
+}
+
+TEST(DeviceClock, ABacklogIsNotBlamedForTheMachineThatHeldIt) {
+  for (const bool moves : {true, false}) {
+    SCOPED_TRACE(moves);
+    Trial trial(true);
+    TestStation& station = trial.station(1);
+    station.machines_error = moves ? 0s : -1s;
+    trial.cut_uplink();
+    trial.run_with_clock(0s, 15s);
+    ++station.boot;
+    station.steady_clock_lost += station.read_clock().time - (moves ? 1h : 0h);
+    station.machines_error = 0s;
+    trial.world.mend_all();
+    trial.run_with_clock(0s, 10s);
+    trial.expect_true_verdicts();
+  }
+}
+
+TEST(DeviceClock, LostDatagramsDoNotComeLikeAClockThatIsSecondsBehind) {
+  for (const bool both_ways : {false, true}) {
+    SCOPED_TRACE(both_ways);
+    Trial trial(true);
+    trial.concentrator(2).kill();
+    trial.station(1).datagrams_blocked = true;
+    trial.station(1).deaf = both_ways;
+    trial.world.run_for(2100ms);
+    trial.station(1).deaf = false;
+    trial.world.run_for(4s);
+    trial.expect_true_verdicts();
+    const auto seems_behind = [](const auto& entry) { return entry.second >= 1980 && entry.second <= 2200; };
+    EXPECT_LT(std::ranges::count_if(trial.first_delays_ms, seems_behind), rate.per_second / 2);
+  }
+}
+
+TEST(DeviceClock, AConcentratorThatIsSlightlySlowBlamesNothingBeforeItHasCompared) {
+  for (const std::size_t stations : {1, 3}) {
+    SCOPED_TRACE(stations);
+    Trial trial(true, stations);
+    for (world::SimulatedHost* host : trial.hosts[Role::estimator]) host->kill();
+    trial.concentrator(0).kill();
+    trial.concentrator(0).step_clock(-100ms);
+    trial.concentrator(0).start();
+    trial.concentrator(2).kill();
+    trial.world.run_for(8s);
+    trial.concentrator(0).step_clock(100ms);
+    for (world::SimulatedHost* host : trial.hosts[Role::estimator]) host->start();
+    trial.world.run_for(3s);
+    trial.expect_true_verdicts();
+  }
+}
+
+TEST(DeviceClock, OneThatIsSlightlyAheadIsMarkedThoughNoEstimatorIsInReach) {
+  for (const std::size_t stations : {1, 3}) {
+    SCOPED_TRACE(stations);
+    Trial trial(true, stations);
+    for (world::SimulatedHost* host : trial.hosts[Role::estimator]) host->kill();
+    trial.world.run_for(3s);
+    trial.run_with_clock(100ms, 3s);
+    trial.station(1).measuring = false;
+    trial.world.run_for(1s);
+    for (world::SimulatedHost* host : trial.hosts[Role::estimator]) host->start();
+    trial.expect_true_verdicts();
   }
 }
 

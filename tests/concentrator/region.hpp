@@ -94,7 +94,7 @@ struct TestStation : QuietNode, station::Links {
   void on_link_down(Instant now, node::Peer peer) override { sender.on_disconnected(now, peer.id); }
   void on_message(Instant now, node::Peer from, ByteView message) override {
     ++messages;
-    sender.on_message(now, from.id, message);
+    if (!deaf) sender.on_message(now, from.id, message);
   }
 
   void on_wake(Instant now) override {
@@ -106,8 +106,9 @@ struct TestStation : QuietNode, station::Links {
       if (!measuring) continue;
       if (before_frame) before_frame(now, next);
       const Bytes frame = frame_of(next, measurement);
-      sender.submit(now, next, frame, prover.prove(*configuration, frame), true,
-                    station::Birth{read_clock(), 0, clock_error != 0s ? std::optional(now) : std::nullopt});
+      station::Birth birth{read_clock()};
+      birth.disputed = sender.dispute(rate.time_of(next) + clock_error, now + machines_error, birth);
+      sender.submit(now, next, frame, prover.prove(*configuration, frame), true, birth);
       ++measured;
     }
     host.wake_by(std::min(next_tick, rate.time_of(next) + delay));
@@ -129,9 +130,11 @@ struct TestStation : QuietNode, station::Links {
 
   bool measuring = true;
   bool datagrams_blocked = false;
+  bool deaf = false;
   Duration delay = 5ms;
   c37118::PmuData measurement = sample_data();
   Duration clock_error{};
+  Duration machines_error{};  // Of the clock that dates its frames.
   std::uint32_t boot = 0;
   Duration steady_clock_lost{};
   std::function<void(Instant now, Slot slot)> before_frame;

@@ -35,8 +35,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
                             [&](const c37118::Configuration& stream) {
                               split.emplace(stream, std::vector<devices::WantedStation>{{1}, {2}}, ignore);
                             },
-                            [&](const c37118::Header& header, ByteView frame, devices::Arrival) {
-                              split.value().split(header, frame, decode);
+                            [&](const c37118::Header& header, ByteView frame, devices::Arrival arrival) {
+                              split.value().split(header, frame, arrival.fit, decode);
                             },
                             ignore});
   Duration now{};

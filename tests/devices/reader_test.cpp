@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <thread>
+
 #include "base/error.hpp"
 #include "c37118/samples.hpp"
 #include "devices/server.hpp"
@@ -72,6 +74,39 @@ TEST_F(ReaderTest, ASuccessorGetsWhatWasSentOverTcpMeanwhile) {
   read(address);
   run_until([&] { return received[7] >= 5; }, [&] { server.send(frame); });
   expect_hand_over(address, [&] { server.send(frame); }, [] {});
+}
+
+TEST_F(ReaderTest, WhatWaitsInItsSocketAfterALongPauseIsRead) {
+  bool streaming = false;
+  net::Endpoint client{};
+  net::DatagramSocket device(loop, anywhere, [&](ByteView command, const net::Endpoint& from) {
+    device.send(answer_command(stream, command, noon, streaming), client = from);
+  });
+  read(fmt::format("udp://127.0.0.1:{}?id=7", device.port()));
+  run_until([&] { return streaming; }, [] {});
+  // The reader's timer is due in the same turn, and so runs before its socket is looked at again.
+  net::Timer pause(loop, [&] {
+    for (int count = 0; count < 20; ++count) device.send(frame, client);
+    std::this_thread::sleep_for(3200ms);
+  });
+  pause.start_in(0ms);
+  std::this_thread::sleep_for(600ms);
+  run_until([&] { return received[7] == 20; }, [] {});
+}
+
+TEST_F(ReaderTest, TwoSpellingsOfAnAddressShareItsPort) {
+  const net::DatagramSocket device(loop, anywhere, {});
+  const std::uint16_t port = free_port();
+  const auto send = [&] {
+    device.send(c37118::encode_configuration(stream), local(port));
+    device.send(frame, local(port));
+  };
+  read(fmt::format("push://127.0.0.1?id=7&data_port={}", port));
+  read(fmt::format("push://localhost?id=7&data_port={}&cfg=3", port));
+  run_until([&] { return std::ranges::all_of(readers, &DeviceReader::is_connected); }, send);
+  readers.pop_front();
+  received.clear();
+  run_until([&] { return received[7] >= 5; }, send);
 }
 
 TEST_F(ReaderTest, ASuccessorGetsWhatWasPushedMeanwhile) {

@@ -23,6 +23,7 @@ struct SessionTest : ::testing::Test {
         .on_configuration = [this](const c37118::Configuration& configuration) { known = configuration; },
         .on_data =
             [this](const c37118::Header&, ByteView frame, Arrival arrival) {
+              if (arrival.fit == Fit::guess) return void(++guesses);
               read_at.push_back(arrival.at);
               only_for_archive += arrival.may_be_misread ? 1 : 0;
               volts.push_back(std::lround(std::abs(decode_data(known, frame).pmus[0].phasors[0]) / 100));
@@ -50,6 +51,7 @@ struct SessionTest : ::testing::Test {
   Duration now{};
   std::vector<Command> commands;
   int only_for_archive = 0;
+  int guesses = 0;  // They are marked, and noted nowhere else here.
   bool ours_alone = true, unbroken = false;
   std::optional<Session::Memory> memory;
   std::vector<Duration> read_at;
@@ -142,13 +144,58 @@ TEST_F(SessionTest, HeldFramesFromBeforeAChangeAreNeverReadWithTheNewScale) {
   EXPECT_EQ(volts, right(4));
 }
 
-TEST_F(SessionTest, DISABLED_HeldFramesWithNoEarlierConfigurationAreKept) {
+TEST_F(SessionTest, HeldFramesWithNoEarlierConfigurationAreKept) {
   start(false);
   receive_data(5, configuration_changing);
   receive_data(4);
   receive_configuration();
-  PROMISE();
-  EXPECT_EQ(volts.size(), 9U) << trouble;
+  EXPECT_EQ(volts, right(4));
+  EXPECT_EQ(guesses, 5);
+}
+
+TEST_F(SessionTest, AChangeOfSizeThatIsAnnouncedAsItIsMadeLosesNoFrame) {
+  start(false);
+  receive_configuration();
+  stream.pmus[0].format.float_phasors = true;
+  receive_data(5, configuration_changing);
+  receive_data(2);
+  receive_configuration();
+  EXPECT_EQ(std::exchange(volts, {}), right(7));
+
+  stream.pmus[0].format.float_phasors = false;
+  for (int change = 0; change < 2; ++change) {
+    receive_data(5, configuration_changing);
+    receive_data(2);
+  }
+  receive_configuration();
+  EXPECT_EQ(volts, right(2));
+  EXPECT_EQ(guesses, 12) << "a second announcement may be of a second change";
+}
+
+TEST_F(SessionTest, AnOutageDoesNotChooseTheKindOfConfiguration) {
+  c37118::Configuration capability = sample_stream(7);
+  capability.type = FrameType::cfg1;
+  const auto run = [&](Duration span, bool hears_cfg1, bool hears_cfg2) {
+    for (const Duration end = now + span; now < end; now += 500ms) {
+      session->is_stuck(now) ? session->start(now) : session->on_tick(now);
+      for (const Command command : std::exchange(commands, {})) {
+        if (command == Command::send_cfg1 && hears_cfg1) receive(encode_configuration(capability));
+        if (command == Command::send_cfg2 && hears_cfg2) receive_configuration();
+      }
+      if (hears_cfg1) receive_data(1);
+    }
+  };
+  for (Duration outage{}; outage < 9s; outage += 500ms) {
+    start(true);
+    run(outage, false, false);
+    run(8s, true, true);
+    ASSERT_EQ(known.type, FrameType::cfg2) << to_seconds(outage);
+  }
+  start(true);
+  run(8s, true, false);
+  ASSERT_EQ(known.type, FrameType::cfg1);
+  run(8s, true, true);
+  EXPECT_EQ(known.type, FrameType::cfg2) << "though every request for it was lost at first";
 }
 
 TEST_F(SessionTest, DISABLED_AnUnannouncedChangeOfScaleIsNotMisreadLive) {
@@ -406,7 +453,7 @@ TEST(StationSplit, GivesEachStationFramesOfItsOwn) {
                 "its stream has 0 PMUs with the id 64; if it goes by another, put pmu=N in its address"});
   const Bytes frame = sample_frame(stream, noon);
   std::vector<StationId> seen;
-  split.split(c37118::read_header(frame).value(), frame,
+  split.split(c37118::read_header(frame).value(), frame, Fit::first,
               [&](const frames::ConfigurationPtr& configuration, ByteView own) {
                 seen.push_back(configuration->station);
                 EXPECT_EQ(to_hex(own), to_hex(sample_frame(
@@ -415,13 +462,34 @@ TEST(StationSplit, GivesEachStationFramesOfItsOwn) {
   EXPECT_EQ(seen, (std::vector<StationId>{63, 62}));
 }
 
+TEST(StationSplit, AStationThatOnlyOneConfigurationHasIsMarkedAsInDoubt) {
+  using enum frames::Doubt;
+  c37118::Configuration before = sample_stream(60), after = before;
+  before.pmus = {sample_pmu(14), sample_pmu(15)};
+  after.pmus = {sample_pmu(14), sample_pmu(16)};
+  StationSplit split(after, std::vector<WantedStation>{{14}, {15}, {16}}, [](const std::string&) {}, before);
+  using Doubts = std::map<StationId, frames::Doubt>;
+  const auto doubts = [&](Fit fit) {
+    const Bytes frame = sample_frame(after, noon);
+    Doubts seen;
+    split.split(c37118::read_header(frame).value(), frame, fit,
+                [&](const frames::ConfigurationPtr& configuration, ByteView) {
+                  seen[configuration->station] = configuration->doubt;
+                });
+    return seen;
+  };
+  EXPECT_EQ(doubts(Fit::second), (Doubts{{14, none}, {15, retraction}, {16, guess}}));
+  EXPECT_EQ(doubts(Fit::guess), (Doubts{{14, guess}, {16, guess}}));
+  EXPECT_EQ(doubts(Fit::first), (Doubts{{14, none}, {16, none}}));
+}
+
 TEST(StationSplit, AStationMayHaveAnotherNumberThanItsDevice) {
   const c37118::Configuration stream = sample_stream(1);
   const std::vector<WantedStation> wanted{{14, 1}};
   const Bytes frame = sample_frame(stream, noon);
   std::optional<frames::Placement> placement;
   StationSplit(stream, wanted, [](const std::string& cause) { FAIL() << cause; })
-      .split(c37118::read_header(frame).value(), frame,
+      .split(c37118::read_header(frame).value(), frame, Fit::first,
              [&](const frames::ConfigurationPtr& configuration, ByteView own) {
                EXPECT_EQ(configuration->station, 14);
                placement = frames::place(*configuration, own, {});

@@ -11,7 +11,7 @@ from contextlib import ExitStack
 import pytest
 from circuit import chain, iso
 from harness import BINARY, end, wait_for
-from lab import let_pass, promise, shell, soon
+from lab import let_pass, next_second, promise, rows_of, shell, soon
 from meter import command, next_frame, split_frames
 from plain_device import CONFIGURATION_CHANGING, DATA, SEND_CFG2, START
 
@@ -211,3 +211,49 @@ def test_a_new_concentrator_does_not_split_a_pdc_that_takes_one_client(lab):
     start, stop = let_pass(4)
     for station in site.meters:
         promise_archived(site, station, start, stop, spare=1, patience_s=0)
+
+
+def test_a_device_that_has_restarted_a_few_times_keeps_both_paths(lab):
+    site = lab.wired(rate=60).begin()
+    for _ in range(6):
+        site.meters[1].hangs_up = True
+        time.sleep(2)
+    time.sleep(5)
+    start = next_second()
+    site.kill("concentrator-1")
+    time.sleep(3)
+    promise_archived(site, 1, start, start + 2, patience_s=2)
+
+
+def test_frames_that_are_stamped_ahead_are_archived(lab):
+    site = lab.wired(apart=[1]).begin()
+    site.meters[1].clock_error_s = 3
+    start, stop = let_pass(1)
+    site.meters[1].silent = True
+    time.sleep(3)
+    promise_archived(site, 1, start + 3, stop + 3)
+    rows = rows_of(site.query("export", start + 3, stop + 3, "--stations", 1))
+    assert {row["quality"] for row in rows} == {"stamp far from now"}
+
+
+def test_a_killed_agents_successor_marks_what_it_misread(lab):
+    site = lab.wired(pushing=[1], by_agent=[1])
+    meter = site.meters[1]
+    meter.push_to = [4713]
+    agent = site.spawn("agent", 1, meter.address)
+    site.begin()
+    wait_for(lambda: not site.lacking(1, *let_pass(1)), "the device to be read")
+    meter.describes = never
+    span = let_pass(1)
+    time.sleep(2)
+    agent.kill()
+    agent.wait()
+    site.spawn("agent", 1, meter.address)
+    meter.forge = lambda station, readings: dict(zip(reversed(readings), readings.values()))
+    meter.describes = always
+
+    def is_marked():
+        rows = rows_of(site.query("export", *span, "--stations", 1))
+        return rows and all("conflict" in row["quality"] for row in rows)
+
+    promise(soon(is_marked, 15), "frames that may have been misread have no remark")

@@ -55,13 +55,13 @@ def test_a_clock_that_is_half_a_second_behind_is_not_exported_as_good(lab):
     promise(not wrong, f"{len(wrong)} rows are 9 degrees off, with no remark")
 
 
-def test_frames_that_are_stamped_ahead_are_archived(lab):
+def test_frames_that_are_stamped_far_ahead_are_archived(lab):
     site = lab.wired(apart=[1]).begin()
-    site.meters[1].clock_error_s = 3
+    site.meters[1].clock_error_s = 65
     start, stop = let_pass(1)
     site.meters[1].silent = True
-    time.sleep(3)
-    promise_archived(site, 1, start + 3, stop + 3, patience_s=2)
+    time.sleep(65)
+    promise_archived(site, 1, start + 65, stop + 65, patience_s=2)
 
 
 def test_a_device_with_one_path_loses_no_frame_to_a_dead_concentrator(lab):
@@ -88,18 +88,6 @@ def test_a_rolling_restart_keeps_a_pushing_device_in_the_estimates(lab):
     time.sleep(3)
     absent = sum(lacks(one, 1) for one in estimates(watch.records(), start))
     promise(absent < 10, f"the station is absent from {absent} estimates")
-
-
-def test_a_device_that_has_restarted_a_few_times_keeps_both_paths(lab):
-    site = lab.wired(rate=60).begin()
-    for _ in range(6):
-        site.meters[1].hangs_up = True
-        time.sleep(2)
-    time.sleep(5)
-    start = next_second()
-    site.kill("concentrator-1")
-    time.sleep(3)
-    promise_archived(site, 1, start, start + 2, patience_s=2)
 
 
 def test_a_plan_signs_no_plain_device(lab):

@@ -17,10 +17,6 @@ def unit(lab, folder, name):
         promise(False, what)
 
 
-def test_held_frames_with_no_earlier_configuration_are_kept(lab):
-    unit(lab, "devices", "HeldFramesWithNoEarlierConfigurationAreKept")
-
-
 def test_an_unannounced_change_of_scale_is_not_misread_live(lab):
     unit(lab, "devices", "AnUnannouncedChangeOfScaleIsNotMisreadLive")
 

@@ -13,7 +13,6 @@
 #include "frames/proof.hpp"
 #include "net/run_on.hpp"
 #include "station/net_links.hpp"
-#include "wire/frame_feed.hpp"
 
 namespace meridian::agent {
 namespace {
@@ -60,17 +59,16 @@ net::Socket lock_folder(const std::filesystem::path& folder) {
   return lock;
 }
 
-station::Birth birth_of(Instant stamp, devices::Arrival arrival) {
+station::Birth birth_of(const station::Sender& sender, Instant stamp, devices::Arrival arrival) {
   // In this order, so that a delay between the readings makes no frame seem older than it is.
   const Duration held = net::steady_clock() - arrival.at;
   const station::ClockReading clock = read_boot_clock();
   const Instant read_at = wall_clock() - held;
-  const bool agrees =
-      stamp <= read_at + wire::feed_early_max && stamp >= read_at - arrival.doubt - wire::feed_late_max;
-  return {{clock.boot, clock.time - held},
-          static_cast<std::uint32_t>(arrival.doubt / 1ms),
-          agrees ? std::nullopt : std::optional(read_at),
-          arrival.may_be_misread};
+  station::Birth birth{.latest = {clock.boot, clock.time - held},
+                       .doubt_ms = static_cast<std::uint32_t>(arrival.doubt / 1ms),
+                       .archive_only = arrival.may_be_misread};
+  birth.disputed = sender.dispute(stamp, read_at, birth);
+  return birth;
 }
 
 class Agent {
@@ -84,9 +82,8 @@ class Agent {
                                       : options.spool),
         disk_(open_disk(folder_)),
         lock_(lock_folder(folder_)),
-        spool_(*disk_, id_, options.spool_bytes_max,
-               [this](std::function<void()> job) { writing_.loop().post(std::move(job)); }),
-        session_file_(*disk_, devices::name_of_stream(address_in(options))),
+        spool_(*disk_, id_, options.spool_bytes_max, run_writes()),
+        session_file_(*disk_, devices::name_of_stream(address_in(options)), run_writes()),
         hub_(loop, site_),
         links_(hub_, std::make_shared<net::Tls>(site_->credential_of(fmt::format("station-{}", id_)))),
         route_(station::route_of(*site_, id_, wall_clock())),
@@ -101,7 +98,8 @@ class Agent {
                 {.on_configuration =
                      [this, wanted = devices::WantedStation{id_, address_in(options).pmu_id}](
                          const c37118::Configuration& stream) {
-                       split_.emplace(stream, std::span(&wanted, 1), complain);
+                       split_.emplace(stream, std::span(&wanted, 1), complain,
+                                      std::exchange(stream_, stream));
                        session_changed_ = true;
                      },
                  .on_data = [this](const c37118::Header& header, ByteView frame,
@@ -130,6 +128,7 @@ class Agent {
     if (running_sync_) running_sync_();
     net::run_on(writing_.loop(), [] {}).wait();
     spool_.sync();
+    session_file_.sync_frames();
     session_file_.take_save(reader_, true)();
     report();
     return std::move(handed_over_);
@@ -138,17 +137,24 @@ class Agent {
  private:
   static void complain(const std::string& cause) { log::warn("the device: {}", cause); }
 
+  SpoolWriter::Run run_writes() {
+    return [this](std::function<void()> job) { writing_.loop().post(std::move(job)); };
+  }
+
   void on_data(const c37118::Header& header, ByteView stream_frame, devices::Arrival arrival) {
-    split_->split(header, stream_frame, [&](const frames::ConfigurationPtr& configuration, ByteView frame) {
-      const auto placement = frames::place(*configuration, frame, site_->settings.rate);
-      if (std::exchange(config_, configuration->tag) != configuration->tag)
-        sender_.set_configuration(*configuration);
-      const Slot slot = placement ? placement->slot : 0;
-      const Duration held = net::steady_clock() - arrival.at;
-      sender_.submit(wall_clock(), slot, frame, prover_.prove_next(*configuration, frame, last_link_),
-                     arrival.live || held < held_live_max,
-                     birth_of(site_->settings.rate.time_of(slot), arrival));
-    });
+    session_file_.note_frame(reader_, stream_frame, arrival);
+    split_->split(header, stream_frame, arrival.fit,
+                  [&](const frames::ConfigurationPtr& configuration, ByteView frame) {
+                    const auto placement = frames::place(*configuration, frame, site_->settings.rate);
+                    if (std::exchange(config_, configuration->tag) != configuration->tag)
+                      sender_.set_configuration(*configuration);
+                    const Slot slot = placement ? placement->slot : 0;
+                    const Duration held = net::steady_clock() - arrival.at;
+                    sender_.submit(wall_clock(), slot, frame,
+                                   prover_.prove_next(*configuration, frame, last_link_),
+                                   arrival.live || held < held_live_max,
+                                   birth_of(sender_, site_->settings.rate.time_of(slot), arrival));
+                  });
   }
 
   // Waits for a moment at which no frame is half read or held. Those that stay held pass by the session's
@@ -179,7 +185,10 @@ class Agent {
       report();
     }
     if (running_sync_) return;
-    running_sync_ = [this] { spool_.sync(); };
+    running_sync_ = [this] {
+      spool_.sync();
+      session_file_.sync_frames();
+    };
     // Held frames are nowhere else. The spool comes first, as it has those that have just been released.
     if (const bool holds = reader_.frames_held() > 0; std::exchange(session_changed_, holds) || holds) {
       running_sync_ = [sync = running_sync_, save = session_file_.take_save(reader_, false)] {
@@ -243,6 +252,7 @@ class Agent {
   station::Sender sender_;
   devices::DataPorts ports_;
   devices::DeviceReader reader_;
+  std::optional<c37118::Configuration> stream_;
   std::optional<devices::StationSplit> split_;
   std::optional<wire::ConfigTag> config_;
 

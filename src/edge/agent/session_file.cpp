@@ -9,7 +9,6 @@ namespace {
 constexpr const char* file_name = "session";
 constexpr std::uint32_t format = 1;
 constexpr Duration recent_within = 10s;
-constexpr Duration unknown_age = std::chrono::days{30};
 
 struct Saved {
   std::uint32_t format = 0;
@@ -22,23 +21,29 @@ struct Saved {
 
 }  // namespace
 
-void SessionFile::restore(devices::DeviceReader& reader) const {
+void SessionFile::restore(devices::DeviceReader& reader) {
   try {
+    const station::ClockReading clock = read_boot_clock();
+    std::vector<devices::Session::Kept> unconfirmed = log_.recover(clock.boot);
     const std::optional<Bytes> content = disk_.read_whole(file_name);
     if (!content) return;
     auto saved = decode<Saved>(*content);
     if (saved.format != format || saved.stream_name != stream_name_) return;
-    const station::ClockReading clock = read_boot_clock();
     if (saved.at.boot != clock.boot) {
-      for (auto* frames : {&saved.memory.unconfirmed, &saved.memory.held}) {
-        for (devices::Session::Kept& kept : *frames) kept.arrival = {false, 0us, unknown_age};
-      }
+      for (devices::Session::Kept& kept : saved.memory.held) kept.arrival = arrival_before_boot;
     }
+    saved.memory.unconfirmed = std::move(unconfirmed);
+    saved.memory.passed_a_step |= !saved.is_last;  // It may have, since.
     reader.recall(saved.memory,
                   saved.is_last && saved.at.boot == clock.boot && clock.time - saved.at.time < recent_within);
   } catch (const Error& error) {
     log::warn("the spool's file '{}' is of no use: {}", file_name, error.what());
   }
+}
+
+void SessionFile::note_frame(const devices::DeviceReader& reader, ByteView frame, devices::Arrival arrival) {
+  if (arrival.fit == devices::Fit::first && !arrival.may_be_misread)
+    log_.append(read_boot_clock().boot, {{frame.begin(), frame.end()}, arrival}, reader.frames_unconfirmed());
 }
 
 std::function<void()> SessionFile::take_save(const devices::DeviceReader& reader, bool is_last) const {
@@ -51,8 +56,7 @@ std::function<void()> SessionFile::take_save(const devices::DeviceReader& reader
   } catch (const Error& error) {
     complain(error);
   }
-  // A configuration will confirm them long before the file is next written.
-  if (!is_last && saved.memory.held.empty()) saved.memory.unconfirmed.clear();
+  saved.memory.unconfirmed.clear();  // The log has them.
   return [&disk = disk_, content = encode(saved), complain] {
     try {
       disk.replace_whole(file_name, content);

@@ -18,8 +18,9 @@ class DataPorts {
   // Receives until it is destroyed, which must not be from its handler.
   class Subscription {
    public:
-    // Port 0 takes a port of its own. Throws Error if the port can't be had, or already has this stream.
-    // A port that is opened for this takes `bound`, if that is a socket.
+    // Port 0 takes a port of its own. Throws Error if the port can't be had, or has another device's stream
+    // of this host and id. One device may have several readers, as while a model respells its address. A port
+    // that is opened for this takes `bound`, if that is a socket.
     Subscription(DataPorts& ports, const net::Address& local, const net::Endpoint& device,
                  std::uint16_t stream_id, Handler handler, net::Socket bound = {});
     Subscription(const Subscription&) = delete;
@@ -28,14 +29,18 @@ class DataPorts {
 
     // Again, if its port is a group's. Throws Error.
     void join_group() const;
+    [[nodiscard]] bool is_shared() const;
     void send(ByteView datagram) const;
     [[nodiscard]] const net::Socket& socket() const;
 
    private:
+    friend Port;
+
     std::shared_ptr<Port> port_;
     net::Endpoint device_;
     std::optional<net::Endpoint> group_;
     Source source_;
+    Handler handler_;
   };
 
   explicit DataPorts(net::Loop& loop) : loop_(loop) {}

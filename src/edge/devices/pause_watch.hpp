@@ -24,6 +24,8 @@ class PauseWatch {
     ended_ = now;
   }
 
+  [[nodiscard]] bool has_just_ended(Duration now) const { return now - ended_ < pause_least; }
+
   // Gives a frame that may have waited the span in which it was made.
   Arrival date(Arrival arrival, Instant stamp) {
     if (arrival.at > began_ && arrival.at < ended_ + backlog_time) {

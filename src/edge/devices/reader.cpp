@@ -11,7 +11,11 @@ constexpr Duration connect_timeout = 5s;
 constexpr Duration redial_min = 100ms;
 constexpr int redial_doublings_max = 4;
 constexpr Duration trouble_remembered = 2s;
-constexpr Duration eviction_time_max = 5s;  // Longer than a rival reader waits to dial again.
+// A rival reader that was getting data dials again at once. One that wasn't, or whose look-ups are slow,
+// takes longer, but so does a device that restarts a few times. So it takes many of those for one eviction.
+constexpr Duration eviction_time_usual = 1s;
+constexpr Duration eviction_time_max = 5s;
+constexpr int slow_hang_ups_an_eviction = 10;
 
 }  // namespace
 
@@ -28,8 +32,8 @@ DeviceReader::DeviceReader(net::Loop& loop, DataPorts& ports, DeviceAddress addr
 }
 
 DeviceReader::~DeviceReader() {
-  // Only datagrams would go on for ever. They may also be another reader's, if they go to a group.
-  if (!in_session_ || !datagrams_ || !address_.group.empty()) return;
+  // Only datagrams would go on for ever. They may also be another reader's.
+  if (!in_session_ || !datagrams_ || !address_.group.empty() || datagrams_->is_shared()) return;
   session_.stop(net::steady_clock());
   if (stream_) stream_->flush();
 }
@@ -40,6 +44,8 @@ void DeviceReader::tick() {
   pauses_.note_running(now);
   if (!attempt_) {
     connect();
+  } else if (pauses_.has_just_ended(now)) {
+    return;  // The silence was ours, and what the device sent meanwhile may be unread.
   } else if (in_session_ ? session_.is_stuck(now) : now - attempt_began_ > connect_timeout) {
     disconnect(explain_silence());
   } else if (in_session_) {
@@ -124,8 +130,13 @@ void DeviceReader::on_hang_up(const std::string& cause) {
                     "only one client and has one",
                     *address_.stream_id));
   }
-  const bool soon = net::steady_clock() - attempt_began_ < eviction_time_max;
-  evictions_ = !in_session_ ? 0 : soon ? evictions_ + 1 : 1;
+  const Duration lasted = net::steady_clock() - attempt_began_;
+  if (!in_session_ || evictions_ == 0 || lasted >= eviction_time_max) {
+    evictions_ = in_session_ ? 1 : 0;
+    slow_hang_ups_ = 0;
+  } else if (lasted < eviction_time_usual || ++slow_hang_ups_ % slow_hang_ups_an_eviction == 0) {
+    ++evictions_;
+  }
   disconnect(evictions_ > 1 ? "it keeps hanging up; it may serve only its newest client" : cause);
 }
 

@@ -45,6 +45,7 @@ class DeviceReader {
   [[nodiscard]] Session::Memory memory() const { return session_.memory(); }
   void recall(const Session::Memory& memory, bool is_recent);
   [[nodiscard]] std::size_t frames_held() const { return session_.frames_held(); }
+  [[nodiscard]] std::size_t frames_unconfirmed() const { return session_.frames_unconfirmed(); }
 
   // Whether no frame is half read.
   [[nodiscard]] bool is_at_rest() const;
@@ -85,6 +86,7 @@ class DeviceReader {
   PauseWatch pauses_{net::steady_clock()};
   int failures_ = 0;  // In a row.
   int evictions_ = 0;
+  int slow_hang_ups_ = 0;
   std::string trouble_;
   Duration trouble_at_{};
 };

@@ -1,5 +1,7 @@
 #include "devices/session.hpp"
 
+#include <set>
+
 #include "c37118/big_endian.hpp"
 #include "c37118/data.hpp"
 #include "c37118/splitter.hpp"
@@ -69,6 +71,7 @@ void Session::start(Duration now) {
   if (std::exchange(goes_on_unbroken_, false)) return;
   let_jump_pass(now);
   is_configured_ = false;
+  if (handlers_.send) lesser_.reset();
   held_before_dial_ = held_.size();
   passed_a_step_ |= hold_ == Hold::announcement;
   hold_ = handlers_.send ? Hold::change : Hold::gap;
@@ -150,13 +153,20 @@ void Session::on_configuration(Duration now, const c37118::Header& header, ByteV
     handlers_.on_trouble(fmt::format("its configuration can't be read: {}", error.what()));
   }
   if (!configuration) return;
-  // One that can't be asked may send several kinds in a row, and the held frames get only one chance.
+  // One that can't be asked may send several kinds in a row, and the held frames get only one chance. One
+  // that can may have been out of reach while the better kinds were asked for.
   const std::size_t rank_hoped = configuration_ ? rank_of(configuration_->type) : 0;
-  if (!handlers_.send && !is_configured_ && !held_.empty() && rank_of(header.type) > rank_hoped) {
-    if (!lesser_) lesser_at_ = now;
+  if (!is_configured_ && (handlers_.send || !held_.empty()) && rank_of(header.type) > rank_hoped) {
+    if (!lesser_) {
+      lesser_at_ = asked_at_ = progress_at_ = now;
+      ask_for_better(now, header.type);
+      command(Command::start);
+    }
     if (!lesser_ || rank_of(header.type) <= rank_of(lesser_->type)) lesser_ = std::move(configuration);
     return;
   }
+  // No lost request or answer may settle the kind for good.
+  if (now - asked_for_better_at_ >= refresh_interval) ask_for_better(now, header.type);
   take_up(now, std::move(*configuration));
 }
 
@@ -175,7 +185,7 @@ void Session::take_up(Duration now, c37118::Configuration next) {
   // The held frames before those were made under the old configuration, the new one, or one in between.
   std::vector<Kept> doubted(held_.begin(), held_.begin() + static_cast<std::ptrdiff_t>(first));
   for (Kept& kept : doubted) kept.arrival.may_be_misread = true;
-  if (changed) hand_on_again(doubted);
+  if (changed) hand_on_again(doubted, Fit::first);
   std::vector<Kept> before = changed ? unconfirmed() : std::vector<Kept>{};
   const auto count = &c37118::Pmu::change_count;
   if (changed || !std::ranges::equal(configuration_->pmus, next.pmus, {}, count, count))
@@ -198,12 +208,16 @@ void Session::take_up(Duration now, c37118::Configuration next) {
   if (changed)
     announced_ = hold_ == Hold::none && changes_announced_ > 0 && !stepped ? std::exchange(before, {})
                                                                            : std::vector<Kept>{};
-  if (changed && bytes_before == data_frame_bytes_)
+  if (changed && bytes_before == data_frame_bytes_) {
     before.insert(before.end(), doubted.begin(), doubted.end());
-  doubt(before);
+  } else {
+    doubt(doubted, Fit::guess);
+  }
+  doubt(before, Fit::second);
 
-  const auto lost = std::ranges::count_if(
-      doubted, [&](const Kept& kept) { return !changed || kept.frame.size() != bytes_before; });
+  const auto lost = std::ranges::count_if(doubted, [&](const Kept& kept) {
+    return kept.frame.size() != bytes_before && kept.frame.size() != data_frame_bytes_;
+  });
   if (const std::size_t dropped = lost + std::exchange(overflowed_, 0); dropped > 0)
     handlers_.on_trouble(
         fmt::format("{} of its frames are dropped, as their configuration never came", dropped));
@@ -223,11 +237,18 @@ std::size_t Session::first_held_under(const c37118::Configuration& configuration
   const bool both_fit = bytes == data_frame_bytes_;
   const std::vector<std::size_t> offsets = status_offsets_of(configuration);
   StepDetector steps(configuration);
+  // An announcement that stood as the frames took their new size was of that change, however long it lasts.
+  std::set<std::size_t> explained;
+  if (configuration_ && !both_fit && hold_ == Hold::change && first < held_.size()) {
+    std::ranges::copy_if(offsets, std::inserter(explained, explained.end()),
+                         [&](std::size_t offset) { return announces(held_[first].frame, offset); });
+  }
   std::optional<std::size_t> last_sign;
   for (std::size_t i = first; i < held_.size(); ++i) {
     const Step step = steps.take(held_[i].frame);
     const auto falls = [&](std::size_t offset) {
-      return announces(held_[i - 1].frame, offset) && !announces(held_[i].frame, offset);
+      return announces(held_[i - 1].frame, offset) && !announces(held_[i].frame, offset) &&
+             (explained.erase(offset) == 0 || step == Step::jump);
     };
     const bool doubts = step == Step::jump || (handlers_.send && i == held_before_dial_);
     if (i > first && (std::ranges::any_of(offsets, falls) || step == Step::exchange || (both_fit && doubts)))
@@ -238,21 +259,22 @@ std::size_t Session::first_held_under(const c37118::Configuration& configuration
   return last_sign.value_or(first);
 }
 
-void Session::doubt(std::span<const Kept> frames) {
+void Session::doubt(std::span<const Kept> frames, Fit fit) {
   const auto count =
       std::ranges::count_if(frames, [&](const Kept& kept) { return kept.frame.size() == data_frame_bytes_; });
   if (count == 0) return;
-  handlers_.on_trouble(fmt::format(
-      "nothing shows when its configuration changed, so {} of its frames are archived under both", count));
-  hand_on_again(frames);
+  handlers_.on_trouble(
+      fmt::format("nothing shows when its configuration changed, so {} of its frames are archived {}", count,
+                  fit == Fit::second ? "under both" : "as in doubt"));
+  hand_on_again(frames, fit);
 }
 
 // Those that fit the present configuration.
-void Session::hand_on_again(std::span<const Kept> frames) {
+void Session::hand_on_again(std::span<const Kept> frames, Fit fit) {
   for (const auto& [frame, arrival] : frames) {
     if (frame.size() == data_frame_bytes_)
       handlers_.on_data(*c37118::read_header(frame), frame,
-                        {false, arrival.at, arrival.doubt, arrival.may_be_misread});
+                        {false, arrival.at, arrival.doubt, arrival.may_be_misread, fit});
   }
 }
 
@@ -345,7 +367,7 @@ void Session::on_data(Duration now, const c37118::Header& header, ByteView frame
   // they switch.
   if (const std::vector<Kept> frames = std::exchange(announced_, {});
       !frames.empty() && fits && changes_announced_in(frame) >= changes_announced_)
-    doubt(frames);
+    doubt(frames, Fit::second);
   if (!fits || now - asked_at_ > jump_patience) let_jump_pass(now);
   if (hold_ == Hold::none) {
     const Step step = fits ? steps_.take(frame) : Step::none;
@@ -380,6 +402,11 @@ void Session::ask(Duration now) {
   command(request_for(is_configured_ ? configuration_->type : types_[asks_ / 2 % types_.size()]));
   ++asks_;
   if (stops) command(Command::start);
+}
+
+void Session::ask_for_better(Duration now, FrameType than) {
+  asked_for_better_at_ = now;
+  for (const FrameType type : std::span(types_).first(rank_of(than))) command(request_for(type));
 }
 
 void Session::command(Command what) const {

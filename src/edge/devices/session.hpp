@@ -8,12 +8,20 @@
 
 namespace meridian::devices {
 
+// What is known of the configuration that a frame is handed on under.
+enum class Fit : std::uint8_t {
+  first,   // It was the device's, as far as anything shows yet.
+  second,  // The frame has gone on under the one before, and was made under either.
+  guess,   // It is the only one that the frame fits, but the device may have had another.
+};
+
 // How a data frame came from its device.
 struct Arrival {
   bool live = true;             // False if it was held, or is handed on again.
   Duration at{};                // On the steady clock: it was made by then,
   Duration doubt{};             // and at most so much earlier, but for its way here.
   bool may_be_misread = false;  // It is handed on under two configurations, so it is only for the archive.
+  Fit fit = Fit::first;         // Of this handing on alone, and so never saved.
   MERIDIAN_FIELDS(live, at, doubt, may_be_misread)
 };
 using OnData = std::function<void(const c37118::Header&, ByteView frame, Arrival)>;
@@ -69,6 +77,8 @@ class Session {
     return c37118::time_of(header.stamp, configuration_->time_base);
   }
   [[nodiscard]] std::size_t frames_held() const { return held_.size(); }
+  // So many of the last frames that went on for the first time may have to go again.
+  [[nodiscard]] std::size_t frames_unconfirmed() const { return unconfirmed_at_.size(); }
   [[nodiscard]] std::size_t data_frame_bytes() const { return data_frame_bytes_; }
 
  private:
@@ -87,15 +97,16 @@ class Session {
   void let_jump_pass(Duration now);
   void hand_on(Duration now, const c37118::Header& header, ByteView frame, Arrival arrival);
   void release_held(Duration now, std::size_t first);
-  void doubt(std::span<const Kept> frames);
+  void doubt(std::span<const Kept> frames, Fit fit);
   [[nodiscard]] std::size_t first_held_under(const c37118::Configuration& configuration, bool changed) const;
-  void hand_on_again(std::span<const Kept> frames);
+  void hand_on_again(std::span<const Kept> frames, Fit fit);
   [[nodiscard]] std::vector<Kept> unconfirmed() const;
   void hold(Kept kept);
   [[nodiscard]] Duration silence_allowed(Duration least) const;
   void on_configuration(Duration now, const c37118::Header& header, ByteView frame);
   void on_data(Duration now, const c37118::Header& header, ByteView frame);
   void ask(Duration now);
+  void ask_for_better(Duration now, c37118::FrameType than);
   void command(c37118::Command what) const;
   [[nodiscard]] std::size_t rank_of(c37118::FrameType type) const;
   [[nodiscard]] std::size_t changes_announced_in(ByteView frame) const;
@@ -132,7 +143,7 @@ class Session {
   std::deque<Arrival> unconfirmed_at_;
   bool data_since_ask_ = false;
   std::size_t asks_ = 0;  // Unanswered.
-  Duration asked_at_{}, progress_at_{}, adopted_at_{};
+  Duration asked_at_{}, asked_for_better_at_{}, progress_at_{}, adopted_at_{};
   std::optional<Duration> data_at_;
   Duration flowed_at_{};  // When a frame or a configuration last came through.
 };

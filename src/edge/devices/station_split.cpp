@@ -7,7 +7,8 @@
 namespace meridian::devices {
 
 StationSplit::StationSplit(const c37118::Configuration& stream, std::span<const WantedStation> stations,
-                           const std::function<void(const std::string& cause)>& on_trouble) {
+                           const std::function<void(const std::string& cause)>& on_trouble,
+                           const std::optional<c37118::Configuration>& before) {
   const bool alone = stream.pmus.size() == 1;
   for (const auto& [station, pmu_id] : stations) {
     const std::uint16_t id =
@@ -31,6 +32,11 @@ StationSplit::StationSplit(const c37118::Configuration& stream, std::span<const 
       on_trouble(error.what());
     }
   }
+  if (!before || c37118::data_frame_bytes(*before) != c37118::data_frame_bytes(stream)) return;
+  const StationSplit earlier(*before, stations, [](const std::string&) {});
+  for (Part& part : parts_) part.is_new = !earlier.has(part.configuration->station);
+  std::ranges::copy_if(earlier.parts_, std::back_inserter(departed_),
+                       [&](const Part& part) { return !has(part.configuration->station); });
 }
 
 bool StationSplit::has(StationId station) const {
@@ -39,17 +45,25 @@ bool StationSplit::has(StationId station) const {
 }
 
 void StationSplit::split(
-    const c37118::Header& header, ByteView frame,
+    const c37118::Header& header, ByteView frame, Fit fit,
     const std::function<void(const frames::ConfigurationPtr&, ByteView frame)>& on_frame) {
-  for (const Part& part : parts_) {
+  const auto pass = [&](Part& part, frames::Doubt doubt) {
+    const bool marked = doubt != frames::Doubt::none;
+    if (marked && !part.doubtful) part.doubtful = frames::with_doubt(*part.configuration, doubt);
     if (!part.untouched) {
       c37118::begin_frame(frame_, {c37118::FrameType::data, part.configuration->station, header.stamp});
       Writer(frame_).raw(c37118::body_of(frame).subspan(
           part.offset, part.configuration->shape.bytes - c37118::frame_bytes_min));
       c37118::finish_frame(frame_);
     }
-    on_frame(part.configuration, part.untouched ? frame : ByteView(frame_));
+    on_frame(marked ? part.doubtful : part.configuration, part.untouched ? frame : ByteView(frame_));
+  };
+  for (Part& part : parts_) {
+    const bool is_guess = fit == Fit::guess || (fit == Fit::second && part.is_new);
+    pass(part, is_guess ? frames::Doubt::guess : frames::Doubt::none);
   }
+  if (fit != Fit::second) return;
+  for (Part& part : departed_) pass(part, frames::Doubt::retraction);
 }
 
 }  // namespace meridian::devices

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "devices/session.hpp"
 #include "frames/station_configuration.hpp"
 
 namespace meridian::devices {
@@ -20,12 +21,16 @@ struct WantedStation {
 class StationSplit {
  public:
   // Stations that the stream lacks, or that are past the limits, go to `on_trouble` and are left out.
+  // `before` is the stream's configuration before this one, if it had any.
   StationSplit(const c37118::Configuration& stream, std::span<const WantedStation> stations,
-               const std::function<void(const std::string& cause)>& on_trouble);
+               const std::function<void(const std::string& cause)>& on_trouble,
+               const std::optional<c37118::Configuration>& before = {});
 
   [[nodiscard]] bool has(StationId station) const;
   // `frame` has the size that the configuration gives. The view passed on lasts only for the call.
-  void split(const c37118::Header& header, ByteView frame,
+  // A frame's second copy shows a doubt only for a station that both configurations have. Any other gets a
+  // copy whose configuration says so, as does a guess.
+  void split(const c37118::Header& header, ByteView frame, Fit fit,
              const std::function<void(const frames::ConfigurationPtr&, ByteView frame)>& on_frame);
 
  private:
@@ -33,9 +38,12 @@ class StationSplit {
     frames::ConfigurationPtr configuration;
     std::size_t offset = 0;  // Of its block, in the stream's body.
     bool untouched = false;
+    bool is_new = false;
+    frames::ConfigurationPtr doubtful;  // The same, with its mark. Made when it is first needed.
   };
 
   std::vector<Part> parts_;
+  std::vector<Part> departed_;  // Of the configuration before, if its frames had this size.
   Bytes frame_;
 };
 

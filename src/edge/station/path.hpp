@@ -94,7 +94,10 @@ struct Path {
   // For a frame that receipts don't mention. Resending what is only delayed would feed the overload that
   // delays it, so it takes a later frame's arrival, or a long time.
   [[nodiscard]] bool is_lost(const InFlight& frame, Duration clock) const {
-    const bool overtaken = latest_mentioned[frame.as_datagram ? 1 : 0] > frame.order;
+    // Once datagrams are given up, none may wait out the long time: all would come equally late, as from a
+    // clock that is whole seconds behind.
+    const bool overtaken = latest_mentioned[frame.as_datagram ? 1 : 0] > frame.order ||
+                           (!datagrams_work && latest_mentioned[0] > frame.order);
     return clock - frame.sent > (overtaken ? 50ms : 2s + round_trip);
   }
 

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "station/paths.hpp"
+#include "wire/frame_feed.hpp"
 
 namespace meridian::station {
 namespace {
@@ -24,14 +25,26 @@ bool contains(const std::vector<wire::SequenceRange>& ranges, Sequence sequence)
       ranges, [&](const auto& range) { return range.first <= sequence && sequence < range.end; });
 }
 
+// The cluster's time as a concentrator told it, and the station's steady clock then.
+struct ToldTime {
+  Instant time;
+  ClockReading at;
+
+  [[nodiscard]] Instant time_at(Duration clock) const { return time + (clock - at.time); }
+};
+
+bool agree(Instant stamp, Instant read_at, const Birth& birth, Duration slack = {}) {
+  return stamp <= read_at + wire::feed_early_max + slack &&
+         stamp >= read_at - birth.doubt_ms * 1ms - wire::feed_late_max - slack;
+}
+
 wire::LinkTiming timing_of(const Birth& birth, Instant now, ClockReading clock) {
   constexpr std::int64_t ms_max = std::numeric_limits<std::uint32_t>::max();
-  // After a boot only the machine's own clock is left, which may have been set since. So it doesn't speak
-  // against a stamp that it agreed with at the time: of that frame it is only told that it predates the boot.
+  // After a boot, or on another machine, nothing is known of a frame's age but for a disputed one's.
   const bool same_boot = birth.latest.boot == clock.boot;
   const Duration age = same_boot        ? clock.time - birth.latest.time
                        : birth.disputed ? now - *birth.disputed
-                                        : clock.time;
+                                        : 0us;
   const bool bounded = (same_boot || birth.disputed) && age / 1ms < ms_max;
   return {clock.time, static_cast<std::uint32_t>(std::clamp<std::int64_t>(age / 1ms, 0, ms_max)),
           bounded ? birth.doubt_ms : static_cast<std::uint32_t>(ms_max), birth.archive_only};
@@ -102,11 +115,9 @@ class Sender::State final : Paths::Owner {
       path->datagrams_lost = 0;
       return;
     }
-    if (message.size() == 1 && message[0] == wire::LinkClockWanted::kind && clock_) {
-      path->takes_timing = true;
-      return links_.send(concentrator, encode(wire::LinkClock{clock_().time}));
-    }
     try {
+      if (kind_of(message) == wire::LinkClockWanted::kind && clock_)
+        return on_clock_wanted(*path, decode<wire::LinkClockWanted>(message).now);
       Reader reader(message);
       if (reader.read<std::uint8_t>() != wire::LinkReceipt::kind) throw Malformed("not a receipt");
       reader(receipt_);
@@ -123,6 +134,15 @@ class Sender::State final : Paths::Owner {
     read_receipt(now, *path);
     if (path->live) use_credit(now, *path, receipt_.resend_credit);
     release_settled(now);
+  }
+
+  [[nodiscard]] std::optional<Instant> dispute(Instant stamp, Instant read_at, const Birth& birth) const {
+    constexpr int drift_divisor = 10'000;  // A free-running crystal errs by up to 100 ppm.
+    if (agree(stamp, read_at, birth)) return std::nullopt;
+    if (!told_ || told_->at.boot != birth.latest.boot) return read_at;
+    const Instant told = told_->time_at(birth.latest.time);
+    const Duration slack = std::chrono::abs(told - told_->time) / drift_divisor;
+    return agree(stamp, told, birth, slack) ? std::nullopt : std::optional(told);
   }
 
   int send_backfill(Instant now) {
@@ -151,6 +171,14 @@ class Sender::State final : Paths::Owner {
   // Null once the spool has let go of the frame.
   Progress* progress_of(Sequence sequence) {
     return sequence < first_ ? nullptr : &progress_[sequence - first_];
+  }
+
+  void on_clock_wanted(Path& path, Instant time) {
+    if (time < Instant{} || time > Instant{} + std::chrono::years{1000})
+      throw Malformed("a time is out of range");
+    told_ = {time, clock_()};
+    path.takes_timing = true;
+    links_.send(path.concentrator, encode(wire::LinkClock{told_->at.time}));
   }
 
   void on_connection_lost(const Path& path) override {
@@ -188,7 +216,9 @@ class Sender::State final : Paths::Owner {
     message_.clear();
     Writer writer(message_);
     if (path.takes_timing && birth) {
-      writer(wire::LinkTimedFrame::kind, wire::LinkTimedFrame{timing_of(*birth, now, clock_()), frame});
+      const ClockReading clock = clock_();
+      const Instant time = told_->at.boot == clock.boot ? told_->time_at(clock.time) : now;
+      writer(wire::LinkTimedFrame::kind, wire::LinkTimedFrame{timing_of(*birth, time, clock), frame});
     } else {
       writer(wire::LinkFrame::kind, frame);
     }
@@ -371,6 +401,7 @@ class Sender::State final : Paths::Owner {
   Observer observer_;
   bool datagrams_;
   std::function<ClockReading()> clock_;
+  std::optional<ToldTime> told_;  // There once any path takes timing.
   Paths paths_;
 
   std::optional<wire::ConfigTag> config_;
@@ -396,6 +427,9 @@ void Sender::set_configuration(const frames::StationConfiguration& configuration
 void Sender::submit(Instant now, Slot slot, ByteView frame, ByteView proof, bool live,
                     const std::optional<Birth>& birth) {
   state_->submit(now, slot, frame, proof, live, birth);
+}
+std::optional<Instant> Sender::dispute(Instant stamp, Instant read_at, const Birth& birth) const {
+  return state_->dispute(stamp, read_at, birth);
 }
 void Sender::set_route(Instant now, Route route) {
   state_->paths().set_route(std::move(route));

@@ -75,6 +75,9 @@ class Sender {
   // One that isn't `live`, as it has waited somewhere, goes with the resends.
   void submit(Instant now, Slot slot, ByteView frame, ByteView proof, bool live = true,
               const std::optional<Birth>& birth = {});
+  // For Birth::disputed. `read_at` is the birth on the machine's own clock. As that may be the wrong one, a
+  // stamp is disputed only if the time that a concentrator last told disagrees with it too.
+  [[nodiscard]] std::optional<Instant> dispute(Instant stamp, Instant read_at, const Birth& birth) const;
   void set_route(Instant now, Route route);
   // For a new credential: dials every path afresh, one at a time from some moment within `spread`, with no
   // gap in the live frames unless the route has a single concentrator.

@@ -20,7 +20,7 @@ struct ClockReading {
 struct Birth {
   ClockReading latest;
   std::uint32_t doubt_ms = 0;  // It may have been so much earlier.
-  // `latest` on the machine's own clock, kept only if the frame's stamp disagreed with that.
+  // `latest` as a time of day, kept only if the frame's stamp disagreed with that. See Sender::dispute.
   std::optional<Instant> disputed;
   bool archive_only = false;  // See wire::LinkTiming.
   MERIDIAN_FIELDS(latest, doubt_ms, disputed, archive_only)

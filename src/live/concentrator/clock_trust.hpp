@@ -21,13 +21,18 @@ class ClockTrust {
   [[nodiscard]] bool is_sure(Instant now, Duration steady) const {
     return sure_ && !has_stepped(now, steady);
   }
+  // It is good enough to mark a frame that is only slightly ahead: for a while it has been compared with the
+  // estimators', or few stations have been ahead of it.
+  [[nodiscard]] bool is_exact() const { return exact_; }
+  // It hasn't been compared, and most stations are ahead of it, so such a frame shows nothing.
+  [[nodiscard]] bool is_slow() const { return slow_; }
 
  private:
   [[nodiscard]] bool has_stepped(Instant now, Duration steady) const;
 
   Instant zero_;  // The time at which the steady clock read zero, as of the last review.
-  Duration compared_since_{}, outvoted_since_{};
-  bool confirmed_ = false, sure_ = false;
+  Duration compared_since_{}, outvoted_since_{}, seemed_slow_at_{};
+  bool confirmed_ = false, sure_ = false, exact_ = false, slow_ = false;
 };
 
 }  // namespace meridian::concentrator

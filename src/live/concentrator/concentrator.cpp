@@ -219,7 +219,7 @@ class Concentrator final : public node::Node {
       if (frames != wire::link_offer_of_timing) {
         resend_budget_.note_wanted(*station->link, frames);
       } else if (!std::exchange(station->link->asked_for_clock, true)) {
-        host_.send({Role::station, id}, wire::LinkClockWanted{});
+        host_.send({Role::station, id}, wire::LinkClockWanted{now});
       }
     } else if (kind == wire::LinkClock::kind) {
       station->link->ages.note_clock(host_.steady_time(), decode<wire::LinkClock>(message).sent);

@@ -13,6 +13,7 @@ using estimation::Reason;
 // A frame further ahead would clog its station's spool, and is refused if other stations confirm our clock.
 constexpr Duration early_resent_max = 60s;
 constexpr std::size_t unjudged_bytes_max = 8 << 20;  // Further frames are judged by our clock as it is.
+constexpr std::size_t early_bytes_max = 8 << 20;
 constexpr int judged_at_once_max = 500;
 constexpr Duration report_within = 70ms;  // Of a frame's arrival.
 constexpr Duration report_gathering = wire::link_receipt_interval / 2;
@@ -54,6 +55,7 @@ Intake::Intake(node::Host& host, const site::SitePtr& site, CellFeeds& feed,
     : host_(host),
       settings_(site->settings),
       upgraded_(site->allows(site::Release::v0_2)),
+      keeps_doubts_(site->allows(site::Release::v0_3)),
       feed_(feed),
       find_(std::move(find)),
       replicator_(
@@ -75,6 +77,7 @@ Intake::Intake(node::Host& host, const site::SitePtr& site, CellFeeds& feed,
 
 void Intake::on_site(Instant now, const site::SitePtr& site) {
   upgraded_ = site->allows(site::Release::v0_2);
+  keeps_doubts_ = site->allows(site::Release::v0_3);
   rivals_.on_site(site);
   replicator_.on_site(now, site);
 }
@@ -101,26 +104,36 @@ void Intake::take(Instant now, Station& station, const frames::ConfigurationPtr&
     complain(Reason::undecodable_frame);
     return refuse(station, origin);
   }
+  // Earlier releases would export it as sound.
+  const bool is_doubtful = configuration->doubt != frames::Doubt::none;
+  if (is_doubtful && !keeps_doubts_) return refuse(station, origin);
 
   const Duration steady = host_.steady_time();
   if (live) station.clock = {stamp, steady - age.least - age.in_link};
   if (age.most) *age.most += std::max(now - sockets_read_at_, 0us);  // It may have waited in a socket.
-  const StampVerdict verdict = judge_stamp(delay, age);
+  StampVerdict verdict = judge_stamp(delay, age);
+  if (verdict == StampVerdict::slightly_ahead && clock_.is_slow()) verdict = StampVerdict::right;
   const bool early = delay < -wire::feed_early_max;
   const bool far = early || verdict == StampVerdict::ahead || verdict == StampVerdict::behind;
   // Nothing shows when such a resent frame was made, so it shares the verdict on its station's live ones.
   const bool suspect = !age.most && station.describe(current).trouble == Reason::stamp_far_from_now;
   const bool sure = clock_.is_sure(now, steady);
+  const bool must_wait = far ? !sure : verdict == StampVerdict::slightly_ahead && !clock_.is_exact();
   const bool plain = origin.link == 0;
   if (far) complain(Reason::stamp_far_from_now);
-  if (StationLink* link = link_of(station, origin); link != nullptr && early && !age.told)
+  if (StationLink* link = link_of(station, origin);
+      link != nullptr && (early || (must_wait && !far)) && !age.told)
     link->ages.note_ahead(steady, origin.sequence);
 
   // What isn't answered is resent, and judged again.
-  if (plain && far && !sure && unjudged_bytes_ < unjudged_bytes_max)
-    return keep_unjudged(configuration, frame, age);
+  if (plain && must_wait && unjudged_bytes_ < unjudged_bytes_max)
+    return unjudged_.push_back(keep(unjudged_bytes_, configuration, frame, age));
+  if (plain && early) {
+    if (delay < -early_resent_max || early_bytes_ >= early_bytes_max) return refuse(station, origin);
+    return void(early_.emplace(stamp, keep(early_bytes_, configuration, frame, age)));
+  }
   if (delay < -early_resent_max && clock_.is_confirmed(now, steady)) return refuse(station, origin);
-  if (early || verdict == StampVerdict::in_doubt || (!plain && !sure && (far || suspect))) return;
+  if (early || verdict == StampVerdict::in_doubt || (!plain && (must_wait || (!sure && suspect)))) return;
 
   const bool marked = far || suspect || (sure && verdict != StampVerdict::right);
   const std::uint16_t delay_ms = marked ? wire::delay_of_wrong_clock : delay_to_record(delay);
@@ -130,7 +143,7 @@ void Intake::take(Instant now, Station& station, const frames::ConfigurationPtr&
                         origin};
   const bool between_slots = placement->past_slot > 0us;
   // A wrong stamp stays unused when time has caught up with it.
-  const bool usable = !far && (live || !marked) && !between_slots && !age.archive_only;
+  const bool usable = !far && (live || !marked) && !between_slots && !age.archive_only && !is_doubtful;
   if (!placement->on_grid && is_too_fast(station, configuration->shape)) {
     refuse(station, origin);
   } else if (!placement->on_grid && !between_slots) {
@@ -167,25 +180,32 @@ bool Intake::is_too_fast(Station& station, frames::FrameShape shape) const {
   return true;
 }
 
-void Intake::keep_unjudged(const frames::ConfigurationPtr& configuration, ByteView frame,
-                           const FrameAge& age) {
-  unjudged_.push_back({configuration, {frame.begin(), frame.end()}, age, host_.steady_time()});
-  unjudged_bytes_ += sizeof(Unjudged) + frame.size();
+Intake::Unjudged Intake::keep(std::size_t& bytes, const frames::ConfigurationPtr& configuration,
+                              ByteView frame, const FrameAge& age) {
+  bytes += sizeof(Unjudged) + frame.size();
+  return {configuration, {frame.begin(), frame.end()}, age, host_.steady_time()};
+}
+
+void Intake::take_again(Instant now, std::size_t& bytes, Unjudged kept) {
+  bytes -= sizeof(Unjudged) + kept.frame.size();
+  const Duration waited = host_.steady_time() - kept.since;
+  kept.age.least += waited;
+  *kept.age.most += waited;
+  if (Station* station = find_(kept.configuration->station))
+    take(now, *station, kept.configuration, kept.frame, {}, false, kept.age, {station->id});
 }
 
 void Intake::review_clock(Instant now, std::span<const std::unique_ptr<Station>> stations) {
   const Duration steady = host_.steady_time();
   clock_.review(now, steady, feed_.reaches_a_cell(now), stations);
+  for (int count = 0; count < judged_at_once_max && !early_.empty() && early_.begin()->first <= now; ++count)
+    take_again(now, early_bytes_, std::move(early_.extract(early_.begin()).mapped()));
   if (!clock_.is_sure(now, steady)) return;
   for (int count = 0; count < judged_at_once_max && !unjudged_.empty() && unjudged_.front().since < steady;
        ++count) {
     Unjudged kept = std::move(unjudged_.front());
     unjudged_.pop_front();
-    unjudged_bytes_ -= sizeof(Unjudged) + kept.frame.size();
-    kept.age.least += steady - kept.since;
-    *kept.age.most += steady - kept.since;
-    if (Station* station = find_(kept.configuration->station))
-      take(now, *station, kept.configuration, kept.frame, {}, false, kept.age, {station->id});
+    take_again(now, unjudged_bytes_, std::move(kept));
   }
 }
 

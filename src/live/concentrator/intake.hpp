@@ -56,7 +56,8 @@ class Intake {
     std::optional<Instant> live_since;
   };
 
-  // A plain device's frame whose stamp is far from a clock that may itself be wrong. It can't be resent.
+  // A plain device's frame whose stamp is far from a clock that may itself be wrong, or is so far ahead that
+  // the stores won't have it yet. It can't be resent.
   struct Unjudged {
     frames::ConfigurationPtr configuration;
     Bytes frame;
@@ -64,7 +65,9 @@ class Intake {
     Duration since{};  // On the steady clock.
   };
 
-  void keep_unjudged(const frames::ConfigurationPtr& configuration, ByteView frame, const FrameAge& age);
+  Unjudged keep(std::size_t& bytes, const frames::ConfigurationPtr& configuration, ByteView frame,
+                const FrameAge& age);
+  void take_again(Instant now, std::size_t& bytes, Unjudged kept);
   void take_recent(Instant now, const Arrival& arrival, SlotCopies& copies);
   void check_rival(Instant now, const Arrival& arrival, const SlotCopies& copies);
   void sift_mac_rival(Instant now, const Arrival& arrival, SlotCopies& copies);
@@ -88,6 +91,7 @@ class Intake {
   node::Host& host_;
   site::Settings settings_;
   bool upgraded_;
+  bool keeps_doubts_;
   CellFeeds& feed_;
   std::function<Station*(StationId)> find_;
   archive::Replicator replicator_;
@@ -98,7 +102,8 @@ class Intake {
   Instant sockets_read_at_;
   ClockTrust clock_;
   std::deque<Unjudged> unjudged_;
-  std::size_t unjudged_bytes_ = 0;
+  std::multimap<Instant, Unjudged> early_;  // By stamp.
+  std::size_t unjudged_bytes_ = 0, early_bytes_ = 0;
   Tempo tempo_;
   bool has_news_ = false;
   int late_balance_ = 0;

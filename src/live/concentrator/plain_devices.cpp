@@ -183,7 +183,7 @@ void PlainDevices::start_reading(const std::string& name, Stream& stream) {
       devices::DeviceReader::Handlers{
           .on_configuration =
               [&name, &stream](const c37118::Configuration& configuration) {
-                stream.configuration = configuration;
+                stream.configuration_before = std::exchange(stream.configuration, configuration);
                 bind_stations(name, stream);
               },
           .on_data = [this, &stream](const c37118::Header& header, ByteView frame,
@@ -200,17 +200,19 @@ void PlainDevices::on_data(Stream& stream, const c37118::Header& header, ByteVie
     binding = std::prev(
         std::ranges::upper_bound(binding + 1, stream.bindings.end(), slot, {}, &Binding::from_slot));
   }
-  binding->split->split(header, frame, [&](const frames::ConfigurationPtr& configuration, ByteView own) {
-    on_frame_(configuration, own, arrival);
-  });
+  binding->split->split(header, frame, arrival.fit,
+                        [&](const frames::ConfigurationPtr& configuration, ByteView own) {
+                          on_frame_(configuration, own, arrival);
+                        });
 }
 
 void PlainDevices::bind_stations(const std::string& name, Stream& stream) {
   stream.split_trouble.clear();
+  const auto complain = [&](const std::string& cause) {
+    log::warn("device {}: {}", name, stream.split_trouble = cause);
+  };
   for (Binding& binding : stream.bindings) {
-    binding.split.emplace(*stream.configuration, binding.stations, [&](const std::string& cause) {
-      log::warn("device {}: {}", name, stream.split_trouble = cause);
-    });
+    binding.split.emplace(*stream.configuration, binding.stations, complain, stream.configuration_before);
   }
 }
 

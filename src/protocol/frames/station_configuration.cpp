@@ -3,6 +3,12 @@
 #include "c37118/data.hpp"
 
 namespace meridian::frames {
+namespace {
+
+// No device's: the second is in 2106, and all ones would be a likelier filler.
+c37118::Stamp stamp_for(Doubt doubt) { return {0xFFFF'FFD0, static_cast<std::uint32_t>(doubt), 0}; }
+
+}  // namespace
 
 ConfigurationPtr parse_configuration(StationId station, ByteView frame) {
   if (frame.size() > configuration_bytes_max) {
@@ -24,7 +30,17 @@ ConfigurationPtr parse_configuration(StationId station, ByteView frame) {
   }
   configuration.shape = {parsed.time_base, parsed.stream_id, static_cast<std::uint16_t>(bytes),
                          parsed.data_rate};
+  if (const std::optional<c37118::Header> header = c37118::read_header(frame)) {
+    for (const Doubt doubt : {Doubt::guess, Doubt::retraction}) {
+      if (header->stamp == stamp_for(doubt)) configuration.doubt = doubt;
+    }
+  }
   return std::make_shared<const StationConfiguration>(std::move(configuration));
+}
+
+ConfigurationPtr with_doubt(const StationConfiguration& configuration, Doubt doubt) {
+  return parse_configuration(configuration.station,
+                             c37118::encode_configuration(configuration.parsed, stamp_for(doubt)));
 }
 
 std::optional<Placement> place(FrameShape shape, ByteView frame, SlotRate rate) {

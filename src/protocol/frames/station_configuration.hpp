@@ -22,12 +22,21 @@ struct FrameShape {
   std::int16_t data_rate = 0;
 };
 
+// What the reader of a plain device says of the frames that go under a configuration. It stands in the
+// configuration frame's own stamp, so that a station's proof covers it and it reaches the archive unchanged.
+enum class Doubt : std::uint8_t {
+  none,
+  guess,       // They may have been made under another.
+  retraction,  // So may their copies that went on earlier with no doubt.
+};
+
 // A configuration frame that describes one station alone. A stream of many is split before it gets here.
 struct StationConfiguration {
   // What each data frame needs comes first, in one cache line.
   wire::ConfigTag tag = 0;
   FrameShape shape;
   StationId station = 0;
+  Doubt doubt = Doubt::none;
 
   Bytes frame;
   Digest hash{};
@@ -41,6 +50,7 @@ using ConfigurationPtr = std::shared_ptr<const StationConfiguration>;
 // Throws Malformed unless the frame is sound, within the limits above, and describes exactly one PMU, whose
 // id or stream id is `station`.
 ConfigurationPtr parse_configuration(StationId station, ByteView frame);
+ConfigurationPtr with_doubt(const StationConfiguration& configuration, Doubt doubt);
 
 // What a data frame's header says of its time.
 struct Placement {

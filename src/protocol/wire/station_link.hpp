@@ -79,7 +79,8 @@ struct LinkTimedFrame {
 // Concentrator to station, only in answer to link_offer_of_timing.
 struct LinkClockWanted {
   static constexpr std::uint8_t kind = 0x27;
-  MERIDIAN_FIELDS()
+  Instant now;  // The cluster's, as far as the concentrator knows.
+  MERIDIAN_FIELDS(now)
 };
 
 // The station's answer, which shows the link's delay before any frame can have waited in it.

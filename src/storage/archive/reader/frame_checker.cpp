@@ -16,6 +16,11 @@ bool says_the_same(const CheckedFrame& left, const CheckedFrame& right) {
          (one.parsed.type != other.parsed.type || c37118::reads_like(one.pmu(), other.pmu()));
 }
 
+// One reader's knowledge outweighs another's guess, unless it has been retracted.
+frames::Doubt doubt_of_both(frames::Doubt one, frames::Doubt other) {
+  return std::max(one, other) == frames::Doubt::retraction ? frames::Doubt::retraction : std::min(one, other);
+}
+
 // Null if it is missing or malformed: a concentrator can store any bytes as a configuration.
 frames::ConfigurationPtr parse_stored(const Block& block, wire::ConfigTag tag) {
   const Configuration* stored = block.find_configuration(tag);
@@ -143,6 +148,7 @@ std::span<const CheckedFrame> FrameChecker::check_slot(const Block& block, std::
         record.delay_ms == wire::delay_of_wrong_clock || is_whole_seconds_late(block, first + at, rate_);
     frame.values_pu = values;
     frame.decoder = decoder;
+    frame.doubt = decoder->configuration().doubt;
     if (frame.decoded.unusable == estimation::Reason::undecodable_frame) continue;
 
     if (!station->is_signed()) {
@@ -159,9 +165,13 @@ std::span<const CheckedFrame> FrameChecker::check_slot(const Block& block, std::
     const auto repeats = [&](const CheckedFrame& earlier) {
       return earlier.is_reading() && says_the_same(earlier, frame);
     };
-    if (frame.is_reading() && std::any_of(frames_.begin(), frames_.end() - 1, repeats))
+    if (!frame.is_reading()) continue;
+    if (const auto same = std::find_if(frames_.begin(), frames_.end() - 1, repeats); &*same != &frame) {
       frame.judgement = Judgement::repeat;
-    if (frame.is_reading()) frame.copy = ++copies;
+      same->doubt = doubt_of_both(same->doubt, frame.doubt);
+    } else {
+      frame.copy = ++copies;
+    }
   }
   for (CheckedFrame& frame : frames_) frame.copies = copies;
   return frames_;

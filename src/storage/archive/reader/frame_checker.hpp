@@ -32,12 +32,15 @@ struct CheckedFrame {
   int copy = 0;
   int copies = 0;
   bool has_wrong_clock = false;  // By when it reached its concentrator.
+  frames::Doubt doubt{};         // Of its configuration, by all the copies that say the same.
 
   [[nodiscard]] bool is_reading() const { return judgement < Judgement::bad_signature; }
   // Why its values shouldn't be used: the frame's own word, or that of the concentrator that saw it come.
   [[nodiscard]] std::optional<estimation::Reason> objection() const {
-    if (decoded.unusable || !has_wrong_clock) return decoded.unusable;
-    return estimation::Reason::stamp_far_from_now;
+    if (decoded.unusable) return decoded.unusable;
+    if (has_wrong_clock) return estimation::Reason::stamp_far_from_now;
+    if (doubt != frames::Doubt::none) return estimation::Reason::unknown_configuration;
+    return std::nullopt;
   }
   // Empty for a plain good reading; else such as "conflict 1 of 2; clock unlocked".
   [[nodiscard]] std::string quality() const;

@@ -1,0 +1,15 @@
+# A plain device's frames that were stamped ahead were dropped
+
+**Found by** a model listing the known bugs.
+
+**How it showed.** A device whose clock was 3 s ahead had nothing in the archive.
+
+**Cause.** Such a frame is left unanswered until its time has come, and a plain device doesn't resend.
+
+**Fix.** The concentrator keeps it, with its age, and saves it with its remark when it is due. What it can't keep is counted.
+
+**What is left.** Frames over a minute ahead are still refused: a concentrator has no disk to keep them on. Those that wait die with their concentrator, so it takes the second path to save them.
+
+**Tests.** `test_frames_that_are_stamped_ahead_are_archived` in `tests/known/test_fixed_devices.py`.
+
+**Cost.** Up to 8 MB at a concentrator.

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "agent/spool_writer.hpp"
+#include "devices/session.hpp"
+
+namespace meridian::agent {
+
+// In place of a time on the steady clock of another boot.
+constexpr devices::Arrival arrival_before_boot{.live = false, .doubt = std::chrono::days{30}};
+
+// The frames that have gone on since the device's last configuration. The next may show that they were
+// misread, perhaps to the successor of an agent that was killed, and the spool lets go of them far sooner.
+// They are appended to two files in turn.
+class UnconfirmedLog {
+ public:
+  UnconfirmedLog(Disk& disk, SpoolWriter::Run run) : disk_(disk), writer_(disk, std::move(run)) {}
+
+  // Oldest first. Before the first `append`. Throws DiskError.
+  std::vector<devices::Session::Kept> recover(std::uint32_t boot);
+  // `earlier` of the frames just before it are unconfirmed too.
+  void append(std::uint32_t boot, devices::Session::Kept kept, std::size_t earlier);
+  void sync() { writer_.sync(); }
+
+ private:
+  Disk& disk_;
+  SpoolWriter writer_;
+  std::uint64_t next_ = 0;
+  std::size_t file_ = 0;
+  std::size_t frames_in_file_ = 0;
+  std::vector<Bytes> carried_;  // Recovered records, which go first into the file that is begun next.
+};
+
+}  // namespace meridian::agent
