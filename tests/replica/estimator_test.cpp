@@ -699,6 +699,33 @@ TEST_F(Estimators, EachOfABurstOfChangesTakesEffectAtItsSlot) {
   cluster_->expect_no_skips(0, from_);
 }
 
+// Of the three machines that have the change, two lose their disks and one is down.
+TEST_F(Estimators, DISABLED_NodesWithEmptyDisksDoNotOutvoteASavedTap) {
+  start();
+  const auto on_machines = [&](const std::vector<int>& indices, const auto& act) {
+    for (const int index : indices) {
+      for (const Role role : {Role::store, Role::estimator}) act(host(role, index));
+    }
+  };
+  const auto kill = [](SimulatedHost& node) { node.kill(); };
+  on_machines({3, 4}, kill);
+  for (SimulatedHost* gateway : cluster_->with(Role::gateway)) gateway->kill();
+  ASSERT_EQ(cluster_->commit(host(Role::store, 0), site::SetTap{cluster_->present() + 60, {1, 2}, 1.0001}),
+            changes::Result::saved);
+  run_for(2s);
+  on_machines({0, 1, 2}, kill);
+  on_machines({0, 1}, [](SimulatedHost& node) { node.disk().restore({}); });
+  on_machines({0, 1, 3, 4}, [](SimulatedHost& node) { node.start(); });
+  for (SimulatedHost* gateway : cluster_->with(Role::gateway)) gateway->start();
+  const Slot from = cluster_->present();
+  run_for(12s);
+  int stale = 0;
+  for (const auto& [key, estimate] : cluster_->audit.estimates)
+    stale += key.slot > from && estimate.model == cluster_->site->model_at(0)->hash;
+  PROMISE();
+  EXPECT_EQ(stale, 0);
+}
+
 TEST_F(Estimators, ABannedConcentratorIsNotHeard) {
   start();
   cluster_->change_site(estimator(0), site::SetBanned{"concentrator-1"});
