@@ -2,6 +2,7 @@
 
 import shutil
 import time
+from pathlib import Path
 
 import pytest
 from circuit import LINE, Circuit, chain, edit_branches, is_misleading, iso
@@ -187,3 +188,24 @@ def test_status_tells_of_estimates_that_a_change_came_too_late_for(lab):
     lab.heal()
     site.feed.next(lambda one: is_whole(one) and one["model"] != old)
     assert site.status()["late_models"][0]["model"] == late[0]["model"]
+
+
+def test_a_folder_is_one_model_on_processors_with_and_without_fma(lab):
+    if " fma " not in Path("/proc/cpuinfo").read_text():
+        pytest.skip("it takes a processor with FMA")
+    site = lab.simulated("--buses", 5000, "--concentrators", 2)
+    site.environments["gateway-2"] = {"GLIBC_TUNABLES": "glibc.cpu.hwcaps=-FMA,-FMA4,-AVX2"}
+    site.start("gateway-1", "gateway-2")
+    hashes = {site.report(name)["site"]["model"] for name in site.role("gateway")}
+    promise(len(hashes) == 1, f"the gateways have the models {hashes}")
+
+
+def test_upgrade_gives_an_older_folder_the_exact_phasors_that_its_estimators_have(lab):
+    site = lab.wired().begin()
+    recorded = (site.folder / "exact_phasors").read_bytes()
+    site.run("user add", "bo", "--role", "viewer")
+    files = site.folder / "exact_phasors", site.folder / "bundles" / "users" / "bo" / "exact_phasors"
+    for file in files:
+        file.unlink()
+    site.run("upgrade")
+    assert [file.read_bytes() for file in files] == [recorded, recorded]

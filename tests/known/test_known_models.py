@@ -3,22 +3,10 @@
 import os
 import subprocess
 import time
-from pathlib import Path
 
-import pytest
 from circuit import chain, iso
 from harness import BINARY, end, wait_for
 from lab import edit_rows, let_pass, promise, rows_of, soon
-
-
-def test_a_folder_is_one_model_on_processors_with_and_without_fma(lab):
-    if " fma " not in Path("/proc/cpuinfo").read_text():
-        pytest.skip("it takes a processor with FMA")
-    site = lab.simulated("--buses", 5000, "--concentrators", 2)
-    site.environments["gateway-2"] = {"GLIBC_TUNABLES": "glibc.cpu.hwcaps=-FMA,-FMA4,-AVX2"}
-    site.start("gateway-1", "gateway-2")
-    hashes = {site.report(name)["site"]["model"] for name in site.role("gateway")}
-    promise(len(hashes) == 1, f"the gateways have the models {hashes}")
 
 
 def schedule(site, edit):

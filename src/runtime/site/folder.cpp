@@ -10,6 +10,7 @@
 #include "grid/cell_table.hpp"
 #include "grid/model_tables.hpp"
 #include "site/config_file.hpp"
+#include "site/exact_phasors.hpp"
 #include "site/history.hpp"
 #include "tables/csv_writer.hpp"
 #include "trust/hex.hpp"
@@ -106,6 +107,12 @@ grid::ModelPtr read_only_stations(const Site& site) {
   return only_stations(std::move(stations));
 }
 
+grid::ModelPtr read_first_model(const fs::path& folder) {
+  grid::Model model = read_model_files(folder);
+  restore_exact_phasors(model, folder);
+  return grid::seal(std::move(model));
+}
+
 SitePtr load(const fs::path& folder, const std::string& for_node) {
   const fs::path config = folder / config_name;
   if (!fs::exists(config)) {
@@ -119,8 +126,8 @@ SitePtr load(const fs::path& folder, const std::string& for_node) {
     if (!fs::exists(folder / cells_name)) throw Error("{} is missing", (folder / cells_name).string());
   }
   const auto changes = read_changes(folder / changes_name);
-  site.models = {{0, is_concentrator(for_node, site, changes) ? read_only_stations(site)
-                                                              : grid::seal(read_model_files(folder))}};
+  site.models = {
+      {0, is_concentrator(for_node, site, changes) ? read_only_stations(site) : read_first_model(folder)}};
   if (const auto fault = fault_in(*site.models.front().model, site)) {
     throw Error("{}: {}", (folder / stations_name).string(), *fault);
   }

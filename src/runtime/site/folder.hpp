@@ -12,6 +12,7 @@ constexpr const char* stations_name = "stations.csv";
 constexpr const char* channels_name = "channels.csv";
 constexpr const char* breakers_name = "breakers.csv";
 constexpr const char* limits_name = "limits.csv";
+constexpr const char* exact_phasors_name = "exact_phasors";
 constexpr const char* cells_name = "cells.csv";  // Only with several cells, like the next.
 // Derived from the others, for concentrators, which don't read the case.
 constexpr const char* station_cells_name = "station_cells.csv";

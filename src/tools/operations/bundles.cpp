@@ -62,9 +62,10 @@ fs::path make_bundle(const site::Site& site, const fs::path& name, const std::se
     if (fs::exists(site.folder / file)) update_file(site.folder / file, bundle / file);
   }
   // These never change, and as links a thousand bundles take the room of one.
-  for (const char* file : {site::case_name, site::stations_name, site::channels_name, site::breakers_name,
-                           site::limits_name, site::cells_name, site::station_cells_name,
-                           site::station_shards_name, site::station_keys_name, site::certificates_name}) {
+  for (const char* file :
+       {site::case_name, site::stations_name, site::channels_name, site::breakers_name, site::limits_name,
+        site::exact_phasors_name, site::cells_name, site::station_cells_name, site::station_shards_name,
+        site::station_keys_name, site::certificates_name}) {
     if (fs::exists(site.folder / file) && !fs::exists(bundle / file))
       fs::create_hard_link(site.folder / file, bundle / file);
   }

@@ -14,6 +14,7 @@
 #include "operations/free_ports.hpp"
 #include "operations/machines.hpp"
 #include "site/config_file.hpp"
+#include "site/exact_phasors.hpp"
 #include "site/folder.hpp"
 #include "site/rules.hpp"
 #include "site/secrets.hpp"
@@ -160,6 +161,7 @@ NewSite init_site(const InitOptions& options) {
     write_credentials(site);
     site::write_site(site);
     made.site = site::load_site(site.folder);
+    site::record_exact_phasors(*made.site);
     if (!site.trial) write_bundles(*made.site);
   } catch (const std::exception&) {
     for (const char* entry : site_entries) fs::remove_all(site.folder / entry);

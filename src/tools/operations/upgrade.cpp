@@ -5,6 +5,8 @@
 #include "base/version.hpp"
 #include "node/status_links.hpp"
 #include "operations/bundles.hpp"
+#include "site/exact_phasors.hpp"
+#include "site/folder.hpp"
 
 namespace meridian::operations {
 namespace {
@@ -38,6 +40,24 @@ void require_no_old_node(const changes::Desk& desk) {
     causes += fmt::format("\nStart, replace or remove these, which don't answer: {}", fmt::join(down, " "));
   if (!causes.empty())
     throw Error("nothing was changed, as not every node is known to run {}.{}", version(), causes);
+}
+
+// A site of an earlier release has none. They must be those that its archived estimates name.
+void give_exact_phasors(const site::Site& site, const std::vector<json>& answers, const Progress& progress) {
+  if (std::filesystem::exists(site.folder / site::exact_phasors_name)) return;
+  const std::string own = site::abbreviate(site.history->origin->models.front().model->hash);
+  std::size_t agreeing = 0;
+  for (std::size_t i = 0; i < answers.size(); ++i) {
+    if (site.nodes[i].role == Role::estimator &&
+        answers[i].value("/site/first_model"_json_pointer, "") == own)
+      ++agreeing;
+  }
+  if (2 * agreeing <= site.nodes_with(Role::estimator).size())
+    return progress(
+        "this machine reads the first model otherwise than the estimators: run this again on one like "
+        "theirs");
+  site::record_exact_phasors(site);
+  refresh_bundles(site);
 }
 
 }  // namespace
@@ -76,6 +96,7 @@ void finish_upgrade(changes::Desk& desk, const std::string& note, const Progress
                            fmt::join(behind, " "));
       },
       20s);
+  give_exact_phasors(site, answers, progress);
   std::set<std::string> faults;
   for (std::size_t i = 0; i < answers.size(); ++i) {
     const site::Fault fault =
