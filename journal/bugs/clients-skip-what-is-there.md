@@ -4,7 +4,7 @@
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
-| Two gateways lacked different cells, and every record lacked one | A standby told only how many cells it had | It names the others | `test_both_clients_take_each_cell_from_the_gateway_that_has_it` |
+| Two gateways lacked different cells, and every record lacked one | A standby told only how many cells it had | It names the others, and the client takes both gateways for 2 s at a time. Naming alone left every record to a race, and 167 of 270 still lacked a cell on one crowded core. With both changes none did on three cores, which does not tell the two apart. | `test_both_clients_take_each_cell_from_the_gateway_that_has_it` |
 | A Python pause of 1.6 s cost about 100 estimates | Silence was judged before the sockets were read | It counts up to the last look at them | `test_a_python_subscriber_does_not_take_its_own_pause_for_its_gateways_silence` |
 | 0.7 s in a correction's handler cost 62 to 106 | Only a first record's handler, or the timer, excused a pause | Any event does | `Subscription.ASlowHandlerOfCorrectionsCostsNoEstimate` |
 | A failover while 1 s behind cost 14 to 23 | The standby had 8 ms to answer | Past the deadline, half a second if a gateway has said that it has the estimate | `Subscription.OneThatBeginsASecondBackWaitsForItsBacklog` |

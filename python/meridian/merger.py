@@ -54,6 +54,11 @@ class Merger:
     def lacks_a_cell(self, slot: int, but: Collection[int]) -> bool:
         return any(cell not in but and (slot, 1, cell) not in self._waiting for cell in self.cells)
 
+    def has_skip_of_a_cell(self, slot: int, but: Collection[int]) -> bool:
+        """Of one that it lacks."""
+        cells = {skip.cell for skip in self._skips if skip.slot <= slot < skip.until_slot}
+        return any(cell not in but and (slot, 1, cell) not in self._waiting for cell in cells)
+
     def add_missed(self, cell: int, slot: int, version: int) -> None:
         self._missed[slot, cell] = max(version, self._missed.get((slot, cell), 0))
 

@@ -38,6 +38,7 @@ TRIAL_S = 1.0  # What a gateway is given to show that it has estimates.
 HANDSHAKE_TRIAL_S = 4.0  # In a crowd, giving up a handshake wastes what the gateway has spent on it.
 HANDSHAKE_MAX_S = 10.0  # Also for the welcome: to dial a busy gateway again would add to its work.
 CONNECT_MAX_S = 1.5  # A fresh attempt gets through a healed network sooner than TCP's retries do.
+SHARING_S = 2.0  # Two gateways that each lack other cells are both taken, or every record would need a race.
 FUTURE_MAX_S = 2.0
 REPORTS_MAX = 64
 TICK_S = 0.004
@@ -66,6 +67,7 @@ class Source:
     reports: dict[int, Report] = field(default_factory=dict)  # By slot.
     offered: int = 0  # The newest slot that it has said it has an estimate for.
     skipped_cells: list[int] = field(default_factory=list)  # For its next report.
+    shares_until: float = 0
     named_missed: bool = False  # Its next count of missed corrections is of those.
     bus: NDArray[np.int32] = field(default_factory=lambda: np.empty(0, np.int32))
     clock_offset_s: float | None = None  # The gateway's time less our steady clock.
@@ -414,6 +416,9 @@ class Subscription:
         # Past the deadline and still reading, it is we who are behind, and a second copy would add to that.
         if age_s > self._site.deadline_s and steady - self._last_read < SEARCH_DELAY_S:
             return math.inf
+        if any(one.skipped_cells and self._merger.has_skip_of_a_cell(slot, one.skipped_cells)
+               for slot, one in source.reports.items()):
+            source.shares_until = self._active.shares_until = steady + SHARING_S
         better = (one.heard for slot, one in source.reports.items() if self._offers_more(slot, one))
         return next(better, math.inf) + self._grace.at(steady)
 
@@ -433,6 +438,7 @@ class Subscription:
         for source, race in races.items():
             blind = self._overdue and (source.protocol == 1 or not started)
             wanted = source is self._active or self._two_gateways or race <= steady or blind
+            wanted |= steady < source.shares_until
             if source.link and wanted != source.subscribed:
                 source.subscribed = wanted
                 request = self._merger.request(self._wanted, source.protocol)

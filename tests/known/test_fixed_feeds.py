@@ -7,7 +7,7 @@ import meridian as client
 from circuit import chain
 from harness import wait_for
 from http_client import Api
-from lab import estimates, firsts, is_whole, let_pass, time_of
+from lab import edit_rows, estimates, firsts, is_whole, let_pass, time_of
 
 
 def gateway_feed(site, gateway, **query):
@@ -78,6 +78,20 @@ def test_both_clients_take_each_cell_from_the_gateway_that_has_it(lab):
             return sum(isinstance(one, client.Estimate) and len(one.bus) == 40 for one in records)
 
         wait_for(lambda: whole() > 10, "records with both cells in Python")
+
+
+def test_an_http_stream_follows_its_bus_out_of_a_lost_cell(lab):
+    site = lab.wired(chain(40), "--cells", 2).begin()
+    site.stage("swapped",
+               lambda model: edit_rows(model / "cells.csv", lambda row: {"cell": 3 - int(row["cell"])}))
+    records = gateway_feed(site, "gateway-1", buses=1)
+    (cell,) = wait_for(lambda: estimates(records), "an estimate")[0]["cells"]
+    site.kill(*site.role("estimator", cell=cell["cell"])[:3])
+    site.run("model activate", "swapped", "--at", "now")
+    moved = time.time()
+    wait_for(lambda: estimates(records, moved), "estimates from the other cell")
+    times = list(map(time_of, records[:]))
+    assert max(later - earlier for earlier, later in zip(times, times[1:])) < 1.5 / site.rate
 
 
 def test_a_python_subscriber_does_not_take_its_own_pause_for_its_gateways_silence(lab, caplog):

@@ -356,15 +356,6 @@ TEST_F(Estimators, AStallUnderALongDeadlineGivesNoEstimateWithoutItsFrames) {
   }
 }
 
-TEST_F(Estimators, TheLastInLineStillGetsItsFramesUnderTheLongestWait) {
-  start({.wait = 180ms, .deadline = 1s, .between_zones = 30ms});
-  const Slot turn = run_to_a_turn(0ms);
-  for (const int step : {0, 1, 2}) estimator(agreement::in_line(turn % 5, step)).job_time = 900ms;
-  run_for(2s);
-  EXPECT_EQ(version(turn, 1).absent, std::set<StationId>{});
-  EXPECT_LT(version(turn, 1).age, 600ms);
-}
-
 TEST_F(Estimators, TwoThatWereSlowAndHaveDiedCostNoSkipUnderAShortDeadline) {
   start({.wait = 50ms, .deadline = 100ms});
   estimator(0).lag = estimator(1).lag = 45ms;

@@ -49,6 +49,17 @@ bool Merger::lacks_a_cell(Slot slot, std::span<const CellId> but) const {
   });
 }
 
+bool Merger::has_skip_of_a_cell(Slot slot, std::span<const CellId> but) const {
+  for (const auto& [cell, by_source] : skips_) {
+    if (std::ranges::count(but, cell) > 0 || waiting_.contains({slot, 1, cell})) continue;
+    for (const auto& [source, skips] : by_source) {
+      if (const auto next = skips.upper_bound(slot); next != skips.end() && next->second.slot <= slot)
+        return true;
+    }
+  }
+  return false;
+}
+
 void Merger::await_cells(const Digest& model, const std::vector<CellId>& cells) {
   cells_ = cells;
   if (!cells_by_model_.try_emplace(model, cells).second) return;

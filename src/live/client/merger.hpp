@@ -24,6 +24,8 @@ class Merger {
   [[nodiscard]] std::size_t estimates_held(Slot slot) const;
   // Whether it lacks one of them that isn't among these.
   [[nodiscard]] bool lacks_a_cell(Slot slot, std::span<const CellId> but) const;
+  // Whether a gateway has skipped one of them that it lacks, and that isn't among these.
+  [[nodiscard]] bool has_skip_of_a_cell(Slot slot, std::span<const CellId> but) const;
   // For a relay, whose subscribers may hold the timestamps before its first. It takes their corrections too,
   // and reports their first versions as missed.
   void reach_back(CellId cell);

@@ -30,6 +30,8 @@ constexpr Duration search_delay = 80ms;  // When no gateway has had news for thi
 constexpr Duration trial_span = 1s;      // What a gateway is given to show that it has estimates.
 // A handshake isn't hurried: in a crowd, giving one up wastes what the gateway has spent on it.
 constexpr Duration handshake_trial_span = 4s;
+// Two gateways that each lack other cells are both taken for this long, or every record would need a race.
+constexpr Duration sharing_span = 2s;
 constexpr Duration future_max = 2s;
 constexpr std::size_t reports_max = 64;
 
@@ -84,7 +86,8 @@ class Subscription::Links {
     std::deque<Report> reports;         // Of slots still to be handed over.
     Slot offered = 0;                   // The newest that it has said it has an estimate for.
     std::vector<CellId> skipped_cells;  // For its next report.
-    bool named_missed = false;          // Its next count of missed corrections is of those.
+    Duration shares_until{};
+    bool named_missed = false;  // Its next count of missed corrections is of those.
   };
 
   [[nodiscard]] Instant own_clock() const { return options_.clock ? options_.clock() : wall_clock(); }
@@ -423,6 +426,10 @@ class Subscription::Links {
     const auto better =
         std::ranges::find_if(link.reports, [this](const Report& one) { return offers_more(one); });
     if (better == link.reports.end()) return Duration::max();
+    if (!better->skipped_cells.empty() && merger_.has_skip_of_a_cell(better->slot, better->skipped_cells)) {
+      link.shares_until = steady + sharing_span;
+      if (active_ != nullptr) active_->shares_until = link.shares_until;
+    }
     return better->heard + (link.channel->is_local() ? 0ms : grace_.at(steady));
   }
 
@@ -444,7 +451,8 @@ class Subscription::Links {
       const Duration race = started && !behind ? race_time(link, steady) : Duration::max();
       if (race > steady) next_race = std::min(next_race, race);
       const bool blind = until_overdue <= 0ms && (link.protocol == 1 || !started);
-      const bool wanted = &link == active_ || options_.hold_two_gateways || race <= steady || blind;
+      const bool wanted = &link == active_ || options_.hold_two_gateways || race <= steady || blind ||
+                          steady < link.shares_until;
       if (wanted != link.subscribed) subscribe(link, wanted);
     }
     return next_race;

@@ -86,7 +86,10 @@ class Frontend final : public node::Frontend {
               owner.loop_, owner.site_, owner.tls_,
               owner.options_for({.corrections = true}, cells, from_slot),
               {.on_estimate = [&owner, this](const auto& estimate) { owner.publish(streams, estimate); },
-               .on_skip = [this](const auto& skipped) { streams.publish(skipped); },
+               .on_skip =
+                   [&owner, this](const auto& skipped) {
+                     streams.publish(skipped, owner.site_->ready_model_at(skipped.slot));
+                   },
                .on_correction = [&owner, this](const auto& estimate) { owner.publish(streams, estimate); },
                .on_missed_versions = [this](const auto& missed) { streams.publish(missed); },
                .on_local_restart = [&owner] { owner.restart_.start_in(0ms); }}) {}

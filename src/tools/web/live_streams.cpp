@@ -77,9 +77,7 @@ void LiveStreams::publish(const client::Estimate& whole, const grid::ModelPtr& m
       if (whole.slot == from_slot_) {
         send_skip(audience, {whole.slot, whole.time, "http", client::model_changed});
       } else {
-        std::vector<CellId> cells = rendering.cells();
-        leavers_.push_back({audiences_.extract(entry), std::move(cells), whole.slot});
-        on_leaving_();
+        leave(entry, whole.slot);
       }
       continue;
     }
@@ -98,11 +96,21 @@ void LiveStreams::publish(const client::Estimate& whole, const grid::ModelPtr& m
   }
 }
 
-void LiveStreams::publish(const client::Skipped& skipped) {
+void LiveStreams::leave(Audiences::iterator entry, Slot slot) {
+  std::vector<CellId> cells = entry->second.rendering.cells();
+  leavers_.push_back({audiences_.extract(entry), std::move(cells), slot});
+  on_leaving_();
+}
+
+void LiveStreams::publish(const client::Skipped& skipped, const grid::ModelPtr& model) {
   close_if(is_closed);
   await_lull();
-  for (auto& [query, audience] : audiences_) {
-    if (skipped.slot % audience.rendering.filter().every == 0) send_skip(audience, skipped);
+  for (auto next = audiences_.begin(); next != audiences_.end();) {
+    const auto entry = next++;
+    Audience& audience = entry->second;
+    if (skipped.slot % audience.rendering.filter().every != 0) continue;
+    const bool stays = !model || skipped.slot == from_slot_ || fits(audience, model);
+    stays ? send_skip(audience, skipped) : leave(entry, skipped.slot);
   }
 }
 

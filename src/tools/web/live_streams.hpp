@@ -32,7 +32,8 @@ class LiveStreams {
   [[nodiscard]] std::size_t size() const;
   void open(const ExchangePtr& exchange, const Request& request);
   void publish(const client::Estimate& whole, const grid::ModelPtr& model);
-  void publish(const client::Skipped& skipped);
+  // With the model of its timestamp, streams also leave cells that give nothing but skips.
+  void publish(const client::Skipped& skipped, const grid::ModelPtr& model = nullptr);
   void publish(const std::vector<client::Missed>& missed);
   void close_if(const std::function<bool(const net::HttpExchange&)>& condition);
 
@@ -63,6 +64,7 @@ class LiveStreams {
   static void pace(Audience& audience);
   static void send_skip(Audience& audience, const client::Skipped& skipped);
   bool fits(Audience& audience, const grid::ModelPtr& model) const;
+  void leave(Audiences::iterator entry, Slot slot);
   void await_lull();
 
   std::vector<CellId> cells_;

@@ -1,0 +1,26 @@
+#include "concentrator/feed.hpp"
+
+#include <gtest/gtest.h>
+
+#include "node/links_only_host.hpp"
+
+namespace meridian::concentrator {
+namespace {
+
+bool resends_after(Duration age, const site::Settings& settings) {
+  node::LinksOnlyHost host;
+  Feed feed(host, settings);
+  const Instant time = settings.rate.time_of(6000);
+  feed.add(time, {1, 6000}, true);
+  feed.on_link_up(1);
+  feed.on_wanted(time + age, 1, {.turns = 0x1F});
+  return !wire::read_feed_batch(host.sent.back()).records.empty();
+}
+
+TEST(Feed, ResendsForAsLongAsTheLastReplicaInLineMayAsk) {
+  EXPECT_TRUE(resends_after(400ms, {.wait = 180ms, .hop = 60ms, .deadline = 1s}));
+  EXPECT_FALSE(resends_after(400ms, {}));
+}
+
+}  // namespace
+}  // namespace meridian::concentrator
