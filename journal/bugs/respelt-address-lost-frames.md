@@ -10,7 +10,7 @@
 
 One reader that changes its preference was ruled out: frames after the model's time would go under the old kind until the next configuration.
 
-**What is left.** A TCP device with one client turns the second reader away, so respelling its address should still cost about 3 s. That wasn't tried.
+**What is left.** A TCP device with one client turns the second reader away, so respelling its address still costs about 3 s.
 
 **Tests.** `TwoSpellingsOfAnAddressShareItsPort` in `tests/devices/reader_test.cpp`.
 

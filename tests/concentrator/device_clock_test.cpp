@@ -127,6 +127,22 @@ TEST(DeviceClock, ABacklogIsNotBlamedForTheMachineThatHeldIt) {
   }
 }
 
+TEST(DeviceClock, DISABLED_ABacklogIsNotBlamedForAMachineThatNeverHeardTheTime) {
+  Trial trial(true);
+  TestStation& station = trial.station(1);
+  trial.cut_uplink();
+  ++station.boot;
+  station.machines_error = -1s;
+  trial.run_with_clock(0s, 15s);
+  ++station.boot;
+  station.machines_error = 0s;
+  trial.world.mend_all();
+  trial.run_with_clock(0s, 10s);
+  trial.expect_all_acknowledged(1);
+  PROMISE();
+  trial.expect_true_verdicts();
+}
+
 TEST(DeviceClock, LostDatagramsDoNotComeLikeAClockThatIsSecondsBehind) {
   for (const bool both_ways : {false, true}) {
     SCOPED_TRACE(both_ways);

@@ -11,7 +11,7 @@ from contextlib import ExitStack
 import pytest
 from circuit import chain, iso
 from harness import BINARY, end, wait_for
-from lab import let_pass, next_second, promise, rows_of, shell, soon
+from lab import edit_rows, let_pass, next_second, promise, rows_of, shell, soon
 from meter import command, next_frame, split_frames
 from plain_device import CONFIGURATION_CHANGING, DATA, SEND_CFG2, START
 
@@ -257,3 +257,22 @@ def test_a_killed_agents_successor_marks_what_it_misread(lab):
         return rows and all("conflict" in row["quality"] for row in rows)
 
     promise(soon(is_marked, 15), "frames that may have been misread have no remark")
+
+
+def test_frames_that_are_held_past_a_change_of_model_go_by_their_own(lab):
+    site = lab.wired(pushing=[1, 2]).begin()
+    meter = site.meters[1]
+    meter.forge = lambda station, readings: readings | {"V": 1 + station / 1000}
+    site.stage("swapped", lambda folder: edit_rows(folder / "stations.csv", lambda row: {
+        "address": f"{row['address']}&pmu={3 - int(row['station'])}"} if row["station"] != "3" else {}))
+    meter.describes = never
+    announce_a_change(meter, 1)
+    span = let_pass(1)
+    site.change_model("model activate", "swapped")
+    for name in ("initial", "swapped", "initial", "swapped"):  # More than a node keeps at hand.
+        site.change_model("model activate", name)
+    time.sleep(3)
+    meter.describes = always
+    promise_archived(site, 1, *span, patience_s=10)
+    rows = rows_of(site.query("export", *span, "--stations", 1, "--channels", "V"))
+    assert {round(float(row["magnitude"]), 3) for row in rows} == {1.001}

@@ -8,11 +8,12 @@ from contextlib import suppress
 
 from circuit import chain, polar
 from harness import BINARY, meridian, read_rows, wait_for
-from lab import FIRST_GROUP, USUAL_TIMES, estimates, let_pass, next_second, promise
+from lab import FIRST_GROUP, USUAL_TIMES, edit_rows, estimates, let_pass, next_second, promise
 from lab import rows_of, soon
 from meter import next_frame
 from plain_device import START
-from test_fixed_devices import INVALID, ask, never, next_valid_data, promise_archived, raw_export, serve
+from test_fixed_devices import INVALID, always, ask, never, next_valid_data, promise_archived, raw_export
+from test_fixed_devices import serve
 
 
 def test_forward_sends_no_filler_when_the_roster_changes(lab):
@@ -141,3 +142,29 @@ def test_a_stalled_uplink_gets_no_frame_marked_as_a_wrong_clock(lab):
     wait_for(lambda: not site.lacking(1, start, start + 3), "the frames")
     marked = sum(bool(row["quality"]) for row in rows_of(site.query("export", start, start + 3)))
     promise(not marked, f"{marked} rows of stations whose clocks are right are marked")
+
+
+def test_restarted_concentrators_mark_what_they_misread(lab):
+    site = lab.wired(pushing=[1]).begin()
+    meter = site.meters[1]
+    meter.describes = never
+    span = let_pass(1)
+    promise_archived(site, 1, *span)
+    site.kill("concentrator-1", "concentrator-2")
+    site.start("concentrator-1", "concentrator-2")
+    meter.forge = lambda station, readings: dict(zip(reversed(readings), readings.values()))
+    meter.describes = always
+    wait_for(lambda: not site.lacking(1, *let_pass(1)), "the new configuration")
+    rows = rows_of(site.query("export", *span, "--stations", 1))
+    promise(all(row["quality"] for row in rows), "frames that may have been misread have no remark")
+
+
+def test_respelling_the_address_of_a_device_with_one_client_loses_no_frame(lab):
+    site = lab.wired(apart=[1], paths=1)
+    site.meters[1].clients_max = 1
+    site.begin().stage("respelt", lambda folder: edit_rows(folder / "stations.csv", lambda row: {
+        "address": row["address"].replace("127.0.0.1", "localhost")} if row["station"] == "1" else {}))
+    start = next_second()
+    site.change_model("model activate", "respelt")
+    wait_for(lambda: not site.lacking(1, *let_pass(1)), "the new address to be read")
+    promise_archived(site, 1, start, let_pass(1)[0], patience_s=0)

@@ -21,6 +21,10 @@ def test_an_unannounced_change_of_scale_is_not_misread_live(lab):
     unit(lab, "devices", "AnUnannouncedChangeOfScaleIsNotMisreadLive")
 
 
+def test_a_spool_is_not_marked_for_a_machine_that_never_heard_the_time(lab):
+    unit(lab, "concentrator", "ABacklogIsNotBlamedForAMachineThatNeverHeardTheTime")
+
+
 def test_a_cluster_clock_that_is_ahead_for_long_marks_no_frame(lab):
     unit(lab, "concentrator", "NoFrameIsBlamedWhileTheClustersClockIsAheadForLong")
 

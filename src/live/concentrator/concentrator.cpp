@@ -253,6 +253,8 @@ class Concentrator final : public node::Node {
                        devices::Arrival arrival) {
     const Duration held = net::steady_clock() - arrival.at;
     const Instant now = host_.loop_time();
+    // A late frame may be of a station that has since been removed.
+    listed_.try_emplace(configuration->station, grid::Signing::none);
     intake_.take(now, *admit(configuration->station), configuration, frame, {}, arrival.live,
                  {.least = held, .most = held + arrival.doubt, .archive_only = arrival.may_be_misread},
                  {configuration->station});

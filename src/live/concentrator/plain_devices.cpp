@@ -11,6 +11,8 @@ namespace {
 constexpr Duration stand_in_stagger = 400ms;
 // Long enough for the concentrator that takes over to connect.
 constexpr Duration hand_over_time = 2s;
+constexpr std::ptrdiff_t old_bindings_max = 8;
+constexpr Duration stamp_age_max = wire::feed_late_max + 1s;
 // Twice as long as the other nodes wait before they give this one up.
 constexpr Duration freeze_max = 2s;
 // Then it tries again, in case the device has been changed or was misjudged.
@@ -28,11 +30,9 @@ void PlainDevices::set_roster(const site::Site& site, Slot present) {
   bad_addresses_.clear();
   cells_.clear();
   for (auto& [name, stream] : streams_) stream.stations.clear();
-  std::set<StationId> ours;
   for (const site::ModelVersion& version : versions) {
     for (const grid::Station& station : version.model->stations) {
       if (station.address.empty() || std::ranges::count(station.concentrators, self->name) == 0) continue;
-      ours.insert(station.id);
       const grid::Station* today = site.models.station_from(station.id, present);
       const std::vector<CellId>& cells = (today != nullptr ? *today : station).cells;
       cells_[station.id] = cells.empty() ? std::vector<CellId>{1} : cells;
@@ -40,15 +40,34 @@ void PlainDevices::set_roster(const site::Site& site, Slot present) {
     }
   }
   std::erase_if(streams_, [](const auto& entry) { return entry.second.stations.empty(); });
+  bind_streams(site, *self, present);
+}
+
+// A frame may be held up or held for minutes, so bindings outlast their models.
+void PlainDevices::bind_streams(const site::Site& site, const site::NodeSpec& self, Slot present) {
+  const auto versions = site.models.between(0, present + rate_.slots_in(lead));
+  std::set<StationId> ours;
+  for (const site::ModelVersion& version : versions) {
+    for (const grid::Station& station : version.model->stations) {
+      if (!station.address.empty() && std::ranges::count(station.concentrators, self.name) > 0)
+        ours.insert(station.id);
+    }
+  }
 
   // Also under a model that gives the station to others: a device with one client sends those frames only
   // here.
   std::map<std::string, std::vector<Binding>> bindings;
+  for (const auto& [name, stream] : streams_) {
+    const auto end =
+        std::ranges::lower_bound(stream.bindings, versions.front().from_slot, {}, &Binding::from_slot);
+    for (auto old = end - std::min(end - stream.bindings.begin(), old_bindings_max); old != end; ++old)
+      bindings[name].push_back({old->from_slot, old->stations});
+  }
   for (const site::ModelVersion& version : versions) {
     for (const auto& [name, stream] : streams_) bindings[name].push_back({version.from_slot});
     for (const StationId id : ours) {
       const grid::StationIndex index = version.model->find_station(id);
-      const auto address = index < 0 ? std::nullopt : address_of(version.model->stations[index], *self);
+      const auto address = index < 0 ? std::nullopt : address_of(version.model->stations[index], self, false);
       const auto found = address ? bindings.find(devices::name_of_stream(*address)) : bindings.end();
       if (found != bindings.end()) found->second.back().stations.push_back({id, address->pmu_id});
     }
@@ -57,8 +76,11 @@ void PlainDevices::set_roster(const site::Site& site, Slot present) {
     std::vector<Binding>& next = bindings[name];
     next.erase(std::ranges::unique(next, {}, &Binding::stations).begin(), next.end());
     next.front().from_slot = 0;
+    for (std::size_t index = 0; index + 1 < next.size(); ++index)
+      next[index].is_past = next[index + 1].from_slot <= present - rate_.slots_in(linger);
     const auto are_alike = [](const Binding& one, const Binding& other) {
-      return one.from_slot == other.from_slot && one.stations == other.stations;
+      return one.from_slot == other.from_slot && one.stations == other.stations &&
+             one.is_past == other.is_past;
     };
     if (std::ranges::equal(next, stream.bindings, are_alike)) continue;
     stream.bindings = std::move(next);
@@ -67,7 +89,7 @@ void PlainDevices::set_roster(const site::Site& site, Slot present) {
 }
 
 std::optional<devices::DeviceAddress> PlainDevices::address_of(const grid::Station& station,
-                                                               const site::NodeSpec& self) {
+                                                               const site::NodeSpec& self, bool complains) {
   if (station.address.empty()) return std::nullopt;
   try {
     devices::DeviceAddress address = devices::parse_address(station.address);
@@ -76,7 +98,7 @@ std::optional<devices::DeviceAddress> PlainDevices::address_of(const grid::Stati
       address.data_port = self.c37118_port;
     return address;
   } catch (const Error& error) {
-    if (bad_addresses_.emplace(station.id, error.what()).second)
+    if (complains && bad_addresses_.emplace(station.id, error.what()).second)
       log::warn("station {}: {}", station.id, error.what());
     return std::nullopt;
   }
@@ -84,7 +106,7 @@ std::optional<devices::DeviceAddress> PlainDevices::address_of(const grid::Stati
 
 void PlainDevices::add_to_stream(const site::Site& site, const site::NodeSpec& self,
                                  const grid::Station& station) {
-  std::optional<devices::DeviceAddress> address = address_of(station, self);
+  std::optional<devices::DeviceAddress> address = address_of(station, self, true);
   if (!address) return;
   int better = 0;
   for (const std::string& concentrator : station.concentrators) {
@@ -110,7 +132,9 @@ bool PlainDevices::is_asked_for(const Stream& stream) const {
   bool known = false;
   for (const devices::WantedStation& wanted : stream.stations) {
     // Nobody delivers a station that the stream lacks, and that is no reason to evict its reader.
-    const auto has_it = [&](const Binding& binding) { return binding.split->has(wanted.station); };
+    const auto has_it = [&](const Binding& binding) {
+      return !binding.is_past && binding.split->has(wanted.station);
+    };
     if (stream.gives_way_until && stream.configuration && std::ranges::none_of(stream.bindings, has_it))
       continue;
     const std::optional<bool> asked =
@@ -123,6 +147,7 @@ bool PlainDevices::is_asked_for(const Stream& stream) const {
 }
 
 void PlainDevices::tick(Instant now, bool cut_off) {
+  ticked_at_ = now;
   for (auto& [name, stream] : streams_) {
     // It may have been replaced, and would never be told. Whoever can deliver the frames should have them.
     if (cut_off && stream.reader && stream.reader->evictions() >= evictions_to_yield) {
@@ -196,7 +221,9 @@ void PlainDevices::on_data(Stream& stream, const c37118::Header& header, ByteVie
   auto binding = stream.bindings.begin();
   if (stream.bindings.size() > 1) {
     const Instant stamp = c37118::time_of(header.stamp, stream.configuration->time_base);
-    const Slot slot = rate_.at_or_before(stamp + frames::off_grid_max);
+    // An older stamp is a wrong clock's, and will be marked so. It mustn't hide the frame from its station.
+    const Instant oldest = ticked_at_ - (net::steady_clock() - arrival.at) - arrival.doubt - stamp_age_max;
+    const Slot slot = rate_.at_or_before(std::max(stamp, oldest) + frames::off_grid_max);
     binding = std::prev(
         std::ranges::upper_bound(binding + 1, stream.bindings.end(), slot, {}, &Binding::from_slot));
   }
@@ -208,10 +235,10 @@ void PlainDevices::on_data(Stream& stream, const c37118::Header& header, ByteVie
 
 void PlainDevices::bind_stations(const std::string& name, Stream& stream) {
   stream.split_trouble.clear();
-  const auto complain = [&](const std::string& cause) {
-    log::warn("device {}: {}", name, stream.split_trouble = cause);
-  };
   for (Binding& binding : stream.bindings) {
+    const auto complain = [&](const std::string& cause) {
+      if (!binding.is_past) log::warn("device {}: {}", name, stream.split_trouble = cause);
+    };
     binding.split.emplace(*stream.configuration, binding.stations, complain, stream.configuration_before);
   }
 }

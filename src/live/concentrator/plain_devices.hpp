@@ -38,6 +38,7 @@ class PlainDevices {
     Slot from_slot = 0;
     std::vector<devices::WantedStation> stations;
     std::optional<devices::StationSplit> split;
+    bool is_past = false;  // Only late frames go by it.
   };
 
   // One address, which several stations may share.
@@ -59,7 +60,9 @@ class PlainDevices {
   };
 
   // Nothing if it has none, or one that can't be read.
-  std::optional<devices::DeviceAddress> address_of(const grid::Station& station, const site::NodeSpec& self);
+  std::optional<devices::DeviceAddress> address_of(const grid::Station& station, const site::NodeSpec& self,
+                                                   bool complains);
+  void bind_streams(const site::Site& site, const site::NodeSpec& self, Slot present);
   void add_to_stream(const site::Site& site, const site::NodeSpec& self, const grid::Station& station);
   void on_data(Stream& stream, const c37118::Header& header, ByteView frame, devices::Arrival arrival);
   void start_reading(const std::string& name, Stream& stream);
@@ -71,6 +74,7 @@ class PlainDevices {
   net::Loop& loop_;
   NodeId self_;
   SlotRate rate_;
+  Instant ticked_at_;
   OnFrame on_frame_;
   devices::DataPorts ports_;
   std::map<std::string, Stream> streams_;
