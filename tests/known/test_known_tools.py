@@ -14,6 +14,7 @@ from harness import meridian, read_rows, wait_for, write_rows
 from http_client import Api
 from lab import USUAL_TIMES, built, edit_rows, estimates, lacks_a_station, let_pass, promise, soon, time_of
 from lab import next_second, rows_of
+from test_fixed_procedures import back_up
 
 
 def test_status_is_not_ready_while_nobody_gets_a_cell(lab):
@@ -172,3 +173,28 @@ def test_completeness_has_nothing_due_from_a_removed_station(lab):
     [row] = rows_of(site.query("completeness", start, let_pass(3)[1], "--stations", 2))
     promise(int(row["due"]) <= (removed - start) * site.rate + 1,
             f"it was in the model for {removed - start:.1f} s, and {row['due']} frames are due")
+
+
+def test_a_model_with_ed25519_comes_into_force_with_such_keys(lab):
+    site = lab.simulated("--signed-share", 1, "--mac").begin()
+    site.stage("signed", lambda model: edit_rows(model / "stations.csv", lambda row: {"signed": "yes"}))
+    site.stage("other", lambda model: edit_rows(model / "channels.csv", lambda row: {"sigma": 0.002}))
+    if site.run("model activate", "signed", check=False).returncode == 0:
+        site.simulator.kill()
+        site.simulate()
+        time.sleep(4)
+        options = "--stations", 1, "--format", "frames"
+        rows = wait_for(lambda: rows_of(site.query("export", *let_pass(1), *options)), "its frames")
+        size = min(len(row["proof"]) // 2 for row in rows)
+        promise(size > 64, f"the model has Ed25519, and the station sends a MAC of {size} bytes")
+
+
+def test_a_backup_from_before_a_node_was_added_can_issue_credentials(lab):
+    lab.needs("ip")  # Its ports are fixed.
+    write_rows(lab.folder / "machines.csv", [{"name": f"m{n}", "host": f"127.0.8.{n}"} for n in range(1, 6)])
+    site = lab.simulated("--machines", lab.folder / "machines.csv").begin()
+    backup = back_up(site)
+    site.run("roster add", "gateway", "--machine", "m3")
+    done = [meridian(*words, check=False) for words in (("credential", "renew", backup, "admin"),
+                                                        ("bundle", backup))]
+    promise(not any(one.returncode for one in done), "".join(one.stderr[-150:] for one in done))
