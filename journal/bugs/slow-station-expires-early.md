@@ -13,8 +13,8 @@ Counting backfill too would not need the concentrator's word for what is live, b
 
 The record first had a file of its own. That second sync, on the thread that shelves, made `Repair.ALongOneKeepsNoLiveWindowInMemory` fail, so it went into `clock`.
 
-**What is left.** Each store goes by the frames that it took itself. One that took none deletes those windows on time, so reads of them say "deleted", which is true of other stations, and it won't
-stand in for a lost holder there. The record is saved within half a second of a fall; all three holders crashing within that time, with the station silent afterwards, would forget it.
+**What is left.** That only its own stores kept such a frame was [a bug of its own](successor-skips-a-slow-stations-frames.md).
+The record is saved within half a second of a fall; all three holders crashing within that time, with the station silent afterwards, would forget it.
 
 **Tests.** Three in `tests/store/retention_test.cpp`: two that fail without the fix, and one that bounds what is kept.
 

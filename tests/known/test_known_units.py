@@ -101,16 +101,8 @@ def test_commission_misses_no_reversed_channel(lab):
     unit(lab, "estimation", "NoReversedChannelIsMissedOrMisnamed")
 
 
-def test_a_slow_stations_young_frames_are_copied_when_a_holder_goes(lab):
-    unit(lab, "store", "ASlowStationsYoungFramesAreCopiedWhenAHolderGoes")
-
-
 def test_lost_disks_and_clocks_stepped_back_let_none_vote_twice(lab):
     unit(lab, "replica", "LostDisksAndClocksSteppedBackLetNoReplicaVoteTwice")
-
-
-def test_deleted_spans_stay_known_before_an_upgrade(lab):
-    unit(lab, "store", "ADeletedSpanStaysIncompleteWhenEveryDiskIsReplacedBeforeAnUpgrade")
 
 
 def test_a_spool_keeps_an_old_frame_however_many_pass_it(lab):

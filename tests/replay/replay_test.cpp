@@ -39,7 +39,7 @@ class Replay : public ::testing::Test {
         wire::EstimateEncoder(model).encode({.format = format, .slot = slot, .version = version}, state,
                                             alone, [] { return std::vector<wire::AreaFrequency>{}; });
     SimulatedHost& host = *rig.estimators[0];
-    if (!host.running()) host.start();
+    if (!host.running()) rig.start_estimators();
     rig.offered.push_back({{}, rig.world.now()});
     ASSERT_TRUE(Rig::client(host).replicator.add_estimate(host.now(), slot, version,
                                                           std::make_shared<const Bytes>(record),

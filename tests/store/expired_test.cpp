@@ -57,6 +57,27 @@ TEST_F(Expired, AStoreThatDeletedWhatOthersKeptGetsItBack) {
   EXPECT_EQ(rig.count_with_fewer_than_three_copies(), 0U);
 }
 
+TEST_F(Expired, DisksThatAreReplacedBeforeAnUpgradeFromTheFirstReleaseLearnWhatWasDeleted) {
+  rig.change_site([](site::Site& site) {
+    site.release = site::Release::v0_1;
+    site.settings.retention = 30s;
+  });
+  rig.flow(50s, 30);
+  const auto says_first_deleted = [&] {
+    return rig.reader()
+        .read_frames({rig.first_slot, rig.first_slot + 1}, {}, [](auto) {})
+        .doubts.contains(archive::Completeness::deleted);
+  };
+  ASSERT_TRUE(says_first_deleted());
+  for (SimulatedHost* store : rig.stores) {
+    Rig::destroy(store);
+    store->start();
+    ASSERT_TRUE(rig.wait_for("caught_up"));
+  }
+  EXPECT_TRUE(says_first_deleted());
+  EXPECT_TRUE(rig.reader().read_frames({rig.slot_now() - 600, rig.slot_now()}, {}, [](auto) {}).complete());
+}
+
 TEST_F(Expired, WhatThreeDeletedReadsAsDeletedEvenWhenTheirDisksAreReplaced) {
   for (const int place : {0, 1, 2}) delete_at(member(place));
   start_and_settle();

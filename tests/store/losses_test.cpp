@@ -91,6 +91,57 @@ TEST(Losses, AreNotHiddenByBackfill) {
   }
 }
 
+void start_with_empty_disks(Rig& rig, std::size_t count) {
+  for (SimulatedHost* store : std::span(rig.stores).first(count)) Rig::destroy(store);
+  for (SimulatedHost* store : std::span(rig.stores).first(count)) store->start();
+}
+
+TEST(Losses, OfThreeDisksAtOnceAreKnownFromTheFirstReadAndOutlastEveryDisk) {
+  for (const std::size_t count : {3, 4}) {
+    Rig rig;
+    rig.shelve_past(2);
+    start_with_empty_disks(rig, count);
+    for (int read = 0; read < 20; ++read, rig.world.run_for(20ms))
+      EXPECT_FALSE(rig.read_all().completeness.complete());
+    ASSERT_TRUE(rig.wait_for("caught_up") && rig.wait_for("repair_done"));
+    renew_each_store(rig, true);
+    const Rig::Contents contents = rig.read_all();
+    EXPECT_LT(contents.frames.size(), rig.saved().size());
+    EXPECT_FALSE(contents.completeness.complete());
+    for (const SimulatedHost* store : rig.stores) EXPECT_EQ(Rig::status(store)["three_copies"], false);
+    EXPECT_TRUE(rig.reader().read_frames({rig.slot_now() - 60, rig.slot_now()}, {}, [](auto) {}).complete());
+  }
+}
+
+TEST(Losses, OfThreeDisksEndAsFarAsOneThatComesBackReaches) {
+  Rig rig;
+  rig.shelve_past(3);
+  const auto image = rig.stores[2]->disk().image();
+  start_with_empty_disks(rig, 3);
+  ASSERT_TRUE(rig.wait_for("caught_up"));
+  rig.stores[2]->cut_power();
+  rig.stores[2]->disk().restore(image);
+  rig.stores[2]->start();
+  rig.world.run_for(20s);
+  EXPECT_EQ(rig.count_with_fewer_than_three_copies(), 0U);
+  const Slot newest = std::get<Slot>(rig.offered.front().identity);
+  EXPECT_TRUE(rig.reader().read_frames({0, newest}, {}, [](auto) {}).complete());
+  EXPECT_FALSE(rig.reader().read_frames({newest, rig.slot_now()}, {}, [](auto) {}).complete());
+}
+
+TEST(Losses, AreNotSeenInDisksThatAreReplacedTwoAtATime) {
+  Rig rig;
+  rig.shelve_past(2);
+  for (std::size_t first = 0; first < rig.stores.size(); ++first) {
+    for (const std::size_t store : {first, (first + 2) % rig.stores.size()}) {
+      Rig::destroy(rig.stores[store]);
+      rig.stores[store]->start();
+    }
+    ASSERT_TRUE(rig.wait_for("caught_up") && rig.wait_for("three_copies"));
+  }
+  rig.expect_exactly_the_saved();
+}
+
 TEST(Layout, AStoreWithFramesRefusesAnotherRate) {
   Rig rig;
   rig.shelve_past(1);

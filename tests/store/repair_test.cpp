@@ -80,8 +80,14 @@ TEST(Repair, ALongOneKeepsNoLiveWindowInMemory) {
     rig.flow(span, 5);
     return Rig::status(rig.stores[0])["memory_bytes"].get<double>();
   };
-  const double in_a_second = memory_after(5s) / 4;
-  for (int second = 5; second < 35; ++second) ASSERT_LT(memory_after(1s), 16 * in_a_second) << second;
+  std::vector<double> memory{memory_after(5s)}, growth;
+  for (int second = 5; second < 35; ++second) {
+    growth.push_back(memory_after(1s) - memory.back());
+    memory.push_back(memory.back() + growth.back());
+  }
+  std::ranges::sort(growth);
+  const double in_a_second = growth[growth.size() / 2];
+  EXPECT_LT(std::ranges::max(memory), 15 * in_a_second);
   EXPECT_EQ(Rig::status(rig.stores[0])["caught_up"], false);
 }
 

@@ -1,6 +1,5 @@
 #include "store/retention_clock.hpp"
 #include "store/rig.hpp"
-#include "support/known.hpp"
 
 namespace meridian::testing {
 namespace {
@@ -161,7 +160,7 @@ TEST(Retention, KeepsTheYoungFramesOfAStationWhoseClockIsBehindThroughRestarts) 
                            [](auto) { ADD_FAILURE() << "old frames are kept"; });
 }
 
-TEST(Retention, DISABLED_ASlowStationsYoungFramesAreCopiedWhenAHolderGoes) {
+TEST(Retention, ASlowStationsYoungFramesAreCopiedWhenAHolderGoes) {
   Rig rig(1, sample_site(Rig::station_count, {.retention = 120s}));
   rig.flow(130s, 10);
   ASSERT_TRUE(rig.wait_all_saved());
@@ -178,8 +177,22 @@ TEST(Retention, DISABLED_ASlowStationsYoungFramesAreCopiedWhenAHolderGoes) {
   ASSERT_EQ(short_of_copies(), 0);
   for (const int store : {0, 3}) Rig::destroy(rig.stores[store]);
   rig.flow(40s, 10);
-  PROMISE();
   EXPECT_EQ(short_of_copies(), 0);
+}
+
+TEST(Retention, StoresThatTookNoneOfASlowStationsFramesStandInForThoseThatDid) {
+  Rig rig(1, sample_site(Rig::station_count, {.retention = 120s}));
+  rig.flow(130s, 30);
+  const std::size_t first = rig.offered.size();
+  SampleFrame frame = rig.station(1).frame(rig.slot_now() - 110 * 60 + 1);
+  frame.delay_ms = wire::delay_of_wrong_clock;
+  ASSERT_EQ(rig.save(0, frame), Outcome::saved);
+  rig.flow(25s, 30);
+  EXPECT_TRUE(rig.reader().read_frames({frame.slot, frame.slot + 1}, {}, [](auto) {}).complete());
+  const NodeId holder = rig.site->shards[rig.site->shard_of(1)].stores.front();
+  Rig::destroy(*std::ranges::find(rig.stores, holder, &SimulatedHost::self));
+  rig.flow(30s, 30);
+  EXPECT_GE(rig.sealed_copies()[rig.offered[first].identity], 3);
 }
 
 TEST(Retention, KeepsLiveFramesThatComeAmongFarLaterOnes) {
@@ -219,7 +232,7 @@ TEST(Retention, ADeletedSpanStaysIncompleteWhenEveryDiskIsReplaced) {
       rig.reader().read_frames({rig.first_slot + 60, rig.first_slot + 120}, {}, [](auto) {}).complete());
 }
 
-TEST(Retention, DISABLED_ADeletedSpanStaysIncompleteWhenEveryDiskIsReplacedBeforeAnUpgrade) {
+TEST(Retention, ADeletedSpanStaysIncompleteWhenEveryDiskIsReplacedBeforeAnUpgrade) {
   Rig rig(1, sample_site(Rig::station_count, {.retention = 20s}));
   const auto is_complete = [&] {
     return rig.reader().read_frames({rig.first_slot + 60, rig.first_slot + 120}, {}, [](auto) {}).complete();
@@ -233,7 +246,6 @@ TEST(Retention, DISABLED_ADeletedSpanStaysIncompleteWhenEveryDiskIsReplacedBefor
     rig.flow(1s, 10);
     ASSERT_TRUE(rig.wait_for("caught_up"));
   }
-  PROMISE();
   EXPECT_FALSE(is_complete());
 }
 

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "archive/block_codec.hpp"
+#include "archive/gaps.hpp"
 #include "archive/reader/reader.hpp"
 #include "archive/sample_frames.hpp"
 #include "archive/writer/replicator.hpp"
@@ -104,6 +105,15 @@ class Rig {
                                         }
                                       });
     });
+  }
+  // Enough of them for history to be whole. They say that they have nothing overdue.
+  void start_estimators() {
+    const auto started = std::span(estimators).first(archive::accounts_needed);
+    for (SimulatedHost* host : started) host->start();
+    world.run_for(1s);
+    for (SimulatedHost* host : started) {
+      for (const SimulatedHost* store : stores) host->send(store->peer(), archive::Account{});
+    }
   }
   static Client& client(SimulatedHost& host) { return dynamic_cast<Client&>(host.node()); }
 

@@ -290,8 +290,7 @@ TEST(Saving, TheCapStopsAcknowledgementsAndDeletesNothing) {
 
 TEST(Saving, EveryVersionOfAnEstimateIsKeptAndSentOnlyWhereItIsLacking) {
   Rig rig;
-  for (const int replica : {0, 1}) rig.estimators[replica]->start();
-  rig.world.run_for(1s);
+  rig.start_estimators();
   std::size_t bytes_written = 0;
   rig.world.on_send = [&](auto&, auto, ByteView message) {
     bytes_written += kind_of(message) == archive::Write::kind ? message.size() : 0;

@@ -54,8 +54,24 @@ TEST(SickStore, ThatHasReachedItsCapCatchesUpAfterARestart) {
   EXPECT_EQ(Rig::status(rig.stores[0])["accepting"], false);
 }
 
+TEST(SickStore, WithoutRoomForItsCopiesLeavesThemToTheNext) {
+  site::Site site = sample_site(Rig::station_count);
+  site.shards.resize(1);
+  Rig rig(1, site);
+  rig.shelve_past(200);
+  const auto small = std::make_shared<site::Site>(*rig.site);
+  small->settings.disk_cap_bytes = Rig::status(rig.stores[0])["sealed_bytes"].get<std::uint64_t>() / 2;
+  SimulatedHost& fourth = *rig.stores[3];
+  fourth.post([&](Instant now) { fourth.node().on_site(now, small); });
+  Rig::destroy(rig.stores[0]);
+  rig.world.run_for(20s);
+  EXPECT_TRUE(rig.wait_for("three_copies", 120s));
+  rig.world.run_for(30s);
+  EXPECT_EQ(rig.count_with_fewer_than_three_copies(), 0U);
+}
+
 TEST(SickStore, StartsAndIsMendedWhicheverFileIsUnusable) {
-  for (const char* ending : {".segment", ".log", ".catalogue", "clock", "layout"}) {
+  for (const char* ending : {".segment", ".log", ".catalogue", "clock", "layout", "origin"}) {
     SCOPED_TRACE(ending);
     Rig rig;
     rig.shelve_past(3);

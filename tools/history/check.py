@@ -81,7 +81,8 @@ class Check:
         if sorted(np.concatenate([part.stations for part in self.sent])) != sorted(self.stations):
             raise ValueError("the .sendings files don't cover each station once")
         slots = range(min(part.slots.start for part in self.sent), max(part.slots.stop for part in self.sent))
-        records, verdict = archived.load(self.site, self.folder, jobs)
+        records, verdict, unknown = archived.load(self.site, self.folder, jobs)
+        phases.unknown_spans(verdict, unknown, self.plan.phases, self.site.rate)
         results = over_spans(self._span, slots, jobs)
         for other in [part.verdict for part in self.sent] + [result.verdict for result in results]:
             verdict.add(other)
@@ -94,16 +95,19 @@ class Check:
         rows = []
         for cell in self.cells:
             subscribers = [each.of_cell(cell) for each in self.subscribers if cell in each.cells]
-            self._compare(judge, subscribers, history.of_cell(cell))
+            self._compare(judge, subscribers, history.of_cell(cell), unknown)
             self._grade(verdict, subscribers, grades)
             rows += self._phases(verdict, cell, subscribers, acks)
         rows.sort(key=lambda row: row.split()[0])
         return verdict, "\n".join([f"{phases.HEADING}  pause  phase", *rows])
 
-    def _compare(self, judge: Judge, subscribers: list[feed.Subscriber], history: feed.Subscriber) -> None:
+    def _compare(
+        self, judge: Judge, subscribers: list[feed.Subscriber], history: feed.Subscriber, unknown: list[range]
+    ) -> None:
         judge.agreement([*subscribers, history])
         delivered = {(r.slot, r.version): r for each in subscribers for r in each.records if r.version}
         judge.stored(delivered.values(), history.records, partial(phases.may_be_unstored, self.plan.phases))
+        judge.marked(delivered.values(), history.records, unknown)
         for subscriber in subscribers:
             served = any(record.version for record in subscriber.records)
             judge.verdict.require("every subscriber got estimates", served, subscriber.name)

@@ -21,6 +21,7 @@ RESUME_S = 10
 NOTICE_S = 2  # For a gateway to notice that estimators are gone, and for receipts already on their way.
 HELD_S = 4  # A gateway holds a correction this long, and only then knows who has missed it.
 UNSTORED_S = 2  # Estimates released this shortly before a total power cut may be missing from history.
+UNKNOWN_S = 20  # History may be marked as unknown from this long before most estimators stop together.
 NO_MAJORITY = "no majority of estimators reachable"
 EXPECTATIONS = {
     "no skips",
@@ -77,6 +78,18 @@ class Acknowledgements:
     def during(self, start: float, end: float, rate: int) -> NDArray[np.int64]:
         slots = np.arange(len(self.sent)) + self.first_slot
         return np.flatnonzero((slots >= start * rate) & (slots < end * rate) & (self.sent > 0))
+
+
+def unknown_spans(verdict: Verdict, spans: list[range], phases: list[Phase], rate: int) -> None:
+    """Only the loss of a majority excuses a span. A timestamp that a fault left half voted on is one too."""
+    stops = [p for p in phases if {"power cut", "no majority"} & set(p.expect).union(*p.cells.values())]
+    faults = [p for p in phases if "no skips" not in p.expect or p.cells]
+    for span in spans:
+        start, end = span.start / rate, span.stop / rate
+        causes = stops if len(span) > rate else faults
+        excused = any(p.start - UNKNOWN_S <= start and end <= p.end + RESUME_S for p in causes)
+        excused |= len(span) <= rate and end <= phases[0].start  # So can a start in which one is late.
+        verdict.require("history is unknown only around a fault", excused, f"{len(span)} from {start:.2f}")
 
 
 def may_be_unstored(phases: list[Phase], received: float) -> bool:

@@ -105,6 +105,13 @@ class Judge:
         example = f"from {iso(slots.start / self.rate)}: {errors[-1:]}"
         self.verdict.require("P2 reads are complete once all is well", reader.returncode == 0, example)
 
+    def marked(self, delivered: Iterable[Record], history: list[Record], unknown: list[range]) -> None:
+        kept = {(record.slot, record.version) for record in history}
+        for record in delivered:
+            if (record.slot, record.version) not in kept:
+                is_marked = any(record.slot in span for span in unknown)
+                self.verdict.require("history marks what it lacks", is_marked, iso(record.slot / self.rate))
+
     def stored(
         self, delivered: Iterable[Record], history: list[Record], excused: Callable[[float], bool]
     ) -> None:

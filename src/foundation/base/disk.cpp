@@ -112,6 +112,8 @@ class PosixDisk final : public Disk {
     try {
       return std::make_shared<PosixFile>(folder_ / name, O_RDWR);
     } catch (const DiskError&) {
+      if (::faccessat(AT_FDCWD, (folder_ / name).c_str(), R_OK, AT_EACCESS) != 0 && errno == EACCES)
+        throw FileUnusable("{}: can't open: no permission to read it", (folder_ / name).string());
       // A file system turns read-only after an error, and its files can still be read.
       return std::make_shared<PosixFile>(folder_ / name, O_RDONLY);
     }

@@ -37,6 +37,7 @@ void Fence::start() {
                       [this, stored](Instant) {
                         // Not taken as durable: it may have been read from a cache that never synced.
                         ledger_ = *stored;
+                        stored_horizon_ = ledger_.lives[peers_.self()].horizon;
                         loaded_ = true;
                         begin_life();
                       });
@@ -142,6 +143,17 @@ void Fence::declare_dead(std::bitset<replica_count> dead) {
   if (!settled_) declared_dead_ = dead;
 }
 
+// A horizon of the last moments may be only the floor of a replica that has settled before this one.
+void Fence::note_unwitnessed(Instant time) {
+  const Slot claimed_below = rate_.nearest(time + horizon_lead - straggler_wait);
+  const Slot heard = ledger_.lives[peers_.self()].horizon;
+  const Slot own = heard < claimed_below ? heard : stored_horizon_;
+  const auto outlived_it = [&](const Life& life) {
+    return life.horizon > own + rate_.slots_in(horizon_lead) && life.horizon < claimed_below;
+  };
+  if (std::ranges::count_if(ledger_.lives, outlived_it) < majority) unwitnessed_below_ = own;
+}
+
 void Fence::try_to_settle() {
   if (settled_) return;
   int settled_answers = 0;
@@ -164,6 +176,7 @@ void Fence::try_to_settle() {
     // A new site waits too: five empty disks look just the same after a site has lost them all.
     floor = rate_.nearest(*time + horizon_lead);
     for (const Life& life : ledger_.lives) floor = std::max(floor, life.horizon);
+    note_unwitnessed(*time);
     // From now on a start believes our ledger, so that must cover whatever this disk has forgotten of it.
     for (Life& life : ledger_.lives) life.horizon = floor;
   }

@@ -34,6 +34,9 @@ class Fence {
   [[nodiscard]] Slot horizon() const { return horizon_; }
   [[nodiscard]] bool covers(Slot slot) const { return slot >= floor_ && slot < horizon_; }
   [[nodiscard]] bool takes_new_values(Slot slot) const { return slot >= first_proposable_; }
+  [[nodiscard]] Slot claimed_horizon() const { return claim_.horizon; }
+  // Once settled: the previous life's horizon if it may have ended together with two others, or else 0.
+  [[nodiscard]] Slot unwitnessed_below() const { return unwitnessed_below_; }
   [[nodiscard]] int answers() const;  // From the others, to this life.
 
  private:
@@ -41,6 +44,7 @@ class Fence {
   void send_claims();
   void save_and_answer();
   [[nodiscard]] bool counts(Seat seat) const;
+  void note_unwitnessed(Instant time);
   void try_to_settle();
   void raise_horizon();
 
@@ -69,6 +73,8 @@ class Fence {
   Slot floor_ = 0;
   Slot horizon_ = 0;
   Slot first_proposable_ = 0;
+  Slot stored_horizon_ = 0;  // Its own, as the disk had it at the start.
+  Slot unwitnessed_below_ = 0;
 };
 
 }  // namespace meridian::agreement

@@ -5,6 +5,7 @@
 #include <ranges>
 #include <set>
 
+#include "agreement/released.hpp"
 #include "agreement/seats.hpp"
 #include "agreement/stopwatch.hpp"
 #include "agreement/tally.hpp"
@@ -33,6 +34,7 @@ class Learner::Impl {
         watch_(host),
         window_(site.settings.rate.slots_in(voting_window + 1s)),
         deadline_(site.settings.rate.slots_in(site.settings.deadline)),
+        released_(site.settings.rate),
         on_decision_(std::move(on_decision)),
         on_proposal_(std::move(on_proposal)),
         on_loss_(std::move(on_loss)),
@@ -87,6 +89,7 @@ class Learner::Impl {
         for (const Outcome& outcome : heartbeat.decided) {
           hear(seat, outcome.key, 0, [&](Tally& tally) { tally.decide(outcome.digest); });
         }
+        for (const Key key : heartbeat.saved) released_.on_saved(key);
         return;
       }
       case Bygones::kind: {
@@ -97,6 +100,8 @@ class Learner::Impl {
         }
         return;
       }
+      case AskReleased::kind:
+        return released_.answer(host_, from, decode<AskReleased>(message));
       default:
         throw Malformed("an estimator sent a message of unknown kind {}", kind_of(message));
     }
@@ -170,6 +175,7 @@ class Learner::Impl {
       instance.delivered = true;
       instance.tally = {};
       lacking_.erase(key);
+      released_.add(key, {decision.digest, record});
       on_decision_(watch_.clock(), decision);
     } else if (lacking_.insert(key).second) {
       holding_.emplace_back(watch_.steady(), key);
@@ -203,6 +209,7 @@ class Learner::Impl {
   Stopwatch watch_;
   Slot window_;
   Slot deadline_;
+  Released released_;
   OnDecision on_decision_;
   OnDecision on_proposal_;
   OnLoss on_loss_;

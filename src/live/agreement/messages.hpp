@@ -118,6 +118,14 @@ struct Fetched {
   MERIDIAN_FIELDS(key, digest, record)
 };
 
+// To a gateway, from a replica that has started together with most others. The answer is a Fetched for each
+// of the last decisions before this slot that the gateway hasn't heard to be saved. Only from release 0.3.
+struct AskReleased {
+  static constexpr std::uint8_t kind = 0x7E;
+  Slot before = 0;
+  MERIDIAN_FIELDS(before)
+};
+
 // What a replica knows of itself for a fact. Whether it is quick enough is for the others to say.
 struct Health {
   Slot floor = 0;                   // It votes on slots from here

@@ -280,6 +280,13 @@ Bygones Voter::bygones() const {
   return bygones;
 }
 
+std::vector<Key> Voter::undecided_votes() const {
+  std::vector<Key> keys;
+  std::ranges::copy_if(unfinished_, std::back_inserter(keys),
+                       [&](Key key) { return instances_.at(key).accepted.record != nullptr; });
+  return keys;
+}
+
 void Voter::send_proposal(Key key, Instance& instance) {
   Attempt& attempt = instance.attempt;
   if (attempt.unsent.none() || attempt.round != instance.promised) return;

@@ -48,6 +48,8 @@ class Voter {
   [[nodiscard]] std::vector<Outcome> recent_outcomes() const;
   // And every other that is still known.
   [[nodiscard]] Bygones bygones() const;
+  // A gateway may have counted these, and released the estimate.
+  [[nodiscard]] std::vector<Key> undecided_votes() const;
 
  private:
   // Our latest round for an instance.

@@ -72,13 +72,16 @@ class Estimator final : public node::Node {
   void on_start(Instant now) override {
     member_.advance(now);
     member_.start();
+    saver_.start();
     on_wake(now);
   }
+
+  void on_stop() override { saver_.stop(); }
 
   void on_link_up(Instant now, node::Peer peer) override {
     member_.advance(now);
     member_.on_link_up(peer);
-    saver_.replicator().on_link_up(now, peer);
+    saver_.on_link_up(now, peer);
     inquiry_.on_link_up(peer);
     if (peer.role == Role::concentrator) feeds_.on_link_up(peer.id);
   }
@@ -86,7 +89,7 @@ class Estimator final : public node::Node {
   void on_link_down(Instant now, node::Peer peer) override {
     member_.advance(now);
     member_.on_link_down(peer);
-    saver_.replicator().on_link_down(now, peer);
+    saver_.on_link_down(now, peer);
     inquiry_.on_link_down(peer);
     if (peer.role == Role::concentrator) feeds_.on_link_down(peer.id);
     host_.wake_by(now);  // Turns may have changed.
@@ -96,9 +99,11 @@ class Estimator final : public node::Node {
     member_.advance(now);
     if (from.role == Role::concentrator) {
       if (intake_.on_message(from.id, message)) first_versions_.advance();
+    } else if (saver_.on_message(now, from, message)) {
+      return;
     } else if (from.role != Role::store) {
       member_.on_message(from, message);
-    } else if (!saver_.replicator().on_message(now, from, message) && !inquiry_.on_message(from, message)) {
+    } else if (!inquiry_.on_message(from, message)) {
       throw Malformed("a store sent a message of unknown kind {}", kind_of(message));
     }
   }
@@ -109,7 +114,7 @@ class Estimator final : public node::Node {
     member_.on_wake();
     if (member_.watch().steady() >= next_tick_at_) tick();
     corrections_.advance_prompt();
-    saver_.replicator().on_wake(now);
+    saver_.on_wake(now);
   }
 
   void on_site(Instant now, site::SitePtr site) override {
@@ -119,7 +124,7 @@ class Estimator final : public node::Node {
     member_.on_site(*site);
     feeds_.on_site(site);
     intake_.on_site(site);
-    saver_.replicator().on_site(now, std::move(site));
+    saver_.on_site(now, std::move(site));
     keep_models();
   }
 
@@ -285,7 +290,7 @@ nlohmann::json Estimator::status(Instant /*now*/) const {
       {"solve_ms", to_milliseconds(first_versions_.typical_solve())},
       {"models_used_until", models_used},
       {"open_slots", slots_.size()},
-      {"can_save", saver_.replicator().can_save()},
+      {"can_save", saver_.can_save()},
       {"latest_decided",
        latest_decided_ > 0 ? nlohmann::json(format_time(settings_.rate.time_of(latest_decided_))) : nullptr}};
 }

@@ -139,6 +139,10 @@ class Keeper final : public node::Node {
     advance(now);
   }
 
+  void on_stop() override {
+    if (role_.started() != nullptr) role_.started()->on_stop();
+  }
+
   void expect(std::span<const Peer> senders) override {
     if (role_.started() != nullptr) role_.started()->expect(senders);
   }

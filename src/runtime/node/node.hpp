@@ -133,6 +133,8 @@ class Node {
   virtual ~Node() = default;
 
   virtual void on_start(Instant now) = 0;
+  // The last call, if the process ends in good order. The workers have stopped, so it may block on the disk.
+  virtual void on_stop() {}
   virtual void on_link_up(Instant now, Peer peer) = 0;
   virtual void on_link_down(Instant now, Peer peer) = 0;
   // The view lasts only for the call. Throwing Malformed drops the link.

@@ -66,6 +66,8 @@ class ProcessHost final : public Host {
     mesh_.start(*node_);
     node_->on_start(mesh_.now());
     loop_.run();
+    for (ThreadWorker& worker : workers_) worker.stop();
+    node_->on_stop();
   }
 
   [[nodiscard]] NodeId self() const override { return self_; }

@@ -30,8 +30,11 @@ struct SlotRange {
 // plus the slot's place in its window. So the block of an estimate holds one cell's versions of one slot.
 using Stream = std::uint32_t;
 constexpr Stream estimate_streams = 1 << 16;
-constexpr Stream stream_end = estimate_streams + grid::cells_max * window_slots;
-constexpr bool holds_estimates(Stream stream) { return stream >= estimate_streams; }
+// After those, one for each cell's gaps: see gaps.hpp.
+constexpr Stream gap_streams = estimate_streams + grid::cells_max * window_slots;
+constexpr Stream stream_end = gap_streams + grid::cells_max;
+constexpr Stream gap_stream(CellId cell) { return gap_streams + cell - 1; }
+constexpr bool holds_estimates(Stream stream) { return stream >= estimate_streams; }  // Or gaps.
 constexpr Stream estimate_stream(Slot slot, CellId cell = 1) {
   return estimate_streams + (cell - 1) * window_slots + slot % window_slots;
 }

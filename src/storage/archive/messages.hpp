@@ -22,6 +22,8 @@ enum class Content : std::uint8_t {
   // Only once the site is upgraded:
   packed_frames,  // Packed, without tags: each frame has the last configuration sent for its station.
   frame_query,    // One FrameQuery.
+  // Only from release 0.3:
+  gap,  // One Item, as gaps.hpp has it.
 };
 
 // "Have you got these, from their stations' other path?" The answer has a Holding.

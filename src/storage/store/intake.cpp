@@ -1,5 +1,6 @@
 #include "store/intake.hpp"
 
+#include "archive/gaps.hpp"
 #include "archive/quorum.hpp"
 #include "store/jobs.hpp"
 #include "wire/packed_records.hpp"
@@ -93,11 +94,16 @@ void Intake::take_estimate(Instant now, node::Peer from, const archive::Parcel& 
   if (item.slot < 0 || item.slot >= archive::first_slot_of(archive::window_end) || !item.proof.empty()) {
     throw Malformed("an estimate makes no sense");
   }
-  if (keeper_.is_restoring(item.slot)) return answer_now(from, parcel.id, Answer::busy);
+  const bool is_gap = parcel.content == archive::Content::gap;
+  if (is_gap && archive::gap_in(item).range.until <= item.slot) throw Malformed("a gap makes no sense");
+  if (keeper_.is_restoring(item.slot) ||
+      (!open_.is_live(now, archive::window_of(item.slot)) && !open_.has_room_for_late()))
+    return answer_now(from, parcel.id, Answer::busy);
   item.via = static_cast<NodeId>(from.id);
   const site::NodeSpec* estimator = site_->find_node(item.via);
   if (estimator == nullptr) return answer_now(from, parcel.id, Answer::unavailable);
-  const Stream stream = archive::estimate_stream(item.slot, estimator->cell);
+  const Stream stream =
+      is_gap ? archive::gap_stream(estimator->cell) : archive::estimate_stream(item.slot, estimator->cell);
   // Estimates aren't capped, so an earlier copy that is already sealed can be left for the next sealing to
   // find.
   const archive::Block* block = open_.find({archive::window_of(item.slot), stream});
@@ -108,7 +114,7 @@ void Intake::take_estimate(Instant now, node::Peer from, const archive::Parcel& 
     if (!present) return answer_now(from, parcel.id, Answer::wanted);
   } else if (block == nullptr || !block->contains(item)) {
     insert(now, stream, item, nullptr);
-    estimates_new_ += 1;
+    estimates_new_ += is_gap ? 0 : 1;
   }
   next_commit_[from].written.answers.push_back({parcel.id, Answer::synced});
 }

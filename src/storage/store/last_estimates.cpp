@@ -46,12 +46,7 @@ void add_sealed(const archive::AskLastEstimates& request, Shelf& shelf, Found& f
   }
 }
 
-}  // namespace
-
-std::function<Bytes()> find_last_estimates(const archive::AskLastEstimates& request, OpenBlocks& open,
-                                           Shelf& shelf) {
-  if (request.cell < 1 || request.cell > grid::cells_max || request.before < 1)
-    throw Malformed("a request for the last estimates makes no sense");
+Found find_unsealed(const archive::AskLastEstimates& request, OpenBlocks& open) {
   Found unsealed;
   const auto listings = open.list(0, archive::window_end, streams_of(request.cell));
   for (const archive::WindowListing& listing : listings | std::views::reverse) {
@@ -61,7 +56,24 @@ std::function<Bytes()> find_last_estimates(const archive::AskLastEstimates& requ
         unsealed[slot] = open.share({listing.window, block.stream});
     }
   }
-  return [request, &shelf, unsealed = std::move(unsealed)] {
+  return unsealed;
+}
+
+}  // namespace
+
+std::function<Slot()> find_newest_estimate(CellId cell, OpenBlocks& open, Shelf& shelf) {
+  const archive::AskLastEstimates request{0, cell, archive::first_slot_of(archive::window_end)};
+  return [request, &shelf, found = find_unsealed(request, open)]() mutable {
+    add_sealed(request, shelf, found);
+    return found.empty() ? 0 : found.rbegin()->first;
+  };
+}
+
+std::function<Bytes()> find_last_estimates(const archive::AskLastEstimates& request, OpenBlocks& open,
+                                           Shelf& shelf) {
+  if (request.cell < 1 || request.cell > grid::cells_max || request.before < 1)
+    throw Malformed("a request for the last estimates makes no sense");
+  return [request, &shelf, unsealed = find_unsealed(request, open)] {
     Found found = unsealed;
     add_sealed(request, shelf, found);
     archive::LastEstimates reply{request.id};

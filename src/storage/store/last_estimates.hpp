@@ -12,4 +12,7 @@ namespace meridian::store {
 std::function<Bytes()> find_last_estimates(const archive::AskLastEstimates& request, OpenBlocks& open,
                                            Shelf& shelf);
 
+// The same for the slot of the cell's newest estimate, or 0.
+std::function<Slot()> find_newest_estimate(CellId cell, OpenBlocks& open, Shelf& shelf);
+
 }  // namespace meridian::store

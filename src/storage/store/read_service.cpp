@@ -16,18 +16,26 @@ constexpr std::size_t blocks_per_listing_max = 16 << 10;
 
 bool is_wanted(const archive::ListBlocks& request, Window window, Stream stream) {
   if (!archive::holds_estimates(stream)) return request.frames;
+  if (stream >= archive::gap_streams)
+    return request.estimates && request.sealed_only;  // Only repair copies them.
   return request.estimates && request.range.contains(archive::slot_of(window, stream));
 }
 
 archive::Listing list_blocks(Shelf& shelf, const archive::ListBlocks& request,
                              std::span<const Stream> streams, const std::vector<WindowListing>& unsealed,
-                             archive::Listing listing) {
+                             const WindowSet& wiped, archive::Listing listing) {
   const Window from = archive::window_of(request.range.from);
   const Window until = archive::window_of(request.range.until - 1) + 1;
   std::vector<Window> windows = shelf.windows(from, until, windows_per_reply_max + 1);
   // Repair goes by the damage that a store itself has, and a reader by all that is known.
-  const std::vector<Window> lost =
-      request.sealed_only ? std::vector<Window>{} : shelf.losses().windows(from, until);
+  std::vector<Window> lost;
+  if (!request.sealed_only) {
+    lost = shelf.losses().windows(from, until);
+    // One window is enough to tell a reader, and such a span can have millions.
+    if (WindowSet some = wiped.shared_with(WindowSet(archive::WindowSpan{from, until})); !some.empty())
+      lost.push_back(some.take_first());
+    std::ranges::sort(lost);
+  }
   windows.insert(windows.end(), lost.begin(), lost.end());
   for (const WindowListing& open : unsealed) windows.push_back(open.window);
   std::ranges::sort(windows);
@@ -64,11 +72,12 @@ Fingerprint fingerprint_of_shards(const site::Site& site) {
 }
 
 ReadService::ReadService(node::Host& host, const site::SitePtr& site, Shelf& shelf, OpenBlocks& open,
-                         Keeper& keeper, const Standing& standing)
+                         Keeper& keeper, const Origins& origins, const Standing& standing)
     : site_(site),
       shelf_(shelf),
       open_(open),
       keeper_(keeper),
+      origins_(origins),
       standing_(standing),
       worker_(host.make_worker("read", 2, node::Priority::normal)) {}
 
@@ -81,7 +90,12 @@ void ReadService::serve(Instant now, Asker& asker, ByteView request, Reply reply
   switch (kind_of(request)) {
     case archive::ListBlocks::kind:
       asker.drops_at_listing = shelf_.drop_count();
-      return list(decode<archive::ListBlocks>(request), std::move(reply));
+      return list(decode<archive::ListBlocks>(request), false, std::move(reply));
+    case archive::ListEstimates::kind: {
+      asker.drops_at_listing = shelf_.drop_count();
+      const auto [id, range] = decode<archive::ListEstimates>(request);
+      return list({.id = id, .range = range, .estimates = true}, true, std::move(reply));
+    }
     case archive::FetchBlocks::kind:
       return fetch(decode<archive::FetchBlocks>(request), asker, std::move(reply));
     case archive::AskOutline::kind:
@@ -114,12 +128,14 @@ void ReadService::refuse(std::uint64_t id, std::string_view reason, Reply reply)
 
 // Memory is looked at before the shelf, and a block leaves memory only once it is on the shelf, so no item
 // slips between the two.
-void ReadService::list(const archive::ListBlocks& request, Reply reply) {
+void ReadService::list(const archive::ListBlocks& request, bool with_gaps, Reply reply) {
   const auto& [from, until] = request.range;
   if (from < 0 || until <= from ||
       std::ranges::adjacent_find(request.stations, std::greater_equal{}) != request.stations.end()) {
     throw Malformed("a request to list blocks makes no sense");
   }
+  if (!request.sealed_only && origins_.awaits_others())
+    return refuse(request.id, "it is starting", std::move(reply));
   archive::Listing listing{request.id};
   for (const archive::ShardStanding& shard : standing_) listing.caught_up.push_back(shard.caught_up ? 1 : 0);
   const std::vector<Stream> streams(request.stations.begin(), request.stations.end());
@@ -128,8 +144,10 @@ void ReadService::list(const archive::ListBlocks& request, Reply reply) {
     unsealed = open_.list(archive::window_of(from), archive::window_of(until - 1) + 1, streams);
   run(
       request.id,
-      [this, request, streams, unsealed = std::move(unsealed), listing] {
-        return encode(list_blocks(shelf_, request, streams, unsealed, listing));
+      [this, request, streams, unsealed = std::move(unsealed), listing, wiped = origins_.wiped(),
+       add_gaps = with_gaps ? find_gaps(request.range, *site_, accounts_, open_, shelf_) : nullptr] {
+        archive::Listing listed = list_blocks(shelf_, request, streams, unsealed, wiped, listing);
+        return add_gaps ? encode(add_gaps(std::move(listed))) : encode(listed);
       },
       std::move(reply));
 }

@@ -1,6 +1,8 @@
 #pragma once
 
+#include "store/estimate_gaps.hpp"
 #include "store/keeper.hpp"
+#include "store/origins.hpp"
 
 namespace meridian::store {
 
@@ -20,13 +22,15 @@ class ReadService {
   };
 
   ReadService(node::Host& host, const site::SitePtr& site, Shelf& shelf, OpenBlocks& open, Keeper& keeper,
-              const Standing& standing);
+              const Origins& origins, const Standing& standing);
 
   // Throws Malformed. `reply` is called once, and never from inside this call.
   void serve(Instant now, Asker& asker, ByteView request, Reply reply);
 
+  Accounts& accounts() { return accounts_; }
+
  private:
-  void list(const archive::ListBlocks& request, Reply reply);
+  void list(const archive::ListBlocks& request, bool with_gaps, Reply reply);
   void fetch(const archive::FetchBlocks& request, Asker asker, Reply reply);
   void outline(const archive::AskOutline& request, Reply reply);
   void check(const archive::CheckBlocks& request, Reply reply);
@@ -38,8 +42,10 @@ class ReadService {
   Shelf& shelf_;
   OpenBlocks& open_;
   Keeper& keeper_;
+  const Origins& origins_;
   const Standing& standing_;
   node::Worker& worker_;
+  Accounts accounts_;
 };
 
 }  // namespace meridian::store

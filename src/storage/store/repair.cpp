@@ -15,7 +15,9 @@ constexpr Duration writers_notice_within = 2s;  // That a store has gone.
 constexpr Duration verdict_within = 3s;         // Whether damage is a loss.
 constexpr Duration between_sealings_least = 250ms;
 constexpr Duration between_sealings_max = 30s;
-constexpr int rest_when_short_of_room = 10;           // Times as long as the pass took.
+constexpr int rest_when_short_of_room = 10;  // Times as long as the pass took.
+// In place of ShardStanding::whole_among. To earlier releases it says only that the store isn't whole.
+constexpr std::uint32_t short_of_room = 1U << 31;
 constexpr std::size_t shelving_bytes_max = 64 << 20;  // Passed by one batch at most.
 constexpr std::uint64_t shelving_batches_max = 4;     // They are written even if the pass is abandoned.
 
@@ -244,7 +246,12 @@ void Repair::on_roll(Instant now, const std::vector<NodeId>& asked, const std::v
     duty.catching_up = !standing_[shard].caught_up && gathered && duty.is_covered && !awaits_handover(shard);
     // Stores that restart together would otherwise begin a long repair, and catch up only after it.
     const bool awaits_peers = !standing_[shard].caught_up && !duty.catching_up && !starting_.passed(now);
-    duty.keeps_copy = std::ranges::count(keepers, host_.self()) > 0 && !awaits_peers;
+    const auto has_no_room = [&](NodeId store) {
+      return pass.present.contains(store) && pass.present[store].shards[shard].whole_among == short_of_room;
+    };
+    duty.keeps_copy =
+        (std::ranges::count(keepers, host_.self()) > 0 || std::ranges::any_of(keepers, has_no_room)) &&
+        !awaits_peers;
     duty.others_caught_up = std::ranges::all_of(members.stores, [&](NodeId store) {
       return store == host_.self() ||
              (pass.present.contains(store) && pass.present[store].shards[shard].caught_up);
@@ -299,7 +306,7 @@ void Repair::next_difference(Instant now) {
                                     : shelving_bytes_ > shelving_bytes_max ||
                                           pass_->batches - pass_->batches_shelved >= shelving_batches_max;
   if (pass_->awaits_shelf) return;
-  if (all_fetched) return finish_pass(now);
+  if (all_fetched) return pass_->vacant.empty() ? finish_pass(now) : ask_whether_expired(now);
   if (!pass_->to_fetch.empty()) return fetch_round(now);
   if (pass_->differences.empty()) return survey_next(now);
   Difference& difference = pass_->differences.front();
@@ -325,9 +332,8 @@ void Repair::finish_pass(Instant now) {
   for (std::size_t shard = 0; shard < standing_.size(); ++shard) {
     const Duty& duty = pass_->duties[shard];
     if (duty.catching_up && !duty.left_work && !awaits_verdict(now)) standing_[shard].caught_up = true;
-    const std::uint32_t whole_among =
-        duty.keeps_copy && duty.is_covered && !duty.left_work && !duty.awaits_sealing ? duty.members_present
-                                                                                      : 0;
+    const bool is_whole = duty.keeps_copy && duty.is_covered && !duty.left_work && !duty.awaits_sealing;
+    const std::uint32_t whole_among = is_whole ? duty.members_present : duty.lacks_room ? short_of_room : 0;
     changed |= std::exchange(standing_[shard].whole_among, whole_among) != whole_among;
   }
   if (!was_caught_up && is_caught_up()) log::info("caught up with the other stores");

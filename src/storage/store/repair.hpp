@@ -14,7 +14,8 @@ namespace meridian::store {
 //
 //   - until it has caught up, after every start and on joining the shard;
 //   - in a window where it has found damage;
-//   - always, if it is among the shard's first three working members.
+//   - always, if it is among the shard's first three working members, or one of those lacks room for its
+//   copies.
 //
 // Where three hold one block, and three that have caught up hold that or nothing, any other version is only a
 // stand-in's part of it, and nobody copies, unless a store outside the shard has it. models/catch_up.pml
@@ -101,6 +102,8 @@ class Repair {
     bool could_write_off = false;
     Progress progress;
     std::deque<archive::WindowSpan> to_survey;
+    // In a catch-up without outlines: where no store has anything. Whether that was deleted has to be asked.
+    WindowSet vacant;
     std::deque<Difference> differences;
     // For the first of those differences:
     std::map<NodeId, std::deque<archive::BlockInfo>> to_fetch;
@@ -134,6 +137,7 @@ class Repair {
   [[nodiscard]] std::set<Window> pages_to_survey(const std::map<NodeId, archive::Outline>& outlines,
                                                  bool all_are_listed) const;
   void weigh_expired(const std::map<NodeId, archive::Outline>& outlines);
+  void ask_whether_expired(Instant now);
   void check_regaining(Difference& difference, const std::map<NodeId, archive::Listing>& listings) const;
   // Whether every shard has three such members that have caught up.
   [[nodiscard]] bool are_whole_by(

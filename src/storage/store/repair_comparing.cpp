@@ -23,6 +23,9 @@ void Repair::outline(Instant now) {
   Pass& pass = *pass_;
   if (!site_->allows(site::Release::v0_2)) {
     pass.to_survey.push_back({0, archive::window_end});
+    const site::Settings& settings = site_->settings;
+    if (std::ranges::any_of(pass.duties, &Duty::catching_up) && settings.retention > Duration{0})
+      pass.vacant.add({0, archive::window_of(settings.rate.at_or_before(now - settings.retention))});
     return survey_next(now);
   }
   Writer circumstances(pass.progress.circumstances);
@@ -197,6 +200,7 @@ bool Repair::was_rehearsed(Comparisons::Place place, Fingerprint holdings) {
 }
 
 void Repair::compare_window(Instant now, Window window, const Summaries& summaries) {
+  pass_->vacant.remove({window, window + 1});
   if (!keeper_.is_kept(window)) {
     // It will count as caught up without this window, which the others may not have deleted yet.
     if (std::ranges::any_of(pass_->duties, &Duty::catching_up)) shelf_.expired().add(WindowSet::of(window));

@@ -57,6 +57,19 @@ void Repair::weigh_expired(const std::map<NodeId, archive::Outline>& outlines) {
   }
 }
 
+// Release 0.1 tells only of a whole span, so its empty windows are taken for deleted with the rest.
+void Repair::ask_whether_expired(Instant now) {
+  const archive::WindowSpan span = *pass_->vacant.before(archive::window_end);
+  pass_->vacant.remove(span);
+  const archive::ListBlocks request{
+      .range = {archive::first_slot_of(span.from), archive::first_slot_of(span.until)}, .sealed_only = true};
+  ask_present<archive::Listing>(now, request, [this, span](Instant when, const auto& replies) {
+    if (std::ranges::any_of(replies, [](const auto& reply) { return reply.second.expired; }))
+      shelf_.expired().add(WindowSet(span));
+    next_difference(when);
+  });
+}
+
 void Repair::check_regaining(Difference& difference,
                              const std::map<NodeId, archive::Listing>& listings) const {
   const auto is_witness = [&](NodeId store, std::size_t shard) {

@@ -51,6 +51,7 @@ void RetentionClock::on_tick(Instant now) {
   // Gaps count with their sign, so that a clock that flaps gains nothing.
   state_.running += std::clamp(now - last_tick_.value_or(now), -tick_gap_max, tick_gap_max);
   last_tick_ = now;
+  if (const auto elsewhere = std::exchange(oldest_elsewhere_, std::nullopt)) on_live_frame(*elsewhere);
   if (const auto oldest = std::exchange(oldest_live_, std::nullopt))
     note(offset_of(rate_.time_of(*oldest), state_.running), state_.slowest);
   if (state_.running - noted_at_ < between_offsets) return;

@@ -6,6 +6,14 @@
 
 namespace meridian::store {
 
+// Between stores: the sender has just taken a live frame with this stamp, well behind the time. Only from
+// release 0.3.
+struct SlowFrame {
+  static constexpr std::uint8_t kind = 0x4D;
+  Slot slot = 0;
+  MERIDIAN_FIELDS(slot)
+};
+
 // A time that no step of any clock can push ahead, for judging what is old enough to delete.
 //
 // The store counts how long it has run, over all its starts, from its ticks. Twice a second it notes how far
@@ -15,8 +23,8 @@ namespace meridian::store {
 // once the store has run for `span` with it. Time spent switched off looks like such a step.
 //
 // That goes by the median station, and says what is too old to be taken. Deletion also waits for the oldest
-// stamp of any live frame that was taken. A station whose clock is behind can thus double the retention time,
-// but no more, as frames that are further behind are refused.
+// stamp of any live frame that a store took. A station whose clock is behind can thus double the retention
+// time, but no more, as frames that are further behind are refused.
 class RetentionClock {
  public:
   // In force until `until` of running time. The last one stays so until there is another.
@@ -54,6 +62,9 @@ class RetentionClock {
   }
 
   void on_live_frame(Slot slot) { oldest_live_ = std::min(slot, oldest_live_.value_or(slot)); }
+  // Another store took it. This one may have to stand in for that one, so it keeps the window as long.
+  void on_frame_elsewhere(Slot slot) { oldest_elsewhere_ = std::min(slot, oldest_elsewhere_.value_or(slot)); }
+  [[nodiscard]] std::optional<Slot> oldest_live() const { return oldest_live_; }  // Since the last tick.
 
   [[nodiscard]] Duration running() const { return state_.running; }
   // Nothing if the store knew no time at some moment of that span.
@@ -73,7 +84,8 @@ class RetentionClock {
   std::optional<Instant> last_tick_;
   Duration noted_at_{};
   bool has_fallen_ = false;
-  std::optional<Slot> oldest_live_;  // Since the last tick.
+  std::optional<Slot> oldest_live_;  // Both since the last tick.
+  std::optional<Slot> oldest_elsewhere_;
   // Since the last offset was noted:
   std::vector<Slot> newest_by_station_ = std::vector<Slot>(archive::estimate_streams);
   std::vector<archive::Stream> heard_;

@@ -95,6 +95,7 @@ class Shelf {
   Losses& losses() { return losses_; }
   [[nodiscard]] std::size_t lost_windows() const;  // That retention hasn't deleted.
   ExpiredWindows& expired() { return expired_; }
+  [[nodiscard]] const ExpiredWindows& expired() const { return expired_; }
   [[nodiscard]] std::uint64_t drop_count() const { return drop_count_; }
   [[nodiscard]] std::uint64_t bytes() const { return bytes_; }
   [[nodiscard]] std::uint64_t damage_count() const { return damage_count_; }  // Ever found.

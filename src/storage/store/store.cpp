@@ -11,6 +11,7 @@
 namespace meridian::store {
 namespace {
 
+constexpr Duration slow_from = 1s;  // Every store's own frames put its deletions off by about as much.
 constexpr int reads_per_peer_max = 16;
 constexpr std::size_t unread_reply_bytes_max = 16 << 20;
 
@@ -26,15 +27,15 @@ class Store final : public node::Node {
         keeper_(host, site_, shelf_, open_, log_),
         intake_(host, site_, shelf_, open_, log_, keeper_),
         writers_(host, shelf_, keeper_),
+        origins_(host, site_),
         loss_teller_(host, site_, shelf_.losses()),
-        reads_(host, site_, shelf_, open_, keeper_, standing_),
+        reads_(host, site_, shelf_, open_, keeper_, origins_, standing_),
         surplus_(host, site_, keeper_, reads_),
         repair_(host, site_, shelf_, open_, keeper_, reads_, surplus_, standing_) {
     add_gauge("accepting", "1 if it takes writes", [this] { return !keeper_.why_not_accepting(); });
     add_gauge("caught_up", "1 if it has caught up since it started",
               [this] { return repair_.is_caught_up(); });
-    add_gauge("three_copies", "1 if its shards have three copies",
-              [this] { return repair_.has_three_copies(); });
+    add_gauge("three_copies", "1 if its shards have three copies", [this] { return has_three_copies(); });
     add_gauge("disk_bytes", "Size of its segments and logs", [this] { return keeper_.used_bytes(); });
     add_gauge("room_bytes", "Space left on its disk or under its cap",
               [this] { return keeper_.room_bytes(); });
@@ -48,6 +49,7 @@ class Store final : public node::Node {
     forget(peer);
     if (peer.role == Role::store) repair_.on_link_up(now, static_cast<NodeId>(peer.id));
     if (peer.role == Role::store) loss_teller_.on_link_up(peer);
+    if (peer.role == Role::store) origins_.on_link_up(static_cast<NodeId>(peer.id));
     if (Writers::includes(peer)) writers_.on_round(peer, 0);
   }
 
@@ -65,7 +67,15 @@ class Store final : public node::Node {
       case archive::NewRound::kind:
         if (Writers::includes(from)) return writers_.on_round(from, decode<archive::NewRound>(message).round);
         break;
+      case archive::Account::kind:
+        if (auto account = decode<archive::Account>(message);
+            from.role == Role::estimator && account.overdue.size() <= archive::account_gaps_max) {
+          reads_.accounts()[static_cast<NodeId>(from.id)] = std::move(account);
+          return;
+        }
+        break;
       case archive::ListBlocks::kind:
+      case archive::ListEstimates::kind:
       case archive::FetchBlocks::kind:
         if (may_read) return serve(now, from, message);
         break;
@@ -91,6 +101,15 @@ class Store final : public node::Node {
       case archive::KnownLosses::kind:
         if (from_store) return loss_teller_.on_message(decode<archive::KnownLosses>(message));
         break;
+      case Origin::kind:
+        if (from_store)
+          return origins_.on_message(now, static_cast<NodeId>(from.id), decode<Origin>(message));
+        break;
+      case SlowFrame::kind:
+        if (const Slot slot = decode<SlowFrame>(message).slot;
+            from_store && slot >= 0 && slot < archive::first_slot_of(archive::window_end))
+          return keeper_.clock().on_frame_elsewhere(slot);
+        break;
       case archive::AskOutline::kind:
         if (from_store) return serve(now, from, message);
         break;
@@ -112,7 +131,11 @@ class Store final : public node::Node {
   void on_wake(Instant now) override {
     intake_.on_wake(now);
     if (next_tick_.passed(now)) {
+      origins_.on_tick(now, keeper_.is_open() && repair_.is_caught_up());
+      if (!origins_.is_loaded()) return host_.wake_by(now + Keeper::tick);
+      if (repair_.is_caught_up() && repair_.is_done()) origins_.on_copied(keeper_.newest_at_start());
       next_tick_ = {now, Keeper::tick};
+      tell_of_slow_frames(now);
       keeper_.on_tick(now);
       writers_.on_tick();
       loss_teller_.tell();
@@ -138,7 +161,7 @@ class Store final : public node::Node {
     nlohmann::json status{{"ready", !problem},
                           {"accepting", !problem},
                           {"caught_up", repair_.is_caught_up()},
-                          {"three_copies", repair_.has_three_copies()},
+                          {"three_copies", has_three_copies()},
                           {"repair_done", repair_.is_done()},
                           {"repair_lacks_room", repair_.lacks_room()},
                           {"damaged_blocks", shelf_.damage_standing()},
@@ -151,6 +174,9 @@ class Store final : public node::Node {
                           {"room_for_copies_bytes", keeper_.room_for_history_bytes()},
                           {"memory_bytes", open_.bytes()}};
     if (site_->settings.retention > Duration{0}) status["may_delete"] = keeper_.retention().has_leave();
+    if (const auto until = wiped_until())
+      status["lost_with_disks_until"] =
+          format_time(site_->settings.rate.time_of(archive::first_slot_of(*until)));
     if (problem) status["problem"] = *problem;
     if (const Window oldest = shelf_.oldest(); oldest != archive::window_end) {
       const SlotRate rate = site_->settings.rate;
@@ -169,6 +195,24 @@ class Store final : public node::Node {
     ReadService::Asker asker;
   };
 
+  void tell_of_slow_frames(Instant now) {
+    const std::optional<Slot> oldest = keeper_.clock().oldest_live();
+    if (!oldest || site_->settings.rate.time_of(*oldest) > now - slow_from ||
+        !site_->allows(site::Release::v0_3))
+      return;
+    for (const NodeId store : site_->nodes_with(Role::store)) {
+      if (store != host_.self()) host_.send({Role::store, store}, SlowFrame{*oldest});
+    }
+  }
+
+  // The end of what three empty disks may have cost, unless retention has deleted that far.
+  [[nodiscard]] std::optional<Window> wiped_until() const {
+    const auto last = origins_.wiped().before(archive::window_end);
+    if (!last || shelf_.expired().overlaps({last->until - 1, last->until})) return std::nullopt;
+    return last->until;
+  }
+  [[nodiscard]] bool has_three_copies() const { return repair_.has_three_copies() && !wiped_until(); }
+
   std::array<Exchange*, 3> exchanges() {
     return {&repair_.exchange(), &repair_.lookout(), &surplus_.exchange()};
   }
@@ -183,8 +227,10 @@ class Store final : public node::Node {
     intake_.on_link_down(peer);
     writers_.on_link_down(peer);
     reads_by_peer_.erase(peer);
+    if (peer.role == Role::estimator) reads_.accounts().erase(static_cast<NodeId>(peer.id));
     if (peer.role != Role::store) return;
     loss_teller_.on_link_down(peer);
+    origins_.on_link_down(static_cast<NodeId>(peer.id));
     for (Exchange* exchange : exchanges()) exchange->on_link_down(static_cast<NodeId>(peer.id));
     surplus_.void_evidence();
   }
@@ -213,6 +259,7 @@ class Store final : public node::Node {
   Keeper keeper_;
   Intake intake_;
   Writers writers_;
+  Origins origins_;
   LossTeller loss_teller_;
   ReadService reads_;
   Surplus surplus_;

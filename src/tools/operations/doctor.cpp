@@ -275,6 +275,10 @@ class Doctor {
       if (const int lost = answer.value("lost_windows", 0); lost > 0)
         note(Severity::failure, "{} knows of saved data in {} windows that no store has any more", node.name,
              lost);
+      if (answer.contains("lost_with_disks_until"))
+        note(Severity::failure,
+             "{} knows that three disks were empty at once: data from before {} may be lost", node.name,
+             answer.value("lost_with_disks_until", ""));
       if (answer.value("repair_lacks_room", false))
         note(Severity::warning, "{} has too little room to repair", node.name);
       if (!answer.value("caught_up", false)) {

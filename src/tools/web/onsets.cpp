@@ -120,6 +120,9 @@ Incidents::Onsets OnsetFinder::search(const site::SitePtr& site, const Incidents
         });
     retelling.finish();
     read.doubts.erase(archive::Completeness::deleted);  // The search ends where the archive does.
+    // Waiting wouldn't make those known.
+    std::erase_if(read.doubts,
+                  [](const std::string& doubt) { return doubt.starts_with(archive::Completeness::unknown); });
     if (named.empty() && !read.complete()) throw Error("{}", *read.doubts.begin());
     return named;
   });

@@ -79,7 +79,7 @@ void Cluster::expect_archive_whole(Slot estimates_from) {
   std::set<agreement::Key> unread;
   for (const auto& [key, estimate] : audit.estimates) {
     const bool had_time = site->settings.rate.time_of(key.slot) + estimate.age < world.now() - 1s;
-    if (key.slot >= estimates_from && key.slot < estimates_until && had_time) unread.insert(key);
+    if (key.slot < estimates_until && had_time) unread.insert(key);
   }
 
   archive::ArchiveReader reader = this->reader();
@@ -119,6 +119,10 @@ void Cluster::expect_archive_whole(Slot estimates_from) {
     if (delivered != audit.estimates.end() && delivered->second.digest != sha256(record)) {
       audit.violation("P1: the archive has another {} v{}", audit.name_of(slot), version);
     }
+  });
+  std::erase_if(unread, [&](agreement::Key key) {
+    return key.slot < estimates_from &&
+           !reader.read_estimates({key.slot, key.slot + 1}, [](Slot, std::uint32_t, ByteView) {}).complete();
   });
   if (!unread.empty()) {
     audit.violation("the archive lacks {} estimates, from {} v{}", unread.size(),

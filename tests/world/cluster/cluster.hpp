@@ -58,7 +58,8 @@ class Cluster {
   // Also that each estimate has every station, apart from `excused`.
   void expect_no_skips(std::size_t gateway, Slot from, const std::set<StationId>& excused = {});
   // Reads the archive as `export` does: every acknowledged frame once, nothing else but what was sent, and
-  // no estimate unlike the one delivered. From `estimates_from` on, every delivered estimate.
+  // no estimate unlike the one delivered. Every delivered estimate too, but before `estimates_from` a read
+  // may instead say that it is incomplete.
   void expect_archive_whole(Slot estimates_from);
 
   Layout layout;

@@ -1,4 +1,5 @@
 #include "agreement/timing.hpp"
+#include "world/cluster/copies.hpp"
 #include "world/cluster/faults.hpp"
 #include "world/cluster/trial.hpp"
 
@@ -146,6 +147,7 @@ class Storm {
     SimulatedHost& host = *random_.pick(cluster_.with(random_.chance(0.8) ? Role::store : Role::estimator));
     if (!may_harm_disk(host)) return;
     tell_(cluster_.name_of(host) + " has bits flipped");
+    has_unseen_rot_ |= host.peer().role == Role::store;
     for (std::size_t flips = 1 + random_.below(4); flips > 0; --flips) host.disk().flip_bit();
   }
 
@@ -234,6 +236,7 @@ class Storm {
     world_.run_for(1500ms);
     cluster_.expect_no_skips(0, calm);
     cluster_.expect_archive_whole(calm);
+    if (!has_unseen_rot_) expect_three_copies(cluster_);
   }
 
   Cluster& cluster_;
@@ -243,6 +246,7 @@ class Storm {
 
   std::vector<std::function<void()>> blows_;
   bool warps_time_ = false;
+  bool has_unseen_rot_ = false;  // No store can know of it until the scrubber has come by.
   Duration warp_{};
   Duration greatest_warp_{};
   int faults_so_far_ = 0;

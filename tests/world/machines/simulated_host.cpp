@@ -136,6 +136,11 @@ void SimulatedHost::stop() {
   cores_busy_until_.clear();
 }
 
+void SimulatedHost::shut_down() {
+  node_->on_stop();
+  kill();
+}
+
 void SimulatedHost::kill() {
   while (!links_.empty()) world_.hang_up(*this, links_.begin()->first);
   stop();

@@ -40,6 +40,7 @@ class SimulatedHost final : public node::Host {
   void dial(node::Peer peer);
 
   void start();
+  void shut_down();  // In good order.
   void kill();       // The process dies. Its links are closed, and unsynced writes stay in the cache.
   void cut_power();  // Its peers hear nothing.
   void freeze() { frozen_ = running(); }

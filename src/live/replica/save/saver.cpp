@@ -1,73 +1,262 @@
 #include "replica/save/saver.hpp"
 
+#include "agreement/timing.hpp"
+#include "base/log.hpp"
+#include "wire/estimate_record.hpp"
+
 namespace meridian::estimator {
 namespace {
 
 using agreement::Key;
 
+static_assert(agreement::proposing_window <= archive::versions_made_within);
+
 constexpr Duration step_in_delay = 500ms;
-// While the stores can't take them, estimates wait in memory. Past this the oldest are given up, and read as
+constexpr Duration overdue_after = 2s;  // By then every replica has had its turn.
+constexpr Duration between_reviews = 250ms;
+// For a vote to be found undecided, or a sheet to be closed, and then for the sync.
+constexpr Duration on_disk_within = 3s;
+constexpr Duration gateways_heard_for = 60s;
+// Past this, estimates wait only in the spool. If that can't take them the oldest are given up, and read as
 // unknown in history: a full disk must not stop the estimates.
 constexpr std::size_t waiting_bytes_max = 128 << 20;
+// The replicator goes through all that it has at every tick.
+constexpr std::size_t handed_over_max = 1024;
 
-constexpr archive::Ticket versions = agreement::version_max + 1;
-archive::Ticket ticket_of(Key key) { return key.slot * versions + key.version; }
-Key key_of(archive::Ticket ticket) {
-  return {static_cast<Slot>(ticket / versions), static_cast<std::uint32_t>(ticket % versions)};
+// The overhead keeps tiny estimates from piling up for hours.
+std::size_t cost_of(const Subject& subject, const Bytes& record) {
+  return subject.is_gap ? 0 : record.size() + (32 << 10);
 }
+
+Subject subject_of(Key key) { return {false, key.slot, key.version, key.slot + 1}; }
 
 }  // namespace
 
 Saver::Saver(node::Host& host, site::SitePtr site, agreement::Member& member)
-    : member_(member),
-      replicator_(host, std::move(site), [this](Instant, auto receipts) { on_receipts(receipts); }),
+    : host_(host),
+      site_(std::move(site)),
+      member_(member),
+      replicator_(host, site_, [this](Instant, auto receipts) { on_receipts(receipts); }),
+      spool_(host, [this](const auto& sheet, const auto& entries) { on_loaded(sheet, entries); }),
       saved_(host.metric(node::MetricType::counter, "meridian_estimator_saved_total",
                          "Decided estimates that this replica had saved on three stores")),
       abandoned_(host.metric(node::MetricType::counter, "meridian_estimator_unsaved_total",
                              "Decided estimates that this replica gave up saving")) {}
 
-void Saver::on_decided(Key key, const SharedBytes& record, bool ours) {
-  Waiting& waiting = waiting_[key] = {record};
-  if (ours) {
-    waiting.offer = archive::Offer::send;
-    hand_over(key, waiting);
-  } else {
-    const int places_after =
-        (member_.peers().self() - agreement::seat_of(key.slot) + agreement::replica_count) %
-        agreement::replica_count;
-    waiting.offer = archive::Offer::ask_first;
-    waiting.due_at = member_.watch().steady() + step_in_delay + places_after * step_in_delay / 2;
+void Saver::stop() {
+  look_back();
+  for (const Key key : member_.voter().undecided_votes()) {
+    const auto known = undecided_.find(key);
+    if (known != undecided_.end() ? !known->second : may_have_majority(key.slot))
+      add_gap(subject_of(key).as_gap());
   }
-  constexpr std::size_t overhead_bytes = 32 << 10;  // Keeps tiny estimates from piling up for hours.
-  for (; waiting_.size() * (record->size() + overhead_bytes) > waiting_bytes_max; abandoned_ += 1) {
-    waiting_.erase(waiting_.begin());
+  std::vector<Spool::Entry> entries;
+  for (const auto& [subject, waiting] : waiting_) entries.push_back({subject, waiting.record});
+  spool_.close(entries, member_.slot_at(0s), has_looked_back_ ? member_.fence().claimed_horizon() : 0);
+}
+
+void Saver::on_site(Instant now, site::SitePtr site) {
+  site_ = site;
+  replicator_.on_site(now, std::move(site));
+}
+
+void Saver::on_link_up(Instant now, node::Peer peer) {
+  replicator_.on_link_up(now, peer);
+  if (peer.role == Role::store) {
+    stores_.insert(peer);
+    if (account_) host_.send(peer, archive::Account{*account_});
+  } else if (peer.role == Role::gateway) {
+    gateways_.insert(peer);
+    if (host_.steady_time() < hears_gateways_until_)
+      host_.send(peer, agreement::AskReleased{last_seconds_.until});
   }
 }
 
-void Saver::hand_over(Key key, Waiting& waiting) {
+void Saver::on_link_down(Instant now, node::Peer peer) {
+  replicator_.on_link_down(now, peer);
+  stores_.erase(peer);
+  gateways_.erase(peer);
+}
+
+bool Saver::on_message(Instant now, node::Peer from, ByteView message) {
+  if (from.role != Role::gateway || kind_of(message) != agreement::Fetched::kind)
+    return replicator_.on_message(now, from, message);
+  on_released(decode<agreement::Fetched>(message));
+  return true;
+}
+
+Duration Saver::turn_to_step_in(Slot slot) const {
+  const int places_after = (member_.peers().self() - agreement::seat_of(slot) + agreement::replica_count) %
+                           agreement::replica_count;
+  return member_.watch().steady() + step_in_delay + places_after * step_in_delay / 2;
+}
+
+void Saver::on_decided(Key key, const SharedBytes& record, bool ours) {
+  const Subject subject = subject_of(key);
+  if (waiting_.contains(subject)) return;
+  Waiting& waiting =
+      waiting_[subject] = {record, spool_.add({subject, record}, member_.slot_at(0s)),
+                           ours ? archive::Offer::send : archive::Offer::ask_first, turn_to_step_in(key.slot),
+                           member_.watch().steady() + overdue_after};
+  waiting_bytes_ += cost_of(subject, *record);
+  if (ours) hand_over(subject, waiting);
+  make_room();
+}
+
+void Saver::on_saved_elsewhere(Key key) {
+  if (const auto found = waiting_.find(subject_of(key)); found != waiting_.end()) forget(found);
+}
+
+void Saver::add_gap(const archive::Gap& gap) {
+  if (!site_->allows(site::Release::v0_3)) return;
+  for (Slot from = gap.range.from, until = 0; from < gap.range.until; from = until) {
+    until = std::min(gap.range.until, archive::first_slot_of(archive::window_of(from) + 1));
+    const Spool::Entry entry{{true, from, gap.version, until}, std::make_shared<const Bytes>()};
+    if (!waiting_.contains(entry.subject))
+      waiting_[entry.subject] = {entry.record, spool_.add(entry, member_.slot_at(0s))};
+  }
+}
+
+void Saver::on_loaded(const Spool::SheetPtr& sheet, const std::vector<Spool::Entry>& entries) {
+  for (const auto& [subject, record] : entries) {
+    if (const auto known = waiting_.find(subject); known != waiting_.end()) forget(known);
+    waiting_[subject] = {record, sheet, archive::Offer::backlog, turn_to_step_in(subject.slot)};
+    waiting_bytes_ += cost_of(subject, *record);
+    ++sheet->needed;
+  }
+  load_if_room();
+}
+
+Saver::Queue::iterator Saver::forget(Queue::iterator waiting) {
+  --waiting->second.sheet->needed;
+  waiting_bytes_ -= cost_of(waiting->first, *waiting->second.record);
+  return waiting_.erase(waiting);
+}
+
+void Saver::make_room() {
+  while (waiting_bytes_ > waiting_bytes_max) {
+    if (const Spool::SheetPtr sheet = spool_.park()) {
+      for (auto waiting = waiting_.begin(); waiting != waiting_.end();)
+        waiting = waiting->second.sheet == sheet ? forget(waiting) : std::next(waiting);
+      continue;
+    }
+    // A whole window, so that the gaps stay few however long this lasts.
+    const archive::Window window = archive::window_of(waiting_.begin()->first.slot);
+    forget(waiting_.begin());
+    abandoned_ += 1;
+    add_gap({{archive::first_slot_of(window), archive::first_slot_of(window + 1)}});
+  }
+}
+
+void Saver::load_if_room() {
+  if (waiting_bytes_ < waiting_bytes_max / 2) spool_.load_oldest();
+}
+
+void Saver::hand_over(const Subject& subject, Waiting& waiting) {
+  if (handed_over_.size() >= handed_over_max) return;
+  const Instant now = member_.watch().clock();
   waiting.due_at = member_.watch().steady() + step_in_delay;
-  waiting.handed_over = replicator_.add_estimate(member_.watch().clock(), key.slot, key.version,
-                                                 waiting.record, waiting.offer, ticket_of(key));
+  waiting.handed_over = subject.is_gap
+                            ? replicator_.add_gap(now, subject.as_gap(), last_ticket_ + 1)
+                            : replicator_.add_estimate(now, subject.slot, subject.version, waiting.record,
+                                                       waiting.offer, last_ticket_ + 1);
+  if (waiting.handed_over) handed_over_[++last_ticket_] = subject;
 }
 
 void Saver::on_receipts(std::span<const archive::Receipt> receipts) {
   for (const archive::Receipt& receipt : receipts) {
-    const Key key = key_of(receipt.ticket);
-    const auto found = waiting_.find(key);
+    const Subject subject = handed_over_.extract(receipt.ticket).mapped();
+    const auto found = waiting_.find(subject);
     if (receipt.outcome == archive::Outcome::try_later) {
       if (found != waiting_.end()) found->second.handed_over = false;
       continue;
     }
-    if (found != waiting_.end()) waiting_.erase(found);
+    if (found != waiting_.end()) forget(found);
+    if (subject.is_gap) continue;
     (receipt.outcome == archive::Outcome::saved ? saved_ : abandoned_) += 1;
-    member_.announce_saved(key);
+    member_.announce_saved({subject.slot, subject.version});
   }
 }
 
 void Saver::on_tick() {
-  for (auto& [key, waiting] : waiting_) {
-    if (!waiting.handed_over && waiting.due_at <= member_.watch().steady()) hand_over(key, waiting);
+  for (auto& [subject, waiting] : waiting_) {
+    if (handed_over_.size() >= handed_over_max) break;
+    if (!waiting.handed_over && waiting.due_at <= member_.watch().steady()) hand_over(subject, waiting);
   }
+  spool_.on_tick();
+  load_if_room();
+  look_back();
+  if (member_.watch().steady() < next_review_at_) return;
+  next_review_at_ = member_.watch().steady() + between_reviews;
+  note_undecided_votes();
+  give_account();
+}
+
+void Saver::look_back() {
+  if (has_looked_back_ || !member_.fence().settled() || spool_.is_reading()) return;
+  has_looked_back_ = true;
+  next_review_at_ = {};
+  const Slot horizon = member_.fence().unwitnessed_below();
+  if (horizon == 0 || !site_->allows(site::Release::v0_3)) return;
+  // It was still running when it claimed that horizon.
+  const Duration span = agreement::horizon_lead + on_disk_within + archive::versions_made_within;
+  last_seconds_ = {std::max<Slot>(0, horizon - site_->settings.rate.slots_in(span)), horizon};
+  if (spool_.stopped_below() < horizon) {
+    log::warn("most replicas stopped at once, so history is marked as unknown from {}",
+              format_time(site_->settings.rate.time_of(last_seconds_.from)));
+    add_gap({last_seconds_});
+  }
+  hears_gateways_until_ = host_.steady_time() + gateways_heard_for;
+  for (const node::Peer gateway : gateways_) host_.send(gateway, agreement::AskReleased{horizon});
+}
+
+// A gateway has no other way to write to history.
+void Saver::on_released(const agreement::Fetched& released) {
+  agreement::check_key(released.key);
+  if (host_.steady_time() >= hears_gateways_until_ || !last_seconds_.contains(released.key.slot)) return;
+  const wire::EstimateRecord record = wire::decode_without_buses(released.record);
+  if (sha256(released.record) != released.digest || Key{record.slot, record.version} != released.key)
+    throw Malformed("an estimate doesn't match its digest or its name");
+  on_decided(released.key, std::make_shared<const Bytes>(released.record.begin(), released.record.end()),
+             false);
+}
+
+// After a start, two replicas may vote for seconds while the other three sit out.
+bool Saver::may_have_majority(Slot slot) const {
+  int sitting_out = 0;
+  for (agreement::Seat seat = 0; seat < agreement::replica_count; ++seat)
+    sitting_out += member_.peers().health(seat).floor > slot ? 1 : 0;
+  return sitting_out < agreement::majority;
+}
+
+void Saver::note_undecided_votes() {
+  const std::map<Key, bool> before = std::exchange(undecided_, {});
+  for (const Key key : member_.voter().undecided_votes()) {
+    const auto found = before.find(key);
+    undecided_[key] = found != before.end() || !may_have_majority(key.slot);
+    if (found != before.end() && !found->second) add_gap(subject_of(key).as_gap());
+  }
+}
+
+void Saver::give_account() {
+  if (!has_looked_back_ || !site_->allows(site::Release::v0_3)) return;
+  std::vector<archive::Gap> overdue;
+  if (const auto parked = spool_.parked_span()) {
+    const SlotRate rate = site_->settings.rate;
+    overdue.push_back({{parked->first - rate.slots_in(agreement::voting_window),
+                        parked->second + rate.slots_in(on_disk_within)}});
+  }
+  for (const auto& [subject, waiting] : waiting_) {
+    if (waiting.overdue_at > member_.watch().steady()) continue;
+    if (overdue.size() < archive::account_gaps_max) {
+      overdue.push_back(subject.as_gap());
+    } else {
+      const archive::SlotRange last = overdue.back().range;
+      overdue.back() = {{std::min(last.from, subject.slot), std::max(last.until, subject.until)}};
+    }
+  }
+  if (std::exchange(account_, overdue) == overdue) return;
+  for (const node::Peer store : stores_) host_.send(store, archive::Account{overdue});
 }
 
 }  // namespace meridian::estimator

@@ -4,36 +4,81 @@
 
 #include "agreement/member.hpp"
 #include "archive/writer/replicator.hpp"
+#include "replica/save/spool.hpp"
 
 namespace meridian::estimator {
 
 // Gets every decided estimate into the stores. The replica whose turn it was saves it and says so; if that
-// word doesn't come, the others step in one after another.
+// word doesn't come, the others step in one after another. Until then each keeps it in its spool.
+//
+// A published estimate had three votes. A voter that lives on either learns the decision, or records that
+// version as a gap. If all three stop first, most replicas start together afterwards, and one of the three is
+// among those that do. It records its last seconds as a gap, unless it stopped in good order, and asks the
+// gateways for what they released.
 class Saver {
  public:
   Saver(node::Host& host, site::SitePtr site, agreement::Member& member);
 
-  void on_decided(agreement::Key key, const SharedBytes& record, bool ours);
-  void on_saved_elsewhere(agreement::Key key) { waiting_.erase(key); }
+  void start() { spool_.start(); }
+  void stop();  // Blocks.
+  void on_site(Instant now, site::SitePtr site);
+  void on_link_up(Instant now, node::Peer peer);
+  void on_link_down(Instant now, node::Peer peer);
+  // False if it is no concern of the saver's.
+  bool on_message(Instant now, node::Peer from, ByteView message);
+  void on_wake(Instant now) { replicator_.on_wake(now); }
   void on_tick();
 
-  [[nodiscard]] archive::Replicator& replicator() { return replicator_; }
-  [[nodiscard]] const archive::Replicator& replicator() const { return replicator_; }
+  void on_decided(agreement::Key key, const SharedBytes& record, bool ours);
+  void on_saved_elsewhere(agreement::Key key);
+
+  [[nodiscard]] bool can_save() const { return replicator_.can_save(); }
 
  private:
   struct Waiting {
     SharedBytes record;
-    Duration due_at{};
+    Spool::SheetPtr sheet;
     archive::Offer offer{};
+    Duration due_at{};
+    Duration overdue_at{};
     bool handed_over = false;
   };
+  using Queue = std::map<Subject, Waiting>;
 
-  void hand_over(agreement::Key key, Waiting& waiting);
+  void add_gap(const archive::Gap& gap);
+  void on_loaded(const Spool::SheetPtr& sheet, const std::vector<Spool::Entry>& entries);
+  Queue::iterator forget(Queue::iterator waiting);
+  void make_room();
+  void load_if_room();
+  void hand_over(const Subject& subject, Waiting& waiting);
   void on_receipts(std::span<const archive::Receipt> receipts);
+  [[nodiscard]] Duration turn_to_step_in(Slot slot) const;
 
+  void look_back();
+  void on_released(const agreement::Fetched& released);
+  [[nodiscard]] bool may_have_majority(Slot slot) const;
+  void note_undecided_votes();
+  void give_account();
+
+  node::Host& host_;
+  site::SitePtr site_;
   agreement::Member& member_;
   archive::Replicator replicator_;
-  std::map<agreement::Key, Waiting> waiting_;
+  Spool spool_;
+  Queue waiting_;
+  std::size_t waiting_bytes_ = 0;
+  std::map<archive::Ticket, Subject> handed_over_;
+  archive::Ticket last_ticket_ = 0;
+
+  bool has_looked_back_ = false;
+  archive::SlotRange last_seconds_;  // Of its previous start, if the others can't answer for them.
+  Duration hears_gateways_until_{};
+  std::set<node::Peer> gateways_;
+  std::map<agreement::Key, bool> undecided_;  // At the last review, and whether it has been dealt with.
+  Duration next_review_at_{};
+  std::optional<std::vector<archive::Gap>> account_;
+  std::set<node::Peer> stores_;
+
   node::Metric& saved_;
   node::Metric& abandoned_;
 };

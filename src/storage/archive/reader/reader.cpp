@@ -9,6 +9,7 @@
 #include "archive/messages.hpp"
 #include "archive/quorum.hpp"
 #include "archive/reader/parallel.hpp"
+#include "archive/reader/unknown_spans.hpp"
 #include "node/link_messages.hpp"
 #include "node/session.hpp"
 
@@ -90,9 +91,10 @@ class ArchiveReader::State {
       : site_(std::move(site)), dial_(std::move(dial)), threads_(threads) {}
 
   Completeness read(ListBlocks request, Batches batches, const OnFetched& visit,
-                    const std::set<CellId>& cells = {}) {
+                    const std::set<CellId>& cells = {}, UnknownSpans* unknown = nullptr) {
     Completeness completeness;
     cells_ = cells;
+    asks_for_gaps_ = unknown != nullptr && site_->allows(site::Release::v0_3);
     request.range.from = std::max<Slot>(request.range.from, 0);
     request.range.until = std::min(request.range.until, first_slot_of(window_end));
     shards_.clear();
@@ -106,6 +108,7 @@ class ArchiveReader::State {
     for (int attempt = 1; request.range.from < request.range.until; ++attempt) {
       checkpoint();
       const Listings listings = list(request);
+      if (asks_for_gaps_) unknown->on_listing(gaps_);
       Window next = window_end;
       for (const auto& [store, listing] : listings) next = std::min(next, listing.next);
       const bool last_attempt = attempt == attempts_max;
@@ -163,6 +166,14 @@ class ArchiveReader::State {
     return reply;
   }
 
+  std::optional<Listing> receive_listing(NodeId store) {
+    if (!asks_for_gaps_) return receive<Listing>(store);
+    auto reply = receive<EstimateListing>(store);
+    if (!reply) return std::nullopt;
+    std::ranges::move(reply->cells, std::back_inserter(gaps_));
+    return std::move(reply->listing);
+  }
+
   Listings list(const ListBlocks& request) {
     std::set<NodeId> stores;
     for (const std::size_t shard : shards_) {
@@ -176,9 +187,11 @@ class ArchiveReader::State {
     for (int round = 0; round < listing_rounds_max && !listed_together_; ++round) {
       const auto started = std::chrono::steady_clock::now();
       listings.clear();
-      for (const NodeId store : stores) send(store, request);
+      gaps_.clear();
+      for (const NodeId store : stores)
+        asks_for_gaps_ ? send(store, ListEstimates{0, request.range}) : send(store, request);
       for (const NodeId store : stores) {
-        auto listing = receive<Listing>(store);
+        auto listing = receive_listing(store);
         if (listing && makes_sense(*listing, window_of(request.range.from)))
           listings[store] = std::move(*listing);
       }
@@ -381,6 +394,8 @@ class ArchiveReader::State {
   // Of the read in progress.
   std::set<std::size_t> shards_;
   std::set<CellId> cells_;
+  bool asks_for_gaps_ = false;
+  std::vector<CellGaps> gaps_;  // From the last listing.
   Duration patience_ = short_patience;
   bool listed_together_ = true;
   Batches batches_{};
@@ -420,15 +435,21 @@ Completeness ArchiveReader::read_frames(SlotRange range, std::span<const Station
 
 Completeness ArchiveReader::read_estimates(SlotRange range, const OnEstimate& visit,
                                            const std::set<CellId>& cells) {
+  UnknownSpans unknown(site()->settings.rate, range, cells);
   const auto visit_items = [&](std::span<const Block> blocks) {
     for (const Block& block : blocks) {
       for (std::size_t index = 0; index < block.size(); ++index) {
         const Item item = block[index];
-        visit(item.slot, static_cast<std::uint32_t>(item.tag), item.body);
+        const auto version = static_cast<std::uint32_t>(item.tag);
+        unknown.on_estimate(cell_of(block.key().stream), item.slot, version);
+        visit(item.slot, version, item.body);
       }
     }
   };
-  return state_->read({.range = range, .estimates = true}, Batches::small, decoding_for(visit_items), cells);
+  Completeness completeness = state_->read({.range = range, .estimates = true}, Batches::small,
+                                           decoding_for(visit_items), cells, &unknown);
+  completeness.doubts.merge(unknown.doubts());
+  return completeness;
 }
 
 const site::SitePtr& ArchiveReader::site() const { return state_->site(); }

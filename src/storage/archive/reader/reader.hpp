@@ -16,6 +16,8 @@ inline SlotRange slots_between(SlotRate rate, Instant from, Instant until) {
 
 struct Completeness {
   static constexpr const char* deleted = "some of this span is past the retention time, and has been deleted";
+  // The span follows.
+  static constexpr const char* unknown = "it is unknown whether all published estimates were saved";
 
   std::set<std::string> doubts;  // In words: why something that was saved may be missing from the result.
 
@@ -64,7 +66,7 @@ class ArchiveReader {
                             const OnFetched& visit);
 
   // Every version of every estimate, by slot, cell and version, as an encoded wire::EstimateRecord. No cells
-  // means all of them.
+  // means all of them. A span in which a published one may be missing is a doubt.
   using OnEstimate = std::function<void(Slot slot, std::uint32_t version, ByteView estimate)>;
   Completeness read_estimates(SlotRange range, const OnEstimate& visit, const std::set<CellId>& cells = {});
 

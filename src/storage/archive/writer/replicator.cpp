@@ -6,7 +6,7 @@
 #include <set>
 
 #include "archive/deadline.hpp"
-#include "archive/messages.hpp"
+#include "archive/gaps.hpp"
 #include "archive/quorum.hpp"
 #include "archive/shards.hpp"
 #include "archive/writer/second_copies.hpp"
@@ -106,19 +106,20 @@ class Replicator::State {
     backlog_bytes_[index_of(urgency)] += parcel->cost_bytes() - cost_before;
   }
 
-  bool add_estimate(Instant now, const Item& item, Offer offer, Ticket ticket) {
-    if (is_full(Urgency::live)) return false;
-    PendingParcel& parcel =
-        new_parcel(now, shard_of(estimate_stream(item.slot, site_->find_node(host_.self())->cell), *site_),
-                   Urgency::live);
-    parcel.content = Content::estimate;
+  bool add_item(Instant now, Content content, const Item& item, Offer offer, Ticket ticket) {
+    const Urgency urgency = offer == Offer::backlog ? Urgency::backfill : Urgency::live;
+    if (is_full(urgency)) return false;
+    const CellId cell = site_->find_node(host_.self())->cell;
+    const Stream stream = content == Content::gap ? gap_stream(cell) : estimate_stream(item.slot, cell);
+    PendingParcel& parcel = new_parcel(now, shard_of(stream, *site_), urgency);
+    parcel.content = content;
     parcel.items = encode(item);
     parcel.tickets.push_back(ticket);
-    if (offer == Offer::ask_first) {
+    if (offer != Offer::send) {
       parcel.query = encode(Item{item.slot, item.tag});
       parcel.held_back = {now, ask_first_delay};
     }
-    backlog_bytes_[index_of(Urgency::live)] += parcel.cost_bytes();
+    backlog_bytes_[index_of(urgency)] += parcel.cost_bytes();
     return true;
   }
 
@@ -517,7 +518,12 @@ bool Replicator::add_frame(Instant now, const wire::FrameRecord& record, const S
 
 bool Replicator::add_estimate(Instant now, Slot slot, std::uint32_t version, const SharedBytes& estimate,
                               Offer offer, Ticket ticket) {
-  return state_->add_estimate(now, {slot, version, *estimate}, offer, ticket);
+  return state_->add_item(now, Content::estimate, {slot, version, *estimate}, offer, ticket);
+}
+
+bool Replicator::add_gap(Instant now, const Gap& gap, Ticket ticket) {
+  const Bytes end = encode(gap.range.until);
+  return state_->add_item(now, Content::gap, {gap.range.from, gap.version, end}, Offer::send, ticket);
 }
 
 void Replicator::on_link_up(Instant /*now*/, node::Peer peer) {

@@ -30,8 +30,10 @@ constexpr Duration live_for = 1500ms;
 constexpr Duration usual_patience = 20ms;  // With a store, before another is sent a live parcel too.
 
 // Whether another estimator has probably saved this estimate. If so, the stores are asked a little
-// later, and only those that lack it are sent it.
-enum class Offer : std::uint8_t { send, ask_first };
+// later, and only those that lack it are sent it. A backlog is offered so too, and goes behind live items.
+enum class Offer : std::uint8_t { send, ask_first, backlog };
+
+struct Gap;
 
 // Saves frames or estimates on three stores. It lives inside a Node, which passes on every event; it sends,
 // and asks to be woken, through that node's host.
@@ -54,6 +56,8 @@ class Replicator {
   // `estimate` is an encoded wire::EstimateRecord.
   [[nodiscard]] bool add_estimate(Instant now, Slot slot, std::uint32_t version, const SharedBytes& estimate,
                                   Offer offer, Ticket ticket);
+  // It lies in one window.
+  [[nodiscard]] bool add_gap(Instant now, const Gap& gap, Ticket ticket);
 
   // These two ignore peers that aren't stores.
   void on_link_up(Instant now, node::Peer peer);

@@ -1,0 +1,244 @@
+#include "replica/save/spool.hpp"
+
+#include <charconv>
+#include <ranges>
+
+#include "base/log.hpp"
+
+namespace meridian::estimator {
+namespace {
+
+constexpr std::uint8_t current_format = 1;
+constexpr std::string_view suffix = ".unsaved";
+const char* const stop_file = "stopped";
+
+constexpr Duration sheet_span = 1s;
+constexpr Duration sync_delay = 500ms;  // Working stores have taken its last entries by then.
+constexpr std::uint64_t sheet_bytes_max = 32 << 20;
+constexpr std::size_t unwritten_bytes_max = 64 << 20;  // While the disk hangs.
+// The ledger and the site's changes need room too, and on a trial site so do the stores.
+constexpr std::uint64_t bytes_max = std::uint64_t{16} << 30;
+constexpr std::uint64_t free_space_divisor = 4;
+
+// A file is a run of these.
+struct Sealed {
+  ByteView content;  // The format, and then the fields.
+  Digest checksum{};
+  MERIDIAN_FIELDS(content, checksum)
+};
+
+template <class... Fields>
+Bytes seal(const Fields&... fields) {
+  Bytes content;
+  Writer{content}(current_format, fields...);
+  return encode(Sealed{content, sha256(content)});
+}
+
+// Passes over what is damaged, and stops at what is torn.
+void for_each_sealed(Disk& disk, const std::string& name, const std::function<void(Reader&)>& visit) {
+  const Bytes file = disk.read_whole(name).value_or(Bytes{});
+  try {
+    for (Reader reader(file); !reader.done();) {
+      const auto [content, checksum] = reader.read<Sealed>();
+      Reader fields(content);
+      if (sha256(content) == checksum && fields.read<std::uint8_t>() == current_format) visit(fields);
+    }
+  } catch (const Malformed&) {
+    log::warn("{} is cut short", name);
+  }
+}
+
+}  // namespace
+
+Spool::Spool(node::Host& host, OnLoaded on_loaded)
+    : host_(host),
+      worker_(host.make_worker("unsaved", 1, node::Priority::normal)),
+      on_loaded_(std::move(on_loaded)) {}
+
+void Spool::start() {
+  auto found = std::make_shared<std::pair<std::vector<Sheet>, Slot>>();
+  worker_.submit(
+      [&disk = host_.disk(), found] {
+        try {
+          for (const std::string& name : disk.list()) {
+            if (!name.ends_with(suffix)) continue;
+            Sheet& sheet = found->first.emplace_back(Sheet{.name = name, .synced = true});
+            std::from_chars(name.data(), name.data() + name.size(), sheet.begun);
+          }
+          for_each_sealed(disk, stop_file, [&](Reader& fields) { fields(found->second); });
+        } catch (const DiskError& error) {
+          log::warn("can't look for unsaved estimates: {}", error.what());
+        }
+        for (Sheet& sheet : found->first) {
+          try {
+            const std::shared_ptr<File> file = disk.open(sheet.name);
+            if (!file) continue;
+            sheet.bytes = file->size();
+            file->sync();  // A process that was killed may have left it in the cache.
+          } catch (const DiskError& error) {
+            log::warn("{}", error.what());
+          }
+        }
+      },
+      [this, found](Instant) {
+        for (const Sheet& sheet : found->first) {
+          parked_[sheet.name] = std::make_shared<Sheet>(sheet);
+          bytes_ += sheet.bytes;
+        }
+        stopped_below_ = found->second;
+        listed_ = true;
+        load_oldest();
+      });
+}
+
+Spool::SheetPtr Spool::new_sheet(Slot present) {
+  return std::make_shared<Sheet>(
+      Sheet{fmt::format("{:012}-{:016x}{}", present, host_.random(), suffix), present});
+}
+
+Spool::SheetPtr Spool::add(Entry entry, Slot present) {
+  if (!current_ || current_->bytes > sheet_bytes_max) {
+    current_ = new_sheet(present);
+    current_until_ = host_.steady_time() + sheet_span;
+    active_[current_->name] = current_;
+  }
+  ++current_->needed;
+  const std::size_t bytes = entry.record->size();
+  const bool fits = unwritten_bytes_ < unwritten_bytes_max &&
+                    bytes_ < std::min(bytes_max, free_bytes_ / free_space_divisor);
+  if (fits || entry.subject.is_gap) {
+    current_->bytes += bytes;
+    bytes_ += bytes;
+    unwritten_bytes_ += bytes;
+    unwritten_[current_->name].push_back(std::move(entry));
+    flush();
+  } else {
+    current_->whole = false;
+  }
+  return current_;
+}
+
+void Spool::on_tick() {
+  if (host_.steady_time() >= current_until_) current_.reset();
+  flush();
+}
+
+void Spool::perform(Disk& disk, Task& task) {
+  try {
+    if (task.removes) return disk.remove(task.name);
+    std::shared_ptr<File> file = disk.open(task.name);
+    if (!file) file = disk.create(task.name);
+    for (const Entry& entry : task.entries)
+      file->write_at(file->size(), seal(entry.subject, ByteView(*entry.record)));
+    if (!task.syncs) return;
+    file->sync();
+    disk.sync_names();
+  } catch (const DiskError& error) {
+    task.failure = error.what();
+  }
+}
+
+void Spool::flush() {
+  if (flushing_) return;
+  const Duration now = host_.steady_time();
+  auto tasks = std::make_shared<std::vector<Task>>();
+  for (const auto& [name, sheet] : active_) {
+    Task task{sheet, name, std::move(unwritten_[name])};
+    const bool is_closed = sheet != current_;
+    if (is_closed && !sheet->sync_at) sheet->sync_at = now + sync_delay;
+    const bool is_due = now >= sheet->sync_at.value_or(Duration::max());
+    task.removes = is_closed && sheet->needed == 0;
+    // A gap may be the only word of what an earlier start lost.
+    task.syncs = (is_due && !sheet->synced) ||
+                 std::ranges::any_of(task.entries, [](const Entry& entry) { return entry.subject.is_gap; });
+    sheet->synced |= is_due;
+    if (task.removes || task.syncs || !task.entries.empty()) tasks->push_back(std::move(task));
+  }
+  unwritten_.clear();
+  unwritten_bytes_ = 0;
+  if (tasks->empty()) return;
+  flushing_ = true;
+  for (const Task& task : *tasks) active_.erase(task.name);  // So that none is parked before it is safe.
+  auto free_bytes = std::make_shared<std::uint64_t>(0);
+  worker_.submit(
+      [&disk = host_.disk(), tasks, free_bytes] {
+        for (Task& task : *tasks) perform(disk, task);
+        try {
+          *free_bytes = disk.free_bytes();
+        } catch (const DiskError& error) {
+          tasks->back().failure = error.what();
+        }
+      },
+      [this, tasks, free_bytes](Instant) {
+        flushing_ = false;
+        free_bytes_ = *free_bytes;
+        for (const Task& task : *tasks) {
+          if (task.failure && !failing_) log::warn("can't keep unsaved estimates: {}", *task.failure);
+          task.sheet->whole &= !task.failure;
+          if (task.removes) {
+            bytes_ -= task.sheet->bytes;
+          } else {
+            active_[task.name] = task.sheet;
+            failing_ = task.failure.has_value();
+          }
+        }
+        flush();
+      });
+}
+
+Spool::SheetPtr Spool::park() {
+  for (const auto& [name, sheet] : std::views::reverse(active_)) {
+    if (!sheet->whole || !sheet->synced || sheet->needed == 0) continue;
+    const SheetPtr parked = parked_[name] = sheet;
+    active_.erase(parked->name);
+    return parked;
+  }
+  return nullptr;
+}
+
+std::optional<std::pair<Slot, Slot>> Spool::parked_span() const {
+  if (parked_.empty()) return std::nullopt;
+  return std::pair(parked_.begin()->second->begun, parked_.rbegin()->second->begun);
+}
+
+void Spool::load_oldest() {
+  if (loading_ || parked_.empty()) return;
+  loading_ = true;
+  const SheetPtr sheet = parked_.begin()->second;
+  auto entries = std::make_shared<std::optional<std::vector<Entry>>>();
+  worker_.submit(
+      [&disk = host_.disk(), name = sheet->name, entries] {
+        try {
+          std::vector<Entry> found;
+          for_each_sealed(disk, name, [&](Reader& fields) {
+            const auto subject = fields.read<Subject>();
+            found.push_back({subject, std::make_shared<const Bytes>(fields.read<Bytes>())});
+          });
+          *entries = std::move(found);
+        } catch (const DiskError& error) {
+          log::warn("can't read unsaved estimates: {}", error.what());
+        }
+      },
+      [this, sheet, entries](Instant) {
+        loading_ = false;
+        parked_.erase(sheet->name);
+        // One that can't be read is left for a later start. The other replicas have files of their own.
+        if (!*entries) return;
+        active_[sheet->name] = sheet;
+        on_loaded_(sheet, **entries);
+      });
+}
+
+void Spool::close(const std::vector<Entry>& entries, Slot present, Slot horizon) {
+  // The worker may have been stopped with any of them unwritten.
+  Task task{.name = new_sheet(present)->name, .entries = entries, .syncs = true};
+  if (!entries.empty()) perform(host_.disk(), task);
+  try {
+    if (task.failure) throw DiskError("{}", *task.failure);
+    if (horizon > 0) host_.disk().replace_whole(stop_file, seal(horizon));
+  } catch (const DiskError& error) {
+    log::warn("can't keep unsaved estimates: {}", error.what());
+  }
+}
+
+}  // namespace meridian::estimator

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <map>
+
+#include "archive/gaps.hpp"
+#include "node/node.hpp"
+
+namespace meridian::estimator {
+
+// One version of an estimate, or a gap. Estimates sort first.
+struct Subject {
+  bool is_gap = false;
+  Slot slot = 0;
+  std::uint32_t version = 0;
+  Slot until = 0;  // After the last slot that it is about.
+  MERIDIAN_FIELDS(is_gap, slot, version, until)
+  auto operator<=>(const Subject&) const = default;
+
+  [[nodiscard]] archive::Gap as_gap() const { return {{slot, until}, version}; }
+};
+
+// Keeps what the stores haven't taken on this replica's disk, in one file for each second. Nothing waits for
+// it. Entries are written at once, so they outlive the process, but a file is synced only if it is still
+// needed a while after its second. So the usual one is removed before it reaches the disk.
+class Spool {
+ public:
+  struct Entry {
+    Subject subject;
+    SharedBytes record;  // Empty for a gap.
+  };
+  // One file.
+  struct Sheet {
+    std::string name;
+    Slot begun = 0;
+    std::size_t needed = 0;  // Entries that the owner has in memory, and hasn't released.
+    std::uint64_t bytes = 0;
+    bool whole = true;                  // No entry has been left out.
+    std::optional<Duration> sync_at{};  // Once it is closed.
+    bool synced = false;
+  };
+  using SheetPtr = std::shared_ptr<Sheet>;
+  // The owner counts each entry that it takes in `needed`.
+  using OnLoaded = std::function<void(const SheetPtr&, const std::vector<Entry>&)>;
+
+  Spool(node::Host& host, OnLoaded on_loaded);
+
+  void start();  // What earlier starts left is parked.
+  SheetPtr add(Entry entry, Slot present);
+  void on_tick();
+
+  // The newest that is safe on the disk, or null. The owner lets go of its entries.
+  SheetPtr park();
+  void load_oldest();  // If one is parked, and none is being loaded.
+  [[nodiscard]] bool is_reading() const { return !listed_ || loading_; }
+  // When the first and the last of those were begun.
+  [[nodiscard]] std::optional<std::pair<Slot, Slot>> parked_span() const;
+
+  // Blocks, and is for when the workers have stopped. If it succeeds, the next start finds these entries, and
+  // this `stopped_below`.
+  void close(const std::vector<Entry>& entries, Slot present, Slot horizon);
+  // The horizon of the last start that was closed.
+  [[nodiscard]] Slot stopped_below() const { return stopped_below_; }
+
+ private:
+  struct Task {
+    SheetPtr sheet;  // For the node's thread only.
+    std::string name;
+    std::vector<Entry> entries;
+    bool syncs = false;
+    bool removes = false;
+    std::optional<std::string> failure;
+  };
+
+  [[nodiscard]] SheetPtr new_sheet(Slot present);
+  void flush();
+  static void perform(Disk& disk, Task& task);
+
+  node::Host& host_;
+  node::Worker& worker_;
+  OnLoaded on_loaded_;
+  std::map<std::string, SheetPtr> active_;  // Both by name, so the oldest first.
+  std::map<std::string, SheetPtr> parked_;
+  SheetPtr current_;
+  Duration current_until_{};
+  std::map<std::string, std::vector<Entry>> unwritten_;
+  std::size_t unwritten_bytes_ = 0;
+  std::uint64_t bytes_ = 0;
+  std::uint64_t free_bytes_ = std::numeric_limits<std::uint64_t>::max();
+  Slot stopped_below_ = 0;
+  bool listed_ = false;
+  bool loading_ = false;
+  bool flushing_ = false;
+  bool failing_ = false;
+};
+
+}  // namespace meridian::estimator

@@ -1,0 +1,63 @@
+#pragma once
+
+// How history tells "no estimate was published" from "it isn't known". Only from release 0.3.
+//
+// Estimates are released before they are saved. What may never reach the stores is recorded there as a gap,
+// which is an item like any other. What is only overdue, the estimators tell the stores for as long as their
+// links last.
+
+#include "archive/messages.hpp"
+
+namespace meridian::archive {
+
+// No version of a timestamp is made later than this after it.
+constexpr Duration versions_made_within = 11s;
+// Every published estimate is known to one of any so many estimators of its cell, or lies in a gap.
+constexpr std::size_t accounts_needed = 3;
+
+// Estimates of these slots may have been published, and be missing.
+struct Gap {
+  SlotRange range;
+  std::uint32_t version = 0;  // If not 0, only this version of the first slot. It is void once that is saved.
+  MERIDIAN_FIELDS(range.from, range.until, version)
+  bool operator==(const Gap& other) const { return fields() == other.fields(); }
+};
+
+// As an item it lies in one window. Its slot is the first, its tag the version, and its body the end.
+inline Gap gap_in(const Item& item) {
+  return {{item.slot, decode<Slot>(item.body)}, static_cast<std::uint32_t>(item.tag)};
+}
+
+// Estimator to store: first once it knows what its earlier starts left, and then whenever this changes.
+struct Account {
+  static constexpr std::uint8_t kind = 0x49;
+  std::vector<Gap> overdue;
+  MERIDIAN_FIELDS(overdue)
+};
+constexpr std::size_t account_gaps_max = 256;
+
+// As ListBlocks for estimates. The reply is an EstimateListing, or Unable.
+struct ListEstimates {
+  static constexpr std::uint8_t kind = 0x4A;
+  std::uint64_t id = 0;
+  SlotRange range;
+  MERIDIAN_FIELDS(id, range.from, range.until)
+};
+
+struct CellGaps {
+  CellId cell = 1;
+  std::vector<Gap> recorded;  // In the windows that are listed.
+  std::vector<Gap> overdue;
+  std::vector<NodeId> accounted_by;
+  Slot newest = 0;  // Of an estimate here, if there is one and the accounts are too few.
+  MERIDIAN_FIELDS(cell, recorded, overdue, accounted_by, newest)
+};
+
+struct EstimateListing {
+  static constexpr std::uint8_t kind = 0x4B;
+  Listing listing;
+  std::vector<CellGaps> cells;
+  MERIDIAN_FIELDS(listing, cells)
+};
+
+}  // namespace meridian::archive

@@ -1,0 +1,54 @@
+#include "store/estimate_gaps.hpp"
+
+#include "store/last_estimates.hpp"
+
+namespace meridian::store {
+
+std::function<archive::EstimateListing(archive::Listing)> find_gaps(archive::SlotRange range,
+                                                                    const site::Site& site,
+                                                                    const Accounts& accounts,
+                                                                    OpenBlocks& open, Shelf& shelf) {
+  std::map<Stream, archive::CellGaps> cells;
+  for (const site::NodeSpec& node : site.nodes) {
+    if (node.role != Role::estimator) continue;
+    archive::CellGaps& cell = cells[archive::gap_stream(node.cell)];
+    cell.cell = node.cell;
+    const auto account = accounts.find(node.id);
+    if (account == accounts.end()) continue;
+    cell.accounted_by.push_back(node.id);
+    cell.overdue.insert(cell.overdue.end(), account->second.overdue.begin(), account->second.overdue.end());
+  }
+  std::vector<Stream> streams;
+  std::map<Stream, std::function<Slot()>> newest;
+  for (const auto& [stream, cell] : cells) {
+    streams.push_back(stream);
+    if (cell.accounted_by.size() < archive::accounts_needed)
+      newest[stream] = find_newest_estimate(cell.cell, open, shelf);
+  }
+  std::map<BlockKey, OpenBlocks::BlockPtr> unsealed;
+  for (const archive::WindowListing& listing :
+       open.list(archive::window_of(range.from), archive::window_of(range.until - 1) + 1, streams)) {
+    for (const archive::BlockInfo& block : listing.blocks)
+      unsealed[{listing.window, block.stream}] = open.share({listing.window, block.stream});
+  }
+  return [&shelf, cells, newest, unsealed](archive::Listing listing) {
+    archive::EstimateListing answer{std::move(listing)};
+    for (const auto& [stream, cell] : cells) {
+      answer.cells.push_back(cell);
+      if (newest.contains(stream)) answer.cells.back().newest = newest.at(stream)();
+    }
+    for (archive::WindowListing& window : answer.listing.windows) {
+      for (archive::CellGaps& cell : answer.cells) {
+        const BlockKey key{window.window, archive::gap_stream(cell.cell)};
+        archive::Block block = shelf.load(key);
+        window.damaged |= shelf.is_damaged(key);
+        if (unsealed.contains(key)) block.merge(*unsealed.at(key));
+        for (std::size_t index = 0; index < block.size(); ++index)
+          cell.recorded.push_back(archive::gap_in(block[index]));
+      }
+    }
+    return answer;
+  };
+}
+
+}  // namespace meridian::store

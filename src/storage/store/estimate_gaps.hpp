@@ -1,0 +1,17 @@
+#pragma once
+
+#include "archive/gaps.hpp"
+#include "store/open_blocks.hpp"
+
+namespace meridian::store {
+
+using Accounts = std::map<NodeId, archive::Account>;  // Of the estimators that are linked.
+
+// Looks at the open blocks now, and returns the rest of the work, which blocks on the disk: it adds to the
+// listing of that range what is known of missing estimates.
+std::function<archive::EstimateListing(archive::Listing)> find_gaps(archive::SlotRange range,
+                                                                    const site::Site& site,
+                                                                    const Accounts& accounts,
+                                                                    OpenBlocks& open, Shelf& shelf);
+
+}  // namespace meridian::store

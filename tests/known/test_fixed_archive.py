@@ -1,0 +1,79 @@
+"""Fixed bugs of the stores and of history, on real programs."""
+
+import os
+import time
+
+from harness import wait_for
+from lab import estimates, following, let_pass, time_of
+from shelves import RATE, WINDOW, blocks, sealed_window, start_archive
+
+
+def site_that_minds_permissions(lab):
+    site = lab.wired(apart=[1])
+    if os.geteuid() == 0:
+        site.wrapper = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
+    start_archive(site)
+    return site
+
+
+def test_frames_that_went_with_three_disks_are_known_to_be_lost(lab):
+    site = lab.wired(rate=RATE)
+    start_archive(site)
+    window, span = sealed_window(site)
+    wait_for(lambda: len(blocks(site, window, 1)) == 3, "surplus copies to go")
+    holders = list(blocks(site, window, 1))
+    site.wipe(*holders)
+    site.start(*holders)
+    wait_for(lambda: site.says("caught_up", *site.role("store")), "the stores")
+    assert site.query("export", *span).returncode == 3
+    assert "three disks were empty at once" in site.run("doctor", check=False).stdout
+
+
+def test_published_estimates_outlive_a_restart_while_stores_are_down(lab):
+    site = lab.wired().begin()
+    stores = site.role("store")
+    site.kill(*stores)
+    published = estimates(following(site.feed, 2))
+    assert published
+    for estimator in site.role("estimator"):
+        site.running[estimator].terminate()
+        site.running[estimator].wait()
+        site.start(estimator)
+    site.start(*stores)
+    site.wait_ready()
+    span = time_of(published[0]) - 0.01, time_of(published[-1]) + 0.01
+
+    def lost():
+        return {one["digest"] for one in published} - {one["digest"] for one in site.history(*span)}
+
+    wait_for(lambda: not lost(), "history to have every published estimate")
+
+
+def old_windows(site):
+    """Has station 1 send a frame for each of more past windows than a store keeps open. Returns them."""
+    wait_for(lambda: not site.lacking(1, *let_pass(1)), "the device to be read")
+    now = int(time.time() * site.rate) // WINDOW
+    windows = range(now - 50, now - 10)
+    site.meters[1].extra = [site.meters[1].measure(window * WINDOW) for window in windows]
+    wait_for(lambda: all("store-3" in blocks(site, window, 1) for window in windows), "them to be sealed")
+    return windows
+
+
+def test_one_unreadable_segment_keeps_no_other_store_from_catching_up(lab):
+    site = site_that_minds_permissions(lab)
+    windows = old_windows(site)
+    for file in blocks(site, windows[0], 1)["store-3"]:
+        file.chmod(0)
+    site.query("export", windows[1] * WINDOW / site.rate, time.time())  # So that the store closes that file.
+    site.wipe("store-2")
+    site.start("store-2")
+    wait_for(lambda: site.says("caught_up", "store-2"), "store-2 to catch up")
+
+
+def test_a_store_starts_though_a_log_file_cannot_be_opened(lab):
+    site = site_that_minds_permissions(lab)
+    let_pass(1)
+    site.kill("store-3")
+    max(site.data_folder("store-3").glob("*.log")).chmod(0)
+    site.launch("store-3")
+    wait_for(lambda: site.says("caught_up", "store-3"), "store-3 to be at work")

@@ -1,0 +1,216 @@
+// What was published is in history, or history says that it may not be.
+
+#include <gtest/gtest.h>
+
+#include "base/log.hpp"
+#include "world/cluster/cluster.hpp"
+
+namespace meridian::world {
+namespace {
+
+using agreement::Key;
+
+class History : public ::testing::Test {
+ protected:
+  struct Read {
+    std::set<Key> lacking;  // Of those that were published.
+    std::set<std::string> doubts;
+  };
+
+  void start(std::uint64_t seed = 1) {
+    log::configure("test", log::Level::silent);
+    cluster_.emplace(seed, Layout{.frames_per_second = 60, .between_zones = 4ms});
+    ASSERT_TRUE(cluster_->await_ready(10s));
+    run_for(1s);
+    from_ = cluster_->present();
+  }
+  void TearDown() override { EXPECT_EQ(cluster_->audit.violations, std::vector<std::string>{}); }
+
+  void run_for(Duration span) { cluster_->world.run_for(span); }
+  void all(Role role, void (SimulatedHost::*action)()) {
+    for (SimulatedHost* host : cluster_->with(role)) (host->*action)();
+  }
+  void recover(Duration rest = 4s) {
+    for (SimulatedHost* host : cluster_->nodes()) {
+      if (!host->running()) host->start();
+    }
+    ASSERT_TRUE(cluster_->await_ready(20s));
+    run_for(rest);
+  }
+
+  // Stops at the instant in which a subscriber gets an estimate, and returns the slot after it.
+  Slot run_to_a_release() {
+    const std::size_t before = cluster_->audit.estimates.size();
+    EXPECT_TRUE(cluster_->world.run_until([&] { return cluster_->audit.estimates.size() > before; }, 1s));
+    return cluster_->audit.estimates.rbegin()->first.slot + 1;
+  }
+
+  Read read(Slot from, Slot until) {
+    Read read;
+    for (const auto& [key, estimate] : cluster_->audit.estimates) {
+      if (key.slot >= from && key.slot < until) read.lacking.insert(key);
+    }
+    const auto visit = [&](Slot slot, std::uint32_t version, ByteView) {
+      read.lacking.erase({slot, version});
+    };
+    read.doubts = cluster_->reader().read_estimates({from, until}, visit).doubts;
+    return read;
+  }
+  void expect_whole(Slot from, Slot until) {
+    const Read got = read(from, until);
+    EXPECT_EQ(got.lacking.size(), 0U);
+    EXPECT_EQ(got.doubts, std::set<std::string>{});
+  }
+  // Returns how many are missing.
+  std::size_t expect_each_loss_told(Slot until) {
+    const std::set<Key> lacking = read(from_, until).lacking;
+    for (const Key key : lacking)
+      EXPECT_FALSE(read(key.slot, key.slot + 1).doubts.empty()) << key.slot - from_;
+    return lacking.size();
+  }
+  std::size_t unsaved_files() {
+    std::size_t count = 0;
+    for (SimulatedHost* host : cluster_->with(Role::estimator))
+      count +=
+          std::ranges::count_if(host->disk().list(), [](auto& name) { return name.ends_with(".unsaved"); });
+    return count;
+  }
+
+  std::optional<Cluster> cluster_;
+  Slot from_ = 0;
+};
+
+TEST_F(History, IsWholeFromASitesFirstStart) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    start(seed);
+    run_for(1s);
+    expect_whole(0, from_);
+  }
+}
+
+TEST_F(History, OutlivesARollingRestartWhileTheStoresAreDown) {
+  start();
+  all(Role::store, &SimulatedHost::kill);
+  for (SimulatedHost* replica : cluster_->with(Role::estimator)) {
+    replica->cut_power();
+    replica->start();
+    run_for(6s);
+  }
+  const Slot until = cluster_->present();
+  recover(12s);
+  expect_whole(from_, until);
+  EXPECT_LE(unsaved_files(), 2 * 5U);
+}
+
+TEST_F(History, OutlivesAKillOfEveryEstimatorAtTheMomentOfRelease) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    start(seed);
+    // The others hear nothing more, so the gateways alone count the last votes.
+    const Slot until = run_to_a_release();
+    all(Role::estimator, &SimulatedHost::kill);
+    recover();
+    EXPECT_EQ(read(from_, until).lacking.size(), 0U) << seed;
+  }
+}
+
+TEST_F(History, MarksWhatAPowerCutEverywhereMayHaveCost) {
+  start();
+  run_for(15s);
+  all(Role::store, &SimulatedHost::kill);
+  run_for(5s);
+  const Slot until = run_to_a_release();
+  for (SimulatedHost* host : cluster_->nodes()) host->cut_power();
+
+  all(Role::store, &SimulatedHost::start);
+  run_for(5s);
+  EXPECT_FALSE(read(until - 1, until).doubts.empty()) << "while the estimators are down";
+  expect_whole(from_, from_ + 60);
+
+  recover(8s);
+  const std::size_t lost = expect_each_loss_told(until);
+  EXPECT_GT(lost, 0U);
+  EXPECT_LT(lost, 2 * 60U);
+  expect_whole(from_, from_ + 60);
+  expect_whole(cluster_->present() - 180, cluster_->present() - 60);
+
+  // The mark is kept like any saved item.
+  for (SimulatedHost* store : cluster_->with(Role::store)) {
+    store->cut_power();
+    store->disk().restore({});
+    recover(3s);
+  }
+  EXPECT_EQ(expect_each_loss_told(until), lost);
+}
+
+TEST_F(History, IsWholeAfterAStopInGoodOrder) {
+  start();
+  all(Role::store, &SimulatedHost::kill);
+  run_for(2s);
+  const Slot until = run_to_a_release();
+  run_for(5ms);
+  all(Role::estimator, &SimulatedHost::shut_down);
+  run_for(100ms);  // Its disk has then done what it waited for.
+  for (SimulatedHost* host : cluster_->nodes()) host->cut_power();
+  recover();
+  expect_whole(from_, until - 1);
+  expect_each_loss_told(until + 60);
+}
+
+TEST_F(History, SaysThatItLacksWhatStillWaits) {
+  start();
+  const auto for_most_stores = [&](auto change) {
+    for (SimulatedHost* replica : cluster_->with(Role::estimator)) {
+      for (SimulatedHost* store : std::span(cluster_->with(Role::store)).first(4))
+        (cluster_->world.*change)(*replica, *store);
+    }
+  };
+  for_most_stores(&World::cut);
+  run_for(6s);
+  const Slot until = from_ + 180;
+  EXPECT_GT(expect_each_loss_told(until), 0U);
+  for_most_stores(&World::mend);
+  recover();
+  expect_whole(from_, until);
+}
+
+TEST_F(History, KeepsOnDiskWhatDoesNotFitInMemory) {
+  start();
+  all(Role::store, &SimulatedHost::kill);
+  run_for(80s);
+  const Slot until = cluster_->present();
+  recover(20s);
+  expect_whole(from_, until);
+}
+
+TEST_F(History, MarksWhatFitsNeitherInMemoryNorOnDisk) {
+  start();
+  all(Role::store, &SimulatedHost::kill);
+  for (SimulatedHost* replica : cluster_->with(Role::estimator)) replica->disk().full = true;
+  run_for(95s);
+  const Slot until = cluster_->present();
+  cluster_->expect_no_skips(0, until - 60);
+  recover(20s);
+  const std::set<Key> lacking = read(from_, until).lacking;
+  EXPECT_FALSE(lacking.empty());
+  for (const Key key : lacking) {
+    if (key.slot % 64 == 0) EXPECT_FALSE(read(key.slot, key.slot + 1).doubts.empty());
+  }
+  expect_whole(until - 600, until);
+}
+
+TEST_F(History, MarksAVersionWhoseVotersNeverLearnItsFate) {
+  start();
+  const Slot until = run_to_a_release();
+  const auto& replicas = cluster_->with(Role::estimator);
+  for (SimulatedHost* from : replicas) {
+    for (SimulatedHost* to : replicas) cluster_->world.cut(*from, *to);
+  }
+  run_for(20s);
+  cluster_->world.mend_all();
+  recover();
+  expect_each_loss_told(until + 60);
+  expect_whole(from_ - 30, until - 10);
+}
+
+}  // namespace
+}  // namespace meridian::world
