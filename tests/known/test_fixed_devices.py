@@ -1,6 +1,7 @@
 """Reading devices and passing their frames on, under faults that need the lab. These must pass."""
 
 import math
+import os
 import shutil
 import socket
 import struct
@@ -31,6 +32,13 @@ def promise_archived(site, station, start, end, spare=0, patience_s=4):
     soon(lambda: site.lacking(station, start, end) <= spare, patience_s)
     lacking = site.lacking(station, start, end)
     promise(lacking <= spare, f"{lacking} of {(end - start) * site.rate} frames are not in the archive")
+
+
+def schedule(site, edit):
+    """Has a model with that edit of station 1 take effect in half an hour."""
+    site.stage("later", lambda model: edit_rows(
+        model / "stations.csv", lambda row: edit if row["station"] == "1" else {}))
+    site.run("model activate", "later", "--at", iso(time.time() + 1800))
 
 
 def announce_a_change(meter, station):
@@ -276,3 +284,16 @@ def test_frames_that_are_held_past_a_change_of_model_go_by_their_own(lab):
     promise_archived(site, 1, *span, patience_s=10)
     rows = rows_of(site.query("export", *span, "--stations", 1, "--channels", "V"))
     assert {round(float(row["magnitude"]), 3) for row in rows} == {1.001}
+
+
+def test_an_agent_that_boots_with_its_clock_ahead_uses_no_future_model(lab):
+    site = lab.wired(chain(3, signed=(1,))).begin()
+    schedule(site, {"signed": "no"})
+    end(site.agents[1])
+    site.give_clocks("agent")(3600)
+    lab.callback(subprocess.Popen([BINARY, "agent", site.folder, "1", site.meters[1].address],
+                                  env=os.environ | site.environments["agent"]).kill)
+    options = "--stations", 1, "--format", "frames"
+    rows = wait_for(lambda: rows_of(site.query("export", *let_pass(1), *options)), "its frames")
+    judgements = {row["judgement"] for row in rows}
+    promise(judgements == {"verified"}, f"it must sign for half an hour yet, and frames are {judgements}")

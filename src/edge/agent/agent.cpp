@@ -23,13 +23,14 @@ constexpr Duration hand_over_patience = 3s;
 constexpr int syncs_a_refresh = 5;
 constexpr int syncs_a_report = 60;
 
-// It signs if any of the models wants that: a proof does no harm to a frame that needs none.
+// It signs if it has a key, or any of the models wants that. A proof does no harm to a frame that needs none,
+// and this machine's clock may be wrong about which model holds.
 frames::Prover prover_for(const site::Site& site, StationId id) {
   const Slot present = site.slot_at(wall_clock());
   if (site.models.station_from(id, present) == nullptr)
     throw Error("{} has no station {}", site.folder.string(), id);
   bool dials = false;
-  bool signs = false;
+  bool signs = std::filesystem::exists(site::station_secret_file(site.folder, id));
   for (const site::ModelVersion& version : site.models.from(present)) {
     const grid::StationIndex index = version.model->find_station(id);
     if (index < 0) continue;
