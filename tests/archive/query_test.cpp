@@ -5,6 +5,7 @@
 #include "archive/reader/station_report.hpp"
 #include "archive/reader/trend.hpp"
 #include "c37118/samples.hpp"
+#include "c37118/splitter.hpp"
 #include "store/rig.hpp"
 
 namespace meridian::testing {
@@ -307,6 +308,18 @@ TEST_F(Queries, AClockThatIsWholeSecondsBehindIsToldFromASlowLinkAndABacklog) {
   for (const auto& row : split(run(archive::export_readings, {range, {3, 4, 5}, {"V1"}})))
     if (row[5] == "stamp far from now") ++marked[row[1]];
   EXPECT_EQ(marked, (std::map<std::string, int>{{"3", 150}}));
+}
+
+TEST_F(Queries, OriginalFramesInConflictFollowAHeaderFrameThatSaysSo) {
+  std::vector<std::string> seen;
+  c37118::Splitter().feed(as_bytes(run(archive::export_c37118, {{first + 2, first + 5}, {3}})),
+                          [&](const c37118::Header& header, ByteView frame) {
+                            if (header.type == c37118::FrameType::data) seen.emplace_back("data");
+                            if (header.type == c37118::FrameType::header)
+                              seen.emplace_back(as_text(c37118::body_of(frame)));
+                          });
+  EXPECT_EQ(seen,
+            (std::vector<std::string>{"data", "conflict 1 of 2", "data", "conflict 2 of 2", "data", "data"}));
 }
 
 TEST_F(Queries, AGuessIsMarkedUnlessAnotherReaderKnewAndARetractionAlways) {

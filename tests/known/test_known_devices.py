@@ -12,7 +12,7 @@ from lab import FIRST_GROUP, USUAL_TIMES, edit_rows, estimates, let_pass, next_s
 from lab import rows_of, soon
 from meter import next_frame
 from plain_device import START
-from test_fixed_devices import INVALID, always, ask, never, next_valid_data, promise_archived, raw_export
+from test_fixed_devices import INVALID, always, ask, never, next_valid_data, promise_archived
 from test_fixed_devices import serve
 
 
@@ -28,18 +28,6 @@ def test_forward_sends_no_filler_when_the_roster_changes(lab):
         frames = [next_frame(reader) for _ in range(7 * site.rate)]
         filled = sum(frame[1] >> 4 == 0 and not_a_number * 2 in frame for frame in frames)
         promise(not filled, f"{filled} frames have filler for stations that never stopped")
-
-
-def test_a_c37118_export_tells_of_conflicts(lab):
-    site = lab.wired(apart=[1]).begin()
-    meter, start = site.meters[1], next_second()
-    time.sleep(0.5)
-    meter.statuses[1] = 1
-    meter.extra = [meter.measure(start * site.rate + 1)]
-    wait_for(lambda: "conflict" in site.query("export", start, start + 1).stdout, "the conflict")
-    done = raw_export(site, start, start + 1)
-    promise(done.returncode or b"conflict" in done.stdout.lower(),
-            "it exits with 0, and the stream has no mark")
 
 
 def test_a_clock_that_is_half_a_second_behind_is_not_exported_as_good(lab):

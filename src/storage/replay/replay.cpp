@@ -69,6 +69,8 @@ void add_station(Job& job, grid::StationIndex station, const Block& block, archi
     const bool proved = frame.judgement != archive::Judgement::unverified || !job.had.empty();
     if (job.had.empty() && frame.has_wrong_clock && frame.is_reading()) {
       readings.explain_absence(station, Reason::stamp_far_from_now);
+    } else if (job.had.empty() && frame.doubt != frames::Doubt::none && frame.is_reading()) {
+      readings.explain_absence(station, Reason::unknown_configuration);
     } else if (frame.is_reading() && proved) {
       copies.push_back(&frame);
     } else if (frame.judgement != archive::Judgement::repeat) {

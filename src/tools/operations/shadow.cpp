@@ -55,7 +55,7 @@ class Trial {
       if (station < 0) continue;
       for (const archive::CheckedFrame& frame : checker_.check_slot(block, index, model)) {
         if (!frame.is_reading() || frame.copies > 1) continue;
-        readings.stations[station].unusable = frame.decoded.unusable;
+        readings.stations[station].unusable = frame.objection();
         std::ranges::copy(frame.values_pu,
                           readings.values_pu.begin() + model->stations[station].first_channel);
       }

@@ -23,17 +23,25 @@ class OriginalFrames final : public Part {
 
   void add(const StationSlot& slot) override {
     for (const CheckedFrame& frame : slot.frames) {
-      if (frame.is_reading()) frames_.emplace_back(&slot.block, frame.item);
+      // A frame's own status speaks for itself.
+      const bool has_remark = frame.copies > 1 || frame.has_wrong_clock || frame.doubt != frames::Doubt::none;
+      if (frame.is_reading())
+        frames_.emplace_back(&slot.block, frame.item, has_remark ? frame.quality() : "");
     }
   }
 
   void finish() override {
     std::string bytes;
-    for (const auto& [block, item] : frames_) {
+    for (const auto& [block, item, remark] : frames_) {
       const auto [known, is_new] =
           announced_.try_emplace(c37118::load<std::uint16_t>(&item.body[4]), item.tag);
       if (is_new || std::exchange(known->second, item.tag) != item.tag)
         bytes += as_text(*block->find_configuration(item.tag)->bytes);
+      if (!remark.empty()) {
+        c37118::Header header = c37118::read_header(item.body).value();
+        header.type = c37118::FrameType::header;
+        bytes += as_text(c37118::encode_frame(header, as_bytes(remark)));
+      }
       bytes += as_text(item.body);
     }
     sink_(bytes);
@@ -42,7 +50,7 @@ class OriginalFrames final : public Part {
  private:
   const Sink& sink_;
   Announced& announced_;
-  std::vector<std::pair<const Block*, Item>> frames_;
+  std::vector<std::tuple<const Block*, Item, std::string>> frames_;
 };
 
 constexpr std::string_view binary_magic = "MRIDNBIN";
