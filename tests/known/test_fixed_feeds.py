@@ -38,7 +38,7 @@ def test_a_relay_goes_by_the_clusters_time(lab):
 def test_a_gateway_that_boots_with_its_clock_ahead_leaves_no_http_stream_silent(lab):
     site = lab.wired()
     site.give_clocks("gateway-1")(3600)
-    site.launch("gateway-1")
+    site.start("gateway-1")
     records = gateway_feed(site, "gateway-1")
     wait_for(lambda: records, "a skip by its own clock")
     site.launch(*site.nodes.keys() - {"gateway-1"})
