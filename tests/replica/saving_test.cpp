@@ -45,6 +45,22 @@ class History : public ::testing::Test {
     return cluster_->audit.estimates.rbegin()->first.slot + 1;
   }
 
+  // The same, but no replica hears another once that has voted. So only the gateways count three votes.
+  Slot run_to_a_release_that_no_replica_knows_of() {
+    run_to_a_release();
+    run_for(5ms);
+    World& world = cluster_->world;
+    const auto usual = world.on_send;
+    world.on_send = [&](const SimulatedHost& from, node::Peer to, ByteView message) {
+      usual(from, to, message);
+      if (to.role != Role::estimator || kind_of(message) != agreement::Vote::kind) return;
+      for (SimulatedHost* replica : cluster_->with(Role::estimator)) world.cut(from, *replica);
+    };
+    run_for(100ms);
+    world.on_send = usual;
+    return cluster_->present();
+  }
+
   Read read(Slot from, Slot until) {
     Read read;
     for (const auto& [key, estimate] : cluster_->audit.estimates) {
@@ -105,9 +121,9 @@ TEST_F(History, OutlivesARollingRestartWhileTheStoresAreDown) {
 TEST_F(History, OutlivesAKillOfEveryEstimatorAtTheMomentOfRelease) {
   for (std::uint64_t seed = 1; seed <= 4; ++seed) {
     start(seed);
-    // The others hear nothing more, so the gateways alone count the last votes.
-    const Slot until = run_to_a_release();
+    const Slot until = run_to_a_release_that_no_replica_knows_of();
     all(Role::estimator, &SimulatedHost::kill);
+    cluster_->world.mend_all();
     recover();
     EXPECT_EQ(read(from_, until).lacking.size(), 0U) << seed;
   }
@@ -200,16 +216,12 @@ TEST_F(History, MarksWhatFitsNeitherInMemoryNorOnDisk) {
 
 TEST_F(History, MarksAVersionWhoseVotersNeverLearnItsFate) {
   start();
-  const Slot until = run_to_a_release();
-  const auto& replicas = cluster_->with(Role::estimator);
-  for (SimulatedHost* from : replicas) {
-    for (SimulatedHost* to : replicas) cluster_->world.cut(*from, *to);
-  }
+  const Slot until = run_to_a_release_that_no_replica_knows_of();
   run_for(20s);
   cluster_->world.mend_all();
   recover();
-  expect_each_loss_told(until + 60);
-  expect_whole(from_ - 30, until - 10);
+  EXPECT_GT(expect_each_loss_told(until + 60), 0U);
+  expect_whole(from_ - 30, from_);
 }
 
 }  // namespace
