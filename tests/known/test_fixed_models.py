@@ -177,9 +177,8 @@ def test_estimating_afresh_remembers_an_open_breaker_through_a_change_of_model(l
 
 def test_status_tells_of_estimates_that_a_change_came_too_late_for(lab):
     site = lab.wired().begin()
-    site.change_model("switch", 2, 3, "open")
+    old = site.change_model("switch", 2, 3, "open", "--at", iso(time.time() + 6))["model"]
     assert site.status()["late_models"] == []
-    old = site.feed.next()["model"]
     site.cut(site.role("estimator"), site.role("store", "gateway"))
     site.spawn("switch", 2, 3, "release")
     late = wait_for(lambda: site.status()["late_models"], "status to tell")

@@ -8,6 +8,7 @@
 #include "site/model_history.hpp"
 #include "support/known.hpp"
 #include "world/cluster/cluster.hpp"
+#include "world/cluster/tiny_grid.hpp"
 
 namespace meridian::world {
 namespace {
@@ -151,6 +152,33 @@ TEST_F(OpenedAndSilent, OutlastsItsMetersAndThenEveryDiskUntilTheOperatorSwitche
   cluster_->change_site(host(Role::store, 0), site::SetSwitch{switched + 30, {4, 5}, {}});
   run_for(3s);
   EXPECT_GT(expect_named_since(switched, false), 100);
+}
+
+TEST(Recollection, FollowsAParallelCircuitThatALaterModelNumbersAnew) {
+  const auto with_circuits = [](const std::vector<double>& reactances_pu) {
+    grid::Model model = make_ring(5);
+    for (int circuit = 0; const double reactance_pu : reactances_pu) {
+      model.network.branches.push_back(
+          {.from = 0, .to = 2, .circuit = std::to_string(++circuit), .impedance_pu = {0, reactance_pu}});
+      model.breakers.push_back({0, fmt::format("B{}", reactance_pu), 4 + circuit});
+    }
+    return grid::seal(std::move(model));
+  };
+  using namespace estimation;
+  const Finding silent{Subject::station, 0, Verdict::missing};
+  BranchMemory memory;
+  Instant time = World::beginning;
+  memory.learn(*with_circuits({0.1}), time,
+               std::array{Finding{Subject::breaker, 0, Verdict::flagged, Reason::branch_open}});
+  for (const auto& [reactances_pu, breaker] :
+       std::vector<std::pair<std::vector<double>, int>>{{{0.1}, 0}, {{0.2, 0.1}, 1}, {{0.1}, 0}}) {
+    const grid::ModelPtr model = with_circuits(reactances_pu);
+    EXPECT_EQ(memory.recall(*model, time += 1min).breakers, std::vector{breaker});
+    memory.learn(*model, time, std::array{silent});
+    BranchMemory restarted;
+    restarted.restore(memory.standing());
+    EXPECT_EQ(restarted.recall(*model, time + 1s).breakers, std::vector{breaker});
+  }
 }
 
 TEST(Recollection, GoesWithABranchThatMovesToAnotherCell) {

@@ -25,12 +25,11 @@ Name name_of_branch(const grid::Network& network, BranchIndex index) {
           branch.in_service};
 }
 
-bool is_of_branch(const Name& name, const grid::Network& network, BranchIndex index) {
+bool joins_buses_of(const Name& name, const grid::Network& network, BranchIndex index) {
   if (index >= std::ssize(network.branches)) return false;
   const grid::Branch& branch = network.branches[index];
   return std::minmax(network.buses[branch.from].number, network.buses[branch.to].number) ==
-             std::minmax(name.from, name.to) &&
-         branch.circuit == name.circuit;
+         std::minmax(name.from, name.to);
 }
 
 grid::End opposite_of(grid::End end) { return end == grid::End::from ? grid::End::to : grid::End::from; }
@@ -95,14 +94,49 @@ class BranchMemory::Report {
   std::vector<std::int32_t> unheard_stations_, unheard_channels_;
 };
 
+// Itself too.
+std::vector<BranchIndex> BranchMemory::parallel_to(const grid::Network& network, BranchIndex branch) const {
+  const auto buses_of = [&](BranchIndex index) {
+    return std::minmax(network.branches[index].from, network.branches[index].to);
+  };
+  std::vector<BranchIndex> circuits;
+  for (BranchIndex other = first_branch_[buses_of(branch).first]; other >= 0; other = next_branch_[other]) {
+    if (buses_of(other) == buses_of(branch)) circuits.push_back(other);
+  }
+  return circuits;
+}
+
+void BranchMemory::place_at(const grid::Network& network, BranchIndex branch, Entry& entry) const {
+  const auto impedance_of = [&](BranchIndex index) { return network.branches[index].impedance_pu; };
+  entry.branch = branch;
+  entry.impedance_pu = impedance_of(branch);
+  if (std::ranges::count(parallel_to(network, branch), impedance_of(branch), impedance_of) > 1)
+    entry.impedance_pu.reset();
+}
+
+// False if this model has none such.
+bool BranchMemory::find_branch(const grid::Network& network, const Name& name, Entry& entry) const {
+  BranchIndex any = entry.branch;
+  if (!joins_buses_of(name, network, any)) {
+    any = 0;
+    while (any < std::ssize(network.branches) && !joins_buses_of(name, network, any)) ++any;
+    if (any == std::ssize(network.branches)) return false;
+  }
+  const std::vector<BranchIndex> circuits = parallel_to(network, any);
+  const auto is_alike = [&](BranchIndex index) {
+    return network.branches[index].impedance_pu == entry.impedance_pu;
+  };
+  const auto is_named = [&](BranchIndex index) { return network.branches[index].circuit == name.circuit; };
+  const auto found = std::ranges::count_if(circuits, is_alike) == 1
+                         ? std::ranges::find_if(circuits, is_alike)
+                         : std::ranges::find_if(circuits, is_named);
+  if (found != circuits.end()) place_at(network, *found, entry);
+  return found != circuits.end();
+}
+
 BranchMemory::Place BranchMemory::find(const grid::Model& model, const Name& name, Entry& entry) const {
   const grid::Network& network = model.network;
-  if (!is_of_branch(name, network, entry.branch)) {
-    BranchIndex branch = 0;
-    while (branch < std::ssize(network.branches) && !is_of_branch(name, network, branch)) ++branch;
-    if (branch == std::ssize(network.branches)) return {};
-    entry.branch = branch;
-  }
+  if (!find_branch(network, name, entry)) return {};
   const bool is_turned = network.buses[network.branches[entry.branch].from].number != name.from;
   Place place{entry.branch, is_turned ? opposite_of(name.end) : name.end};
   for (const grid::BreakerIndex breaker : model.breakers_of(model.find_station(name.station))) {
@@ -120,6 +154,10 @@ void BranchMemory::list_meters(const grid::Model& model) {
     if (const BranchIndex branch = model.channels[channel].branch; branch >= 0)
       next_meter_[channel] = std::exchange(first_meter_[branch], channel);
   }
+  first_branch_.assign(model.network.buses.size(), -1);
+  next_branch_.clear();
+  for (BranchIndex index = 0; const grid::Branch& branch : model.network.branches)
+    next_branch_.push_back(std::exchange(first_branch_[std::min(branch.from, branch.to)], index++));
   watched_elsewhere_.assign(model.network.branches.size(), false);
   if (!model.part) return;
   const auto count_watchers = [](const grid::Model& of) {
@@ -136,8 +174,10 @@ void BranchMemory::list_meters(const grid::Model& model) {
 }
 
 // What wasn't heard is only another solver's memory.
-void BranchMemory::note(const Name& name, BranchIndex branch, Instant time, bool heard) {
-  Entry& entry = entries_.try_emplace(name, Entry{time, time, Instant::max(), branch}).first->second;
+void BranchMemory::note(const grid::Network& network, const Name& name, BranchIndex branch, Instant time,
+                        bool heard) {
+  Entry& entry = entries_.try_emplace(name, Entry{time, time, Instant::max()}).first->second;
+  place_at(network, branch, entry);
   entry.since = std::min(entry.since, time);
   if (!heard && time - echo_max < entry.until) return;
   entry.last_seen = std::max(entry.last_seen, time);
@@ -152,7 +192,7 @@ void BranchMemory::note_unwatched(const grid::Model& model, BranchIndex branch, 
     name.station = former_station;
     name.end = has_from ? grid::End::to : grid::End::from;
   }
-  note(name, branch, time, false);
+  note(model.network, name, branch, time, false);
 }
 
 void BranchMemory::learn(const grid::Model& model, Instant time, std::span<const Finding> findings) {
@@ -169,6 +209,7 @@ void BranchMemory::learn(const grid::Model& model, Instant time, std::span<const
   };
 
   std::erase_if(entries_, [&](const auto& entry) { return entry.second.until < time - disorder_max; });
+  std::vector<std::pair<Name, Entry>> renamed;
   for (auto& [name, entry] : entries_) {
     if (entry.last_seen > time + disorder_max) entry.since = entry.last_seen = Instant::min();
     if (time <= entry.last_seen || time >= entry.until) continue;
@@ -185,18 +226,24 @@ void BranchMemory::learn(const grid::Model& model, Instant time, std::span<const
       if (name.station != 0) return is_heard_at(place.end);
       return first_meter_[place.branch] < 0 && (is_heard_at(grid::End::from) || is_heard_at(grid::End::to));
     };
-    if (is_over()) entry.until = time;
+    if (is_over()) {
+      entry.until = time;
+    } else if (place.branch >= 0 && model.network.branches[place.branch].circuit != name.circuit) {
+      renamed.emplace_back(name, entry).first.circuit = model.network.branches[place.branch].circuit;
+      entry.until = time;
+    }
   }
+  for (auto& [name, entry] : renamed) entries_.insert_or_assign(std::move(name), entry);
   for (const grid::BreakerIndex index : report.breakers) {
     const grid::Breaker& breaker = model.breakers[index];
     Name name = name_of_branch(model.network, breaker.branch);
     name.station = model.stations[breaker.station].id;
     name.end = breaker.end;
-    note(name, breaker.branch, time, report.heard_station(breaker.station));
+    note(model.network, name, breaker.branch, time, report.heard_station(breaker.station));
   }
   for (const BranchIndex branch : report.branches) {
     if (first_meter_[branch] >= 0)
-      note(name_of_branch(model.network, branch), branch, time, heard_meter(branch));
+      note(model.network, name_of_branch(model.network, branch), branch, time, heard_meter(branch));
   }
   for (const BranchIndex branch : report.unwatched) note_unwatched(model, branch, time);
 }

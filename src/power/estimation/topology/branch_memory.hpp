@@ -43,6 +43,8 @@ class BranchMemory {
     Instant last_seen = Instant::min();
     Instant until = Instant::max();
     grid::BranchIndex branch = 0;  // Where it was last found.
+    // Its own there, unless a parallel circuit has the same. A later model may number the circuits anew.
+    std::optional<Complex> impedance_pu{};
   };
   // A name in one model.
   struct Place {
@@ -52,14 +54,20 @@ class BranchMemory {
   };
   class Report;
 
+  [[nodiscard]] std::vector<grid::BranchIndex> parallel_to(const grid::Network& network,
+                                                           grid::BranchIndex branch) const;
+  void place_at(const grid::Network& network, grid::BranchIndex branch, Entry& entry) const;
+  bool find_branch(const grid::Network& network, const Name& name, Entry& entry) const;
   Place find(const grid::Model& model, const Name& name, Entry& entry) const;
   void note_unwatched(const grid::Model& model, grid::BranchIndex branch, Instant time);
-  void note(const Name& name, grid::BranchIndex branch, Instant time, bool heard);
+  void note(const grid::Network& network, const Name& name, grid::BranchIndex branch, Instant time,
+            bool heard);
   void list_meters(const grid::Model& model);
 
   std::map<Name, Entry> entries_;
-  Digest listed_{};                                           // The model that the rest are of.
-  std::vector<grid::ChannelIndex> first_meter_, next_meter_;  // By branch and by channel; -1 for none.
+  Digest listed_{};                                            // The model that the rest are of.
+  std::vector<grid::ChannelIndex> first_meter_, next_meter_;   // By branch and by channel; -1 for none.
+  std::vector<grid::BranchIndex> first_branch_, next_branch_;  // By a branch's lower bus, and by branch.
   std::vector<bool> watched_elsewhere_;  // By branch: it has a meter or breaker that this cell lacks.
 };
 
