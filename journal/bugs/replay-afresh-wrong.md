@@ -6,8 +6,8 @@
 
 **Cause.** It looked at a frame's own flags, and not at the archive's mark of a wrong clock. Each model got a new solver with no memory. So did the span's start, which nobody had reported.
 
-**Fix.** Marked frames are named `stamp far from now`. A new solver takes over the last one's switched branches, and the first takes those of the estimates just before the span.
+**Fix.** Frames that the archive marks, for their clock or their configuration, are left out and named. A new solver takes over the last one's switched branches, and the first takes those of the estimates just before the span.
 
-**Tests.** `test_estimating_afresh_*` in `known/test_fixed_models.py`.
+**Tests.** `test_estimating_afresh_*` in `known/test_fixed_models.py`, and `Replay.EstimatesAfreshWithoutAFrameOfADoubtfulConfiguration`.
 
 **Cost.** It reads 5 s of estimates first.

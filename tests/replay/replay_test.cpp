@@ -131,6 +131,23 @@ TEST_F(Replay, KnowsTheLastReleasesEstimateByItsBounds) {
   EXPECT_EQ(results[2].outcome, Verdict::differs);
 }
 
+TEST_F(Replay, EstimatesAfreshWithoutAFrameOfADoubtfulConfiguration) {
+  archive_frames(first, {4});
+  SampleFrame doubtful = frame(4, first);
+  const auto marked =
+      frames::with_doubt(*frames::parse_configuration(4, *doubtful.configuration), frames::Doubt::guess);
+  doubtful.tag = marked->tag;
+  doubtful.configuration = SharedBytes(marked, &marked->frame);
+  rig.offer(0, doubtful);
+  ASSERT_TRUE(rig.wait_all_saved());
+  archive::ArchiveReader estimates = rig.reader(), frames = rig.reader();
+  std::vector<estimation::Finding> findings;
+  replay::estimate_afresh(estimates, frames, {first, first + 1}, {}, 0.02,
+                          [&](auto&, Instant, const auto& joined) { findings = joined.state.findings; });
+  ASSERT_EQ(findings.size(), 1U);
+  EXPECT_EQ(findings[0].reason, estimation::Reason::unknown_configuration);
+}
+
 TEST_F(Replay, EstimatesAfreshWithAnotherModelAndWithoutForgeries) {
   archive_frames(first, {signed_station});
   rig.offer(1, rig.station(signed_station).frame(first, 0.3));

@@ -67,10 +67,10 @@ void add_station(Job& job, grid::StationIndex station, const Block& block, archi
   for (const CheckedFrame& frame : checker.check_slot(block, index, job.model)) {
     // A MAC that can't be checked here is no proof. An estimate that took the frame has checked it.
     const bool proved = frame.judgement != archive::Judgement::unverified || !job.had.empty();
-    if (job.had.empty() && frame.has_wrong_clock && frame.is_reading()) {
-      readings.explain_absence(station, Reason::stamp_far_from_now);
-    } else if (job.had.empty() && frame.doubt != frames::Doubt::none && frame.is_reading()) {
-      readings.explain_absence(station, Reason::unknown_configuration);
+    // What a frame says against itself is heard when it is added. This is what the archive knows besides.
+    const std::optional<Reason> mark = frame.decoded.unusable ? std::nullopt : frame.objection();
+    if (job.had.empty() && mark && frame.is_reading()) {
+      readings.explain_absence(station, *mark);
     } else if (frame.is_reading() && proved) {
       copies.push_back(&frame);
     } else if (frame.judgement != archive::Judgement::repeat) {
