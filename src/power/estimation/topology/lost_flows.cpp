@@ -11,9 +11,14 @@ namespace meridian::estimation {
 namespace {
 
 constexpr double memory_s = 0.3;
-// A flow that swings through zero has fallen below this share of its average on the way. One that trips
-// hasn't.
-constexpr float steady_share_squared = 0.5;
+
+// A flow that swings through zero is small just before, and still falling. A short circuit may lower one too,
+// or raise its average, but in one step.
+bool is_fading(float squared, float last_squared, float usual_squared) {
+  constexpr float steady_share_squared = 0.5;
+  return squared <= square(small_flow_pu) &&
+         squared <= steady_share_squared * std::min(last_squared, usual_squared);
+}
 
 }  // namespace
 
@@ -29,6 +34,7 @@ LostFlows::LostFlows(const Layout& layout, Team& team)
     const bool flows_at_light_load =
         !slight || clearly_flows(layout, channel, light_load * current, layout.usual_voltages_pu[meter.bus]);
     flows_[channel] = {.usual_squared = static_cast<float>(std::norm(current)),
+                       .last_squared = static_cast<float>(std::norm(current)),
                        .carried = in_service && flows && flows_at_light_load,
                        .usually_idle = in_service && !flows,
                        .slight = slight};
@@ -151,7 +157,8 @@ void LostFlows::follow(std::span<const Complex> values_pu, const Selection& deli
     flow.slight = false;
     flow.usual_squared += share * (squared - flow.usual_squared);
     const bool is_telling = !flow.usually_idle || flow.usual_squared > square(small_flow_pu);
-    flow.carried = flows && is_telling && squared > steady_share_squared * flow.usual_squared;
+    flow.carried = flows && is_telling && !is_fading(squared, flow.last_squared, flow.usual_squared);
+    flow.last_squared = squared;
   }
 }
 

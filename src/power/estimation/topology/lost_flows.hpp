@@ -40,6 +40,7 @@ class LostFlows {
  private:
   struct Memory {
     float usual_squared = 0;  // |I|², averaged over the last moments.
+    float last_squared = 0;
     bool carried = false;
     bool lost = false;
     bool usually_idle = false;  // Then it is no surprise if a small flow comes and goes.
