@@ -25,7 +25,7 @@ covers the circle as well as the solve, so none got narrower, and the solve and 
 
 Trips and reclosings then need no allowance, but for parallel branches with no meter. Short circuits do. From one end, any reading is that of some fault that the far
 end feeds, so something must be assumed: we took a range for the flow before the fault, and the network's own division of a fault's current. With the near end's share s, a flow that
-may have moved by d leaves room for a fault of d/s, and none at all if that is under what 0.3 pu draws.
+may have moved by d leaves room for a fault of d/s, and none at all if that is under what 0.3 pu draws. That [proved unsound](fault-hidden-from-one-end.md), and was replaced.
 
 Two more faults came to light once those buses had lost their anchors:
 

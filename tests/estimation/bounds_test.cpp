@@ -63,6 +63,33 @@ Events every_half_cleared_line(const grid::Network& network) {
   return events;
 }
 
+// The line is closed first if the model has it open. Then one end loses its other branches, one by one.
+Events every_short_circuit_after_switching(const grid::Network& network) {
+  const grid::Topology topology(network);
+  Events events;
+  for (grid::BranchIndex line = 0; line < std::ssize(network.branches); ++line) {
+    const grid::Branch& branch = network.branches[line];
+    if (branch.transformer) continue;
+    for (const auto& [bus, along] : {std::pair{branch.from, 0.1}, {branch.to, 0.9}}) {
+      GridEvent event{.faulted_line = line, .along = along, .resistance_pu = 0.3};
+      const auto add = [&] {
+        event.name = fmt::format("line {} at {} after {} switchings", line, along, event.switched.size());
+        events.push_back(event);
+      };
+      if (!branch.in_service) {
+        event.switched.push_back(line);
+        add();
+      }
+      for (const grid::BranchEnd& end : topology.ends_at(bus)) {
+        if (end.branch == line || !network.branches[end.branch].in_service) continue;
+        event.switched.push_back(end.branch);
+        add();
+      }
+    }
+  }
+  return events;
+}
+
 void solve_case(grid::Network& network) {
   const grid::PowerFlowResult flow = grid::PowerFlow().solve(network);
   ASSERT_TRUE(flow.converged);
@@ -95,9 +122,10 @@ class Bounds : public ::testing::TestWithParam<Layouts> {
   void hold_through(grid::Network network, Events (*events_of)(const grid::Network&)) {
     const grid::ModelPtr model = testing::trial_model(
         network, GetParam().seed,
-        {.signed_share = 0.2, .breaker_share = 0, .whole_substations = GetParam().whole_substations});
+        {.signed_share = 0.3, .breaker_share = 0, .whole_substations = GetParam().whole_substations});
     for (grid::Bus& bus : network.buses) bus.load_pu *= between(0.6, 1.2);
-    const EventGrid today(network, [&] { return between(0.18, 0.35); });
+    const EventGrid today(
+        network, [&] { return weak_share_ > 0 && between(0, 1) < weak_share_ ? 100 : between(0.18, 0.35); });
     StateEstimator estimator(model, {});
     const State calm = estimator.estimate(read_truth(*model, today.after({}), random_));
     EXPECT_GE(std::ranges::count(calm.buses, BusStatus::anchored, &BusState::status), buses / 5);
@@ -134,6 +162,7 @@ class Bounds : public ::testing::TestWithParam<Layouts> {
   }
 
   std::mt19937_64 random_{GetParam().seed};
+  double weak_share_ = 0;  // Of the machines.
 };
 
 TEST_P(Bounds, HoldThroughEveryTrip) { hold_through(network(), every_switching); }
@@ -148,6 +177,17 @@ TEST_P(Bounds, HoldWhenBranchesThatTheModelHasOpenAreClosed) {
   grid::Network opened = network();
   open_some(opened, 5);
   hold_through(opened, every_switching);
+}
+
+TEST_P(Bounds, HoldThroughAShortCircuitAfterSwitching) {
+  grid::Network opened = network();
+  open_some(opened, 9);
+  hold_through(opened, every_short_circuit_after_switching);
+}
+
+TEST_P(Bounds, HoldThroughAShortCircuitWhileHalfThePlantsFeedNextToNothing) {
+  weak_share_ = 0.5;
+  hold_through(network(), every_short_circuit);
 }
 
 INSTANTIATE_TEST_SUITE_P(SmallGrids, Bounds,
@@ -245,14 +285,13 @@ int count_broken_bounds(grid::Network network, grid::BranchIndex switched) {
   return broken;
 }
 
-TEST(ShortCircuit, DISABLED_BreaksNoBoundAfterATripBehindTheSignedBus) {
+TEST(ShortCircuit, BreaksNoBoundAfterATripBehindTheSignedBus) {
   const int broken = count_broken_bounds(
       five_buses({{0.001, 0.01}, {0.003, 0.03}, {0.002, 0.015}, {0.002, 0.015}}, 0.35, 20, 10), 0);
-  PROMISE();
   EXPECT_EQ(broken, 0);
 }
 
-TEST(ShortCircuit, DISABLED_BreaksNoBoundOnALineThatTheModelHasOpen) {
+TEST(ShortCircuit, BreaksNoBoundOnALineThatTheModelHasOpen) {
   grid::Network network = five_buses({{0.01, 0.1}, {0.002, 0.02}, {0.001, 0.01}, {0.001, 0.01}}, 0.55, 2, 20);
   network.branches.push_back({.from = 0, .to = 4, .impedance_pu = {0.02, 0.2}});
   network.branches[1].in_service = false;
@@ -260,8 +299,36 @@ TEST(ShortCircuit, DISABLED_BreaksNoBoundOnALineThatTheModelHasOpen) {
   for (grid::Generator& plant : network.generators)
     plant.power_pu = powers[plant.bus] + network.buses[plant.bus].load_pu;
   const int broken = count_broken_bounds(network, 1);
-  PROMISE();
   EXPECT_EQ(broken, 0);
+}
+
+// A plant, a signed bus, and a line to a ring of three loads.
+TEST(SmallNetwork, OneSignedEndAnchorsASpurOnlyIfNothingThereCouldFeedAShortCircuit) {
+  testing::Sketch sketch(
+      {1.0, std::polar(1.0, -0.02), std::polar(1.0, -0.035), std::polar(1.0, -0.04), std::polar(1.0, -0.04)});
+  sketch.draft.network.generators.resize(1);
+  for (const auto& [from, to] : {std::pair{0, 1}, {1, 2}, {2, 3}, {3, 4}, {4, 2}}) sketch.line(from, to);
+  sketch.station(grid::Signing::ed25519);
+  sketch.voltage(1);
+  sketch.current(1, 0);
+  sketch.current(1, 1);
+  const auto is_anchored = [&](grid::BusIndex bus, const std::function<void(grid::Model&)>& edit) {
+    grid::Model draft = sketch.draft;
+    edit(draft);
+    const grid::ModelPtr model = grid::seal(std::move(draft));
+    return StateEstimator(model, {}).estimate(sketch.read(*model)).buses[bus].status == BusStatus::anchored;
+  };
+  EXPECT_TRUE(is_anchored(2, [](grid::Model&) {}));
+  EXPECT_FALSE(is_anchored(0, [](grid::Model&) {}));
+  EXPECT_FALSE(is_anchored(
+      2, [](grid::Model& model) { model.network.generators.push_back({.bus = 4, .in_service = false}); }));
+  EXPECT_FALSE(is_anchored(2, [](grid::Model& model) { model.limits = {grid::InjectionLimit::none(3)}; }));
+  for (const grid::BusIndex from : {0, 1}) {
+    EXPECT_FALSE(is_anchored(2, [&](grid::Model& model) {
+      model.network.branches.push_back(
+          {.from = from, .to = 2, .circuit = "2", .impedance_pu = {0, 0.1}, .in_service = false});
+    }));
+  }
 }
 
 // Two stations at each side give it witnesses enough, but it would read the same if it were dead.

@@ -78,7 +78,7 @@ class Forgeries : public ::testing::Test {
     }
   }
 
-  grid::ModelPtr model_ = testing::trial_model(grid::generate_network(600, 3), 3);
+  grid::ModelPtr model_ = testing::trial_model(grid::generate_network(600, 3), 3, {.signed_share = 0.12});
   StateEstimator estimator_{model_, {}};
   StateEstimator other_{model_, {.threads = 3}};
 };

@@ -86,11 +86,18 @@ class Triangle : public ::testing::Test {
     model_ = grid::seal(sketch_.draft);
   }
 
+  // No short circuit can hide along that, so the signed station anchors bus 1 by itself.
+  void make_the_first_branch_a_transformer() {
+    sketch_.draft.network.branches[0].transformer = true;
+    model_ = grid::seal(sketch_.draft);
+  }
+
   Sketch sketch_;
   grid::ModelPtr model_;
 };
 
-TEST_F(Triangle, AnOpenLineCarriesNoAnchorAndIsNamed) {
+TEST_F(Triangle, AnOpenBranchCarriesNoAnchorAndIsNamed) {
+  make_the_first_branch_a_transformer();
   StateEstimator estimator(model_, {});
   EXPECT_EQ(estimator.estimate(sketch_.read(*model_)).buses[1].status, BusStatus::anchored);
   const State state = estimator.estimate(sketch_.read(*model_, 1s, 0));
@@ -99,7 +106,8 @@ TEST_F(Triangle, AnOpenLineCarriesNoAnchorAndIsNamed) {
   EXPECT_TRUE(has_finding(state, Subject::branch, 0, Verdict::flagged));
 }
 
-TEST_F(Triangle, AnUnsignedBitDoesNotOpenALineThatSignedDataShowsClosed) {
+TEST_F(Triangle, AnUnsignedBitDoesNotOpenABranchThatSignedDataShowsClosed) {
+  make_the_first_branch_a_transformer();
   Readings readings = sketch_.read(*model_);
   readings.breakers[0] = BreakerReading::open;
   const State state = StateEstimator(model_, {}).estimate(readings);
@@ -196,10 +204,11 @@ TEST(SmallNetwork, SignedStationsOutvoteOneOfTheirOwn) {
     sketch.station(signing);
     sketch.voltage(bus);
     sketch.current(bus, bus);
+    sketch.current(bus, (bus + 2) % 3);
   }
   const auto model = grid::seal(sketch.draft);
   Readings readings = sketch.read(*model);
-  for (const int channel : {2, 3}) readings.values_pu[channel] *= std::polar(1.0, to_radians(3));
+  for (const int channel : {3, 4, 5}) readings.values_pu[channel] *= std::polar(1.0, to_radians(3));
   const State state = StateEstimator(model, {}).estimate(readings);
   EXPECT_EQ(state.findings,
             (std::vector<Finding>{{Subject::station, 1, Verdict::excluded, Reason::outvoted_by_signed}}));

@@ -113,13 +113,5 @@ def test_a_change_that_only_a_lost_node_had_undoes_no_saved_one(lab):
     unit(lab, "changes", "AChangeThatOnlyALostNodeHadUndoesNoSavedOne")
 
 
-def test_a_short_circuit_after_a_trip_breaks_no_bound(lab):
-    unit(lab, "estimation", "BreaksNoBoundAfterATripBehindTheSignedBus")
-
-
-def test_a_short_circuit_on_a_reclosed_line_breaks_no_bound(lab):
-    unit(lab, "estimation", "BreaksNoBoundOnALineThatTheModelHasOpen")
-
-
 def test_nodes_with_empty_disks_do_not_outvote_a_saved_tap(lab):
     unit(lab, "replica", "NodesWithEmptyDisksDoNotOutvoteASavedTap")

@@ -5,6 +5,7 @@
 #include "estimation/injections/injection_model.hpp"
 #include "estimation/signed/signed_part.hpp"
 #include "estimation/topology/fault_feeds.hpp"
+#include "estimation/topology/hidden_faults.hpp"
 #include "estimation/topology/taps.hpp"
 
 namespace meridian::estimation {
@@ -18,13 +19,15 @@ struct Analysis {
   Analysis(const grid::ModelPtr& model, double model_error)
       : layout(model),
         feeds(fault_feeds(layout)),
-        signed_part(layout, feeds),
+        spurs(spur_widths(layout)),
+        signed_part(layout, spurs),
         taps(layout, model_error),
         series_rows(series_rows_of(*model)),
         injections(layout) {}
 
   Layout layout;
   std::vector<double> feeds;
+  std::vector<std::int32_t> spurs;
   SignedPart signed_part;
   Taps taps;
   solver::RowsPtr series_rows;

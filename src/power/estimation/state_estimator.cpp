@@ -51,7 +51,7 @@ struct StateEstimator::Parts {
         usual_steps(layout),
         past_trips(layout),
         trips(past_trips),
-        bus_states(*analysis, options.model_error),
+        bus_states(*analysis, options.model_error, !options.bounds_of_release_0_2),
         begun(layout),
         solved(layout),
         usual_paths(model->stations.size()) {}

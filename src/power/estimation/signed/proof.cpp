@@ -168,12 +168,12 @@ std::optional<Proof::Crossing> Proof::cross(BusIndex bus, Way way, const Current
 
   const double lowest_pu = std::clamp(lowest_between(near.value_pu, voltage.value_pu) - near.radius_pu(), 0.0,
                                       current.lowest_voltage_pu);
-  const double stray_pu = stray_current_pu(
-      layout_, part_.fault_feeds, way,
-      {bus, near.value_pu, into.value_pu, doubt_pu, lowest_pu, current.lowest_voltage_pu == solver::absent});
-  if (stray_pu == solver::absent) arrival.event_pu += size_pu;
+  const HiddenFault fault = hidden_fault_on(
+      layout_, part_.spurs, way,
+      {near.value_pu, into.value_pu, doubt_pu, lowest_pu, current.lowest_voltage_pu == solver::absent});
+  if (fault == HiddenFault::takes_all) arrival.event_pu += size_pu;
   note_arrival(way, {arrival, lowest_pu});
-  return Crossing{voltage, std::max(stray_pu / size_of(closed.mutual), switched_pu)};
+  return Crossing{voltage, fault == HiddenFault::ruled_out ? switched_pu : solver::absent};
 }
 
 void Proof::cross_metered_branches(BusIndex bus) {

@@ -5,7 +5,7 @@
 #include "estimation/selection.hpp"
 #include "estimation/signed/signed_part.hpp"
 #include "estimation/signed/signed_state.hpp"
-#include "estimation/topology/stray_current.hpp"
+#include "estimation/topology/hidden_faults.hpp"
 #include "solver/solver.hpp"
 
 namespace meridian::estimation {
@@ -53,7 +53,7 @@ class Proof {
   };
   struct Crossing {
     Known if_sound;       // The far bus's voltage.
-    double event_pu = 0;  // The most that an event on this way can add to its error.
+    double event_pu = 0;  // The most that an event on this way can add to its error. It may be infinite.
 
     [[nodiscard]] Known with_event() const { return if_sound.plus({.event_pu = event_pu}); }
   };

@@ -29,9 +29,10 @@ Flags signed_rows_of(const Layout& whole) {
 
 }  // namespace
 
-SignedPart::SignedPart(const Layout& whole, std::span<const double> feeds) : layout(extract(whole)) {
+SignedPart::SignedPart(const Layout& whole, std::span<const std::int32_t> whole_spurs)
+    : layout(extract(whole)) {
   for (const BranchIndex branch : branches)
-    fault_feeds.insert(fault_feeds.end(), {feeds[2 * branch], feeds[2 * branch + 1]});
+    spurs.insert(spurs.end(), {whole_spurs[2 * branch], whole_spurs[2 * branch + 1]});
 }
 
 std::int32_t SignedPart::find(const std::vector<std::int32_t>& indices, std::int32_t in_whole) {

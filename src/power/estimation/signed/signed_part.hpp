@@ -7,7 +7,7 @@ namespace meridian::estimation {
 // The part of a model that signed stations can speak for: their channels and breakers, the zero injections
 // that are of use with those, and the buses and branches in these equations. No unsigned station is in it.
 struct SignedPart {
-  SignedPart(const Layout& whole, std::span<const double> feeds);
+  SignedPart(const Layout& whole, std::span<const std::int32_t> whole_spurs);
 
   // From the part's indices to the whole model's. Each is in increasing order.
   std::vector<BusIndex> buses;
@@ -15,7 +15,7 @@ struct SignedPart {
   std::vector<RowIndex> rows;
   std::vector<grid::BreakerIndex> breakers;
   Layout layout;
-  std::vector<double> fault_feeds;  // By the part's ends, from the whole network.
+  std::vector<std::int32_t> spurs;  // By the part's ends: spur_widths() of the whole network.
 
   // The other way; -1 for what is not in the part.
   [[nodiscard]] static std::int32_t find(const std::vector<std::int32_t>& indices, std::int32_t in_whole);

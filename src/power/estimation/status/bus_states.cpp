@@ -46,10 +46,10 @@ double bound_from(const SignedState& signed_solution, BusIndex bus, Complex valu
 
 }  // namespace
 
-BusStates::BusStates(const Analysis& analysis, double model_error)
+BusStates::BusStates(const Analysis& analysis, double model_error, bool asks_for_ties)
     : layout_(analysis.layout),
-      feeds_(analysis.feeds),
-      witnesses_(layout_, feeds_, model_error),
+      spurs_(analysis.spurs),
+      witnesses_(layout_, asks_for_ties ? spurs_ : spurs_.first(0), model_error),
       taps_(analysis.taps),
       observability_(analysis.series_rows),
       stray_max_pu_(model_error > 0 ? anchored_sigma_max_pu / 2 : solver::absent),
@@ -396,7 +396,11 @@ BusState BusStates::state_of(const Evidence& evidence, BusIndex bus) const {
                  .voltage_pu = evidence.full.voltages_pu[bus],
                  .sigma_pu = taps_.sigma_with_taps(bus, evidence.full.variances[bus])};
   if (state.sigma_pu > observable_sigma_max_pu) return {};
-  if (is_absurd || (*observable_unflagged_)[bus] == 0) {
+  // Signed readings that show the same bear that sensor out, as in an island that has lost its load.
+  const bool is_borne_out = anchors(evidence.undisputed, bus) &&
+                            std::norm(state.voltage_pu - evidence.undisputed.voltages_pu[bus]) <=
+                                alarm_score * evidence.undisputed.variances[bus];
+  if ((is_absurd && !is_borne_out) || (*observable_unflagged_)[bus] == 0) {
     state.status = BusStatus::contested;
     if (has_signed_value) state.bound_pu = bound_from(evidence.signed_only, bus, state.voltage_pu);
   }
@@ -409,7 +413,7 @@ void BusStates::widen_untied(const solver::Problem& problem, const solver::Solut
     for (BusIndex bus = begin; bus < end; ++bus) {
       BusState& state = states[bus];
       if (state.status == BusStatus::checked || std::isnan(state.loose_bound_pu) ||
-          tie_of(layout_, feeds_, selection, problem, full, bus) != Tie::none)
+          tie_of(layout_, spurs_, selection, problem, full, bus) != Tie::none)
         continue;
       const double furthest_pu = size_of(state.voltage_pu) +
                                  (layout_.may_have_source[bus] != 0 ? voltage_max_pu : dead_voltage_max_pu);

@@ -21,7 +21,7 @@ class BusStates {
     std::span<const BusIndex> absurd;       // Named for their injections.
   };
 
-  BusStates(const Analysis& analysis, double model_error);
+  BusStates(const Analysis& analysis, double model_error, bool asks_for_ties);
 
   // A head start that needs no signed solve. It serves the next assess(), unless that is given other
   // evidence or another selection: then call forget_ahead() first.
@@ -58,7 +58,7 @@ class BusStates {
   [[nodiscard]] BusState bounded_state(const Evidence& evidence, BusIndex bus) const;
 
   const Layout& layout_;
-  std::span<const double> feeds_;
+  std::span<const std::int32_t> spurs_;
   Witnesses witnesses_;
   const Taps& taps_;
   solver::Observability observability_;

@@ -5,7 +5,7 @@
 
 #include "estimation/limits.hpp"
 #include "estimation/topology/branch_states.hpp"
-#include "estimation/topology/stray_current.hpp"
+#include "estimation/topology/hidden_faults.hpp"
 
 namespace meridian::estimation {
 namespace {
@@ -28,7 +28,7 @@ bool balance_shows(const Layout& layout, const Selection& selection, const solve
 
 }  // namespace
 
-Tie tie_of(const Layout& layout, std::span<const double> feeds, const Selection& selection,
+Tie tie_of(const Layout& layout, std::span<const std::int32_t> spurs, const Selection& selection,
            const solver::Problem& problem, const solver::Solution& solution, BusIndex bus) {
   for (const ChannelIndex viewer : layout.viewers_of[bus]) {
     if (layout.meters[viewer].is_current()) break;
@@ -48,17 +48,15 @@ Tie tie_of(const Layout& layout, std::span<const double> feeds, const Selection&
             : flow != Flow::flowing)
       continue;
     const grid::BranchEnd way{end.branch, grid::opposite(end.end), bus};
-    const double stray_pu =
-        stray_current_pu(layout, feeds, {&way, 1},
-                         {.bus = end.far_bus,
-                          .voltage_pu = far_pu,
-                          .current_pu = current,
-                          .current_error_pu = flow_error * size_of(current),
-                          .lowest_voltage_pu = lowest_between(far_pu, solution.voltages_pu[bus]),
-                          .is_read = flow != Flow::unmeasured});
+    const HiddenFault fault =
+        hidden_fault_on(layout, spurs, {&way, 1},
+                        {.voltage_pu = far_pu,
+                         .current_pu = current,
+                         .current_error_pu = flow_error * size_of(current),
+                         .lowest_voltage_pu = lowest_between(far_pu, solution.voltages_pu[bus]),
+                         .is_read = flow != Flow::unmeasured});
     const std::pair name{end.far_bus, flow == Flow::unmeasured ? -1 : end.branch};
-    if (stray_pu * size_of(far.per_current) < checked_shift_max_pu || (doubtful && *doubtful != name))
-      return Tie::sound;
+    if (fault == HiddenFault::ruled_out || (doubtful && *doubtful != name)) return Tie::sound;
     doubtful = name;
   }
   return doubtful ? Tie::doubtful : Tie::none;

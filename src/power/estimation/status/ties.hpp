@@ -12,8 +12,8 @@ enum class Tie : std::uint8_t {
   sound      // Its voltage is read, or a current flows to it.
 };
 
-// `feeds` are fault_feeds().
-Tie tie_of(const Layout& layout, std::span<const double> feeds, const Selection& selection,
+// `spurs` are spur_widths().
+Tie tie_of(const Layout& layout, std::span<const std::int32_t> spurs, const Selection& selection,
            const solver::Problem& problem, const solver::Solution& solution, BusIndex bus);
 
 }  // namespace meridian::estimation

@@ -168,9 +168,9 @@ class Witnesses::Hearing {
   std::span<const Summand> last_sum_;
 };
 
-Witnesses::Witnesses(const Layout& layout, std::span<const double> feeds, double model_error)
+Witnesses::Witnesses(const Layout& layout, std::span<const std::int32_t> spurs, double model_error)
     : layout_(layout),
-      feeds_(feeds),
+      spurs_(spurs),
       speakers_(layout.rows->size()),
       views_(layout.channel_count),
       outcomes_(layout.bus_count),
@@ -300,8 +300,8 @@ void Witnesses::examine(const solver::Problem& problem, const solver::Solution& 
         const Outcome sharp = sharp_hearing.examine(bus);
         if (sharp == Outcome::contradicted || grade_ == Fleet::Grade::good) outcome = sharp;
       }
-      const bool guessed = outcome == Outcome::checked &&
-                           tie_of(layout_, feeds_, selection, problem, solution, bus) != Tie::sound;
+      const bool guessed = outcome == Outcome::checked && !spurs_.empty() &&
+                           tie_of(layout_, spurs_, selection, problem, solution, bus) != Tie::sound;
       outcomes_[bus] = guessed ? Outcome::unchecked : outcome;
     }
   });

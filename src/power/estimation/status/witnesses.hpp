@@ -17,7 +17,8 @@ namespace meridian::estimation {
 // this is under 0.02 pu. Failing to find a witness only withholds the status.
 class Witnesses {
  public:
-  Witnesses(const Layout& layout, std::span<const double> feeds, double model_error);
+  // `spurs` are spur_widths(). With none it asks for no tie to the grid, like release 0.2.
+  Witnesses(const Layout& layout, std::span<const std::int32_t> spurs, double model_error);
 
   // Begins anew, with no bus examined.
   void summon(const solver::Problem& problem, const Selection& selection,
@@ -44,7 +45,7 @@ class Witnesses {
   void prepare_sums(double model_error);
 
   const Layout& layout_;
-  std::span<const double> feeds_;
+  std::span<const std::int32_t> spurs_;
   Stream<Viewer> viewers_;                // As in Layout::viewers_of.
   Stream<std::int32_t> first_viewer_{0};  // By bus.
   std::vector<Speaker> station_speakers_;
