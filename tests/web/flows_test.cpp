@@ -89,5 +89,36 @@ TEST_F(Flows, HeedWhatTheEstimateSaysOfTheBranch) {
   EXPECT_TRUE(std::isnan(opened.mw[0]));
 }
 
+TEST_F(Flows, ASwitchingIsAnchoredOnlyOnASignedStationsWord) {
+  using enum estimation::Reason;
+  state.buses[branch.to].status = BusStatus::anchored;
+  model->network.branches.resize(1);
+  model->channels.clear();
+  model->breakers = {{0, "bit", 0, grid::End::from}};
+  for (const estimation::Reason reason : {branch_open, branch_closed}) {
+    for (const grid::Signing signing : {grid::Signing::none, grid::Signing::ed25519}) {
+      model->network.branches[0].in_service = reason == branch_open;
+      model->stations[0].signing = signing;
+      calculator.emplace(model);
+      flows(reason);
+      estimate.findings.push_back(
+          {estimation::Subject::breaker, estimation::Verdict::flagged, reason, model->stations[0].id, "bit"});
+      const BusStatus status = signing == grid::Signing::none ? BusStatus::unchecked : BusStatus::anchored;
+      EXPECT_EQ(static_cast<BusStatus>(flows().status[0] & ~FlowColumns::open_bit), status);
+      EXPECT_EQ(calculator->islands(flows(), estimate.findings).tie(branch.from, branch.to),
+                reason == branch_open ? BusStatus::unobservable : status);
+    }
+  }
+}
+
+TEST_F(Flows, AnAngleIsContestedAcrossACellWithNoEstimate) {
+  const auto tie_with = [&](const CellOutcome& cell) {
+    return calculator->islands(flows(), {}, {&cell, 1}).tie(branch.from, branch.to);
+  };
+  EXPECT_EQ(tie_with({.cell = 1, .version = 1}), BusStatus::anchored);
+  EXPECT_EQ(tie_with({.cell = 1, .version = 0}), BusStatus::contested);
+  EXPECT_EQ(tie_with({.cell = 2, .version = 1}), BusStatus::contested);
+}
+
 }  // namespace
 }  // namespace meridian::client

@@ -1,3 +1,4 @@
+import { lostCellAt } from "./cells";
 import { isOut, Status, statusOf } from "./feed";
 import type { Picture } from "./grid";
 
@@ -15,7 +16,7 @@ export function loadingOf({ grid, estimate }: Picture, branch: number) {
 
 const islandsByPicture = new WeakMap<
   Picture,
-  Record<"byClosed" | "byUndoubted" | "bySeen" | "bySeenBefore", Int32Array>
+  Record<"byClosed" | "byUndoubted" | "byVouched" | "bySeen" | "bySeenBefore", Int32Array>
 >();
 
 /** As the estimate has the branches, which the model may not know yet. */
@@ -31,11 +32,19 @@ function islandsOf(picture: Picture) {
         .map(({ name }) => name),
     );
     const closed = (branch: number) => !isOut(estimate.flows.status[branch]);
-    const undoubted = (branch: number) => closed(branch) && !doubted.has(grid.branchNames[branch]);
+    const undoubted = (branch: number) =>
+      closed(branch) &&
+      !doubted.has(grid.branchNames[branch]) &&
+      !lostCellAt(picture, grid.branches.from[branch]);
     const seen = (branch: number) => statusOf(estimate.flows.status[branch]) !== Status.unobservable;
     islandsByPicture.set(picture, {
       byClosed: grid.islands(closed),
       byUndoubted: grid.islands(undoubted),
+      byVouched: grid.islands(
+        (branch) =>
+          undoubted(branch) &&
+          (grid.branches.in_service[branch] || estimate.flows.status[branch] === Status.anchored),
+      ),
       bySeen: grid.islands((branch) => seen(branch) && undoubted(branch)),
       bySeenBefore: grid.islands(
         (branch) => seen(branch) && (closed(branch) || grid.branches.in_service[branch]),
@@ -51,12 +60,12 @@ export function angleBetween(picture: Picture, busNumber: number, referenceNumbe
     picture.grid.rowOf({ kind: "bus", key }),
   );
   if (bus === undefined || reference === undefined) return { degrees: NaN, status: Status.unobservable };
-  const { byClosed, byUndoubted, bySeen, bySeenBefore } = islandsOf(picture);
+  const { byClosed, byUndoubted, byVouched, bySeen, bySeenBefore } = islandsOf(picture);
   const joined = (islands: Int32Array) => islands[bus] === islands[reference];
   if (!joined(byClosed)) return { degrees: NaN, status: Status.unobservable, apart: true };
   const { va, status } = picture.estimate.buses;
-  const tie =
-    (joined(bySeenBefore) && !joined(bySeen)) || !joined(byUndoubted) ? Status.contested : Status.anchored;
+  const doubted = (joined(bySeenBefore) && !joined(bySeen)) || !joined(byUndoubted);
+  const tie = doubted ? Status.contested : joined(byVouched) ? Status.anchored : Status.unchecked;
   return {
     degrees: wrapDegrees(va[bus] - va[reference]),
     status: Math.max(statusOf(status[bus]), statusOf(status[reference]), tie),

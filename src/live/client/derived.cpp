@@ -16,6 +16,39 @@ FlowCalculator::FlowCalculator(grid::ModelPtr model) : model_(std::move(model)) 
     admittances_.push_back(grid::admittance_of(branches[branch]));
     by_name_.emplace(estimation::name_of(*model_, {estimation::Subject::branch, branch}).channel, branch);
   }
+  const auto add_witness = [&](estimation::Subject subject, const auto& witness, const std::string& name) {
+    const grid::Station& station = model_->stations[witness.station];
+    if (station.is_signed() && witness.branch >= 0)
+      signed_witnesses_.emplace(std::tuple{subject, station.id, name}, witness.branch);
+  };
+  for (const grid::Channel& channel : model_->channels)
+    add_witness(estimation::Subject::channel, channel, channel.name);
+  for (const grid::Breaker& breaker : model_->breakers)
+    add_witness(estimation::Subject::breaker, breaker, breaker.bit_name);
+}
+
+std::set<CellId> with_cells_between(const grid::Model& model, std::span<const grid::BusIndex> buses,
+                                    const std::set<CellId>& needed) {
+  const auto& branches = model.network.branches;
+  const auto count_islands = [&](const std::set<CellId>& cells) {
+    grid::DisjointSets sets(model.network.buses.size());
+    for (grid::BranchIndex index = 0; index < std::ssize(branches); ++index) {
+      if (branches[index].in_service && cells.contains(model.cells.cell_of_branch(index)))
+        sets.join(branches[index].from, branches[index].to);
+    }
+    std::set<std::int32_t> islands;
+    for (const grid::BusIndex bus : buses) islands.insert(bus < 0 ? bus : sets.find(bus));
+    return islands.size();
+  };
+  std::set<CellId> cells;
+  for (CellId cell = 1; cell <= model.cells.count(); ++cell) cells.insert(cell);
+  const std::size_t fewest = count_islands(cells);
+  for (CellId cell = 1; cell <= model.cells.count(); ++cell) {
+    if (needed.contains(cell)) continue;
+    cells.erase(cell);
+    if (count_islands(cells) > fewest) cells.insert(cell);
+  }
+  return cells;
 }
 
 wire::BusColumns in_model_order(const Estimate& estimate, const grid::Model& model) {
@@ -70,13 +103,27 @@ FlowCalculator::BranchStates FlowCalculator::branch_states(
       switched ? closed[entry->second] = says_closed : doubted[entry->second] = true;
     }
   }
-  return {std::move(closed), std::move(doubted)};
+  std::vector<bool> hearsay(count);
+  for (std::size_t branch = 0; branch < count; ++branch)
+    hearsay[branch] = closed[branch] != network.branches[branch].in_service;
+  for (const wire::NamedFinding& finding : findings) {
+    const bool says_closed = finding.reason == estimation::Reason::branch_closed;
+    if (!says_closed && finding.reason != estimation::Reason::branch_open) continue;
+    const auto witness = signed_witnesses_.find({finding.subject, finding.station, finding.name});
+    if (witness != signed_witnesses_.end() && closed[witness->second] == says_closed)
+      hearsay[witness->second] = false;
+  }
+  return {std::move(closed), std::move(doubted), std::move(hearsay)};
 }
 
-Islands FlowCalculator::islands(const FlowColumns& flows,
-                                const std::vector<wire::NamedFinding>& findings) const {
+Islands FlowCalculator::islands(const FlowColumns& flows, const std::vector<wire::NamedFinding>& findings,
+                                std::span<const CellOutcome> cells) const {
   const grid::Network& network = model_->network;
-  const BranchStates states = branch_states(findings);
+  BranchStates states = branch_states(findings);
+  for (grid::BranchIndex branch = 0; !cells.empty() && branch < std::ssize(network.branches); ++branch) {
+    const auto cell = std::ranges::find(cells, model_->cells.cell_of_branch(branch), &CellOutcome::cell);
+    if (cell == cells.end() || cell->version == 0) states.doubted[branch] = true;
+  }
   const auto label = [&](const auto& joins) {
     grid::DisjointSets sets(network.buses.size());
     for (std::size_t index = 0; index < network.branches.size(); ++index) {
@@ -89,7 +136,12 @@ Islands FlowCalculator::islands(const FlowColumns& flows,
   const auto seen = [&](std::size_t i) {
     return static_cast<BusStatus>(flows.status[i] & ~FlowColumns::open_bit) != BusStatus::unobservable;
   };
-  return {label(closed), label(undoubted), label([&](std::size_t i) { return seen(i) && undoubted(i); }),
+  const auto vouched = [&](std::size_t i) {
+    return undoubted(i) &&
+           (network.branches[i].in_service || BusStatus{flows.status[i]} == BusStatus::anchored);
+  };
+  return {label(closed), label(undoubted), label(vouched),
+          label([&](std::size_t i) { return seen(i) && undoubted(i); }),
           label([&](std::size_t i) { return seen(i) && (closed(i) || network.branches[i].in_service); })};
 }
 
@@ -97,7 +149,8 @@ BusStatus Islands::tie(grid::BusIndex one, grid::BusIndex other) const {
   const auto joined = [&](const std::vector<std::int32_t>& labels) { return labels[one] == labels[other]; };
   if (one < 0 || other < 0 || !joined(by_closed)) return BusStatus::unobservable;
   const bool cut = joined(by_seen_before) && !joined(by_seen);
-  return cut || !joined(by_undoubted) ? BusStatus::contested : BusStatus::anchored;
+  if (cut || !joined(by_undoubted)) return BusStatus::contested;
+  return joined(by_vouched) ? BusStatus::anchored : BusStatus::unchecked;
 }
 
 FlowColumns FlowCalculator::derive(
@@ -107,7 +160,7 @@ FlowColumns FlowCalculator::derive(
   const grid::CellMap& cells = model_->cells;
   MERIDIAN_CHECK(buses.size() == network.buses.size());
   const std::size_t count = network.branches.size();
-  const auto [closed, doubted] = branch_states(findings);
+  const auto [closed, doubted, hearsay] = branch_states(findings);
   std::vector<Complex> voltages_pu(network.buses.size());
   for (std::size_t bus = 0; bus < voltages_pu.size(); ++bus) voltages_pu[bus] = buses.at(bus).voltage_pu;
 
@@ -120,7 +173,8 @@ FlowColumns FlowCalculator::derive(
             ? estimation::BusState{buses.status_at(branch.to), false, voltages_pu[branch.to]}
             : far_end(static_cast<grid::BranchIndex>(index));
     const BusStatus status = std::max({buses.status_at(branch.from), to.status,
-                                       doubted[index] ? BusStatus::contested : BusStatus::anchored});
+                                       doubted[index] ? BusStatus::contested : BusStatus::anchored,
+                                       hearsay[index] ? BusStatus::unchecked : BusStatus::anchored});
     flows.status[index] = static_cast<std::uint8_t>(status) | (closed[index] ? 0 : FlowColumns::open_bit);
     if (!closed[index] || status == BusStatus::unobservable) continue;
     const Complex current_pu =

@@ -2,6 +2,8 @@
 
 // What operators derive from a state. Each value carries the worse status of its inputs.
 
+#include <map>
+#include <set>
 #include <unordered_map>
 
 #include "client/record.hpp"
@@ -27,31 +29,42 @@ wire::BusColumns in_model_order(const Estimate& estimate, const grid::Model& mod
 // Each bus's island, as an estimate has the branches.
 struct Islands {
   std::vector<std::int32_t> by_closed, by_undoubted;
+  // By undoubted branches that the model has closed too, or whose flow is anchored.
+  std::vector<std::int32_t> by_vouched;
   // Through buses that have a value: by undoubted branches, and by those that the model has closed too.
   std::vector<std::int32_t> by_seen, by_seen_before;
 
   // The best status that an angle between the two buses can have: unobservable if no closed branches join
   // them. Contested if only doubted ones do, or if openings have cut every way that can be seen: a split's
-  // last branches may open unseen among dark buses. A negative index stands for a bus that the model lacks.
+  // last branches may open unseen among dark buses. Unchecked if only branches that nothing vouches for do.
+  // A negative index stands for a bus that the model lacks.
   [[nodiscard]] estimation::BusStatus tie(grid::BusIndex one, grid::BusIndex other) const;
 };
+
+// `needed`, and enough other cells for their branches to join these buses as the whole model's do.
+std::set<CellId> with_cells_between(const grid::Model& model, std::span<const grid::BusIndex> buses,
+                                    const std::set<CellId>& needed);
 
 class FlowCalculator {
  public:
   explicit FlowCalculator(grid::ModelPtr model);
 
-  // The estimate must be unfiltered, and of this model. A branch that it doubts is at best contested.
+  // The estimate must be unfiltered, and of this model. A branch that it doubts is at best contested. One
+  // that it has switched against the model is at best unchecked, unless a signed channel or bit is named with
+  // it.
   [[nodiscard]] FlowColumns flows(const wire::Delivery& estimate) const;
   // The same, of any of the model's cells. A tie line's flow is from one cell's voltages at both its ends:
   // two cells' voltages differ by little, but the flow between them could be off by hundreds of MVA.
   [[nodiscard]] FlowColumns flows(const Estimate& estimate) const;
 
-  [[nodiscard]] Islands islands(const FlowColumns& flows,
-                                const std::vector<wire::NamedFinding>& findings) const;
+  // `cells` are the estimate's. Any branch of a cell that it lacks may be open, and counts as doubted.
+  [[nodiscard]] Islands islands(const FlowColumns& flows, const std::vector<wire::NamedFinding>& findings,
+                                std::span<const CellOutcome> cells = {}) const;
 
  private:
   struct BranchStates {
     std::vector<bool> closed, doubted;
+    std::vector<bool> hearsay;  // Switched with no signed witness.
   };
 
   [[nodiscard]] BranchStates branch_states(const std::vector<wire::NamedFinding>& findings) const;
@@ -63,6 +76,8 @@ class FlowCalculator {
   grid::ModelPtr model_;
   std::vector<grid::BranchAdmittance> admittances_;
   std::unordered_multimap<std::string, grid::BranchIndex> by_name_;
+  // The branch of each signed current and breaker bit, as findings name them.
+  std::map<std::tuple<estimation::Subject, StationId, std::string>, grid::BranchIndex> signed_witnesses_;
 };
 
 struct AngleDifference {

@@ -56,6 +56,8 @@ std::vector<CellId> Rendering::cells() const {
     if (std::ranges::binary_search(selection_.rows, branches[branch].to))
       needed.insert(map.cell_of_branch(branch));
   }
+  if (!angle_rows_.empty() && cells_.empty())
+    needed = client::with_cells_between(*model_, angle_rows_, needed);
   return needed.size() == map.count() ? std::vector<CellId>{} : std::vector(needed.begin(), needed.end());
 }
 
@@ -137,7 +139,8 @@ Json Rendering::describe_angles(const client::Estimate& whole) const {
         whole.bus_positions ? grid::position_in(*whole.bus_positions, angle_rows_[i]) : angle_rows_[i];
     return row < 0 ? estimation::BusState{} : whole.buses.at(row);
   };
-  const client::Islands islands = calculator_->islands(calculator_->flows(whole), whole.findings);
+  const client::Islands islands =
+      calculator_->islands(calculator_->flows(whole), whole.findings, whole.cells);
   Json list = Json::array();
   for (std::size_t i = 1; i < angle_rows_.size(); ++i) {
     const auto [status, degrees] =

@@ -1,0 +1,59 @@
+"""Values, and those derived from them, have no better status than what they rest on."""
+
+from circuit import LINE, Circuit, chain, estimate, is_misleading
+from harness import wait_for
+from http_client import Api
+from lab import is_whole
+from test_known_values import TRUSTED, tripped
+
+
+def records_until(site, condition, **query):
+    records = site.stream(Api(site).open("live", **query))
+    wait_for(lambda: any(is_whole(one) and condition(one) for one in records), "the event to show")
+    return [one for one in records if is_whole(one)]
+
+
+def test_no_angle_is_given_across_a_split_in_another_cell(lab):
+    grid = chain(60, breakers=((30, 31), (31, 30)))
+    site = lab.wired(grid, "--cells", 3).begin()
+
+    def is_split(record):
+        ends_are_trusted = all(bus["status"] in TRUSTED for bus in record["buses"])
+        return ends_are_trusted and record["angles"][0]["status"] == "unobservable"
+
+    records_until(site, lambda one: one["angles"][0]["status"] in TRUSTED, buses="1,60", angles="1,60")
+    site.become(tripped(grid, (30, 31)))
+    records_until(site, is_split, buses="1,60", angles="1,60")
+
+
+def test_an_unsigned_zero_makes_no_anchored_open_line(lab):
+    """Only station 2 is unsigned, and only it reads the line 2-3."""
+    lines = dict.fromkeys([(1, 2), (1, 3), (2, 3), (1, 4), (2, 4)], LINE)
+    meters = {1: [2, 3], 2: [1, 3], 3: [1], 4: [2]}
+    grid = Circuit(lines, {2: 20 + 5j, 3: 320 + 30j, 4: 60 + 5j}, {1: 1.03}, meters, (1, 3, 4))
+    site = lab.wired(grid).begin()
+    site.meters[2].forge = lambda station, readings: readings | {"I3": 0j}
+
+    def is_open_between_anchors(record):
+        return record["flows"][2].get("open") and all(bus["status"] == "anchored" for bus in record["buses"])
+
+    flows = [one["flows"][2] for one in records_until(site, is_open_between_anchors, flows="true")]
+    assert not [flow for flow in flows if flow.get("open") and flow["status"] in ("anchored", "checked")]
+
+
+def test_a_trip_after_a_short_circuit_leaves_no_trusted_bus_wrong(lab):
+    """The fault is on the line 2-3, and takes most of the current that came to its only meter."""
+    feeder = {(1, 2): LINE / 3, (1, 3): 3 * LINE}
+    grid = Circuit(feeder | {(2, 3): LINE}, {2: 20 + 5j, 3: 300 + 30j}, {1: 1.03}, {1: [3], 3: [1, 2]})
+    after = tripped(grid, (2, 3))
+
+    def misleads(fault_mw):
+        lines = feeder | {(2, 9): LINE / 2, (9, 3): LINE / 2}
+        faulted = Circuit(lines, grid.loads | {9: fault_mw}, grid.plants, {1: [3], 3: [1, 9]})
+        during = {(one, name.replace("9", "2")): value for (one, name), value in faulted.snapshot().items()}
+        snapshots = [grid.snapshot()] * 120 + [during] * 4 + [after.snapshot()] * 60
+        states, _ = estimate(lab.folder, grid.write(lab.folder), snapshots)[-1]
+        return is_misleading(states[2], after.voltage[2])
+
+    assert not misleads(0j)
+    assert not misleads(800 + 0j), "a second later the line is taken as closed, and its far bus is wrong"
