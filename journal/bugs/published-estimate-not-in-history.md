@@ -26,6 +26,10 @@ The history checker requires that of a power cut, and allows a mark only around 
 `Overload.SomeTimestampsAreGivenUpAndTheRestAreOnTime` then failed on its one seed. Of 150 seeds it failed on 75 before the round's fixes and on 98 with this one; on average 49.2 and 48.0 of 120 timestamps were on time,
 with a standard error of about 0.7 each. It now judges 16 seeds together.
 
+**On real programs,** on three cores. Three kills of all five lost no version in two runs, and the rolling restart none in five. In four of those five, 26 to 1,979 estimates were all dark, as up to 2,028 were without the fix on the
+same crowded cores; in the fifth 5 were, as the stores came back. The tester's checker also reported corrections that lacked a station. The first guess was a replica taking over without a rejected frame. In fact the checker took
+a breaker that was named as missing for its station.
+
 **What is left.** The mark is wide, as a correction can be made 11 s after its timestamp. It stays after a kill of all five even if the gateways gave everything back, since nobody can know that they did.
 If all five estimators lose their disks while the stores are down, nobody knows what was published.
 
