@@ -243,7 +243,7 @@ TEST_F(Estimators, TurnsGoToTheZoneThatHearsEveryConcentrator) {
 }
 
 TEST_F(Estimators, DISABLED_ACutBetweenTwoZonesCostsNoSkipWithOnePath) {
-  for (std::uint64_t seed = 1; seed <= 10 && cluster_has_kept_its_promises(); ++seed) {
+  for (std::uint64_t seed = 1; seed <= 40 && cluster_has_kept_its_promises(); ++seed) {
     start({.wait = 80ms,
            .between_zones = 8ms,
            .solve_time = 24ms,
