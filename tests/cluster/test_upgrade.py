@@ -147,7 +147,9 @@ def test_a_released_site_is_upgraded_under_load(make_cluster, tmp_path, monkeypa
     new_watch = cluster.watch("--buses", "all", "--every", 6)
     new_watch.next()
     before = [node["detail"]["started"] for node in cluster.status()["nodes"]]
-    assert "`meridian up`" in cluster.run("upgrade").stdout
+    advice = cluster.run("upgrade").stdout
+    # From 0.2 on `up` hands itself over to the new program, so only 0.1's is sure to be left behind.
+    assert "`meridian up`" in advice or release != "0.1.0"
     time.sleep(3)
     assert [node["detail"]["started"] for node in cluster.status()["nodes"]] == before
     last = watch.next()["time"]

@@ -13,10 +13,11 @@ struct LinkedPair {
     for (bool failed = true; !accepted || !dialled; loop.run_turn()) {
       if (!std::exchange(failed, false)) continue;
       accepted = nullptr;
-      net::dial(loop, {"127.0.0.1", listener.port()}, tls, [&](const auto& made, const std::string&) {
-        dialled = made;
-        failed = made == nullptr;
-      });
+      net::dial(loop, net::resolve({"127.0.0.1", listener.port()}), tls,
+                [&](const auto& made, const std::string&) {
+                  dialled = made;
+                  failed = made == nullptr;
+                });
     }
   }
 

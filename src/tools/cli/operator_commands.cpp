@@ -106,7 +106,8 @@ const Command hold("hold", "Keep a span of the archive past the retention time",
                          if (options->from.empty() || options->to.empty())
                            throw Error("give --from and --to, or --release");
                          // A device faster than the site has its frames kept with the slot before them.
-      const site::Hold span{options->name, rate.at_or_before(*optional_time(options->from)),
+                         const site::Hold span{options->name,
+                                               rate.at_or_before(*optional_time(options->from)),
                                                rate.at_or_after(*optional_time(options->to))};
                          operations::set_hold(desk, span, options->note);
                          action = site::SetHold{span};

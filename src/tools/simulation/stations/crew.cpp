@@ -36,7 +36,7 @@ void FleetFigures::add(const FleetFigures& later) {
 
 Crew::Crew(net::Loop& loop, site::SitePtr site, WorldPtr world,
            const std::vector<grid::StationIndex>& stations, std::unique_ptr<Witness> witness,
-           station::SenderOptions sending)
+           const station::SenderOptions& sending)
     : loop_(loop),
       site_(std::move(site)),
       world_(std::move(world)),

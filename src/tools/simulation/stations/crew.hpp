@@ -44,7 +44,7 @@ class Crew {
 
   // `witness` may be null. Throws Error.
   Crew(net::Loop& loop, site::SitePtr site, WorldPtr world, const std::vector<grid::StationIndex>& stations,
-       std::unique_ptr<Witness> witness, station::SenderOptions sending);
+       std::unique_ptr<Witness> witness, const station::SenderOptions& sending);
 
   void set_world(WorldPtr world) { next_world_ = std::move(world); }
   void set_site(site::SitePtr site);

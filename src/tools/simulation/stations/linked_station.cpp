@@ -19,7 +19,7 @@ constexpr Slot timing_period = 7;
 // message back by its path's delay, and cuts connections during an outage.
 class LinkedStation final : public Device, private station::Links {
  public:
-  LinkedStation(Crew& crew, grid::StationIndex index, station::SenderOptions sending)
+  LinkedStation(Crew& crew, grid::StationIndex index, const station::SenderOptions& sending)
       : crew_(crew),
         index_(index),
         id_(crew.world().model().stations[index].id),
@@ -261,7 +261,7 @@ class LinkedStation final : public Device, private station::Links {
 }  // namespace
 
 std::unique_ptr<Device> make_linked_station(Crew& crew, grid::StationIndex station,
-                                            station::SenderOptions sending) {
+                                            const station::SenderOptions& sending) {
   return std::make_unique<LinkedStation>(crew, station, sending);
 }
 

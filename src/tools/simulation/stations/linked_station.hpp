@@ -8,6 +8,6 @@ namespace meridian::simulation {
 // when it first reaches a concentrator, and from then on keeps its schedule whatever the cluster does.
 // Throws Error if its credential or key is missing.
 std::unique_ptr<Device> make_linked_station(Crew& crew, grid::StationIndex station,
-                                            station::SenderOptions sending);
+                                            const station::SenderOptions& sending);
 
 }  // namespace meridian::simulation
