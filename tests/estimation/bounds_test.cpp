@@ -110,6 +110,8 @@ void open_some(grid::Network& network, int every) {
 struct Layouts {
   std::uint64_t seed;
   bool whole_substations;
+  double signed_share = 0.3;
+  int anchored_min = 20;  // In calm, so that there are bounds to break.
 
   friend void PrintTo(const Layouts& layout, std::ostream* out) { *out << layout.seed; }
 };
@@ -120,15 +122,17 @@ class Bounds : public ::testing::TestWithParam<Layouts> {
   static constexpr int buses = 100;
 
   void hold_through(grid::Network network, Events (*events_of)(const grid::Network&)) {
-    const grid::ModelPtr model = testing::trial_model(
-        network, GetParam().seed,
-        {.signed_share = 0.3, .breaker_share = 0, .whole_substations = GetParam().whole_substations});
+    const grid::ModelPtr model = testing::trial_model(network, GetParam().seed,
+                                                      {.signed_share = GetParam().signed_share,
+                                                       .breaker_share = 0,
+                                                       .whole_substations = GetParam().whole_substations});
     for (grid::Bus& bus : network.buses) bus.load_pu *= between(0.6, 1.2);
     const EventGrid today(
         network, [&] { return weak_share_ > 0 && between(0, 1) < weak_share_ ? 100 : between(0.18, 0.35); });
     StateEstimator estimator(model, {});
     const State calm = estimator.estimate(read_truth(*model, today.after({}), random_));
-    EXPECT_GE(std::ranges::count(calm.buses, BusStatus::anchored, &BusState::status), buses / 5);
+    EXPECT_GE(std::ranges::count(calm.buses, BusStatus::anchored, &BusState::status),
+              GetParam().anchored_min);
 
     for (const GridEvent& event : events_of(network)) {
       const EventGrid::Truth truth = today.after(event);
@@ -192,6 +196,10 @@ TEST_P(Bounds, HoldThroughAShortCircuitWhileHalfThePlantsFeedNextToNothing) {
 
 INSTANTIATE_TEST_SUITE_P(SmallGrids, Bounds,
                          ::testing::Values(Layouts{1, false}, Layouts{11, false}, Layouts{2, true}));
+// These anchor less than the promised share: see the README's known issues. What they claim must hold too.
+INSTANTIATE_TEST_SUITE_P(FewSigned, Bounds,
+                         ::testing::Values(Layouts{1, false, 0.2, 10}, Layouts{11, false, 0.2, 10},
+                                           Layouts{2, true, 0.2, 10}));
 
 // Every bus has a station, and only the one at the line's start is signed.
 TEST(ShortCircuit, OnALineThatIsReadAtBothEndsBlamesNoStation) {

@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "estimation/fixtures.hpp"
+#include "support/known.hpp"
 
 namespace meridian::estimation {
 namespace {
@@ -62,6 +63,9 @@ class Forger {
 
 class Forgeries : public ::testing::Test {
  protected:
+  explicit Forgeries(const grid::PlacementOptions& options = {})
+      : model_(testing::trial_model(grid::generate_network(600, 3), 3, options)) {}
+
   // Calls check(honest readings, forged snapshot) on a grid whose impedances and sensors are a little off.
   template <class Check>
   void for_many(int count, const Check& check) {
@@ -78,26 +82,41 @@ class Forgeries : public ::testing::Test {
     }
   }
 
-  grid::ModelPtr model_ = testing::trial_model(grid::generate_network(600, 3), 3, {.signed_share = 0.12});
+  void expect_true_bounds(int bounded_min) {
+    for_many(300, [&](const Readings&, const simulation::Snapshot& snapshot) {
+      const State state = estimator_.estimate(snapshot.readings);
+      int bounded = 0;
+      for (std::size_t index = 0; index < state.buses.size(); ++index) {
+        const BusState& bus = state.buses[index];
+        ASSERT_EQ(std::isfinite(std::abs(bus.voltage_pu) + bus.sigma_pu),
+                  bus.status != BusStatus::unobservable);
+        ASSERT_FALSE(bus.status == BusStatus::anchored && std::isnan(bus.bound_pu));
+        ASSERT_FALSE(std::abs(bus.voltage_pu - snapshot.voltages_pu[index]) > bus.bound_pu)
+            << "bus " << index;
+        bounded += bus.bound_pu > 0 ? 1 : 0;
+      }
+      EXPECT_GT(bounded, bounded_min);
+    });
+  }
+
+  grid::ModelPtr model_;
   StateEstimator estimator_{model_, {}};
   StateEstimator other_{model_, {.threads = 3}};
 };
 
-TEST_F(Forgeries, NoBusLeavesItsBoundAndNoValueIsNonsense) {
-  for_many(300, [&](const Readings&, const simulation::Snapshot& snapshot) {
-    const State state = estimator_.estimate(snapshot.readings);
-    int bounded = 0;
-    for (std::size_t index = 0; index < state.buses.size(); ++index) {
-      const BusState& bus = state.buses[index];
-      ASSERT_EQ(std::isfinite(std::abs(bus.voltage_pu) + bus.sigma_pu),
-                bus.status != BusStatus::unobservable);
-      ASSERT_FALSE(bus.status == BusStatus::anchored && std::isnan(bus.bound_pu));
-      ASSERT_FALSE(std::abs(bus.voltage_pu - snapshot.voltages_pu[index]) > bus.bound_pu) << "bus " << index;
-      bounded += bus.bound_pu > 0 ? 1 : 0;
-    }
-    EXPECT_GT(bounded, 150);
-  });
+TEST_F(Forgeries, NoBusLeavesItsBoundAndNoValueIsNonsense) { expect_true_bounds(75); }
+
+TEST_F(Forgeries, DISABLED_ATenthOfTheStationsBoundAQuarterOfTheBuses) {
+  PROMISE();
+  expect_true_bounds(150);
 }
+
+class ForgeriesWithMoreSigned : public Forgeries {
+ protected:
+  ForgeriesWithMoreSigned() : Forgeries({.signed_share = 0.12}) {}
+};
+
+TEST_F(ForgeriesWithMoreSigned, AQuarterOfTheBusesKeepTrueBounds) { expect_true_bounds(150); }
 
 TEST_F(Forgeries, TheSignedSolveIsTheSameToTheBitAndNoSignedReadingIsExcluded) {
   for_many(100, [&](const Readings& honest, const simulation::Snapshot& snapshot) {

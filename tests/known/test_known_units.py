@@ -115,3 +115,7 @@ def test_a_change_that_only_a_lost_node_had_undoes_no_saved_one(lab):
 
 def test_nodes_with_empty_disks_do_not_outvote_a_saved_tap(lab):
     unit(lab, "replica", "NodesWithEmptyDisksDoNotOutvoteASavedTap")
+
+
+def test_a_tenth_of_the_stations_bound_a_quarter_of_the_buses(lab):
+    unit(lab, "estimation", "ATenthOfTheStationsBoundAQuarterOfTheBuses")

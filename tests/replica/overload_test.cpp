@@ -39,7 +39,7 @@ Count count_under_overload(std::uint64_t seed) {
   return count;
 }
 
-// Only about half of all seeds are good, and any change in what the nodes do deals them anew.
+// Only about one seed in three is good, and any change in what the nodes do deals them anew.
 TEST(Overload, SomeTimestampsAreGivenUpAndTheRestAreOnTime) {
   constexpr int seeds = 16;
   Count total;

@@ -27,7 +27,7 @@ def _read(site: Site, slots: range) -> Archived:
     records = [record for line in lines for record in feed.from_json(line, site.rate, site.cells)]
     errors = reader.communicate()[1].decode().splitlines()
     marks = [found for line in errors if (found := UNKNOWN.search(line))]
-    only_marks = reader.returncode == 3 and len(marks) == sum(line.startswith("  ") for line in errors)
+    only_marks = reader.returncode == 3 and 0 < len(marks) == sum(line.startswith("  ") for line in errors)
     verdict, example = Verdict(), f"from {iso(slots.start / site.rate)}: {errors[-1:]}"
     verdict.require("P2 reads are complete once all is well", reader.returncode == 0 or only_marks, example)
     unknown = [range(slot_of(mark[1], site.rate), slot_of(mark[2], site.rate) + 1) for mark in marks]
