@@ -113,7 +113,7 @@ def test_a_released_site_is_upgraded_under_load(make_cluster, tmp_path, monkeypa
     install(released, program)
     use(program)
     cluster = make_cluster("--buses", os.environ.get("MERIDIAN_UPGRADE_BUSES", 600), "--rate", RATE)
-    cluster.up()
+    up = cluster.up()
     simulator = cluster.simulate("--record", record)
     cluster.wait_ready()
     watch = cluster.watch("--buses", "none")
@@ -148,8 +148,10 @@ def test_a_released_site_is_upgraded_under_load(make_cluster, tmp_path, monkeypa
     new_watch.next()
     before = [node["detail"]["started"] for node in cluster.status()["nodes"]]
     advice = cluster.run("upgrade").stdout
-    # From 0.2 on `up` hands itself over to the new program, so only 0.1's is sure to be left behind.
-    assert "`meridian up`" in advice or release != "0.1.0"
+    if release == "0.1.0":
+        assert "`meridian up`" in advice
+    else:
+        wait_for(lambda: runs(up.pid, program), "`up` to hand itself over to the new program")
     time.sleep(3)
     assert [node["detail"]["started"] for node in cluster.status()["nodes"]] == before
     last = watch.next()["time"]

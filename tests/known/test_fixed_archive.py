@@ -19,9 +19,14 @@ def site_that_minds_permissions(lab):
 def test_frames_that_went_with_three_disks_are_known_to_be_lost(lab):
     site = lab.wired(rate=RATE)
     start_archive(site)
-    window, span = sealed_window(site)
-    wait_for(lambda: len(blocks(site, window, 1)) == 3, "surplus copies to go")
-    holders = list(blocks(site, window, 1))
+
+    def window_on_three():
+        """A slow store gets a stand-in, whose part of a block stays. Such a window won't do."""
+        window, span = sealed_window(site)
+        holders = list(blocks(site, window, 1))
+        return len(holders) == 3 and (holders, span)
+
+    holders, span = wait_for(window_on_three, "a window that only three stores hold")
     site.wipe(*holders)
     site.start(*holders)
     wait_for(lambda: site.says("caught_up", *site.role("store")), "the stores")
