@@ -6,7 +6,7 @@ import csv
 import http.client
 import io
 import json
-import ssl
+import socket
 from collections.abc import Iterable
 from dataclasses import dataclass
 from datetime import datetime
@@ -16,6 +16,7 @@ from urllib.parse import urlencode, urlsplit
 import numpy as np
 from numpy.typing import NDArray
 
+from .names import Lookup
 from .site import Site, holder_of
 from .wire import Refused
 
@@ -86,14 +87,14 @@ class Archive:
 
     def _get(self, url: str, path: str) -> tuple[int, bytes]:
         address = urlsplit(url)
-        if address.scheme == "http":
-            connection = http.client.HTTPConnection(address.netloc)
-        else:
-            connection = http.client.HTTPSConnection(address.netloc, context=self._site.tls())
-        connection.timeout = self._timeout_s
+        tls = None if address.scheme == "http" else self._site.tls()
+        connection = (http.client.HTTPSConnection(address.netloc, context=tls) if tls
+                      else http.client.HTTPConnection(address.netloc))
         try:
-            connection.connect()
-            if isinstance(connection.sock, ssl.SSLSocket):
+            endpoint = Lookup(connection.host).wait(self._timeout_s), connection.port
+            connection.sock = socket.create_connection(endpoint, self._timeout_s)
+            if tls:
+                connection.sock = tls.wrap_socket(connection.sock)
                 holder = holder_of(connection.sock)
                 if holder.role != "gateway" or holder.serial in self._site.revoked_serials:
                     raise ConnectionError("the certificate is not a gateway's")

@@ -55,3 +55,12 @@ class Lookup:
         if self._question.address is None:
             raise self._question.failure or OSError(f"can't look up {self._host}")
         return self._question.address
+
+    def wait(self, timeout_s: float) -> str:
+        """Blocks until the address is known. Raises OSError if there is none in time."""
+        for patience_s in FRESH_ANSWER_PATIENCE_S, timeout_s:
+            if self._question:
+                self._question.thread.join(patience_s)
+            if address := self.address():
+                return address
+        raise TimeoutError(f"the name server doesn't answer for {self._host}")

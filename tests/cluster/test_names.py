@@ -5,6 +5,7 @@ import os
 import socket
 import subprocess
 import sys
+from datetime import UTC, datetime, timedelta
 
 import pytest
 from harness import PATIENCE_S, ROOT, end, wait_for, write_rows
@@ -12,14 +13,14 @@ from test_devices import make_device, make_site, valued  # noqa: F401
 
 sys.path.insert(0, str(ROOT / "python"))
 
-from meridian import Estimate, Site, Subscription  # noqa: E402
+from meridian import Archive, Estimate, Site, Subscription  # noqa: E402
 
 INSIDE = "MERIDIAN_TEST_HAS_OWN_NAMES"
 inside = pytest.mark.skipif(INSIDE not in os.environ, reason="another test runs it, in namespaces of its own")
 
 
 @pytest.mark.skipif(INSIDE in os.environ, reason="it starts the others")
-@pytest.mark.parametrize("case", ["concentrator", "agent", "watch", "python"])
+@pytest.mark.parametrize("case", ["concentrator", "agent", "watch", "python", "archive"])
 def test_a_silent_name_server(case, tmp_path):
     unshare = ["unshare", "--net", "--mount", "--pid", "--kill-child", "--mount-proc"]
     if subprocess.run([*unshare, "ip", "link", "set", "lo", "up"], capture_output=True).returncode != 0:
@@ -111,3 +112,12 @@ def test_inside_watch(running):
 def test_inside_python(running):
     with Subscription(Site.load(running.folder), first_gateway="gateway-1") as feed:
         assert any(isinstance(record, Estimate) for record in itertools.islice(feed, int(60 * PATIENCE_S)))
+
+
+@inside
+def test_inside_archive(running):
+    running.wait_ready()
+    site, now = Site.load(running.folder), datetime.now(UTC)
+    assert "silent.test" in site.http_urls[0]
+    archive = Archive(site, timeout_s=10)
+    wait_for(lambda: archive.readings(now, now + timedelta(seconds=1), [1], allow_incomplete=True), "frames")

@@ -106,3 +106,19 @@ def test_history_names_the_timestamp_that_it_shows_and_looks_again_at_a_young_on
     second = int(time.time()) + 3
     browser.run(f"location.hash = 'history={iso(second + 0.01)}'")
     browser.wait_text(".version", iso(second)[:19] + ".000Z")
+
+
+def test_tabs_work_until_the_gateways_are_full_and_then_say_why_not(lab):
+    site = lab.wired().begin()
+    browser = open_console(lab, site)
+    browser.driver.set_page_load_timeout(30)
+    first = browser.driver.current_window_handle
+    for number in range(2, 10):
+        browser.driver.switch_to.new_window("tab")
+        browser.driver.get(Api(site).address)
+        browser.wait_text(*(("#freshness", "LIVE") if number < 9 else (".stale-notice", "too many tabs")))
+    last = browser.driver.current_window_handle
+    browser.driver.switch_to.window(first)
+    browser.driver.close()
+    browser.driver.switch_to.window(last)
+    browser.wait_text("#freshness", "LIVE")

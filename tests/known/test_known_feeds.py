@@ -1,14 +1,10 @@
 """Open bugs in the order, timeliness and completeness of what subscribers get."""
 
-import socket
 import time
 from collections import Counter
-from datetime import UTC, datetime
 
-import meridian as client
 from circuit import chain
-from http_client import Api
-from lab import USUAL_TIMES, estimates, firsts, following, let_pass, promise, time_of
+from lab import USUAL_TIMES, estimates, firsts, following, promise, time_of
 
 
 def reasons(records):
@@ -46,20 +42,3 @@ def test_estimates_go_on_while_the_estimators_disks_stall(lab):
     time.sleep(9)
     skips = reasons([one for one in firsts(site.feed.records()) if time_of(one) > start])
     promise(sum(skips.values()) < 10, f"skips: {skips}")
-
-
-def test_pythons_archive_does_not_wait_for_a_silent_name_server(lab, monkeypatch):
-    site = lab.wired().begin()
-    span, look_up = [datetime.fromtimestamp(second, UTC) for second in let_pass(1)], socket.getaddrinfo
-
-    def slow_look_up(host, *more):
-        if host != "silent.test":
-            return look_up(host, *more)
-        time.sleep(5)
-        raise socket.gaierror(socket.EAI_AGAIN)
-
-    monkeypatch.setattr(socket, "getaddrinfo", slow_look_up)
-    archive = client.Archive(client.Site.load(site.folder), ["http://silent.test", Api(site).address], 1)
-    start = time.monotonic()
-    assert archive.readings(*span, [1])
-    promise((waited := time.monotonic() - start) < 4, f"with a timeout of 1 s it waited {waited:.1f} s")

@@ -10,32 +10,11 @@ import time
 
 import harness
 from circuit import LINE, Circuit, chain, iso
-from harness import meridian, read_rows, wait_for, write_rows
+from harness import meridian, wait_for, write_rows
 from http_client import Api
 from lab import USUAL_TIMES, built, edit_rows, estimates, lacks_a_station, let_pass, promise, soon, time_of
 from lab import next_second, rows_of
 from test_fixed_procedures import back_up
-
-
-def test_status_is_not_ready_while_nobody_gets_a_cell(lab):
-    site = lab.wired(chain(40), "--cells", 2, "--gateways", 3)
-    site.make_relay("gateway-3")
-    site.begin().feed.process.kill()
-    site.restart("gateway-3")
-    site.cut(["gateway-1", "gateway-2"], site.role("estimator", cell=2))
-    wait_for(lambda: not site.node("gateway-1")["ready"] and not site.node("gateway-2")["ready"], "the cut")
-    promise(not site.status()["ready"], "status says ready, because an idle relay does")
-
-
-def test_a_healthy_site_at_one_frame_a_second_is_always_ready(lab):
-    site = lab.wired(rate=1).begin()
-    site.meters[1].silent = True  # So that each estimate takes its whole wait.
-    start, answers = time.time(), []
-    while time.time() < start + 8:
-        answers.append(site.status()["ready"])
-    assert all(one["type"] == "estimate" for one in site.feed.records() if time_of(one) > start)
-    promise(all(answers),
-            f"with no skip, status said not ready {answers.count(False)} times of {len(answers)}")
 
 
 def test_a_rollback_brings_back_a_removed_station_or_says_why_not(lab):
@@ -86,26 +65,6 @@ def test_commission_finds_a_reversed_current_whose_first_rows_are_marked(lab):
 
     assert finds_it(range(54, 60))
     promise(finds_it(range(6)), "it finds nothing, though nine tenths of the file are good")
-
-
-def site_in_three_zones(lab, *options):
-    zones = "east", "east", "west", "west", "north"
-    write_rows(lab.folder / "machines.csv", [{"name": f"m{n}", "host": f"192.0.2.{n}", "zone": zone}
-                                             for n, zone in enumerate(zones, 1)])
-    return lab.simulated("--buses", 300, "--machines", lab.folder / "machines.csv", *options)
-
-
-def test_init_gives_no_station_all_its_concentrators_in_one_zone(lab):
-    site = site_in_three_zones(lab, "--paths", 1, "--concentrators", 7)
-    exposed = [row["station"] for row in read_rows(site.folder / "stations.csv")
-               if len({site.nodes[name]["zone"] for name in row["concentrators"].split()}) == 1]
-    promise(not exposed, f"stations {exposed} are lost with one zone")
-
-
-def test_inits_default_layout_keeps_a_gateway_when_two_machines_are_lost(lab):
-    site = site_in_three_zones(lab)
-    machines = {site.nodes[name]["machine"] for name in site.role("gateway")}
-    promise(len(machines) > 2, f"all gateways are on {sorted(machines)}")
 
 
 def test_a_model_that_names_no_concentrators_keeps_its_stations_on_theirs(lab):

@@ -192,6 +192,8 @@ Examination healthy(const site::Site& site) {
 TEST(Doctor, FindsEachFaultAndNothingElse) {
   site::Site layout = small_site();
   layout.trial = false;
+  EXPECT_EQ(layout_warnings(layout).size(), 1);  // Of its two gateways.
+  layout.nodes.push_back({99, "gateway-3", Role::gateway, "gateway-3", "main", "127.0.0.1", 1, 2});
   const site::SitePtr site = with_history(layout);
   const NodeId store = site->nodes_with(Role::store).front();
   const std::size_t row = store - 1;

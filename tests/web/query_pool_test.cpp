@@ -47,6 +47,7 @@ class QueryPoolTest : public ::testing::Test {
       ++under_way;
       for (; held; std::this_thread::sleep_for(1ms)) out.write("text/plain", "");
     }
+    if (path == "/other-long") out.write("text/plain", std::string(download_bytes, '#'));
     if (path == "/long") {
       ++attempts;
       out.write("text/plain", std::string(download_bytes, '#'));
@@ -66,7 +67,8 @@ class QueryPoolTest : public ::testing::Test {
   net::HttpServer server{loop, address, nullptr, [this](const ExchangePtr& exchange) {
                            exchange->admit();
                            const std::string path = exchange->path;
-                           pool.submit(exchange, {site, {.name = path == "/other" ? "other" : ""}, {}},
+                           pool.submit(exchange,
+                                       {site, {.name = path.starts_with("/other") ? "other" : ""}, {}},
                                        [this, path](const Request&, Answer& out) { answer(path, out); });
                            ++submitted;
                          }};
@@ -85,6 +87,14 @@ TEST_F(QueryPoolTest, DownloadsTakeTurnsAndNeverHoldUpAShortQuery) {
   ASSERT_TRUE(run_until([&] { return std::ranges::all_of(clients, &Client::is_done); }));
   for (int count = 0; count < 6; ++count)
     EXPECT_EQ(std::ranges::count(clients[count].text, '#'), download_bytes);
+}
+
+TEST_F(QueryPoolTest, OneUsersDownloadsHoldUpNobodyElses) {
+  for (int count = 0; count < 6; ++count) connect("/long");
+  ASSERT_TRUE(run_until([&] { return attempts == 6 && under_way == 2; }));
+  for (int count = 0; count < 3; ++count) connect("/other-long");
+  EXPECT_TRUE(run_until([&] { return std::ranges::count_if(clients, &Client::is_done) == 3; }));
+  EXPECT_EQ(under_way, 2);
 }
 
 TEST_F(QueryPoolTest, OneUsersQueriesLeaveThreadsForOthers) {

@@ -2,6 +2,7 @@ import type { Session, Timeliness } from "./answers";
 import { type Estimate, FeedDecoder } from "./feed";
 import { gateways, Refused } from "./gateways";
 import { type Picture, pictureOf, prefetchGrid } from "./grid";
+import { inAPlace, NoPlace } from "./places";
 
 const picturesPerSecond = 2;
 const silenceMaxMs = 1500; // Beyond the time between pictures. A working gateway sends a skip if nothing else.
@@ -15,6 +16,8 @@ export interface LiveState {
   timeliness?: Timeliness;
   needsToken: boolean;
   stale: boolean;
+  /** Other tabs of this browser had all the streams of a gateway, and no other has been reached since. */
+  crowdedOut?: boolean;
   /** The gateway's time. */
   nowMs: number;
 }
@@ -88,6 +91,10 @@ export class Live {
         await this.followOneGateway(user);
       } catch (error) {
         if (user.aborted) continue;
+        if (error instanceof NoPlace) {
+          this.update({ crowdedOut: true });
+          await sleep(1000);
+        }
         if (error instanceof Refused && error.status === 401) {
           this.update({ needsToken: true, picture: undefined });
           await sleep(1000);
@@ -114,18 +121,21 @@ export class Live {
       const every = Math.ceil(session.frames_per_second / picturesPerSecond);
       this.intervalMs = (1000 * every) / session.frames_per_second;
       this.update({ session, needsToken: false });
-      const response = await gateways.open(
-        "live",
-        { format: "binary", flows: true, every },
-        { signal: stream.signal },
-      );
-      const reader = response.body!.getReader();
-      const decoder = new FeedDecoder();
-      for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
-        expectMore();
-        const newest = decoder.add(chunk.value).at(-1);
-        if (newest && !this.loadingModel) this.show(newest, user).catch(() => stream.abort());
-      }
+      await inAPlace(session.gateway, async () => {
+        this.update({ crowdedOut: false });
+        const response = await gateways.open(
+          "live",
+          { format: "binary", flows: true, every },
+          { signal: stream.signal },
+        );
+        const reader = response.body!.getReader();
+        const decoder = new FeedDecoder();
+        for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
+          expectMore();
+          const newest = decoder.add(chunk.value).at(-1);
+          if (newest && !this.loadingModel) this.show(newest, user).catch(() => stream.abort());
+        }
+      });
     } finally {
       clearTimeout(watchdog);
       stream.abort();

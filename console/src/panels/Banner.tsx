@@ -66,7 +66,7 @@ export function Banner({ live, archive, signIn }: { live: LiveState; archive: bo
   );
 }
 
-export function StaleNotice({ live: { picture, timeliness, nowMs } }: { live: LiveState }) {
+export function StaleNotice({ live: { picture, timeliness, nowMs, crowdedOut } }: { live: LiveState }) {
   const timeMs = picture?.estimate.timeMs;
   const skip = timeliness?.last_skip;
   const stillSkipping = skip !== undefined && nowMs - Date.parse(skip.time) < 3000;
@@ -76,6 +76,7 @@ export function StaleNotice({ live: { picture, timeliness, nowMs } }: { live: Li
         {timeMs ? `No new state for ${amount((nowMs - timeMs) / 1000, 0, " s")}` : "Waiting for a state"}
       </strong>
       {timeMs && <p>What you see is from {clockTime(timeMs)} UTC. Don't act on it.</p>}
+      {crowdedOut && <p>This browser has too many tabs of the console. Close one.</p>}
       <p>{!timeliness ? "No gateway answers." : stillSkipping && `${skip.by} skips: ${skip.reason}.`}</p>
     </div>
   );

@@ -1,7 +1,10 @@
 #include "net/http_door.hpp"
 
 #include <event2/bufferevent.h>
+#include <event2/event.h>
 #include <event2/listener.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
 
 #include <algorithm>
 #include <utility>
@@ -18,15 +21,77 @@ bool is_abandoned(bufferevent* socket) {
   return on_event == nullptr;
 }
 
+// 0 if the connection has been reset.
+std::uint32_t address_of(bufferevent* socket) {
+  sockaddr_in peer{};
+  socklen_t size = sizeof peer;
+  ::getpeername(bufferevent_getfd(socket), reinterpret_cast<sockaddr*>(&peer), &size);
+  return peer.sin_addr.s_addr;
+}
+
+bool has_left_without_a_word(bufferevent* socket) {
+  char byte = 0;
+  const ssize_t size = ::recv(bufferevent_getfd(socket), &byte, 1, MSG_PEEK | MSG_DONTWAIT);
+  return size == 0 || (size < 0 && errno != EAGAIN);
+}
+
+void turn_away(bufferevent* socket) {
+  bufferevent_trigger_event(socket, BEV_EVENT_READING | BEV_EVENT_TIMEOUT, 0);
+}
+
 }  // namespace
 
-HttpDoor::HttpDoor(Loop& loop) : timer_(loop, [this] { next_round(); }) {}
+HttpDoor::HttpDoor(Loop& loop) : loop_(loop), timer_(loop, [this] { next_round(); }) {}
 
+// libevent gives the socket its descriptor after this, and reads it no sooner than the next turn.
 void HttpDoor::enter(bufferevent* socket) {
   bufferevent_incref(socket);
-  strangers_.push_back({{socket, bufferevent_decref}, steady_clock()});
-  if (entries_++ == 0) timer_.start_in(round);
-  if (entries_ >= entries_per_round) evconnlistener_disable(listener_);
+  arrived_->emplace_back(socket, bufferevent_decref);
+  if (arrivals_++ == 0 && entries_ == 0) timer_.start_in(round);
+  if (std::ssize(*arrived_) >= entries_per_round) evconnlistener_disable(listener_);
+  if (arrived_->size() > 1) return;
+  loop_.defer([this, alive = std::weak_ptr(arrived_)] {
+    if (!alive.expired()) queue_arrivals();
+  });
+}
+
+void HttpDoor::queue_arrivals() {
+  for (Held& socket : std::exchange(*arrived_, {})) {
+    if (is_abandoned(socket.get())) continue;
+    bufferevent_disable(socket.get(), EV_READ);
+    queues_[address_of(socket.get())].push_back(std::move(socket));
+    ++waiting_;
+  }
+  serve_queues();
+}
+
+void HttpDoor::serve_queues() {
+  while (waiting_ > 0 && entries_ < entries_per_round) {
+    const auto next = queues_.upper_bound(last_served_);
+    const auto queue = next != queues_.end() ? next : queues_.begin();
+    last_served_ = queue->first;
+    Held socket = take_oldest(queue);
+    if (has_left_without_a_word(socket.get())) {
+      turn_away(socket.get());
+      continue;
+    }
+    bufferevent_enable(socket.get(), EV_READ);
+    strangers_.push_back({std::move(socket), steady_clock()});
+    ++entries_;
+  }
+  const auto length = [](const auto& queue) { return queue.second.size(); };
+  while (waiting_ > waiting_max && crowded_rounds_ > rounds_of_a_burst_max)
+    turn_away(take_oldest(std::ranges::max_element(queues_, {}, length)).get());
+  const bool has_room = waiting_ <= waiting_max && arrivals_ < arrivals_per_round;
+  has_room ? evconnlistener_enable(listener_) : evconnlistener_disable(listener_);
+}
+
+HttpDoor::Held HttpDoor::take_oldest(Queues::iterator queue) {
+  Held socket = std::move(queue->second.front());
+  queue->second.pop_front();
+  if (queue->second.empty()) queues_.erase(queue);
+  --waiting_;
+  return socket;
 }
 
 bool HttpDoor::admit(bufferevent* socket) {
@@ -44,11 +109,13 @@ void HttpDoor::next_round() {
   strangers_.remove_if(has_left);
   const Duration limit = steady_clock() - stranger_life;
   while (!strangers_.empty() && (strangers_.size() > strangers_max || strangers_.front().entered < limit)) {
-    bufferevent_trigger_event(strangers_.front().socket.get(), BEV_EVENT_READING | BEV_EVENT_TIMEOUT, 0);
+    turn_away(strangers_.front().socket.get());
     strangers_.pop_front();
   }
-  if (std::exchange(entries_, 0) >= entries_per_round) evconnlistener_enable(listener_);
-  if (!strangers_.empty() || !admitted_.empty()) timer_.start_in(quiet_round);
+  crowded_rounds_ = waiting_ > 0 ? crowded_rounds_ + 1 : 0;
+  arrivals_ = entries_ = 0;
+  serve_queues();
+  if (!strangers_.empty() || !admitted_.empty()) timer_.start_in(entries_ > 0 ? round : quiet_round);
 }
 
 }  // namespace meridian::net

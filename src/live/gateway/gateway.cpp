@@ -10,6 +10,7 @@
 #include "gateway/subscriber.hpp"
 #include "node/model_finder.hpp"
 #include "site/gateway_list.hpp"
+#include "site/silence.hpp"
 
 namespace meridian::gateway {
 namespace {
@@ -124,11 +125,12 @@ class Gateway final : public node::Node {
     std::vector<CellId> taken_in;
     std::vector<CellId> silent;
     bool majority_reachable = true;
+    const Duration silence_max = site::silence_max(holdings_.site->settings);
     for (const auto& [id, cell] : cells_) {
-      if (!cell.source.is_taken_in() || !is_due(id, rate().nearest(now - 1s))) continue;
+      if (!cell.source.is_taken_in() || !is_due(id, rate().nearest(now - silence_max))) continue;
       taken_in.push_back(id);
       last_estimate = std::max(last_estimate, cell.last_estimate);
-      if (!cell.last_estimate || abs(now - *cell.last_estimate) >= 1s) silent.push_back(id);
+      if (!cell.last_estimate || abs(now - *cell.last_estimate) >= silence_max) silent.push_back(id);
       majority_reachable &= cell.source.majority_reachable(now);
     }
     nlohmann::json report{

@@ -11,6 +11,7 @@
 #include "replica/solve/store_inquiry.hpp"
 #include "replica/turns/corrections.hpp"
 #include "replica/turns/first_versions.hpp"
+#include "site/silence.hpp"
 
 namespace meridian::estimator {
 namespace {
@@ -276,7 +277,8 @@ nlohmann::json Estimator::status(Instant /*now*/) const {
     state = "voting, but at the end of the line for being late with its turns";
   }
   // A new cell has nothing to decide until its model holds.
-  const bool flowing = std::max(latest_decided_, intake_.first_slot()) >= member_.slot_at(-1s);
+  const bool flowing =
+      std::max(latest_decided_, intake_.first_slot()) >= member_.slot_at(-site::silence_max(settings_));
   nlohmann::json models_used = nlohmann::json::object();
   for (const auto& [model, slot] : last_uses_)
     models_used[to_hex(model)] = format_time(settings_.rate.time_of(slot));

@@ -28,7 +28,8 @@ void add_site_options(CLI::App& app, operations::InitOptions& options) {
       ->check(CLI::Range(2, 2000));
   app.add_option("--stores", options.stores, "One for 800 stations, and at least 5")
       ->check(CLI::Range(5, 500));
-  app.add_option("--gateways", options.gateways, "2, or more on a large grid")->check(CLI::Range(2, 200));
+  app.add_option("--gateways", options.gateways, "3, or more on a large grid; 2 on a trial site")
+      ->check(CLI::Range(2, 200));
   app.add_option("--rate", options.rate, "Frames a second (the grid's frequency)")->check(CLI::Range(1, 240));
   add_milliseconds("--wait-ms", options.settings.wait, 180,
                    "W: how late a frame may be for the first version");

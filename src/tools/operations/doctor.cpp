@@ -11,6 +11,7 @@
 #include "operations/access.hpp"
 #include "operations/machines.hpp"
 #include "operations/rebalance.hpp"
+#include "operations/status.hpp"
 #include "operations/upgrade.hpp"
 #include "site/cell_view.hpp"
 #include "site/config_file.hpp"
@@ -303,7 +304,7 @@ class Doctor {
     if (heard < stations_warning * paths) note(Severity::warning, "{}", finding);
     // A frame that comes may still be filler, or be excluded.
     const auto gateway = std::ranges::find_if(up_, [](const Answering& one) {
-      return one.answer.value("ready", false) && one.answer.contains("stations_in_use");
+      return gets_every_cell(one.node, one.answer) && one.answer.contains("stations_in_use");
     });
     if (gateway == up_.end()) return finding;
     const json& in_use = gateway->answer["stations_in_use"];
@@ -334,9 +335,7 @@ class Doctor {
       if (2 * std::ranges::count_if(up_, works) <= site::estimator_count)
         note(Severity::failure, "cell {} has no majority of working estimators", cell);
     }
-    const auto serves = [](const Answering& one) {
-      return one.node.role == Role::gateway && one.answer.value("ready", false);
-    };
+    const auto serves = [](const Answering& one) { return gets_every_cell(one.node, one.answer); };
     if (std::ranges::none_of(up_, serves)) note(Severity::failure, "no estimates flow");
     return "estimates flow";
   }

@@ -81,6 +81,7 @@ void lay_out(site::Site& site, const grid::Model& model, const std::vector<Machi
   counts.concentrators = options.concentrators.value_or(counts.concentrators);
   counts.cells = cell_count(options, model);
   counts.stores = options.stores.value_or(counts.stores);
+  if (!site.trial) counts.gateways = std::max(counts.gateways, gateways_to_outlive_two);
   counts.gateways = options.gateways.value_or(counts.gateways);
   try {
     site.nodes = site.trial ? site::make_nodes(counts) : place_nodes(machines, counts);

@@ -1,5 +1,7 @@
 #include "operations/machines.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <map>
 #include <ranges>
@@ -188,11 +190,12 @@ void assign_paths(grid::Model& model, const site::Site& site, bool may_reorder) 
       candidates.push_back(names[(i + step) % names.size()]);
     const site::NodeSpec& first = *nodes.at(list.front());
     const auto distance = [&](const std::string& name) {
-      return std::pair{nodes.at(name)->machine != first.machine,
-                       nodes.at(name)->zone != first.zone && std::ranges::count(list, name) > 0};
+      const bool other_zone = nodes.at(name)->zone != first.zone;
+      return std::tuple{nodes.at(name)->machine != first.machine, other_zone,
+                        other_zone && std::ranges::count(list, name) > 0};
     };
     const auto second = std::ranges::max_element(candidates, {}, distance);
-    if (!distance(*second).first) continue;
+    if (!std::get<0>(distance(*second))) continue;
     if (std::erase(list, *second) == 0) list.pop_back();
     list.insert(list.begin() + 1, *second);
   }
@@ -219,6 +222,14 @@ std::vector<std::string> layout_warnings(const site::Site& site) {
   std::map<std::string, std::map<Role, std::size_t>> in_zone;
   for (const site::NodeSpec& node : site.nodes) ++in_zone[node.zone][node.role];
   std::vector<std::string> warnings;
+  std::set<std::string> gateways_machines;
+  for (const site::NodeSpec& node : site.nodes) {
+    if (node.role == Role::gateway && !node.relay) gateways_machines.insert(node.machine);
+  }
+  if (!site.trial && std::ssize(gateways_machines) < gateways_to_outlive_two) {
+    warnings.push_back(fmt::format("losing the machines {} would stop estimates: no other has a gateway",
+                                   fmt::join(gateways_machines, " and ")));
+  }
   if (in_zone.size() < 2) return warnings;
   for (auto& [zone, count] : in_zone) {
     std::map<CellId, int> in_cell;

@@ -7,6 +7,7 @@
 namespace meridian::operations {
 
 constexpr std::uint16_t default_first_port = 7400;
+constexpr int gateways_to_outlive_two = 3;  // Lost machines.
 
 struct Machine {
   std::string name;
@@ -24,7 +25,7 @@ std::vector<Machine> read_machines(const std::filesystem::path& file);
 std::vector<site::NodeSpec> place_nodes(const std::vector<Machine>& machines, const site::NodeCounts& counts);
 
 // Completes the stations' lists of concentrators, with the paths of each ending on different machines, and in
-// different zones where its list allows.
+// different zones where the site has them.
 // Paths that a list already names stay as they are, unless `may_reorder`.
 void assign_paths(grid::Model& model, const site::Site& site, bool may_reorder = false);
 

@@ -99,6 +99,10 @@ std::string http_address(const site::Site& site, const site::NodeSpec& node) {
                      node.http_port);
 }
 
+bool gets_every_cell(const site::NodeSpec& node, const json& answer) {
+  return node.role == Role::gateway && !node.relay && answer.value("ready", false);
+}
+
 json gather_status(const site::Site& site, node::StatusLinks& links) {
   const std::vector<json> answers = links.ask(site, site.nodes, 1s);
   json status{{"ready", false},
@@ -108,11 +112,11 @@ json gather_status(const site::Site& site, node::StatusLinks& links) {
   int best_gateway = -1;
   for (std::size_t i = 0; i < site.nodes.size(); ++i) {
     const json entry = describe_node(site, site.nodes[i], answers[i]);
-    const int health =
-        static_cast<int>(entry["up"].get<bool>()) + static_cast<int>(entry["ready"].get<bool>());
+    const bool serves = gets_every_cell(site.nodes[i], answers[i]);
+    const int health = static_cast<int>(entry["up"].get<bool>()) + static_cast<int>(serves);
     if (site.nodes[i].role == Role::gateway && health > best_gateway) {
       best_gateway = health;
-      status["ready"] = entry["ready"];  // A gateway is ready while estimates reach it.
+      status["ready"] = serves;
       status["stations"] = answers[i].value("stations_in_use", json());
       status["console"] = http_address(site, site.nodes[i]);
     }

@@ -7,6 +7,9 @@
 
 namespace meridian::operations {
 
+// By a node's answer. A relay is ready with only the cells that somebody wants of it, so it proves nothing.
+bool gets_every_cell(const site::NodeSpec& node, const nlohmann::json& answer);
+
 // What `meridian status --json` prints. Each node's own answer is its "detail".
 nlohmann::json gather_status(const site::Site& site, node::StatusLinks& links);
 

@@ -1,6 +1,7 @@
 #include "web/query_pool.hpp"
 
 #include <future>
+#include <set>
 
 namespace meridian::web {
 namespace {
@@ -44,7 +45,7 @@ struct QueryPool::Shared {
   std::map<std::uint64_t, UserKey> turns;     // The jobs that have or await one of the `threads`.
   std::function<void()> on_turn_ended;
   std::mutex mutex;  // For the rest.
-  int downloads = 0;
+  std::multiset<UserKey> downloads;
   std::deque<Job> waiting_downloads;
 
   static void end_turn(const std::shared_ptr<Shared>& shared, const Job& job) {
@@ -53,26 +54,34 @@ struct QueryPool::Shared {
     });
   }
 
-  // Otherwise the job waits, and is run by the thread of a download that ends.
-  bool admit_download(const Job& job) {
-    const std::scoped_lock lock(mutex);
-    if (downloads == downloads_max) {
-      waiting_downloads.push_back(job);
-      return false;
-    }
-    ++downloads;
+  [[nodiscard]] bool has_download(const Job& job) const {
+    return downloads.contains(key_of(job.request.user));
+  }
+
+  bool take_place(const Job& job) {
+    if (std::ssize(downloads) >= (has_download(job) ? 1 : 2) * downloads_max) return false;
+    downloads.insert(key_of(job.request.user));
     return true;
   }
 
-  std::optional<Job> end_download() {
+  // Otherwise the job waits, and is run by the thread of a download that ends.
+  bool admit_download(const Job& job) {
     const std::scoped_lock lock(mutex);
-    if (waiting_downloads.empty() || stopping) {
-      --downloads;
-      return std::nullopt;
-    }
-    std::optional<Job> next = std::move(waiting_downloads.front());
-    waiting_downloads.pop_front();
-    return next;
+    if (take_place(job)) return true;
+    waiting_downloads.push_back(job);
+    return false;
+  }
+
+  // Whoever has none goes first. So one end never leaves room for a second job, which would have no thread.
+  std::optional<Job> end_download(const Job& ended) {
+    const std::scoped_lock lock(mutex);
+    downloads.erase(downloads.find(key_of(ended.request.user)));
+    auto next =
+        std::ranges::min_element(waiting_downloads, {}, [&](const Job& job) { return has_download(job); });
+    if (next == waiting_downloads.end() || stopping || !take_place(*next)) return std::nullopt;
+    std::optional<Job> job = std::move(*next);
+    waiting_downloads.erase(next);
+    return job;
   }
 };
 
@@ -190,7 +199,7 @@ QueryPool::QueryPool(net::Loop& loop, Credential credential, int threads, Preced
                      int downloads)
     : threads_per_user_(std::max(threads / 2, 1)),
       shared_(new Shared{loop, std::move(credential), downloads}),
-      worker_(loop, wall_clock, "query", threads + downloads, precedence),
+      worker_(loop, wall_clock, "query", threads + 2 * downloads, precedence),
       sweep_(loop, [this] { drop_abandoned(); }) {
   shared_->on_turn_ended = [this] { start_next(); };
 }
@@ -262,7 +271,7 @@ void QueryPool::run(const std::shared_ptr<Shared>& shared, Job job) {
       }
       if (!reply.is_download()) return;
     }
-    std::optional<Job> next = shared->end_download();
+    std::optional<Job> next = shared->end_download(job);
     if (!next) return;
     job = *std::move(next);
   }

@@ -31,8 +31,8 @@ using Query = std::function<void(const Request&, Answer&)>;
 //
 // A short answer is sent whole, so its query never waits for the client. A longer one is a download, which
 // goes at the client's pace and holds a thread and much memory meanwhile. Only `downloads` run at a time, on
-// top of `threads`. A further one is stopped before it has sent anything and run again in its turn, so a
-// query that writes a long answer must only read.
+// top of `threads`, and as many again of credentials that have no other. A further one is stopped before it
+// has sent anything and run again in its turn, so a query that writes a long answer must only read.
 //
 // One credential's queries take at most half of the `threads`. A GET whose client has gone is ended.
 class QueryPool {
