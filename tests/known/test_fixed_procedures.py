@@ -135,3 +135,20 @@ def test_a_restored_folder_hands_out_no_ended_key(lab):
     meridian("bundle", backup, "--stations", 1)
     [handed_out] = (backup / "bundles").rglob("station-1.key")
     assert handed_out.read_bytes() != ended
+
+
+def test_a_restored_folder_does_not_shorten_retention(lab):
+    lab.needs("ip")  # Its ports are fixed.
+    write_rows(lab.folder / "machines.csv", [{"name": f"m{n}", "host": f"127.0.8.{n}"} for n in range(1, 6)])
+    site = lab.simulated("--machines", lab.folder / "machines.csv", retention_s=20)
+    backup = back_up(site)
+    site.set("retention_s", 0)
+    site.environments["store-1"] = {"MERIDIAN_DATA_FOLDER": str(lab.folder / "disk")}
+    for folder in site.folder, backup:
+        meridian("bundle", folder)
+        if site.running:
+            site.kill("store-1")
+        site.launch("store-1", folder=folder / "bundles" / "machines" / site.nodes["store-1"]["machine"])
+        wait_for(lambda: site.node("store-1")["up"], "the store")
+        promise("may_delete" not in site.node("store-1")["detail"], "it is out to delete")
+    assert "retention_s = 0, not 20" in meridian("doctor", backup, check=False).stdout

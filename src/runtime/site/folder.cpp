@@ -12,6 +12,7 @@
 #include "site/config_file.hpp"
 #include "site/exact_phasors.hpp"
 #include "site/history.hpp"
+#include "site/retention_date.hpp"
 #include "tables/csv_writer.hpp"
 #include "trust/hex.hpp"
 
@@ -46,15 +47,15 @@ void write_station_keys(const fs::path& file, const std::vector<StationKey>& key
   table.finish();
 }
 
-bool is_concentrator(const std::string& name, const Site& first, const std::vector<ChangePtr>& changes) {
-  if (const NodeSpec* node = first.find_node(name)) return node->role == Role::concentrator;
+const NodeSpec* find_spec(const std::string& name, const Site& first, const std::vector<ChangePtr>& changes) {
+  if (const NodeSpec* node = first.find_node(name)) return node;
   for (const ChangePtr& change : changes) {
     for (const Action& action : change->actions) {
       const auto* put = std::get_if<PutNode>(&action);
-      if (put != nullptr && put->node.name == name) return put->node.role == Role::concentrator;
+      if (put != nullptr && put->node.name == name) return &put->node;
     }
   }
-  return false;
+  return nullptr;
 }
 
 void write_station_cells(const fs::path& file, const grid::Model& model) {
@@ -126,8 +127,10 @@ SitePtr load(const fs::path& folder, const std::string& for_node) {
     if (!fs::exists(folder / cells_name)) throw Error("{} is missing", (folder / cells_name).string());
   }
   const auto changes = read_changes(folder / changes_name);
-  site.models = {
-      {0, is_concentrator(for_node, site, changes) ? read_only_stations(site) : read_first_model(folder)}};
+  const NodeSpec* self = find_spec(for_node, site, changes);
+  if (self != nullptr && self->role == Role::store) site.settings.retention = retention_for(site, *self);
+  const bool is_concentrator = self != nullptr && self->role == Role::concentrator;
+  site.models = {{0, is_concentrator ? read_only_stations(site) : read_first_model(folder)}};
   if (const auto fault = fault_in(*site.models.front().model, site)) {
     throw Error("{}: {}", (folder / stations_name).string(), *fault);
   }

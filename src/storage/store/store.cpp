@@ -167,6 +167,7 @@ class Store final : public node::Node {
                           {"damaged_blocks", shelf_.damage_standing()},
                           {"lost_windows", shelf_.lost_windows()},
                           {"rate", site_->settings.rate.per_second},
+                          {"retention_s", to_seconds(site_->settings.retention)},
                           {"lasting_differences", repair_.lasting_differences()},
                           {"disk_bytes", keeper_.used_bytes()},
                           {"sealed_bytes", shelf_.bytes()},

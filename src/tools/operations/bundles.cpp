@@ -7,6 +7,7 @@
 #include "operations/lost_secrets.hpp"
 #include "site/folder.hpp"
 #include "site/history.hpp"
+#include "site/retention_date.hpp"
 #include "site/rules.hpp"
 #include "site/secrets.hpp"
 
@@ -127,6 +128,8 @@ fs::path bundle_machine(const site::Site& site, const std::string& machine) {
   }
   if (secrets.empty()) throw Error("no node is on a machine named {}", machine);
   fs::path bundle = make_bundle(site, fs::path("machines") / machine, secrets);
+  site::date_retention(site, wall_clock());
+  update_file(site.folder / site::retention_date_name, bundle / site::retention_date_name);
   write_file(bundle / site::machine_name, machine + "\n");
   return bundle;
 }

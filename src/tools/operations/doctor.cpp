@@ -181,7 +181,14 @@ class Doctor {
              "{} started from other model files than this folder's; change models with `meridian model`",
              node.name);
       }
-      if (held.value("settings", "") != site::abbreviate(site::digest_of(origin.settings))) {
+      const double retention_s = to_seconds(origin.settings.retention);
+      if (answer.value("retention_s", retention_s) != retention_s) {
+        note(Severity::warning,
+             "{} runs with other settings than this folder's: retention_s = {}, not {}. A folder that is "
+             "from a "
+             "backup must be given the store's",
+             node.name, answer.value("retention_s", 0.0), retention_s);
+      } else if (held.value("settings", "") != site::abbreviate(site::digest_of(origin.settings))) {
         note(Severity::warning, "{} runs with other settings than this folder's", node.name);
       }
       if (!node.banned && held.value("changes", std::size_t{0}) < site_.history->changes.size()) {
