@@ -18,4 +18,4 @@ A review had proposed a notice with no count after any absence of 3 s. That woul
 
 **Cost.** A system call for each correction and subscriber. A few thousand keys from each replica when a gateway's link comes up. On a thin link corrections come later, or not at all and with a notice.
 
-**Limit.** If no replica remembers any decision from a gateway's absence, because all five have restarted too, nobody can tell it.
+[A later fix](no-notice-after-all-restart.md) covers replicas that have restarted too.

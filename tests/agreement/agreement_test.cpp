@@ -143,6 +143,21 @@ TEST(Learner, SaysWhatWasDecidedWhileItWasAwayAndCanNoLongerBeHad) {
   EXPECT_EQ(five.learner().losses, std::set{gone});
 }
 
+TEST(Learner, PassesOnNoDecisionTwiceAfterAVoteFromTheFarFuture) {
+  Replicas five;
+  const Key key = five.key_of(0);
+  five.offer(0, key, "once");
+  five.world.run_for(50ms);
+  const auto hear = [&](Seat seat, const auto& message) {
+    five.learner().on_message(five.world.now(), five.hosts[seat]->peer(), encode(message));
+  };
+  hear(0, Vote{{key.slot + 1'000'000, 1}});
+  five.world.run_for(50ms);
+  five.learner().decisions.clear();
+  for (const Seat seat : {0, 1, 2}) hear(seat, Propose{key, 0, sha256(as_bytes("once")), as_bytes("once")});
+  EXPECT_TRUE(five.learner().decisions.empty());
+}
+
 TEST(Learner, SaysWhetherAMajorityCanVote) {
   Replicas five;
   five.hosts[0]->cut_power();

@@ -9,8 +9,6 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   static int uses = 0;
   if (uses++ % 100 == 0) replicas.emplace();
   agreement::Replicas& five = *replicas;
-  // A vote from the far future, and then true heartbeats, look like clocks that were put right.
-  five.learner().may_start_afresh = true;
   five.gateway->disk().restore({{"ledger", Bytes(data, data + size)}});
   agreement::LedgerFile(five.gateway->disk()).load();
 

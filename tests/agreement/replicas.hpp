@@ -19,7 +19,9 @@ class MemberNode final : public world::Client {
   MemberNode(node::Host& host, const site::Site& site)
       : member(
             host, site,
-            {[this](Key key, const Value& value) { decisions[key] = as_text(*value.record); }, [](Key) {}}) {}
+            {[this](Key key, const Value& value) { decisions[key] = as_text(*value.record); }, [](Key) {}}) {
+    host.note_stations_time({node::StationsTime::Is::unopposed});  // It has no stations.
+  }
 
   void on_start(Instant now) override {
     at(now).start();
@@ -48,11 +50,12 @@ class LearnerNode final : public world::Client {
             host, site,
             [this](Instant, const Decision& decision) {
               MERIDIAN_CHECK(sha256(*decision.record) == decision.digest);
-              const auto [known, is_new] =
-                  decisions.emplace(Key{decision.slot, decision.version}, as_text(*decision.record));
-              MERIDIAN_CHECK(is_new || (may_start_afresh && known->second == as_text(*decision.record)));
+              MERIDIAN_CHECK(
+                  decisions.emplace(Key{decision.slot, decision.version}, as_text(*decision.record)).second);
             },
-            {}, [this](Instant, Slot slot, std::uint32_t version) { losses.insert({slot, version}); }) {}
+            {}, [this](Instant, Slot slot, std::uint32_t version) {
+              if (version > 0) losses.insert({slot, version});
+            }) {}
 
   void on_link_up(Instant now, node::Peer peer) override { learner.on_link_up(now, peer); }
   void on_link_down(Instant now, node::Peer peer) override { learner.on_link_down(now, peer); }
@@ -63,7 +66,6 @@ class LearnerNode final : public world::Client {
 
   Decisions decisions;
   std::set<Key> losses;
-  bool may_start_afresh = false;  // It then forgets what it has delivered, and may deliver it again.
   Learner learner;
 };
 

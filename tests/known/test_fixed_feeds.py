@@ -35,6 +35,19 @@ def test_a_relay_goes_by_the_clusters_time(lab):
     assert datetime.fromisoformat(site.report("gateway-3")["cluster_clock"]).timestamp() < time.time() + 60
 
 
+def test_estimators_that_start_with_their_clocks_ahead_never_take_the_feed_back_in_time(lab):
+    site = lab.wired()
+    three = site.role("estimator")[:3]
+    set_ahead = site.give_clocks(*three)
+    site.begin().kill(*three)
+    set_ahead(3600)
+    site.start(*three)
+    started = time.time()
+    wait_for(lambda: estimates(site.feed.records(), started), "estimates")
+    times = list(map(time_of, firsts(site.feed.records())))
+    assert times == sorted(set(times)) and times[-1] < time.time() + 1
+
+
 def test_a_gateway_that_boots_with_its_clock_ahead_leaves_no_http_stream_silent(lab):
     site = lab.wired()
     site.give_clocks("gateway-1")(3600)

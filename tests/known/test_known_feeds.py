@@ -4,6 +4,7 @@ import time
 from collections import Counter
 
 from circuit import chain
+from harness import wait_for
 from lab import USUAL_TIMES, estimates, firsts, following, promise, time_of
 
 
@@ -11,17 +12,16 @@ def reasons(records):
     return dict(Counter(one["reason"] for one in records if one["type"] == "skipped"))
 
 
-def test_estimators_that_start_with_their_clocks_ahead_never_take_the_feed_back_in_time(lab):
-    site = lab.wired(**USUAL_TIMES)
-    three = site.role("estimator")[:3]
-    set_ahead = site.give_clocks(*three)
-    site.begin().kill(*three)
-    set_ahead(20)
-    site.start(*three)
-    time.sleep(3)
+def test_a_site_that_starts_with_its_clocks_ahead_and_no_stations_never_goes_back_in_time(lab):
+    site = lab.simulated(**USUAL_TIMES)
+    set_ahead = site.give_clocks(*site.role("estimator"))
+    set_ahead(60)
+    site.launch(*site.nodes)
+    feed = site.watch()
+    wait_for(lambda: estimates(feed.records()), "estimates")
     set_ahead(0)
-    time.sleep(5)
-    times = list(map(time_of, firsts(site.feed.records())))
+    time.sleep(4)
+    times = list(map(time_of, firsts(feed.records())))
     back = max(earlier - later for earlier, later in zip(times, times[1:]))
     promise(back < 0, f"the feed went back by {back:.1f} s")
 

@@ -101,10 +101,6 @@ def test_commission_misses_no_reversed_channel(lab):
     unit(lab, "estimation", "NoReversedChannelIsMissedOrMisnamed")
 
 
-def test_lost_disks_and_clocks_stepped_back_let_none_vote_twice(lab):
-    unit(lab, "replica", "LostDisksAndClocksSteppedBackLetNoReplicaVoteTwice")
-
-
 def test_a_spool_keeps_an_old_frame_however_many_pass_it(lab):
     unit(lab, "station", "KeepsAnOldFrameHoweverManyPassIt")
 

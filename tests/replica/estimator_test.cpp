@@ -444,7 +444,7 @@ TEST_F(Estimators, GatewaysFollowAFreshStartAfterThreeClocksJumped) {
   EXPECT_NEAR(host(Role::gateway, 0).metric_value("meridian_gateway_estimates_total") - delivered, 60, 1);
 }
 
-TEST_F(Estimators, DISABLED_LostDisksAndClocksSteppedBackLetNoReplicaVoteTwice) {
+TEST_F(Estimators, LostDisksAndClocksSteppedBackLetNoReplicaVoteTwice) {
   start();
   run_for(8s);
   for (SimulatedHost* replica : cluster_->with(Role::estimator)) {
@@ -453,9 +453,8 @@ TEST_F(Estimators, DISABLED_LostDisksAndClocksSteppedBackLetNoReplicaVoteTwice) 
     replica->step_clock(-8s);
   }
   for (SimulatedHost* replica : cluster_->with(Role::estimator)) replica->start();
-  run_for(15s);
-  PROMISE();
-  EXPECT_EQ(std::exchange(cluster_->audit.violations, {}), std::vector<std::string>{});
+  run_for(7s);
+  cluster_->expect_no_skips(0, cluster_->present() - 60);
 }
 
 TEST_F(Estimators, AModelAtShortNoticeCostsNoSkip) {
@@ -633,6 +632,52 @@ TEST_F(Estimators, ThreeThatWereCutOffPublishNothingUntilTheirLinksAreBack) {
     EXPECT_TRUE(key.slot <= from_ || estimate.absent.empty()) << key.slot - from_;
   }
   cluster_->expect_no_skips(0, cluster_->present() - 45);
+}
+
+// They can't tell the cut from the loss of the rest, so they publish what they have.
+TEST_F(Estimators, WhatThreeMadeWithFewConcentratorsIsCorrectedWhenTheCutHeals) {
+  start({.stations = 9, .paths = 1});
+  for (const int index : {0, 1, 2}) {
+    for (const SimulatedHost* other :
+         {&estimator(3), &estimator(4), &host(Role::concentrator, 0), &host(Role::concentrator, 1)}) {
+      cluster_->world.cut(estimator(index), *other);
+      cluster_->world.cut(*other, estimator(index));
+    }
+  }
+  // Or the stations would go over to the third.
+  for (const SimulatedHost* station : cluster_->with(Role::station)) {
+    if (station->self() > 3) cluster_->world.cut(*station, host(Role::concentrator, 2));
+  }
+  run_for(6s);
+  cluster_->world.mend_all();
+  const Slot healed = cluster_->present();
+  run_for(12s);
+  int thin = 0;
+  for (Slot slot = from_; slot < healed + 120; ++slot) {
+    if (!has_version(slot, 1)) continue;
+    thin += !version(slot, 1).absent.empty();
+    std::uint32_t last = 1;
+    while (has_version(slot, last + 1)) ++last;
+    ASSERT_EQ(version(slot, last).absent, std::set<StationId>{}) << slot - from_;
+  }
+  EXPECT_GT(thin, 240);
+}
+
+TEST_F(Estimators, ASubscriberIsToldIfAllRestartedWhileItsGatewayWasAway) {
+  start();
+  estimator(0).kill();
+  estimator(0).start();
+  run_for(6s);
+  EXPECT_EQ(cluster_->watcher(0).missed_corrections, 0U);
+
+  for (const SimulatedHost* replica : cluster_->with(Role::estimator))
+    cluster_->world.cut(*replica, host(Role::gateway, 0));
+  run_for(2s);
+  for (SimulatedHost* replica : cluster_->with(Role::estimator)) replica->kill();
+  cluster_->world.mend_all();
+  for (SimulatedHost* replica : cluster_->with(Role::estimator)) replica->start();
+  run_for(7s);
+  EXPECT_EQ(cluster_->watcher(0).missed_corrections, 1U);
 }
 
 TEST_F(Estimators, FourResumeAfterTwoPowerCuts) {

@@ -75,6 +75,47 @@ TEST_F(FalseClocks, AreNotBelievedAfterARollingRestartEither) {
   cluster.expect_no_skips(0, from_);
 }
 
+TEST_F(FalseClocks, ThatMostEstimatorsStartWithGiveWayToTheTimeOfTheRunningNodes) {
+  for (const Duration by : std::initializer_list<Duration>{300ms, 5s, 1h, -8s}) {
+    for (const std::size_t count : {3, 5}) {
+      Cluster& cluster = start();
+      for (std::size_t index = 0; index < count; ++index) estimator(index).kill();
+      step(0, count, by);
+      for (std::size_t index = 0; index < count; ++index) estimator(index).start();
+      cluster.world.run_for(7s);
+      step(0, count, -by);
+      cluster.world.run_for(1s);
+      cluster.expect_first_records_in_time(0, from_);
+      cluster.expect_no_skips(0, from_ + 60);
+      ASSERT_LE(cluster.watcher(0).first_records.rbegin()->first, cluster.present());
+      ASSERT_EQ(cluster.audit.violations, std::vector<std::string>{}) << count << " " << by.count();
+    }
+  }
+}
+
+// No node is left that knows the time, and no disk that knows a horizon.
+TEST_F(FalseClocks, AfterAPowerCutMakeEstimatorsWaitUntilTheStationsAgree) {
+  for (const Duration by : std::initializer_list<Duration>{1h, -8s}) {
+    Cluster& cluster = start();
+    cluster.world.run_for(8s);
+    for (SimulatedHost* node : cluster.nodes()) node->cut_power();
+    for (SimulatedHost* replica : cluster.with(Role::estimator)) replica->disk().restore({});
+    step(0, 5, by);
+    for (SimulatedHost* node : cluster.nodes()) node->start();
+    const std::size_t decided = cluster.audit.decided.size();
+    cluster.world.run_for(8s);
+    EXPECT_EQ(cluster.audit.decided.size(), decided);
+    for (const SimulatedHost* gateway : cluster.with(Role::gateway))
+      EXPECT_EQ(gateway->now(), cluster.world.now());
+    step(0, 5, -by);
+    cluster.world.run_for(5s);
+    const Slot right = cluster.present();
+    cluster.world.run_for(1s);
+    cluster.expect_no_skips(0, right);
+    ASSERT_EQ(cluster.audit.violations, std::vector<std::string>{}) << by.count();
+  }
+}
+
 TEST_F(FalseClocks, AreNotBelievedWhileTheStationsAreSilentOrLate) {
   Cluster& cluster = start();
   step(0, 3, 1h);
@@ -84,6 +125,35 @@ TEST_F(FalseClocks, AreNotBelievedWhileTheStationsAreSilentOrLate) {
   cluster.world.run_for(4s);
   cluster.expect_first_records_in_time(0, from_);
   EXPECT_LE(cluster.watcher(0).first_records.rbegin()->first, cluster.present());
+}
+
+// Late frames speak only for a step as small as their delay, and take that back once they are in time again.
+TEST_F(FalseClocks, AreNotLeftInChargeByAHiccupOfTheStations) {
+  const std::vector<std::pair<Duration, Duration>> steps_and_delays{{-60s, 100ms}, {-300ms, 400ms}};
+  for (const auto& [by, delay] : steps_and_delays) {
+    for (const std::size_t count : {3, 5}) {
+      Cluster& cluster = start({.frames_per_second = 30});
+      step(0, count, by);
+      cluster.world.run_for(2s);
+      for (SimulatedHost* station : cluster.with(Role::station)) station->lag = delay;
+      cluster.world.run_for(2s);
+      for (SimulatedHost* station : cluster.with(Role::station)) station->lag = 5ms;
+      cluster.world.run_for(3s);
+      for (const SimulatedHost* node : cluster.nodes())
+        ASSERT_LT(abs(node->now() - cluster.world.now()), 5ms) << count << " " << by.count();
+    }
+  }
+}
+
+TEST_F(FalseClocks, AreNotBelievedBecauseTheStationsAreWrongToo) {
+  for (const Duration error : std::initializer_list<Duration>{40ms, 20s, -20s}) {
+    Cluster& cluster = start();
+    step(0, 3, 1h);
+    for (SimulatedHost* station : cluster.with(Role::station)) station->step_clock(error);
+    cluster.world.run_for(3s);
+    for (const SimulatedHost* node : cluster.nodes())
+      ASSERT_LT(abs(node->now() - cluster.world.now()), 5ms) << error.count();
+  }
 }
 
 TEST_F(FalseClocks, ThatWereSlowAtTheStartAreFollowedWhenTheyArePutRight) {
@@ -122,7 +192,7 @@ TEST_F(FalseClocks, OfOneCellAtItsStartTakeNoFeedIntoTheFuture) {
   const double delivered = cluster.with(Role::gateway)[0]->metric_value("meridian_gateway_estimates_total");
   cluster.world.run_for(2s);
   EXPECT_NEAR(cluster.with(Role::gateway)[0]->metric_value("meridian_gateway_estimates_total") - delivered,
-              20, 1);
+              40, 1);
 }
 
 TEST_F(FalseClocks, OneThatIsSlowStopsNoEstimatesAmongTheLastThree) {

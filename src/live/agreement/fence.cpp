@@ -49,6 +49,7 @@ void Fence::begin_life() {
   ledger_.lives[peers_.self()].boot = claim_.boot;
   answers_ = {};
   three_answered_at_.reset();
+  roll_call_.reset();
   settled_ = false;
   floor_ = horizon_ = std::max(floor_, horizon_);
   send_claims();
@@ -144,14 +145,29 @@ void Fence::declare_dead(std::bitset<replica_count> dead) {
 }
 
 // A horizon of the last moments may be only the floor of a replica that has settled before this one.
-void Fence::note_unwitnessed(Instant time) {
+void Fence::note_unwitnessed(Instant time, const Ledger& ledger) {
   const Slot claimed_below = rate_.nearest(time + horizon_lead - straggler_wait);
-  const Slot heard = ledger_.lives[peers_.self()].horizon;
+  const Slot heard = ledger.lives[peers_.self()].horizon;
   const Slot own = heard < claimed_below ? heard : stored_horizon_;
   const auto outlived_it = [&](const Life& life) {
     return life.horizon > own + rate_.slots_in(horizon_lead) && life.horizon < claimed_below;
   };
-  if (std::ranges::count_if(ledger_.lives, outlived_it) < majority) unwitnessed_below_ = own;
+  if (std::ranges::count_if(ledger.lives, outlived_it) < majority) unwitnessed_below_ = own;
+}
+
+// Most replicas are starting together, so there are only disks to go by, and some may be old. The clock backs
+// them up: no horizon was ever further ahead of the majority's time than its lead. A new site waits too: five
+// empty disks look just the same after a site has lost them all.
+bool Fence::cover_what_disks_may_lack() {
+  if (!roll_call_ || host_.time_is_in_doubt() || !peers_.majority_has_our_time()) return false;
+  const auto& [called_at, ledger] = *roll_call_;
+  const Instant time = *peers_.majority_time() - (host_.steady_time() - called_at);
+  Slot floor = rate_.nearest(time + horizon_lead);
+  for (const Life& life : ledger.lives) floor = std::max(floor, life.horizon);
+  note_unwitnessed(time, ledger);
+  // From now on a start believes our ledger, so that must cover whatever this disk has forgotten of it.
+  for (Life& life : ledger_.lives) life.horizon = std::max(life.horizon, floor);
+  return true;
 }
 
 void Fence::try_to_settle() {
@@ -166,21 +182,13 @@ void Fence::try_to_settle() {
   const int answered = answers();
   if (answered >= majority && !three_answered_at_) three_answered_at_ = watch_.steady();
 
-  Slot floor = ledger_.lives[peers_.self()].horizon;
   if (settled_answers < majority) {
-    // Most replicas are starting together, so there are only disks to go by, and some may be old. The
-    // clock backs them up: no horizon was ever further ahead of the majority's time than its lead.
     const bool waited = answered >= majority && watch_.since(*three_answered_at_) >= straggler_wait;
-    const std::optional<Instant> time = peers_.majority_time();
-    if (!time || answered < majority - 1 || (unaccounted > 0 && !waited)) return;
-    // A new site waits too: five empty disks look just the same after a site has lost them all.
-    floor = rate_.nearest(*time + horizon_lead);
-    for (const Life& life : ledger_.lives) floor = std::max(floor, life.horizon);
-    note_unwitnessed(*time);
-    // From now on a start believes our ledger, so that must cover whatever this disk has forgotten of it.
-    for (Life& life : ledger_.lives) life.horizon = floor;
+    if (!roll_call_ && answered >= majority - 1 && (unaccounted == 0 || waited))
+      roll_call_.emplace(host_.steady_time(), ledger_);
+    if (!cover_what_disks_may_lack()) return;
   }
-  floor_ = horizon_ = std::max(floor_, floor);
+  floor_ = horizon_ = std::max(floor_, ledger_.lives[peers_.self()].horizon);
   settled_ = true;
   declared_dead_.reset();
   answers_ = {};
@@ -202,7 +210,7 @@ void Fence::raise_horizon() {
 void Fence::on_wake() {
   if (!loaded_) return;
   try_to_settle();
-  if (const std::optional<Instant> time = peers_.majority_time()) {
+  if (const std::optional<Instant> time = peers_.majority_time(); time && settled_) {
     floor_ = std::max(floor_, rate_.nearest(*time - voting_window));
     first_proposable_ = rate_.nearest(*time - proposing_window);
   }

@@ -30,6 +30,8 @@ class Fence {
   void on_wake();
 
   [[nodiscard]] bool settled() const { return settled_; }
+  // It has heard all that it will of earlier lives, and lacks only a time that can be believed.
+  [[nodiscard]] bool awaits_the_time() const { return !settled_ && roll_call_; }
   [[nodiscard]] Slot floor() const { return floor_; }
   [[nodiscard]] Slot horizon() const { return horizon_; }
   [[nodiscard]] bool covers(Slot slot) const { return slot >= floor_ && slot < horizon_; }
@@ -44,7 +46,8 @@ class Fence {
   void send_claims();
   void save_and_answer();
   [[nodiscard]] bool counts(Seat seat) const;
-  void note_unwitnessed(Instant time);
+  void note_unwitnessed(Instant time, const Ledger& ledger);
+  bool cover_what_disks_may_lack();  // False if it can't yet.
   void try_to_settle();
   void raise_horizon();
 
@@ -68,6 +71,8 @@ class Fence {
   BySeat<std::optional<Witnessed>> answers_;
   std::bitset<replica_count> declared_dead_;
   std::optional<Duration> three_answered_at_;
+  // When a start of most replicas had its answers, by Host::steady_time, and what they showed.
+  std::optional<std::pair<Duration, Ledger>> roll_call_;
   Duration next_claim_at_{};
   bool settled_ = false;
   Slot floor_ = 0;

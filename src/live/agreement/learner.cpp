@@ -22,6 +22,7 @@ constexpr Duration fetch_retry = 30ms;
 constexpr int fetches_max = 6;
 // What one replica no longer holds, another may. Its link comes up within about this time.
 constexpr Duration other_replicas_wait = 500ms;
+constexpr Duration floor_trial = 1s;
 
 }  // namespace
 
@@ -32,6 +33,7 @@ class Learner::Impl {
       : host_(host),
         seats_(site),
         watch_(host),
+        rate_(site.settings.rate),
         window_(site.settings.rate.slots_in(voting_window + 1s)),
         deadline_(site.settings.rate.slots_in(site.settings.deadline)),
         released_(site.settings.rate),
@@ -42,7 +44,7 @@ class Learner::Impl {
                              "Requests for a decided estimate that no relay had passed on")) {}
 
   void on_link_down(node::Peer peer) {
-    if (const std::optional<Seat> seat = seats_.find(peer)) replicas_[*seat] = {};
+    if (const std::optional<Seat> seat = seats_.find(peer)) replicas_[*seat].voting = false;
   }
 
   void on_wake(Instant now) {
@@ -57,6 +59,8 @@ class Learner::Impl {
     for (; !bygones_.empty() && watch_.since(bygones_.front().first) > other_replicas_wait;
          bygones_.pop_front())
       report_if_lost(bygones_.front().second);
+    report_if_blind();
+    forget_old();
     fetch_lacking();
   }
 
@@ -84,7 +88,7 @@ class Learner::Impl {
       }
       case Heartbeat::kind: {
         const auto heartbeat = decode<Heartbeat>(message);
-        replicas_[seat] = {watch_.steady(), heartbeat.health.voting, heartbeat.health.horizon};
+        on_health(replicas_[seat], heartbeat);
         follow_fresh_start();
         for (const Outcome& outcome : heartbeat.decided) {
           hear(seat, outcome.key, 0, [&](Tally& tally) { tally.decide(outcome.digest); });
@@ -108,9 +112,7 @@ class Learner::Impl {
   }
 
   [[nodiscard]] bool majority_reachable() const {
-    return std::ranges::count_if(replicas_, [&](const Replica& replica) {
-             return replica.voting && watch_.since(replica.heard_at) <= silence_max + 2 * heartbeat_interval;
-           }) >= majority;
+    return std::ranges::count_if(replicas_, [&](const Replica& one) { return is_voting(one); }) >= majority;
   }
 
  private:
@@ -118,6 +120,9 @@ class Learner::Impl {
     Duration heard_at{};
     bool voting = false;
     Slot horizon = 0;
+    Slot voted_until = 0;  // When it last said that it votes.
+    // The latest slots during which we didn't hear it vote, and of which it remembers nothing.
+    Slot untold_from = 0, untold_until = 0;
   };
 
   struct Instance {
@@ -128,13 +133,52 @@ class Learner::Impl {
     Duration ask_at{};
   };
 
+  [[nodiscard]] bool is_voting(const Replica& replica) const {
+    return replica.voting && watch_.since(replica.heard_at) <= silence_max + 2 * heartbeat_interval;
+  }
+
+  void on_health(Replica& replica, const Heartbeat& heartbeat) {
+    check_plausible(heartbeat.clock);
+    replica.heard_at = watch_.steady();
+    replica.voting = heartbeat.health.voting;
+    replica.horizon = heartbeat.health.horizon;
+    if (!replica.voting) return;
+    const Slot before = std::exchange(replica.voted_until, rate_.at_or_before(heartbeat.clock));
+    if (heartbeat.health.floor <= before) return;
+    replica.untold_from = before;
+    replica.untold_until = std::min(heartbeat.health.floor, replica.voted_until);
+    untold_since_ = watch_.steady();
+  }
+
+  // Three replicas can have decided what none of them remembers now, as after they have all restarted.
+  void report_if_blind() {
+    if (!untold_since_ || watch_.since(*untold_since_) < other_replicas_wait || !majority_reachable()) return;
+    untold_since_.reset();
+    Slot last = last_blind_;
+    for (const Replica& ending : replicas_) {
+      const Slot slot = ending.untold_until - 1;
+      const auto is_untold = [&](const Replica& one) {
+        return (slot >= one.untold_from && slot < one.untold_until) || (!is_voting(one) && slot >= one.voted_until);
+      };
+      if (std::ranges::count_if(replicas_, is_untold) >= majority) last = std::max(last, slot);
+    }
+    if (std::exchange(last_blind_, last) != last && on_loss_) on_loss_(watch_.clock(), last, 0);
+  }
+
+  // Only below a floor that has held for a while. One that falls again must not have a decision passed on twice.
+  void forget_old() {
+    if (watch_.since(forgot_at_) < floor_trial) return;
+    forgot_at_ = watch_.steady();
+    instances_.erase(instances_.begin(), instances_.lower_bound({std::exchange(lowest_floor_, floor_), 0}));
+  }
+
   // A horizon never falls while a majority keep their ledgers. So if most vote below our floor, the operator
   // has started them afresh after a step of their clocks, and what we hold is of the false time.
   void follow_fresh_start() {
     const auto is_below = [&](const Replica& replica) { return replica.voting && replica.horizon < floor_; };
     if (std::ranges::count_if(replicas_, is_below) < majority) return;
-    floor_ = 0;
-    instances_.clear();
+    floor_ = lowest_floor_ = last_blind_ = 0;
+    std::erase_if(instances_, [](const auto& entry) { return !entry.second.delivered; });
     lacking_.clear();
   }
 
@@ -160,7 +204,6 @@ class Learner::Impl {
     check_key(key, round);
     // The window follows what replicas speak of, which their horizons cap, and not this machine's clock.
     floor_ = std::max(floor_, key.slot - window_);
-    instances_.erase(instances_.begin(), instances_.lower_bound({floor_, 0}));
     lacking_.erase(lacking_.begin(), lacking_.lower_bound({floor_, 0}));
     if (key.slot < floor_) return;
 
@@ -207,6 +250,7 @@ class Learner::Impl {
   node::Host& host_;
   Seats seats_;
   Stopwatch watch_;
+  SlotRate rate_;
   Slot window_;
   Slot deadline_;
   Released released_;
@@ -218,6 +262,10 @@ class Learner::Impl {
   BySeat<Replica> replicas_;
   std::size_t value_bytes_ = 0;  // Of the latest.
   Slot floor_ = 0;
+  Slot lowest_floor_ = 0;  // Since it last forgot anything.
+  Duration forgot_at_{};
+  std::optional<Duration> untold_since_;  // A replica's span has ended, and is still to be compared.
+  Slot last_blind_ = 0;
   std::map<Key, Instance> instances_;
   std::set<Key> lacking_;                         // Decided, with no value yet.
   std::deque<std::pair<Duration, Key>> holding_;  // When each began to hold a value, or to lack one.

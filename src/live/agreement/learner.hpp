@@ -23,6 +23,7 @@ class Learner {
   // Called at most once for each (slot, version), as soon as it is known: so in no particular order.
   using OnDecision = std::function<void(Instant now, const Decision&)>;
   // For a version that was decided, and whose value is no longer to be had. It may be called more than once.
+  // Version 0 says that versions of this slot or earlier ones may have been decided, and nobody can tell.
   using OnLoss = std::function<void(Instant now, Slot, std::uint32_t version)>;
 
   // `on_proposal` gets first versions that come before their decision, and may never be decided.

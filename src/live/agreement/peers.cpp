@@ -4,6 +4,7 @@ namespace meridian::agreement {
 namespace {
 
 constexpr Duration round_trip_max = 80ms;
+constexpr Duration clocks_apart_max = 500ms;
 
 template <class T>
 T nth_highest(BySeat<T> values, int n) {
@@ -61,14 +62,23 @@ std::vector<Duration> Peers::echoes() const {
   return echoes;
 }
 
-std::optional<Instant> Peers::majority_time() const {
-  if (!hears_majority()) return std::nullopt;
+BySeat<Instant> Peers::clocks() const {
   BySeat<Instant> clocks{};
   for (Seat seat = 0; seat < replica_count; ++seat) {
     if (hears(seat)) clocks[seat] = others_[seat].clock + watch_.since(others_[seat].heard_at);
   }
   clocks[self_] = watch_.clock();
-  return nth_highest(clocks, majority);
+  return clocks;
+}
+
+std::optional<Instant> Peers::majority_time() const {
+  if (!hears_majority()) return std::nullopt;
+  return std::min(nth_highest(clocks(), majority), watch_.clock() + clocks_apart_max);
+}
+
+bool Peers::majority_has_our_time() const {
+  const auto is_ours = [&](Instant clock) { return abs(clock - watch_.clock()) < clocks_apart_max; };
+  return std::ranges::count_if(clocks(), is_ours) >= majority;
 }
 
 Duration Peers::round_trip() const {

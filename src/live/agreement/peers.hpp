@@ -33,8 +33,10 @@ class Peers {
   [[nodiscard]] bool is_another_ready_for(Duration span) const;
   [[nodiscard]] std::vector<Duration> echoes() const;
 
-  // The latest time that three clocks have reached, so no two wild clocks can push it ahead.
+  // The latest time that three clocks have reached, so no two wild clocks can push it ahead. Nor can three that
+  // have just started, as it is never far ahead of our own.
   [[nodiscard]] std::optional<Instant> majority_time() const;
+  [[nodiscard]] bool majority_has_our_time() const;
   // To the second-furthest replica that is heard, so that one slow machine doesn't stretch it; or to the
   // furthest, if no decision can do without that one.
   [[nodiscard]] Duration round_trip() const;
@@ -43,6 +45,7 @@ class Peers {
 
  private:
   [[nodiscard]] int count_heard_within(Duration span) const;  // Itself included.
+  [[nodiscard]] BySeat<Instant> clocks() const;               // Zero for those that aren't heard.
 
   struct Other {
     Duration heard_at{};

@@ -67,6 +67,11 @@ void CellFeeds::on_wanted(Instant now, NodeId estimator, wire::FeedWanted wanted
     found->second->on_wanted(now, estimator, wanted);
 }
 
+void CellFeeds::on_recall(NodeId estimator, wire::FeedRecall recall) {
+  if (const auto found = by_estimator_.find(estimator); found != by_estimator_.end())
+    found->second->on_recall(estimator, recall);
+}
+
 void CellFeeds::announce(const frames::ConfigurationPtr& configuration) {
   latest_configurations_[configuration->station] = configuration;
   for (Feed* feed : feeds_of(configuration->station)) feed->announce(configuration);
@@ -87,6 +92,15 @@ void CellFeeds::set_stations(const std::vector<wire::FeedStation>& stations) {
     for (const Feed* feed : feeds_of(station.station)) heard[feed].push_back(station);
   }
   for (auto& [cell, feed] : feeds_) feed.set_stations(std::move(heard[&feed]));
+}
+
+void CellFeeds::tell_lead(std::vector<Duration> leads) {
+  const auto middle = leads.begin() + std::ssize(leads) / 2;
+  std::ranges::nth_element(leads, middle);
+  const bool far = !leads.empty() && abs(*middle) > wire::feed_early_max / 2;
+  const Duration lead = far ? std::clamp<Duration>(*middle, -wire::FeedLead::most, wire::FeedLead::most) : 0us;
+  if ((std::exchange(lead_, lead) == 0us && !far) || !site_->allows(site::Release::v0_3)) return;
+  for (const auto& [estimator, feed] : by_estimator_) host_.send({Role::estimator, estimator}, wire::FeedLead{lead});
 }
 
 void CellFeeds::send_due(Instant now, Slot complete_through, bool flush) {

@@ -13,11 +13,14 @@ class CellFeeds {
   void on_link_up(NodeId estimator);
   void on_link_down(NodeId estimator);
   void on_wanted(Instant now, NodeId estimator, wire::FeedWanted wanted);
+  void on_recall(NodeId estimator, wire::FeedRecall recall);
 
   void announce(const frames::ConfigurationPtr& configuration);
   void forget(StationId station);
   void add(Instant now, const wire::FrameRecord& record, bool on_time);
   void set_stations(const std::vector<wire::FeedStation>& stations);
+  // The leads of the stations that are heard. See wire::FeedLead.
+  void tell_lead(std::vector<Duration> leads);
   void send_due(Instant now, Slot complete_through, bool flush);
 
   [[nodiscard]] std::size_t replicas_reached(Instant now) const;
@@ -35,6 +38,7 @@ class CellFeeds {
   node::Host& host_;
   site::SitePtr site_;
   std::map<CellId, Feed> feeds_;
+  Duration lead_{};
   std::map<NodeId, Feed*> by_estimator_;  // Those that are linked.
   // Each distinct set of cells once, so that a frame's look-up stays in the cache. The first is for a
   // station that no model cuts into cells.

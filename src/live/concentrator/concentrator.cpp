@@ -71,6 +71,8 @@ class Concentrator final : public node::Node {
       on_station_message(now, from.id, message);
     } else if (from.role == Role::estimator && kind_of(message) == wire::FeedWanted::kind) {
       feed_.on_wanted(now, from.id, decode<wire::FeedWanted>(message));
+    } else if (from.role == Role::estimator && kind_of(message) == wire::FeedRecall::kind) {
+      feed_.on_recall(from.id, decode<wire::FeedRecall>(message));
     } else if (from.role == Role::estimator && kind_of(message) == wire::FeedStandIn::kind) {
       if (const site::NodeSpec* voter = site_->find_node(from.id); voter != nullptr && devices_)
         devices_->votes().set(from.id, voter->cell, decode<wire::FeedStandIn>(message));
@@ -303,14 +305,19 @@ class Concentrator final : public node::Node {
     replicator.pace_backfill(1.5 * resend_budget_.frames_per_second());
     std::vector<wire::FeedStation> heard;
     heard.reserve(stations_.size());
+    std::vector<Duration> leads;
+    const Instant steady_zero = now - host_.steady_time();
     for (const auto& station : stations_) {
       begin_interval(*station, now);
       station->publish_metrics(host_);
-      if (station->is_heard(current)) heard.push_back(station->describe(current));
+      if (!station->is_heard(current)) continue;
+      heard.push_back(station->describe(current));
+      if (station->clock) leads.push_back(station->clock->stamp - station->clock->read_at - steady_zero);
     }
     stations_heard_ = static_cast<double>(heard.size());
     backlog_bytes_ = static_cast<double>(intake_.backlog_bytes());
     feed_.set_stations(heard);
+    feed_.tell_lead(std::move(leads));
   }
 
   void report_losses() {

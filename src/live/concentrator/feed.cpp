@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/prefetch.hpp"
+#include "base/time_limits.hpp"
 
 namespace meridian::concentrator {
 namespace {
@@ -27,7 +28,7 @@ Feed::Feed(node::Host& host, const site::Settings& settings)
     : host_(host),
       rate_(settings.rate),
       resend_span_(wire::resend_span(settings.wait, settings.hop, settings.deadline)),
-      recent_(rate_.slots_in(resend_span_ + wire::feed_early_max) + 3) {}
+      recent_(rate_.slots_in(wire::feed_late_max + wire::feed_early_max) + 3) {}
 
 void Feed::on_link_up(NodeId estimator) {
   replicas_[estimator] = {};
@@ -53,11 +54,19 @@ void Feed::on_wanted(Instant now, NodeId estimator, wire::FeedWanted wanted) {
 }
 
 void Feed::add_recent(Instant now, Replica& replica, std::uint8_t turns) {
-  const Slot oldest = rate_.at_or_after(now - resend_span_);
-  for (const RecentSlot& recent : recent_) {
-    if (recent.slot >= oldest && wire::FeedWanted{turns}.wants(recent.slot))
-      Writer(replica.live).raw(recent.records);
+  const Slot newest = rate_.at_or_after(now + wire::feed_early_max);
+  for (Slot slot = rate_.at_or_after(now - resend_span_); slot <= newest; ++slot) {
+    const RecentSlot& recent = recent_[slot % recent_.size()];
+    if (recent.slot == slot && wire::FeedWanted{turns}.wants(slot)) Writer(replica.live).raw(recent.records);
   }
+}
+
+void Feed::on_recall(NodeId estimator, wire::FeedRecall recall) {
+  check_plausible(recall.slot);
+  const auto found = replicas_.find(estimator);
+  const RecentSlot& recent = recent_[recall.slot % recent_.size()];
+  if (found != replicas_.end() && recent.slot == recall.slot && found->second.late.size() < late_bytes_max)
+    Writer(found->second.late).raw(recent.records);
 }
 
 void Feed::drop_stale(Instant now, Replica& replica) const {
@@ -82,15 +91,6 @@ bool Feed::has_room(Instant now, NodeId estimator, Replica& replica) {
 }
 
 void Feed::add(Instant now, const wire::FrameRecord& record, bool on_time) {
-  if (rate_.time_of(record.slot) < now - resend_span_) {
-    for (auto& [estimator, replica] : replicas_) {
-      const bool wanted = replica.wanted.wants(record.slot) ||
-                          record.slot <= replica.wanted_through[record.slot % wire::feed_turns];
-      if (wanted && replica.late.size() < late_bytes_max) wire::append(replica.late, record);
-    }
-    return;
-  }
-
   RecentSlot& recent = recent_[record.slot % recent_.size()];
   if (recent.slot != record.slot) {
     recent.slot = record.slot;
@@ -99,6 +99,15 @@ void Feed::add(Instant now, const wire::FrameRecord& record, bool on_time) {
   const std::size_t start = recent.records.size();
   wire::append(recent.records, record);
   prefetch_room(recent.records);
+
+  if (rate_.time_of(record.slot) < now - resend_span_) {
+    for (auto& [estimator, replica] : replicas_) {
+      const bool wanted = replica.wanted.wants(record.slot) ||
+                          record.slot <= replica.wanted_through[record.slot % wire::feed_turns];
+      if (wanted && replica.late.size() < late_bytes_max) wire::append(replica.late, record);
+    }
+    return;
+  }
   for (auto& [estimator, replica] : replicas_) {
     if (!replica.wanted.wants(record.slot)) continue;
     Writer(replica.live).raw(ByteView(recent.records).subspan(start));

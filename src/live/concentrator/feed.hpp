@@ -17,6 +17,7 @@ class Feed {
   void on_link_up(NodeId estimator);
   void on_link_down(NodeId estimator) { replicas_.erase(estimator); }
   void on_wanted(Instant now, NodeId estimator, wire::FeedWanted wanted);
+  void on_recall(NodeId estimator, wire::FeedRecall recall);
 
   // Before a station's frames, and again whenever their configuration is another than the last.
   void announce(const frames::ConfigurationPtr& configuration);
@@ -59,7 +60,7 @@ class Feed {
   // What every replica has been sent of each station, oldest first.
   std::map<StationId, std::vector<frames::ConfigurationPtr>> configurations_;
   std::map<NodeId, Replica> replicas_;
-  std::vector<RecentSlot> recent_;
+  std::vector<RecentSlot> recent_;  // As far back as frames can make corrections.
   wire::FeedStations stations_;
   Slot complete_through_ = 0;
   bool packs_ = false;

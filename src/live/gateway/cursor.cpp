@@ -1,5 +1,7 @@
 #include "gateway/cursor.hpp"
 
+#include "wire/frame_feed.hpp"
+
 namespace meridian::gateway {
 namespace {
 
@@ -23,6 +25,12 @@ Cursor::Cursor(const Sequencer& sequence, const wire::Filter& filter, Slot slot,
 void Cursor::resume(std::vector<std::uint32_t> versions, Sink& sink) {
   resumed_at_ = next_slot_;
   versions_held_ = std::move(versions);
+  const auto oldest = std::ranges::find_if(versions_held_, [](std::uint32_t version) { return version > 0; });
+  if (oldest != versions_held_.end()) {
+    holds_from_ = resumed_at_ - (versions_held_.end() - oldest) * every_;
+  } else if (std::ssize(versions_held_) * every_ >= sequence_.rate().slots_in(wire::feed_late_max)) {
+    holds_from_ = 0;  // It has had only skips for long, and may have had estimates before those.
+  }
   next_correction_ = sequence_.oldest_correction();
   for (Slot slot = sequence_.oldest_slot(); slot < std::min(resumed_at_, sequence_.next_slot()); ++slot) {
     const PublicationPtr& estimate = sequence_.first_record(slot).estimate;
@@ -53,6 +61,8 @@ bool Cursor::send_first_records(Sink& sink, Slot until_slot) {
       continue;
     } else if (!record.estimate || !sink.send(*record.estimate, wire::Mark::first)) {
       send_skip(sink, next_slot_ + 1, record.estimate ? unreadable : record.skip_reason);
+    } else {
+      holds_from_ = std::min(holds_from_, next_slot_);
     }
     sent_any_ = true;
   }
@@ -121,7 +131,7 @@ void Cursor::pass_over_lost(Sink& sink, wire::MissedVersions missed) {
     const Sequencer::Correction& entry = sequence_.entry(next_correction_);
     if (entry.estimate || (!retired_ && entry.slot >= next_slot_)) break;
     if (sent_fresh_.erase(next_correction_) > 0) continue;
-    some_unknown |= entry.version == Sequencer::Correction::unknown;
+    some_unknown |= entry.version == Sequencer::Correction::unknown && (entry.slot == 0 || entry.slot >= holds_from_);
     if (misses(entry)) missed.entries.push_back({entry.slot, entry.version});
   }
   if (!missed.entries.empty()) sink.report_missed(missed);

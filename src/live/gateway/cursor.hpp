@@ -58,6 +58,7 @@ class Cursor {
   bool corrections_;
   Slot next_slot_;
   Slot first_slot_;  // It is owed no correction of an earlier one. 0 if it is catching up.
+  Slot holds_from_ = std::numeric_limits<Slot>::max();  // The oldest estimate that it is known to have.
   std::uint64_t next_correction_;
   std::uint64_t next_fresh_ = 0;
   std::set<std::uint64_t> sent_fresh_;  // Those from next_correction_ on that have gone ahead.

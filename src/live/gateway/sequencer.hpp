@@ -26,7 +26,8 @@ class Sequencer {
 
   // An entry of the log. It outlives its estimate, so that a subscriber is told exactly what it has missed.
   struct Correction {
-    static constexpr std::uint32_t unknown = 0;  // As a version: some were missed upstream, of any slots.
+    // As a version: some may have been missed upstream, of slots up to this one. Of any, if that is 0.
+    static constexpr std::uint32_t unknown = 0;
 
     Slot slot = 0;
     std::uint32_t version = unknown;
@@ -49,6 +50,7 @@ class Sequencer {
   Sequencer(site::SitePtr site, CellId cell, FindCatalogue find_catalogue, Slot first_slot);
 
   [[nodiscard]] CellId cell() const { return cell_; }
+  [[nodiscard]] SlotRate rate() const { return site_->settings.rate; }
   void set_site(site::SitePtr site) { site_ = std::move(site); }
   void add(Instant now, const agreement::Decision& decision);
   // This version was decided, and won't come.

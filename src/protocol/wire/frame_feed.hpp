@@ -45,6 +45,14 @@ struct FeedWanted {
   bool operator==(const FeedWanted&) const = default;
 };
 
+// Estimator to concentrator, from release 0.3: it made an estimate of this slot while it didn't hear the
+// concentrator. The slot's frames are sent again, as late ones, if it is no older than feed_late_max.
+struct FeedRecall {
+  static constexpr std::uint8_t kind = 0x35;
+  Slot slot = 0;
+  MERIDIAN_FIELDS(slot)
+};
+
 // Comes on each link before the first frame that needs it. See frames::parse_configuration.
 struct FeedConfiguration {
   static constexpr std::uint8_t kind = 0x31;
@@ -113,6 +121,15 @@ struct FeedStations {
   static constexpr std::uint8_t kind = 0x33;
   std::vector<FeedStation> stations;
   MERIDIAN_FIELDS(stations)
+};
+
+// From release 0.3: the stations' stamps less the concentrator's time, in the median. It comes while they are
+// far apart, and once more with 0.
+struct FeedLead {
+  static constexpr std::uint8_t kind = 0x36;
+  static constexpr Duration most = std::chrono::years{200};
+  Duration lead{};
+  MERIDIAN_FIELDS(lead)
 };
 
 // Estimator to concentrator, after changes: the plain devices that it should read in place of others, as too

@@ -10,20 +10,65 @@ namespace {
 constexpr int majority_least = 3;
 constexpr Duration tolerance = 1ms;
 constexpr Duration silence_max = 5s;
+// Until the stations have given a measure: clocks that are further apart don't tell the same time.
+constexpr Duration first_doubt = 50ms;
 constexpr int drift_divisor = 5'000;  // Two free-running crystals part by at most 200 ppm.
+
+// Whether a clock that is read as an answer comes tells the same time as that.
+bool fits(Instant clock, Instant told, Duration round_trip) {
+  return clock >= told - first_doubt && clock <= told + round_trip + first_doubt;
+}
 
 }  // namespace
 
 ClusterClock::Range ClusterClock::Range::aged(Duration steady) const {
   const Duration drift = (steady - as_of) / drift_divisor;
-  return {low - drift, high + drift, steady};
+  return {low - drift, high + drift, steady, tentative};
 }
 
-void ClusterClock::observe(NodeId estimator, Duration asked, Instant its_clock, Duration answered) {
-  const Range fresh{its_clock.time_since_epoch() - answered, its_clock.time_since_epoch() - asked, answered};
+bool ClusterClock::is_tentative() const {
+  if (role_ == Role::estimator) return !borne_out_;
+  return std::ranges::count_if(ranges_, [](const auto& entry) { return !entry.second.tentative; }) <
+         majority_least;
+}
+
+bool ClusterClock::is_in_doubt() const {
+  return is_tentative() && (role_ == Role::estimator || std::ssize(contradicting_) >= majority_least);
+}
+
+bool ClusterClock::heeds_tentative_clocks() const {
+  if (role_ != Role::estimator) return role_ != Role::gateway;
+  return !borne_out_ && (legacy_ == Legacy::awaited || legacy_ == Legacy::given_up);
+}
+
+void ClusterClock::observe(NodeId estimator, Duration asked, Instant its_clock, Duration answered,
+                           bool tentative, Instant machine_clock) {
+  contradicting_.erase(estimator);
+  if (!tentative || heeds_tentative_clocks()) {
+    const Duration told = its_clock.time_since_epoch();
+    narrow(estimator, {told - answered, told - asked, answered, tentative});
+  } else if (!fits(machine_clock, its_clock, answered - asked)) {
+    contradicting_.insert(estimator);
+  }
+}
+
+// One node that agrees with the machine's clock settles it, so no single node can mislead a start.
+void ClusterClock::inherit(Duration asked, Instant its_clock, Duration answered, Instant machine_clock) {
+  if (legacy_ != Legacy::awaited && legacy_ != Legacy::taken) return;
+  const Duration round_trip = answered - asked;
+  const Instant so_far = legacy_ == Legacy::taken ? zero_ + answered : its_clock + round_trip / 2;
+  legacy_ = fits(machine_clock, its_clock, round_trip) ? Legacy::same_as_machine : Legacy::taken;
+  zero_ = (legacy_ == Legacy::taken ? std::clamp(so_far, its_clock, its_clock + round_trip) : machine_clock) -
+          answered;
+  stations_ = {.doubt = first_doubt};
+  counts_on_ = true;
+  std::erase_if(ranges_, [](const auto& entry) { return entry.second.tentative; });
+}
+
+void ClusterClock::narrow(NodeId estimator, const Range& fresh) {
   Range& known = ranges_.try_emplace(estimator, fresh).first->second;
-  const Range old = known.aged(answered);
-  known = {std::max(old.low, fresh.low), std::min(old.high, fresh.high), answered};
+  const Range old = known.aged(fresh.as_of);
+  known = {std::max(old.low, fresh.low), std::min(old.high, fresh.high), fresh.as_of, fresh.tentative};
   if (known.low > known.high) known = fresh;  // That clock has stepped.
   forget_the_silent();
 }
@@ -42,24 +87,37 @@ void ClusterClock::forget_the_silent() {
 }
 
 void ClusterClock::observe_own(NodeId self, Duration before, Instant machine_clock, Duration after) {
-  observe(self, before, own(machine_clock, after), after);
+  const Duration told = own(machine_clock, after).time_since_epoch();
+  narrow(self, {told - after, told - before, after, !borne_out_});
   const Instant zero = now(machine_clock, after) - after;
-  // The others have moved the time, and the stations' word was about the old one.
-  if (abs(zero - std::exchange(zero_, zero)) > stations_.doubt) refuses_earlier_ = refuses_later_ = false;
+  const Instant before_it = std::exchange(zero_, zero);
+  if (abs(zero - before_it) <= stations_.doubt) return;
+  if (counts_on_ && zero < before_it) former_zero_ = before_it;
+  // The stations' word was about the old time. If the others have moved it, ours may be the right one.
+  stations_.lead = 0us;
+  counts_on_ &= abs(zero.time_since_epoch() + after - told) <= stations_.doubt;
 }
 
 void ClusterClock::note(StationsTime stations) {
   using enum StationsTime::Is;
+  borne_out_ |= stations.is == the_same || stations.is == unopposed;
+  if (stations.is == unopposed) return;
+  if (stations.is != the_same && legacy_ != Legacy::awaited) legacy_ = Legacy::given_up;
   stations_ = stations;
-  refuses_earlier_ = stations.is == the_same || (refuses_earlier_ && stations.is == later);
-  refuses_later_ = stations.is == the_same || (refuses_later_ && stations.is == earlier);
+  counts_on_ = (counts_on_ || stations.is == the_same) && stations.lead;
+  // Their frames may only have been held up.
+  returning_ = former_zero_ && stations.lead > 0us && *former_zero_ > zero_ &&
+               abs(*former_zero_ - zero_ - *stations.lead) <= 2 * stations.doubt;
 }
 
 Instant ClusterClock::own(Instant machine_clock, Duration steady) const {
+  if (returning_) return *former_zero_ + steady;
+  if (!counts_on_) return machine_clock;
   const Instant counted = zero_ + steady;
-  const bool refused = (refuses_earlier_ && machine_clock < counted - stations_.doubt) ||
-                       (refuses_later_ && machine_clock > counted + stations_.doubt);
-  return refused ? counted : machine_clock;
+  const Duration lead = *stations_.lead;
+  const bool believed = machine_clock >= counted + std::min(lead, 0us) - stations_.doubt &&
+                        machine_clock <= counted + (lead > 0us ? lead + stations_.doubt : 0us) + stations_.doubt;
+  return believed ? machine_clock : counted;
 }
 
 Instant ClusterClock::now(Instant machine_clock, Duration steady) const {

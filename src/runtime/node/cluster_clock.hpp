@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "base/identity.hpp"
 #include "node/stations_time.hpp"
@@ -13,36 +14,64 @@ namespace meridian::node {
 //
 // Most estimators' clocks can step together, and what is decided or skipped in a false future can't be taken
 // back. So while the stations bear the cluster's time out, an estimator doesn't believe a machine clock that
-// is far from it, and counts on by its steady clock. It believes it again once the stations say that the time
-// may lie on that side, as after a start with wrong clocks, or a suspension that the steady clock missed.
+// is far from it, and counts on by its steady clock. It believes it again once the stations are as far
+// off on that side, as after a start with wrong clocks, or a suspension that the steady clock missed.
+//
+// An estimator that has just started has nothing to count on from, so its time is *tentative* until the
+// stations or the other clocks bear it out. Meanwhile it inherits the time from any node that still knows it.
+// Gateways, and estimators that know the time, don't heed a tentative clock. Concentrators must, so that the
+// stations can be compared with it.
 class ClusterClock {
  public:
+  explicit ClusterClock(Role role = Role::concentrator) : role_(role) {}
+
   // An estimator read `its_clock` between two readings of our steady clock.
-  void observe(NodeId estimator, Duration asked, Instant its_clock, Duration answered);
+  void observe(NodeId estimator, Duration asked, Instant its_clock, Duration answered, bool tentative = false,
+               Instant machine_clock = {});
+  // For an estimator whose time is tentative: the same for any node whose time is not.
+  void inherit(Duration asked, Instant its_clock, Duration answered, Instant machine_clock);
   // For an estimator, a few times a second: the same for its own machine's clock.
   void observe_own(NodeId self, Duration before, Instant machine_clock, Duration after);
   void note(StationsTime stations);
 
-  // The machine's clock, if that can be believed.
-  [[nodiscard]] Instant own(Instant machine_clock, Duration steady) const;
   [[nodiscard]] Instant now(Instant machine_clock, Duration steady) const;
+  // Estimators' clocks make the cluster's time, so each tells its own.
+  [[nodiscard]] Instant to_tell(Instant machine_clock, Duration steady) const {
+    return role_ == Role::estimator ? own(machine_clock, steady) : now(machine_clock, steady);
+  }
+  [[nodiscard]] bool is_tentative() const;
+  // As in Host. A gateway's is if it has only its own clock, and tentative ones contradict that.
+  [[nodiscard]] bool is_in_doubt() const;
 
  private:
   // Where (its clock - our steady clock) must lie.
   struct Range {
     Duration low{}, high{};
     Duration as_of{};
+    bool tentative = false;
 
     [[nodiscard]] Range aged(Duration steady) const;
   };
 
+  // What an estimator has made of other nodes' time since its start.
+  enum class Legacy : std::uint8_t { awaited, taken, same_as_machine, given_up };
+
+  // The machine's clock, if that can be believed.
+  [[nodiscard]] Instant own(Instant machine_clock, Duration steady) const;
+  [[nodiscard]] bool heeds_tentative_clocks() const;
+  void narrow(NodeId estimator, const Range& fresh);
   void forget_the_silent();
 
+  Role role_;
+  bool borne_out_ = false;
+  Legacy legacy_ = Legacy::awaited;
+  std::set<NodeId> contradicting_;  // Those whose clocks aren't heeded, and are far from the machine's.
   std::map<NodeId, Range> ranges_;
   Instant zero_;  // The cluster's time at which the steady clock read zero, as of the last observe_own.
   StationsTime stations_;
-  bool refuses_earlier_ = false,
-       refuses_later_ = false;  // A machine clock, by more than the stations' doubt.
+  bool counts_on_ = false;  // It believes only a machine clock that lies between `zero_` and the stations.
+  std::optional<Instant> former_zero_;  // Before the time last went back on the stations' word.
+  bool returning_ = false;              // They now speak for that one.
 };
 
 }  // namespace meridian::node

@@ -39,6 +39,11 @@ struct Pong {
   MERIDIAN_FIELDS(ping_sent, clock)
 };
 
+// From release 0.3, in place of a Pong whose time nothing has borne out. See ClusterClock.
+struct TentativePong : Pong {
+  static constexpr std::uint8_t kind = 0x07;
+};
+
 struct StatusRequest {
   static constexpr std::uint8_t kind = 0x04;
   MERIDIAN_FIELDS()

@@ -51,6 +51,7 @@ Mesh::Mesh(net::Loop& loop, site::SitePtr site, site::NodeSpec self, net::TlsPtr
       self_(std::move(self)),
       tls_(std::move(tls)),
       status_(std::move(status)),
+      clock_(self_.role),
       // Serving users is a gateway's real work.
       user_turns_(loop, self_.role == Role::gateway ? 1 : 5,
                   [this](LinkId id, ByteView request) { serve_user(id, request); }),
@@ -147,9 +148,28 @@ bool Mesh::should_dial(const site::NodeSpec& node) const {
 // A relay has no link to an estimator, so the stores pass the cluster's time on to it.
 bool Mesh::takes_time_from(Role role) const { return role == (self_.relay ? Role::store : Role::estimator); }
 
-// Estimators' clocks make the cluster's time, so each tells its own.
-Instant Mesh::time_to_tell() const {
-  return self_.role == Role::estimator ? clock_.own(wall_clock(), net::steady_clock()) : now();
+// An earlier release doesn't say whether it merely tells its machine's clock.
+bool Mesh::asks_all_for_time() const {
+  return self_.role == Role::estimator && clock_.is_tentative() && site_->allows(site::Release::v0_3);
+}
+
+void Mesh::answer_ping(Link& link, const Ping& ping) {
+  // The peer may know the time better, and would forget it on hearing ours.
+  if (asks_all_for_time() && link.peer.role != Role::estimator && is_node(link.peer.role) && !link.told_time)
+    return;
+  const Pong pong{ping.sent, clock_.to_tell(wall_clock(), net::steady_clock())};
+  const bool tentative = clock_.is_tentative() && is_node(link.peer.role) && site_->allows(site::Release::v0_3);
+  link.stream->send(tentative ? encode(TentativePong{pong}) : encode(pong));
+}
+
+void Mesh::on_pong(Link& link, const Pong& pong, bool tentative) {
+  check_plausible(pong.ping_sent, pong.clock);
+  if (pong.ping_sent > link.last_heard) throw Malformed("an answer came before its ping");
+  link.told_time = true;
+  if (!tentative && asks_all_for_time())
+    clock_.inherit(pong.ping_sent, pong.clock, link.last_heard, wall_clock());
+  if (takes_time_from(link.peer.role))
+    clock_.observe(link.peer.id, pong.ping_sent, pong.clock, link.last_heard, tentative, wall_clock());
 }
 
 // A concentrator decides for itself which stations are its own.
@@ -313,12 +333,11 @@ void Mesh::serve(Link& link, ByteView message) {
     // Votes and deliveries can't wait while the turn's other sockets are read.
     if (link.peer.role == Role::estimator) loop_.flush();
   } else if (kind == Ping::kind) {
-    link.stream->send(encode(Pong{decode<Ping>(message).sent, time_to_tell()}));
-  } else if (kind == Pong::kind && takes_time_from(link.peer.role)) {
-    const auto pong = decode<Pong>(message);
-    check_plausible(pong.ping_sent, pong.clock);
-    if (pong.ping_sent > link.last_heard) throw Malformed("an answer came before its ping");
-    clock_.observe(link.peer.id, pong.ping_sent, pong.clock, link.last_heard);
+    answer_ping(link, decode<Ping>(message));
+  } else if (kind == Pong::kind && is_node(link.peer.role)) {
+    on_pong(link, decode<Pong>(message), false);
+  } else if (kind == TentativePong::kind && is_node(link.peer.role)) {
+    on_pong(link, decode<TentativePong>(message), true);
   } else if (kind == StatusRequest::kind && is_user(link.peer.role)) {
     link.stream->send(encode(StatusReply{status_()}));
   }
@@ -407,7 +426,7 @@ void Mesh::tick() {
     if (steady - link.last_heard > (to_node ? node_silence_max : station_silence_max)) {
       link.close("silent for too long");
     } else if (to_node && link.up &&
-               (!std::exchange(link.written, false) || takes_time_from(link.peer.role))) {
+               (!std::exchange(link.written, false) || takes_time_from(link.peer.role) || asks_all_for_time())) {
       // Any message shows that we are alive, but only an answer tells the time.
       link.stream->send(encode(Ping{steady}));
     }

@@ -44,6 +44,7 @@ class Mesh {
   [[nodiscard]] std::size_t queued_bytes(Peer to) const;
   [[nodiscard]] std::size_t unsent_bytes(Peer to) const;
   void note_stations_time(StationsTime time) { clock_.note(time); }
+  [[nodiscard]] bool time_is_in_doubt() const { return clock_.is_in_doubt(); }
   [[nodiscard]] const Identity* identity_of(Peer peer) const;
   void disconnect(Peer peer);
   void adopt_site(site::SitePtr site);
@@ -60,6 +61,7 @@ class Mesh {
     bool closing =
         false;  // Until the stream reports it. Asking the stream would cost a frame two cache misses.
     bool is_control = false;
+    bool told_time = false;
     bool may_be_old = false;  // It greeted as a release does that the site has left behind.
     Link* partner = nullptr;  // A link's control connection, and the other way round.
     Duration last_heard{};
@@ -87,7 +89,9 @@ class Mesh {
 
   [[nodiscard]] bool should_dial(const site::NodeSpec& node) const;
   [[nodiscard]] bool takes_time_from(Role role) const;
-  [[nodiscard]] Instant time_to_tell() const;
+  [[nodiscard]] bool asks_all_for_time() const;
+  void answer_ping(Link& link, const Ping& ping);
+  void on_pong(Link& link, const Pong& pong, bool tentative);
   [[nodiscard]] std::optional<Peer> admit(const Identity& identity, LinkId id) const;
   [[nodiscard]] bool still_admitted(const Link& link) const;
   [[nodiscard]] Link* find(Peer peer) const;

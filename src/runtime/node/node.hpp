@@ -101,6 +101,9 @@ class Host {
 
   // For an estimator, twice a second while stations send. See ClusterClock.
   virtual void note_stations_time(StationsTime /*time*/) {}
+  // After a start, while the time rests on clocks that nothing has borne out. A node then does nothing by it
+  // that can't be taken back.
+  [[nodiscard]] virtual bool time_is_in_doubt() const { return false; }
 
   // For sockets of a Node's own, such as those to plain devices. Null in the seeded simulation.
   virtual net::Loop* loop() { return nullptr; }

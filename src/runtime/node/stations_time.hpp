@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "base/time.hpp"
 
 namespace meridian::node {
@@ -12,10 +14,16 @@ struct StationsTime {
     earlier,   // Their frames come late. The network may be to blame.
     later,     // Their frames come before their time, which no delay explains.
     far_off,   // To either side.
+    // For an estimator that has just started: they, or else the other estimators' clocks, give no ground to
+    // doubt its time.
+    unopposed,
   };
 
   Is is = Is::the_same;
   Duration doubt{};
+  // Their time less the cluster's, as far as stamps show. It is less still by the frames' delay. Nothing if it
+  // isn't known.
+  std::optional<Duration> lead = 0us;
 };
 
 }  // namespace meridian::node

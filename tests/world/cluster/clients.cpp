@@ -97,6 +97,8 @@ void Watcher::on_message(Instant now, node::Peer /*from*/, ByteView message) {
     const auto skip = decode<wire::Skip>(message);
     if (skip.reason.empty()) audit_.violation("P5: a skip without a reason");
     for (Slot slot = skip.slot; slot < skip.until_slot; ++slot) note_first(now, slot, skip.reason);
+  } else if (kind_of(message) == wire::MissedCorrections::kind) {
+    missed_corrections += decode<wire::MissedCorrections>(message).count;
   }
 }
 

@@ -79,6 +79,7 @@ class Watcher final : public Client {
   void on_wake(Instant now) override;
 
   std::map<Slot, FirstRecord> first_records;
+  std::uint64_t missed_corrections = 0;
 
  private:
   void note_first(Instant now, Slot slot, std::optional<std::string> skip_reason);

@@ -119,7 +119,7 @@ void SimulatedHost::start() {
   ++starts_;
   ++life_;
   for (auto& [name, value] : metrics_) value = 0;
-  cluster_clock_ = {};
+  cluster_clock_ = node::ClusterClock(peer_.role);
   node_ = make_node_(*this);
   node_->on_start(now());
   world_.tend_links(*this);

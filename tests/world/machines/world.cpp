@@ -241,7 +241,7 @@ void World::tend_links(SimulatedHost& host) {
   for (const auto& [peer, link] : std::map(host.links_)) {
     const int side = link->side_of(host);
     Link::End& end = link->ends[side];
-    const SimulatedHost& other = *link->ends[1 - side].host;
+    SimulatedHost& other = *link->ends[1 - side].host;
     deliver_arrived(link, 1 - side);
     const auto back = other.links_.find(host.peer());
     const bool held = back != other.links_.end() && back->second == link;
@@ -250,8 +250,15 @@ void World::tend_links(SimulatedHost& host) {
       if (peer.role == Role::estimator && !is_cut(host, other)) {
         const Duration out = delay(host, other);
         const Duration in = delay(other, host);
-        const Instant told = other.cluster_clock_.own(other.machine_clock(), other.steady());
-        host.cluster_clock_.observe(other.self(), host.steady() - out - in, told - in, host.steady());
+        node::ClusterClock& ours = host.cluster_clock_;
+        node::ClusterClock& its = other.cluster_clock_;
+        const Duration steady = host.steady();
+        if (its.is_tentative() && !ours.is_tentative()) {
+          its.inherit(steady - out - in, ours.to_tell(host.machine_clock(), steady) - out, steady,
+                      other.machine_clock());
+        }
+        ours.observe(other.self(), steady - out - in, its.to_tell(other.machine_clock(), steady) - in, steady,
+                     its.is_tentative(), host.machine_clock());
       }
     }
     const bool reset = !held && other.running() && !is_cut(other, host) &&

@@ -38,6 +38,7 @@ void Feed::on_link_up(const grid::Model& model) {
 
 void Feed::on_link_down() {
   linked_ = false;
+  stations_lead = 0us;
   complete_through_ = {};
 }
 

@@ -66,6 +66,7 @@ class Feed {
 
   int stations_listed = 0;  // That have it among their concentrators.
   bool covering = false;    // It is live, and frames::Cover has been told its present stations.
+  Duration stations_lead{};  // As in wire::FeedLead.
   Allowance late_frames{2s};
 
  private:

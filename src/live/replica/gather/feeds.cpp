@@ -151,8 +151,11 @@ void Feeds::note_thin_slot() {
 void Feeds::judge_the_time() {
   if (watch_.since(judged_at_) < TimeWitness::interval) return;
   judged_at_ = watch_.steady();
-  const Slot well_ahead = site_->settings.rate.at_or_after(watch_.clock() + wire::feed_early_max);
+  const SlotRate rate = site_->settings.rate;
+  const Slot well_ahead = rate.at_or_after(watch_.clock() + wire::feed_early_max);
+  const Slot well_behind = rate.at_or_before(watch_.clock() - site_->settings.wait - wire::feed_early_max);
   TimeWitness::Reports reports;
+  if (site_->allows(site::Release::v0_3)) reports.lead = 0us;
   for (const auto& [id, feed] : feeds_) {
     if (!is_live(feed)) continue;
     // No concentrator speaks for more stations than list it.
@@ -162,9 +165,21 @@ void Feeds::judge_the_time() {
                                      &wire::FeedStation::trouble));
     reports.stations += stations;
     reports.far_off += far_off;
-    if (feed.told_complete() > well_ahead) reports.ahead += stations - far_off;
+    Duration lead = feed.stations_lead;
+    if (feed.told_complete() > well_ahead) {
+      lead += rate.time_of(feed.told_complete() + 1) + wire::feed_heartbeat - watch_.clock();
+      reports.ahead += stations - far_off;
+    } else if (feed.told_complete() < well_behind) {
+      reports.behind += stations - far_off;
+    } else {
+      reports.on_time += std::min<int>(stations - far_off,
+                                       std::ranges::count(feed.stations(), true, &wire::FeedStation::awaited));
+    }
+    if (reports.lead && abs(lead) > abs(*reports.lead)) reports.lead = lead;
   }
   if (const auto time = witness_.judge(reports)) host_.note_stations_time(*time);
+  if (witness_.is_unopposed(reports, live_ > 0 && peers_.majority_has_our_time()))
+    host_.note_stations_time({node::StationsTime::Is::unopposed});
 }
 
 int Feeds::count_heard() const {
@@ -213,6 +228,23 @@ bool Feeds::is_thin(Slot slot, const SlotReadings& readings) const {
     if (channels_in_doubt > channels_in_doubt_max * static_cast<double>(model.channels.size())) return true;
   }
   return false;
+}
+
+std::vector<NodeId> Feeds::silent_for(Slot slot) const {
+  std::vector<NodeId> silent;
+  for (const auto& [id, feed] : feeds_) {
+    if (!feed.is_complete(slot) && !is_live(feed)) silent.push_back(id);
+  }
+  return silent;
+}
+
+bool Feeds::recall(Slot slot, std::vector<NodeId>& concentrators) {
+  if (!site_->allows(site::Release::v0_3)) return false;
+  const auto ask = [&](NodeId id) {
+    const auto feed = feeds_.find(id);
+    return feed != feeds_.end() && is_live(feed->second) && host_.send(peer_of(id), wire::FeedRecall{slot});
+  };
+  return std::erase_if(concentrators, ask) > 0;
 }
 
 void Feeds::explain_absences(SlotReadings& readings) const {

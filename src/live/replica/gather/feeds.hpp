@@ -49,6 +49,10 @@ class Feeds {
   // just asked for the slot.
   [[nodiscard]] bool is_thin(Slot slot, const SlotReadings& readings) const;
   void explain_absences(SlotReadings& readings) const;
+  // Those that fell silent before they had finished the slot.
+  [[nodiscard]] std::vector<NodeId> silent_for(Slot slot) const;
+  // Asks those that are heard again for their frames of the slot, and strikes them off. False if none is.
+  bool recall(Slot slot, std::vector<NodeId>& concentrators);
 
  private:
   [[nodiscard]] bool is_live(const Feed& feed) const;

@@ -99,6 +99,13 @@ bool Intake::on_message(NodeId concentrator, ByteView message) {
     case wire::FeedStations::kind:
       feeds_.on_stations(concentrator, decode<wire::FeedStations>(message));
       return false;
+    case wire::FeedLead::kind: {
+      const Duration lead = decode<wire::FeedLead>(message).lead;
+      if (lead != std::clamp<Duration>(lead, -wire::FeedLead::most, wire::FeedLead::most))
+        throw Malformed("a concentrator's stations are too far from its time");
+      feed->stations_lead = lead;
+      return false;
+    }
     default:
       throw Malformed("a concentrator sent a message of unknown kind {}", kind_of(message));
   }
@@ -158,7 +165,9 @@ bool Intake::on_batch(NodeId via, Feed& feed, const wire::FeedBatch& batch) {
       frames_surplus_ += count;
       continue;
     }
-    const bool shed = open && open->readings && slot <= last_late && !afford_late_frames(feed, count);
+    // What we have asked for comes at our own pace.
+    const bool shed =
+        open && open->readings && slot <= last_late && !open->recalled && !afford_late_frames(feed, count);
     (shed ? frames_shed_ : open ? frames_taken_ : frames_unwanted_) += count;
     if (!open || shed) continue;
     if (!open->readings && open->unread_bytes + records.size() > unread_bytes_max(*open->model))
@@ -336,6 +345,12 @@ void Intake::try_to_close(Slot slot, OpenSlot& open) {
   if (checking) return;
   open.closed_at = now;
   feeds_.explain_absences(*open.readings);
+  if (open.readings->stations_absent() > 0) open.unheard = feeds_.silent_for(slot);
+}
+
+bool Intake::recall(Slot slot, OpenSlot& open) {
+  if (open.unheard.empty() || !feeds_.recall(slot, open.unheard)) return false;
+  return open.recalled = true;
 }
 
 }  // namespace meridian::estimator

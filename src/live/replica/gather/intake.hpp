@@ -32,6 +32,8 @@ class Intake {
   // For a slot that is being read. Sets frames_in_at and closed_at once they are due; otherwise asks for a
   // wake when they may be.
   void try_to_close(Slot slot, OpenSlot& open);
+  // Asks for the frames that a cut kept from a closed slot. False if there is nobody to ask.
+  bool recall(Slot slot, OpenSlot& open);
   [[nodiscard]] Attendance attendance(const OpenSlot& open) const;
 
  private:

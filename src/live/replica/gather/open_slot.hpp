@@ -81,6 +81,10 @@ struct OpenSlot {
   std::optional<Instant> frames_in_at;  // No more frames were awaited.
   std::optional<Instant> closed_at;     // And they were read, and their signatures checked.
 
+  // If it closed with stations absent: the concentrators that were silent, until they are asked for it again.
+  std::vector<NodeId> unheard;
+  bool recalled = false;
+
   bool absences_noted = false;
   Attendance solved_ahead = Attendance::partial;
 

@@ -150,8 +150,11 @@ void Corrections::advance_late() {
   if (late_lane_.busy() || member_.watch().steady() < late_rests_until_ || !member_.peers().hears_majority())
     return;
   const Slot last = member_.slot_at(-settings_.deadline);
+  bool may_recall = true;              // No faster than they are solved.
   for (auto& [slot, open] : slots_) {  // Oldest first: they expire first.
     if (slot > last) return;
+    if (may_recall && open.decided.version > 0 && is_ours_to_correct(slot, open))
+      may_recall = !intake_.recall(slot, open);
     if (!is_late_version_due(slot, open)) continue;
     if (!open.readings) {
       // Reading a slot holds up the node's thread for a few milliseconds, so it counts as a turn's work.
