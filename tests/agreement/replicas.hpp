@@ -53,7 +53,8 @@ class LearnerNode final : public world::Client {
               MERIDIAN_CHECK(
                   decisions.emplace(Key{decision.slot, decision.version}, as_text(*decision.record)).second);
             },
-            {}, [this](Instant, Slot slot, std::uint32_t version) {
+            {},
+            [this](Instant, Slot slot, std::uint32_t version) {
               if (version > 0) losses.insert({slot, version});
             }) {}
 

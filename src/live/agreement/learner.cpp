@@ -158,14 +158,16 @@ class Learner::Impl {
     for (const Replica& ending : replicas_) {
       const Slot slot = ending.untold_until - 1;
       const auto is_untold = [&](const Replica& one) {
-        return (slot >= one.untold_from && slot < one.untold_until) || (!is_voting(one) && slot >= one.voted_until);
+        return (slot >= one.untold_from && slot < one.untold_until) ||
+               (!is_voting(one) && slot >= one.voted_until);
       };
       if (std::ranges::count_if(replicas_, is_untold) >= majority) last = std::max(last, slot);
     }
     if (std::exchange(last_blind_, last) != last && on_loss_) on_loss_(watch_.clock(), last, 0);
   }
 
-  // Only below a floor that has held for a while. One that falls again must not have a decision passed on twice.
+  // Only below a floor that has held for a while. One that falls again must not have a decision passed on
+  // twice.
   void forget_old() {
     if (watch_.since(forgot_at_) < floor_trial) return;
     forgot_at_ = watch_.steady();

@@ -33,8 +33,8 @@ class Peers {
   [[nodiscard]] bool is_another_ready_for(Duration span) const;
   [[nodiscard]] std::vector<Duration> echoes() const;
 
-  // The latest time that three clocks have reached, so no two wild clocks can push it ahead. Nor can three that
-  // have just started, as it is never far ahead of our own.
+  // The latest time that three clocks have reached, so no two wild clocks can push it ahead. Nor can three
+  // that have just started, as it is never far ahead of our own.
   [[nodiscard]] std::optional<Instant> majority_time() const;
   [[nodiscard]] bool majority_has_our_time() const;
   // To the second-furthest replica that is heard, so that one slow machine doesn't stretch it; or to the

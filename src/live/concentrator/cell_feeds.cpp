@@ -98,9 +98,11 @@ void CellFeeds::tell_lead(std::vector<Duration> leads) {
   const auto middle = leads.begin() + std::ssize(leads) / 2;
   std::ranges::nth_element(leads, middle);
   const bool far = !leads.empty() && abs(*middle) > wire::feed_early_max / 2;
-  const Duration lead = far ? std::clamp<Duration>(*middle, -wire::FeedLead::most, wire::FeedLead::most) : 0us;
+  const Duration lead =
+      far ? std::clamp<Duration>(*middle, -wire::FeedLead::most, wire::FeedLead::most) : 0us;
   if ((std::exchange(lead_, lead) == 0us && !far) || !site_->allows(site::Release::v0_3)) return;
-  for (const auto& [estimator, feed] : by_estimator_) host_.send({Role::estimator, estimator}, wire::FeedLead{lead});
+  for (const auto& [estimator, feed] : by_estimator_)
+    host_.send({Role::estimator, estimator}, wire::FeedLead{lead});
 }
 
 void CellFeeds::send_due(Instant now, Slot complete_through, bool flush) {

@@ -131,7 +131,8 @@ void Cursor::pass_over_lost(Sink& sink, wire::MissedVersions missed) {
     const Sequencer::Correction& entry = sequence_.entry(next_correction_);
     if (entry.estimate || (!retired_ && entry.slot >= next_slot_)) break;
     if (sent_fresh_.erase(next_correction_) > 0) continue;
-    some_unknown |= entry.version == Sequencer::Correction::unknown && (entry.slot == 0 || entry.slot >= holds_from_);
+    some_unknown |=
+        entry.version == Sequencer::Correction::unknown && (entry.slot == 0 || entry.slot >= holds_from_);
     if (misses(entry)) missed.entries.push_back({entry.slot, entry.version});
   }
   if (!missed.entries.empty()) sink.report_missed(missed);

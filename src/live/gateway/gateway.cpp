@@ -97,7 +97,8 @@ class Gateway final : public node::Node {
     for (auto& [id, cell] : cells_) {
       if (agreement::Learner* learner = cell.source.learner()) learner->on_wake(now);
     }
-    if (!is_open() && abs(now - started_) >= warm_up_max && !host_.time_is_in_doubt()) open(now, rate().at_or_after(now));
+    if (!is_open() && abs(now - started_) >= warm_up_max && !host_.time_is_in_doubt())
+      open(now, rate().at_or_after(now));
     serve(now);
     admit(now);
     if (cells_.at(1).source.learner() == nullptr && abs(now - reviewed_) >= announcement_interval / 2)

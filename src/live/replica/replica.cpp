@@ -261,7 +261,9 @@ nlohmann::json Estimator::status(Instant /*now*/) const {
   const bool fit = member_.line().fit(present)[member_.peers().self()];
   std::string state = "voting";
   if (fence.awaits_the_time()) {
-    state = "starting: it waits for a concentrator, and for the stations and the other clocks to bear out its time";
+    state =
+        "starting: it waits for a concentrator, and for the stations and the other clocks to bear out its "
+        "time";
   } else if (!fence.settled()) {
     state =
         fmt::format("starting: {} of the other four replicas have answered, and three must", fence.answers());

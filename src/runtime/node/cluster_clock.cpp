@@ -115,8 +115,9 @@ Instant ClusterClock::own(Instant machine_clock, Duration steady) const {
   if (!counts_on_) return machine_clock;
   const Instant counted = zero_ + steady;
   const Duration lead = *stations_.lead;
-  const bool believed = machine_clock >= counted + std::min(lead, 0us) - stations_.doubt &&
-                        machine_clock <= counted + (lead > 0us ? lead + stations_.doubt : 0us) + stations_.doubt;
+  const bool believed =
+      machine_clock >= counted + std::min(lead, 0us) - stations_.doubt &&
+      machine_clock <= counted + (lead > 0us ? lead + stations_.doubt : 0us) + stations_.doubt;
   return believed ? machine_clock : counted;
 }
 

@@ -158,7 +158,8 @@ void Mesh::answer_ping(Link& link, const Ping& ping) {
   if (asks_all_for_time() && link.peer.role != Role::estimator && is_node(link.peer.role) && !link.told_time)
     return;
   const Pong pong{ping.sent, clock_.to_tell(wall_clock(), net::steady_clock())};
-  const bool tentative = clock_.is_tentative() && is_node(link.peer.role) && site_->allows(site::Release::v0_3);
+  const bool tentative =
+      clock_.is_tentative() && is_node(link.peer.role) && site_->allows(site::Release::v0_3);
   link.stream->send(tentative ? encode(TentativePong{pong}) : encode(pong));
 }
 
@@ -426,7 +427,8 @@ void Mesh::tick() {
     if (steady - link.last_heard > (to_node ? node_silence_max : station_silence_max)) {
       link.close("silent for too long");
     } else if (to_node && link.up &&
-               (!std::exchange(link.written, false) || takes_time_from(link.peer.role) || asks_all_for_time())) {
+               (!std::exchange(link.written, false) || takes_time_from(link.peer.role) ||
+                asks_all_for_time())) {
       // Any message shows that we are alive, but only an answer tells the time.
       link.stream->send(encode(Ping{steady}));
     }

@@ -21,8 +21,8 @@ struct StationsTime {
 
   Is is = Is::the_same;
   Duration doubt{};
-  // Their time less the cluster's, as far as stamps show. It is less still by the frames' delay. Nothing if it
-  // isn't known.
+  // Their time less the cluster's, as far as stamps show. It is less still by the frames' delay. Nothing if
+  // it isn't known.
   std::optional<Duration> lead = 0us;
 };
 

@@ -64,8 +64,8 @@ class Feed {
   // What it may send for one slot, repeats and forgeries included.
   [[nodiscard]] int records_per_slot_max() const { return 4 * stations_listed + 256; }
 
-  int stations_listed = 0;  // That have it among their concentrators.
-  bool covering = false;    // It is live, and frames::Cover has been told its present stations.
+  int stations_listed = 0;   // That have it among their concentrators.
+  bool covering = false;     // It is live, and frames::Cover has been told its present stations.
   Duration stations_lead{};  // As in wire::FeedLead.
   Allowance late_frames{2s};
 

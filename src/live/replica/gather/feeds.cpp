@@ -172,8 +172,8 @@ void Feeds::judge_the_time() {
     } else if (feed.told_complete() < well_behind) {
       reports.behind += stations - far_off;
     } else {
-      reports.on_time += std::min<int>(stations - far_off,
-                                       std::ranges::count(feed.stations(), true, &wire::FeedStation::awaited));
+      reports.on_time += std::min<int>(
+          stations - far_off, std::ranges::count(feed.stations(), true, &wire::FeedStation::awaited));
     }
     if (reports.lead && abs(lead) > abs(*reports.lead)) reports.lead = lead;
   }
