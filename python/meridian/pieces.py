@@ -11,11 +11,12 @@ from typing import NamedTuple
 import numpy as np
 
 from .compact import Array, ChunkDecoder, ChunkLayout, Columns, decode_findings
-from .records import Cell, Estimate, Finding, Status
+from .records import Cell, Estimate, Finding, Frequency, Status
 from .wire import SUBJECTS, VERDICTS, Reader, time_of
 
 COMPACT_FORMAT = 2
 PLANS_KEPT = 4
+GAP_MAX_HZ, GAP_MAX_HZ_S = 0.1, 1.0
 
 MODEL_CHANGED = "its cells changed their model"
 
@@ -117,6 +118,16 @@ class PieceReader:
         return Part(estimate, own.positions if plan.cell_count > 1 else None, tuple(plan.cells))
 
 
+def best_frequencies(frequencies: Sequence[Frequency]) -> list[Frequency]:
+    """Each area's most trusted one. It is contested if another cell's disagrees with it."""
+    best: dict[int, Frequency] = {}
+    for one in sorted(frequencies, key=lambda one: (one.area, one.status)):
+        kept = best.setdefault(one.area, one)
+        if abs(kept.hz - one.hz) > GAP_MAX_HZ or abs(kept.hz_per_s - one.hz_per_s) > GAP_MAX_HZ_S:
+            best[one.area] = kept._replace(status=max(kept.status, Status.CONTESTED))
+    return list(best.values())
+
+
 def join(parts: Sequence[Part], skipped: Sequence[Cell]) -> Estimate:
     """One record of several cells' estimates, with the buses in the model's order.
 
@@ -134,12 +145,11 @@ def join(parts: Sequence[Part], skipped: Sequence[Cell]) -> Estimate:
     names = "bus", *Columns._fields
     columns = {name: np.concatenate([getattr(one, name) for one in estimates])[order] for name in names}
     digests = "".join(one.digest for one in estimates)
-    frequencies = sorted((area for one in estimates for area in one.frequencies), key=lambda area: area[:2])
     return replace(
         estimates[0],
         digest=hashlib.sha256(bytes.fromhex(digests)).hexdigest() if len(parts) > 1 else digests,
         counts={status: sum(one.counts[status] for one in estimates) for status in Status},
-        frequencies=sorted({one.area: one for one in reversed(frequencies)}.values()),  # The most trusted.
+        frequencies=best_frequencies([area for one in estimates for area in one.frequencies]),
         findings=[finding for one in estimates for finding in one.findings],
         cells=sorted([*skipped, *(one.cells[0] for one in estimates)], key=attrgetter("cell")),
         **columns,

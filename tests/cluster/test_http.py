@@ -89,7 +89,13 @@ def test_flows_and_angles_match_a_calculation_from_the_case_file(cluster):
     rows = [[float(cell) for cell in row.split()] for row in table.split(";") if row.strip()]
     assert len(rows) == len(record["flows"]) > 100
     doubted = {entry["branch"] for entry in record["measurements"] if "branch" in entry}
-    for (near, far, r, x, b, _, _, _, tap, shift, *_), flow in zip(rows, record["flows"]):
+    signed = {row["station"] for row in read_rows(cluster.folder / "stations.csv") if row["signed"] != "no"}
+    named = {(str(entry.get("station")), entry.get("channel")) for entry in record["measurements"]}
+    readers = [set() for _ in rows]  # A current's name ends in its branch's row.
+    for row in read_rows(cluster.folder / "channels.csv"):
+        if row["kind"] == "I" and not named & {(row["station"], None), (row["station"], row["channel"])}:
+            readers[int(row["channel"].partition("_")[2]) - 1].add(row["station"])
+    for (near, far, r, x, b, _, _, _, tap, shift, *_), flow, read_by in zip(rows, record["flows"], readers):
         # An ideal transformer, which loses nothing, and then a pi section.
         inner = voltage[near] / cmath.rect(tap or 1, math.radians(shift))
         power = 100 * inner * ((inner - voltage[far]) / complex(r, x) + inner * 0.5j * b).conjugate()
@@ -97,7 +103,8 @@ def test_flows_and_angles_match_a_calculation_from_the_case_file(cluster):
         if f"{flow['bus']}-{flow['to_bus']}/{flow['circuit']}" not in doubted:
             rounding = 100 * 1e-6 / abs(complex(r, x))
             assert complex(flow["mw"], flow["mvar"]) == pytest.approx(power, abs=0.001 + rounding)
-            assert flow["status"] == worse(near, far)
+            shown = "anchored" if read_by & signed else "checked" if len(read_by) > 1 else "unchecked"
+            assert flow["status"] == max(worse(near, far), shown, key=STATUSES.index)
     for angle, number in zip(record["angles"], (50, 100), strict=True):
         assert angle["degrees"] == pytest.approx(
             math.remainder(buses[number]["va"] - buses[1]["va"], 360), abs=1e-3

@@ -23,8 +23,8 @@ sys.path.insert(0, str(ROOT / "python"))
 from meridian import Estimate, Filter, Gateway, Refused, Site, Skipped, Status, Subscription  # noqa: E402
 from meridian import Archive, Incomplete  # noqa: E402
 from meridian.merger import Merger  # noqa: E402
-from meridian.pieces import Part  # noqa: E402
-from meridian.records import Cell  # noqa: E402
+from meridian.pieces import Part, best_frequencies  # noqa: E402
+from meridian.records import Cell, Frequency  # noqa: E402
 from meridian.roster import Roster  # noqa: E402
 from meridian.wire import MALFORMED, Kind, Reader, Skip  # noqa: E402
 
@@ -245,6 +245,13 @@ def test_the_merger_joins_only_the_parts_of_one_model():
     assert record.model == "old"
     assert [cell.skipped for cell in record.cells] == [None, "its cells changed their model"]
     assert merger.release(10.1, True) is None and [one.model for one in late] == ["new"]
+
+
+def test_an_areas_frequency_is_contested_if_its_cells_disagree():
+    sure, other = Frequency(1, Status.ANCHORED, 60, 0), Frequency(2, Status.CHECKED, 50, 0)
+    assert best_frequencies([other, Frequency(1, Status.CHECKED, 60.05, 0), sure]) == [sure, other]
+    for rival in Frequency(1, Status.CHECKED, 59.5, 0), Frequency(1, Status.UNCHECKED, 60, -3):
+        assert best_frequencies([rival, sure]) == [sure._replace(status=Status.CONTESTED)]
 
 
 def test_the_merger_prefers_an_estimate_to_one_gateways_skip_and_repeats_nothing():

@@ -225,24 +225,59 @@ TEST(ShortCircuit, OnALineThatIsReadAtBothEndsBlamesNoStation) {
   }
 }
 
-TEST(ShortCircuit, DISABLED_LeavesNoUncheckedBusWrong) {
-  const grid::Network network = grid::generate_network(100, 1);
-  const grid::ModelPtr model = testing::trial_model(network, 1, {.whole_substations = false});
+// Each of these short circuits comes to a solver that has just seen the calm grid, or that has seen nothing.
+int count_misleading(std::uint64_t seed, bool saw_calm,
+                     const std::function<bool(const GridEvent&)>& is_wanted) {
+  const grid::Network network = grid::generate_network(100, seed);
+  const grid::ModelPtr model = testing::trial_model(network, seed, {.whole_substations = false});
   const EventGrid today(network, [] { return 0.25; });
+  const EventGrid::Truth calm = today.after({});
   std::mt19937_64 random(1);
   int misleading = 0;
   for (const GridEvent& event : every_short_circuit(network)) {
-    if (event.along != 0.5 || event.resistance_pu != 0.05) continue;
+    if (!is_wanted(event)) continue;
     const EventGrid::Truth truth = today.after(event);
-    const State state = StateEstimator(model, {}).estimate(read_truth(*model, truth, random));
+    StateEstimator estimator(model, {});
+    if (saw_calm) estimator.estimate(read_truth(*model, calm, random));
+    Readings readings = read_truth(*model, truth, random);
+    readings.time += 20ms;
+    const State state = estimator.estimate(readings);
     for (std::size_t bus = 0; bus < state.buses.size(); ++bus) {
       const BusState& claim = state.buses[bus];
       const double error_pu = std::abs(claim.voltage_pu - truth.voltages_pu[bus]);
       misleading += claim.status == BusStatus::unchecked && error_pu > std::max(0.02, 6 * claim.sigma_pu);
     }
   }
+  return misleading;
+}
+
+TEST(ShortCircuit, InTheMiddleOfALineLeavesNoUncheckedBusWrongOnOneGrid) {
+  const auto is_wanted = [](const GridEvent& event) {
+    return event.along == 0.5 && event.resistance_pu == 0.05;
+  };
+  EXPECT_EQ(count_misleading(1, false, is_wanted), 0);
+}
+
+TEST(ShortCircuit, DISABLED_LeavesNoUncheckedBusWrong) {
+  const int misleading = count_misleading(1, true, [](const GridEvent& event) { return event.along >= 0.5; });
   PROMISE();
   EXPECT_EQ(misleading, 0);
+}
+
+// A short circuit on its line would read the same, and this is all within the plant's limits.
+TEST(ShortCircuit, IsSuspectedForTwoSecondsWhenAPlantBehindOneLineStepsDown) {
+  testing::Sketch sketch({1, std::polar(1.0, 0.25)});
+  sketch.line(0, 1);
+  sketch.station();
+  sketch.voltage(0);
+  sketch.current(0, 0);
+  const grid::ModelPtr model = grid::seal(sketch.draft);
+  StateEstimator estimator(model, {});
+  for (int step = 0; step < 50; ++step) {
+    if (step == 10) sketch.voltages_pu[1] = std::polar(1.0, 0.1);
+    const BusStatus status = estimator.estimate(sketch.read(*model, step * 100ms)).buses[1].status;
+    EXPECT_EQ(status, step >= 10 && step < 30 ? BusStatus::unobservable : BusStatus::unchecked) << step;
+  }
 }
 
 // Buses in a row, with a plant at the first and at the last. Only the second bus's station is signed.

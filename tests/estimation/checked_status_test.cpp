@@ -90,6 +90,7 @@ class BruteForce {
     // A forged current changes its own weight, so the first try may fall short.
     for (const double scale : {1.0, 1.2}) {
       Readings forged = readings_;
+      forged.time -= 10s;  // The status counts on no memory of the injections.
       for (ChannelIndex i = 0; i < std::ssize(lie); ++i)
         forged.values_pu[first + i] += lie[i] * scale * wanted_shift / shifts[target];
       const State state = estimator_.estimate(forged);

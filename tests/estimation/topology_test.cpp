@@ -257,6 +257,17 @@ TEST_F(Tee, ASpursFlowThatIsLostInNoiseIsMissedOnAverage) {
   EXPECT_FALSE(is_named_after(200, 0.03));
 }
 
+TEST_F(Tee, ASpursFlowThatStandsClearOfTheNoiseIsMissedAtOnce) {
+  draw(0.03, 0.5);
+  seal();
+  for (int timestamp = 0; timestamp < 12; ++timestamp) EXPECT_EQ(estimate().findings, std::vector<Finding>{});
+  draw(0, 0.5);
+  for (int timestamp = 0; timestamp < 30; ++timestamp)
+    EXPECT_EQ(estimate().buses[2].status, BusStatus::unobservable);
+  draw(0.03, 0.5);
+  EXPECT_LT(error_at(estimate(), sketch_, 2), 1e-6);
+}
+
 TEST_F(Tee, ACurrentThatFailsATestMayBeRightAndTheTapBeyondItHaveMoved) {
   sketch_.current(3, 2);
   sketch_.draft.network.branches[1].transformer = true;
@@ -321,6 +332,22 @@ TEST(Topology, ASpurWithASmallLoadIsDeadThoughItTrippedBeforeAnyoneLooked) {
   solve_case(sketch);
   const auto model = grid::seal(sketch.draft);
   EXPECT_TRUE(StateEstimator(model, {}).estimate(sketch.read(*model, {}, 0)).buses[1].dead);
+}
+
+TEST(Topology, ASpurWithASmallLoadIsDeadThoughAFaultLoweredItsLastReading) {
+  Sketch sketch({1, at_degrees(-0.2)});
+  sketch.line(0, 1);
+  sketch.station();
+  sketch.voltage(0);
+  sketch.current(0, 0);
+  solve_case(sketch);
+  const auto model = grid::seal(sketch.draft);
+  StateEstimator estimator(model, {});
+  estimator.estimate(sketch.read(*model));
+  Readings sagged = sketch.read(*model, 20ms);
+  for (Complex& value : sagged.values_pu) value *= 0.4;
+  estimator.estimate(sagged);
+  EXPECT_TRUE(estimator.estimate(sketch.read(*model, 40ms, 0)).buses[1].dead);
 }
 
 // Both ends' voltages are measured, and their currents to bus 0. The branch between them has no meter.

@@ -88,8 +88,13 @@ TEST_F(Wiring, LineToLine) {
   expect_mostly_mended(WiringCause::thirty_degrees, times(std::polar(std::numbers::sqrt3, to_radians(30))));
 }
 
-TEST_F(Wiring, DISABLED_NoReversedChannelIsMissedOrMisnamed) {
+TEST_F(Wiring, NoReversedChannelIsMissedOrMisnamed) {
   const Tally tally = try_everywhere(WiringCause::reversed_polarity, times(-1), 1);
+  EXPECT_EQ(tally.unseen + tally.wrong, 0);
+}
+
+TEST_F(Wiring, DISABLED_NoWrongRatioIsMissedOrMisnamed) {
+  const Tally tally = try_everywhere(WiringCause::wrong_ratio, times(5));
   PROMISE();
   EXPECT_EQ(tally.unseen + tally.wrong, 0);
 }
@@ -118,6 +123,26 @@ TEST_F(Wiring, TwoCurrentsExchanged) {
                std::abs(values[channel - 1] - values[channel]) > 0.2;
       },
       3);
+}
+
+// One station's rows are marked in the first half of the file, and two others' in the second.
+TEST_F(Wiring, AChannelIsJudgedOnTheTimestampsThatHaveIt) {
+  std::vector<Readings> kept;
+  for (int step = 0; step < 30; ++step) {
+    Readings readings = sound_;
+    readings.values_pu[0] *= -1;
+    const auto& stations = model_->stations;
+    const auto [first, last] =
+        step < 15 ? std::pair(0, 1) : std::pair(stations[9].first_channel, stations[11].first_channel);
+    for (ChannelIndex channel = first; channel < last; ++channel)
+      readings.remarks.push_back({Subject::channel, channel, Verdict::excluded, Reason::marked_in_file});
+    keep_telling_timestamps(kept, readings);
+  }
+  EXPECT_EQ(kept.size(), 8);
+  const auto faults = check_wiring(model_, kept, 0.02);
+  ASSERT_EQ(faults.size(), 1);
+  EXPECT_EQ(std::pair(faults[0].cause, faults[0].channels),
+            std::pair(WiringCause::reversed_polarity, std::vector{0}));
 }
 
 TEST(WiringOnASketch, ACurrentOnTheWrongBranchIsMoved) {

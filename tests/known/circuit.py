@@ -6,7 +6,7 @@ import cmath
 import math
 import random
 import re
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from datetime import datetime, timezone
 
 import numpy as np
@@ -14,6 +14,7 @@ from harness import meridian, read_rows, write_rows
 
 LINE = 0.003 + 0.03j
 KV = 230
+TRUSTED = "anchored", "checked", "unchecked"
 
 
 def iso(seconds):
@@ -122,6 +123,18 @@ def chain(length, **more):
                    {bus: 3 + 0.5j for bus in range(1, length + 1)}, {1: 1.03, length: 1.03}, **more)
 
 
+def tripped(circuit, *lines, **more):
+    return replace(circuit, opened=frozenset(lines), **more)
+
+
+def behind_a_breaker(length=4):
+    """Only a breaker bit tells whether bus 102 hangs on 101, or on the weak line from the sagging 103."""
+    base = chain(length)
+    spur = {(1, 101): LINE, (101, 102): LINE, (101, 103): LINE / 3, (102, 103): 13 * LINE}
+    return Circuit(base.lines | spur, base.loads | {102: 25 + 5j, 103: 280 + 30j}, base.plants,
+                   {**base.meters, 1: [2, 101], 101: [], 103: []}, breakers=((101, 102),))
+
+
 def estimate(folder, tables, snapshots, run=10**6):
     """Runs `meridian estimate` on {(station, channel): phasor} for each timestamp.
 
@@ -150,8 +163,7 @@ def error_of(state, truth):
 
 def is_misleading(state, truth):
     """Whether it is trusted, and further off than its sigma allows."""
-    trusted = state["status"] in ("anchored", "checked", "unchecked")
-    return trusted and error_of(state, truth) > max(0.01, 6 * float(state["sigma"]))
+    return state["status"] in TRUSTED and error_of(state, truth) > max(0.01, 6 * float(state["sigma"]))
 
 
 def edit_branches(case_file, edit):

@@ -5,11 +5,10 @@ import time
 from pathlib import Path
 
 import pytest
-from circuit import LINE, Circuit, chain, edit_branches, is_misleading, iso
+from circuit import LINE, Circuit, behind_a_breaker, chain, edit_branches, is_misleading, iso, tripped
 from harness import read_rows, wait_for, write_rows
 from http_client import Api
 from lab import bus_of, following, is_whole, let_pass, next_second, promise, rows_of
-from test_known_values import behind_a_breaker, tripped
 
 
 def recut(site):

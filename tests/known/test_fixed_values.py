@@ -1,10 +1,12 @@
 """Values, and those derived from them, have no better status than what they rest on."""
 
-from circuit import LINE, Circuit, chain, estimate, is_misleading
-from harness import wait_for
+import cmath
+import math
+
+from circuit import LINE, TRUSTED, Circuit, chain, estimate, is_misleading, iso, tripped
+from harness import meridian, wait_for, write_rows
 from http_client import Api
 from lab import is_whole
-from test_known_values import TRUSTED, tripped
 
 
 def records_until(site, condition, **query):
@@ -57,3 +59,35 @@ def test_a_trip_after_a_short_circuit_leaves_no_trusted_bus_wrong(lab):
 
     assert not misleads(0j)
     assert not misleads(800 + 0j), "a second later the line is taken as closed, and its far bus is wrong"
+
+
+def test_an_area_is_contested_if_its_two_cells_disagree_on_its_frequency(lab):
+    few, most = {1: 2, 2: 2, 79: 3, 80: 3}, dict.fromkeys(range(3, 13), 3) | dict.fromkeys(range(69, 79), 2)
+    site = lab.wired(chain(80, areas=few | most), "--cells", 2).begin()
+
+    def statuses(record):
+        return [one["status"] for one in record["frequencies"] if one["area"] > 1]
+
+    records_until(site, lambda one: statuses(one) and set(statuses(one)) <= set(TRUSTED), buses="1,80")
+    site.meters[1].claimed_hz = dict.fromkeys(few, 59.5)
+    records_until(site, lambda one: statuses(one) == ["contested"] * 2, buses="1,80")
+
+
+def test_commission_finds_a_reversed_current_whose_first_rows_are_marked(lab):
+    grid = Circuit({(1, 2): LINE, (1, 3): LINE, (2, 3): LINE}, {2: 200 + 30j, 3: 50 + 10j}, {1: 1.03})
+    readings = grid.snapshot() | {(2, "I1"): -grid.current(2, 1)}
+
+    def finds_it(marked):
+        write_rows(lab.folder / "readings.csv", [{
+            "time": iso(1.8e9 + step / 60),
+            "station": station,
+            "channel": name,
+            "magnitude": abs(value),
+            "angle": math.degrees(cmath.phase(value)),
+            "quality": "unlocked" * (station == 2 and step in marked)
+        } for step in range(60) for (station, name), value in readings.items()])
+        return meridian("commission", *grid.write(lab.folder), "--readings", lab.folder / "readings.csv",
+                        check=False).returncode == 3
+
+    assert finds_it(range(54, 60))
+    assert finds_it(range(6))

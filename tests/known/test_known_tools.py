@@ -1,7 +1,5 @@
 """Open bugs of the operator's procedures."""
 
-import cmath
-import math
 import os
 import re
 import shutil
@@ -9,8 +7,8 @@ import subprocess
 import time
 
 import harness
-from circuit import LINE, Circuit, chain, iso
 from harness import meridian, wait_for, write_rows
+from circuit import chain
 from http_client import Api
 from lab import USUAL_TIMES, built, edit_rows, estimates, lacks_a_station, let_pass, promise, soon, time_of
 from lab import next_second, rows_of
@@ -45,26 +43,6 @@ def test_model_diff_lists_changed_loads(lab):
         r"(?m)^(\s*2\s+1\s+)\S+", r"\g<1>500", (site.logs / "next" / "grid.m").read_text(), count=1))
     said = site.run("model diff", site.logs / "next").stdout
     promise(" 0 differences" not in said, f"a load went from 3 to 500 MW, and it says: {said}")
-
-
-def test_commission_finds_a_reversed_current_whose_first_rows_are_marked(lab):
-    grid = Circuit({(1, 2): LINE, (1, 3): LINE, (2, 3): LINE}, {2: 200 + 30j, 3: 50 + 10j}, {1: 1.03})
-    readings = grid.snapshot() | {(2, "I1"): -grid.current(2, 1)}
-
-    def finds_it(marked):
-        write_rows(lab.folder / "readings.csv", [{
-            "time": iso(1.8e9 + step / 60),
-            "station": station,
-            "channel": name,
-            "magnitude": abs(value),
-            "angle": math.degrees(cmath.phase(value)),
-            "quality": "unlocked" * (station == 2 and step in marked)
-        } for step in range(60) for (station, name), value in readings.items()])
-        return meridian("commission", *grid.write(lab.folder), "--readings", lab.folder / "readings.csv",
-                        check=False).returncode == 3
-
-    assert finds_it(range(54, 60))
-    promise(finds_it(range(6)), "it finds nothing, though nine tenths of the file are good")
 
 
 def test_a_model_that_names_no_concentrators_keeps_its_stations_on_theirs(lab):

@@ -69,10 +69,6 @@ def test_no_estimate_uses_the_older_model_past_a_changes_time(lab):
     unit(lab, "replica", "NoneUsesTheOlderModelPastAChangesTime")
 
 
-def test_stations_that_fall_silent_together_may_have_switched(lab):
-    unit(lab, "replica", "StationsThatFallSilentTogetherAreUnreadToo")
-
-
 def test_a_cut_between_two_sites_costs_no_skip(lab):
     unit(lab, "replica", "ACutBetweenTwoZonesCostsNoSkipWithOnePath")
 
@@ -97,8 +93,8 @@ def test_a_bend_that_has_just_begun_leaves_at_most_2_percent_trusted(lab):
     unit(lab, "estimation", "LeaveAtMostTwoPercentOfABendThatHasOnlyJustBegun")
 
 
-def test_commission_misses_no_reversed_channel(lab):
-    unit(lab, "estimation", "NoReversedChannelIsMissedOrMisnamed")
+def test_commission_misses_no_wrong_ratio(lab):
+    unit(lab, "estimation", "NoWrongRatioIsMissedOrMisnamed")
 
 
 def test_a_spool_keeps_an_old_frame_however_many_pass_it(lab):

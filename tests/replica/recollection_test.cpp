@@ -6,7 +6,6 @@
 
 #include "base/log.hpp"
 #include "site/model_history.hpp"
-#include "support/known.hpp"
 #include "world/cluster/cluster.hpp"
 #include "world/cluster/tiny_grid.hpp"
 
@@ -243,7 +242,7 @@ TEST(Recollection, AStationIsUnreadUntilTheEstimatesOfItsLastFramesAreKnown) {
   EXPECT_EQ(unread_at(122), Stations{});
 }
 
-TEST(Recollection, DISABLED_StationsThatFallSilentTogetherAreUnreadToo) {
+TEST(Recollection, StationsThatFallSilentTogetherAreUnreadToo) {
   Cluster cluster(1, Layout{.frames_per_second = 60, .stations = 20});
   const grid::Model& model = *cluster.site->model_at(0);
   const SlotRate rate = cluster.site->settings.rate;
@@ -256,7 +255,6 @@ TEST(Recollection, DISABLED_StationsThatFallSilentTogetherAreUnreadToo) {
     return std::ssize(recollection.recall(model, readings).unread);
   };
   ASSERT_EQ(unread_without(2), 2);
-  PROMISE();
   EXPECT_EQ(unread_without(8), 8);
 }
 

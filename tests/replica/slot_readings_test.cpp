@@ -137,7 +137,9 @@ TEST_F(SlotReadingsTest, AnAreasFrequencyIsTheMedianOfTheStationsUsed) {
   ASSERT_EQ(areas.size(), 1U);
   EXPECT_EQ(areas[0].hz, 60);
   EXPECT_EQ(areas[0].hz_per_s, 2);
-  EXPECT_EQ(areas[0].status, estimation::BusStatus::checked);
+  EXPECT_EQ(areas[0].status, estimation::BusStatus::contested);  // The first station is signed.
+  input.frequencies[0] = {59.95, 1.5};
+  EXPECT_EQ(AreaFrequencies(*model_).of(input, state).at(0).status, estimation::BusStatus::checked);
 }
 
 TEST_F(SlotReadingsTest, AWrongFrequencyIsLeftOutOrClaimsLess) {
@@ -167,6 +169,16 @@ TEST_F(SlotReadingsTest, OnlySignedStationsGiveAnAnchoredFrequency) {
   EXPECT_EQ(area_with({{60, 0}, {}, {57, 0}, {57, 0}, {}}), std::pair(60.0F, contested));
   EXPECT_EQ(area_with({{60, 0}, {}, {60, -20}, {}, {}}).second, contested);
   EXPECT_EQ(area_with({{}, {}, {60, 0}, {60, 0}, {}}).second, checked);
+}
+
+TEST_F(SlotReadingsTest, NoFrequencyIsTrustedAgainstASignedStationsWord) {
+  using enum estimation::BusStatus;
+  SlotInput input = *readings_.snapshot();
+  input.frequencies = {{60, 0}, {}, {57, 0}, {57, 0}, {}};
+  for (const estimation::BusStatus status : {checked, unchecked}) {
+    const auto areas = AreaFrequencies(*model_).of(input, {std::vector<estimation::BusState>(5, {status})});
+    EXPECT_EQ(areas.at(0).status, contested);
+  }
 }
 
 TEST(AreaFrequencies, ACellGivesNoneForAnAreaThatIsOnlyInItsHalo) {

@@ -111,13 +111,40 @@ TEST_F(Flows, ASwitchingIsAnchoredOnlyOnASignedStationsWord) {
   }
 }
 
-TEST_F(Flows, AnAngleIsContestedAcrossACellWithNoEstimate) {
+// Its two voltages would be just as true if the line had tripped.
+TEST_F(Flows, AreNoBetterThanTheCurrentsThatShowTheirBranchClosed) {
+  using enum BusStatus;
+  state.buses[branch.to].status = anchored;
+  const auto status_with = [&](const std::vector<grid::Signing>& readers) {
+    model->channels.clear();
+    for (grid::StationIndex index = 0; index < std::ssize(readers); ++index) {
+      model->channels.push_back({index, "I", grid::ChannelKind::current, branch.from, 0});
+      model->stations[index].signing = readers[index];
+      model->stations[index].first_channel = index;
+      model->stations[index].channel_count = 1;
+    }
+    calculator.emplace(model);
+    return BusStatus{flows().status[0]};
+  };
+  const grid::Signing none = grid::Signing::none;
+  EXPECT_EQ(status_with({}), unchecked);
+  EXPECT_EQ(status_with({none}), unchecked);
+  EXPECT_EQ(status_with({none, none}), checked);
+  EXPECT_EQ(status_with({grid::Signing::mac, none}), anchored);
+  const StationId id = model->stations[0].id;
+  estimate.findings = {{estimation::Subject::station, estimation::Verdict::missing, {}, id, ""}};
+  EXPECT_EQ(status_with({grid::Signing::mac, none}), unchecked);
+  estimate.findings = {{estimation::Subject::channel, estimation::Verdict::excluded, {}, id, "I"}};
+  EXPECT_EQ(status_with({grid::Signing::mac, none, none}), checked);
+}
+
+TEST_F(Flows, NoAngleIsGivenAcrossACellWithNoEstimate) {
   const auto tie_with = [&](const CellOutcome& cell) {
     return calculator->islands(flows(), {}, {&cell, 1}).tie(branch.from, branch.to);
   };
   EXPECT_EQ(tie_with({.cell = 1, .version = 1}), BusStatus::anchored);
-  EXPECT_EQ(tie_with({.cell = 1, .version = 0}), BusStatus::contested);
-  EXPECT_EQ(tie_with({.cell = 2, .version = 1}), BusStatus::contested);
+  EXPECT_EQ(tie_with({.cell = 1, .version = 0}), BusStatus::unobservable);
+  EXPECT_EQ(tie_with({.cell = 2, .version = 1}), BusStatus::unobservable);
 }
 
 }  // namespace

@@ -69,13 +69,9 @@ TEST(CompactRecord, CoversValuesThatNoGridCouldHave) {
     ASSERT_NO_FATAL_FAILURE(expect_covers(record.buses.at(row), state.buses[row]));
 }
 
-// Below this impedance the floats that subscribers are given are the limit, in either format.
-TEST(CompactRecord, MovesNoFlowByOneMva) {
-  constexpr double impedance_least_pu = 1e-4;
-  const estimation::State state = testing::made_up_state(*sample_model(), 5);
-  const BusColumns kept = decode_estimate(encode_as(compact_format, state), *sample_model()).buses;
-  for (const grid::Branch& branch : sample_model()->network.branches) {
-    if (std::abs(branch.impedance_pu) < impedance_least_pu) continue;
+void expect_true_flows(const grid::ModelPtr& model, const estimation::State& state) {
+  const BusColumns kept = decode_estimate(encode_as(compact_format, state, 1, model), *model).buses;
+  for (const grid::Branch& branch : model->network.branches) {
     const auto flow_mva = [admittance = grid::admittance_of(branch)](const BusState& from,
                                                                      const BusState& to) {
       return 100.0 * from.voltage_pu *
@@ -84,6 +80,22 @@ TEST(CompactRecord, MovesNoFlowByOneMva) {
     ASSERT_FALSE(std::abs(flow_mva(kept.at(branch.from), kept.at(branch.to)) -
                           flow_mva(state.buses[branch.from], state.buses[branch.to])) > 1);
   }
+}
+
+TEST(CompactRecord, MovesNoFlowByOneMva) {
+  expect_true_flows(sample_model(), testing::made_up_state(*sample_model(), 5));
+}
+
+TEST(CompactRecord, MovesNoFlowOnABusTieByOneMva) {
+  grid::Network ties;
+  estimation::State state;
+  for (grid::BusIndex bus = 0; bus < 720; ++bus) {
+    ties.buses.push_back({.number = bus + 1});
+    const Complex voltage_pu = std::polar(1.03, to_radians(bus - bus % 2 + 0.1) + 3e-6 * (bus % 2));
+    state.buses.push_back({BusStatus::unchecked, false, voltage_pu, 0.001});
+    if (bus % 2 == 1) ties.branches.push_back({.from = bus - 1, .to = bus, .impedance_pu = {0, 1e-5}});
+  }
+  expect_true_flows(grid::seal({ties}), state);
 }
 
 TEST(CompactRecord, IsTheSameOnAnyNumberOfThreadsAndFormatOneIsStillWritten) {

@@ -10,6 +10,38 @@ namespace meridian::client {
 
 using estimation::BusStatus;
 
+namespace {
+
+// By branch: how well the currents that no finding names show that it is as the model has it. Two voltages
+// give a flow whether or not the branch between them has tripped.
+std::vector<BusStatus> shown_by_currents(const grid::Model& model,
+                                         const std::vector<wire::NamedFinding>& findings) {
+  std::vector<bool> named(model.channels.size());
+  for (const wire::NamedFinding& finding : findings) {
+    const grid::StationIndex index = model.find_station(finding.station);
+    if (finding.subject > estimation::Subject::channel || index < 0) continue;
+    const grid::Station& station = model.stations[index];
+    for (auto channel = station.first_channel; channel < station.first_channel + station.channel_count;
+         ++channel) {
+      if (finding.subject == estimation::Subject::station || model.channels[channel].name == finding.name)
+        named[channel] = true;
+    }
+  }
+  std::vector<BusStatus> shown(model.network.branches.size(), BusStatus::unchecked);
+  std::vector<grid::StationIndex> readers(shown.size(), -1);
+  for (std::size_t index = 0; index < named.size(); ++index) {
+    const grid::Channel& channel = model.channels[index];
+    if (channel.branch < 0 || named[index]) continue;
+    const grid::StationIndex other = std::exchange(readers[channel.branch], channel.station);
+    if (model.stations[channel.station].is_signed()) shown[channel.branch] = BusStatus::anchored;
+    if (other >= 0 && other != channel.station)
+      shown[channel.branch] = std::min(shown[channel.branch], BusStatus::checked);
+  }
+  return shown;
+}
+
+}  // namespace
+
 FlowCalculator::FlowCalculator(grid::ModelPtr model) : model_(std::move(model)) {
   const auto& branches = model_->network.branches;
   for (grid::BranchIndex branch = 0; branch < std::ssize(branches); ++branch) {
@@ -103,17 +135,18 @@ FlowCalculator::BranchStates FlowCalculator::branch_states(
       switched ? closed[entry->second] = says_closed : doubted[entry->second] = true;
     }
   }
-  std::vector<bool> hearsay(count);
-  for (std::size_t branch = 0; branch < count; ++branch)
-    hearsay[branch] = closed[branch] != network.branches[branch].in_service;
+  std::vector<BusStatus> shown = shown_by_currents(*model_, findings);
+  for (std::size_t branch = 0; branch < count; ++branch) {
+    if (closed[branch] != network.branches[branch].in_service) shown[branch] = BusStatus::unchecked;
+  }
   for (const wire::NamedFinding& finding : findings) {
     const bool says_closed = finding.reason == estimation::Reason::branch_closed;
     if (!says_closed && finding.reason != estimation::Reason::branch_open) continue;
     const auto witness = signed_witnesses_.find({finding.subject, finding.station, finding.name});
     if (witness != signed_witnesses_.end() && closed[witness->second] == says_closed)
-      hearsay[witness->second] = false;
+      shown[witness->second] = BusStatus::anchored;
   }
-  return {std::move(closed), std::move(doubted), std::move(hearsay)};
+  return {std::move(closed), std::move(doubted), std::move(shown)};
 }
 
 Islands FlowCalculator::islands(const FlowColumns& flows, const std::vector<wire::NamedFinding>& findings,
@@ -122,7 +155,7 @@ Islands FlowCalculator::islands(const FlowColumns& flows, const std::vector<wire
   BranchStates states = branch_states(findings);
   for (grid::BranchIndex branch = 0; !cells.empty() && branch < std::ssize(network.branches); ++branch) {
     const auto cell = std::ranges::find(cells, model_->cells.cell_of_branch(branch), &CellOutcome::cell);
-    if (cell == cells.end() || cell->version == 0) states.doubted[branch] = true;
+    if (cell == cells.end() || cell->version == 0) states.closed[branch] = false;
   }
   const auto label = [&](const auto& joins) {
     grid::DisjointSets sets(network.buses.size());
@@ -160,7 +193,7 @@ FlowColumns FlowCalculator::derive(
   const grid::CellMap& cells = model_->cells;
   MERIDIAN_CHECK(buses.size() == network.buses.size());
   const std::size_t count = network.branches.size();
-  const auto [closed, doubted, hearsay] = branch_states(findings);
+  const auto [closed, doubted, shown] = branch_states(findings);
   std::vector<Complex> voltages_pu(network.buses.size());
   for (std::size_t bus = 0; bus < voltages_pu.size(); ++bus) voltages_pu[bus] = buses.at(bus).voltage_pu;
 
@@ -172,9 +205,9 @@ FlowColumns FlowCalculator::derive(
         cells.cell_of_bus(branch.from) == cells.cell_of_bus(branch.to)
             ? estimation::BusState{buses.status_at(branch.to), false, voltages_pu[branch.to]}
             : far_end(static_cast<grid::BranchIndex>(index));
-    const BusStatus status = std::max({buses.status_at(branch.from), to.status,
-                                       doubted[index] ? BusStatus::contested : BusStatus::anchored,
-                                       hearsay[index] ? BusStatus::unchecked : BusStatus::anchored});
+    const BusStatus status =
+        std::max({buses.status_at(branch.from), to.status,
+                  doubted[index] ? BusStatus::contested : BusStatus::anchored, shown[index]});
     flows.status[index] = static_cast<std::uint8_t>(status) | (closed[index] ? 0 : FlowColumns::open_bit);
     if (!closed[index] || status == BusStatus::unobservable) continue;
     const Complex current_pu =

@@ -51,20 +51,20 @@ class FlowCalculator {
 
   // The estimate must be unfiltered, and of this model. A branch that it doubts is at best contested. One
   // that it has switched against the model is at best unchecked, unless a signed channel or bit is named with
-  // it.
+  // it. Any other is anchored only if a signed station reads its current, and checked if two stations do.
   [[nodiscard]] FlowColumns flows(const wire::Delivery& estimate) const;
   // The same, of any of the model's cells. A tie line's flow is from one cell's voltages at both its ends:
   // two cells' voltages differ by little, but the flow between them could be off by hundreds of MVA.
   [[nodiscard]] FlowColumns flows(const Estimate& estimate) const;
 
-  // `cells` are the estimate's. Any branch of a cell that it lacks may be open, and counts as doubted.
+  // `cells` are the estimate's. Any branch of a cell that it lacks may be open, and so joins nothing.
   [[nodiscard]] Islands islands(const FlowColumns& flows, const std::vector<wire::NamedFinding>& findings,
                                 std::span<const CellOutcome> cells = {}) const;
 
  private:
   struct BranchStates {
     std::vector<bool> closed, doubted;
-    std::vector<bool> hearsay;  // Switched with no signed witness.
+    std::vector<estimation::BusStatus> shown;  // How well the readings show that it is open or closed.
   };
 
   [[nodiscard]] BranchStates branch_states(const std::vector<wire::NamedFinding>& findings) const;

@@ -3,9 +3,15 @@
 namespace meridian::client {
 namespace {
 
-// Cells that share an area each measure its frequency. The most trusted is kept.
+// Cells that share an area each measure its frequency. The most trusted is kept. A record doesn't say how
+// many stations are behind each, so where two disagree neither can be trusted.
 void keep_best_frequencies(std::vector<wire::AreaFrequency>& frequencies) {
   std::ranges::stable_sort(frequencies, {}, [](const auto& one) { return std::pair(one.area, one.status); });
+  wire::AreaFrequency* best = nullptr;
+  for (wire::AreaFrequency& one : frequencies) {
+    if (best == nullptr || best->area != one.area) best = &one;
+    if (disagree(*best, one)) best->status = std::max(best->status, estimation::BusStatus::contested);
+  }
   frequencies.erase(std::ranges::unique(frequencies, {}, &wire::AreaFrequency::area).begin(),
                     frequencies.end());
 }

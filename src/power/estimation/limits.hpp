@@ -20,6 +20,7 @@ constexpr double tap_move_max = 0.075;   // A larger change of ratio is not put 
 
 // From one end, a short circuit through more resistance than this is taken for a load.
 constexpr double fault_resistance_max_pu = 0.3;
+constexpr double fault_current_min_pu = 1;
 
 // A smaller flow may well come to nothing in an event nearby, or while nobody looks.
 constexpr double small_flow_pu = 0.1;

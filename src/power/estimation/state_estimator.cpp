@@ -9,9 +9,11 @@
 #include "estimation/injections/loose_bounds.hpp"
 #include "estimation/memory/history.hpp"
 #include "estimation/screening/intake.hpp"
+#include "estimation/screening/mute_stations.hpp"
 #include "estimation/screening/polarity.hpp"
 #include "estimation/status/bus_states.hpp"
 #include "estimation/topology/branch_memory.hpp"
+#include "estimation/topology/fault_draws.hpp"
 #include "estimation/topology/inferred_flows.hpp"
 #include "estimation/topology/last_words.hpp"
 #include "estimation/topology/line_faults.hpp"
@@ -42,6 +44,7 @@ struct StateEstimator::Parts {
         branches(layout),
         lost_flows(layout, team),
         inferred_flows(layout, analysis->injections),
+        fault_draws(layout, analysis->injections, analysis->spurs, options.model_error, team),
         signed_solve(layout, analysis->signed_part, options.model_error,
                      options.model_error > 0 && !options.bounds_of_release_0_2, team),
         full_solve(layout, analysis->taps, options.model_error, team),
@@ -75,6 +78,11 @@ struct StateEstimator::Parts {
     if (is_new) trips.follow(time, full_solve.solution(), used, team);
   }
 
+  void find_reversals() {
+    reversals = find_unchecked_reversals(layout, layout.signed_channels, full_solve.problem(),
+                                         full_solve.solution(), team);
+  }
+
   // What follows the first full solve and needs no signed one, in case that first solve stands.
   void go_ahead() {
     team.run(3, [&](int task) {
@@ -82,8 +90,7 @@ struct StateEstimator::Parts {
         bus_states.examine_ahead(full_solve.problem(), full_solve.solution(), intake.sole_paths(), begun,
                                  team);
       if (task == 1) follow_trips(begun);
-      if (task == 2)
-        reversals = find_unchecked_reversals(layout, full_solve.problem(), full_solve.solution(), team);
+      if (task == 2) find_reversals();
     });
     went_ahead = true;
   }
@@ -91,10 +98,14 @@ struct StateEstimator::Parts {
   // After the tests. True if the solve no longer fits the selection.
   bool doubt_branches() {
     const int changes = selection.changes();
-    lost_flows.doubt_after_solve(selection);
-    inferred_flows.doubt(time, {full_solve.problem(), full_solve.solution(), full_solve.solver()}, selection);
+    const Solved solve{full_solve.problem(), full_solve.solution(), full_solve.solver()};
+    const std::vector<BranchIndex> faulted =
+        fault_draws.find(time, solve, selection, injection_test.limits_fit());
+    lost_flows.doubt_after_solve(full_solve.solution(), selection);
+    inferred_flows.doubt(time, solve, selection);
     doubt_rival_branches(layout, intake.values_pu(), model_error, full_solve.problem(), full_solve.solution(),
                          selection);
+    for (const BranchIndex line : faulted) selection.set_branch(line, BranchState::in_doubt);
     branches.doubt_unwitnessed(intake.bits(), intake.values_pu(), selection);
     return selection.changes() != changes;
   }
@@ -111,8 +122,7 @@ struct StateEstimator::Parts {
       full_solve.solve(intake.values_pu(), selection);
       went_ahead = false;
     }
-    if (!went_ahead || full_solve.solves() > 1)
-      reversals = find_unchecked_reversals(layout, full_solve.problem(), full_solve.solution(), team);
+    if (!went_ahead || full_solve.solves() > 1) find_reversals();
     flag_harmful_reversals(layout, reversals, full_solve.problem(), signed_solve.state(), selection);
     lost_flows.settle(intake.values_pu(), full_solve.solution(), selection);
     solved = selection;
@@ -274,6 +284,7 @@ struct StateEstimator::Parts {
       time = readings.time;
       delivered = untouched;
       intake.take(readings, delivered);
+      exclude_mute_stations(layout, intake.values_pu(), delivered);
       usual_steps.scale_case_to(intake.values_pu(), delivered);
     }
     if (!is_final) intake.expect_second_copies(usual_paths);
@@ -311,6 +322,7 @@ struct StateEstimator::Parts {
       if (task == 3) usual_steps.remember(time, concluded->buses, full_solve.disturbed(), selection);
       if (task == 0) past_trips = trips;
       if (task == 0) inferred_flows.remember(time);
+      if (task == 0) fault_draws.remember(time);
       if (task == 1)
         history.remember(time, intake.values_pu(), delivered, solved,
                          full_solve.convictions(intake.values_pu(), solved));
@@ -324,7 +336,7 @@ struct StateEstimator::Parts {
   bool bounds_of_release_0_2;
   Team team;
   const Selection untouched;
-  Selection delivered;  // Before any test on values.
+  Selection delivered;  // Before any test on values, but that for mute stations.
   Selection selection;
   Intake intake;
   std::vector<grid::BreakerIndex> silent_breakers;
@@ -341,6 +353,7 @@ struct StateEstimator::Parts {
   BranchReader branches;
   LostFlows lost_flows;
   InferredFlows inferred_flows;
+  FaultDraws fault_draws;
   SignedSolve signed_solve;
   FullSolve full_solve;
   InjectionTest injection_test;

@@ -15,6 +15,10 @@ struct BusColumns {
   std::vector<std::uint16_t> bound_pu;
   // Format 1 and protocol 1 have no place for this one, and leave it empty.
   std::vector<std::uint16_t> loose_bound_pu;
+  // Nor for these: what rounding to floats took off the magnitude and the angle. Across a bus tie of 0.00001
+  // pu that is a flow of 2 MVA.
+  std::vector<float> magnitude_rest_pu;
+  std::vector<float> angle_rest_deg;
   MERIDIAN_FIELDS(status, magnitude_pu, angle_deg, sigma_pu, bound_pu)
 
   static constexpr std::uint8_t dead_bit = 0x80;

@@ -229,6 +229,8 @@ void add_up(const ChunkLayout& layout, Scratch& __restrict work, BusColumns& col
       std::tuple(columns.status.data(), columns.magnitude_pu.data(), columns.angle_deg.data());
   const auto [sigmas, bounds, loose_bounds] =
       std::tuple(columns.sigma_pu.data(), columns.bound_pu.data(), columns.loose_bound_pu.data());
+  const auto [magnitude_rests, angle_rests] =
+      std::tuple(columns.magnitude_rest_pu.data(), columns.angle_rest_deg.data());
   std::size_t next_voltage = 0;
   std::size_t next_bound = 0;
   std::size_t next_loose_bound = 0;
@@ -259,6 +261,8 @@ void add_up(const ChunkLayout& layout, Scratch& __restrict work, BusColumns& col
     status[row] = (kind & status_bits) | (kind & dead_bit) << 4;
     magnitudes[row] = static_cast<float>(magnitude_pu);
     angles[row] = static_cast<float>(angle_deg);
+    magnitude_rests[row] = static_cast<float>(magnitude_pu - magnitudes[row]);
+    angle_rests[row] = static_cast<float>(angle_deg - angles[row]);
     sigmas[row] = claims[0];
     bounds[row] = claims[1];
     loose_bounds[row] = claims[2];

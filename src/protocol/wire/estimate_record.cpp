@@ -42,6 +42,12 @@ bool is_compact(ByteView bytes) {
 
 }  // namespace
 
+bool disagree(const AreaFrequency& one, const AreaFrequency& other) {
+  constexpr float gap_max_hz = 0.1F;
+  constexpr float gap_max_hz_s = 1;
+  return std::abs(one.hz - other.hz) > gap_max_hz || std::abs(one.hz_per_s - other.hz_per_s) > gap_max_hz_s;
+}
+
 EstimateRecord pack_state(const estimation::State& state) {
   Team alone(1);
   return pack_state(state, alone);

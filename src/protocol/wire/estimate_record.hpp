@@ -25,6 +25,9 @@ struct AreaFrequency {
   MERIDIAN_FIELDS(area, status, hz, hz_per_s)
 };
 
+// By more than two honest measurements in one island would.
+bool disagree(const AreaFrequency& one, const AreaFrequency& other);
+
 constexpr std::uint8_t plain_format = 1;  // Release 0.1 knows no other.
 constexpr std::uint8_t compact_format = 2;
 

@@ -5,27 +5,20 @@
 namespace meridian::cli {
 namespace {
 
-constexpr std::size_t timestamps_max = 5;
 constexpr int faults_found_exit_code = 3;
 
 struct Options : ReadingsOptions {
   std::filesystem::path out;
 };
 
-// The fullest ones, since a channel is judged by its neighbours.
 std::vector<estimation::Readings> choose_timestamps(const grid::ModelPtr& model, const Options& options) {
-  const auto gaps = [](const estimation::Readings& readings) {
-    return std::ranges::count_if(readings.values_pu, [](Complex value) { return std::isnan(value.real()); });
-  };
   std::vector<estimation::Readings> chosen;
-  estimation::with_readings_file(
-      model, options.readings, options.units(), [&](estimation::ReadingsFile& file) {
-        chosen.clear();
-        while (std::optional<estimation::Readings> readings = file.next()) {
-          chosen.insert(std::ranges::upper_bound(chosen, gaps(*readings), {}, gaps), std::move(*readings));
-          if (chosen.size() > timestamps_max) chosen.pop_back();
-        }
-      });
+  estimation::with_readings_file(model, options.readings, options.units(),
+                                 [&](estimation::ReadingsFile& file) {
+                                   chosen.clear();
+                                   while (std::optional<estimation::Readings> readings = file.next())
+                                     estimation::keep_telling_timestamps(chosen, std::move(*readings));
+                                 });
   return chosen;
 }
 

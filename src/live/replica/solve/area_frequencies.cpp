@@ -15,9 +15,6 @@ using estimation::BusStatus;
 constexpr double lowest_hz = 45;
 constexpr double highest_of_nominal = 1.1;
 constexpr double rocof_max_hz_s = 100;
-// If the two middle values differ by more, half of the stations contradict the other half.
-constexpr float split_max_hz = 0.1F;
-constexpr float split_max_hz_s = 1;
 
 // One value twice, if their count is odd.
 struct Middle {
@@ -48,16 +45,18 @@ wire::AreaFrequency conclude(std::int32_t area, BusStatus status, Claims& all, C
   const Middle hz = middle_of(all.hz);
   const Middle hz_per_s = middle_of(all.hz_per_s);
   wire::AreaFrequency frequency{area, status, hz.median(), hz_per_s.median()};
+  // If the two middle values disagree, half of the stations contradict the other half.
+  bool is_split =
+      wire::disagree({area, status, hz.low, hz_per_s.low}, {area, status, hz.high, hz_per_s.high});
   if (signed_only.hz.empty()) {
     frequency.status = std::max(status, all.hz.size() == 1 ? BusStatus::unchecked : BusStatus::checked);
-  } else if (status == BusStatus::anchored) {
-    frequency.hz = middle_of(signed_only.hz).median();
-    frequency.hz_per_s = middle_of(signed_only.hz_per_s).median();
+  } else {
+    const wire::AreaFrequency as_signed{area, status, middle_of(signed_only.hz).median(),
+                                        middle_of(signed_only.hz_per_s).median()};
+    is_split = is_split || wire::disagree(as_signed, frequency);
+    if (status == BusStatus::anchored) frequency = as_signed;
   }
-  if (hz.high - hz.low > split_max_hz || hz_per_s.high - hz_per_s.low > split_max_hz_s ||
-      std::abs(frequency.hz - hz.median()) > split_max_hz ||
-      std::abs(frequency.hz_per_s - hz_per_s.median()) > split_max_hz_s)
-    frequency.status = std::max(frequency.status, BusStatus::contested);
+  if (is_split) frequency.status = std::max(frequency.status, BusStatus::contested);
   return frequency;
 }
 

@@ -3,7 +3,6 @@
 #include "agreement/messages.hpp"
 #include "agreement/timing.hpp"
 #include "base/log.hpp"
-#include "estimation/limits.hpp"
 #include "estimation/state_estimator.hpp"
 
 namespace meridian::estimator {
@@ -114,10 +113,7 @@ std::vector<grid::StationIndex> Recollection::find_unread(const grid::Model& mod
   while (unknown < present && silent_.contains(unknown)) ++unknown;
   const auto after = silent_.lower_bound(unknown);
   if (unknown == present || after == silent_.begin()) return {};
-  std::vector<grid::StationIndex> unread = silent_stations(model, readings, std::prev(after)->second);
-  // So many at once have lost a link, not a substation, and to contest them all would spoil the estimate.
-  if (std::ssize(unread) > estimation::widespread_liars(model.stations.size())) return {};
-  return unread;
+  return silent_stations(model, readings, std::prev(after)->second);
 }
 
 estimation::Remembered Recollection::recall(const grid::Model& model, const estimation::Readings& readings) {

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <functional>
+#include <numeric>
 #include <set>
 
 #include "estimation/full/error_sizes.hpp"
 #include "estimation/limits.hpp"
+#include "estimation/screening/polarity.hpp"
 
 namespace meridian::estimation {
 namespace {
@@ -33,6 +35,13 @@ void Misfit::solve() {
   weights_.measure_flows(selection, values_pu);
   weights_.fill(selection, values_pu, problem_);
   solution_ = &solver_.solve(problem_);
+}
+
+std::vector<ChannelIndex> Misfit::find_mirrored() {
+  solve();
+  std::vector<ChannelIndex> channels(layout_.channel_count);
+  std::iota(channels.begin(), channels.end(), 0);
+  return find_unchecked_reversals(layout_, channels, problem_, *solution_, team_);
 }
 
 double Misfit::score_of(RowIndex row) const { return residual_score(problem_, *solution_, row); }

@@ -21,6 +21,9 @@ class Misfit {
   // mended as it says, or its channels taken out of use.
   std::optional<WiringFault> explain_and_mend(StationIndex station);
 
+  // The currents in use that nothing can check, and that flow just opposite to the case's.
+  std::vector<ChannelIndex> find_mirrored();
+
   template <class Condition>
   [[nodiscard]] std::vector<ChannelIndex> channels_where(StationIndex station,
                                                          const Condition& condition) const {

@@ -11,6 +11,20 @@ namespace meridian::estimation {
 namespace {
 
 constexpr int faults_per_station_max = 6;
+constexpr std::size_t fullest_count = 5;
+constexpr int hearings_min = 3;  // So that one glitch is outvoted.
+constexpr std::size_t timestamps_max = 40;
+
+// By channel: it has a value, which the file doesn't mark or contradict.
+Flags heard_in(const Readings& readings) {
+  Flags heard(readings.values_pu.size());
+  std::ranges::transform(readings.values_pu, heard.begin(),
+                         [](Complex value) { return !std::isnan(value.real()); });
+  for (const Finding& remark : readings.remarks) {
+    if (remark.subject == Subject::channel && remark.verdict == Verdict::excluded) heard[remark.index] = 0;
+  }
+  return heard;
+}
 
 // The live estimator says where to look. Its suspects are left out, and let back in one station at a time, so
 // that each is judged against readings that fit.
@@ -47,6 +61,9 @@ class Inquiry {
       if (std::ranges::count(rows, 0) == 0) set_in_use(station, false);
     }
     for (const StationIndex station : suspects) examine(station);
+    // Power may really flow that way today, so there is no remedy.
+    for (const ChannelIndex channel : misfit.find_mirrored())
+      faults.push_back({WiringCause::undecided, {channel}, -1});
   }
 
   std::vector<WiringFault> faults;
@@ -76,14 +93,32 @@ class Inquiry {
 
 }  // namespace
 
+void keep_telling_timestamps(std::vector<Readings>& kept, Readings next) {
+  const auto fullness = [](const Readings& readings) { return std::ranges::count(heard_in(readings), 1); };
+  std::vector<int> hearings(next.values_pu.size());
+  const auto place = std::ranges::upper_bound(kept, fullness(next), std::greater(), fullness);
+  kept.insert(place, std::move(next));
+  for (Readings& readings : std::exchange(kept, {})) {
+    const Flags heard = heard_in(readings);
+    bool is_telling = kept.size() < fullest_count;
+    for (std::size_t channel = 0; channel < heard.size(); ++channel)
+      is_telling = is_telling || (heard[channel] != 0 && hearings[channel] < hearings_min);
+    if (!is_telling || kept.size() == timestamps_max) continue;
+    std::ranges::transform(hearings, heard, hearings.begin(), std::plus());
+    kept.push_back(std::move(readings));
+  }
+}
+
 std::vector<WiringFault> check_wiring(const grid::ModelPtr& model, std::span<const Readings> timestamps,
                                       double model_error) {
   const Layout layout(model);
   Misfit misfit(layout, model_error);
   std::map<std::tuple<std::vector<ChannelIndex>, WiringCause, BranchIndex>, std::vector<WiringFault>>
       sightings;
-  std::map<StationIndex, std::size_t> troubled;  // In how many timestamps.
+  std::map<StationIndex, int> troubled;  // In how many timestamps.
+  std::vector<int> hearings(layout.channel_count);
   for (const Readings& readings : timestamps) {
+    std::ranges::transform(hearings, heard_in(readings), hearings.begin(), std::plus());
     const State state = StateEstimator(model, {.model_error = model_error}).estimate(readings);
     std::set<StationIndex> stations;
     for (WiringFault& fault : Inquiry(layout, misfit, readings, state).faults) {
@@ -93,17 +128,20 @@ std::vector<WiringFault> check_wiring(const grid::ModelPtr& model, std::span<con
     for (const StationIndex station : stations) ++troubled[station];
   }
 
+  const auto is_majority = [&](std::ptrdiff_t count, const std::vector<ChannelIndex>& channels) {
+    return std::ranges::all_of(channels, [&](ChannelIndex channel) { return 2 * count > hearings[channel]; });
+  };
   std::vector<WiringFault> faults;
   for (auto& [key, seen] : sightings) {
-    if (2 * seen.size() <= timestamps.size()) continue;
+    if (!is_majority(std::ssize(seen), seen.front().channels)) continue;
     std::ranges::sort(seen, {}, [](const WiringFault& fault) { return std::abs(fault.factor); });
     faults.push_back(seen[seen.size() / 2]);
     troubled.erase(layout.meters[faults.back().channels.front()].station);
   }
   for (const auto& [station, count] : troubled) {
-    if (2 * count > timestamps.size())
-      faults.push_back(
-          {WiringCause::undecided, misfit.channels_where(station, [](const Meter&) { return true; })});
+    const std::vector<ChannelIndex> channels =
+        misfit.channels_where(station, [](const Meter&) { return true; });
+    if (is_majority(count, channels)) faults.push_back({WiringCause::undecided, channels});
   }
   std::ranges::stable_sort(faults, {}, [](const WiringFault& fault) { return fault.channels.front(); });
   return faults;

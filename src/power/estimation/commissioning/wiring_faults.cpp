@@ -82,6 +82,8 @@ std::string describe(const WiringFault& fault, const grid::Model& model) {
     text += fmt::format("; it fits to_bus {}, circuit {}",
                         model.network.buses[branch.from == first.bus ? branch.to : branch.from].number,
                         branch.circuit);
+  } else if (fault.cause == WiringCause::undecided && fault.factor == -1.0) {
+    text += "; it flows just opposite to the case's, so check its polarity";
   } else if (fault.cause < WiringCause::exchanged) {
     text += fmt::format("; multiply by {:.5g} and turn by {:.4g} degrees", std::abs(fault.factor),
                         to_degrees(std::arg(fault.factor)) + 0.0);

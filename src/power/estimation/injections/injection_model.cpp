@@ -58,12 +58,15 @@ void mark_unbalanced(const Layout& layout, InjectionModel& model) {
   };
   for (BusIndex bus = 0; bus < layout.bus_count; ++bus) {
     const Complex usual = model.buses[bus].usual_pu;
-    if (!model.buses[bus].has_generator &&
-        std::abs(powers[bus] - usual) > mismatch_max_pu + std::abs(usual) / 2)
-      mark(bus);
+    const Complex mismatch = powers[bus] - usual;
+    // A generator's reactive power is whatever the solution makes it.
+    if (std::abs(model.buses[bus].has_generator ? mismatch.real() : mismatch) <=
+        mismatch_max_pu + std::abs(usual) / 2)
+      continue;
+    mark(bus);
   }
   for (std::size_t next = 0; next < marked.size(); ++next) {
-    model.buses[marked[next]].is_firm = false;
+    model.buses[marked[next]].is_firm = model.buses[marked[next]].is_balanced = false;
     if (network.buses[marked[next]].zero_injection)
       std::ranges::for_each(layout.neighbours_of[marked[next]], mark);
   }

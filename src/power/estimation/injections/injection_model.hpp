@@ -26,6 +26,7 @@ struct InjectionModel {
     // Its limits are the operator's, or a load's that the case bears out. A generator may pass its rating for
     // a while, as in an island.
     bool is_firm = true;
+    bool is_balanced = true;  // The case's own solution gives it about the injection that the case lists.
   };
   Stream<Bus> buses;
 

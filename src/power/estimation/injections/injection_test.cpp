@@ -1,7 +1,7 @@
 #include "estimation/injections/injection_test.hpp"
 
-#include "estimation/full/error_sizes.hpp"
 #include "estimation/gather.hpp"
+#include "estimation/injections/balance.hpp"
 #include "estimation/limits.hpp"
 #include "grid/disjoint_sets.hpp"
 
@@ -20,7 +20,6 @@ constexpr double excess_min_pu = 0.01;  // Less is never worth a closer look.
 constexpr double unfit_share = 0.34;
 constexpr int witnesses_min = 3;
 constexpr std::size_t buses_named_max = 100;
-constexpr std::size_t unmetered_max = 6;  // With more such branches, some choice of them explains anything.
 constexpr double fault_voltage_max_pu = 0.95;
 
 // Such a channel touches this bus, or one up to so many branches away.
@@ -43,50 +42,25 @@ InjectionTest::InjectionTest(const Layout& layout, const InjectionModel& model, 
 
 std::optional<InjectionTest::Excess> InjectionTest::examine(const Evidence& evidence,
                                                             const Selection& selection, BusIndex bus) const {
-  const solver::Solution& solution = evidence.solution;
-  const Complex voltage = solution.voltages_pu[bus];
+  const Complex voltage = evidence.solution.voltages_pu[bus];
   if (std::norm(voltage) < square(live_voltage_min_pu)) return std::nullopt;
-  const Complex shunt = layout_.model->network.buses[bus].shunt_pu;
-  const auto injection_of = [&](Complex current) { return direction_of(voltage) * std::conj(current); };
-  const auto is_used = [&](ChannelIndex channel) { return solution.used[channel] != 0; };
-
-  Complex injection = injection_of(shunt * voltage);
-  double sigma = 0;  // The sum over the branches, which holds however their errors are correlated.
-  double tap_pu = 0;
-  std::vector<Complex> unmetered;
-  for (const grid::BranchEnd& end : layout_.topology.ends_at(bus)) {
-    if (selection.branch(end.branch) == BranchState::in_doubt) return std::nullopt;  // It may carry anything.
-    if (evidence.problem.branch_open[end.branch] != 0) continue;
-    if (solution.variances[end.far_bus] == solver::absent) return std::nullopt;
-    const EndModel& here = layout_.end_model(end.branch, end.end);
-    const Complex flow = injection_of(here.own * voltage + here.mutual * solution.voltages_pu[end.far_bus]);
-    const Complex across = evidence.solver.covariance_across(end.branch);
-    injection += flow;
-    sigma += std::sqrt(variance_of_current(here, bus, end.far_bus, solution,
-                                           end.end == grid::End::from ? across : std::conj(across)));
-    if (std::ranges::any_of(layout_.currents_on[end.branch], is_used)) continue;
-    sigma += model_error_ * std::sqrt(std::norm(flow));
-    unmetered.push_back(flow);
-    if (layout_.branches[end.branch].transformer) tap_pu += tap_move_max * std::sqrt(std::norm(here.mutual));
-  }
-  // A shunt may have been switched out, or as much again in.
-  const Complex allowance =
-      alarm_sigmas * Complex{sigma, sigma} + Complex{std::abs(shunt.real()), std::abs(shunt.imag())};
+  const Balance balance = balance_at(layout_, {evidence.problem, evidence.solution, evidence.solver},
+                                     selection, model_error_, bus);
+  if (!balance.is_whole) return std::nullopt;
   const InjectionModel::Bus& limits = model_.buses[bus];
   const auto beyond = [&](Complex value, Complex extra) {
-    return value - grid::InjectionRange{limits.range.least_pu - allowance - extra,
-                                        limits.range.most_pu + allowance + extra}
+    return value - grid::InjectionRange{limits.range.least_pu - balance.sum.allowance_pu - extra,
+                                        limits.range.most_pu + balance.sum.allowance_pu + extra}
                        .nearest_to(value);
   };
-  Excess excess{bus, beyond(injection, {}), !limits.is_firm || unmetered.size() > unmetered_max};
+  Excess excess{bus, beyond(balance.sum.injection_pu, {})};
   if (excess.beyond_pu == Complex{}) return std::nullopt;
   excess.like_a_fault = std::norm(voltage) < square(fault_voltage_max_pu) && excess.beyond_pu.imag() < 0;
-  for (unsigned opened = 0; !excess.excusable && opened < 1U << unmetered.size(); ++opened) {
-    Complex rest = injection;
-    for (std::size_t i = 0; i < unmetered.size(); ++i)
-      rest -= (opened >> i & 1) != 0 ? unmetered[i] : Complex{};
-    excess.excusable = beyond(rest, {0, tap_pu}) == Complex{};
-  }
+  const auto fits = [&](const Balance::Part& rest) {
+    return beyond(rest.injection_pu, {0, balance.sum.tap_pu}) == Complex{};
+  };
+  excess.excusable =
+      !limits.is_firm || balance.unmetered.size() > Balance::unmetered_max || balance.fits_after_trips(fits);
   return excess;
 }
 
@@ -231,8 +205,10 @@ bool InjectionTest::exclude_liars(const Evidence& evidence, Selection& selection
   excesses_.clear();
   named_.clear();
   find_excesses(evidence, selection, 0, model_.firm_rows);
+  limits_fit_ = true;
   if (std::ranges::all_of(excesses_, &Excess::excusable)) return false;
-  if (limits_are_unfit(evidence.solution)) {
+  limits_fit_ = !limits_are_unfit(evidence.solution);
+  if (!limits_fit_) {
     // A case that is no solved power flow may have loads that were never meant.
     if (!layout_.usual_voltages_pu.empty() || !layout_.model->limits.empty()) name_buses();
     return false;

@@ -28,6 +28,7 @@ class InjectionTest {
   // After that: the buses that are beyond their limits, with no bend, switching or fault to explain it.
   // Only the first hundred, as they are for an operator to read.
   [[nodiscard]] const std::vector<BusIndex>& named() const { return named_; }
+  [[nodiscard]] bool limits_fit() const { return limits_fit_; }
   void append_findings(std::vector<Finding>& findings) const;
   // In place of exclude_liars: names what these do.
   void take_findings(std::span<const Finding> findings);
@@ -60,6 +61,7 @@ class InjectionTest {
   BendFit bend_fit_;
   std::vector<Excess> excesses_;
   std::vector<BusIndex> named_;
+  bool limits_fit_ = true;
 };
 
 }  // namespace meridian::estimation

@@ -45,11 +45,13 @@ double reversal_shift_pu(const Layout& layout, ChannelIndex current, Complex val
   return 2 * std::abs(layout.end_model(layout.meters[current]).per_current * value_pu);
 }
 
-std::vector<ChannelIndex> find_unchecked_reversals(const Layout& layout, const solver::Problem& problem,
+std::vector<ChannelIndex> find_unchecked_reversals(const Layout& layout,
+                                                   std::span<const ChannelIndex> channels,
+                                                   const solver::Problem& problem,
                                                    const solver::Solution& solution, Team& team) {
   if (layout.usual_voltages_pu.empty()) return {};
   const auto examine = [&](int index, std::vector<ChannelIndex>& found) {
-    const ChannelIndex channel = layout.signed_channels[index];
+    const ChannelIndex channel = channels[index];
     if (!mirrors_case(layout, problem, channel)) return;
     const double squared = std::norm(problem.values_pu[channel]);
     if (4 * squared * solution.redundancies[channel] > checked_score * problem.variances[channel]) return;
@@ -58,7 +60,7 @@ std::vector<ChannelIndex> find_unchecked_reversals(const Layout& layout, const s
     if (squared > alarm_score * meter.variance_fixed) found.push_back(channel);
   };
   std::vector<ChannelIndex> reversed;
-  gather(team, static_cast<int>(layout.signed_channels.size()), 1024, reversed, examine);
+  gather(team, static_cast<int>(channels.size()), 1024, reversed, examine);
   return reversed;
 }
 

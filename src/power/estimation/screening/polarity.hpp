@@ -10,8 +10,11 @@ namespace meridian::estimation {
 double reversal_shift_pu(const Layout& layout, ChannelIndex current, Complex value_pu);
 
 // A signed current that no other row can check anchors its far bus, even if it is wired backwards. Only the
-// case says which way it should flow, so one that flows just the other way is suspect.
-std::vector<ChannelIndex> find_unchecked_reversals(const Layout& layout, const solver::Problem& problem,
+// case says which way it should flow, so one that flows just the other way is suspect. This finds those among
+// `channels`.
+std::vector<ChannelIndex> find_unchecked_reversals(const Layout& layout,
+                                                   std::span<const ChannelIndex> channels,
+                                                   const solver::Problem& problem,
                                                    const solver::Solution& solution, Team& team);
 // Flags those of them that would move a bus by more than its bound has room for.
 void flag_harmful_reversals(const Layout& layout, std::span<const ChannelIndex> reversed,

@@ -28,12 +28,17 @@ bool balance_shows(const Layout& layout, const Selection& selection, const solve
 
 }  // namespace
 
-Tie tie_of(const Layout& layout, std::span<const std::int32_t> spurs, const Selection& selection,
-           const solver::Problem& problem, const solver::Solution& solution, BusIndex bus) {
+bool is_read(const Layout& layout, const Selection& selection, BusIndex bus) {
   for (const ChannelIndex viewer : layout.viewers_of[bus]) {
     if (layout.meters[viewer].is_current()) break;
-    if (selection.in_use(viewer)) return Tie::sound;
+    if (selection.in_use(viewer)) return true;
   }
+  return false;
+}
+
+Tie tie_of(const Layout& layout, std::span<const std::int32_t> spurs, const Selection& selection,
+           const solver::Problem& problem, const solver::Solution& solution, BusIndex bus) {
+  if (is_read(layout, selection, bus)) return Tie::sound;
   // Ways that may feed a short circuit. The unmetered branches from one neighbour are one way.
   std::optional<std::pair<BusIndex, BranchIndex>> doubtful;
   for (const grid::BranchEnd& end : layout.topology.ends_at(bus)) {

@@ -12,6 +12,9 @@ enum class Tie : std::uint8_t {
   sound      // Its voltage is read, or a current flows to it.
 };
 
+// A reading of its voltage is in use.
+bool is_read(const Layout& layout, const Selection& selection, BusIndex bus);
+
 // `spurs` are spur_widths().
 Tie tie_of(const Layout& layout, std::span<const std::int32_t> spurs, const Selection& selection,
            const solver::Problem& problem, const solver::Solution& solution, BusIndex bus);

@@ -119,9 +119,20 @@ void InferredFlows::Memory::average(Complex power_pu, double usual_squared) {
   const double wanted_squared = 2 * square(noise_share) * usual_squared;
   const double share = wanted_squared < scatter_squared ? wanted_squared / scatter_squared : 1;
   mean_pu += std::max(share, 1 / samples) * (power_pu - mean_pu);
+  lost = lost && std::norm(mean_pu) < square(light_load) * usual_squared;
   if (samples < samples_min || samples * share < 1) return;
   carried = carried || std::norm(mean_pu) > square(light_load) * usual_squared;
   lost = carried && std::norm(mean_pu) < square(lost ? light_load : vanished_share) * usual_squared;
+}
+
+// Until its scatter is known, the solve's variance stands in, most of which is fixed error.
+bool InferredFlows::Memory::was_clear_of_noise(double usual_squared, double variance) const {
+  constexpr int samples_min = 10;
+  constexpr double noise_sigmas = 4;
+  constexpr double solve_sigmas = 2.5;
+  const double least_squared =
+      samples < samples_min ? square(solve_sigmas) * variance : square(noise_sigmas) * scatter_squared;
+  return std::norm(mean_pu) > std::max(least_squared, usual_squared / 4);
 }
 
 bool InferredFlows::has_fallen(std::size_t index, const Solved& solved, double share) {
@@ -132,9 +143,14 @@ bool InferredFlows::has_fallen(std::size_t index, const Solved& solved, double s
   Memory& memory = seen_.emplace_back(index, leg.memory).second;
   if (const std::optional<Sum> sum = left_by_meters(leg, solved)) {
     memory.follow(*sum, share);
-  } else {
-    memory.average(power_pu, leg.usual_squared);
+    return memory.lost;
   }
+  if (std::norm(power_pu) < leg.vanished_squared &&
+      memory.was_clear_of_noise(leg.usual_squared, variance_into(leg.bus, leg.end, solved))) {
+    memory.lost = memory.carried = true;
+    memory.mean_pu = memory.last_pu = power_pu;
+  }
+  memory.average(power_pu, leg.usual_squared);
   return memory.lost;
 }
 

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/time.hpp"
+#include "estimation/injections/balance.hpp"
 #include "estimation/injections/injection_model.hpp"
 #include "estimation/selection.hpp"
 #include "solver/solver.hpp"
@@ -15,12 +16,6 @@ namespace meridian::estimation {
 // that it implies can tell: one has come to nothing, or one is more than the bus beyond could take.
 class InferredFlows {
  public:
-  struct Solved {
-    const solver::Problem& problem;
-    const solver::Solution& solution;
-    const solver::Solver& solver;
-  };
-
   InferredFlows(const Layout& layout, const InjectionModel& injections);
 
   // Puts those branches in doubt. Solve again if that changes the selection.
@@ -35,6 +30,7 @@ class InferredFlows {
   struct Memory {
     void follow(const Sum& sum, double share);
     void average(Complex power_pu, double usual_squared);
+    [[nodiscard]] bool was_clear_of_noise(double usual_squared, double variance) const;
 
     bool lost = false;
     double lately_pu = 0;  // The mean of what the meters beside it left for it.

@@ -9,7 +9,6 @@
 namespace meridian::estimation {
 namespace {
 
-constexpr double fault_current_min_pu = 1;
 // The rim of a forgery can read the same way, so this goes no further than the bounds do, and its noise.
 constexpr double resistance_max_pu = 1.1 * fault_resistance_max_pu;
 constexpr double reactance_share_max = 0.5;  // Of the fault's resistance.

@@ -16,8 +16,9 @@ constexpr double memory_s = 0.3;
 // or raise its average, but in one step.
 bool is_fading(float squared, float last_squared, float usual_squared) {
   constexpr float steady_share_squared = 0.5;
-  return squared <= square(small_flow_pu) &&
-         squared <= steady_share_squared * std::min(last_squared, usual_squared);
+  constexpr float falling_share_squared = 0.8;
+  return squared <= square(small_flow_pu) && squared <= steady_share_squared * last_squared &&
+         last_squared <= falling_share_squared * usual_squared;
 }
 
 }  // namespace
@@ -180,7 +181,8 @@ BranchState LostFlows::outcome_for(BranchIndex branch, const Inquest& inquest,
              : BranchState::closed;
 }
 
-void LostFlows::blame(std::span<const Complex> values_pu, Selection& selection) const {
+void LostFlows::blame(std::span<const Complex> values_pu, Selection& selection) {
+  presumed_open_.clear();
   const Inquest inquest(layout_, values_pu, selection, lost_);
   for (const BranchIndex branch : lost_) {
     if (selection.closed(branch) && inquest.ends_differ(branch))
@@ -192,6 +194,9 @@ void LostFlows::blame(std::span<const Complex> values_pu, Selection& selection) 
     if (!selection.closed(branch)) continue;
     if (const BranchState outcome = outcome_for(branch, inquest, values_pu); outcome != BranchState::closed)
       outcomes.emplace_back(branch, outcome);
+  }
+  for (const auto& [branch, outcome] : outcomes) {
+    if (outcome == BranchState::open && inquest.ends_are_live(branch)) presumed_open_.push_back(branch);
   }
   for (const auto& [branch, outcome] : outcomes) {
     selection.set_branch(branch, outcome);
@@ -215,7 +220,22 @@ void LostFlows::add_suspects(const solver::Problem& problem, const solver::Solut
   }
 }
 
-void LostFlows::doubt_after_solve(Selection& selection) const {
+bool LostFlows::ends_differ(BranchIndex branch, const solver::Solution& solution) const {
+  const auto [from, to] = layout_.rows->ends_of(branch);
+  return idle_gap_squared(layout_, branch, solution.voltages_pu[from], solution.voltages_pu[to]) >
+         alarm_score * (solution.variances[from] + solution.variances[to]);
+}
+
+void LostFlows::doubt_after_solve(const solver::Solution& solution, Selection& selection) const {
+  for (const BranchIndex branch : presumed_open_) {
+    // Branches open together, as when an island parts.
+    const auto is_near_another = [&](BusIndex bus) {
+      return has_another_opened_near(layout_, selection, bus, branch);
+    };
+    if (!ends_differ(branch, solution) && !is_near_another(layout_.branches[branch].from) &&
+        !is_near_another(layout_.branches[branch].to))
+      selection.set_branch(branch, BranchState::in_doubt);
+  }
   const auto has_failed = [&](RowIndex row) {
     return row >= 0 && !selection.in_use(row) && selection.was_delivered(row) &&
            selection.reason(row) != Reason::branch_in_doubt;
@@ -239,11 +259,7 @@ void LostFlows::settle(std::span<const Complex> values_pu, const solver::Solutio
     if (selection.branch(branch) != BranchState::in_doubt ||
         !is_witnessed(layout_, selection, values_pu, branch, Flow::like_open))
       continue;
-    const BusIndex from = layout_.branches[branch].from;
-    const BusIndex to = layout_.branches[branch].to;
-    if (idle_gap_squared(layout_, branch, solution.voltages_pu[from], solution.voltages_pu[to]) >
-        alarm_score * (solution.variances[from] + solution.variances[to]))
-      selection.settle_as_open(branch);
+    if (ends_differ(branch, solution)) selection.settle_as_open(branch);
   }
 }
 

@@ -25,10 +25,11 @@ class LostFlows {
   // Only for a timestamp later than all before it. It may run beside `blame`.
   void remember(Instant time, std::span<const Complex> values_pu, const Selection& delivered);
   // Opens, doubts or flags what `find` found, as far as the buses that it cuts off let one tell.
-  void blame(std::span<const Complex> values_pu, Selection& selection) const;
+  void blame(std::span<const Complex> values_pu, Selection& selection);
   // After the solve: puts in doubt the branches that were excused although a voltage or zero injection at one
-  // end then failed. Solve again if that changes the selection.
-  void doubt_after_solve(Selection& selection) const;
+  // end then failed, and those that were opened between live buses whose voltages turn out not to differ: a
+  // flow that an event has brought to nothing reads the same. Solve again if that changes the selection.
+  void doubt_after_solve(const solver::Solution& solution, Selection& selection) const;
   // After the solve: a branch in doubt was open if its ends turn out to differ, and its meter still stands.
   void settle(std::span<const Complex> values_pu, const solver::Solution& solution,
               Selection& selection) const;
@@ -52,6 +53,7 @@ class LostFlows {
               ChannelIndex end);
   [[nodiscard]] BranchState outcome_for(BranchIndex branch, const Inquest& inquest,
                                         std::span<const Complex> values_pu) const;
+  [[nodiscard]] bool ends_differ(BranchIndex branch, const solver::Solution& solution) const;
   [[nodiscard]] bool is_at_dead_bus(ChannelIndex channel, std::span<const Complex> values_pu,
                                     const Selection& delivered) const;
   [[nodiscard]] bool is_incidental(ChannelIndex channel, std::span<const Complex> values_pu,
@@ -67,6 +69,7 @@ class LostFlows {
   std::vector<BranchIndex> hearsay_;   // or that are only recalled,
   std::vector<BranchIndex> slight_;    // or that are either recalled or slight.
   std::vector<ChannelIndex> incidental_;
+  std::vector<BranchIndex> presumed_open_;  // By the last `blame`, between live buses, for their zero alone.
 };
 
 }  // namespace meridian::estimation

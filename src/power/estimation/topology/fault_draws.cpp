@@ -1,0 +1,187 @@
+#include "estimation/topology/fault_draws.hpp"
+
+#include <algorithm>
+#include <set>
+
+#include "estimation/gather.hpp"
+#include "estimation/status/ties.hpp"
+
+namespace meridian::estimation {
+namespace {
+
+// Protection clears any short circuit sooner. A step that lasts is a load's or a generator's.
+constexpr Duration fault_length_max = 2s;
+constexpr double memory_s = 0.3;
+constexpr double sagged_share = 0.9;  // Of the case's voltage, or of 1 pu if that is less.
+constexpr int exposed_hops = 4;
+constexpr grid::InjectionRange anything{{-solver::absent, -solver::absent}, {solver::absent, solver::absent}};
+
+grid::InjectionRange widened(const grid::InjectionRange& range, Complex by_pu) {
+  return {range.least_pu - by_pu, range.most_pu + by_pu};
+}
+
+// It is no further than this from the usual, beyond what errors and moved taps account for.
+bool is_within(const Balance::Part& part, const grid::InjectionRange& usual, double gap_pu) {
+  const grid::InjectionRange range = widened(usual, part.allowance_pu + Complex{0, part.tap_pu});
+  return std::norm(part.injection_pu - range.nearest_to(part.injection_pu)) <= square(gap_pu);
+}
+
+}  // namespace
+
+FaultDraws::FaultDraws(const Layout& layout, const InjectionModel& injections,
+                       std::span<const std::int32_t> spurs, double model_error, Team& team)
+    : layout_(layout),
+      injections_(injections),
+      spurs_(spurs),
+      model_error_(model_error),
+      team_(team),
+      memories_(layout.bus_count),
+      seen_(layout.bus_count) {}
+
+FaultDraws::Injection FaultDraws::injection_at(BusIndex bus, const Solved& solved,
+                                               const Selection& selection) const {
+  const std::span<const Complex> voltages_pu = solved.solution.voltages_pu;
+  const std::int32_t rank = injections_.ranks[bus];
+  const InjectionModel::Node& node = injections_.nodes[rank];
+  Complex current = node.shunt_pu * voltages_pu[bus];
+  std::int64_t gaps = 0;
+  for (auto at = rank == 0 ? 0 : injections_.nodes[rank - 1].last_leg; at < node.last_leg; ++at) {
+    const InjectionModel::Leg& leg = injections_.legs[at];
+    if (has_unknown_flow(solved.solution, selection, leg.branch, leg.far_bus)) {
+      gaps = (31 * gaps + leg.branch) % 1'000'000'007 + 1;
+    } else if (selection.closed(leg.branch)) {
+      current += leg.own * voltages_pu[bus] + leg.mutual * voltages_pu[leg.far_bus];
+    }
+  }
+  return {direction_of(voltages_pu[bus]) * std::conj(current), gaps};
+}
+
+grid::InjectionRange FaultDraws::limits_of(BusIndex bus, const Solved& solved,
+                                           const Selection& selection) const {
+  const InjectionModel::Bus& limits = injections_.buses[bus];
+  if (!limits.is_balanced) return anything;
+  const std::vector<Complex>& usual_pu = layout_.usual_voltages_pu;
+  const auto has_sagged = [&](BusIndex at) {
+    return std::norm(solved.solution.voltages_pu[at]) <
+           square(sagged_share) * (usual_pu.empty() ? 1 : std::min(1.0, std::norm(usual_pu[at])));
+  };
+  double unknown_pu = 0;
+  for (const grid::BranchEnd& end : layout_.topology.ends_at(bus)) {
+    if (has_unknown_flow(solved.solution, selection, end.branch, end.far_bus))
+      unknown_pu += 2 * std::sqrt(layout_.branches[end.branch].usual_flow_squared) + small_flow_pu;
+  }
+  // Without a sag it takes good limits. A case that is no solved power flow may have loads that were never
+  // meant.
+  if (!has_sagged(bus) && std::ranges::none_of(layout_.neighbours_of[bus], has_sagged))
+    return limits_fit_ && !usual_pu.empty() && unknown_pu == 0 ? limits.range : anything;
+  // A generator gives whatever reactive power holds its voltage, but here none has held it.
+  const Complex reach_pu{injections_.radii_pu[bus], injections_.radii_pu[bus]};
+  return widened({limits.range.nearest_to(injections_.centres_pu[bus] - reach_pu),
+                  limits.range.nearest_to(injections_.centres_pu[bus] + reach_pu)},
+                 {unknown_pu, unknown_pu});
+}
+
+FaultDraws::Memory FaultDraws::recall(BusIndex bus, std::int64_t gaps) const {
+  const Memory& memory = memories_[bus];
+  if (memory.seen < time_ - fault_length_max || memory.seen > time_ + fault_length_max)
+    return {.gaps = gaps, .seen = time_, .steady = time_};
+  return memory.gaps == gaps ? memory : Memory{.gaps = gaps, .seen = time_, .steady = memory.steady};
+}
+
+grid::InjectionRange FaultDraws::usual_of(BusIndex bus, const Memory& memory, const Solved& solved,
+                                          const Selection& selection) const {
+  return memory.usual_pu ? widened({*memory.usual_pu, *memory.usual_pu}, {memory.error_pu, memory.error_pu})
+                         : limits_of(bus, solved, selection);
+}
+
+// Branches with no meter that have tripped leave the buses at both their ends as they were.
+bool FaultDraws::is_put_down_to_trips(BusIndex bus, const Solved& solved, const Selection& selection) const {
+  const auto fits_at = [&](BusIndex at) {
+    const Memory memory = recall(at, injection_at(at, solved, selection).gaps);
+    const grid::InjectionRange usual = usual_of(at, memory, solved, selection);
+    return balance_at(layout_, solved, selection, model_error_, at)
+        .fits_after_trips([&](const Balance::Part& rest) { return is_within(rest, usual, small_flow_pu); });
+  };
+  const auto fits_beyond = [&](const Balance::Part& part) {
+    return std::norm(part.injection_pu) <= square(fault_current_min_pu) || fits_at(part.far_bus);
+  };
+  return fits_at(bus) &&
+         std::ranges::all_of(balance_at(layout_, solved, selection, model_error_, bus).unmetered,
+                             fits_beyond);
+}
+
+bool FaultDraws::has_stepped(BusIndex bus, const Solved& solved, const Selection& selection) {
+  if (solved.solution.variances[bus] == solver::absent) {
+    seen_[bus] = memories_[bus];
+    return false;
+  }
+  const Injection now = injection_at(bus, solved, selection);
+  Memory& memory = seen_[bus] = recall(bus, now.gaps);
+  const double gap_s = to_seconds(time_ - std::exchange(memory.seen, time_));
+  if (memory.usual_pu && std::norm(now.known_pu - *memory.usual_pu) <= square(fault_current_min_pu)) {
+    const double share = std::clamp(gap_s / memory_s, 0.0, 1.0);
+    *memory.usual_pu += share * (now.known_pu - *memory.usual_pu);
+    memory.error_pu *= 1 - share;
+    memory.steady = time_;
+    return false;
+  }
+  const Balance::Part sum = balance_at(layout_, solved, selection, model_error_, bus).sum;
+  const bool fits = is_within(sum, usual_of(bus, memory, solved, selection), fault_current_min_pu);
+  if (time_ - memory.steady <= fault_length_max && (memory.usual_pu || !fits))
+    return !fits && !is_put_down_to_trips(bus, solved, selection);
+  memory = {now.known_pu, sum.allowance_pu.real(), now.gaps, time_, time_};
+  return false;
+}
+
+// Zero injections pass a false value on, so the fault may lie several lines from where its current seems to
+// vanish. It may also have got the voltage reading at its line's other end taken out.
+std::vector<BusIndex> FaultDraws::exposed_to(std::vector<BusIndex> buses, const Selection& selection) const {
+  const auto was_rejected = [&](ChannelIndex viewer) {
+    return !layout_.meters[viewer].is_current() && !selection.in_use(viewer) &&
+           selection.was_delivered(viewer);
+  };
+  std::set<BusIndex> reached(buses.begin(), buses.end());
+  std::size_t next = 0;
+  for (int hop = 0; hop < exposed_hops; ++hop) {
+    for (const std::size_t ring_end = buses.size(); next < ring_end; ++next) {
+      for (const BusIndex far : layout_.neighbours_of[buses[next]]) {
+        if ((layout_.rows->zero_injection_row(far) >= 0 ||
+             std::ranges::any_of(layout_.viewers_of[far], was_rejected)) &&
+            !is_read(layout_, selection, far) && reached.insert(far).second)
+          buses.push_back(far);
+      }
+    }
+  }
+  return buses;
+}
+
+std::vector<BranchIndex> FaultDraws::find(Instant time, const Solved& solved, const Selection& selection,
+                                          bool limits_fit) {
+  limits_fit_ = limits_fit;
+  time_ = time;
+  std::vector<BusIndex> stepped;
+  gather(team_, layout_.bus_count, 1024, stepped, [&](BusIndex bus, std::vector<BusIndex>& found) {
+    if (has_stepped(bus, solved, selection)) found.push_back(bus);
+  });
+  const auto is_used = [&](RowIndex row) { return row >= 0 && solved.solution.used[row] != 0; };
+  std::vector<BranchIndex> lines;
+  for (const BusIndex bus : exposed_to(std::move(stepped), selection)) {
+    if (solved.solution.variances[bus] == solver::absent ||
+        tie_of(layout_, spurs_, selection, solved.problem, solved.solution, bus) == Tie::sound)
+      continue;
+    for (const grid::BranchEnd& end : layout_.topology.ends_at(bus)) {
+      if (selection.closed(end.branch) && !layout_.branches[end.branch].transformer &&
+          (std::ranges::any_of(layout_.currents_on[end.branch], is_used) ||
+           is_used(layout_.rows->zero_injection_row(bus)) ||
+           is_used(layout_.rows->zero_injection_row(end.far_bus))))
+        lines.push_back(end.branch);
+    }
+  }
+  return lines;
+}
+
+void FaultDraws::remember(Instant time) {
+  if (std::exchange(time_, Instant::min()) == time) std::swap(memories_, seen_);
+}
+
+}  // namespace meridian::estimation

@@ -1,0 +1,65 @@
+"""What the estimate must get right on a grid of a thousand buses, worked on in one process."""
+
+import random
+
+import numpy as np
+from circuit import estimate
+from harness import meridian, read_rows
+from reference_wls import Case, Row
+from scipy import sparse
+from scipy.sparse.linalg import spsolve
+
+
+class Generated:
+    """The grid and stations of `meridian init`. Loads are admittances, and plants hold their voltage."""
+
+    def __init__(self, lab, buses):
+        self.folder = lab.folder / "site"
+        meridian("init", self.folder, "--buses", buses)
+        self.tables = ["--grid", self.folder / "grid.m", "--stations", self.folder / "stations.csv",
+                       "--channels", self.folder / "channels.csv"]
+        case = Case(self.folder / "grid.m")
+        self.calm = case.true_voltages()
+        self.network = case.matrix([sum((row for _, row in case.currents[bus]), Row({}, {}))
+                                    for bus in range(len(self.calm))])
+        self.shunts = -(self.network @ self.calm) / self.calm
+        plants = (self.folder / "grid.m").read_text().split("mpc.gen = [\n")[1].split("]")[0].splitlines()
+        self.plants = sorted({case.numbers.index(int(line.split()[0])) for line in plants})
+        self.unsigned = [
+            row["station"] for row in read_rows(self.folder / "stations.csv") if row["signed"] == "no"
+        ]
+        self.channels = {}
+        for row in read_rows(self.folder / "channels.csv"):  # A current's name ends in its branch's row.
+            bus, branch = case.numbers.index(int(row["bus"])), int(row["channel"].partition("_")[2] or 0)
+            meter = dict(case.currents[bus])[branch] if branch else Row({bus: 1}, {})
+            self.channels[row["station"], row["channel"]] = meter
+        self.meters = case.matrix(list(self.channels.values()))
+
+    def readings(self, stopped=None):
+        """As the case has it, or without the plant at a bus."""
+        shunts, held = self.shunts.copy(), np.zeros(len(self.calm))
+        held[self.plants] = 1
+        if stopped is not None:
+            shunts[stopped] = held[stopped] = 0
+        matrix = sparse.diags(1 - held) @ (self.network + sparse.diags(shunts)) + sparse.diags(held)
+        return dict(zip(self.channels, map(complex, self.meters @ spsolve(matrix.tocsc(), held * self.calm))))
+
+
+def test_zero_currents_darken_no_bus_that_honest_stations_determine(lab):
+    grid = Generated(lab, 1000)
+    liars, calm = set(random.Random(1).sample(grid.unsigned, 29)), grid.readings()
+    without = {channel: value for channel, value in calm.items() if channel[0] not in liars}
+    zeroed = {channel: 0j if channel[0] in liars and channel[1][0] == "I" else value
+              for channel, value in calm.items()}
+    results = estimate(lab.folder, grid.tables, [without, *[calm] * 10, zeroed])
+    lost = sum(bool(row["vm"]) and not results[-1][0][bus]["vm"] for bus, row in results[0][0].items())
+    assert lost <= 5, f"{lost} buses go dark that have a value when those stations are absent"
+
+
+def test_a_generators_trip_gets_no_closed_branch_named_open(lab):
+    grid = Generated(lab, 1000)
+    calm = grid.readings()
+    trips = [one for plant in grid.plants[::3] for one in (calm, calm, grid.readings(stopped=plant))]
+    named = [one["channel"] for _, findings in estimate(lab.folder, grid.tables, trips, run=3)
+             for one in findings if one["reason"] == "branch open" and not one["station"]]
+    assert not named, f"no branch opened, and {named} are named open"
