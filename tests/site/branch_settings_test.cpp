@@ -51,6 +51,8 @@ TEST_F(SetBranches, ASwitchStaysWhenCircuitsAreAdded) {
   admit({SetSwitch{slot, name(), false}});
   activate({line("1"), line("2")});
   EXPECT_EQ(states(), "o-");
+  activate({line("1"), line("2", 0.3)});
+  EXPECT_EQ(states(), "o-");
   activate({line("1", 0.3), line("2")});
   EXPECT_EQ(states(), "-o") << "the new circuit's row comes first";
   admit({SetSwitch{slot, name("2"), {}}});
@@ -81,6 +83,59 @@ TEST_F(SetBranches, AModelIsRefusedIfNothingShowsWhichCircuitIsLeft) {
   EXPECT_EQ(states(), "-");
   activate({line("1"), line("2")});
   admit({SetSwitch{slot + 1, name("1"), {}}});
+  activate({line("1")});
+  EXPECT_EQ(states(), "-");
+}
+
+TEST_F(SetBranches, ASettingGoesWithALineThatIsRebuiltByWayOfAModelWithBoth) {
+  activate({line("1")});
+  admit({SetSwitch{slot, name(), false}, SetTap{slot, name(), 1.05}});
+  activate({line("1"), line("2", 0.2)});
+  for (const double reactance_pu : {0.2, 0.21}) {
+    activate({line("1", reactance_pu)});
+    EXPECT_EQ(states(), "-");
+    EXPECT_EQ(branches()[0].tap, 1);
+  }
+  activate({line("1"), line("2", 0.2)});
+  EXPECT_EQ(states(), "o-") << "a rollback closes no line";
+  admit({SetSwitch{slot, name("1"), {}}});
+  EXPECT_EQ(states(), "--");
+  activate({line("1", 0.2)});
+  EXPECT_EQ(states(), "-");
+}
+
+TEST_F(SetBranches, EqualCircuitsKeepTheirOrder) {
+  activate({line("1"), line("2")});
+  admit({SetSwitch{slot, name("1"), false}});
+  activate({line("1", 0.3), line("2"), line("3")});
+  EXPECT_EQ(states(), "-o-");
+}
+
+TEST_F(SetBranches, ASwitchDoesNotPassToACircuitThatMovesIntoItsRow) {
+  activate({line("1"), line("2", 0.2)});
+  admit({SetSwitch{slot, name("1"), false}});
+  EXPECT_NE(error_of([&] { activate({line("1", 0.2), line("2", 0.3)}); }).find("Release it"),
+            std::string::npos);
+}
+
+TEST_F(SetBranches, ASwitchThatAWaitingModelLeavesInDoubtMustBeReleasedFirst) {
+  activate({line("1"), line("2")});
+  const Slot today = slot;
+  activate({line("1")}, 50);
+  for (const std::string circuit : {"1", "2"}) {
+    const SetSwitch opening{today, name(circuit), false};
+    EXPECT_NE(error_of([&] { admit({opening}); }).find("Release it"), std::string::npos);
+    admit({SetSwitch{slot - 1, name(circuit), {}}});
+    admit({opening});
+  }
+  EXPECT_EQ(states(), "-");
+}
+
+TEST_F(SetBranches, AModelIsRefusedIfItLeavesAScheduledSwitchInDoubt) {
+  activate({line("1"), line("2")});
+  admit({SetSwitch{slot + 50, name("1"), false}});
+  EXPECT_NE(error_of([&] { activate({line("1")}); }).find("Release it"), std::string::npos);
+  admit({SetSwitch{slot + 49, name("1"), {}}});
   activate({line("1")});
   EXPECT_EQ(states(), "-");
 }

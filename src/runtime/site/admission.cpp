@@ -2,6 +2,7 @@
 // later revoked: that keeps a site a function of the set of its changes.
 
 #include <algorithm>
+#include <ranges>
 
 #include "grid/topology.hpp"
 #include "site/history.hpp"
@@ -140,6 +141,28 @@ void require_workable(const Site& site, Slot now) {
           "no concentrator would be left at work");
 }
 
+// A switch or tap first meets a model at that model's time, or at its own if it was set on an earlier one.
+void require_no_new_doubt(const Site& before, const Site& next, const Change& change) {
+  const ModelHistory& models = *next.history->models;
+  std::set<Slot> slots;
+  for (const Action& action : change.actions) {
+    const std::optional<Slot> from = effective_slot(action);
+    if (!from) continue;
+    for (const ActivateModel& activation : models.activations_from(*from) | std::views::drop(1))
+      slots.insert(activation.from_slot);
+    if (!std::holds_alternative<ActivateModel>(action)) continue;
+    for (const ModelVersion& version : next.models.from(*from))
+      slots.insert(std::max(*from, version.from_slot));
+  }
+  for (const Slot slot : slots) {
+    const Fault doubt = models.doubt_in_settings(slot);
+    // One that was there already must not keep out a change of the stations.
+    require(!doubt || doubt == before.history->models->doubt_in_settings(slot),
+            "there would be a model at {}, and {}", format_time(next.settings.rate.time_of(slot)),
+            doubt.value_or(""));
+  }
+}
+
 }  // namespace
 
 SitePtr admit_change(const SitePtr& site, const ChangePtr& change, Instant now) {
@@ -167,14 +190,7 @@ SitePtr admit_change(const SitePtr& site, const ChangePtr& change, Instant now) 
   SitePtr next = apply_changes(site, {change}, now);
   for (const auto& [id, reason] : next->history->void_changes)
     require(site->history->void_changes.contains(id), "{}", reason);
-  for (const Action& action : change->actions) {
-    const auto* activation = std::get_if<ActivateModel>(&action);
-    const Fault doubt =
-        activation != nullptr ? next->history->models->doubt_in_settings(activation->from_slot) : Fault{};
-    // One that was there already must not keep out a change of the stations.
-    if (doubt && doubt != site->history->models->doubt_in_settings(activation->from_slot))
-      require_none(doubt);
-  }
+  require_no_new_doubt(*site, *next, *change);
   if (!revokes) require_workable(*next, rate.nearest(now));
   return next;
 }

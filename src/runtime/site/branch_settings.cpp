@@ -7,8 +7,6 @@
 namespace meridian::site {
 namespace {
 
-using Circuits = std::vector<MeantBranch::Circuit>;
-
 // In the order of the case.
 std::vector<grid::BranchIndex> joining(const BranchName& name, const grid::Topology& topology) {
   std::vector<grid::BranchIndex> branches;
@@ -18,13 +16,6 @@ std::vector<grid::BranchIndex> joining(const BranchName& name, const grid::Topol
     if (end.far_bus == far_bus) branches.push_back(end.branch);
   }
   return branches;
-}
-
-Circuits circuits_of(const std::vector<grid::BranchIndex>& branches, const grid::Network& network) {
-  Circuits circuits;
-  for (const grid::BranchIndex index : branches)
-    circuits.push_back({network.branches[index], network.buses[network.branches[index].from].number});
-  return circuits;
 }
 
 // Positions of those with this name. An empty one fits all.
@@ -37,12 +28,14 @@ std::vector<std::size_t> named(const Circuits& circuits, const std::string& name
   return found;
 }
 
+bool is_alike(const grid::Branch& one, const grid::Branch& other) {
+  return one.impedance_pu == other.impedance_pu && one.charging_pu == other.charging_pu;
+}
+
 std::vector<std::size_t> alike(const Circuits& circuits, const grid::Branch& branch) {
   std::vector<std::size_t> found;
   for (std::size_t at = 0; at < circuits.size(); ++at) {
-    const grid::Branch& other = circuits[at].branch;
-    if (other.impedance_pu == branch.impedance_pu && other.charging_pu == branch.charging_pu)
-      found.push_back(at);
+    if (is_alike(circuits[at].branch, branch)) found.push_back(at);
   }
   return found;
 }
@@ -60,9 +53,8 @@ struct Successor {
   bool is_sure = true;
 };
 
-Successor successor_of(const MeantBranch& meant, const Circuits& now) {
-  const Circuits& before = meant.parallel;
-  const grid::Branch& branch = before[meant.index].branch;
+Successor successor_of(const Circuits& before, std::size_t index, const Circuits& now) {
+  const grid::Branch& branch = before[index].branch;
   if (now.empty()) return {};
   if (before.size() == 1 && now.size() == 1) return {0};
   const std::vector<std::size_t> namesakes = named(now, branch.circuit);
@@ -70,40 +62,74 @@ Successor successor_of(const MeantBranch& meant, const Circuits& now) {
   const bool by_rows = may_go_by_rows(now);
   if (by_name.position && !by_rows) return by_name;
 
-  const std::vector<std::size_t> twins = alike(now, branch);
-  if (twins.size() == 1 && alike(before, branch).size() == 1) return {twins.front()};
-  if (!by_rows || (by_name.position && now.size() >= before.size())) return by_name;
-  const auto was_there = [&](const MeantBranch::Circuit& circuit) {
-    return !alike(before, circuit.branch).empty();
-  };
-  if (twins.empty() && std::ranges::all_of(now, was_there)) return {};
+  const std::vector<std::size_t> twins = alike(now, branch), twins_before = alike(before, branch);
+  if (twins.size() == 1 && twins_before.size() == 1) return {twins.front()};
+  if (!by_rows) return by_name;
+  const bool is_edited = now.size() == before.size() && by_name.position;
+  // Equal circuits keep their order.
+  if (twins.size() == twins_before.size() || (twins.size() > twins_before.size() && !is_edited))
+    return {twins[std::ranges::find(twins_before, index) - twins_before.begin()]};
+  const auto was_there = [&](const Circuit& circuit) { return !alike(before, circuit.branch).empty(); };
+  if (is_edited && (is_alike(now[*by_name.position].branch, branch) || !was_there(now[*by_name.position])))
+    return by_name;
+  if (twins.empty() && now.size() < before.size() && std::ranges::all_of(now, was_there)) return {};
   return {by_name.position, false};
 }
+
+}  // namespace
 
 bool is_release(const Action& setting) {
   const auto* tap = std::get_if<SetTap>(&setting);
   return tap != nullptr ? !tap->tap && !tap->shift_rad : !std::get<SetSwitch>(setting).closed;
 }
 
-}  // namespace
+Circuits circuits_of(const BranchName& name, const grid::Network& network, const grid::Topology& topology) {
+  Circuits circuits;
+  for (const grid::BranchIndex index : joining(name, topology))
+    circuits.push_back({network.branches[index], network.buses[network.branches[index].from].number});
+  return circuits;
+}
 
-MeantBranch meaning_of(const BranchName& name, const grid::Network& network, const grid::Topology& topology) {
-  Circuits circuits = circuits_of(joining(name, topology), network);
-  const std::vector<std::size_t> found = named(circuits, name.circuit);
-  return found.size() == 1 ? MeantBranch{std::move(circuits), found.front()} : MeantBranch{};
+std::optional<MeantBranch> MeantBranch::find(const BranchName& name, Circuits parallel) {
+  const std::vector<std::size_t> found = named(parallel, name.circuit);
+  if (found.size() != 1) return std::nullopt;
+  MeantBranch meant;
+  meant.index_ = found.front();
+  meant.first_from_bus_ = parallel[meant.index_].from_bus;
+  meant.name_before_ = parallel[meant.index_].branch.circuit;
+  meant.parallel_ = std::move(parallel);
+  return meant;
+}
+
+bool MeantBranch::is_among(const Circuits& circuits) const {
+  return std::ranges::equal(parallel_, circuits, [](const Circuit& one, const Circuit& other) {
+    return is_alike(one.branch, other.branch) && one.branch.circuit == other.branch.circuit &&
+           one.from_bus == other.from_bus;
+  });
+}
+
+void MeantBranch::follow(Circuits next) {
+  auto [position, is_sure] = successor_of(parallel_, index_, next);
+  const grid::Branch& branch = parallel_[index_].branch;
+  // What looks like a new impedance is another circuit that has come back.
+  if (position && may_go_by_rows(next) && alike(parallel_, next[*position].branch).empty() &&
+      !alike(former_, next[*position].branch).empty())
+    position.reset();
+  name_before_ = branch.circuit;
+  is_sure_ = is_sure || is_gone_;
+  is_gone_ = !position || (is_gone_ && !(is_sure && is_alike(next[*position].branch, branch)));
+  if (is_gone_) return;
+  for (std::size_t at = 0; at < parallel_.size(); ++at) {
+    if (at != index_ && alike(next, parallel_[at].branch).empty()) former_.push_back(parallel_[at]);
+  }
+  parallel_ = std::move(next);
+  index_ = *position;
 }
 
 const BranchName* branch_named_by(const Action& action) {
   if (const auto* set = std::get_if<SetSwitch>(&action)) return &set->branch;
   const auto* tap = std::get_if<SetTap>(&action);
   return tap != nullptr ? &tap->branch : nullptr;
-}
-
-bool BranchSettings::needs_meaning(const Action& setting) const {
-  const BranchName& name = *branch_named_by(setting);
-  const std::size_t count = joining(name, topology_).size();
-  const bool has_side = std::holds_alternative<SetTap>(setting) && !is_release(setting);
-  return count > 1 || (count == 1 && (has_side || !name.circuit.empty()));
 }
 
 void BranchSettings::apply(const Action& setting) {
@@ -114,19 +140,15 @@ void BranchSettings::apply(const Action& setting) {
 }
 
 void BranchSettings::apply(const Action& setting, const MeantBranch& meant) {
-  if (meant.parallel.empty()) return apply(setting);
   const BranchName& name = *branch_named_by(setting);
-  const std::vector<grid::BranchIndex> branches = joining(name, topology_);
-  const Circuits now = circuits_of(branches, base_);
-  const MeantBranch::Circuit& circuit = meant.parallel[meant.index];
-  const auto [position, is_sure] = successor_of(meant, now);
-  if (position) set(setting, branches[*position], now[*position].from_bus != circuit.from_bus);
+  if (const auto position = meant.position())
+    set(setting, joining(name, topology_)[*position], meant.is_turned());
 
   const std::string words =
       fmt::format("{} of {}-{} circuit {}", std::holds_alternative<SetTap>(setting) ? "tap" : "switch",
-                  std::min(name.bus, name.to_bus), std::max(name.bus, name.to_bus), circuit.branch.circuit);
+                  std::min(name.bus, name.to_bus), std::max(name.bus, name.to_bus), meant.name_before());
   in_doubt_.erase(words);
-  if (!is_sure && !is_release(setting)) in_doubt_.insert(words);
+  if (!meant.is_sure() && !is_release(setting)) in_doubt_.insert(words);
 }
 
 void BranchSettings::set(const Action& setting, grid::BranchIndex index, bool is_turned) {
@@ -155,8 +177,9 @@ void BranchSettings::set(const Action& setting, grid::BranchIndex index, bool is
 Fault BranchSettings::doubt() const {
   if (in_doubt_.empty()) return {};
   return fmt::format(
-      "the {} is set, and nothing shows which of this model's circuits that is, if any. Release it from the "
-      "model's time, activate the model, and set it again if it still applies",
+      "nothing shows which of that model's circuits the {} is set on, if any. Release it first, with an --at "
+      "just before the model's time, or at its own if that is later. Then run this again, and set it anew if "
+      "it still applies",
       *in_doubt_.begin());
 }
 

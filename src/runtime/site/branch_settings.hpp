@@ -11,20 +11,47 @@
 
 namespace meridian::site {
 
-// What a BranchName meant in the model that its author saw.
-struct MeantBranch {
-  struct Circuit {
-    grid::Branch branch;
-    std::int32_t from_bus = 0;  // Its number.
-  };
-  std::vector<Circuit> parallel;  // All that join the two buses. Empty if the name meant nothing.
-  std::size_t index = 0;
+struct Circuit {
+  grid::Branch branch;
+  std::int32_t from_bus = 0;  // Its number.
 };
+using Circuits = std::vector<Circuit>;  // All that join two buses, in the order of the case.
 
-MeantBranch meaning_of(const BranchName& name, const grid::Network& network, const grid::Topology& topology);
+Circuits circuits_of(const BranchName& name, const grid::Network& network, const grid::Topology& topology);
+
+// The circuit that a BranchName meant in the model that its author saw, on its way through later ones.
+class MeantBranch {
+ public:
+  // Nothing if the name fits no one circuit.
+  static std::optional<MeantBranch> find(const BranchName& name, Circuits parallel);
+
+  // Whether these are the circuits that it was last among, so that the models between don't matter.
+  [[nodiscard]] bool is_among(const Circuits& circuits) const;
+  // To the next model. A circuit that has gone comes back only as it was, as at a rollback.
+  void follow(Circuits next);
+
+  [[nodiscard]] std::optional<std::size_t> position() const {
+    return is_gone_ ? std::nullopt : std::optional(index_);
+  }
+  [[nodiscard]] bool is_turned() const { return parallel_[index_].from_bus != first_from_bus_; }
+  // These two are of the latest step.
+  [[nodiscard]] bool is_sure() const { return is_sure_; }
+  [[nodiscard]] const std::string& name_before() const { return name_before_; }
+
+ private:
+  Circuits parallel_;  // In the last model that had it.
+  Circuits former_;    // Others that it has been beside, and that have left since.
+  std::size_t index_ = 0;
+  std::int32_t first_from_bus_ = 0;
+  bool is_gone_ = false;
+  bool is_sure_ = true;
+  std::string name_before_;
+};
 
 // Null unless the action is a switch or tap.
 const BranchName* branch_named_by(const Action& action);
+
+bool is_release(const Action& setting);
 
 // Applies switches and taps to a copy of `base`, in their order. A branch that it lacks is passed over.
 class BranchSettings {
@@ -33,10 +60,12 @@ class BranchSettings {
   BranchSettings(grid::Network& network, const grid::Network& base)
       : network_(network), base_(base), topology_(base) {}
 
-  // Whether the outcome can depend on what the name meant.
-  [[nodiscard]] bool needs_meaning(const Action& setting) const;
+  [[nodiscard]] Circuits circuits_for(const BranchName& name) const {
+    return circuits_of(name, base_, topology_);
+  }
   // To the branch that has the name in this model.
   void apply(const Action& setting);
+  // `meant` has been followed to this model.
   void apply(const Action& setting, const MeantBranch& meant);
 
   // A setting that went by its circuit's name, though this model may have given that to another.

@@ -3,6 +3,7 @@
 #include <zstd.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "grid/model_codec.hpp"
 #include "grid/topology.hpp"
@@ -112,40 +113,88 @@ grid::ModelPtr ModelHistory::staged_model(const Digest& hash) const {
   return has_only_stations(*first_) ? first_ : nullptr;
 }
 
+// Model by model, so that each is unpacked once at most.
+std::vector<std::optional<MeantBranch>> ModelHistory::follow(const Steps& settings, const Steps& activations,
+                                                             const BranchSettings& base,
+                                                             bool is_candidate) const {
+  const std::size_t last_place = activations.size() + (is_candidate ? 1 : 0);
+  grid::ModelPtr unpacked;
+  std::optional<grid::Topology> topology;
+  const auto circuits_in = [&](std::size_t place, const BranchName& name) {
+    if (place == last_place) return base.circuits_for(name);
+    const Digest hash =
+        place == 0 ? first_->hash : std::get<ActivateModel>(*activations[place - 1]->action).hash;
+    const std::tuple key{hash, std::min(name.bus, name.to_bus), std::max(name.bus, name.to_bus)};
+    {
+      const std::scoped_lock lock(cache_->mutex);
+      if (const auto found = cache_->circuits.find(key); found != cache_->circuits.end())
+        return found->second;
+    }
+    if (!unpacked || unpacked->hash != hash) topology.emplace((unpacked = staged_model(hash))->network);
+    const std::scoped_lock lock(cache_->mutex);
+    return cache_->circuits[key] = circuits_of(name, unpacked->network, *topology);
+  };
+  // Of the model that its author saw, counting the first as 0.
+  const auto place_of = [&](const Step* step) {
+    const auto known = std::ranges::find_if(activations.rbegin(), activations.rend(), [&](const Step* other) {
+      return other->slot <= step->slot && other->order < step->order;
+    });
+    return static_cast<std::size_t>(activations.rend() - known);
+  };
+  std::vector<std::size_t> places(settings.size());
+  std::ranges::transform(settings, places.begin(), place_of);
+
+  std::vector<std::optional<MeantBranch>> meant(settings.size());
+  std::vector<std::size_t> moving;
+  for (std::size_t place = 0; place <= last_place; ++place) {
+    const bool is_overruled =
+        place > 0 && place < activations.size() && activations[place]->slot == activations[place - 1]->slot;
+    for (const std::size_t index : is_overruled ? std::span<std::size_t>() : moving)
+      meant[index]->follow(circuits_in(place, *branch_named_by(*settings[index]->action)));
+    for (std::size_t index = 0; index < settings.size(); ++index) {
+      if (places[index] != place) continue;
+      const BranchName& name = *branch_named_by(*settings[index]->action);
+      meant[index] = MeantBranch::find(name, circuits_in(place, name));
+      if (meant[index] && !meant[index]->is_among(base.circuits_for(name))) moving.push_back(index);
+    }
+  }
+  return meant;
+}
+
 Fault ModelHistory::edit(grid::Network& network, const grid::Network& base, const Steps& steps,
-                         bool always_follow) const {
+                         bool is_candidate) const {
   Steps activations;
   std::ranges::copy_if(steps, std::back_inserter(activations),
                        [](const Step* step) { return std::holds_alternative<ActivateModel>(*step->action); });
-  always_follow = always_follow || (!activations.empty() && activations.back()->follows_branches);
+  const bool always_follow = is_candidate || (!activations.empty() && activations.back()->follows_branches);
 
-  grid::ModelPtr seen;  // Steps that follow each other were mostly set on one model.
-  std::optional<grid::Topology> seen_topology;
-  const auto meaning_for = [&](const Step& step) {
-    const auto known = std::ranges::find_if(activations.rbegin(), activations.rend(), [&](const Step* other) {
-      return other->slot <= step.slot && other->order < step.order;
-    });
-    const Digest hash =
-        known == activations.rend() ? first_->hash : std::get<ActivateModel>(*(*known)->action).hash;
-    {
-      const std::scoped_lock lock(cache_->mutex);
-      if (const auto found = cache_->meanings.find({step.id, hash}); found != cache_->meanings.end())
-        return found->second;
+  // Backwards: a switch that names no circuit was set on the only one, so earlier ones there no longer
+  // matter. If it is a release, no model need be unpacked for them.
+  Steps in_effect, followed;
+  std::set<std::pair<std::int32_t, std::int32_t>> overridden;
+  for (const Step* step : steps | std::views::reverse) {
+    const BranchName* name = branch_named_by(*step->action);
+    if (name == nullptr) continue;
+    const bool follows = always_follow || step->follows_branches;
+    if (std::holds_alternative<SetSwitch>(*step->action)) {
+      const std::pair<std::int32_t, std::int32_t> buses = std::minmax(name->bus, name->to_bus);
+      if (overridden.contains(buses)) continue;
+      if (follows && name->circuit.empty()) overridden.insert(buses);
+      if (follows && name->circuit.empty() && is_release(*step->action)) continue;
     }
-    if (!seen || seen->hash != hash) seen_topology.emplace((seen = staged_model(hash))->network);
-    const MeantBranch meant = meaning_of(*branch_named_by(*step.action), seen->network, *seen_topology);
-    const std::scoped_lock lock(cache_->mutex);
-    return cache_->meanings[{step.id, hash}] = meant;
-  };
+    in_effect.push_back(step);
+    if (follows) followed.push_back(step);
+  }
 
   BranchSettings settings(network, base);
-  for (const Step* step : steps) {
-    if (branch_named_by(*step->action) == nullptr) continue;
-    if ((always_follow || step->follows_branches) && settings.needs_meaning(*step->action)) {
-      settings.apply(*step->action, meaning_for(*step));
-    } else {
-      settings.apply(*step->action);
+  std::vector<std::optional<MeantBranch>> meant = follow(followed, activations, settings, is_candidate);
+  for (const Step* step : in_effect | std::views::reverse) {
+    std::optional<MeantBranch> own;
+    if (always_follow || step->follows_branches) {
+      own = std::move(meant.back());
+      meant.pop_back();
     }
+    own ? settings.apply(*step->action, *own) : settings.apply(*step->action);
   }
   return settings.doubt();
 }

@@ -67,8 +67,8 @@ class ModelHistory {
   struct Cache {
     std::mutex mutex;
     std::map<Digest, std::weak_ptr<const grid::Model>> by_lineage;
-    std::map<Digest, Digest> lineage_by_hash;                   // What searches have found.
-    std::map<std::pair<Digest, Digest>, MeantBranch> meanings;  // By step, and the model that it was set on.
+    std::map<Digest, Digest> lineage_by_hash;                                     // What searches have found.
+    std::map<std::tuple<Digest, std::int32_t, std::int32_t>, Circuits> circuits;  // By model and bus numbers.
   };
 
   [[nodiscard]] Steps steps_of(Slot slot, const Departures& departures = {}) const;
@@ -76,7 +76,13 @@ class ModelHistory {
   [[nodiscard]] grid::ModelPtr build_once(const Steps& steps) const;
   [[nodiscard]] grid::ModelPtr search_for(const Digest& hash, Slot used_at, Search search) const;
   [[nodiscard]] grid::ModelPtr base_of(const Steps& steps) const;
-  Fault edit(grid::Network& network, const grid::Network& base, const Steps& steps, bool always_follow) const;
+  // By step; nothing for one that goes by its name. `base` is the last activation's model, or a candidate to
+  // come after it.
+  [[nodiscard]] std::vector<std::optional<MeantBranch>> follow(const Steps& settings,
+                                                               const Steps& activations,
+                                                               const BranchSettings& base,
+                                                               bool is_candidate) const;
+  Fault edit(grid::Network& network, const grid::Network& base, const Steps& steps, bool is_candidate) const;
   static Digest lineage_of(const Steps& steps);
 
   grid::ModelPtr first_;
