@@ -135,14 +135,13 @@ TEST_F(Streams, AdmitNobodyFromAnotherAuthority) {
 }
 
 // As `rsync -a` brings them: one by one, each with the sender's time.
-TEST_F(Streams, DISABLED_ANewCredentialIsLoadedThoughItsFileIsOlderThanTheAuthoritys) {
+TEST_F(Streams, ANewCredentialIsLoadedThoughItsFileIsOlderThanTheAuthoritys) {
   const Credential own = credentials.issue(Role::viewer, "ada");
   const auto now = std::filesystem::file_time_type::clock::now();
   std::filesystem::last_write_time(own.holder_file, now - 1h);
   const Tls tls(own);
   const auto version = tls.version();
   std::filesystem::last_write_time(credentials.issue(Role::viewer, "ada").holder_file, now - 1min);
-  PROMISE();
   EXPECT_TRUE(tls.version() != version);
 }
 

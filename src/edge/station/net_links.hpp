@@ -86,7 +86,7 @@ class NetLinks final : public Links {
 
   Hub& hub_;
   net::TlsPtr tls_;
-  std::filesystem::file_time_type credential_version_;
+  net::Tls::Version credential_version_;
   std::size_t ticks_ = 0;
   Sender* sender_ = nullptr;
   std::vector<std::unique_ptr<Hub::Connection>> connections_;

@@ -1,6 +1,7 @@
 #include "net/http_door.hpp"
 
 #include <event2/bufferevent.h>
+#include <event2/bufferevent_ssl.h>
 #include <event2/event.h>
 #include <event2/listener.h>
 #include <netinet/in.h>
@@ -41,7 +42,8 @@ void turn_away(bufferevent* socket) {
 
 }  // namespace
 
-HttpDoor::HttpDoor(Loop& loop) : loop_(loop), timer_(loop, [this] { next_round(); }) {}
+HttpDoor::HttpDoor(Loop& loop, TlsPtr tls)
+    : loop_(loop), tls_(std::move(tls)), timer_(loop, [this] { next_round(); }) {}
 
 // libevent gives the socket its descriptor after this, and reads it no sooner than the next turn.
 void HttpDoor::enter(bufferevent* socket) {
@@ -107,6 +109,11 @@ void HttpDoor::next_round() {
   const auto has_left = [](const Guest& guest) { return is_abandoned(guest.socket.get()); };
   admitted_.remove_if(has_left);
   strangers_.remove_if(has_left);
+  admitted_.remove_if([&](const Guest& guest) {
+    const bool is_trusted = !tls_ || tls_->still_trusts(bufferevent_openssl_get_ssl(guest.socket.get()));
+    if (!is_trusted) turn_away(guest.socket.get());
+    return !is_trusted;
+  });
   const Duration limit = steady_clock() - stranger_life;
   while (!strangers_.empty() && (strangers_.size() > strangers_max || strangers_.front().entered < limit)) {
     turn_away(strangers_.front().socket.get());

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "net/loop.hpp"
+#include "net/tls.hpp"
 
 struct bufferevent;
 struct evconnlistener;
@@ -28,7 +29,8 @@ class HttpDoor {
   static constexpr int rounds_of_a_burst_max = 20;
   static constexpr Duration round = 50ms;
 
-  explicit HttpDoor(Loop& loop);
+  // Within a second, it closes any connection that an authority let in which `tls` no longer has.
+  HttpDoor(Loop& loop, TlsPtr tls);
 
   void guard(evconnlistener* listener) { listener_ = listener; }
   void enter(bufferevent* socket);
@@ -48,6 +50,7 @@ class HttpDoor {
   void next_round();
 
   Loop& loop_;
+  TlsPtr tls_;
   evconnlistener* listener_ = nullptr;
   std::shared_ptr<std::vector<Held>> arrived_ = std::make_shared<std::vector<Held>>();  // In this turn.
   Queues queues_;

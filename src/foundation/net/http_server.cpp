@@ -185,7 +185,7 @@ std::size_t HttpExchange::queued_bytes() const {
 HttpServer::HttpServer(Loop& loop, const Address& address, TlsPtr tls, Handler handler)
     : tls_(std::move(tls)),
       handler_(std::move(handler)),
-      door_(loop),
+      door_(loop, tls_),
       http_(evhttp_new(loop.base()), evhttp_free) {
   evhttp_set_allowed_methods(http_.get(), EVHTTP_REQ_GET | EVHTTP_REQ_POST | EVHTTP_REQ_OPTIONS);
   evhttp_set_max_headers_size(http_.get(), header_bytes_max);

@@ -308,6 +308,7 @@ Stream::~Stream() { state_->abandon(); }
 
 bool Stream::is_open() const { return state_->is_open(); }
 const Identity& Stream::peer() const { return state_->connection().peer; }
+const SSL* Stream::session() const { return state_->connection().session.get(); }
 const Socket& Stream::socket() const { return state_->connection().socket; }
 Endpoint Stream::remote() const { return state_->connection().socket.remote(); }
 

@@ -33,8 +33,9 @@ class Stream {
   ~Stream();
 
   [[nodiscard]] bool is_open() const;
-  // These four need an open stream. The caller decides whether the peer is whom it meant to reach.
+  // These five need an open stream. The caller decides whether the peer is whom it meant to reach.
   [[nodiscard]] const Identity& peer() const;
+  [[nodiscard]] const ssl_st* session() const;
   [[nodiscard]] const Socket& socket() const;
   [[nodiscard]] Endpoint remote() const;
   [[nodiscard]] Digest export_key(std::string_view label) const;  // The same at both ends of a TLS stream.

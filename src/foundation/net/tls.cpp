@@ -30,10 +30,10 @@ std::shared_ptr<SSL_CTX> load_context(const Credential& credential) {
   return owner;
 }
 
-std::filesystem::file_time_type version_of(const Credential& credential) {
+Tls::Version version_of(const Credential& credential) {
   std::error_code ignored;
-  return std::max(std::filesystem::last_write_time(credential.holder_file, ignored),
-                  std::filesystem::last_write_time(credential.authority_file, ignored));
+  return {std::filesystem::last_write_time(credential.holder_file, ignored),
+          std::filesystem::last_write_time(credential.authority_file, ignored)};
 }
 
 std::string subject_field(const X509* certificate, int field) {
@@ -49,19 +49,51 @@ Tls::Tls(Credential credential)
       loaded_version_(version_of(credential_)),
       context_(load_context(credential_)) {}
 
-std::filesystem::file_time_type Tls::version() const { return version_of(credential_); }
+Tls::Version Tls::version() const { return version_of(credential_); }
+
+Tls::Version Tls::loaded_version() const {
+  const std::scoped_lock lock(mutex_);
+  return loaded_version_;
+}
+
+std::shared_ptr<SSL_CTX> Tls::context() const {
+  const std::scoped_lock lock(mutex_);
+  return context_;
+}
+
+void Tls::refresh() const {
+  const std::scoped_lock loading(loading_);
+  const Version on_disk = version();
+  if (on_disk == loaded_version()) return;
+  std::shared_ptr<SSL_CTX> next = context();
+  try {
+    next = load_context(credential_);
+  } catch (const Error& error) {
+    log::warn("{}; going on with the credential loaded before", error.what());
+  }
+  const std::scoped_lock lock(mutex_);
+  loaded_version_ = on_disk;
+  context_.swap(next);
+}
 
 SslPtr Tls::new_session() const {
-  const std::scoped_lock lock(mutex_);
-  if (const auto version = version_of(credential_); version != loaded_version_) {
-    loaded_version_ = version;
-    try {
-      context_ = load_context(credential_);
-    } catch (const Error& error) {
-      log::warn("{}; going on with the credential loaded before", error.what());
-    }
-  }
-  return {SSL_new(context_.get()), SSL_free};
+  refresh();
+  return {SSL_new(context().get()), SSL_free};
+}
+
+// It checks no signature, since a concentrator asks this of thousands of links at once.
+bool Tls::still_trusts(const SSL* session) const {
+  const std::shared_ptr<SSL_CTX> loaded = context();
+  if (SSL_get_SSL_CTX(session) == loaded.get() || SSL_get0_peer_certificate(session) == nullptr) return true;
+  const STACK_OF(X509)* chain = SSL_get0_verified_chain(session);
+  if (sk_X509_num(chain) < 1) return false;
+  const X509* root = sk_X509_value(chain, sk_X509_num(chain) - 1);
+  STACK_OF(X509)* authorities = X509_STORE_get1_all_certs(SSL_CTX_get_cert_store(loaded.get()));
+  bool found = false;
+  for (int i = 0; i < sk_X509_num(authorities); ++i)
+    found = found || X509_cmp(sk_X509_value(authorities, i), root) == 0;
+  sk_X509_pop_free(authorities, X509_free);
+  return found;
 }
 
 std::optional<Identity> peer_identity(const SSL* session) {

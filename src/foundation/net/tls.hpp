@@ -21,13 +21,25 @@ class Tls {
   explicit Tls(Credential credential);  // Throws Error.
 
   [[nodiscard]] SslPtr new_session() const;
-  // Changes when the holder's or the authority's file is replaced.
-  [[nodiscard]] std::filesystem::file_time_type version() const;
+  // Changes when the holder's or the authority's file is replaced, also by one with an earlier time.
+  using Version = std::array<std::filesystem::file_time_type, 2>;
+  [[nodiscard]] Version version() const;
+
+  // Loads the files if they have been replaced, as new_session does.
+  void refresh() const;
+  // These two touch no file.
+  [[nodiscard]] Version loaded_version() const;
+  // Whether the authority that let this session's peer in is among those that are loaded. True of a peer that
+  // showed no certificate.
+  [[nodiscard]] bool still_trusts(const ssl_st* session) const;
 
  private:
+  [[nodiscard]] std::shared_ptr<ssl_ctx_st> context() const;
+
   Credential credential_;
-  mutable std::mutex mutex_;
-  mutable std::filesystem::file_time_type loaded_version_;
+  mutable std::mutex loading_;
+  mutable std::mutex mutex_;  // Guards the next two, and is never held while a file is read.
+  mutable Version loaded_version_;
   mutable std::shared_ptr<ssl_ctx_st> context_;
 };
 

@@ -135,6 +135,10 @@ void Mesh::disconnect(Peer peer) {
 
 void Mesh::adopt_site(site::SitePtr site) {
   site_ = std::move(site);
+  close_links_no_longer_admitted();
+}
+
+void Mesh::close_links_no_longer_admitted() {
   for (auto& [id, link] : links_) {
     if (link.stream->is_open() && !still_admitted(link)) link.close("no longer admitted");
   }
@@ -196,7 +200,8 @@ std::optional<Peer> Mesh::admit(const Identity& identity, LinkId id) const {
 
 bool Mesh::still_admitted(const Link& link) const {
   const auto peer = admit(link.stream->peer(), link.id);
-  return peer && (!is_node(link.peer.role) || *peer == link.peer);
+  return peer && (!is_node(link.peer.role) || *peer == link.peer) &&
+         tls_->still_trusts(link.stream->session());
 }
 
 bool Mesh::has_room_for(Role role, const Identity& identity) const {
@@ -261,7 +266,7 @@ void Mesh::join_control(Link& control, const JoinControl& join) {
 
 void Mesh::on_accepted(const net::ConnectionPtr& connection) {
   const auto peer = admit(connection->peer, last_link_id_ + 1);
-  if (!peer) return;
+  if (!peer || !tls_->still_trusts(connection->session.get())) return;
   if (is_user(peer->role) && !has_room_for(peer->role, connection->peer)) return;
   if (is_user(peer->role) && self_.role == Role::gateway) connection->socket.hold_little_unsent();
   Link& link = add_link();
@@ -420,6 +425,10 @@ void Mesh::tick() {
   // After a pause of our own, the silence says nothing about the others.
   const bool paused = steady - std::exchange(last_tick_, steady) > 2 * tick_interval;
   if (self_.role == Role::estimator) clock_.observe_own(self_.id, steady, wall_clock(), net::steady_clock());
+  // The bundle may have lost an authority. This thread reads no file.
+  loop_.helper().post([tls = tls_] { tls->refresh(); });
+  if (const auto loaded = tls_->loaded_version(); std::exchange(judged_by_, loaded) != loaded)
+    close_links_no_longer_admitted();
   for (auto& [id, link] : links_) {
     if (!link.stream->is_open() || is_user(link.peer.role)) continue;
     if (paused) link.last_heard = steady;

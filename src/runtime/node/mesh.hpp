@@ -112,6 +112,7 @@ class Mesh {
   void on_datagram(ByteView datagram, const net::Endpoint& from);
   void bring_up(Link& link);
   void drop(LinkId id, const std::string& cause);
+  void close_links_no_longer_admitted();
   void tick();
 
   net::Loop& loop_;
@@ -130,6 +131,7 @@ class Mesh {
   std::map<NodeId, LinkId> dialled_;
   std::set<NodeId> refused_as_old_;  // Each is logged once.
   Duration last_tick_{};
+  net::Tls::Version judged_by_{};  // The credential that the open links were last checked against.
   Bytes opened_, sealed_;
   std::vector<const Link*> previewed_;  // Reused, like the next.
   std::vector<Peer> expected_;
