@@ -3,11 +3,12 @@
 #include <gtest/gtest.h>
 
 #include <nlohmann/json.hpp>
+#include <random>
 
 #include "base/log.hpp"
 #include "changes/messages.hpp"
+#include "site/rivals.hpp"
 #include "site/small_site.hpp"
-#include "support/known.hpp"
 #include "world/machines/world.hpp"
 
 namespace meridian::changes {
@@ -76,9 +77,12 @@ class Cluster {
 
   // Returns as soon as the answer comes, so that a test can strike at the worst moment.
   std::optional<Result> submit(const std::string& node, const site::ChangePtr& change) {
+    return submit(node, change, encode(Submit{change->record}));
+  }
+  std::optional<Result> submit(const std::string& node, const site::ChangePtr& change, const Bytes& message) {
     if (!seen["user"].links.contains((*this)[node].peer())) (*this)["user"].dial((*this)[node].peer());
     world.run_for(20ms);
-    send("user", node, encode(Submit{change->record}));
+    send("user", node, message);
     auto& outcomes = seen["user"].outcomes;
     outcomes.erase(change->id);
     for (int waited = 0; waited < 7'000 && !outcomes.contains(change->id); ++waited) world.run_for(1ms);
@@ -298,25 +302,127 @@ TEST(Keeper, OfTwoRivalsAtDifferentNodesOneIsSavedAndTheOtherIsNowhere) {
   }
 }
 
-TEST(Keeper, DISABLED_AChangeThatOnlyALostNodeHadUndoesNoSavedOne) {
-  Cluster cluster;
-  const auto add_gateway = [&](const std::string& name) {
+class StrandedChanges : public ::testing::Test {
+ protected:
+  site::ChangePtr add_gateway(const std::string& name) {
     const site::NodeSpec node{100, name, Role::gateway, name, "main", "127.0.0.1", 3000, 4000};
     return change_by(Role::administrator, 1, {site::PutNode{node}}, cluster.world.now());
-  };
-  cluster["user"].dial(cluster["store-1"].peer());
-  cluster.world.run_for(1s);
+  }
+  site::ChangePtr overruling_of(const site::ChangePtr& change) {
+    return change_by(Role::operator_, 1, {site::overruling(to_hex(change->id))}, cluster.world.now());
+  }
+  void strand(const std::string& judge, const site::ChangePtr& change) {
+    cluster["user"].dial(cluster[judge].peer());
+    cluster.world.run_for(1s);
+    cluster.send("user", judge, encode(SubmitInFull{change->record}));
+    for (int step = 0; step < 300'000 && !has(cluster.seen[judge].site, change); ++step)
+      cluster.world.run_for(10us);
+    ASSERT_TRUE(has(cluster.seen[judge].site, change));
+    cluster.isolate(judge);
+    cluster.world.run_for(7s);
+    ASSERT_FALSE(has(cluster.seen["gateway-1"].site, change));
+  }
+  std::optional<Result> offer(const site::ChangePtr& change, const std::vector<Digest>& basis = {}) {
+    return cluster.submit("store-3", change, encode(SubmitInFull{change->record, "", basis}));
+  }
+  void expect_everywhere(const std::string& gateway) {
+    cluster.world.mend_all();
+    cluster.world.run_for(5s);
+    for (const site::NodeSpec& node : cluster.site->nodes)
+      EXPECT_EQ(site::name_of_node(*cluster.seen[node.name].site, 100), gateway) << node.name;
+  }
+
+  Cluster cluster;
   const site::ChangePtr stranded = add_gateway("one");
-  cluster.send("user", "store-1", encode(Submit{stranded->record}));
-  for (int step = 0; step < 100'000 && !has(cluster.seen["store-1"].site, stranded); ++step)
-    cluster.world.run_for(10us);
-  cluster.isolate("store-1");
+};
+
+TEST_F(StrandedChanges, OneUndoesNoSavedOneEvenAfterAPowerCut) {
+  strand("store-1", stranded);
+  for (const site::NodeSpec& node : cluster.site->nodes) cluster[node.name].cut_power();
+  for (const site::NodeSpec& node : cluster.site->nodes) cluster[node.name].start();
   cluster.world.run_for(3s);
-  ASSERT_EQ(cluster.submit("store-2", add_gateway("other")), Result::saved);
+  const site::ChangePtr other = add_gateway("other");
+  EXPECT_EQ(cluster.submit("store-3", other), Result::refused) << "an older program can't overrule it";
+  EXPECT_EQ(cluster.submit("store-3", cluster.next_switching()), Result::saved);
+  ASSERT_EQ(offer(other), Result::in_doubt);
+  EXPECT_EQ(cluster.seen["user"].outcomes.at(other->id).reason, to_hex(stranded->id));
+  ASSERT_EQ(offer(overruling_of(stranded)), Result::saved);
+  EXPECT_EQ(offer(other, {stranded->id}), Result::overtaken);
+  ASSERT_EQ(offer(other), Result::saved);
+  expect_everywhere("other");
+  EXPECT_EQ(offer(stranded), Result::refused);
+}
+
+TEST_F(StrandedChanges, AnOverrulingThatIsStrandedUndoesNoSavedOneEither) {
+  strand("store-1", stranded);
+  const site::ChangePtr overruling = overruling_of(stranded);
+  strand("store-2", overruling);
   cluster.world.mend_all();
-  cluster.world.run_for(5s);
-  PROMISE();
-  EXPECT_NE(cluster.seen["store-2"].site->find_node("other"), nullptr);
+  cluster.isolate("store-2");
+  cluster.world.run_for(3s);
+  ASSERT_EQ(offer(stranded), Result::in_doubt);
+  ASSERT_EQ(offer(overruling_of(overruling)), Result::saved);
+  ASSERT_EQ(offer(stranded), Result::saved);
+  expect_everywhere("one");
+}
+
+TEST_F(StrandedChanges, NoOtherCanBeOverruled) {
+  ASSERT_EQ(offer(stranded), Result::saved);
+  EXPECT_EQ(offer(overruling_of(stranded)), Result::refused);
+  const site::ChangePtr disguised = change_by(
+      Role::operator_, 2, {site::overruling(to_hex(stranded->id)), site::AcknowledgeIncident{"incident"}});
+  EXPECT_EQ(offer(disguised), Result::saved);
+  expect_everywhere("one");
+}
+
+TEST(Keeper, ANewSiteStartsWithOneMachineDown) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    Cluster cluster(seed);
+    for (const site::NodeSpec& node : cluster.site->nodes) {
+      cluster[node.name].kill();
+      cluster[node.name].disk().restore({});
+    }
+    std::vector<site::NodeSpec> nodes = cluster.site->nodes;
+    std::erase_if(nodes, [](const site::NodeSpec& node) { return node.name.ends_with("-5"); });
+    std::ranges::shuffle(nodes, std::mt19937(seed));
+    for (const site::NodeSpec& node : nodes) {
+      cluster[node.name].start();
+      cluster.world.run_for(cluster.world.random().between(0ms, 300ms));
+    }
+    cluster.world.run_for(2s);
+    for (const site::NodeSpec& node : nodes) {
+      const auto status = cluster[node.name].node().status(cluster.world.now());
+      EXPECT_TRUE(status["ready"] && status["site"]["current"]) << seed << node.name;
+    }
+  }
+}
+
+TEST(Keeper, NodesWithEmptyDisksWaitForTheLastHolderOfAChange) {
+  Cluster cluster;
+  const auto on_machines = [&](std::string_view numbers, const auto& act) {
+    for (const site::NodeSpec& node : cluster.site->nodes) {
+      const bool counts = node.role == Role::store || node.role == Role::estimator;
+      if (counts && numbers.find(node.name.back()) != std::string_view::npos) act(cluster[node.name]);
+    }
+  };
+  for (const NodeId id : cluster.site->nodes_with(Role::gateway))
+    cluster[cluster.site->find_node(id)->name].kill();
+  on_machines("45", [](auto& host) { host.kill(); });
+  const site::ChangePtr saved = cluster.next_switching();
+  ASSERT_EQ(cluster.submit("store-1", saved), Result::saved);
+  on_machines("123", [](auto& host) { host.kill(); });
+  on_machines("12", [](auto& host) { host.disk().restore({}); });
+  for (int life = 0; life < 2; ++life) {
+    on_machines("1245", [](auto& host) { host.start(); });
+    cluster.world.run_for(3s);
+    EXPECT_EQ(cluster.submit("store-4", cluster.next_switching()), Result::unavailable);
+    EXPECT_FALSE(cluster.seen["estimator-4"].site);
+    on_machines("1245", [](auto& host) { host.kill(); });
+  }
+  on_machines("12345", [](auto& host) { host.start(); });
+  cluster.world.run_for(3s);
+  for (int number = 1; number <= 5; ++number)
+    EXPECT_TRUE(has(cluster.seen[fmt::format("estimator-{}", number)].site_at_start, saved));
 }
 
 TEST(Keeper, ASwitchOrRevocationIsNeverStale) {

@@ -61,10 +61,6 @@ def test_forgeries_take_little_room_in_the_stores(lab):
     unit(lab, "store", "ForgeriesTakeLittleMoreRoomThanGenuineFrames")
 
 
-def test_a_new_credential_with_an_older_file_time_is_loaded(lab):
-    unit(lab, "net", "ANewCredentialIsLoadedThoughItsFileIsOlderThanTheAuthoritys")
-
-
 def test_no_estimate_uses_the_older_model_past_a_changes_time(lab):
     unit(lab, "replica", "NoneUsesTheOlderModelPastAChangesTime")
 
@@ -99,14 +95,6 @@ def test_commission_misses_no_wrong_ratio(lab):
 
 def test_a_spool_keeps_an_old_frame_however_many_pass_it(lab):
     unit(lab, "station", "KeepsAnOldFrameHoweverManyPassIt")
-
-
-def test_a_change_that_only_a_lost_node_had_undoes_no_saved_one(lab):
-    unit(lab, "changes", "AChangeThatOnlyALostNodeHadUndoesNoSavedOne")
-
-
-def test_nodes_with_empty_disks_do_not_outvote_a_saved_tap(lab):
-    unit(lab, "replica", "NodesWithEmptyDisksDoNotOutvoteASavedTap")
 
 
 def test_a_tenth_of_the_stations_bound_a_quarter_of_the_buses(lab):

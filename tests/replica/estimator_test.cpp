@@ -736,7 +736,7 @@ TEST_F(Estimators, EachOfABurstOfChangesTakesEffectAtItsSlot) {
 }
 
 // Of the three machines that have the change, two lose their disks and one is down.
-TEST_F(Estimators, DISABLED_NodesWithEmptyDisksDoNotOutvoteASavedTap) {
+TEST_F(Estimators, NodesWithEmptyDisksDoNotOutvoteASavedTap) {
   start();
   const auto on_machines = [&](const std::vector<int>& indices, const auto& act) {
     for (const int index : indices) {
@@ -758,8 +758,10 @@ TEST_F(Estimators, DISABLED_NodesWithEmptyDisksDoNotOutvoteASavedTap) {
   int stale = 0;
   for (const auto& [key, estimate] : cluster_->audit.estimates)
     stale += key.slot > from && estimate.model == cluster_->site->model_at(0)->hash;
-  PROMISE();
   EXPECT_EQ(stale, 0);
+  on_machines({2}, [](SimulatedHost& node) { node.start(); });
+  run_for(12s);
+  EXPECT_NE(version(cluster_->present() - 20, 1).model, cluster_->site->model_at(0)->hash);
 }
 
 TEST_F(Estimators, ABannedConcentratorIsNotHeard) {

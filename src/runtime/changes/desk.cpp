@@ -19,6 +19,7 @@ constexpr Duration long_timeout = 3s;
 constexpr std::size_t patient_tries = 4;
 constexpr Duration outcome_timeout = 20s;
 constexpr Duration commit_patience = 30s;
+constexpr int overrulings_max = 8;
 constexpr std::size_t requests_at_once = 32;
 
 // Appends the rest of a change, whose first piece this is.
@@ -148,16 +149,33 @@ site::ChangePtr Desk::sign(const Draft& draft) const {
 
 Outcome Desk::submit(const Draft& draft) {
   const site::ChangePtr change = sign(draft);
-  Outcome outcome = deliver(change, draft.on_behalf_of);
+  Outcome outcome = deliver(change, site::basis_of(*site_, *change), draft.on_behalf_of);
   if (has(change)) file({change});
   return outcome;
 }
 
-Outcome Desk::deliver(const site::ChangePtr& change, const std::optional<Identity>& on_behalf_of) {
-  if (const auto fault = site::fault_in_permission(*change)) return {change->id, Result::refused, *fault};
-  const std::vector<Digest> basis = site::basis_of(*site_, *change);
-  std::string first_cause;
+Outcome Desk::deliver(const site::ChangePtr& change, const std::vector<Digest>& basis,
+                      const std::optional<Identity>& on_behalf_of) {
   bool may_be_taken = false;
+  for (int round = 0; round < overrulings_max; ++round) {
+    Outcome outcome = offer(change, basis, on_behalf_of, may_be_taken);
+    if (outcome.result != Result::in_doubt) return outcome;
+    // It may be refused because the stranded change has turned up, so only the next offer can tell.
+    const site::ChangePtr overruling =
+        sign({.actions = {site::overruling(outcome.reason)}, .on_behalf_of = on_behalf_of});
+    bool ignored = false;
+    offer(overruling, {}, on_behalf_of, ignored);
+    if (has(overruling)) file({overruling});
+    if (!try_refresh() || has(change)) may_be_taken = true;
+  }
+  return {change->id, may_be_taken ? Result::unconfirmed : Result::unavailable,
+          "an earlier change was left with a lost node, and couldn't be overruled"};
+}
+
+Outcome Desk::offer(const site::ChangePtr& change, const std::vector<Digest>& basis,
+                    const std::optional<Identity>& on_behalf_of, bool& may_be_taken) {
+  if (const auto fault = site::fault_in_permission(*change)) return {change->id, Result::refused, *fault};
+  std::string first_cause;
   // Sending one change to several nodes does no harm: it has one id.
   for (const site::NodeSpec& node : nodes_to_try()) {
     bool sent = false;
@@ -176,6 +194,7 @@ Outcome Desk::deliver(const site::ChangePtr& change, const std::optional<Identit
       auto outcome = decode<Outcome>(session.receive(outcome_timeout));
       sent = false;
       if (outcome.result == Result::unavailable) throw Error("{}: {}", node.name, outcome.reason);
+      if (outcome.result == Result::in_doubt) return outcome;
       const bool is_refused = outcome.result == Result::refused || outcome.result == Result::overtaken;
       if (!is_refused) site_ = site::apply_changes(site_, {change}, wall_clock());
       if (is_refused && may_be_taken) break;
@@ -188,11 +207,32 @@ Outcome Desk::deliver(const site::ChangePtr& change, const std::optional<Identit
   return {change->id, may_be_taken ? Result::unconfirmed : Result::unavailable, first_cause};
 }
 
+// No node talks to a banned concentrator, so it would go on admitting a user who has been removed.
+void Desk::tell_banned(const site::Change& change) const {
+  const auto revokes_a_user = [](const site::Action& action) {
+    const auto* revocation = std::get_if<site::RevokeCertificate>(&action);
+    return revocation != nullptr && is_user(revocation->holder.role);
+  };
+  if (std::ranges::none_of(change.actions, revokes_a_user)) return;
+  for (const site::NodeSpec& node : site_->nodes) {
+    if (!node.banned) continue;
+    try {
+      node::Session session(*site_, node, tls_);
+      session.send(Submit{change.record}, long_timeout);
+      session.receive(long_timeout);
+    } catch (const Error& error) {
+      fmt::print(stderr, "Note: {} is banned, and learns of this only when that is lifted: {}\n", node.name,
+                 error.what());
+    }
+  }
+}
+
 Digest Desk::commit(const Draft& draft) {
   const site::ChangePtr change = sign(draft);
   PendingSecrets secrets(site_->folder, change->id, draft.secrets);
   const Duration limit = net::steady_clock() + commit_patience;
-  Outcome outcome = deliver(change, draft.on_behalf_of);
+  const std::vector<Digest> basis = site::basis_of(*site_, *change);
+  Outcome outcome = deliver(change, basis, draft.on_behalf_of);
   if (outcome.result != Result::saved && outcome.result != Result::unconfirmed) {
     secrets.discard();
     if (outcome.result == Result::overtaken && !has_committed_)
@@ -204,12 +244,19 @@ Digest Desk::commit(const Draft& draft) {
   }
   has_committed_ = true;
   while (outcome.result == Result::unconfirmed && net::steady_clock() < limit) {
-    if (deliver(change, draft.on_behalf_of).result == Result::saved) outcome.result = Result::saved;
+    if (deliver(change, basis, draft.on_behalf_of).result == Result::saved) outcome.result = Result::saved;
     if (outcome.result != Result::saved) std::this_thread::sleep_for(short_timeout);
   }
   const bool saved = outcome.result == Result::saved;
   if (saved) warn_if_late(*change, site_->settings.rate);
+  if (saved) tell_banned(*change);
   if (saved && draft.before_secrets) draft.before_secrets();
+  if (!saved) try_refresh();
+  if (site::is_overruled(*site_, change->id)) {
+    secrets.discard();
+    throw Error("the change {} was left with a lost node, and is void; run this again",
+                site::abbreviate(change->id));
+  }
   if (has(change)) {
     // Secrets first: on a trial site, `meridian up` starts a new node as soon as its change is filed.
     std::optional<std::filesystem::path> overtaken;

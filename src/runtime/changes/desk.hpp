@@ -49,9 +49,14 @@ class Desk {
  private:
   [[nodiscard]] trust::Holder read_holder() const;
   [[nodiscard]] site::ChangePtr sign(const Draft& draft) const;
-  Outcome deliver(const site::ChangePtr& change, const std::optional<Identity>& on_behalf_of);
+  // Overrules whatever stranded changes are in its way, and so never answers in_doubt.
+  Outcome deliver(const site::ChangePtr& change, const std::vector<Digest>& basis,
+                  const std::optional<Identity>& on_behalf_of);
+  Outcome offer(const site::ChangePtr& change, const std::vector<Digest>& basis,
+                const std::optional<Identity>& on_behalf_of, bool& may_be_taken);
   [[nodiscard]] std::vector<site::NodeSpec> nodes_to_try() const;
   bool refresh_from(const site::NodeSpec& node, Duration timeout);
+  void tell_banned(const site::Change& change) const;
   void file(const std::vector<site::ChangePtr>& changes) const;
   [[nodiscard]] bool has(const site::ChangePtr& change) const;
 

@@ -1,10 +1,13 @@
 #include "changes/exchange.hpp"
 
+#include <algorithm>
+
 #include "base/log.hpp"
 
 namespace meridian::changes {
 namespace {
 
+constexpr const char* not_blank_name = "changes-fetched";  // An empty file.
 constexpr std::size_t fetches_max = 16;
 constexpr Duration pause_after_failed_save = 5s;
 // Between a concentrator's or a gateway's pieces while only estimators have the change. A model is megabytes,
@@ -16,15 +19,27 @@ constexpr std::size_t backlog_bytes_max = 16 << 20;
 }  // namespace
 
 Exchange::Exchange(node::Host& host, Role role, node::Worker& disk_worker, Handlers handlers)
-    : host_(host), is_source_(is_source(role)), disk_worker_(disk_worker), handlers_(std::move(handlers)) {}
+    : host_(host),
+      is_source_(is_source(role)),
+      is_blank_(role == Role::store || role == Role::estimator),
+      disk_worker_(disk_worker),
+      handlers_(std::move(handlers)) {}
 
-std::vector<site::ChangePtr> Exchange::load() {
+std::vector<site::ChangePtr> Exchange::load(const std::vector<site::ChangePtr>& known) {
   std::vector<site::ChangePtr> changes;
   try {
     changes = site::read_changes(host_.disk());
+    is_blank_ = is_blank_ && !host_.disk().open(not_blank_name);
   } catch (const DiskError& error) {
     log::warn("could not read the site's changes, so they must come from other nodes: {}", error.what());
   }
+  std::set<Digest> trusted;
+  for (const site::ChangePtr& change : known) trusted.insert(change->id);
+  const std::size_t foreign = std::erase_if(changes, [&](const site::ChangePtr& change) {
+    return !trusted.contains(change->id) && !handlers_.is_authentic(*change);
+  });
+  if (foreign > 0)
+    log::warn("passing over {} changes in the data folder: another site's authority signed them", foreign);
   for (const site::ChangePtr& change : changes) held_[change->id] = change;
   return changes;
 }
@@ -67,8 +82,39 @@ void Exchange::save_next() {
         }
         handlers_.on_saved(host_.self(), change->id);
         save_next();
+        end_blankness();
         handlers_.on_progress(now);
       });
+}
+
+void Exchange::vouch() {
+  has_all_ = true;
+  const std::set<node::Peer> peers = std::exchange(blank_peers_, {});
+  compared_.insert(peers.begin(), peers.end());
+  if (!is_source_) return;
+  if (is_blank_) return end_blankness();
+  for (const node::Peer peer : peers) send_list(peer);
+}
+
+// Its peers may count it as soon as it has every change in memory, as they do any other. The file is for its
+// next life, and follows the changes to the disk.
+void Exchange::end_blankness() {
+  has_all_ = has_all_ || (!vouchers_.empty() && !is_fetching());
+  if (!has_all_) return;
+  if (std::exchange(is_blank_, false)) {
+    needs_mark_ = true;
+    for (const node::Peer peer : linked_) send_list(peer);
+  }
+  if (!unsaved_.empty() || !std::exchange(needs_mark_, false)) return;
+  disk_worker_.submit(
+      [&disk = host_.disk()] {
+        try {
+          disk.replace_whole(not_blank_name, {});
+        } catch (const Error& error) {
+          log::warn("could not note that it has the site's changes: {}", error.what());
+        }
+      },
+      {});
 }
 
 void Exchange::on_wake(Instant now) {
@@ -99,12 +145,15 @@ Digest Exchange::digest() const {
 void Exchange::on_link_up(node::Peer peer) {
   if (!is_node(peer.role)) return;
   linked_.insert(peer);
+  if (is_blank_) return send_list(peer);
   if (is_source_) host_.send(peer, Summary{digest()});
 }
 
 void Exchange::on_link_down(node::Peer peer) {
   if (linked_.erase(peer) == 0) return;
   compared_.erase(peer);
+  blank_peers_.erase(peer);
+  vouchers_.erase(peer);
   std::erase_if(fetches_, [&](const auto& fetch) { return fetch.second.from == peer; });
   for (auto& [id, holders] : wanted_) holders.erase(peer);
   std::erase_if(wanted_, [](const auto& wanted) { return wanted.second.empty(); });
@@ -131,11 +180,13 @@ bool Exchange::on_message(Instant now, node::Peer from, ByteView message) {
   } else {
     host_.send(from, ListRequest{});
   }
+  end_blankness();
   return true;
 }
 
 void Exchange::send_list(node::Peer to) {
   Holdings holdings{.complete = true, .current = handlers_.is_current()};
+  if (is_blank_ && is_node(to.role)) holdings = {.complete = false, .current = true};
   for (const auto& [id, change] : held_)
     (unsaved_.contains(id) ? holdings.unsaved : holdings.saved).push_back(id);
   host_.send(to, holdings);
@@ -158,7 +209,13 @@ void Exchange::on_holdings(node::Peer from, const Holdings& holdings) {
     }
   }
   for (const Digest& id : holdings.saved) handlers_.on_saved(static_cast<NodeId>(from.id), id);
-  if (holdings.complete) compared_.insert(from);
+  if (holdings.complete) {
+    compared_.insert(from);
+    blank_peers_.erase(from);
+    if (holdings.current) vouchers_.insert(from);
+  } else if (holdings.current && !compared_.contains(from)) {
+    blank_peers_.insert(from);
+  }
   fetch_more();
 }
 

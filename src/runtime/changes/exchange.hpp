@@ -15,6 +15,9 @@ constexpr bool is_source(Role role) {
 
 // Keeps one node's set of changes, on its disk too, and equal to its neighbours'. Nodes tell each other
 // what they hold, and each pulls what it lacks, a piece at a time.
+//
+// A store or estimator is blank from its start on an empty disk until it has saved all that was saved before.
+// It may have been a holder of anything, so its word that it lacks a change counts for nothing.
 class Exchange {
  public:
   struct Handlers {
@@ -27,12 +30,16 @@ class Exchange {
 
   Exchange(node::Host& host, Role role, node::Worker& disk_worker, Handlers handlers);
 
-  // Reads the disk, and returns what is on it.
-  std::vector<site::ChangePtr> load();
+  // Reads the disk, and returns this site's changes that are on it. It takes `known` on trust.
+  std::vector<site::ChangePtr> load(const std::vector<site::ChangePtr>& known);
   // Saves it and tells the neighbours, unless it is known.
   void add(const site::ChangePtr& change);
   // Makes on_saved be called again for every holder of this change.
   void recount(const Digest& id);
+
+  // Call it only while this node knows of every saved change. It passes that on to its blank peers, which
+  // count from then on: whatever they save later, they still have for as long as their link lasts.
+  void vouch();
 
   void on_link_up(node::Peer peer);
   void on_link_down(node::Peer peer);
@@ -41,8 +48,11 @@ class Exchange {
   void on_wake(Instant now);
 
   [[nodiscard]] bool has(const Digest& id) const { return held_.contains(id); }
-  // Linked sources whose whole list this has seen.
+  [[nodiscard]] bool has_saved(const Digest& id) const { return has(id) && !unsaved_.contains(id); }
+  // Linked sources whose whole list this has seen: those that count, and the blank ones.
   [[nodiscard]] const std::set<node::Peer>& compared() const { return compared_; }
+  [[nodiscard]] const std::set<node::Peer>& blank_peers() const { return blank_peers_; }
+  [[nodiscard]] bool is_blank() const { return is_blank_; }
   [[nodiscard]] bool is_fetching() const { return !wanted_.empty(); }
   [[nodiscard]] std::size_t unsaved_count() const { return unsaved_.size(); }
   [[nodiscard]] Digest digest() const;
@@ -62,9 +72,13 @@ class Exchange {
   [[nodiscard]] node::Peer best_holder(const Digest& id) const;
   void ask(const Digest& id, Fetch& fetch);
   void save_next();
+  void end_blankness();
 
   node::Host& host_;
   bool is_source_;
+  bool is_blank_;
+  bool needs_mark_ = false;
+  bool has_all_ = false;  // It has had every saved change in memory.
   node::Worker& disk_worker_;
   Handlers handlers_;
   std::map<Digest, site::ChangePtr> held_;
@@ -73,6 +87,8 @@ class Exchange {
   std::optional<Instant> save_again_at_;
   std::set<node::Peer> linked_;
   std::set<node::Peer> compared_;
+  std::set<node::Peer> blank_peers_;
+  std::set<node::Peer> vouchers_;                  // Their lists had every saved change.
   std::map<Digest, std::set<node::Peer>> wanted_;  // With who has it.
   std::map<Digest, Fetch> fetches_;
 };

@@ -6,6 +6,7 @@
 
 #include <map>
 
+#include "changes/intents.hpp"
 #include "changes/messages.hpp"
 #include "node/node.hpp"
 
@@ -13,25 +14,34 @@ namespace meridian::changes {
 
 class Floor {
  public:
-  explicit Floor(node::Host& host);
+  Floor(node::Host& host, Intents& intents);
 
-  // A store's side. Returns RollAnswer::floor_for.
-  Duration grant(NodeId to, FloorWish wish);
+  // A store's side.
+  RollAnswer answer(NodeId to, const RollCall& call);
 
   // A judge's side. Asks for the floor or renews it, if that is due, and asks to be woken for the next time.
-  void seek(Instant now, const site::Site& site, const std::set<node::Peer>& compared);
+  void seek(Instant now, const site::Site& site, const std::set<node::Peer>& compared,
+            const std::optional<Digest>& intent);
   void on_answer(const site::Site& site, NodeId store, const RollAnswer& answer);
   // The steady time since which it has had the floor without a break. Nothing if it hasn't got it now.
   [[nodiscard]] std::optional<Duration> held_since(const site::Site& site) const;
+  // With an intent: whether most stores give it the floor and have that on their disks.
+  [[nodiscard]] bool is_held(const site::Site& site, const std::optional<Digest>& intent = {}) const;
+  // What the stores that give it the floor have noted.
+  [[nodiscard]] std::set<Digest> noted_intents() const;
 
  private:
-  [[nodiscard]] bool is_held(const site::Site& site) const;
+  struct Grant {
+    Duration until{};
+    RollAnswer latest;
+  };
 
   node::Host& host_;
+  Intents& intents_;
   NodeId given_to_ = 0;
   Duration given_until_;
-  Duration next_call_{};
-  std::map<NodeId, Duration> until_;  // By store.
+  std::optional<Duration> called_at_;
+  std::map<NodeId, Grant> grants_;  // By store.
   Duration held_since_{};
 };
 

@@ -43,6 +43,13 @@ bool sets_a_hold(const site::Change& change) {
   });
 }
 
+bool only_revokes(const site::Change& change) {
+  return std::ranges::all_of(change.actions, [](const site::Action& action) {
+    return std::holds_alternative<site::RevokeCertificate>(action) ||
+           std::holds_alternative<site::RevokeToken>(action);
+  });
+}
+
 struct Built {
   site::SitePtr site;
   site::SitePtr view;  // What the role runs on.
@@ -68,7 +75,10 @@ class Keeper final : public node::Node {
         role_(host),
         leave_(host),
         roll_(host),
-        floor_(host),
+        intents_(
+            host, disk_worker_,
+            [this](const Digest& id) { return exchange_.has_saved(id) || site::is_overruled(*site_, id); }),
+        floor_(host, intents_),
         exchange_(host, self_.role, disk_worker_,
                   {.is_authentic = [this](const site::Change& change) { return is_authentic(change); },
                    .on_received = [this](site::ChangePtr change) { unapplied_.push_back(std::move(change)); },
@@ -80,7 +90,9 @@ class Keeper final : public node::Node {
 
   void on_start(Instant now) override {
     started_ = built_at_ = now;
-    site::SitePtr current = site::apply_changes(site_, exchange_.load(), now);
+    if (self_.role == Role::store) intents_.load();
+    const auto bundled = site_->history ? site_->history->changes : std::vector<site::ChangePtr>{};
+    site::SitePtr current = site::apply_changes(site_, exchange_.load(bundled), now);
     for (const site::ChangePtr& change : current->history->changes) exchange_.add(change);
     adopt(now, with_view(std::move(current), self_, nullptr));
     advance(now);
@@ -113,8 +125,7 @@ class Keeper final : public node::Node {
       const auto submit = decode<SubmitInFull>(message);
       on_submit(now, from, submit.record, submit.serial, submit.basis);
     } else if (kind == RollCall::kind && is_source(from.role) && is_source(self_.role)) {
-      const auto call = decode<RollCall>(message);
-      host_.send(from, RollAnswer{call.asked_at, floor_.grant(from.id, call.floor)});
+      host_.send(from, floor_.answer(from.id, decode<RollCall>(message)));
     } else if (kind == RollAnswer::kind && is_source(from.role)) {
       const auto answer = decode<RollAnswer>(message);
       roll_.on_answer(from, answer);
@@ -194,7 +205,9 @@ class Keeper final : public node::Node {
     Duration steady_since{};
     std::string user_serial;  // If a gateway signed it, and said.
     std::optional<std::vector<Digest>> basis;
-    enum { waiting, judging, spreading } stage = waiting;
+    enum { waiting, judging, announcing, spreading } stage = waiting;
+    site::SitePtr judged_on;
+    Built judged;  // While its intent is being noted.
     std::set<NodeId> holders;
     std::optional<Duration> saved_at;  // By steady time. It may lie ahead.
     std::optional<Outcome> refusal;
@@ -215,6 +228,16 @@ class Keeper final : public node::Node {
            includes_a_holder(*site_, self_, exchange_.compared());
   }
 
+  void vouch_if_able() {
+    if ((!exchange_.is_blank() && exchange_.blank_peers().empty()) || exchange_.is_fetching()) return;
+    std::set<Peer> blank = exchange_.blank_peers();
+    if (exchange_.is_blank()) blank.insert({self_.role, self_.id});
+    std::set<Peer> heard = founders_among(*site_, blank);
+    heard.erase({self_.role, self_.id});
+    heard.insert(exchange_.compared().begin(), exchange_.compared().end());
+    if (includes_a_holder(*site_, self_, heard)) exchange_.vouch();
+  }
+
   // A site keeps at hand only the models from about the time that it was built at, and a clock that had been
   // compared with no other may have been far ahead then.
   [[nodiscard]] bool lacks_present_model(Instant now) const {
@@ -223,14 +246,18 @@ class Keeper final : public node::Node {
 
   void advance(Instant now) {
     if (retired_) return;
+    vouch_if_able();
     if (!building_ && (!unapplied_.empty() || lacks_present_model(now))) rebuild(now);
     if (self_.role == Role::store && role_.started() != nullptr) seek_leave(now);
     const bool has_work = role_.started() == nullptr || !submissions_.empty();
     if (!has_work) return;
     const bool current = !building_ && unapplied_.empty() && is_in_touch();
     if (role_.started() == nullptr) consider_starting(now, current);
-    if (std::ranges::any_of(submissions_, [&](const Submission& one) { return needs_floor(one); }))
-      floor_.seek(now, *site_, exchange_.compared());
+    if (std::ranges::any_of(submissions_, [&](const Submission& one) { return needs_floor(one); })) {
+      const auto first = std::ranges::find(submissions_, Submission::announcing, &Submission::stage);
+      floor_.seek(now, *site_, exchange_.compared(),
+                  first == submissions_.end() ? std::nullopt : std::optional(first->change->id));
+    }
     if (current) judge_next(now);
     answer_submissions(now);
   }
@@ -310,7 +337,7 @@ class Keeper final : public node::Node {
 
   void on_submit(Instant now, Peer from, ByteView record, const std::string& user_serial,
                  std::optional<std::vector<Digest>> basis) {
-    if (!is_user(from.role) || !is_source(self_.role)) throw Malformed("it may not submit a change here");
+    if (!is_user(from.role)) throw Malformed("it may not submit a change here");
     const auto change = std::make_shared<site::Change>(Bytes(record.begin(), record.end()));
     const Identity* sender = host_.identity_of(from);
     site::Fault fault = site::fault_in_permission(*change);
@@ -322,11 +349,22 @@ class Keeper final : public node::Node {
     if (!fault && !is_authentic(*change)) fault = "the change's signature is wrong";
     if (fault) {
       host_.send(from, Outcome{change->id, Result::refused, *fault});
+    } else if (!is_source(self_.role)) {
+      take_revocation(from, change);
     } else if (submissions_.size() == submissions_max) {
       host_.send(from, Outcome{change->id, Result::unavailable, "too many changes are under way"});
     } else {
       submissions_.push_back({from, change, now, host_.steady_time(), user_serial, std::move(basis)});
     }
+  }
+
+  // A banned concentrator has no link by which to learn of one. It passes nothing on, and the sender's own
+  // credential has been checked at its link.
+  void take_revocation(Peer from, const site::ChangePtr& change) {
+    if (!only_revokes(*change) || is_in_touch()) throw Malformed("it may not submit a change here");
+    exchange_.add(change);
+    unapplied_.push_back(change);
+    host_.send(from, Outcome{change->id, Result::unconfirmed, "a concentrator can't tell what is saved"});
   }
 
   [[nodiscard]] bool needs_floor(const Submission& submission) const {
@@ -337,10 +375,31 @@ class Keeper final : public node::Node {
     return fmt::format("{} made the change {} at the same time", rival.by.user, site::abbreviate(rival.id));
   }
 
+  // Nothing unless a stranded change must be overruled first, or the submission overrules one that isn't.
+  // Call it only with the floor, and with all applied that the stores have told of.
+  [[nodiscard]] std::optional<Outcome> doubt_over(const Submission& submission) const {
+    const Digest& own = submission.change->id;
+    const bool is_taken = submission.stage == Submission::spreading;
+    std::set<std::string, std::less<>> stranded;
+    for (const Digest& id : floor_.noted_intents()) {
+      if (id != own && !exchange_.has(id) && !site::is_overruled(*site_, id)) stranded.insert(to_hex(id));
+    }
+    if (const auto target = site::overruled_by(*submission.change)) {
+      if (is_taken || stranded.contains(*target)) return {};
+      return Outcome{own, Result::refused, "only a change that is stranded can be overruled"};
+    }
+    if (stranded.empty()) return {};
+    if (submission.basis) return Outcome{own, Result::in_doubt, *stranded.begin()};
+    return Outcome{own, is_taken ? Result::unconfirmed : Result::refused,
+                   "an earlier change was left with a lost node, and only a newer Meridian can overrule it"};
+  }
+
   // Only a node that is in touch judges, so one that is cut off can't let a revoked credential in.
   void judge_next(Instant now) {
+    const auto announced = std::ranges::find(submissions_, Submission::announcing, &Submission::stage);
+    if (announced != submissions_.end()) take_once_noted(now, *announced);
     for (Submission& submission : submissions_) {
-      if (submission.stage != Submission::waiting) continue;
+      if (submission.stage != Submission::waiting || submission.refusal) continue;
       if (exchange_.has(submission.change->id)) {
         submission.stage = Submission::spreading;
         exchange_.recount(submission.change->id);
@@ -348,19 +407,30 @@ class Keeper final : public node::Node {
       }
       if (needs_floor(submission)) {
         const std::optional<Duration> since = floor_.held_since(*site_);
-        if (!since) continue;
+        if (!since || std::ranges::count(submissions_, Submission::announcing, &Submission::stage) > 0)
+          continue;
         submission.steady_since = std::max(submission.steady_since, *since);
       }
       if (site_->allows(site::Release::v0_3) &&
           !roll_.has_heard_since(now, submission.steady_since, *site_, self_, exchange_.compared()))
         continue;
+      if (submission.basis && std::ranges::any_of(*submission.basis, [&](const Digest& id) {
+            return site::is_overruled(*site_, id);
+          })) {
+        submission.refusal = Outcome{submission.change->id, Result::overtaken,
+                                     "it rests on a change that was never saved; run this again"};
+        continue;
+      }
       if (const site::ChangePtr rival = site::find_rival(*site_, *submission.change, submission.basis)) {
         submission.refusal =
             Outcome{submission.change->id, submission.basis ? Result::overtaken : Result::refused,
                     words_for_rival(*rival) + ", and that came first; run this again"};
         continue;
       }
+      if (needs_floor(submission)) submission.refusal = doubt_over(submission);
+      if (submission.refusal) continue;
       submission.stage = Submission::judging;
+      submission.judged_on = site_;
       return build(
           [site = site_, change = submission.change, serial = submission.user_serial, now] {
             if (!site::is_in_force(*site, {change->by.user_role, change->by.user, serial}))
@@ -375,11 +445,6 @@ class Keeper final : public node::Node {
 
   void on_judged(Instant now, Submission& submission, Built next, const std::string& reason) {
     const site::ChangePtr change = submission.change;
-    if (next.site && needs_floor(submission) &&
-        floor_.held_since(*site_).value_or(Duration::max()) > submission.steady_since) {
-      submission.stage = Submission::waiting;  // Another node may have had the floor meanwhile.
-      return;
-    }
     // A node that the change cuts off couldn't pass it on.
     const auto revokes_this_node = [&](const site::Action& action) {
       const auto* revocation = std::get_if<site::RevokeCertificate>(&action);
@@ -393,6 +458,23 @@ class Keeper final : public node::Node {
       submissions_.remove_if([&](const Submission& other) { return &other == &submission; });
       return;
     }
+    if (!needs_floor(submission)) return take(now, submission, std::move(next));
+    submission.stage = Submission::announcing;
+    submission.judged = std::move(next);
+  }
+
+  void take_once_noted(Instant now, Submission& submission) {
+    // Another node may have had the floor meanwhile, or a switching may have come.
+    if (floor_.held_since(*site_).value_or(Duration::max()) > submission.steady_since ||
+        submission.judged_on != site_) {
+      submission.stage = Submission::waiting;
+    } else if (floor_.is_held(*site_, submission.change->id)) {
+      take(now, submission, std::move(submission.judged));
+    }
+  }
+
+  void take(Instant now, Submission& submission, Built next) {
+    const site::ChangePtr change = submission.change;
     log::info("took the change {} from {}", site::abbreviate(change->id), change->by.signer.name);
     submission.stage = Submission::spreading;
     exchange_.has(change->id) ? exchange_.recount(change->id) : exchange_.add(change);
@@ -405,13 +487,20 @@ class Keeper final : public node::Node {
     }
   }
 
-  // A rival can still be there if the node that took this change was lost before it could pass it on.
+  // Whether it would know of an overruling. A store that the change adds may not be running yet.
+  [[nodiscard]] bool knows_every_intent(const Submission& submission) const {
+    return !building_ && unapplied_.empty() && !exchange_.is_fetching() &&
+           (floor_.is_held(*site_) || (submission.judged_on && floor_.is_held(*submission.judged_on)));
+  }
+
+  // A rival can still be there if a node of an older release took it.
   [[nodiscard]] Outcome final_outcome_of(const Submission& submission) const {
     const Digest& id = submission.change->id;
     if (const auto found = site_->history->void_changes.find(id); found != site_->history->void_changes.end())
       return {id, Result::refused, found->second};
     if (const site::ChangePtr rival = site::find_earlier_rival(*site_, *submission.change, submission.basis))
       return {id, Result::unconfirmed, words_for_rival(*rival) + ", and one may have undone the other"};
+    if (const auto doubt = needs_floor(submission) ? doubt_over(submission) : std::nullopt) return *doubt;
     return {id, Result::saved, ""};
   }
 
@@ -421,6 +510,8 @@ class Keeper final : public node::Node {
     const bool is_hold = sets_a_hold(*submission.change);
     site::Fault shortfall = shortfall_of(*site_, submission.holders, exchange_.compared());
     if (!shortfall && is_hold) shortfall = store_that_may_overlook(*site_, submission.holders);
+    if (!shortfall && needs_floor(submission) && !knows_every_intent(submission))
+      shortfall = "too few stores confirm that it stands";
     if (submission.stage == Submission::spreading && !shortfall && !submission.saved_at)
       submission.saved_at = host_.steady_time() + (is_hold ? leave_wait : 0s);
     if (submission.saved_at) {
@@ -434,6 +525,8 @@ class Keeper final : public node::Node {
       return {};
     if (submission.stage == Submission::waiting)
       return Outcome{id, Result::unavailable, "it is in touch with too few nodes"};
+    if (submission.stage == Submission::announcing)
+      return Outcome{id, Result::unavailable, "too few stores can write to their disks"};
     return Outcome{id, Result::unconfirmed, shortfall.value_or("")};
   }
 
@@ -474,6 +567,7 @@ class Keeper final : public node::Node {
   WaitingRole role_;
   LeaveSeeker leave_;
   Roll roll_;
+  Intents intents_;
   Floor floor_;
   Exchange exchange_;
   Instant started_;

@@ -27,7 +27,9 @@ struct ListRequest {
 struct Holdings {
   static constexpr std::uint8_t kind = 0x12;
   bool complete = false;
-  bool current = false;         // With `complete`: the sender knows of every saved change.
+  // With `complete`: the sender knows of every saved change. Without it: the list is whole, but the sender is
+  // blank (see exchange.hpp). Older releases take that for news, and so don't count the sender either.
+  bool current = false;
   std::vector<Digest> saved;    // On the sender's disk.
   std::vector<Digest> unsaved;  // So far only in its memory.
   MERIDIAN_FIELDS(complete, current, saved, unsaved)
@@ -49,7 +51,8 @@ struct Piece {
   MERIDIAN_FIELDS(id, offset, last, bytes)
 };
 
-// From the change's signer to a store, estimator or gateway, which answers with an Outcome.
+// From the change's signer to a store, estimator or gateway, which answers with an Outcome. A
+// concentrator that is out of touch takes revocations this way, once they are saved.
 struct Submit {
   static constexpr std::uint8_t kind = 0x15;
   ByteView record;
@@ -71,7 +74,8 @@ enum class Result : std::uint8_t {
   refused,      // No node would take it.
   unavailable,  // This node didn't take it, but another may.
   unconfirmed,  // It is in force and spreading, but too few disks have it yet.
-  overtaken,    // Refused, as a rival came first. Only in answer to SubmitInFull.
+  overtaken,    // Refused, as a rival came first. Only in answer to SubmitInFull, like the next.
+  in_doubt,     // A stranded change must be overruled first. The reason is for site::overruling.
 };
 
 struct Outcome {
@@ -119,14 +123,17 @@ struct RollCall {
   static constexpr std::uint8_t kind = 0x1E;
   Duration asked_at{};  // The sender's steady time.
   FloorWish floor = FloorWish::none;
-  MERIDIAN_FIELDS(asked_at, floor)
+  std::optional<Digest> intent;  // For a store that gives it the floor to note: see intents.hpp.
+  MERIDIAN_FIELDS(asked_at, floor, intent)
 };
 
 struct RollAnswer {
   static constexpr std::uint8_t kind = 0x1F;
   Duration asked_at{};   // As in the call.
   Duration floor_for{};  // For how long this store gives the floor to no other node.
-  MERIDIAN_FIELDS(asked_at, floor_for)
+  std::vector<Digest> intents;
+  bool are_saved = false;  // Those intents.
+  MERIDIAN_FIELDS(asked_at, floor_for, intents, are_saved)
 };
 
 // From an operator or administrator.

@@ -67,4 +67,17 @@ bool includes_a_holder(const site::Site& site, const site::NodeSpec& self,
   return 2 * cells_heard > cells;
 }
 
+std::set<node::Peer> founders_among(const site::Site& site, const std::set<node::Peer>& blank) {
+  std::map<std::pair<Role, CellId>, std::vector<node::Peer>> groups;
+  for (const node::Peer peer : blank) {
+    if (const site::NodeSpec* node = site.find_node(static_cast<NodeId>(peer.id)))
+      groups[{node->role, node->cell}].push_back(peer);
+  }
+  std::set<node::Peer> founders;
+  for (const auto& [key, group] : groups) {
+    if (std::ssize(group) >= site::copies) founders.insert(group.begin(), group.end());
+  }
+  return founders;
+}
+
 }  // namespace meridian::changes

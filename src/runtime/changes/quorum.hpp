@@ -22,4 +22,8 @@ site::Fault store_that_may_overlook(const site::Site& site, const std::set<NodeI
 // itself, as its own disk may be old.
 bool includes_a_holder(const site::Site& site, const site::NodeSpec& self, const std::set<node::Peer>& heard);
 
+// Those of the `blank` nodes that count all the same. At most two machines are lost at a time, so three blank
+// stores, or three of a cell's estimators, are new, or else there is nobody to wait for.
+std::set<node::Peer> founders_among(const site::Site& site, const std::set<node::Peer>& blank);
+
 }  // namespace meridian::changes

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/time_limits.hpp"
+#include "site/rivals.hpp"
 
 namespace meridian::site {
 namespace {
@@ -104,7 +105,9 @@ struct Describer {
   }
   std::string operator()(const ReleaseHold& action) const { return "release the hold " + action.name; }
   std::string operator()(const FinishUpgrade& action) const {
-    return "finish the upgrade to " + action.version;
+    // With no number, it only marks its change as one that older programs must pass over.
+    return (action.version.ends_with('x') ? "need at least the release " : "finish the upgrade to ") +
+           action.version;
   }
   std::string operator()(const NoteRestart& action) const { return "restart " + action.node; }
   std::string operator()(const NoteAuthority& action) const {
@@ -148,6 +151,10 @@ std::optional<Slot> effective_slot(const Action& action) {
       action);
 }
 
-std::string describe(const Action& action, SlotRate rate) { return std::visit(Describer{rate}, action); }
+std::string describe(const Action& action, SlotRate rate) {
+  if (const auto target = overruled_by(action))
+    return fmt::format("overrule the change {}, which was never saved", target->substr(0, 12));
+  return std::visit(Describer{rate}, action);
+}
 
 }  // namespace meridian::site

@@ -24,7 +24,10 @@ class Fold {
   Fold(Site& site, History& history) : site_(site), history_(history) {}
 
   void add(const ChangePtr& change) {
-    if (const Fault fault = change_roster(*change)) {
+    const bool is_stranded = !history_.overruled.empty() && history_.overruled.contains(to_hex(change->id)) &&
+                             must_be_judged_in_turn(*change);
+    if (const Fault fault = is_stranded ? "it was left with a lost node, and others went on without it"
+                                        : change_roster(*change)) {
       history_.void_changes[change->id] = *fault;
       entries.push_back({change.get(), false, site_.allows(Release::v0_3)});
       return;
@@ -191,6 +194,7 @@ SitePtr apply_changes(const SitePtr& site, const std::vector<ChangePtr>& more, I
 
   const auto next = std::make_shared<Site>(*history->origin);
   for (const NodeSpec& node : next->nodes) history->last_node_id = std::max(history->last_node_id, node.id);
+  history->overruled = find_overruled(*next, changes);
   Fold fold(*next, *history);
   for (const ChangePtr& change : changes) fold.add(change);
 

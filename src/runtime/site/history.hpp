@@ -10,8 +10,9 @@ struct History {
   SitePtr origin;                  // As the folder's files give it.
   std::vector<ChangePtr> changes;  // By sequence, then time, then id.
   std::map<Digest, std::string>
-      void_changes;                          // With the reason: each clashed with one made at the same time.
-  std::map<std::string, GrantToken> tokens;  // By name.
+      void_changes;  // With the reason: each clashed with one made at the same time.
+  std::set<std::string, std::less<>> overruled;  // Ids in hexadecimal, also of changes that it lacks.
+  std::map<std::string, GrantToken> tokens;      // By name.
   std::map<std::string, ChangePtr> acknowledged_incidents;
   std::vector<NoteCertificate> certificates;                     // Issued since `init`, oldest first.
   std::optional<std::size_t> certificates_before_new_authority;  // While older ones are still trusted.

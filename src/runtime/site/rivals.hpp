@@ -22,4 +22,15 @@ ChangePtr find_rival(const Site& site, const Change& change, const std::optional
 ChangePtr find_earlier_rival(const Site& site, const Change& change,
                              const std::optional<std::vector<Digest>>& basis);
 
+// The action that voids a change which no node in touch has, in case a lost one returns with it. `id` is in
+// hexadecimal. It is stored as the acknowledgement of an incident that can't exist, so that programs of older
+// releases still read the site's changes.
+Action overruling(std::string_view id);
+std::optional<std::string_view> overruled_by(const Action& action);
+std::optional<std::string_view> overruled_by(const Change& change);  // Only if it does nothing else.
+
+// The ids that these changes overrule, in hexadecimal. One that is overruled itself overrules nothing.
+std::set<std::string, std::less<>> find_overruled(const Site& origin, const std::vector<ChangePtr>& in_order);
+bool is_overruled(const Site& site, const Digest& id);
+
 }  // namespace meridian::site
