@@ -2,6 +2,7 @@
 
 import shutil
 import time
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
@@ -34,7 +35,7 @@ def bring_back_old_disks(site):
         shutil.rmtree(site.data_folder(name))
         (site.logs / name).rename(site.data_folder(name))
     site.start(*names)
-    site.wait_ready()
+    wait_for(lambda: site.status()["ready"], "estimates")
 
 
 @pytest.mark.parametrize("step",
@@ -207,3 +208,19 @@ def test_upgrade_gives_an_older_folder_the_exact_phasors_that_its_estimators_hav
         file.unlink()
     site.run("upgrade")
     assert [file.read_bytes() for file in files] == [recorded, recorded]
+
+
+def test_a_trip_that_only_a_meter_saw_is_doubted_until_the_stores_have_told_of_it(lab):
+    grid = behind_a_breaker()
+    grid = replace(grid, breakers=(), meters=grid.meters | {101: [102]})
+    site = lab.wired(grid, apart=[101]).begin()
+    for name in site.role("estimator"):
+        wait_for((site.data_folder(name) / "branches").exists, "a memory to copy")
+        shutil.copytree(site.data_folder(name), site.logs / name)
+    site.become(after := tripped(grid, (101, 102)))
+    time.sleep(1)
+    site.meters[101].silent = True
+    site.kill(*site.role("store")[:3])
+    bring_back_old_disks(site)
+    last = bus_of([one for one in following(site.feed, 2) if is_whole(one)][-1], 102)
+    assert not is_misleading(last, after.voltage[102])

@@ -240,6 +240,11 @@ TEST(Recollection, AStationIsUnreadUntilTheEstimatesOfItsLastFramesAreKnown) {
   EXPECT_EQ(unread_at(122), Stations{6});
   learn(120, {5});
   EXPECT_EQ(unread_at(122), Stations{});
+  // Another cell may have seen their meters show a trip just before this one gained their branches.
+  recollection.set_incomplete_from(123);
+  EXPECT_EQ(unread_at(122), Stations{});
+  learn(122, {5, 6});
+  EXPECT_EQ(unread_at(123), (Stations{5, 6}));
 }
 
 TEST(Recollection, StationsThatFallSilentTogetherAreUnreadToo) {

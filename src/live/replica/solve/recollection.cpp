@@ -104,10 +104,11 @@ void Recollection::save(Instant time) {
       });
 }
 
-// Those that were heard in the last estimate before one that is still to come. With no memory at all, any.
+// Those that were heard in the last estimate before one that is still to come. While the stores have yet to
+// tell what it lacks, any: no bit marks a branch that only a meter showed open.
 std::vector<grid::StationIndex> Recollection::find_unread(const grid::Model& model,
                                                           const estimation::Readings& readings) const {
-  if (is_blank_) return silent_stations(model, readings, {});
+  if (rate_.nearest(readings.time) >= incomplete_from_) return silent_stations(model, readings, {});
   const Slot present = rate_.nearest(readings.time);
   Slot unknown = std::min(present - 1, rate_.nearest(readings.time - decision_wait_max));
   while (unknown < present && silent_.contains(unknown)) ++unknown;

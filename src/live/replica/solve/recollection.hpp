@@ -18,7 +18,10 @@ class Recollection {
     memory_.restore(names, now);
   }
   // It has been given the cell's own last estimates.
-  void on_restored() { is_blank_ = false; }
+  void on_restored() {
+    is_blank_ = false;
+    incomplete_from_ = std::numeric_limits<Slot>::max();
+  }
   // The first slot for which something may still have to come from the stores.
   void set_incomplete_from(Slot slot) { incomplete_from_ = slot; }
 

@@ -137,6 +137,7 @@ void StoreInquiry::finish(const Round& round) {
   const SlotRate rate = site_->settings.rate;
   if (!round.gain) {
     recollection_.on_restored();
+    recollection_.set_incomplete_from(0);  // Until the survey.
     // The cell's estimates have what it gained, unless that was just before the last of them.
     Slot settled = 0;
     for (const wire::EstimateRecord& record : round.records)

@@ -1,0 +1,15 @@
+# A trip that only a meter saw was forgotten until the stores answered
+
+**Found by** a model fixing the memory of open breakers.
+
+**How it showed.** With old disks at all five estimators and three stores down, the bus behind the open line was trusted and wrong. A cell that gains the line at a recut has the same gap for up to a second.
+
+**Cause.** While the stores had yet to answer, a replica doubted branches with a silent breaker bit, but not those with only a silent meter.
+
+**Fix.** Until then every silent station is unread, as it already was for a replica with no file: what rests on an unchecked zero injection beside it is `contested`.
+
+**What failed.** Putting those branches in doubt was dropped, since the estimate's own finding would make that a lasting memory.
+
+**Tests.** `test_a_trip_that_only_a_meter_saw_is_doubted_until_the_stores_have_told_of_it`; for a recut, `Recollection.AStationIsUnreadUntilTheEstimatesOfItsLastFramesAreKnown`.
+
+**Cost.** More `contested` buses beside silent stations, for a second after a recut, and from a restarted replica while three stores are down.
