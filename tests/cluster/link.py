@@ -18,7 +18,8 @@ def counted(data: bytes) -> bytes:
 
 class Link:
     def __init__(
-        self, cluster: Cluster, node: str, credential: str | Path | None, join: bool = False
+        self, cluster: Cluster, node: str, credential: str | Path | None, join: bool = False,
+        host: str = "127.0.0.1",
     ) -> None:
         """`credential` is a holder's name or a file. With `join` it greets as a node does."""
         credentials = cluster.folder / "credentials"
@@ -27,8 +28,8 @@ class Link:
             context.load_cert_chain(
                 credential if isinstance(credential, Path) else credentials / f"{credential}.pem"
             )
-        plain = socket.create_connection(("127.0.0.1", cluster.ports[node]), timeout=PATIENCE_S)
-        self._socket = context.wrap_socket(plain, server_hostname="127.0.0.1")
+        plain = socket.create_connection((host, cluster.ports[node]), timeout=PATIENCE_S)
+        self._socket = context.wrap_socket(plain, server_hostname=host)
         self._input = self._socket.makefile("rb")
         if join:
             self.send(JOIN, struct.pack("<I", 3))

@@ -2,6 +2,7 @@
 
 import http.client
 import select
+import shutil
 import struct
 import time
 from contextlib import suppress
@@ -9,7 +10,7 @@ from contextlib import suppress
 from circuit import chain, iso
 from harness import wait_for, write_rows
 from http_client import Api, operator_token
-from lab import let_pass, promise
+from lab import let_pass, promise, shell
 from link import Link
 
 STATUS_REQUEST = 0x04
@@ -69,3 +70,40 @@ def test_a_trial_sites_metrics_refuse_a_foreign_host(lab):
     site.start("gateway-1")
     status = Api(site).open("/metrics", headers={"Host": "elsewhere.example"}).status
     promise(status == 401, f"the answer is {status}")
+
+
+def test_a_banned_concentrator_admits_no_removed_user(lab):
+    site = lab.wired().begin()
+    site.run("ban", "concentrator-1")
+    credential = shutil.copy(site.folder / "credentials" / "viewer.pem", site.logs / "viewer.pem")
+    site.run("user remove", "viewer")
+
+    def is_heard():
+        with suppress(OSError), Link(site, "concentrator-1", credential) as link:
+            return link.is_heard()
+
+    wait_for(lambda: not is_heard(), "the removed user to be refused")
+    assert site.node("concentrator-1")["up"]
+
+
+def test_a_retired_authoritys_links_are_closed(lab):
+    lab.needs("ip")  # Its ports are fixed.
+    write_rows(lab.folder / "machines.csv", [{"name": f"m{n}", "host": f"127.0.8.{n}"} for n in range(1, 6)])
+    site = lab.simulated("--machines", lab.folder / "machines.csv").begin()
+    credentials = site.folder / "credentials"
+    old_key, forged = credentials / "authority.key", credentials / "eve.pem"
+    shell("openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes "
+          f"-subj /OU=administrator/CN=eve -CA {old_key} -CAkey {old_key} -keyout {forged} -out {forged}")
+    old = (credentials / "authority.crt").read_text()
+    site.run("authority renew")
+    site.run("credential renew", "nodes", "users")
+    wait_for(lambda: site.status()["ready"], "estimates")
+    theirs, ours = (site.stream(Api(site, holder=name).open("live", buses="1")) for name in ("eve", "viewer"))
+    with Link(site, "store-1", forged, host=site.nodes["store-1"]["host"]) as link:
+        assert link.is_heard()
+        # What the nodes see of `authority retire`, which would first take each through `credential retire`.
+        (credentials / "next").write_text((credentials / "authority.crt").read_text().replace(old, ""))
+        (credentials / "next").replace(credentials / "authority.crt")
+        wait_for(lambda: not link.is_heard(), "an administrator of that authority to be shut out")
+    wait_for(lambda: {"type": "ended"} in theirs, "their stream to end")
+    assert {"type": "ended"} not in ours

@@ -1,12 +1,16 @@
 """The operator's procedures are safe at a bad time, from an old folder, and to run again."""
 
+import json
+import re
 import shutil
+import subprocess
 import time
 
+import harness
 from circuit import chain, iso
 from harness import meridian, wait_for, write_rows
 from lab import USUAL_TIMES, edit_rows, estimates, let_pass, promise, soon, time_of
-from lab import rows_of
+from lab import built, rows_of
 
 
 def back_up(site):
@@ -152,3 +156,134 @@ def test_a_restored_folder_does_not_shorten_retention(lab):
         wait_for(lambda: site.node("store-1")["up"], "the store")
         promise("may_delete" not in site.node("store-1")["detail"], "it is out to delete")
     assert "retention_s = 0, not 20" in meridian("doctor", backup, check=False).stdout
+
+
+def test_a_change_that_only_a_lost_node_had_undoes_no_saved_one(lab):
+    site = lab.wired().begin()
+    unaware = back_up(site)
+    site.run("roster add", "gateway", "--note", "stranded")
+    site.kill(*site.nodes)
+    # As if store-1 had been lost just as it took the change.
+    for name in site.nodes.keys() - {"store-1"}:
+        for file in site.data_folder(name).glob("change-*"):
+            file.unlink()
+    shutil.rmtree(site.folder / "changes")
+    site.launch(*site.nodes.keys() - {"store-1"})
+    wait_for(lambda: site.status()["ready"], "estimates")
+    meridian("roster", "add", unaware, "gateway", "--note", "saved")
+    site.start("store-1")
+
+    def audit():
+        entries = [json.loads(line) for line in meridian("audit", unaware, "--json").stdout.splitlines()]
+        return {entry["note"]: "void" in entry for entry in entries}
+
+    is_void = wait_for(lambda: "stranded" in (found := audit()) and found, "the change to come back")
+    assert is_void["stranded"] and not is_void["saved"]
+
+
+def test_a_new_site_does_not_obey_the_changes_in_an_earlier_sites_data(lab):
+    earlier = lab.wired(chain(4)).begin()
+    earlier.run("switch", 2, 3, "open")
+    earlier.kill(*earlier.nodes)
+    site = lab.wired(chain(4))
+    shutil.copytree(earlier.folder / "data", site.folder / "data", dirs_exist_ok=True)
+    site.begin().run("switch", 3, 4, "open")
+    assert len(site.run("audit", "--json").stdout.splitlines()) == 1
+
+
+def test_model_diff_lists_changed_loads_and_generators(lab):
+    site = lab.simulated("--buses", 300)
+    site.run("model export", site.logs / "next")
+    assert " 0 differences" in site.run("model diff", site.logs / "next").stdout
+    case = site.logs / "next" / "grid.m"
+    text = re.sub(r"(mpc\.bus = \[\s*\S+\s+\S+\s+)\S+", r"\g<1>512", case.read_text())
+    case.write_text(re.sub(r"(mpc\.gen = \[\s*\S+\s+)\S+", r"\g<1>768", text))
+    said = site.run("model diff", site.logs / "next").stdout
+    assert re.search(r"~ bus .*load MVA \S+ -> 512", said) and re.search(r"~ generator .* -> 768", said)
+
+
+def signs_with_ed25519(site):
+    site.simulator.kill()
+    site.simulate()
+    options = "--stations", 1, "--format", "frames"
+    rows = wait_for(lambda: rows_of(site.query("export", *let_pass(1), *options)), "its frames")
+    return min(len(row["proof"]) // 2 for row in rows) > 64
+
+
+def test_a_model_with_ed25519_comes_into_force_with_such_keys(lab):
+    site = lab.simulated("--signed-share", 1, "--mac").begin()
+    key = site.folder / "credentials" / "station-1.key"
+    site.stage("signed", lambda model: edit_rows(model / "stations.csv", lambda row: {"signed": "yes"}))
+    staged = key.read_text()
+    site.stage("other", lambda model: edit_rows(model / "channels.csv", lambda row: {"sigma": 0.002}))
+    assert key.read_text() == staged
+    site.run("key rotate")
+    assert "nothing was changed" in site.run("model activate", "signed", user="operator", check=False).stderr
+    assert "copy their bundles" in site.run("model activate", "signed").stderr
+    assert signs_with_ed25519(site)
+
+
+def test_a_rollback_brings_back_a_removed_station_or_says_why_not(lab):
+    site = lab.simulated("--signed-share", 1).begin()
+    site.run("station remove", 1)
+    assert "need new credentials" in site.run("model rollback", user="operator", check=False).stderr
+    site.run("model rollback")
+    assert signs_with_ed25519(site)
+    site.run("credential renew", "station-1")
+
+
+def test_a_model_that_names_no_concentrators_keeps_its_stations_on_theirs(lab):
+    site = lab.simulated("--paths", 1, "--concentrators", 9).begin()
+    site.run("roster add", "concentrator")
+    site.run("model export", site.logs / "next")
+    edit_rows(site.logs / "next" / "stations.csv", lambda row: {"concentrators": ""})
+    assert " 0 differences" in site.run("model diff", site.logs / "next").stdout
+
+
+def test_a_backup_from_before_a_node_and_a_station_were_added_can_issue_credentials(lab):
+    lab.needs("ip")  # Its ports are fixed.
+    write_rows(lab.folder / "machines.csv", [{"name": f"m{n}", "host": f"127.0.8.{n}"} for n in range(1, 6)])
+    site = lab.simulated("--signed-share", 1, "--machines", lab.folder / "machines.csv").begin()
+    backup = back_up(site)
+    site.run("roster add", "gateway", "--machine", "m3")
+    write_rows(site.logs / "s.csv", [{"station": 999, "signed": "yes"}])
+    write_rows(site.logs / "c.csv", [{"station": 999, "channel": "V", "kind": "V", "bus": 1}])
+    site.run("station add", "--stations", site.logs / "s.csv", "--channels", site.logs / "c.csv")
+    meridian("credential", "renew", backup, "admin")
+    meridian("bundle", backup)
+    for name in "gateway-3.pem", "station-999.pem", "station-999.key":
+        assert list((backup / "bundles").rglob(name))
+
+
+def test_the_first_releases_watch_starts_once_a_model_has_limits(lab, monkeypatch):
+    released = built("released/0.1.0/build/meridian")
+    with monkeypatch.context() as patch:
+        patch.setattr(harness, "BINARY", released)
+        site = lab.simulated("--buses", 300)
+    site.begin().run("upgrade")
+
+    def watch():
+        words = released, "watch", site.folder, "--seconds", "1"
+        return subprocess.run(words, capture_output=True, text=True, timeout=30)
+
+    site.stage("limited", lambda model: write_rows(model / "limits.csv", [{"bus": 6, "p_max": 500}]))
+    site.change_model("model activate", "limited")
+    assert (done := watch()).returncode == 0 and "anchored" in done.stdout, done.stderr
+
+
+def test_a_staged_model_undoes_no_station_that_was_added_or_removed_since(lab):
+    site = lab.simulated().begin()
+
+    def stage(name, sigma):
+        site.stage(name, lambda model: edit_rows(model / "channels.csv", lambda row: {"sigma": sigma}))
+
+    stage("first", 0.002)
+    site.run("station remove", 1)
+    assert "station 1 was removed" in site.run("model activate", "first", check=False).stderr
+    stage("second", 0.003)
+    write_rows(site.logs / "s.csv", [{"station": 999}])
+    write_rows(site.logs / "c.csv", [{"station": 999, "channel": "V", "kind": "V", "bus": 1}])
+    site.run("station add", "--stations", site.logs / "s.csv", "--channels", site.logs / "c.csv")
+    assert "station 999 was added" in site.run("model activate", "second", check=False).stderr
+    site.run("model stage", site.logs / "second", "meant")
+    site.run("model activate", "meant")

@@ -132,12 +132,12 @@ TEST(Rebalance, ANewConcentratorTakesItsShareAndOldPathsStayListed) {
 TEST(ModelDifference, NamesWhatChanged) {
   const grid::ModelPtr before = small_site().models.front().model;
   grid::Model after = *before;
-  after.network.buses[0].load_pu += 1;
   EXPECT_TRUE(model_difference(*before, after).empty());
+  after.network.buses[0].load_pu += 1;
   after.stations[0].paths = 1;
   after.channels[0].name = "renamed";
   EXPECT_EQ(model_difference(*before, after),
-            (std::vector<std::string>{"~ station 1: paths 2 -> 1",
+            (std::vector<std::string>{"~ bus 1: load MVA 0+0j -> 100+0j", "~ station 1: paths 2 -> 1",
                                       fmt::format("- channel {} of station 1", before->channels[0].name),
                                       "+ channel renamed of station 1"}));
 }

@@ -10,10 +10,10 @@ namespace meridian::operations {
 
 namespace {
 
-// A file that is missing can't go into a bundle, and one that is damaged is as good as lost.
-bool is_lost(const std::filesystem::path& file, const std::function<bool()>& has_been_ended) {
+// A file that is damaged is as good as lost, and so is a missing one that bundles need.
+bool is_lost(const std::filesystem::path& file, bool is_needed, const std::function<bool()>& has_been_ended) {
   try {
-    return std::filesystem::exists(file) && has_been_ended();
+    return std::filesystem::exists(file) ? has_been_ended() : is_needed;
   } catch (const Error&) {
     return true;
   }
@@ -23,6 +23,15 @@ bool is_lost(const std::filesystem::path& file, const std::function<bool()>& has
 
 LostSecrets find_lost_secrets(const site::Site& site) {
   LostSecrets lost;
+  std::set<std::string> needed;
+  for (const site::NodeSpec& node : site.nodes) needed.insert(node.name);
+  std::set<StationId> signers;
+  for (const site::ModelVersion& version : site.models.from(site::slot_for_commands(site, wall_clock()))) {
+    for (const grid::Station& station : version.model->stations) {
+      needed.insert(fmt::format("station-{}", station.id));
+      if (station.is_signed()) signers.insert(station.id);
+    }
+  }
   // Only what was issued after the site was made can be missing from a backup.
   std::set<std::string> renewed;
   for (const site::NoteCertificate& noted : site.history->certificates) {
@@ -30,7 +39,7 @@ LostSecrets find_lost_secrets(const site::Site& site) {
   }
   for (const std::string& holder : renewed) {
     const std::filesystem::path file = site.credential_of(holder).holder_file;
-    if (is_lost(file,
+    if (is_lost(file, needed.contains(holder),
                 [&] { return site.revoked_serials.contains(load_holder(file).facts().identity.serial); }))
       lost.holders.push_back(holder);
   }
@@ -40,11 +49,13 @@ LostSecrets find_lost_secrets(const site::Site& site) {
   for (const site::StationKey& key : site.station_keys) {
     const auto keys =
         std::ranges::equal_range(site.station_keys, key.station, {}, &site::StationKey::station);
-    if (!has_end(key) || has_end(keys.back()) ||
-        (!lost.stations.empty() && lost.stations.back() == key.station))
-      continue;
+    if (has_end(keys.back()) || (!lost.stations.empty() && lost.stations.back() == key.station)) continue;
+    const bool is_later =
+        key.key_id > 1 || !std::ranges::binary_search(site.history->origin->station_keys, key.station, {},
+                                                      &site::StationKey::station);
     if (is_lost(site::station_secret_file(site.folder, key.station),
-                [&] { return site::station_secret(site, key.station).key_id == key.key_id; }))
+                is_later && signers.contains(key.station),
+                [&] { return has_end(key) && site::station_secret(site, key.station).key_id == key.key_id; }))
       lost.stations.push_back(key.station);
   }
   return lost;
@@ -70,8 +81,8 @@ site::Fault fault_in_secrets(const site::Site& site) {
   if (holders.empty() && stations.empty()) return {};
   const std::string first = holders.empty() ? fmt::format("station-{}", stations.front()) : holders.front();
   return fmt::format(
-      "{} certificates and {} stations' keys in this folder have been replaced and ended since, as in a "
-      "backup. "
+      "{} certificates and {} stations' keys in this folder are missing, or have been replaced and ended "
+      "since, as in a backup. "
       "`meridian credential renew {} {}` issues them all anew",
       holders.size(), stations.size(), site.folder.string(), first);
 }

@@ -22,10 +22,11 @@ Slot soon(const site::Site& site, Duration notice = 0s) {
   return std::max(site::slot_for_commands(site, now), site.settings.rate.at_or_after(now + notice));
 }
 
+// An Ed25519 key fits any model, so that only `key rotate` takes a station to the MAC.
 bool has_fitting_key(const site::Site& site, const grid::Station& station) {
   const auto keys = std::ranges::equal_range(site.station_keys, station.id, {}, &site::StationKey::station);
   return !keys.empty() && keys.back().until_slot == site::StationKey{}.until_slot &&
-         keys.back().public_key.empty() == (kind_of_key(site, station) == grid::Signing::mac);
+         (!keys.back().public_key.empty() || kind_of_key(site, station) == grid::Signing::mac);
 }
 
 // The chosen stations of several models on the network of `base`, as one model.
@@ -64,20 +65,92 @@ grid::ModelPtr finish_candidate(const site::Site& site, grid::Model model) {
   return sealed;
 }
 
-// Commits the draft, with a certificate and a key for each of these stations that needs one.
-void commit_with_credentials(changes::Desk& desk, changes::Draft draft,
-                             const std::map<StationId, const grid::Station*>& stations) {
-  const site::SitePtr site = desk.site();
-  const Slot present = soon(*site);
+using StationsById = std::map<StationId, const grid::Station*>;
+
+StationsById stations_of(const grid::Model& model) {
+  StationsById stations;
+  for (const grid::Station& station : model.stations) stations[station.id] = &station;
+  return stations;
+}
+
+struct Need {
+  const grid::Station* station = nullptr;
+  bool certificate = false;
+  bool key = false;
+};
+
+std::vector<Need> needs_of(const site::Site& site, const StationsById& stations) {
+  const Slot present = soon(site);
   std::set<std::string> certified;
-  for (const auto& facts : live_certificates(*site)) certified.insert(holder_name(facts.identity));
-  std::vector<Applicant> applicants;
+  for (const auto& facts : live_certificates(site)) certified.insert(holder_name(facts.identity));
+  std::vector<Need> needs;
   for (const auto& [id, station] : stations) {
     // A station of the site's that has no certificate had it revoked, and must not get one in passing.
-    if (site->models.station_from(id, present) == nullptr &&
-        !certified.contains(fmt::format("station-{}", id)))
-      applicants.push_back(applicant_for(id));
-    if (station->is_signed() && !has_fitting_key(*site, *station)) next_key_into(draft, *site, *station);
+    const Need need{station,
+                    site.models.station_from(id, present) == nullptr &&
+                        !certified.contains(fmt::format("station-{}", id)),
+                    station->is_signed() && !has_fitting_key(site, *station)};
+    if (need.certificate || need.key) needs.push_back(need);
+  }
+  return needs;
+}
+
+// Since a model was staged, its stations may have been removed, or have been given MAC keys. Those that the
+// site already has in the same way are left alone, so that their state never keeps out a rollback.
+std::vector<Need> needs_at_activation(const site::Site& site, const grid::Model& model) {
+  const grid::ModelPtr active = active_model(site);
+  std::vector<Need> needs = needs_of(site, stations_of(model));
+  std::erase_if(needs, [&](const Need& need) {
+    const grid::StationIndex index = active->find_station(need.station->id);
+    return index >= 0 && active->stations[index].signing == need.station->signing;
+  });
+  return needs;
+}
+
+// A model that is only staged isn't edited along with the others, so it would undo a later `station add` or
+// `remove`. For one that has been active, that is what is asked for.
+void require_no_stations_undone(const site::Site& site, const grid::Model& model, Slot from_slot) {
+  const site::ModelHistory& models = *site.history->models;
+  site::ActivateModel latest{0, models.staged().front().hash};
+  Digest staged_against = latest.hash;
+  bool has_been_active = model.hash == latest.hash, is_edited_since = false;
+  for (const site::ChangePtr& change : site.history->changes) {
+    if (site.history->void_changes.contains(change->id)) continue;
+    bool stages = false;
+    for (const site::Action& action : change->actions) {
+      if (const auto* stage = std::get_if<site::StageModel>(&action)) {
+        stages = true;
+        if (stage->hash == model.hash)
+          std::tie(staged_against, is_edited_since) = std::pair{latest.hash, false};
+      } else if (const auto* activation = std::get_if<site::ActivateModel>(&action)) {
+        has_been_active = has_been_active || activation->hash == model.hash;
+        is_edited_since = is_edited_since || stages;
+        if (activation->from_slot >= latest.from_slot && activation->from_slot <= from_slot)
+          latest = *activation;
+      }
+    }
+  }
+  if (has_been_active || !is_edited_since) return;
+  const grid::ModelPtr then = models.staged_model(staged_against), now = models.staged_model(latest.hash);
+  for (const grid::Model* either : {then.get(), now.get()}) {
+    for (const grid::Station& station : either->stations) {
+      const auto is_in = [&](const grid::Model& one) { return one.find_station(station.id) >= 0; };
+      if (is_in(*then) == is_in(*now) || is_in(model) == is_in(*now)) continue;
+      throw Error(
+          "nothing was changed: station {} was {} since that model was staged, and it would undo that. "
+          "Export the "
+          "active model, make the edits there, and stage that",
+          station.id, is_in(*now) ? "added" : "removed");
+    }
+  }
+}
+
+void commit_with_credentials(changes::Desk& desk, changes::Draft draft, const std::vector<Need>& needs) {
+  const site::SitePtr site = desk.site();
+  std::vector<Applicant> applicants;
+  for (const auto& [station, certificate, key] : needs) {
+    if (certificate) applicants.push_back(applicant_for(station->id));
+    if (key) next_key_into(draft, *site, *station);
   }
   issue_into(draft, *site, applicants);
   require_newest_secret_at_nodes(desk, draft);
@@ -85,14 +158,25 @@ void commit_with_credentials(changes::Desk& desk, changes::Draft draft,
   refresh_bundles(*desk.site());
 }
 
+bool needs_second_release(const grid::Model& model) {
+  return !model.limits.empty() || model.cells.count() > 1;
+}
+
 void require_stageable(const site::Site& site, const grid::Model& model) {
-  if (!model.limits.empty() && !site.allows(site::Release::v0_2))
-    throw Error("nodes of release 0.1 can't read a model with limits.csv; finish the upgrade first");
+  if (needs_second_release(model) && !site.allows(site::Release::v0_2))
+    throw Error("nodes of release 0.1 can't read a model with limits.csv or cells; finish the upgrade first");
   const Slot present = soon(site);
   require_base_voltages(model, [&](const grid::Station& station) {
     return site.models.station_from(station.id, present) == nullptr &&
            (!site.trial || !station.address.empty());
   });
+}
+
+// Release 0.1's subscribers and simulator stop at a model that they can't read, but pass over a change with
+// an action that they don't know. This one changes nothing, since only an upgraded site takes such a model.
+void hide_from_first_release(changes::Draft& draft, const grid::Model& model) {
+  if (!needs_second_release(model)) return;
+  draft.actions.emplace_back(site::FinishUpgrade{"0.2.x"});
 }
 
 }  // namespace
@@ -115,16 +199,22 @@ grid::ModelPtr read_candidate(const site::Site& site, const std::filesystem::pat
   grid::Model model = site::read_model_files(folder);
   if (!std::filesystem::exists(folder / site::cells_name))
     grid::inherit_cells(model.network, active_model(site)->network);
+  // Their agents' bundles name those.
+  const Slot present = soon(site);
+  for (grid::Station& station : model.stations) {
+    const grid::Station* known = site.models.station_from(station.id, present);
+    if (known != nullptr && station.concentrators.empty()) station.concentrators = known->concentrators;
+  }
   return finish_candidate(site, std::move(model));
 }
 
 void stage_model(changes::Desk& desk, const grid::Model& model, const std::string& name,
                  const std::string& note) {
   require_stageable(*desk.site(), model);
-  std::map<StationId, const grid::Station*> stations;
-  for (const grid::Station& station : model.stations) stations[station.id] = &station;
   const Bytes packed = site::pack_model(model);
-  commit_with_credentials(desk, {{site::StageModel{name, model.hash, packed}}, note}, stations);
+  changes::Draft draft{{site::StageModel{name, model.hash, packed}}, note};
+  hide_from_first_release(draft, model);
+  commit_with_credentials(desk, std::move(draft), needs_of(*desk.site(), stations_of(model)));
 }
 
 Slot edit_models(changes::Desk& desk, const ModelEdit& edit, changes::Draft draft) {
@@ -134,7 +224,7 @@ Slot edit_models(changes::Desk& desk, const ModelEdit& edit, changes::Draft draf
   std::vector<site::ActivateModel> activations = history.activations_from(present);
   std::vector<grid::ModelPtr> models;
   std::vector<Bytes> packed;
-  std::map<StationId, const grid::Station*> newcomers;
+  StationsById newcomers;
   for (const site::ActivateModel& activation : activations) {
     grid::Model model = *history.staged_model(activation.hash);
     try {
@@ -156,19 +246,38 @@ Slot edit_models(changes::Desk& desk, const ModelEdit& edit, changes::Draft draf
     draft.actions.emplace_back(site::StageModel{name, models[i]->hash, packed[i]});
     draft.actions.emplace_back(
         site::ActivateModel{std::max(activations[i].from_slot, from_slot), models[i]->hash});
+    hide_from_first_release(draft, *models[i]);
     for (const grid::Station& station : models[i]->stations) {
       if (site->models.station_from(station.id, present) == nullptr) newcomers.emplace(station.id, &station);
     }
   }
-  commit_with_credentials(desk, std::move(draft), newcomers);
+  commit_with_credentials(desk, std::move(draft), needs_of(*site, newcomers));
   return from_slot;
 }
 
 Slot activate_model(changes::Desk& desk, const Digest& hash, std::optional<Instant> at,
                     const std::string& note) {
-  const Slot from_slot = at ? desk.site()->settings.rate.at_or_after(*at) : soon(*desk.site());
-  desk.commit({{site::ActivateModel{from_slot, hash}}, note});
-  refresh_bundles(*desk.site());
+  const site::SitePtr site = desk.site();
+  const grid::ModelPtr model = site->history->models->staged_model(hash);
+  require_no_stations_undone(*site, *model, at ? site->settings.rate.at_or_after(*at) : soon(*site));
+  std::vector<Need> needs = needs_at_activation(*site, *model);
+  if (desk.identity().role != Role::administrator ||
+      !std::filesystem::exists(site->folder / site::authority_key_name)) {
+    // A plain device shows no credential.
+    std::erase_if(needs, [](const Need& need) { return !need.key && !need.station->address.empty(); });
+    if (!needs.empty()) {
+      throw Error(
+          "nothing was changed: {} of that model's stations, {} among them, need new credentials, as after a "
+          "removal or a `key rotate`. An administrator must run this in the folder that `meridian init` made",
+          needs.size(), needs.front().station->id);
+    }
+  }
+  const Slot from_slot = at ? site->settings.rate.at_or_after(*at) : soon(*site);
+  commit_with_credentials(desk, {{site::ActivateModel{from_slot, hash}}, note}, needs);
+  if (!needs.empty()) {
+    fmt::print(stderr, "Note: {} stations, {} among them, have new credentials: copy their bundles over.\n",
+               needs.size(), needs.front().station->id);
+  }
   return from_slot;
 }
 

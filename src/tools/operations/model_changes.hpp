@@ -15,7 +15,8 @@ grid::ModelPtr active_model(const site::Site& site);
 // By name, or by the start of its hash.
 site::StageModel find_staged(const site::Site& site, const std::string& name);
 
-// From a folder as `meridian model export` writes it. Stations that name no concentrators get some.
+// From a folder as `meridian model export` writes it. Stations that name no concentrators keep their own, or
+// get some.
 grid::ModelPtr read_candidate(const site::Site& site, const std::filesystem::path& folder);
 
 // Also makes credentials and keys for stations that lack them.
@@ -34,7 +35,8 @@ struct ModelEdit {
 // the edit holds.
 Slot edit_models(changes::Desk& desk, const ModelEdit& edit, changes::Draft draft);
 
-// Without a time, in a few seconds. Models that wait for a later time still follow.
+// Without a time, in a few seconds. Models that wait for a later time still follow. Stations that come back
+// with it, or lack the kind of key that it asks for, get new credentials.
 Slot activate_model(changes::Desk& desk, const Digest& hash, std::optional<Instant> at,
                     const std::string& note);
 

@@ -26,14 +26,36 @@ Things things_of(const grid::Model& model) {
   const grid::Network& network = model.network;
   Things things;
   things[{0, 0, "grid"}] = {{"base MVA", text(network.base_mva)}, {"frequency", text(network.nominal_hz)}};
+  std::map<std::int32_t, std::int32_t> substations;  // Their lowest buses, which outlast a new numbering.
+  for (const grid::Bus& bus : network.buses) {
+    std::int32_t& lowest = substations.try_emplace(bus.substation, bus.number).first->second;
+    lowest = std::min(lowest, bus.number);
+  }
   for (const grid::Bus& bus : network.buses) {
     things[{1, bus.number, fmt::format("bus {}", bus.number)}] = {
         {"name", bus.name},
         {"base kV", text(bus.base_kv)},
+        {"type", text(static_cast<int>(bus.type))},
+        {"load MVA", text(bus.load_pu * network.base_mva)},
         {"shunt", text(bus.shunt_pu)},
+        // Rounded, since a file's polar form doesn't come back to the last bit.
+        {"voltage", text(std::round(std::abs(bus.voltage_pu) * 1e9) / 1e9)},
+        {"angle", text(std::round(to_degrees(std::arg(bus.voltage_pu)) * 1e9) / 1e9 + 0.0)},
         {"zero injection", yes_no(bus.zero_injection)},
         {"area", text(bus.area)},
+        {"latitude", text(bus.latitude_deg)},
+        {"longitude", text(bus.longitude_deg)},
+        {"substation of bus", text(substations.at(bus.substation))},
         {"cell", text(bus.cell)}};
+  }
+  std::map<std::int32_t, int> generators;  // By bus. A case gives them no names.
+  for (const grid::Generator& generator : network.generators) {
+    const std::int32_t bus = network.buses[generator.bus].number;
+    things[{1, bus, fmt::format("generator {} at bus {}", ++generators[bus], bus)}] = {
+        {"MVA", text(generator.power_pu * network.base_mva)},
+        {"most MW", text(generator.power_max_pu * network.base_mva)},
+        {"voltage", text(generator.voltage_setpoint_pu)},
+        {"in service", yes_no(generator.in_service)}};
   }
   for (grid::BranchIndex i = 0; i < std::ssize(network.branches); ++i) {
     const grid::Branch& branch = network.branches[i];
@@ -44,6 +66,7 @@ Things things_of(const grid::Model& model) {
         {"to shunt", text(branch.to_shunt_pu)},
         {"tap", text(branch.tap)},
         {"shift", text(to_degrees(branch.shift_rad))},
+        {"transformer", yes_no(branch.transformer)},
         {"in service", yes_no(branch.in_service)},
         {"rating", text(branch.rating_mva)}};
   }
