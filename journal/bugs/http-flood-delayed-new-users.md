@@ -10,6 +10,8 @@
 
 **Rejected.** Dropping at once: a control room behind one address reconnects in a burst after a failover. A waiting room of 1,024: a test bounds a flood at 400 descriptors. `TCP_DEFER_ACCEPT` helps only against connections that send nothing.
 
+**A bug of the fix.** A connection that came in the same turn as a round's end was counted with no round running, and 32 connections later the port was shut for good. A cluster test showed it once, and 460 requests in a row again. Whatever is counted now begins a round (`AConnectionThatComesAsARoundEndsLeavesTheDoorWorking`).
+
 **Tests.** `HttpDoorTest.AUserDoesNotWaitForTheEndOfAFloodFromAnotherAddress`, which counts answers and not time, and `ABurstFromOneAddressIsAnsweredWhole`. The timed test that first showed it passed with the fix, and is replaced by these.
 
 **Cost.** A burst of more than about 700 connections at once loses some, where they all waited.

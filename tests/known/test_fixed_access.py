@@ -1,16 +1,19 @@
 """What one caller can cost the others."""
 
 import http.client
+import resource
 import select
 import shutil
 import struct
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from pathlib import Path
 
 from circuit import chain, iso
 from harness import wait_for, write_rows
 from http_client import Api, operator_token
-from lab import let_pass, promise, shell
+from lab import let_pass, promise, shell, soon
 from link import Link
 
 STATUS_REQUEST = 0x04
@@ -107,3 +110,20 @@ def test_a_retired_authoritys_links_are_closed(lab):
         wait_for(lambda: not link.is_heard(), "an administrator of that authority to be shut out")
     wait_for(lambda: {"type": "ended"} in theirs, "their stream to end")
     assert {"type": "ended"} not in ours
+
+
+def test_a_gateway_gives_back_the_memory_of_its_queries(lab):
+    site = lab.simulated(rate=30).begin()
+    start, end = let_pass(4)
+    site.simulator.kill()
+    api, pages = Api(site), Path(f"/proc/{site.running['gateway-1'].pid}/statm")
+
+    def megabytes():
+        return int(pages.read_text().split()[1]) * resource.getpagesize() / 1e6
+
+    before = megabytes()
+    with ThreadPoolExecutor(2) as pool:
+        answers = pool.map(lambda path: len(api.open(path, **{"from": iso(start), "to": iso(end)}).read()),
+                           ["readings", "trend", "estimates", "completeness"] * 8)
+    assert sum(answers) > 10e6
+    promise(soon(lambda: megabytes() < before + 210, 20), f"it keeps {megabytes() - before:.0f} MB")

@@ -5,7 +5,7 @@ import time
 
 from browser import Browser
 from circuit import chain, iso
-from harness import wait_for
+from harness import wait_for, write_rows
 from http_client import Api, operator_token
 from lab import promise
 
@@ -122,3 +122,27 @@ def test_tabs_work_until_the_gateways_are_full_and_then_say_why_not(lab):
     browser.driver.close()
     browser.driver.switch_to.window(last)
     browser.wait_text("#freshness", "LIVE")
+
+
+def test_an_open_console_outlives_every_gateway_that_it_first_knew(lab):
+    lab.needs("ip")  # Its ports are fixed.
+    write_rows(lab.folder / "machines.csv", [{"name": f"m{n}", "host": f"127.0.8.{n}"} for n in range(1, 6)])
+    site = lab.simulated("--machines", lab.folder / "machines.csv", "--gateways", 2).begin()
+    origin = Api(site).address.rstrip("/")
+    browser = lab.enter_context(Browser("--ignore-certificate-errors"))
+    browser.open(f"{origin}/#token={site.run('user add', 'wall', '--token').stdout.split()[0]}")
+    site.kill("gateway-1")
+    browser.wait_text("#gateway", "gateway-2")
+    site.run("roster add", "gateway", "--machine", "m6", "--host", "127.0.8.6")
+    site.nodes["gateway-3"] = site.node("gateway-3") | {"id": 99}
+    site.start("gateway-3")
+    site.run("roster remove", "gateway-1")
+    greetings = "return performance.getEntries().filter((one) => /session/.test(one.name)).length"
+    browser.run("performance.clearResourceTimings()")
+    wait_for(lambda: browser.run(greetings) > 1, "it to learn of the new gateway")
+    site.kill("gateway-2")
+    browser.wait_text("#gateway", "gateway-3")
+    browser.wait_text("#freshness", "LIVE")
+    # A page from that address can't act with the browser's certificate.
+    api = Api(site, "gateway-3", holder="operator")
+    assert [api.open("session", headers=headers).status for headers in ({}, {"Origin": origin})] == [200, 403]

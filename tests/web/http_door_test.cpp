@@ -89,6 +89,16 @@ TEST_F(HttpDoorTest, ABurstFromOneAddressIsAnsweredWhole) {
   run_until([&] { return answered_before_user == 600; });
 }
 
+TEST_F(HttpDoorTest, AConnectionThatComesAsARoundEndsLeavesTheDoorWorking) {
+  const Socket first = connect("GET / HTTP/1.1\r\n\r\n");
+  run_until([&] { return is_closed(first); });
+  std::this_thread::sleep_for(2 * HttpDoor::round);
+  const std::list<Socket> second = crowd(1);
+  loop.run_turn();
+  const std::list<Socket> later = crowd(100);
+  run_until([&] { return answered_before_user == 102; });
+}
+
 TEST_F(HttpDoorTest, AUserDoesNotWaitForTheEndOfAFloodFromAnotherAddress) {
   const std::list<Socket> flood = crowd(2000);
   const Socket user = connect("GET /user HTTP/1.1\r\n\r\n");

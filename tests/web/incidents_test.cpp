@@ -306,6 +306,21 @@ TEST_F(IncidentsTest, WithItsDiskAGatewayListsWhatItDidBefore) {
   }
 }
 
+TEST_F(IncidentsTest, WithItsDiskAnIncidentThatHasPartlyRecoveredStaysOne) {
+  play(11s);
+  play(1s, stations_with(Reason::bad_signature, {1, 2}));
+  acknowledge(list()[0]);
+  const Findings going = stations_with(Reason::residual, {2});
+  play(8s, going);
+  const Json before = list();
+  restart(going, Disk::kept);
+  ASSERT_EQ(list().size(), 1U);
+  for (const char* same : {"id", "kind", "open", "start", "stations", "recovered", "acknowledged"})
+    EXPECT_EQ(list()[0][same], before[0][same]) << same;
+  play(6s);
+  EXPECT_EQ(list()[0]["open"], false);
+}
+
 TEST_F(IncidentsTest, WithItsDiskAnAcknowledgementOutlastsTheArchive) {
   const Findings link = stations_with(Reason::no_frame, {5});
   play(1s, link);

@@ -24,8 +24,10 @@ export const messageOf = (error: unknown) =>
 
 /** The site's gateways, of which one at a time gets every request. */
 class Gateways {
-  private addresses = [new URL(".", location.href).href];
-  private position = 0;
+  private current = new URL(".", location.href).href;
+  private listed: string[] = [];
+  /** The page's own address, while it may be another name of a gateway, as through a tunnel. */
+  private unlisted = [this.current];
   private leaving = new AbortController();
 
   onNewUser = () => {};
@@ -72,9 +74,12 @@ class Gateways {
     this.onNewUser();
   }
 
+  /** Also learns which gateways the site now has. */
   async greet(signal: AbortSignal): Promise<Session> {
     const session = await this.get<Session>("session", {}, signal);
-    this.addresses = [...new Set([...this.addresses, ...session.gateways])];
+    this.listed = session.gateways.map((address) => new URL(address).href);
+    // Once it has left the list, an address may be anyone's, and must get no token.
+    this.unlisted = this.unlisted.filter((address) => !this.listed.includes(address));
     return session;
   }
 
@@ -82,7 +87,8 @@ class Gateways {
   turnToNext() {
     this.leaving.abort(new Error("the gateway doesn't answer"));
     this.leaving = new AbortController();
-    this.position = (this.position + 1) % this.addresses.length;
+    const addresses = [...this.unlisted, ...this.listed];
+    this.current = addresses[(addresses.indexOf(this.current) + 1) % addresses.length];
   }
 
   async get<Answer>(path: string, parameters: Parameters, signal: AbortSignal): Promise<Answer> {
@@ -116,7 +122,7 @@ class Gateways {
   }
 
   async open(path: string, parameters: Parameters, init: RequestInit): Promise<Response> {
-    const url = new URL(`api/v1/${path}`, this.addresses[this.position]);
+    const url = new URL(`api/v1/${path}`, this.current);
     for (const [name, value] of Object.entries(parameters)) url.searchParams.set(name, String(value));
     const headers = new Headers(init.headers);
     if (init.body) headers.set("Content-Type", "application/json");

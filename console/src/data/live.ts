@@ -8,6 +8,7 @@ const picturesPerSecond = 2;
 const silenceMaxMs = 1500; // Beyond the time between pictures. A working gateway sends a skip if nothing else.
 const freshnessMarginMs = 500;
 const retryMs = 200;
+const secondsBetweenGreetings = 3;
 const clockSamplesKept = 20;
 
 export interface LiveState {
@@ -16,6 +17,8 @@ export interface LiveState {
   timeliness?: Timeliness;
   needsToken: boolean;
   stale: boolean;
+  /** Why a gateway turned this page away, if none has answered since. */
+  refusal?: string;
   /** Other tabs of this browser had all the streams of a gateway, and no other has been reached since. */
   crowdedOut?: boolean;
   /** The gateway's time. */
@@ -68,7 +71,7 @@ export class Live {
   }
 
   private async keepTime() {
-    for (; ; await sleep(1000)) {
+    for (let beat = 1; ; ++beat, await sleep(1000)) {
       try {
         const asking = new AbortController();
         setTimeout(() => asking.abort(), silenceMaxMs);
@@ -77,9 +80,11 @@ export class Live {
         // No delay explains a greater difference, so one of the clocks has stepped.
         const valid = this.clockOffsetsMs.filter((earlierMs) => earlierMs - offsetMs <= silenceMaxMs);
         this.clockOffsetsMs = [...valid.slice(-clockSamplesKept), offsetMs];
-        this.update({ timeliness });
-      } catch {
-        this.update({ timeliness: undefined });
+        this.update({ timeliness, refusal: undefined });
+        if (beat % secondsBetweenGreetings === 0) gateways.greet(asking.signal).catch(() => {});
+      } catch (error) {
+        const refusal = error instanceof Refused ? error.message : this.state.refusal;
+        this.update({ timeliness: undefined, refusal });
       }
     }
   }

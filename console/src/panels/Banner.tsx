@@ -66,7 +66,9 @@ export function Banner({ live, archive, signIn }: { live: LiveState; archive: bo
   );
 }
 
-export function StaleNotice({ live: { picture, timeliness, nowMs, crowdedOut } }: { live: LiveState }) {
+export function StaleNotice({ live }: { live: LiveState }) {
+  const { picture, timeliness, nowMs, crowdedOut, refusal } = live;
+  const silence = refusal ? `Refused: ${refusal}.` : "No gateway answers.";
   const timeMs = picture?.estimate.timeMs;
   const skip = timeliness?.last_skip;
   const stillSkipping = skip !== undefined && nowMs - Date.parse(skip.time) < 3000;
@@ -77,7 +79,7 @@ export function StaleNotice({ live: { picture, timeliness, nowMs, crowdedOut } }
       </strong>
       {timeMs && <p>What you see is from {clockTime(timeMs)} UTC. Don't act on it.</p>}
       {crowdedOut && <p>This browser has too many tabs of the console. Close one.</p>}
-      <p>{!timeliness ? "No gateway answers." : stillSkipping && `${skip.by} skips: ${skip.reason}.`}</p>
+      <p>{!timeliness ? silence : stillSkipping && `${skip.by} skips: ${skip.reason}.`}</p>
     </div>
   );
 }

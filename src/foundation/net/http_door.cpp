@@ -49,7 +49,7 @@ HttpDoor::HttpDoor(Loop& loop, TlsPtr tls)
 void HttpDoor::enter(bufferevent* socket) {
   bufferevent_incref(socket);
   arrived_->emplace_back(socket, bufferevent_decref);
-  if (arrivals_++ == 0 && entries_ == 0) timer_.start_in(round);
+  count_in_round(arrivals_);
   if (std::ssize(*arrived_) >= entries_per_round) evconnlistener_disable(listener_);
   if (arrived_->size() > 1) return;
   loop_.defer([this, alive = std::weak_ptr(arrived_)] {
@@ -79,13 +79,19 @@ void HttpDoor::serve_queues() {
     }
     bufferevent_enable(socket.get(), EV_READ);
     strangers_.push_back({std::move(socket), steady_clock()});
-    ++entries_;
+    count_in_round(entries_);
   }
   const auto length = [](const auto& queue) { return queue.second.size(); };
   while (waiting_ > waiting_max && crowded_rounds_ > rounds_of_a_burst_max)
     turn_away(take_oldest(std::ranges::max_element(queues_, {}, length)).get());
   const bool has_room = waiting_ <= waiting_max && arrivals_ < arrivals_per_round;
   has_room ? evconnlistener_enable(listener_) : evconnlistener_disable(listener_);
+}
+
+// Only a round's end frees what has been counted, so whatever counts first begins one.
+void HttpDoor::count_in_round(int& count) {
+  if (arrivals_ == 0 && entries_ == 0) timer_.start_in(round);
+  ++count;
 }
 
 HttpDoor::Held HttpDoor::take_oldest(Queues::iterator queue) {
@@ -121,8 +127,8 @@ void HttpDoor::next_round() {
   }
   crowded_rounds_ = waiting_ > 0 ? crowded_rounds_ + 1 : 0;
   arrivals_ = entries_ = 0;
+  if (!strangers_.empty() || !admitted_.empty()) timer_.start_in(quiet_round);
   serve_queues();
-  if (!strangers_.empty() || !admitted_.empty()) timer_.start_in(entries_ > 0 ? round : quiet_round);
 }
 
 }  // namespace meridian::net

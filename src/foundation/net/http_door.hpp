@@ -46,6 +46,7 @@ class HttpDoor {
 
   void queue_arrivals();
   void serve_queues();
+  void count_in_round(int& count);
   Held take_oldest(Queues::iterator queue);
   void next_round();
 

@@ -168,7 +168,8 @@ void run_node(const site::SitePtr& site, const std::string& name, const Program&
   // Estimates are just past malloc's default threshold, where each one would be mapped, faulted in page by
   // page, and unmapped.
   mallopt(M_MMAP_THRESHOLD, 4 << 20);
-  mallopt(M_TRIM_THRESHOLD, 16 << 20);
+  // Each thread keeps this much after its work, and a gateway's queries have over a hundred threads.
+  mallopt(M_TRIM_THRESHOLD, self->role == Role::gateway ? 1 << 20 : 16 << 20);
   ProcessHost(site, *self, program).run();
 }
 

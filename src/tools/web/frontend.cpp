@@ -65,6 +65,7 @@ class Frontend final : public node::Frontend {
 
   void on_site(site::SitePtr site) override {
     site_ = std::move(site);
+    origins_ = Origins(*site_);
     incidents_text_.reset();
     // A change that is under way may have been taken, and gets its true answer. One that waits is refused in
     // its turn.
@@ -160,9 +161,14 @@ class Frontend final : public node::Frontend {
   }
 
   void route(const ExchangePtr& exchange) {
-    allow_other_gateways(*exchange, header(*exchange, "origin"), *site_);
+    const std::string origin = header(*exchange, "origin");
+    origins_.allow(*exchange, origin);
     if (exchange->method == "OPTIONS") return exchange->respond(204, {}, "");
     if (serve_page(*exchange, *site_)) return;
+    if (origins_.is_former(origin) && header(*exchange, "authorization").empty()) {
+      throw HttpError(403, "this page is from a gateway that the site no longer has: open the console at " +
+                               header(*exchange, "host"));
+    }
     const std::optional<Identity> user = authenticate(*exchange, *site_);
     if (!user) throw HttpError(401, "this needs a user's certificate or token");
     exchange->admit();
@@ -239,6 +245,7 @@ class Frontend final : public node::Frontend {
 
   net::Loop& loop_;
   site::SitePtr site_;
+  Origins origins_{*site_};
   std::string name_;
   net::TlsPtr tls_;
   std::shared_ptr<net::LocalDoor> door_;

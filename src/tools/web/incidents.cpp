@@ -222,7 +222,7 @@ void Incidents::date(const Undated& asked, const Onsets& onsets) {
   if (asked.watched_since != watched_since_) return;
   ++revision_;
   std::set<const Incident*> regrouped;
-  Troubles in_attacks;
+  std::map<Trouble, Incident*> resumed;
   for (auto& [trouble, track] : tracks_) {
     if (!track.undated || !asked.troubles.contains(trouble)) continue;
     track.undated = false;
@@ -233,27 +233,35 @@ void Incidents::date(const Undated& asked, const Onsets& onsets) {
     // An incident may only have seemed to end, while this gateway was down or got no estimates. What it saw
     // itself is more exact than the search, and may be older than the archive.
     Instant seen_until = onset->second;
+    Incident* home = nullptr;
     for (Incident& incident : incidents_) {
       const auto member = incident.troubles.find(trouble);
-      if (member == incident.troubles.end() || member->second.last_seen < onset->second) continue;
-      if (member->second.began && member->second.last_seen >= seen_until) {
-        seen_until = member->second.last_seen;
-        track.began = *member->second.began;
-        if (incident.attack) in_attacks.insert(trouble);
-      }
+      if (member == incident.troubles.end() || !member->second.began || member->second.last_seen < seen_until)
+        continue;
+      seen_until = member->second.last_seen;
+      track.began = *member->second.began;
+      home = &incident;
+    }
+    if (home != nullptr) resumed[trouble] = home;
+    for (Incident& incident : incidents_) {
+      const auto member = incident.troubles.find(trouble);
       // One that truly ended before the trouble came back stays as it was.
-      if (member->second.last_seen >= track.began) incident.troubles.erase(member);
+      if (&incident != home && member != incident.troubles.end() &&
+          member->second.last_seen >= std::max(onset->second, track.began))
+        incident.troubles.erase(member);
     }
   }
+  std::erase_if(resumed, [&](const auto& entry) { return regrouped.contains(entry.second); });
   std::set<std::pair<Instant, Trouble>> oldest_first;
   for (const auto& [trouble, track] : tracks_) {
     if (regrouped.contains(track.incident)) oldest_first.emplace(track.began, trouble);
   }
   incidents_.remove_if([&](const Incident& one) { return one.troubles.empty() || regrouped.contains(&one); });
+  for (const auto& [trouble, home] : resumed) home->open = true;
   for (const auto& [onset, trouble] : oldest_first) {
     Track& track = tracks_.at(trouble);
-    track.incident = &incident_for(trouble, onset, onset + debounce);
-    track.incident->attack |= in_attacks.contains(trouble);
+    const auto home = resumed.find(trouble);
+    track.incident = home != resumed.end() ? home->second : &incident_for(trouble, onset, onset + debounce);
     note_seen(trouble, track);
     Mentions& mentions = track.incident->reasons[track.last_reason];
     mentions = {mentions.count + 1, track.last_seen};

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "operations/status.hpp"
+#include "site/history.hpp"
 
 // The assembler reads the file; the build makes this object depend on it.
 #define MERIDIAN_EMBED(symbol, file)                                                    \
@@ -18,17 +19,13 @@ namespace meridian::web {
 namespace {
 
 // As browsers spell them: in lower case, and without the usual port.
-std::vector<std::string> gateway_origins(const site::Site& site) {
-  std::vector<std::string> origins;
-  for (const site::NodeSpec& node : site.nodes) {
-    if (node.role != Role::gateway) continue;
-    std::string origin = operations::http_address(site, node);
-    origin.resize(origin.ends_with(":443/") ? origin.rfind(':') : origin.size() - 1);
-    std::ranges::transform(origin, origin.begin(), [](unsigned char c) { return std::tolower(c); });
-    origins.push_back(origin);
-    if (site.trial) origins.push_back(fmt::format("http://localhost:{}", node.http_port));
-  }
-  return origins;
+void add_origins(std::set<std::string>& origins, const site::Site& site, const site::NodeSpec& node) {
+  if (node.role != Role::gateway) return;
+  std::string origin = operations::http_address(site, node);
+  origin.resize(origin.ends_with(":443/") ? origin.rfind(':') : origin.size() - 1);
+  std::ranges::transform(origin, origin.begin(), [](unsigned char c) { return std::tolower(c); });
+  origins.insert(origin);
+  if (site.trial) origins.insert(fmt::format("http://localhost:{}", node.http_port));
 }
 
 }  // namespace
@@ -42,16 +39,27 @@ bool serve_page(net::HttpExchange& exchange, const site::Site& site) {
   const auto file = files.find(exchange.path);
   if (exchange.method != "GET" || file == files.end()) return false;
   net::HttpFields headers = headers_for(file->second.first);
+  // The page will have to reach gateways that don't exist yet.
   headers.find("Content-Security-Policy")->second += fmt::format(
       "; script-src 'self'; style-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; "
       "connect-src 'self' {}",
-      fmt::join(gateway_origins(site), " "));
+      site.trial ? "http://127.0.0.1:* http://localhost:*" : "https:");
   exchange.respond(200, headers, file->second.second);
   return true;
 }
 
-void allow_other_gateways(net::HttpExchange& exchange, const std::string& origin, const site::Site& site) {
-  if (origin.empty() || std::ranges::count(gateway_origins(site), origin) == 0) return;
+Origins::Origins(const site::Site& site) {
+  for (const site::NodeSpec& node : site.nodes) add_origins(present_, site, node);
+  for (const site::NodeSpec& node : site.history->origin->nodes) add_origins(ever_, site, node);
+  for (const site::ChangePtr& change : site.history->changes) {
+    for (const site::Action& action : change->actions) {
+      if (const auto* put = std::get_if<site::PutNode>(&action)) add_origins(ever_, site, put->node);
+    }
+  }
+}
+
+void Origins::allow(net::HttpExchange& exchange, const std::string& origin) const {
+  if (!ever_.contains(origin)) return;  // Each present one is among them.
   exchange.common_reply_headers = {{"Access-Control-Allow-Origin", origin},
                                    {"Access-Control-Allow-Credentials", "true"},
                                    {"Access-Control-Allow-Headers", "Authorization, Content-Type"},

@@ -1,5 +1,7 @@
 #include "web/query_pool.hpp"
 
+#include <malloc.h>
+
 #include <future>
 #include <set>
 
@@ -10,6 +12,7 @@ constexpr std::size_t chunk_bytes = 256 << 10;
 constexpr std::size_t queued_bytes_max = 2 << 20;  // And the longest answer that isn't a download.
 
 constexpr Duration sweep_interval = 100ms;
+constexpr Duration idle_before_tidying = 5s;
 
 struct DownloadMustWait {};
 
@@ -200,7 +203,8 @@ QueryPool::QueryPool(net::Loop& loop, Credential credential, int threads, Preced
     : threads_per_user_(std::max(threads / 2, 1)),
       shared_(new Shared{loop, std::move(credential), downloads}),
       worker_(loop, wall_clock, "query", threads + 2 * downloads, precedence),
-      sweep_(loop, [this] { drop_abandoned(); }) {
+      sweep_(loop, [this] { drop_abandoned(); }),
+      tidy_(loop, [] { malloc_trim(0); }) {
   shared_->on_turn_ended = [this] { start_next(); };
 }
 
@@ -243,7 +247,7 @@ void QueryPool::drop_abandoned() {
     *caller.dropped = true;
     return true;
   });
-  if (!shared_->exchanges.empty()) sweep_.start_in(sweep_interval);
+  shared_->exchanges.empty() ? tidy_.start_in(idle_before_tidying) : sweep_.start_in(sweep_interval);
 }
 
 // An answer that has begun is cut off when its exchange goes.

@@ -63,6 +63,7 @@ class QueryPool {
   std::shared_ptr<Shared> shared_;
   node::ThreadWorker worker_;
   net::Timer sweep_;
+  net::Timer tidy_;  // Gives back the memory that queries have freed, which malloc would keep.
 };
 
 }  // namespace meridian::web

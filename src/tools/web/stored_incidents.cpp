@@ -70,6 +70,7 @@ void Incidents::restore(ByteView bytes) {
     for (const StoredMember& member : stored.members) {
       one.troubles[{member.kind, member.station, member.other}] = {member.area, member.began,
                                                                    member.last_seen};
+      if (member.area) one.areas.insert(*member.area);
     }
     for (const auto& [reason, count] : stored.reasons) one.reasons[reason] = {count, stored.last_seen};
   }
