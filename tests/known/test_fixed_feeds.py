@@ -1,5 +1,7 @@
 """What subscribers get, or are told, when clocks are wrong and gateways are lost, cut off or replaced."""
 
+import socket
+import threading
 import time
 from datetime import UTC, datetime
 
@@ -30,9 +32,16 @@ def test_a_relay_goes_by_the_clusters_time(lab):
     site = site_with_a_relay(lab)
     set_ahead = site.give_clocks("gateway-3")
     delivers(site.begin(), "gateway-3")
-    set_ahead(3600)
-    delivers(site, "gateway-3")
-    assert datetime.fromisoformat(site.report("gateway-3")["cluster_clock"]).timestamp() < time.time() + 60
+
+    def lead_s():
+        report = site.report("gateway-3")
+        own, clusters = (datetime.fromisoformat(report[name]) for name in ("clock", "cluster_clock"))
+        return (own - clusters).total_seconds()
+
+    for seconds in 0.5, 3600:
+        set_ahead(seconds)
+        wait_for(lambda: abs(lead_s() - seconds) < 0.1, "it to set its own clock aside")
+        delivers(site, "gateway-3")
 
 
 def test_estimators_that_start_with_their_clocks_ahead_never_take_the_feed_back_in_time(lab):
@@ -76,6 +85,35 @@ def test_every_kind_of_subscriber_is_told_of_corrections_that_its_gateway_missed
         wait_for(lambda: [next(feed) for _ in range(10)] and feed.missed_corrections, "a notice in Python")
     for name, read in ("HTTP", direct.copy), ("the relay", relayed.copy), ("watch", site.feed.records):
         wait_for(lambda: any(one["type"] == "missed_corrections" for one in read()), f"a notice from {name}")
+
+
+def site_with_corrections(lab, *options, late_s=1.5, **settings):
+    site = lab.wired(None, *options, apart=[1], **settings)
+    site.begin().meters[1].behind = round(late_s * site.rate)
+    site.feed.next(lambda record: record["version"] > 1, "a correction")
+    return site
+
+
+def versions_lacked(site, records, start, end):
+    held = {(one["time"], one["version"]) for one in estimates(records)}
+    newest = {one["time"]: one["version"] for one in site.history(start, end, "--buses", "none")}
+    assert max(newest.values()) > 1
+    return len(newest.items() - held)
+
+
+def told_of(records):
+    return sum(max(one["count"], 1) for one in records if one["type"] == "missed_corrections")
+
+
+def test_a_subscriber_is_told_of_corrections_that_were_made_while_all_gateways_were_down(lab):
+    site = site_with_corrections(lab)
+    start = time.time()
+    site.kill(*site.role("gateway"))
+    time.sleep(7)
+    site.start(*site.role("gateway"))
+    time.sleep(4)  # For the span's last corrections to reach history.
+    wait_for(lambda: told_of(records := site.feed.records())
+             or not versions_lacked(site, records, start - 1, start + 5), "every version, or a notice")
 
 
 def test_both_clients_take_each_cell_from_the_gateway_that_has_it(lab):
@@ -130,6 +168,25 @@ def test_a_relay_and_pythons_archive_find_gateways_that_were_replaced_together(l
     delivers(site, "gateway-3")
     site.kill("gateway-3")
     assert client.Archive(client.Site.load(site.folder)).readings(*span, [1], allow_incomplete=True)
+
+
+def test_pythons_archive_gives_up_on_a_name_after_its_timeout(lab, monkeypatch):
+    site = lab.wired().begin()
+    span = [datetime.fromtimestamp(second, UTC) for second in let_pass(1)]
+    look_up, is_over, failed = socket.getaddrinfo, threading.Event(), threading.Event()
+    lab.callback(is_over.set)
+
+    def silent_look_up(host, *more, **options):
+        if host != "silent.test":
+            return look_up(host, *more, **options)
+        is_over.wait(20)
+        failed.set()
+        raise socket.gaierror(socket.EAI_AGAIN)
+
+    monkeypatch.setattr(socket, "getaddrinfo", silent_look_up)
+    archive = client.Archive(client.Site.load(site.folder), ["http://silent.test", Api(site).address], 5)
+    assert archive.readings(*span, [1], allow_incomplete=True)
+    assert not failed.is_set(), "it waited for the name server"
 
 
 def test_an_unknown_bus_is_refused_though_the_client_started_first(lab):

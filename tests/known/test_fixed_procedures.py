@@ -7,6 +7,7 @@ import subprocess
 import time
 
 import harness
+import pytest
 from circuit import chain, iso
 from harness import meridian, wait_for, write_rows
 from lab import USUAL_TIMES, edit_rows, estimates, let_pass, promise, soon, time_of
@@ -17,12 +18,13 @@ def back_up(site):
     return shutil.copytree(site.folder, site.logs / "backup", ignore=shutil.ignore_patterns("data"))
 
 
-def test_a_backup_from_before_users_were_renewed_can_issue_credentials(lab):
+@pytest.mark.parametrize("renewed", ["admin", "users"])
+def test_a_backup_from_before_users_were_renewed_can_issue_credentials(lab, renewed):
     site = lab.wired().begin()
     backup = back_up(site)
     site.run("credential renew", "users")
     site.run("credential retire")
-    meridian("credential", "renew", backup, "admin")
+    meridian("credential", "renew", backup, renewed)
     for user in "admin", "operator", "viewer":
         meridian("status", backup, user=user)
 

@@ -4,7 +4,7 @@ import time
 
 from circuit import chain
 from harness import read_rows, wait_for, write_rows
-from lab import promise, time_of
+from lab import firsts, promise, time_of
 
 
 def test_status_is_not_ready_while_nobody_gets_a_cell(lab):
@@ -21,11 +21,18 @@ def test_status_is_not_ready_while_nobody_gets_a_cell(lab):
 def test_a_healthy_site_at_one_frame_a_second_is_always_ready(lab):
     site = lab.wired(rate=1).begin()
     site.meters[1].silent = True  # So that each estimate takes its whole wait.
-    start, answers = time.time(), []
-    while time.time() < start + 8:
-        answers.append(site.status()["ready"])
-    skipped = any(one["type"] != "estimate" for one in site.feed.records() if time_of(one) > start)
-    promise(skipped or all(answers),
+
+    def answers_in_a_span_with_no_skip():
+        start, answers = time.time(), []
+        while time.time() < start + 8:
+            answers.append(site.status()["ready"])
+        end = time.time()
+        wait_for(lambda: time_of(firsts(site.feed.records())[-1]) > end, "the span's last record")
+        records = [one for one in firsts(site.feed.records()) if time_of(one) > start]
+        return all(one["type"] == "estimate" for one in records) and answers
+
+    answers = wait_for(answers_in_a_span_with_no_skip, "8 s with no skip")
+    promise(all(answers),
             f"with no skip, status said not ready {answers.count(False)} times of {len(answers)}")
 
 

@@ -26,6 +26,9 @@ def test_no_angle_is_given_across_a_split_in_another_cell(lab):
     records_until(site, lambda one: one["angles"][0]["status"] in TRUSTED, buses="1,60", angles="1,60")
     site.become(tripped(grid, (30, 31)))
     records_until(site, is_split, buses="1,60", angles="1,60")
+    for buses in "all", "1,60":
+        records = records_until(site, bool, buses=buses, angles="1,60")
+        assert not [one["angles"] for one in records if one["angles"][0]["status"] in TRUSTED]
 
 
 def test_an_unsigned_zero_makes_no_anchored_open_line(lab):

@@ -1,0 +1,16 @@
+# Some tests of fixed bugs were looser than those that they replaced
+
+**Found by** a model that had written none of them, and compared each with its original.
+
+**How it showed.** The test of `status` at one frame a second passed without a check if any timestamp was skipped. The relay's clock was only set an hour ahead, and no longer half a second. Nothing restarted
+the gateways under a subscriber of corrections, held Python's `Archive` to its timeout, renewed `users` from a backup, or asked for an angle across a split with all buses. Ten tests that count skips or seconds on
+real programs had become unit tests, or checks of a log line.
+
+**Cause.** A test that must pass can't depend on the machine's speed, and more than the timing was taken out.
+
+**Fix.** The untimed checks are back in `tests/known/test_fixed_*.py`. Nine timed ones are in `test_fixed_timed.py`, and run only with `MERIDIAN_TIMED=1`.
+
+Of 23 originals, 22 passed on their one run, on two shared cores. `test_retiring_a_users_old_certificate_leaves_no_gap` failed beside another site, with 135 estimates lacking among eight subscribers, and passed
+alone. It is an open bug again. Its cause was not looked for.
+
+**Left.** Seven tests wait up to 60 s where they allowed 5 to 12 s: two of a store's catch-up, and those of history after a restart, `resume`, an unknown bus, signing out, and the console's count of skips.
