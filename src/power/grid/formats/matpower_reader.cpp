@@ -17,6 +17,7 @@ class Row {
       : table_(table), row_(row), builder_(builder) {}
 
   [[nodiscard]] std::size_t index() const { return row_; }
+  [[nodiscard]] std::size_t size() const { return table_.columns; }
   [[nodiscard]] double unchecked(std::size_t column) const { return table_.numbers[offset(column)]; }
   double operator[](std::size_t column) const {
     if (!std::isfinite(unchecked(column))) builder_.fail("column {} should be a finite number", column);
@@ -55,8 +56,9 @@ class MatpowerReader {
       if (row[1] != 1) builder_.fail("a later version of Meridian wrote this case");
     });
     for_each_row("bus_details", 6, [&](const Row& row) { bus_details_.emplace(row[1], row); });
-    for_each_row("branch_details", 8,
-                 [&](const Row& row) { branch_details_.emplace(std::tuple(row[1], row[2], row[3]), row); });
+    for_each_row("branch", 11,
+                 [&](const Row& row) { reactances_[std::minmax({row[1], row[2]})].push_back(row[4]); });
+    for_each_row("branch_details", 8, [&](const Row& row) { place_details(row); });
     for_each_row("bus", 10, [&](const Row& row) { read_bus(row); });
     for_each_row("gen", 9, [&](const Row& row) { read_generator(row); });
     for_each_row("branch", 11, [&](const Row& row) { has_ratios_of_zero_ |= row[9] == 0; });
@@ -136,6 +138,28 @@ class MatpowerReader {
     return fields_.contains("details_version") || (has_ratios_of_zero_ && row[5] <= 0);
   }
 
+  // Parallel rows may have come or gone since it was written. Its last two columns, which a row may lack or
+  // have as 0, are the reactance that told its circuit from the others, and how many there were.
+  void place_details(const Row& row) {
+    const std::vector<double>& parallel = reactances_[std::minmax({row[1], row[2]})];
+    if (parallel.empty()) return;
+    const double reactance = row.size() >= 10 ? row[9] : 0, written_among = row.size() >= 10 ? row[10] : 0;
+    const auto among = static_cast<double>(parallel.size());
+    double count = row[3];
+    bool is_sure = count >= 1 && count <= among;
+    if (reactance != 0 && std::ranges::count(parallel, reactance) == 1) {
+      count = static_cast<double>(std::ranges::find(parallel, reactance) - parallel.begin() + 1);
+      is_sure = true;
+    } else if (written_among != 0 && written_among != among) {
+      is_sure = is_sure && parallel[static_cast<std::size_t>(count) - 1] == reactance;
+    }
+    if (is_sure && branch_details_.emplace(std::tuple(row[1], row[2], count), row).second) return;
+    builder_.fail(
+        "nothing shows which of the {} branches from {} to {} these details are of; delete this row if its "
+        "circuit is gone, or give its place among them in column 3, and 0 in any columns 9 and 10",
+        parallel.size(), row[1], row[2]);
+  }
+
   void read_branch(const Row& row) {
     Branch branch{.from = builder_.bus_numbered(row[1]),
                   .to = builder_.bus_numbered(row[2]),
@@ -171,6 +195,7 @@ class MatpowerReader {
   bool has_ratios_of_zero_ = false;
   std::map<double, Row> bus_details_;
   std::map<std::tuple<double, double, double>, Row> branch_details_;
+  std::map<std::pair<double, double>, std::vector<double>> reactances_;  // By bus numbers.
   std::map<std::pair<BusIndex, BusIndex>, int> parallel_counts_;
   std::vector<std::pair<BusIndex, std::int32_t>> substations_;
 };

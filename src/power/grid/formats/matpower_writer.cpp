@@ -93,15 +93,20 @@ class MatpowerWriter {
   }
 
   void write_branch_details() {
-    out_ += "\n% from to count_among_parallel circuit from_g from_b to_g to_b\nmpc.branch_details = {\n";
+    out_ += "\n% from to count_among_parallel circuit from_g from_b to_g to_b own_x of_parallel\nmpc.branch_details = {\n";
+    std::map<std::pair<BusIndex, BusIndex>, std::vector<double>> reactances;
+    for (const Branch& branch : network_.branches)
+      reactances[std::minmax(branch.from, branch.to)].push_back(branch.impedance_pu.imag());
     std::map<std::pair<BusIndex, BusIndex>, int> counts;
     for (const Branch& branch : network_.branches) {
       const int count = ++counts[std::minmax(branch.from, branch.to)];
       const Complex from = branch.from_shunt_pu;
       const Complex to = branch.to_shunt_pu;
       if (branch.circuit == std::to_string(count) && from == Complex{} && to == Complex{}) continue;
+      const std::vector<double>& parallel = reactances[std::minmax(branch.from, branch.to)];
+      const double x = branch.impedance_pu.imag();
       row(number(branch.from), number(branch.to), count, matlab_text(branch.circuit), from.real(),
-          from.imag(), to.real(), to.imag());
+          from.imag(), to.real(), to.imag(), std::ranges::count(parallel, x) == 1 ? x : 0, parallel.size());
     }
     out_ += "};\n";
   }
