@@ -13,7 +13,8 @@ double with_reactors(double first_pu, const std::vector<double>& reactances_pu) 
                         .branches = {{0, 1, "A", {0, first_pu}}, {0, 1, "B", {0, 0.2}, 0, {0, -0.3}}}};
   std::string text = format_case(network);
   text += "mpc.branch = [\n";
-  for (const double reactance_pu : reactances_pu) text += fmt::format("1 2 0 {} 0 0 0 0 0 0 1;\n", reactance_pu);
+  for (const double reactance_pu : reactances_pu)
+    text += fmt::format("1 2 0 {} 0 0 0 0 0 0 1;\n", reactance_pu);
   text += "];\n";
   const std::size_t own = text.find("\t1\t2\t1\t'A'");
   text.erase(own, text.find('\n', own) - own);
@@ -24,7 +25,8 @@ double with_reactors(double first_pu, const std::vector<double>& reactances_pu) 
 }
 
 TEST(BranchDetails, StayWithTheirCircuitWhenParallelRowsComeAndGo) {
-  for (const auto& rows : std::vector<std::vector<double>>{{0.2}, {0.3, 0.1, 0.2}, {0.1, 0.2, 0.2}, {0.2, 0.1}})
+  for (const auto& rows :
+       std::vector<std::vector<double>>{{0.2}, {0.3, 0.1, 0.2}, {0.1, 0.2, 0.2}, {0.2, 0.1}})
     EXPECT_EQ(with_reactors(0.1, rows), 0.2);
   EXPECT_EQ(with_reactors(0.1, {0.1, 0.25}), 0.25);
   EXPECT_EQ(with_reactors(0.2, {0.2, 0.2}), 0.2);

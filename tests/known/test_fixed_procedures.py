@@ -204,6 +204,14 @@ def test_model_diff_lists_changed_loads_and_generators(lab):
     assert re.search(r"~ bus .*load MVA \S+ -> 512", said) and re.search(r"~ generator .* -> 768", said)
 
 
+def test_model_list_shows_a_switch_that_is_set_as_the_model_has_it(lab):
+    site = lab.wired().begin()
+    site.run("switch", 2, 3, "closed")
+    assert "2-3 circuit 1: switched closed" in site.run("model list").stdout
+    site.run("switch", 2, 3, "release")
+    wait_for(lambda: "closed" not in site.run("model list").stdout, "the release")
+
+
 def signs_with_ed25519(site):
     site.simulator.kill()
     site.simulate()

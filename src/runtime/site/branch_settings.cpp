@@ -154,6 +154,9 @@ void BranchSettings::apply(const Action& setting, const MeantBranch& meant) {
 void BranchSettings::set(const Action& setting, grid::BranchIndex index, bool is_turned) {
   grid::Branch& branch = network_.branches[index];
   const grid::Branch& modelled = base_.branches[index];
+  std::set<grid::BranchIndex>& of_its_kind = std::holds_alternative<SetSwitch>(setting) ? switched_ : tapped_;
+  of_its_kind.insert(index);
+  if (is_release(setting)) of_its_kind.erase(index);
   if (const auto* position = std::get_if<SetSwitch>(&setting)) {
     branch.in_service = position->closed.value_or(modelled.in_service);
     return;
@@ -172,6 +175,26 @@ void BranchSettings::set(const Action& setting, grid::BranchIndex index, bool is
   branch.tap = 1 / *move.tap;
   branch.impedance_pu *= moved * moved;
   branch.charging_pu /= moved * moved;
+}
+
+std::vector<std::string> BranchSettings::idle() const {
+  std::vector<std::string> lines;
+  const auto add = [&](const grid::Branch& branch, const std::string& state) {
+    lines.push_back(fmt::format("= branch {}-{} circuit {}: {}, as in the model",
+                                base_.buses[branch.from].number, base_.buses[branch.to].number,
+                                branch.circuit, state));
+  };
+  for (const grid::BranchIndex index : switched_) {
+    const grid::Branch& branch = network_.branches[index];
+    if (branch.in_service == base_.branches[index].in_service)
+      add(branch, branch.in_service ? "switched closed" : "switched open");
+  }
+  for (const grid::BranchIndex index : tapped_) {
+    const grid::Branch &branch = network_.branches[index], &modelled = base_.branches[index];
+    if (branch.tap == modelled.tap && branch.shift_rad == modelled.shift_rad)
+      add(branch, fmt::format("tap set to {}", branch.tap));
+  }
+  return lines;
 }
 
 Fault BranchSettings::doubt() const {

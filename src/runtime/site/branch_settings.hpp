@@ -70,6 +70,8 @@ class BranchSettings {
 
   // A setting that went by its circuit's name, though this model may have given that to another.
   [[nodiscard]] Fault doubt() const;
+  // In words, those that are set just as the model has them. They differ from nothing, but bind later models.
+  [[nodiscard]] std::vector<std::string> idle() const;
 
  private:
   void set(const Action& setting, grid::BranchIndex index, bool is_turned);
@@ -78,6 +80,7 @@ class BranchSettings {
   const grid::Network& base_;
   grid::Topology topology_;
   std::set<std::string> in_doubt_;
+  std::set<grid::BranchIndex> switched_, tapped_;
 };
 
 }  // namespace meridian::site

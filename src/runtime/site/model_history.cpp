@@ -161,8 +161,8 @@ std::vector<std::optional<MeantBranch>> ModelHistory::follow(const Steps& settin
   return meant;
 }
 
-Fault ModelHistory::edit(grid::Network& network, const grid::Network& base, const Steps& steps,
-                         bool is_candidate) const {
+BranchSettings ModelHistory::edit(grid::Network& network, const grid::Network& base, const Steps& steps,
+                                  bool is_candidate) const {
   Steps activations;
   std::ranges::copy_if(steps, std::back_inserter(activations),
                        [](const Step* step) { return std::holds_alternative<ActivateModel>(*step->action); });
@@ -196,7 +196,7 @@ Fault ModelHistory::edit(grid::Network& network, const grid::Network& base, cons
     }
     own ? settings.apply(*step->action, *own) : settings.apply(*step->action);
   }
-  return settings.doubt();
+  return settings;
 }
 
 grid::ModelPtr ModelHistory::base_of(const Steps& steps) const {
@@ -244,7 +244,14 @@ Fault ModelHistory::doubt_in_settings(Slot slot) const {
   const Steps steps = steps_of(slot);
   const grid::ModelPtr base = base_of(steps);
   grid::Network network = base->network;
-  return edit(network, base->network, steps, false);
+  return edit(network, base->network, steps, false).doubt();
+}
+
+std::vector<std::string> ModelHistory::idle_settings(Slot slot) const {
+  const Steps steps = steps_of(slot);
+  const grid::ModelPtr base = base_of(steps);
+  grid::Network network = base->network;
+  return edit(network, base->network, steps, false).idle();
 }
 
 grid::ModelPtr ModelHistory::find(const Digest& hash, Slot used_at, const Digest& lineage,

@@ -57,6 +57,7 @@ class ModelHistory {
   [[nodiscard]] grid::ModelPtr with_settings(const grid::ModelPtr& base, Slot slot) const;
   // Whether one that is set at `slot` may have gone to the wrong circuit of that slot's model.
   [[nodiscard]] Fault doubt_in_settings(Slot slot) const;
+  [[nodiscard]] std::vector<std::string> idle_settings(Slot slot) const;  // See BranchSettings::idle.
 
  private:
   struct Step : StepFacts {
@@ -82,7 +83,8 @@ class ModelHistory {
                                                                const Steps& activations,
                                                                const BranchSettings& base,
                                                                bool is_candidate) const;
-  Fault edit(grid::Network& network, const grid::Network& base, const Steps& steps, bool is_candidate) const;
+  BranchSettings edit(grid::Network& network, const grid::Network& base, const Steps& steps,
+                      bool is_candidate) const;
   static Digest lineage_of(const Steps& steps);
 
   grid::ModelPtr first_;

@@ -67,8 +67,9 @@ void list_models(const Options& options) {
   const Slot present = site::slot_for_commands(*site, wall_clock());
   std::vector<std::string> printed;
   for (const site::ModelVersion& version : site->models.from(present)) {
-    const auto settings =
+    auto settings =
         operations::model_difference(*operations::staged_at(*site, version.from_slot), *version.model);
+    std::ranges::move(site->history->models->idle_settings(version.from_slot), std::back_inserter(settings));
     if (std::exchange(printed, settings) == settings) continue;
     if (version.from_slot > present) fmt::print("From {}: ", format_time(rate.time_of(version.from_slot)));
     fmt::print("With {} switches and taps it is {}{}\n", settings.empty() ? "no" : "these",

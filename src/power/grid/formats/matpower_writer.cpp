@@ -93,7 +93,9 @@ class MatpowerWriter {
   }
 
   void write_branch_details() {
-    out_ += "\n% from to count_among_parallel circuit from_g from_b to_g to_b own_x of_parallel\nmpc.branch_details = {\n";
+    out_ +=
+        "\n% from to count_among_parallel circuit from_g from_b to_g to_b own_x "
+        "of_parallel\nmpc.branch_details = {\n";
     std::map<std::pair<BusIndex, BusIndex>, std::vector<double>> reactances;
     for (const Branch& branch : network_.branches)
       reactances[std::minmax(branch.from, branch.to)].push_back(branch.impedance_pu.imag());
