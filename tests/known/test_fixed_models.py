@@ -9,7 +9,7 @@ import pytest
 from circuit import LINE, Circuit, behind_a_breaker, chain, edit_branches, is_misleading, iso, tripped
 from harness import read_rows, wait_for, write_rows
 from http_client import Api
-from lab import bus_of, following, is_whole, let_pass, next_second, promise, rows_of
+from lab import bus_of, following, is_whole, let_pass, next_second, promise, rows_of, time_of
 
 
 def recut(site):
@@ -28,14 +28,18 @@ def list_it_from_its_other_end(site):
     site.change_model("model activate", "turned")
 
 
-def bring_back_old_disks(site):
+def start_on_old_disks(site):
     names = site.role("estimator")
     site.kill(*names)
     for name in names:
         shutil.rmtree(site.data_folder(name))
         (site.logs / name).rename(site.data_folder(name))
     site.start(*names)
-    wait_for(lambda: site.status()["ready"], "estimates")
+
+
+def bring_back_old_disks(site):
+    start_on_old_disks(site)
+    site.wait_ready()
 
 
 @pytest.mark.parametrize("step",
@@ -212,15 +216,18 @@ def test_upgrade_gives_an_older_folder_the_exact_phasors_that_its_estimators_hav
 
 def test_a_trip_that_only_a_meter_saw_is_doubted_until_the_stores_have_told_of_it(lab):
     grid = behind_a_breaker()
-    grid = replace(grid, breakers=(), meters=grid.meters | {101: [102]})
+    grid = replace(grid, breakers=(), meters=grid.meters | {101: [102]},
+                   loads=grid.loads | {102: 100 + 5j})
     site = lab.wired(grid, apart=[101]).begin()
     for name in site.role("estimator"):
         wait_for((site.data_folder(name) / "branches").exists, "a memory to copy")
         shutil.copytree(site.data_folder(name), site.logs / name)
-    site.become(after := tripped(grid, (101, 102)))
+    site.become(tripped(grid, (101, 102)))
     time.sleep(1)
     site.meters[101].silent = True
     site.kill(*site.role("store")[:3])
-    bring_back_old_disks(site)
-    last = bus_of([one for one in following(site.feed, 2) if is_whole(one)][-1], 102)
-    assert not is_misleading(last, after.voltage[102])
+    start_on_old_disks(site)
+    start = time.time()
+    first = site.feed.next(lambda one: is_whole(one) and time_of(one) > start)
+    last = bus_of(site.feed.next(lambda one: is_whole(one) and time_of(one) > time_of(first) + 2), 102)
+    assert last["status"] in ("contested", "unobservable")

@@ -5,6 +5,7 @@ import re
 import shutil
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import harness
 import pytest
@@ -297,3 +298,13 @@ def test_a_staged_model_undoes_no_station_that_was_added_or_removed_since(lab):
     assert "station 999 was added" in site.run("model activate", "second", check=False).stderr
     site.run("model stage", site.logs / "second", "meant")
     site.run("model activate", "meant")
+
+
+def test_commands_that_refresh_an_agents_bundle_at_once_leave_it_whole(lab):
+    site = lab.simulated()
+    bundle = site.folder / "bundles" / "agents" / "station-1"
+    site.run("bundle", "--stations", 1)
+    whole = sorted(bundle.rglob("*"))
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(lambda _: site.run("bundle", "--stations", 1), range(48)))
+    assert sorted(bundle.rglob("*")) == whole

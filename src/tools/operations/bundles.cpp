@@ -1,5 +1,7 @@
 #include "operations/bundles.hpp"
 
+#include <sys/file.h>
+
 #include <algorithm>
 
 #include "base/disk.hpp"
@@ -19,6 +21,14 @@ namespace fs = std::filesystem;
 std::vector<fs::path> entries_of(const fs::path& folder) {
   std::error_code none_yet;
   return {fs::directory_iterator(folder, none_yet), fs::directory_iterator()};
+}
+
+// Two commands would delete each other's drafts, and then the files that the bundle seemed to have too many.
+[[nodiscard]] std::unique_ptr<std::FILE, int (*)(std::FILE*)> lock_bundles(const site::Site& site) {
+  std::unique_ptr<std::FILE, int (*)(std::FILE*)> folder(std::fopen(site.folder.c_str(), "re"), std::fclose);
+  if (!folder || flock(fileno(folder.get()), LOCK_EX) != 0)
+    throw Error("can't lock {}", site.folder.string());
+  return folder;
 }
 
 // Only if it differs: a station renews its links when the authority's file has a new time.
@@ -58,6 +68,7 @@ fs::path bundle_credentials(const site::Site& site, const fs::path& name, const 
 }
 
 fs::path make_bundle(const site::Site& site, const fs::path& name, const std::set<fs::path>& secrets) {
+  const auto lock = lock_bundles(site);
   fs::path bundle = bundle_credentials(site, name, secrets);
   for (const char* file : {site::config_name, site::gateways_name}) {
     if (fs::exists(site.folder / file)) update_file(site.folder / file, bundle / file);
@@ -98,6 +109,7 @@ std::set<fs::path> secrets_of(const site::Site& site, const std::vector<StationI
 }
 
 fs::path bundle_agents(const site::Site& site, const fs::path& name, const std::vector<StationId>& stations) {
+  const auto lock = lock_bundles(site);
   fs::path bundle = bundle_credentials(site, "agents" / name, secrets_of(site, stations));
   const fs::path draft = bundle.string() + ".draft";
   fs::remove_all(draft);
