@@ -201,6 +201,19 @@ INSTANTIATE_TEST_SUITE_P(FewSigned, Bounds,
                          ::testing::Values(Layouts{1, false, 0.2, 10}, Layouts{11, false, 0.2, 10},
                                            Layouts{2, true, 0.2, 10}));
 
+TEST(FewSigned, DISABLED_AFifthOfTheStationsAnchorAFifthOfASmallGrid) {
+  for (const auto& [seed, whole_substations] : {std::pair{1, false}, {11, false}, {2, true}}) {
+    const grid::Network network = grid::generate_network(100, seed);
+    const grid::ModelPtr model =
+        testing::trial_model(network, seed, {.signed_share = 0.2, .whole_substations = whole_substations});
+    std::mt19937_64 random(1);
+    const State calm = StateEstimator(model, {}).estimate(
+        read_truth(*model, EventGrid(network, [] { return 0.25; }).after({}), random));
+    PROMISE();
+    EXPECT_GE(std::ranges::count(calm.buses, BusStatus::anchored, &BusState::status), 20);
+  }
+}
+
 // Every bus has a station, and only the one at the line's start is signed.
 TEST(ShortCircuit, OnALineThatIsReadAtBothEndsBlamesNoStation) {
   const grid::Network network = grid::generate_network(100, 3);

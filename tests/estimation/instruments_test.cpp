@@ -52,6 +52,21 @@ TEST(Instruments, ErrorsThatAStationsChannelsShareRaiseNoFindings) {
   EXPECT_EQ(score.count(BusStatus::unobservable) + score.outside_bound + score.far_checked, 0);
 }
 
+TEST(Instruments, TwoLargeStationsWithOppositeErrorsKeepTheCurrentBetweenThem) {
+  testing::Sketch sketch({1, std::polar(1.0, -0.02)});
+  sketch.line(0, 1);
+  for (const grid::BusIndex bus : {0, 1}) {
+    sketch.station();
+    for (int count = 0; count < 8; ++count) sketch.voltage(bus);
+  }
+  sketch.current(1, 0);
+  const grid::ModelPtr model = testing::with_default_sigmas(sketch.draft);
+  Readings readings = sketch.read(*model);
+  for (std::size_t channel = 0; channel < model->channels.size(); ++channel)
+    readings.values_pu[channel] *= model->channels[channel].station == 0 ? 1.009 : 0.991;
+  EXPECT_EQ(StateEstimator(model, {}).estimate(readings).findings, std::vector<Finding>{});
+}
+
 TEST(Instruments, AGoodFleetKeepsItsCheckedBusesThoughItsTableStatesNoSigma) {
   const auto checked_share = [](const grid::ModelPtr& model) {
     const simulation::World world(model, {}, {.start = testing::trial_start});

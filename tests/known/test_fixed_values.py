@@ -6,7 +6,7 @@ import math
 from circuit import LINE, TRUSTED, Circuit, chain, estimate, is_misleading, iso, tripped
 from harness import meridian, wait_for, write_rows
 from http_client import Api
-from lab import is_whole
+from lab import edit_rows, is_whole
 
 
 def records_until(site, condition, **query):
@@ -94,3 +94,15 @@ def test_commission_finds_a_reversed_current_whose_first_rows_are_marked(lab):
 
     assert finds_it(range(54, 60))
     assert finds_it(range(6))
+
+
+def test_a_model_that_signs_a_plain_device_is_refused(lab):
+    grid = chain(3, signed=(2,))
+    tables = grid.write(lab.folder / "first", lambda one: {"address": f"tcp://127.0.0.1:{4711 + one}"})
+    refusal = meridian("init", lab.folder / "refused", *tables, check=False)
+    assert refusal.returncode and "a plain device can't sign" in refusal.stderr
+    site = lab.wired().begin()
+    site.run("model export", lab.folder / "next")
+    edit_rows(lab.folder / "next" / "stations.csv", lambda row: {"signed": "yes"})
+    refusal = meridian("model", "stage", site.folder, lab.folder / "next", "signing", check=False)
+    assert refusal.returncode and "a plain device can't sign" in refusal.stderr

@@ -7,7 +7,7 @@ import time
 from contextlib import suppress
 
 from circuit import chain, polar
-from harness import BINARY, meridian, read_rows, wait_for
+from harness import BINARY, wait_for
 from lab import FIRST_GROUP, USUAL_TIMES, edit_rows, estimates, let_pass, next_second, promise
 from lab import rows_of, soon
 from meter import next_frame
@@ -77,14 +77,6 @@ def test_a_rolling_restart_keeps_a_pushing_device_in_the_estimates(lab):
     time.sleep(3)
     absent = sum(lacks(one, 1) for one in estimates(watch.records(), start))
     promise(absent < 10, f"the station is absent from {absent} estimates")
-
-
-def test_a_plan_signs_no_plain_device(lab):
-    site = lab.wired(chain(6))
-    meridian("plan", site.folder, "--budget", 3, "--seconds", 1, "--out", lab.folder / "plan")
-    signed = [row for row in read_rows(lab.folder / "plan" / "stations.csv") if row["signed"] != "no"]
-    promise(not any(row["address"] for row in signed),
-            f"{len(signed)} devices that can't sign are to be signed")
 
 
 def test_forward_follows_a_new_key_with_only_the_concentrators_in_reach(lab):

@@ -99,3 +99,7 @@ def test_a_spool_keeps_an_old_frame_however_many_pass_it(lab):
 
 def test_a_tenth_of_the_stations_bound_a_quarter_of_the_buses(lab):
     unit(lab, "estimation", "ATenthOfTheStationsBoundAQuarterOfTheBuses")
+
+
+def test_a_fifth_of_the_stations_anchor_a_fifth_of_a_small_grid(lab):
+    unit(lab, "estimation", "AFifthOfTheStationsAnchorAFifthOfASmallGrid")

@@ -1,1 +1,1 @@
-meridian_tests(planning meridian_planning)
+meridian_tests(planning meridian_planning meridian_simulation)

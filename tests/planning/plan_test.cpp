@@ -1,6 +1,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "estimation/state_estimator.hpp"
+#include "estimation/trial.hpp"
 #include "grid/case_file.hpp"
 #include "grid/generator.hpp"
 #include "grid/model_tables.hpp"
@@ -50,12 +52,47 @@ TEST(Plan, KeepsExistingStationsAndAddsWhatIsMissing) {
   for (const BusExposure& bus : plan.exposure.buses) EXPECT_TRUE(bus.observable);
 }
 
+// A station at each bus. The only plant is at the first, so each line leads down into a spur.
+grid::Model feeder(int buses) {
+  grid::Network network = chain(buses);
+  network.buses[0].type = grid::BusType::reference;
+  network.generators = {{.bus = 0, .power_max_pu = 5}};
+  std::vector<std::vector<BusIndex>> groups;
+  for (BusIndex bus = 0; bus < buses; ++bus) {
+    network.buses[bus].load_pu = 0.1;
+    groups.push_back({bus});
+  }
+  return grid::equip_stations(network, groups);
+}
+
+// Stations 2 and 3 determine all four, but only see bus 1 from below, where a short circuit could hide.
 TEST(Plan, AnchorsStrategicBusesWithStationsThatBackEachOther) {
-  const grid::Model fleet = grid::equip_stations(chain(7), {{0}, {1}, {2}, {3}, {4}, {5}, {6}});
-  const Plan plan = make_plan(fleet, {.strategic = {1, 2, 3, 4}});
-  EXPECT_EQ(signed_stations(*plan.model), (std::vector<StationIndex>{2, 3}));
+  const Plan plan = make_plan(feeder(7), {.strategic = {1, 2, 3, 4}});
+  EXPECT_EQ(signed_stations(*plan.model), (std::vector<StationIndex>{1, 2, 3}));
+  EXPECT_EQ(plan.anchored, (Flags{0, 1, 1, 1, 1, 0, 0}));
   EXPECT_THROW(make_plan(*plan.model, {.budget = 1}), Error);
   EXPECT_EQ(signed_stations(*make_plan(*plan.model, {.budget = 1, .sign_afresh = true}).model).size(), 1U);
+}
+
+TEST(Plan, SignsNoPlainDevice) {
+  grid::Model fleet = feeder(7);
+  for (const int station : {0, 1, 2, 3, 4}) fleet.stations[station].address = "tcp://192.0.2.1:4712";
+  fleet.stations[2].signing = grid::Signing::ed25519;
+  const Plan plan = make_plan(fleet, {.strategic = {1, 2}, .budget = 3});
+  EXPECT_EQ(signed_stations(*plan.model), (std::vector<StationIndex>{5, 6}));
+  EXPECT_EQ(plan.budgets.back().stations, 2U);
+}
+
+TEST(Plan, CountsTheBusesThatTheEstimatorAnchors) {
+  const Plan plan = make_plan(grid::place_stations(grid::generate_network(600, 2)), {.sign_afresh = true});
+  const simulation::World world(plan.model, {}, {.start = testing::trial_start});
+  const estimation::State state = estimation::StateEstimator(plan.model, {})
+                                      .estimate(take_snapshot(world, testing::trial_start).readings);
+  const auto live =
+      std::ranges::count(state.buses, estimation::BusStatus::anchored, &estimation::BusState::status);
+  EXPECT_GT(live, 100);
+  EXPECT_NEAR(std::ranges::find(plan.budgets, plan.budget, &BudgetStep::stations)->anchored, live, 3);
+  EXPECT_NEAR(count_protections(plan).front(), live, 3);
 }
 
 TEST(Exposure, AgreesWithTryingEverySmallSetOfStations) {
@@ -81,7 +118,7 @@ TEST(Exposure, AgreesWithTryingEverySmallSetOfStations) {
   int open = 0;
   for (BusIndex bus = 0; bus < 100; ++bus) {
     const BusExposure& found = exposure.buses[bus];
-    if (found.anchored) {
+    if (found.needs_signed) {
       EXPECT_EQ(fewest[bus], 4U);
       continue;
     }

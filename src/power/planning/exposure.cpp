@@ -101,7 +101,7 @@ Exposure assess_exposure(const grid::Model& model, Duration time_limit) {
   Observer observer(model);
   const Flags observable = observer.determined_by(observer.every_station());
   const Flags is_signed = observer.only(signed_stations(model));
-  const Flags anchored = observer.determined_by(is_signed);
+  const Flags by_signed = observer.determined_by(is_signed);
 
   Exposure exposure;
   exposure.hidden_without.resize(model.stations.size());
@@ -111,8 +111,8 @@ Exposure assess_exposure(const grid::Model& model, Duration time_limit) {
   });
   for (BusIndex bus = 0; bus < std::ssize(observable); ++bus) {
     const std::size_t least =
-        observable[bus] > anchored[bus] ? std::max<std::size_t>(2, observer.seers_of(bus).size()) : 0;
-    exposure.buses.push_back({observable[bus] != 0, anchored[bus] != 0, least});
+        observable[bus] > by_signed[bus] ? std::max<std::size_t>(2, observer.seers_of(bus).size()) : 0;
+    exposure.buses.push_back({observable[bus] != 0, by_signed[bus] != 0, least});
   }
   for (StationIndex station = 0; station < std::ssize(is_signed); ++station) {
     if (is_signed[station] != 0) continue;

@@ -8,7 +8,7 @@ namespace meridian::planning {
 // determine it.
 struct BusExposure {
   bool observable = false;
-  bool anchored = false;  // Signed stations and zero injections alone determine it.
+  bool needs_signed = false;  // Signed stations and zero injections alone determine it.
   // For the other observable buses: no fewer unsigned stations will do,
   std::size_t attack_least = 0;
   // and these will. Finding the very fewest is NP-hard. Empty if the search found none.

@@ -13,7 +13,8 @@ namespace {
 using grid::MapPoint;
 
 // Told apart with any kind of colour vision. In the order of Protection.
-constexpr std::array<std::string_view, 5> colours{"#0072b2", "#8ccaee", "#f0c040", "#d55e00", "#000000"};
+constexpr std::array<std::string_view, 6> colours{"#0072b2", "#009e73", "#8ccaee",
+                                                  "#f0c040", "#d55e00", "#000000"};
 constexpr std::string_view link_colour = "#b0308a";
 
 constexpr double map_left = 24, map_top = 72, map_width = 860, map_height = 760;
@@ -100,8 +101,7 @@ class Picture {
 
   void draw_buses() {
     for (std::size_t bus = 0; bus < points_.size(); ++bus) {
-      dot(points_[bus], radius_,
-          colours.at(static_cast<std::size_t>(protection_of(plan_.exposure.buses[bus]))));
+      dot(points_[bus], radius_, colours.at(static_cast<std::size_t>(protection_of(plan_, bus))));
     }
     for (const BusIndex bus : plan_.options.strategic) square(points_[bus], 1.8 * radius_ + 1);
   }

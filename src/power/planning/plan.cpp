@@ -5,6 +5,7 @@
 #include <set>
 
 #include "grid/placement.hpp"
+#include "planning/anchors.hpp"
 #include "planning/loose_bounds.hpp"
 
 namespace meridian::planning {
@@ -77,8 +78,22 @@ Model add_stations(const Model& existing, Plan& plan) {
   return *grid::seal(std::move(fleet));
 }
 
-void choose_signed(Model& fleet, Plan& plan) {
+// The same stations, but that plain devices, which can't sign, are unsigned and measure nothing.
+grid::ModelPtr signable_part(Model fleet) {
+  std::erase_if(fleet.channels, [&](const grid::Channel& channel) {
+    return !fleet.stations[channel.station].address.empty();
+  });
+  for (grid::Station& station : fleet.stations) {
+    if (!station.address.empty()) station.signing = grid::Signing::none;
+  }
+  return grid::seal(std::move(fleet));
+}
+
+void choose_signed(const grid::ModelPtr& signable, AnchorForecast& anchors, Plan& plan) {
   const PlanOptions& options = plan.options;
+  const Model& fleet = *signable;
+  const auto can_sign = [&](StationIndex station) { return fleet.stations[station].address.empty(); };
+  plan.signable = std::ranges::count_if(first_indices(fleet.stations.size()), can_sign);
   std::vector<StationIndex> first =
       options.sign_afresh ? std::vector<StationIndex>{} : signed_stations(fleet);
   if (options.budget && *options.budget < first.size()) {
@@ -89,20 +104,28 @@ void choose_signed(Model& fleet, Plan& plan) {
     throw Error("the budget is {} stations, and the plan has only {}", *options.budget,
                 fleet.stations.size());
   }
-  plan.strategic_signing = fewest_stations(fleet, first, options.strategic, options.time_limit);
-  std::vector<StationIndex> strategic = plan.strategic_signing.added;
+  std::vector<StationIndex> with_strategic = first;
+  std::ranges::copy(fewest_stations(fleet, first, options.strategic, options.time_limit).added,
+                    std::back_inserter(with_strategic));
+  anchors.complete(with_strategic, options.strategic);
+  plan.strategic_signing.assign(with_strategic.begin() + std::ssize(first), with_strategic.end());
   plan.budget =
-      options.budget.value_or(std::max(first.size() + strategic.size(), (fleet.stations.size() + 5) / 10));
+      std::min(plan.signable,
+               options.budget.value_or(std::max(with_strategic.size(), (fleet.stations.size() + 5) / 10)));
 
-  // A strategic bus outweighs any number of others, so backing it up comes before reaching further.
+  // A strategic bus outweighs any number of others, so it comes first also if the budget is too small for
+  // all.
   std::vector<double> worth = grid::backbone_worth(fleet.network);
   const double all_others = std::reduce(worth.begin(), worth.end());
   for (const BusIndex bus : options.strategic) worth[bus] = 100 * all_others;
-  if (first.size() + strategic.size() <= plan.budget)
-    first.insert(first.end(), strategic.begin(), strategic.end());
-  if (options.shrink_loose_bounds) LooseBoundForecast(grid::seal(fleet)).extend(first, plan.budget);
+  if (with_strategic.size() <= plan.budget) first = with_strategic;
+  if (options.shrink_loose_bounds) LooseBoundForecast(signable).extend(first, plan.budget);
+  anchors.extend(first, worth);
   plan.signing_order = grid::signing_order(fleet, worth, fleet.stations.size(), first);
+  std::ranges::stable_partition(plan.signing_order, can_sign);
+}
 
+void sign_as_planned(const Plan& plan, Model& fleet) {
   for (std::size_t rank = 0; rank < plan.signing_order.size(); ++rank) {
     grid::Station& station = fleet.stations[plan.signing_order[rank]];
     if (rank >= plan.budget) station.signing = grid::Signing::none;
@@ -110,14 +133,14 @@ void choose_signed(Model& fleet, Plan& plan) {
   }
 }
 
-void weigh_budgets(Plan& plan) {
+void weigh_budgets(AnchorForecast& anchors, Plan& plan) {
   const std::vector<grid::Bus>& buses = plan.model->network.buses;
   plan.backbone_kv = std::min(345.0, std::ranges::max(buses, {}, &grid::Bus::base_kv).base_kv);
   plan.backbone_buses =
       std::ranges::count_if(buses, [&](const grid::Bus& bus) { return bus.base_kv >= plan.backbone_kv; });
   std::set<std::size_t> sizes{0, plan.budget};
   for (const std::size_t percent : {1, 2, 5, 10, 15, 20, 30, 40, 50, 60, 70, 80, 90, 100}) {
-    sizes.insert((plan.signing_order.size() * percent + 50) / 100);
+    sizes.insert(std::min(plan.signable, (plan.signing_order.size() * percent + 50) / 100));
   }
   Observer observer(*plan.model);
   LooseBoundForecast forecast(plan.model);
@@ -125,14 +148,15 @@ void weigh_budgets(Plan& plan) {
     const std::vector<StationIndex> stations(plan.signing_order.begin(),
                                              plan.signing_order.begin() + static_cast<std::ptrdiff_t>(size));
     const Flags is_signed = observer.only(stations);
-    const Flags& anchored = observer.determined_by(is_signed);
+    const Flags anchored = anchors.anchored_by(stations);
     BudgetStep& step = plan.budgets.emplace_back(BudgetStep{size});
     for (std::size_t bus = 0; bus < buses.size(); ++bus) {
       step.anchored += anchored[bus];
       if (buses[bus].base_kv >= plan.backbone_kv) step.backbone_anchored += anchored[bus];
     }
     for (const BusIndex bus : plan.options.strategic) step.strategic_anchored += anchored[bus];
-    std::vector<double> bounds_pu = forecast.bounds_pu(anchored);
+    std::vector<double> bounds_pu = forecast.bounds_pu(observer.determined_by(is_signed));
+    if (size == plan.budget) plan.anchored = anchored;
     if (size == plan.budget) plan.loose_bounds_pu = bounds_pu;
     std::ranges::sort(bounds_pu);
     step.bound_median_pu = bounds_pu[bounds_pu.size() / 2];
@@ -156,9 +180,12 @@ Plan make_plan(Model existing, const PlanOptions& options) {
   plan.observable_before = std::ranges::count(observer.determined_by(observer.every_station()), 1);
 
   Model fleet = add_stations(*sealed, plan);
-  choose_signed(fleet, plan);
+  const grid::ModelPtr signable = signable_part(fleet);
+  AnchorForecast anchors(*signable);
+  choose_signed(signable, anchors, plan);
+  sign_as_planned(plan, fleet);
   plan.model = grid::seal(std::move(fleet));
-  weigh_budgets(plan);
+  weigh_budgets(anchors, plan);
   plan.exposure = assess_exposure(*plan.model, options.time_limit);
   return plan;
 }

@@ -35,15 +35,18 @@ struct Plan {
   std::size_t existing_stations = 0;
   std::size_t observable_before = 0;
   Selection placement;  // Its stations are those of `model` that `is_new` marks.
-  Selection strategic_signing;
+  std::vector<StationIndex> strategic_signing;
   grid::ModelPtr model;  // The existing stations and the new, signed as planned.
   Flags is_new;
-  std::vector<StationIndex> signing_order;
+  std::vector<StationIndex> signing_order;  // Plain devices are last.
+  std::size_t signable = 0;                 // The stations that are no plain devices.
   std::size_t budget = 0;
   double backbone_kv = 0;  // The backbone is the buses at or above this.
   std::size_t backbone_buses = 0;
   std::vector<BudgetStep> budgets;
-  std::vector<double> loose_bounds_pu;  // By bus, at the budget.
+  // By bus, at the budget.
+  Flags anchored;
+  std::vector<double> loose_bounds_pu;
   Exposure exposure;
 };
 

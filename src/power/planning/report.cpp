@@ -73,12 +73,15 @@ std::string describe_signing(const Plan& plan) {
   if (plan.budget > 0)
     text += fmt::format("  In order: {}.\n",
                         list_of(ids_of(plan, std::span(plan.signing_order).first(plan.budget))));
+  if (const std::size_t plain = plan.model->stations.size() - plan.signable; plain > 0)
+    text += fmt::format(
+        "  {} are plain devices, which can't sign. To have an agent sign for one, empty its address.\n",
+        plain);
   if (strategic > 0) {
-    text +=
-        fmt::format("  The {} strategic buses need {} more signed: {}\n", strategic,
-                    plan.strategic_signing.added.size(), list_of(ids_of(plan, plan.strategic_signing.added)));
+    text += fmt::format("  The {} strategic buses need {} more signed: {}\n", strategic,
+                        plan.strategic_signing.size(), list_of(ids_of(plan, plan.strategic_signing)));
     std::vector<BusIndex> left = plan.options.strategic;
-    std::erase_if(left, [&](BusIndex bus) { return plan.exposure.buses[bus].anchored; });
+    std::erase_if(left, [&](BusIndex bus) { return plan.anchored[bus] != 0; });
     if (!left.empty())
       text += fmt::format("  Left without an anchor: buses {}.\n", list_of(numbers_of(plan, left)));
   }
@@ -124,12 +127,12 @@ void write_buses(const Plan& plan, const std::filesystem::path& path) {
     const grid::Bus& bus = plan.model->network.buses[index];
     const BusExposure& exposure = plan.exposure.buses[index];
     table.row(bus.number, bus.name, bus.base_kv,
-              exposure.anchored     ? "anchored"
-              : exposure.observable ? "observable"
-                                    : "unobservable",
+              plan.anchored[index] != 0 ? "anchored"
+              : exposure.observable     ? "observable"
+                                        : "unobservable",
               count_or_empty(exposure.attack_least), count_or_empty(exposure.attack.size()),
               list_of(ids_of(plan, exposure.attack), exposure.attack.size()),
-              tables::Fixed{exposure.anchored ? no_value : plan.loose_bounds_pu[index], 4});
+              tables::Fixed{plan.anchored[index] != 0 ? no_value : plan.loose_bounds_pu[index], 4});
   }
   table.finish();
 }
@@ -158,17 +161,19 @@ void write_budgets(const Plan& plan, const std::filesystem::path& path) {
 
 }  // namespace
 
-Protection protection_of(const BusExposure& bus) {
+Protection protection_of(const Plan& plan, std::size_t index) {
+  const BusExposure& bus = plan.exposure.buses[index];
   if (!bus.observable) return Protection::unobservable;
-  if (bus.anchored) return Protection::anchored;
+  if (plan.anchored[index] != 0) return Protection::anchored;
+  if (bus.needs_signed) return Protection::needs_signed;
   if (bus.attack.size() == 1) return Protection::needs_one;
   return bus.attack.size() == 2 ? Protection::needs_two : Protection::needs_several;
 }
 
 std::array<std::size_t, protection_labels.size()> count_protections(const Plan& plan) {
   std::array<std::size_t, protection_labels.size()> counts{};
-  for (const BusExposure& bus : plan.exposure.buses)
-    ++counts.at(static_cast<std::size_t>(protection_of(bus)));
+  for (std::size_t bus = 0; bus < plan.anchored.size(); ++bus)
+    ++counts.at(static_cast<std::size_t>(protection_of(plan, bus)));
   return counts;
 }
 

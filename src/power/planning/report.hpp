@@ -7,13 +7,20 @@
 
 namespace meridian::planning {
 
-enum class Protection : std::uint8_t { anchored, needs_several, needs_two, needs_one, unobservable };
+enum class Protection : std::uint8_t {
+  anchored,
+  needs_signed,
+  needs_several,
+  needs_two,
+  needs_one,
+  unobservable
+};
 
-constexpr std::array<std::string_view, 5> protection_labels{
-    "anchored by signed stations", "needs several; no pair was found", "two stations can move it",
-    "one station can move it", "unobservable"};
+constexpr std::array<std::string_view, 6> protection_labels{
+    "anchored by signed stations", "needs a signed one; not anchored", "needs several; no pair was found",
+    "two stations can move it",    "one station can move it",          "unobservable"};
 
-Protection protection_of(const BusExposure& bus);
+Protection protection_of(const Plan& plan, std::size_t index);
 std::array<std::size_t, protection_labels.size()> count_protections(const Plan& plan);
 
 // The stations whose links would hide the most, worst first.

@@ -13,6 +13,7 @@
 #include "operations/credentials.hpp"
 #include "operations/free_ports.hpp"
 #include "operations/machines.hpp"
+#include "operations/plain_devices.hpp"
 #include "site/config_file.hpp"
 #include "site/exact_phasors.hpp"
 #include "site/folder.hpp"
@@ -69,6 +70,7 @@ grid::Model make_model(const InitOptions& options, std::vector<std::string>& not
   require_base_voltages(model,
                         [&](const grid::Station& station) { return has_agents || !station.address.empty(); });
   for (grid::Station& station : model.stations) {
+    require_able_to_sign(station);
     station.paths = options.paths.value_or(station.paths);
     if (options.mac && station.is_signed()) station.signing = grid::Signing::mac;
   }

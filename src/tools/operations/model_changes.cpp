@@ -9,6 +9,7 @@
 #include "operations/bundles.hpp"
 #include "operations/cluster_watch.hpp"
 #include "operations/machines.hpp"
+#include "operations/plain_devices.hpp"
 #include "operations/station_keys.hpp"
 #include "site/folder.hpp"
 
@@ -170,6 +171,11 @@ void require_stageable(const site::Site& site, const grid::Model& model) {
     return site.models.station_from(station.id, present) == nullptr &&
            (!site.trial || !station.address.empty());
   });
+  for (const grid::Station& station : model.stations) {
+    // One that an older release let in must not hold up other changes.
+    const grid::Station* today = site.models.station_from(station.id, present);
+    if (today == nullptr || !today->is_signed() || today->address.empty()) require_able_to_sign(station);
+  }
 }
 
 // Release 0.1's subscribers and simulator stop at a model that they can't read, but pass over a change with

@@ -310,7 +310,7 @@ void FullSolve::pull_back(BusIndex bus, const Selection& before, Selection& sele
 }
 
 void FullSolve::find_suspects(int round) {
-  suspects_ = &residual_test_.find(problem_, *solution_, round,
+  suspects_ = &residual_test_.find(problem_, *solution_, solver_, round,
                                    [&](RowIndex row) { return neighbour_test_.is_likely_fault(row); });
 }
 

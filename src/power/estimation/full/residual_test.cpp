@@ -93,6 +93,45 @@ void ResidualTest::score_idle_branch(BranchIndex branch, const solver::Problem& 
   if (score > alarm_score) found.push_back({currents.front(), score});
 }
 
+// The solve averages a station's channels, though they may share one error. This works out what that adds to
+// a residual's variance. It takes a pass over the whole grid, and so is only for a few rows that only just
+// fail.
+void ResidualTest::allow_for_shared_errors(const solver::Problem& problem, const solver::Solution& solution,
+                                           const solver::Solver& solver) {
+  constexpr std::size_t candidates_max = 12;
+  const auto is_plain = [](const Suspect& suspect) { return suspect.score > 4 * alarm_score; };
+  if (candidates_.empty() || candidates_.size() > candidates_max ||
+      std::ranges::any_of(candidates_, is_plain) ||
+      std::ranges::none_of(layout_.common_variances,
+                           [](double variance) { return variance > 0 && variance != solver::absent; }))
+    return;
+  for (Suspect& suspect : candidates_) {
+    if (suspect.whole_station || suspect.score <= alarm_score) continue;
+    std::vector<Complex> reach(layout_.bus_count);
+    for (const solver::Term& term : layout_.rows->terms(suspect.row)) {
+      if (term.applies(problem.branch_open)) reach[term.bus] += std::conj(term.coefficient);
+    }
+    solver.multiply_by_covariance(reach);
+    double added = 0;
+    for (StationIndex station = 0; station < std::ssize(layout_.common_variances); ++station) {
+      Complex together;
+      double apart = 0;
+      for (auto [channel, last] = layout_.channels_of(station); channel < last; ++channel) {
+        if (solution.used[channel] == 0) continue;
+        const Complex pull = std::conj(layout_.rows->evaluate(channel, reach, problem.branch_open)) /
+                             problem.variances[channel];
+        const Complex part = ((channel == suspect.row ? 1.0 : 0.0) - pull) * problem.values_pu[channel];
+        together += part;
+        apart += std::norm(part);
+      }
+      if (std::norm(together) > apart)
+        added += layout_.common_variances[station] * (std::norm(together) - apart);
+    }
+    const double variance = solution.redundancies[suspect.row] * problem.variances[suspect.row];
+    suspect.score *= variance / (variance + added);
+  }
+}
+
 void ResidualTest::cast_shadow(RowIndex row, double level, int full_hops, int hops_max) {
   std::size_t next = shadowed_.size();
   const auto reach = [&](BusIndex bus) {
@@ -111,7 +150,8 @@ void ResidualTest::cast_shadow(RowIndex row, double level, int full_hops, int ho
 }
 
 const std::vector<ResidualTest::Suspect>& ResidualTest::find(const solver::Problem& problem,
-                                                             const solver::Solution& solution, int round,
+                                                             const solver::Solution& solution,
+                                                             const solver::Solver& solver, int round,
                                                              const std::function<bool(RowIndex)>& is_likely) {
   for (const BusIndex bus : shadowed_) shadows_[bus] = 0;
   shadowed_.clear();
@@ -124,6 +164,7 @@ const std::vector<ResidualTest::Suspect>& ResidualTest::find(const solver::Probl
     const double score = residual_score(problem, solution, row);
     if (score > candidate_score) candidates_.push_back({row, score});
   }
+  allow_for_shared_errors(problem, solution, solver);
   if (!candidates_.empty()) {
     std::vector<Suspect> idle;
     team_.run(taps_ != nullptr ? 2 : 1, [&](int task) {

@@ -27,7 +27,8 @@ class ResidualTest {
   // Each round is less patient than the last, so that a few are enough. `is_likely` says which rows other
   // evidence points to.
   const std::vector<Suspect>& find(const solver::Problem& problem, const solver::Solution& solution,
-                                   int round, const std::function<bool(RowIndex)>& is_likely = {});
+                                   const solver::Solver& solver, int round,
+                                   const std::function<bool(RowIndex)>& is_likely = {});
   // After find: a suspect may have moved this bus.
   [[nodiscard]] bool in_shadow(BusIndex bus) const;
 
@@ -41,6 +42,8 @@ class ResidualTest {
                      std::vector<Suspect>& found) const;
   void score_idle_branch(BranchIndex branch, const solver::Problem& problem, const solver::Solution& solution,
                          std::vector<Suspect>& found) const;
+  void allow_for_shared_errors(const solver::Problem& problem, const solver::Solution& solution,
+                               const solver::Solver& solver);
   void cast_shadow(RowIndex row, double level, int full_hops, int hops_max);
 
   const Layout& layout_;

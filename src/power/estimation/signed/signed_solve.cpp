@@ -291,7 +291,7 @@ void SignedSolve::solve_and_test(const std::stop_token& stop) {
   for (int round = 0; round < rounds_max; ++round) {
     if (round > 0 || !beside || !neighbours_agreed_) solve(stop);
     if (stop.stop_requested()) return;
-    const auto& suspects = residual_test_.find(problem_, *solution_, round);
+    const auto& suspects = residual_test_.find(problem_, *solution_, solver_, round);
     if (suspects.empty()) return;
     for (const ResidualTest::Suspect& suspect : suspects) {
       if (round + 1 == rounds_max) {
