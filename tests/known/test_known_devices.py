@@ -6,7 +6,7 @@ import subprocess
 import time
 from contextlib import suppress
 
-from circuit import chain, polar
+from circuit import polar
 from harness import BINARY, wait_for
 from lab import FIRST_GROUP, USUAL_TIMES, edit_rows, estimates, let_pass, next_second, promise
 from lab import rows_of, soon
