@@ -13,7 +13,7 @@
  * ALERT_WRITER, which notices every restart at once. With neither it has not been finished.
  *
  * With SURPLUS the frame starts out saved, on any three or more stores, and there is no writer. Any store may
- * copy it at any time, and the fourth and fifth in the shard's order give up their copies
+ * copy it at any time, and two of them give up their copies
  * (src/storage/store/surplus.cpp), both at once and however long after their witnesses answered. They notice no
  * restart of a witness. It is then also checked that three hold the frame whenever no loss is outstanding.
  * That takes seconds with SLOW_STORES=0, and minutes (11 and 13 million states) with 1 or 16.
@@ -104,7 +104,7 @@ inline check() {
 #endif
 
 #ifdef SURPLUS
-#define AHEAD(store) ((store) - 1)
+#define OTHERS(store) (ALL & ~(store)) /* Stores that lack room stand last, so any order is possible. */
 #ifdef LEAVING_WITNESS
 #define IS_GIVING_UP(store) false
 #else
@@ -125,7 +125,7 @@ active proctype surplus() {
        if :: last = 0 :: last = 1 fi;
        if
        :: holds = holds | store /* Repair. */
-       :: (holds & store & AHEAD(8 << last)) && !IS_GIVING_UP(store) -> witnesses[last] = witnesses[last] | store
+       :: (holds & store & OTHERS(8 << last)) && !IS_GIVING_UP(store) -> witnesses[last] = witnesses[last] | store
        :: COUNT(witnesses[last]) >= 3 -> holds = holds & ~(8 << last); witnesses[last] = 0
        fi;
        check();

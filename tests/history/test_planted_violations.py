@@ -387,3 +387,22 @@ def test_a_record_of_several_cells(order, rule):
 def test_a_cell_answers_only_for_its_own_buses():
     findings = [Finding(feed.ZERO_INJECTION, feed.EXCLUDED, 0, "ZI3")]
     assert Network(CASE, CHANNELS, own=[3, 5]).undetermined(findings).tolist() == [False, True]
+
+
+@pytest.mark.parametrize("marks, fault, is_right", [
+    ([(186, 195), (195, 204)], {"expect": ["power cut"]}, True),
+    ([(186, 211)], {"expect": ["power cut"]}, False),
+    ([(185, 190)], {"expect": ["power cut"]}, False),
+    ([(185, 185.1)], {"expect": ["power cut"]}, False),
+    ([(195, 195.1)], {"expect": ["few skips"]}, True),
+    ([(206, 206.1)], {"expect": ["few skips"]}, False),
+    ([(201, 202), (202, 203)], {"expect": ["few skips"]}, False),
+    ([(201, 201.1)], {"expect": ["no skips"]}, False),
+    ([(201, 201.1)], {"expect": ["no skips"], "cells": {"1": ["no skips", "acks"]}}, False),
+    ([(201, 201.1)], {"expect": ["no skips"], "cells": {"1": ["few skips"]}}, True),
+])
+def test_history_is_marked_only_where_a_fault_explains_it(marks, fault, is_right):
+    plan = [phases.Phase("calm", 100, 200, ["no skips"]), phases.Phase("fault", 200, 205, **fault)]
+    spans = [range(round(start * RATE), round(end * RATE)) for start, end in marks]
+    phases.unknown_spans(verdict := Verdict(), spans, plan, RATE)
+    assert broken(verdict) == ("" if is_right else "history is unknown only around a fault")

@@ -4,7 +4,7 @@ import os
 import time
 
 from harness import wait_for
-from lab import estimates, following, let_pass, time_of
+from lab import estimates, following, let_pass, next_second, rows_of, time_of
 from shelves import RATE, WINDOW, blocks, sealed_window, start_archive
 
 
@@ -31,7 +31,7 @@ def test_frames_that_went_with_three_disks_are_known_to_be_lost(lab):
     site.start(*holders)
     wait_for(lambda: site.says("caught_up", *site.role("store")), "the stores")
     assert site.query("export", *span).returncode == 3
-    assert "three disks were empty at once" in site.run("doctor", check=False).stdout
+    assert "three disks were empty or old at once" in site.run("doctor", check=False).stdout
 
 
 def test_published_estimates_outlive_a_restart_while_stores_are_down(lab):
@@ -82,3 +82,35 @@ def test_a_store_starts_though_a_log_file_cannot_be_opened(lab):
     max(site.data_folder("store-3").glob("*.log")).chmod(0)
     site.launch("store-3")
     wait_for(lambda: site.says("caught_up", "store-3"), "store-3 to be at work")
+
+
+def test_a_trend_shows_no_forgery(lab):
+    site = lab.simulated("--signed-share", 1).begin()
+    (site.logs / "forge.toml").write_text(
+        '[[event]]\nwhat = "bad-signatures"\nstations = [1]\ngenuine_follows = false\n')
+    site.run("disturb", site.logs / "forge.toml")
+    site.feed.next(lambda one: any("signature" in entry["reason"] for entry in one["measurements"]))
+    done = site.query("trend", *let_pass(1), "--stations", "1,2", "--points", 1, "--unverified")
+    assert {row["station"] for row in rows_of(done) if row["mean"]} == {"2"}
+
+
+def test_completeness_has_nothing_due_from_a_removed_station(lab):
+    site = lab.wired().begin()
+    start = next_second()
+    removed = time_of(site.change_model("station remove", 2))
+    end = let_pass(2)[1]
+    kept, gone = rows_of(site.query("completeness", start, end, "--stations", "1,2"))
+    assert int(kept["due"]) == (end - start) * site.rate
+    assert int(gone["due"]) == round((removed - start) * site.rate)
+
+
+def test_a_site_that_has_filled_up_takes_another_store(lab):
+    site = lab.simulated(rate=RATE, disk_cap_mb=3)
+    stores = start_archive(site)
+    site.start(*site.role("estimator"))
+    site.simulate()
+    wait_for(lambda: sum(not site.says("accepting", store) for store in stores) >= 3, "them to fill")
+    wait_for(lambda: not any(site.says("repair_done", store) for store in stores), "repair to stop", 20)
+    site.run("roster add", "store")
+    site.launch("store-6")
+    wait_for(lambda: site.says("caught_up", "store-6"), "the newcomer to catch up")

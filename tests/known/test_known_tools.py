@@ -4,8 +4,7 @@ import os
 import subprocess
 import time
 
-from lab import next_second, rows_of
-from lab import USUAL_TIMES, estimates, lacks_a_station, let_pass, promise, time_of
+from lab import USUAL_TIMES, estimates, lacks_a_station, promise
 
 
 def test_stations_with_one_path_miss_no_estimate_at_a_new_certificate(lab):
@@ -35,12 +34,3 @@ def test_status_gives_up_on_no_running_node_of_a_crowded_machine(lab):
     while time.time() < start + 10:
         silent = [node["name"] for node in site.status(tries=1)["nodes"] if not node["up"]]
         promise(not silent, f"it calls {silent} down")
-
-
-def test_completeness_has_nothing_due_from_a_removed_station(lab):
-    site = lab.wired().begin()
-    start = next_second()
-    removed = time_of(site.change_model("station remove", 2))
-    [row] = rows_of(site.query("completeness", start, let_pass(3)[1], "--stations", 2))
-    promise(int(row["due"]) <= (removed - start) * site.rate + 1,
-            f"it was in the model for {removed - start:.1f} s, and {row['due']} frames are due")

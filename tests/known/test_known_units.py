@@ -37,24 +37,12 @@ def test_a_concentrators_secret_keeps_no_mac_frame_out(lab):
     unit(lab, "concentrator", "AForgerWithAConcentratorsSecretKeepsNoMacFrameOut")
 
 
-def test_three_copies_are_restored_while_they_fit(lab):
-    unit(lab, "store", "RestoresThreeCopiesWhileTheyFit")
-
-
-def test_damage_that_loses_no_frame_leaves_no_doubt(lab):
-    unit(lab, "store", "ToThreeStoresLeavesNoDoubtIfNoFrameIsLost")
-
-
 def test_a_third_store_restarts_while_two_are_gone(lab):
     unit(lab, "store", "AThirdStoreRestartsWhileTwoAreGone")
 
 
 def test_a_restart_of_all_stores_compares_no_frames_again(lab):
     unit(lab, "store", "DoesNotCompareStandInsFramesAgainWhenAllRestart")
-
-
-def test_configurations_in_turn_go_to_the_stores_once(lab):
-    unit(lab, "store", "FramesThatTakeConfigurationsInTurnSendEachOnlyOnce")
 
 
 def test_forgeries_take_little_room_in_the_stores(lab):

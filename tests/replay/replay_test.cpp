@@ -91,12 +91,38 @@ TEST_F(Replay, NoticesAnEstimateThatDoesNotFollowFromItsFrames) {
   SampleFrame rival = frame(4, first + 1, 0.002);
   rival.delay_ms = 1;
   rig.offer(1, rival);
-  publish(first + 1, 1);
+  publish(first + 1, 1, {}, -1e-3F);
   const auto results = confirm();
   ASSERT_EQ(results.size(), 2U);
   EXPECT_EQ(results[0].outcome, Verdict::differs);
   EXPECT_EQ(results[1].outcome, Verdict::ambiguous);
   EXPECT_EQ(results[1].stations, std::vector<StationId>{4});
+}
+
+TEST_F(Replay, FindsWhichOfConflictingFramesAnEstimateHad) {
+  archive_frames(first);
+  for (const StationId station : {3, 4}) {
+    SampleFrame rival = frame(station, first, 0.001 * station);
+    rival.delay_ms = 1;
+    rig.offer(1, rival);
+  }
+  publish(first, 1);
+  EXPECT_EQ(confirm().at(0).outcome, Verdict::confirmed);
+}
+
+// The second is saved by an estimator that has restarted with the new setting.
+TEST_F(Replay, ConfirmsEstimatesOfAnEarlierModelError) {
+  for (const Slot slot : {first, first + 1, first + 2}) archive_frames(slot);
+  publish(first, 1);
+  rig.change_site([](site::Site& site) { site.settings.model_error = 0; });
+  rig.world.run_for(100ms);
+  publish(first + 1, 1);
+  options.model_error = 0;
+  publish(first + 2, 1);
+  rig.change_site([](site::Site& site) { site.settings.model_error = 0.3; });
+  const auto results = confirm();
+  ASSERT_EQ(results.size(), 3U);
+  for (const auto& result : results) EXPECT_EQ(result.outcome, Verdict::confirmed) << result.slot - first;
 }
 
 TEST_F(Replay, HoldsAnOlderReleasesEstimateToItsSigmas) {

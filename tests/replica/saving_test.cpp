@@ -214,6 +214,43 @@ TEST_F(History, MarksWhatFitsNeitherInMemoryNorOnDisk) {
   expect_whole(until - 600, until);
 }
 
+TEST_F(History, MarksWhatFullDisksAndARollingRestartHaveCost) {
+  start();
+  run_for(2s);
+  all(Role::store, &SimulatedHost::kill);
+  for (SimulatedHost* replica : cluster_->with(Role::estimator)) replica->disk().full = true;
+  run_for(3s);
+  for (SimulatedHost* replica : cluster_->with(Role::estimator)) {
+    replica->shut_down();
+    run_for(100ms);
+    replica->start();
+    run_for(5s);
+  }
+  const Slot until = cluster_->present();
+  for (SimulatedHost* replica : cluster_->with(Role::estimator)) replica->disk().full = false;
+  recover(12s);
+  EXPECT_GT(expect_each_loss_told(until), 0U);
+  expect_whole(from_, from_ + 60);
+}
+
+// The file is from a stop at a later time, as after one with the clocks ahead.
+TEST_F(History, TakesAStopInGoodOrderOnlyForTheNextStart) {
+  start();
+  run_for(30s);
+  all(Role::estimator, &SimulatedHost::shut_down);
+  run_for(100ms);
+  const Bytes stopped = cluster_->with(Role::estimator)[0]->disk().read_whole("stopped").value();
+  start();
+  all(Role::estimator, &SimulatedHost::shut_down);
+  for (SimulatedHost* replica : cluster_->with(Role::estimator)) replica->disk().replace_whole("stopped", stopped);
+  recover(1s);
+  all(Role::store, &SimulatedHost::kill);
+  const Slot until = run_to_a_release();
+  for (SimulatedHost* host : cluster_->nodes()) host->cut_power();
+  recover();
+  EXPECT_FALSE(read(until - 30, until - 29).doubts.empty());
+}
+
 TEST_F(History, MarksAVersionWhoseVotersNeverLearnItsFate) {
   start();
   const Slot until = run_to_a_release_that_no_replica_knows_of();

@@ -130,7 +130,7 @@ TEST(Admission, AFloodOfLargeFramesCostsOnlyItsOwnAllowance) {
   EXPECT_EQ(rig.save(1, rig.station(3).frame(rig.first_slot - 1000)), Outcome::saved);
 }
 
-TEST(Admission, DISABLED_FramesThatTakeConfigurationsInTurnSendEachOnlyOnce) {
+TEST(Admission, FramesThatTakeConfigurationsInTurnSendEachOnlyOnce) {
   const auto bytes_sent = [](int configurations) {
     Rig rig(1, sample_site(Rig::station_count, {}, 5, 100));
     const std::array<SampleStation, 2> devices{
@@ -145,8 +145,26 @@ TEST(Admission, DISABLED_FramesThatTakeConfigurationsInTurnSendEachOnlyOnce) {
     return bytes;
   };
   const std::size_t with_one = bytes_sent(1), with_two = bytes_sent(2);
-  PROMISE();
   EXPECT_LT(with_two, with_one * 3 / 2);
+}
+
+TEST(Admission, FramesKeepTheirOwnConfigurationsHoweverManyTakeTurns) {
+  Rig rig;
+  std::vector<SampleStation> devices;
+  for (const int rate : {10, 12, 15, 20, 30, 60}) devices.push_back({*rig.site, 3, {}, rate});
+  std::map<Slot, wire::ConfigTag> tags;
+  for (Slot slot = rig.first_slot - 300; slot < rig.first_slot; ++slot) {
+    const SampleFrame frame = rig.world.random().pick(devices).frame(slot);
+    tags[slot] = frame.tag;
+    rig.offer(0, frame);
+  }
+  ASSERT_TRUE(rig.wait_all_saved());
+  rig.reader().read_frames({0, rig.slot_now()}, {}, [&](std::span<const archive::Block> blocks) {
+    for (const archive::Block& block : blocks) {
+      for (std::size_t at = 0; at < block.size(); ++at) EXPECT_EQ(block[at].tag, tags.at(block.slot_at(at)));
+    }
+  });
+  rig.expect_exactly_the_saved();
 }
 
 TEST(Admission, DISABLED_ForgeriesTakeLittleMoreRoomThanGenuineFrames) {

@@ -94,6 +94,19 @@ TEST(Handover, TheNewcomerWaitsUntilItsForerunnerTakesNoMoreWrites) {
   rig.expect_exactly_the_saved();
 }
 
+TEST(Handover, ANewcomerThatHasCaughtUpCountsAmongThreeEmptyDisks) {
+  Rig rig(1, with_spare_stores(2));
+  rig.shelve_past(4);
+  hand_over(rig, rig.stores[0], rig.stores[5]);
+  rig.world.run_for(40s);
+  for (const int store : {5, 1, 2}) Rig::destroy(rig.stores[store]);
+  for (const int store : {5, 1, 2}) rig.stores[store]->start();
+  ASSERT_TRUE(rig.wait_for("caught_up"));
+  const Rig::Contents contents = rig.read_all();
+  EXPECT_LT(contents.frames.size(), rig.saved().size());
+  EXPECT_FALSE(contents.completeness.complete());
+}
+
 TEST(Handover, AStoreThatStaysInTheSiteGivesUpWhatItHandedOver) {
   Rig rig(1, with_spare_stores(2));
   rig.shelve_past(4);
@@ -101,6 +114,13 @@ TEST(Handover, AStoreThatStaysInTheSiteGivesUpWhatItHandedOver) {
   rig.world.run_for(40s);
   for (const auto& [frame, copies] : rig.sealed_copies()) ASSERT_EQ(copies, 3);
   rig.expect_exactly_the_saved();
+}
+
+std::array<std::vector<SimulatedHost*>, 2> others_and_members(const Rig& rig, std::size_t shard) {
+  std::array<std::vector<SimulatedHost*>, 2> by_membership;
+  for (SimulatedHost* store : rig.stores)
+    by_membership[std::ranges::count(rig.site->shards[shard].stores, store->self())].push_back(store);
+  return by_membership;
 }
 
 // Each round hands a shard over, and troubles two stores at any moment of the copying.
@@ -117,9 +137,7 @@ void run_handovers(std::uint64_t seed) {
   };
   for (int round = 0; round < 4 && !::testing::Test::HasFailure(); ++round) {
     const std::size_t shard = random.below(2);
-    std::array<std::vector<SimulatedHost*>, 2> by_membership;
-    for (SimulatedHost* store : rig.stores)
-      by_membership[std::ranges::count(rig.site->shards[shard].stores, store->self())].push_back(store);
+    const auto by_membership = others_and_members(rig, shard);
     SimulatedHost* from = random.pick(by_membership[1]);
     SimulatedHost* to = random.pick(by_membership[0]);
     if (random.chance(0.5)) to->kill();
@@ -145,6 +163,48 @@ TEST(Handover, RandomOnesLoseNothingThoughTwoDisksGoWithEach) {
   for (std::uint64_t seed = 1; seed <= seed_count(12) && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     run_handovers(seed);
+  }
+}
+
+// Retention eats into the past meanwhile, and holds come and go.
+void run_mixed(std::uint64_t seed) {
+  site::Site site = with_spare_stores(2);
+  site.settings.retention = 40s;
+  Rig rig(seed, site);
+  world::Random& random = rig.world.random();
+  Oracle oracle(rig);
+  oracle.watch(25s);
+  for (int round = 0; round < 6 && !::testing::Test::HasFailure(); ++round) {
+    const Slot from = rig.slot_now() - rig.site->settings.rate.slots_in(random.between(5s, 35s));
+    rig.change_site([&](site::Site& changed) {
+      if (!changed.holds.empty() && random.chance(0.3)) changed.holds.erase(changed.holds.begin());
+      changed.holds.push_back({fmt::format("hold-{}", round), from, from + 300});
+    });
+    if (random.chance(0.5)) {
+      const std::size_t shard = random.below(2);
+      const auto by_membership = others_and_members(rig, shard);
+      hand_over(rig, random.pick(by_membership[1]), random.pick(by_membership[0]), shard);
+    }
+    const std::set<SimulatedHost*> chosen{random.pick(rig.stores), random.pick(rig.stores)};
+    std::vector<SimulatedHost*> troubled = rig.stores;
+    std::erase_if(troubled, [&](SimulatedHost* store) { return !chosen.contains(store); });
+    for (SimulatedHost* store : troubled) random.chance(0.5) ? oracle.destroy(store) : store->kill();
+    for (SimulatedHost* store : troubled) {
+      oracle.watch(random.between(100ms, random.pick<Duration>({2s, 30s})));
+      store->start();
+    }
+    oracle.await_claim();
+  }
+  oracle.watch(20s);
+  for (const site::Hold& hold : rig.site->holds)
+    EXPECT_TRUE(rig.reader().read_frames({hold.from_slot, hold.until_slot}, {}, [](auto) {}).complete());
+  EXPECT_LT(rig.sealed_copies().size(), rig.saved().size()) << "retention has deleted nothing";
+}
+
+TEST(Copies, AreThreeWheneverClaimedThroughOutagesHoldsAndHandovers) {
+  for (std::uint64_t seed = 1; seed <= seed_count(6) && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    run_mixed(seed);
   }
 }
 

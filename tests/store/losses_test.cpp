@@ -129,6 +129,102 @@ TEST(Losses, OfThreeDisksEndAsFarAsOneThatComesBackReaches) {
   EXPECT_FALSE(rig.reader().read_frames({newest, rig.slot_now()}, {}, [](auto) {}).complete());
 }
 
+// Returns a slot from before the backups. The frames after them go with the stores' disks.
+Slot put_back_from_backups(Rig& rig, std::size_t count) {
+  rig.flow(30s, 30);
+  const std::span stores = std::span(rig.stores).first(count);
+  std::vector<world::SimulatedDisk::Image> backups;
+  backups.reserve(count);
+  for (SimulatedHost* store : stores) backups.push_back(store->disk().image());
+  rig.flow(10s, 30);
+  EXPECT_TRUE(rig.wait_all_saved());
+  for (SimulatedHost* store : stores) store->cut_power();
+  for (std::size_t at = 0; at < count; ++at) stores[at]->disk().restore(backups[at]);
+  for (SimulatedHost* store : stores) store->start();
+  return rig.first_slot + 60;
+}
+
+void expect_only_the_time_after_the_backups_in_doubt(Rig& rig, Slot before) {
+  ASSERT_TRUE(rig.wait_for("caught_up") && rig.wait_for("repair_done"));
+  rig.world.run_for(10s);
+  const Rig::Contents contents = rig.read_all();
+  EXPECT_LT(contents.frames.size(), rig.saved().size());
+  EXPECT_FALSE(contents.completeness.complete());
+  for (const SimulatedHost* store : rig.stores) EXPECT_EQ(Rig::status(store)["three_copies"], false);
+  EXPECT_TRUE(rig.reader().read_frames({0, before}, {}, [](auto) {}).complete());
+}
+
+TEST(Losses, OfDisksThatArePutBackFromBackupsAreKnownFromTheFirstRead) {
+  for (const std::size_t count : {3, 4}) {
+    Rig rig;
+    const Slot before = put_back_from_backups(rig, count);
+    for (int read = 0; read < 20; ++read, rig.world.run_for(20ms))
+      EXPECT_FALSE(rig.read_all().completeness.complete());
+    expect_only_the_time_after_the_backups_in_doubt(rig, before);
+  }
+}
+
+TEST(Losses, OfAllFiveDisksToBackupsAreKnownToAnEstimator) {
+  Rig rig;
+  rig.estimators[0]->start();
+  expect_only_the_time_after_the_backups_in_doubt(rig, put_back_from_backups(rig, 5));
+}
+
+TEST(Losses, OfAllFiveDisksAreKnownToAnEstimatorThatStartsLater) {
+  Rig rig;
+  rig.estimators[0]->start();
+  rig.flow(5s, 30);
+  ASSERT_TRUE(rig.wait_all_saved());
+  rig.estimators[0]->cut_power();
+  start_with_empty_disks(rig, 5);
+  ASSERT_TRUE(rig.wait_for("caught_up"));
+  rig.world.run_for(20s);
+  rig.estimators[0]->start();
+  rig.world.run_for(2s);
+  EXPECT_FALSE(rig.read_all().completeness.complete());
+  for (const SimulatedHost* store : rig.stores) EXPECT_EQ(Rig::status(store)["three_copies"], false);
+}
+
+TEST(Losses, OfFourDisksDoNotEndWithOneThatComesBack) {
+  Rig rig;
+  rig.shelve_past(3);
+  const auto image = rig.stores[3]->disk().image();
+  start_with_empty_disks(rig, 4);
+  ASSERT_TRUE(rig.wait_for("caught_up"));
+  rig.stores[3]->cut_power();
+  rig.stores[3]->disk().restore(image);
+  rig.stores[3]->start();
+  rig.world.run_for(20s);
+  ASSERT_GT(rig.count_with_fewer_than_three_copies(), 0U);
+  EXPECT_FALSE(
+      rig.reader().read_frames({0, std::get<Slot>(rig.offered.front().identity)}, {}, [](auto) {}).complete());
+}
+
+TEST(Losses, AreNotSeenInOldDisksTwoAtATimeAmongPowerCuts) {
+  for (std::uint64_t seed = 1; seed <= seed_count(4); ++seed) {
+    Rig rig(seed);
+    world::Random& random = rig.world.random();
+    rig.estimators[0]->start();
+    std::map<SimulatedHost*, world::SimulatedDisk::Image> backups;
+    for (int round = 0; round < 8; ++round) {
+      for (SimulatedHost* store : rig.stores) {
+        if (random.chance(0.3)) backups[store] = store->disk().image();
+      }
+      rig.flow(random.between(300ms, 6s), 60);
+      const std::set<SimulatedHost*> old{random.pick(rig.stores), random.pick(rig.stores)};
+      for (SimulatedHost* store : rig.stores) {
+        if (!old.contains(store) && random.chance(0.3)) continue;
+        store->cut_power();
+        if (old.contains(store)) store->disk().restore(backups[store]);
+        store->start();
+      }
+      ASSERT_TRUE(rig.wait_for("caught_up"));
+    }
+    ASSERT_TRUE(rig.wait_all_saved() && rig.wait_for("three_copies")) << seed;
+    rig.expect_exactly_the_saved();
+  }
+}
+
 TEST(Losses, AreNotSeenInDisksThatAreReplacedTwoAtATime) {
   Rig rig;
   rig.shelve_past(2);

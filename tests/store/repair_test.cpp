@@ -180,7 +180,7 @@ TEST(CatchUp, DISABLED_AThirdStoreRestartsWhileTwoAreGone) {
   EXPECT_TRUE(rig.wait_for("caught_up"));
 }
 
-TEST(Damage, DISABLED_ToThreeStoresLeavesNoDoubtIfNoFrameIsLost) {
+TEST(Damage, ToThreeStoresLeavesNoDoubtIfNoFrameIsLost) {
   for (int sound = 0; sound < 5; ++sound) {
     Rig rig(1, one_shard());
     flow_with_stalls(rig, 3s);
@@ -189,9 +189,55 @@ TEST(Damage, DISABLED_ToThreeStoresLeavesNoDoubtIfNoFrameIsLost) {
     }
     rig.world.run_for(120s);
     const Rig::Contents contents = rig.read_all();
-    PROMISE();
     EXPECT_TRUE(contents.frames != rig.saved() || contents.completeness.complete()) << sound;
   }
+}
+
+// With five shards every store has parts of blocks that no other has.
+TEST(Damage, ToEveryStoreLeavesNoDoubtIfItIsInDifferentBlocks) {
+  for (std::uint64_t seed = 1; seed <= seed_count(6); ++seed) {
+    Rig rig(seed);
+    flow_with_stalls(rig, 3s);
+    std::vector<StationId> stations{1, 2, 3, 4, 5};
+    std::ranges::rotate(stations, stations.begin() + static_cast<int>(seed % 5));
+    for (std::size_t at = 0; at < rig.stores.size(); ++at) {
+      for (const std::string& name : Rig::segments_of(rig.stores[at])) {
+        const auto file = rig.stores[at]->disk().open(name);
+        const auto entry = store::read_index(*file, store::SegmentId::parse(name).value()).value().find(stations[at]);
+        if (entry) file->write_at(entry->offset + entry->size / 2, Bytes(4, 0xEE));
+      }
+    }
+    rig.world.run_for(60s);
+    EXPECT_TRUE(rig.wait_for("three_copies")) << seed;
+    EXPECT_EQ(rig.count_with_fewer_than_three_copies(), 0U);
+    rig.expect_exactly_the_saved();
+  }
+}
+
+// What the three would also see if the two were only away, and had saved frames with the third's newer disk.
+TEST(CatchUp, AThirdStoreThatRestartsWhileTwoAreGoneProvesNothing) {
+  Rig rig(1, one_shard());
+  for (const int gone : {0, 1}) {
+    for (const int other : {2, 3, 4}) rig.world.cut(*rig.stores[gone], *rig.stores[other]);
+  }
+  flow_and_seal(rig);
+  rig.stores[2]->kill();
+  const auto backup = rig.stores[2]->disk().image();
+  for (const int other : {3, 4}) rig.world.cut(*rig.stores[2], *rig.stores[other]);
+  rig.stores[2]->start();
+  rig.flow(3s, 5);
+  ASSERT_TRUE(rig.wait_all_saved());
+  for (const int store : {0, 1, 2}) rig.stores[store]->kill();
+  rig.stores[2]->disk().restore(backup);
+  rig.world.mend_all();
+  rig.stores[2]->start();
+  rig.world.run_for(60s);
+  const Rig::Contents contents = rig.read_all();
+  EXPECT_LT(contents.frames.size(), rig.saved().size());
+  EXPECT_FALSE(contents.completeness.complete());
+  for (const int store : {0, 1}) rig.stores[store]->start();
+  ASSERT_TRUE(rig.wait_for("caught_up"));
+  rig.expect_exactly_the_saved();
 }
 
 TEST(CatchUp, KeptComparisonsDoNotVouchForSegmentsThatAreGone) {
@@ -563,6 +609,21 @@ TEST(Repair, RandomFaultsLoseNothingAndNoReadWronglyClaimsToBeComplete) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     run_random_faults(seed);
   }
+}
+
+TEST(CatchUp, CountsNoCopyThatAPowerCutWouldTakeBack) {
+  Rig rig;
+  rig.shelve_past(10);
+  SimulatedHost& store = *rig.stores[0];
+  store.kill();
+  const auto backup = store.disk().image();
+  store.disk().restore({});
+  for (const auto& [name, content] : backup) store.disk().create(name)->write_at(0, content);
+  store.start();
+  ASSERT_TRUE(rig.wait_for("caught_up") && rig.wait_for("three_copies"));
+  store.cut_power();
+  store.start();
+  EXPECT_EQ(rig.count_with_fewer_than_three_copies(), 0U);
 }
 
 }  // namespace

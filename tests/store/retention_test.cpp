@@ -264,5 +264,52 @@ TEST(RetentionClock, ADriftingClockNeitherGrowsItsRecordNorHoldsItBack) {
   EXPECT_LT(lag, 60s);
 }
 
+class Deleting : public ::testing::Test {
+ protected:
+  Deleting() {
+    rig.shelve_past(1);
+    disk.restore(rig.stores[2]->disk().image());
+    shelf.open();
+    window = shelf.oldest();
+    blocks = shelf.list(window).blocks.size();
+  }
+  [[nodiscard]] bool has_segment() {
+    return std::ranges::any_of(disk.list(), [](const std::string& name) { return name.ends_with(".segment"); });
+  }
+  void expire(const std::function<bool(archive::Window)>& may_delete) {
+    shelf.expire(std::array{archive::WindowSpan{0, archive::window_end}}, may_delete);
+  }
+
+  Rig rig;
+  world::SimulatedDisk disk{rig.world, rig.world.random()};
+  store::Shelf shelf{disk, rig.site->shard_map()};
+  archive::Window window = 0;
+  std::size_t blocks = 0;
+};
+
+// It stands still after its last look at the files in place, and its leave runs out meanwhile.
+TEST_F(Deleting, IsTakenBackIfTheLeaveEndsBeforeTheFilesAreGone) {
+  expire([&](archive::Window) { return has_segment(); });
+  EXPECT_EQ(shelf.list(window).blocks.size(), blocks);
+  EXPECT_GT(shelf.scrub(window), 0U);
+  EXPECT_EQ(shelf.damage_count(), 0U);
+  EXPECT_TRUE(shelf.expired().windows().empty());
+  expire([](archive::Window) { return true; });
+  EXPECT_EQ(shelf.bytes(), 0U);
+  for (const std::string& name : disk.list()) EXPECT_EQ(name.find("segment"), std::string::npos) << name;
+}
+
+TEST_F(Deleting, IsTakenBackIfTheStoreIsKilledBeforeItHasLookedAgain) {
+  world::SimulatedDisk::Image at_last_look;
+  expire([&](archive::Window) {
+    at_last_look = disk.image();
+    return true;
+  });
+  disk.restore(at_last_look);
+  ASSERT_FALSE(has_segment());
+  shelf.open();
+  EXPECT_EQ(shelf.list(window).blocks.size(), blocks);
+}
+
 }  // namespace
 }  // namespace meridian::testing

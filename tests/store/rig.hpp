@@ -289,11 +289,18 @@ class Rig {
     }
     return copies;
   }
-  // Of the saved frames whose stamps are at least that old.
+  // Within the retention time, or held.
+  [[nodiscard]] bool must_keep(Slot slot) const {
+    const Duration retention = site->settings.retention;
+    const auto holds_it = [&](const site::Hold& hold) { return hold.from_slot <= slot && slot < hold.until_slot; };
+    return retention == Duration{0} || site->settings.rate.time_of(slot) > world.now() - retention ||
+           std::ranges::any_of(site->holds, holds_it);
+  }
+  // Of the saved frames that must be kept, and whose stamps are at least that old.
   std::size_t count_with_fewer_than_three_copies(std::optional<Duration> age = {}) {
     std::map<Identity, int> copies = sealed_copies();
     return std::ranges::count_if(saved(), [&](const Identity& frame) {
-      return copies[frame] < 3 &&
+      return copies[frame] < 3 && must_keep(std::get<Slot>(frame)) &&
              (!age || site->settings.rate.time_of(std::get<Slot>(frame)) <= world.now() - *age);
     });
   }

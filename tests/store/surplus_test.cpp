@@ -1,6 +1,5 @@
 #include "archive/upkeep_messages.hpp"
 #include "store/rig.hpp"
-#include "support/known.hpp"
 
 namespace meridian::testing {
 namespace {
@@ -177,7 +176,7 @@ TEST(Repair, LeavesRoomForLiveFrames) {
 }
 
 // Four stores that are 75% full have room for a fifth's copies.
-TEST(Repair, DISABLED_RestoresThreeCopiesWhileTheyFit) {
+TEST(Repair, RestoresThreeCopiesWhileTheyFit) {
   Rig rig;
   rig.shelve_past(400);
   std::uint64_t fullest = 0;
@@ -186,8 +185,36 @@ TEST(Repair, DISABLED_RestoresThreeCopiesWhileTheyFit) {
   rig.change_site([&](site::Site& site) { site.settings.disk_cap_bytes = fullest * 100 / 75; });
   rig.stores[0]->kill();
   rig.world.run_for(120s);
-  PROMISE();
   EXPECT_EQ(rig.count_with_fewer_than_three_copies(), 0U);
+}
+
+// Stores move copies to make room for those that are missing, while they restart and stand still.
+TEST(Surplus, ThatMakesRoomNeverCostsAFrameACopy) {
+  for (std::uint64_t seed = 1; seed <= seed_count(3) && !HasFailure(); ++seed) {
+    Rig rig(seed);
+    world::Random& random = rig.world.random();
+    rig.shelve_past(60);
+    const auto cap_bytes = rig.total_of("meridian_store_disk_bytes") / 4 * (1.1 + 0.02 * random.below(8));
+    rig.change_site([&](site::Site& site) { site.settings.disk_cap_bytes = std::llround(cap_bytes); });
+    std::vector<SimulatedHost*> left = rig.stores;
+    left.erase(left.begin() + static_cast<std::ptrdiff_t>(seed % 5));
+    rig.stores[seed % 5]->kill();
+    std::map<Rig::Identity, int> before = rig.sealed_copies();
+    for (int step = 0; step < 40; ++step) {
+      SimulatedHost* store = random.pick(left);
+      if (random.chance(0.1) && rig.wait_for("caught_up", 0s)) {
+        store->kill();
+        store->start();
+      }
+      if (random.chance(0.3)) store->freeze();
+      rig.world.run_for(random.between(1ms, 800ms));
+      store->thaw();
+      rig.world.run_for(2s);
+      std::map<Rig::Identity, int> copies = rig.sealed_copies();
+      for (const auto& [frame, count] : before) ASSERT_GE(copies[frame], std::min(count, 3)) << "seed " << seed;
+      before = std::move(copies);
+    }
+  }
 }
 
 // Outages make surplus, and further faults come while it goes. A store is faulty until it has caught up.

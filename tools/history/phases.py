@@ -22,6 +22,8 @@ NOTICE_S = 2  # For a gateway to notice that estimators are gone, and for receip
 HELD_S = 4  # A gateway holds a correction this long, and only then knows who has missed it.
 UNSTORED_S = 2  # Estimates released this shortly before a total power cut may be missing from history.
 UNKNOWN_S = 20  # History may be marked as unknown from this long before most estimators stop together.
+HORIZON_S = 5  # And until this long after.
+CORRECTED_S = 11  # A version may be voted on this long after its timestamp.
 NO_MAJORITY = "no majority of estimators reachable"
 EXPECTATIONS = {
     "no skips",
@@ -80,16 +82,32 @@ class Acknowledgements:
         return np.flatnonzero((slots >= start * rate) & (slots < end * rate) & (self.sent > 0))
 
 
+def _joined(spans: Iterable[tuple[float, float]]) -> list[tuple[float, float]]:
+    joined: list[tuple[float, float]] = []
+    for start, end in sorted(spans):
+        if joined and start <= joined[-1][1]:
+            start, earlier_end = joined.pop()
+            end = max(end, earlier_end)
+        joined.append((start, end))
+    return joined
+
+
 def unknown_spans(verdict: Verdict, spans: list[range], phases: list[Phase], rate: int) -> None:
-    """Only the loss of a majority excuses a span. A timestamp that a fault left half voted on is one too."""
-    stops = [p for p in phases if {"power cut", "no majority"} & set(p.expect).union(*p.cells.values())]
-    faults = [p for p in phases if "no skips" not in p.expect or p.cells]
-    for span in spans:
-        start, end = span.start / rate, span.stop / rate
-        causes = stops if len(span) > rate else faults
-        excused = any(p.start - UNKNOWN_S <= start and end <= p.end + RESUME_S for p in causes)
-        excused |= len(span) <= rate and end <= phases[0].start  # So can a start in which one is late.
-        verdict.require("history is unknown only around a fault", excused, f"{len(span)} from {start:.2f}")
+    """A long mark must reach a stop of most of a cell's estimators. A short one is of versions that were left
+    half voted on, which takes a fault that may cost that cell timestamps. A mark doesn't name its cell."""
+    expected = [(p, set(expect)) for p in phases for expect in (p.expect, *p.cells.values())]
+    stops = [p for p, expect in expected if {"power cut", "no majority"} & expect]
+    around_stops = _joined((p.start - UNKNOWN_S, p.end + HORIZON_S) for p in stops)
+    faults = [p for p, expect in expected if "no skips" not in expect]
+    for first, last in _joined((span.start, span.stop) for span in spans):
+        start, end = first / rate, last / rate
+        excused = any(start <= p.end and p.start - NOTICE_S <= end for p in stops) and any(
+            earliest <= start and end <= latest for earliest, latest in around_stops
+        )
+        if last - first <= rate:
+            excused |= any(p.start - CORRECTED_S <= start <= p.end for p in faults)
+            excused |= end <= phases[0].start  # A start in which one is late.
+        verdict.require("history is unknown only around a fault", excused, f"{last - first} from {start:.2f}")
 
 
 def may_be_unstored(phases: list[Phase], received: float) -> bool:

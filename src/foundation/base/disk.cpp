@@ -64,6 +64,10 @@ class PosixFile final : public File {
     if (::fsync(descriptor_) != 0) fail(path_, "sync");
   }
 
+  void sync_file_system() {
+    if (::syncfs(descriptor_) != 0) fail(path_, "sync");
+  }
+
   void truncate(std::uint64_t size) override {
     if (::ftruncate(descriptor_, size) != 0) fail(path_, "truncate");
   }
@@ -142,6 +146,8 @@ class PosixDisk final : public Disk {
   }
 
   void sync_names(const std::string& folder) override { sync_folder(folder_ / folder); }
+
+  void sync_all() override { PosixFile(folder_, O_RDONLY | O_DIRECTORY).sync_file_system(); }
 
   std::uint64_t free_bytes() override {
     struct statvfs status{};

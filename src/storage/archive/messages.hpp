@@ -4,14 +4,19 @@
 
 #include "archive/block.hpp"
 #include "archive/writer/replicator.hpp"
+#include "wire/station_link.hpp"
 
 namespace meridian::archive {
 
 // Writes, from concentrators and estimators.
 
+// Of each station, a store keeps the last few that a concentrator has sent or named: as many as a station can
+// itself switch between without sending them again.
+constexpr std::size_t configurations_kept = wire::link_configurations_kept;
+
 struct StationConfiguration {
   StationId station = 0;
-  ByteView bytes;
+  ByteView bytes;  // From release 0.3 only its ConfigTag, if it is kept. No configuration is so short.
   MERIDIAN_FIELDS(station, bytes)
 };
 

@@ -1,7 +1,9 @@
 #include "replay/replay.hpp"
 
 #include <algorithm>
+#include <ranges>
 
+#include "archive/model_error_note.hpp"
 #include "archive/reader/frame_checker.hpp"
 #include "archive/reader/parallel.hpp"
 #include "estimation/cell_state.hpp"
@@ -20,6 +22,8 @@ using Outcome = Confirmation::Outcome;
 
 constexpr std::size_t slots_per_round = 64;
 constexpr Duration look_back = 5s;  // For estimates from before a span: past a short run of skips.
+constexpr std::size_t model_errors_max = 3;  // Each has solvers of its own.
+constexpr int rival_trials_max = 16;         // For one estimate. Each reads its whole timestamp again.
 // Beyond what the record's format rounds away.
 constexpr double voltage_tolerance_pu = 2e-6;
 constexpr double claim_tolerance = 0.02;
@@ -47,12 +51,14 @@ struct Job {
   grid::ModelPtr model;
   std::vector<estimation::Finding> findings;  // Of a published estimate, in `model`.
   std::vector<Had> had;                       // Empty: take all there is.
+  std::map<StationId, std::size_t> picks;     // Which of conflicting frames it had; else the first to come.
   // Results.
   std::shared_ptr<const estimator::SlotInput> input;
   bool has_frames = false;
   std::vector<StationId> not_saved;
   std::vector<StationId> rival_not_saved;  // No loss, unless that was the copy used.
   std::vector<StationId> conflicting;
+  std::vector<std::pair<StationId, std::size_t>> other_picks;
 };
 
 void add_station(Job& job, grid::StationIndex station, const Block& block, archive::FrameChecker& checker,
@@ -82,7 +88,10 @@ void add_station(Job& job, grid::StationIndex station, const Block& block, archi
   std::ranges::stable_sort(copies, {}, [](const CheckedFrame* frame) { return frame->item.delay_ms; });
   if (copies.size() > 1) job.conflicting.push_back(id);
   if (copies.size() == 1 && had == Had::rival_frames && !job.had.empty()) job.rival_not_saved.push_back(id);
-  if (copies.size() > 1 && had == Had::one_frame) copies.resize(1);
+  if (copies.size() > 1 && had == Had::one_frame) {
+    for (std::size_t pick = 1; pick < copies.size(); ++pick) job.other_picks.emplace_back(id, pick);
+    copies = {copies.at(job.picks[id])};
+  }
   for (const CheckedFrame* frame : copies) {
     const archive::Item& item = frame->item;
     // The archive knows only a frame's first path, so paths count only where frames conflict.
@@ -163,6 +172,7 @@ class CellModels {
 struct Archived {
   wire::EstimateRecord head;
   Bytes bytes;
+  std::optional<double> model_error;
 };
 
 bool same_claim(double published, double again, double rounding_pu, double rounding_share) {
@@ -204,6 +214,9 @@ bool compare(const Archived& archived, const Job& job, Solver& solver, Confirmat
 }
 
 struct Releases {
+  explicit Releases(double model_error)
+      : current({model_error}), older({.model_error = model_error, .bounds_of_release_0_2 = true}) {}
+
   Solver current, older;
 };
 
@@ -245,6 +258,66 @@ Confirmation judge(const Archived& archived, const Job& job, Releases& solvers) 
   return result;
 }
 
+// Tries what an estimate doesn't record until something agrees with it: `model_error`, of which the note is
+// another estimator's while they restart with a new one, and which of conflicting frames it had.
+class Trials {
+ public:
+  Trials(Gatherer& gatherer, double model_error) : gatherer_(gatherer), usual_(model_error) {}
+
+  void expect(double model_error) {
+    const bool is_usual = std::abs(model_error - usual_) * archive::model_error_steps < 1;
+    if (!is_usual) noted_.insert(model_error);
+  }
+
+  Confirmation best(const Archived& archived, const Job& job, std::span<const Block> blocks) {
+    const double first =
+        archived.model_error && noted_.contains(*archived.model_error) ? *archived.model_error : usual_;
+    const Confirmation result = with_rivals(archived, job, blocks, first);
+    if (result.buses_differing == 0 || result.outcome == Outcome::within_tolerance) return result;
+    std::set<double> others = noted_;
+    others.insert(usual_);
+    others.erase(first);
+    for (const double model_error : others) {
+      const Confirmation other = with_rivals(archived, job, blocks, model_error);
+      if (other.outcome == Outcome::confirmed) return other;
+    }
+    return result;
+  }
+
+ private:
+  Releases& solvers_for(double model_error) {
+    if (!solvers_.contains(model_error) && solvers_.size() == model_errors_max) solvers_.clear();
+    return solvers_.try_emplace(model_error, model_error).first->second;
+  }
+
+  // A wrong pick shows around its station, so each is put right by itself.
+  Confirmation with_rivals(const Archived& archived, const Job& job, std::span<const Block> blocks,
+                           double model_error) {
+    Confirmation best = judge(archived, job, solvers_for(model_error));
+    std::map<StationId, std::size_t> picks;
+    for (const auto& [station, pick] : job.other_picks | std::views::take(rival_trials_max)) {
+      if (best.outcome != Outcome::ambiguous) break;
+      Job other{job.slot, job.model, job.findings, job.had, picks};
+      other.picks[station] = pick;
+      gatherer_.gather(blocks, {&other, 1});
+      const Confirmation result = judge(archived, other, solvers_for(model_error));
+      const auto distance = [](const Confirmation& any) {
+        return std::pair(any.buses_differing, any.largest_difference_pu);
+      };
+      if (other.not_saved.empty() && distance(result) < distance(best)) {
+        best = result;
+        picks = other.picks;
+      }
+    }
+    return best;
+  }
+
+  Gatherer& gatherer_;
+  double usual_;
+  std::set<double> noted_;
+  std::map<double, Releases> solvers_;
+};
+
 }  // namespace
 
 std::string_view to_string(Confirmation::Outcome outcome) {
@@ -256,12 +329,10 @@ std::string_view to_string(Confirmation::Outcome outcome) {
 archive::Completeness confirm(archive::ArchiveReader& estimates, archive::ArchiveReader& frames,
                               archive::SlotRange range,
                               const std::function<void(const Confirmation&)>& report,
-                              const std::set<CellId>& cells) {
+                              const std::set<CellId>& cells, std::optional<double> model_error) {
   const site::Site& site = *estimates.site();
   Gatherer gatherer(frames);
-  const double model_error = site.settings.model_error;
-  Releases solvers{Solver({model_error}),
-                   Solver({.model_error = model_error, .bounds_of_release_0_2 = true})};
+  Trials trials(gatherer, model_error.value_or(site.settings.model_error));
   CellModels models(site);
   std::vector<Archived> records;  // Of one window.
   const auto judge_records = [&](std::span<const Block> blocks) {
@@ -279,7 +350,7 @@ archive::Completeness confirm(archive::ArchiveReader& estimates, archive::Archiv
       }
       gatherer.gather(blocks, jobs);
       for (std::size_t at = 0; at < jobs.size(); ++at)
-        results.push_back(judge(records[first + at], jobs[at], solvers));
+        results.push_back(trials.best(records[first + at], jobs[at], blocks));
     }
     records.clear();
     std::ranges::stable_sort(results, {}, &Confirmation::slot);
@@ -300,12 +371,14 @@ archive::Completeness confirm(archive::ArchiveReader& estimates, archive::Archiv
             .doubts);
     judge_records({});  // If the window has no frames at all.
   };
-  const auto take = [&](Slot slot, std::uint32_t /*version*/, ByteView bytes) {
-    if (!records.empty() && archive::window_of(records.back().head.slot) != archive::window_of(slot))
+  const auto take = [&](const archive::Item& item) {
+    if (!records.empty() && archive::window_of(records.back().head.slot) != archive::window_of(item.slot))
       finish_window();
-    records.push_back({wire::decode_without_buses(bytes), {bytes.begin(), bytes.end()}});
+    const std::optional<double> noted = archive::noted_model_error(item);
+    if (noted) trials.expect(*noted);
+    records.push_back({wire::decode_without_buses(item.body), {item.body.begin(), item.body.end()}, noted});
   };
-  completeness.doubts.merge(estimates.read_estimates(range, take, cells).doubts);
+  completeness.doubts.merge(estimates.read_estimate_items(range, take, cells).doubts);
   finish_window();
   return completeness;
 }

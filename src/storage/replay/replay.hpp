@@ -38,10 +38,11 @@ std::string_view to_string(Confirmation::Outcome outcome);
 
 // Solves each published version with its own list of exclusions, and compares every bus's voltage, sigma and
 // bound, and which buses have one. The two readers must be different ones. No cells means all.
+// `model_error` is for estimates that were saved without theirs, in place of the site's.
 archive::Completeness confirm(archive::ArchiveReader& estimates, archive::ArchiveReader& frames,
                               archive::SlotRange range,
                               const std::function<void(const Confirmation&)>& report,
-                              const std::set<CellId>& cells = {});
+                              const std::set<CellId>& cells = {}, std::optional<double> model_error = {});
 
 // Estimates each slot that has frames, from all that the archive holds now. A null `model` means the one of
 // each slot's time. Of `estimates` it reads only those just before the span, for their switched branches.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "archive/messages.hpp"
 #include "base/log.hpp"
 
 namespace meridian::store {
@@ -89,6 +90,21 @@ void Admission::on_site(site::SitePtr site) {
   for (auto route = routes_.begin(); route != routes_.end(); ++route) {
     if (!route->second.allowed) route.value().configuration = {};
   }
+}
+
+void Admission::Route::configure(ByteView sent) {
+  configuration = {};  // Packed frames must not pass for frames of the one before.
+  if (sent.size() > frames::configuration_bytes_max) return;
+  const bool is_tag = sent.size() == sizeof(wire::ConfigTag);
+  const auto tag = is_tag ? decode<wire::ConfigTag>(sent) : Reader(sha256(sent)).read<wire::ConfigTag>();
+  if (const auto known = std::ranges::find(kept, tag, &archive::Configuration::tag); known != kept.end()) {
+    configuration = std::move(*known);
+    kept.erase(known);
+  }
+  if (!is_tag) configuration = {tag, std::make_shared<const Bytes>(sent.begin(), sent.end())};
+  if (!configuration.bytes) return;
+  if (kept.size() == archive::configurations_kept) kept.erase(kept.begin());
+  kept.push_back(configuration);
 }
 
 Admission::Route* Admission::find_route(NodeId concentrator, StationId station) {

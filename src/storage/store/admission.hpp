@@ -41,6 +41,9 @@ class Admission {
     std::uint32_t frame_allowance_bytes = 0;
     Credit credit;
     archive::Configuration configuration;  // The last one sent; null bytes if none.
+    std::vector<archive::Configuration> kept;  // The latest last.
+
+    void configure(ByteView sent);  // As in a StationConfiguration.
   };
   // Null unless the station may use this concentrator. It lasts until the site changes.
   Route* find_route(NodeId concentrator, StationId station);

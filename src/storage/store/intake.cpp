@@ -123,12 +123,7 @@ void Intake::take_frames(Instant now, node::Peer from, const archive::Parcel& pa
   const auto concentrator = static_cast<NodeId>(from.id);
   // The sender won't repeat these, whatever becomes of the parcel.
   for (const auto& [station, bytes] : parcel.configurations) {
-    Admission::Route* route = admission_.find_route(concentrator, station);
-    if (route == nullptr) continue;
-    route->configuration = {};  // Packed frames must not pass for frames of the one before.
-    if (bytes.size() > frames::configuration_bytes_max) continue;
-    route->configuration = {Reader(sha256(bytes)).read<wire::ConfigTag>(),
-                            std::make_shared<const Bytes>(bytes.begin(), bytes.end())};
+    if (Admission::Route* route = admission_.find_route(concentrator, station)) route->configure(bytes);
   }
   if (!accepting) return answer_now(from, parcel.id, Answer::unavailable);
 

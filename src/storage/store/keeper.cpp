@@ -124,7 +124,11 @@ void Keeper::study_next() {
   run_job(
       scrubber_,
       [this, measures, from = progress] {
-        return measures ? shelf_.measure(from) : shelf_.summarize_a_page(from);
+        if (measures) return shelf_.measure(from);
+        // Segments that someone has copied into the folder may be only in memory. No catch-up counts them before
+        // this, as it needs the summaries.
+        if (from == 0 && shelf_.oldest() != archive::window_end) host_.disk().sync_all();
+        return shelf_.summarize_a_page(from);
       },
       [this, &progress](Instant now, const Result<Window>& result) {
         studying_ = false;

@@ -1,5 +1,7 @@
 #include "store/origins.hpp"
 
+#include <ranges>
+
 #include "archive/quorum.hpp"
 #include "base/log.hpp"
 #include "store/jobs.hpp"
@@ -9,7 +11,8 @@ namespace meridian::store {
 namespace {
 
 const char* const file_name = "origin";
-constexpr std::uint8_t current_format = 1;
+constexpr std::uint8_t current_format = 2;
+constexpr Duration between_counts = 2s;  // A backup that is younger than this may go unnoticed.
 constexpr Duration others_awaited_for = 3s;
 constexpr Duration retry_after = 1s;
 constexpr std::size_t wipes_max = 10'000;
@@ -17,6 +20,10 @@ constexpr std::size_t wipes_max = 10'000;
 // A log doesn't count: it can reach the disk before this file does.
 bool is_of_the_archive(const std::string& name) {
   return name.ends_with(".segment") || name.ends_with(".page") || name == "expired";
+}
+
+bool is_ahead_of(const archive::Sighting& sighting, const Origin& origin) {
+  return sighting.run != origin.run && sighting.count > origin.count_at_start;
 }
 
 }  // namespace
@@ -40,12 +47,16 @@ void Origins::load() {
         is_busy_ = false;
         if (!result.value) return log::warn("can't read the store's folder: {}", result.error);
         own_ = *std::move(result.value);
+        own_.run = host_.random();
+        own_.count_at_start = own_.count;
+        own_.has_caught_up = own_.started_behind = false;
+        for (const Wipe& wipe : own_.wipes) causes_at_start_.insert(wipe.cause);
         was_new_ = own_.is_new;
         is_loaded_ = true;
         is_saved_ = false;
         next_try_at_ = {};
-        for (const auto& [store, origin] : others_)
-          std::ranges::for_each(origin.wipes, [&](const Wipe& wipe) { add(wipe); });
+        for (const archive::Sighting& sighting : std::exchange(heard_of_self_, {})) heed(sighting);
+        for (const auto& [store, origin] : others_) take_news(store, origin);
         judge(now);
         tell();
         host_.wake_by(now);
@@ -53,27 +64,50 @@ void Origins::load() {
 }
 
 void Origins::on_tick(Instant now, bool is_caught_up) {
-  if (own_.is_new && is_caught_up) {
+  if (is_caught_up && !own_.has_caught_up) {
     judge(now);
+    caught_up_at_ = now;
+    caught_up_beside_.insert(own_.run);
+    for (const auto& [store, origin] : others_) {
+      if (!origin.has_caught_up) caught_up_beside_.insert(origin.run);
+      if (own_.is_new) own_.began_with.push_back(origin.disk);
+    }
+    own_.has_caught_up = true;
     own_.is_new = false;
-    for (const auto& [store, origin] : others_) own_.began_with.push_back(origin.disk);
     on_news();
   }
   tell();
+  const bool counts = own_.has_caught_up && site_->allows(site::Release::v0_3);
+  if (counts && host_.steady_time() >= next_count_at_) is_saved_ = false;
   if (is_busy_ || (is_loaded_ && is_saved_) || host_.steady_time() < next_try_at_) return;
   is_busy_ = is_saved_ = true;
   next_try_at_ = host_.steady_time() + retry_after;
-  if (!is_loaded_) return load();
+  is_loaded_ ? save(counts) : load();
+}
+
+void Origins::save(bool counts) {
+  Origin next = own_;
+  if (counts) {
+    next.count = std::max(own_.count, highest_heard_) + 1;
+    next_count_at_ = host_.steady_time() + between_counts;
+  }
   run_job(
       worker_,
-      [&disk = host_.disk(), origin = own_] {
-        unless_unusable([&] { write_record_file(disk, file_name, current_format, origin); });
-        return true;
+      [&disk = host_.disk(), next] {
+        return unless_unusable([&] {
+          write_record_file(disk, file_name, current_format, next);
+          return true;
+        });
       },
-      [this](Instant, const Result<bool>& result) {
+      [this, count = next.count](Instant, const Result<bool>& written) {
         is_busy_ = false;
-        is_saved_ &= result.value.has_value();
-        if (result.value) next_try_at_ = {};
+        is_saved_ &= written.value.has_value();
+        if (written.value) next_try_at_ = {};
+        if (!written.value.value_or(false) || std::exchange(own_.count, count) == count) return;
+        for (auto& [store, told] : told_) told = false;
+        tell();
+        for (const NodeId estimator : site_->nodes_with(Role::estimator))
+          host_.send({Role::estimator, estimator}, archive::Sighting{host_.self(), own_.run, count});
       });
 }
 
@@ -91,42 +125,98 @@ void Origins::on_message(Instant now, NodeId store, Origin origin) {
   for (const Wipe& wipe : origin.wipes) {
     if (wipe.span.from < 0 || wipe.span.until > archive::window_end)
       throw Malformed("a loss names no windows");
-    if (is_loaded_) add(wipe);
   }
+  if (is_loaded_) take_news(store, origin);
   others_[store] = std::move(origin);
   if (is_loaded_) judge(now);
   tell();
 }
 
-void Origins::judge(Instant now) {
-  const auto origin_of = [&](NodeId store) -> const Origin* {
-    return store == host_.self() ? &own_ : others_.contains(store) ? &others_.at(store) : nullptr;
+void Origins::take_news(NodeId store, const Origin& origin) {
+  for (const Wipe& wipe : origin.wipes) add(wipe);
+  for (const archive::Sighting& sighting : origin.sightings) heed(sighting);
+  if (origin.count > 0) note(own_.sightings, {store, origin.run, origin.count});
+}
+
+void Origins::on_sighting(Instant now, const archive::Sighting& sighting) {
+  if (!is_loaded_) {
+    if (sighting.store == host_.self()) note(heard_of_self_, sighting);
+    return;
+  }
+  heed(sighting);
+  judge(now);
+  tell();
+}
+
+void Origins::heed(const archive::Sighting& sighting) {
+  if (sighting.store != host_.self()) return;
+  highest_heard_ = std::max(highest_heard_, sighting.count);
+  if (is_ahead_of(sighting, own_) && !std::exchange(own_.started_behind, true)) {
+    log::warn("its disk is empty, or older than when it last ran");
+    on_news();
+  }
+}
+
+// The store itself may not have heard yet what this one has.
+bool Origins::started_behind(NodeId store, const Origin& origin) const {
+  const auto shows_it = [&](const Origin& witness) {
+    return std::ranges::any_of(witness.sightings, [&](const archive::Sighting& sighting) {
+      return sighting.store == store && is_ahead_of(sighting, origin);
+    });
   };
+  return origin.started_behind || shows_it(own_) || std::ranges::any_of(std::views::values(others_), shows_it);
+}
+
+const Origin* Origins::origin_of(NodeId store) const {
+  return store == host_.self() ? &own_ : others_.contains(store) ? &others_.at(store) : nullptr;
+}
+
+void Origins::judge(Instant now) {
+  std::set<NodeId> behind;
+  for (const NodeId store : site_->nodes_with(Role::store)) {
+    if (const Origin* origin = origin_of(store); origin != nullptr && started_behind(store, *origin))
+      behind.insert(store);
+  }
+  const auto is_new = [](const auto& other) { return other.second.is_new; };
+  if (behind.empty() && !own_.is_new && std::ranges::none_of(others_, is_new)) return;
   for (const site::Shard& shard : site_->shards) {
-    // A newcomer is empty by right while the store before it is there.
+    // A newcomer that has never caught up is empty by right while the store before it is there.
     std::vector<NodeId> holders = archive::possible_holders(shard);
-    if (shard.handover && site_->find_node(shard.handover->from) != nullptr)
+    if (shard.handover && site_->find_node(shard.handover->from) != nullptr && !behind.contains(shard.handover->to))
       std::erase(holders, shard.handover->to);
     std::ranges::sort(holders);
+    const auto is_still_behind = [&](NodeId store, const Origin& origin) {
+      return behind.contains(store) && !origin.has_caught_up;
+    };
+    wipe_if_three(now, holders, is_still_behind);
+    wipe_if_three(caught_up_at_, holders, [&](NodeId store, const Origin& origin) {
+      return behind.contains(store) && caught_up_beside_.contains(origin.run);
+    });
     for (const NodeId member : holders) {
       const Origin* witness = origin_of(member);
       if (witness == nullptr || witness->is_new) continue;
-      // Frames come a little ahead of their time.
-      Wipe wipe{{0, archive::window_of(site_->settings.rate.nearest(now + 1s)) + 1}};
-      for (const NodeId store : holders) {
-        const Origin* origin = origin_of(store);
-        if (origin == nullptr || !origin->is_new || std::ranges::count(witness->began_with, origin->disk) > 0)
-          continue;
-        wipe.stores.push_back(store);
-        wipe.id ^= origin->disk;
-      }
-      if (wipe.stores.size() >= archive::copies && std::ranges::count(own_.wipes, wipe.id, &Wipe::id) == 0) {
-        log::warn("{} stores of a shard have empty disks at once: saved frames may be lost",
-                  wipe.stores.size());
-        add(wipe);
-      }
+      wipe_if_three(now, holders, [&](NodeId store, const Origin& origin) {
+        return is_still_behind(store, origin) ||
+               (origin.is_new && std::ranges::count(witness->began_with, origin.disk) == 0);
+      });
     }
   }
+}
+
+void Origins::wipe_if_three(Instant now, const std::vector<NodeId>& holders,
+                            const std::function<bool(NodeId, const Origin&)>& has_lost) {
+  // Frames come a little ahead of their time.
+  Wipe wipe{{0, archive::window_of(site_->settings.rate.nearest(now + 1s)) + 1}};
+  for (const NodeId store : holders) {
+    const Origin* origin = origin_of(store);
+    if (origin == nullptr || !has_lost(store, *origin)) continue;
+    wipe.stores.push_back(store);
+    wipe.id ^= origin->run;
+  }
+  if (wipe.stores.size() < archive::copies || std::ranges::count(own_.wipes, wipe.id, &Wipe::id) > 0) return;
+  log::warn("{} stores of a shard have empty or old disks at once: saved frames may be lost", wipe.stores.size());
+  wipe.cause = wipe.id;
+  add(wipe);
 }
 
 void Origins::add(const Wipe& wipe) {
@@ -134,7 +224,7 @@ void Origins::add(const Wipe& wipe) {
   if (known == own_.wipes.end()) {
     if (own_.wipes.size() == wipes_max) return;
     own_.wipes.push_back(wipe);
-    if (!was_new_ && !wipe.made_good && std::ranges::count(wipe.stores, host_.self()) > 0)
+    if (!was_new_ && !causes_at_start_.contains(wipe.cause) && !wipe.made_good && std::ranges::count(wipe.stores, host_.self()) > 0)
       outlasted_.push_back(wipe);
   } else if (wipe.span.until > known->span.until || (wipe.made_good && !known->made_good)) {
     known->span.until = std::max(known->span.until, wipe.span.until);
@@ -149,6 +239,11 @@ void Origins::on_copied(archive::Window newest_at_start) {
   for (Wipe wipe : std::exchange(outlasted_, {})) {
     // This disk may be a backup, and knows nothing of what came after it.
     add({{newest_at_start, wipe.span.until}, host_.random()});
+    // Three of the others may have had frames that this disk never did.
+    Wipe rest = wipe;
+    std::erase(rest.stores, host_.self());
+    rest.id ^= Reader(sha256(encode(host_.self()))).read<std::uint64_t>();
+    if (rest.stores.size() >= archive::copies) add(rest);
     wipe.made_good = true;
     add(wipe);
   }
@@ -167,7 +262,7 @@ void Origins::tell() {
 }
 
 bool Origins::awaits_others() const {
-  return own_.is_new && site_->allows(site::Release::v0_3) &&
+  return !own_.has_caught_up && site_->allows(site::Release::v0_3) &&
          host_.steady_time() < started_ + others_awaited_for &&
          others_.size() + 1 < site_->nodes_with(Role::store).size();
 }

@@ -1,20 +1,23 @@
 #pragma once
 
 #include <map>
+#include <set>
 
+#include "archive/sighting.hpp"
 #include "archive/upkeep_messages.hpp"
 #include "node/node.hpp"
 #include "store/window_set.hpp"
 
 namespace meridian::store {
 
-// Three of a shard's members have had empty disks at once, so whatever was saved in this span may be gone.
+// Three of a shard's members have had empty or old disks at once, so whatever was saved in this span may be gone.
 struct Wipe {
   archive::WindowSpan span;
   std::uint64_t id = 0;        // The same whoever notices it.
   std::vector<NodeId> stores;  // Those members. It is made good if one of their former disks comes back.
   bool made_good = false;      // This is never undone.
-  MERIDIAN_FIELDS(span, id, stores, made_good)
+  std::uint64_t cause = 0;     // Its own id, or that of the one of which it is what remains.
+  MERIDIAN_FIELDS(span, id, stores, made_good, cause)
 };
 
 // Between stores: first on every link, and then when there is news. Only from release 0.3. It is also the
@@ -26,12 +29,21 @@ struct Origin {
   // The other stores' disks when it did. Those that are still new were so beside it, as on a new site.
   std::vector<std::uint64_t> began_with;
   std::vector<Wipe> wipes;
-  MERIDIAN_FIELDS(disk, is_new, began_with, wipes)
+  std::uint64_t count = 0;                   // As in a Sighting.
+  std::vector<archive::Sighting> sightings;  // Of the other stores.
+  // Of this run:
+  std::uint64_t run = 0;
+  std::uint64_t count_at_start = 0;
+  bool has_caught_up = false;
+  bool started_behind = false;  // With a lower count than someone had heard from it.
+  MERIDIAN_FIELDS(disk, is_new, began_with, wipes, count, sightings, run, count_at_start, has_caught_up,
+                  started_behind)
 };
 
 // Catch-up and reads take the answers of all five for proof, as at most two machines are lost at a time. This
 // notices when more were: an empty disk knows that it is new, and a member with an older one that it wasn't
-// so from the start. Every store records that, so it outlasts all their disks.
+// so from the start. An old disk is known by its count, which stores and estimators remember. Every store
+// records such a loss, so it outlasts all their disks.
 class Origins {
  public:
   Origins(node::Host& host, const site::SitePtr& site);
@@ -44,14 +56,22 @@ class Origins {
   void on_link_up(NodeId store);
   void on_link_down(NodeId store);
   void on_message(Instant now, NodeId store, Origin origin);
+  void on_sighting(Instant now, const archive::Sighting& sighting);  // Of this store, by an estimator.
 
-  // A new disk that hasn't heard the others may be the third, so its word would mislead a reader.
+  // A store that hasn't heard the others may be the third, so its word would mislead a reader.
   [[nodiscard]] bool awaits_others() const;
   [[nodiscard]] WindowSet wiped() const;
 
  private:
   void load();
+  void save(bool counts);
+  void take_news(NodeId store, const Origin& origin);
+  void heed(const archive::Sighting& sighting);
+  [[nodiscard]] bool started_behind(NodeId store, const Origin& origin) const;
+  [[nodiscard]] const Origin* origin_of(NodeId store) const;
   void judge(Instant now);
+  void wipe_if_three(Instant now, const std::vector<NodeId>& holders,
+                     const std::function<bool(NodeId, const Origin&)>& has_lost);
   void add(const Wipe& wipe);
   void on_news();
   void tell();
@@ -64,6 +84,13 @@ class Origins {
   std::map<NodeId, bool> told_;  // For each linked store.
   // Its disk was neither new at its start nor knew of these, so it is from before them.
   std::vector<Wipe> outlasted_;
+  std::set<std::uint64_t> causes_at_start_;
+  std::vector<archive::Sighting> heard_of_self_;  // Until it is loaded.
+  std::uint64_t highest_heard_ = 0;               // Of its own counts.
+  // The runs that hadn't caught up when this one did, itself included. An estimator's word may come later.
+  std::set<std::uint64_t> caught_up_beside_;
+  Instant caught_up_at_;
+  Duration next_count_at_{};
   bool was_new_ = false;
   bool is_loaded_ = false;
   bool is_saved_ = true;

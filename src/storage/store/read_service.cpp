@@ -23,7 +23,7 @@ bool is_wanted(const archive::ListBlocks& request, Window window, Stream stream)
 
 archive::Listing list_blocks(Shelf& shelf, const archive::ListBlocks& request,
                              std::span<const Stream> streams, const std::vector<WindowListing>& unsealed,
-                             const WindowSet& wiped, archive::Listing listing) {
+                             const WindowSet& wiped, bool names_damage, archive::Listing listing) {
   const Window from = archive::window_of(request.range.from);
   const Window until = archive::window_of(request.range.until - 1) + 1;
   std::vector<Window> windows = shelf.windows(from, until, windows_per_reply_max + 1);
@@ -47,7 +47,7 @@ archive::Listing list_blocks(Shelf& shelf, const archive::ListBlocks& request,
       listing.next = window;
       break;
     }
-    WindowListing& listed = listing.windows.emplace_back(shelf.list(window, streams));
+    WindowListing& listed = listing.windows.emplace_back(names_damage ? shelf.list_with_damage(window) : shelf.list(window, streams));
     listed.damaged |= std::ranges::binary_search(lost, window);
     if (const auto open = std::ranges::find(unsealed, window, &WindowListing::window);
         open != unsealed.end()) {
@@ -145,8 +145,9 @@ void ReadService::list(const archive::ListBlocks& request, bool with_gaps, Reply
   run(
       request.id,
       [this, request, streams, unsealed = std::move(unsealed), listing, wiped = origins_.wiped(),
+       names_damage = request.sealed_only && streams.empty() && site_->allows(site::Release::v0_3),
        add_gaps = with_gaps ? find_gaps(request.range, *site_, accounts_, open_, shelf_) : nullptr] {
-        archive::Listing listed = list_blocks(shelf_, request, streams, unsealed, wiped, listing);
+        archive::Listing listed = list_blocks(shelf_, request, streams, unsealed, wiped, names_damage, listing);
         return add_gaps ? encode(add_gaps(std::move(listed))) : encode(listed);
       },
       std::move(reply));

@@ -16,8 +16,6 @@ constexpr Duration verdict_within = 3s;         // Whether damage is a loss.
 constexpr Duration between_sealings_least = 250ms;
 constexpr Duration between_sealings_max = 30s;
 constexpr int rest_when_short_of_room = 10;  // Times as long as the pass took.
-// In place of ShardStanding::whole_among. To earlier releases it says only that the store isn't whole.
-constexpr std::uint32_t short_of_room = 1U << 31;
 constexpr std::size_t shelving_bytes_max = 64 << 20;  // Passed by one batch at most.
 constexpr std::uint64_t shelving_batches_max = 4;     // They are written even if the pass is abandoned.
 
@@ -265,6 +263,7 @@ void Repair::on_roll(Instant now, const std::vector<NodeId>& asked, const std::v
                               pass.present[store].shards[shard].whole_among == duty.members_present;
                      });
   }
+  find_crowded();
   pass.damage_count = shelf_.damage_count();
   if (pass.damage_count != damage_checked_) settled_.clear();
   pass.seals_first |= could_write_off_ && shelf_.damage_standing() > 0 && next_sealing_.passed(now);
@@ -317,9 +316,9 @@ void Repair::next_difference(Instant now) {
       0, {archive::first_slot_of(window), archive::first_slot_of(window + 1)}, true, true, true};
   ask_present<archive::Listing>(now, request, [this](Instant when, auto& replies) {
     check_regaining(pass_->differences.front(), replies);
-    std::map<NodeId, archive::WindowListing> listings;
+    std::map<NodeId, RepairListing> listings;
     for (auto& [store, reply] : replies) {
-      if (!reply.windows.empty()) listings[store] = std::move(reply.windows.front());
+      if (!reply.windows.empty()) listings.emplace(store, std::move(reply.windows.front()));
     }
     plan_fetches(when, listings);
     fetch_round(when);
@@ -349,7 +348,7 @@ void Repair::finish_pass(Instant now) {
   could_write_off_ = pass_->could_write_off;
   const bool lacks_room = std::ranges::any_of(pass_->duties, &Duty::lacks_room);
   if (lacks_room && !lacks_room_)
-    log::warn("repair has stopped, to leave the last tenth of the disk to live frames");
+    log::warn("repair has stopped for lack of room; it leaves the last tenth of the disk to live frames");
   lacks_room_ = lacks_room;
   const bool hurry = changed || !is_caught_up() || !three_copies_ || could_write_off_;
   next_pass_ = {now, hurry ? between_passes_when_behind : between_passes};

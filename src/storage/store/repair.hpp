@@ -21,6 +21,9 @@ namespace meridian::store {
 // stand-in's part of it, and nobody copies, unless a store outside the shard has it. models/catch_up.pml
 // checks the rules.
 //
+// Where every member that could take a missing copy lacks room, those members are crowded. Others that have
+// room then copy what the crowded hold of any shard, and Surplus lets the crowded give that up.
+//
 // While the same stores take part with the same duties, a pass looks only at the pages that have changed on
 // any of them since the last one, and at those that it couldn't finish.
 class Repair {
@@ -53,6 +56,8 @@ class Repair {
  private:
   static constexpr Duration between_passes = 2s;
   static constexpr Duration patience = 60s;
+  // In place of ShardStanding::whole_among. To earlier releases it says only that the store isn't whole.
+  static constexpr std::uint32_t short_of_room = 1U << 31;
 
   using Summaries = std::map<NodeId, const archive::WindowSummary*>;  // Of one window or page.
 
@@ -68,6 +73,7 @@ class Repair {
     bool is_covered = false;  // Those present include a holder of every saved item.
     bool left_work = false;
     bool lacks_room = false;  // Then it has left work too.
+    bool relieves = false;    // It takes copies off crowded members.
     // A member that has gone may have held the third copy of anything that it was sent.
     bool awaits_sealing = false;   // Some of that can't be compared yet.
     Window compares_through = -1;  // Otherwise these windows are compared, however recent.
@@ -79,12 +85,14 @@ class Repair {
     std::set<std::size_t> rehearsed{};          // Some of them.
     bool is_history = false;                    // Copying it must leave room for live frames.
     bool writes_off_damage = false;
+    bool is_widely_damaged = false;  // Too many stores have damage in it for that, unless in different streams.
     bool missed_blocks = false;
     Evidence evidence{};  // From its last listing, if this store has damage in it.
     int listings = 0;
     std::uint64_t last_batch = 0;  // It is settled once that is on the shelf.
     Absorbed::Losses losses{};     // Before it was listed.
     bool regains = false;          // It is listed as expired here, and won't be once it is copied.
+    bool relieves = false;         // Three hold it already, so nothing is owed.
   };
   // What a pass leaves for the next.
   struct Progress {
@@ -100,6 +108,8 @@ class Repair {
     bool seals_first = false;
     std::uint64_t damage_count = 0;
     bool could_write_off = false;
+    std::set<NodeId> crowded;
+    int reliefs = 0;  // Windows.
     Progress progress;
     std::deque<archive::WindowSpan> to_survey;
     // In a catch-up without outlines: where no store has anything. Whether that was deleted has to be asked.
@@ -131,6 +141,9 @@ class Repair {
   [[nodiscard]] bool has_heard_all(std::size_t shard, const std::set<NodeId>& damaged) const;
   void expect_verdict(Instant now, Window window, std::size_t shard, const std::set<NodeId>& damaged);
   [[nodiscard]] bool awaits_verdict(Instant now) const;
+  void find_crowded();
+  [[nodiscard]] bool can_relieve(std::size_t shard, const Summaries& summaries) const;
+  void relieve(Window window, const Summaries& summaries);
   void ask_to_seal(Instant now);
   void look_out(Instant now);
   void outline(Instant now);
@@ -156,9 +169,10 @@ class Repair {
   }
   void pass_over_what_lacks_room();
   void next_difference(Instant now);
-  void plan_fetches(Instant now, const std::map<NodeId, archive::WindowListing>& listings);
-  [[nodiscard]] Evidence evidence_of(const std::map<NodeId, archive::WindowListing>& listings,
+  void plan_fetches(Instant now, const std::map<NodeId, RepairListing>& listings);
+  [[nodiscard]] Evidence evidence_of(const std::map<NodeId, RepairListing>& listings,
                                      const std::set<NodeId>& damaged) const;
+  [[nodiscard]] bool covers_own_damage(const std::map<NodeId, RepairListing>& listings) const;
   [[nodiscard]] bool may_borrow_room();
   void fetch_round(Instant now);
   void shelve_fetched(Instant now);

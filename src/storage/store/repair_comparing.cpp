@@ -33,7 +33,7 @@ void Repair::outline(Instant now) {
     circumstances(store);
     for (const archive::ShardStanding& shard : roll.shards) circumstances(shard.caught_up);
   }
-  for (const Duty& duty : pass.duties) circumstances(duty.keeps_copy, duty.catching_up);
+  for (const Duty& duty : pass.duties) circumstances(duty.keeps_copy, duty.catching_up, duty.relieves);
   const bool afresh = pass.progress.circumstances != progress_.circumstances ||
                       std::ranges::any_of(pass.duties, &Duty::catching_up);
   ask_present<archive::Outline>(
@@ -78,7 +78,7 @@ std::set<Window> Repair::pages_to_survey(const std::map<NodeId, archive::Outline
     bool surveys = !all_are_listed || !damaged_among(summaries).empty();
     for (std::size_t shard = 0; shard < standing_.size() && !surveys; ++shard) {
       const Duty& duty = pass_->duties[shard];
-      surveys = may_have_surplus(shard, summaries) ||
+      surveys = duty.relieves || may_have_surplus(shard, summaries) ||
                 ((duty.catching_up || duty.keeps_copy) && !needs_nothing(shard, summaries, {}));
     }
     if (surveys) pages.insert(page);
@@ -223,7 +223,8 @@ void Repair::compare_window(Instant now, Window window, const Summaries& summari
   // The rest is no more than what live frames would have brought, and a store can't catch up without it.
   const bool is_history =
       !is_recent && !damaged_here && std::abs(window - keeper_.newest_at_start()) > cut_short_by_a_stop;
-  Difference difference{window, {}, {}, is_history, damaged_here && !shelf_.losses().contains(window)};
+  const bool may_write_off = damaged_here && !shelf_.losses().contains(window);
+  Difference difference{window, {}, {}, is_history, may_write_off};
 
   for (std::size_t shard = 0; shard < standing_.size(); ++shard) {
     Duty& duty = pass_->duties[shard];
@@ -255,12 +256,18 @@ void Repair::compare_window(Instant now, Window window, const Summaries& summari
       }
     }
     const auto settled = settled_.find({window, shard});
-    if (settled == settled_.end() || settled->second != holdings) difference.shards[shard] = holdings;
+    // A note may be from when three others' copies sufficed.
+    const bool needs_own_copy = may_write_off && !covers(shard, damaged);
+    if (settled == settled_.end() || settled->second != holdings || needs_own_copy) difference.shards[shard] = holdings;
   }
+  difference.is_widely_damaged = may_write_off && !difference.writes_off_damage && (settled_down || pass_->seals_first);
   pass_->could_write_off |= difference.writes_off_damage;
   difference.writes_off_damage &= pass_->seals_first;
-  if (!difference.shards.empty() || difference.writes_off_damage)
+  if (!difference.shards.empty() || difference.writes_off_damage || difference.is_widely_damaged) {
     pass_->differences.push_back(std::move(difference));
+  } else if (is_history && settled_down) {
+    relieve(window, summaries);
+  }
 }
 
 }  // namespace meridian::store

@@ -14,7 +14,7 @@ constexpr std::size_t settled_max = 100'000;
 
 }  // namespace
 
-void Repair::plan_fetches(Instant now, const std::map<NodeId, archive::WindowListing>& listings) {
+void Repair::plan_fetches(Instant now, const std::map<NodeId, RepairListing>& listings) {
   Difference& difference = pass_->differences.front();
   struct Version {
     std::uint32_t bytes = 0;
@@ -44,9 +44,15 @@ void Repair::plan_fetches(Instant now, const std::map<NodeId, archive::WindowLis
     pass_->duties[shard].catching_up &= may_catch_up(shard, damaged);
     expect_verdict(now, difference.window, shard, damaged);
   }
+  if (difference.is_widely_damaged) {
+    const bool is_covered = covers_own_damage(listings);
+    pass_->could_write_off |= is_covered;
+    difference.writes_off_damage = is_covered && pass_->seals_first;
+  }
   difference.evidence = damaged.contains(host_.self()) ? evidence_of(listings, damaged) : Evidence{};
   // A loss is made good only by the very block coming back to the store that lost it.
-  const bool takes_all = damaged.contains(host_.self()) && shelf_.losses().contains(difference.window);
+  const bool takes_all =
+      difference.relieves || (damaged.contains(host_.self()) && shelf_.losses().contains(difference.window));
   std::set<Stream> concluded;
   for (const auto& [identity, version] : versions) {
     const Stream stream = identity.first;
@@ -63,7 +69,10 @@ void Repair::plan_fetches(Instant now, const std::map<NodeId, archive::WindowLis
     const bool is_own = std::ranges::count(version.holders, host_.self()) > 0;
     if (is_own) pass_->own_versions[stream] = fingerprint;
     if (is_own || absorbed.contains(identity)) continue;
-    if (!takes_all &&
+    // Without a write-off, only its own copy ends its damage.
+    const bool mends = difference.is_widely_damaged && damaged.contains(host_.self()) &&
+                       listings.at(host_.self()).is_damaged_in(stream);
+    if (!takes_all && !mends &&
         (concluded.contains(stream) || held_by_three(archive::shard_of(stream, *site_), version.holders)))
       continue;
     const NodeId source =
@@ -74,8 +83,21 @@ void Repair::plan_fetches(Instant now, const std::map<NodeId, archive::WindowLis
   }
 }
 
+bool Repair::covers_own_damage(const std::map<NodeId, RepairListing>& listings) const {
+  const auto own = listings.find(host_.self());
+  if (own == listings.end() || own->second.damaged_streams.empty()) return false;
+  return std::ranges::all_of(own->second.damaged_streams, [&](Stream stream) {
+    std::set<NodeId> damaged;
+    for (const auto& [store, listing] : listings) {
+      if (listing.is_damaged_in(stream)) damaged.insert(store);
+    }
+    const std::size_t shard = archive::shard_of(stream, *site_);
+    return !pass_->duties[shard].member || covers(shard, damaged);
+  });
+}
+
 // Where a write-off is in sight, the judgement waits for it, as all have then sealed what they hold.
-Evidence Repair::evidence_of(const std::map<NodeId, archive::WindowListing>& listings,
+Evidence Repair::evidence_of(const std::map<NodeId, RepairListing>& listings,
                              const std::set<NodeId>& damaged) const {
   Evidence evidence{.covers_all_saved = pass_->differences.front().writes_off_damage};
   for (std::size_t shard = 0; shard < standing_.size(); ++shard) {
@@ -121,9 +143,7 @@ void Repair::fetch_round(Instant now) {
       pass.to_fetch.clear();
       difference.missed_blocks = true;
       difference.listings = listings_max;
-      if (difference.is_history) {
-        for (const std::size_t shard : pass.shards_to_fetch) pass.duties[shard].lacks_room = true;
-      }
+      for (const std::size_t shard : pass.shards_to_fetch) pass.duties[shard].lacks_room |= !difference.relieves;
     }
   }
   if (pass.to_fetch.empty() || pass.fetched_bytes >= fetched_bytes_max) return shelve_fetched(now);
@@ -203,7 +223,10 @@ void Repair::on_shelved(Instant now, const Difference& difference, std::optional
   }
   if (*changed) {
     pass_->grown.insert(difference.window);
-    for (const auto& [shard, holdings] : difference.shards) standing_[shard].whole_among = 0;
+    for (const auto& [shard, holdings] : difference.shards) {
+      std::uint32_t& whole_among = standing_[shard].whole_among;
+      if (!difference.relieves && whole_among != short_of_room) whole_among = 0;
+    }
   }
   ++pass_->batches_shelved;
   settle_shelved();
@@ -222,6 +245,7 @@ void Repair::settle_shelved() {
     const Difference& difference = fetched.front();
     if (difference.missed_blocks) leave_unfinished(difference.window);
     const bool has_grown = pass.grown.erase(difference.window) > 0;
+    if (difference.relieves) continue;
     for (const auto& [shard, holdings] : difference.shards) {
       if (difference.missed_blocks) {
         pass.duties[shard].left_work = true;

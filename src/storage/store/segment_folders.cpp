@@ -3,10 +3,13 @@
 #include <charconv>
 
 #include "archive/upkeep_messages.hpp"
+#include "base/log.hpp"
 #include "store/unusable_files.hpp"
 
 namespace meridian::store {
 namespace {
+
+constexpr std::string_view aside_suffix = ".aside";
 
 std::string folder_name(Window page) { return fmt::format("{:012}.page", page); }
 std::string catalogue_name(Window page) { return fmt::format("{:012}.catalogue", page); }
@@ -24,7 +27,13 @@ std::set<Window> SegmentFolders::open() {
   folders_.clear();
   std::set<Window> pages;
   std::vector<Window> catalogued;
-  for (const std::string& name : disk_.list()) {
+  for (std::string name : disk_.list()) {
+    // Whether it was to go is no longer known. Retention will come to it again.
+    if (name.ends_with(aside_suffix)) {
+      const std::string aside = name;
+      name.resize(name.size() - aside_suffix.size());
+      if (!put_back(aside, name)) continue;
+    }
     if (const auto id = SegmentId::parse(name)) {
       loose_.insert(loose_.end(), *id);
       pages.insert(pages.end(), archive::page_start(id->window));
@@ -79,6 +88,37 @@ void SegmentFolders::remove(SegmentId id) {
   if (loose_.erase(id) > 0) discard(id.name());
   // A restored backup can have it in both places.
   if (folders_.contains(archive::page_start(id.window))) discard(path_of(id));
+}
+
+bool SegmentFolders::put_back(const std::string& aside, const std::string& path) {
+  try {
+    disk_.rename(aside, path);
+    return true;
+  } catch (const DiskError& error) {
+    log::warn("{}", error.what());
+    return false;
+  }
+}
+
+// A full disk may have no room even for a name, and must still be able to delete.
+std::optional<std::vector<std::string>> SegmentFolders::set_aside_if(std::span<const SegmentId> ids,
+                                                                     const std::function<bool()>& is_allowed) {
+  if (!is_allowed()) return std::nullopt;
+  std::vector<std::string> asides, paths;
+  for (const SegmentId id : ids) {
+    const std::string aside = id.name().append(aside_suffix);
+    try {
+      disk_.rename(path_of(id), aside);
+    } catch (const DiskError& error) {
+      log::warn("{}", error.what());
+      continue;
+    }
+    asides.push_back(aside);
+    paths.push_back(path_of(id));
+  }
+  if (is_allowed()) return asides;
+  for (std::size_t at = 0; at < asides.size(); ++at) put_back(asides[at], paths[at]);
+  return std::nullopt;
 }
 
 // In the store's own folder, the next segment's sync does it.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <set>
 
 #include "store/segment.hpp"
@@ -23,6 +24,10 @@ class SegmentFolders {
 
   void note_written(SegmentId id) { loose_.insert(id); }
   void remove(SegmentId id);
+  // Renames the segments out of the archive, if that is allowed both before and after. The caller removes the
+  // files that it returns, or else the next start puts them back.
+  std::optional<std::vector<std::string>> set_aside_if(std::span<const SegmentId> ids,
+                                                       const std::function<bool()>& is_allowed);
   // It is gone for good before another segment can be written.
   void remove_catalogue(Window page);
   void remove_folder(Window page);  // Once it is empty.
@@ -32,6 +37,7 @@ class SegmentFolders {
 
  private:
   void discard(const std::string& path);
+  bool put_back(const std::string& aside, const std::string& path);
   void move(const std::string& from, const std::string& to);  // If it is there.
   [[nodiscard]] std::vector<SegmentId> loose_in(Window page) const;
 

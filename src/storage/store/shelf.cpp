@@ -126,6 +126,24 @@ void Shelf::publish_totals() {
 
 archive::WindowListing Shelf::list(Window window, std::span<const Stream> streams) {
   const std::scoped_lock lock(mutex_);
+  return listing_of(window, streams);
+}
+
+archive::WindowListing Shelf::list_with_damage(Window window) {
+  const std::scoped_lock lock(mutex_);
+  archive::WindowListing listing = listing_of(window, {});
+  if (!listing.damaged) return listing;
+  std::vector<archive::BlockInfo> marks;
+  for (const Damage& known : catalogue_.find_or_add(window).damage) {
+    if (!known.standing) continue;
+    if (!known.block) return listing;
+    marks.push_back({known.block->stream});
+  }
+  listing.blocks.insert(listing.blocks.end(), marks.begin(), marks.end());
+  return listing;
+}
+
+archive::WindowListing Shelf::listing_of(Window window, std::span<const Stream> streams) {
   const auto index = index_of(window);
   const Shelved* shelved = catalogue_.find(window);
   archive::WindowListing listing{window, shelved != nullptr && shelved->is_damaged()};

@@ -20,9 +20,25 @@ struct Addition {
   Bytes encoded;
 };
 
+// A listing for repair. From release 0.3 it also names the damaged streams, as blocks without a fingerprint,
+// unless an index is damaged.
+struct RepairListing : archive::WindowListing {
+  std::set<Stream> damaged_streams;
+
+  explicit RepairListing(archive::WindowListing listing) : WindowListing(std::move(listing)) {
+    for (const archive::BlockInfo& block : blocks) {
+      if (block.open()) damaged_streams.insert(block.stream);
+    }
+    std::erase_if(blocks, std::mem_fn(&archive::BlockInfo::open));
+  }
+  [[nodiscard]] bool is_damaged_in(Stream stream) const {
+    return damaged && (damaged_streams.empty() || damaged_streams.contains(stream));
+  }
+};
+
 // What repair has seen of a window in which this store has damage.
 struct Evidence {
-  std::vector<archive::WindowListing> listings;  // Of every store that took part.
+  std::vector<RepairListing> listings;  // Of every store that took part.
   std::set<std::size_t> shards;                  // Those in which no other store need be heard.
   bool covers_all_saved = false;                 // In all this store's shards, if no loss comes to light.
 };
@@ -43,6 +59,7 @@ class Shelf {
   [[nodiscard]] std::vector<Window> windows(Window from, Window until, std::size_t count_max) const;
   // `streams` is increasing; none means all.
   archive::WindowListing list(Window window, std::span<const Stream> streams = {});
+  archive::WindowListing list_with_damage(Window window);  // As a RepairListing reads it.
   archive::WindowSummary summarize(Window window);
   // Fills in the pages that have changed, and the count to ask from next time.
   void outline(std::uint64_t since, archive::Outline& outline);
@@ -76,7 +93,8 @@ class Shelf {
   // permitted, or the window has damage.
   std::optional<std::uint64_t> drop(Window window, std::span<const archive::BlockInfo> surplus,
                                     const std::atomic<bool>& permitted);
-  // Deletes the first few windows in the spans. `may_delete` is asked just before each.
+  // Deletes the first few windows in the spans. Each goes only if `may_delete` says so both before and after its
+  // files have been set aside.
   void expire(std::span<const archive::WindowSpan> spans, const std::function<bool(Window)>& may_delete);
   // Strikes the window off the expired ones, unless it has lost blocks again since `drop_count` was that.
   void regain(Window window, std::uint64_t since_drop_count);
@@ -114,6 +132,7 @@ class Shelf {
 
   // With the mutex held.
   std::shared_ptr<const WindowIndex> index_of(Window window);
+  archive::WindowListing listing_of(Window window, std::span<const Stream> streams);
   void forget_index(Window window);
   void note_damage(Window window, std::uint32_t generation, const std::optional<IndexEntry>& block);
   void load_damage();

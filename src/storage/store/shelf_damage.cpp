@@ -56,7 +56,14 @@ void Shelf::note_made_good(Window window, Shelved& shelved) {
   const auto index = index_of(window);
   for (Damage& known : shelved.damage) {
     const auto now = known.block ? index->find(known.block->stream) : std::nullopt;
-    if (is_as_before || (now && now->fingerprint == known.block->fingerprint)) settle(window, known);
+    if (is_as_before) settle(window, known);
+    if (!now || now->fingerprint != known.block->fingerprint) continue;
+    // A block includes its earlier generations, unless they were already known to be damaged.
+    for (Damage& other : shelved.damage) {
+      if (other.block && other.block->stream == known.block->stream && other.generation <= known.generation &&
+          other.number >= known.number)
+        settle(window, other);
+    }
   }
 }
 
@@ -119,9 +126,10 @@ std::size_t Shelf::lost_windows() const {
 // larger one; and where its holder has damage too, that may be backfill which lacks them just the same.
 bool Shelf::is_lost(const Shelved& shelved, const Damage& known, const Evidence& evidence) const {
   const auto is_anywhere = [&](const auto& is_such) {
-    return std::ranges::any_of(evidence.listings, [&](const archive::WindowListing& listing) {
-      return std::ranges::any_of(
-          listing.blocks, [&](const archive::BlockInfo& block) { return is_such(block, listing.damaged); });
+    return std::ranges::any_of(evidence.listings, [&](const RepairListing& listing) {
+      return std::ranges::any_of(listing.blocks, [&](const archive::BlockInfo& block) {
+        return is_such(block, listing.is_damaged_in(block.stream));
+      });
     });
   };
   if (const std::optional<IndexEntry>& lost = known.block) {

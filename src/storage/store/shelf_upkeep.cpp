@@ -1,6 +1,7 @@
 // The part of Shelf that removes and rewrites segments, and looks after the catalogue.
 
 #include "store/shelf.hpp"
+#include "store/unusable_files.hpp"
 
 namespace meridian::store {
 namespace {
@@ -181,15 +182,22 @@ void Shelf::expire(std::span<const archive::WindowSpan> spans,
     if (doomed.empty()) return;
   }
   for (const Window window : doomed) {
-    Files replaced;
-    const std::scoped_lock lock(mutex_);
-    if (!may_delete(window)) {
+    std::unique_lock lock(mutex_);
+    std::vector<SegmentId> segments;
+    for (const auto& [generation, bytes] : catalogue_.find_or_add(window).segment_bytes)
+      segments.push_back({window, generation});
+    // The thread may stand still for any time after it has asked. So the answer that counts is one that comes
+    // when the files are already out of the archive.
+    const auto asides = catalogue_.folders().set_aside_if(segments, [&] { return may_delete(window); });
+    if (!asides) {
       expired_.strike_off(spared);
       break;
     }
     spared.remove({0, window + 1});
     note_drop(window);
-    replaced = install({window, 0}, 0, 0);
+    install({window, 0}, 0, 0);
+    lock.unlock();
+    for (const std::string& name : *asides) unless_unusable([&] { disk_.remove(name); });
   }
   expired_.save(disk_);
 }

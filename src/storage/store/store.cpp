@@ -105,6 +105,9 @@ class Store final : public node::Node {
         if (from_store)
           return origins_.on_message(now, static_cast<NodeId>(from.id), decode<Origin>(message));
         break;
+      case archive::Sighting::kind:
+        if (from.role == Role::estimator) return origins_.on_sighting(now, decode<archive::Sighting>(message));
+        break;
       case SlowFrame::kind:
         if (const Slot slot = decode<SlowFrame>(message).slot;
             from_store && slot >= 0 && slot < archive::first_slot_of(archive::window_end))

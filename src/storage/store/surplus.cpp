@@ -40,12 +40,21 @@ std::vector<NodeId> Surplus::three_ahead(std::size_t shard,
   if (!may_give_up(site_->shards[shard])) return {};
   archive::MachineCount machines(*site_);
   std::vector<NodeId> found;
-  for (const NodeId store : site_->shards[shard].stores) {
+  std::vector<NodeId> order = site_->shards[shard].stores;
+  std::ranges::stable_partition(order, [&](NodeId store) { return !last_.contains(store); });
+  for (const NodeId store : order) {
     if (store == host_.self()) break;
     if (is_such(store) && machines.add(store)) found.push_back(store);
     if (machines.enough()) return found;
   }
   return {};
+}
+
+bool Surplus::put_last(std::set<NodeId> stores) {
+  if (stores == last_) return false;
+  last_ = std::move(stores);
+  suspected_.clear();
+  return true;
 }
 
 bool Surplus::is_giving_up(Window window, std::span<const Stream> streams) const {

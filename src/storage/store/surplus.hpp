@@ -7,18 +7,17 @@ namespace meridian::store {
 // Gives up the copies that repair made while another store was away, and those of a shard that this store has
 // handed over, all of whose members stand ahead of it.
 //
-// A store drops a block only when three members that stand ahead of it in the shard's list, on three
-// machines, have just read that very block from their disks. Then:
+// A store drops a block only when three members that stand ahead of it, on three machines, have just read
+// that very block from their disks. The order is the shard's, but with stores that lack room last. Then:
 //
-//   - Of all who hold it, the three foremost have nobody to rely on, so any number of stores may drop at
-//   once.
-//     Witnesses refuse unless they have the same lists in force.
+//   - Any number of stores may drop at once, even if they disagree on the order. A store that is giving
+//     up a block is no witness for it, from before it asks its own. So the last to begin has three witnesses
+//     that keep theirs. Witnesses refuse unless they have the same lists in force.
 //   - A witness may lose the block before the drop. That is the loss of one of three copies, which the
-//   witness
-//     makes good when it catches up, unless it counts this store's copy. To count it, it must first ask this
+//     witness makes good when it catches up, unless it counts this store's copy. To count it, it must first ask this
 //     store to serve a catch-up, and that voids every drop that rests on earlier answers.
-//   - That witness may instead count the copy of a store that then relies on this one. So a store that is
-//     giving up a block is no witness for it.
+//   - That witness may instead count the copy of a store that then relies on this one, which the first
+//     rule excludes.
 //   - A read's listings are taken at different moments, and might miss a block both before it was copied and
 //     after it was dropped. So a drop waits for longer than a reader allows between its listings.
 //
@@ -30,6 +29,7 @@ class Surplus {
   // The first three stores ahead of this one in the shard that are such, on three machines; otherwise none.
   [[nodiscard]] std::vector<NodeId> three_ahead(std::size_t shard,
                                                 const std::function<bool(NodeId)>& is_such) const;
+  bool put_last(std::set<NodeId> stores);  // True if that changes the order.
   // The window may have surplus blocks. It is examined again only when `holdings` is new. False if it
   // must be raised again later.
   bool suspect(Window window, Fingerprint holdings);
@@ -63,6 +63,7 @@ class Surplus {
   Keeper& keeper_;
   Exchange exchange_;
 
+  std::set<NodeId> last_;
   WindowSet suspects_;
   std::map<Window, Fingerprint> suspected_;
   std::optional<Window> examining_;

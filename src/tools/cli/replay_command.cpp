@@ -41,7 +41,7 @@ int confirm(Options& options) {
     older += result.older_release ? 1 : 0;
     tolerated += result.outcome == within_tolerance ? 1 : 0;
   };
-  const auto completeness = replay::confirm(estimates, options.reader(), range, write, options.cells);
+  const auto completeness = replay::confirm(estimates, options.reader(), range, write, options.cells, options.model_error);
   table.finish();
   fmt::print(stderr, "meridian: {} of the span's {} archived estimates are confirmed\n", agreeing, total);
   if (older > 0) {
@@ -94,8 +94,7 @@ Command::Run define(CLI::App& app) {
   grid->needs(app.add_option("--channels", options->tables.channels, "Its channels.csv")->needs(grid));
   app.add_option("--limits", options->tables.limits, "Its limits.csv")->needs(grid);
   app.add_option("--model-error", options->model_error, "In place of the site's")
-      ->check(CLI::Range(0.0, 1.0))
-      ->needs(out);
+      ->check(CLI::Range(0.0, 1.0));
   return [options] { return options->out.empty() ? confirm(*options) : estimate_afresh(*options); };
 }
 

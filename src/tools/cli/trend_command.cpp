@@ -8,7 +8,6 @@ namespace {
 Command::Run define(CLI::App& app) {
   struct Options : ArchiveOptions {
     std::size_t points = 500;
-    bool unverified = false;
   };
   auto options = std::make_shared<Options>();
   options->add_site(app);
@@ -16,12 +15,11 @@ Command::Run define(CLI::App& app) {
   options->add_stations(app);
   options->add_channels(app);
   app.add_option("--points", options->points, "How many intervals, at most")->capture_default_str();
-  app.add_flag("--unverified", options->unverified, "Check signatures only where frames conflict");
+  // Earlier releases' scripts may give it. A mean can't mark the frames that weren't checked, so all are.
+  app.add_flag("--unverified")->group("");
 
   return [options] {
-    archive::Query query = options->query();
-    if (options->unverified) query.proofs = archive::Proofs::in_conflicts;
-    const archive::Trend trend = archive::read_trend(options->reader(), query, options->points);
+    const archive::Trend trend = archive::read_trend(options->reader(), options->query(), options->points);
     const SlotRate rate = options->reader().site()->settings.rate;
     tables::CsvWriter table(
         tables::CsvWriter::standard_output(),

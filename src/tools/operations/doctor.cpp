@@ -285,7 +285,7 @@ class Doctor {
              lost);
       if (answer.contains("lost_with_disks_until"))
         note(Severity::failure,
-             "{} knows that three disks were empty at once: data from before {} may be lost", node.name,
+             "{} knows that three disks were empty or old at once: data from before {} may be lost", node.name,
              answer.value("lost_with_disks_until", ""));
       if (answer.value("repair_lacks_room", false))
         note(Severity::warning, "{} has too little room to repair", node.name);

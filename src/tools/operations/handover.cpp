@@ -84,23 +84,44 @@ void await_copies(changes::Desk& desk, const std::set<std::uint32_t>& shards, No
       patience_for_copying);
 }
 
-}  // namespace
+using Statuses = std::map<NodeId, nlohmann::json>;
 
-site::Fault lack_of_copies(const changes::Desk& desk, NodeId except) {
+Statuses statuses_of_stores(const changes::Desk& desk, NodeId except) {
+  Statuses statuses;
   for (const NodeId id : desk.site()->nodes_with(Role::store)) {
-    const site::NodeSpec& store = *desk.site()->find_node(id);
-    if (id == except) continue;
-    const nlohmann::json status = ask(desk, store);
+    if (id != except) statuses[id] = ask(desk, *desk.site()->find_node(id));
+  }
+  return statuses;
+}
+
+site::Fault lack_among(const changes::Desk& desk, const Statuses& statuses, bool awaits_repair) {
+  for (const auto& [id, status] : statuses) {
     // Waiting can't bring back what is damaged in every copy.
     const bool repaired = status.value("three_copies", false) || status.value("repair_done", false);
     // What it says of other shards than these is worth nothing.
     const bool is_current = status.contains("site") && status["site"].value("changes", std::size_t{0}) >=
                                                            desk.site()->history->changes.size();
-    if (!status.value("caught_up", false) || !repaired || !is_current) {
-      return fmt::format("{} is down, or doesn't yet vouch for three copies of the archive", store.name);
+    if (!status.value("caught_up", false) || (awaits_repair && !repaired) || !is_current) {
+      return fmt::format("{} is down, or doesn't yet vouch for three copies of the archive",
+                         desk.site()->find_node(id)->name);
     }
   }
   return {};
+}
+
+}  // namespace
+
+site::Fault lack_of_copies(const changes::Desk& desk, NodeId except) {
+  return lack_among(desk, statuses_of_stores(desk, except), true);
+}
+
+// Stores that have all caught up have three copies of what was saved, and a newcomer takes no copy away. What
+// full ones can't merge is only their parts of the last windows, for which they need the newcomer's room.
+site::Fault objection_to_another_store(const changes::Desk& desk) {
+  const Statuses statuses = statuses_of_stores(desk, 0);
+  return lack_among(desk, statuses, std::ranges::none_of(statuses, [](const auto& store) {
+                      return store.second.value("repair_lacks_room", false);
+                    }));
 }
 
 void relieve_store(changes::Desk& desk, const site::NodeSpec& store, const std::string& note,

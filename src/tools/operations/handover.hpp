@@ -8,6 +8,8 @@ namespace meridian::operations {
 
 // Why the stores, `except` one, can't be said to have caught up and to hold three copies among the members.
 site::Fault lack_of_copies(const changes::Desk& desk, NodeId except = 0);
+// The same, but it doesn't wait for a repair that lacks room.
+site::Fault objection_to_another_store(const changes::Desk& desk);
 
 // Moves the store's shards to the others, and returns once they have three copies without it. Its disk counts
 // until then, so only afterwards may it be revoked. It takes up where an interrupted call stopped.

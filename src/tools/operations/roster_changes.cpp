@@ -139,7 +139,7 @@ site::NodeSpec add_node(changes::Desk& desk, Role role, const Place& place, cons
   changes::Draft draft{{site::PutNode{node}}, note};
   issue_into(draft, with, {applicant_for(node)});
   if (role == Role::store) {
-    wait_until_no([&] { return lack_of_copies(desk); }, 30s);
+    wait_until_no([&] { return objection_to_another_store(desk); }, 30s);
     const std::vector<site::SetShard> shards = shards_with(with, node);
     if (shards.empty()) throw Error("every shard already has a store on {}", node.machine);
     draft.actions.insert(draft.actions.end(), shards.begin(), shards.end());

@@ -30,8 +30,10 @@ class SimulatedDisk::Inode final : public File {
       while (!changes_.empty() && changes_.back().type != Change::sync) changes_.pop_back();
       throw DiskError("a simulated sync failed");
     }
-    change({Change::sync, disk_.call_time(), 0, {}});
+    note_synced();
   }
+
+  void note_synced() { change({Change::sync, disk_.call_time(), 0, {}}); }
 
   void cut_power() {
     settle();
@@ -138,6 +140,11 @@ void SimulatedDisk::remove(const std::string& name) {
 void SimulatedDisk::sync_names(const std::string& /*folder*/) {
   spend_on_sync();
   note_names(true);
+}
+
+void SimulatedDisk::sync_all() {
+  sync_names();
+  for (const auto& [name, inode] : names_) inode->note_synced();
 }
 
 std::uint64_t SimulatedDisk::free_bytes() { return full ? 0 : std::uint64_t{1} << 40; }

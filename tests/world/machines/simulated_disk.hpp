@@ -26,6 +26,7 @@ class SimulatedDisk final : public Disk {
   void remove(const std::string& name) override;
   using Disk::sync_names;
   void sync_names(const std::string& folder) override;
+  void sync_all() override;
   std::uint64_t free_bytes() override;
 
   Duration sync_time = 2ms;  // Each takes between half of this and all of it.

@@ -189,6 +189,7 @@ void Saver::on_tick() {
   if (member_.watch().steady() < next_review_at_) return;
   next_review_at_ = member_.watch().steady() + between_reviews;
   note_undecided_votes();
+  note_unkept();
   give_account();
 }
 
@@ -196,6 +197,8 @@ void Saver::look_back() {
   if (has_looked_back_ || !member_.fence().settled() || spool_.is_reading()) return;
   has_looked_back_ = true;
   next_review_at_ = {};
+  spool_.forget_stop();
+  add_gap({spool_.unkept_before()});
   const Slot horizon = member_.fence().unwitnessed_below();
   if (horizon == 0 || !site_->allows(site::Release::v0_3)) return;
   // It was still running when it claimed that horizon.
@@ -236,6 +239,18 @@ void Saver::note_undecided_votes() {
     undecided_[key] = found != before.end() || !may_have_majority(key.slot);
     if (found != before.end() && !found->second) add_gap(subject_of(key).as_gap());
   }
+}
+
+// What isn't overdue yet is left to the replicas that live on, or to the mark of a start together.
+void Saver::note_unkept() {
+  if (!has_looked_back_) return;
+  archive::SlotRange range;
+  for (const auto& [subject, waiting] : waiting_) {
+    const bool is_kept = waiting.sheet->whole && (!subject.is_gap || waiting.sheet->synced);
+    if (is_kept || waiting.overdue_at > member_.watch().steady()) continue;
+    range = {range.until == 0 ? subject.slot : std::min(range.from, subject.slot), std::max(range.until, subject.until)};
+  }
+  spool_.note_unkept(range);
 }
 
 void Saver::give_account() {

@@ -58,6 +58,7 @@ class Saver {
   void on_released(const agreement::Fetched& released);
   [[nodiscard]] bool may_have_majority(Slot slot) const;
   void note_undecided_votes();
+  void note_unkept();
   void give_account();
 
   node::Host& host_;

@@ -11,6 +11,7 @@ namespace {
 constexpr std::uint8_t current_format = 1;
 constexpr std::string_view suffix = ".unsaved";
 const char* const stop_file = "stopped";
+const char* const unkept_file = "unkept";
 
 constexpr Duration sheet_span = 1s;
 constexpr Duration sync_delay = 500ms;  // Working stores have taken its last entries by then.
@@ -56,20 +57,26 @@ Spool::Spool(node::Host& host, OnLoaded on_loaded)
       on_loaded_(std::move(on_loaded)) {}
 
 void Spool::start() {
-  auto found = std::make_shared<std::pair<std::vector<Sheet>, Slot>>();
+  struct Found {
+    std::vector<Sheet> sheets;
+    Slot stopped_below = 0;
+    archive::SlotRange unkept;
+  };
+  auto found = std::make_shared<Found>();
   worker_.submit(
       [&disk = host_.disk(), found] {
         try {
           for (const std::string& name : disk.list()) {
             if (!name.ends_with(suffix)) continue;
-            Sheet& sheet = found->first.emplace_back(Sheet{.name = name, .synced = true});
+            Sheet& sheet = found->sheets.emplace_back(Sheet{.name = name, .synced = true});
             std::from_chars(name.data(), name.data() + name.size(), sheet.begun);
           }
-          for_each_sealed(disk, stop_file, [&](Reader& fields) { fields(found->second); });
+          for_each_sealed(disk, stop_file, [&](Reader& fields) { fields(found->stopped_below); });
+          for_each_sealed(disk, unkept_file, [&](Reader& fields) { fields(found->unkept.from, found->unkept.until); });
         } catch (const DiskError& error) {
           log::warn("can't look for unsaved estimates: {}", error.what());
         }
-        for (Sheet& sheet : found->first) {
+        for (Sheet& sheet : found->sheets) {
           try {
             const std::shared_ptr<File> file = disk.open(sheet.name);
             if (!file) continue;
@@ -81,13 +88,51 @@ void Spool::start() {
         }
       },
       [this, found](Instant) {
-        for (const Sheet& sheet : found->first) {
+        for (const Sheet& sheet : found->sheets) {
           parked_[sheet.name] = std::make_shared<Sheet>(sheet);
           bytes_ += sheet.bytes;
         }
-        stopped_below_ = found->second;
+        stopped_below_ = found->stopped_below;
+        unkept_before_ = found->unkept;
         listed_ = true;
         load_oldest();
+      });
+}
+
+void Spool::forget_stop() {
+  if (stopped_below_ == 0) return;
+  worker_.submit(
+      [&disk = host_.disk()] {
+        try {
+          disk.remove(stop_file);
+          disk.sync_names();
+        } catch (const DiskError& error) {
+          log::warn("{}", error.what());
+        }
+      },
+      nullptr);
+}
+
+void Spool::note_unkept(archive::SlotRange range) {
+  const std::pair ends(range.from, range.until);
+  if (writing_unkept_ || unkept_written_ == ends) return;
+  writing_unkept_ = true;
+  auto is_written = std::make_shared<bool>(false);
+  worker_.submit(
+      [&disk = host_.disk(), range, is_written, is_first = !unkept_written_] {
+        try {
+          std::shared_ptr<File> file = disk.open(unkept_file);
+          if (!file) file = disk.create(unkept_file);
+          file->write_at(0, seal(range.from, range.until));
+          file->sync();
+          if (is_first) disk.sync_names();
+          *is_written = true;
+        } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): the sheets' failure is logged.
+        }
+      },
+      [this, ends, is_written](Instant) {
+        writing_unkept_ = false;
+        if (*is_written) unkept_written_ = ends;
       });
 }
 

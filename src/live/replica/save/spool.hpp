@@ -60,6 +60,13 @@ class Spool {
   void close(const std::vector<Entry>& entries, Slot present, Slot horizon);
   // The horizon of the last start that was closed.
   [[nodiscard]] Slot stopped_below() const { return stopped_below_; }
+  // That word is of no later start. Its horizon may be from a clock that was ahead, and would cover them all.
+  void forget_stop();
+
+  // The slots of what is only in memory, for want of room. The file is written in place, which a full disk
+  // allows. Call it again and again, as it does nothing while a write is under way.
+  void note_unkept(archive::SlotRange range);
+  [[nodiscard]] archive::SlotRange unkept_before() const { return unkept_before_; }  // By the last start.
 
  private:
   struct Task {
@@ -87,6 +94,9 @@ class Spool {
   std::uint64_t bytes_ = 0;
   std::uint64_t free_bytes_ = std::numeric_limits<std::uint64_t>::max();
   Slot stopped_below_ = 0;
+  archive::SlotRange unkept_before_;
+  std::optional<std::pair<Slot, Slot>> unkept_written_;
+  bool writing_unkept_ = false;
   bool listed_ = false;
   bool loading_ = false;
   bool flushing_ = false;

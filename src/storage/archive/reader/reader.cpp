@@ -435,6 +435,12 @@ Completeness ArchiveReader::read_frames(SlotRange range, std::span<const Station
 
 Completeness ArchiveReader::read_estimates(SlotRange range, const OnEstimate& visit,
                                            const std::set<CellId>& cells) {
+  return read_estimate_items(
+      range, [&](const Item& item) { visit(item.slot, static_cast<std::uint32_t>(item.tag), item.body); }, cells);
+}
+
+Completeness ArchiveReader::read_estimate_items(SlotRange range, const std::function<void(const Item&)>& visit,
+                                                const std::set<CellId>& cells) {
   UnknownSpans unknown(site()->settings.rate, range, cells);
   const auto visit_items = [&](std::span<const Block> blocks) {
     for (const Block& block : blocks) {
@@ -442,7 +448,7 @@ Completeness ArchiveReader::read_estimates(SlotRange range, const OnEstimate& vi
         const Item item = block[index];
         const auto version = static_cast<std::uint32_t>(item.tag);
         unknown.on_estimate(cell_of(block.key().stream), item.slot, version);
-        visit(item.slot, version, item.body);
+        visit(item);
       }
     }
   };

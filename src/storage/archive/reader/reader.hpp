@@ -69,6 +69,8 @@ class ArchiveReader {
   // means all of them. A span in which a published one may be missing is a doubt.
   using OnEstimate = std::function<void(Slot slot, std::uint32_t version, ByteView estimate)>;
   Completeness read_estimates(SlotRange range, const OnEstimate& visit, const std::set<CellId>& cells = {});
+  Completeness read_estimate_items(SlotRange range, const std::function<void(const Item&)>& visit,
+                                   const std::set<CellId>& cells = {});
 
   // It is called between the steps of every read, and may throw to stop it.
   void set_checkpoint(std::function<void()> checkpoint);

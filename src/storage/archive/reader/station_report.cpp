@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <numeric>
 
+#include "site/history.hpp"
+#include "site/model_history.hpp"
+
 namespace meridian::archive {
 namespace {
 
@@ -37,16 +40,24 @@ class Schedule {
 struct Progress {
   StationRecord record;
   Schedule schedule;  // By the latest frame's configuration; before the first, by stations.csv.
+  std::vector<SlotRange> in_model;  // Nothing is due outside these.
   Slot counted_until = 0;
   Slot longest_gap = 0;
   std::map<std::uint16_t, std::int64_t> delays;
 
   void pass_gap_until(Slot slot) {
-    longest_gap = std::max(longest_gap, slot - schedule.slot_due_from(counted_until));
+    for (const auto& [from, until] : in_model) {
+      const Slot first_due = schedule.slot_due_from(std::max(from, counted_until));
+      longest_gap = std::max(longest_gap, std::min(until, slot) - first_due);
+    }
     count_due_until(slot);
   }
   void count_due_until(Slot slot) {
-    record.due += schedule.frames_in({std::exchange(counted_until, slot), slot});
+    for (const auto& [from, until] : in_model) {
+      const SlotRange part{std::max(from, counted_until), std::min(until, slot)};
+      if (part.from < part.until) record.due += schedule.frames_in(part);
+    }
+    counted_until = slot;
   }
 
   [[nodiscard]] double delay_at(double share) const {
@@ -116,20 +127,41 @@ class BlockArrivals final : public Part {
   std::vector<Arrival> arrivals_;
 };
 
+// The range, cut wherever another model may come into force.
+std::vector<SlotRange> spans_of_models(const site::Site& site, SlotRange range) {
+  std::set<Slot> cuts;
+  for (const site::ModelVersion& version : site.models) cuts.insert(version.from_slot);
+  if (site.history) {
+    for (const site::ActivateModel& activation : site.history->models->activations_from(range.from))
+      cuts.insert(activation.from_slot);
+  }
+  std::vector<SlotRange> spans{range};
+  for (auto cut = cuts.upper_bound(range.from); cut != cuts.end() && *cut < range.until; ++cut)
+    spans.push_back({*cut, std::exchange(spans.back().until, *cut)});
+  return spans;
+}
+
 }  // namespace
 
 StationReport report_stations(ArchiveReader& reader, const Query& query) {
   const site::Site& site = *reader.site();
   const SlotRate rate = site.settings.rate;
   std::map<StationId, Progress> stations;
-  std::ignore = site.any_model_between(query.range.from, query.range.until, [&](const grid::Model& model) {
-    for (const grid::Station& station : model.stations) {
-      if (!query.stations.empty() && std::ranges::count(query.stations, station.id) == 0) continue;
-      const Schedule schedule(station.rate != 0 ? station.rate : rate.per_second, rate);
-      stations.insert_or_assign(station.id, Progress{{station.id, station.name}, schedule, query.range.from});
-    }
-    return false;
-  });
+  for (const SlotRange span : spans_of_models(site, query.range)) {
+    std::ignore = site.any_model_between(span.from, span.from, [&](const grid::Model& model) {
+      for (const grid::Station& station : model.stations) {
+        if (!query.stations.empty() && std::ranges::count(query.stations, station.id) == 0) continue;
+        const Schedule schedule(station.rate != 0 ? station.rate : rate.per_second, rate);
+        Progress& progress = stations.try_emplace(station.id, Progress{{station.id}, schedule}).first->second;
+        progress.record.name = station.name;
+        progress.schedule = schedule;
+        if (progress.in_model.empty() || progress.in_model.back().until < span.from)
+          progress.in_model.push_back(span);
+        progress.in_model.back().until = span.until;
+      }
+      return false;
+    });
+  }
   StationReport report{scan(reader, query, ScanOrder::by_block,
                             [&] { return std::make_unique<BlockArrivals>(stations, site.settings); })};
   for (auto& [id, progress] : stations) {

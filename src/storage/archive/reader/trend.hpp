@@ -33,8 +33,7 @@ struct Trend : QueryResult {
 constexpr std::size_t trend_points_max = 100'000;
 constexpr std::size_t trend_cells_max = 2'000'000;  // Points times channels.
 
-// At most `points` intervals of equal length. Throws Error past the limits above. For a quick answer, ask
-// with Proofs::in_conflicts.
+// At most `points` intervals of equal length. Throws Error past the limits above.
 Trend read_trend(ArchiveReader& reader, const Query& query, std::size_t points);
 
 }  // namespace meridian::archive

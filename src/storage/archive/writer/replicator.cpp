@@ -7,9 +7,11 @@
 
 #include "archive/deadline.hpp"
 #include "archive/gaps.hpp"
+#include "archive/model_error_note.hpp"
 #include "archive/quorum.hpp"
 #include "archive/shards.hpp"
 #include "archive/writer/second_copies.hpp"
+#include "archive/writer/store_witness.hpp"
 #include "archive/writer/writer_link.hpp"
 #include "base/prefetch.hpp"
 #include "frames/station_configuration.hpp"
@@ -61,7 +63,10 @@ class Replicator::State {
         on_receipts_(std::move(on_receipts)),
         tick_(tick_of(*site_, tick)),
         queues_(site_->shards.size()),
-        views_(site_->shards.size()) {}
+        views_(site_->shards.size()) {
+    const site::NodeSpec* self = site_->find_node(host.self());
+    if (self != nullptr && self->role == Role::estimator) witness.emplace(host, site_);
+  }
 
   bool add_frame(Instant now, const wire::FrameRecord& record, const SharedBytes& configuration,
                  Urgency urgency, Ticket ticket) {
@@ -106,13 +111,14 @@ class Replicator::State {
     backlog_bytes_[index_of(urgency)] += parcel->cost_bytes() - cost_before;
   }
 
-  bool add_item(Instant now, Content content, const Item& item, Offer offer, Ticket ticket) {
+  bool add_item(Instant now, Content content, Item item, Offer offer, Ticket ticket) {
     const Urgency urgency = offer == Offer::backlog ? Urgency::backfill : Urgency::live;
     if (is_full(urgency)) return false;
     const CellId cell = site_->find_node(host_.self())->cell;
     const Stream stream = content == Content::gap ? gap_stream(cell) : estimate_stream(item.slot, cell);
     PendingParcel& parcel = new_parcel(now, shard_of(stream, *site_), urgency);
     parcel.content = content;
+    if (content == Content::estimate) note_model_error(item, site_->settings.model_error);
     parcel.items = encode(item);
     parcel.tickets.push_back(ticket);
     if (offer != Offer::send) {
@@ -126,11 +132,13 @@ class Replicator::State {
   void on_link_up(NodeId store) {
     on_link_down(store);
     links_.emplace(store, queues_.size());
+    if (witness) witness->on_link_up(store);
   }
 
   // Even its answers are forgotten: it may come back with an old disk.
   void on_link_down(NodeId store) {
     links_.erase(store);
+    if (witness) witness->on_link_down(store);
     forget_attempts(store);
     count_accepting();
   }
@@ -225,6 +233,7 @@ class Replicator::State {
 
   std::optional<double> backfill_per_second;
   std::size_t backfill_waiting = 0;
+  std::optional<StoreWitness> witness;
 
  private:
   using Parcels = std::map<std::uint64_t, PendingParcel>;
@@ -385,6 +394,7 @@ class Replicator::State {
         if (!may_ask && site_->allows(site::Release::v0_2) && parcel.content == Content::frames &&
             parcel.packed.empty())
           wire::pack_records(parcel.items, wire::Tags::left_out, parcel.packed);
+        link.may_name_configurations = site_->allows(site::Release::v0_3);
         link.enqueue(now, id, parcel, urgency, patience_,
                      parcel.content == Content::frames ? may_ask : !tried && !parcel.query.empty());
       } else if (due && counted_on) {
@@ -543,6 +553,8 @@ bool Replicator::on_message(Instant now, node::Peer from, ByteView message) {
     state_->on_written(now, static_cast<NodeId>(from.id), answers.written, answers.holdings);
   } else if (kind_of(message) == StoreState::kind) {
     state_->on_state(now, static_cast<NodeId>(from.id), decode<StoreState>(message));
+  } else if (kind_of(message) == Sighting::kind && state_->witness) {
+    state_->witness->on_sighting(static_cast<NodeId>(from.id), decode<Sighting>(message));
   } else {
     return false;
   }

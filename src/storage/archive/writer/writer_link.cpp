@@ -62,7 +62,12 @@ void WriterLink::enqueue(Instant now, std::uint64_t id, const PendingParcel& par
       !as_query && parcel.configurations && sent != parcel.configurations) {
     for (const auto& [station, configuration] : *parcel.configurations) {
       if (sent && sent->contains(station) && sent->at(station).tag == configuration.tag) continue;
-      out.configurations.push_back({station, *configuration.bytes});
+      std::vector<wire::ConfigTag>& kept = configurations_kept_[station];
+      const bool is_kept = std::erase(kept, configuration.tag) > 0;
+      if (kept.size() == configurations_kept) kept.erase(kept.begin());
+      kept.push_back(configuration.tag);
+      const ByteView tag(reinterpret_cast<const std::uint8_t*>(&configuration.tag), sizeof configuration.tag);
+      out.configurations.push_back({station, is_kept && may_name_configurations ? tag : *configuration.bytes});
     }
     sent = parcel.configurations;
   }
@@ -96,6 +101,7 @@ bool WriterLink::note_answer(Instant now, const ParcelAnswer& answer) {
   if (std::ranges::count(answer.refusals, Outcome::try_later, &Refusal::outcome) > 0 &&
       configurations_repeated_.passed(now)) {
     std::ranges::fill(configurations_sent_, nullptr);
+    configurations_kept_.clear();
     configurations_repeated_ = {now, between_repeats};
   }
   return true;

@@ -38,6 +38,7 @@ class WriterLink {
   std::uint64_t round_of_news = 0;    // Begun on its latest word of a catch-up.
   std::optional<Deadline> round_due;  // While it owes the echo of a round.
   Deadline dissenting;
+  bool may_name_configurations = false;  // In place of sending again those that the store keeps.
   Write outgoing;
 
  private:
@@ -53,6 +54,7 @@ class WriterLink {
   std::array<std::size_t, 2> unanswered_parcels_{};
   std::array<Deadline, 2> slow_;
   bool far_behind_ = false;
+  std::map<StationId, std::vector<wire::ConfigTag>> configurations_kept_;  // By the store, the latest last.
   std::vector<SharedConfigurations> configurations_sent_;  // By shard.
   Duration round_trip_{0};                                 // Smoothed, of live parcels.
   Duration round_trip_deviation_{0};
