@@ -242,7 +242,8 @@ TEST_F(History, TakesAStopInGoodOrderOnlyForTheNextStart) {
   const Bytes stopped = cluster_->with(Role::estimator)[0]->disk().read_whole("stopped").value();
   start();
   all(Role::estimator, &SimulatedHost::shut_down);
-  for (SimulatedHost* replica : cluster_->with(Role::estimator)) replica->disk().replace_whole("stopped", stopped);
+  for (SimulatedHost* replica : cluster_->with(Role::estimator))
+    replica->disk().replace_whole("stopped", stopped);
   recover(1s);
   all(Role::store, &SimulatedHost::kill);
   const Slot until = run_to_a_release();

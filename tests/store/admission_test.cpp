@@ -151,7 +151,7 @@ TEST(Admission, FramesThatTakeConfigurationsInTurnSendEachOnlyOnce) {
 TEST(Admission, FramesKeepTheirOwnConfigurationsHoweverManyTakeTurns) {
   Rig rig;
   std::vector<SampleStation> devices;
-  for (const int rate : {10, 12, 15, 20, 30, 60}) devices.push_back({*rig.site, 3, {}, rate});
+  for (const std::int16_t rate : {10, 12, 15, 20, 30, 60}) devices.push_back({*rig.site, 3, {}, rate});
   std::map<Slot, wire::ConfigTag> tags;
   for (Slot slot = rig.first_slot - 300; slot < rig.first_slot; ++slot) {
     const SampleFrame frame = rig.world.random().pick(devices).frame(slot);

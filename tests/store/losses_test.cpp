@@ -196,8 +196,9 @@ TEST(Losses, OfFourDisksDoNotEndWithOneThatComesBack) {
   rig.stores[3]->start();
   rig.world.run_for(20s);
   ASSERT_GT(rig.count_with_fewer_than_three_copies(), 0U);
-  EXPECT_FALSE(
-      rig.reader().read_frames({0, std::get<Slot>(rig.offered.front().identity)}, {}, [](auto) {}).complete());
+  EXPECT_FALSE(rig.reader()
+                   .read_frames({0, std::get<Slot>(rig.offered.front().identity)}, {}, [](auto) {})
+                   .complete());
 }
 
 TEST(Losses, AreNotSeenInOldDisksTwoAtATimeAmongPowerCuts) {

@@ -203,7 +203,8 @@ TEST(Damage, ToEveryStoreLeavesNoDoubtIfItIsInDifferentBlocks) {
     for (std::size_t at = 0; at < rig.stores.size(); ++at) {
       for (const std::string& name : Rig::segments_of(rig.stores[at])) {
         const auto file = rig.stores[at]->disk().open(name);
-        const auto entry = store::read_index(*file, store::SegmentId::parse(name).value()).value().find(stations[at]);
+        const auto entry =
+            store::read_index(*file, store::SegmentId::parse(name).value()).value().find(stations[at]);
         if (entry) file->write_at(entry->offset + entry->size / 2, Bytes(4, 0xEE));
       }
     }

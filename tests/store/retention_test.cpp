@@ -274,7 +274,8 @@ class Deleting : public ::testing::Test {
     blocks = shelf.list(window).blocks.size();
   }
   [[nodiscard]] bool has_segment() {
-    return std::ranges::any_of(disk.list(), [](const std::string& name) { return name.ends_with(".segment"); });
+    return std::ranges::any_of(disk.list(),
+                               [](const std::string& name) { return name.ends_with(".segment"); });
   }
   void expire(const std::function<bool(archive::Window)>& may_delete) {
     shelf.expire(std::array{archive::WindowSpan{0, archive::window_end}}, may_delete);

@@ -292,7 +292,9 @@ class Rig {
   // Within the retention time, or held.
   [[nodiscard]] bool must_keep(Slot slot) const {
     const Duration retention = site->settings.retention;
-    const auto holds_it = [&](const site::Hold& hold) { return hold.from_slot <= slot && slot < hold.until_slot; };
+    const auto holds_it = [&](const site::Hold& hold) {
+      return hold.from_slot <= slot && slot < hold.until_slot;
+    };
     return retention == Duration{0} || site->settings.rate.time_of(slot) > world.now() - retention ||
            std::ranges::any_of(site->holds, holds_it);
   }

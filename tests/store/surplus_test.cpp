@@ -211,7 +211,8 @@ TEST(Surplus, ThatMakesRoomNeverCostsAFrameACopy) {
       store->thaw();
       rig.world.run_for(2s);
       std::map<Rig::Identity, int> copies = rig.sealed_copies();
-      for (const auto& [frame, count] : before) ASSERT_GE(copies[frame], std::min(count, 3)) << "seed " << seed;
+      for (const auto& [frame, count] : before)
+        ASSERT_GE(copies[frame], std::min(count, 3)) << "seed " << seed;
       before = std::move(copies);
     }
   }

@@ -4,8 +4,8 @@
 
 namespace meridian::archive {
 
-// How far a store's disk has come. A store that has caught up counts on every few seconds, and tells the count
-// once its disk has it. So a store that starts with less than was heard from it has an older disk.
+// How far a store's disk has come. A store that has caught up counts on every few seconds, and tells the
+// count once its disk has it. So a store that starts with less than was heard from it has an older disk.
 //
 // From a store to an estimator, and back on each new link. Only from release 0.3.
 struct Sighting {

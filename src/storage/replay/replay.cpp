@@ -21,7 +21,7 @@ using estimation::Reason;
 using Outcome = Confirmation::Outcome;
 
 constexpr std::size_t slots_per_round = 64;
-constexpr Duration look_back = 5s;  // For estimates from before a span: past a short run of skips.
+constexpr Duration look_back = 5s;           // For estimates from before a span: past a short run of skips.
 constexpr std::size_t model_errors_max = 3;  // Each has solvers of its own.
 constexpr int rival_trials_max = 16;         // For one estimate. Each reads its whole timestamp again.
 // Beyond what the record's format rounds away.
@@ -272,13 +272,13 @@ class Trials {
   Confirmation best(const Archived& archived, const Job& job, std::span<const Block> blocks) {
     const double first =
         archived.model_error && noted_.contains(*archived.model_error) ? *archived.model_error : usual_;
-    const Confirmation result = with_rivals(archived, job, blocks, first);
+    Confirmation result = with_rivals(archived, job, blocks, first);
     if (result.buses_differing == 0 || result.outcome == Outcome::within_tolerance) return result;
     std::set<double> others = noted_;
     others.insert(usual_);
     others.erase(first);
     for (const double model_error : others) {
-      const Confirmation other = with_rivals(archived, job, blocks, model_error);
+      Confirmation other = with_rivals(archived, job, blocks, model_error);
       if (other.outcome == Outcome::confirmed) return other;
     }
     return result;

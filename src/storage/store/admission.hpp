@@ -40,7 +40,7 @@ class Admission {
     std::uint8_t free_frames = 1;  // In a slot, by the rate that the operator stated.
     std::uint32_t frame_allowance_bytes = 0;
     Credit credit;
-    archive::Configuration configuration;  // The last one sent; null bytes if none.
+    archive::Configuration configuration;      // The last one sent; null bytes if none.
     std::vector<archive::Configuration> kept;  // The latest last.
 
     void configure(ByteView sent);  // As in a StationConfiguration.

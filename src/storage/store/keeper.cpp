@@ -125,8 +125,8 @@ void Keeper::study_next() {
       scrubber_,
       [this, measures, from = progress] {
         if (measures) return shelf_.measure(from);
-        // Segments that someone has copied into the folder may be only in memory. No catch-up counts them before
-        // this, as it needs the summaries.
+        // Segments that someone has copied into the folder may be only in memory. No catch-up counts them
+        // before this, as it needs the summaries.
         if (from == 0 && shelf_.oldest() != archive::window_end) host_.disk().sync_all();
         return shelf_.summarize_a_page(from);
       },

@@ -164,7 +164,8 @@ bool Origins::started_behind(NodeId store, const Origin& origin) const {
       return sighting.store == store && is_ahead_of(sighting, origin);
     });
   };
-  return origin.started_behind || shows_it(own_) || std::ranges::any_of(std::views::values(others_), shows_it);
+  return origin.started_behind || shows_it(own_) ||
+         std::ranges::any_of(std::views::values(others_), shows_it);
 }
 
 const Origin* Origins::origin_of(NodeId store) const {
@@ -182,7 +183,8 @@ void Origins::judge(Instant now) {
   for (const site::Shard& shard : site_->shards) {
     // A newcomer that has never caught up is empty by right while the store before it is there.
     std::vector<NodeId> holders = archive::possible_holders(shard);
-    if (shard.handover && site_->find_node(shard.handover->from) != nullptr && !behind.contains(shard.handover->to))
+    if (shard.handover && site_->find_node(shard.handover->from) != nullptr &&
+        !behind.contains(shard.handover->to))
       std::erase(holders, shard.handover->to);
     std::ranges::sort(holders);
     const auto is_still_behind = [&](NodeId store, const Origin& origin) {
@@ -214,7 +216,8 @@ void Origins::wipe_if_three(Instant now, const std::vector<NodeId>& holders,
     wipe.id ^= origin->run;
   }
   if (wipe.stores.size() < archive::copies || std::ranges::count(own_.wipes, wipe.id, &Wipe::id) > 0) return;
-  log::warn("{} stores of a shard have empty or old disks at once: saved frames may be lost", wipe.stores.size());
+  log::warn("{} stores of a shard have empty or old disks at once: saved frames may be lost",
+            wipe.stores.size());
   wipe.cause = wipe.id;
   add(wipe);
 }
@@ -224,7 +227,8 @@ void Origins::add(const Wipe& wipe) {
   if (known == own_.wipes.end()) {
     if (own_.wipes.size() == wipes_max) return;
     own_.wipes.push_back(wipe);
-    if (!was_new_ && !causes_at_start_.contains(wipe.cause) && !wipe.made_good && std::ranges::count(wipe.stores, host_.self()) > 0)
+    if (!was_new_ && !causes_at_start_.contains(wipe.cause) && !wipe.made_good &&
+        std::ranges::count(wipe.stores, host_.self()) > 0)
       outlasted_.push_back(wipe);
   } else if (wipe.span.until > known->span.until || (wipe.made_good && !known->made_good)) {
     known->span.until = std::max(known->span.until, wipe.span.until);

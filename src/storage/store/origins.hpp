@@ -10,7 +10,8 @@
 
 namespace meridian::store {
 
-// Three of a shard's members have had empty or old disks at once, so whatever was saved in this span may be gone.
+// Three of a shard's members have had empty or old disks at once, so whatever was saved in this span may be
+// gone.
 struct Wipe {
   archive::WindowSpan span;
   std::uint64_t id = 0;        // The same whoever notices it.

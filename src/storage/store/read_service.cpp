@@ -47,7 +47,8 @@ archive::Listing list_blocks(Shelf& shelf, const archive::ListBlocks& request,
       listing.next = window;
       break;
     }
-    WindowListing& listed = listing.windows.emplace_back(names_damage ? shelf.list_with_damage(window) : shelf.list(window, streams));
+    WindowListing& listed = listing.windows.emplace_back(names_damage ? shelf.list_with_damage(window)
+                                                                      : shelf.list(window, streams));
     listed.damaged |= std::ranges::binary_search(lost, window);
     if (const auto open = std::ranges::find(unsealed, window, &WindowListing::window);
         open != unsealed.end()) {
@@ -147,7 +148,8 @@ void ReadService::list(const archive::ListBlocks& request, bool with_gaps, Reply
       [this, request, streams, unsealed = std::move(unsealed), listing, wiped = origins_.wiped(),
        names_damage = request.sealed_only && streams.empty() && site_->allows(site::Release::v0_3),
        add_gaps = with_gaps ? find_gaps(request.range, *site_, accounts_, open_, shelf_) : nullptr] {
-        archive::Listing listed = list_blocks(shelf_, request, streams, unsealed, wiped, names_damage, listing);
+        archive::Listing listed =
+            list_blocks(shelf_, request, streams, unsealed, wiped, names_damage, listing);
         return add_gaps ? encode(add_gaps(std::move(listed))) : encode(listed);
       },
       std::move(reply));

@@ -15,7 +15,7 @@ constexpr Duration writers_notice_within = 2s;  // That a store has gone.
 constexpr Duration verdict_within = 3s;         // Whether damage is a loss.
 constexpr Duration between_sealings_least = 250ms;
 constexpr Duration between_sealings_max = 30s;
-constexpr int rest_when_short_of_room = 10;  // Times as long as the pass took.
+constexpr int rest_when_short_of_room = 10;           // Times as long as the pass took.
 constexpr std::size_t shelving_bytes_max = 64 << 20;  // Passed by one batch at most.
 constexpr std::uint64_t shelving_batches_max = 4;     // They are written even if the pass is abandoned.
 

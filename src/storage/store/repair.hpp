@@ -85,7 +85,8 @@ class Repair {
     std::set<std::size_t> rehearsed{};          // Some of them.
     bool is_history = false;                    // Copying it must leave room for live frames.
     bool writes_off_damage = false;
-    bool is_widely_damaged = false;  // Too many stores have damage in it for that, unless in different streams.
+    bool is_widely_damaged =
+        false;  // Too many stores have damage in it for that, unless in different streams.
     bool missed_blocks = false;
     Evidence evidence{};  // From its last listing, if this store has damage in it.
     int listings = 0;

@@ -258,9 +258,11 @@ void Repair::compare_window(Instant now, Window window, const Summaries& summari
     const auto settled = settled_.find({window, shard});
     // A note may be from when three others' copies sufficed.
     const bool needs_own_copy = may_write_off && !covers(shard, damaged);
-    if (settled == settled_.end() || settled->second != holdings || needs_own_copy) difference.shards[shard] = holdings;
+    if (settled == settled_.end() || settled->second != holdings || needs_own_copy)
+      difference.shards[shard] = holdings;
   }
-  difference.is_widely_damaged = may_write_off && !difference.writes_off_damage && (settled_down || pass_->seals_first);
+  difference.is_widely_damaged =
+      may_write_off && !difference.writes_off_damage && (settled_down || pass_->seals_first);
   pass_->could_write_off |= difference.writes_off_damage;
   difference.writes_off_damage &= pass_->seals_first;
   if (!difference.shards.empty() || difference.writes_off_damage || difference.is_widely_damaged) {

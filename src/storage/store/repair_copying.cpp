@@ -143,7 +143,8 @@ void Repair::fetch_round(Instant now) {
       pass.to_fetch.clear();
       difference.missed_blocks = true;
       difference.listings = listings_max;
-      for (const std::size_t shard : pass.shards_to_fetch) pass.duties[shard].lacks_room |= !difference.relieves;
+      for (const std::size_t shard : pass.shards_to_fetch)
+        pass.duties[shard].lacks_room |= !difference.relieves;
     }
   }
   if (pass.to_fetch.empty() || pass.fetched_bytes >= fetched_bytes_max) return shelve_fetched(now);

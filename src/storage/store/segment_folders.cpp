@@ -101,8 +101,8 @@ bool SegmentFolders::put_back(const std::string& aside, const std::string& path)
 }
 
 // A full disk may have no room even for a name, and must still be able to delete.
-std::optional<std::vector<std::string>> SegmentFolders::set_aside_if(std::span<const SegmentId> ids,
-                                                                     const std::function<bool()>& is_allowed) {
+std::optional<std::vector<std::string>> SegmentFolders::set_aside_if(
+    std::span<const SegmentId> ids, const std::function<bool()>& is_allowed) {
   if (!is_allowed()) return std::nullopt;
   std::vector<std::string> asides, paths;
   for (const SegmentId id : ids) {

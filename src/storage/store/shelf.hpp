@@ -39,8 +39,8 @@ struct RepairListing : archive::WindowListing {
 // What repair has seen of a window in which this store has damage.
 struct Evidence {
   std::vector<RepairListing> listings;  // Of every store that took part.
-  std::set<std::size_t> shards;                  // Those in which no other store need be heard.
-  bool covers_all_saved = false;                 // In all this store's shards, if no loss comes to light.
+  std::set<std::size_t> shards;         // Those in which no other store need be heard.
+  bool covers_all_saved = false;        // In all this store's shards, if no loss comes to light.
 };
 
 // The sealed part of one store: its segments, by window. All calls block on the disk, so they are made on
@@ -93,8 +93,8 @@ class Shelf {
   // permitted, or the window has damage.
   std::optional<std::uint64_t> drop(Window window, std::span<const archive::BlockInfo> surplus,
                                     const std::atomic<bool>& permitted);
-  // Deletes the first few windows in the spans. Each goes only if `may_delete` says so both before and after its
-  // files have been set aside.
+  // Deletes the first few windows in the spans. Each goes only if `may_delete` says so both before and after
+  // its files have been set aside.
   void expire(std::span<const archive::WindowSpan> spans, const std::function<bool(Window)>& may_delete);
   // Strikes the window off the expired ones, unless it has lost blocks again since `drop_count` was that.
   void regain(Window window, std::uint64_t since_drop_count);

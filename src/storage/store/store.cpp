@@ -106,7 +106,8 @@ class Store final : public node::Node {
           return origins_.on_message(now, static_cast<NodeId>(from.id), decode<Origin>(message));
         break;
       case archive::Sighting::kind:
-        if (from.role == Role::estimator) return origins_.on_sighting(now, decode<archive::Sighting>(message));
+        if (from.role == Role::estimator)
+          return origins_.on_sighting(now, decode<archive::Sighting>(message));
         break;
       case SlowFrame::kind:
         if (const Slot slot = decode<SlowFrame>(message).slot;

@@ -14,8 +14,8 @@ namespace meridian::store {
 //     up a block is no witness for it, from before it asks its own. So the last to begin has three witnesses
 //     that keep theirs. Witnesses refuse unless they have the same lists in force.
 //   - A witness may lose the block before the drop. That is the loss of one of three copies, which the
-//     witness makes good when it catches up, unless it counts this store's copy. To count it, it must first ask this
-//     store to serve a catch-up, and that voids every drop that rests on earlier answers.
+//     witness makes good when it catches up, unless it counts this store's copy. To count it, it must first
+//     ask this store to serve a catch-up, and that voids every drop that rests on earlier answers.
 //   - That witness may instead count the copy of a store that then relies on this one, which the first
 //     rule excludes.
 //   - A read's listings are taken at different moments, and might miss a block both before it was copied and

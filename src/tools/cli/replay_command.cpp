@@ -41,7 +41,8 @@ int confirm(Options& options) {
     older += result.older_release ? 1 : 0;
     tolerated += result.outcome == within_tolerance ? 1 : 0;
   };
-  const auto completeness = replay::confirm(estimates, options.reader(), range, write, options.cells, options.model_error);
+  const auto completeness =
+      replay::confirm(estimates, options.reader(), range, write, options.cells, options.model_error);
   table.finish();
   fmt::print(stderr, "meridian: {} of the span's {} archived estimates are confirmed\n", agreeing, total);
   if (older > 0) {

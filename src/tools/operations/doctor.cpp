@@ -285,8 +285,8 @@ class Doctor {
              lost);
       if (answer.contains("lost_with_disks_until"))
         note(Severity::failure,
-             "{} knows that three disks were empty or old at once: data from before {} may be lost", node.name,
-             answer.value("lost_with_disks_until", ""));
+             "{} knows that three disks were empty or old at once: data from before {} may be lost",
+             node.name, answer.value("lost_with_disks_until", ""));
       if (answer.value("repair_lacks_room", false))
         note(Severity::warning, "{} has too little room to repair", node.name);
       if (!answer.value("caught_up", false)) {

@@ -248,7 +248,8 @@ void Saver::note_unkept() {
   for (const auto& [subject, waiting] : waiting_) {
     const bool is_kept = waiting.sheet->whole && (!subject.is_gap || waiting.sheet->synced);
     if (is_kept || waiting.overdue_at > member_.watch().steady()) continue;
-    range = {range.until == 0 ? subject.slot : std::min(range.from, subject.slot), std::max(range.until, subject.until)};
+    range = {range.until == 0 ? subject.slot : std::min(range.from, subject.slot),
+             std::max(range.until, subject.until)};
   }
   spool_.note_unkept(range);
 }

@@ -72,7 +72,8 @@ void Spool::start() {
             std::from_chars(name.data(), name.data() + name.size(), sheet.begun);
           }
           for_each_sealed(disk, stop_file, [&](Reader& fields) { fields(found->stopped_below); });
-          for_each_sealed(disk, unkept_file, [&](Reader& fields) { fields(found->unkept.from, found->unkept.until); });
+          for_each_sealed(disk, unkept_file,
+                          [&](Reader& fields) { fields(found->unkept.from, found->unkept.until); });
         } catch (const DiskError& error) {
           log::warn("can't look for unsaved estimates: {}", error.what());
         }

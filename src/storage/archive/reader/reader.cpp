@@ -436,10 +436,12 @@ Completeness ArchiveReader::read_frames(SlotRange range, std::span<const Station
 Completeness ArchiveReader::read_estimates(SlotRange range, const OnEstimate& visit,
                                            const std::set<CellId>& cells) {
   return read_estimate_items(
-      range, [&](const Item& item) { visit(item.slot, static_cast<std::uint32_t>(item.tag), item.body); }, cells);
+      range, [&](const Item& item) { visit(item.slot, static_cast<std::uint32_t>(item.tag), item.body); },
+      cells);
 }
 
-Completeness ArchiveReader::read_estimate_items(SlotRange range, const std::function<void(const Item&)>& visit,
+Completeness ArchiveReader::read_estimate_items(SlotRange range,
+                                                const std::function<void(const Item&)>& visit,
                                                 const std::set<CellId>& cells) {
   UnknownSpans unknown(site()->settings.rate, range, cells);
   const auto visit_items = [&](std::span<const Block> blocks) {

@@ -39,7 +39,7 @@ class Schedule {
 
 struct Progress {
   StationRecord record;
-  Schedule schedule;  // By the latest frame's configuration; before the first, by stations.csv.
+  Schedule schedule;                // By the latest frame's configuration; before the first, by stations.csv.
   std::vector<SlotRange> in_model;  // Nothing is due outside these.
   Slot counted_until = 0;
   Slot longest_gap = 0;

@@ -55,8 +55,8 @@ class WriterLink {
   std::array<Deadline, 2> slow_;
   bool far_behind_ = false;
   std::map<StationId, std::vector<wire::ConfigTag>> configurations_kept_;  // By the store, the latest last.
-  std::vector<SharedConfigurations> configurations_sent_;  // By shard.
-  Duration round_trip_{0};                                 // Smoothed, of live parcels.
+  std::vector<SharedConfigurations> configurations_sent_;                  // By shard.
+  Duration round_trip_{0};                                                 // Smoothed, of live parcels.
   Duration round_trip_deviation_{0};
   Instant next_overdue_ = Instant::max();
   Deadline configurations_repeated_;
