@@ -32,3 +32,15 @@ def test_a_restart_raises_the_cap_of_full_stores(make_cluster):
     change_setting(cluster, "disk_cap_mb", 0)
     cluster.run("restart", "store-1", *full, "--pause", 0)
     assert all(cluster.report(name)["accepting"] for name in full)
+
+
+def test_a_restart_gives_full_stores_a_retention_time(make_cluster):
+    cluster = make_cluster("--buses", 100, "--rate", 30)
+    cluster.up()
+    change_setting(cluster, "disk_cap_mb", 0.001)
+    full = "store-3", "store-4", "store-5"
+    cluster.restart(*full)
+    wait_for(lambda: all(cluster.report(name).get("problem") == "the disk is full" for name in full), "them")
+    change_setting(cluster, "retention_s", 3600)
+    cluster.run("restart", *full, "--pause", 0)
+    wait_for(lambda: all(cluster.report(name)["may_delete"] for name in full), "their leave to delete")

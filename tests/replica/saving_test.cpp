@@ -236,7 +236,7 @@ TEST_F(History, MarksWhatFullDisksAndARollingRestartHaveCost) {
 // The file is from a stop at a later time, as after one with the clocks ahead.
 TEST_F(History, TakesAStopInGoodOrderOnlyForTheNextStart) {
   start();
-  run_for(30s);
+  run_for(15s);
   all(Role::estimator, &SimulatedHost::shut_down);
   run_for(100ms);
   const Bytes stopped = cluster_->with(Role::estimator)[0]->disk().read_whole("stopped").value();

@@ -24,6 +24,8 @@ bool takes_no_writes(const changes::Desk& desk, const site::NodeSpec& node) {
   return node.role == Role::store && !ask(desk, node).value("accepting", true);
 }
 
+bool is_full(const json& status) { return status.value("problem", "") == "the disk is full"; }
+
 site::Fault objection_to_sparing(const changes::Desk& desk, const site::NodeSpec& node, bool ready) {
   std::vector<site::NodeSpec> others;
   for (const site::NodeSpec& other : desk.site()->nodes) {
@@ -37,6 +39,8 @@ site::Fault objection_to_sparing(const changes::Desk& desk, const site::NodeSpec
   const std::vector<json> answers = node::query_status(*desk.site(), others, desk.tls());
   for (std::size_t i = 0; i < others.size(); ++i) {
     if (is_idle && !answers[i].value("accepting", true)) continue;
+    // It gets room only once most stores have restarted with the shorter retention time.
+    if (is_full(answers[i]) && !answers[i].value("may_delete", true)) continue;
     const char* trouble = answers[i].contains("error")                 ? "is down"
                           : ready && !answers[i].value("ready", false) ? "is not ready"
                           : !answers[i].value("caught_up", true)       ? "has not caught up"

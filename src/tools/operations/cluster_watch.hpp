@@ -19,6 +19,7 @@ void wait_until_no(const std::function<site::Fault()>& objection, Duration patie
 
 // Whether it is a store that answers, and says so.
 bool takes_no_writes(const changes::Desk& desk, const site::NodeSpec& node);
+bool is_full(const nlohmann::json& status);  // Of a store.
 
 // Why one of this role's nodes can't be spared now: another is down or, if `ready` is wanted, not at work.
 site::Fault objection_to_sparing(const changes::Desk& desk, const site::NodeSpec& node, bool ready);

@@ -114,12 +114,13 @@ bool is_drained_for_restart(const site::Site& site, const std::string& name) {
 
 void restart_one(changes::Desk& desk, const site::NodeSpec& node, bool flowing) {
   const std::string started = ask(desk, node).value("started", "");
+  const bool was_full = takes_no_writes(desk, node);  // It may get room only once others have restarted too.
   node::Session session(*desk.site(), node, desk.tls());
   session.send(changes::RestartRequest{});
   wait_until_no(
       [&]() -> site::Fault {
         const nlohmann::json status = ask(desk, node);
-        const bool idle = !flowing || node.banned || node.draining;
+        const bool idle = !flowing || node.banned || node.draining || (was_full && is_full(status));
         if (status.value("started", started) != started && (idle || status.value("ready", false))) return {};
         return fmt::format("{} is not back at work, and no other node was touched since", node.name);
       },
@@ -245,8 +246,8 @@ void restart_nodes(changes::Desk& desk, const std::vector<std::string>& names, D
     site::NodeSpec& node = *next;
     const auto objection = [&] {
       // Full stores go first: the restart may be what gives them room, and the others wait for that.
-      const auto is_full = [&](const site::NodeSpec& other) { return takes_no_writes(desk, other); };
-      if (const auto full = std::find_if(next, nodes.end(), is_full); full != nodes.end())
+      const auto is_idle = [&](const site::NodeSpec& other) { return takes_no_writes(desk, other); };
+      if (const auto full = std::find_if(next, nodes.end(), is_idle); full != nodes.end())
         std::rotate(next, full, full + 1);
       return objection_to_sparing(desk, node, at_work.contains({node.role, node.cell}));
     };
