@@ -2,7 +2,6 @@
 
 #include "estimation/fixtures.hpp"
 #include "estimation/injections/sparse_factor.hpp"
-#include "support/known.hpp"
 
 namespace meridian::estimation {
 namespace {
@@ -89,13 +88,7 @@ double share_trusted_in_a_bend_that_has_just_begun() {
 
 // One load behind its own transformer can move its bus as far.
 TEST(Injections, GiveAwayABendThatHasOnlyJustBegunAmongLoadsUnlikeTheCases) {
-  EXPECT_LE(share_trusted_in_a_bend_that_has_just_begun(), 0.04);
-}
-
-TEST(Injections, DISABLED_LeaveAtMostTwoPercentOfABendThatHasOnlyJustBegun) {
-  const double share = share_trusted_in_a_bend_that_has_just_begun();
-  PROMISE();
-  EXPECT_LE(share, 0.02);
+  EXPECT_LE(share_trusted_in_a_bend_that_has_just_begun(), 0.02);
 }
 
 TEST(SparseFactor, GivesTheDiagonalOfTheInverse) {

@@ -73,10 +73,6 @@ def test_a_short_circuit_leaves_no_unchecked_bus_wrong(lab):
     unit(lab, "estimation", "LeavesNoUncheckedBusWrong")
 
 
-def test_a_bend_that_has_just_begun_leaves_at_most_2_percent_trusted(lab):
-    unit(lab, "estimation", "LeaveAtMostTwoPercentOfABendThatHasOnlyJustBegun")
-
-
 def test_commission_misses_no_wrong_ratio(lab):
     unit(lab, "estimation", "NoWrongRatioIsMissedOrMisnamed")
 

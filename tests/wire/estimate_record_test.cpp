@@ -91,7 +91,7 @@ TEST(CompactRecord, MovesNoFlowOnABusTieByOneMva) {
   estimation::State state;
   for (grid::BusIndex bus = 0; bus < 720; ++bus) {
     ties.buses.push_back({.number = bus + 1});
-    const Complex voltage_pu = std::polar(1.03, to_radians(bus - bus % 2 + 0.1) + 3e-6 * (bus % 2));
+    const Complex voltage_pu = std::polar(1.03, 0.0177 * (bus - bus % 2) + 1e-8 * bus * (bus % 2));
     state.buses.push_back({BusStatus::unchecked, false, voltage_pu, 0.001});
     if (bus % 2 == 1) ties.branches.push_back({.from = bus - 1, .to = bus, .impedance_pu = {0, 1e-5}});
   }

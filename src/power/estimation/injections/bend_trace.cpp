@@ -13,7 +13,7 @@ constexpr double bent_pu = 0.007;
 constexpr double bent_score = 6;
 constexpr int absurd_hops = 2;
 // The log of the odds that a bus is bent, before its own fit is heard. Each branch further away takes 1 off.
-constexpr int odds_at_the_bend = 3;
+constexpr int odds_at_the_bend = 5;
 constexpr double unlike_pu = 0.003;  // A sigma: how far bent buses are from their mean.
 // Buses in the first fit, and more for each absurd injection.
 constexpr std::size_t region_min = 200;
@@ -64,7 +64,7 @@ std::vector<Bent> trace_bend(const Layout& layout, BendFit& fit, const BendFit::
   // A smaller bend does little harm, and no fit could rule it out.
   mean = std::max(std::abs(mean), checked_shift_max_pu) * direction_of(mean);
   // A few bent buses are no sign of a plot that reaches far: each doubling adds a branch.
-  const int hops_max = static_cast<int>(std::bit_width(ring.size())) - 2;
+  const int hops_max = static_cast<int>(std::bit_width(ring.size()));
   ring.insert(ring.end(), absurd.begin(), absurd.end());
   reached.assign(layout.bus_count, 0);
   for (int hops = 0; hops <= hops_max; ++hops) {
