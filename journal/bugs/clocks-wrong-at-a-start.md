@@ -23,4 +23,6 @@ horizon and floor never go by a majority that is over half a second ahead of its
 
 **Cost.** When most estimators start together, they wait for a concentrator. If over nine tenths of the stations have wrong clocks then, there are no estimates, where there were dark ones. One new message between hosts.
 
+Clocks that are under 10 s ahead look like slow links to the stations. So both client libraries now wait out a step back of up to 12 s, and are silent meanwhile (`Subscription.WaitsOutASmallStepBack`).
+
 **Still open.** When every node starts anew and no station sends, nothing can contradict the clocks.

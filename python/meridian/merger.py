@@ -14,6 +14,7 @@ from .wire import Filter, Skip
 LONE_SKIP_LEAD_S = 0.022
 OWN_SKIP_LEAD_S = 0.016
 CORRECTION_SPAN_S = 15
+NONE_WANTED = 2**32 - 1  # In place of a version, for a timestamp at which another cell had the buses.
 
 
 class Merger:
@@ -60,6 +61,7 @@ class Merger:
         return any(cell not in but and (slot, 1, cell) not in self._waiting for cell in cells)
 
     def add_missed(self, cell: int, slot: int, version: int) -> None:
+        self.missed_corrections += version == 0  # Nobody knows which.
         self._missed[slot, cell] = max(version, self._missed.get((slot, cell), 0))
 
     def drop_skips_after(self, gateway: str, slot: int) -> None:
@@ -68,7 +70,9 @@ class Merger:
 
     def request(self, wanted: Filter, protocol: int) -> bytes:
         """What to ask of a gateway, so that it goes on from here."""
-        held = {cell: list(self._versions.get(cell, {}).values()) for cell in self.cells if self.next_slot}
+        # What a cell estimated before a new cut is still corrected.
+        cells = sorted({*self.cells, *filter(self._versions_of, self._versions)})
+        held = {cell: self._versions_of(cell) for cell in cells if self.next_slot}
         if protocol == 1:
             return wire.subscribe(wanted, bool(self._on_correction), self.next_slot or 0, held.get(1, []))
         places = []
@@ -78,6 +82,12 @@ class Merger:
                 slot, versions = slot + self._every, [*versions, 1]
             places.append((cell, slot, versions))
         return wire.start(self.next_slot or 0, places)
+
+    def _versions_of(self, cell: int) -> list[int]:
+        versions, until = self._versions.get(cell, {}), self.next_slot or 0
+        oldest = until - self._every - CORRECTION_SPAN_S * self._rate
+        first = next((slot for slot in versions if slot >= oldest), until)
+        return [versions.get(slot, NONE_WANTED) for slot in range(first, until, self._every)]
 
     def add(self, record: Estimate | Part | Skip) -> None:
         if isinstance(record, Skip):

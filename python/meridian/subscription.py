@@ -40,6 +40,8 @@ HANDSHAKE_MAX_S = 10.0  # Also for the welcome: to dial a busy gateway again wou
 CONNECT_MAX_S = 1.5  # A fresh attempt gets through a healed network sooner than TCP's retries do.
 SHARING_S = 2.0  # Two gateways that each lack other cells are both taken, or every record would need a race.
 FUTURE_MAX_S = 2.0
+# A smaller step back of the cluster's time is waited out. Stations can't tell such an error from a delay.
+STEP_BACK_WAITED_MAX_S = 12.0
 REPORTS_MAX = 64
 TICK_S = 0.004
 
@@ -361,7 +363,7 @@ class Subscription:
         Estimates are repeated only on the word of two clocks.
         """
         rate, steady = self._site.frames_per_second, time.monotonic()
-        limit_s = (self._merger.next_slot or 0) / rate - self._interval_s - FUTURE_MAX_S
+        limit_s = (self._merger.next_slot or 0) / rate - self._interval_s - STEP_BACK_WAITED_MAX_S
         # Gateways' clocks also seem to step back when their messages are read late. Our own doesn't.
         if max(self._now_s(), time.time()) >= limit_s:
             return

@@ -108,5 +108,18 @@ TEST(Json, GivesAnUnobservableBusNoValueAndKeepsNamesAsText) {
             R"([{"station":40,"channel":"\"\n","verdict":"flagged","reason":"residual"}])"_json);
 }
 
+TEST(Merger, ARelayAsksForWhatCameBeforeItAndPresumesNoLoss) {
+  std::size_t missed = 0;
+  Merger merger(rate, 250ms, {.corrections = true},
+                {.on_correction = [](const Estimate&) {},
+                 .on_missed_versions = [&](const std::vector<Missed>& some) { missed += some.size(); }});
+  merger.start_at(6000);
+  merger.reach_back(1);
+  EXPECT_EQ(merger.start().places.at(0).versions, std::vector<std::uint32_t>(15 * 60));
+  merger.add(wire::MissedVersions{1, {{5990, 1}}});
+  merger.release(rate.time_of(6000), false);
+  EXPECT_EQ(missed, 1U);
+}
+
 }  // namespace
 }  // namespace meridian::client

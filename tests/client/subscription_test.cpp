@@ -149,6 +149,20 @@ TEST(Subscription, ComesBackToThePresentWhenAClockThatWasAheadIsPutRight) {
   EXPECT_TRUE(mock.run_until([&] { return last <= wall_clock(); }));
 }
 
+TEST(Subscription, WaitsOutASmallStepBack) {
+  MockSite mock;
+  mock.add(true);
+  mock.gateways.front().ahead = 8s;
+  std::vector<Slot> slots;
+  const Subscription subscription(mock.loop, mock.site, mock.credentials.tls(Role::viewer, "viewer"), {},
+                                  {.on_estimate = [&](const Estimate& one) { slots.push_back(one.slot); }});
+  ASSERT_TRUE(mock.run_until([&] { return !slots.empty(); }));
+  mock.gateways.front().ahead = {};
+  const Duration end = net::steady_clock() + 3s;  // Longer than it remembers a gateway's clock.
+  mock.run_until([&] { return net::steady_clock() > end; });
+  EXPECT_TRUE(std::ranges::is_sorted(slots));
+}
+
 TEST(Subscription, NeverGoesBackBecauseItsGatewaysMessagesComeLate) {
   MockSite mock;
   mock.add(true);
@@ -159,7 +173,7 @@ TEST(Subscription, NeverGoesBackBecauseItsGatewaysMessagesComeLate) {
       {.on_estimate = [&](const Estimate& estimate) { slots.push_back(estimate.slot); },
        .on_skip = [&](const Skipped& skip) { slots.push_back(skip.slot); }});
   ASSERT_TRUE(mock.run_until([&] { return slots.size() > 10; }));
-  for (MockGateway& gateway : mock.gateways) gateway.ahead = -8s;
+  for (MockGateway& gateway : mock.gateways) gateway.ahead = -30s;
   const Duration end = net::steady_clock() + 3s;  // Longer than it remembers a gateway's clock.
   mock.run_until([&] { return net::steady_clock() > end; });
   EXPECT_EQ(std::ranges::adjacent_find(slots, std::greater_equal{}), slots.end());

@@ -22,5 +22,18 @@ TEST(Feed, ResendsForAsLongAsTheLastReplicaInLineMayAsk) {
   EXPECT_FALSE(resends_after(400ms, {}));
 }
 
+TEST(Feed, SendsALateFrameByTheCutoffOfItsPromptCorrection) {
+  node::LinksOnlyHost host;
+  Feed feed(host, {});
+  const Instant time = SlotRate{}.time_of(6000);
+  feed.on_link_up(1);
+  feed.on_wanted(time, 1, {.turns = 1});
+  feed.send_due(time + 160ms, 6005, false);
+  feed.add(time + 165ms, {1, 6000}, false);
+  EXPECT_EQ(host.wake, time + 170ms);
+  feed.send_due(time + 170ms, 6005, false);
+  EXPECT_FALSE(wire::read_feed_batch(host.sent.back()).records.empty());
+}
+
 }  // namespace
 }  // namespace meridian::concentrator

@@ -118,5 +118,62 @@ TEST_F(Recut, ProtocolOneHasOneRecordForEachTimestampInOrder) {
   EXPECT_EQ(told, "0 1 2 3 (4) (5) 6 7 8 9 ");
 }
 
+TEST_F(Recut, ProtocolOneFollowsItsBusOutOfALostCell) {
+  holdings.catalogues.of(after);
+  const std::int32_t bus = select_buses({}, *before, std::vector<CellId>{1}).numbers.front();
+  subscriber.on_message(encode(wire::Subscribe{{.all_buses = false, .buses = {bus}}}));
+  for (Slot slot = start; slot < start + 1030; ++slot) {
+    decide(site->model_at(slot), 2, slot);
+    holdings.sequences.at(1).advance(now, false);
+    subscriber.send_first_records();
+  }
+  ASSERT_EQ(kind_of(link.sent.back()), wire::Delivery::kind);
+  EXPECT_EQ(decode<wire::Delivery>(link.sent.back()).slot, start + 1029);
+}
+
+TEST_F(Recut, ARelayTakesInTheComingCellAndKeepsTheFormer) {
+  const std::int32_t bus = select_buses({}, *before, std::vector<CellId>{1}).numbers.front();
+  subscriber.on_message(encode(wire::Want{{.all_buses = false, .buses = {bus}}}));
+  subscriber.on_message(encode(wire::Start{}));
+  subscriber.prepare_for(holdings.catalogues.of(after), holdings.catalogues.of(before));
+  EXPECT_EQ(subscriber.cells(), (std::vector<CellId>{1, 2}));
+  decide(after, 2, start);
+  EXPECT_EQ(subscriber.cells(), (std::vector<CellId>{1, 2}));
+}
+
+TEST_F(Recut, OneThatResumesAfterItGetsTheFormerCellsCorrections) {
+  const std::int32_t bus = select_buses({}, *before, std::vector<CellId>{1}).numbers.front();
+  const wire::Filter filter{.all_buses = false, .buses = {bus}, .corrections = true};
+  client::Merger merger({}, 250ms, filter, {.on_correction = [](const client::Estimate&) {}});
+  const Slot cut = start + 1000;
+  for (Slot slot = cut - 5; slot < cut + 5; ++slot) {
+    const grid::ModelPtr model = site->model_at(slot);
+    for (const CellId cell : {1, 2}) decide(model, cell, slot);
+    client::Estimate part;
+    part.slot = slot;
+    part.version = 1;
+    part.mark = wire::Mark::first;
+    part.model = model->hash;
+    part.cells = {{.cell = static_cast<CellId>(slot < cut ? 1 : 2), .version = 1}};
+    merger.await_cells(part.model, {part.first_cell()});
+    merger.add(std::move(part));
+    merger.release(now, false);
+  }
+  subscriber.on_message(encode(wire::Want{filter}));
+  subscriber.on_message(encode(merger.start()));
+  link.sent.clear();
+  for (const Slot slot : {cut - 2, cut + 2}) holdings.sequences.at(1).add_loss(slot, 2);
+  now += 1s;
+  for (auto& [cell, sequence] : holdings.sequences) sequence.advance(now, true);
+  subscriber.send_first_records();
+  subscriber.send_corrections();
+  const auto notice =
+      std::ranges::find(link.sent, wire::MissedVersions::kind, [](const Bytes& one) { return one[0]; });
+  ASSERT_NE(notice, link.sent.end());
+  const auto missed = decode<wire::MissedVersions>(*notice);
+  ASSERT_EQ(missed.entries.size(), 1U);
+  EXPECT_EQ(missed.entries[0].slot, cut - 2);
+}
+
 }  // namespace
 }  // namespace meridian::gateway

@@ -16,7 +16,7 @@ struct LinksOnlyHost : Host {
   [[nodiscard]] std::size_t queued_bytes(Peer) const override { return queued; }
   [[nodiscard]] std::size_t unsent_bytes(Peer) const override { return queued + in_kernel; }
   void disconnect(Peer) override { std::abort(); }
-  void wake_by(Instant) override { std::abort(); }
+  void wake_by(Instant time) override { wake = std::min(wake, time); }
   Worker& make_worker(const std::string&, int, Priority) override { return worker; }
   Disk& disk() override { std::abort(); }
   std::uint64_t random() override { std::abort(); }
@@ -29,6 +29,7 @@ struct LinksOnlyHost : Host {
     void submit(std::function<void()>, std::function<void(Instant)>) override {}
   } worker;
   std::vector<Bytes> sent;
+  Instant wake = Instant::max();
   std::size_t queued = 0;
   std::size_t in_kernel = 0;
 };

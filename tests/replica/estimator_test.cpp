@@ -80,6 +80,29 @@ class Estimators : public ::testing::Test {
     }
   }
 
+  int count_not_whole_in_time(Slot from, Slot until) {
+    int late = 0;
+    for (Slot slot = from; slot < until; ++slot) {
+      bool whole = false;
+      for (std::uint32_t number = 1; has_version(slot, number); ++number)
+        whole |= version(slot, number).absent.empty() && version(slot, number).age <= 250ms;
+      late += !whole;
+    }
+    return late;
+  }
+
+  int count_late_as_an_author_freezes(int seed) {
+    start({.between_zones = 8ms, .solve_time = 24ms}, seed);
+    host(Role::station, 2).lag = 60ms;
+    host(Role::station, 3).lag = 150ms;
+    run_for(2s + 7ms * seed);
+    const Slot from = cluster_->present();
+    estimator(0).freeze();
+    run_for(3s);
+    EXPECT_EQ(cluster_->audit.violations, std::vector<std::string>{}) << seed;
+    return count_not_whole_in_time(from - 30, from + 120);
+  }
+
   bool cluster_has_kept_its_promises() { return !cluster_ || cluster_->audit.violations.empty(); }
 
   std::optional<Cluster> cluster_;
@@ -214,6 +237,54 @@ TEST_F(Estimators, TwoZonesThatHearOnlyTheThirdCostNoSkip) {
   }
 }
 
+TEST_F(Estimators, TheZoneThatHearsBothOthersPassesEstimatesOnUnasked) {
+  start({.wait = 20ms, .between_zones = 8ms, .solve_time = 16ms});
+  cut_all_zones_apart_but(estimator(2).zone);
+  run_for(2s);
+  int fetches = 0;
+  cluster_->world.on_send = [&](const SimulatedHost&, node::Peer, ByteView message) {
+    fetches += kind_of(message) == agreement::Fetch::kind;
+  };
+  run_for(2s);
+  EXPECT_EQ(fetches, 0);
+}
+
+TEST_F(Estimators, EveryoneGetsASkipBeforeAnyoneGetsTheEstimatesThatItHeld) {
+  start();
+  cluster_->watch_only({1});
+  run_for(500ms);
+  std::vector<Slot> sent;
+  cluster_->world.on_send = [&](const SimulatedHost& from, node::Peer to, ByteView message) {
+    if (&from != &host(Role::gateway, 0) || to.role != Role::viewer) return;
+    if (kind_of(message) == wire::Skip::kind) sent.push_back(decode<wire::Skip>(message).slot);
+    if (kind_of(message) != wire::Delivery::kind) return;
+    if (const auto delivery = decode<wire::Delivery>(message); delivery.mark == wire::Mark::first)
+      sent.push_back(delivery.slot);
+  };
+  for (const int index : {0, 1, 2}) estimator(index).freeze();
+  run_for(300ms);
+  for (const int index : {0, 1, 2}) estimator(index).thaw();
+  run_for(1s);
+  EXPECT_GT(sent.size(), 140U);
+  EXPECT_TRUE(std::ranges::is_sorted(sent));
+}
+
+// One station is usually absent at the cutoff, and then comes just after another that is always late.
+TEST_F(Estimators, AnEarlySecondVersionHoldsUpNoneWithTheLastFrames) {
+  start({.between_zones = 8ms, .solve_time = 44ms});
+  host(Role::station, 2).lag = 140ms;
+  host(Role::station, 3).lag = 155ms;
+  for (int round = 0; round < 4; ++round) {
+    host(Role::station, 3).freeze();
+    run_for(1300ms);
+    host(Role::station, 3).thaw();
+    const Slot from = cluster_->present() + 4;
+    run_for(700ms);
+    for (Slot slot = from; slot < from + 20; ++slot)
+      EXPECT_EQ(version(slot, 2).absent, std::set<StationId>{}) << round << " " << slot - from;
+  }
+}
+
 // With one path each, only the replicas in the middle zone get every station's frame.
 // The timestamps under way at the cut can lose both their holders too late for a third, so two may be
 // skipped.
@@ -260,7 +331,7 @@ TEST_F(Estimators, DISABLED_ACutBetweenTwoZonesCostsNoSkipWithOnePath) {
 }
 
 TEST_F(Estimators, DISABLED_FrozenConcentratorsCostNoSkip) {
-  for (std::uint64_t seed = 1; seed <= 20 && cluster_has_kept_its_promises(); ++seed) {
+  for (std::uint64_t seed = 1; seed <= 40 && cluster_has_kept_its_promises(); ++seed) {
     start({.wait = 80ms,
            .between_zones = 6ms,
            .solve_time = 36ms,
@@ -286,21 +357,15 @@ TEST_F(Estimators, TheRoundTripOfReplicasThatHaveDiedIsForgotten) {
   EXPECT_LT(estimator(0).node().status(estimator(0).now()).at("round_trip_ms"), 10);
 }
 
-TEST_F(Estimators, DISABLED_FramesThatComeJustInTimeAreInAVersionByTheDeadline) {
-  start({.between_zones = 8ms, .solve_time = 24ms});
-  host(Role::station, 2).lag = 60ms;
-  host(Role::station, 3).lag = 150ms;
-  run_for(2s);
-  const Slot from = cluster_->present();
-  estimator(0).freeze();
-  run_for(3s);
+TEST_F(Estimators, TheTwinMakesMostSecondVersionsOfAFrozenAuthorInTime) {
   int late = 0;
-  for (Slot slot = from - 30; slot < from + 120; ++slot) {
-    bool whole = false;
-    for (std::uint32_t number = 1; has_version(slot, number); ++number)
-      whole |= version(slot, number).absent.empty() && version(slot, number).age <= 250ms;
-    late += !whole;
-  }
+  for (int seed = 1; seed <= 8; ++seed) late += count_late_as_an_author_freezes(seed);
+  EXPECT_LE(late, 8);
+}
+
+TEST_F(Estimators, DISABLED_FramesThatComeJustInTimeAreInAVersionByTheDeadline) {
+  int late = 0;
+  for (int seed = 1; seed <= 20 && late == 0; ++seed) late += count_late_as_an_author_freezes(seed);
   PROMISE();
   EXPECT_EQ(late, 0);
 }

@@ -39,7 +39,7 @@ Count count_under_overload(std::uint64_t seed) {
   return count;
 }
 
-// Only about one seed in three is good, and any change in what the nodes do deals them anew.
+// Only about two seeds in three are good, and any change in what the nodes do deals them anew.
 TEST(Overload, SomeTimestampsAreGivenUpAndTheRestAreOnTime) {
   constexpr int seeds = 16;
   Count total;
@@ -49,8 +49,8 @@ TEST(Overload, SomeTimestampsAreGivenUpAndTheRestAreOnTime) {
     total = {total.on_time + count.on_time, total.late + count.late};
     good += count.is_good() ? 1 : 0;
   }
-  EXPECT_GE(good, 2);
-  EXPECT_GT(total.on_time, 42 * seeds);
+  EXPECT_GE(good, 5);
+  EXPECT_GT(total.on_time, 50 * seeds);
   EXPECT_LT(total.late, total.on_time / 4);
 }
 

@@ -44,8 +44,12 @@ BySeat<Line::Standing> Line::standings(Slot slot) const {
                       : is_demoted                              ? demoted
                                                                 : fit;
   }
-  // If most are slow, fewer of them would be slower still.
-  if (std::ranges::count(standings, fit) < majority) std::ranges::replace(standings, demoted, fit);
+  // If most are slow, fewer of them would be slower still. One that hears only three so lifts every demotion,
+  // and leaves its turns to whom we would take them from.
+  bool too_few = std::ranges::count(standings, fit) < majority;
+  for (Seat seat = 0; seat < replica_count; ++seat)
+    too_few |= standings[seat] != out && peers_.heard_by(seat).count() == majority;
+  if (too_few) std::ranges::replace(standings, demoted, fit);
   if (std::ranges::count(standings, fit) == 0) std::ranges::replace(standings, lacking, fit);
   return standings;
 }

@@ -17,6 +17,8 @@ Member::Member(node::Host& host, const site::Site& site, Events events)
       fence_(host, seats_, peers_, watch_, rate_),
       voter_(host, seats_, peers_, fence_, relays_, watch_, [this](Key key, const Value& value) {
         decided_.push_back({key, value.digest});
+        // Those on the far side of the proposer hear too few votes, and would solve the slot again.
+        if (peers_.bridges_a_cut()) watch_.wake_at(next_heartbeat_at_ = watch_.steady());
         events_.on_decided(key, value);
       }) {
   on_site(site);

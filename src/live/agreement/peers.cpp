@@ -1,5 +1,7 @@
 #include "agreement/peers.hpp"
 
+#include <ranges>
+
 namespace meridian::agreement {
 namespace {
 
@@ -26,11 +28,32 @@ void Peers::on_heartbeat(Seat from, const Heartbeat& heartbeat) {
   other.clock = heartbeat.clock;
   other.stamp = heartbeat.stamp;
   other.health = heartbeat.health;
+  for (Seat seat = 0; seat < replica_count; ++seat)
+    other.hears[seat] = seat == from || heartbeat.echoes[seat] != 0us;
   if (!other.health.voting || other.health.concentrators == 0) other.unready_at = watch_.steady();
 }
 
 Duration Peers::silence_of(Seat seat) const {
   return seat == self_ ? 0us : watch_.since(others_[seat].heard_at);
+}
+
+std::bitset<replica_count> Peers::heard_by(Seat listener) const {
+  if (listener != self_) return others_[listener].hears;
+  std::bitset<replica_count> heard;
+  for (Seat seat = 0; seat < replica_count; ++seat) heard[seat] = hears(seat);
+  return heard;
+}
+
+bool Peers::bridges_a_cut_from(Seat seat) const {
+  const auto is_beyond = [&](Seat other) {
+    return hears(other) && !heard_by(other)[seat] && heard_by(other).count() >= majority;
+  };
+  return seat != self_ && hears(seat) && std::ranges::any_of(std::views::iota(0, replica_count), is_beyond);
+}
+
+bool Peers::bridges_a_cut() const {
+  return std::ranges::any_of(std::views::iota(0, replica_count),
+                             [&](Seat seat) { return bridges_a_cut_from(seat); });
 }
 
 int Peers::count_heard_within(Duration span) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <bitset>
+
 #include "agreement/seats.hpp"
 #include "agreement/stopwatch.hpp"
 #include "agreement/timing.hpp"
@@ -22,6 +24,11 @@ class Peers {
   [[nodiscard]] Duration silence_of(Seat seat) const;  // Zero for itself.
   [[nodiscard]] bool hears(Seat seat) const { return silence_of(seat) <= silence_max; }
   [[nodiscard]] bool hears_majority() const { return count_heard_within(silence_max) >= majority; }
+  // As of the listener's last heartbeat.
+  [[nodiscard]] std::bitset<replica_count> heard_by(Seat listener) const;
+  // We hear this replica, and another that hears a majority but not this one.
+  [[nodiscard]] bool bridges_a_cut_from(Seat seat) const;
+  [[nodiscard]] bool bridges_a_cut() const;
   // If not, this replica may be going deaf, or one that every decision needs may have stalled.
   [[nodiscard]] bool hears_majority_promptly() const {
     return count_heard_within(silence_suspect) >= majority;
@@ -54,6 +61,7 @@ class Peers {
     Duration round_trip{};
     Duration unready_at{};
     Health health;
+    std::bitset<replica_count> hears;
   };
 
   Seat self_;

@@ -24,6 +24,8 @@ class Relays {
 
   [[nodiscard]] std::vector<node::Peer> ours_among(const std::set<node::Peer>& gateways, Slot slot,
                                                    Seat proposer) const {
+    // Those that the rule would choose may lack the value, or be cut off from the gateway.
+    if (peers_.bridges_a_cut_from(proposer)) return {gateways.begin(), gateways.end()};
     const std::bitset<replica_count> fit = line_.fit(slot);
     std::vector<node::Peer> served;
     for (std::size_t rank = 0; const node::Peer gateway : gateways) {

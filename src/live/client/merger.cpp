@@ -13,6 +13,8 @@ constexpr Duration correction_span = 15s;
 // Records wait behind a lone skip until its deadline, and a gateway sends up to two seconds of them at once.
 constexpr Duration backlog_span = 2s;
 constexpr Slot waiting_least = 256;
+// In place of a version, for a timestamp at which another cell had the buses.
+constexpr std::uint32_t none_wanted = std::numeric_limits<std::uint32_t>::max();
 
 }  // namespace
 
@@ -35,12 +37,8 @@ void Merger::start_at(Slot slot) {
 }
 
 void Merger::reach_back(CellId cell) {
-  std::vector<Missed> firsts;
-  for (Slot slot = *next_slot_ - rate_.slots_in(correction_span); slot < *next_slot_; ++slot) {
-    versions_[cell][slot] = 1;
-    firsts.push_back({cell, slot, 1});
-  }
-  if (handlers_.on_missed_versions) handlers_.on_missed_versions(firsts);
+  for (Slot slot = *next_slot_ - rate_.slots_in(correction_span); slot < *next_slot_; ++slot)
+    versions_[cell][slot] = 0;
 }
 
 bool Merger::lacks_a_cell(Slot slot, std::span<const CellId> but) const {
@@ -83,8 +81,14 @@ std::size_t Merger::estimates_held(Slot slot) const {
 std::vector<std::uint32_t> Merger::versions_of(CellId cell) const {
   const auto found = versions_.find(cell);
   if (found == versions_.end()) return {};
-  const auto held = std::views::values(found->second);
-  return {held.begin(), held.end()};
+  std::vector<std::uint32_t> versions;
+  const auto& held = found->second;
+  const auto oldest = held.lower_bound(*next_slot_ - every_ - rate_.slots_in(correction_span));
+  for (Slot slot = oldest == held.end() ? *next_slot_ : oldest->first; slot < *next_slot_; slot += every_) {
+    const auto version = held.find(slot);
+    versions.push_back(version != held.end() ? version->second : none_wanted);
+  }
+  return versions;
 }
 
 Bytes Merger::request(const wire::Filter& filter) const {
@@ -101,6 +105,12 @@ wire::Start Merger::start() const {
     for (; waiting_.contains({place.from_slot, 1, cell}); place.from_slot += every_) {
       if (corrections_) place.versions.push_back(1);
     }
+  }
+  // What a cell estimated before a new cut is still corrected.
+  for (const CellId cell : std::views::keys(versions_)) {
+    if (std::ranges::count(cells_, cell) > 0) continue;
+    if (auto versions = versions_of(cell); !versions.empty())
+      start.places.push_back({cell, *next_slot_, std::move(versions)});
   }
   return start;
 }
@@ -121,14 +131,15 @@ void Merger::add(const std::string& source, wire::Skip skip, CellId cell) {
   if (skips.size() > 2 * waiting_max_) skips.erase(std::prev(skips.end()));
 }
 
-void Merger::report_missed_corrections(std::uint64_t count) const {
+void Merger::report_missed_corrections(std::uint64_t count, Slot until) const {
   if (handlers_.on_missed_corrections) handlers_.on_missed_corrections(count);
-  if (handlers_.on_missed_versions) handlers_.on_missed_versions({Missed{}});
+  if (handlers_.on_missed_versions) handlers_.on_missed_versions({Missed{.slot = until}});
 }
 
 void Merger::add(const wire::MissedVersions& missed) {
   if (!corrections_) return;
   for (const auto [slot, version] : missed.entries) {
+    if (version == 0) report_missed_corrections(1, slot);
     std::uint32_t& newest = missed_[{slot, missed.cell}];
     newest = std::max(newest, version);
   }

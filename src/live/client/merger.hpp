@@ -26,8 +26,8 @@ class Merger {
   [[nodiscard]] bool lacks_a_cell(Slot slot, std::span<const CellId> but) const;
   // Whether a gateway has skipped one of them that it lacks, and that isn't among these.
   [[nodiscard]] bool has_skip_of_a_cell(Slot slot, std::span<const CellId> but) const;
-  // For a relay, whose subscribers may hold the timestamps before its first. It takes their corrections too,
-  // and reports their first versions as missed.
+  // For a relay, whose subscribers may hold the timestamps before its first. It asks for those as if it
+  // had skipped them, and so gets each version or is told of it.
   void reach_back(CellId cell);
 
   // What to ask of a gateway, so that it goes on from here: in protocol 1, and in protocol 2.
@@ -37,7 +37,8 @@ class Merger {
   void add(Estimate estimate);  // Of one cell.
   void add(const std::string& source, wire::Skip skip, CellId cell = 1);
   void add(const wire::MissedVersions& missed);
-  void report_missed_corrections(std::uint64_t count) const;  // Unnamed ones.
+  // Unnamed ones, of slots up to this one, if that is known.
+  void report_missed_corrections(std::uint64_t count, Slot until = 0) const;
   // Its skips of timestamps after this one were made by a clock that was ahead, which it may have put right.
   void drop_skips_after(const std::string& source, Slot slot);
 

@@ -49,7 +49,7 @@ struct Skipped {
 struct Missed {
   CellId cell = 1;
   Slot slot = 0;
-  std::uint32_t version = 0;  // 0, like the slot, if a gateway can't say which it missed.
+  std::uint32_t version = 0;  // 0 if a gateway can't say which it missed. The slot is then the last, or 0.
 };
 
 struct Handlers {

@@ -33,6 +33,8 @@ constexpr Duration handshake_trial_span = 4s;
 // Two gateways that each lack other cells are both taken for this long, or every record would need a race.
 constexpr Duration sharing_span = 2s;
 constexpr Duration future_max = 2s;
+// A smaller step back of the cluster's time is waited out. Stations can't tell such an error from a delay.
+constexpr Duration step_back_waited_max = 12s;
 constexpr std::size_t reports_max = 64;
 
 }  // namespace
@@ -315,7 +317,8 @@ class Subscription::Links {
   // Estimates are repeated only on the word of two clocks.
   void return_from_the_future(Duration steady) {
     if (!merger_.next_slot()) return;
-    const Instant limit = site_->settings.rate.time_of(*merger_.next_slot()) - interval_ - future_max;
+    const Instant limit =
+        site_->settings.rate.time_of(*merger_.next_slot()) - interval_ - step_back_waited_max;
     // Gateways' clocks also seem to step back when their messages are read late. Our own doesn't.
     if (now() >= limit || own_clock() >= limit) return;
     const Slot present = site_->settings.rate.at_or_after(now());

@@ -28,6 +28,7 @@ Feed::Feed(node::Host& host, const site::Settings& settings)
     : host_(host),
       rate_(settings.rate),
       resend_span_(wire::resend_span(settings.wait, settings.hop, settings.deadline)),
+      prompt_cutoff_(settings.deadline - wire::feed_prompt_lead),
       recent_(rate_.slots_in(wire::feed_late_max + wire::feed_early_max) + 3) {}
 
 void Feed::on_link_up(NodeId estimator) {
@@ -112,6 +113,9 @@ void Feed::add(Instant now, const wire::FrameRecord& record, bool on_time) {
     if (!replica.wanted.wants(record.slot)) continue;
     Writer(replica.live).raw(ByteView(recent.records).subspan(start));
     replica.first_awaited = std::min(replica.first_awaited.value_or(record.slot), record.slot);
+    if (const Instant cutoff = rate_.time_of(record.slot) + prompt_cutoff_; now <= cutoff)
+      replica.due = std::min(replica.due, cutoff);
+    if (replica.due - now < wire::feed_heartbeat) host_.wake_by(replica.due);
     // The replica has been told not to wait for this slot, and closes it any moment now.
     if (on_time && record.slot <= replica.told_complete && !std::exchange(replica.urgent, true))
       host_.wake_by(now);
@@ -158,10 +162,11 @@ void Feed::send_due(Instant now, Slot complete_through, bool flush) {
         flush && pressing &&
         waited(std::max(replica.flushed, std::min(now, open_since)), replica.wanted.batch_gap);
     if (flushes) replica.flushed = now;
-    if (std::exchange(replica.urgent, false) || completes_a_turn || flushes ||
+    if (std::exchange(replica.urgent, false) || completes_a_turn || flushes || now >= replica.due ||
         waited(replica.last_sent, wire::feed_heartbeat * 4 / 5)) {
       send(now, estimator, replica, replica.live);
     }
+    if (replica.due - now < wire::feed_heartbeat) host_.wake_by(replica.due);
     if (replica.live.empty() && !replica.late.empty() && waited(replica.late_sent, late_batch_delay) &&
         host_.queued_bytes(peer_of(estimator)) < idle_link_bytes) {
       send(now, estimator, replica, replica.late);
@@ -175,6 +180,7 @@ void Feed::send(Instant now, NodeId estimator, Replica& replica, Bytes& records)
   host_.send(peer_of(estimator), ByteView(message_));
   records.clear();
   replica.first_awaited.reset();
+  replica.due = Instant::max();
   replica.last_sent = now;
   replica.told_complete = complete_through_;
 }

@@ -38,6 +38,7 @@ class Feed {
     std::array<Slot, wire::feed_turns> wanted_through{};
     Bytes live, late;                   // Records that wait to be sent.
     std::optional<Slot> first_awaited;  // The earliest in `live`.
+    Instant due = Instant::max();       // Of the first in `live` that a prompt correction is waiting for.
     bool urgent = false;
     bool backed_up = false;
     Instant drained, sifted, flushed, late_sent, last_sent, last_heard;
@@ -57,6 +58,7 @@ class Feed {
   node::Host& host_;
   SlotRate rate_;
   Duration resend_span_;
+  Duration prompt_cutoff_;  // After a slot's time.
   // What every replica has been sent of each station, oldest first.
   std::map<StationId, std::vector<frames::ConfigurationPtr>> configurations_;
   std::map<NodeId, Replica> replicas_;

@@ -52,7 +52,7 @@ void Cursor::skip_next(Sink& sink, const char* reason) {
 }
 
 bool Cursor::send_first_records(Sink& sink, Slot until_slot) {
-  for (; next_slot_ < until_slot; ++next_slot_) {
+  for (; next_slot_ < std::min(until_slot, sequence_.next_slot()); ++next_slot_) {
     if (!sink.has_room()) return false;
     if (next_slot_ < sequence_.oldest_slot()) {
       send_skip(sink, sequence_.oldest_slot(), sent_any_ ? too_slow : too_old);
@@ -131,8 +131,9 @@ void Cursor::pass_over_lost(Sink& sink, wire::MissedVersions missed) {
     const Sequencer::Correction& entry = sequence_.entry(next_correction_);
     if (entry.estimate || (!retired_ && entry.slot >= next_slot_)) break;
     if (sent_fresh_.erase(next_correction_) > 0) continue;
-    some_unknown |=
-        entry.version == Sequencer::Correction::unknown && (entry.slot == 0 || entry.slot >= holds_from_);
+    const bool is_unknown = entry.version == Sequencer::Correction::unknown;
+    some_unknown |= is_unknown && entry.slot == 0;
+    if (is_unknown && entry.slot > 0 && entry.slot >= holds_from_) missed.entries.push_back({entry.slot, 0});
     if (misses(entry)) missed.entries.push_back({entry.slot, entry.version});
   }
   if (!missed.entries.empty()) sink.report_missed(missed);

@@ -35,8 +35,7 @@ class Cursor {
   }
 
   // Sends what the link has room for, and returns whether that was everything.
-  bool send_first_records(Sink& sink) { return send_first_records(sink, sequence_.next_slot()); }
-  bool send_first_records(Sink& sink, Slot until_slot);
+  bool send_first_records(Sink& sink, Slot until_slot = std::numeric_limits<Slot>::max());
   void skip_next(Sink& sink, const char* reason);
   // Another cell has the later timestamps. The corrections of those that it has sent still follow.
   void retire() { retired_ = true; }

@@ -350,7 +350,7 @@ class Gateway final : public node::Node {
   void review_intake(Instant now) {
     reviewed_ = now;
     take_in(now, std::array<CellId, 1>{1});
-    for (const auto& [user, subscriber] : subscribers_) take_in(now, subscriber.cells());
+    for (auto& [user, subscriber] : subscribers_) take_in(now, subscriber.cells());
     for (auto& [id, cell] : cells_) {
       if (abs(now - cell.wanted_at) > unwanted_max) cell.source.let_go();
     }
@@ -379,12 +379,23 @@ class Gateway final : public node::Node {
   void serve(Instant now, CellId only = 0) {
     bool all_sent = true;
     bool released = false;
+    Slot oldest = std::numeric_limits<Slot>::max();  // Of the first records that are released now,
+    Slot until = 0;                                  // and past the newest.
     for (auto& [id, sequence] : holdings_.sequences) {
       if (only != 0 && id != only) continue;
       if (rate().time_of(sequence.next_slot()) > now + Sequencer::history) return start_over(now);
+      const Slot before = sequence.next_slot();
       released |= release(now, id, sequence);
+      if (sequence.next_slot() == before) continue;
+      oldest = std::min(oldest, before);
+      until = std::max(until, sequence.next_slot());
     }
     if (!released && only == 0 && !std::exchange(has_backlog_, false)) return;
+    // A skip frees the estimates that it held, and has the least time left. So everyone gets each slot's
+    // record before anyone gets the next.
+    for (Slot slot = std::max(oldest, rate().at_or_before(now - holdings_.site->settings.deadline));
+         slot < until - 1; ++slot)
+      send_to_takers(only, nullptr, [&](Subscriber& one) { one.send_first_records(only, slot + 1); });
     const Publication* newest = nullptr;
     if (released && only != 0) {
       const Sequencer& sequence = holdings_.sequences.at(only);

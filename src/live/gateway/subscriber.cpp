@@ -1,5 +1,7 @@
 #include "gateway/subscriber.hpp"
 
+#include "base/time_limits.hpp"
+
 namespace meridian::gateway {
 namespace {
 
@@ -8,6 +10,7 @@ constexpr std::size_t queued_bytes_max = 256 << 10;  // For each cell.
 // left.
 constexpr std::size_t idle_bytes_max = 4 << 10;
 constexpr std::size_t joined_kept = 8;
+constexpr Duration corrected_within = 16s;
 
 }  // namespace
 
@@ -43,6 +46,40 @@ void Subscriber::on_message(ByteView message) {
     place.places.push_back(
         {current_->selection.cells.front(), request.from_slot, std::move(request.versions)});
   start(place);
+  // Its versions don't say which cell they are of.
+  if (resuming && want_.filter.corrections &&
+      had_other_cells_before(request.from_slot, std::ssize(place.places[0].versions) * want_.filter.every))
+    report_missed({});
+}
+
+bool Subscriber::had_other_cells_before(Slot slot, Slot span) const {
+  const site::Site& site = *holdings_.site;
+  if (site.cell_count() == 1 || span == 0 || !is_plausible(slot)) return false;
+  span = std::min(span, site.settings.rate.slots_in(corrected_within));
+  return std::ranges::any_of(site.models.between(slot - span, slot), [&](const site::ModelVersion& version) {
+    return select_buses(want_.filter, *version.model, {}).cells != current_->selection.cells;
+  });
+}
+
+void Subscriber::keep(CellId cell) {
+  const Sequencer& any = holdings_.sequences.begin()->second;
+  kept_until_[cell] = any.next_slot() + any.rate().slots_in(corrected_within);
+}
+
+std::vector<CellId> Subscriber::cells() {
+  if (!current_) return {};
+  for (const CellId cell : current_->selection.cells) keep(cell);
+  const Slot present = holdings_.sequences.begin()->second.next_slot();
+  std::vector<CellId> cells;
+  for (const auto& [cell, until] : kept_until_) {
+    if (until > present) cells.push_back(cell);
+  }
+  return cells;
+}
+
+FeedPlanPtr Subscriber::plan_at(Slot slot) {
+  const CataloguePtr catalogue = holdings_.catalogues.find(holdings_.site->ready_model_at(slot)->hash);
+  return catalogue ? introduce(catalogue).plan : current_;
 }
 
 std::size_t Subscriber::plan_cost_bytes() const {
@@ -85,9 +122,11 @@ void Subscriber::start(const wire::Start& request) {
   serving_ = current_->selection.cells.front();
   if (protocol_ == 1 && current_->cells.size() > 1) return;
   for (const auto& [cell, sequence] : holdings_.sequences) {
-    if (!current_->cells.contains(cell)) continue;
     const auto place = std::ranges::find(request.places, cell, &wire::Start::Place::cell);
     const bool placed = place != request.places.end();
+    // A place in another cell is from before a new cut.
+    if (!placed && !current_->cells.contains(cell)) continue;
+    keep(cell);
     const Slot slot = placed && place->from_slot > 0 ? place->from_slot : from_slot;
     Cursor& cursor = cursors_.try_emplace(cell, sequence, want_.filter, slot, catching_up).first->second;
     if (placed && want_.filter.corrections) cursor.resume(place->versions, *this);
@@ -109,6 +148,7 @@ void Subscriber::prepare_for(const CataloguePtr& coming, const CataloguePtr& pre
   if (!current_) return;
   if (!running_) current_ = introduce(present).plan;
   const FeedPlanPtr plan = introduce(coming).plan;
+  for (const CellId cell : plan->selection.cells) keep(cell);
   // If the grid is cut anew, its present cells may fall silent without a word of the new model.
   if (!cursors_.empty() && protocol_ == 2) add_cursors(*plan, cursors_.begin()->second.next_slot());
 }
@@ -196,8 +236,17 @@ void Subscriber::send_skip(CellId cell, Slot slot, Slot until_slot, const char* 
 }
 
 void Subscriber::report_missed(const wire::MissedVersions& missed) {
-  if (protocol_ == 2 && !missed.entries.empty()) outlet_.send(missed);
-  outlet_.send(wire::MissedCorrections{std::max<std::uint64_t>(missed.entries.size(), 1)});
+  std::uint64_t count = missed.entries.size();
+  if (count == 0) return outlet_.send(wire::MissedCorrections{1});
+  if (protocol_ == 2) {
+    outlet_.send(missed);
+  } else {
+    const Slot span = holdings_.site->settings.rate.slots_in(2 * corrected_within);
+    told_missed_.erase(told_missed_.begin(), told_missed_.lower_bound(missed.entries.front().slot - span));
+    count = 0;
+    for (const auto& entry : missed.entries) count += told_missed_.insert(entry.slot).second ? 1 : 0;
+  }
+  if (count > 0) outlet_.send(wire::MissedCorrections{count});
 }
 
 bool Subscriber::note_decoding(CellId cell, std::vector<bool>& chunks) const {
@@ -212,16 +261,16 @@ bool Subscriber::note_decoding(CellId cell, std::vector<bool>& chunks) const {
   return true;
 }
 
-bool Subscriber::send_first_records(CellId cell) {
+bool Subscriber::send_first_records(CellId cell, Slot until_slot) {
   if (!running_) return true;
-  if (cursors_.empty()) return send_joined_records();
-  if (protocol_ == 1) return send_from_one_cell();
+  if (cursors_.empty()) return send_joined_records(until_slot);
+  if (protocol_ == 1) return send_from_one_cell(until_slot);
   if (cell != 0) {
     const auto found = cursors_.find(cell);
-    return found == cursors_.end() || found->second.send_first_records(*this);
+    return found == cursors_.end() || found->second.send_first_records(*this, until_slot);
   }
   bool all_sent = true;
-  for (auto& [id, cursor] : cursors_) all_sent &= cursor.send_first_records(*this);
+  for (auto& [id, cursor] : cursors_) all_sent &= cursor.send_first_records(*this, until_slot);
   return all_sent;
 }
 
@@ -245,23 +294,23 @@ Slot Subscriber::released_until(Slot floor) const {
   return until;
 }
 
-// Goes over to another cell at the first estimate whose model has the buses there. If that cell's estimate
-// for the same timestamp has them in the first, neither has values for them.
-bool Subscriber::send_from_one_cell() {
+// Goes over to another cell at the first estimate or skip whose model has the buses there. If that cell's
+// estimate for the same timestamp has them in the first, neither has values for them.
+bool Subscriber::send_from_one_cell(Slot until_slot) {
   while (true) {
     Cursor& cursor = cursors_.at(serving_);
     const Sequencer& sequence = holdings_.sequences.at(serving_);
     Slot slot = std::max(cursor.next_slot(), sequence.oldest_slot());
     FeedPlanPtr elsewhere;
-    for (; slot < sequence.next_slot(); ++slot) {
+    for (; slot < std::min(until_slot, sequence.next_slot()); ++slot) {
       const PublicationPtr& estimate = sequence.first_record(slot).estimate;
-      if (!estimate || slot % want_.filter.every != 0) continue;
-      const FeedPlanPtr& plan = introduce(estimate->catalogue()).plan;
+      if (slot % want_.filter.every != 0 || (!estimate && holdings_.sequences.size() == 1)) continue;
+      const FeedPlanPtr plan = estimate ? introduce(estimate->catalogue()).plan : plan_at(slot);
       if (plan->cells.size() == 1 && plan->cells.contains(serving_)) continue;
       elsewhere = plan;
       break;
     }
-    if (!cursor.send_first_records(*this, std::min(slot, sequence.next_slot()))) return false;
+    if (!cursor.send_first_records(*this, std::min(slot, until_slot))) return false;
     if (!elsewhere) return true;
     const auto next = holdings_.sequences.find(elsewhere->selection.cells.front());
     if (elsewhere->cells.size() > 1 || next == holdings_.sequences.end()) {
@@ -282,8 +331,9 @@ bool Subscriber::send_from_one_cell() {
 }
 
 // Protocol 1 can't say that a part is missing, so a timestamp is skipped if any of its cells is.
-bool Subscriber::send_joined_records() {
-  for (const Slot until = released_until(next_joined_); next_joined_ < until; ++next_joined_) {
+bool Subscriber::send_joined_records(Slot until_slot) {
+  for (const Slot until = std::min(until_slot, released_until(next_joined_)); next_joined_ < until;
+       ++next_joined_) {
     if (!has_room()) return false;
     Slot oldest = 0;
     for (const CellId cell : current_->selection.cells)
@@ -306,6 +356,7 @@ bool Subscriber::send_joined_records() {
       const Sequencer::FirstRecord& record = holdings_.sequences.at(cell).first_record(next_joined_);
       if (!record.estimate) {
         skip_reason = record.skip_reason;
+        current_ = plan_at(next_joined_);
         break;
       }
       const FeedPlanPtr plan = introduce(record.estimate->catalogue()).plan;

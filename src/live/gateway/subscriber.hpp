@@ -31,10 +31,9 @@ class Subscriber final : private Cursor::Sink {
   [[nodiscard]] bool takes(CellId cell) const {
     return current_ && (cell == 0 || current_->cells.contains(cell) || cursors_.contains(cell));
   }
-  // Also those of a standby.
-  [[nodiscard]] std::span<const CellId> cells() const {
-    return current_ ? std::span(current_->selection.cells) : std::span<const CellId>{};
-  }
+  // Those that hold its buses, soon will, or did so lately that they may still correct them. Also a
+  // standby's.
+  [[nodiscard]] std::vector<CellId> cells();
   // Marks the chunks that must be decoded here for its estimates of a cell, and says whether there are any.
   bool note_decoding(CellId cell, std::vector<bool>& chunks) const;
 
@@ -43,7 +42,7 @@ class Subscriber final : private Cursor::Sink {
   void on_message(ByteView message);
 
   // Each sends what the link has room for, and returns whether that was everything. Cell 0 stands for all.
-  bool send_first_records(CellId cell = 0);
+  bool send_first_records(CellId cell = 0, Slot until_slot = std::numeric_limits<Slot>::max());
   bool send_corrections();
   // If it takes previews and is keeping up.
   void send_preview(const Publication& proposal);
@@ -70,12 +69,16 @@ class Subscriber final : private Cursor::Sink {
   void start(const wire::Start& request);
   bool refuse(std::string reason);
   Known& introduce(const CataloguePtr& catalogue);
+  // By the site's model, for a slot that no estimate speaks for.
+  FeedPlanPtr plan_at(Slot slot);
+  void keep(CellId cell);
+  [[nodiscard]] bool had_other_cells_before(Slot slot, Slot span) const;
   void follow(const FeedPlanPtr& plan, Slot slot);
   void add_cursors(const FeedPlan& plan, Slot slot);
   void send_names(Known& known, const Publication& estimate);
   void send_bus_list(const FeedPlanPtr& plan);
-  bool send_from_one_cell();
-  bool send_joined_records();
+  bool send_from_one_cell(Slot until_slot);
+  bool send_joined_records(Slot until_slot);
   // Of its slowest cell; or of any that hasn't got past `floor`.
   [[nodiscard]] Slot released_until(Slot floor) const;
 
@@ -88,6 +91,8 @@ class Subscriber final : private Cursor::Sink {
   FeedPlanPtr listed_;       // That of the last bus list.
   bool running_ = false;
   std::map<CellId, Cursor> cursors_;
+  std::map<CellId, Slot> kept_until_;
+  std::set<Slot> told_missed_;  // In protocol 1, which can't name them.
   bool takes_previews_ = false;
   std::map<std::pair<Slot, CellId>, Digest> previewed_;
   Slot reported_ = 0;

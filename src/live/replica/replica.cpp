@@ -212,7 +212,11 @@ class Estimator final : public node::Node {
       const agreement::Seat seat = member_.seats().require({author->role, author->id});
       ours = seat == member_.peers().self();
       if (key.version == 1) first_versions_.on_decided(key.slot, found->second, ours);
-      if (!corrections_.on_decided(found->second, record, findings, seat)) finished_.push_back(key.slot);
+      if (!corrections_.on_decided(found->second, record, findings, seat)) {
+        finished_.push_back(key.slot);
+      } else if (ours && key.version > 1) {
+        host_.wake_by(member_.now());  // The next version may have been waiting for this one.
+      }
     }
     saver_.on_decided(key, value.record, ours);
   }

@@ -18,6 +18,8 @@ constexpr Duration feed_resend_span_least = 300ms;
 constexpr Duration resend_span(Duration wait, Duration hop, Duration deadline) {
   return std::clamp<Duration>(deadline + 50ms, feed_resend_span_least, wait + hop + feed_resend_span_least);
 }
+// Frames that reach a concentrator this long before the deadline are in a version by then.
+constexpr Duration feed_prompt_lead = 80ms;
 // Later frames only go to the stores.
 constexpr Duration feed_late_max = 10s;
 // Frames stamped further ahead go nowhere.

@@ -12,7 +12,7 @@ namespace {
 using estimation::Reason;
 
 // A thin slot stays open until everyone else in its line has had a try, or until this long and a round trip
-// before the deadline.
+// before the deadline. Slow solves vary, and may follow one another, so they need longer.
 constexpr Duration overtime_max = 140ms;
 constexpr Duration last_chance_lead = 50ms;
 constexpr Duration proof_batch_delay = 2ms;
@@ -317,7 +317,7 @@ bool Intake::is_past_resending(Slot slot) const {
 
 // A slot closes when all that is expected has come, and at the latest at t + W + hop. One that is thin then
 // is left to the others in line, who may have its frames; if none has, a thin estimate is better than a skip.
-void Intake::try_to_close(Slot slot, OpenSlot& open) {
+void Intake::try_to_close(Slot slot, OpenSlot& open, Duration solve) {
   const site::Settings& settings = site_->settings;
   const Instant now = member_.now();
   const Duration steady = member_.watch().steady();
@@ -330,10 +330,10 @@ void Intake::try_to_close(Slot slot, OpenSlot& open) {
       feeds_.have_finished(slot) && has_usual_attendance(open) && open.readings->stations_refused() == 0;
   if (now < latest && !complete) return member_.wake_by(latest);
   if (!open.overtime_ends) {
-    open.overtime_ends =
-        steady + std::max<Duration>(latest - now, 0us) +
-        std::min(overtime_max, settings.deadline - last_chance_lead - member_.peers().round_trip() -
-                                   settings.wait - settings.hop);
+    const Duration lead = std::max(last_chance_lead, solve * 5 / 2);
+    open.overtime_ends = steady + std::max<Duration>(latest - now, 0us) +
+                         std::min(overtime_max, settings.deadline - lead - member_.peers().round_trip() -
+                                                    settings.wait - settings.hop);
   }
   const bool checking = open.proofs.may_add_a_station(*open.readings);
   if (checking) live_proofs_.dispatch(true);

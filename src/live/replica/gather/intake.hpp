@@ -30,8 +30,8 @@ class Intake {
   // Whatever frames of it haven't come yet never will. Only a long deadline leaves time beyond that.
   [[nodiscard]] bool is_past_resending(Slot slot) const;
   // For a slot that is being read. Sets frames_in_at and closed_at once they are due; otherwise asks for a
-  // wake when they may be.
-  void try_to_close(Slot slot, OpenSlot& open);
+  // wake when they may be. A thin one leaves time for a solve of this length.
+  void try_to_close(Slot slot, OpenSlot& open, Duration solve);
   // Asks for the frames that a cut kept from a closed slot. False if there is nobody to ask.
   bool recall(Slot slot, OpenSlot& open);
   [[nodiscard]] Attendance attendance(const OpenSlot& open) const;

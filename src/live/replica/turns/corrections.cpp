@@ -10,14 +10,15 @@ namespace {
 using agreement::Key;
 using agreement::Value;
 
-// The prompt correction takes in what reached a concentrator this long before the deadline.
-constexpr Duration prompt_lead = 80ms;
+constexpr Duration prompt_lead = wire::feed_prompt_lead;
 // Late frames are gathered until these times after the slot, so a trickle makes few versions.
 constexpr std::array<Duration, 4> late_times{1s, 2500ms, 5s, wire::feed_late_max};
 // After a late correction its lane rests this many times as long, so it takes a quarter of a core at most.
 constexpr int late_rest_factor = 3;
 // An author that has been silent for this long is not just having a slow moment.
 constexpr Duration author_silence_max = 300ms;
+// A prompt correction can't wait to be sure. Two heartbeats are overdue.
+constexpr Duration prompt_author_silence_max = agreement::silence_suspect + agreement::heartbeat_interval;
 
 // The reasons that mean "no usable frame had come", as against a verdict on one that had.
 bool means_absent(const estimation::Finding& finding) {
@@ -37,6 +38,7 @@ Corrections::Corrections(node::Host& host, const site::Settings& settings, agree
       prompt_lane_(host.make_worker("correct", 1, node::Priority::normal), setup, 1,
                    [this](Instant now, Key key, const Value& value) {
                      offer(now, key, value);
+                     prompt_took_ = std::max(member_.watch().since(prompt_began_at_), prompt_took_ * 7 / 8);
                      advance_prompt();
                    }),
       late_lane_(host.make_worker("correct-late", 1, node::Priority::background), setup, 1,
@@ -70,12 +72,12 @@ bool Corrections::on_decided(OpenSlot& open, const wire::EstimateRecord& record,
   return ours || (lacks_a_frame && !had_rivals);
 }
 
-bool Corrections::is_ours_to_correct(Slot slot, const OpenSlot& open) const {
+bool Corrections::is_ours_to_correct(Slot slot, const OpenSlot& open, Duration silence_max) const {
   const DecidedVersion& decided = open.decided;
   if (open.solved_version > decided.version || decided.version == agreement::version_max) return false;
   const agreement::Peers& peers = member_.peers();
   const bool author_is_gone =
-      peers.silence_of(decided.author) > author_silence_max || slot < peers.health(decided.author).floor;
+      peers.silence_of(decided.author) > silence_max || slot < peers.health(decided.author).floor;
   return (decided.revision || (author_is_gone && !decided.had_rivals)) && member_.fence().covers(slot);
 }
 
@@ -101,6 +103,12 @@ bool Corrections::has_more(Slot slot, OpenSlot& open) {
   return more && all;
 }
 
+// Promises are gathered during the solve.
+Duration Corrections::time_for_a_version() const {
+  const Duration round_trip = member_.peers().round_trip();
+  return std::max(prompt_took_, round_trip) + round_trip;
+}
+
 // Between sites a solve that starts at the cutoff has little time to spare. So it starts as soon as all have
 // come that usually do by then, and there is another only if more come.
 bool Corrections::is_prompt_version_due(Slot slot, OpenSlot& open) {
@@ -109,7 +117,9 @@ bool Corrections::is_prompt_version_due(Slot slot, OpenSlot& open) {
   const Instant cutoff = settings_.rate.time_of(slot) + settings_.deadline - prompt_lead + settings_.hop;
   if (member_.now() < cutoff) {
     if (absent > 0) member_.wake_by(cutoff);
-    return is_first && absent <= usual_.absent() && open.proofs.pending() == 0;
+    // One that is still under way at the cutoff would hold up the version with the last frames.
+    const bool hinders = absent > 0 && member_.now() + time_for_a_version() > cutoff;
+    return is_first && absent <= usual_.absent() && open.proofs.pending() == 0 && !hinders;
   }
   if (open.proofs.pending() > 0 && member_.now() < cutoff + prompt_lead / 4) {
     member_.wake_by(member_.now() + 2ms);
@@ -125,8 +135,10 @@ void Corrections::advance_prompt() {
   for (auto entry = slots_.upper_bound(member_.slot_at(-settings_.deadline)); entry != slots_.end();
        ++entry) {
     auto& [slot, open] = *entry;
-    if (open.decided.version > 0 && open.readings && is_ours_to_correct(slot, open) &&
-        is_prompt_version_due(slot, open) && has_more(slot, open)) {
+    if (open.decided.version > 0 && open.readings &&
+        is_ours_to_correct(slot, open, prompt_author_silence_max) && is_prompt_version_due(slot, open) &&
+        has_more(slot, open)) {
+      prompt_began_at_ = member_.watch().steady();
       return solve_next(prompt_lane_, slot, open);
     }
   }
@@ -141,7 +153,8 @@ bool Corrections::is_late_version_due(Slot slot, OpenSlot& open) {
   }
   const Instant time = settings_.rate.time_of(slot);
   const auto next = std::ranges::upper_bound(late_times, open.decided.known_at - time);
-  if (next == late_times.end() || member_.now() < time + *next || !is_ours_to_correct(slot, open))
+  if (next == late_times.end() || member_.now() < time + *next ||
+      !is_ours_to_correct(slot, open, author_silence_max))
     return false;
   return !open.readings || (open.proofs.pending() == 0 && has_more(slot, open));
 }
@@ -153,7 +166,7 @@ void Corrections::advance_late() {
   bool may_recall = true;              // No faster than they are solved.
   for (auto& [slot, open] : slots_) {  // Oldest first: they expire first.
     if (slot > last) return;
-    if (may_recall && open.decided.version > 0 && is_ours_to_correct(slot, open))
+    if (may_recall && open.decided.version > 0 && is_ours_to_correct(slot, open, author_silence_max))
       may_recall = !intake_.recall(slot, open);
     if (!is_late_version_due(slot, open)) continue;
     if (!open.readings) {

@@ -30,7 +30,8 @@ class Corrections {
   [[nodiscard]] SolverLane& late_lane() { return late_lane_; }
 
  private:
-  [[nodiscard]] bool is_ours_to_correct(Slot slot, const OpenSlot& open) const;
+  [[nodiscard]] bool is_ours_to_correct(Slot slot, const OpenSlot& open, Duration silence_max) const;
+  [[nodiscard]] Duration time_for_a_version() const;
   [[nodiscard]] bool has_more(Slot slot, OpenSlot& open);
   [[nodiscard]] bool is_prompt_version_due(Slot slot, OpenSlot& open);
   [[nodiscard]] bool is_late_version_due(Slot slot, OpenSlot& open);
@@ -44,6 +45,8 @@ class Corrections {
   UsualAbsence usual_;  // At the prompt correction's cutoff.
   SolverLane prompt_lane_;
   SolverLane late_lane_;
+  Duration prompt_began_at_{};
+  Duration prompt_took_{};  // By the slowest of the latest solves.
   Duration late_began_at_{};
   Duration late_rests_until_{};
 };

@@ -17,7 +17,7 @@ constexpr Duration wanting_linger = 500ms;
 constexpr Duration timetable_step = 30ms;
 // Gateways say "skipped" this long before the deadline, and agreement takes a crossing before that.
 constexpr Duration finishing_lead = 25ms;
-// A replica that has solved nothing for this long no longer knows how slow it is.
+// A replica that has solved nothing for this long is less sure how slow it is.
 constexpr Duration solve_memory = 1s;
 
 // A running mean that one stall can't throw far.
@@ -46,7 +46,7 @@ FirstVersions::FirstVersions(node::Host& host, const site::Settings& settings, a
 
 FirstVersions::Duty FirstVersions::duty(Slot slot, int place) const {
   if (place == 0) return Duty::turn;
-  if (place == Line::no_place) return Duty::none;
+  if (place == Line::no_place || is_saturated(slot)) return Duty::none;
   return member_.now() >= overdue_at(slot, place) ? Duty::overdue : Duty::twin;
 }
 
@@ -77,6 +77,16 @@ bool FirstVersions::has_time_as_twin(Slot slot) const {
   return true;
 }
 
+// Our own turns take about all our time, so whatever else we solve costs one of those.
+bool FirstVersions::is_saturated(Slot slot) const {
+  const auto takes_over = [&](Slot turn_gap) {
+    return 10 * typical_solve_ > 9 * (settings_.rate.time_of(turn_gap) - settings_.rate.time_of(0));
+  };
+  if (!takes_over(agreement::majority)) return false;
+  const auto fit = member_.line().fit(slot);
+  return fit[member_.peers().self()] && takes_over(static_cast<Slot>(fit.count()));
+}
+
 bool FirstVersions::can_finish(Slot slot, Duration work) const {
   return std::max(member_.now(), settings_.rate.time_of(slot)) + work + member_.peers().round_trip() / 2 +
              finishing_lead <
@@ -99,12 +109,15 @@ bool FirstVersions::has_backlog(Duty of) const {
 
 bool FirstVersions::awaits_solve(Slot slot, const OpenSlot& open) const {
   return open.solved_version == 0 && !member_.voter().is_proposed({slot, 1}) &&
-         can_finish(slot, typical_solve_);
+         can_finish(slot, typical_solve_) && (!is_saturated(slot) || place(slot) == 0);
 }
 
 void FirstVersions::plan() {
   const Duration steady = member_.watch().steady();
-  if (!lane_.busy() && steady > solve_began_at_ + solve_memory) typical_solve_ = 0us;
+  if (!lane_.busy() && steady > solve_began_at_ + solve_memory) {
+    typical_solve_ /= 2;
+    solve_began_at_ = steady;
+  }
   const Slot last = member_.slot_at(wanting_lead);
   const Slot first = std::max(member_.slot_at(-settings_.deadline) + 1, intake_.first_slot());
   for (Slot slot = first; slot <= last; ++slot) {
@@ -112,7 +125,7 @@ void FirstVersions::plan() {
     if (member_.voter().is_proposed({slot, 1}) || (known == slots_.end() && intake_.is_past_resending(slot)))
       continue;
     const int ours = place(slot);
-    if (ours == Line::no_place) continue;
+    if (duty(slot, ours) == Duty::none) continue;
     const Instant start = start_time(slot, ours);
     const bool due = member_.now() >= start;
     // Heartbeats wake us often enough for a slot that is still to come.
@@ -146,7 +159,7 @@ void FirstVersions::advance() {
       break;
     }
     if (!open.readings) continue;
-    intake_.try_to_close(slot, open);
+    intake_.try_to_close(slot, open, typical_solve_);
     if (!awaits_solve(slot, open)) continue;
     if (const Duty ours = duty(slot, place(slot)); ours < chosen_duty && open.closed_at) {
       chosen = entry;

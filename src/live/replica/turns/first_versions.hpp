@@ -40,6 +40,7 @@ class FirstVersions {
   [[nodiscard]] Instant overdue_at(Slot slot, int place) const;
   [[nodiscard]] Instant start_time(Slot slot, int place) const;
   [[nodiscard]] bool has_time_as_twin(Slot slot) const;
+  [[nodiscard]] bool is_saturated(Slot slot) const;
   [[nodiscard]] bool can_finish(Slot slot, Duration work) const;
   [[nodiscard]] bool has_backlog(Duty of) const;
   [[nodiscard]] bool awaits_solve(Slot slot, const OpenSlot& open) const;
