@@ -183,6 +183,10 @@ def test_wrong_and_oversized_requests_are_refused_with_the_cause(idle_cluster):
     assert api.open("changes", nested % (b"[" * 30_000 + b"]" * 30_000), as_json).status == 400
     for bus in (1.5, 2**32 + 1):
         assert api.change(**CHANGES[1] | {"bus": bus}).status == 400
+    for change, stray in zip(CHANGES, ("time", "at", "shift", "time", "off")):
+        response = api.change(**change, **{stray: "2030-01-01T00:00:00Z"})
+        assert response.status == 400 and stray in json.load(response)["error"]
+    assert api.open("changes", json.dumps(CHANGES[3]).encode(), as_json, on="false").status == 400
     assert api.open("changes", b" " * 70_000, as_json).status == 413
     assert api.open("nothing").status == 404
     assert api.get("changes") == before

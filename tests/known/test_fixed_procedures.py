@@ -308,3 +308,14 @@ def test_commands_that_refresh_an_agents_bundle_at_once_leave_it_whole(lab):
     with ThreadPoolExecutor(8) as pool:
         list(pool.map(lambda _: site.run("bundle", "--stations", 1), range(48)))
     assert sorted(bundle.rglob("*")) == whole
+
+
+def test_releasing_a_hold_frees_no_other_span_unasked(lab):
+    site = lab.wired().begin()
+    for hour in 10, 14:
+        site.run("hold", "trip", "--from", f"2030-01-01T{hour}:00:00Z", "--to", f"2030-01-01T{hour}:01:00Z")
+    refused = site.run("hold", "trip", "--release", check=False)
+    promise(refused.returncode == 1, "both were released")
+    assert "T10:00" in refused.stderr and "T14:00" in refused.stderr
+    site.run("hold", "trip", "--release", "--all")
+    assert "no hold is named" in site.run("hold", "trip", "--release", check=False).stderr

@@ -95,13 +95,16 @@ const Command hold("hold", "Keep a span of the archive past the retention time",
                      app.add_option("NAME", options->name, "What the span is known by")->required();
                      auto* from = app.add_option("--from", options->from, "Its start");
                      app.add_option("--to", options->to, "Its end, which it doesn't include");
-                     app.add_flag("--release", options->undo, "Let it be deleted")->excludes(from);
-                     return [options] {
+                     auto* release =
+                         app.add_flag("--release", options->undo, "Let it be deleted")->excludes(from);
+                     const auto all = std::make_shared<bool>();
+                     app.add_flag("--all", *all, "Even if several spans have that name")->needs(release);
+                     return [options, all] {
                        changes::Desk desk = changes::open_desk(options->folder);
                        const SlotRate rate = desk.site()->settings.rate;
                        site::Action action = site::ReleaseHold{options->name};
                        if (options->undo) {
-                         desk.commit({{action}, options->note});
+                         operations::release_hold(desk, options->name, *all, options->note);
                        } else {
                          if (options->from.empty() || options->to.empty())
                            throw Error("give --from and --to, or --release");

@@ -1,5 +1,7 @@
 #include "operations/holds.hpp"
 
+#include <fmt/format.h>
+
 #include "changes/quorum.hpp"
 #include "node/session.hpp"
 #include "operations/cluster_watch.hpp"
@@ -45,6 +47,21 @@ void set_hold(changes::Desk& desk, const site::Hold& hold, const std::string& no
         "Note: its start is past the retention time, and a hold brings nothing back. `meridian export` "
         "says whether any of it has been deleted.\n");
   }
+}
+
+void release_hold(changes::Desk& desk, const std::string& name, bool all, const std::string& note) {
+  const site::Site& site = *desk.site();
+  std::set<std::string> spans;
+  for (const site::Hold& hold : site.holds) {
+    if (hold.name == name) spans.insert(site::describe(site::SetHold{hold}, site.settings.rate));
+  }
+  if (spans.size() > 1 && !all) {
+    throw Error(
+        "nothing was changed: {} spans have that name, and --all releases them together. To keep one, "
+        "first hold it under another name.\n  {}",
+        spans.size(), fmt::join(spans, "\n  "));
+  }
+  desk.commit({{site::ReleaseHold{name}}, note});
 }
 
 }  // namespace meridian::operations

@@ -2,6 +2,7 @@
 
 #include "changes/audit.hpp"
 #include "changes/desk.hpp"
+#include "tables/text.hpp"
 #include "web/queries.hpp"
 
 namespace meridian::web {
@@ -30,6 +31,14 @@ Json parse_flat(const std::string& text) {
   });
 }
 
+// A misspelt `time` or `on` would otherwise make the change now, or its opposite.
+void allow_only(const Json& body, std::initializer_list<std::string_view> names) {
+  for (const auto& [name, value] : body.items()) {
+    if (name != "action" && name != "note" && std::ranges::find(names, name) == names.end())
+      throw Error("this action takes no {}", tables::excerpt(name));
+  }
+}
+
 site::Action action_of(const Json& body, const site::Site& site) {
   const auto branch = [&] {
     return site::BranchName{bus_number(body, "bus"), bus_number(body, "to_bus"), body.value("circuit", "")};
@@ -41,17 +50,25 @@ site::Action action_of(const Json& body, const site::Site& site) {
     return site.settings.rate.at_or_after(*time);
   };
   const std::string action = body.at("action");
-  if (action == "acknowledge") return site::AcknowledgeIncident{body.at("incident")};
-  if (action == "switch")
+  if (action == "acknowledge") {
+    allow_only(body, {"incident"});
+    return site::AcknowledgeIncident{body.at("incident")};
+  }
+  if (action == "switch") {
+    allow_only(body, {"bus", "to_bus", "circuit", "time", "closed"});
     return site::SetSwitch{from_slot(), branch(), value_or_null<bool>(body.at("closed"))};
+  }
   if (action == "tap") {
+    allow_only(body, {"bus", "to_bus", "circuit", "time", "tap", "shift_degrees"});
     const auto shift_deg = value_or_null<double>(body.value("shift_degrees", Json()));
     return site::SetTap{from_slot(), branch(), value_or_null<double>(body.at("tap")),
                         shift_deg ? std::optional(to_radians(*shift_deg)) : std::nullopt};
   }
+  if (action != "drain" && action != "ban")
+    throw Error("action takes acknowledge, switch, tap, drain or ban");
+  allow_only(body, {"concentrator", "on"});
   if (action == "drain") return site::SetDraining{body.at("concentrator"), body.value("on", true)};
-  if (action == "ban") return site::SetBanned{body.at("concentrator"), body.value("on", true)};
-  throw Error("action takes acknowledge, switch, tap, drain or ban");
+  return site::SetBanned{body.at("concentrator"), body.value("on", true)};
 }
 
 }  // namespace
@@ -69,6 +86,7 @@ void get_changes(const Request& request, Answer& answer) {
 
 void post_change(const Request& request, Answer& answer) {
   if (request.user.role == Role::viewer) throw HttpError(403, "a viewer can't change anything");
+  request.allow_only({});
   const Json body = parse_flat(request.body);
   action_of(body, *request.site);  // A wrong request is told so even if no node answers.
   changes::Desk& desk = answer.desk();
