@@ -10,8 +10,8 @@
 
 One reader that changes its preference was ruled out: frames after the model's time would go under the old kind until the next configuration.
 
-**What is left.** A TCP device with one client turns the second reader away, so respelling its address still costs about 3 s.
+A TCP device with one client still turned the second reader away, which cost about 3 s. Readers whose addresses resolve to one host, port and stream id now share the connection too, each with its own session.
 
-**Tests.** `TwoSpellingsOfAnAddressShareItsPort` in `tests/devices/reader_test.cpp`.
+**Tests.** `TwoSpellingsOfAnAddressShareItsPort` and `TwoSpellingsOfAnAddressShareItsConnection` in `tests/devices/reader_test.cpp`; `test_respelling_the_address_of_a_device_with_one_client_loses_no_frame`.
 
 **Cost.** None known.

@@ -118,8 +118,23 @@ TEST_F(DiskSpoolTest, FramesSavedBehindABacklogTakeNoRoomAndAreNotResent) {
   const std::vector<Sequence> gone = unreadable();
   EXPECT_EQ(gone.size(), 8 * DiskSpool::segment_frames);
   for (Sequence sequence = 0; sequence < spool->end(); ++sequence)
-    ASSERT_EQ(spool->was_released(sequence), std::ranges::binary_search(gone, sequence));
-  EXPECT_FALSE(spool->was_released(1999));
+    ASSERT_EQ(spool->next_kept(sequence) != sequence, std::ranges::binary_search(gone, sequence));
+  EXPECT_EQ(spool->next_kept(1999), 1999U);
+}
+
+TEST_F(DiskSpoolTest, KeepsAnOldFrameInAFewFilesHoweverManyPassIt) {
+  reopen(400'000);
+  append(1, 1);
+  for (int i = 0; i < 30'000; ++i) {
+    spool->append(0, 1, Bytes(100, spool->end()), {}, {});
+    spool->release(spool->end() - 1);
+    ASSERT_EQ(spool->first_that_fits(), 0U);
+  }
+  EXPECT_EQ(disk->list().size(), 4U);
+  reopen(400'000);
+  EXPECT_EQ(spool->first_that_fits(), 0U);
+  EXPECT_NE(spool->read(0), nullptr);
+  EXPECT_EQ(spool->next_kept(DiskSpool::segment_frames), 29 * DiskSpool::segment_frames);
 }
 
 TEST_F(DiskSpoolTest, RefusesAnotherStationsFolder) { EXPECT_THROW(DiskSpool(*disk, 8, 1 << 30), Error); }

@@ -162,11 +162,11 @@ TEST_F(Queries, ComtradeCountsAgreeWithItsSamples) {
   const Rows header = split(files["station-3.cfg"]);
   const Rows samples = split(files["station-3.dat"]);
   EXPECT_EQ(header[0], (std::vector<std::string>{"Station 3", "3", "2013"}));
-  EXPECT_EQ(header[1], (std::vector<std::string>{"25", "6A", "19D"}));
+  EXPECT_EQ(header[1], (std::vector<std::string>{"26", "6A", "20D"}));
   EXPECT_EQ(header[2].size(), 13U);
-  EXPECT_EQ(header[2 + 25 + 2], (std::vector<std::string>{"0", "26"}));
+  EXPECT_EQ(header[2 + 26 + 2], (std::vector<std::string>{"0", "26"}));
   ASSERT_EQ(samples.size(), 26U);
-  EXPECT_EQ(samples.back().size(), 2 + 25U);
+  EXPECT_EQ(samples.back().size(), 2 + 26U);
   EXPECT_EQ(samples.back()[0], "26");
   EXPECT_NEAR(std::stod(samples.back()[1]), 29e6 / 60, 1);
   EXPECT_NEAR(std::stod(samples.back()[4]), std::abs(SampleStation::value_pu(first + 29, 1)), 1e-6);
@@ -304,10 +304,25 @@ TEST_F(Queries, AClockThatIsWholeSecondsBehindIsToldFromASlowLinkAndABacklog) {
     send(5, 3000 - 8 * (slot - range.from));
   }
   ASSERT_TRUE(rig.wait_all_saved());
-  std::map<std::string, int> marked;
-  for (const auto& row : split(run(archive::export_readings, {range, {3, 4, 5}, {"V1"}})))
+  std::map<std::string, int> marked, late;
+  for (const auto& row : split(run(archive::export_readings, {range, {3, 4, 5}, {"V1"}}))) {
     if (row[5] == "stamp far from now") ++marked[row[1]];
+    if (row[5] == "steadily late") ++late[row[1]];
+  }
   EXPECT_EQ(marked, (std::map<std::string, int>{{"3", 150}}));
+  EXPECT_EQ(late, (std::map<std::string, int>{{"4", 200}}));
+}
+
+TEST_F(Queries, ALateStationIsRemarkedOnFromItsBlocksFirstFrame) {
+  const Slot start = archive::first_slot_of(archive::window_of(first) - 1);
+  for (Slot slot = start; slot < start + 5; ++slot) {
+    SampleFrame frame = rig.station(4).frame(slot);
+    frame.delay_ms = 1004;
+    rig.offer(0, frame);
+  }
+  ASSERT_TRUE(rig.wait_all_saved());
+  const Rows rows = split(run(archive::export_readings, {{start, start + 5}, {4}, {"V1"}}));
+  EXPECT_EQ(std::ranges::count(rows, "steadily late", [](const auto& row) { return row[5]; }), 5);
 }
 
 TEST_F(Queries, OriginalFramesInConflictFollowAHeaderFrameThatSaysSo) {

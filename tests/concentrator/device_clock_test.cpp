@@ -14,8 +14,9 @@ struct Trial : Region {
       : Region(std::vector(stations, grid::Signing::none), 2, 1, timed) {
     station(1).before_frame = [this](Instant, Slot slot) {
       if (station(1).clock_error != 0s) station(1).measurement.phasors[0] = sample_data().phasors[0] * 1.5;
-      (station(1).clock_error != 0s ? wrong : right)
-          .insert(station(1).frame_of(slot, station(1).measurement));
+      const Bytes frame = station(1).frame_of(slot, station(1).measurement);
+      (station(1).clock_error != 0s ? wrong : right).insert(frame);
+      made_in[frame] = slot;
     };
     world.on_send = [this](const world::SimulatedHost& from, node::Peer to, ByteView message) {
       if (from.peer().role != Role::concentrator || to.role != Role::store ||
@@ -32,7 +33,11 @@ struct Trial : Region {
          !records.done();) {
       const wire::FrameRecord record = wire::read_frame_record(records);
       if (record.station == 1) first_delays_ms.try_emplace(record.slot, record.delay_ms);
-      (record.delay_ms == wire::delay_of_wrong_clock ? marked : unmarked)
+      if (record.delay_ms == wire::delay_of_moved_frame)
+        moved[{record.frame.begin(), record.frame.end()}].insert(record.slot);
+      (record.delay_ms == wire::delay_of_wrong_clock || record.delay_ms == wire::delay_of_moved_frame
+           ? marked
+           : unmarked)
           .emplace(record.frame.begin(), record.frame.end());
     }
   }
@@ -68,6 +73,8 @@ struct Trial : Region {
   }
 
   std::set<Bytes> right, wrong, marked, unmarked;
+  std::map<Bytes, Slot> made_in;
+  std::map<Bytes, std::set<Slot>> moved;
   std::map<Slot, int> first_delays_ms;
 };
 
@@ -224,14 +231,89 @@ TEST(DeviceClock, NoFrameIsLostOrBlamedWhileTheClustersClockIsWrong) {
   }
 }
 
-TEST(DeviceClock, DISABLED_NoFrameIsBlamedWhileTheClustersClockIsAheadForLong) {
+TEST(DeviceClock, NoFrameIsBlamedWhileTheClustersClockIsAheadForLong) {
   Trial trial(true, 3);
   trial.step_clusters_clocks(5min);
+  trial.world.run_for(70s);
+  EXPECT_LT(trial.station(1).sender.unsettled(), 60U);
+  trial.run_with_clock(-1h, 2s);
+  trial.step_clusters_clocks(-5min);
+  trial.run_with_clock(0s, 10s);
+  trial.expect_true_verdicts();
+}
+
+TEST(DeviceClock, DISABLED_NoFrameIsBlamedByAClusterThatStartsAhead) {
+  Trial trial(true, 3);
+  for (world::SimulatedHost* host : trial.hosts[Role::concentrator]) host->kill();
+  trial.step_clusters_clocks(5min);
+  for (world::SimulatedHost* host : trial.hosts[Role::concentrator]) host->start();
   trial.world.run_for(70s);
   trial.step_clusters_clocks(-5min);
   trial.world.run_for(10s);
   trial.expect_all_acknowledged(1);
   PROMISE();
+  trial.expect_true_verdicts();
+}
+
+TEST(DeviceClock, FramesWhoseStampsNoArchiveTakesAreFiledByWhenTheyWereMade) {
+  for (const Duration error :
+       std::array<Duration, 3>{2h, std::chrono::weeks{1024}, -std::chrono::weeks{1024}}) {
+    for (const bool timed : {true, false}) {
+      SCOPED_TRACE(fmt::format("{} s, timed {}", to_seconds(error), timed));
+      Trial trial(timed, 3);
+      trial.run_with_clock(error, 2s);
+      trial.cut_uplink();
+      trial.world.run_for(3s);
+      trial.world.mend_all();
+      trial.world.run_for(6s);
+      trial.expect_true_verdicts();
+      ASSERT_EQ(trial.moved.size(), trial.wrong.size());
+      // With no timing, a frame that waited in the link is taken to be new.
+      for (const auto& [frame, slots] : trial.moved)
+        ASSERT_TRUE(!timed || slots == std::set{trial.made_in[frame]});
+    }
+  }
+}
+
+TEST(DeviceClock, AnOutageDoesNotHideThatOneIsALittleBehind) {
+  for (const Duration error : {0ms, -500ms, -1000ms}) {
+    SCOPED_TRACE(to_seconds(error));
+    Trial trial(true);
+    trial.station(1).measuring = false;
+    trial.world.run_for(2s);
+    trial.first_delays_ms.clear();
+    trial.cut_uplink();
+    trial.station(1).measuring = true;
+    trial.run_with_clock(error, 15s);
+    trial.station(1).measuring = false;
+    trial.world.run_for(2s);
+    trial.world.mend_all();
+    trial.expect_all_acknowledged(1);
+    ASSERT_GE(trial.first_delays_ms.size(), 900U);
+    for (const auto& [slot, delay_ms] : trial.first_delays_ms) {
+      ASSERT_TRUE(error == 0s ? delay_ms > 2000 : std::chrono::abs(delay_ms * 1ms + error) < 20ms)
+          << delay_ms;
+    }
+  }
+}
+
+TEST(DeviceClock, FramesWithNoTimingAreNotBlamedForAStalledLink) {
+  Trial trial(false);
+  trial.station(1).datagrams_blocked = true;
+  trial.world.run_for(5s);
+  trial.cut_uplink();
+  trial.world.run_for(14s);
+  trial.world.mend_all();
+  trial.world.run_for(8s);
+  trial.expect_true_verdicts();
+}
+
+TEST(DeviceClock, OneWithNoTimingThatStoodStillIsMarked) {
+  Trial trial(false);
+  trial.station(1).measuring = false;
+  trial.world.run_for(15s);
+  trial.station(1).measuring = true;
+  trial.run_with_clock(-15s, 8s);
   trial.expect_true_verdicts();
 }
 

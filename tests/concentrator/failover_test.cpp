@@ -244,9 +244,11 @@ TEST(Outage, BackfillGoesStationByStationAndAShortGapDoesNotWaitForLongOnes) {
     }
   };
   region.world.mend_all();
-  region.world.run_for(4s);
+  const Instant end = region.world.now() + 4s;
+  EXPECT_TRUE(region.world.run_until([&] { return region.station(12).sender.unsettled() < 10; }, 4s));
+  for (StationId id = 1; id < 12; ++id) EXPECT_GT(region.station(id).sender.unsettled(), 1000U);
+  region.world.run_for(end - region.world.now());
   EXPECT_LT(region.station(12).sender.unsettled(), 10U);
-  EXPECT_GT(region.station(1).sender.unsettled(), 1000U);
   ASSERT_GT(resenders.size(), 5U);
   for (const auto& [time, stations] : resenders) EXPECT_LE(stations.size(), 8U);
   for (StationId id = 1; id <= 12; ++id) region.expect_all_acknowledged(id);

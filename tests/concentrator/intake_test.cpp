@@ -135,9 +135,7 @@ TEST(Concentrator, AClockThatJumpsIsNamedAndMovesNothing) {
       EXPECT_LT(std::chrono::abs(rate.time_of(key.second) - region.world.now()), 10s);
     }
     EXPECT_EQ(region.count_late(1, slots), 0U);
-    EXPECT_EQ(
-        region.station(2).outcomes[error > 0s ? Outcome::refused : Outcome::acknowledged].count(slots[5]),
-        1U);
+    EXPECT_EQ(region.station(2).outcomes[Outcome::acknowledged].count(slots[5]), 1U);
   }
 }
 
@@ -219,7 +217,7 @@ TEST(Concentrator, DISABLED_AForgerWithAConcentratorsSecretKeepsNoMacFrameOut) {
   EXPECT_EQ(std::ranges::count(copies, genuine, &NotingEstimator::Copy::frame), 1);
 }
 
-TEST(Concentrator, DISABLED_BackfillKeepsNoStationOnAThinLinkOutOfTheEstimates) {
+TEST(Concentrator, BackfillKeepsNoStationOnAThinLinkOutOfTheEstimates) {
   Region region(std::vector(4, Signing::none));
   world::SimulatedHost& uplink = *region.hosts[Role::station][0];
   region.station(1).datagrams_blocked = true;
@@ -235,8 +233,9 @@ TEST(Concentrator, DISABLED_BackfillKeepsNoStationOnAThinLinkOutOfTheEstimates) 
   region.world.run_for(40s);
   region.world.mend_all();
   region.world.run_for(5s);
-  PROMISE();
   EXPECT_LT(region.count_late(1, region.run(5s)), 15U);
+  EXPECT_GT(region.station(1).sender.unsettled(), 100U);
+  EXPECT_TRUE(region.world.run_until([&] { return region.station(1).sender.unsettled() < 20; }, 30s));
 }
 
 TEST(Concentrator, AFloodCostsOnlyItsStation) {

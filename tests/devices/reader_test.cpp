@@ -109,6 +109,25 @@ TEST_F(ReaderTest, TwoSpellingsOfAnAddressShareItsPort) {
   run_until([&] { return received[7] >= 5; }, send);
 }
 
+TEST_F(ReaderTest, TwoSpellingsOfAnAddressShareItsConnection) {
+  std::optional<DeviceServer> server(std::in_place, loop, anywhere, stream);
+  const std::uint16_t port = server->port();
+  const auto are_connected = [&] { return std::ranges::all_of(readers, &DeviceReader::is_connected); };
+  read(fmt::format("tcp://127.0.0.1:{}?id=7", port));
+  run_until(are_connected, [&] { server->send(frame); });
+  read(fmt::format("tcp://localhost:{}?id=7&cfg=3", port));
+  run_until(are_connected, [&] { server->send(frame); });
+  server.reset();
+  run_until([&] { return std::ranges::none_of(readers, &DeviceReader::is_connected); }, [] {});
+  server.emplace(loop, net::Address{"127.0.0.1", port}, stream);
+  run_until(are_connected, [&] { server->send(frame); });
+  ASSERT_EQ(ports.lines.size(), 1U);
+  EXPECT_EQ(ports.lines.begin()->second.use_count(), 2);
+  readers.pop_front();
+  received.clear();
+  run_until([&] { return received[7] >= 5; }, [&] { server->send(frame); });
+}
+
 TEST_F(ReaderTest, ASuccessorGetsWhatWasPushedMeanwhile) {
   const net::DatagramSocket device(loop, anywhere, {});
   const std::uint16_t port = free_port();

@@ -209,6 +209,71 @@ TEST_F(SessionTest, DISABLED_AnUnannouncedChangeOfScaleIsNotMisreadLive) {
   EXPECT_LE(std::ranges::count(volts, 660), only_for_archive) << "frames went on at half their value";
 }
 
+TEST_F(SessionTest, APushingDeviceMayGoOverToALesserKind) {
+  start(false);
+  receive_configuration();
+  receive_data(100);
+  stream.type = FrameType::cfg3;
+  stream.pmus[0].phasors[0].scale *= 2;
+  for (int minute = 0; minute < 2; ++minute) {
+    volts.clear();
+    receive_configuration();
+    if (minute == 0) receive_data(100);
+    EXPECT_EQ(std::ranges::count(volts, 1320), minute * 100);
+    EXPECT_EQ(std::ranges::count(volts, 660), 0);
+  }
+  EXPECT_EQ(known.type, FrameType::cfg3);
+}
+
+TEST_F(SessionTest, APushingDevicesLesserKindIsPassedOverWhileItSendsBoth) {
+  c37118::Configuration lesser = stream;
+  lesser.type = FrameType::cfg3;
+  lesser.pmus[0].phasors[0].scale *= 2;
+  start(false);
+  for (int minute = 0; minute < 6; ++minute) {
+    if (minute != 3) receive_configuration();  // One is lost.
+    receive_data(100);
+    receive(encode_configuration(lesser));
+    receive_data(100);
+  }
+  EXPECT_EQ(volts, right(1200));
+}
+
+TEST_F(SessionTest, FillerDoesNotHideThatAChangeCameBeforeItsAnnouncementEnded) {
+  stream = sample_stream(7);
+  start(false);
+  receive_configuration();
+  receive_data(50);
+  c37118::PmuData data = sample_data(c37118::status::invalid);
+  std::ranges::fill(data.phasors, Complex{no_value, no_value});
+  receive(sample_frame(stream, noon, data));
+  stream.pmus[0].phasors[1].name = "OTHER";
+  data = sample_data(configuration_changing);
+  data.phasors[1] *= 3;
+  for (int count = 0; count < 21; ++count) {
+    if (count == 20) data.status = 0;
+    receive(sample_frame(stream, noon, data));
+  }
+  volts.clear();
+  receive_configuration();
+  EXPECT_EQ(volts.size(), 72U) << "all since the configuration before go on again, and the held one";
+}
+
+TEST_F(SessionTest, ALargeStreamKeepsAMinuteOfFramesToo) {
+  stream = sample_stream(7);
+  stream.pmus.resize(180, stream.pmus[0]);
+  start(false);
+  receive_configuration();
+  Bytes frame;
+  encode_data(frame, stream, c37118::stamp_of(noon, stream.time_base), std::vector(180, sample_data()));
+  ASSERT_GT(frame.size() * 3600, 16U << 20);
+  for (int count = 0; count < 3600; ++count) receive(frame);
+  EXPECT_EQ(session->frames_unconfirmed(), 3600U);
+  start(false);
+  for (int count = 0; count < 3600; ++count) receive(frame);
+  EXPECT_EQ(session->frames_held(), 3600U);
+}
+
 TEST_F(SessionTest, AJumpWaitsForTheConfigurationButNotForLong) {
   start(true);
   receive_configuration();

@@ -4,22 +4,7 @@ import os
 import subprocess
 import time
 
-from lab import USUAL_TIMES, estimates, lacks_a_station, promise
-
-
-def test_stations_with_one_path_miss_no_estimate_at_a_new_certificate(lab):
-    site = lab.simulated("--paths", 1, rate=60, **USUAL_TIMES).begin()
-
-    def lacking(start):
-        return sum(lacks_a_station(one) for one in estimates(site.feed.records(), start))
-
-    start = time.time()
-    time.sleep(3)
-    assert not lacking(start)
-    site.run("credential renew", "concentrator-1")
-    site.run("credential retire", "concentrator-1")
-    time.sleep(1)
-    promise(not lacking(start), f"{lacking(start)} estimates lack stations")
+from lab import promise
 
 
 def test_status_gives_up_on_no_running_node_of_a_crowded_machine(lab):

@@ -25,12 +25,8 @@ def test_a_spool_is_not_marked_for_a_machine_that_never_heard_the_time(lab):
     unit(lab, "concentrator", "ABacklogIsNotBlamedForAMachineThatNeverHeardTheTime")
 
 
-def test_a_cluster_clock_that_is_ahead_for_long_marks_no_frame(lab):
-    unit(lab, "concentrator", "NoFrameIsBlamedWhileTheClustersClockIsAheadForLong")
-
-
-def test_backfill_keeps_no_station_on_a_thin_link_out(lab):
-    unit(lab, "concentrator", "BackfillKeepsNoStationOnAThinLinkOutOfTheEstimates")
+def test_a_cluster_that_starts_with_its_clock_ahead_marks_no_frame(lab):
+    unit(lab, "concentrator", "NoFrameIsBlamedByAClusterThatStartsAhead")
 
 
 def test_a_concentrators_secret_keeps_no_mac_frame_out(lab):
@@ -75,10 +71,6 @@ def test_a_short_circuit_leaves_no_unchecked_bus_wrong(lab):
 
 def test_commission_misses_no_wrong_ratio(lab):
     unit(lab, "estimation", "NoWrongRatioIsMissedOrMisnamed")
-
-
-def test_a_spool_keeps_an_old_frame_however_many_pass_it(lab):
-    unit(lab, "station", "KeepsAnOldFrameHoweverManyPassIt")
 
 
 def test_a_tenth_of_the_stations_bound_a_quarter_of_the_buses(lab):

@@ -61,6 +61,14 @@ TEST_F(Forwarding, CopiesThatReadTheSameAreTheSame) {
   }
 }
 
+TEST_F(Forwarding, SignalsThatWereLearntBeforeItListenedAreNotAnnounced) {
+  for (const Slot slot : {first, first + 1}) {
+    offer(1, slot, 1);
+    EXPECT_EQ((sent_at(slot, 100ms).at(0).status & status::configuration_changing) != 0, slot == first);
+    joined.end_announcements();
+  }
+}
+
 TEST_F(Forwarding, ASlotGoesOnceBothPathsAreInOrItsWaitIsOver) {
   offer(1, first, 1);
   offer(2, first, 1);

@@ -5,7 +5,6 @@
 #include <gtest/gtest.h>
 
 #include "frames/sample_site.hpp"
-#include "support/known.hpp"
 
 namespace meridian::station {
 namespace {
@@ -106,15 +105,15 @@ TEST_F(SenderTest, LiveFramesDoNotPushOutABacklogThatWaits) {
   EXPECT_EQ(spool.first(), spool.end());
 }
 
-TEST(Spool, DISABLED_KeepsAnOldFrameHoweverManyPassIt) {
-  MemorySpool spool(10);
-  spool.append(0, 0, Bytes{1}, {}, {});
-  for (Slot slot = 1; slot < 1000; ++slot) {
-    spool.append(slot, 0, Bytes{1}, {}, {});
-    spool.release(spool.end() - 1);
-  }
-  PROMISE();
-  EXPECT_EQ(spool.first_that_fits(), spool.first()) << "it holds one frame of ten, and must drop it";
+TEST_F(SenderTest, AnOldFrameIsKeptHoweverManyPassIt) {
+  sender.submit(now, static_cast<Slot>(spool.end()), Bytes(20), {});
+  credit = 0;
+  run(300s);
+  ASSERT_GT(spool.end(), 5000U);
+  credit = 10;
+  run(3s, false);
+  EXPECT_EQ(outcomes[Outcome::acknowledged].size(), spool.end());
+  EXPECT_EQ(spool.first(), spool.end());
 }
 
 TEST_F(SenderTest, ABannedConcentratorsAcknowledgementsNoLongerCount) {

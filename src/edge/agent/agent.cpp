@@ -119,7 +119,7 @@ class Agent {
         log::warn("{}: {}", node->name, cause);
     };
     log::info("spool {} holds {} frames", folder_.string(), sender_.unsettled());
-    session_file_.restore(reader_);
+    session_file_.restore(reader_, reader_.has_inherited_a_port());
     timer_.start_in(sync_interval);
     asked_to_hand_over_.start();
   }

@@ -18,8 +18,8 @@ constexpr std::string_view segment_prefix = "frames-";
 constexpr std::size_t loaded_segments_max = 4;  // Each path resends from a place of its own.
 constexpr Duration retry_interval = 1s;
 constexpr std::size_t record_bytes_max = 64 << 10;
-// Each sequence number from the oldest unsettled one on takes memory, so they are limited too: to several
-// times the frames that fit.
+// Each frame takes memory, even one that a failing disk didn't take. So their number is limited too: to
+// several times as many as fit.
 constexpr std::uint64_t bytes_per_sequence = 32;
 constexpr Sequence sequences_max = 200'000'000;
 
@@ -90,16 +90,19 @@ DiskSpool::DiskSpool(Disk& disk, StationId station, std::uint64_t bytes_max, Spo
                     first);
     if (name != segment_name(first)) continue;
     const std::uint64_t bytes = disk_.open(name)->size();
-    segments_[first] = {.bytes = bytes, .found_empty = bytes == 0};
+    segments_[first] = {.bytes = bytes, .is_empty = bytes == 0};
     bytes_ += bytes;
   }
   if (segments_.empty()) return;
   first_ = segments_.begin()->first;
+  for (auto segment = segments_.begin(); segment != segments_.end(); ++segment)
+    emptied_ += empty_span(segment);
   // One that can't be read just now may be full, and mustn't be written over.
+  segments_.rbegin()->second.is_empty = false;
   const std::optional<Frames> last = load_segment(segments_.rbegin()->first);
   end_ = segments_.rbegin()->first + (last ? last->size() : segment_frames);
   // A longer span is a damaged name, and would take all memory to track.
-  if (end_ - first_ > sequences_max + segment_frames)
+  if (end_ - first_ - emptied_ > sequences_max + segment_frames)
     throw Error("the spool's file {} is far out of sequence", segment_name(first_));
 }
 
@@ -201,17 +204,32 @@ void DiskSpool::release(Sequence sequence) {
   empty_if_released(segment);
 }
 
-// The file stays, to tell a later process that these frames weren't lost.
+Sequence DiskSpool::empty_span(Segments::const_iterator segment) const {
+  const auto next = std::next(segment);
+  return segment->second.is_empty && next != segments_.end() ? next->first - segment->first : 0;
+}
+
+// The file stays, to tell a later process that these frames weren't lost. One does that for a run of them.
 void DiskSpool::empty_if_released(Segments::iterator segment) {
   auto& [first, kept] = *segment;
   const auto next = std::next(segment);
   if (next == segments_.end() || kept.released < next->first - first) return;
   writer_.empty(segment_name(first));
   bytes_ -= std::exchange(kept.bytes, 0);
+  kept.is_empty = true;
+  emptied_ += empty_span(segment);
+  for (const auto later : {next, segment}) {
+    if (later == segments_.begin() || !later->second.is_empty || !std::prev(later)->second.is_empty) continue;
+    writer_.remove(segment_name(later->first));
+    segments_.erase(later);
+  }
 }
 
-bool DiskSpool::was_released(Sequence sequence) const {
-  return std::prev(segments_.upper_bound(sequence))->second.found_empty;
+Sequence DiskSpool::next_kept(Sequence sequence) const {
+  if (sequence >= end_) return sequence;
+  auto segment = std::prev(segments_.upper_bound(sequence));
+  while (segment->second.is_empty) ++segment;  // The last never is.
+  return std::max(sequence, segment->first);
 }
 
 void DiskSpool::release_before(Sequence sequence) {
@@ -219,18 +237,22 @@ void DiskSpool::release_before(Sequence sequence) {
   while (segments_.size() > 1 && std::next(segments_.begin())->first <= first_) {
     writer_.remove(segment_name(segments_.begin()->first));
     bytes_ -= segments_.begin()->second.bytes;
+    emptied_ -= empty_span(segments_.begin());
     segments_.erase(segments_.begin());
   }
 }
 
 Sequence DiskSpool::first_that_fits() const {
   std::uint64_t bytes = bytes_;
+  Sequence emptied = emptied_;
   auto segment = segments_.begin();
   const Sequence span_max = std::min(bytes_max_ / bytes_per_sequence, sequences_max);
   for (; segment != segments_.end() && std::next(segment) != segments_.end() &&
-         (bytes > bytes_max_ || end_ - segment->first > span_max);
-       ++segment)
+         (bytes > bytes_max_ || end_ - segment->first - emptied > span_max);
+       ++segment) {
     bytes -= segment->second.bytes;
+    emptied -= empty_span(segment);
+  }
   return segment == segments_.begin() ? first_ : std::max(first_, segment->first);
 }
 

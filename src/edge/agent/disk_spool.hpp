@@ -30,7 +30,7 @@ class DiskSpool final : public station::Spool {
   const station::SpooledFrame* read(wire::Sequence sequence) override;
   [[nodiscard]] bool is_out_of_reach(wire::Sequence sequence) const override;
   void release(wire::Sequence sequence) override;
-  [[nodiscard]] bool was_released(wire::Sequence sequence) const override;
+  [[nodiscard]] wire::Sequence next_kept(wire::Sequence sequence) const override;
   void release_before(wire::Sequence sequence) override;
   [[nodiscard]] wire::Sequence first_that_fits() const override;
   void add_configuration(wire::ConfigTag tag, ByteView frame) override;
@@ -45,13 +45,14 @@ class DiskSpool final : public station::Spool {
   using Frames = std::vector<std::optional<station::SpooledFrame>>;
   struct Segment {
     std::uint64_t bytes = 0;
-    std::size_t released = 0;  // Frames.
-    bool found_empty = false;
+    std::size_t released = 0;   // Frames.
+    bool is_empty = false;      // All its frames are released. It may stand for any number of them.
     bool out_of_reach = false;  // The last try to read it failed.
     std::chrono::steady_clock::time_point retry_at;
   };
   using Segments = std::map<wire::Sequence, Segment>;  // By their first frame.
 
+  [[nodiscard]] wire::Sequence empty_span(Segments::const_iterator segment) const;
   void empty_if_released(Segments::iterator segment);
   std::optional<Frames> load_segment(wire::Sequence first);
   void begin_segment();
@@ -63,6 +64,7 @@ class DiskSpool final : public station::Spool {
   wire::Sequence end_ = 0;
   Segments segments_;
   std::uint64_t bytes_ = 0;
+  wire::Sequence emptied_ = 0;  // The frames that empty segments stand for.
   std::map<wire::ConfigTag, Bytes> configurations_;
   std::deque<std::pair<wire::Sequence, Frames>> loaded_;  // A few older segments, the latest loaded first.
 

@@ -6,7 +6,6 @@
 namespace meridian::agent {
 namespace {
 
-constexpr const char* file_name = "session";
 constexpr std::uint32_t format = 1;
 constexpr Duration recent_within = 10s;
 
@@ -21,11 +20,11 @@ struct Saved {
 
 }  // namespace
 
-void SessionFile::restore(devices::DeviceReader& reader) {
+void SessionFile::restore(devices::DeviceReader& reader, bool may_go_on) {
   try {
     const station::ClockReading clock = read_boot_clock();
     std::vector<devices::Session::Kept> unconfirmed = log_.recover(clock.boot);
-    const std::optional<Bytes> content = disk_.read_whole(file_name);
+    const std::optional<Bytes> content = disk_.read_whole(file_name_);
     if (!content) return;
     auto saved = decode<Saved>(*content);
     if (saved.format != format || saved.stream_name != stream_name_) return;
@@ -34,10 +33,10 @@ void SessionFile::restore(devices::DeviceReader& reader) {
     }
     saved.memory.unconfirmed = std::move(unconfirmed);
     saved.memory.passed_a_step |= !saved.is_last;  // It may have, since.
-    reader.recall(saved.memory,
-                  saved.is_last && saved.at.boot == clock.boot && clock.time - saved.at.time < recent_within);
+    reader.recall(saved.memory, may_go_on && saved.is_last && saved.at.boot == clock.boot &&
+                                    clock.time - saved.at.time < recent_within);
   } catch (const Error& error) {
-    log::warn("the spool's file '{}' is of no use: {}", file_name, error.what());
+    log::warn("the file '{}' is of no use: {}", file_name_, error.what());
   }
 }
 
@@ -47,8 +46,8 @@ void SessionFile::note_frame(const devices::DeviceReader& reader, ByteView frame
 }
 
 std::function<void()> SessionFile::take_save(const devices::DeviceReader& reader, bool is_last) const {
-  const auto complain = [](const Error& error) {
-    log::warn("the spool's file '{}' can't be saved: {}", file_name, error.what());
+  const auto complain = [name = file_name_](const Error& error) {
+    log::warn("the file '{}' can't be saved: {}", name, error.what());
   };
   Saved saved{format, read_boot_clock(), is_last, stream_name_};
   try {
@@ -57,13 +56,23 @@ std::function<void()> SessionFile::take_save(const devices::DeviceReader& reader
     complain(error);
   }
   saved.memory.unconfirmed.clear();  // The log has them.
-  return [&disk = disk_, content = encode(saved), complain] {
+  return [&disk = disk_, name = file_name_, content = encode(saved), complain] {
     try {
-      disk.replace_whole(file_name, content);
+      disk.replace_whole(name, content);
     } catch (const DiskError& error) {
       complain(error);
     }
   };
+}
+
+void SessionFile::remove() const {
+  try {
+    for (const std::string& name : {file_name_, log_.file_names()[0], log_.file_names()[1]}) {
+      if (disk_.open(name)) disk_.remove(name);
+    }
+  } catch (const DiskError& error) {
+    log::warn("a device's file can't be removed: {}", error.what());
+  }
 }
 
 }  // namespace meridian::agent

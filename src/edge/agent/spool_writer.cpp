@@ -13,7 +13,7 @@ constexpr std::size_t waiting_bytes_max = 64 << 20;
 void SpoolWriter::append(std::string name, Bytes record, wire::Sequence through) {
   if (waiting_bytes_ > waiting_bytes_max) {
     if (!std::exchange(overflowing_, true))
-      log::warn("the spool's disk stands still, so an outage will lose frames");
+      log::warn("the disk stands still, so an outage or a restart may lose frames");
     return;
   }
   overflowing_ = false;
@@ -37,7 +37,7 @@ void SpoolWriter::write(const std::string& name, ByteView record) {
     file_->write_at(written_bytes_, unwritten_);
   } catch (const DiskError& error) {
     if (!failing_.exchange(true))
-      log::warn("the spool can't be written, so an outage will lose frames: {}", error.what());
+      log::warn("the disk can't be written, so an outage or a restart may lose frames: {}", error.what());
     return;
   }
   failing_ = false;
@@ -76,7 +76,7 @@ void SpoolWriter::sync() {
     for (const auto& file : files) file->sync();
     if (names) disk_.sync_names();
   } catch (const DiskError& error) {
-    log::warn("the spool can't be synced, so a power cut may lose frames: {}", error.what());
+    log::warn("the disk can't be synced, so a power cut may lose frames: {}", error.what());
   }
 }
 

@@ -5,7 +5,6 @@
 namespace meridian::agent {
 namespace {
 
-constexpr std::array<const char*, 2> file_names{"unconfirmed-0", "unconfirmed-1"};
 constexpr std::size_t file_frames_min = 1024;
 
 struct Record {
@@ -35,8 +34,8 @@ std::vector<Record> records_in(ByteView content) {
 
 std::vector<devices::Session::Kept> UnconfirmedLog::recover(std::uint32_t boot) {
   std::map<std::uint64_t, Record> records;
-  for (std::size_t file = 0; file < file_names.size(); ++file) {
-    for (Record& record : records_in(disk_.read_whole(file_names.at(file)).value_or(Bytes{}))) {
+  for (std::size_t file = 0; file < file_names_.size(); ++file) {
+    for (Record& record : records_in(disk_.read_whole(file_names_.at(file)).value_or(Bytes{}))) {
       if (record.number >= next_) {
         next_ = record.number + 1;
         file_ = 1 - file;
@@ -61,7 +60,7 @@ void UnconfirmedLog::append(std::uint32_t boot, devices::Session::Kept kept, std
   carried_.push_back(encode(Record{next_++, static_cast<std::uint32_t>(earlier), boot, std::move(kept)}));
   frames_in_file_ += carried_.size();
   for (Bytes& record : std::exchange(carried_, {}))
-    writer_.append(file_names.at(file_), std::move(record), next_);
+    writer_.append(file_names_.at(file_), std::move(record), next_);
 }
 
 }  // namespace meridian::agent

@@ -13,17 +13,23 @@ constexpr devices::Arrival arrival_before_boot{.live = false, .doubt = std::chro
 // They are appended to two files in turn.
 class UnconfirmedLog {
  public:
-  UnconfirmedLog(Disk& disk, SpoolWriter::Run run) : disk_(disk), writer_(disk, std::move(run)) {}
+  // `prefix` begins its files' names.
+  UnconfirmedLog(Disk& disk, SpoolWriter::Run run, const std::string& prefix = "")
+      : disk_(disk),
+        writer_(disk, std::move(run)),
+        file_names_{prefix + "unconfirmed-0", prefix + "unconfirmed-1"} {}
 
   // Oldest first. Before the first `append`. Throws DiskError.
   std::vector<devices::Session::Kept> recover(std::uint32_t boot);
   // `earlier` of the frames just before it are unconfirmed too.
   void append(std::uint32_t boot, devices::Session::Kept kept, std::size_t earlier);
   void sync() { writer_.sync(); }
+  [[nodiscard]] const std::array<std::string, 2>& file_names() const { return file_names_; }
 
  private:
   Disk& disk_;
   SpoolWriter writer_;
+  std::array<std::string, 2> file_names_;
   std::uint64_t next_ = 0;
   std::size_t file_ = 0;
   std::size_t frames_in_file_ = 0;

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "devices/shared_stream.hpp"
 #include "net/datagrams.hpp"
 
 namespace meridian::devices {
@@ -44,6 +45,8 @@ class DataPorts {
   };
 
   explicit DataPorts(net::Loop& loop) : loop_(loop) {}
+
+  SharedStream::Lines lines;  // The same readers' TCP connections.
 
  private:
   net::Loop& loop_;

@@ -34,8 +34,9 @@ DeviceReader::DeviceReader(net::Loop& loop, DataPorts& ports, DeviceAddress addr
 DeviceReader::~DeviceReader() {
   // Only datagrams would go on for ever. They may also be another reader's.
   if (!in_session_ || !datagrams_ || !address_.group.empty() || datagrams_->is_shared()) return;
+  if (stream_ && stream_->is_shared()) return;
   session_.stop(net::steady_clock());
-  if (stream_) stream_->flush();
+  if (stream_) stream_->stream().flush();
 }
 
 void DeviceReader::tick() {
@@ -90,14 +91,8 @@ void DeviceReader::on_resolved(const net::Endpoint& device) {
       .on_open = [this] { start_session(); },
       .on_bytes = [this](ByteView bytes) { on_bytes(stream_splitter_, bytes); },
       .on_close = [this](const std::string& cause) { on_hang_up(cause); }};
-  const net::Stream::Limits limits{.queued_bytes = 64 << 10};
-  if (inherited_.stream.descriptor() < 0) {
-    stream_.emplace(loop_, resolved, nullptr, handlers, limits);
-  } else {
-    stream_.emplace(loop_, std::make_shared<net::Connection>(net::Connection{std::move(inherited_.stream)}),
-                    handlers, limits);
-    start_session();
-  }
+  stream_.emplace(loop_, ports_.lines, device, *address_.stream_id, handlers, std::move(inherited_.stream));
+  if (stream_->stream().is_open()) start_session();
 }
 
 bool DeviceReader::is_at_rest() const {
@@ -106,7 +101,7 @@ bool DeviceReader::is_at_rest() const {
 
 DeviceSockets DeviceReader::hand_over() {
   DeviceSockets sockets = std::move(inherited_);
-  if (stream_ && stream_->is_open()) sockets.stream = stream_->socket().duplicate();
+  if (stream_ && stream_->stream().is_open()) sockets.stream = stream_->stream().socket().duplicate();
   if (datagrams_) sockets.datagrams = datagrams_->socket().duplicate();
   hang_up();
   timer_.stop();
@@ -117,6 +112,7 @@ void DeviceReader::hang_up() {
   in_session_ = false;
   answers_.reset();
   pauses_.on_hang_up();
+  if (stream_) stream_->distrust();
   stream_.reset();
   datagrams_.reset();
   attempt_.reset();
@@ -161,12 +157,8 @@ void DeviceReader::start_session() {
   session_.start(net::steady_clock());
 }
 
-void DeviceReader::recall(const Session::Memory& memory, bool is_recent) {
-  session_.recall(memory, is_recent && inherited_.datagrams.descriptor() >= 0);
-}
-
 void DeviceReader::send(ByteView command) {
-  if (stream_) return stream_->write(command);
+  if (stream_) return stream_->stream().write(command);
   datagrams_->send(command);
   if (answers_ && c37118::decode_command(command) != c37118::Command::start) answers_->send(command);
 }
@@ -193,6 +185,7 @@ void DeviceReader::disconnect(const std::string& cause) {
   const bool is_foreign = !stream_splitter_.foreign_protocol().empty();
   report(is_foreign ? explain_silence() : cause);
   hang_up();
+  if (net::steady_clock() < eager_until_) failures_ = 0;
   timer_.start_in(redial_min * (1 << failures_));
   failures_ = std::min(failures_ + 1, redial_doublings_max);
 }

@@ -34,6 +34,10 @@ class DeviceReader {
   DeviceReader& operator=(const DeviceReader&) = delete;
   ~DeviceReader();
 
+  // For a device that takes one client, whose last reader may be about to let go: it is dialled without
+  // backing off for so long.
+  void keep_trying_for(Duration span) { eager_until_ = net::steady_clock() + span; }
+
   [[nodiscard]] bool is_connected() const { return in_session_ && session_.is_configured(); }
   // How many connections in a row the device has served and then soon closed, as one does that drops its
   // client for a newer one.
@@ -43,7 +47,8 @@ class DeviceReader {
 
   // For a reader of a later process, which recalls it before its loop runs. That throws Malformed.
   [[nodiscard]] Session::Memory memory() const { return session_.memory(); }
-  void recall(const Session::Memory& memory, bool is_recent);
+  void recall(const Session::Memory& memory, bool unbroken) { session_.recall(memory, unbroken); }
+  [[nodiscard]] bool has_inherited_a_port() const { return inherited_.datagrams.descriptor() >= 0; }
   [[nodiscard]] std::size_t frames_held() const { return session_.frames_held(); }
   [[nodiscard]] std::size_t frames_unconfirmed() const { return session_.frames_unconfirmed(); }
 
@@ -75,14 +80,14 @@ class DeviceReader {
   net::Timer timer_;
 
   std::optional<net::Lookup> attempt_;  // Nothing between connections.
-  std::optional<net::Stream> stream_;
+  std::optional<SharedStream> stream_;
   std::optional<DataPorts::Subscription> datagrams_;
   std::optional<DataPorts::Subscription>
       answers_;      // A socket that is bound to a group hears no answer to itself.
   Session session_;  // Outlasts connections, with the frames that it holds.
   bool in_session_ = false;
   c37118::Splitter stream_splitter_, datagram_splitter_;
-  Duration attempt_began_{};
+  Duration attempt_began_{}, eager_until_{};
   PauseWatch pauses_{net::steady_clock()};
   int failures_ = 0;  // In a row.
   int evictions_ = 0;

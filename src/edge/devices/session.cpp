@@ -5,6 +5,7 @@
 #include "c37118/big_endian.hpp"
 #include "c37118/data.hpp"
 #include "c37118/splitter.hpp"
+#include "grid/model.hpp"
 
 namespace meridian::devices {
 namespace {
@@ -25,10 +26,10 @@ constexpr Duration unanswered_max = 20s;  // While data come. A new connection m
 constexpr Duration trifle_interval = 10min;
 constexpr Duration ours_within = 500ms;
 constexpr Duration unconfigured_max = 7s;  // Time to ask for each type twice.
-// A device that takes no commands repeats its configuration once a minute. This holds a minute of a stream of
-// 40 ordinary stations.
-constexpr std::size_t held_bytes_max = 16 << 20;
-constexpr double unconfirmed_seconds_max = 65;
+// A device that takes no commands repeats its configuration once a minute.
+constexpr double kept_seconds = 65;
+constexpr std::size_t kept_bytes_max = 128 << 20;  // That long of 1,000 ordinary stations.
+constexpr std::size_t held_bytes_least = 16 << 20;
 
 Command request_for(FrameType type) {
   return type == FrameType::cfg1   ? Command::send_cfg1
@@ -145,14 +146,15 @@ Duration Session::silence_allowed(Duration least) const {
 }
 
 void Session::on_configuration(Duration now, const c37118::Header& header, ByteView frame) {
-  if (is_configured_ && rank_of(header.type) > rank_of(configuration_->type)) return;
+  const bool is_lesser = is_configured_ && rank_of(header.type) > rank_of(configuration_->type);
+  if (is_lesser && handlers_.send) return;
   std::optional<c37118::Configuration> configuration;
   try {
     configuration = reader_.read(frame);
   } catch (const Malformed& error) {
     handlers_.on_trouble(fmt::format("its configuration can't be read: {}", error.what()));
   }
-  if (!configuration) return;
+  if (!configuration || (is_lesser && !takes_over(now, *configuration))) return;
   // One that can't be asked may send several kinds in a row, and the held frames get only one chance. One
   // that can may have been out of reach while the better kinds were asked for.
   const std::size_t rank_hoped = configuration_ ? rank_of(configuration_->type) : 0;
@@ -170,7 +172,23 @@ void Session::on_configuration(Duration now, const c37118::Header& header, ByteV
   take_up(now, std::move(*configuration));
 }
 
+// A device that can't be asked may send several kinds that read differently, and one of them may be lost. Or
+// it may have gone over to a lesser kind for good. So news in such a kind holds the frames, until that comes
+// again or the kind in use does.
+bool Session::takes_over(Duration now, const c37118::Configuration& lesser) {
+  Unused& unused = unused_.try_emplace(lesser.type, *configuration_).first->second;
+  const bool differs = !read_alike(std::exchange(unused.configuration, lesser), lesser);
+  // A CFG-1 needn't tell what the device does.
+  if (differs && lesser.type != FrameType::cfg1 && now - taken_up_at_ > answer_patience) {
+    unused.is_news = true;
+    if (hold_ == Hold::none) hold_ = Hold::announcement;
+  }
+  return ++unused.in_a_row >= (unused.is_news ? 2 : 3);
+}
+
 void Session::take_up(Duration now, c37118::Configuration next) {
+  taken_up_at_ = now;
+  for (auto& [type, unused] : unused_) unused = {std::move(unused.configuration)};
   lesser_.reset();
   asks_ = 0;
   flowed_at_ = now;
@@ -330,8 +348,7 @@ void Session::hand_on(Duration now, const c37118::Header& header, ByteView frame
   handlers_.on_data(header, frame, arrival);
   unconfirmed_at_.push_back(arrival);
   unconfirmed_.insert(unconfirmed_.end(), frame.begin(), frame.end());
-  const double frames_max = unconfirmed_seconds_max * std::max(configuration_->frames_per_second(), 1.0);
-  if (unconfirmed_.size() > std::min(held_bytes_max, static_cast<std::size_t>(frames_max) * frame.size())) {
+  if (unconfirmed_.size() > bytes_to_keep(frame.size())) {
     unconfirmed_.erase(unconfirmed_.begin(), unconfirmed_.begin() + std::ssize(frame));
     unconfirmed_at_.pop_front();
   }
@@ -380,7 +397,17 @@ void Session::on_data(Duration now, const c37118::Header& header, ByteView frame
   hold({{frame.begin(), frame.end()}, {true, now}});
 }
 
+std::size_t Session::bytes_to_keep(std::size_t frame_bytes) const {
+  constexpr double rate_max = grid::station_rate_max;
+  const double rate =
+      configuration_ ? std::clamp(configuration_->frames_per_second(), 1.0, rate_max) : rate_max;
+  return std::min(kept_bytes_max, static_cast<std::size_t>(kept_seconds * rate) * frame_bytes);
+}
+
 void Session::hold(Kept kept) {
+  // The awaited configuration may be lost once, or be of a kind that must come twice.
+  const std::size_t held_bytes_max =
+      std::clamp(2 * bytes_to_keep(kept.frame.size()), held_bytes_least, kept_bytes_max);
   for (held_bytes_ += held_.emplace_back(std::move(kept)).frame.size(); held_bytes_ > held_bytes_max;
        held_.pop_front()) {
     held_bytes_ -= held_.front().frame.size();

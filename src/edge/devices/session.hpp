@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 
 #include "base/codec.hpp"
 #include "devices/step_detector.hpp"
@@ -91,6 +92,7 @@ class Session {
     gap,           // The stream was lost for a time, and the device can't be asked.
   };
 
+  [[nodiscard]] bool takes_over(Duration now, const c37118::Configuration& lesser);
   void take_up(Duration now, c37118::Configuration next);
   void adopt(c37118::Configuration configuration);
   Hold reason_to_hold(Duration now, ByteView frame, Step step);
@@ -102,6 +104,7 @@ class Session {
   void hand_on_again(std::span<const Kept> frames, Fit fit);
   [[nodiscard]] std::vector<Kept> unconfirmed() const;
   void hold(Kept kept);
+  [[nodiscard]] std::size_t bytes_to_keep(std::size_t frame_bytes) const;
   [[nodiscard]] Duration silence_allowed(Duration least) const;
   void on_configuration(Duration now, const c37118::Header& header, ByteView frame);
   void on_data(Duration now, const c37118::Header& header, ByteView frame);
@@ -119,6 +122,14 @@ class Session {
   std::optional<c37118::Configuration> configuration_;
   std::optional<c37118::Configuration> lesser_;  // A better kind may follow it.
   Duration lesser_at_{};
+  // The last of each lesser kind that a device has sent unasked, and how many since the kind in use.
+  struct Unused {
+    c37118::Configuration configuration;
+    int in_a_row = 0;
+    bool is_news = false;
+  };
+  std::map<c37118::FrameType, Unused> unused_;
+  Duration taken_up_at_{};
   bool is_configured_ = false;
   bool goes_on_unbroken_ = false;
   std::vector<std::size_t> status_offsets_;

@@ -31,6 +31,7 @@ Step StepDetector::take(ByteView frame) {
     for (std::size_t i = 0; i < block.tracks.size(); ++i) {
       Track& track = block.tracks[i];
       const Complex value = values.unscaled_phasor(i);
+      if (std::isnan(std::norm(value))) continue;  // A PDC's filler mustn't hide a step behind it.
       const Complex last = std::exchange(track.last, value);
       const double square = std::norm(value - last);
       if (std::isnan(square)) continue;

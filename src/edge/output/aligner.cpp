@@ -58,7 +58,7 @@ void Aligner::add(Instant now, NodeId via, const frames::ConfigurationPtr& confi
   Station& station = stations_.at(record.station);
   station.last_heard = now;
   station.configuration = configuration;
-  if (record.slot < next_) return void(++dropped_.late);
+  if (record.slot < next_) return void(dropped_.late += now >= rate_.time_of(record.slot) + wait_ ? 1 : 0);
 
   Copies& copies = open_.try_emplace(record.slot, stations_.size()).first->second[station.place];
   if (copies.proved) return;

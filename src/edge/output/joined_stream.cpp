@@ -110,6 +110,10 @@ bool JoinedStream::adopt(const Aligner::Row& row) {
   return changed;
 }
 
+void JoinedStream::end_announcements() {
+  for (Source& source : sources_) source.announces_until = 0;
+}
+
 ByteView JoinedStream::frame_for(const Aligner::Row& row) {
   c37118::Stamp stamp = c37118::stamp_of(rate_.time_of(row.slot), configuration_.time_base);
   for (std::size_t place = 0; place < sources_.size(); ++place) {

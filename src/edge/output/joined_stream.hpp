@@ -20,6 +20,8 @@ class JoinedStream {
 
   // Takes in the row's configurations. True if that changes the stream's.
   bool adopt(const Aligner::Row& row);
+  // For when no client can have had an earlier configuration.
+  void end_announcements();
   // After `adopt`. The frame lasts until the next call.
   ByteView frame_for(const Aligner::Row& row);
 

@@ -10,7 +10,9 @@ namespace meridian::output {
 // estimate.
 class SiteFollower {
  public:
-  SiteFollower(net::Loop& loop, const site::SitePtr& site);  // Throws Error.
+  // `reached` gives the concentrators that the caller has links to, as it may reach no other node. They are
+  // asked in turn, so that none can keep a change back. Throws Error.
+  SiteFollower(net::Loop& loop, const site::SitePtr& site, std::function<std::vector<NodeId>()> reached = {});
 
   [[nodiscard]] const site::SitePtr& site() const { return site_; }
 
@@ -19,6 +21,8 @@ class SiteFollower {
 
   site::SitePtr site_;
   changes::Desk desk_;  // The worker's, while a refresh is under way.
+  std::function<std::vector<NodeId>()> reached_;
+  std::size_t turn_ = 0;
   net::Timer timer_;
   node::ThreadWorker worker_;
 };

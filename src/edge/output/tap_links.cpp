@@ -1,6 +1,7 @@
 #include "output/tap_links.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/log.hpp"
 #include "site/identifies.hpp"
@@ -33,16 +34,21 @@ std::map<NodeId, std::set<StationId>> by_concentrator(const site::Site& site,
 
 void TapLinks::tend(const site::Site& site) {
   const auto wanted = by_concentrator(site, stations_);
-  std::erase_if(links_, [&](const auto& entry) {
-    const auto found = wanted.find(entry.first);
-    const Link& link = entry.second;
-    const auto has = [&](StationId id) { return link.stations.contains(id); };
-    return found == wanted.end() || found->second.size() != link.stations.size() ||
-           !std::ranges::all_of(found->second, has) ||
-           (link.stream && link.stream->is_open() &&
-            site.revoked_serials.contains(link.stream->peer().serial));
+  const auto is_unwanted = [&](const auto& entry) {
+    const std::optional<net::Stream>& stream = entry.second.stream;
+    return !wanted.contains(entry.first) ||
+           (stream && stream->is_open() && site.revoked_serials.contains(stream->peer().serial));
+  };
+  std::erase_if(links_, is_unwanted);
+  std::erase_if(outdated_, [&](const auto& entry) {
+    const auto successor = links_.find(entry.first);
+    return is_unwanted(entry) || successor == links_.end() || successor->second.is_served ||
+           !successor->second.stream;
   });
   for (const auto& [id, stations] : wanted) {
+    if (const auto old = links_.find(id);
+        old != links_.end() && !std::ranges::equal(std::views::keys(old->second.stations), stations))
+      outdated_.insert(links_.extract(old));
     Link& link = links_[id];
     if (link.stream && net::steady_clock() - link.last_heard > silence_max)
       hang_up(link, "it is silent, or of a release that doesn't forward");
@@ -50,6 +56,14 @@ void TapLinks::tend(const site::Site& site) {
     for (const StationId station : stations) link.stations[station] = nullptr;
     dial(site, *site.find_node(id), link);
   }
+}
+
+std::vector<NodeId> TapLinks::reached() const {
+  std::vector<NodeId> ids;
+  for (const auto& [id, link] : links_) {
+    if (link.stream && link.stream->is_open()) ids.push_back(id);
+  }
+  return ids;
 }
 
 void TapLinks::dial(const site::Site& site, const site::NodeSpec& node, Link& link) {
@@ -76,6 +90,7 @@ void TapLinks::on_message(NodeId via, Link& link, ByteView message) {
     if (!decode<wire::TapAlive>(message).accepted)
       return hang_up(link, "it serves as many forwarders as it may");
     link.trouble.clear();
+    link.is_served = true;
   }
   if (kind_of(message) != wire::TapFrame::kind) return;
   const auto tapped = decode<wire::TapFrame>(message);

@@ -19,6 +19,7 @@ class TapLinks {
 
   // Makes and drops links to match the site. Call it a few times a second.
   void tend(const site::Site& site);
+  [[nodiscard]] std::vector<NodeId> reached() const;
 
  private:
   struct Link {
@@ -26,6 +27,7 @@ class TapLinks {
     std::map<StationId, frames::ConfigurationPtr> stations;  // The only ones that it is heard for.
     std::optional<net::Stream> stream;
     Duration last_heard{};
+    bool is_served = false;
     std::string trouble;
   };
 
@@ -38,6 +40,9 @@ class TapLinks {
   std::vector<StationId> stations_;
   OnFrame on_frame_;
   std::map<NodeId, Link> links_;
+  // A link asks only once. One with an outdated list goes on until its successor is served, as a change can
+  // outdate all of a station's links at once.
+  std::map<NodeId, Link> outdated_;
 };
 
 }  // namespace meridian::output

@@ -1,7 +1,6 @@
 #include "station/sender.hpp"
 
 #include <algorithm>
-#include <deque>
 
 #include "station/paths.hpp"
 #include "wire/frame_feed.hpp"
@@ -14,7 +13,7 @@ constexpr int datagrams_lost_max = 8;  // In a row, so each after the long wait 
 // frames are kept, to be repeated on the next path for corrections.
 constexpr std::size_t lone_path_frames_kept = 120;
 constexpr std::size_t in_flight_max = 4096;
-constexpr std::size_t resend_scan_max = 100'000;  // For each receipt, so that a long spool stalls nothing.
+constexpr std::ptrdiff_t resend_scan_max = 100'000;  // For each receipt, so that a long spool stalls nothing.
 constexpr Duration wish_patience = 1s;
 // A lost datagram this young can still make a correction, so it doesn't queue behind a backlog.
 constexpr Duration fresh_loss_age_max = 300ms;
@@ -62,14 +61,11 @@ class Sender::State final : Paths::Owner {
         datagrams_(options.datagrams),
         clock_(options.clock),
         paths_(links, *this, options),
-        first_(spool.first()),
-        progress_(spool.end() - first_),
-        unsettled_(progress_.size()) {
-    for (Sequence sequence = first_; sequence < spool.end(); ++sequence) {
-      if (!spool.was_released(sequence)) continue;
-      *progress_of(sequence) = {.settled = true, .released = true};
-      --unsettled_;
-    }
+        first_(spool.first()) {
+    for (Sequence sequence = spool.next_kept(first_); sequence < spool.end();
+         sequence = spool.next_kept(sequence + 1))
+      progress_.add(sequence, {});
+    unsettled_ = progress_.size();
   }
 
   void set_configuration(const frames::StationConfiguration& configuration) {
@@ -79,8 +75,9 @@ class Sender::State final : Paths::Owner {
 
   // With fewer paths, a frame may have enough answers already.
   void settle_answered(Instant now) {
-    for (Sequence sequence = spool_.first(); sequence < spool_.end(); ++sequence)
-      settle_if_answered(now, sequence);
+    for (const auto& [sequence, progress] : progress_.all()) {
+      if (progress) settle_if_answered(now, sequence);
+    }
     release_settled(now);
   }
 
@@ -96,7 +93,7 @@ class Sender::State final : Paths::Owner {
               const std::optional<Birth>& birth) {
     MERIDIAN_CHECK(config_.has_value());
     const Sequence sequence = spool_.end();
-    progress_.emplace_back();
+    progress_.add(sequence, {});
     ++unsettled_;
     for (Path& path : paths_.all()) {
       if (live && path.live)
@@ -162,16 +159,13 @@ class Sender::State final : Paths::Owner {
   struct Progress {
     PathSet answered = 0;
     PathSet in_flight = 0;
-    bool refused = false;
-    bool settled = false;
-    bool repeat = false;
-    bool released = false;  // The spool no longer has it, though it has older ones.
+    bool refused : 1 = false;
+    bool settled : 1 = false;
+    bool repeat : 1 = false;
   };
 
   // Null once the spool has let go of the frame.
-  Progress* progress_of(Sequence sequence) {
-    return sequence < first_ ? nullptr : &progress_[sequence - first_];
-  }
+  Progress* progress_of(Sequence sequence) { return progress_.find(sequence); }
 
   void on_clock_wanted(Path& path, Instant time) {
     if (time < Instant{} || time > Instant{} + std::chrono::years{1000})
@@ -187,13 +181,16 @@ class Sender::State final : Paths::Owner {
 
   // It may have been banned, so its word no longer counts.
   void on_path_removed(const Path& path) override {
-    for (Progress& progress : progress_) progress.answered &= ~paths_.bit_of(path);
+    for (auto& [sequence, progress] : progress_.from(0)) {
+      if (progress) progress->answered &= ~paths_.bit_of(path);
+    }
   }
 
   void on_lone_path_cut_off() override {
-    const auto kept = static_cast<std::ptrdiff_t>(std::min(progress_.size(), lone_path_frames_kept));
-    for (auto progress = progress_.end() - kept; progress != progress_.end(); ++progress)
-      progress->repeat = !progress->released;
+    const Sequence end = spool_.end();
+    for (auto& [sequence, progress] : progress_.from(end - std::min<Sequence>(end, lone_path_frames_kept))) {
+      if (progress) progress->repeat = true;
+    }
   }
 
   void transmit(Instant now, Path& path, wire::LinkFrame frame, const std::optional<Birth>& birth) {
@@ -282,7 +279,7 @@ class Sender::State final : Paths::Owner {
     if (progress == nullptr || progress->settled) return;
     progress->in_flight &= ~paths_.bit_of(path);
     progress->answered |= paths_.bit_of(path);
-    progress->refused |= !saved;
+    progress->refused = progress->refused || !saved;
     if (saved && observer_.on_saved) {
       if (const SpooledFrame* frame = spool_.read(sequence))
         observer_.on_saved(now, *frame, path.concentrator);
@@ -296,14 +293,17 @@ class Sender::State final : Paths::Owner {
                                std::popcount(covered) < paths_.required());
   }
 
+  auto frames_to_scan(const Path& path) {
+    return progress_.from(path.resend_cursor) | std::views::take(resend_scan_max);
+  }
+
   // Up to link_wish_max. Moves the cursor to the first.
   int count_to_resend(Path& path) {
-    path.resend_cursor = std::max(path.resend_cursor, first_);
-    const Sequence end = std::min(spool_.end(), path.resend_cursor + resend_scan_max);
     int count = 0;
-    for (Sequence sequence = path.resend_cursor; sequence < end && count < wire::link_wish_max; ++sequence) {
-      count += needs_resending(path, *progress_of(sequence)) ? 1 : 0;
+    for (const auto& [sequence, progress] : frames_to_scan(path)) {
+      count += progress && needs_resending(path, *progress) ? 1 : 0;
       if (count == 0) path.resend_cursor = sequence + 1;
+      if (count == wire::link_wish_max) break;
     }
     return count;
   }
@@ -330,19 +330,18 @@ class Sender::State final : Paths::Owner {
   int resend(Instant now, Path& path, int credit) {
     int sent = 0;
     Sequence passed_over = spool_.end();
-    Sequence& sequence = path.resend_cursor;
-    sequence = std::max(sequence, first_);
-    for (const Sequence end = std::min(spool_.end(), sequence + resend_scan_max); sequence < end;
-         ++sequence) {
-      if (!needs_resending(path, *progress_of(sequence))) continue;
-      if (sent == credit || path.in_flight.size() >= in_flight_max) break;
-      if (resend_one(now, path, sequence)) {
-        ++sent;
-      } else {
-        passed_over = std::min(passed_over, sequence);
+    for (const auto& [sequence, progress] : frames_to_scan(path)) {
+      if (progress && needs_resending(path, *progress)) {
+        if (sent == credit || path.in_flight.size() >= in_flight_max) break;
+        if (resend_one(now, path, sequence)) {
+          ++sent;
+        } else {
+          passed_over = std::min(passed_over, sequence);
+        }
       }
+      path.resend_cursor = sequence + 1;
     }
-    sequence = std::min(sequence, passed_over);
+    path.resend_cursor = std::min(path.resend_cursor, passed_over);
     return sent;
   }
 
@@ -367,7 +366,9 @@ class Sender::State final : Paths::Owner {
   }
 
   void settle(Instant now, Sequence sequence, Outcome outcome) {
-    if (std::exchange(progress_of(sequence)->settled, true)) return;
+    Progress& progress = *progress_of(sequence);
+    if (progress.settled) return;
+    progress.settled = true;
     --unsettled_;
     if (observer_.on_outcome) {
       static const SpooledFrame unreadable;
@@ -380,19 +381,25 @@ class Sender::State final : Paths::Owner {
   [[nodiscard]] std::size_t frames_kept() const { return paths_.required() == 1 ? lone_path_frames_kept : 0; }
 
   void release_if_settled(Sequence sequence) {
-    Progress& progress = *progress_of(sequence);
-    if (!progress.settled || std::exchange(progress.released, true)) return;
-    progress.repeat = false;
+    const Progress* progress = progress_of(sequence);
+    if (progress == nullptr || !progress->settled) return;
+    progress_.erase(sequence);
     spool_.release(sequence);
   }
 
   void release_settled(Instant now) {
-    Sequence first = first_;
     const Sequence fits = spool_.first_that_fits();
-    for (Sequence oldest = first; oldest < fits; ++oldest) settle(now, oldest, Outcome::dropped);
-    for (; first < fits || (progress_.size() > frames_kept() && progress_.front().settled); ++first) {
-      progress_.pop_front();
+    Sequence first = spool_.end();
+    for (const auto& [sequence, progress] : progress_.all()) {
+      if (progress && sequence < fits) settle(now, sequence, Outcome::dropped);
+      if (!progress) continue;
+      if (sequence >= fits && (!progress->settled || sequence + frames_kept() >= spool_.end())) {
+        first = sequence;
+        break;
+      }
+      progress_.erase(sequence);
     }
+    progress_.tidy();
     if (first != first_) spool_.release_before(first_ = first);
   }
 
@@ -405,9 +412,9 @@ class Sender::State final : Paths::Owner {
   Paths paths_;
 
   std::optional<wire::ConfigTag> config_;
-  Sequence first_;                 // As in the spool.
-  std::deque<Progress> progress_;  // From first_ on.
-  std::size_t unsettled_;
+  Sequence first_;             // As in the spool.
+  Ledger<Progress> progress_;  // Of the frames that the spool has.
+  std::size_t unsettled_ = 0;
 
   // Shared by all of a thread's stations, which keeps them in the cache.
   static inline thread_local Bytes message_;

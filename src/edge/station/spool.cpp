@@ -6,17 +6,15 @@ namespace meridian::station {
 namespace {
 
 constexpr std::size_t spares_max = 8;
-// A frame that is never settled must not keep a place open for every one after it.
-constexpr std::size_t places_per_frame_max = 16;
 
 }  // namespace
 
 void MemorySpool::append(Slot slot, wire::ConfigTag config, ByteView frame, ByteView proof,
                          const std::optional<Birth>& birth) {
   if (spares_.empty()) spares_.push_back(std::make_unique<SpooledFrame>());
-  SpooledFrame& place = *frames_.emplace_back(std::move(spares_.back()));
+  SpooledFrame& place = *spares_.back();
+  frames_.add(end_++, std::move(spares_.back()));
   spares_.pop_back();
-  ++held_;
   place.slot = slot;
   place.config = config;
   place.birth = birth;
@@ -24,33 +22,39 @@ void MemorySpool::append(Slot slot, wire::ConfigTag config, ByteView frame, Byte
   place.proof.assign(proof.begin(), proof.end());
 }
 
+const SpooledFrame* MemorySpool::read(Sequence sequence) {
+  const auto* frame = frames_.find(sequence);
+  return frame != nullptr ? frame->get() : nullptr;
+}
+
 void MemorySpool::release(Sequence sequence) {
-  std::unique_ptr<SpooledFrame> frame = std::move(frames_[sequence - first_]);
-  if (!frame) return;
-  --held_;
-  if (spares_.size() < spares_max) spares_.push_back(std::move(frame));
+  auto* frame = frames_.find(sequence);
+  if (frame == nullptr) return;
+  if (spares_.size() < spares_max) spares_.push_back(std::move(*frame));
+  frames_.erase(sequence);
+  frames_.tidy();
 }
 
 void MemorySpool::release_before(Sequence sequence) {
-  for (; first_ < sequence; ++first_) {
-    release(first_);
-    frames_.pop_front();
-  }
+  first_ = sequence;
+  while (frames_.size() > 0 && frames_.all().front().sequence < first_)
+    release(frames_.all().front().sequence);
 }
 
 Sequence MemorySpool::first_that_fits() const {
-  std::size_t gone = 0;
-  for (std::size_t held = held_;
-       held > frames_max_ || frames_.size() - gone > places_per_frame_max * frames_max_; ++gone) {
-    held -= frames_[gone] ? 1 : 0;
+  Sequence first = first_;
+  std::size_t held = frames_.size();
+  for (auto entry = frames_.all().begin(); held > frames_max_; ++entry) {
+    held -= entry->value ? 1 : 0;
+    first = entry->sequence + 1;
   }
-  return first_ + gone;
+  return first;
 }
 
 void MemorySpool::add_configuration(wire::ConfigTag tag, ByteView frame) {
   std::erase_if(configurations_, [&](const auto& entry) {
-    return std::ranges::none_of(frames_,
-                                [&](const auto& held) { return held && held->config == entry.first; });
+    return std::ranges::none_of(
+        frames_.all(), [&](const auto& held) { return held.value && (*held.value)->config == entry.first; });
   });
   configurations_[tag].assign(frame.begin(), frame.end());
 }

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <deque>
 #include <map>
 
-#include "wire/station_link.hpp"
+#include "station/ledger.hpp"
 
 namespace meridian::station {
 
@@ -53,8 +52,8 @@ class Spool {
   [[nodiscard]] virtual bool is_out_of_reach(Sequence /*sequence*/) const { return false; }
   // Lets go of a frame that has older ones before it. At most once for each.
   virtual void release(Sequence sequence) = 0;
-  // Whether an earlier process let go of it so. It may say false of one that was.
-  [[nodiscard]] virtual bool was_released(Sequence /*sequence*/) const { return false; }
+  // The first from `sequence` on that an earlier process didn't let go of so. It may give one that it did.
+  [[nodiscard]] virtual Sequence next_kept(Sequence sequence) const { return sequence; }
   virtual void release_before(Sequence sequence) = 0;
   // Above first() when the spool is over its limit: the frames before this one must then go.
   [[nodiscard]] virtual Sequence first_that_fits() const = 0;
@@ -69,10 +68,10 @@ class MemorySpool final : public Spool {
   explicit MemorySpool(std::size_t frames_max) : frames_max_(frames_max) {}
 
   [[nodiscard]] Sequence first() const override { return first_; }
-  [[nodiscard]] Sequence end() const override { return first_ + frames_.size(); }
+  [[nodiscard]] Sequence end() const override { return end_; }
   void append(Slot slot, wire::ConfigTag config, ByteView frame, ByteView proof,
               const std::optional<Birth>& birth) override;
-  const SpooledFrame* read(Sequence sequence) override { return frames_[sequence - first_].get(); }
+  const SpooledFrame* read(Sequence sequence) override;
   void release(Sequence sequence) override;
   void release_before(Sequence sequence) override;
   [[nodiscard]] Sequence first_that_fits() const override;
@@ -81,9 +80,8 @@ class MemorySpool final : public Spool {
 
  private:
   std::size_t frames_max_;
-  Sequence first_ = 0;
-  std::deque<std::unique_ptr<SpooledFrame>> frames_;  // From first_ on; null once released.
-  std::size_t held_ = 0;
+  Sequence first_ = 0, end_ = 0;
+  Ledger<std::unique_ptr<SpooledFrame>> frames_;
   std::vector<std::unique_ptr<SpooledFrame>> spares_;  // So that a steady station allocates no buffers.
   std::map<wire::ConfigTag, Bytes> configurations_;
 };

@@ -22,22 +22,29 @@ void ClockTrust::review(Instant now, Duration steady, bool in_touch,
                         std::span<const std::unique_ptr<Station>> stations) {
   const bool stepped = has_stepped(now, steady);
   zero_ = now - steady;
-  int near = 0, ahead = 0, behind = 0, slightly_ahead = 0;
+  int near = 0, ahead = 0, behind = 0, slightly_ahead = 0, near_confirmed = 0;
+  const Duration lead = zero_ - confirmed_zero_.value_or(zero_);
   for (const auto& station : stations) {
     const std::optional<Station::Clock>& clock = station->clock;
     if (!clock || steady - clock->read_at > witness_span) continue;
     const Duration delay = now - (clock->stamp + (steady - clock->read_at));
     ++(delay < -wire::feed_early_max ? ahead : delay > wire::feed_late_max ? behind : near);
+    near_confirmed += delay - lead >= -wire::feed_early_max && delay - lead <= wire::feed_late_max ? 1 : 0;
     slightly_ahead += judge_stamp(delay, {}) == StampVerdict::slightly_ahead ? 1 : 0;
   }
   const int against = std::max(ahead, behind);
   const bool outvoted = against > 1 && 2 * against > near + ahead + behind;
   if (stepped) seemed_slow_at_ = steady;
   if (stepped || !in_touch) compared_since_ = steady;
-  if (stepped || !in_touch || !outvoted) outvoted_since_ = steady;
   confirmed_ = near > ahead + behind;
+  // The steady clock is a third witness. If it sides with the stations, no length of time makes them wrong.
+  const bool has_strayed = !confirmed_ && 2 * near_confirmed > near + ahead + behind;
+  lead_ = has_strayed && outvoted ? std::max(lead, 0us) : 0us;
+  if (confirmed_) confirmed_zero_ = zero_;
+  if (stepped || !in_touch || !outvoted || has_strayed) outvoted_since_ = steady;
   const bool compared = steady - compared_since_ >= comparison_time;
   sure_ = confirmed_ || (compared && (!outvoted || steady - outvoted_since_ >= outvoted_max));
+  has_been_sure_ |= sure_;
   if (2 * slightly_ahead >= near) seemed_slow_at_ = steady;
   exact_ = steady - std::min(compared_since_, seemed_slow_at_) >= settling_time;
   slow_ = !compared && slightly_ahead > 1 && 2 * slightly_ahead > near;

@@ -21,6 +21,11 @@ class ClockTrust {
   [[nodiscard]] bool is_sure(Instant now, Duration steady) const {
     return sure_ && !has_stepped(now, steady);
   }
+  [[nodiscard]] bool has_been_sure() const { return has_been_sure_; }
+  // By how much it has stepped ahead of a time that its stations bore out, and still keep. Mostly zero.
+  [[nodiscard]] Duration lead(Instant now, Duration steady) const {
+    return has_stepped(now, steady) ? 0us : lead_;
+  }
   // It is good enough to mark a frame that is only slightly ahead: for a while it has been compared with the
   // estimators', or few stations have been ahead of it.
   [[nodiscard]] bool is_exact() const { return exact_; }
@@ -31,8 +36,10 @@ class ClockTrust {
   [[nodiscard]] bool has_stepped(Instant now, Duration steady) const;
 
   Instant zero_;  // The time at which the steady clock read zero, as of the last review.
+  std::optional<Instant> confirmed_zero_;  // The same by the last time that the stations bore out.
+  Duration lead_{};
   Duration compared_since_{}, outvoted_since_{}, seemed_slow_at_{};
-  bool confirmed_ = false, sure_ = false, exact_ = false, slow_ = false;
+  bool confirmed_ = false, sure_ = false, has_been_sure_ = false, exact_ = false, slow_ = false;
 };
 
 }  // namespace meridian::concentrator

@@ -9,6 +9,7 @@
 #include "concentrator/plain_devices.hpp"
 #include "concentrator/resend_budget.hpp"
 #include "concentrator/watermark.hpp"
+#include "site/history.hpp"
 
 namespace meridian::concentrator {
 namespace {
@@ -19,6 +20,9 @@ constexpr int frames_a_look_max = 200;
 constexpr int intervals_a_loss_report = 10s / wire::link_receipt_interval;
 constexpr Duration look_under_attack = 500us;
 constexpr Duration look_gap_max = 10ms;
+// Stations or estimators usually bear its clock out sooner. To read an earlier model's devices at every start
+// would evict their present readers.
+constexpr Duration clock_patience = 2s;
 
 class Concentrator final : public node::Node {
  public:
@@ -29,7 +33,7 @@ class Concentrator final : public node::Node {
         intake_(host, site_, feed_, [this](StationId id) { return find(id); }),
         watermark_(stations_, rate(), site_->settings.wait),
         pacer_(site_->settings.wait),
-        resend_budget_(rate()),
+        resend_budget_(rate(), site_->settings.wait),
         stations_heard_(host.metric(node::MetricType::gauge, "meridian_concentrator_stations",
                                     "Stations that stream to this concentrator")),
         backlog_bytes_(host.metric(node::MetricType::gauge, "meridian_concentrator_backlog_bytes",
@@ -38,13 +42,21 @@ class Concentrator final : public node::Node {
                               "1 while it is short of processor time, and sends fewer receipts")) {}
 
   void on_start(Instant now) override {
-    if (net::Loop* loop = host_.loop()) {
-      devices_.emplace(*loop, host_.self(),
-                       [this](const frames::ConfigurationPtr& configuration, ByteView frame,
-                              devices::Arrival arrival) { on_device_frame(configuration, frame, arrival); });
+    started_ = host_.steady_time();
+    if (host_.loop() != nullptr) {
+      devices_.emplace(
+          host_,
+          [this](const frames::ConfigurationPtr& configuration, ByteView frame, devices::Arrival arrival) {
+            on_device_frame(configuration, frame, arrival);
+          },
+          [this] { return intake_.has_room_to_spare(); });
     }
     read_roster(now);
     on_wake(now);
+  }
+
+  void on_stop() override {
+    if (devices_) devices_->on_stop();
   }
 
   void on_link_up(Instant now, node::Peer peer) override {
@@ -165,16 +177,28 @@ class Concentrator final : public node::Node {
     const site::NodeSpec* self = site_->find_node(host_.self());
     draining_ = self == nullptr || self->draining || self->banned;
     const Slot current = rate().at_or_before(now);
+    doubted_clock_ = doubts_clock();
+    // A clock that nothing has borne out may be far ahead. Only the site's last change is surely past.
+    Slot earliest = current;
+    if (doubted_clock_ && site_->history && !site_->history->changes.empty())
+      earliest = std::min(current, site_->slot_at(site_->history->changes.back()->by.issued));
+    const Slot first = earliest - rate().slots_in(PlainDevices::linger);
+    roster_ = site_;
+    // The models at hand were chosen by that clock too.
+    if (site_->history && first < site_->models.front().from_slot) {
+      const auto wider = std::make_shared<site::Site>(*site_);
+      wider->models = site::Timetable(site_->history->models->versions_from(first, first));
+      roster_ = wider;
+    }
     listed_.clear();
-    for (const site::ModelVersion& version :
-         site_->models.from(current - rate().slots_in(PlainDevices::linger))) {
+    for (const site::ModelVersion& version : roster_->models.from(first)) {
       for (const grid::Station& station : version.model->stations) {
         if (self == nullptr || std::ranges::count(station.concentrators, self->name) == 0) continue;
-        const grid::Station* today = site_->models.station_from(station.id, current);
+        const grid::Station* today = roster_->models.station_from(station.id, earliest);
         listed_.emplace(station.id, (today != nullptr ? *today : station).signing);
       }
     }
-    if (devices_) devices_->set_roster(*site_, current);
+    if (devices_) devices_->set_roster(*roster_, earliest, current);
     roster_read_at_ = current;
     std::erase_if(stations_, [&](const std::unique_ptr<Station>& station) {
       if (listed_.contains(station->id)) {
@@ -189,13 +213,17 @@ class Concentrator final : public node::Node {
     watermark_.restart_slot();
   }
 
+  [[nodiscard]] bool doubts_clock() const {
+    return !intake_.clock().has_been_sure() && host_.steady_time() - started_ > clock_patience;
+  }
+
   // Whether a model has come near, taken effect or been left behind since the roster was read.
   [[nodiscard]] bool is_roster_stale(Slot current) const {
     const std::array<Slot, 3> offsets{rate().slots_in(PlainDevices::lead), 0,
                                       -rate().slots_in(PlainDevices::linger)};
     return std::ranges::any_of(offsets, [&](Slot offset) {
-      return site_->models.from(roster_read_at_ + offset).size() !=
-             site_->models.from(current + offset).size();
+      return roster_->models.from(roster_read_at_ + offset).size() !=
+             roster_->models.from(current + offset).size();
     });
   }
 
@@ -240,6 +268,7 @@ class Concentrator final : public node::Node {
   }
 
   void on_station_frame(Instant now, Station& station, const wire::LinkFrame& frame, const FrameAge& age) {
+    if (frame.way == wire::FrameWay::resent) station.link->pace.note_resent();
     if (!station.link->receive(frame)) return;
     const frames::ConfigurationPtr* configuration = station.link->find_configuration(frame.config);
     if (configuration == nullptr) {
@@ -287,7 +316,7 @@ class Concentrator final : public node::Node {
 
   void tick(Instant now) {
     const Slot current = rate().at_or_before(now);
-    if (is_roster_stale(current)) read_roster(now);
+    if (is_roster_stale(current) || doubts_clock() != doubted_clock_) read_roster(now);
     for (const auto& station : stations_) prefetch_object(*station);
     if (devices_) devices_->tick(now, feed_.replicas_reached(now) == 0 && !intake_.replicator().can_save());
     if (interval_ % intervals_a_loss_report == 0) report_losses();
@@ -346,7 +375,10 @@ class Concentrator final : public node::Node {
   std::unordered_map<StationId, grid::Signing> listed_;  // The stations that list this concentrator,
   Stations stations_;                                    // and those of them that have been heard from.
   std::vector<Station*> by_id_;
+  site::SitePtr roster_;  // The site, with every model that may be in force.
   Slot roster_read_at_ = 0;
+  bool doubted_clock_ = false;  // Then.
+  Duration started_{};
   bool draining_ = false;
 
   CellFeeds feed_;

@@ -14,6 +14,7 @@ constexpr Duration jitter_max = 250ms;
 // In a second. A link that drains or fills changes faster, and a clock that is being slewed slower.
 constexpr Duration steady_change_max = 100ms;
 constexpr Duration clock_max = std::chrono::years{1000};  // Keeps the arithmetic inside 64 bits.
+constexpr Duration settling_time = 2s;
 constexpr Duration sighting_span = 100ms;
 constexpr std::size_t sightings_max = 2048;
 
@@ -32,6 +33,14 @@ StampVerdict judge_stamp(Duration delay, const FrameAge& age) {
   const StampVerdict verdict = judge(delay, age, age.in_link);
   const bool rests_on_link = verdict != StampVerdict::right && judge(delay, age, 0us) == StampVerdict::right;
   return rests_on_link ? StampVerdict::in_doubt : verdict;
+}
+
+Duration telling_delay(Duration delay, const FrameAge& age, Duration wait) {
+  constexpr Duration whole_second_least = 900ms;
+  const Duration own = delay - age.least - age.in_link;
+  const bool was_late =
+      own - age.least / drift_divisor > std::min(wait + wire::suspect_past_wait, whole_second_least);
+  return age.most && was_late ? own : delay;
 }
 
 void AgeGauge::note_clock(Duration steady, Duration stations_clock) {
@@ -63,6 +72,25 @@ FrameAge AgeGauge::age_of(Duration steady, const wire::LinkFrame& frame) const {
   if (frame.way != wire::FrameWay::resent) return {.most = 0us};
   const auto sighting = std::ranges::lower_bound(ahead_, frame.sequence, {}, &Sighting::through);
   return {.least = sighting == ahead_.end() ? 0us : steady - sighting->last};
+}
+
+bool AgeGauge::may_be_held_up(Duration steady, wire::Sequence sequence, Instant stamp, Duration period,
+                              bool seems_behind) {
+  if (!seems_behind) {
+    last_right_ = {sequence, stamp};
+    return false;
+  }
+  if (!last_right_) return false;
+  if (std::chrono::abs((stamp - settled_stamp_) - (steady - settled_at_)) > jitter_max) {
+    settled_stamp_ = stamp;
+    settled_at_ = steady;
+  }
+  // A datagram may have overtaken it, so it may be the earlier of the two.
+  const auto frames_on = static_cast<double>(static_cast<std::int64_t>(sequence - last_right_->sequence));
+  const double strays_s = to_seconds(stamp - last_right_->stamp) - frames_on * to_seconds(period);
+  const bool goes_on = std::abs(strays_s) < to_seconds(wire::feed_late_max / 2);
+  if (!goes_on || steady - settled_at_ > settling_time) last_right_.reset();
+  return last_right_.has_value();
 }
 
 void AgeGauge::note_ahead(Duration steady, wire::Sequence sequence) {

@@ -32,6 +32,11 @@ enum class StampVerdict : std::uint8_t {
 // frame that came while that clock was wrong is judged afresh when it is resent.
 StampVerdict judge_stamp(Duration delay, const FrameAge& age);
 
+// The delay to archive. Readers tell a clock that is a little behind by its steady delay, and a frame's wait
+// in a spool or a hold would hide that. So one that was already late when it was made keeps only that
+// lateness.
+Duration telling_delay(Duration delay, const FrameAge& age, Duration wait);
+
 // Finds the ages of one connection's frames. `steady` is this machine's steady clock.
 class AgeGauge {
  public:
@@ -43,6 +48,11 @@ class AgeGauge {
   // that was seen ahead of its time, so it stays wrong when time has caught up with its stamp.
   [[nodiscard]] FrameAge age_of(Duration steady, const wire::LinkFrame& frame) const;
   void note_ahead(Duration steady, wire::Sequence sequence);
+  // For each live frame with no timing, of a station that makes one every `period`. Whether one that
+  // `seems_behind` may only have been held up: its stamp goes on from the last that was right, and its delay
+  // hasn't settled, as that of a wrong clock would.
+  bool may_be_held_up(Duration steady, wire::Sequence sequence, Instant stamp, Duration period,
+                      bool seems_behind);
 
  private:
   // Of (our steady clock - the station's) as messages arrive: the clocks' offset and the link's delay.
@@ -56,6 +66,14 @@ class AgeGauge {
     Duration first{}, last{};
   };
   std::vector<Sighting> ahead_;  // In order.
+
+  struct Stamped {
+    wire::Sequence sequence = 0;
+    Instant stamp;
+  };
+  std::optional<Stamped> last_right_;
+  Instant settled_stamp_;  // Since this frame came, the delay has stayed the same.
+  Duration settled_at_{};
 };
 
 }  // namespace meridian::concentrator

@@ -10,8 +10,10 @@ namespace {
 
 using estimation::Reason;
 
-// A frame further ahead would clog its station's spool, and is refused if other stations confirm our clock.
+// A frame further ahead would clog its station's spool, and one further behind is too old for the stores. If
+// other stations confirm our clock, either is filed by when it was made.
 constexpr Duration early_resent_max = 60s;
+constexpr Duration stamp_age_max = std::chrono::days{29};
 constexpr std::size_t unjudged_bytes_max = 8 << 20;  // Further frames are judged by our clock as it is.
 constexpr std::size_t early_bytes_max = 8 << 20;
 constexpr int judged_at_once_max = 500;
@@ -82,6 +84,10 @@ void Intake::on_site(Instant now, const site::SitePtr& site) {
   replicator_.on_site(now, site);
 }
 
+bool Intake::has_room_to_spare() const {
+  return backlog_bytes() < backlog_bytes_max / 4 && unjudged_bytes_ < unjudged_bytes_max / 2;
+}
+
 void Intake::note_sockets_read(Instant now) {
   sockets_read_at_ = now;
   rivals_.start_checks();
@@ -93,7 +99,7 @@ void Intake::take(Instant now, Station& station, const frames::ConfigurationPtr&
   const Slot current = rate.at_or_before(now);
   const auto placement = frames::place(*configuration, frame, rate);
   const Instant stamp = placement ? rate.time_of(placement->slot) + placement->past_slot : now;
-  const Duration delay = now - stamp;
+  Duration delay = now - stamp;
   const bool on_time = placement && sockets_read_at_ < stamp + settings_.wait;
   count(!live ? resent_ : on_time ? on_time_ : late_);
   if (live && placement) late_balance_ += on_time ? -1 : 1;
@@ -112,6 +118,24 @@ void Intake::take(Instant now, Station& station, const frames::ConfigurationPtr&
   if (live) station.clock = {stamp, steady - age.least - age.in_link};
   if (age.most) *age.most += std::max(now - sockets_read_at_, 0us);  // It may have waited in a socket.
   StampVerdict verdict = judge_stamp(delay, age);
+  StationLink* link = link_of(station, origin);
+  if (live && link != nullptr) {
+    const Duration period = from_seconds(1 / std::max(configuration->parsed.frames_per_second(), 1e-5));
+    link->pace.note_live(delay, period);
+    // It will be resent, and is then no longer taken to be new.
+    if (!age.told &&
+        link->ages.may_be_held_up(steady, origin.sequence, stamp, period, verdict == StampVerdict::behind))
+      return;
+  }
+  const Duration lead = clock_.lead(now, steady);
+  // It is only for the archive, as the estimators keep this clock's time.
+  const bool is_outrun =
+      lead > 0us && verdict == StampVerdict::behind && judge_stamp(delay - lead, age) == StampVerdict::right;
+  if (is_outrun) {
+    complain(Reason::stamp_far_from_now);
+    delay -= lead;
+    verdict = StampVerdict::right;
+  }
   if (verdict == StampVerdict::slightly_ahead && clock_.is_slow()) verdict = StampVerdict::right;
   const bool early = delay < -wire::feed_early_max;
   const bool far = early || verdict == StampVerdict::ahead || verdict == StampVerdict::behind;
@@ -121,29 +145,38 @@ void Intake::take(Instant now, Station& station, const frames::ConfigurationPtr&
   const bool must_wait = far ? !sure : verdict == StampVerdict::slightly_ahead && !clock_.is_exact();
   const bool plain = origin.link == 0;
   if (far) complain(Reason::stamp_far_from_now);
-  if (StationLink* link = link_of(station, origin);
-      link != nullptr && (early || (must_wait && !far)) && !age.told)
+  if (link != nullptr && (early || (must_wait && !far)) && !age.told)
     link->ages.note_ahead(steady, origin.sequence);
 
   // What isn't answered is resent, and judged again.
   if (plain && must_wait && unjudged_bytes_ < unjudged_bytes_max)
     return unjudged_.push_back(keep(unjudged_bytes_, configuration, frame, age));
-  if (plain && early) {
-    if (delay < -early_resent_max || early_bytes_ >= early_bytes_max) return refuse(station, origin);
-    return void(early_.emplace(stamp, keep(early_bytes_, configuration, frame, age)));
+  const bool too_early = delay < -early_resent_max || (plain && early && early_bytes_ >= early_bytes_max);
+  const bool too_old = delay > stamp_age_max && (far || suspect);
+  if ((too_early || too_old) && (plain || clock_.is_confirmed(now, steady))) {
+    // With no age, only its station's live frames tell how far off it is.
+    const Duration off = age.most || !station.clock
+                             ? age.least + age.in_link - delay
+                             : station.clock->stamp + (steady - station.clock->read_at) - now;
+    const wire::FrameRecord record{
+        station.id, placement->slot, configuration->tag, wire::delay_of_moved_frame, frame, proof};
+    if (save_moved(now, {station, configuration, record, origin}, off)) return;
+    if (too_early) return refuse(station, origin);
   }
-  if (delay < -early_resent_max && clock_.is_confirmed(now, steady)) return refuse(station, origin);
+  if (plain && early) return void(early_.emplace(stamp, keep(early_bytes_, configuration, frame, age)));
   if (early || verdict == StampVerdict::in_doubt || (!plain && (must_wait || (!sure && suspect)))) return;
 
   const bool marked = far || suspect || (sure && verdict != StampVerdict::right);
-  const std::uint16_t delay_ms = marked ? wire::delay_of_wrong_clock : delay_to_record(delay);
+  const std::uint16_t delay_ms =
+      marked ? wire::delay_of_wrong_clock : delay_to_record(telling_delay(delay, age, settings_.wait));
   const Arrival arrival{station,
                         configuration,
                         {station.id, placement->slot, configuration->tag, delay_ms, frame, proof},
                         origin};
   const bool between_slots = placement->past_slot > 0us;
   // A wrong stamp stays unused when time has caught up with it.
-  const bool usable = !far && (live || !marked) && !between_slots && !age.archive_only && !is_doubtful;
+  const bool usable =
+      !far && !is_outrun && (live || !marked) && !between_slots && !age.archive_only && !is_doubtful;
   if (!placement->on_grid && is_too_fast(station, configuration->shape)) {
     refuse(station, origin);
   } else if (!placement->on_grid && !between_slots) {
@@ -158,6 +191,18 @@ void Intake::take(Instant now, Station& station, const frames::ConfigurationPtr&
   } else {
     save_extra(now, arrival);
   }
+}
+
+// By whole seconds, so that frames keep their spacing and both paths choose the same slot. A locked clock is
+// wrong by whole seconds, and its frames so get their true time.
+bool Intake::save_moved(Instant now, Arrival arrival, Duration lead) {
+  constexpr Duration lead_of_own_clock_max = 100ms;
+  arrival.record.slot -= std::chrono::ceil<std::chrono::seconds>(lead - lead_of_own_clock_max).count() *
+                         settings_.rate.per_second;
+  const Duration delay = now - settings_.rate.time_of(arrival.record.slot);
+  if (!keeps_doubts_ || delay < -wire::feed_early_max || delay > stamp_age_max) return false;
+  save_extra(now, arrival);
+  return true;
 }
 
 // Whether its frames between slots must be refused, so that those on them are sure of their room.
@@ -286,7 +331,8 @@ void Intake::save_extra(Instant now, const Arrival& arrival) {
 void Intake::save(Instant now, const Arrival& arrival) {
   // A plain device can't resend, so its frames may take all the room that there is, for as long as need be.
   const bool plain = arrival.origin.link == 0;
-  const bool fresh = arrival.record.delay_ms * 1ms <= wire::feed_resend_span_least;
+  const bool fresh = arrival.record.delay_ms * 1ms <= wire::feed_resend_span_least &&
+                     now - settings_.rate.time_of(arrival.record.slot) < wire::feed_late_max;
   const bool can_save = replicator_.can_save(arrival.station.id);
   const bool has_share = plain || ((can_save || fresh) && arrival.station.frames_held < Station::held_max);
   if (!has_share || backlog_bytes() >= backlog_bytes_max)

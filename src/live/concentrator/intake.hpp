@@ -33,12 +33,15 @@ class Intake {
   void see_to_waiting(Instant now, bool may_offer);
   [[nodiscard]] std::size_t backlog_bytes() const { return replicator_.backlog_bytes() + waiting_.bytes(); }
 
+  [[nodiscard]] bool has_room_to_spare() const;  // Beyond what live frames may need.
+
   // Whether the stores have answered for any frame since the last call.
   bool take_news() { return std::exchange(has_news_, false); }
 
   // Whether most live frames since the last call came after t + W.
   bool take_late_majority() { return std::exchange(late_balance_, 0) > 0; }
 
+  [[nodiscard]] const ClockTrust& clock() const { return clock_; }
   Tempo& tempo() { return tempo_; }
   Taps& taps() { return taps_; }
   archive::Replicator& replicator() { return replicator_; }
@@ -65,6 +68,8 @@ class Intake {
     Duration since{};  // On the steady clock.
   };
 
+  // False if it can't be. `lead` is how far its stamp was ahead when it was made.
+  bool save_moved(Instant now, Arrival arrival, Duration lead);
   Unjudged keep(std::size_t& bytes, const frames::ConfigurationPtr& configuration, ByteView frame,
                 const FrameAge& age);
   void take_again(Instant now, std::size_t& bytes, Unjudged kept);
@@ -91,7 +96,7 @@ class Intake {
   node::Host& host_;
   site::Settings settings_;
   bool upgraded_;
-  bool keeps_doubts_;
+  bool keeps_doubts_;  // And moved frames.
   CellFeeds& feed_;
   std::function<Station*(StationId)> find_;
   archive::Replicator replicator_;

@@ -17,35 +17,43 @@ constexpr Duration stamp_age_max = wire::feed_late_max + 1s;
 constexpr Duration freeze_max = 2s;
 // Then it tries again, in case the device has been changed or was misjudged.
 constexpr Duration give_way_time = std::chrono::hours{24};
+constexpr std::size_t released_bytes_max = 256 << 20;
+constexpr int released_in_tick_max = 2000;  // So that live frames wait a millisecond or two at most.
 // More than it takes those further down the list to give way, so that not all do when all are cut off.
 constexpr int evictions_to_yield = 5;
 
 }  // namespace
 
-void PlainDevices::set_roster(const site::Site& site, Slot present) {
+void PlainDevices::set_roster(const site::Site& site, Slot earliest, Slot latest) {
   rate_ = site.settings.rate;
+  earliest_ = earliest < latest ? std::optional(rate_.time_of(earliest)) : std::nullopt;
   const site::NodeSpec* self = site.find_node(self_);
-  if (self == nullptr) return streams_.clear();
-  const auto versions = site.models.between(present - rate_.slots_in(linger), present + rate_.slots_in(lead));
+  const auto versions = site.models.between(earliest - rate_.slots_in(linger), latest + rate_.slots_in(lead));
   bad_addresses_.clear();
   cells_.clear();
   for (auto& [name, stream] : streams_) stream.stations.clear();
   for (const site::ModelVersion& version : versions) {
     for (const grid::Station& station : version.model->stations) {
-      if (station.address.empty() || std::ranges::count(station.concentrators, self->name) == 0) continue;
-      const grid::Station* today = site.models.station_from(station.id, present);
+      if (self == nullptr || station.address.empty() ||
+          std::ranges::count(station.concentrators, self->name) == 0)
+        continue;
+      const grid::Station* today = site.models.station_from(station.id, earliest);
       const std::vector<CellId>& cells = (today != nullptr ? *today : station).cells;
       cells_[station.id] = cells.empty() ? std::vector<CellId>{1} : cells;
       add_to_stream(site, *self, station);
     }
   }
+  for (auto& [name, stream] : streams_) {
+    if (stream.stations.empty()) stop_reading(name, stream);
+  }
   std::erase_if(streams_, [](const auto& entry) { return entry.second.stations.empty(); });
-  bind_streams(site, *self, present);
+  if (self != nullptr) bind_streams(site, *self, earliest, latest);
 }
 
 // A frame may be held up or held for minutes, so bindings outlast their models.
-void PlainDevices::bind_streams(const site::Site& site, const site::NodeSpec& self, Slot present) {
-  const auto versions = site.models.between(0, present + rate_.slots_in(lead));
+void PlainDevices::bind_streams(const site::Site& site, const site::NodeSpec& self, Slot earliest,
+                                Slot latest) {
+  const auto versions = site.models.between(0, latest + rate_.slots_in(lead));
   std::set<StationId> ours;
   for (const site::ModelVersion& version : versions) {
     for (const grid::Station& station : version.model->stations) {
@@ -77,7 +85,7 @@ void PlainDevices::bind_streams(const site::Site& site, const site::NodeSpec& se
     next.erase(std::ranges::unique(next, {}, &Binding::stations).begin(), next.end());
     next.front().from_slot = 0;
     for (std::size_t index = 0; index + 1 < next.size(); ++index)
-      next[index].is_past = next[index + 1].from_slot <= present - rate_.slots_in(linger);
+      next[index].is_past = next[index + 1].from_slot <= earliest - rate_.slots_in(linger);
     const auto are_alike = [](const Binding& one, const Binding& other) {
       return one.from_slot == other.from_slot && one.stations == other.stations &&
              one.is_past == other.is_past;
@@ -148,13 +156,18 @@ bool PlainDevices::is_asked_for(const Stream& stream) const {
 
 void PlainDevices::tick(Instant now, bool cut_off) {
   ticked_at_ = now;
+  for (released_in_tick_ = 0; !released_.empty() && may_release(); released_.pop_front()) {
+    const auto& [split, header, frame, arrival] = released_.front();
+    hand_on(*split, header, frame, arrival);
+    released_bytes_ -= sizeof(Released) + frame.size();
+  }
   for (auto& [name, stream] : streams_) {
     // It may have been replaced, and would never be told. Whoever can deliver the frames should have them.
     if (cut_off && stream.reader && stream.reader->evictions() >= evictions_to_yield) {
       log::warn(
           "device {}: another reader keeps taking it, and is left to it until this one reaches the site",
           name);
-      stream.reader.reset();
+      stop_reading(name, stream);
       stream.has_yielded = true;
     }
     stream.has_yielded &= cut_off;
@@ -171,8 +184,9 @@ void PlainDevices::tick(Instant now, bool cut_off) {
                               : place == 0 ? 0ms
                                            : (2 * place - 1) * stand_in_stagger / 2;
     if (now - *stream.wish_changed_at < patience) continue;
-    wanted ? start_reading(name, stream) : stream.reader.reset();
+    wanted ? start_reading(name, stream) : stop_reading(name, stream);
   }
+  memories_.tick();
   arm_watchdog();
 }
 
@@ -186,7 +200,7 @@ void PlainDevices::give_way_if_evicted(Instant now, const std::string& name, Str
   if (stream.rank == 0 || stream.reader->evictions() < (stream.gives_way_until ? 1 : 2)) return;
   log::warn("device {}: it seems to serve only its newest client, and is left to one concentrator", name);
   stream.gives_way_until = now + give_way_time;
-  stream.reader.reset();
+  stop_reading(name, stream);
 }
 
 // A frozen process's kernel keeps its connections open, and the device would turn every stand-in away.
@@ -207,13 +221,24 @@ void PlainDevices::start_reading(const std::string& name, Stream& stream) {
       loop_, ports_, stream.address,
       devices::DeviceReader::Handlers{
           .on_configuration =
-              [&name, &stream](const c37118::Configuration& configuration) {
+              [this, &name, &stream](const c37118::Configuration& configuration) {
+                memories_.note_configuration(name);
                 stream.configuration_before = std::exchange(stream.configuration, configuration);
                 bind_stations(name, stream);
               },
-          .on_data = [this, &stream](const c37118::Header& header, ByteView frame,
-                                     devices::Arrival arrival) { on_data(stream, header, frame, arrival); },
+          .on_data =
+              [this, &name, &stream](const c37118::Header& header, ByteView frame, devices::Arrival arrival) {
+                memories_.note_frame(name, frame, arrival);
+                on_data(stream, header, frame, arrival);
+              },
           .on_trouble = [&name](const std::string& cause) { log::warn("device {}: {}", name, cause); }});
+  if (stream.may_shut_others_out) stream.reader->keep_trying_for(lead + linger + 1s);
+  if (stream.address.transport == devices::Transport::push) memories_.restore(name, *stream.reader);
+}
+
+void PlainDevices::stop_reading(const std::string& name, Stream& stream) {
+  memories_.forget(name);
+  stream.reader.reset();
 }
 
 void PlainDevices::on_data(Stream& stream, const c37118::Header& header, ByteView frame,
@@ -222,15 +247,26 @@ void PlainDevices::on_data(Stream& stream, const c37118::Header& header, ByteVie
   if (stream.bindings.size() > 1) {
     const Instant stamp = c37118::time_of(header.stamp, stream.configuration->time_base);
     // An older stamp is a wrong clock's, and will be marked so. It mustn't hide the frame from its station.
-    const Instant oldest = ticked_at_ - (net::steady_clock() - arrival.at) - arrival.doubt - stamp_age_max;
+    const Instant oldest =
+        earliest_.value_or(ticked_at_) - (net::steady_clock() - arrival.at) - arrival.doubt - stamp_age_max;
     const Slot slot = rate_.at_or_before(std::max(stamp, oldest) + frames::off_grid_max);
     binding = std::prev(
         std::ranges::upper_bound(binding + 1, stream.bindings.end(), slot, {}, &Binding::from_slot));
   }
-  binding->split->split(header, frame, arrival.fit,
-                        [&](const frames::ConfigurationPtr& configuration, ByteView own) {
-                          on_frame_(configuration, own, arrival);
-                        });
+  if (arrival.live || (released_.empty() && may_release()) || released_bytes_ >= released_bytes_max)
+    return hand_on(*binding->split, header, frame, arrival);
+  released_.push_back({binding->split, header, {frame.begin(), frame.end()}, arrival});
+  released_bytes_ += sizeof(Released) + frame.size();
+}
+
+bool PlainDevices::may_release() const { return released_in_tick_ < released_in_tick_max && has_room_(); }
+
+void PlainDevices::hand_on(devices::StationSplit& split, const c37118::Header& header, ByteView frame,
+                           devices::Arrival arrival) {
+  split.split(header, frame, arrival.fit, [&](const frames::ConfigurationPtr& configuration, ByteView own) {
+    released_in_tick_ += arrival.live ? 0 : 1;
+    on_frame_(configuration, own, arrival);
+  });
 }
 
 void PlainDevices::bind_stations(const std::string& name, Stream& stream) {
@@ -239,7 +275,8 @@ void PlainDevices::bind_stations(const std::string& name, Stream& stream) {
     const auto complain = [&](const std::string& cause) {
       if (!binding.is_past) log::warn("device {}: {}", name, stream.split_trouble = cause);
     };
-    binding.split.emplace(*stream.configuration, binding.stations, complain, stream.configuration_before);
+    binding.split = std::make_shared<devices::StationSplit>(*stream.configuration, binding.stations, complain,
+                                                            stream.configuration_before);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "concentrator/device_memories.hpp"
 #include "concentrator/stand_in_votes.hpp"
 #include "devices/reader.hpp"
 #include "devices/station_split.hpp"
@@ -16,18 +17,26 @@ class PlainDevices {
  public:
   using OnFrame = std::function<void(const frames::ConfigurationPtr&, ByteView frame, devices::Arrival)>;
 
-  PlainDevices(net::Loop& loop, NodeId self, OnFrame on_frame)
-      : loop_(loop), self_(self), on_frame_(std::move(on_frame)), ports_(loop) {}
+  // The host has a loop. `has_room` says whether frames that aren't live can be saved now.
+  PlainDevices(node::Host& host, OnFrame on_frame, std::function<bool()> has_room)
+      : loop_(*host.loop()),
+        self_(host.self()),
+        on_frame_(std::move(on_frame)),
+        has_room_(std::move(has_room)),
+        ports_(loop_),
+        memories_(host) {}
 
   // A model's devices are read from `lead` before it holds, so that no frame is missed while they are
   // dialled, until `linger` after, for the frames on their way. Each frame goes by the model of its own
   // stamp.
   static constexpr Duration lead = 5s;
   static constexpr Duration linger = 2s;
-  void set_roster(const site::Site& site, Slot present);
+  // The present lies between these two, which differ only while the clock is in doubt.
+  void set_roster(const site::Site& site, Slot earliest, Slot latest);
   StandInVotes& votes() { return votes_; }
   // Every 50 ms or so. `cut_off` if it reaches no estimator, and too few stores.
   void tick(Instant now, bool cut_off);
+  void on_stop() { memories_.save_last(); }
 
   // The streams that it should read and can't, as a JSON array.
   [[nodiscard]] nlohmann::json troubles() const;
@@ -37,7 +46,7 @@ class PlainDevices {
   struct Binding {
     Slot from_slot = 0;
     std::vector<devices::WantedStation> stations;
-    std::optional<devices::StationSplit> split;
+    std::shared_ptr<devices::StationSplit> split;
     bool is_past = false;  // Only late frames go by it.
   };
 
@@ -59,15 +68,28 @@ class PlainDevices {
     std::optional<devices::DeviceReader> reader;
   };
 
+  // A stream's frame that was held, or goes on again. A minute of those come at once, and split by station
+  // they would take ten times the room.
+  struct Released {
+    std::shared_ptr<devices::StationSplit> split;
+    c37118::Header header;
+    Bytes frame;
+    devices::Arrival arrival;
+  };
+
   // Nothing if it has none, or one that can't be read.
   std::optional<devices::DeviceAddress> address_of(const grid::Station& station, const site::NodeSpec& self,
                                                    bool complains);
-  void bind_streams(const site::Site& site, const site::NodeSpec& self, Slot present);
+  void bind_streams(const site::Site& site, const site::NodeSpec& self, Slot earliest, Slot latest);
   void add_to_stream(const site::Site& site, const site::NodeSpec& self, const grid::Station& station);
   void on_data(Stream& stream, const c37118::Header& header, ByteView frame, devices::Arrival arrival);
+  void hand_on(devices::StationSplit& split, const c37118::Header& header, ByteView frame,
+               devices::Arrival arrival);
+  [[nodiscard]] bool may_release() const;
   void start_reading(const std::string& name, Stream& stream);
+  void stop_reading(const std::string& name, Stream& stream);
   static void bind_stations(const std::string& name, Stream& stream);
-  static void give_way_if_evicted(Instant now, const std::string& name, Stream& stream);
+  void give_way_if_evicted(Instant now, const std::string& name, Stream& stream);
   void arm_watchdog();
   [[nodiscard]] bool is_asked_for(const Stream& stream) const;
 
@@ -75,8 +97,14 @@ class PlainDevices {
   NodeId self_;
   SlotRate rate_;
   Instant ticked_at_;
+  std::optional<Instant> earliest_;  // While the clock is in doubt.
   OnFrame on_frame_;
+  std::function<bool()> has_room_;
+  std::deque<Released> released_;
+  std::size_t released_bytes_ = 0;
+  int released_in_tick_ = 0;  // Stations' frames.
   devices::DataPorts ports_;
+  DeviceMemories memories_;
   std::map<std::string, Stream> streams_;
   std::map<StationId, std::string> bad_addresses_;
   std::map<StationId, std::vector<CellId>> cells_;  // Those that use each device.

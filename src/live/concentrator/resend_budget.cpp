@@ -6,7 +6,6 @@ namespace meridian::concentrator {
 namespace {
 
 constexpr int budget_idle = 100;  // A failover's resends are quick at this, and a whole fleet's harmless.
-constexpr int station_max = 100;  // 2,000 frames a second.
 // As shares of the live frames that its stations send in an interval.
 constexpr double budget_max_share = 3;
 constexpr double budget_lagging_share = 0.25;
@@ -32,6 +31,7 @@ void ResendBudget::begin_interval(const Load& load, const Stations& stations, bo
   for (const auto& station : stations) {
     if (!station->link) continue;
     ++links;
+    station->link->pace.begin_interval(wait_, load.latest_wake <= wake_lateness_max);
     StationLink::Resends& resends = station->link->resends;
     resends.wished = resends.wanted > 0;
     if (resends.wished) waiting_.push_back(station.get());
@@ -64,7 +64,9 @@ void ResendBudget::begin_interval(const Load& load, const Stations& stations, bo
     StationLink::Resends& resends = station->link->resends;
     // What it was last allowed may still be on its way.
     const int room = Station::extra_held_max - station->frames_held - resends.last_credit;
-    resends.credit = std::max(std::min({resends.wanted, station_max, room, left}), 0);
+    resends.credit =
+        std::max(std::min({resends.wanted, station->link->pace.credit_allowed(), room, left}), 0);
+    station->link->pace.note_credit(resends.credit);
     resends.wanted -= resends.credit;
     left -= resends.credit;
     served_ += static_cast<double>(resends.credit) / static_cast<double>(waiting_.size());

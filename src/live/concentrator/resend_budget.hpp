@@ -21,8 +21,9 @@ class ResendBudget {
     std::size_t backfill_waiting = 0;  // Frames that are here, and not yet sent to the stores.
   };
 
-  explicit ResendBudget(SlotRate rate)
-      : frames_per_interval_(std::max(static_cast<int>(rate.slots_in(wire::link_receipt_interval)), 1)) {}
+  ResendBudget(SlotRate rate, Duration wait)
+      : wait_(wait),
+        frames_per_interval_(std::max(static_cast<int>(rate.slots_in(wire::link_receipt_interval)), 1)) {}
 
   void note_wanted(StationLink& link, int frames) const;
   // Sets the `credit` of each link for its next receipt.
@@ -33,6 +34,7 @@ class ResendBudget {
  private:
   static constexpr int budget_min = 25;
 
+  Duration wait_;
   int frames_per_interval_;  // Of one station.
   int budget_ = budget_min;
   Duration usual_save_{};

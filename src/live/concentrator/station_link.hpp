@@ -3,6 +3,7 @@
 #include <array>
 
 #include "concentrator/frame_age.hpp"
+#include "concentrator/link_pace.hpp"
 #include "concentrator/range_set.hpp"
 #include "frames/station_configuration.hpp"
 #include "node/node.hpp"
@@ -51,6 +52,7 @@ class StationLink {
     bool wished = false;  // That credit was asked for, and so is given only once.
     int last_credit = 0;
   } resends;
+  LinkPace pace;
   AgeGauge ages;
   bool asked_for_clock = false;
 

@@ -86,6 +86,8 @@ bool Desk::refresh_from(const site::NodeSpec& node, Duration timeout) {
     for (Bytes& piece : first_pieces) piece = session.receive();
     for (const Bytes& piece : first_pieces) {
       fetched.push_back(finish_fetch(session, piece));
+      if (site::is_authentic(*fetched.back(), authority_)) continue;
+      authority_ = site::read_authorities(site_->folder);  // It may have gained one.
       if (!site::is_authentic(*fetched.back(), authority_))
         throw Error("{}: it gave a forged change", node.name);
     }
@@ -118,6 +120,14 @@ bool Desk::try_refresh() {
   try {
     refresh();
     return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+bool Desk::try_refresh_from(const site::NodeSpec& node) {
+  try {
+    return refresh_from(node, short_timeout);
   } catch (const Error&) {
     return false;
   }

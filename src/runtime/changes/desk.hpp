@@ -38,6 +38,8 @@ class Desk {
   void refresh();
   // The same for a command that can go on with the changes that it has.
   bool try_refresh();
+  // From that node alone, which may be a concentrator. One can withhold changes, but not forge them.
+  bool try_refresh_from(const site::NodeSpec& node);
 
   // If the change was taken, site() has it afterwards.
   Outcome submit(const Draft& draft);

@@ -163,7 +163,8 @@ void Exchange::on_link_down(node::Peer peer) {
 bool Exchange::on_message(Instant now, node::Peer from, ByteView message) {
   const std::uint8_t kind = kind_of(message);
   if (kind == ListRequest::kind || kind == PieceRequest::kind) {
-    if (from.role == Role::station || !is_source_) throw Malformed("it may not read site changes here");
+    if (from.role == Role::station || !(is_source_ || is_user(from.role)))
+      throw Malformed("it may not read site changes here");
     if (host_.queued_bytes(from) > backlog_bytes_max)
       throw Malformed("it asks for site changes faster than it reads");
     kind == ListRequest::kind ? send_list(from) : send_piece(from, decode<PieceRequest>(message));

@@ -33,7 +33,7 @@ class Forwarder {
                  options.wait_ms > 0 ? options.wait_ms * 1ms : site->settings.wait + hop_allowance),
         stream_(*site, options.stations, options.stream_id, site->settings.rate,
                 options.frames_per_second(site->settings.rate.per_second)),
-        follower_(loop, site),
+        follower_(loop, site, [this] { return links_.reached(); }),
         links_(loop, std::make_shared<net::Tls>(site::user_credential(*site)), options.stations,
                [this](NodeId via, const frames::ConfigurationPtr& configuration,
                       const wire::FrameRecord& record) {
@@ -70,6 +70,7 @@ class Forwarder {
           "command",
           configuration.pmus.size() - count);
     }
+    stream_.end_announcements();
     server_.emplace(loop_, address_, configuration);
     fmt::print("Stream {} with {} stations is at {}:{}\n", configuration.stream_id, configuration.pmus.size(),
                address_.host, server_->port());

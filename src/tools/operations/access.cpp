@@ -17,6 +17,7 @@ namespace {
 using Facts = trust::CertificateFacts;
 
 constexpr Duration time_to_relink = 1s;
+constexpr Duration time_to_move = 2s;
 constexpr Duration patience = 60s;
 
 bool is_meant(const Identity& identity, const std::string& holder) {
@@ -68,6 +69,19 @@ bool lacks_only_a_bundle(const site::Site& site, const std::string& name, Role r
          });
 }
 
+// A station with one path misses the estimates while its concentrator makes its links again, unless it is
+// sent elsewhere first. But a plain device that takes one client would lose frames by that move.
+bool must_drain_to_relink(const site::Site& site, const site::NodeSpec& node) {
+  if (node.role != Role::concentrator || node.draining) return false;
+  bool has_lone_path = false;
+  for (const grid::Station* station : site.models.stations_from(site.slot_at(wall_clock()))) {
+    if (station->paths > 1 || std::ranges::count(station->concentrators, node.name) == 0) continue;
+    if (!station->address.empty() && station->concentrators.front() == node.name) return false;
+    has_lone_path |= station->address.empty() && station->concentrators.size() > 1;
+  }
+  return has_lone_path;
+}
+
 void retire_node_certificate(changes::Desk& desk, const Identity& old, const std::string& note) {
   const site::NodeSpec node = node_named(*desk.site(), old.name);
   const nlohmann::json before = ask(desk, node);
@@ -76,6 +90,11 @@ void retire_node_certificate(changes::Desk& desk, const Identity& old, const std
   }
   const bool at_work = before.value("ready", false) && !node.banned;
   if (at_work) wait_until_no([&] { return objection_to_sparing(desk, node, true); }, patience);
+  const bool drains = at_work && must_drain_to_relink(*desk.site(), node);
+  if (drains) {
+    desk.commit({{site::SetDraining{node.name, true}}, note});
+    std::this_thread::sleep_for(time_to_move);
+  }
   desk.commit({{site::RevokeCertificate{old}}, note});
   if (!at_work) return;
   std::this_thread::sleep_for(time_to_relink);  // Its links drop, and are made again.
@@ -84,6 +103,7 @@ void retire_node_certificate(changes::Desk& desk, const Identity& old, const std
         return ask(desk, node).value("ready", false) ? site::Fault{} : node.name + " is not ready again";
       },
       patience);
+  if (drains) desk.commit({{site::SetDraining{node.name, false}}, note});
 }
 
 struct Renewal {

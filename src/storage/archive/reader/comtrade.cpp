@@ -52,6 +52,7 @@ std::string describe(const Query& query, StationId station, const Recording& rec
   analogs.emplace_back("ROCOF", "Hz/s");
   std::vector<std::string> digitals{"conflict", "unverified", "unusable"};
   for (int bit = 0; bit < 16; ++bit) digitals.push_back(fmt::format("STAT bit {}", bit));
+  digitals.emplace_back("steadily late");
 
   std::string text = fmt::format("{},{},2013\r\n{},{}A,{}D\r\n", plain(recording.station_name), station,
                                  analogs.size() + digitals.size(), analogs.size(), digitals.size());
@@ -146,7 +147,7 @@ class Samples final : public Part {
     fmt::format_to(out, ",{:d},{:d},{:d}", frame.copies > 1, frame.judgement == Judgement::unverified,
                    frame.objection().has_value());
     for (int bit = 0; bit < 16; ++bit) fmt::format_to(out, ",{}", frame.decoded.status >> bit & 1);
-    fmt::format_to(out, "\r\n");
+    fmt::format_to(out, ",{:d}\r\n", frame.is_steadily_late);
   }
 
   const Query& query_;

@@ -1,6 +1,7 @@
 #include "archive/reader/frame_checker.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 namespace meridian::archive {
 namespace {
@@ -33,6 +34,24 @@ frames::ConfigurationPtr parse_stored(const Block& block, wire::ConfigTag tag) {
   }
 }
 
+// The first and last of a second's frames on end that all pass the test, with the one at `index` among them.
+template <class Test>
+std::optional<std::pair<std::size_t, std::size_t>> second_around(const Block& block, std::size_t index,
+                                                                 SlotRate rate, const Test& passes) {
+  if (!passes(index)) return std::nullopt;
+  std::size_t first = index, last = index;
+  while (block.slot_at(last) - block.slot_at(first) < rate.per_second) {
+    if (first > 0 && passes(first - 1)) {
+      --first;
+    } else if (last + 1 < block.size() && passes(last + 1)) {
+      ++last;
+    } else {
+      return std::nullopt;
+    }
+  }
+  return std::pair{first, last};
+}
+
 // A locked clock can only be wrong by whole seconds, as after a leap second. The same whole number of them,
 // and an ordinary link's delay, then shows in frame after frame. A backlog's delays fall as it drains.
 bool is_whole_seconds_late(const Block& block, std::size_t index, SlotRate rate) {
@@ -42,18 +61,32 @@ bool is_whole_seconds_late(const Block& block, std::size_t index, SlotRate rate)
     return delay_ms % 1000 <= early_max_ms + link_max_ms ? delay_ms / 1000 : 0;
   };
   const int seconds = seconds_late(index);
-  if (seconds == 0) return false;
-  std::size_t first = index, last = index;
-  while (block.slot_at(last) - block.slot_at(first) < rate.per_second) {
-    if (first > 0 && seconds_late(first - 1) == seconds) {
-      --first;
-    } else if (last + 1 < block.size() && seconds_late(last + 1) == seconds) {
-      ++last;
-    } else {
-      return false;
-    }
+  return seconds > 0 &&
+         second_around(block, index, rate, [&](std::size_t at) { return seconds_late(at) == seconds; });
+}
+
+// Later than the site is made for, and neither a backlog that drains nor a queue that fills.
+bool is_steadily_late(const Block& block, std::size_t index, SlotRate rate, Duration wait) {
+  constexpr Duration delay_max = 10s;
+  constexpr int change_max_ms = 100;
+  const auto is_late = [&](std::size_t at) {
+    return block[at].delay_ms * 1ms > wait + wire::suspect_past_wait && block[at].delay_ms * 1ms <= delay_max;
+  };
+  if (!is_late(index)) return false;
+  auto second = second_around(block, index, rate, is_late);
+  // A block that has only just begun has less than a second to go by.
+  if (block.slot_at(block.size() - 1) - block.slot_at(0) < rate.per_second &&
+      std::ranges::all_of(std::views::iota(std::size_t{0}, block.size()), is_late))
+    second = {0, block.size() - 1};
+  if (!second) return false;
+  const auto [first, last] = *second;
+  // A link's jitter only adds to a delay.
+  int early_ms = block[first].delay_ms, late_ms = block[last].delay_ms;
+  for (std::size_t step = 1; step <= (last - first) / 4; ++step) {
+    early_ms = std::min<int>(early_ms, block[first + step].delay_ms);
+    late_ms = std::min<int>(late_ms, block[last - step].delay_ms);
   }
-  return true;
+  return std::abs(late_ms - early_ms) <= change_max_ms;
 }
 
 }  // namespace
@@ -70,11 +103,13 @@ std::string CheckedFrame::quality() const {
   if (copies > 1) add(fmt::format("conflict {} of {}", copy, copies));
   if (judgement == Judgement::unverified) add(to_string(judgement));
   if (const auto reason = objection()) add(estimation::to_string(*reason));
+  if (is_steadily_late) add("steadily late");
   return text;
 }
 
 FrameChecker::FrameChecker(const site::SitePtr& site, Proofs proofs, frames::Units units)
     : rate_(site->settings.rate),
+      wait_(site->settings.wait),
       proofs_(proofs),
       units_(units),
       verifier_(site, site::estimators_secret(*site)) {}
@@ -114,7 +149,14 @@ const frames::Decoder* FrameChecker::find_decoder(const Block& block, wire::Conf
 Duration FrameChecker::past_slot_of(const wire::FrameRecord& record, const frames::Decoder* decoder) const {
   if (decoder == nullptr || decoder->configuration().shape.data_rate <= rate_.per_second) return {};
   const auto placement = frames::place(decoder->configuration(), record.frame, rate_);
-  return placement && placement->slot == record.slot ? placement->past_slot : Duration{};
+  return placement && placement->slot == stamped_slot_of(record, *decoder) ? placement->past_slot
+                                                                           : Duration{};
+}
+
+Slot FrameChecker::stamped_slot_of(const wire::FrameRecord& record, const frames::Decoder& decoder) const {
+  if (record.delay_ms != wire::delay_of_moved_frame) return record.slot;
+  const auto placement = frames::place(decoder.configuration(), record.frame, rate_);
+  return placement ? placement->slot : record.slot;
 }
 
 std::span<const CheckedFrame> FrameChecker::check_slot(const Block& block, std::size_t& index,
@@ -141,11 +183,20 @@ std::span<const CheckedFrame> FrameChecker::check_slot(const Block& block, std::
     CheckedFrame& frame = frames_.emplace_back(CheckedFrame{block[first + at], time, Judgement::undecodable});
     if (decoder == nullptr) continue;
     const std::span values = std::span(values_).subspan(at * channels, channels);
-    frame.decoded = decoder->decode(record, values);
+    wire::FrameRecord stamped = record;
+    stamped.slot = stamped_slot_of(record, *decoder);
+    const bool is_moved = stamped.slot != record.slot;
+    // Any concentrator can move a copy of a signed frame, so it mustn't put the slot's own in conflict.
+    if (is_moved && std::ranges::any_of(std::views::iota(first, index), [&](std::size_t other) {
+          return block[other].delay_ms != wire::delay_of_moved_frame;
+        }))
+      continue;
+    frame.decoded = decoder->decode(stamped, values);
     if (past > 0us && frame.decoded.unusable == estimation::Reason::stamp_off_grid)
       frame.decoded.unusable.reset();
-    frame.has_wrong_clock =
-        record.delay_ms == wire::delay_of_wrong_clock || is_whole_seconds_late(block, first + at, rate_);
+    frame.has_wrong_clock = is_moved || record.delay_ms == wire::delay_of_wrong_clock ||
+                            is_whole_seconds_late(block, first + at, rate_);
+    frame.is_steadily_late = !frame.has_wrong_clock && is_steadily_late(block, first + at, rate_, wait_);
     frame.values_pu = values;
     frame.decoder = decoder;
     frame.doubt = decoder->configuration().doubt;

@@ -15,7 +15,8 @@ enum class Judgement : std::uint8_t {
   unverified,  // Its proof wasn't checked: by choice, or because it is a MAC and the secret isn't here.
   // The rest are no readings, and only a listing of raw frames shows them.
   bad_signature,
-  undecodable,  // Or of a station that the model of its time doesn't have.
+  // Or of a station that the model of its time doesn't have, or moved to a time that has a frame of its own.
+  undecodable,
   repeat,  // It says the same as an earlier frame of its time, and differs only in proof or configuration.
 };
 std::string_view to_string(Judgement judgement);
@@ -31,8 +32,9 @@ struct CheckedFrame {
   // Among that time's readings, from 1. More than one is a conflict: the archive can't tell which is true.
   int copy = 0;
   int copies = 0;
-  bool has_wrong_clock = false;  // By when it reached its concentrator.
-  frames::Doubt doubt{};         // Of its configuration, by all the copies that say the same.
+  bool has_wrong_clock = false;   // By when it reached its concentrator.
+  bool is_steadily_late = false;  // Its link is slow, or its clock is behind: nothing tells which.
+  frames::Doubt doubt{};          // Of its configuration, by all the copies that say the same.
 
   [[nodiscard]] bool is_reading() const { return judgement < Judgement::bad_signature; }
   // Why its values shouldn't be used: the frame's own word, or that of the concentrator that saw it come.
@@ -79,7 +81,10 @@ class FrameChecker {
 
   [[nodiscard]] Duration past_slot_of(const wire::FrameRecord& record, const frames::Decoder* decoder) const;
 
+  [[nodiscard]] Slot stamped_slot_of(const wire::FrameRecord& record, const frames::Decoder& decoder) const;
+
   SlotRate rate_;
+  Duration wait_;
   Proofs proofs_;
   frames::Units units_;
   frames::Verifier verifier_;

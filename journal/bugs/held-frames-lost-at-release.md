@@ -1,0 +1,15 @@
+# A large PDC's held frames were lost as they were released
+
+**Found by** a model testing the clients and connectors.
+
+**How it showed.** A pushing PDC of 100 stations announced a change, and described itself 55 s later: 226,139 of 330,000 frames were lost. With 200 PMUs, the first 14 s of an unannounced change had no mark.
+
+**Cause.** All were split by station and handed on at once, and the backlog to the stores takes about 100,000. And the frames since the last configuration were capped at 16 MB.
+
+**Fix.** Frames that aren't live wait whole, with the split that they were released under, until the backlog is under a quarter full. The caps go by time, up to 128 MB.
+
+**What is left.** Those that wait die with their concentrator, so it takes the second path to save them.
+
+**Tests.** `test_a_pdcs_held_frames_wait_for_room_on_their_way_to_the_stores`; `ALargeStreamKeepsAMinuteOfFramesToo` in `tests/devices/session_test.cpp`.
+
+**Cost.** Memory: up to 128 MB held and as much unconfirmed for a stream, and 256 MB that wait.

@@ -1,0 +1,15 @@
+# Stations with one path missed estimates when their concentrator's certificate was retired
+
+**Found by** the project's own list of known issues.
+
+**How it showed.** A few estimates lacked them.
+
+**Cause.** The estimators close the links that have the old certificate, and the concentrator dials again within a quarter of a second.
+
+**Fix.** `credential retire` drains such a concentrator first, as `restart` does. A reader of a one-path TCP device also dials every 0.1 s for its first 8 s, where it backed off to 1.6 s while the last reader still held the device.
+
+**What is left.** It doesn't drain one that reads a plain device with one path: the move would lose frames for good, to save a few estimates. The quicker dial has no test of its own.
+
+**Tests.** `test_stations_with_one_path_are_elsewhere_when_a_concentrators_certificate_is_retired`.
+
+**Cost.** 2 s for each such concentrator.

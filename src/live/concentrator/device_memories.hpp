@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "agent/session_file.hpp"
+#include "node/node.hpp"
+
+namespace meridian::concentrator {
+
+// What the readers of pushing devices leave to this concentrator's next process, in files like an agent's.
+// Such a device may describe itself only once a minute. Without them a restart would hold its frames until
+// then, and forget those that the next configuration may show to be misread.
+class DeviceMemories {
+ public:
+  explicit DeviceMemories(node::Host& host);  // It blocks.
+
+  // For a new reader, which must last until `forget`. It blocks if an earlier process left files.
+  void restore(const std::string& stream, devices::DeviceReader& reader);
+  // These three pass over a stream that wasn't restored.
+  void forget(const std::string& stream);
+  void note_frame(const std::string& stream, ByteView frame, devices::Arrival arrival);
+  void note_configuration(const std::string& stream);
+  void tick();
+  void save_last();  // Once the workers have stopped. It blocks.
+
+ private:
+  struct Memory {
+    const devices::DeviceReader* reader = nullptr;
+    std::shared_ptr<agent::SessionFile> file;  // Jobs share it.
+    bool is_outdated = false;
+    bool has_held_frames = false;  // As saved.
+  };
+
+  node::Host& host_;
+  node::Worker &writing_, &syncing_;  // A write mustn't wait for a sync.
+  std::set<std::string> left_;        // The files that were there at the start.
+  std::map<std::string, Memory> memories_;
+  Duration synced_at_{};
+  bool is_saving_ = false;
+};
+
+}  // namespace meridian::concentrator
