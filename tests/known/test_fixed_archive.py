@@ -114,3 +114,16 @@ def test_a_site_that_has_filled_up_takes_another_store(lab):
     site.run("roster add", "store")
     site.launch("store-6")
     wait_for(lambda: site.says("caught_up", "store-6"), "the newcomer to catch up")
+
+
+def test_replay_confirms_estimates_after_the_model_error_has_changed(lab):
+    site = lab.simulated().begin()
+    span = let_pass(1)
+
+    def confirmed():
+        rows = rows_of(site.query("replay", *span))
+        return {(row["time"], row["version"]) for row in rows if row["outcome"] == "confirmed"}
+
+    before = wait_for(confirmed, "an estimate to be confirmed")
+    site.set("model_error", 0.1)
+    assert before <= confirmed()

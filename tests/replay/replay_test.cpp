@@ -110,21 +110,6 @@ TEST_F(Replay, FindsWhichOfConflictingFramesAnEstimateHad) {
   EXPECT_EQ(confirm().at(0).outcome, Verdict::confirmed);
 }
 
-// The second is saved by an estimator that has restarted with the new setting.
-TEST_F(Replay, ConfirmsEstimatesOfAnEarlierModelError) {
-  for (const Slot slot : {first, first + 1, first + 2}) archive_frames(slot);
-  publish(first, 1);
-  rig.change_site([](site::Site& site) { site.settings.model_error = 0; });
-  rig.world.run_for(100ms);
-  publish(first + 1, 1);
-  options.model_error = 0;
-  publish(first + 2, 1);
-  rig.change_site([](site::Site& site) { site.settings.model_error = 0.3; });
-  const auto results = confirm();
-  ASSERT_EQ(results.size(), 3U);
-  for (const auto& result : results) EXPECT_EQ(result.outcome, Verdict::confirmed) << result.slot - first;
-}
-
 TEST_F(Replay, HoldsAnOlderReleasesEstimateToItsSigmas) {
   format = wire::plain_format;
   const std::array errors_pu{0.0F, 1e-5F, 0.05F};

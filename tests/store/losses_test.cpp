@@ -188,12 +188,16 @@ TEST(Losses, OfAllFiveDisksAreKnownToAnEstimatorThatStartsLater) {
 TEST(Losses, OfFourDisksDoNotEndWithOneThatComesBack) {
   Rig rig;
   rig.shelve_past(3);
-  const auto image = rig.stores[3]->disk().image();
-  start_with_empty_disks(rig, 4);
+  const auto image = rig.stores[0]->disk().image();
+  for (SimulatedHost* store : std::span(rig.stores).first(4)) Rig::destroy(store);
+  for (SimulatedHost* store : std::span(rig.stores).first(4)) {
+    store->start();
+    rig.world.run_for(1s);
+  }
   ASSERT_TRUE(rig.wait_for("caught_up"));
-  rig.stores[3]->cut_power();
-  rig.stores[3]->disk().restore(image);
-  rig.stores[3]->start();
+  rig.stores[0]->cut_power();
+  rig.stores[0]->disk().restore(image);
+  rig.stores[0]->start();
   rig.world.run_for(20s);
   ASSERT_GT(rig.count_with_fewer_than_three_copies(), 0U);
   EXPECT_FALSE(rig.reader()
