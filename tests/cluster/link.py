@@ -9,7 +9,7 @@ from pathlib import Path
 
 from harness import PATIENCE_S, Cluster
 
-JOIN, PING, PONG = 0x01, 0x02, 0x03
+JOIN, PING, PONG, TENTATIVE_PONG = 0x01, 0x02, 0x03, 0x07
 
 
 def counted(data: bytes) -> bytes:
@@ -47,12 +47,12 @@ class Link:
         except (ConnectionError, ssl.SSLError):
             pass  # The next receive finds the link closed.
 
-    def receive(self, kind: int) -> bytes | None:
-        """The fields of the next message of this kind, or None if the node closes the link first."""
+    def receive(self, *kinds: int) -> bytes | None:
+        """The fields of the next message of such a kind, or None if the node closes the link first."""
         try:
             while len(length := self._input.read(4)) == 4:
                 message = self._input.read(struct.unpack("<I", length)[0])
-                if message[0] == kind:
+                if message[0] in kinds:
                     return message[1:]
         except (ConnectionError, ssl.SSLError):
             pass
@@ -60,5 +60,6 @@ class Link:
 
     def is_heard(self) -> bool:
         """Whether the link is still open once the node has handled all that was sent."""
+        self.send(TENTATIVE_PONG, bytes(16))  # An estimator that has just started asks for the time first.
         self.send(PING, bytes(8))
-        return self.receive(PONG) is not None
+        return self.receive(PONG, TENTATIVE_PONG) is not None
