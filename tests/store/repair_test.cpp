@@ -159,6 +159,18 @@ TEST(CatchUp, DoesNotCompareStandInsFramesAgain) {
   EXPECT_EQ(rig.stores[0]->metric_value("meridian_store_repair_bytes_total"), 0);
 }
 
+TEST(CatchUp, AtTheCapComparesAnyNumberOfWindows) {
+  Rig rig(1, one_shard());
+  flow_with_stalls(rig, 120s);
+  const auto cap_bytes = Rig::status(rig.stores[0])["sealed_bytes"].get<std::uint64_t>();
+  rig.change_site([&](site::Site& site) { site.settings.disk_cap_bytes = cap_bytes; });
+  rig.stores[0]->kill();
+  rig.stores[0]->disk().remove("compared");
+  rig.stores[0]->start();
+  EXPECT_TRUE(rig.wait_for("caught_up", 10s));
+  EXPECT_GT(rig.stores[0]->metric_value("meridian_store_repair_bytes_total"), 0);
+}
+
 TEST(CatchUp, DISABLED_DoesNotCompareStandInsFramesAgainWhenAllRestart) {
   Rig rig(1, one_shard());
   flow_with_stalls(rig, 60s);

@@ -353,7 +353,7 @@ void Repair::finish_pass(Instant now) {
   const bool hurry = changed || !is_caught_up() || !three_copies_ || could_write_off_;
   next_pass_ = {now, hurry ? between_passes_when_behind : between_passes};
   // Such a pass goes through all the pages that wait for room.
-  if (lacks_room_)
+  if (lacks_room_ && is_caught_up())
     next_pass_ = {now,
                   std::clamp(rest_when_short_of_room * (now - pass_->called_at), between_passes, patience)};
   pass_.reset();

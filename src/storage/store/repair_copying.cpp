@@ -247,6 +247,8 @@ void Repair::settle_shelved() {
     if (difference.missed_blocks) leave_unfinished(difference.window);
     const bool has_grown = pass.grown.erase(difference.window) > 0;
     if (difference.relieves) continue;
+    // Only to compare took no room.
+    if (!has_grown && difference.last_batch > 0) borrowed_for_.erase(difference.window);
     for (const auto& [shard, holdings] : difference.shards) {
       if (difference.missed_blocks) {
         pass.duties[shard].left_work = true;
