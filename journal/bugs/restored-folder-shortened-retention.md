@@ -10,6 +10,6 @@
 
 **Rejected.** Asking the stores while bundling: a backup has old bundles in it, which can be copied out as they are. Refusing to start: one reboot of every machine would then stop all saving.
 
-**What is left.** A store with a new disk has no record, but deletes nothing while three others keep a longer time. A change that only release 0.2 bundled has no date. Other settings still go back, which destroys nothing.
+**What is left.** An old `meridian.toml` that is copied to a machine alone counts as an edit there. A store with a new disk has no record, but deletes nothing while three others keep a longer time. A change that only release 0.2 bundled has no date. Other settings still go back, which destroys nothing.
 
 **Tests.** `tests/site/retention_date_test.cpp`, and `test_a_restored_folder_does_not_shorten_retention`.
