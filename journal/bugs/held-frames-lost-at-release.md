@@ -8,6 +8,8 @@
 
 **Fix.** Frames that aren't live wait whole, with the split that they were released under, until the backlog is under a quarter full. The caps go by time, up to 128 MB.
 
+The first version still lacked 23,080 frames 35 s after the release, on a crowded machine, with none logged as lost. The pace of backfill went by the number of stations with links, and now counts plain ones too.
+
 **What is left.** Those that wait die with their concentrator, so it takes the second path to save them.
 
 **Tests.** `test_a_pdcs_held_frames_wait_for_room_on_their_way_to_the_stores`; `ALargeStreamKeepsAMinuteOfFramesToo` in `tests/devices/session_test.cpp`.

@@ -274,6 +274,27 @@ TEST_F(SessionTest, ALargeStreamKeepsAMinuteOfFramesToo) {
   EXPECT_EQ(session->frames_held(), 3600U);
 }
 
+TEST_F(SessionTest, FramesThatBeginToComeFasterWaitForTheirConfiguration) {
+  Instant stamp = noon;
+  const auto receive_every = [&](Duration gap, int count) {
+    for (int i = 0; i < count; ++i) receive(sample_frame(stream, stamp += gap));
+  };
+  stream.data_rate = 10;
+  start(false);
+  receive_configuration();
+  receive_every(50ms, 5);  // It has never kept its rate.
+  receive_every(100ms, 5);
+  receive_every(60ms, 1);  // Its clock is set.
+  receive_every(100ms, 5);
+  EXPECT_EQ(session->frames_held(), 0U);
+  receive_every(20ms, 10);
+  EXPECT_EQ(session->frames_held(), 9U);
+  stream.data_rate = 50;
+  receive_configuration();
+  receive_every(20ms, 4);
+  EXPECT_EQ(volts, right(30));
+}
+
 TEST_F(SessionTest, AJumpWaitsForTheConfigurationButNotForLong) {
   start(true);
   receive_configuration();

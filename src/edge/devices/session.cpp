@@ -354,7 +354,21 @@ void Session::hand_on(Duration now, const c37118::Header& header, ByteView frame
   }
 }
 
-Session::Hold Session::reason_to_hold(Duration now, ByteView frame, Step step) {
+// Under the old rate, its frames would crowd the site's timestamps and put the good ones in conflict. One
+// short gap may be a clock that is set, and a device that never keeps its stated rate gives no sign at all.
+bool Session::has_quickened(const c37118::Header& header) {
+  const Instant stamp = time_of(header);
+  const double periods =
+      to_seconds(stamp - std::exchange(last_stamp_, stamp)) * configuration_->frames_per_second();
+  const double slack =
+      0.05 + to_seconds(1ms) * configuration_->frames_per_second();  // Stamps may be cut to that.
+  if (std::abs(periods - 1) <= slack) short_gaps_ = 0;
+  if (periods <= 0 || periods >= 1 - slack || !short_gaps_ || ++*short_gaps_ < 2) return false;
+  short_gaps_.reset();
+  return true;
+}
+
+Session::Hold Session::reason_to_hold(Duration now, const c37118::Header& header, ByteView frame, Step step) {
   if (frame.size() != data_frame_bytes_) {
     changes_announced_ = 0;
     handlers_.on_trouble("its data frames don't have the size that its configuration gives");
@@ -368,6 +382,7 @@ Session::Hold Session::reason_to_hold(Duration now, ByteView frame, Step step) {
   // sent the new configuration already.
   if (announced < before && (handlers_.send || !has_new_configuration)) return Hold::change;
   if (step == Step::exchange) return Hold::change;
+  if (has_quickened(header)) return Hold::announcement;
   if (!handlers_.send) return Hold::none;
   if (announced > before) return step == Step::jump ? Hold::change : Hold::announcement;
   if (step == Step::none || (jump_held_at_ && now - *jump_held_at_ < jump_interval)) return Hold::none;
@@ -388,7 +403,7 @@ void Session::on_data(Duration now, const c37118::Header& header, ByteView frame
   if (!fits || now - asked_at_ > jump_patience) let_jump_pass(now);
   if (hold_ == Hold::none) {
     const Step step = fits ? steps_.take(frame) : Step::none;
-    hold_ = reason_to_hold(now, frame, step);
+    hold_ = reason_to_hold(now, header, frame, step);
     passed_a_step_ |= hold_ == Hold::none && step != Step::none;
     if (hold_ == Hold::none) return hand_on(now, header, frame, {true, now});
     asks_ = 0;

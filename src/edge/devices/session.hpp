@@ -95,7 +95,8 @@ class Session {
   [[nodiscard]] bool takes_over(Duration now, const c37118::Configuration& lesser);
   void take_up(Duration now, c37118::Configuration next);
   void adopt(c37118::Configuration configuration);
-  Hold reason_to_hold(Duration now, ByteView frame, Step step);
+  bool has_quickened(const c37118::Header& header);
+  Hold reason_to_hold(Duration now, const c37118::Header& header, ByteView frame, Step step);
   void let_jump_pass(Duration now);
   void hand_on(Duration now, const c37118::Header& header, ByteView frame, Arrival arrival);
   void release_held(Duration now, std::size_t first);
@@ -140,6 +141,8 @@ class Session {
   StepDetector steps_;
   bool passed_a_step_ = false;  // Since the last configuration came.
   std::optional<Duration> jump_held_at_;
+  Instant last_stamp_;
+  std::optional<int> short_gaps_;  // Between stamps, in a row. Nothing until a gap has fitted the rate.
 
   Hold hold_ = Hold::change;
   std::deque<Kept> held_;

@@ -27,10 +27,11 @@ void ResendBudget::note_wanted(StationLink& link, int frames) const {
 void ResendBudget::begin_interval(const Load& load, const Stations& stations, bool saving) {
   ++intervals_;
   waiting_.clear();
-  int links = 0;
+  int streaming = 0;
   for (const auto& station : stations) {
+    // A plain device has backfill too, when its held frames are released.
+    streaming += station->link || station->frames_held > 0 ? 1 : 0;
     if (!station->link) continue;
-    ++links;
     station->link->pace.begin_interval(wait_, load.latest_wake <= wake_lateness_max);
     StationLink::Resends& resends = station->link->resends;
     resends.wished = resends.wanted > 0;
@@ -48,7 +49,7 @@ void ResendBudget::begin_interval(const Load& load, const Stations& stations, bo
                        load.slowest_live_save > std::max(save_patience_least, 2 * usual_save_);
   const bool used = !waiting_.empty() || load.backfill_waiting > 0;
   const auto share = [&](double part) {
-    return static_cast<int>(part * std::max(links * frames_per_interval_, live_frames_least));
+    return static_cast<int>(part * std::max(streaming * frames_per_interval_, live_frames_least));
   };
   const int grown = std::min(budget_ + share(growth_share), used ? share(budget_max_share) : budget_idle);
   // While nothing is saved, every station builds up a backlog. They must not all begin on it at once. And on
