@@ -79,3 +79,7 @@ def test_a_tenth_of_the_stations_bound_a_quarter_of_the_buses(lab):
 
 def test_a_fifth_of_the_stations_anchor_a_fifth_of_a_small_grid(lab):
     unit(lab, "estimation", "AFifthOfTheStationsAnchorAFifthOfASmallGrid")
+
+
+def test_a_bound_holds_in_a_frame_that_straddles_a_trip(lab):
+    unit(lab, "estimation", "ABoundHoldsInAFrameThatStraddlesATrip")

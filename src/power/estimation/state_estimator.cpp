@@ -105,7 +105,7 @@ struct StateEstimator::Parts {
     inferred_flows.doubt(time, solve, selection);
     doubt_rival_branches(layout, intake.values_pu(), model_error, full_solve.problem(), full_solve.solution(),
                          selection);
-    for (const BranchIndex line : faulted) selection.set_branch(line, BranchState::in_doubt);
+    fault_draws.doubt(faulted, selection);
     branches.doubt_unwitnessed(intake.bits(), intake.values_pu(), selection);
     return selection.changes() != changes;
   }

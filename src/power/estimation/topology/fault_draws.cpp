@@ -11,7 +11,9 @@ namespace {
 
 // Protection clears any short circuit sooner. A step that lasts is a load's or a generator's.
 constexpr Duration fault_length_max = 2s;
-constexpr double memory_s = 0.3;
+// The usual injection follows a swing, but not the few frames over which a meter's filter spreads a fault.
+constexpr double memory_s = 0.06;
+constexpr double unrest_memory_s = 0.5;
 constexpr double sagged_share = 0.9;  // Of the case's voltage, or of 1 pu if that is less.
 constexpr int exposed_hops = 4;
 constexpr grid::InjectionRange anything{{-solver::absent, -solver::absent}, {solver::absent, solver::absent}};
@@ -84,8 +86,9 @@ grid::InjectionRange FaultDraws::limits_of(BusIndex bus, const Solved& solved,
 FaultDraws::Memory FaultDraws::recall(BusIndex bus, std::int64_t gaps) const {
   const Memory& memory = memories_[bus];
   if (memory.seen < time_ - fault_length_max || memory.seen > time_ + fault_length_max)
-    return {.gaps = gaps, .seen = time_, .steady = time_};
-  return memory.gaps == gaps ? memory : Memory{.gaps = gaps, .seen = time_, .steady = memory.steady};
+    return {.gaps = gaps, .seen = time_};
+  return memory.gaps == gaps ? memory
+                             : Memory{.gaps = gaps, .seen = memory.seen, .stepped_s = memory.stepped_s};
 }
 
 grid::InjectionRange FaultDraws::usual_of(BusIndex bus, const Memory& memory, const Solved& solved,
@@ -112,24 +115,30 @@ bool FaultDraws::is_put_down_to_trips(BusIndex bus, const Solved& solved, const 
 
 bool FaultDraws::has_stepped(BusIndex bus, const Solved& solved, const Selection& selection) {
   if (solved.solution.variances[bus] == solver::absent) {
-    seen_[bus] = memories_[bus];
+    // It keeps its memory while it has no value, as its line may be closed onto the fault again.
+    seen_[bus] = recall(bus, memories_[bus].gaps);
+    seen_[bus].seen = time_;
     return false;
   }
   const Injection now = injection_at(bus, solved, selection);
   Memory& memory = seen_[bus] = recall(bus, now.gaps);
-  const double gap_s = to_seconds(time_ - std::exchange(memory.seen, time_));
-  if (memory.usual_pu && std::norm(now.known_pu - *memory.usual_pu) <= square(fault_current_min_pu)) {
-    const double share = std::clamp(gap_s / memory_s, 0.0, 1.0);
-    *memory.usual_pu += share * (now.known_pu - *memory.usual_pu);
+  const double gap_s = std::max(0.0, to_seconds(time_ - std::exchange(memory.seen, time_)));
+  const double step_min_pu = fault_current_min_pu + 2 * memory.unrest_pu;
+  if (memory.usual_pu && std::norm(now.known_pu - *memory.usual_pu) <= square(step_min_pu)) {
+    const Complex miss_pu = now.known_pu - *memory.usual_pu;
+    const double share = std::min(gap_s / memory_s, 1.0);
+    *memory.usual_pu += share * miss_pu;
     memory.error_pu *= 1 - share;
-    memory.steady = time_;
+    memory.unrest_pu += std::min(gap_s / unrest_memory_s, 1.0) * (size_of(miss_pu) - memory.unrest_pu);
+    memory.stepped_s = 0;
     return false;
   }
   const Balance::Part sum = balance_at(layout_, solved, selection, model_error_, bus).sum;
-  const bool fits = is_within(sum, usual_of(bus, memory, solved, selection), fault_current_min_pu);
-  if (time_ - memory.steady <= fault_length_max && (memory.usual_pu || !fits))
+  const bool fits = is_within(sum, usual_of(bus, memory, solved, selection), step_min_pu);
+  memory.stepped_s += gap_s;
+  if (from_seconds(memory.stepped_s) <= fault_length_max + 1ms && (memory.usual_pu || !fits))
     return !fits && !is_put_down_to_trips(bus, solved, selection);
-  memory = {now.known_pu, sum.allowance_pu.real(), now.gaps, time_, time_};
+  memory = {now.known_pu, sum.allowance_pu.real(), memory.unrest_pu, now.gaps, time_};
   return false;
 }
 
@@ -178,6 +187,22 @@ std::vector<BranchIndex> FaultDraws::find(Instant time, const Solved& solved, co
     }
   }
   return lines;
+}
+
+// Doubt of a branch whose meters are silent is remembered as their last word, so such a line only loses the
+// zero injections at its ends. That has the same effect on the solve.
+void FaultDraws::doubt(std::span<const BranchIndex> lines, Selection& selection) const {
+  const auto was_delivered = [&](ChannelIndex channel) { return selection.was_delivered(channel); };
+  for (const BranchIndex line : lines) {
+    if (layout_.currents_on[line].empty() || std::ranges::any_of(layout_.currents_on[line], was_delivered)) {
+      selection.set_branch(line, BranchState::in_doubt);
+      continue;
+    }
+    for (const BusIndex bus : {layout_.branches[line].from, layout_.branches[line].to}) {
+      if (const RowIndex row = layout_.rows->zero_injection_row(bus); row >= 0)
+        selection.demote(row, Standing::excluded, Reason::branch_in_doubt);
+    }
+  }
 }
 
 void FaultDraws::remember(Instant time) {

@@ -22,6 +22,8 @@ class FaultDraws {
   // nothing like today's.
   std::vector<BranchIndex> find(Instant time, const Solved& solved, const Selection& selection,
                                 bool limits_fit);
+  // Takes those lines out of the solve.
+  void doubt(std::span<const BranchIndex> lines, Selection& selection) const;
   // Keeps what the last `find` saw. Only for a timestamp later than all before it.
   void remember(Instant time);
 
@@ -33,9 +35,10 @@ class FaultDraws {
   struct Memory {
     std::optional<Complex> usual_pu;  // Until the bus has been seen steady, its limits stand in.
     double error_pu = 0;              // Of that.
+    double unrest_pu = 0;             // How far it has lately been from that on average, as in a swing.
     std::int64_t gaps = 0;
     Instant seen = Instant::min();
-    Instant steady = Instant::min();  // When it was last near the usual.
+    double stepped_s = 0;  // For how long it has been seen away from the usual.
   };
 
   [[nodiscard]] Injection injection_at(BusIndex bus, const Solved& solved, const Selection& selection) const;
@@ -55,8 +58,8 @@ class FaultDraws {
   std::span<const std::int32_t> spurs_;
   double model_error_;
   Team& team_;
-  std::vector<Memory> memories_,
-      seen_;  // By bus. The second is what the last `find` would make of the first.
+  std::vector<Memory> memories_;  // By bus.
+  std::vector<Memory> seen_;      // What the last `find` would make of those.
   bool limits_fit_ = true;
   Instant time_ = Instant::min();
 };

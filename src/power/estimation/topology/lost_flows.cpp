@@ -11,6 +11,10 @@ namespace meridian::estimation {
 namespace {
 
 constexpr double memory_s = 0.3;
+// A meter's filter spreads a trip over this long. A swing takes longer to bring a steady flow to nothing.
+constexpr float fall_max_s = 0.1F;
+constexpr double fall_seen_min_pu = 0.03;  // Noise doesn't take such a flow anywhere near nothing.
+constexpr float surge_max_s = 1;           // A flow that lasts no longer may be a short circuit's.
 
 // A flow that swings through zero is small just before, and still falling. A short circuit may lower one too,
 // or raise its average, but in one step.
@@ -124,14 +128,14 @@ void LostFlows::remember(Instant time, std::span<const Complex> values_pu, const
   const double gap_s = last_ == Instant::min() ? memory_s : to_seconds(time - last_);
   last_ = time;
   for (const ChannelIndex channel : incidental_) flows_[channel].slight = true;
-  const auto share = static_cast<float>(std::min(gap_s / memory_s, 1.0));
   team_.run_ranges(layout_.channel_count, 2048, [&](ChannelIndex begin, ChannelIndex end) {
-    follow(values_pu, delivered, share, begin, end);
+    follow(values_pu, delivered, static_cast<float>(gap_s), begin, end);
   });
 }
 
-void LostFlows::follow(std::span<const Complex> values_pu, const Selection& delivered, float share,
+void LostFlows::follow(std::span<const Complex> values_pu, const Selection& delivered, float gap_s,
                        ChannelIndex begin, ChannelIndex end) {
+  const float share = std::min(gap_s / static_cast<float>(memory_s), 1.0F);
   for (ChannelIndex channel = begin; channel < end; ++channel) {
     Memory& flow = flows_[channel];
     const Flow seen =
@@ -155,10 +159,17 @@ void LostFlows::follow(std::span<const Complex> values_pu, const Selection& deli
               clearly_flows(layout_, channel, values_pu[channel], values_pu[voltage]);
     }
     flow.watched = true;
-    flow.slight = false;
+    flow.busy_s = flow.lost ? 0 : flow.busy_s + gap_s;
+    flow.slight = flow.usually_idle && flow.busy_s < surge_max_s;
+    const bool keeps_its_size =
+        2 * squared >= flow.usual_squared || std::abs(squared - flow.last_squared) < squared / 10;
+    flow.unsteady_s = keeps_its_size ? 0 : flow.unsteady_s + gap_s;
+    const bool may_be_tripping = flow.carried && !keeps_its_size && flow.unsteady_s <= fall_max_s &&
+                                 flow.usual_squared > square(fall_seen_min_pu);
     flow.usual_squared += share * (squared - flow.usual_squared);
     const bool is_telling = !flow.usually_idle || flow.usual_squared > square(small_flow_pu);
-    flow.carried = flows && is_telling && !is_fading(squared, flow.last_squared, flow.usual_squared);
+    flow.carried = may_be_tripping ||
+                   (flows && is_telling && !is_fading(squared, flow.last_squared, flow.usual_squared));
     flow.last_squared = squared;
   }
 }

@@ -42,6 +42,8 @@ class LostFlows {
   struct Memory {
     float usual_squared = 0;  // |I|², averaged over the last moments.
     float last_squared = 0;
+    float unsteady_s = 0;     // Since it last kept its size.
+    float busy_s = INFINITY;  // Since it was last seen idle.
     bool carried = false;
     bool lost = false;
     bool usually_idle = false;  // Then it is no surprise if a small flow comes and goes.
@@ -49,7 +51,7 @@ class LostFlows {
     bool watched = false;       // It was read just before. If it has lost its flow, that was seen to fall.
   };
 
-  void follow(std::span<const Complex> values_pu, const Selection& delivered, float share, ChannelIndex begin,
+  void follow(std::span<const Complex> values_pu, const Selection& delivered, float gap_s, ChannelIndex begin,
               ChannelIndex end);
   [[nodiscard]] BranchState outcome_for(BranchIndex branch, const Inquest& inquest,
                                         std::span<const Complex> values_pu) const;

@@ -1,0 +1,22 @@
+# Events that were no single clean step
+
+Found by a model trying to break [the test for short circuits](unchecked-in-a-short-circuit.md), with readings that pass through a PMU's filter. All our own events had been one ideal step. The tests are in `tests/estimation/passing_events_test.cpp`.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A spur of 30 MW tripped, and kept 1.03 pu for good: 3 of 10 times with a window of two cycles, and always with five. | The filter's tail passed for a swing through zero. | A flow that was steady within the last 0.1 s still counts as carried. |
+| New with that test: a smooth swing of 8° left a plant dark 30% of the time. | The usual injection lagged by 0.3 s, and stopped once it was 1 pu behind. | It lags by 0.06 s, and the threshold grows by twice its recent miss. |
+| New with that test: a step beside a silent station left a bus dark until the station was back. | Doubt of a line is remembered as its silent meter's last word. | Such a line only loses the zero injections at its ends. |
+| A line that was closed onto its fault again after 2 s left a bus 0.96 pu off. | The time without a value counted as a step that had lasted, and then the memory was dropped. | Only the time that a step is seen counts, and the memory is kept. |
+| An idle line that had carried a fault's current was named for good. | Its return to idle was a lost flow. | A flow that lasted under a second is excused between live buses. |
+
+The threshold goes by the mean miss, as the largest would have let a filtered fault raise it ahead of itself. The cost: a swing of 2 Hz or so can get a line doubted for the frame in which its flow is nothing.
+
+## Still open: a bound in the frame that straddles the event
+
+| A signed meter on the line to a spur reads 0.03 pu, after 0.3 | The spur's voltage |
+|---|---|
+| Its load has fallen to a tenth | 1.0 pu |
+| The line tripped, and a tenth of the meter's window lay before that | 0, or 0.1 through the same filter |
+
+So one frame can't tell. Only the frames before can, and a bound must follow from its own timestamp so that it can be computed again. A finding that takes the circle from a spur whose current has just stepped would do. It wasn't tried.
