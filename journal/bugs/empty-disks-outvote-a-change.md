@@ -6,10 +6,11 @@
 
 **Cause.** Any peer whose list had been seen counted toward being in touch, also one that had forgotten everything.
 
-**Fix.** A store or estimator with no file `changes-fetched` is blank, and says so with a pair of flags that older releases take for mere news. It counts once a node that is in touch has given it its list.
+**Fix.** A store or estimator that starts on an empty disk is blank, keeps the file `changes-unfetched` while it is, and says so with a pair of flags that older releases take for mere news. It counts once a node that is in touch has given it its list.
 Three blank nodes of one group count each other, as that is a new site, or more than the two losses that are promised.
 
-**What failed.** Waiting for every store, as deletion does, would stop a site that starts with one machine down. Old disks can't be treated so: they look like a power cut, after which four estimators must be enough.
+**What failed.** The first version had a file for the opposite, so a tester found that disks of 0.2 counted as empty, and a power cut in mid-upgrade stopped the site (`Keeper.TheDiskOfAnOlderReleaseIsNotBlank`).
+Waiting for every store, as deletion does, would stop a site that starts with one machine down. Old disks can't be treated so: they look like a power cut, after which four estimators must be enough.
 
 **Tests.** `Keeper.NodesWithEmptyDisksWaitForTheLastHolderOfAChange`, `Keeper.ANewSiteStartsWithOneMachineDown`, `Estimators.NodesWithEmptyDisksDoNotOutvoteASavedTap`.
 

@@ -13,6 +13,9 @@ incident, because programs of 0.2 stop fetching changes at an action that they d
 **What failed.** These were argued and dropped. Letting the later of two records win: the later one can be the stranded one. A second record that confirms each saved change: it doubles the audit, and a node that catches up would void
 changes until their confirmations came. Paxos with the record at the stores: megabytes inside a lease of a second, and a change that nobody had could be completed days later.
 
-**Tests.** `StrandedChanges.*` in `changes/keeper_test.cpp`, and `test_a_change_that_only_a_lost_node_had_undoes_no_saved_one`. The expected failure wanted the second change saved at one submission; it now takes the overruling first.
+A tester found that the keys of an overruled `key rotate` stayed in the folder and went into bundles. A command now puts keys in place only once its change is saved, or a later one finds it at the nodes, and a key that the site
+lacks after an overruling counts as lost.
+
+**Tests.** `test_no_bundle_gets_the_key_of_an_overruled_change`, `StrandedChanges.*` in `changes/keeper_test.cpp`, and `test_a_change_that_only_a_lost_node_had_undoes_no_saved_one`. The expected failure wanted the second change saved at one submission; it now takes the overruling first.
 
 **Cost.** One more sync at most stores, and up to 10 ms, for each change of the model, roster or station keys. These are refused while most stores can't write. A command of 0.2 can't overrule, and is refused until a newer one has.

@@ -397,6 +397,21 @@ TEST(Keeper, ANewSiteStartsWithOneMachineDown) {
   }
 }
 
+TEST(Keeper, TheDiskOfAnOlderReleaseIsNotBlank) {
+  Cluster cluster;
+  for (const site::NodeSpec& node : cluster.site->nodes) {
+    world::SimulatedHost& host = cluster[node.name];
+    host.kill();
+    if (node.name.ends_with("-1") || node.name.ends_with("-2")) {
+      host.disk().restore({});
+      host.disk().replace_whole("its own file", {});
+    }
+    if (!node.name.ends_with("-5")) host.start();
+  }
+  cluster.world.run_for(3s);
+  EXPECT_EQ(cluster.submit("store-4", cluster.next_switching()), Result::saved);
+}
+
 TEST(Keeper, NodesWithEmptyDisksWaitForTheLastHolderOfAChange) {
   Cluster cluster;
   const auto on_machines = [&](std::string_view numbers, const auto& act) {

@@ -292,12 +292,18 @@ def test_a_staged_model_undoes_no_station_that_was_added_or_removed_since(lab):
     site.run("station remove", 1)
     assert "station 1 was removed" in site.run("model activate", "first", check=False).stderr
     stage("second", 0.003)
+    site.run("model activate", "second", "--at", iso(time.time() + 3600))
     write_rows(site.logs / "s.csv", [{"station": 999}])
     write_rows(site.logs / "c.csv", [{"station": 999, "channel": "V", "kind": "V", "bus": 1}])
     site.run("station add", "--stations", site.logs / "s.csv", "--channels", site.logs / "c.csv")
     assert "station 999 was added" in site.run("model activate", "second", check=False).stderr
     site.run("model stage", site.logs / "second", "meant")
     site.run("model activate", "meant")
+    site.run("station add", "--stations", site.logs / "s.csv", "--channels", site.logs / "c.csv")
+    stage("third", 0.004)
+    site.run("station remove", 999)
+    site.run("station add", "--stations", site.logs / "s.csv", "--channels", site.logs / "c.csv")
+    assert "station 999 was added" in site.run("model activate", "third", check=False).stderr
 
 
 def test_commands_that_refresh_an_agents_bundle_at_once_leave_it_whole(lab):
@@ -319,3 +325,19 @@ def test_releasing_a_hold_frees_no_other_span_unasked(lab):
     assert "T10:00" in refused.stderr and "T14:00" in refused.stderr
     site.run("hold", "trip", "--release", "--all")
     assert "no hold is named" in site.run("hold", "trip", "--release", check=False).stderr
+
+
+def test_no_bundle_gets_the_key_of_an_overruled_change(lab):
+    site = lab.simulated("--signed-share", 1).begin()
+    unaware = back_up(site)
+    site.run("key rotate", 1)
+    site.kill(*site.nodes)
+    # As if only this folder and a lost node had it.
+    for file in (site.folder / "data").glob("*/change-*"):
+        file.unlink()
+    shutil.rmtree(site.folder / "changes")
+    site.launch(*site.nodes)
+    wait_for(lambda: meridian("key", "rotate", unaware, 2, check=False).returncode == 0, "a change")
+    assert "credential renew" in site.run("bundle", "--stations", 1, check=False).stderr
+    site.run("credential renew", "admin")
+    site.run("bundle", "--stations", 1)

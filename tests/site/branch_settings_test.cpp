@@ -104,6 +104,30 @@ TEST_F(SetBranches, ASettingGoesWithALineThatIsRebuiltByWayOfAModelWithBoth) {
   EXPECT_EQ(states(), "-");
 }
 
+TEST_F(SetBranches, ASwitchThatNamesNoCircuitLeavesThoseOfOtherModelsAlone) {
+  activate({line("1")});
+  admit({SetSwitch{slot + 50, name(), true}});
+  activate({line("1"), line("2", 0.2)});
+  admit({SetSwitch{slot, name("2"), false}});
+  EXPECT_EQ(states(), "-o");
+  activate({line("1")});
+  admit({SetSwitch{slot, name(), {}}});
+  activate({line("1"), line("2", 0.2)});
+  EXPECT_EQ(states(), "-o");
+}
+
+TEST_F(SetBranches, ASwitchStaysThroughCorrectedImpedancesAndTheirRollbacks) {
+  for (const double first_pu : {0.2, 0.3}) {
+    activate({line("1", first_pu), line("2", 0.2)});
+    admit({SetSwitch{slot, name("2"), false}});
+    for (const double factor : {1.1, 1.0, 1.2, 1.1, 1.3, 1.2}) {
+      activate({line("1", first_pu * factor), line("2", 0.2 * factor)}, 0);
+      EXPECT_EQ(states(), "-o") << first_pu << " " << factor;
+      ++slot;
+    }
+  }
+}
+
 TEST_F(SetBranches, EqualCircuitsKeepTheirOrder) {
   activate({line("1"), line("2")});
   admit({SetSwitch{slot, name("1"), false}});

@@ -261,13 +261,8 @@ Digest Desk::commit(const Draft& draft) {
   if (saved) warn_if_late(*change, site_->settings.rate);
   if (saved) tell_banned(*change);
   if (saved && draft.before_secrets) draft.before_secrets();
-  if (!saved) try_refresh();
-  if (site::is_overruled(*site_, change->id)) {
-    secrets.discard();
-    throw Error("the change {} was left with a lost node, and is void; run this again",
-                site::abbreviate(change->id));
-  }
-  if (has(change)) {
+  // Otherwise it may yet be overruled, so its secrets wait for a command that finds it at the nodes.
+  if (saved) {
     // Secrets first: on a trial site, `meridian up` starts a new node as soon as its change is filed.
     std::optional<std::filesystem::path> overtaken;
     try {

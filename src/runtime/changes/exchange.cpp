@@ -3,11 +3,14 @@
 #include <algorithm>
 
 #include "base/log.hpp"
+#include "site/retention_date.hpp"
 
 namespace meridian::changes {
 namespace {
 
-constexpr const char* not_blank_name = "changes-fetched";  // An empty file.
+// One empty file, which is renamed. A disk with neither is new, or else an older release's.
+constexpr const char* blank_name = "changes-unfetched";
+constexpr const char* not_blank_name = "changes-fetched";
 constexpr std::size_t fetches_max = 16;
 constexpr Duration pause_after_failed_save = 5s;
 // Between a concentrator's or a gateway's pieces while only estimators have the change. A model is megabytes,
@@ -15,6 +18,13 @@ constexpr Duration pause_after_failed_save = 5s;
 constexpr Duration pause_for_stores = 200ms;
 // A peer that asks without reading is dropped, before it can fill this node's memory.
 constexpr std::size_t backlog_bytes_max = 16 << 20;
+
+bool shows_blankness(const std::vector<std::string>& names) {
+  const auto is_older = [](const std::string& name) {
+    return name != site::retention_date_name && !name.ends_with(".draft");  // These may precede the mark.
+  };
+  return std::ranges::count(names, blank_name) > 0 || std::ranges::none_of(names, is_older);
+}
 
 }  // namespace
 
@@ -29,10 +39,11 @@ std::vector<site::ChangePtr> Exchange::load(const std::vector<site::ChangePtr>& 
   std::vector<site::ChangePtr> changes;
   try {
     changes = site::read_changes(host_.disk());
-    is_blank_ = is_blank_ && !host_.disk().open(not_blank_name);
+    is_blank_ = is_blank_ && shows_blankness(host_.disk().list());
   } catch (const DiskError& error) {
     log::warn("could not read the site's changes, so they must come from other nodes: {}", error.what());
   }
+  if (is_blank_) mark_as_blank(true);
   std::set<Digest> trusted;
   for (const site::ChangePtr& change : known) trusted.insert(change->id);
   const std::size_t foreign = std::erase_if(changes, [&](const site::ChangePtr& change) {
@@ -97,21 +108,26 @@ void Exchange::vouch() {
 }
 
 // Its peers may count it as soon as it has every change in memory, as they do any other. The file is for its
-// next life, and follows the changes to the disk.
+// next life, and is renamed only once the changes are on the disk.
 void Exchange::end_blankness() {
   has_all_ = has_all_ || (!vouchers_.empty() && !is_fetching());
   if (!has_all_) return;
   if (std::exchange(is_blank_, false)) {
-    needs_mark_ = true;
+    needs_unmarking_ = true;
     for (const node::Peer peer : linked_) send_list(peer);
   }
-  if (!unsaved_.empty() || !std::exchange(needs_mark_, false)) return;
+  if (unsaved_.empty() && std::exchange(needs_unmarking_, false)) mark_as_blank(false);
+}
+
+void Exchange::mark_as_blank(bool is_blank) {
   disk_worker_.submit(
-      [&disk = host_.disk()] {
+      [&disk = host_.disk(), is_blank] {
         try {
-          disk.replace_whole(not_blank_name, {});
+          if (is_blank) return disk.replace_whole(blank_name, {});
+          disk.rename(blank_name, not_blank_name);
+          disk.sync_names();
         } catch (const Error& error) {
-          log::warn("could not note that it has the site's changes: {}", error.what());
+          log::warn("could not note whether it has the site's changes: {}", error.what());
         }
       },
       {});

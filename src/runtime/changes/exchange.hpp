@@ -73,11 +73,12 @@ class Exchange {
   void ask(const Digest& id, Fetch& fetch);
   void save_next();
   void end_blankness();
+  void mark_as_blank(bool is_blank);
 
   node::Host& host_;
   bool is_source_;
   bool is_blank_;
-  bool needs_mark_ = false;
+  bool needs_unmarking_ = false;
   bool has_all_ = false;  // It has had every saved change in memory.
   node::Worker& disk_worker_;
   Handlers handlers_;

@@ -95,20 +95,30 @@ std::optional<MeantBranch> MeantBranch::find(const BranchName& name, Circuits pa
   if (found.size() != 1) return std::nullopt;
   MeantBranch meant;
   meant.index_ = found.front();
-  meant.first_from_bus_ = parallel[meant.index_].from_bus;
+  meant.first_ = parallel;
+  meant.first_index_ = meant.index_;
   meant.name_before_ = parallel[meant.index_].branch.circuit;
   meant.parallel_ = std::move(parallel);
   return meant;
 }
 
-bool MeantBranch::is_among(const Circuits& circuits) const {
-  return std::ranges::equal(parallel_, circuits, [](const Circuit& one, const Circuit& other) {
+bool MeantBranch::was_set_among(const Circuits& circuits) const {
+  return std::ranges::equal(first_, circuits, [](const Circuit& one, const Circuit& other) {
     return is_alike(one.branch, other.branch) && one.branch.circuit == other.branch.circuit &&
            one.from_bus == other.from_bus;
   });
 }
 
 void MeantBranch::follow(Circuits next) {
+  if (was_set_among(next)) {
+    parallel_ = std::move(next);
+    index_ = first_index_;
+    name_before_ = parallel_[index_].branch.circuit;
+    former_.clear();
+    is_gone_ = false;
+    is_sure_ = true;
+    return;
+  }
   auto [position, is_sure] = successor_of(parallel_, index_, next);
   const grid::Branch& branch = parallel_[index_].branch;
   // What looks like a new impedance is another circuit that has come back.
@@ -119,8 +129,10 @@ void MeantBranch::follow(Circuits next) {
   is_sure_ = is_sure || is_gone_;
   is_gone_ = !position || (is_gone_ && !(is_sure && is_alike(next[*position].branch, branch)));
   if (is_gone_) return;
-  for (std::size_t at = 0; at < parallel_.size(); ++at) {
-    if (at != index_ && alike(next, parallel_[at].branch).empty()) former_.push_back(parallel_[at]);
+  for (const Circuit& other : parallel_) {
+    if (next.size() < parallel_.size() && !is_alike(other.branch, branch) &&
+        alike(next, other.branch).empty())
+      former_.push_back(other);
   }
   parallel_ = std::move(next);
   index_ = *position;

@@ -25,15 +25,15 @@ class MeantBranch {
   // Nothing if the name fits no one circuit.
   static std::optional<MeantBranch> find(const BranchName& name, Circuits parallel);
 
-  // Whether these are the circuits that it was last among, so that the models between don't matter.
-  [[nodiscard]] bool is_among(const Circuits& circuits) const;
+  // Whether these are the circuits that it was set among, so that the models between don't matter.
+  [[nodiscard]] bool was_set_among(const Circuits& circuits) const;
   // To the next model. A circuit that has gone comes back only as it was, as at a rollback.
   void follow(Circuits next);
 
   [[nodiscard]] std::optional<std::size_t> position() const {
     return is_gone_ ? std::nullopt : std::optional(index_);
   }
-  [[nodiscard]] bool is_turned() const { return parallel_[index_].from_bus != first_from_bus_; }
+  [[nodiscard]] bool is_turned() const { return parallel_[index_].from_bus != first_[first_index_].from_bus; }
   // These two are of the latest step.
   [[nodiscard]] bool is_sure() const { return is_sure_; }
   [[nodiscard]] const std::string& name_before() const { return name_before_; }
@@ -42,7 +42,8 @@ class MeantBranch {
   Circuits parallel_;  // In the last model that had it.
   Circuits former_;    // Others that it has been beside, and that have left since.
   std::size_t index_ = 0;
-  std::int32_t first_from_bus_ = 0;
+  Circuits first_;
+  std::size_t first_index_ = 0;
   bool is_gone_ = false;
   bool is_sure_ = true;
   std::string name_before_;

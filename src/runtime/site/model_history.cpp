@@ -3,7 +3,6 @@
 #include <zstd.h>
 
 #include <algorithm>
-#include <ranges>
 
 #include "grid/model_codec.hpp"
 #include "grid/topology.hpp"
@@ -155,7 +154,7 @@ std::vector<std::optional<MeantBranch>> ModelHistory::follow(const Steps& settin
       if (places[index] != place) continue;
       const BranchName& name = *branch_named_by(*settings[index]->action);
       meant[index] = MeantBranch::find(name, circuits_in(place, name));
-      if (meant[index] && !meant[index]->is_among(base.circuits_for(name))) moving.push_back(index);
+      if (meant[index] && !meant[index]->was_set_among(base.circuits_for(name))) moving.push_back(index);
     }
   }
   return meant;
@@ -168,33 +167,18 @@ BranchSettings ModelHistory::edit(grid::Network& network, const grid::Network& b
                        [](const Step* step) { return std::holds_alternative<ActivateModel>(*step->action); });
   const bool always_follow = is_candidate || (!activations.empty() && activations.back()->follows_branches);
 
-  // Backwards: a switch that names no circuit was set on the only one, so earlier ones there no longer
-  // matter. If it is a release, no model need be unpacked for them.
-  Steps in_effect, followed;
-  std::set<std::pair<std::int32_t, std::int32_t>> overridden;
-  for (const Step* step : steps | std::views::reverse) {
-    const BranchName* name = branch_named_by(*step->action);
-    if (name == nullptr) continue;
-    const bool follows = always_follow || step->follows_branches;
-    if (std::holds_alternative<SetSwitch>(*step->action)) {
-      const std::pair<std::int32_t, std::int32_t> buses = std::minmax(name->bus, name->to_bus);
-      if (overridden.contains(buses)) continue;
-      if (follows && name->circuit.empty()) overridden.insert(buses);
-      if (follows && name->circuit.empty() && is_release(*step->action)) continue;
-    }
-    in_effect.push_back(step);
-    if (follows) followed.push_back(step);
-  }
+  const auto follows = [&](const Step* step) { return always_follow || step->follows_branches; };
+  Steps all, followed;
+  std::ranges::copy_if(steps, std::back_inserter(all),
+                       [](const Step* step) { return branch_named_by(*step->action) != nullptr; });
+  std::ranges::copy_if(all, std::back_inserter(followed), follows);
 
   BranchSettings settings(network, base);
-  std::vector<std::optional<MeantBranch>> meant = follow(followed, activations, settings, is_candidate);
-  for (const Step* step : in_effect | std::views::reverse) {
-    std::optional<MeantBranch> own;
-    if (always_follow || step->follows_branches) {
-      own = std::move(meant.back());
-      meant.pop_back();
-    }
-    own ? settings.apply(*step->action, *own) : settings.apply(*step->action);
+  const std::vector<std::optional<MeantBranch>> meant = follow(followed, activations, settings, is_candidate);
+  auto next = meant.begin();
+  for (const Step* step : all) {
+    const std::optional<MeantBranch>* own = follows(step) ? &*next++ : nullptr;
+    own != nullptr && *own ? settings.apply(*step->action, **own) : settings.apply(*step->action);
   }
   return settings;
 }

@@ -19,6 +19,18 @@ bool is_lost(const std::filesystem::path& file, bool is_needed, const std::funct
   }
 }
 
+// A command may have put a change's keys in place, having reached the one node that had it, before it was
+// overruled.
+bool is_void_key(const site::Site& site, StationId station) {
+  if (site.history->overruled.empty()) return false;
+  const site::StationKey held = site::public_part(station, site::station_secret(site, station));
+  return std::ranges::none_of(
+      std::ranges::equal_range(site.station_keys, station, {}, &site::StationKey::station),
+      [&](const site::StationKey& key) {
+        return key.key_id == held.key_id && key.public_key == held.public_key;
+      });
+}
+
 }  // namespace
 
 LostSecrets find_lost_secrets(const site::Site& site) {
@@ -54,8 +66,10 @@ LostSecrets find_lost_secrets(const site::Site& site) {
         key.key_id > 1 || !std::ranges::binary_search(site.history->origin->station_keys, key.station, {},
                                                       &site::StationKey::station);
     if (is_lost(site::station_secret_file(site.folder, key.station),
-                is_later && signers.contains(key.station),
-                [&] { return has_end(key) && site::station_secret(site, key.station).key_id == key.key_id; }))
+                is_later && signers.contains(key.station), [&] {
+                  return (has_end(key) && site::station_secret(site, key.station).key_id == key.key_id) ||
+                         is_void_key(site, key.station);
+                }))
       lost.stations.push_back(key.station);
   }
   return lost;

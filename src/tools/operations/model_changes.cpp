@@ -112,31 +112,41 @@ std::vector<Need> needs_at_activation(const site::Site& site, const grid::Model&
 // `remove`. For one that has been active, that is what is asked for.
 void require_no_stations_undone(const site::Site& site, const grid::Model& model, Slot from_slot) {
   const site::ModelHistory& models = *site.history->models;
+  for (const site::ActivateModel& activation : models.activations_from(0)) {
+    if (activation.hash == model.hash && activation.from_slot <= soon(site)) return;
+  }
   site::ActivateModel latest{0, models.staged().front().hash};
   Digest staged_against = latest.hash;
-  bool has_been_active = model.hash == latest.hash, is_edited_since = false;
+  bool is_edited_since = false;
+  std::set<std::string> removed_since;
   for (const site::ChangePtr& change : site.history->changes) {
     if (site.history->void_changes.contains(change->id)) continue;
-    bool stages = false;
+    const bool stages = std::ranges::any_of(
+        change->actions, [](const auto& action) { return std::holds_alternative<site::StageModel>(action); });
     for (const site::Action& action : change->actions) {
-      if (const auto* stage = std::get_if<site::StageModel>(&action)) {
-        stages = true;
-        if (stage->hash == model.hash)
-          std::tie(staged_against, is_edited_since) = std::pair{latest.hash, false};
+      if (const auto* stage = std::get_if<site::StageModel>(&action);
+          stage != nullptr && stage->hash == model.hash) {
+        staged_against = latest.hash;
+        is_edited_since = false;
+        removed_since.clear();
       } else if (const auto* activation = std::get_if<site::ActivateModel>(&action)) {
-        has_been_active = has_been_active || activation->hash == model.hash;
         is_edited_since = is_edited_since || stages;
         if (activation->from_slot >= latest.from_slot && activation->from_slot <= from_slot)
           latest = *activation;
+      } else if (const auto* revocation = std::get_if<site::RevokeCertificate>(&action);
+                 revocation != nullptr && stages) {
+        removed_since.insert(holder_name(revocation->holder));
       }
     }
   }
-  if (has_been_active || !is_edited_since) return;
+  if (!is_edited_since) return;
   const grid::ModelPtr then = models.staged_model(staged_against), now = models.staged_model(latest.hash);
   for (const grid::Model* either : {then.get(), now.get()}) {
     for (const grid::Station& station : either->stations) {
       const auto is_in = [&](const grid::Model& one) { return one.find_station(station.id) >= 0; };
-      if (is_in(*then) == is_in(*now) || is_in(model) == is_in(*now)) continue;
+      const bool is_exchanged =
+          is_in(*then) && is_in(*now) && removed_since.contains(fmt::format("station-{}", station.id));
+      if (!is_exchanged && (is_in(*then) == is_in(*now) || is_in(model) == is_in(*now))) continue;
       throw Error(
           "nothing was changed: station {} was {} since that model was staged, and it would undo that. "
           "Export the "
