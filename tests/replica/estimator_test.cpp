@@ -110,14 +110,20 @@ class Estimators : public ::testing::Test {
 };
 
 TEST_F(Estimators, TakeTurnsAndCloseAsSoonAsAllHasCome) {
-  start({.wait = 80ms});
-  for (SimulatedHost* station : cluster_->with(Role::station)) station->lag = 10ms;
-  run_for(1s);
-  const auto authors = recent_authors();
-  EXPECT_EQ(authors.size(), 5U);
-  for (const auto& [name, turns] : authors) EXPECT_EQ(turns, 6) << name;
-  EXPECT_LT(version(from_ + 30, 1).age, 25ms);
-  cluster_->expect_no_skips(0, from_);
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    // A twin rightly cuts in if it is 3 ms sooner than the proposer, which only the longer jobs allow.
+    const bool has_long_jobs = seed == 1;
+    start({.wait = 80ms, .solve_time = has_long_jobs ? 4ms : 1ms}, seed);
+    for (SimulatedHost* station : cluster_->with(Role::station)) station->lag = 10ms;
+    run_for(1s);
+    const auto authors = recent_authors();
+    EXPECT_EQ(authors.size(), 5U);
+    for (const auto& [name, turns] : authors)
+      EXPECT_NEAR(turns, 6, has_long_jobs ? 1 : 0) << name << " on seed " << seed;
+    EXPECT_LT(version(from_ + 30, 1).age, 25ms);
+    cluster_->expect_no_skips(0, from_);
+    EXPECT_EQ(cluster_->audit.violations, std::vector<std::string>{});
+  }
 }
 
 TEST_F(Estimators, StationsThatWereLateForAMomentAreStillAwaited) {
