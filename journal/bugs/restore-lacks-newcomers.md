@@ -6,7 +6,7 @@
 
 **Cause.** A missing file didn't count as lost.
 
-**Fix.** It does, if it was issued after `init` and a bundle needs it.
+**Fix.** It does, if it was issued after `init` and a bundle needs it. A tester then found that a newcomer whose certificate had been revoked still stopped every bundle; its file is now left out.
 
 **Tests.** `test_a_backup_from_before_a_node_and_a_station_were_added_can_issue_credentials`.
 

@@ -257,9 +257,11 @@ def test_a_backup_from_before_a_node_and_a_station_were_added_can_issue_credenti
     site = lab.simulated("--signed-share", 1, "--machines", lab.folder / "machines.csv").begin()
     backup = back_up(site)
     site.run("roster add", "gateway", "--machine", "m3")
-    write_rows(site.logs / "s.csv", [{"station": 999, "signed": "yes"}])
-    write_rows(site.logs / "c.csv", [{"station": 999, "channel": "V", "kind": "V", "bus": 1}])
+    write_rows(site.logs / "s.csv", [{"station": one, "signed": "yes"} for one in (998, 999)])
+    write_rows(site.logs / "c.csv",
+               [{"station": one, "channel": "V", "kind": "V", "bus": 1} for one in (998, 999)])
     site.run("station add", "--stations", site.logs / "s.csv", "--channels", site.logs / "c.csv")
+    site.run("credential revoke", "station-998")
     meridian("credential", "renew", backup, "admin")
     meridian("bundle", backup)
     for name in "gateway-3.pem", "station-999.pem", "station-999.key":

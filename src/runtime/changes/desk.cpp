@@ -185,7 +185,7 @@ Outcome Desk::deliver(const site::ChangePtr& change, const std::vector<Digest>& 
 Outcome Desk::offer(const site::ChangePtr& change, const std::vector<Digest>& basis,
                     const std::optional<Identity>& on_behalf_of, bool& may_be_taken) {
   if (const auto fault = site::fault_in_permission(*change)) return {change->id, Result::refused, *fault};
-  std::string first_cause;
+  std::string first_cause, delay;
   // Sending one change to several nodes does no harm: it has one id.
   for (const site::NodeSpec& node : nodes_to_try()) {
     bool sent = false;
@@ -203,7 +203,13 @@ Outcome Desk::offer(const site::ChangePtr& change, const std::vector<Digest>& ba
       }
       auto outcome = decode<Outcome>(session.receive(outcome_timeout));
       sent = false;
-      if (outcome.result == Result::unavailable) throw Error("{}: {}", node.name, outcome.reason);
+      if (outcome.result == Result::unavailable) {
+        delay = fmt::format("{}: {}", node.name, outcome.reason);
+        throw Error("{}", delay);
+      }
+      // The wait there may be all that is wrong with it.
+      if (outcome.result == Result::refused && !delay.empty())
+        outcome.reason += " (before that, " + delay + ")";
       if (outcome.result == Result::in_doubt) return outcome;
       const bool is_refused = outcome.result == Result::refused || outcome.result == Result::overtaken;
       if (!is_refused) site_ = site::apply_changes(site_, {change}, wall_clock());

@@ -127,9 +127,7 @@ const Command authority("authority", "Replace the key that issues certificates",
       verbs.add("retire", "Trust only the newest, once it has issued every certificate in force", [options] {
         changes::Desk desk = changes::open_desk(options->folder);
         operations::retire_authorities(desk, options->note);
-        print_line(
-            "Retired. Copy every bundle out, then `meridian restart` closes any link that an old one let "
-            "in.");
+        print_line("Retired. Copy every bundle out: each node then closes any link that an old one let in.");
       }));
   return verbs.chosen();
 });

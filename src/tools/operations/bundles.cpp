@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/disk.hpp"
+#include "operations/access.hpp"
 #include "operations/agents_site.hpp"
 #include "operations/lost_secrets.hpp"
 #include "site/folder.hpp"
@@ -37,8 +38,20 @@ void update_file(const fs::path& from, const fs::path& to) {
   if (!fs::exists(to) || read_file(to) != content) site::replace_file(to, content);
 }
 
+// Such a file is of no use, and a folder from a backup may never have had it.
+bool is_revoked_newcomer(const site::Site& site, const fs::path& secret) {
+  const auto is_its = [&](const site::NoteCertificate& noted) {
+    return site.credential_of(holder_name(noted.holder)).holder_file == secret;
+  };
+  return site.history && std::ranges::any_of(site.history->certificates, is_its) &&
+         revocations_for(site, secret.stem()).empty();
+}
+
 // A bundle that exists is updated in place, since a node may be running from it.
-fs::path bundle_credentials(const site::Site& site, const fs::path& name, const std::set<fs::path>& secrets) {
+fs::path bundle_credentials(const site::Site& site, const fs::path& name, std::set<fs::path> secrets) {
+  std::erase_if(secrets, [&](const fs::path& secret) {
+    return !fs::exists(secret) && is_revoked_newcomer(site, secret);
+  });
   for (const fs::path& secret : secrets) {
     if (!fs::exists(secret)) throw Error("{} is missing, so it can't go into a bundle", secret.string());
   }
