@@ -6,6 +6,7 @@
 
 #include "base/log.hpp"
 #include "site/model_history.hpp"
+#include "support/known.hpp"
 #include "world/cluster/cluster.hpp"
 #include "world/cluster/tiny_grid.hpp"
 
@@ -200,6 +201,28 @@ TEST(Recollection, GoesWithABranchThatMovesToAnotherCell) {
     after_cut += key.slot >= cut && estimate.model != cluster.site->model_at(0)->hash ? 1 : 0;
   }
   EXPECT_GT(after_cut, 30);
+}
+
+TEST(Recollection, DISABLED_OutlastsAllFiveDisksInAnUpgradeFromTheFirstRelease) {
+  log::configure("test", log::Level::silent);
+  Cluster cluster(1, Layout{.stations = 7, .release = site::Release::v0_1});
+  ASSERT_TRUE(cluster.await_ready(10s));
+  cluster.world.run_for(1s);
+  for (const std::size_t station : {3, 4}) cluster.station(station).open_branch(3);
+  cluster.world.run_for(500ms);
+  for (const std::size_t station : {3, 4}) cluster.with(Role::station)[station]->kill();
+  cluster.world.run_for(2s);
+  ASSERT_TRUE(cluster.audit.estimates.rbegin()->second.names_a_branch);
+  for (SimulatedHost* replica : cluster.with(Role::estimator)) {
+    replica->cut_power();
+    replica->disk().restore({});
+    replica->start();
+  }
+  const Slot restart = cluster.present();
+  cluster.world.run_for(15s);
+  ASSERT_GT(cluster.audit.estimates.rbegin()->first.slot, restart);
+  PROMISE();
+  EXPECT_TRUE(cluster.audit.estimates.rbegin()->second.names_a_branch);
 }
 
 TEST_F(OpenedAndSilent, IsLearntByAReplicaThatComesBackWithAnEmptyDisk) {
