@@ -12,11 +12,16 @@ Found by a model trying to break [the test for short circuits](unchecked-in-a-sh
 
 The threshold goes by the mean miss, as the largest would have let a filtered fault raise it ahead of itself. The cost: a swing of 2 Hz or so can get a line doubted for the frame in which its flow is nothing.
 
-## Still open: a bound in the frame that straddles the event
+## A bound in the frame that straddles the event
+
+An `anchored` spur was outside its bound for a frame or two in 8 of 10 trips and 4 of 10 faults, by up to 1 pu.
 
 | A signed meter on the line to a spur reads 0.03 pu, after 0.3 | The spur's voltage |
 |---|---|
 | Its load has fallen to a tenth | 1.0 pu |
 | The line tripped, and a tenth of the meter's window lay before that | 0, or 0.1 through the same filter |
 
-So one frame can't tell. Only the frames before can, and a bound must follow from its own timestamp so that it can be computed again. A finding that takes the circle from a spur whose current has just stepped would do. It wasn't tried.
+So one frame can't tell, and only the frames before can. The line to a spur is now in doubt while its current steps. That is a finding, so the bound can still be computed again. None of those 20 events breaks a bound now, with either window.
+A rise of 1 pu as the threshold left up to 4 of 10 faults. A fall that counted until the mean had caught up kept the spur dark for a second.
+
+A solver that hasn't seen the frames before still can't tell, and that stays a known issue.

@@ -50,12 +50,14 @@ TEST_F(Feeder, ATripThatTheMetersFilterSpreadsOverSixFramesIsFound) {
 }
 
 TEST_F(Feeder, AFaultThatTheFilterSpreadsIsFoundToo) {
+  sketch_.draft.network.generators.push_back({.bus = 1});
   draw(0.3, 30);
   for (const double current_pu : {0.4, 0.9, 1.9, 2.9}) draw(current_pu);
   EXPECT_EQ(draw(3.5, 3).status, BusStatus::unobservable);
 }
 
 TEST_F(Feeder, ASwingIsNoFault) {
+  sketch_.draft.network.generators.push_back({.bus = 1});
   draw(4, 30);
   for (int frame = 0; frame < 300; ++frame)
     ASSERT_EQ(draw(4 + 3.5 * std::sin(0.073 * frame)).status, BusStatus::unchecked) << frame;
@@ -71,9 +73,19 @@ TEST_F(Feeder, AFaultIsFoundAgainWhenItsLineIsClosedOntoIt) {
 }
 
 // The frame is a mean over a window, of which only the first tenth lay before the line tripped.
-TEST_F(Feeder, DISABLED_ABoundHoldsInAFrameThatStraddlesATrip) {
+TEST_F(Feeder, ABoundHoldsInAFrameThatStraddlesATrip) {
   sketch_.draft.stations[0].signing = grid::Signing::ed25519;
   ASSERT_EQ(draw(0.3, 30).status, BusStatus::anchored);
+  const BusState bus = draw(0.03);
+  EXPECT_GE(bus.status, BusStatus::contested);
+  EXPECT_FALSE(std::abs(bus.voltage_pu) - 0.1 > bus.bound_pu);
+  EXPECT_EQ(draw(0.03).status, BusStatus::anchored);  // It was the load after all.
+  EXPECT_GE(draw(0.7).status, BusStatus::contested);  // As in the first frame of a short circuit.
+  EXPECT_EQ(draw(0.7, 20).status, BusStatus::anchored);
+}
+
+TEST_F(Feeder, DISABLED_ABoundHoldsInAFirstFrameThatStraddlesATrip) {
+  sketch_.draft.stations[0].signing = grid::Signing::ed25519;
   const BusState bus = draw(0.03);
   PROMISE();
   EXPECT_FALSE(std::abs(bus.voltage_pu) - 0.1 > bus.bound_pu);

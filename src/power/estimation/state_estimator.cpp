@@ -42,7 +42,7 @@ struct StateEstimator::Parts {
         intake(layout, team, options.model_error),
         early_intake(layout, team, std::nullopt),
         branches(layout),
-        lost_flows(layout, team),
+        lost_flows(layout, analysis->spurs, team),
         inferred_flows(layout, analysis->injections),
         fault_draws(layout, analysis->injections, analysis->spurs, options.model_error, team),
         signed_solve(layout, analysis->signed_part, options.model_error,

@@ -5,6 +5,7 @@
 #include "estimation/full/error_sizes.hpp"
 #include "estimation/gather.hpp"
 #include "estimation/limits.hpp"
+#include "estimation/status/ties.hpp"
 #include "estimation/topology/branch_states.hpp"
 
 namespace meridian::estimation {
@@ -14,23 +15,25 @@ constexpr double memory_s = 0.3;
 // A meter's filter spreads a trip over this long. A swing takes longer to bring a steady flow to nothing.
 constexpr float fall_max_s = 0.1F;
 constexpr double fall_seen_min_pu = 0.03;  // Noise doesn't take such a flow anywhere near nothing.
-constexpr float surge_max_s = 1;           // A flow that lasts no longer may be a short circuit's.
+constexpr float falling_share_squared = 0.8;
+constexpr float surge_max_s = 1;  // A flow that lasts no longer may be a short circuit's.
 
 // A flow that swings through zero is small just before, and still falling. A short circuit may lower one too,
 // or raise its average, but in one step.
 bool is_fading(float squared, float last_squared, float usual_squared) {
   constexpr float steady_share_squared = 0.5;
-  constexpr float falling_share_squared = 0.8;
   return squared <= square(small_flow_pu) && squared <= steady_share_squared * last_squared &&
          last_squared <= falling_share_squared * usual_squared;
 }
 
 }  // namespace
 
-LostFlows::LostFlows(const Layout& layout, Team& team)
+LostFlows::LostFlows(const Layout& layout, std::span<const std::int32_t> spurs, Team& team)
     : layout_(layout), team_(team), flows_(layout.channel_count) {
   for (ChannelIndex channel = 0; channel < layout.channel_count; ++channel) {
     const Meter& meter = layout.meters[channel];
+    if (meter.is_current() && spurs[2 * meter.branch + static_cast<int>(meter.end)] == 1)
+      spur_feeds_.push_back(channel);
     if (!meter.is_current() || layout.usual_voltages_pu.empty()) continue;
     const Complex current = layout.usual_current(meter);
     const bool flows = clearly_flows(layout, channel, current, layout.usual_voltages_pu[meter.bus]);
@@ -44,6 +47,24 @@ LostFlows::LostFlows(const Layout& layout, Team& team)
                        .usually_idle = in_service && !flows,
                        .slight = slight};
   }
+}
+
+// A frame whose window straddles a trip or a short circuit reads like a change of the spur's load. Only the
+// frames before it show that the current is in the middle of a step. A sag lowers it too, but with the
+// voltage.
+bool LostFlows::is_stepping(ChannelIndex channel, std::span<const Complex> values_pu,
+                            const Selection& delivered) const {
+  constexpr double fallen_share_squared = 0.3;
+  constexpr double risen_share = 1.5;
+  const Memory& flow = flows_[channel];
+  const ChannelIndex voltage = layout_.meters[channel].voltage;
+  if (!flow.watched || voltage < 0 || !delivered.in_use(channel) || !delivered.in_use(voltage)) return false;
+  const double squared = std::norm(values_pu[channel]);
+  if (squared > square(risen_share * std::sqrt(flow.usual_squared) + small_flow_pu)) return true;
+  return flow.carried && squared < falling_share_squared * flow.last_squared &&
+         flow.usual_squared > square(fall_seen_min_pu) &&
+         squared < fallen_share_squared * flow.usual_squared * std::min(1.0, std::norm(values_pu[voltage])) &&
+         flow_at(layout_, delivered, values_pu, channel) == Flow::flowing;
 }
 
 // A trip moves no other current by more than the flow that it takes away.
@@ -85,6 +106,10 @@ void LostFlows::find(Instant time, std::span<const Complex> values_pu, const Sel
              return flows_[channel].watched && delivered.in_use(channel);
            });
   };
+  stepping_.clear();
+  std::ranges::copy_if(spur_feeds_, std::back_inserter(stepping_), [&](ChannelIndex channel) {
+    return follows_on && is_stepping(channel, values_pu, delivered);
+  });
   std::vector<ChannelIndex> idle;
   gather(
       team_, layout_.channel_count, 2048, idle, [&](ChannelIndex channel, std::vector<ChannelIndex>& found) {
@@ -193,6 +218,11 @@ BranchState LostFlows::outcome_for(BranchIndex branch, const Inquest& inquest,
 }
 
 void LostFlows::blame(std::span<const Complex> values_pu, Selection& selection) {
+  for (const ChannelIndex channel : stepping_) {
+    const Meter& meter = layout_.meters[channel];
+    if (selection.closed(meter.branch) && !is_read(layout_, selection, meter.seen_bus))
+      selection.set_branch(meter.branch, BranchState::in_doubt);
+  }
   presumed_open_.clear();
   const Inquest inquest(layout_, values_pu, selection, lost_);
   for (const BranchIndex branch : lost_) {

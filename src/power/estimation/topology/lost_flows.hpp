@@ -16,7 +16,8 @@ namespace meridian::estimation {
 // carried one, beginning with those that do in the case.
 class LostFlows {
  public:
-  LostFlows(const Layout& layout, Team& team);
+  // `spurs` are spur_widths().
+  LostFlows(const Layout& layout, std::span<const std::int32_t> spurs, Team& team);
 
   // Before `remember`, with the readings as delivered. `recalled` are the branches that others found open or
   // in doubt, in increasing order.
@@ -58,10 +59,13 @@ class LostFlows {
   [[nodiscard]] bool ends_differ(BranchIndex branch, const solver::Solution& solution) const;
   [[nodiscard]] bool is_at_dead_bus(ChannelIndex channel, std::span<const Complex> values_pu,
                                     const Selection& delivered) const;
+  [[nodiscard]] bool is_stepping(ChannelIndex channel, std::span<const Complex> values_pu,
+                                 const Selection& delivered) const;
   [[nodiscard]] bool is_incidental(ChannelIndex channel, std::span<const Complex> values_pu,
                                    const Selection& delivered) const;
 
   const Layout& layout_;
+  std::vector<ChannelIndex> spur_feeds_;  // The currents that enter a spur.
   Team& team_;
   Stream<Memory> flows_;  // By channel.
   Instant last_ = Instant::min();
@@ -71,6 +75,7 @@ class LostFlows {
   std::vector<BranchIndex> hearsay_;   // or that are only recalled,
   std::vector<BranchIndex> slight_;    // or that are either recalled or slight.
   std::vector<ChannelIndex> incidental_;
+  std::vector<ChannelIndex> stepping_;
   std::vector<BranchIndex> presumed_open_;  // By the last `blame`, between live buses, for their zero alone.
 };
 
