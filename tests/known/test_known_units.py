@@ -83,5 +83,7 @@ def test_a_fifth_of_the_stations_anchor_a_fifth_of_a_small_grid(lab):
 
 def test_an_open_breaker_outlasts_all_five_disks_in_an_upgrade(lab):
     unit(lab, "replica", "OutlastsAllFiveDisksInAnUpgradeFromTheFirstRelease")
+
+
 def test_a_bound_holds_in_a_first_frame_that_straddles_a_trip(lab):
     unit(lab, "estimation", "ABoundHoldsInAFirstFrameThatStraddlesATrip")
