@@ -129,6 +129,37 @@ TEST_F(History, OutlivesAKillOfEveryEstimatorAtTheMomentOfRelease) {
   }
 }
 
+// The two that are left see three replicas sit out, though the earlier life of one had voted.
+TEST_F(History, OutlivesTheRestartOfAThirdVoterThatOnlyTheGatewaysHeard) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    start(seed);
+    World& world = cluster_->world;
+    const std::vector<SimulatedHost*> replicas = cluster_->with(Role::estimator);
+    for (SimulatedHost* sitting_out : {replicas[1], replicas[2]}) {
+      sitting_out->kill();
+      sitting_out->start();
+    }
+    run_for(500ms + seed * 30ms);         // Replicas look at their undecided votes four times a second.
+    SimulatedHost& third = *replicas[0];  // It dials the others, and so is back soonest.
+    bool has_voted = false;
+    const auto usual = world.on_send;
+    world.on_send = [&](const SimulatedHost& from, node::Peer to, ByteView message) {
+      usual(from, to, message);
+      if (&from != &third || to.role != Role::estimator || kind_of(message) != agreement::Vote::kind) return;
+      has_voted = true;
+      for (SimulatedHost* replica : replicas) world.cut(from, *replica);
+    };
+    ASSERT_TRUE(world.run_until([&] { return has_voted; }, 1s));
+    run_for(10ms);
+    world.on_send = usual;
+    third.cut_power();
+    const Slot until = cluster_->present() + 1;
+    world.mend_all();
+    recover();
+    expect_each_loss_told(until);
+  }
+}
+
 TEST_F(History, MarksWhatAPowerCutEverywhereMayHaveCost) {
   start();
   run_for(15s);

@@ -14,6 +14,7 @@ static_assert(agreement::proposing_window <= archive::versions_made_within);
 constexpr Duration step_in_delay = 500ms;
 constexpr Duration overdue_after = 2s;  // By then every replica has had its turn.
 constexpr Duration between_reviews = 250ms;
+constexpr Duration between_inquiries = 2s;  // An answer can be megabytes.
 // For a vote to be found undecided, or a sheet to be closed, and then for the sync.
 constexpr Duration on_disk_within = 3s;
 constexpr Duration gateways_heard_for = 60s;
@@ -216,7 +217,9 @@ void Saver::look_back() {
 // A gateway has no other way to write to history.
 void Saver::on_released(const agreement::Fetched& released) {
   agreement::check_key(released.key);
-  if (host_.steady_time() >= hears_gateways_until_ || !last_seconds_.contains(released.key.slot)) return;
+  const bool is_of_last_life =
+      host_.steady_time() < hears_gateways_until_ && last_seconds_.contains(released.key.slot);
+  if (!is_of_last_life && !undecided_.contains(released.key)) return;
   const wire::EstimateRecord record = wire::decode_without_buses(released.record);
   if (sha256(released.record) != released.digest || Key{record.slot, record.version} != released.key)
     throw Malformed("an estimate doesn't match its digest or its name");
@@ -234,11 +237,18 @@ bool Saver::may_have_majority(Slot slot) const {
 
 void Saver::note_undecided_votes() {
   const std::map<Key, bool> before = std::exchange(undecided_, {});
+  Slot unmarked_until = 0;
   for (const Key key : member_.voter().undecided_votes()) {
     const auto found = before.find(key);
     undecided_[key] = found != before.end() || !may_have_majority(key.slot);
     if (found != before.end() && !found->second) add_gap(subject_of(key).as_gap());
+    if (!may_have_majority(key.slot)) unmarked_until = std::max(unmarked_until, key.slot + 1);
   }
+  // One of those that sit out may have cast the third vote in its earlier life. Only a gateway would know.
+  if (unmarked_until == 0 || host_.steady_time() < next_inquiry_at_ || !site_->allows(site::Release::v0_3))
+    return;
+  next_inquiry_at_ = host_.steady_time() + between_inquiries;
+  for (const node::Peer gateway : gateways_) host_.send(gateway, agreement::AskReleased{unmarked_until});
 }
 
 // What isn't overdue yet is left to the replicas that live on, or to the mark of a start together.

@@ -76,7 +76,7 @@ class Saver {
   Duration hears_gateways_until_{};
   std::set<node::Peer> gateways_;
   std::map<agreement::Key, bool> undecided_;  // At the last review, and whether it has been dealt with.
-  Duration next_review_at_{};
+  Duration next_review_at_{}, next_inquiry_at_{};
   std::optional<std::vector<archive::Gap>> account_;
   std::set<node::Peer> stores_;
 
