@@ -10,6 +10,13 @@ and after four were and one former disk came back (a fifth of the frames).
 **Fix.** A store that has caught up raises a count every 2 s, and tells it once it is synced. The other stores and the estimators remember it, so a disk that starts with less is known to be behind. Three that were so together make a loss, even if the word comes after they have caught up.
 A newcomer counts once anybody has heard a count from it. A former disk takes only its own store out of a loss, and what is left stands if it is three or more.
 
+**What failed.** Seed 6 of the test with two old disks at a time recorded a loss where there was none. A store said `caught_up` up to 100 ms before its count was on the disk, and a power cut then left it looking old beside the next two. It now says so afterwards.
+Seed 3 then showed another false loss: a store held a peer's word from before its power cut against a third store's sighting from after it. A store now goes only by its own sightings and each peer's own word,
+and answers readers once the others have judged it. Both were on seeds that the first four didn't draw.
+
+A model testing this fix found that a restart of a restored store hid the loss, or kept it at the whole archive. The backup's end was taken from the newest window at that start, and what a disk had outlasted was only in memory. Both are now in `origin`;
+`Losses.SinceABackupAreNeitherHiddenNorWidenedByARestart` shows it. Its third find is open: the count stands still until a store has caught up.
+
 **Considered.** Concentrators as witnesses: an owned one could have the archive marked as lost.
 
 **Tests.** `Losses.Of*` and `Losses.AreNotSeenInOldDisksTwoAtATimeAmongPowerCuts`, and `Handover.ANewcomerThatHasCaughtUpCountsAmongThreeEmptyDisks`.

@@ -87,3 +87,7 @@ def test_an_open_breaker_outlasts_all_five_disks_in_an_upgrade(lab):
 
 def test_a_bound_holds_in_a_first_frame_that_straddles_a_trip(lab):
     unit(lab, "estimation", "ABoundHoldsInAFirstFrameThatStraddlesATrip")
+
+
+def test_backups_of_stores_that_had_not_caught_up_hide_no_loss(lab):
+    unit(lab, "store", "SinceBackupsOfStoresThatHadNotCaughtUpAreKnown")

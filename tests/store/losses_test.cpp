@@ -1,6 +1,7 @@
 // What is lost for good stays known, and what only seemed lost comes back.
 
 #include "store/rig.hpp"
+#include "support/known.hpp"
 
 namespace meridian::testing {
 namespace {
@@ -164,6 +165,39 @@ TEST(Losses, OfDisksThatArePutBackFromBackupsAreKnownFromTheFirstRead) {
   }
 }
 
+TEST(Losses, SinceABackupAreNeitherHiddenNorWidenedByARestart) {
+  for (const bool records_it_first : {false, true}) {
+    Rig rig;
+    const Slot before = put_back_from_backups(rig, 3);
+    const Slot restored = rig.slot_now();
+    const std::vector<int> away = records_it_first ? std::vector{3} : std::vector{1, 2};
+    for (const int store : away) rig.stores[store]->kill();
+    rig.flow(30s, 30);
+    for (const int store : {0, 1, 2}) rig.stores[store]->kill();
+    for (SimulatedHost* store : rig.stores) store->start();
+    if (!records_it_first) {
+      for (const int store : away) Rig::destroy(rig.stores[store]);
+      for (const int store : away) rig.stores[store]->start();
+    }
+    expect_only_the_time_after_the_backups_in_doubt(rig, before);
+    EXPECT_FALSE(rig.reader().read_frames({restored - 300, restored}, {}, [](auto) {}).complete());
+  }
+}
+
+TEST(Losses, DISABLED_SinceBackupsOfStoresThatHadNotCaughtUpAreKnown) {
+  Rig rig;
+  rig.flow(5s, 30);
+  for (SimulatedHost* store : rig.stores) store->kill();
+  for (SimulatedHost* store : std::span(rig.stores).first(4)) store->start();
+  put_back_from_backups(rig, 3);
+  rig.stores[4]->start();
+  ASSERT_TRUE(rig.wait_for("caught_up"));
+  const Rig::Contents contents = rig.read_all();
+  ASSERT_LT(contents.frames.size(), rig.saved().size());
+  PROMISE();
+  EXPECT_FALSE(contents.completeness.complete());
+}
+
 TEST(Losses, OfAllFiveDisksToBackupsAreKnownToAnEstimator) {
   Rig rig;
   rig.estimators[0]->start();
@@ -206,7 +240,7 @@ TEST(Losses, OfFourDisksDoNotEndWithOneThatComesBack) {
 }
 
 TEST(Losses, AreNotSeenInOldDisksTwoAtATimeAmongPowerCuts) {
-  for (std::uint64_t seed = 1; seed <= seed_count(4); ++seed) {
+  for (std::uint64_t seed = 1; seed <= seed_count(8); ++seed) {
     Rig rig(seed);
     world::Random& random = rig.world.random();
     rig.estimators[0]->start();

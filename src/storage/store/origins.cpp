@@ -11,7 +11,7 @@ namespace meridian::store {
 namespace {
 
 const char* const file_name = "origin";
-constexpr std::uint8_t current_format = 2;
+constexpr std::uint8_t current_format = 3;
 constexpr Duration between_counts = 2s;  // A backup that is younger than this may go unnoticed.
 constexpr Duration others_awaited_for = 3s;
 constexpr Duration retry_after = 1s;
@@ -51,6 +51,10 @@ void Origins::load() {
         own_.count_at_start = own_.count;
         own_.has_caught_up = own_.started_behind = false;
         for (const Wipe& wipe : own_.wipes) causes_at_start_.insert(wipe.cause);
+        for (const Outlasted& kept : own_.outlasted) causes_at_start_.erase(kept.wipe.cause);
+        whole_until_at_start_ = own_.whole_until;
+        for (const Outlasted& kept : own_.outlasted)
+          whole_until_at_start_ = std::min(whole_until_at_start_, kept.whole_until);
         was_new_ = own_.is_new;
         is_loaded_ = true;
         is_saved_ = false;
@@ -82,10 +86,12 @@ void Origins::on_tick(Instant now, bool is_caught_up) {
   if (is_busy_ || (is_loaded_ && is_saved_) || host_.steady_time() < next_try_at_) return;
   is_busy_ = is_saved_ = true;
   next_try_at_ = host_.steady_time() + retry_after;
-  is_loaded_ ? save(counts) : load();
+  is_loaded_ ? save(now, counts) : load();
 }
 
-void Origins::save(bool counts) {
+void Origins::save(Instant now, bool counts) {
+  // Frames of the window before may still be on their way.
+  if (counts) own_.whole_until = archive::window_of(site_->settings.rate.nearest(now)) - 1;
   Origin next = own_;
   if (counts) {
     next.count = std::max(own_.count, highest_heard_) + 1;
@@ -99,7 +105,8 @@ void Origins::save(bool counts) {
           return true;
         });
       },
-      [this, count = next.count](Instant, const Result<bool>& written) {
+      [this, counts, count = next.count](Instant, const Result<bool>& written) {
+        has_counted_ |= counts;
         is_busy_ = false;
         is_saved_ &= written.value.has_value();
         if (written.value) next_try_at_ = {};
@@ -127,6 +134,7 @@ void Origins::on_message(Instant now, NodeId store, Origin origin) {
       throw Malformed("a loss names no windows");
   }
   if (is_loaded_) take_news(store, origin);
+  if (!others_.contains(store)) told_[store] = false;
   others_[store] = std::move(origin);
   if (is_loaded_) judge(now);
   tell();
@@ -157,15 +165,12 @@ void Origins::heed(const archive::Sighting& sighting) {
   }
 }
 
-// The store itself may not have heard yet what this one has.
+// The store itself may not have heard yet what this one has. Others' sightings won't do: they may be of a later
+// run than the one that this store last heard.
 bool Origins::started_behind(NodeId store, const Origin& origin) const {
-  const auto shows_it = [&](const Origin& witness) {
-    return std::ranges::any_of(witness.sightings, [&](const archive::Sighting& sighting) {
-      return sighting.store == store && is_ahead_of(sighting, origin);
-    });
-  };
-  return origin.started_behind || shows_it(own_) ||
-         std::ranges::any_of(std::views::values(others_), shows_it);
+  return origin.started_behind || std::ranges::any_of(own_.sightings, [&](const archive::Sighting& sighting) {
+           return sighting.store == store && is_ahead_of(sighting, origin);
+         });
 }
 
 const Origin* Origins::origin_of(NodeId store) const {
@@ -229,7 +234,7 @@ void Origins::add(const Wipe& wipe) {
     own_.wipes.push_back(wipe);
     if (!was_new_ && !causes_at_start_.contains(wipe.cause) && !wipe.made_good &&
         std::ranges::count(wipe.stores, host_.self()) > 0)
-      outlasted_.push_back(wipe);
+      own_.outlasted.push_back({wipe, whole_until_at_start_});
   } else if (wipe.span.until > known->span.until || (wipe.made_good && !known->made_good)) {
     known->span.until = std::max(known->span.until, wipe.span.until);
     known->made_good |= wipe.made_good;
@@ -240,9 +245,9 @@ void Origins::add(const Wipe& wipe) {
 }
 
 void Origins::on_copied(archive::Window newest_at_start) {
-  for (Wipe wipe : std::exchange(outlasted_, {})) {
+  for (auto [wipe, whole_until] : std::exchange(own_.outlasted, {})) {
     // This disk may be a backup, and knows nothing of what came after it.
-    add({{newest_at_start, wipe.span.until}, host_.random()});
+    add({{std::min(whole_until, newest_at_start), wipe.span.until}, host_.random()});
     // Three of the others may have had frames that this disk never did.
     Wipe rest = wipe;
     std::erase(rest.stores, host_.self());
@@ -260,15 +265,20 @@ void Origins::on_news() {
 
 void Origins::tell() {
   if (!is_loaded_ || !site_->allows(site::Release::v0_3)) return;
+  own_.heard_runs.clear();
+  for (const auto& [store, origin] : others_) own_.heard_runs.push_back(origin.run);
   for (auto& [store, told] : told_) {
     if (!std::exchange(told, true)) host_.send({Role::store, store}, own_);
   }
 }
 
+// One that has heard this run has judged it, and told of any loss in the same message.
 bool Origins::awaits_others() const {
+  const auto has_heard = [&](const Origin& other) { return std::ranges::count(other.heard_runs, own_.run) > 0; };
   return !own_.has_caught_up && site_->allows(site::Release::v0_3) &&
          host_.steady_time() < started_ + others_awaited_for &&
-         others_.size() + 1 < site_->nodes_with(Role::store).size();
+         std::ranges::count_if(std::views::values(others_), has_heard) + 1 <
+             std::ssize(site_->nodes_with(Role::store));
 }
 
 WindowSet Origins::wiped() const {

@@ -21,6 +21,13 @@ struct Wipe {
   MERIDIAN_FIELDS(span, id, stores, made_good, cause)
 };
 
+// A wipe that names this store, whose disk is from before it.
+struct Outlasted {
+  Wipe wipe;
+  archive::Window whole_until = 0;  // As the disk then had it.
+  MERIDIAN_FIELDS(wipe, whole_until)
+};
+
 // Between stores: first on every link, and then when there is news. Only from release 0.3. It is also the
 // store's file.
 struct Origin {
@@ -32,13 +39,17 @@ struct Origin {
   std::vector<Wipe> wipes;
   std::uint64_t count = 0;                   // As in a Sighting.
   std::vector<archive::Sighting> sightings;  // Of the other stores.
+  // Where it was at its last count. What it takes before it catches up again says nothing of the time between.
+  archive::Window whole_until = archive::window_end;
+  std::vector<Outlasted> outlasted;  // Until three stores have all that it holds.
   // Of this run:
   std::uint64_t run = 0;
   std::uint64_t count_at_start = 0;
   bool has_caught_up = false;
   bool started_behind = false;  // With a lower count than someone had heard from it.
-  MERIDIAN_FIELDS(disk, is_new, began_with, wipes, count, sightings, run, count_at_start, has_caught_up,
-                  started_behind)
+  std::vector<std::uint64_t> heard_runs;  // Of the linked stores.
+  MERIDIAN_FIELDS(disk, is_new, began_with, wipes, count, sightings, whole_until, outlasted, run, count_at_start, has_caught_up,
+                  started_behind, heard_runs)
 };
 
 // Catch-up and reads take the answers of all five for proof, as at most two machines are lost at a time. This
@@ -61,11 +72,13 @@ class Origins {
 
   // A store that hasn't heard the others may be the third, so its word would mislead a reader.
   [[nodiscard]] bool awaits_others() const;
+  // Its disk was old or empty, and another start would still take it for that.
+  [[nodiscard]] bool looks_behind() const { return own_.started_behind && !has_counted_; }
   [[nodiscard]] WindowSet wiped() const;
 
  private:
   void load();
-  void save(bool counts);
+  void save(Instant now, bool counts);
   void take_news(NodeId store, const Origin& origin);
   void heed(const archive::Sighting& sighting);
   [[nodiscard]] bool started_behind(NodeId store, const Origin& origin) const;
@@ -83,8 +96,7 @@ class Origins {
   Origin own_;
   std::map<NodeId, Origin> others_;
   std::map<NodeId, bool> told_;  // For each linked store.
-  // Its disk was neither new at its start nor knew of these, so it is from before them.
-  std::vector<Wipe> outlasted_;
+  archive::Window whole_until_at_start_ = 0;
   std::set<std::uint64_t> causes_at_start_;
   std::vector<archive::Sighting> heard_of_self_;  // Until it is loaded.
   std::uint64_t highest_heard_ = 0;               // Of its own counts.
@@ -92,6 +104,7 @@ class Origins {
   std::set<std::uint64_t> caught_up_beside_;
   Instant caught_up_at_;
   Duration next_count_at_{};
+  bool has_counted_ = false;  // Or has tried to.
   bool was_new_ = false;
   bool is_loaded_ = false;
   bool is_saved_ = true;

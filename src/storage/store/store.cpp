@@ -34,7 +34,7 @@ class Store final : public node::Node {
         repair_(host, site_, shelf_, open_, keeper_, reads_, surplus_, standing_) {
     add_gauge("accepting", "1 if it takes writes", [this] { return !keeper_.why_not_accepting(); });
     add_gauge("caught_up", "1 if it has caught up since it started",
-              [this] { return repair_.is_caught_up(); });
+              [this] { return has_caught_up(); });
     add_gauge("three_copies", "1 if its shards have three copies", [this] { return has_three_copies(); });
     add_gauge("disk_bytes", "Size of its segments and logs", [this] { return keeper_.used_bytes(); });
     add_gauge("room_bytes", "Space left on its disk or under its cap",
@@ -164,7 +164,7 @@ class Store final : public node::Node {
     const auto problem = keeper_.why_not_accepting();
     nlohmann::json status{{"ready", !problem},
                           {"accepting", !problem},
-                          {"caught_up", repair_.is_caught_up()},
+                          {"caught_up", has_caught_up()},
                           {"three_copies", has_three_copies()},
                           {"repair_done", repair_.is_done()},
                           {"repair_lacks_room", repair_.lacks_room()},
@@ -216,6 +216,8 @@ class Store final : public node::Node {
     if (!last || shelf_.expired().overlaps({last->until - 1, last->until})) return std::nullopt;
     return last->until;
   }
+  // An operator goes on to the next disk at this word, which must not then make a third.
+  [[nodiscard]] bool has_caught_up() const { return repair_.is_caught_up() && !origins_.looks_behind(); }
   [[nodiscard]] bool has_three_copies() const { return repair_.has_three_copies() && !wiped_until(); }
 
   std::array<Exchange*, 3> exchanges() {
