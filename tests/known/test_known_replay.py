@@ -14,6 +14,6 @@ def test_replay_confirms_estimates_that_waited_through_a_change_of_model_error(l
         site.running[name].wait()
     site.set("model_error", 0.1)
     site.start(*estimators, *stores)
-    wait_for(lambda: site.query("replay", *span, "--model-error", 0.02).returncode == 0, "them to be saved", 30)
+    wait_for(lambda: site.query("replay", *span, "--model-error", 0.02).returncode == 0, "their saving", 30)
     outcomes = {row["outcome"] for row in rows_of(site.query("replay", *span))}
     promise(outcomes == {"confirmed"}, f"replay says {outcomes}")

@@ -91,3 +91,7 @@ def test_a_bound_holds_in_a_first_frame_that_straddles_a_trip(lab):
 
 def test_backups_of_stores_that_had_not_caught_up_hide_no_loss(lab):
     unit(lab, "store", "SinceBackupsOfStoresThatHadNotCaughtUpAreKnown")
+
+
+def test_disks_replaced_in_a_sites_first_seconds_are_no_loss(lab):
+    unit(lab, "store", "AreNotSeenInDisksReplacedInASitesFirstSeconds")

@@ -239,29 +239,36 @@ TEST(Losses, OfFourDisksDoNotEndWithOneThatComesBack) {
                    .complete());
 }
 
-TEST(Losses, AreNotSeenInOldDisksTwoAtATimeAmongPowerCuts) {
-  for (std::uint64_t seed = 1; seed <= seed_count(8); ++seed) {
-    Rig rig(seed);
-    world::Random& random = rig.world.random();
-    rig.estimators[0]->start();
-    std::map<SimulatedHost*, world::SimulatedDisk::Image> backups;
-    for (int round = 0; round < 8; ++round) {
-      for (SimulatedHost* store : rig.stores) {
-        if (random.chance(0.3)) backups[store] = store->disk().image();
-      }
-      rig.flow(random.between(300ms, 6s), 60);
-      const std::set<SimulatedHost*> old{random.pick(rig.stores), random.pick(rig.stores)};
-      for (SimulatedHost* store : rig.stores) {
-        if (!old.contains(store) && random.chance(0.3)) continue;
-        store->cut_power();
-        if (old.contains(store)) store->disk().restore(backups[store]);
-        store->start();
-      }
-      ASSERT_TRUE(rig.wait_for("caught_up"));
+void put_back_two_at_a_time(std::uint64_t seed) {
+  Rig rig(seed);
+  world::Random& random = rig.world.random();
+  rig.estimators[0]->start();
+  std::map<SimulatedHost*, world::SimulatedDisk::Image> backups;
+  for (int round = 0; round < 8; ++round) {
+    for (SimulatedHost* store : rig.stores) {
+      if (random.chance(0.3)) backups[store] = store->disk().image();
     }
-    ASSERT_TRUE(rig.wait_all_saved() && rig.wait_for("three_copies")) << seed;
-    rig.expect_exactly_the_saved();
+    rig.flow(random.between(300ms, 6s), 60);
+    const std::set<SimulatedHost*> old{random.pick(rig.stores), random.pick(rig.stores)};
+    for (SimulatedHost* store : rig.stores) {
+      if (!old.contains(store) && random.chance(0.3)) continue;
+      store->cut_power();
+      if (old.contains(store)) store->disk().restore(backups[store]);
+      store->start();
+    }
+    ASSERT_TRUE(rig.wait_for("caught_up"));
   }
+  ASSERT_TRUE(rig.wait_all_saved() && rig.wait_for("three_copies")) << seed;
+  rig.expect_exactly_the_saved();
+}
+
+TEST(Losses, AreNotSeenInOldDisksTwoAtATimeAmongPowerCuts) {
+  for (std::uint64_t seed = 1; seed <= seed_count(8); ++seed) put_back_two_at_a_time(seed);
+}
+
+TEST(Losses, DISABLED_AreNotSeenInDisksReplacedInASitesFirstSeconds) {
+  PROMISE();
+  put_back_two_at_a_time(40);
 }
 
 TEST(Losses, AreNotSeenInDisksThatAreReplacedTwoAtATime) {

@@ -165,8 +165,8 @@ void Origins::heed(const archive::Sighting& sighting) {
   }
 }
 
-// The store itself may not have heard yet what this one has. Others' sightings won't do: they may be of a later
-// run than the one that this store last heard.
+// The store itself may not have heard yet what this one has. Others' sightings won't do: they may be of a
+// later run than the one that this store last heard.
 bool Origins::started_behind(NodeId store, const Origin& origin) const {
   return origin.started_behind || std::ranges::any_of(own_.sightings, [&](const archive::Sighting& sighting) {
            return sighting.store == store && is_ahead_of(sighting, origin);
@@ -274,7 +274,9 @@ void Origins::tell() {
 
 // One that has heard this run has judged it, and told of any loss in the same message.
 bool Origins::awaits_others() const {
-  const auto has_heard = [&](const Origin& other) { return std::ranges::count(other.heard_runs, own_.run) > 0; };
+  const auto has_heard = [&](const Origin& other) {
+    return std::ranges::count(other.heard_runs, own_.run) > 0;
+  };
   return !own_.has_caught_up && site_->allows(site::Release::v0_3) &&
          host_.steady_time() < started_ + others_awaited_for &&
          std::ranges::count_if(std::views::values(others_), has_heard) + 1 <

@@ -39,17 +39,18 @@ struct Origin {
   std::vector<Wipe> wipes;
   std::uint64_t count = 0;                   // As in a Sighting.
   std::vector<archive::Sighting> sightings;  // Of the other stores.
-  // Where it was at its last count. What it takes before it catches up again says nothing of the time between.
+  // Where it was at its last count. What it takes before it catches up again says nothing of the time
+  // between.
   archive::Window whole_until = archive::window_end;
   std::vector<Outlasted> outlasted;  // Until three stores have all that it holds.
   // Of this run:
   std::uint64_t run = 0;
   std::uint64_t count_at_start = 0;
   bool has_caught_up = false;
-  bool started_behind = false;  // With a lower count than someone had heard from it.
+  bool started_behind = false;            // With a lower count than someone had heard from it.
   std::vector<std::uint64_t> heard_runs;  // Of the linked stores.
-  MERIDIAN_FIELDS(disk, is_new, began_with, wipes, count, sightings, whole_until, outlasted, run, count_at_start, has_caught_up,
-                  started_behind, heard_runs)
+  MERIDIAN_FIELDS(disk, is_new, began_with, wipes, count, sightings, whole_until, outlasted, run,
+                  count_at_start, has_caught_up, started_behind, heard_runs)
 };
 
 // Catch-up and reads take the answers of all five for proof, as at most two machines are lost at a time. This

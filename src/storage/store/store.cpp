@@ -33,8 +33,7 @@ class Store final : public node::Node {
         surplus_(host, site_, keeper_, reads_),
         repair_(host, site_, shelf_, open_, keeper_, reads_, surplus_, standing_) {
     add_gauge("accepting", "1 if it takes writes", [this] { return !keeper_.why_not_accepting(); });
-    add_gauge("caught_up", "1 if it has caught up since it started",
-              [this] { return has_caught_up(); });
+    add_gauge("caught_up", "1 if it has caught up since it started", [this] { return has_caught_up(); });
     add_gauge("three_copies", "1 if its shards have three copies", [this] { return has_three_copies(); });
     add_gauge("disk_bytes", "Size of its segments and logs", [this] { return keeper_.used_bytes(); });
     add_gauge("room_bytes", "Space left on its disk or under its cap",
