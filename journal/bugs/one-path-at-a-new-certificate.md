@@ -8,8 +8,10 @@
 
 **Fix.** `credential retire` drains such a concentrator first, as `restart` does. A reader of a one-path TCP device also dials every 0.1 s for its first 8 s, where it backed off to 1.6 s while the last reader still held the device.
 
-**What is left.** It doesn't drain one that reads a plain device with one path: the move would lose frames for good, to save a few estimates. The quicker dial has no test of its own.
+**What didn't do.** The first version spared only a one-path device's first concentrator. A model testing the fix had it drain the only reader of a device with two paths, which lost 34 frames.
 
-**Tests.** `test_stations_with_one_path_are_elsewhere_when_a_concentrators_certificate_is_retired`.
+**What is left.** It doesn't drain one that any plain device lists: the move would lose frames for good, to save a few estimates. The quicker dial has no test of its own.
+
+**Tests.** `test_stations_with_one_path_are_elsewhere_when_a_concentrators_certificate_is_retired` and `test_a_plain_devices_reader_is_not_drained_for_its_certificate`.
 
 **Cost.** 2 s for each such concentrator.

@@ -6,9 +6,9 @@
 
 **Cause.** A lesser kind was always passed over. And NaN was kept as a phasor's last value, so the next real one was never a step.
 
-**Fix.** News in a lesser kind holds the frames. It is taken up when it comes again with no better kind between, and an unchanged one the third time. NaN is skipped.
+**Fix.** News in a lesser kind holds the frames. It is taken up when it comes again with no better kind between, and an unchanged one once the better kind has stayed away for 130 s. NaN is skipped.
 
-**What didn't do.** Taking the lesser kind at once would misread a device that sends both, whenever one datagram is lost.
+**What didn't do.** Taking the lesser kind at once would misread a device that sends both, whenever one datagram is lost. The first version took any third in a row, and a model testing the fix displaced a CFG-2 with three copies of a CFG-1.
 
 **What is left.** At one configuration a minute, such a device is out of the estimates for a minute.
 

@@ -10,7 +10,7 @@
 
 One reader that changes its preference was ruled out: frames after the model's time would go under the old kind until the next configuration.
 
-A TCP device with one client still turned the second reader away, which cost about 3 s. Readers whose addresses resolve to one host, port and stream id now share the connection too, each with its own session.
+A TCP device with one client still turned the second reader away, which cost about 3 s. Readers whose addresses resolve to one host, port and stream id now share the connection too, each with its own session. At first a reader that gave up on a silent connection left it to the other, and was then shut out for good, as a model testing the fix showed. It now closes it for both (`AConnectionThatOneReaderGivesUpOnIsClosedForAll`).
 
 **Tests.** `TwoSpellingsOfAnAddressShareItsPort` and `TwoSpellingsOfAnAddressShareItsConnection` in `tests/devices/reader_test.cpp`; `test_respelling_the_address_of_a_device_with_one_client_loses_no_frame`.
 

@@ -275,6 +275,14 @@ TEST(DeviceClock, FramesWhoseStampsNoArchiveTakesAreFiledByWhenTheyWereMade) {
   }
 }
 
+TEST(DeviceClock, FramesThatAreTooOldWaitUntilMostStationsAgreeWithTheClock) {
+  Trial trial(true, 2);
+  trial.run_with_clock(-std::chrono::weeks{1024}, 5s);
+  trial.run_with_clock(0s, 6s);
+  trial.expect_true_verdicts();
+  EXPECT_EQ(trial.moved.size(), trial.wrong.size());
+}
+
 TEST(DeviceClock, AnOutageDoesNotHideThatOneIsALittleBehind) {
   for (const Duration error : {0ms, -500ms, -1000ms}) {
     SCOPED_TRACE(to_seconds(error));

@@ -128,6 +128,18 @@ TEST_F(ReaderTest, TwoSpellingsOfAnAddressShareItsConnection) {
   run_until([&] { return received[7] >= 5; }, [&] { server->send(frame); });
 }
 
+TEST_F(ReaderTest, AConnectionThatOneReaderGivesUpOnIsClosedForAll) {
+  const DeviceServer server(loop, anywhere, stream);
+  bool closed = false;
+  const net::Stream::Handlers handlers{
+      [] {}, {}, [](ByteView) {}, [&](const std::string&) { closed = true; }};
+  const SharedStream one(loop, ports.lines, local(server.port()), 7, handlers, {});
+  const SharedStream other(loop, ports.lines, local(server.port()), 7, handlers, {});
+  run_until([&] { return other.stream().is_open(); }, [] {});
+  one.distrust();
+  run_until([&] { return closed; }, [] {});
+}
+
 TEST_F(ReaderTest, ASuccessorGetsWhatWasPushedMeanwhile) {
   const net::DatagramSocket device(loop, anywhere, {});
   const std::uint16_t port = free_port();

@@ -233,7 +233,7 @@ TEST_F(SessionTest, APushingDevicesLesserKindIsPassedOverWhileItSendsBoth) {
   for (int minute = 0; minute < 6; ++minute) {
     if (minute != 3) receive_configuration();  // One is lost.
     receive_data(100);
-    receive(encode_configuration(lesser));
+    for (int copy = 0; copy < 3; ++copy) receive(encode_configuration(lesser));
     receive_data(100);
   }
   EXPECT_EQ(volts, right(1200));

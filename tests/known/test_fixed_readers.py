@@ -118,6 +118,14 @@ def test_stations_with_one_path_are_elsewhere_when_a_concentrators_certificate_i
     wait_for(lambda: site.says("stations", "concentrator-1"), "its stations to return")
 
 
+def test_a_plain_devices_reader_is_not_drained_for_its_certificate(lab):
+    site = lab.wired(by_agent=[1])
+    edit_station(1, lambda row: {"paths": 1})(site.folder)
+    site.begin().run("credential renew", "concentrator-1")
+    site.run("credential retire", "concentrator-1")
+    assert "drain" not in site.run("audit").stdout.lower()
+
+
 def start_forward(lab, site, stations, **how):
     lab.needs()
     forward = subprocess.Popen([BINARY, "forward", site.folder, "--stations", stations, "--wait-ms", "4000"],

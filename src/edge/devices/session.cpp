@@ -183,7 +183,10 @@ bool Session::takes_over(Duration now, const c37118::Configuration& lesser) {
     unused.is_news = true;
     if (hold_ == Hold::none) hold_ = Hold::announcement;
   }
-  return ++unused.in_a_row >= (unused.is_news ? 2 : 3);
+  if (unused.counted_at && now - *unused.counted_at <= answer_patience) return false;
+  unused.counted_at = now;
+  const bool is_gone = to_seconds(now - taken_up_at_) > 2 * kept_seconds;  // The kind in use.
+  return ++unused.in_a_row >= 2 && (unused.is_news || is_gone);
 }
 
 void Session::take_up(Duration now, c37118::Configuration next) {

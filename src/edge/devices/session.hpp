@@ -126,7 +126,8 @@ class Session {
   // The last of each lesser kind that a device has sent unasked, and how many since the kind in use.
   struct Unused {
     c37118::Configuration configuration;
-    int in_a_row = 0;
+    int in_a_row = 0;  // Copies that come together count once.
+    std::optional<Duration> counted_at;
     bool is_news = false;
   };
   std::map<c37118::FrameType, Unused> unused_;

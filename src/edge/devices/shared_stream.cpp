@@ -49,6 +49,10 @@ net::Stream& SharedStream::stream() const { return *line_->stream; }
 
 bool SharedStream::is_shared() const { return line_->readers.size() > 1; }
 
-void SharedStream::distrust() const { line_->is_trusted = false; }
+void SharedStream::distrust() const {
+  line_->is_trusted = false;
+  if (is_shared() && stream().is_open())
+    stream().close("another reader of its connection has given up on it");
+}
 
 }  // namespace meridian::devices

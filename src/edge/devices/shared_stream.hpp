@@ -25,7 +25,7 @@ class SharedStream {
 
   [[nodiscard]] net::Stream& stream() const;
   [[nodiscard]] bool is_shared() const;
-  // It may be dead, so whoever comes next dials afresh.
+  // It may be dead, so it is closed for all its readers, who then dial afresh together.
   void distrust() const;
 
  private:

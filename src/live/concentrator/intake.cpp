@@ -163,6 +163,8 @@ void Intake::take(Instant now, Station& station, const frames::ConfigurationPtr&
     if (save_moved(now, {station, configuration, record, origin}, off)) return;
     if (too_early) return refuse(station, origin);
   }
+  if (too_old && keeps_doubts_ && !plain && !clock_.is_confirmed(now, steady))
+    return;  // Stores would refuse it.
   if (plain && early) return void(early_.emplace(stamp, keep(early_bytes_, configuration, frame, age)));
   if (early || verdict == StampVerdict::in_doubt || (!plain && (must_wait || (!sure && suspect)))) return;
 

@@ -70,14 +70,14 @@ bool lacks_only_a_bundle(const site::Site& site, const std::string& name, Role r
 }
 
 // A station with one path misses the estimates while its concentrator makes its links again, unless it is
-// sent elsewhere first. But a plain device that takes one client would lose frames by that move.
+// sent elsewhere first. But a plain device can lose frames by that move, as this may be its only reader.
 bool must_drain_to_relink(const site::Site& site, const site::NodeSpec& node) {
   if (node.role != Role::concentrator || node.draining) return false;
   bool has_lone_path = false;
   for (const grid::Station* station : site.models.stations_from(site.slot_at(wall_clock()))) {
-    if (station->paths > 1 || std::ranges::count(station->concentrators, node.name) == 0) continue;
-    if (!station->address.empty() && station->concentrators.front() == node.name) return false;
-    has_lone_path |= station->address.empty() && station->concentrators.size() > 1;
+    if (std::ranges::count(station->concentrators, node.name) == 0) continue;
+    if (!station->address.empty()) return false;
+    has_lone_path |= station->paths == 1 && station->concentrators.size() > 1;
   }
   return has_lone_path;
 }
