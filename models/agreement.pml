@@ -6,6 +6,8 @@
  * Seat 0, and with RESTARTS=2 seat 1 too, can start a second life at any time, on an empty disk. The first
  * life runs on beside it, or never moves again: so this covers a crash, an old disk, and a frozen replica
  * that wakes next to its replacement. Seat 0 owns round 0 and seat 4 round 1; each life has its own value.
+ * No ledger outlives its life here, so it is the same whether a witness answers after a sync or, as while the
+ * disks stall, from memory.
  * With one slot, a horizon is a bit: whether it lies beyond the slot.
  *
  * Any message can be lost or late. A claimant keeps what its answers told it to itself until it acts on them,

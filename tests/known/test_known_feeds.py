@@ -36,10 +36,10 @@ def test_a_majority_that_is_cut_off_with_few_concentrators_publishes_no_thin_est
     promise(thin < 5, f"{thin} of {len(records)} estimates lack most stations, which the other two hear")
 
 
-def test_estimates_go_on_while_the_estimators_disks_stall(lab):
+def test_estimates_go_on_while_all_disks_stall(lab):
     site = lab.wired().begin()
     start = time.time()
-    lab.hang_disks(*map(site.running.get, site.role("estimator")))
+    lab.hang_disks(*map(site.running.get, site.role("estimator", "store")))
     time.sleep(9)
     skips = reasons([one for one in firsts(site.feed.records()) if time_of(one) > start])
     promise(sum(skips.values()) < 10, f"skips: {skips}")

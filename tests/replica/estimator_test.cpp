@@ -528,6 +528,42 @@ TEST_F(Estimators, LostDisksAndClocksSteppedBackLetNoReplicaVoteTwice) {
   cluster_->expect_no_skips(0, cluster_->present() - 60);
 }
 
+TEST_F(Estimators, GoOnWhileTheirDisksStall) {
+  for (const Duration sync_time : {5s, 100s}) {
+    start();
+    for (SimulatedHost* replica : cluster_->with(Role::estimator)) replica->disk().sync_time = sync_time;
+    run_for(12s);
+    cluster_->expect_no_skips(0, from_);
+  }
+}
+
+// Every clock steps back and no station sends, so only the stores know better.
+TEST_F(Estimators, WhatWasVotedOnDuringAStallIsNotVotedOnAgain) {
+  start();
+  for (SimulatedHost* replica : cluster_->with(Role::estimator)) replica->disk().sync_time = 100s;
+  run_for(12s);
+  const Slot last = cluster_->audit.estimates.rbegin()->first.slot;
+  ASSERT_GT(last, from_ + 600);
+  for (SimulatedHost& machine : cluster_->world.hosts()) {
+    machine.cut_power();
+    machine.disk().sync_time = 2ms;
+    machine.step_clock(-10s);
+  }
+  for (SimulatedHost* node : cluster_->nodes()) node->start();
+  run_for(9s);
+  EXPECT_FALSE(estimator(0).node().status(estimator(0).now()).at("voting"));
+  run_for(7s);
+  EXPECT_TRUE(estimator(0).node().status(estimator(0).now()).at("voting"));
+}
+
+TEST_F(Estimators, VoteOnNothingPastAHorizonThatNoDisksHave) {
+  start();
+  for (SimulatedHost* node : cluster_->nodes()) node->disk().sync_time = 100s;
+  for (const int index : {0, 1}) host(Role::store, index).disk().sync_time = 2ms;
+  run_for(7s);
+  EXPECT_LE(cluster_->audit.estimates.rbegin()->first.slot, from_ + 4 * 60 + 1);
+}
+
 TEST_F(Estimators, AModelAtShortNoticeCostsNoSkip) {
   start();
   for (int change = 1; change <= 6; ++change, run_for(150ms))

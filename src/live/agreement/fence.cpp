@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration renewal_interval = 500ms;
 constexpr Duration retry_interval = 100ms;
+// Two renewals are overdue, and over two seconds of the horizon are left.
+constexpr Duration stall_least = 1200ms;
 // After a power cut, how long four replicas wait for the fifth, whose disk may know more than theirs.
 constexpr Duration straggler_wait = 2s;
 // The rest of a boot id counts starts. These tell apart two starts that read the same count.
@@ -47,7 +49,7 @@ void Fence::begin_life() {
   const std::uint64_t starts = (ledger_.lives[peers_.self()].boot >> boot_random_bits) + 1;
   claim_ = {starts << boot_random_bits | host_.random() >> (64 - boot_random_bits), 0};
   ledger_.lives[peers_.self()].boot = claim_.boot;
-  answers_ = {};
+  answers_ = notes_ = {};
   three_answered_at_.reset();
   roll_call_.reset();
   settled_ = false;
@@ -58,12 +60,50 @@ void Fence::begin_life() {
 void Fence::send_claims() {
   const std::optional<Instant> time = peers_.majority_time();
   if (settled_ && time) claim_.horizon = std::max(claim_.horizon, rate_.nearest(*time + horizon_lead));
+  const bool hurried = disks_have_stalled();
+  const Bytes message = hurried ? encode(HurriedClaim{{claim_}}) : encode(Claim{claim_});
   for (Seat seat = 0; seat < replica_count; ++seat) {
-    if (seat != peers_.self()) host_.send(seats_.peer(seat), Claim{claim_});
+    if (seat != peers_.self()) host_.send(seats_.peer(seat), ByteView(message));
   }
   on_claim(peers_.self(), {claim_});
+  if (hurried) notes_[peers_.self()] = {claim_, claim_.boot, true};
+  if (!settled_) ask_stores(0);
   const bool renewing = time && horizon_ > std::max(floor_, rate_.nearest(*time));
   next_claim_at_ = watch_.steady() + (renewing ? renewal_interval : retry_interval);
+}
+
+// Not while it merely waits for others to start.
+bool Fence::disks_have_stalled() {
+  int settled = 0;
+  for (Seat seat = 0; seat < replica_count; ++seat)
+    settled += peers_.hears(seat) && peers_.health(seat).horizon > 0;
+  if (!settled_ || settled < majority) synced_at_ = watch_.steady();
+  return !stores_.empty() && watch_.since(synced_at_) > stall_least;
+}
+
+void Fence::ask_stores(Slot horizon) {
+  for (const NodeId store : stores_) host_.send({Role::store, store}, StoreClaim{peers_.self(), horizon});
+}
+
+void Fence::on_hurried_claim(Seat from, const Claim& claim) {
+  on_claim(from, claim);
+  if (loaded_) host_.send(seats_.peer(from), Noted{{claim.life, claim_.boot, settled_, ledger_}});
+}
+
+void Fence::on_noted(Seat from, const Witnessed& answer) {
+  if (!take_in(answer)) return;
+  const Slot before = horizon_by(notes_);
+  notes_[from] = answer;
+  if (const Slot noted = horizon_by(notes_); noted > std::max(before, horizon_)) ask_stores(noted);
+}
+
+void Fence::on_store_witnessed(node::Peer store, const StoreWitnessed& answer) {
+  for (Seat seat = 0; seat < replica_count; ++seat)
+    merge(stores_ledger_.lives[seat], answer.ledger.lives[seat]);
+  on_stores_[store] = std::max(on_stores_[store], answer.horizon);
+  const auto has_it = [&](const auto& entry) { return entry.second >= answer.horizon; };
+  if (settled_ && std::ranges::count_if(on_stores_, has_it) >= majority)
+    horizon_ = std::max(horizon_, std::min(answer.horizon, horizon_by(notes_)));
 }
 
 void Fence::on_link_up(Seat seat) {
@@ -114,29 +154,33 @@ void Fence::save_and_answer() {
                       });
 }
 
-void Fence::on_witnessed(Seat from, const Witnessed& answer) {
-  if (!loaded_) return;
+bool Fence::take_in(const Witnessed& answer) {
+  if (!loaded_) return false;
   check_plausible(answer.claim.horizon);
   for (Seat seat = 0; seat < replica_count; ++seat) merge(ledger_.lives[seat], answer.ledger.lives[seat]);
   if (ledger_.lives[peers_.self()].boot != claim_.boot) {
     if (settled_) log::warn("another start of this replica has registered since ours: starting over");
     begin_life();
-    return;
+    return false;
   }
-  if (answer.claim.boot != claim_.boot) return;
+  return answer.claim.boot == claim_.boot;
+}
+
+void Fence::on_witnessed(Seat from, const Witnessed& answer) {
+  if (!take_in(answer)) return;
   answers_[from] = answer;
   try_to_settle();
   raise_horizon();
 }
 
 // A witness that has restarted since it answered may have lost the claim with its disk.
-bool Fence::counts(Seat seat) const {
-  return answers_[seat] && answers_[seat]->boot == ledger_.lives[seat].boot;
+bool Fence::counts(Seat seat, const Answers& answers) const {
+  return answers[seat] && answers[seat]->boot == ledger_.lives[seat].boot;
 }
 
 int Fence::answers() const {
   int count = 0;
-  for (Seat seat = 0; seat < replica_count; ++seat) count += seat != peers_.self() && counts(seat);
+  for (Seat seat = 0; seat < replica_count; ++seat) count += seat != peers_.self() && counts(seat, answers_);
   return count;
 }
 
@@ -160,7 +204,8 @@ void Fence::note_unwitnessed(Instant time, const Ledger& ledger) {
 // empty disks look just the same after a site has lost them all.
 bool Fence::cover_what_disks_may_lack() {
   if (!roll_call_ || host_.time_is_in_doubt() || !peers_.majority_has_our_time()) return false;
-  const auto& [called_at, ledger] = *roll_call_;
+  auto [called_at, ledger] = *roll_call_;
+  for (Seat seat = 0; seat < replica_count; ++seat) merge(ledger.lives[seat], stores_ledger_.lives[seat]);
   const Instant time = *peers_.majority_time() - (host_.steady_time() - called_at);
   Slot floor = rate_.nearest(time + horizon_lead);
   for (const Life& life : ledger.lives) floor = std::max(floor, life.horizon);
@@ -176,8 +221,8 @@ void Fence::try_to_settle() {
   int unaccounted = 0;
   for (Seat seat = 0; seat < replica_count; ++seat) {
     if (seat == peers_.self()) continue;
-    settled_answers += counts(seat) && answers_[seat]->settled;
-    unaccounted += !counts(seat) && !declared_dead_[seat];
+    settled_answers += counts(seat, answers_) && answers_[seat]->settled;
+    unaccounted += !counts(seat, answers_) && !declared_dead_[seat];
   }
   const int answered = answers();
   if (answered >= majority && !three_answered_at_) three_answered_at_ = watch_.steady();
@@ -197,14 +242,21 @@ void Fence::try_to_settle() {
   send_claims();
 }
 
-void Fence::raise_horizon() {
-  if (!settled_) return;
+Slot Fence::horizon_by(const Answers& answers) const {
   BySeat<Slot> witnessed{};
   for (Seat seat = 0; seat < replica_count; ++seat) {
-    if (counts(seat) && answers_[seat]->settled) witnessed[seat] = answers_[seat]->claim.horizon;
+    if (counts(seat, answers) && answers[seat]->settled) witnessed[seat] = answers[seat]->claim.horizon;
   }
   std::ranges::sort(witnessed, std::greater{});
-  horizon_ = std::max(horizon_, witnessed[majority - 1]);
+  return witnessed[majority - 1];
+}
+
+void Fence::raise_horizon() {
+  const Slot synced = horizon_by(answers_);
+  if (!settled_ || synced <= synced_horizon_) return;
+  horizon_ = std::max(horizon_, synced_horizon_ = synced);
+  // A slow disk's answers may keep coming, each too late.
+  if (synced >= claim_.horizon - rate_.slots_in(renewal_interval)) synced_at_ = watch_.steady();
 }
 
 void Fence::on_wake() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <bitset>
+#include <map>
 
 #include "agreement/ledger_file.hpp"
 #include "agreement/peers.hpp"
@@ -16,15 +17,21 @@ namespace meridian::agreement {
 //    life, which so can't raise its horizon again; and no answer from a superseded life is counted.
 // 3. The floor never falls, so votes that were forgotten are never cast again.
 //
-// models/agreement.pml checks the three together.
+// models/agreement.pml checks the three together. They rest on what the three witnesses remember, and the
+// disks serve only when most replicas start together. So while those stall, three witnesses' memories and
+// three stores' disks take their place, and such a start reads the stores too.
 class Fence {
  public:
   Fence(node::Host& host, const Seats& seats, const Peers& peers, const Stopwatch& watch, SlotRate rate);
 
   void start();
+  void set_stores(std::vector<NodeId> stores) { stores_ = std::move(stores); }  // None before release 0.3.
   void on_link_up(Seat seat);
   void on_claim(Seat from, const Claim& claim);
   void on_witnessed(Seat from, const Witnessed& answer);
+  void on_hurried_claim(Seat from, const Claim& claim);
+  void on_noted(Seat from, const Witnessed& answer);
+  void on_store_witnessed(node::Peer store, const StoreWitnessed& answer);
   // The operator's word. It holds until this start has settled.
   void declare_dead(std::bitset<replica_count> dead);
   void on_wake();
@@ -42,10 +49,16 @@ class Fence {
   [[nodiscard]] int answers() const;  // From the others, to this life.
 
  private:
+  using Answers = BySeat<std::optional<Witnessed>>;
+
   void begin_life();
   void send_claims();
   void save_and_answer();
-  [[nodiscard]] bool counts(Seat seat) const;
+  bool take_in(const Witnessed& answer);  // False unless it answers this life.
+  [[nodiscard]] bool counts(Seat seat, const Answers& answers) const;
+  [[nodiscard]] Slot horizon_by(const Answers& answers) const;
+  bool disks_have_stalled();
+  void ask_stores(Slot horizon);
   void note_unwitnessed(Instant time, const Ledger& ledger);
   bool cover_what_disks_may_lack();  // False if it can't yet.
   void try_to_settle();
@@ -68,7 +81,13 @@ class Fence {
 
   // As a claimant.
   Life claim_;
-  BySeat<std::optional<Witnessed>> answers_;
+  Answers answers_;
+  Answers notes_;
+  std::vector<NodeId> stores_;
+  std::map<node::Peer, Slot> on_stores_;  // Our horizon that each has synced.
+  Ledger stores_ledger_;                  // All that they have shown.
+  Slot synced_horizon_ = 0;               // On the replicas' disks.
+  Duration synced_at_{};
   std::bitset<replica_count> declared_dead_;
   std::optional<Duration> three_answered_at_;
   // When a start of most replicas had its answers, by Host::steady_time, and what they showed.

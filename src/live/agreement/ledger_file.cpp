@@ -7,7 +7,6 @@
 namespace meridian::agreement {
 namespace {
 
-constexpr const char* file_name = "ledger";
 constexpr std::uint64_t page_bytes = 4096;
 
 struct Copy {
@@ -29,7 +28,7 @@ struct SealedCopy {
 Ledger LedgerFile::load() {
   Copy newest;
   try {
-    const std::shared_ptr<File> file = disk_.open(file_name);
+    const std::shared_ptr<File> file = disk_.open(name_);
     for (std::uint64_t page = 0; file && page < 2; ++page) {
       Bytes bytes = encode(SealedCopy{});
       file->read_at(page * page_bytes, bytes);
@@ -50,8 +49,8 @@ bool LedgerFile::save(const Ledger& ledger) {
   const Copy copy{.sequence = sequence_ + 1, .ledger = ledger};
   try {
     if (!file_) {
-      std::shared_ptr<File> file = disk_.open(file_name);
-      if (!file) file = disk_.create(file_name);
+      std::shared_ptr<File> file = disk_.open(name_);
+      if (!file) file = disk_.create(name_);
       disk_.sync_names();
       file_ = std::move(file);
     }

@@ -9,7 +9,7 @@ namespace meridian::agreement {
 // the copy being written, and a save takes one sync and changes no metadata. Both calls block.
 class LedgerFile {
  public:
-  explicit LedgerFile(Disk& disk) : disk_(disk) {}
+  explicit LedgerFile(Disk& disk, std::string name = "ledger") : disk_(disk), name_(std::move(name)) {}
 
   // A missing or damaged file reads as empty. That is safe: any disk may be old, so no start relies on one.
   Ledger load();
@@ -18,6 +18,7 @@ class LedgerFile {
 
  private:
   Disk& disk_;
+  std::string name_;
   std::shared_ptr<File> file_;
   std::uint64_t sequence_ = 0;  // Of the newest good copy.
   bool failing_ = false;

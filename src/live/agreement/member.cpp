@@ -34,6 +34,7 @@ void Member::on_site(const site::Site& site) {
   site_upgraded_ = site.allows(site::Release::v0_2);
   speaks_0_3_ = site.allows(site::Release::v0_3);
   relays_.set_site(site);
+  fence_.set_stores(speaks_0_3_ ? site.nodes_with(Role::store) : std::vector<NodeId>{});
 }
 
 void Member::on_link_up(node::Peer peer) {
@@ -55,6 +56,8 @@ void Member::on_message(node::Peer from, ByteView message) {
   const std::uint8_t kind = kind_of(message);
   if (kind == Fetch::kind && from.role == Role::gateway) return voter_.on_fetch(from, decode<Fetch>(message));
   if (kind == DeclareDead::kind) return on_declaration(from, decode<DeclareDead>(message));
+  if (kind == StoreWitnessed::kind && from.role == Role::store)
+    return fence_.on_store_witnessed(from, decode<StoreWitnessed>(message));
 
   const Seat seat = seats_.require(from);
   if (seat == peers_.self()) throw Malformed("another process speaks as this estimator");
@@ -65,8 +68,12 @@ void Member::on_message(node::Peer from, ByteView message) {
       return line_.apply(decode<Demotion>(message));
     case Claim::kind:
       return fence_.on_claim(seat, decode<Claim>(message));
+    case HurriedClaim::kind:
+      return fence_.on_hurried_claim(seat, decode<HurriedClaim>(message));
     case Witnessed::kind:
       return fence_.on_witnessed(seat, decode<Witnessed>(message));
+    case Noted::kind:
+      return fence_.on_noted(seat, decode<Noted>(message));
     default:
       return voter_.on_message(seat, message);
   }

@@ -201,6 +201,32 @@ struct Witnessed {
   MERIDIAN_FIELDS(claim, boot, settled, ledger)
 };
 
+// From release 0.3, for when the replicas' disks have stalled. As a Claim, but also answered at once:
+struct HurriedClaim : Claim {
+  static constexpr std::uint8_t kind = 0x71;
+};
+
+// the claim is in the sender's memory.
+struct Noted : Witnessed {
+  static constexpr std::uint8_t kind = 0x72;
+};
+
+// To a store, which then syncs the horizon in the replicas' stead. A start asks with 0, to read what it has.
+struct StoreClaim {
+  static constexpr std::uint8_t kind = 0x73;
+  Seat seat = 0;
+  Slot horizon = 0;
+  MERIDIAN_FIELDS(seat, horizon)
+};
+
+// The claimed horizon is on the store's disk, and the ledger has all that it knows of the cell's.
+struct StoreWitnessed {
+  static constexpr std::uint8_t kind = 0x74;
+  Slot horizon = 0;
+  Ledger ledger;
+  MERIDIAN_FIELDS(horizon, ledger)
+};
+
 // From an operator: these two replicas are dead, so don't wait for them to answer a start.
 struct DeclareDead {
   static constexpr std::uint8_t kind = 0x6B;

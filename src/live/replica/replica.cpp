@@ -102,7 +102,7 @@ class Estimator final : public node::Node {
       if (intake_.on_message(from.id, message)) first_versions_.advance();
     } else if (saver_.on_message(now, from, message)) {
       return;
-    } else if (from.role != Role::store) {
+    } else if (from.role != Role::store || kind_of(message) == agreement::StoreWitnessed::kind) {
       member_.on_message(from, message);
     } else if (!inquiry_.on_message(from, message)) {
       throw Malformed("a store sent a message of unknown kind {}", kind_of(message));

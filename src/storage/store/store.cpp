@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "agreement/spare_ledgers.hpp"
 #include "archive/last_estimates.hpp"
 #include "store/intake.hpp"
 #include "store/loss_teller.hpp"
@@ -31,7 +32,8 @@ class Store final : public node::Node {
         loss_teller_(host, site_, shelf_.losses()),
         reads_(host, site_, shelf_, open_, keeper_, origins_, standing_),
         surplus_(host, site_, keeper_, reads_),
-        repair_(host, site_, shelf_, open_, keeper_, reads_, surplus_, standing_) {
+        repair_(host, site_, shelf_, open_, keeper_, reads_, surplus_, standing_),
+        ledgers_(host) {
     add_gauge("accepting", "1 if it takes writes", [this] { return !keeper_.why_not_accepting(); });
     add_gauge("caught_up", "1 if it has caught up since it started", [this] { return has_caught_up(); });
     add_gauge("three_copies", "1 if its shards have three copies", [this] { return has_three_copies(); });
@@ -77,6 +79,10 @@ class Store final : public node::Node {
       case archive::ListEstimates::kind:
       case archive::FetchBlocks::kind:
         if (may_read) return serve(now, from, message);
+        break;
+      case agreement::StoreClaim::kind:
+        if (const site::NodeSpec* node = from.role == Role::estimator ? site_->find_node(from.id) : nullptr)
+          return ledgers_.on_claim(from, node->cell, decode<agreement::StoreClaim>(message));
         break;
       case archive::AskLastEstimates::kind:
         if (from.role == Role::estimator) return serve(now, from, message);
@@ -270,6 +276,7 @@ class Store final : public node::Node {
   ReadService reads_;
   Surplus surplus_;
   Repair repair_;
+  agreement::SpareLedgers ledgers_;
   archive::Deadline next_tick_;
   std::map<node::Peer, std::shared_ptr<Reads>> reads_by_peer_;
   std::vector<std::pair<node::Metric*, std::function<double()>>> gauges_;

@@ -1,0 +1,18 @@
+# Stalled disks stopped the estimates
+
+**Found by** the upgrade test on a disk that other work stalled, and shown again by a model testing the core.
+
+**How it showed.** Four seconds into a stall of the estimators' disks, all five stopped voting.
+
+**Cause.** A replica votes only below a horizon that three replicas have synced, and that lies 4 s ahead.
+
+**Fix.** The horizon serves two kinds of start. One or two replicas that restart read it from three running ones, for which memory is enough: the Spin model has always had only that. When most start together, only disks are left.
+So after 1.2 s without a sync, a replica asks the others to answer from memory, and then has three stores sync what three have answered. A start of most replicas reads the stores too. No replica votes past a horizon that three disks have.
+
+**Considered and dropped.** A longer lead only moves the limit, and every restart sits out as long. Going by memory and the clock alone would leave a clock as the only guard of one content for each version.
+
+**Tests.** `Estimators.GoOnWhileTheirDisksStall`, `Estimators.WhatWasVotedOnDuringAStallIsNotVotedOnAgain`, and for the limit `Estimators.VoteOnNothingPastAHorizonThatNoDisksHave`.
+
+**Cost.** Four messages, a thread in each store, and a file there after a stall. A start doesn't wait for stores that are down. It then has only the clock for what was voted on during the stall.
+
+**Still open.** If the stores' disks stall too, estimates stop. Nothing is then left that could outlast a power cut.
