@@ -25,4 +25,12 @@ horizon and floor never go by a majority that is over half a second ahead of its
 
 Clocks that are under 10 s ahead look like slow links to the stations. So both client libraries now wait out a step back of up to 12 s, and are silent meanwhile (`Subscription.WaitsOutASmallStepBack`).
 
+**What the first fix broke.** A model that was set to break it found three things.
+
+| How it showed | Cause | Fix | Test in `FalseClocks` |
+|---|---|---|---|
+| With no stations yet, restarted estimators ignored the repair of their clocks, and the feed went back when the stations began | They inherited a time that was merely unopposed, and then held to it | Answers have four grades, and only a time that stations bore out is inherited | `ThatNoStationHasBorneOutAreNotInherited` |
+| With frames 300 ms late, a right clock was never believed | Delay hides some of the stations' lead | Any clock ahead that they are nearer to is believed | `AStepThatSlowStationsMakeTooIsFollowed` |
+| A gateway with a right clock stayed shut, and one that shared the wrong clock skipped the future | It went by whether the estimators differed from it | It goes by whether the stations are against that time | `AfterAPowerCutShutOnlyTheGatewaysThatShareThem` |
+
 **Still open.** When every node starts anew and no station sends, nothing can contradict the clocks.

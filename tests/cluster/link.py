@@ -9,7 +9,7 @@ from pathlib import Path
 
 from harness import PATIENCE_S, Cluster
 
-JOIN, PING, PONG, TENTATIVE_PONG = 0x01, 0x02, 0x03, 0x07
+JOIN, PING, PONG, GRADED_PONG = 0x01, 0x02, 0x03, 0x07
 
 
 def counted(data: bytes) -> bytes:
@@ -60,6 +60,6 @@ class Link:
 
     def is_heard(self) -> bool:
         """Whether the link is still open once the node has handled all that was sent."""
-        self.send(TENTATIVE_PONG, bytes(16))  # An estimator that has just started asks for the time first.
+        self.send(GRADED_PONG, bytes(17))  # An estimator that has just started asks for the time first.
         self.send(PING, bytes(8))
-        return self.receive(PONG, TENTATIVE_PONG) is not None
+        return self.receive(PONG, GRADED_PONG) is not None

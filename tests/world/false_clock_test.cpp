@@ -116,6 +116,43 @@ TEST_F(FalseClocks, AfterAPowerCutMakeEstimatorsWaitUntilTheStationsAgree) {
   }
 }
 
+TEST_F(FalseClocks, AfterAPowerCutShutOnlyTheGatewaysThatShareThem) {
+  Cluster& cluster = start();
+  for (SimulatedHost* node : cluster.nodes()) node->cut_power();
+  step(0, 5, 60s);
+  cluster.with(Role::gateway)[1]->step_clock(60s);
+  for (SimulatedHost* node : cluster.nodes()) node->start();
+  cluster.world.run_for(8s);
+  EXPECT_GT(cluster.with(Role::gateway)[0]->metric_value("meridian_gateway_skips_total"), 30);
+  EXPECT_EQ(cluster.with(Role::gateway)[1]->metric_value("meridian_gateway_skips_total"), 0);
+}
+
+TEST_F(FalseClocks, ThatNoStationHasBorneOutAreNotInherited) {
+  Cluster& cluster = start();
+  for (SimulatedHost& machine : cluster.world.hosts()) machine.cut_power();
+  for (SimulatedHost* node : cluster.nodes()) {
+    node->step_clock(15s);
+    node->start();
+  }
+  cluster.world.run_for(6s);
+  for (SimulatedHost* replica : cluster.with(Role::estimator)) replica->kill();
+  for (SimulatedHost* replica : cluster.with(Role::estimator)) replica->start();
+  cluster.world.run_for(6s);
+  for (SimulatedHost* node : cluster.nodes()) node->step_clock(-15s);
+  cluster.world.run_for(1s);
+  for (const SimulatedHost* node : cluster.nodes()) EXPECT_EQ(node->now(), cluster.world.now());
+}
+
+TEST_F(FalseClocks, AStepThatSlowStationsMakeTooIsFollowed) {
+  Cluster& cluster = start();
+  for (SimulatedHost* station : cluster.with(Role::station)) station->lag = 400ms;
+  cluster.world.run_for(3s);
+  for (SimulatedHost* node : cluster.nodes()) node->step_clock(30s);
+  for (SimulatedHost* station : cluster.with(Role::station)) station->step_clock(30s);
+  cluster.world.run_for(3s);
+  for (const SimulatedHost* node : cluster.nodes()) EXPECT_EQ(node->now(), cluster.world.now() + 30s);
+}
+
 TEST_F(FalseClocks, AreNotBelievedWhileTheStationsAreSilentOrLate) {
   Cluster& cluster = start();
   step(0, 3, 1h);

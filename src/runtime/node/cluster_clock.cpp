@@ -12,6 +12,7 @@ constexpr Duration tolerance = 1ms;
 constexpr Duration silence_max = 5s;
 // Until the stations have given a measure: clocks that are further apart don't tell the same time.
 constexpr Duration first_doubt = 50ms;
+constexpr Duration trial_max = 5s;    // A start that hears a concentrator has judged its time by then.
 constexpr int drift_divisor = 5'000;  // Two free-running crystals part by at most 200 ppm.
 
 // Whether a clock that is read as an answer comes tells the same time as that.
@@ -23,17 +24,26 @@ bool fits(Instant clock, Instant told, Duration round_trip) {
 
 ClusterClock::Range ClusterClock::Range::aged(Duration steady) const {
   const Duration drift = (steady - as_of) / drift_divisor;
-  return {low - drift, high + drift, steady, tentative};
+  return {low - drift, high + drift, steady, standing};
 }
 
-bool ClusterClock::is_tentative() const {
-  if (role_ == Role::estimator) return !borne_out_;
-  return std::ranges::count_if(ranges_, [](const auto& entry) { return !entry.second.tentative; }) <
-         majority_least;
+ClusterClock::Standing ClusterClock::standing() const {
+  using enum Standing;
+  if (role_ == Role::estimator) {
+    if (borne_out_) return counts_on_ ? proven : unopposed;
+    return stations_.is == StationsTime::Is::the_same ? tentative : opposed;
+  }
+  const auto is_backed = [&](Standing least) {
+    return std::ranges::count_if(ranges_, [&](const auto& one) { return one.second.standing >= least; }) >=
+           majority_least;
+  };
+  return is_backed(proven) ? proven : is_backed(unopposed) ? unopposed : tentative;
 }
 
-bool ClusterClock::is_in_doubt() const {
-  return is_tentative() && (role_ == Role::estimator || std::ssize(contradicting_) >= majority_least);
+bool ClusterClock::is_in_doubt(Duration steady) const {
+  const auto is_recent = [&](const auto& entry) { return steady - entry.second < trial_max / 2; };
+  return is_tentative() &&
+         (role_ == Role::estimator || std::ranges::count_if(doubted_at_, is_recent) >= majority_least);
 }
 
 bool ClusterClock::heeds_tentative_clocks() const {
@@ -42,14 +52,16 @@ bool ClusterClock::heeds_tentative_clocks() const {
 }
 
 void ClusterClock::observe(NodeId estimator, Duration asked, Instant its_clock, Duration answered,
-                           bool tentative, Instant machine_clock) {
-  contradicting_.erase(estimator);
-  if (!tentative || heeds_tentative_clocks()) {
+                           Standing standing, Instant machine_clock) {
+  doubted_at_.erase(estimator);
+  if (standing > Standing::tentative || heeds_tentative_clocks()) {
     const Duration told = its_clock.time_since_epoch();
-    narrow(estimator, {told - answered, told - asked, answered, tentative});
-  } else if (!fits(machine_clock, its_clock, answered - asked)) {
-    contradicting_.insert(estimator);
+    return narrow(estimator, {told - answered, told - asked, answered, standing});
   }
+  first_unheeded_at_ = first_unheeded_at_.value_or(answered);
+  if (standing == Standing::opposed ? fits(machine_clock, its_clock, answered - asked)
+                                    : answered - *first_unheeded_at_ < trial_max)
+    doubted_at_[estimator] = answered;
 }
 
 // One node that agrees with the machine's clock settles it, so no single node can mislead a start.
@@ -62,13 +74,13 @@ void ClusterClock::inherit(Duration asked, Instant its_clock, Duration answered,
           answered;
   stations_ = {.doubt = first_doubt};
   counts_on_ = true;
-  std::erase_if(ranges_, [](const auto& entry) { return entry.second.tentative; });
+  std::erase_if(ranges_, [](const auto& entry) { return entry.second.standing <= Standing::tentative; });
 }
 
 void ClusterClock::narrow(NodeId estimator, const Range& fresh) {
   Range& known = ranges_.try_emplace(estimator, fresh).first->second;
   const Range old = known.aged(fresh.as_of);
-  known = {std::max(old.low, fresh.low), std::min(old.high, fresh.high), fresh.as_of, fresh.tentative};
+  known = {std::max(old.low, fresh.low), std::min(old.high, fresh.high), fresh.as_of, fresh.standing};
   if (known.low > known.high) known = fresh;  // That clock has stepped.
   forget_the_silent();
 }
@@ -88,7 +100,7 @@ void ClusterClock::forget_the_silent() {
 
 void ClusterClock::observe_own(NodeId self, Duration before, Instant machine_clock, Duration after) {
   const Duration told = own(machine_clock, after).time_since_epoch();
-  narrow(self, {told - after, told - before, after, !borne_out_});
+  narrow(self, {told - after, told - before, after, standing()});
   const Instant zero = now(machine_clock, after) - after;
   const Instant before_it = std::exchange(zero_, zero);
   if (abs(zero - before_it) <= stations_.doubt) return;
@@ -115,9 +127,10 @@ Instant ClusterClock::own(Instant machine_clock, Duration steady) const {
   if (!counts_on_) return machine_clock;
   const Instant counted = zero_ + steady;
   const Duration lead = *stations_.lead;
+  // Delay hides some of a lead, so any clock will do that the stations are nearer to.
   const bool believed =
       machine_clock >= counted + std::min(lead, 0us) - stations_.doubt &&
-      machine_clock <= counted + (lead > 0us ? lead + stations_.doubt : 0us) + stations_.doubt;
+      machine_clock <= counted + (lead > 0us ? 2 * lead + stations_.doubt : 0us) + stations_.doubt;
   return believed ? machine_clock : counted;
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <map>
-#include <set>
+#include <optional>
 
 #include "base/identity.hpp"
 #include "node/stations_time.hpp"
@@ -23,12 +23,15 @@ namespace meridian::node {
 // stations can be compared with it.
 class ClusterClock {
  public:
+  // What speaks for a node's time. Only a proven one is inherited.
+  enum class Standing : std::uint8_t { opposed, tentative, unopposed, proven };
+
   explicit ClusterClock(Role role = Role::concentrator) : role_(role) {}
 
   // An estimator read `its_clock` between two readings of our steady clock.
-  void observe(NodeId estimator, Duration asked, Instant its_clock, Duration answered, bool tentative = false,
-               Instant machine_clock = {});
-  // For an estimator whose time is tentative: the same for any node whose time is not.
+  void observe(NodeId estimator, Duration asked, Instant its_clock, Duration answered,
+               Standing standing = Standing::unopposed, Instant machine_clock = {});
+  // For an estimator whose time is tentative: the same for any node whose time is proven.
   void inherit(Duration asked, Instant its_clock, Duration answered, Instant machine_clock);
   // For an estimator, a few times a second: the same for its own machine's clock.
   void observe_own(NodeId self, Duration before, Instant machine_clock, Duration after);
@@ -39,16 +42,18 @@ class ClusterClock {
   [[nodiscard]] Instant to_tell(Instant machine_clock, Duration steady) const {
     return role_ == Role::estimator ? own(machine_clock, steady) : now(machine_clock, steady);
   }
-  [[nodiscard]] bool is_tentative() const;
-  // As in Host. A gateway's is if it has only its own clock, and tentative ones contradict that.
-  [[nodiscard]] bool is_in_doubt() const;
+  [[nodiscard]] Standing standing() const;
+  [[nodiscard]] bool is_tentative() const { return standing() <= Standing::tentative; }
+  // As in Host. A gateway's is if it has only its own clock, while the estimators are still trying theirs, or
+  // have the same and find the stations against it.
+  [[nodiscard]] bool is_in_doubt(Duration steady) const;
 
  private:
   // Where (its clock - our steady clock) must lie.
   struct Range {
     Duration low{}, high{};
     Duration as_of{};
-    bool tentative = false;
+    Standing standing{};
 
     [[nodiscard]] Range aged(Duration steady) const;
   };
@@ -65,7 +70,8 @@ class ClusterClock {
   Role role_;
   bool borne_out_ = false;
   Legacy legacy_ = Legacy::awaited;
-  std::set<NodeId> contradicting_;  // Those whose clocks aren't heeded, and are far from the machine's.
+  std::optional<Duration> first_unheeded_at_;
+  std::map<NodeId, Duration> doubted_at_;  // By those whose clocks aren't heeded.
   std::map<NodeId, Range> ranges_;
   Instant zero_;  // The cluster's time at which the steady clock read zero, as of the last observe_own.
   StationsTime stations_;

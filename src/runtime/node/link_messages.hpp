@@ -39,9 +39,12 @@ struct Pong {
   MERIDIAN_FIELDS(ping_sent, clock)
 };
 
-// From release 0.3, in place of a Pong whose time nothing has borne out. See ClusterClock.
-struct TentativePong : Pong {
+// From release 0.3, in place of a Pong between nodes.
+struct GradedPong {
   static constexpr std::uint8_t kind = 0x07;
+  Pong pong;
+  std::uint8_t standing = 0;  // A ClusterClock::Standing.
+  MERIDIAN_FIELDS(pong, standing)
 };
 
 struct StatusRequest {

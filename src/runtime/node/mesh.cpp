@@ -162,19 +162,20 @@ void Mesh::answer_ping(Link& link, const Ping& ping) {
   if (asks_all_for_time() && link.peer.role != Role::estimator && is_node(link.peer.role) && !link.told_time)
     return;
   const Pong pong{ping.sent, clock_.to_tell(wall_clock(), net::steady_clock())};
-  const bool tentative =
-      clock_.is_tentative() && is_node(link.peer.role) && site_->allows(site::Release::v0_3);
-  link.stream->send(tentative ? encode(TentativePong{pong}) : encode(pong));
+  const bool graded = is_node(link.peer.role) && site_->allows(site::Release::v0_3);
+  link.stream->send(graded ? encode(GradedPong{pong, static_cast<std::uint8_t>(clock_.standing())})
+                           : encode(pong));
 }
 
-void Mesh::on_pong(Link& link, const Pong& pong, bool tentative) {
+void Mesh::on_pong(Link& link, const Pong& pong, ClusterClock::Standing standing) {
+  if (standing > ClusterClock::Standing::proven) throw Malformed("a time has an unknown standing");
   check_plausible(pong.ping_sent, pong.clock);
   if (pong.ping_sent > link.last_heard) throw Malformed("an answer came before its ping");
   link.told_time = true;
-  if (!tentative && asks_all_for_time())
+  if (standing == ClusterClock::Standing::proven && asks_all_for_time())
     clock_.inherit(pong.ping_sent, pong.clock, link.last_heard, wall_clock());
   if (takes_time_from(link.peer.role))
-    clock_.observe(link.peer.id, pong.ping_sent, pong.clock, link.last_heard, tentative, wall_clock());
+    clock_.observe(link.peer.id, pong.ping_sent, pong.clock, link.last_heard, standing, wall_clock());
 }
 
 // A concentrator decides for itself which stations are its own.
@@ -341,9 +342,10 @@ void Mesh::serve(Link& link, ByteView message) {
   } else if (kind == Ping::kind) {
     answer_ping(link, decode<Ping>(message));
   } else if (kind == Pong::kind && is_node(link.peer.role)) {
-    on_pong(link, decode<Pong>(message), false);
-  } else if (kind == TentativePong::kind && is_node(link.peer.role)) {
-    on_pong(link, decode<TentativePong>(message), true);
+    on_pong(link, decode<Pong>(message), ClusterClock::Standing::unopposed);
+  } else if (kind == GradedPong::kind && is_node(link.peer.role)) {
+    const auto graded = decode<GradedPong>(message);
+    on_pong(link, graded.pong, static_cast<ClusterClock::Standing>(graded.standing));
   } else if (kind == StatusRequest::kind && is_user(link.peer.role)) {
     link.stream->send(encode(StatusReply{status_()}));
   }

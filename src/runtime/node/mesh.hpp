@@ -44,7 +44,7 @@ class Mesh {
   [[nodiscard]] std::size_t queued_bytes(Peer to) const;
   [[nodiscard]] std::size_t unsent_bytes(Peer to) const;
   void note_stations_time(StationsTime time) { clock_.note(time); }
-  [[nodiscard]] bool time_is_in_doubt() const { return clock_.is_in_doubt(); }
+  [[nodiscard]] bool time_is_in_doubt() const { return clock_.is_in_doubt(net::steady_clock()); }
   [[nodiscard]] const Identity* identity_of(Peer peer) const;
   void disconnect(Peer peer);
   void adopt_site(site::SitePtr site);
@@ -91,7 +91,7 @@ class Mesh {
   [[nodiscard]] bool takes_time_from(Role role) const;
   [[nodiscard]] bool asks_all_for_time() const;
   void answer_ping(Link& link, const Ping& ping);
-  void on_pong(Link& link, const Pong& pong, bool tentative);
+  void on_pong(Link& link, const Pong& pong, ClusterClock::Standing standing);
   [[nodiscard]] std::optional<Peer> admit(const Identity& identity, LinkId id) const;
   [[nodiscard]] bool still_admitted(const Link& link) const;
   [[nodiscard]] Link* find(Peer peer) const;

@@ -253,12 +253,12 @@ void World::tend_links(SimulatedHost& host) {
         node::ClusterClock& ours = host.cluster_clock_;
         node::ClusterClock& its = other.cluster_clock_;
         const Duration steady = host.steady();
-        if (its.is_tentative() && !ours.is_tentative()) {
+        if (its.is_tentative() && ours.standing() == node::ClusterClock::Standing::proven) {
           its.inherit(steady - out - in, ours.to_tell(host.machine_clock(), steady) - out, steady,
                       other.machine_clock());
         }
         ours.observe(other.self(), steady - out - in, its.to_tell(other.machine_clock(), steady) - in, steady,
-                     its.is_tentative(), host.machine_clock());
+                     its.standing(), host.machine_clock());
       }
     }
     const bool reset = !held && other.running() && !is_cut(other, host) &&

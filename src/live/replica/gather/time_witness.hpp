@@ -53,13 +53,15 @@ class TimeWitness {
 
   // For a start, which gets no frames until it votes. Call it at each interval. `clocks_agree` says that it
   // hears a concentrator, and that a majority of the replicas has its time.
-  bool is_unopposed(const Reports& reports, bool clocks_agree) {
+  std::optional<node::StationsTime> judge_start(const Reports& reports, bool clocks_agree) {
     // If nearly all are against it, waiting costs nothing: the estimates would be dark.
     const int near = reports.stations - reports.far_off - reports.ahead - reports.behind;
     const bool vouched = 2 * reports.on_time > reports.stations;
     vouched_for_ = vouched ? vouched_for_ + interval : 0us;
     unopposed_for_ = clocks_agree && 10 * near >= reports.stations ? unopposed_for_ + interval : 0us;
-    return vouched_for_ > interval || unopposed_for_ >= stations_wait;
+    if (vouched_for_ > interval) return {{node::StationsTime::Is::the_same, age_max_ + leeway}};
+    if (unopposed_for_ >= stations_wait) return {{node::StationsTime::Is::unopposed}};
+    return std::nullopt;
   }
 
  private:
