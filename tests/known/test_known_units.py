@@ -53,6 +53,10 @@ def test_a_cut_between_two_sites_costs_no_skip(lab):
     unit(lab, "replica", "ACutBetweenTwoZonesCostsNoSkipWithOnePath")
 
 
+def test_clocks_a_few_seconds_ahead_after_a_power_cut_spoil_no_later_timestamp(lab):
+    unit(lab, "world", "ThatAreAFewSecondsAheadAfterAPowerCutSpoilNoLaterTimestamp")
+
+
 def test_frozen_concentrators_cost_no_skip(lab):
     unit(lab, "replica", "FrozenConcentratorsCostNoSkip")
 

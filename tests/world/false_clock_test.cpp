@@ -2,6 +2,7 @@
 
 #include "agreement/messages.hpp"
 #include "base/log.hpp"
+#include "support/known.hpp"
 #include "world/cluster/cluster.hpp"
 
 namespace meridian::world {
@@ -114,6 +115,21 @@ TEST_F(FalseClocks, AfterAPowerCutMakeEstimatorsWaitUntilTheStationsAgree) {
     cluster.expect_no_skips(0, right);
     ASSERT_EQ(cluster.audit.violations, std::vector<std::string>{}) << by.count();
   }
+}
+
+TEST_F(FalseClocks, DISABLED_ThatAreAFewSecondsAheadAfterAPowerCutSpoilNoLaterTimestamp) {
+  Cluster& cluster = start();
+  for (SimulatedHost* node : cluster.nodes()) node->cut_power();
+  step(0, 5, 8s);
+  for (SimulatedHost* node : cluster.nodes()) node->start();
+  cluster.world.run_for(12s);
+  step(0, 5, -8s);
+  cluster.world.run_for(5s);
+  const Slot right = cluster.present();
+  cluster.world.run_for(2s);
+  cluster.expect_no_skips(0, right);
+  PROMISE();
+  EXPECT_EQ(std::exchange(cluster.audit.violations, {}), std::vector<std::string>{});
 }
 
 TEST_F(FalseClocks, AfterAPowerCutShutOnlyTheGatewaysThatShareThem) {
