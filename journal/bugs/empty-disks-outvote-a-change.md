@@ -10,6 +10,7 @@
 Three blank nodes of one group count each other, as that is a new site, or more than the two losses that are promised.
 
 **What failed.** The first version had a file for the opposite, so a tester found that disks of 0.2 counted as empty, and a power cut in mid-upgrade stopped the site (`Keeper.TheDiskOfAnOlderReleaseIsNotBlank`).
+Taking any file for a sign of a past then let `lost+found` pass for one, so it goes by a ledger or a log.
 Waiting for every store, as deletion does, would stop a site that starts with one machine down. Old disks can't be treated so: they look like a power cut, after which four estimators must be enough.
 
 **Tests.** `Keeper.NodesWithEmptyDisksWaitForTheLastHolderOfAChange`, `Keeper.ANewSiteStartsWithOneMachineDown`, `Estimators.NodesWithEmptyDisksDoNotOutvoteASavedTap`.

@@ -404,7 +404,8 @@ TEST(Keeper, TheDiskOfAnOlderReleaseIsNotBlank) {
     host.kill();
     if (node.name.ends_with("-1") || node.name.ends_with("-2")) {
       host.disk().restore({});
-      host.disk().replace_whole("its own file", {});
+      host.disk().replace_whole(node.role == Role::store ? "000000000001-a7b97a7fb68a56a0.log" : "ledger",
+                                {});
     }
     if (!node.name.ends_with("-5")) host.start();
   }
@@ -426,7 +427,10 @@ TEST(Keeper, NodesWithEmptyDisksWaitForTheLastHolderOfAChange) {
   const site::ChangePtr saved = cluster.next_switching();
   ASSERT_EQ(cluster.submit("store-1", saved), Result::saved);
   on_machines("123", [](auto& host) { host.kill(); });
-  on_machines("12", [](auto& host) { host.disk().restore({}); });
+  on_machines("12", [](auto& host) {
+    host.disk().restore({});
+    host.disk().replace_whole("lost+found", {});
+  });
   for (int life = 0; life < 2; ++life) {
     on_machines("1245", [](auto& host) { host.start(); });
     cluster.world.run_for(3s);

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/log.hpp"
-#include "site/retention_date.hpp"
 
 namespace meridian::changes {
 namespace {
@@ -20,10 +19,11 @@ constexpr Duration pause_for_stores = 200ms;
 constexpr std::size_t backlog_bytes_max = 16 << 20;
 
 bool shows_blankness(const std::vector<std::string>& names) {
-  const auto is_older = [](const std::string& name) {
-    return name != site::retention_date_name && !name.ends_with(".draft");  // These may precede the mark.
+  // Every estimator of an older release has a ledger, and every store a log. Other files may be anyone's.
+  const auto shows_a_past = [](const std::string& name) {
+    return name == not_blank_name || name == "ledger" || (name.starts_with('0') && name.ends_with(".log"));
   };
-  return std::ranges::count(names, blank_name) > 0 || std::ranges::none_of(names, is_older);
+  return std::ranges::count(names, blank_name) > 0 || std::ranges::none_of(names, shows_a_past);
 }
 
 }  // namespace
