@@ -4,11 +4,10 @@ import subprocess
 import time
 from contextlib import suppress
 
-from circuit import chain
 from harness import BINARY, wait_for
 from lab import FIRST_GROUP, edit_rows, let_pass, next_second, promise, rows_of, soon
 from meter import next_frame
-from plain_device import DATA, START
+from plain_device import START
 from test_fixed_devices import INVALID, always, ask, never, promise_archived, schedule
 
 
@@ -62,31 +61,6 @@ def test_restarted_concentrators_go_on_with_a_pushing_device_and_mark_what_they_
     meter.describes = always
     promise(soon(lambda: all(remarks(site, 1, span)), 20), "frames that may have been misread have no remark")
     assert remarks(site, 1, span)
-
-
-def test_a_pdcs_held_frames_wait_for_room_on_their_way_to_the_stores(lab):
-    """There are more than a concentrator's backlog takes. They come at once, so as not to take minutes."""
-    site = lab.wired(chain(40))
-    meter, end = site.meters[1], int(time.time())
-    body = meter.measure(0)[14:-2]
-    held = [meter._frame(DATA, number, body) for number in range((end - 300) * site.rate, end * site.rate)]
-    meter.describes = lambda streaming: not held
-
-    def data(number):
-        meter._clients.update(dict.fromkeys(meter._clients, True))  # It never pauses to be asked.
-        if not meter._clients:
-            return b""
-        frames, held[:] = b"".join(held), []
-        return frames + meter._frame(DATA, number, body)
-
-    meter._data = data
-    site.launch(*site.role("store", "estimator"), "concentrator-1")
-
-    def lacking():
-        return site.lacking(40, end - 300, end)
-
-    soon(lambda: not lacking(), 60)
-    promise(not lacking(), f"{lacking()} of a station's 3,000 frames are not in the archive")
 
 
 def test_a_concentrator_that_boots_with_its_clock_ahead_reads_todays_devices(lab):

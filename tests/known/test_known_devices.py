@@ -4,7 +4,8 @@ import time
 
 from circuit import chain, polar
 from harness import wait_for
-from lab import USUAL_TIMES, let_pass, next_second, promise, rows_of
+from lab import USUAL_TIMES, let_pass, next_second, promise, rows_of, soon
+from plain_device import DATA
 from test_fixed_devices import promise_archived
 
 
@@ -35,6 +36,31 @@ def test_a_device_with_one_path_loses_no_frame_to_a_dead_concentrator(lab):
     site.kill("concentrator-1")
     wait_for(lambda: not site.lacking(1, *let_pass(1)), "a stand-in")
     promise_archived(site, 1, start, start + 2, patience_s=0)
+
+
+def test_a_large_pdc_loses_none_of_its_held_frames(lab):
+    """There are more than a concentrator's backlog takes. They come at once, so as not to take minutes."""
+    site = lab.wired(chain(80))
+    meter, end = site.meters[1], int(time.time())
+    body = meter.measure(0)[14:-2]
+    held = [meter._frame(DATA, number, body) for number in range((end - 300) * site.rate, end * site.rate)]
+    meter.describes = lambda streaming: not held
+
+    def data(number):
+        meter._clients.update(dict.fromkeys(meter._clients, True))  # It never pauses to be asked.
+        if not meter._clients:
+            return b""
+        frames, held[:] = b"".join(held), []
+        return frames + meter._frame(DATA, number, body)
+
+    meter._data = data
+    site.launch(*site.role("store", "estimator"), "concentrator-1")
+
+    def lacking():
+        return site.lacking(80, end - 300, end)
+
+    soon(lambda: not lacking(), 35)
+    promise(not lacking(), f"{lacking()} of a station's 3,000 frames are not in the archive")
 
 
 def test_an_agent_that_restarts_loses_no_frame(lab):
