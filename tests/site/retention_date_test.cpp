@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/disk.hpp"
+#include "site/config_file.hpp"
 #include "site/small_site.hpp"
 #include "support/files.hpp"
 
@@ -23,7 +24,7 @@ class RetentionDate : public ::testing::Test {
 
   Site bundled(const char* name, Duration retention) {
     Site site = folder_with(name, retention);
-    date_retention(site, now += 1h);
+    date_retention(site, scratch.path() / "bundle", now += 1h);
     return site;
   }
 
@@ -46,6 +47,13 @@ TEST_F(RetentionDate, ABackupShortensNothingUntilItIsChanged) {
     EXPECT_EQ(start_store(folder_with("of release 0.2", 20s)), longer);
   }
   EXPECT_EQ(start_store(bundled("backup", 30s)), 30s);
+}
+
+TEST_F(RetentionDate, AChangeInTheFirstBundleAfterAnUpgradeHasADate) {
+  std::filesystem::create_directory(scratch.path() / "bundle");
+  write_file(scratch.path() / "bundle" / "meridian.toml", format_config(folder_with("site", 20s)));
+  EXPECT_EQ(start_store(bundled("site", 0s)), 0s);
+  EXPECT_EQ(start_store(bundled("backup", 20s)), 0s);
 }
 
 TEST_F(RetentionDate, ANewTimeActsThoughItIsShorterOrTheClockWentBack) {

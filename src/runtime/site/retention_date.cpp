@@ -2,6 +2,8 @@
 
 #include "base/disk.hpp"
 #include "base/log.hpp"
+#include "site/config_file.hpp"
+#include "site/folder.hpp"
 
 namespace meridian::site {
 namespace {
@@ -30,16 +32,28 @@ void write_dated(const std::filesystem::path& folder, Duration retention, Instan
                                    encode(DatedRetention{.retention = retention, .set = set}));
 }
 
+// A bundle that is damaged is about to be mended.
+std::optional<Duration> bundled_retention(const std::filesystem::path& bundle) {
+  try {
+    return parse_config(read_file(bundle / config_name), config_name).settings.retention;
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
 Duration longer_of(Duration one, Duration other) {
   return one == Duration{0} || other == Duration{0} ? Duration{0} : std::max(one, other);
 }
 
 }  // namespace
 
-void date_retention(const Site& site, Instant now) {
-  const auto before = read_dated(site.folder);
-  if (before && before->retention == site.settings.retention) return;
-  write_dated(site.folder, site.settings.retention, before ? std::max(now, before->set + 1us) : Instant{});
+void date_retention(const Site& site, const std::filesystem::path& bundle, Instant now) {
+  const Duration wanted = site.settings.retention;
+  if (const auto before = read_dated(site.folder)) {
+    if (before->retention != wanted) write_dated(site.folder, wanted, std::max(now, before->set + 1us));
+    return;
+  }
+  write_dated(site.folder, wanted, bundled_retention(bundle).value_or(wanted) != wanted ? now : Instant{});
 }
 
 Duration retention_for(const Site& site, const NodeSpec& store) {

@@ -152,8 +152,8 @@ fs::path bundle_machine(const site::Site& site, const std::string& machine) {
       secrets.insert(file);
   }
   if (secrets.empty()) throw Error("no node is on a machine named {}", machine);
+  site::date_retention(site, site.folder / "bundles" / "machines" / machine, wall_clock());
   fs::path bundle = make_bundle(site, fs::path("machines") / machine, secrets);
-  site::date_retention(site, wall_clock());
   update_file(site.folder / site::retention_date_name, bundle / site::retention_date_name);
   write_file(bundle / site::machine_name, machine + "\n");
   return bundle;
