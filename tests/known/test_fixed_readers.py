@@ -4,10 +4,11 @@ import subprocess
 import time
 from contextlib import suppress
 
+from circuit import chain
 from harness import BINARY, wait_for
 from lab import FIRST_GROUP, edit_rows, let_pass, next_second, promise, rows_of, soon
 from meter import next_frame
-from plain_device import START
+from plain_device import START, PlainDevice
 from test_fixed_devices import INVALID, always, ask, never, promise_archived, schedule
 
 
@@ -160,3 +161,29 @@ def test_forward_follows_a_new_authority_and_key_with_only_the_concentrators_in_
         return max(statuses_between(reader, second, second + 1)) >> 8 < INVALID
 
     promise(soon(is_whole, 10), "it sends filler, though the archive has the station")
+
+
+def test_a_change_during_an_orderly_restart_leaves_no_frame_misread_and_unmarked(lab):
+    site = lab.wired(chain(4), pushing=[2])
+    meter, talks = site.meters[2], [True]
+    meter.push_to = meter.push_to[:1]
+    meter._configuration = lambda number: PlainDevice._configuration(meter, number) if talks[0] else b""
+    meter._data = lambda number: PlainDevice._data(meter, number)
+    site.launch(*site.nodes)
+    wait_for(lambda: not site.lacking(2, *let_pass(1)), "frames")
+    talks[0] = False
+    site.running["concentrator-1"].terminate()
+    site.running["concentrator-1"].wait()
+    meter._scale, meter.status = 507_500, 0x400  # Too small a step to be seen, and its announcement.
+    time.sleep(0.3)
+    site.start("concentrator-1")
+    span = let_pass(1)
+    meter.status = 0
+    time.sleep(1)
+    talks[0] = True
+
+    def is_right_or_marked():
+        rows = rows_of(site.query("export", *span, "--stations", 2, "--channels", "V"))
+        return rows and all(row["quality"] or abs(float(row["magnitude"]) - 1.02) < 0.005 for row in rows)
+
+    promise(soon(is_right_or_marked, 20), "they are exported 1.5% off, with no remark")

@@ -71,3 +71,26 @@ def test_an_agent_that_restarts_loses_no_frame(lab):
     site.spawn("agent", 1, site.meters[1].address)
     wait_for(lambda: not site.lacking(1, *let_pass(1)), "the agent to be back")
     promise_archived(site, 1, start, start + 2, patience_s=0)
+
+
+def test_a_rolling_restart_loses_no_frame_of_a_device_that_is_ahead(lab):
+    site = lab.wired(chain(6), apart=[1]).begin()
+    site.meters[1].clock_error_s = 12
+    start, end = let_pass(2)
+    for name in "concentrator-1", "concentrator-2":
+        site.running[name].terminate()
+        site.running[name].wait()
+        site.start(name)
+        time.sleep(1)
+    time.sleep(max(0, end + 14 - time.time()))
+    lacking = min(site.lacking(1, start + shift, end + shift) for shift in (0, 12))
+    promise(lacking == 0, f"{lacking} frames are in no archive")
+
+
+def test_frames_that_are_behind_by_more_than_the_retention_time_are_archived(lab):
+    site = lab.wired(chain(6), apart=[1], retention_s=20).begin()
+    time.sleep(25)
+    site.meters[1].clock_error_s = -3600
+    start, end = let_pass(2)
+    lacking = min(site.lacking(1, start + shift, end + shift) for shift in (0, -3600))
+    promise(lacking == 0, f"{lacking} frames are in no archive")

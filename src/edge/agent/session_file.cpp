@@ -32,7 +32,8 @@ void SessionFile::restore(devices::DeviceReader& reader, bool may_go_on) {
       for (devices::Session::Kept& kept : saved.memory.held) kept.arrival = arrival_before_boot;
     }
     saved.memory.unconfirmed = std::move(unconfirmed);
-    saved.memory.passed_a_step |= !saved.is_last;  // It may have, since.
+    // It may have, since. A reader that goes on with a port of its own has missed frames too.
+    saved.memory.passed_a_step |= !saved.is_last || (may_go_on && !reader.has_inherited_a_port());
     reader.recall(saved.memory, may_go_on && saved.is_last && saved.at.boot == clock.boot &&
                                     clock.time - saved.at.time < recent_within);
   } catch (const Error& error) {
