@@ -25,3 +25,5 @@ So one frame can't tell, and only the frames before can. The line to a spur is n
 A rise of 1 pu as the threshold left up to 4 of 10 faults. A fall that counted until the mean had caught up kept the spur dark for a second.
 
 A solver that hasn't seen the frames before still can't tell, and that stays a known issue.
+
+**Two tests were changed with the rule for spurs.** A generator was added to the feeder of `AFaultThatTheFilterSpreadsIsFoundToo` and `ASwingIsNoFault`, which took both off a spur. A model checking changed tests noticed. Both spur forms are back. The fault's passes. The swing's fails at its 55th frame, so the rule also darkens a spur in a deep swing, which is now a known issue. The rule stays, since a broken bound is worse.

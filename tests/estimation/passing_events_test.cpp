@@ -49,6 +49,19 @@ TEST_F(Feeder, ATripThatTheMetersFilterSpreadsOverSixFramesIsFound) {
   EXPECT_TRUE(draw(0, 30).dead);
 }
 
+TEST_F(Feeder, AFaultThatTheFilterSpreadsIsFoundInASpur) {
+  draw(0.3, 30);
+  for (const double current_pu : {0.4, 0.9, 1.9, 2.9}) draw(current_pu);
+  EXPECT_EQ(draw(3.5, 3).status, BusStatus::unobservable);
+}
+
+TEST_F(Feeder, DISABLED_ASwingInASpurIsNoFault) {
+  draw(4, 30);
+  PROMISE();
+  for (int frame = 0; frame < 300; ++frame)
+    ASSERT_EQ(draw(4 + 3.5 * std::sin(0.073 * frame)).status, BusStatus::unchecked) << frame;
+}
+
 TEST_F(Feeder, AFaultThatTheFilterSpreadsIsFoundToo) {
   sketch_.draft.network.generators.push_back({.bus = 1});
   draw(0.3, 30);

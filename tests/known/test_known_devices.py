@@ -4,9 +4,9 @@ import time
 
 from circuit import chain, polar
 from harness import wait_for
-from lab import USUAL_TIMES, let_pass, next_second, promise, rows_of, soon
+from lab import USUAL_TIMES, estimates, let_pass, next_second, promise, rows_of, soon
 from plain_device import DATA
-from test_fixed_devices import promise_archived
+from test_fixed_devices import never, promise_archived
 
 
 def test_a_clock_that_is_a_tenth_of_a_second_behind_is_not_exported_as_good(lab):
@@ -94,3 +94,21 @@ def test_frames_that_are_behind_by_more_than_the_retention_time_are_archived(lab
     start, end = let_pass(2)
     lacking = min(site.lacking(1, start + shift, end + shift) for shift in (0, -3600))
     promise(lacking == 0, f"{lacking} frames are in no archive")
+
+
+def lacks(record, station):
+    return any(one.get("station") == station and "channel" not in one for one in record["measurements"])
+
+
+def test_a_rolling_restart_keeps_a_pushing_device_in_the_estimates(lab):
+    site = lab.wired(pushing=[1])
+    site.up()
+    site.wait_ready()
+    watch = site.watch()
+    watch.next(lambda record: not lacks(record, 1))
+    site.meters[1].describes, start = never, time.time()  # Its configurations are a minute apart.
+    restart = site.spawn("restart", "concentrator-1", "concentrator-2", "--pause", 0.5)
+    soon(lambda: restart.poll() is not None, 15)
+    time.sleep(3)
+    absent = sum(lacks(one, 1) for one in estimates(watch.records(), start))
+    promise(absent < 10, f"the station is absent from {absent} estimates")

@@ -99,3 +99,7 @@ def test_backups_of_stores_that_had_not_caught_up_hide_no_loss(lab):
 
 def test_disks_replaced_in_a_sites_first_seconds_are_no_loss(lab):
     unit(lab, "store", "AreNotSeenInDisksReplacedInASitesFirstSeconds")
+
+
+def test_a_swing_in_a_spur_is_no_fault(lab):
+    unit(lab, "estimation", "ASwingInASpurIsNoFault")

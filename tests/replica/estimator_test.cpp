@@ -526,6 +526,7 @@ TEST_F(Estimators, LostDisksAndClocksSteppedBackLetNoReplicaVoteTwice) {
   for (SimulatedHost* replica : cluster_->with(Role::estimator)) replica->start();
   run_for(7s);
   cluster_->expect_no_skips(0, cluster_->present() - 60);
+  run_for(8s);  // Until the stepped clocks have passed all that was published before.
 }
 
 TEST_F(Estimators, GoOnWhileTheirDisksStall) {

@@ -7,8 +7,10 @@ namespace meridian::estimation {
 
 void Balance::Part::add(const Part& other, double sign) {
   injection_pu += sign * other.injection_pu;
+  // Taking every part out again can round to less than nothing, which would turn a range inside out.
   allowance_pu += sign * other.allowance_pu;
-  tap_pu += sign * other.tap_pu;
+  allowance_pu = {std::max(allowance_pu.real(), 0.0), std::max(allowance_pu.imag(), 0.0)};
+  tap_pu = std::max(tap_pu + sign * other.tap_pu, 0.0);
 }
 
 bool Balance::fits_after_trips(const std::function<bool(const Part&)>& fits) const {

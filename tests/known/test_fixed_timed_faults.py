@@ -1,0 +1,157 @@
+"""As test_fixed_timed.py, for the operator's procedures, devices, stalled disks and wrong clocks."""
+
+import math
+import shutil
+import struct
+import subprocess
+import time
+from contextlib import suppress
+
+from circuit import chain
+from harness import BINARY, wait_for
+from http_client import Api
+from lab import FIRST_GROUP, USUAL_TIMES, edit_rows, estimates, firsts, lacks_a_station, let_pass, promise
+from lab import shell, soon, time_of
+from link import Link
+from meter import next_frame
+from plain_device import DATA, START
+from test_fixed_devices import INVALID, ask, next_valid_data, serve
+from test_fixed_timed import pytestmark  # noqa: F401
+
+
+def test_stations_with_one_path_miss_no_estimate_at_a_new_certificate(lab):
+    site = lab.simulated("--paths", 1, rate=60, **USUAL_TIMES).begin()
+
+    def lacking(start):
+        return sum(lacks_a_station(one) for one in estimates(site.feed.records(), start))
+
+    start = time.time()
+    time.sleep(3)
+    assert not lacking(start)
+    site.run("credential renew", "concentrator-1")
+    site.run("credential retire", "concentrator-1")
+    time.sleep(1)
+    promise(not lacking(start), f"{lacking(start)} estimates lack stations")
+
+
+def test_forward_sends_no_filler_when_the_roster_changes(lab):
+    site = lab.simulated(rate=60).begin()
+    stations = ",".join(map(str, range(1, 30)))
+    reader = ask(lab, serve(site, "forward", "--stations", stations, "--wait-ms", 500), START)
+    next_valid_data(reader)
+    not_a_number = struct.pack(">f", math.nan)
+    for _ in range(3):
+        site.run("roster add", "concentrator")
+        site.launch(site.status()["nodes"][-1]["name"])
+        frames = [next_frame(reader) for _ in range(7 * site.rate)]
+        filled = sum(frame[1] >> 4 == 0 and not_a_number * 2 in frame for frame in frames)
+        promise(not filled, f"{filled} frames have filler for stations that never stopped")
+
+
+def test_forward_follows_a_new_key_with_only_the_concentrators_in_reach(lab):
+    site = lab.simulated("--signed-share", 1).begin()
+    site.nodes["forward"] = {"id": 0, "role": "", "link_port": 4712}
+    site.cut(["forward"], site.role("estimator", "store", "gateway"))
+    forward = subprocess.Popen([BINARY, "forward", site.folder, "--stations", "1", "--wait-ms", "500"],
+                               group=FIRST_GROUP)
+    lab.callback(forward.kill)
+
+    def connect():
+        with suppress(ConnectionRefusedError):
+            return ask(lab, 4712, START)
+
+    next_valid_data(wait_for(connect, "it to listen"))
+    site.run("key rotate", 1)
+    time.sleep(15)
+    reader = connect()
+    fillers = sum(frame[1] >> 4 == 0 and frame[14] >= INVALID
+                  for frame in (next_frame(reader) for _ in range(20)))
+    assert not site.lacking(1, *let_pass(1))
+    promise(fillers < 10, f"{fillers} of 20 frames are filler, though the archive has the station")
+
+
+def test_a_banned_concentrator_admits_no_removed_user(lab):
+    site = lab.wired().begin()
+    site.run("ban", "concentrator-1")
+    credential = shutil.copy(site.folder / "credentials" / "viewer.pem", site.logs / "viewer.pem")
+    site.run("user remove", "viewer")
+    time.sleep(2)
+    with suppress(OSError), Link(site, "concentrator-1", credential) as link:
+        promise(not link.is_heard(), "the removed user's link is open")
+
+
+def test_a_retired_authoritys_links_are_closed(lab):
+    site = lab.wired().begin()
+    old_key, forged = site.folder / "credentials" / "authority.key", site.logs / "eve.pem"
+    shell("openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes "
+          f"-subj /OU=administrator/CN=eve -CA {old_key} -CAkey {old_key} -keyout {forged} -out {forged}")
+    site.run("authority renew")
+    site.run("credential renew", "nodes", "stations", "users")
+    site.run("credential retire", "--force")
+    with Link(site, "store-1", forged) as link:
+        retiring = site.spawn("authority retire")
+        while retiring.poll() is None:
+            link.is_heard()
+        assert retiring.returncode == 0
+        promise(soon(lambda: not link.is_heard(), 3), "an administrator of that authority is still heard")
+
+
+def test_a_model_that_names_no_concentrators_keeps_its_stations_on_theirs(lab):
+    site = lab.simulated("--paths", 1, "--concentrators", 9).begin()
+    site.change_model("roster add", "concentrator")
+    before = Api(site).get("model")["stations"]["concentrators"]
+    site.stage("next", lambda model: edit_rows(model / "stations.csv", lambda row: {"concentrators": ""}))
+    site.run("model activate", "next")
+    time.sleep(4)
+    after = Api(site).get("model")["stations"]["concentrators"]
+    moved = sum(not set(old) & set(new) for old, new in zip(before, after))
+    promise(not moved, f"{moved} stations keep none of the concentrators that their bundles name")
+
+
+def test_estimates_go_on_while_the_estimators_disks_stall(lab):
+    site = lab.wired().begin()
+    start = time.time()
+    lab.hang_disks(*map(site.running.get, site.role("estimator")))
+    time.sleep(9)
+    skips = sum(one["type"] != "estimate" for one in firsts(site.feed.records()) if time_of(one) > start)
+    promise(skips < 10, f"{skips} timestamps are skipped")
+
+
+def test_estimators_that_start_with_their_clocks_ahead_never_take_the_feed_back_in_time(lab):
+    site = lab.wired(**USUAL_TIMES)
+    three = site.role("estimator")[:3]
+    set_ahead = site.give_clocks(*three)
+    site.begin().kill(*three)
+    set_ahead(20)
+    site.start(*three)
+    time.sleep(3)
+    set_ahead(0)
+    time.sleep(5)
+    times = list(map(time_of, firsts(site.feed.records())))
+    back = max(earlier - later for earlier, later in zip(times, times[1:]))
+    promise(back < 0, f"the feed went back by {back:.1f} s")
+
+
+def test_a_pdcs_held_frames_wait_for_room_on_their_way_to_the_stores(lab):
+    """There are more than a concentrator's backlog takes. They come at once, so as not to take minutes."""
+    site = lab.wired(chain(40))
+    meter, end = site.meters[1], int(time.time())
+    body = meter.measure(0)[14:-2]
+    held = [meter._frame(DATA, number, body) for number in range((end - 300) * site.rate, end * site.rate)]
+    meter.describes = lambda streaming: not held
+
+    def data(number):
+        meter._clients.update(dict.fromkeys(meter._clients, True))  # It never pauses to be asked.
+        if not meter._clients:
+            return b""
+        frames, held[:] = b"".join(held), []
+        return frames + meter._frame(DATA, number, body)
+
+    meter._data = data
+    site.launch(*site.role("store", "estimator"), "concentrator-1")
+
+    def lacking():
+        return site.lacking(40, end - 300, end)
+
+    soon(lambda: not lacking(), 60)
+    promise(not lacking(), f"{lacking()} of a station's 3,000 frames are not in the archive")
