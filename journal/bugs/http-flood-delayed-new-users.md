@@ -1,6 +1,6 @@
 # A flood of connections delayed new HTTP users
 
-**Found by** the developers, who had listed it as a limit (K59).
+**Found by** the developers, who had listed it as a limit.
 
 **How it showed.** After 3,000 connections that had all closed, a user waited for seconds: 3,000 at 32 every 50 ms take 4.7.
 

@@ -1,6 +1,6 @@
 # A test of the upgrade failed now and then, and the one from a release never ran
 
-**Found by** a failed CI run, and a model that listed the known bugs (K82, K83). A model testing the operator's tools gave the lead.
+**Found by** a failed CI run, and a model that listed the known bugs. A model testing the operator's tools gave the lead.
 
 **How it showed.** `test_a_node_that_has_not_heard_of_the_upgrade_learns_of_it` failed once in CI and 1 of 11 times afterwards. The output of those runs is gone.
 
@@ -12,5 +12,5 @@ traffic, and took 14 of 40 measurements past the limit. Which of the two failed 
 tighter, and the test waits for a measurement under it. A site that stayed with plain estimates still can't pass.
 
 `make released` builds 0.1 and 0.2 from the history, and CI takes a site of each through an upgrade under load. All that the test says of saved data, history, order and old
-clients must pass. Its demand that no timestamp is skipped is an open bug (K41), and is now an expected failure beside a limit of 5%: the first run from 0.2, on four cores
+clients must pass. Its demand that no timestamp is skipped is an open bug, and is now an expected failure beside a limit of 5%: the first run from 0.2, on four cores
 that were also compiling, skipped 15 timestamps, and that from 0.1 none.
