@@ -1,10 +1,24 @@
 #include "node/status_links.hpp"
 
+#include <fstream>
+
 #include "node/link_messages.hpp"
 #include "site/identifies.hpp"
 
 namespace meridian::node {
 namespace {
+
+// A node needs some times the processor time that asking it takes, and may share this machine.
+constexpr int crowding_factor = 4;
+constexpr Duration crowding_allowance_max = 30s;
+
+// How long this thread has been ready to run, with no processor free for it.
+Duration time_kept_waiting() {
+  std::int64_t running_ns = 0;
+  std::int64_t waiting_ns = 0;
+  std::ifstream("/proc/thread-self/schedstat") >> running_ns >> waiting_ns;
+  return std::chrono::duration_cast<Duration>(std::chrono::nanoseconds(waiting_ns));
+}
 
 std::string key_of(const site::NodeSpec& node) {
   return fmt::format("{} {}:{}", node.name, node.host, node.link_port);
@@ -31,17 +45,22 @@ std::vector<nlohmann::json> StatusLinks::ask(const site::Site& site, const std::
   std::vector<nlohmann::json> answers;
   answers.reserve(nodes.size());
   for (const site::NodeSpec& node : nodes)
-    answers.push_back(links_.at(key_of(node)).answer.value_or(nlohmann::json{{"error", "no answer"}}));
+    answers.push_back(links_.at(key_of(node)).answer.value_or(nlohmann::json{{"error", no_answer}}));
   return answers;
 }
 
 // On a busy machine everything is slow, this program too, and that must not read as nodes being down. So
 // patience counts from the last sign of progress, and stretches to twice the time that this took to come.
+// It also grows with the time that this thread has waited for a processor since it last asked.
 void StatusLinks::wait_for_answers(Duration patience) {
   const auto is_answered = [](const auto& entry) { return entry.second.answer.has_value(); };
   const auto is_open = [](const auto& entry) {
     return entry.second.stream && entry.second.stream->is_open();
   };
+  thread_local Duration waited_before{};
+  const Duration waited = time_kept_waiting();
+  const Duration allowance =
+      std::min(crowding_factor * (waited - std::exchange(waited_before, waited)), crowding_allowance_max);
   const Duration began = net::steady_clock();
   bool expired = false;
   net::Timer timer(loop_, [&] { expired = true; });
@@ -50,7 +69,7 @@ void StatusLinks::wait_for_answers(Duration patience) {
     if (steps > progress) {
       progress = steps;
       expired = false;
-      timer.start_in(std::clamp(2 * (net::steady_clock() - began), patience, 4 * patience));
+      timer.start_in(std::clamp(2 * (net::steady_clock() - began), patience, 4 * patience) + allowance);
     }
     if (expired) return;
   }

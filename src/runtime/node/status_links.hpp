@@ -8,6 +8,8 @@
 
 namespace meridian::node {
 
+constexpr std::string_view no_answer = "no answer";  // The cause that is given when time runs out.
+
 // Asks nodes for their status, side by side. It keeps its links from one call to the next, because a
 // handshake costs a node far more than an answer does. One thread at a time.
 class StatusLinks {

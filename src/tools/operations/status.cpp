@@ -67,7 +67,10 @@ const char* flow_of(const json& status) {
 
 std::string state_of(const json& node) {
   if (node.value("banned", false)) return "banned";
-  if (!node["up"]) return "down: " + node["detail"].value("error", "");
+  if (!node["up"]) {
+    const std::string cause = node["detail"].value("error", "");
+    return cause == node::no_answer ? "no answer: down, frozen or too slow" : "down: " + cause;
+  }
   if (node.value("draining", false)) return "draining";
   return node["ready"] ? "ready" : "up, not ready";
 }
