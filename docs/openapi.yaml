@@ -91,7 +91,7 @@ paths:
       summary: The model in force, as columns
       parameters:
         - $ref: "#/components/parameters/time"
-        - {name: hash, in: query, description: An estimate's model. Give its time too., schema: {type: string}}
+        - {name: hash, in: query, description: An estimate's model. Give that estimate's time too., schema: {type: string}}
       responses:
         "200":
           description: Each table is an object of equally long arrays. Tables refer to each other by row, from 0.

@@ -1,6 +1,7 @@
 """What one caller can cost the others."""
 
 import http.client
+import os
 import resource
 import select
 import shutil
@@ -42,6 +43,17 @@ def test_a_wrong_model_hash_does_not_hold_up_others(lab):
                           closed=False).status == 200
     time.sleep(4)
     api.get("model")
+    gateway = Path(f"/proc/{site.running['gateway-1'].pid}/stat")
+
+    def processor_time():
+        return sum(map(int, gateway.read_text().split()[13:15])) / os.sysconf("SC_CLK_TCK")
+
+    before = processor_time()
+    assert api.open("model", hash="1" * 64).status == 404
+    used = processor_time() - before
+    promise(used < 2, f"a wrong hash took {used} s of the gateway's processor time")
+    for store in site.role("store"):  # Then the next search waits for the archive.
+        site.pause(store)
     search = http.client.HTTPConnection("127.0.0.1", site.nodes["gateway-1"]["http_port"])
     lab.callback(search.close)
     search.request("GET", "/api/v1/model?hash=" + "0" * 64)

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from circuit import LINE, Circuit, behind_a_breaker, chain, edit_branches, is_misleading, iso, tripped
 from harness import read_rows, wait_for, write_rows
-from http_client import Api
+from http_client import Api, operator_token
 from lab import bus_of, following, is_whole, let_pass, next_second, promise, rows_of, time_of
 
 
@@ -191,6 +191,30 @@ def test_status_tells_of_estimates_that_a_change_came_too_late_for(lab):
     lab.heal()
     site.feed.next(lambda one: is_whole(one) and one["model"] != old)
     assert site.status()["late_models"][0]["model"] == late[0]["model"]
+
+
+def test_http_gives_the_model_of_an_estimate_that_lacked_many_changes(lab):
+    site = lab.simulated("--cells", 2, "--concentrators", 2).begin()
+    api = Api(site, token=operator_token(site))
+    model = api.get("model")
+    numbers, branches = model["buses"]["number"], model["branches"]
+
+    def switch(row):
+        assert api.change(action="switch", bus=numbers[branches["from"][row]], closed=False,
+                          to_bus=numbers[branches["to"][row]], circuit=branches["circuit"][row]).status == 200
+
+    switch(0)
+    old = site.feed.next(lambda one: is_whole(one) and one["model"] != model["hash"])["model"]
+    apart = site.role("estimator", cell=2)
+    site.cut(apart, [name for name in site.role("estimator", "store", "gateway") if name not in apart])
+    for row in range(1, 40):
+        switch(row)
+    _, end = let_pass(3)
+    lab.heal()
+    late = wait_for(lambda: [one for one in site.history(end - 1, end) if one.get("model") == old], "history")
+    site.kill("gateway-1")
+    site.start("gateway-1")
+    assert api.get("model", hash=old, time=late[0]["time"])["hash"] == old
 
 
 def test_a_folder_is_one_model_on_processors_with_and_without_fma(lab):

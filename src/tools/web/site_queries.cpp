@@ -2,6 +2,7 @@
 #include "operations/status.hpp"
 #include "trust/hex.hpp"
 #include "web/queries.hpp"
+#include "wire/estimate_record.hpp"
 
 namespace meridian::web {
 namespace {
@@ -60,6 +61,20 @@ std::string describe_model(const grid::Model& model) {
                    })}});
 }
 
+// A thorough search builds thousands of models, so it is made only for one that an estimate names.
+grid::ModelPtr find_archived_model(const site::Site& site, archive::ArchiveReader& archive,
+                                   const Digest& hash, Slot slot) {
+  std::optional<Digest> lineage;
+  const archive::Completeness read =
+      archive.read_estimates({slot, slot + 1}, [&](Slot, std::uint32_t, ByteView record) {
+        const wire::EstimateRecord head = wire::decode_without_buses(record);
+        if (head.model == hash) lineage = head.lineage;
+      });
+  if (lineage) return site.find_model(hash, slot, *lineage, site::Search::thorough);
+  if (!read.complete()) throw HttpError(503, "the archive can't tell yet: " + *read.doubts.begin());
+  return nullptr;
+}
+
 // Holds the last text made, so that a roomful of consoles costs what one does.
 class Memo {
  public:
@@ -92,7 +107,8 @@ void get_model(const Request& request, Answer& answer) {
   if (request.has("hash") && request.text("hash") != to_hex(model->hash)) {
     const auto hash = trust::parse_key(request.text("hash"));
     if (!hash) throw Error("hash takes 64 hexadecimal digits");
-    model = request.site->find_model(*hash, slot, {}, site::Search::thorough);
+    model = request.site->find_model(*hash, slot);
+    if (!model) model = find_archived_model(*request.site, answer.archive(), *hash, slot);
     if (!model) throw HttpError(404, "no model with that hash was in use at that time");
   }
   static Memo memo;
