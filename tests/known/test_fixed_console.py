@@ -7,7 +7,7 @@ from browser import Browser
 from circuit import chain, iso
 from harness import wait_for, write_rows
 from http_client import Api, operator_token
-from lab import promise
+from lab import promise, soon
 
 
 def going_on(api):
@@ -146,3 +146,15 @@ def test_an_open_console_outlives_every_gateway_that_it_first_knew(lab):
     # A page from that address can't act with the browser's certificate.
     api = Api(site, "gateway-3", holder="operator")
     assert [api.open("session", headers=headers).status for headers in ({}, {"Origin": origin})] == [200, 403]
+
+
+def test_a_gateway_with_a_new_disk_lists_ended_incidents(lab):
+    site = lab.wired(apart=[1]).begin()
+    api = Api(site)
+    site.meters[1].silent = True
+    wait_for(lambda: going_on(api), "an incident")
+    site.meters[1].silent = False
+    wait_for(lambda: not going_on(api), "its end")
+    site.wipe("gateway-1")
+    site.start("gateway-1")
+    promise(soon(lambda: api.get("incidents"), 6), "it lists none")

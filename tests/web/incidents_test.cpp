@@ -349,6 +349,46 @@ TEST_F(IncidentsTest, WithItsDiskNoRecoveryThatItSawIsOverlooked) {
   EXPECT_FALSE(list()[0].contains("acknowledged"));
 }
 
+TEST_F(IncidentsTest, WithANewDiskAGatewayListsWhatAnotherHas) {
+  const Findings link = stations_with(Reason::no_frame, {5});
+  play(11s);
+  play(1s, link);
+  acknowledge(list()[0]);
+  play(6s);
+  play(10min, link);
+  const Json before = list();
+  const Bytes others = std::exchange(incidents, {}).stored();
+  now += 20s;
+  play(1s, link);
+  incidents.adopt(others);
+  date();
+  incidents.adopt(others);  // A third gateway's.
+  ASSERT_EQ(list().size(), 2U);
+  for (const char* same : {"id", "open", "start"}) EXPECT_EQ(list()[0][same], before[0][same]) << same;
+  EXPECT_FALSE(list()[0].contains("acknowledged"));
+  EXPECT_EQ(list()[1], before[1]);
+}
+
+TEST_F(IncidentsTest, AGatewayTakesFromAnotherOnlyWhatItWasNotWatching) {
+  const auto trouble_at = [&](StationId station) {
+    play(11s);
+    play(1s, stations_with(Reason::no_frame, {station}));
+    play(6s);
+  };
+  trouble_at(1);
+  Incidents absent;
+  absent.restore(incidents.stored());
+  trouble_at(2);
+  const Instant back = now;
+  play(1s, stations_with(Reason::no_frame, {3}));
+  const Json whole = list();
+  const Bytes others = std::exchange(incidents, std::move(absent)).stored();
+  now = back;
+  play(1s, stations_with(Reason::no_frame, {3}));
+  incidents.adopt(others);
+  EXPECT_EQ(list(), whole);
+}
+
 TEST_F(IncidentsTest, ADamagedFileIsRefusedWhole) {
   play(1s, stations_with(Reason::no_frame, {5}));
   const Bytes file = std::exchange(incidents, {}).stored();

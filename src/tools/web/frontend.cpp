@@ -3,6 +3,7 @@
 #include "gateway/node_subscription.hpp"
 #include "operations/status.hpp"
 #include "site/history.hpp"
+#include "web/incident_borrower.hpp"
 #include "web/incident_file.hpp"
 #include "web/live_streams.hpp"
 #include "web/onsets.hpp"
@@ -46,6 +47,7 @@ class Frontend final : public node::Frontend {
         tls_(std::move(tls)),
         door_(std::move(door)),
         incident_file_(loop, incidents_, site_->data_folder(self)),
+        borrower_(loop, incidents_, name_, tls_),
         onsets_(loop, incidents_, site_->credential_of(name_)),
         models_(loop, site_->credential_of(name_), 1, Precedence::low),
         statuses_(loop, site_->credential_of(name_), 1),
@@ -239,6 +241,7 @@ class Frontend final : public node::Frontend {
     last_sampled_ = estimate.time;
     if (const grid::ModelPtr model = site_->find_model(estimate.model, estimate.slot))
       incidents_.observe(estimate, model);
+    borrower_.poll(site_);
     onsets_.poll(site_);
     incident_file_.poll();
   }
@@ -251,6 +254,7 @@ class Frontend final : public node::Frontend {
   std::shared_ptr<net::LocalDoor> door_;
   Incidents incidents_;
   IncidentFile incident_file_;
+  IncidentBorrower borrower_;
   OnsetFinder onsets_;
   Instant last_sampled_;
   net::SharedText incidents_text_;

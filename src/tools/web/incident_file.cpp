@@ -1,11 +1,11 @@
 #include "web/incident_file.hpp"
 
 #include "base/log.hpp"
+#include "wire/incidents.hpp"
 
 namespace meridian::web {
 namespace {
 
-constexpr const char* file_name = "incidents";
 constexpr Duration save_interval_min = 1s;
 // With no other news, only the times at which open incidents were last seen go stale.
 constexpr Duration save_interval_max = 10s;
@@ -17,10 +17,10 @@ IncidentFile::IncidentFile(net::Loop& loop, Incidents& incidents, const std::fil
       disk_(open_disk(folder)),
       worker_(std::in_place, loop, wall_clock, "incidents", 1, Precedence::background) {
   try {
-    if (const auto bytes = disk_->read_whole(file_name)) incidents_.restore(*bytes);
+    if (const auto bytes = disk_->read_whole(wire::incidents_file)) incidents_.restore(*bytes);
   } catch (const Error& error) {
-    log::warn("can't read the file '{}', so incidents that have ended aren't listed here: {}", file_name,
-              error.what());
+    log::warn("can't read the file '{}', so incidents that have ended aren't listed here: {}",
+              wire::incidents_file, error.what());
   }
 }
 
@@ -42,7 +42,7 @@ void IncidentFile::poll() {
 void IncidentFile::write(const Bytes& bytes) {
   if (bytes == written_) return;
   try {
-    disk_->replace_whole(file_name, bytes);
+    disk_->replace_whole(wire::incidents_file, bytes);
     written_ = bytes;
   } catch (const DiskError& error) {
     log::warn("can't save the incidents: {}", error.what());

@@ -52,6 +52,10 @@ class Incidents {
   // For a later life of this gateway. It lists them as ended, until `date` finds that one is going on.
   [[nodiscard]] Bytes stored() const;
   void restore(ByteView bytes);  // Throws Malformed.
+  // The same for what another gateway has stored, of which it takes what this one wasn't watching.
+  void adopt(ByteView bytes);
+  // Since when estimates have come with no pause that would end an incident.
+  [[nodiscard]] Instant watched_since() const { return watched_since_; }
   // Rises when an incident begins, grows, ends, turns into an attack or is dated.
   [[nodiscard]] std::uint64_t revision() const { return revision_; }
 

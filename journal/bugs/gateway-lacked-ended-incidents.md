@@ -1,0 +1,15 @@
+# A gateway didn't list the incidents that it had missed
+
+**Found by** the project's own list of known issues.
+
+**How it showed.** With a new disk a gateway listed no ended incidents, and could overlook a recovery and so revive an old acknowledgement. With its disk, it lacked those that came and went while it was down.
+
+**Cause.** It had only its own file, and a search of the archive for when the present troubles began.
+
+**Fix.** Whenever it begins to watch, it asks every other gateway for its file, and takes the incidents from before that moment which it doesn't have. One that is still going on is opened again in the same way as one from its own disk.
+
+**What was dropped.** Rebuilding them from the archive needs no other gateway. But an incident can last 250 ms, so it takes several reads for each second of the archive, which is days for a month at full size.
+
+**Tests.** `test_a_gateway_with_a_new_disk_lists_ended_incidents`, which failed without the fix; `IncidentsTest.WithANewDiskAGatewayListsWhatAnotherHas` and `AGatewayTakesFromAnotherOnlyWhatItWasNotWatching`.
+
+**Cost.** Two messages, and one connection to each other gateway after every gap in the estimates. If no gateway was watching, ended incidents are still only in the archive's estimates.
