@@ -23,3 +23,9 @@ Another model read the tests that changed with the later fixes, and found thirte
 - The original of the pushing device at `restart` still fails, with 39 estimates that lack it. Its replacement had looked only at the archive. It is a known issue again.
 - Two tests of spurs have their workload back, and one of them is a known issue.
 - Not put back: a real hold during a stalled unlink, which is now a unit test with a stub; exactly six turns each at the original workload, where one more or less is allowed; and the check that no false notice of unknown losses comes in `agreement_test.cpp`.
+
+A third model checked those against their originals, and found them the same. It put back what was still missing:
+
+- In CI: clocks that are 20 s ahead and then put right; activating a model that names no concentrators; a bus tie's flow over HTTP; and that a step back repeats no timestamp.
+- Among the timed tests: seven more originals, whose replacements wait longer or have no real programs.
+- As a known issue: stations with one path at a new certificate, where their concentrator reads plain devices.

@@ -16,3 +16,5 @@ That takes a pass over the grid for each row, so it is skipped when over 12 rows
 `Instruments.ErrorsThatAStationsChannelsShareRaiseNoFindings` and `TwoLargeStationsWithOppositeErrorsKeepTheCurrentBetweenThem` failed before their fixes.
 
 The cost falls on tables at the default sigmas: however many channels a station has, its clock must be about 1.3° off to be named, and the two solves 0.023 pu apart. Stations that state 0.2% are tested as before.
+
+**Still open.** With shared errors of 0.99%, 3 of about 1,050 draws on four placements of ACTIVSg2000 had findings, and none of 3,200 draws on generated grids of up to 1,000 buses, half of them with shared errors. `Instruments.DISABLED_NoDrawWithinTheStandardRaisesAFinding` has one of those three.

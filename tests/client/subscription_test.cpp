@@ -160,7 +160,7 @@ TEST(Subscription, WaitsOutASmallStepBack) {
   mock.gateways.front().ahead = {};
   const Duration end = net::steady_clock() + 3s;  // Longer than it remembers a gateway's clock.
   mock.run_until([&] { return net::steady_clock() > end; });
-  EXPECT_TRUE(std::ranges::is_sorted(slots));
+  EXPECT_EQ(std::ranges::adjacent_find(slots, std::greater_equal{}), slots.end());
 }
 
 TEST(Subscription, NeverGoesBackBecauseItsGatewaysMessagesComeLate) {

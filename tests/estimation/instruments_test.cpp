@@ -1,6 +1,9 @@
 #include <random>
 
 #include "estimation/fixtures.hpp"
+#include "grid/case_file.hpp"
+#include "support/files.hpp"
+#include "support/known.hpp"
 
 namespace meridian::estimation {
 namespace {
@@ -50,6 +53,26 @@ TEST(Instruments, ErrorsThatAStationsChannelsShareRaiseNoFindings) {
   }
   EXPECT_EQ(score.honest_excluded + score.honest_flagged, 0);
   EXPECT_EQ(score.count(BusStatus::unobservable) + score.outside_bound + score.far_checked, 0);
+}
+
+TEST(Instruments, DISABLED_NoDrawWithinTheStandardRaisesAFinding) {
+  SKIP_WITHOUT_OUTSIDE_DATA();
+  const grid::ModelPtr model = testing::with_default_sigmas(
+      *testing::trial_model(grid::read_case(testing::outside_data() / "grids/case_ACTIVSg2000.m"), 3));
+  const simulation::World world(model, {}, {.start = testing::trial_start});
+  const simulation::Moment moment = world.at(testing::trial_start);
+  std::mt19937_64 random(3);
+  PROMISE();
+  for (int draw = 0; draw < 100; ++draw) {
+    simulation::Snapshot snapshot = take_snapshot(world, testing::trial_start);
+    for (const grid::Station& station : model->stations) {
+      const Complex gain =
+          1.0 + std::polar(0.0099, to_radians(std::uniform_real_distribution(0.0, 360.0)(random)));
+      for (int at = station.first_channel; at < station.first_channel + station.channel_count; ++at)
+        snapshot.readings.values_pu[at] = moment.value_of(moment.flow->channels[at]) * gain;
+    }
+    ASSERT_EQ(StateEstimator(model, {}).estimate(snapshot.readings).findings.size(), 0U) << draw;
+  }
 }
 
 TEST(Instruments, TwoLargeStationsWithOppositeErrorsKeepTheCurrentBetweenThem) {

@@ -53,7 +53,7 @@ class Meter(PlainDevice):
             body += struct.pack(">16s5H", self.name.encode().ljust(16), station, FLOAT_PHASORS_AND_FREQUENCY,
                                 len(phasors), len(self.analogs), bool(bits))
             body += "".join(label.ljust(16) for label in labels).encode()
-            body += b"".join(struct.pack(">BxH", label != "V", 1) for label in phasors)
+            body += b"".join(struct.pack(">BxH", label[0] != "V", 1) for label in phasors)
             body += b"".join(struct.pack(">I", unit) for _, unit in self.analogs)
             body += struct.pack(">HH", 0, self.valid_bits) * bool(bits) + bytes(4)
         return self._frame(CFG2, number, body + struct.pack(">h", self.rate))
@@ -67,7 +67,7 @@ class Meter(PlainDevice):
             body += struct.pack(">H", self.statuses[station])
             turned = {label: value * turn for label, value in circuit.readings(station).items()}
             for label, value in self.forge(station, turned).items():
-                value *= VOLTS_A_UNIT if label == "V" else AMPS_A_UNIT
+                value *= VOLTS_A_UNIT if label[0] == "V" else AMPS_A_UNIT
                 body += struct.pack(">ff", value.real, value.imag)
             body += struct.pack(">ff", self.claimed_hz.get(station, self.hz), 0)
             body += b"".join(struct.pack(">h", value) for value, _ in self.analogs)

@@ -6,6 +6,7 @@ import time
 from datetime import UTC, datetime
 
 import meridian as client
+import pytest
 from circuit import chain
 from harness import wait_for
 from http_client import Api
@@ -44,15 +45,20 @@ def test_a_relay_goes_by_the_clusters_time(lab):
         delivers(site, "gateway-3")
 
 
-def test_estimators_that_start_with_their_clocks_ahead_never_take_the_feed_back_in_time(lab):
+@pytest.mark.parametrize("ahead_s", [20, 3600])
+def test_estimators_that_start_with_their_clocks_ahead_never_take_the_feed_back_in_time(lab, ahead_s):
     site = lab.wired()
     three = site.role("estimator")[:3]
     set_ahead = site.give_clocks(*three)
     site.begin().kill(*three)
-    set_ahead(3600)
+    set_ahead(ahead_s)
     site.start(*three)
     started = time.time()
     wait_for(lambda: estimates(site.feed.records(), started), "estimates")
+    assert time_of(firsts(site.feed.records())[-1]) < time.time() + 1
+    set_ahead(0)
+    later = time.time() + 3
+    wait_for(lambda: estimates(site.feed.records(), later), "estimates once the clocks are right")
     times = list(map(time_of, firsts(site.feed.records())))
     assert times == sorted(set(times)) and times[-1] < time.time() + 1
 

@@ -11,6 +11,7 @@ import harness
 import pytest
 from circuit import chain, iso
 from harness import meridian, wait_for, write_rows
+from http_client import Api
 from lab import USUAL_TIMES, edit_rows, estimates, let_pass, promise, soon, time_of
 from lab import built, rows_of
 
@@ -246,9 +247,15 @@ def test_a_rollback_brings_back_a_removed_station_or_says_why_not(lab):
 def test_a_model_that_names_no_concentrators_keeps_its_stations_on_theirs(lab):
     site = lab.simulated("--paths", 1, "--concentrators", 9).begin()
     site.run("roster add", "concentrator")
-    site.run("model export", site.logs / "next")
-    edit_rows(site.logs / "next" / "stations.csv", lambda row: {"concentrators": ""})
+    site.stage("next", lambda model: edit_rows(model / "stations.csv", lambda row: {"concentrators": ""}))
     assert " 0 differences" in site.run("model diff", site.logs / "next").stdout
+
+    def lists():
+        return Api(site).get("model", time=iso(time.time() + 60))["stations"]["concentrators"]
+
+    before = lists()
+    site.run("model activate", "next")
+    assert lists() == before
 
 
 def test_a_backup_from_before_a_node_and_a_station_were_added_can_issue_credentials(lab):

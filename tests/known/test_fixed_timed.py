@@ -12,14 +12,16 @@ import struct
 import subprocess
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from datetime import UTC, datetime
 
 import meridian as client
 import pytest
 from circuit import chain, iso
 from harness import BINARY, wait_for
 from http_client import Api, operator_token
-from lab import USUAL_TIMES, estimates, firsts, following, is_whole, let_pass, promise, shell, time_of
+from lab import USUAL_TIMES, estimates, firsts, following, is_whole, let_pass, promise, shell, soon, time_of
 from link import Link
 from test_fixed_access import STATUS_REQUEST
 from test_fixed_feeds import gateway_feed, site_with_corrections, told_of, versions_lacked
@@ -210,3 +212,37 @@ def test_status_gives_up_on_no_running_node_of_a_crowded_machine(lab):
     while time.time() < start + 10:
         silent = [node["name"] for node in site.status(tries=1)["nodes"] if not node["up"]]
         promise(not silent, f"it calls {silent} down")
+
+
+def test_one_viewers_downloads_do_not_hold_up_anothers(lab):
+    site = lab.simulated("--buses", 300, rate=30).begin()
+    start, end = let_pass(10)
+    site.simulator.kill()
+    slow, other = (Api(site, token=site.run("user add", name, "--token").stdout.split()[0])
+                   for name in ("slow", "other"))
+    span = {"from": iso(start), "to": iso(end)}
+    assert len(other.open("readings", **span).read()) > 10e6
+    for _ in range(4):
+        lab.enter_context(slow.open("readings", **span))
+    with ThreadPoolExecutor() as pool:
+        download = pool.submit(lambda: other.open("readings", **span).read())
+        came = soon(download.done, 8)
+        site.kill("gateway-1")
+    promise(came, "it has had no answer and no refusal after 8 s")
+
+
+def test_pythons_archive_does_not_wait_for_a_silent_name_server(lab, monkeypatch):
+    site = lab.wired().begin()
+    span, look_up = [datetime.fromtimestamp(second, UTC) for second in let_pass(1)], socket.getaddrinfo
+
+    def slow_look_up(host, *more):
+        if host != "silent.test":
+            return look_up(host, *more)
+        time.sleep(5)
+        raise socket.gaierror(socket.EAI_AGAIN)
+
+    monkeypatch.setattr(socket, "getaddrinfo", slow_look_up)
+    archive = client.Archive(client.Site.load(site.folder), ["http://silent.test", Api(site).address], 1)
+    start = time.monotonic()
+    assert archive.readings(*span, [1])
+    promise((waited := time.monotonic() - start) < 4, f"with a timeout of 1 s it waited {waited:.1f} s")

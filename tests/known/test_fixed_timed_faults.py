@@ -11,11 +11,12 @@ from circuit import chain
 from harness import BINARY, wait_for
 from http_client import Api
 from lab import FIRST_GROUP, USUAL_TIMES, edit_rows, estimates, firsts, lacks_a_station, let_pass, promise
-from lab import shell, soon, time_of
+from lab import next_second, rows_of, shell, soon, time_of
 from link import Link
 from meter import next_frame
 from plain_device import DATA, START
-from test_fixed_devices import INVALID, ask, next_valid_data, serve
+from shelves import RATE, start_archive
+from test_fixed_devices import INVALID, ask, next_valid_data, promise_archived, schedule, serve
 from test_fixed_timed import pytestmark  # noqa: F401
 
 
@@ -155,3 +156,60 @@ def test_a_pdcs_held_frames_wait_for_room_on_their_way_to_the_stores(lab):
 
     soon(lambda: not lacking(), 60)
     promise(not lacking(), f"{lacking()} of a station's 3,000 frames are not in the archive")
+
+
+def test_a_site_that_has_filled_up_takes_another_store(lab):
+    site = lab.simulated(rate=RATE, disk_cap_mb=5)
+    stores = start_archive(site)
+    site.start(*site.role("estimator"))
+    site.simulate()
+    wait_for(lambda: sum(not site.says("accepting", store) for store in stores) >= 3, "them to fill")
+    time.sleep(8)
+    adding = site.spawn("roster add", "store")
+    promise(soon(lambda: adding.poll() == 0, 10), "`roster add` waits for copies that have no room")
+
+
+def test_replay_confirms_estimates_after_the_model_error_has_changed(lab):
+    site = lab.simulated().begin()
+    span = let_pass(1)
+    wait_for(lambda: site.query("replay", *span).returncode == 0, "the estimates to be confirmed", 10)
+    site.set("model_error", 0.1)
+    outcomes = {row["outcome"] for row in rows_of(site.query("replay", *span))}
+    promise(outcomes == {"confirmed"}, f"replay says {outcomes}")
+
+
+def test_a_concentrator_that_boots_with_its_clock_ahead_uses_no_future_model(lab):
+    site = lab.wired(apart=[1]).begin()
+    schedule(site, {"address": ""})
+    time.sleep(1)
+    site.kill(*site.role("concentrator", "estimator"))
+    site.give_clocks("concentrator-1")(3600)
+    before = site.meters[1].connections, site.meters[2].connections
+    site.start("concentrator-1")
+    wait_for(lambda: site.meters[2].connections > before[1], "the other device to be dialled")
+    promise(soon(lambda: site.meters[1].connections > before[0], 3),
+            "it doesn't read a device that retires in half an hour")
+
+
+def test_a_stalled_uplink_gets_no_frame_marked_as_a_wrong_clock(lab):
+    """The simulator, like agents before release 0.3, doesn't tell when it made a frame."""
+    site = lab.simulated().begin()
+    ports = ",".join(str(site.nodes[name]["link_port"]) for name in site.role("concentrator"))
+    start = next_second()
+    lab.firewall(f"meta skgid < {FIRST_GROUP} th dport {{ {ports} }} drop;")
+    time.sleep(14)
+    lab.heal()
+    wait_for(lambda: not site.lacking(1, start, start + 3), "the frames")
+    marked = sum(bool(row["quality"]) for row in rows_of(site.query("export", start, start + 3)))
+    promise(not marked, f"{marked} rows of stations whose clocks are right are marked")
+
+
+def test_respelling_the_address_of_a_device_with_one_client_loses_no_frame(lab):
+    site = lab.wired(apart=[1], paths=1)
+    site.meters[1].clients_max = 1
+    site.begin().stage("respelt", lambda folder: edit_rows(folder / "stations.csv", lambda row: {
+        "address": row["address"].replace("127.0.0.1", "localhost")} if row["station"] == "1" else {}))
+    start = next_second()
+    site.change_model("model activate", "respelt")
+    wait_for(lambda: not site.lacking(1, *let_pass(1)), "the new address to be read")
+    promise_archived(site, 1, start, let_pass(1)[0], patience_s=0)

@@ -6,7 +6,7 @@ import math
 from circuit import LINE, TRUSTED, Circuit, chain, estimate, is_misleading, iso, tripped
 from harness import meridian, wait_for, write_rows
 from http_client import Api
-from lab import edit_rows, is_whole
+from lab import edit_rows, estimates, is_whole, promise
 
 
 def records_until(site, condition, **query):
@@ -106,3 +106,15 @@ def test_a_model_that_signs_a_plain_device_is_refused(lab):
     edit_rows(lab.folder / "next" / "stations.csv", lambda row: {"signed": "yes"})
     refusal = meridian("model", "stage", site.folder, lab.folder / "next", "signing", check=False)
     assert refusal.returncode and "a plain device can't sign" in refusal.stderr
+
+
+def test_rounding_moves_no_flow_on_a_bus_tie_by_1_mva(lab):
+    grid = Circuit({(1, 2): LINE, (2, 3): 1e-5j}, {2: 20 + 5j, 3: 30 + 5j}, {1: 1.03})
+    site = lab.wired(grid, rate=60)
+    site.meters[1].hz = 60.3
+    records = site.begin().stream(Api(site).open("live", flows="true"))
+    wait_for(lambda: len(records) > 240, "estimates")
+    truth = 100 * grid.voltage[2] * grid.current(2, 3).conjugate()
+    flows = [one["flows"][1] for one in estimates(records)]
+    worst = max(abs(complex(flow["mw"], flow["mvar"]) - truth) for flow in flows if "mw" in flow)
+    promise(worst < 1, f"from exact readings, a flow is {worst:.1f} MVA off")

@@ -1,9 +1,12 @@
 """Open bugs of the console and its incidents."""
 
+import time
 
-from circuit import iso
+from circuit import chain, iso
+from harness import wait_for
 from http_client import Api
 from lab import let_pass, promise
+from test_fixed_console import going_on
 
 
 def test_nothing_is_due_from_before_the_site_existed(lab):
@@ -11,3 +14,13 @@ def test_nothing_is_due_from_before_the_site_existed(lab):
     _, end = let_pass(1)
     due = Api(site).get("completeness", **{"from": iso(end - 3600), "to": iso(end)})["stations"][0]["due"]
     promise(due < 600 * site.rate, f"{due} frames are due from a site that has just been made")
+
+
+def test_two_scattered_forgers_are_not_called_bad_sensors(lab):
+    site = lab.wired(chain(16)).begin()
+    site.meters[1].forge = lambda station, readings: {
+        label: value * (1.1 if station in (4, 12) else 1) for label, value in readings.items()}
+    wait_for(lambda: going_on(Api(site)), "an incident")
+    time.sleep(1)
+    kinds = {one["kind"] for one in Api(site).get("incidents")}
+    promise("likely attack" in kinds, f"the incidents are {kinds}")

@@ -2,9 +2,10 @@
 
 import time
 
-from circuit import chain, polar
+from circuit import chain, is_misleading, polar
 from harness import wait_for
-from lab import USUAL_TIMES, estimates, let_pass, next_second, promise, rows_of, soon
+from lab import USUAL_TIMES, bus_of, edit_rows, estimates, firsts, following, lacks_a_station, let_pass
+from lab import next_second, promise, rows_of, soon
 from plain_device import DATA
 from test_fixed_devices import never, promise_archived
 
@@ -112,3 +113,25 @@ def test_a_rolling_restart_keeps_a_pushing_device_in_the_estimates(lab):
     time.sleep(3)
     absent = sum(lacks(one, 1) for one in estimates(watch.records(), start))
     promise(absent < 10, f"the station is absent from {absent} estimates")
+
+
+def test_a_row_that_names_one_phase_leaves_no_trusted_bus_wrong(lab):
+    grid = chain(3, meters={1: [2]})
+    site = lab.wired(grid)
+    edit_rows(site.folder / "channels.csv", lambda row: {"channel": "VA"} if row["channel"] == "V" else {})
+    phases = {"VA": polar(1.04, 0), "VB": polar(0.98, -120), "VC": polar(0.98, 120)}  # 2% negative sequence.
+    site.meters[1].forge = lambda station, readings: {
+        "I2": readings["I2"], **{label: readings["V"] * turn for label, turn in phases.items()}}
+    bus = bus_of(site.begin().feed.next(), 1)
+    promise(not is_misleading(bus, grid.voltage[1]), f"the bus is at 1.03 pu, and is published as {bus}")
+
+
+def test_stations_with_one_path_miss_no_estimate_at_a_plain_readers_new_certificate(lab):
+    site = lab.wired(paths=1, rate=60, **USUAL_TIMES).begin()
+    site.run("credential renew", "concentrator-1")
+    wait_for(lambda: not any(map(lacks_a_station, estimates(following(site.feed, 2)))), "a calm", 15)
+    start = time.time()
+    site.run("credential retire", "concentrator-1")
+    time.sleep(1)
+    lacking = sum(map(lacks_a_station, estimates(firsts(site.feed.records()), start)))
+    promise(not lacking, f"{lacking} estimates lack stations")

@@ -1,11 +1,18 @@
 """Open bugs in the order, timeliness and completeness of what subscribers get."""
 
+import json
+import struct
 import time
 from collections import Counter
 
-from circuit import chain
+from circuit import chain, iso
 from harness import wait_for
-from lab import USUAL_TIMES, estimates, firsts, following, promise, time_of
+from http_client import Api
+from lab import USUAL_TIMES, estimates, firsts, following, lacks_a_station, promise, time_of
+from link import Link
+from plain_device import DATA
+
+WELCOME, SUBSCRIBE, BUS_LIST, REFUSAL = 0x80, 0x81, 0x84, 0x87
 
 
 def reasons(records):
@@ -58,3 +65,41 @@ def test_retiring_a_users_old_certificate_leaves_no_gap(lab):
         had = {one["time"] for one in estimates(firsts(site.feed.records()), start, start + 1)}
         lost += sum(len(had - {one["time"] for one in estimates(watch.records())}) for watch in watches)
         promise(lost < 4, f"eight subscribers lack {lost} estimates that another user got")
+
+
+def test_an_http_subscriber_goes_on_at_another_gateway_with_no_gap(lab):
+    site = lab.wired().begin()
+    other, first = Api(site, "gateway-2"), site.stream(Api(site).open("live"))
+    wait_for(lambda: estimates(first), "estimates")
+    site.kill("gateway-1")
+    wait_for(lambda: {"type": "ended"} in first, "the stream's end")
+    due = time_of(firsts(first)[-1]) + 1 / site.rate
+    time.sleep(0.5)
+    answer = other.open("live", **{"from": iso(due)})
+    promise(answer.status == 200, "it can't say where to go on")
+    gap = time_of(json.loads(answer.readline())) - due
+    promise(abs(gap) < 0.01, f"it lacks {gap:.1f} s")
+
+
+def test_protocol_1_has_corrections_over_several_cells(lab):
+    site = lab.wired(chain(40), "--cells", 2).begin()
+    with Link(site, "gateway-1", "viewer") as link:
+        link.receive(WELCOME)
+        link.send(SUBSCRIBE, struct.pack("<?III??q", True, 0, 0, 1, False, True, 0))
+        answer = link.receive(REFUSAL, BUS_LIST)
+    promise(answer.startswith(struct.pack("<I", 40)) and len(answer) == 4 + 4 * 40, answer[4:].decode())
+
+
+def test_late_frames_of_a_whole_concentrator_all_make_corrections(lab):
+    site = lab.wired(chain(120), apart=[1], rate=60, deadline_ms=250, paths=1)
+    pdc = site.meters[2]
+    body = pdc.measure(0)[14:-2]
+    pdc.measure = lambda number: pdc._frame(DATA, number - pdc.behind, body)
+    site.begin()
+    pdc.behind = site.rate // 2
+    start = time.time() + 2
+    time.sleep(6)
+    newest = {one["time"]: one for one in estimates(site.feed.records(), start, start + 1)}
+    assert len(newest) > site.rate / 2
+    thin = sum(map(lacks_a_station, newest.values()))
+    promise(not thin, f"{thin} of {len(newest)} timestamps never get frames that were half a second late")

@@ -3,6 +3,7 @@
 import json
 import subprocess
 
+import pytest
 from lab import built, promise
 
 
@@ -11,6 +12,8 @@ def unit(lab, folder, name):
     subprocess.run([built(f"{folder}_tests"), "--gtest_also_run_disabled_tests",
                     f"--gtest_filter=*.DISABLED_{name}", f"--gtest_output=json:{report}"], timeout=80)
     [test] = [one for suite in json.loads(report.read_text())["testsuites"] for one in suite["testsuite"]]
+    if test["result"] == "SKIPPED":
+        pytest.skip("no outside data folder")
     for failure in test.get("failures", []):
         what, _, trace = failure["failure"].partition("Google Test trace:")
         assert "the promise" in trace, what
@@ -103,3 +106,11 @@ def test_disks_replaced_in_a_sites_first_seconds_are_no_loss(lab):
 
 def test_a_swing_in_a_spur_is_no_fault(lab):
     unit(lab, "estimation", "ASwingInASpurIsNoFault")
+
+
+def test_an_open_circuit_is_remembered_beside_an_equal_new_one(lab):
+    unit(lab, "replica", "DoubtsOneOfTwoEqualCircuitsThatALaterModelNumbersAnew")
+
+
+def test_errors_within_the_standard_get_no_channel_named(lab):
+    unit(lab, "estimation", "NoDrawWithinTheStandardRaisesAFinding")

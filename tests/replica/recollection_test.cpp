@@ -181,6 +181,26 @@ TEST(Recollection, FollowsAParallelCircuitThatALaterModelNumbersAnew) {
   }
 }
 
+TEST(Recollection, DISABLED_DoubtsOneOfTwoEqualCircuitsThatALaterModelNumbersAnew) {
+  const auto with_breakers = [](const std::vector<std::string>& bits) {
+    grid::Model model = make_ring(5);
+    for (int circuit = 0; const std::string& bit : bits) {
+      model.network.branches.push_back(
+          {.from = 0, .to = 2, .circuit = std::to_string(++circuit), .impedance_pu = {0, 0.1}});
+      model.breakers.push_back({0, bit, 4 + circuit});
+    }
+    return grid::seal(std::move(model));
+  };
+  using namespace estimation;
+  const grid::ModelPtr before = with_breakers({"OPEN"});
+  BranchMemory memory;
+  memory.learn(*before, World::beginning,
+               std::array{Finding{Subject::breaker, 0, Verdict::flagged, Reason::branch_open}});
+  ASSERT_EQ(memory.recall(*before, World::beginning + 1min).breakers, std::vector{0});
+  PROMISE();
+  EXPECT_EQ(memory.recall(*with_breakers({"NEW", "OPEN"}), World::beginning + 2min).breakers, std::vector{1});
+}
+
 TEST(Recollection, GoesWithABranchThatMovesToAnotherCell) {
   log::configure("test", log::Level::silent);
   // The branch is in the middle of cell 1, far from the halo of cell 2.
