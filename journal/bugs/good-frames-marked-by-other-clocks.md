@@ -16,7 +16,7 @@
 - An undisputed frame of another boot has no age. A concentrator tells the agent the cluster's time, and a stamp is disputed only if that disagrees with it too.
 - When a path falls back on its stream, a later frame there shows that its unmentioned datagrams are lost, and they go in one burst. A first version did that only after eight lost in a row, and missed the fall-back for silence.
 
-**What is left.** An agent that has reached no concentrator since it started has only its machine's clock. If that is wrong, and the machine reboots before the spool drains, the frames are still marked. The archive doesn't hold a frame's age, so any other steady delay of whole seconds is still marked. While a concentrator hears no estimator, a slight lead that most of its stations share goes unmarked.
+**What is left.** A machine that has reached no concentrator since it booted has only its own clock. If that is wrong, and it [reboots before it hears the time](told-time-forgotten.md), the frames are still marked. The archive doesn't hold a frame's age, so any other steady delay of whole seconds is still marked. While a concentrator hears no estimator, a slight lead that most of its stations share goes unmarked.
 
 **Tests.** `AConcentratorThatIsSlightlySlow...`, `OneThatIsSlightlyAhead...`, `ABacklogIsNotBlamedForTheMachineThatHeldIt` and `LostDatagrams...` in `tests/concentrator/device_clock_test.cpp`.
 

@@ -134,6 +134,30 @@ TEST(DeviceClock, ABacklogIsNotBlamedForTheMachineThatHeldIt) {
   }
 }
 
+TEST(DeviceClock, ABacklogIsJudgedByATimeThatItsMachineHeardOnlyAfterwards) {
+  for (const Duration error : {-1s, 3600s}) {
+    SCOPED_TRACE(to_seconds(error));
+    Trial trial(true);
+    TestStation& station = trial.station(1);
+    trial.cut_uplink();
+    ++station.boot;
+    station.machines_error = error;
+    trial.run_with_clock(0s, 30s);
+    trial.run_with_clock(-20s, 1s);
+    trial.run_with_clock(0s, 30s);
+    trial.world.mend_all();
+    ASSERT_TRUE(trial.world.run_until([&] { return station.sender.unsettled() < 3500; }, 10s));
+    trial.cut_uplink();
+    trial.world.run_for(5s);
+    ASSERT_GT(station.sender.unsettled(), 3000U);
+    ++station.boot;
+    station.machines_error = 0s;
+    trial.world.mend_all();
+    trial.run_with_clock(0s, 10s);
+    trial.expect_true_verdicts();
+  }
+}
+
 TEST(DeviceClock, DISABLED_ABacklogIsNotBlamedForAMachineThatNeverHeardTheTime) {
   Trial trial(true);
   TestStation& station = trial.station(1);

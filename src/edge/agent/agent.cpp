@@ -22,6 +22,13 @@ constexpr Duration held_live_max = 1s;  // A frame that was held no longer than 
 constexpr Duration hand_over_patience = 3s;
 constexpr int syncs_a_refresh = 5;
 constexpr int syncs_a_report = 60;
+constexpr const char* told_file = "told";
+
+struct ToldFile {
+  Digest hash{};
+  std::vector<station::ToldTime> times;
+  MERIDIAN_FIELDS(hash, times)
+};
 
 // It signs if it has a key, or any of the models wants that. A proof does no harm to a frame that needs none,
 // and this machine's clock may be wrong about which model holds.
@@ -72,6 +79,28 @@ station::Birth birth_of(const station::Sender& sender, Instant stamp, devices::A
   return birth;
 }
 
+// Like the session's file, it is no reason to stop.
+std::vector<station::ToldTime> read_told_times(Disk& disk) {
+  try {
+    const std::optional<Bytes> content = disk.read_whole(told_file);
+    if (!content) return {};
+    const auto [hash, times] = decode<ToldFile>(*content);
+    if (hash == sha256(encode(times))) return times;
+    throw Malformed("it is damaged");
+  } catch (const Error& error) {
+    log::warn("the file '{}' is of no use: {}", told_file, error.what());
+    return {};
+  }
+}
+
+void save_told_times(Disk& disk, const std::vector<station::ToldTime>& times) {
+  try {
+    disk.replace_whole(told_file, encode(ToldFile{sha256(encode(times)), times}));
+  } catch (const DiskError& error) {
+    log::warn("the file '{}' can't be saved: {}", told_file, error.what());
+  }
+}
+
 class Agent {
  public:
   Agent(net::Loop& loop, const AgentOptions& options, site::SitePtr site, devices::DeviceSockets inherited)
@@ -119,6 +148,7 @@ class Agent {
         log::warn("{}: {}", node->name, cause);
     };
     log::info("spool {} holds {} frames", folder_.string(), sender_.unsettled());
+    sender_.recall(read_told_times(*disk_));
     session_file_.restore(reader_, reader_.has_inherited_a_port());
     timer_.start_in(sync_interval);
     asked_to_hand_over_.start();
@@ -131,6 +161,7 @@ class Agent {
     spool_.sync();
     session_file_.sync_frames();
     session_file_.take_save(reader_, true)();
+    if (has_new_time()) save_told_times(*disk_, sender_.told_times());
     report();
     return std::move(handed_over_);
   }
@@ -170,6 +201,12 @@ class Agent {
     hand_over_timer_->start_in(5ms);
   }
 
+  // Since it last said so.
+  bool has_new_time() {
+    const std::vector<station::ToldTime>& times = sender_.told_times();
+    return !times.empty() && std::exchange(last_told_, times.back().time) != times.back().time;
+  }
+
   void follow_route() {
     const Instant now = wall_clock();
     if (station::Route route = station::route_of(*site_, id_, now); route != route_)
@@ -195,6 +232,12 @@ class Agent {
       running_sync_ = [sync = running_sync_, save = session_file_.take_save(reader_, false)] {
         sync();
         save();
+      };
+    }
+    if (has_new_time()) {
+      running_sync_ = [this, sync = running_sync_, times = sender_.told_times()] {
+        sync();
+        save_told_times(*disk_, times);
       };
     }
     chores_.loop().post(
@@ -247,6 +290,7 @@ class Agent {
   DiskSpool spool_;
   SessionFile session_file_;
   bool session_changed_ = false;  // Since it was saved.
+  Instant last_told_;
   station::Hub hub_;
   station::NetLinks links_;
   station::Route route_;

@@ -17,6 +17,7 @@ constexpr std::ptrdiff_t resend_scan_max = 100'000;  // For each receipt, so tha
 constexpr Duration wish_patience = 1s;
 // A lost datagram this young can still make a correction, so it doesn't queue behind a backlog.
 constexpr Duration fresh_loss_age_max = 300ms;
+constexpr std::size_t boots_remembered = 8;
 constexpr std::size_t fresh_losses_max = 4;  // For each receipt.
 
 bool contains(const std::vector<wire::SequenceRange>& ranges, Sequence sequence) {
@@ -24,17 +25,28 @@ bool contains(const std::vector<wire::SequenceRange>& ranges, Sequence sequence)
       ranges, [&](const auto& range) { return range.first <= sequence && sequence < range.end; });
 }
 
-// The cluster's time as a concentrator told it, and the station's steady clock then.
-struct ToldTime {
-  Instant time;
-  ClockReading at;
-
-  [[nodiscard]] Instant time_at(Duration clock) const { return time + (clock - at.time); }
-};
+Duration drift_until(const ToldTime& told, Duration clock) {
+  constexpr int drift_divisor = 10'000;  // A free-running crystal errs by up to 100 ppm.
+  return std::chrono::abs(clock - told.at.time) / drift_divisor;
+}
 
 bool agree(Instant stamp, Instant read_at, const Birth& birth, Duration slack = {}) {
   return stamp <= read_at + wire::feed_early_max + slack &&
          stamp >= read_at - birth.doubt_ms * 1ms - wire::feed_late_max - slack;
+}
+
+// A stamp that was disputed before any concentrator had told the time had only the machine's clock against
+// it.
+Birth corrected(Birth birth, const ToldTime* told) {
+  constexpr Duration telling_time_max = 250ms;
+  if (!birth.disputed || told == nullptr) return birth;
+  const Instant read_at = told->time_at(birth.latest.time);
+  const Duration slack = telling_time_max + drift_until(*told, birth.latest.time);
+  if (std::chrono::abs(read_at - *birth.disputed) <= slack) return birth;
+  birth.disputed = read_at + slack;
+  birth.doubt_ms = static_cast<std::uint32_t>(
+      std::min<std::int64_t>(birth.doubt_ms + 2 * slack / 1ms, std::numeric_limits<std::uint32_t>::max()));
+  return birth;
 }
 
 wire::LinkTiming timing_of(const Birth& birth, Instant now, ClockReading clock) {
@@ -134,13 +146,15 @@ class Sender::State final : Paths::Owner {
   }
 
   [[nodiscard]] std::optional<Instant> dispute(Instant stamp, Instant read_at, const Birth& birth) const {
-    constexpr int drift_divisor = 10'000;  // A free-running crystal errs by up to 100 ppm.
     if (agree(stamp, read_at, birth)) return std::nullopt;
-    if (!told_ || told_->at.boot != birth.latest.boot) return read_at;
-    const Instant told = told_->time_at(birth.latest.time);
-    const Duration slack = std::chrono::abs(told - told_->time) / drift_divisor;
-    return agree(stamp, told, birth, slack) ? std::nullopt : std::optional(told);
+    const ToldTime* told = told_in(birth.latest.boot);
+    if (told == nullptr) return read_at;
+    const Instant time = told->time_at(birth.latest.time);
+    return agree(stamp, time, birth, drift_until(*told, birth.latest.time)) ? std::nullopt
+                                                                            : std::optional(time);
   }
+
+  std::vector<ToldTime>& told_times() { return told_; }
 
   int send_backfill(Instant now) {
     int sent = 0;
@@ -167,12 +181,20 @@ class Sender::State final : Paths::Owner {
   // Null once the spool has let go of the frame.
   Progress* progress_of(Sequence sequence) { return progress_.find(sequence); }
 
+  [[nodiscard]] const ToldTime* told_in(std::uint32_t boot) const {
+    const auto found = std::ranges::find(told_, boot, [](const ToldTime& told) { return told.at.boot; });
+    return found != told_.end() ? &*found : nullptr;
+  }
+
   void on_clock_wanted(Path& path, Instant time) {
     if (time < Instant{} || time > Instant{} + std::chrono::years{1000})
       throw Malformed("a time is out of range");
-    told_ = {time, clock_()};
+    const ClockReading clock = clock_();
+    std::erase_if(told_, [&](const ToldTime& told) { return told.at.boot == clock.boot; });
+    if (told_.size() >= boots_remembered) told_.erase(told_.begin());
+    told_.push_back({time, clock});
     path.takes_timing = true;
-    links_.send(path.concentrator, encode(wire::LinkClock{told_->at.time}));
+    links_.send(path.concentrator, encode(wire::LinkClock{clock.time}));
   }
 
   void on_connection_lost(const Path& path) override {
@@ -214,8 +236,12 @@ class Sender::State final : Paths::Owner {
     Writer writer(message_);
     if (path.takes_timing && birth) {
       const ClockReading clock = clock_();
-      const Instant time = told_->at.boot == clock.boot ? told_->time_at(clock.time) : now;
-      writer(wire::LinkTimedFrame::kind, wire::LinkTimedFrame{timing_of(*birth, time, clock), frame});
+      const ToldTime* told = told_in(clock.boot);
+      const bool same_boot = birth->latest.boot == clock.boot;
+      const wire::LinkTiming timing =
+          timing_of(same_boot ? *birth : corrected(*birth, told_in(birth->latest.boot)),
+                    told != nullptr ? told->time_at(clock.time) : now, clock);
+      writer(wire::LinkTimedFrame::kind, wire::LinkTimedFrame{timing, frame});
     } else {
       writer(wire::LinkFrame::kind, frame);
     }
@@ -408,7 +434,7 @@ class Sender::State final : Paths::Owner {
   Observer observer_;
   bool datagrams_;
   std::function<ClockReading()> clock_;
-  std::optional<ToldTime> told_;  // There once any path takes timing.
+  std::vector<ToldTime> told_;  // There once any path takes timing.
   Paths paths_;
 
   std::optional<wire::ConfigTag> config_;
@@ -435,6 +461,10 @@ void Sender::submit(Instant now, Slot slot, ByteView frame, ByteView proof, bool
                     const std::optional<Birth>& birth) {
   state_->submit(now, slot, frame, proof, live, birth);
 }
+const std::vector<ToldTime>& Sender::told_times() const { return state_->told_times(); }
+
+void Sender::recall(std::vector<ToldTime> told_times) { state_->told_times() = std::move(told_times); }
+
 std::optional<Instant> Sender::dispute(Instant stamp, Instant read_at, const Birth& birth) const {
   return state_->dispute(stamp, read_at, birth);
 }

@@ -53,6 +53,15 @@ struct Observer {
   std::function<void(Instant now, const SpooledFrame& frame, Outcome outcome)> on_outcome;
 };
 
+// The cluster's time as a concentrator told it, and the station's steady clock then.
+struct ToldTime {
+  Instant time;
+  ClockReading at;
+  MERIDIAN_FIELDS(time, at)
+
+  [[nodiscard]] Instant time_at(Duration clock) const { return time + (clock - at.time); }
+};
+
 struct SenderOptions {
   bool datagrams = true;                // For live frames and receipts, for as long as they get through.
   std::uint64_t seed = 0;               // Spreads the redials of many stations.
@@ -78,6 +87,9 @@ class Sender {
   // For Birth::disputed. `read_at` is the birth on the machine's own clock. As that may be the wrong one, a
   // stamp is disputed only if the time that a concentrator last told disagrees with it too.
   [[nodiscard]] std::optional<Instant> dispute(Instant stamp, Instant read_at, const Birth& birth) const;
+  // The last that was told in each of a few boots, the latest last. A later process needs them for its spool.
+  [[nodiscard]] const std::vector<ToldTime>& told_times() const;
+  void recall(std::vector<ToldTime> told_times);
   void set_route(Instant now, Route route);
   // For a new credential: dials every path afresh, one at a time from some moment within `spread`, with no
   // gap in the live frames unless the route has a single concentrator.
