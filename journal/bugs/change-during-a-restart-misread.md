@@ -10,4 +10,4 @@
 
 **Test.** `test_a_change_during_an_orderly_restart_leaves_no_frame_misread_and_unmarked`.
 
-**Found with it, and open.** Frames that are ahead wait in memory and go with a restart, and frames that are behind by more than the retention time are refused. Neither has been attempted.
+**Found with it.** [waiting-frames-lost-at-restart.md](waiting-frames-lost-at-restart.md) and [behind-past-retention.md](behind-past-retention.md).

@@ -8,7 +8,7 @@
 
 **Fix.** The concentrator keeps it, with its age, and saves it with its remark when it is due. What it can't keep is counted.
 
-**What is left.** Frames over a minute ahead are still refused: a concentrator has no disk to keep them on. Those that wait die with their concentrator, so it takes the second path to save them.
+**What was left** is in [far-off-stamps-not-archived.md](far-off-stamps-not-archived.md) and [waiting-frames-lost-at-restart.md](waiting-frames-lost-at-restart.md).
 
 **Tests.** `test_frames_that_are_stamped_ahead_are_archived` in `tests/known/test_fixed_devices.py`.
 

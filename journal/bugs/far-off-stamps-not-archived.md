@@ -10,7 +10,7 @@
 
 **What didn't do.** Using the old mark, 65534. Stores take frames with it as a witness of the time, so a cluster that was a year ahead would have confirmed itself, and retention would have followed.
 
-**What is left.** An agent's frames are moved only once most of its concentrator's stations agree with that clock. Until then they stay in its spool. At first those that were too old went on to be refused, which a model testing the fix showed on a site of two stations. Frames past 240 a second are still refused and counted: stores size their caps by that limit, and no attempt was made to lift it.
+**What is left.** An agent's frames are moved only once most of its concentrator's stations agree with that clock. Until then they stay in its spool. At first those that were too old went on to be refused, which a model testing the fix showed on a site of two stations.
 
 **Tests.** `FramesWhoseStampsNoArchiveTakesAreFiledByWhenTheyWereMade` in `tests/concentrator/device_clock_test.cpp`, and the first test of `tests/known/test_fixed_readers.py`.
 

@@ -10,8 +10,15 @@
 
 The first version still lacked 23,080 frames 35 s after the release, on a crowded machine, with none logged as lost. The pace of backfill went by the number of stations with links, and now counts plain ones too.
 
-**What is left.** The tester's case now loses none. But of five minutes of 80 stations, one station still lost 62 of 3,000 frames, where it had lost 1,097. The cause isn't confirmed: a plain device's frame is dropped when the stores answer `try_later`, and nothing offers it again. Those that wait die with their concentrator, so it takes the second path to save them.
+**A second loss.** Of five minutes of 80 stations, the last station still lost 62 of 3,000 frames. The guess was that the stores answered `try_later`. It was wrong: with nothing offered again after that answer, the test passed.
+Room is checked for each frame of the stream, and the limit of that check is the same 8 MB as the limit of backfill. So the last stations of the frame that crossed it were turned away.
+`try_later` did lose frames too, as when many blocks of the past are opened at once: 336 of 400 in a unit test.
 
-**Tests.** `test_a_large_pdc_loses_none_of_its_held_frames` is expected to fail. With 40 stations it passed without the fix too, so no passing test covers the wait for room. The caps have `ALargeStreamKeepsAMinuteOfFramesToo` in `tests/devices/session_test.cpp`.
+**Its fix.** A plain device's frame that finds no room, or is told to try later, is offered again every 0.5 s. A refused frame comes back with its receipt, so saved ones are never copied. After five minutes of refusals it is given up and counted, as no store takes a removed station's frames for ever.
+
+**What is left.** Released frames that wait for room die with their concentrator, so it takes the second path to save them.
+
+**Tests.** `NoneIsLostWhenAReleaseOverfillsTheBacklog` and `NoneIsLostWhenTheStoresSayToTryLater` in `tests/concentrator/plain_frames_test.cpp`; each was seen to fail without its half of the fix. `test_a_large_pdc_loses_none_of_its_held_frames` failed before it, and needs an idle machine.
+`test_a_pdcs_held_frames_wait_for_room_on_their_way_to_the_stores` has 40 stations, and passes without either fix. The caps have `ALargeStreamKeepsAMinuteOfFramesToo` in `tests/devices/session_test.cpp`.
 
 **Cost.** Memory: up to 128 MB held and as much unconfirmed for a stream, and 256 MB that wait.

@@ -10,8 +10,10 @@
 
 **What didn't do.** Making `restart` wait for each concentrator's configurations would take a minute a node, and mark nothing.
 
-**What is left.** Dialled devices aren't kept: they are asked every 5 s. A concentrator that was down across a change marks up to a minute on each side of its absence as conflicts, though another path saw the change.
+**It didn't cover `restart`**, which still left the device out of 41 estimates. That command replaces the program in place, with no orderly end, and the first test used SIGTERM. A concentrator now ends in good order first. Other roles restart as before.
 
-**Tests.** `test_restarted_concentrators_go_on_with_a_pushing_device_and_mark_what_they_misread`.
+**What is left.** A concentrator that was down across a change marks up to a minute on each side of its absence as conflicts, though another path saw the change.
+
+**Tests.** `test_restarted_concentrators_go_on_with_a_pushing_device_and_mark_what_they_misread`, and `test_a_rolling_restart_keeps_a_pushing_device_in_the_estimates`, which was seen to fail before the second fix.
 
 **Cost.** A write for each pushed frame, on another thread, and a sync for each stream every 10 s.

@@ -121,6 +121,39 @@ TEST(Concentrator, AFasterStationsFramesBetweenSlotsAreSavedOrElseRefused) {
   }
 }
 
+TEST(Concentrator, AVeryFastStationsFramesEachHaveATimeOfTheirOwn) {
+  for (const int data_rate : {250, 480, 1000, 2400}) {
+    SCOPED_TRACE(data_rate);
+    Region region({Signing::none});
+    TestStation& fast = region.station(1);
+    fast.measuring = false;
+    region.world.run_for(1s);
+    fast.outcomes.clear();
+    region.estimator().copies.clear();
+    c37118::Configuration stream = sample_stream(1);
+    stream.data_rate = static_cast<std::int16_t>(data_rate);
+    const frames::ConfigurationPtr configuration = configuration_of(stream);
+    fast.sender.set_configuration(*configuration);
+    const SlotRate own{data_rate};
+    const Slot first = own.at_or_after(region.world.now());
+    std::set<std::pair<Slot, Duration>> times;
+    for (Slot tick = first; tick < first + data_rate; ++tick) {
+      const Bytes frame = sample_frame(stream, own.time_of(tick));
+      const frames::Placement placement = frames::place(*configuration, frame, rate).value();
+      ASSERT_TRUE(placement.on_grid || placement.past_slot > 0us);
+      times.emplace(placement.slot, placement.past_slot);
+      region.world.at(own.time_of(tick) + 5ms,
+                      [&, tick, frame] { fast.sender.submit(region.world.now(), tick, frame, {}); });
+    }
+    region.world.run_for(2s);
+    EXPECT_EQ(std::ssize(times), data_rate);
+    EXPECT_EQ(std::ssize(fast.outcomes[Outcome::acknowledged]), data_rate);
+    EXPECT_FALSE(region.estimator().copies.empty());
+    for (const auto& [key, copies] : region.estimator().copies)
+      EXPECT_EQ(copies.size(), 2U) << "one frame, by two paths";
+  }
+}
+
 TEST(Concentrator, AClockThatJumpsIsNamedAndMovesNothing) {
   for (const Duration error : {30min, -30min}) {
     Region region({Signing::none, Signing::none, Signing::none});

@@ -148,8 +148,11 @@ struct TestStation : QuietNode, station::Links {
 
 // Every station lists the three concentrators in the same order. The first estimator wants every slot.
 struct Region {
+  using MakeRole = std::function<std::unique_ptr<node::Node>(node::Host&, site::SitePtr)>;
+
   explicit Region(const std::vector<grid::Signing>& signings, int paths = 2, std::uint64_t seed = 1,
-                  bool timed = false)
+                  bool timed = false, const MakeRole& make_concentrator = concentrator::make_node,
+                  const site::Settings& settings = {})
       : world(seed) {
     log::configure("test", log::Level::silent);
     grid::Model model = sample_model(signings);
@@ -157,14 +160,15 @@ struct Region {
       station.paths = paths;
       station.concentrators = {"concentrator-1", "concentrator-2", "concentrator-3"};
     }
-    site = std::make_shared<site::Site>(site::make_in_memory(model, {}, {.concentrators = 4}));
+    site = std::make_shared<site::Site>(site::make_in_memory(model, settings, {.concentrators = 4}));
     for (const site::NodeSpec& node : site->nodes) {
       if (node.role == Role::gateway) continue;
       hosts[node.role].push_back(&world.add(
-          {node.role, node.id}, [this, node](world::SimulatedHost& host) -> std::unique_ptr<node::Node> {
+          {node.role, node.id},
+          [this, node, make_concentrator](world::SimulatedHost& host) -> std::unique_ptr<node::Node> {
             if (node.role == Role::estimator)
               return std::make_unique<NotingEstimator>(host, node.name == "estimator-1" ? 0b11111 : 0b00001);
-            return (node.role == Role::store ? store::make_node : concentrator::make_node)(host, site);
+            return node.role == Role::store ? store::make_node(host, site) : make_concentrator(host, site);
           }));
       hosts[node.role].back()->start();
     }

@@ -23,6 +23,7 @@ from harness import BINARY, wait_for
 from http_client import Api, operator_token
 from lab import USUAL_TIMES, estimates, firsts, following, is_whole, let_pass, promise, shell, soon, time_of
 from link import Link
+from plain_device import DATA
 from test_fixed_access import STATUS_REQUEST
 from test_fixed_feeds import gateway_feed, site_with_corrections, told_of, versions_lacked
 
@@ -246,3 +247,28 @@ def test_pythons_archive_does_not_wait_for_a_silent_name_server(lab, monkeypatch
     start = time.monotonic()
     assert archive.readings(*span, [1])
     promise((waited := time.monotonic() - start) < 4, f"with a timeout of 1 s it waited {waited:.1f} s")
+
+
+def test_a_large_pdc_loses_none_of_its_held_frames(lab):
+    """There are more than a concentrator's backlog takes. They come at once, so as not to take minutes."""
+    site = lab.wired(chain(80))
+    meter, end = site.meters[1], int(time.time())
+    body = meter.measure(0)[14:-2]
+    held = [meter._frame(DATA, number, body) for number in range((end - 300) * site.rate, end * site.rate)]
+    meter.describes = lambda streaming: not held
+
+    def data(number):
+        meter._clients.update(dict.fromkeys(meter._clients, True))  # It never pauses to be asked.
+        if not meter._clients:
+            return b""
+        frames, held[:] = b"".join(held), []
+        return frames + meter._frame(DATA, number, body)
+
+    meter._data = data
+    site.launch(*site.role("store", "estimator"), "concentrator-1")
+
+    def lacking():
+        return site.lacking(80, end - 300, end)
+
+    soon(lambda: not lacking(), 35)
+    promise(not lacking(), f"{lacking()} of a station's 3,000 frames are not in the archive")

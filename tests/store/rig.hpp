@@ -96,14 +96,14 @@ class Rig {
 
   SimulatedHost& add_client(node::Peer identity) {
     return world.add(identity, [this](SimulatedHost& host) {
-      return std::make_unique<Client>(host, site,
-                                      [this](Instant, std::span<const archive::Receipt> receipts) {
-                                        for (const auto& [ticket, outcome] : receipts) {
-                                          EXPECT_FALSE(offered.at(ticket).outcome) << "a second receipt";
-                                          offered[ticket].outcome = outcome;
-                                          offered[ticket].took = world.now() - offered[ticket].at;
-                                        }
-                                      });
+      return std::make_unique<Client>(
+          host, site, [this](Instant, std::span<const archive::Receipt> receipts) {
+            for (const auto& [ticket, outcome, frame, its_configuration] : receipts) {
+              EXPECT_FALSE(offered.at(ticket).outcome) << "a second receipt";
+              offered[ticket].outcome = outcome;
+              offered[ticket].took = world.now() - offered[ticket].at;
+            }
+          });
     });
   }
   // Enough of them for history to be whole. They say that they have nothing overdue.

@@ -52,6 +52,12 @@ class DeviceReader {
   [[nodiscard]] std::size_t frames_held() const { return session_.frames_held(); }
   [[nodiscard]] std::size_t frames_unconfirmed() const { return session_.frames_unconfirmed(); }
 
+  // Before it is let go: only the device's next configuration can show that its last frames were misread.
+  void confirm() {
+    if (in_session_) session_.confirm(net::steady_clock());
+  }
+  [[nodiscard]] bool awaits_an_answer() const { return in_session_ && session_.awaits_an_answer(); }
+
   // Whether no frame is half read.
   [[nodiscard]] bool is_at_rest() const;
   // Stops reading for good, unknown to the device. Not from a handler.

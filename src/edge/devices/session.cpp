@@ -131,6 +131,10 @@ void Session::on_tick(Duration now) {
   if (now - asked_at_ >= (hold_ != Hold::none ? answer_patience : refresh_interval)) ask(now);
 }
 
+void Session::confirm(Duration now) {
+  if (is_configured_ && hold_ == Hold::none) ask(now);
+}
+
 bool Session::is_stuck(Duration now) const {
   if (!handlers_.send) return false;
   if (!is_configured_) return now - progress_at_ > unconfigured_max;
@@ -416,9 +420,8 @@ void Session::on_data(Duration now, const c37118::Header& header, ByteView frame
 }
 
 std::size_t Session::bytes_to_keep(std::size_t frame_bytes) const {
-  constexpr double rate_max = grid::station_rate_max;
   const double rate =
-      configuration_ ? std::clamp(configuration_->frames_per_second(), 1.0, rate_max) : rate_max;
+      configuration_ ? std::max(configuration_->frames_per_second(), 1.0) : grid::station_rate_max;
   return std::min(kept_bytes_max, static_cast<std::size_t>(kept_seconds * rate) * frame_bytes);
 }
 

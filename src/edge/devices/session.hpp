@@ -67,6 +67,9 @@ class Session {
   void recall(const Memory& memory, bool unbroken);
   void on_frame(Duration now, const c37118::Header& header, ByteView frame);
   void on_tick(Duration now);
+  // Asks for the configuration before that is due, unless it is being asked for anyway.
+  void confirm(Duration now);
+  [[nodiscard]] bool awaits_an_answer() const { return handlers_.send && asks_ > 0; }
 
   // No data has come through for so long that it is time to connect afresh.
   [[nodiscard]] bool is_stuck(Duration now) const;

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "agent/boot_clock.hpp"
 #include "base/log.hpp"
 #include "base/prefetch.hpp"
 #include "concentrator/intake.hpp"
@@ -30,7 +31,9 @@ class Concentrator final : public node::Node {
       : host_(host),
         site_(std::move(site)),
         feed_(host, site_),
-        intake_(host, site_, feed_, [this](StationId id) { return find(id); }),
+        intake_(
+            host, site_, feed_, [this](StationId id) { return find(id); },
+            [this](StationId id) -> Station& { return admit_plain(id); }),
         watermark_(stations_, rate(), site_->settings.wait),
         pacer_(site_->settings.wait),
         resend_budget_(rate(), site_->settings.wait),
@@ -50,6 +53,7 @@ class Concentrator final : public node::Node {
             on_device_frame(configuration, frame, arrival);
           },
           [this] { return intake_.has_room_to_spare(); });
+      intake_.open_log(agent::read_boot_clock().boot);
     }
     read_roster(now);
     on_wake(now);
@@ -57,6 +61,7 @@ class Concentrator final : public node::Node {
 
   void on_stop() override {
     if (devices_) devices_->on_stop();
+    intake_.on_stop();
   }
 
   void on_link_up(Instant now, node::Peer peer) override {
@@ -169,6 +174,12 @@ class Concentrator final : public node::Node {
     station->signing = listed->second;
     by_id_.resize(std::max<std::size_t>(by_id_.size(), id + 1));
     return by_id_[id] = station;
+  }
+
+  // A late frame may be of a station that has since been removed.
+  Station& admit_plain(StationId id) {
+    listed_.try_emplace(id, grid::Signing::none);
+    return *admit(id);
   }
 
   // A station counts from the moment that a model with it is known, until a moment after the last that has
@@ -284,9 +295,7 @@ class Concentrator final : public node::Node {
                        devices::Arrival arrival) {
     const Duration held = net::steady_clock() - arrival.at;
     const Instant now = host_.loop_time();
-    // A late frame may be of a station that has since been removed.
-    listed_.try_emplace(configuration->station, grid::Signing::none);
-    intake_.take(now, *admit(configuration->station), configuration, frame, {}, arrival.live,
+    intake_.take(now, admit_plain(configuration->station), configuration, frame, {}, arrival.live,
                  {.least = held, .most = held + arrival.doubt, .archive_only = arrival.may_be_misread},
                  {configuration->station});
     wake_if_complete(now);

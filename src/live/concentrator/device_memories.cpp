@@ -25,14 +25,14 @@ DeviceMemories::DeviceMemories(node::Host& host)
   }
 }
 
-void DeviceMemories::restore(const std::string& stream, devices::DeviceReader& reader) {
+void DeviceMemories::restore(const std::string& stream, devices::DeviceReader& reader, bool pushes) {
   const std::string prefix = prefix_of(stream);
   const auto file = std::make_shared<agent::SessionFile>(
       host_.disk(), stream, [this](std::function<void()> job) { writing_.submit(std::move(job), {}); },
       prefix);
   if (left_.erase(prefix + "session") > 0) file->restore(reader, true);
   // Saved again at once, so that a later process doesn't take this one to have ended in good order.
-  memories_[stream] = {&reader, file, true};
+  memories_[stream] = {&reader, file, pushes, true};
 }
 
 void DeviceMemories::forget(const std::string& stream) {
@@ -74,6 +74,9 @@ void DeviceMemories::tick() {
 
 void DeviceMemories::save_last() {
   for (const auto& [stream, memory] : memories_) {
+    // Hundreds of syncs would keep stand-ins from their devices. One that is dialled will be asked anyway.
+    const bool is_saved = !is_saving_ && !memory.is_outdated && !memory.has_held_frames;
+    if (!memory.pushes && is_saved && memory.reader->frames_held() == 0) continue;
     memory.file->sync_frames();
     memory.file->take_save(*memory.reader, true)();
   }

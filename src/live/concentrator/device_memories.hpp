@@ -8,15 +8,15 @@
 
 namespace meridian::concentrator {
 
-// What the readers of pushing devices leave to this concentrator's next process, in files like an agent's.
-// Such a device may describe itself only once a minute. Without them a restart would hold its frames until
-// then, and forget those that the next configuration may show to be misread.
+// What the devices' readers leave to this concentrator's next process, in files like an agent's. Without them
+// a restart would forget the frames that the next configuration may show to be misread. It would also hold a
+// pushing device's frames until it describes itself, which may be only once a minute.
 class DeviceMemories {
  public:
   explicit DeviceMemories(node::Host& host);  // It blocks.
 
   // For a new reader, which must last until `forget`. It blocks if an earlier process left files.
-  void restore(const std::string& stream, devices::DeviceReader& reader);
+  void restore(const std::string& stream, devices::DeviceReader& reader, bool pushes);
   // These three pass over a stream that wasn't restored.
   void forget(const std::string& stream);
   void note_frame(const std::string& stream, ByteView frame, devices::Arrival arrival);
@@ -28,6 +28,7 @@ class DeviceMemories {
   struct Memory {
     const devices::DeviceReader* reader = nullptr;
     std::shared_ptr<agent::SessionFile> file;  // Jobs share it.
+    bool pushes = false;
     bool is_outdated = false;
     bool has_held_frames = false;  // As saved.
   };

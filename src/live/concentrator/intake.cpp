@@ -16,6 +16,8 @@ constexpr Duration early_resent_max = 60s;
 constexpr Duration stamp_age_max = std::chrono::days{29};
 constexpr std::size_t unjudged_bytes_max = 8 << 20;  // Further frames are judged by our clock as it is.
 constexpr std::size_t early_bytes_max = 8 << 20;
+// Several times as long as a store takes to earn its allowances anew, or to learn of a new station.
+constexpr Duration refused_for_max = 5min;
 constexpr int judged_at_once_max = 500;
 constexpr Duration report_within = 70ms;  // Of a frame's arrival.
 constexpr Duration report_gathering = wire::link_receipt_interval / 2;
@@ -53,13 +55,14 @@ StationLink* link_of(Station& station, Origin origin) {
 }  // namespace
 
 Intake::Intake(node::Host& host, const site::SitePtr& site, CellFeeds& feed,
-               std::function<Station*(StationId)> find)
+               std::function<Station*(StationId)> find, std::function<Station&(StationId)> find_plain)
     : host_(host),
       settings_(site->settings),
       upgraded_(site->allows(site::Release::v0_2)),
       keeps_doubts_(site->allows(site::Release::v0_3)),
       feed_(feed),
       find_(std::move(find)),
+      find_plain_(std::move(find_plain)),
       replicator_(
           host, site,
           [this](Instant now, std::span<const archive::Receipt> receipts) { on_receipts(now, receipts); },
@@ -76,6 +79,17 @@ Intake::Intake(node::Host& host, const site::SitePtr& site, CellFeeds& feed,
       refused_(outcomes(host, "refused")),
       over_limit_(outcomes(host, "over_station_limit")),
       turned_away_(outcomes(host, "backlog_full")) {}
+
+void Intake::open_log(std::uint32_t boot) {
+  for (Unjudged& kept : log_.emplace(host_, boot).recover()) {
+    unjudged_bytes_ += sizeof(Unjudged) + kept.frame.size();
+    unjudged_.push_back(std::move(kept));
+  }
+}
+
+void Intake::on_stop() {
+  if (log_) log_->sync();
+}
 
 void Intake::on_site(Instant now, const site::SitePtr& site) {
   upgraded_ = site->allows(site::Release::v0_2);
@@ -150,22 +164,21 @@ void Intake::take(Instant now, Station& station, const frames::ConfigurationPtr&
 
   // What isn't answered is resent, and judged again.
   if (plain && must_wait && unjudged_bytes_ < unjudged_bytes_max)
-    return unjudged_.push_back(keep(unjudged_bytes_, configuration, frame, age));
+    return unjudged_.push_back(keep(now, unjudged_bytes_, configuration, frame, age));
   const bool too_early = delay < -early_resent_max || (plain && early && early_bytes_ >= early_bytes_max);
   const bool too_old = delay > stamp_age_max && (far || suspect);
+  // With no age, only its station's live frames tell how far off it is.
+  const Duration off = age.most || !station.clock
+                           ? age.least + age.in_link - delay
+                           : station.clock->stamp + (steady - station.clock->read_at) - now;
   if ((too_early || too_old) && (plain || clock_.is_confirmed(now, steady))) {
-    // With no age, only its station's live frames tell how far off it is.
-    const Duration off = age.most || !station.clock
-                             ? age.least + age.in_link - delay
-                             : station.clock->stamp + (steady - station.clock->read_at) - now;
-    const wire::FrameRecord record{
-        station.id, placement->slot, configuration->tag, wire::delay_of_moved_frame, frame, proof};
-    if (save_moved(now, {station, configuration, record, origin}, off)) return;
+    wire::FrameRecord record{station.id, placement->slot, configuration->tag, 0, frame, proof};
+    if (file_by_birth(now, record, off)) return save_extra(now, {station, configuration, record, origin});
     if (too_early) return refuse(station, origin);
   }
   if (too_old && keeps_doubts_ && !plain && !clock_.is_confirmed(now, steady))
     return;  // Stores would refuse it.
-  if (plain && early) return void(early_.emplace(stamp, keep(early_bytes_, configuration, frame, age)));
+  if (plain && early) return void(early_.emplace(stamp, keep(now, early_bytes_, configuration, frame, age)));
   if (early || verdict == StampVerdict::in_doubt || (!plain && (must_wait || (!sure && suspect)))) return;
 
   const bool marked = far || suspect || (sure && verdict != StampVerdict::right);
@@ -174,7 +187,8 @@ void Intake::take(Instant now, Station& station, const frames::ConfigurationPtr&
   const Arrival arrival{station,
                         configuration,
                         {station.id, placement->slot, configuration->tag, delay_ms, frame, proof},
-                        origin};
+                        origin,
+                        marked ? std::optional(off) : std::nullopt};
   const bool between_slots = placement->past_slot > 0us;
   // A wrong stamp stays unused when time has caught up with it.
   const bool usable =
@@ -197,53 +211,55 @@ void Intake::take(Instant now, Station& station, const frames::ConfigurationPtr&
 
 // By whole seconds, so that frames keep their spacing and both paths choose the same slot. A locked clock is
 // wrong by whole seconds, and its frames so get their true time.
-bool Intake::save_moved(Instant now, Arrival arrival, Duration lead) {
+bool Intake::file_by_birth(Instant now, wire::FrameRecord& record, Duration lead) const {
   constexpr Duration lead_of_own_clock_max = 100ms;
-  arrival.record.slot -= std::chrono::ceil<std::chrono::seconds>(lead - lead_of_own_clock_max).count() *
-                         settings_.rate.per_second;
-  const Duration delay = now - settings_.rate.time_of(arrival.record.slot);
-  if (!keeps_doubts_ || delay < -wire::feed_early_max || delay > stamp_age_max) return false;
-  save_extra(now, arrival);
-  return true;
+  record.slot -= std::chrono::ceil<std::chrono::seconds>(lead - lead_of_own_clock_max).count() *
+                 settings_.rate.per_second;
+  record.delay_ms = wire::delay_of_moved_frame;
+  const Duration delay = now - settings_.rate.time_of(record.slot);
+  return keeps_doubts_ && delay >= -wire::feed_early_max && delay <= stamp_age_max;
 }
 
 // Whether its frames between slots must be refused, so that those on them are sure of their room.
 bool Intake::is_too_fast(Station& station, frames::FrameShape shape) const {
-  // Stores allow a station the largest frame for each slot. This leaves half of that for proofs and repeats.
-  constexpr std::size_t slot_bytes_max = frames::data_frame_bytes_max / 2;
   if (shape.data_rate <= settings_.rate.per_second) return false;
-  const std::size_t slot_bytes =
-      std::size_t{shape.bytes} * frames::frames_a_slot(shape.data_rate, settings_.rate);
-  const bool past_limits = shape.data_rate > grid::station_rate_max || slot_bytes > slot_bytes_max;
-  // Release 0.1 would read them as conflicts with the slot's own frame.
-  if (!past_limits && upgraded_) return false;
+  const std::size_t frames_a_slot =
+      (shape.data_rate + settings_.rate.per_second - 1) / settings_.rate.per_second;
+  const bool past_limits = shape.bytes * frames_a_slot > frames::slot_bytes_max;
+  // Earlier releases would read them as conflicts with the slot's own frame.
+  if (!past_limits && (shape.data_rate > grid::station_rate_max ? keeps_doubts_ : upgraded_)) return false;
   if (!std::exchange(station.warned_of_rate, true)) {
     log::warn("station {} sends {} frames a second, and those between the site's timestamps are refused: {}",
               station.id, shape.data_rate,
-              past_limits ? fmt::format("the limits are {} a second and {} bytes a timestamp",
-                                        grid::station_rate_max, slot_bytes_max)
+              past_limits ? fmt::format("the limit is {} bytes a timestamp", frames::slot_bytes_max)
                           : "they are kept once `meridian upgrade` has been run");
   }
   return true;
 }
 
-Intake::Unjudged Intake::keep(std::size_t& bytes, const frames::ConfigurationPtr& configuration,
+Intake::Unjudged Intake::keep(Instant now, std::size_t& bytes, const frames::ConfigurationPtr& configuration,
                               ByteView frame, const FrameAge& age) {
   bytes += sizeof(Unjudged) + frame.size();
-  return {configuration, {frame.begin(), frame.end()}, age, host_.steady_time()};
+  Unjudged kept{configuration, {frame.begin(), frame.end()}, age, host_.steady_time(), {}, page_};
+  if (log_ && !kept.page) kept.page = log_->append(now, kept);
+  return kept;
 }
 
 void Intake::take_again(Instant now, std::size_t& bytes, Unjudged kept) {
   bytes -= sizeof(Unjudged) + kept.frame.size();
-  const Duration waited = host_.steady_time() - kept.since;
+  const Duration waited =
+      kept.read_at ? std::max(now - *kept.read_at, 0us) : host_.steady_time() - kept.since;
   kept.age.least += waited;
   *kept.age.most += waited;
-  if (Station* station = find_(kept.configuration->station))
-    take(now, *station, kept.configuration, kept.frame, {}, false, kept.age, {station->id});
+  Station& station = find_plain_(kept.configuration->station);
+  page_ = std::move(kept.page);
+  take(now, station, kept.configuration, kept.frame, {}, false, kept.age, {station.id});
+  page_.reset();
 }
 
 void Intake::review_clock(Instant now, std::span<const std::unique_ptr<Station>> stations) {
   const Duration steady = host_.steady_time();
+  if (log_) log_->tick();
   clock_.review(now, steady, feed_.reaches_a_cell(now), stations);
   for (int count = 0; count < judged_at_once_max && !early_.empty() && early_.begin()->first <= now; ++count)
     take_again(now, early_bytes_, std::move(early_.extract(early_.begin()).mapped()));
@@ -343,10 +359,15 @@ void Intake::save(Instant now, const Arrival& arrival) {
   if (!plain && !can_save) {
     if (waiting_.bytes() >= waiting_bytes_max) return count(turned_away_);
     waiting_.add(now, arrival.origin, arrival.station.configuration_frame, arrival.record);
-  } else if (!replicate(now, arrival.record, arrival.station.configuration_frame,
-                        fresh ? archive::Urgency::live : archive::Urgency::backfill,
-                        {arrival.origin, fresh && can_save ? std::optional(now) : std::nullopt})) {
-    return pass_over(turned_away_, arrival.station, arrival.origin);
+  } else {
+    const SharedBytes& configuration = arrival.station.configuration_frame;
+    const Held held{
+        arrival.origin, fresh && can_save ? std::optional(now) : std::nullopt, arrival.lead, {}, page_};
+    const bool is_taken =
+        replicate(now, arrival.record, configuration,
+                  fresh ? archive::Urgency::live : archive::Urgency::backfill, held) ||
+        (plain && second_tries_.add(host_.steady_time(), held, configuration, arrival.record));
+    if (!is_taken) return pass_over(turned_away_, arrival.station, arrival.origin);
   }
   ++arrival.station.frames_held;
   if (StationLink* link = link_of(arrival.station, arrival.origin)) link->hold(arrival.origin.sequence);
@@ -366,6 +387,11 @@ bool Intake::replicate(Instant now, const wire::FrameRecord& record, const Share
 }
 
 void Intake::see_to_waiting(Instant now, bool may_offer) {
+  second_tries_.offer_due(host_.steady_time(), [&](const SecondTries::Frame& frame) {
+    Reader record(frame.record);
+    return replicate(now, wire::read_frame_record(record), frame.configuration, archive::Urgency::backfill,
+                     frame.held);
+  });
   while (const auto frame = waiting_.take_due(now)) {
     const Origin origin = frame->origin;
     Reader record(frame->record);
@@ -379,6 +405,22 @@ void Intake::see_to_waiting(Instant now, bool may_offer) {
     if (StationLink* link = station != nullptr ? link_of(*station, origin) : nullptr)
       link->release(origin.sequence);
   }
+}
+
+// A plain device can't resend. And any station would drop a frame that is too old, which a wrong stamp can
+// make it seem at once: only the stores know how far back they keep frames.
+bool Intake::try_again(Instant now, const archive::Receipt& receipt, Held held) {
+  const Duration steady = host_.steady_time();
+  Reader reader(receipt.record);
+  wire::FrameRecord record = wire::read_frame_record(reader);
+  held.live_since.reset();
+  held.first_refused = held.first_refused.value_or(steady);
+  const std::optional<Duration> lead =
+      receipt.outcome == archive::Outcome::too_old ? std::exchange(held.lead, {}) : std::nullopt;
+  const bool has_hope = lead ? file_by_birth(now, record, *lead)
+                             : receipt.outcome == archive::Outcome::try_later && held.origin.link == 0 &&
+                                   steady - *held.first_refused < refused_for_max;
+  return has_hope && second_tries_.add(steady, held, receipt.configuration, record);
 }
 
 Station* Intake::let_go(Origin origin) {
@@ -410,10 +452,13 @@ void Intake::on_receipts(Instant now, std::span<const archive::Receipt> receipts
     if (station->link) station->link->prefetch_for_answer();
   }
   for (const archive::Receipt& receipt : receipts) {
-    const auto [origin, live_since] = tickets_[receipt.ticket];
+    const Held held = std::move(tickets_[receipt.ticket]);
+    const Origin origin = held.origin;
+    const std::optional<Instant> live_since = held.live_since;
     free_tickets_.push_back(receipt.ticket);
     const Duration took = std::max(now - live_since.value_or(now), 0us);
     if (live_since) tempo_.note_save(took);
+    if (receipt.outcome != archive::Outcome::saved && try_again(now, receipt, held)) continue;
     Station* station = let_go(origin);
     if (station == nullptr) continue;
     StationLink* link = link_of(*station, origin);

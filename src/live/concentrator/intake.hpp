@@ -4,6 +4,7 @@
 #include "concentrator/cell_feeds.hpp"
 #include "concentrator/clock_trust.hpp"
 #include "concentrator/rival_checker.hpp"
+#include "concentrator/second_tries.hpp"
 #include "concentrator/station.hpp"
 #include "concentrator/taps.hpp"
 #include "concentrator/tempo.hpp"
@@ -14,9 +15,15 @@ namespace meridian::concentrator {
 // Decides where each frame goes: to the estimators, to the stores, to both or to neither.
 class Intake {
  public:
-  // `find` gives null for a station that is no longer this concentrator's.
+  // `find` gives null for a station that is no longer this concentrator's. `find_plain` never does: a plain
+  // device's frame may have waited since before its station was removed.
   Intake(node::Host& host, const site::SitePtr& site, CellFeeds& feed,
-         std::function<Station*(StationId)> find);
+         std::function<Station*(StationId)> find, std::function<Station&(StationId)> find_plain);
+
+  // From now on plain devices' frames that wait are on disk too. It takes up those that an earlier process
+  // left, and blocks.
+  void open_log(std::uint32_t boot);
+  void on_stop();
 
   void take(Instant now, Station& station, const frames::ConfigurationPtr& configuration, ByteView frame,
             ByteView proof, bool live, FrameAge age, Origin origin);
@@ -31,7 +38,9 @@ class Intake {
   void on_site(Instant now, const site::SitePtr& site);
   // Every 20 ms or so. Frames that waited for their stores go to them, or are left to be resent.
   void see_to_waiting(Instant now, bool may_offer);
-  [[nodiscard]] std::size_t backlog_bytes() const { return replicator_.backlog_bytes() + waiting_.bytes(); }
+  [[nodiscard]] std::size_t backlog_bytes() const {
+    return replicator_.backlog_bytes() + waiting_.bytes() + second_tries_.bytes();
+  }
 
   [[nodiscard]] bool has_room_to_spare() const;  // Beyond what live frames may need.
 
@@ -53,25 +62,17 @@ class Intake {
     const frames::ConfigurationPtr& configuration;
     wire::FrameRecord record;
     Origin origin;
-  };
-  struct Held {
-    Origin origin;
-    std::optional<Instant> live_since;
+    std::optional<Duration> lead;  // As in Held.
   };
 
   // A plain device's frame whose stamp is far from a clock that may itself be wrong, or is so far ahead that
   // the stores won't have it yet. It can't be resent.
-  struct Unjudged {
-    frames::ConfigurationPtr configuration;
-    Bytes frame;
-    FrameAge age;
-    Duration since{};  // On the steady clock.
-  };
+  using Unjudged = WaitingLog::Frame;
 
   // False if it can't be. `lead` is how far its stamp was ahead when it was made.
-  bool save_moved(Instant now, Arrival arrival, Duration lead);
-  Unjudged keep(std::size_t& bytes, const frames::ConfigurationPtr& configuration, ByteView frame,
-                const FrameAge& age);
+  bool file_by_birth(Instant now, wire::FrameRecord& record, Duration lead) const;
+  Unjudged keep(Instant now, std::size_t& bytes, const frames::ConfigurationPtr& configuration,
+                ByteView frame, const FrameAge& age);
   void take_again(Instant now, std::size_t& bytes, Unjudged kept);
   void take_recent(Instant now, const Arrival& arrival, SlotCopies& copies);
   void check_rival(Instant now, const Arrival& arrival, const SlotCopies& copies);
@@ -83,6 +84,7 @@ class Intake {
   void save_extra(Instant now, const Arrival& arrival);
   bool replicate(Instant now, const wire::FrameRecord& record, const SharedBytes& configuration,
                  archive::Urgency urgency, const Held& held);
+  bool try_again(Instant now, const archive::Receipt& receipt, Held held);
   Station* let_go(Origin origin);
   static void pass_over(node::Metric& outcome, Station& station, Origin origin);
   void refuse(Station& station, Origin origin);
@@ -99,8 +101,10 @@ class Intake {
   bool keeps_doubts_;  // And moved frames.
   CellFeeds& feed_;
   std::function<Station*(StationId)> find_;
+  std::function<Station&(StationId)> find_plain_;
   archive::Replicator replicator_;
   WaitingRoom waiting_;
+  SecondTries second_tries_;
   RivalChecker rivals_;
   Taps taps_{host_};
   Instant last_rival_at_;
@@ -109,6 +113,8 @@ class Intake {
   std::deque<Unjudged> unjudged_;
   std::multimap<Instant, Unjudged> early_;  // By stamp.
   std::size_t unjudged_bytes_ = 0, early_bytes_ = 0;
+  std::optional<WaitingLog> log_;
+  WaitingLog::Page page_;  // That of the frame that is being taken again, or null.
   Tempo tempo_;
   bool has_news_ = false;
   int late_balance_ = 0;

@@ -11,6 +11,7 @@ namespace {
 constexpr Duration stand_in_stagger = 400ms;
 // Long enough for the concentrator that takes over to connect.
 constexpr Duration hand_over_time = 2s;
+constexpr Duration last_answer_patience = 1s;
 constexpr std::ptrdiff_t old_bindings_max = 8;
 constexpr Duration stamp_age_max = wire::feed_late_max + 1s;
 // Twice as long as the other nodes wait before they give this one up.
@@ -177,6 +178,7 @@ void PlainDevices::tick(Instant now, bool cut_off) {
     const bool wanted = !stream.hands_over && (place == 0 || is_asked_for(stream));
     if (wanted == stream.reader.has_value()) {
       stream.wish_changed_at.reset();
+      stream.was_asked_last = false;
       continue;
     }
     stream.wish_changed_at = std::min(stream.wish_changed_at.value_or(now), now);
@@ -184,6 +186,10 @@ void PlainDevices::tick(Instant now, bool cut_off) {
                               : place == 0 ? 0ms
                                            : (2 * place - 1) * stand_in_stagger / 2;
     if (now - *stream.wish_changed_at < patience) continue;
+    if (!wanted && !std::exchange(stream.was_asked_last, true)) stream.reader->confirm();
+    if (!wanted && stream.reader->awaits_an_answer() &&
+        now - *stream.wish_changed_at < patience + last_answer_patience)
+      continue;
     wanted ? start_reading(name, stream) : stop_reading(name, stream);
   }
   memories_.tick();
@@ -233,7 +239,7 @@ void PlainDevices::start_reading(const std::string& name, Stream& stream) {
               },
           .on_trouble = [&name](const std::string& cause) { log::warn("device {}: {}", name, cause); }});
   if (stream.may_shut_others_out) stream.reader->keep_trying_for(lead + linger + 1s);
-  if (stream.address.transport == devices::Transport::push) memories_.restore(name, *stream.reader);
+  memories_.restore(name, *stream.reader, stream.address.transport == devices::Transport::push);
 }
 
 void PlainDevices::stop_reading(const std::string& name, Stream& stream) {

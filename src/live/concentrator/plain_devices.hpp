@@ -63,6 +63,7 @@ class PlainDevices {
     bool hands_over = false;
     bool may_shut_others_out = false;  // Over TCP with one path, as a device that takes one client is set.
     std::optional<Instant> wish_changed_at;
+    bool was_asked_last = false;  // For its configuration, as it is about to be let go.
     std::optional<c37118::Configuration> configuration, configuration_before;
     std::string split_trouble;
     std::optional<devices::DeviceReader> reader;

@@ -57,11 +57,15 @@ std::optional<Placement> place(FrameShape shape, ByteView frame, SlotRate rate) 
   };
   const Slot nearest = rate.nearest(time);
   const bool on_grid = is_due_at(rate.time_of(nearest));
-  if (!on_grid && shape.data_rate > rate.per_second && shape.data_rate <= grid::station_rate_max) {
+  if (shape.data_rate > rate.per_second) {
     const SlotRate own{shape.data_rate};
-    const Instant due = own.time_of(own.nearest(time));
+    const Slot tick = own.nearest(time);
+    const Instant due = own.time_of(tick);
     const Slot before = rate.at_or_before(due);
-    if (is_due_at(due)) return Placement{before, false, header->stamp.quality, due - rate.time_of(before)};
+    // A very fast device has several frames that close to a slot, and only the nearest is the slot's own.
+    const bool is_slots_own = on_grid && tick == own.nearest(rate.time_of(nearest));
+    if (!is_slots_own && is_due_at(due))
+      return Placement{before, false, header->stamp.quality, due - rate.time_of(before)};
   }
   return Placement{nearest, on_grid, header->stamp.quality};
 }

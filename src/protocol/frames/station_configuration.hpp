@@ -62,9 +62,16 @@ struct Placement {
   Duration past_slot{};
 };
 
-// How many frames such a device may send for one slot: 1 unless it is faster than the site.
+// Of a device that is faster than the site. Stores allow a station the largest frame for each slot, and this
+// leaves half of that for proofs and repeats.
+constexpr std::size_t slot_bytes_max = data_frame_bytes_max / 2;
+
+// How many frames such a device may send for one slot: 1 unless it is faster than the site. A rate at which
+// no frames would fit those bytes earns no more room than the highest that a model can state.
 constexpr int frames_a_slot(int data_rate, SlotRate rate) {
-  return (std::clamp(data_rate, 1, grid::station_rate_max) + rate.per_second - 1) / rate.per_second;
+  const auto frames_at = [&](int per_second) { return (per_second + rate.per_second - 1) / rate.per_second; };
+  const int frames = frames_at(std::max(data_rate, 1));
+  return frames * c37118::frame_bytes_min <= slot_bytes_max ? frames : frames_at(grid::station_rate_max);
 }
 // The same from a configuration frame, without parsing it. Any bytes give a number within that range.
 int frames_a_slot(ByteView configuration, SlotRate rate);

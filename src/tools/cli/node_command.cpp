@@ -1,3 +1,7 @@
+#include <unistd.h>
+
+#include <csignal>
+
 #include "changes/keeper.hpp"
 #include "cli/command.hpp"
 #include "concentrator/concentrator.hpp"
@@ -32,11 +36,12 @@ const Command command("node", "Run one node", [](CLI::App& app) -> Command::Run 
   return [folder, name] {
     const site::SitePtr site = site::open_site_for_node(*folder, *name);
     const auto door = std::make_shared<net::LocalDoor>();
+    changes::ProcessHooks hooks = changes::hooks_of_this_process();
     node::Program program{[&](node::Host& host, site::SitePtr current) {
       return changes::make_node(
           host, std::move(current),
           [&](node::Host& inner, site::SitePtr its) { return make_role(inner, std::move(its), door); },
-          changes::hooks_of_this_process());
+          hooks);
     }};
     const site::NodeSpec* node = site->find_node(*name);
     if (node != nullptr && node->role == Role::gateway) {
@@ -45,7 +50,19 @@ const Command command("node", "Run one node", [](CLI::App& app) -> Command::Run 
         return web::make_frontend(loop, std::move(its), self, std::move(tls), door);
       };
     }
+    // A concentrator first ends in good order, or its successor couldn't go on with pushing devices.
+    const std::function<void()> run_afresh = hooks.restart;
+    bool restarts = false;
+    if (node != nullptr && node->role == Role::concentrator) {
+      hooks.restart = [&] {
+        if (!std::exchange(restarts, true)) kill(getpid(), SIGTERM);
+      };
+    }
     node::run_node(site, *name, program);
+    while (std::exchange(restarts, false)) {
+      run_afresh();
+      node::run_node(site::open_site_for_node(*folder, *name), *name, program);  // That has failed.
+    }
     return 0;
   };
 });

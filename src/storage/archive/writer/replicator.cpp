@@ -435,13 +435,16 @@ class Replicator::State {
     const std::size_t receipts_before = receipts.size();
     Reader frames(parcel.items);
     for (std::uint32_t index = 0; index < parcel.tickets.size(); ++index) {
-      if (parcel.content == Content::frames &&
-          send_if_lacking(now, parcel, index, wire::read_frame_record(frames), answers)) {
-        continue;
-      }
+      const bool is_frame = parcel.content == Content::frames;
+      const wire::FrameRecord record = is_frame ? wire::read_frame_record(frames) : wire::FrameRecord{};
+      if (is_frame && send_if_lacking(now, parcel, index, record, answers)) continue;
+      Receipt& receipt = receipts.emplace_back(Receipt{parcel.tickets[index], Outcome::saved});
       const auto refused = refusals.find(index);
-      receipts.push_back(
-          {parcel.tickets[index], refused == refusals.end() ? Outcome::saved : outcome_of(refused->second)});
+      if (refused == refusals.end()) continue;
+      receipt.outcome = outcome_of(refused->second);
+      if (!is_frame) continue;
+      wire::append(receipt.record, record);
+      receipt.configuration = parcel.configurations->at(record.station).bytes;
     }
     // A few can wait for the next tick. More mean that another path has just failed.
     const std::size_t lacking = parcel.tickets.size() - (receipts.size() - receipts_before);

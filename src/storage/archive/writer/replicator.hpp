@@ -21,6 +21,9 @@ enum class Outcome : std::uint8_t {
 struct Receipt {
   Ticket ticket = 0;
   Outcome outcome{};
+  // A frame that isn't saved comes back, as wire::append writes it, with its configuration.
+  Bytes record;
+  SharedBytes configuration;
 };
 
 enum class Urgency : std::uint8_t { live, backfill };

@@ -1,0 +1,15 @@
+# A dialled device's unannounced change went unmarked if its readers went
+
+**Found by** the developers.
+
+**How it showed.** A device changed its scale by 1.5% with no sign, and its concentrators were killed before they next asked for its configuration. Those frames were exported wrong, with no remark. So they were when its only reader was drained.
+
+**Cause.** Only the next configuration shows such a change, and only to a reader that has the last one and the frames since. Those were kept on disk only for pushing devices, and dropped at a hand-over.
+
+**Fix.** They are kept for every device. Before a hand-over the reader asks once more, and waits up to a second for the answer.
+
+**What is left.** The files are synced every 10 s, so a power cut of all readers can lose the marks. Syncing each frame would take 60 syncs a second for each stream. A device with one client can also change in the 50 ms between that last answer and the hand-over.
+
+**Test.** `test_a_dialled_devices_unannounced_change_is_marked_though_its_readers_go`. Both its cases were seen to fail without the fix.
+
+**Cost.** A write for each frame of a stream, on another thread, and a sync for each stream every 10 s. A hand-over begins 50 ms later. A concentrator that was down across a change marks the last 5 s that it read, though another path saw that they were good.

@@ -1,0 +1,116 @@
+"""A plain device's frames are neither lost nor misread on their way to the archive. These must pass."""
+
+import time
+
+import pytest
+from circuit import chain
+from harness import wait_for
+from lab import estimates, let_pass, promise, rows_of, soon
+from plain_device import DATA, PlainDevice
+from test_fixed_devices import always, never, promise_archived
+
+
+def test_a_pdcs_held_frames_wait_for_room_on_their_way_to_the_stores(lab):
+    """There are more than a concentrator's backlog takes. They come at once, so as not to take minutes."""
+    site = lab.wired(chain(40))
+    meter, end = site.meters[1], int(time.time())
+    body = meter.measure(0)[14:-2]
+    held = [meter._frame(DATA, number, body) for number in range((end - 300) * site.rate, end * site.rate)]
+    meter.describes = lambda streaming: not held
+
+    def data(number):
+        meter._clients.update(dict.fromkeys(meter._clients, True))  # It never pauses to be asked.
+        if not meter._clients:
+            return b""
+        frames, held[:] = b"".join(held), []
+        return frames + meter._frame(DATA, number, body)
+
+    meter._data = data
+    site.launch(*site.role("store", "estimator"), "concentrator-1")
+
+    def lacking():
+        return site.lacking(40, end - 300, end)
+
+    soon(lambda: not lacking(), 60)
+    promise(not lacking(), f"{lacking()} of a station's 3,000 frames are not in the archive")
+
+
+def test_a_device_of_over_240_frames_a_second_loses_none(lab):
+    site = lab.wired(apart=[1], addresses={1: lab.meter(chain(3), [1], 250).address}).begin()
+    rows = rows_of(site.query("export", *let_pass(1), "--stations", 1, "--channels", "V"))
+    assert len(rows) >= site.rate
+    promise(len(rows) == 250, f"{len(rows)} of 250 frames are in the archive")
+
+
+def test_a_rolling_restart_loses_no_frame_of_a_device_that_is_ahead(lab):
+    site = lab.wired(chain(6), apart=[1]).begin()
+    site.meters[1].clock_error_s = 12
+    start, end = let_pass(2)
+    for name in "concentrator-1", "concentrator-2":
+        site.running[name].terminate()
+        site.running[name].wait()
+        site.start(name)
+        time.sleep(1)
+    time.sleep(max(0, end + 14 - time.time()))
+    lacking = min(site.lacking(1, start + shift, end + shift) for shift in (0, 12))
+    promise(lacking == 0, f"{lacking} frames are in no archive")
+
+
+def test_frames_that_are_behind_by_more_than_the_retention_time_are_archived(lab):
+    site = lab.wired(chain(6), apart=[1], retention_s=20).begin()
+    time.sleep(25)
+    site.meters[1].clock_error_s = -3600
+    start, end = let_pass(2)
+    lacking = min(site.lacking(1, start + shift, end + shift) for shift in (0, -3600))
+    promise(lacking == 0, f"{lacking} frames are in no archive")
+
+
+def lacks(record, station):
+    return any(one.get("station") == station and "channel" not in one for one in record["measurements"])
+
+
+def test_a_rolling_restart_keeps_a_pushing_device_in_the_estimates(lab):
+    site = lab.wired(pushing=[1])
+    site.up()
+    site.wait_ready()
+    watch = site.watch()
+    watch.next(lambda record: not lacks(record, 1))
+    site.meters[1].describes, start = never, time.time()  # Its configurations are a minute apart.
+    restart = site.spawn("restart", "concentrator-1", "concentrator-2", "--pause", 0.5)
+    soon(lambda: restart.poll() is not None, 15)
+    time.sleep(3)
+    absent = sum(lacks(one, 1) for one in estimates(watch.records(), start))
+    promise(absent < 10, f"the station is absent from {absent} estimates")
+
+
+@pytest.mark.parametrize("how", ["kill", "drain"])
+def test_a_dialled_devices_unannounced_change_is_marked_though_its_readers_go(lab, how):
+    site = lab.wired(apart=[1], paths=1 if how == "drain" else 2)
+    meter = site.meters[1]
+    meter._configuration = lambda number: PlainDevice._configuration(meter, number)
+    meter._data = lambda number: PlainDevice._data(meter, number)
+    site.launch(*site.nodes)
+    site.wait_ready()
+    wait_for(lambda: not site.lacking(1, *let_pass(1)), "frames")
+    asked = []
+    meter.describes = lambda streaming: asked.append(streaming) or True
+    wait_for(lambda: asked, "a routine request")  # So that the reader is gone before the next.
+    if how == "kill":
+        meter.describes = never
+    start = int(time.time())
+    meter._scale = 507_500  # Too small a step to be seen.
+    time.sleep(0.5)
+    if how == "kill":
+        promise_archived(site, 1, *let_pass(1), patience_s=20)
+        site.kill(*site.role("concentrator"))
+        meter.describes = always
+        site.start(*site.role("concentrator"))
+    else:
+        site.run("drain", "concentrator-1")
+
+    def is_right_or_marked():
+        rows = rows_of(site.query("export", start, start + 2, "--stations", 1, "--channels", "V"))
+        return len(rows) >= 2 * site.rate and all(
+            row["quality"] or abs(float(row["magnitude"]) - 1.02) < 0.005 for row in rows)
+
+    promise(soon(is_right_or_marked, 20), "they are exported 1.5% off, with no remark")
