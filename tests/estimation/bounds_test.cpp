@@ -1,5 +1,6 @@
 #include "estimation/fixtures.hpp"
 #include "estimation/grid_events.hpp"
+#include "estimation/memory/nearby_frames.hpp"
 #include "grid/topology.hpp"
 #include "support/known.hpp"
 
@@ -144,8 +145,49 @@ class Bounds : public ::testing::TestWithParam<Layouts> {
         }
         SCOPED_TRACE(fmt::format("{}, with {} of the unsigned stations absent", event.name, absent_share));
         expect_true_claims(estimator.estimate(readings), truth);
+        // Also those that gave no bound, for lack of a frame nearby.
+        for (std::size_t bus = 0; bus < truth.voltages_pu.size(); ++bus) {
+          const Circle& circle = estimator.signed_state().circles[bus];
+          EXPECT_TRUE(circle.is_steady ||
+                      std::abs(truth.voltages_pu[bus] - circle.centre_pu) <= circle.radius_pu)
+              << bus;
+        }
       }
     }
+  }
+
+  // Each frame is a mean of the calm grid and the event. A value may be of that mean, or of the frame's
+  // instant.
+  int count_broken_in_straddling_frames(const grid::Network& network, const Events& events, bool saw_calm) {
+    const grid::ModelPtr model = testing::trial_model(network, GetParam().seed,
+                                                      {.signed_share = GetParam().signed_share,
+                                                       .breaker_share = 0,
+                                                       .whole_substations = GetParam().whole_substations});
+    const EventGrid today(network, [] { return 0.25; });
+    const EventGrid::Truth before = today.after({});
+    NearbyFrames frames(1s);
+    if (saw_calm) frames.learn(*model, read_truth(*model, before, random_));
+    const Remembered remembered{.nearby_pu = frames.recall(*model, Instant{20ms})};
+    StateEstimator estimator(model, {});
+    int broken = 0;
+    for (const GridEvent& event : events) {
+      const EventGrid::Truth after = today.after(event);
+      const double share = std::pow(between(0, 1), 2);
+      Readings readings = read_truth(*model, before, random_);
+      const Readings later = read_truth(*model, after, random_);
+      for (std::size_t channel = 0; channel < later.values_pu.size(); ++channel)
+        readings.values_pu[channel] += share * (later.values_pu[channel] - readings.values_pu[channel]);
+      const StatePtr state = estimator.solve_ahead(readings, &remembered);
+      for (std::size_t bus = 0; bus < state->buses.size(); ++bus) {
+        const BusState& claim = state->buses[bus];
+        const Complex mean_pu =
+            before.voltages_pu[bus] + share * (after.voltages_pu[bus] - before.voltages_pu[bus]);
+        const Complex instant_pu = (share > 0.5 ? after : before).voltages_pu[bus];
+        broken += std::min(std::abs(claim.voltage_pu - mean_pu), std::abs(claim.voltage_pu - instant_pu)) >
+                  claim.bound_pu;
+      }
+    }
+    return broken;
   }
 
   static void expect_true_claims(const State& state, const EventGrid::Truth& truth) {
@@ -192,6 +234,16 @@ TEST_P(Bounds, HoldThroughAShortCircuitAfterSwitching) {
 TEST_P(Bounds, HoldThroughAShortCircuitWhileHalfThePlantsFeedNextToNothing) {
   weak_share_ = 0.5;
   hold_through(network(), every_short_circuit);
+}
+
+// The solver has no history, as in a correction. Its replica may have solved the timestamp before.
+TEST_P(Bounds, HoldInAFrameThatStraddlesAnEvent) {
+  grid::Network opened = network();
+  open_some(opened, 9);
+  for (const auto events_of : {every_switching, every_cleared_bus, every_short_circuit}) {
+    for (const bool saw_calm : {true, false})
+      EXPECT_EQ(count_broken_in_straddling_frames(opened, events_of(opened), saw_calm), 0) << saw_calm;
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(SmallGrids, Bounds,

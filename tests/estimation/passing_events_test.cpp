@@ -55,9 +55,8 @@ TEST_F(Feeder, AFaultThatTheFilterSpreadsIsFoundInASpur) {
   EXPECT_EQ(draw(3.5, 3).status, BusStatus::unobservable);
 }
 
-TEST_F(Feeder, DISABLED_ASwingInASpurIsNoFault) {
+TEST_F(Feeder, ASwingInASpurIsNoFault) {
   draw(4, 30);
-  PROMISE();
   for (int frame = 0; frame < 300; ++frame)
     ASSERT_EQ(draw(4 + 3.5 * std::sin(0.073 * frame)).status, BusStatus::unchecked) << frame;
 }
@@ -97,11 +96,25 @@ TEST_F(Feeder, ABoundHoldsInAFrameThatStraddlesATrip) {
   EXPECT_EQ(draw(0.7, 20).status, BusStatus::anchored);
 }
 
-TEST_F(Feeder, DISABLED_ABoundHoldsInAFirstFrameThatStraddlesATrip) {
+TEST_F(Feeder, ABoundHoldsInAFirstFrameThatStraddlesATrip) {
   sketch_.draft.stations[0].signing = grid::Signing::ed25519;
   const BusState bus = draw(0.03);
-  PROMISE();
   EXPECT_FALSE(std::abs(bus.voltage_pu) - 0.1 > bus.bound_pu);
+}
+
+// The load was twice the case's, and a third of the window lay before the trip.
+TEST_F(Feeder, DISABLED_ABoundHoldsInALoneFrameThatReadsLikeTheCase) {
+  sketch_.draft.stations[0].signing = grid::Signing::ed25519;
+  const BusState bus = draw(0.066);
+  PROMISE();
+  EXPECT_FALSE(std::abs(bus.voltage_pu) - 0.33 > bus.bound_pu);
+}
+
+// A replica solves one timestamp in five.
+TEST_F(Feeder, ASwingInASpurIsNoFaultToAReplica) {
+  draw(2, 30);
+  for (int frame = 0; frame < 300; frame += 5, at_ += 4 * 16'667us)
+    ASSERT_EQ(draw(2 + 1.75 * std::sin(0.073 * frame)).status, BusStatus::unchecked) << frame;
 }
 
 // Bus 1 injects nothing, and its station is silent.

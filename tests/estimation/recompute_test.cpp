@@ -15,7 +15,12 @@ TEST(Recompute, GivesTheSameClaimsAfterTapsHaveMoved) {
     for (Slot slot = testing::trial_start + 108; slot < testing::trial_start + 200; slot += 6) {
       const Readings readings = take_snapshot(world, slot).readings;
       const State state = live.estimate(readings);
-      testing::expect_same_buses(state, replay.recompute(readings, state.findings));
+      State again = replay.recompute(readings, state.findings);
+      const State unsteady = replay.recompute(readings, state.findings, false);
+      for (std::size_t bus = 0; bus < again.buses.size(); ++bus) {
+        if (!live.signed_state().circles[bus].is_steady) again.buses[bus] = unsteady.buses[bus];
+      }
+      testing::expect_same_buses(state, again);
     }
   }
 }

@@ -92,8 +92,8 @@ def test_an_open_breaker_outlasts_all_five_disks_in_an_upgrade(lab):
     unit(lab, "replica", "OutlastsAllFiveDisksInAnUpgradeFromTheFirstRelease")
 
 
-def test_a_bound_holds_in_a_first_frame_that_straddles_a_trip(lab):
-    unit(lab, "estimation", "ABoundHoldsInAFirstFrameThatStraddlesATrip")
+def test_a_bound_holds_in_a_lone_frame_that_reads_like_the_case(lab):
+    unit(lab, "estimation", "ABoundHoldsInALoneFrameThatReadsLikeTheCase")
 
 
 def test_backups_of_stores_that_had_not_caught_up_hide_no_loss(lab):
@@ -102,10 +102,6 @@ def test_backups_of_stores_that_had_not_caught_up_hide_no_loss(lab):
 
 def test_disks_replaced_in_a_sites_first_seconds_are_no_loss(lab):
     unit(lab, "store", "AreNotSeenInDisksReplacedInASitesFirstSeconds")
-
-
-def test_a_swing_in_a_spur_is_no_fault(lab):
-    unit(lab, "estimation", "ASwingInASpurIsNoFault")
 
 
 def test_an_open_circuit_is_remembered_beside_an_equal_new_one(lab):

@@ -290,6 +290,31 @@ TEST(Recollection, AStationIsUnreadUntilTheEstimatesOfItsLastFramesAreKnown) {
   EXPECT_EQ(unread_at(123), (Stations{5, 6}));
 }
 
+TEST(Recollection, AnySolverIsToldTheSignedReadingsBesideItsTimestamp) {
+  Cluster cluster(1, Layout{.frames_per_second = 60, .stations = 7});
+  grid::Model draft = *cluster.site->model_at(0);
+  for (grid::Station& station : draft.stations) station.signing = grid::Signing::ed25519;
+  const grid::ModelPtr first = grid::seal(draft);
+  draft.stations.front().signing = grid::Signing::none;
+  const grid::ModelPtr second = grid::seal(draft);
+  const SlotRate rate = cluster.site->settings.rate;
+  estimator::Recollection recollection(*cluster.with(Role::gateway).front(), rate);
+  const auto beside = [&](const grid::Model& model, Slot slot, bool is_heard = true) {
+    estimation::Readings readings(model, rate.time_of(slot));
+    std::ranges::fill(readings.values_pu, 0);
+    readings.values_pu.back() = static_cast<double>(slot);
+    if (is_heard) readings.stations.back().unusable.reset();
+    return recollection.recall(model, readings).nearby_pu.back();
+  };
+  EXPECT_EQ(beside(*first, 100), estimation::Remembered::unknown_pu);
+  EXPECT_EQ(beside(*first, 100), estimation::Remembered::unknown_pu);
+  EXPECT_EQ(beside(*first, 105, false), 100.0);
+  EXPECT_EQ(beside(*second, 110), 100.0);
+  EXPECT_EQ(beside(*first, 105), 100.0);  // Corrections.
+  EXPECT_EQ(beside(*first, 95), 100.0);
+  EXPECT_EQ(beside(*second, 2000), estimation::Remembered::unknown_pu);
+}
+
 TEST(Recollection, StationsThatFallSilentTogetherAreUnreadToo) {
   Cluster cluster(1, Layout{.frames_per_second = 60, .stations = 20});
   const grid::Model& model = *cluster.site->model_at(0);

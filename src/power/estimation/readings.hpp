@@ -45,6 +45,10 @@ struct Remembered {
   // Silent now, and perhaps last heard at a timestamp whose estimate isn't known here yet.
   std::vector<grid::StationIndex> unread;
   std::vector<grid::ChannelIndex> frozen;  // In increasing order.
+  // What each signed channel, in order, read at a timestamp beside this one. Empty if this one stands alone,
+  // as in a file of one: the case is then all that it can be held against.
+  std::vector<Complex> nearby_pu;
+  static constexpr Complex unknown_pu{INFINITY, 0};  // Not NaN, which would differ from itself.
 
   bool operator==(const Remembered&) const = default;
 };

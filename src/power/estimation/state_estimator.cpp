@@ -8,6 +8,7 @@
 #include "estimation/injections/injection_test.hpp"
 #include "estimation/injections/loose_bounds.hpp"
 #include "estimation/memory/history.hpp"
+#include "estimation/memory/nearby_frames.hpp"
 #include "estimation/screening/intake.hpp"
 #include "estimation/screening/mute_stations.hpp"
 #include "estimation/screening/polarity.hpp"
@@ -241,7 +242,8 @@ struct StateEstimator::Parts {
     };
     const auto solve_signed = [&] {
       const Team::Urgency urgency(signed_is_urgent);
-      signed_inputs = signed_solve.pick(intake.values_pu(), intake.bits(), silent_breakers, delivered);
+      signed_inputs = signed_solve.pick(intake.values_pu(), intake.bits(), silent_breakers, delivered,
+                                        remembered.nearby_pu);
       if (stop.stop_requested()) return;
       take_signed_solve();
       signed_verdicts = &signed_solve.run(signed_inputs);
@@ -305,12 +307,15 @@ struct StateEstimator::Parts {
     if (!is_final || shared != nullptr) return;
     const std::scoped_lock lock(memory_mutex);
     own_memory.learn(*layout.model, time, state->findings);
+    own_frames.learn(*layout.model, readings);
   }
 
   Remembered recall(const Remembered* shared, Instant at) {
     if (shared != nullptr) return *shared;
     const std::scoped_lock lock(memory_mutex);
-    return own_memory.recall(*layout.model, at);
+    Remembered own = own_memory.recall(*layout.model, at);
+    if (own_frames.has_any_near(at)) own.nearby_pu = own_frames.recall(*layout.model, at);
+    return own;
   }
 
   void remember() {
@@ -342,6 +347,7 @@ struct StateEstimator::Parts {
   std::vector<grid::BreakerIndex> silent_breakers;
   std::mutex memory_mutex;
   BranchMemory own_memory;
+  NearbyFrames own_frames{1s};
   // Guards early_intake, and signed_solve while that isn't taken. A taken one passes from thread to thread,
   // which a lock can't.
   std::mutex signed_mutex;
@@ -398,9 +404,10 @@ void StateEstimator::solve_signed_ahead(const Readings& readings, const Remember
   Selection delivered = p.untouched;
   p.early_intake.take(readings, delivered);
   const BranchReader::Bits bits = p.early_intake.bits();
-  const auto silent_breakers = silent_among(p.recall(shared, readings.time).breakers, bits);
-  const SignedSolve::Inputs inputs =
-      p.signed_solve.pick(p.early_intake.values_pu(), bits, silent_breakers, delivered);
+  Remembered remembered = p.recall(shared, readings.time);
+  const auto silent_breakers = silent_among(remembered.breakers, bits);
+  const SignedSolve::Inputs inputs = p.signed_solve.pick(p.early_intake.values_pu(), bits, silent_breakers,
+                                                         delivered, std::move(remembered.nearby_pu));
   const std::stop_source stop;
   {
     const std::scoped_lock ahead_lock(p.ahead_mutex);
@@ -453,7 +460,8 @@ State StateEstimator::estimate(const Readings& readings) {
   return std::move(*state);
 }
 
-State StateEstimator::recompute(const Readings& readings, const std::vector<Finding>& findings) {
+State StateEstimator::recompute(const Readings& readings, const std::vector<Finding>& findings,
+                                bool all_steady) {
   Parts& p = *parts_;
   p.remember();
   p.state.reset();
@@ -467,9 +475,17 @@ State StateEstimator::recompute(const Readings& readings, const std::vector<Find
     if (is_about_delivery(finding)) p.intake.withdraw(finding, p.selection);
   }
 
+  std::vector<Complex> nearby_pu;
+  nearby_pu.reserve(p.layout.signed_channels.size());
+  for (const ChannelIndex channel : p.layout.signed_channels)
+    nearby_pu.push_back(all_steady && p.selection.in_use(channel) ? p.intake.values_pu()[channel]
+                                                                  : Remembered::unknown_pu);
+
   // The findings don't say which solve gave up a branch or a zero injection, and the signed solve may only go
   // by its own verdicts. It reaches them again, as they follow from the signed readings alone.
-  p.signed_solve.run(p.signed_solve.pick(p.intake.values_pu(), p.intake.bits(), silent_breakers, p.selection))
+  p.signed_solve
+      .run(p.signed_solve.pick(p.intake.values_pu(), p.intake.bits(), silent_breakers, p.selection,
+                               std::move(nearby_pu)))
       .apply_to(p.selection);
   // The currents of a branch that is not closed are named with it, though no test has demoted them.
   const auto only_follows_branch = [&](const Finding& finding) {

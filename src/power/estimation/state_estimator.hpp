@@ -61,8 +61,9 @@ class StateEstimator {
   [[nodiscard]] std::vector<BranchMemory::Name> switched_branches() const;
   void adopt_switched_branches(std::span<const BranchMemory::Name> names);
 
-  // Solves with exactly the exclusions and branch states of `findings`, and runs no tests of its own.
-  State recompute(const Readings& readings, const std::vector<Finding>& findings);
+  // Solves with exactly the exclusions and branch states of `findings`, and runs no tests of its own. The
+  // findings don't say which currents were steady, so either all are, or none.
+  State recompute(const Readings& readings, const std::vector<Finding>& findings, bool all_steady = true);
 
   // Of the last call: the solve that the bounds came from, and how many rounds the tests took.
   [[nodiscard]] const SignedState& signed_state() const;

@@ -188,9 +188,14 @@ bool compare(const Archived& archived, const Job& job, Solver& solver, Confirmat
   result.largest_difference_pu = 0;
   const grid::Model& whole = grid::whole_of(*job.model);
   const wire::EstimateRecord record = wire::decode_estimate(archived.bytes, whole);
-  const estimation::State state =
-      published_state(*job.model, solver.of(job.model).recompute(job.input->readings, job.findings));
-  const std::vector<estimation::BusState>& again = state.buses;
+  const auto recompute = [&](bool all_steady) {
+    return published_state(*job.model,
+                           solver.of(job.model).recompute(job.input->readings, job.findings, all_steady))
+        .buses;
+  };
+  const std::vector<estimation::BusState> again = recompute(true);
+  // A bus claims less where its author had not seen a current steady, which the estimate doesn't record.
+  std::vector<estimation::BusState> unsteady;
   const std::vector<double> rounding_errors_pu = wire::rounding_errors_pu(record, whole);
   const double share = record.format == wire::compact_format ? compact_claim_step : 0;
   if (again.size() != record.buses.size()) throw Malformed("an archived estimate doesn't fit its model");
@@ -203,10 +208,15 @@ bool compare(const Archived& archived, const Job& job, Solver& solver, Confirmat
     const double rounding_pu = rounding_errors_pu[row] * std::max(1.0, std::abs(after.voltage_pu));
     const double difference = std::abs(before.voltage_pu - after.voltage_pu);
     if (difference > result.largest_difference_pu) result.largest_difference_pu = difference;
-    const bool same = !(difference > voltage_tolerance_pu + rounding_pu) &&
-                      same_claim(before.sigma_pu, after.sigma_pu, rounding_pu, share) &&
-                      same_claim(before.bound_pu, after.bound_pu, rounding_pu, share);
-    result.buses_differing += same ? 0 : 1;
+    const auto is_same = [&](const estimation::BusState& other) {
+      return !(std::abs(before.voltage_pu - other.voltage_pu) > voltage_tolerance_pu + rounding_pu) &&
+             same_claim(before.sigma_pu, other.sigma_pu, rounding_pu, share) &&
+             same_claim(before.bound_pu, other.bound_pu, rounding_pu, share);
+    };
+    if (!is_same(after)) {
+      if (unsteady.empty()) unsteady = recompute(false);
+      result.buses_differing += is_same(unsteady[row]) ? 0 : 1;
+    }
     valued_in_one += std::isnan(before.sigma_pu) != std::isnan(after.sigma_pu) ? 1 : 0;
     is_near = is_near && !(difference > older_release_sigmas * before.sigma_pu + voltage_tolerance_pu);
   }

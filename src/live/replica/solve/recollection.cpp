@@ -123,6 +123,8 @@ estimation::Remembered Recollection::recall(const grid::Model& model, const esti
       rate_.nearest(readings.time) >= incomplete_from_ || timestamps_decided_ < timestamps_to_learn;
   remembered.unread = find_unread(model, readings);
   remembered.frozen = frozen_.recall(model, readings.time);
+  frames_.learn(model, readings);
+  remembered.nearby_pu = frames_.recall(model, readings.time);
   return remembered;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "estimation/memory/frozen_memory.hpp"
+#include "estimation/memory/nearby_frames.hpp"
 #include "estimation/topology/branch_memory.hpp"
 #include "node/node.hpp"
 
@@ -29,6 +30,7 @@ class Recollection {
   void on_solved(const grid::Model& model, Instant time, std::span<const estimation::Finding> findings);
   void on_decided(const grid::Model& model, Instant time, std::span<const estimation::Finding> findings);
 
+  // It also keeps the signed readings, for the timestamps beside this one.
   [[nodiscard]] estimation::Remembered recall(const grid::Model& model, const estimation::Readings& readings);
 
  private:
@@ -42,7 +44,8 @@ class Recollection {
   Disk& disk_;
   node::Worker& worker_;
   estimation::BranchMemory memory_;
-  estimation::FrozenMemory frozen_;  // Not kept on disk, as half a second of readings shows it again.
+  estimation::FrozenMemory frozen_;       // Not kept on disk, as half a second of readings shows it again.
+  estimation::NearbyFrames frames_{15s};  // No correction is older.
   bool disk_busy_ = false;
   bool is_blank_ = true;  // It found no file, and hasn't been restored yet.
   Slot incomplete_from_ = 0;

@@ -44,12 +44,17 @@ double Proof::Known::radius_pu() const {
 
 Proof::Known Proof::Known::times(Complex factor) const {
   const double gain = size_of(factor);
-  return {factor * value_pu, gain * sensor_sigma_pu, gain * model_sigma_pu, gain * event_pu};
+  return {factor * value_pu, gain * sensor_sigma_pu, gain * model_sigma_pu,
+          gain * event_pu,   factor * nearby_pu,     is_steady};
 }
 
 Proof::Known Proof::Known::plus(const Known& other) const {
-  return {value_pu + other.value_pu, sensor_sigma_pu + other.sensor_sigma_pu,
-          model_sigma_pu + other.model_sigma_pu, event_pu + other.event_pu};
+  return {value_pu + other.value_pu,
+          sensor_sigma_pu + other.sensor_sigma_pu,
+          model_sigma_pu + other.model_sigma_pu,
+          event_pu + other.event_pu,
+          nearby_pu + other.nearby_pu,
+          is_steady && other.is_steady};
 }
 
 double Proof::Known::widening_to_hold(const Known& other) const {
@@ -60,7 +65,9 @@ Proof::Proof(const SignedPart& part, double model_error)
     : part_(part), layout_(part.layout), model_error_(model_error) {}
 
 Circle Proof::circle_of(BusIndex bus) const {
-  return voltages_[bus] ? Circle{voltages_[bus]->value_pu, voltages_[bus]->radius_pu()} : Circle{};
+  return voltages_[bus]
+             ? Circle{voltages_[bus]->value_pu, voltages_[bus]->radius_pu(), voltages_[bus]->is_steady}
+             : Circle{};
 }
 
 void Proof::wake(BusIndex bus) {
@@ -74,11 +81,13 @@ void Proof::offer(BusIndex bus, const Known& voltage) {
   wake(bus);
 }
 
-void Proof::take_readings(std::span<const Complex> values_pu) {
+void Proof::take_readings(std::span<const Complex> values_pu, std::span<const Complex> nearby_pu) {
   for (ChannelIndex channel = 0; channel < layout_.channel_count; ++channel) {
     if (!selection_->in_use(channel)) continue;
     const Meter& meter = layout_.meters[channel];
-    const Known reading{values_pu[channel], std::sqrt(meter.variance_of(values_pu[channel]))};
+    const Known reading{.value_pu = values_pu[channel],
+                        .sensor_sigma_pu = std::sqrt(meter.variance_of(values_pu[channel])),
+                        .nearby_pu = stands_alone_ ? 0 : nearby_pu[channel]};
     if (!meter.is_current()) {
       is_read_[meter.bus] = 1;
       offer(meter.bus, reading);
@@ -87,6 +96,49 @@ void Proof::take_readings(std::span<const Complex> values_pu) {
       best = reading;
     }
   }
+}
+
+// A window that straddles a switching scales the current, by as little as it overlaps. Any other change
+// counts if it is large, or might be a short circuit's where only the current's size is to rule that out.
+bool Proof::is_steady(Way way, const Known& voltage, const Known& current, bool rules_out_faults) const {
+  // Shares of the current. Less than these moves the far bus by less than the circle's own allowances.
+  constexpr double switched_share_min = 0.02;
+  constexpr double faulted_share_min = 0.2;
+  constexpr double noise_sigmas = 4.5;  // For the difference of two readings.
+  constexpr double aside_share = 0.3;
+  if (stands_alone_) return 2 * size_of(current.value_pu) >= size_of(case_current(way) * voltage.value_pu);
+  // Taken against the voltage, which turns and sags.
+  const Complex usual_pu =
+      current.nearby_pu * voltage.value_pu * std::conj(voltage.nearby_pu) / std::norm(voltage.nearby_pu);
+  const Complex change = (current.value_pu - usual_pu) * std::conj(usual_pu) / std::norm(usual_pu);
+  const double size = size_of(change);
+  if (!(size < 0.5)) return false;  // It is NaN for an unknown value.
+  const double noise = noise_sigmas * current.sensor_sigma_pu / size_of(usual_pu);
+
+  // A bus that is itself cut off, or brought back, has its voltage and its currents scaled alike.
+  const double sag_pu = std::abs(size_of(voltage.value_pu) - size_of(voltage.nearby_pu));
+  if (size <= noise + aside_share * sag_pu) return sag_pu <= noise_sigmas * voltage.sensor_sigma_pu;
+  if (size <= noise + switched_share_min) return true;
+  if (size > noise + faulted_share_min && rules_out_faults) return false;
+  const double charging_pu = std::sqrt(layout_.branches[way.front().branch].charging_squared);
+  return std::abs(change.imag()) >
+         noise + (aside_share + charging_pu / size_of(usual_pu)) * std::abs(change.real());
+}
+
+// A case that isn't solved tells only of a spur's first load.
+Complex Proof::case_current(Way way) const {
+  const std::vector<Complex>& case_pu = layout_.usual_voltages_pu;
+  const BusIndex far_bus = way.front().far_bus;
+  if (case_pu.empty())
+    return part_.spurs[index_of(way.front())] > 0 ? layout_.model->network.buses[far_bus].load_pu : 0;
+  Complex usual_pu;
+  for (const grid::BranchEnd& end : way) {
+    const auto [from, to] = layout_.rows->ends_of(end.branch);
+    const EndModel& near = layout_.end_model(end.branch, end.end);
+    if (layout_.rows->out_of_service()[end.branch] == 0)
+      usual_pu += near.own * case_pu[from + to - far_bus] + near.mutual * case_pu[far_bus];
+  }
+  return usual_pu;
 }
 
 void Proof::note_arrival(Way way, const Current& arrival) {
@@ -171,6 +223,9 @@ std::optional<Proof::Crossing> Proof::cross(BusIndex bus, Way way, const Current
   const HiddenFault fault = hidden_fault_on(
       layout_, part_.spurs, way,
       {near.value_pu, into.value_pu, doubt_pu, lowest_pu, current.lowest_voltage_pu == solver::absent});
+  const bool is_read_transformer = tap_sigma > 0 && current.lowest_voltage_pu == solver::absent;
+  if (!is_steady(way, near, into, fault == HiddenFault::ruled_out && !is_read_transformer))
+    voltage.is_steady = arrival.is_steady = false;
   if (fault == HiddenFault::takes_all) arrival.event_pu += size_pu;
   note_arrival(way, {arrival, lowest_pu});
   return Crossing{voltage, fault == HiddenFault::ruled_out ? switched_pu : solver::absent};
@@ -192,7 +247,8 @@ void Proof::cross_metered_branches(BusIndex bus) {
       offer(end.far_bus,
             {(view.value_pu + other.value_pu) / 2.0, std::max(view.sensor_sigma_pu, other.sensor_sigma_pu),
              std::max(view.model_sigma_pu, other.model_sigma_pu),
-             std::max(view.event_pu, other.event_pu) + size_of(view.value_pu - other.value_pu) / 2});
+             std::max(view.event_pu, other.event_pu) + size_of(view.value_pu - other.value_pu) / 2,
+             (view.nearby_pu + other.nearby_pu) / 2.0, view.is_steady || other.is_steady});
     }
     if (!best || view.radius_pu() < best->second.radius_pu()) best = {end.branch, view};
   }
@@ -225,7 +281,7 @@ void Proof::cross_by_balance(BusIndex bus) {
         return std::nullopt;
       }
     }
-    left.into.value_pu = -left.into.value_pu;
+    left.into = left.into.times(-1);
     return left;
   };
   for (const grid::BranchEnd& first : ends) {
@@ -241,8 +297,10 @@ void Proof::cross_by_balance(BusIndex bus) {
   }
 }
 
-void Proof::run(const Selection& selection, std::span<const Complex> values_pu) {
+void Proof::run(const Selection& selection, std::span<const Complex> values_pu,
+                std::span<const Complex> nearby_pu) {
   selection_ = &selection;
+  stands_alone_ = nearby_pu.empty();
   voltages_.assign(layout_.bus_count, std::nullopt);
   views_.assign(layout_.bus_count, std::nullopt);
   is_read_.assign(layout_.bus_count, 0);
@@ -250,7 +308,7 @@ void Proof::run(const Selection& selection, std::span<const Complex> values_pu) 
   due_.clear();
   readings_.assign(2 * layout_.branches.size(), std::nullopt);
   arrivals_.assign(readings_.size(), std::nullopt);
-  take_readings(values_pu);
+  take_readings(values_pu, nearby_pu);
   std::size_t next = 0;
   for (int round = 0; round < rounds_max; ++round) {
     for (const std::size_t round_end = due_.size(); next < round_end; ++next) {

@@ -24,13 +24,18 @@ constexpr double shunt_error = 12.5;
 // known in the same way. No current is ever worked out from two voltages, since that takes its branch to be
 // sound. What may have gone into a short circuit on the way, and not to the far end, widens the circle.
 //
+// A meter's window may straddle a switching or a short circuit. Its current is then a mean of two, and shows
+// no branch sound. So a circle is steady only if each current that it crossed with was much the same at a
+// timestamp nearby.
+//
 // Nothing is averaged and sigmas add up, so errors that a station's channels share do no harm.
 class Proof {
  public:
   Proof(const SignedPart& part, double model_error);
 
-  // All by the part's indices.
-  void run(const Selection& selection, std::span<const Complex> values_pu);
+  // All by the part's indices. `nearby_pu` is Remembered's.
+  void run(const Selection& selection, std::span<const Complex> values_pu,
+           std::span<const Complex> nearby_pu);
   [[nodiscard]] Circle circle_of(BusIndex bus) const;
 
  private:
@@ -40,6 +45,8 @@ class Proof {
     double sensor_sigma_pu = 0;
     double model_sigma_pu = 0;
     double event_pu = 0;  // The most that an event can add to its error.
+    Complex nearby_pu;    // The same, worked out from the timestamp nearby.
+    bool is_steady = true;
 
     [[nodiscard]] double radius_pu() const;
     [[nodiscard]] Known times(Complex factor) const;
@@ -64,7 +71,10 @@ class Proof {
   [[nodiscard]] bool is_metered(BranchIndex branch) const {
     return readings_[2 * branch] || readings_[2 * branch + 1];
   }
-  void take_readings(std::span<const Complex> values_pu);
+  void take_readings(std::span<const Complex> values_pu, std::span<const Complex> nearby_pu);
+  [[nodiscard]] bool is_steady(Way way, const Known& voltage, const Known& current,
+                               bool rules_out_faults) const;
+  [[nodiscard]] Complex case_current(Way way) const;
   void offer(BusIndex bus, const Known& voltage);
   void wake(BusIndex bus);
   void cross_metered_branches(BusIndex bus);
@@ -77,6 +87,7 @@ class Proof {
   const Layout& layout_;
   double model_error_;
   const Selection* selection_ = nullptr;
+  bool stands_alone_ = false;  // There is no timestamp nearby.
 
   std::vector<std::optional<Known>> voltages_;  // By bus.
   // By bus: the best crossing to it with a current that was read, and that branch.

@@ -11,6 +11,9 @@ constexpr double voltage_max_pu = 1.5;  // All that is known of a bus that nothi
 struct Circle {
   Complex centre_pu;
   double radius_pu = voltage_max_pu;
+  // False if a current that it crossed with may be in the middle of a step. It then holds only if that
+  // current is of one state of the network, and not a filter's mean of two.
+  bool is_steady = true;
 };
 
 // What signed readings and zero injections alone say, by bus.

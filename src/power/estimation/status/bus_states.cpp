@@ -30,9 +30,14 @@ bool anchors(const SignedState& solution, BusIndex bus) {
   return solution.variances[bus] <= square(anchored_sigma_max_pu);
 }
 
+Circle circle_of(const SignedState& solution, BusIndex bus) {
+  return solution.circles[bus].is_steady ? solution.circles[bus] : Circle{};
+}
+
 // No trip or short circuit could put it further off than an anchored bus may be.
 bool is_proven(const SignedState& solution, BusIndex bus) {
-  return solution.circles.empty() || solution.circles[bus].radius_pu <= alarm_sigmas * anchored_sigma_max_pu;
+  return solution.circles.empty() ||
+         circle_of(solution, bus).radius_pu <= alarm_sigmas * anchored_sigma_max_pu;
 }
 
 // By the triangle inequality this holds for any value at all, however it was arrived at.
@@ -40,7 +45,7 @@ double bound_from(const SignedState& signed_solution, BusIndex bus, Complex valu
   const double bound_pu = std::sqrt(std::norm(value_pu - signed_solution.voltages_pu[bus])) +
                           alarm_sigmas * std::sqrt(signed_solution.variances[bus]);
   if (signed_solution.circles.empty()) return bound_pu;
-  const Circle& circle = signed_solution.circles[bus];
+  const Circle circle = circle_of(signed_solution, bus);
   return std::max(bound_pu, std::sqrt(std::norm(value_pu - circle.centre_pu)) + circle.radius_pu);
 }
 
@@ -90,6 +95,13 @@ void BusStates::mark_flagged(const Evidence& evidence, const Selection& selectio
                                                                                                        : 0;
   }
   observable_unflagged_ = &observability_.analyse(present, evidence.problem.branch_open);
+}
+
+void BusStates::mark_unsteady(const Evidence& evidence, const Selection& selection) {
+  unsteady_.assign(layout_.bus_count, 0);
+  for (BusIndex bus = 0; bus < std::ssize(evidence.signed_only.circles); ++bus) {
+    if (!evidence.signed_only.circles[bus].is_steady && !is_read(layout_, selection, bus)) unsteady_[bus] = 1;
+  }
 }
 
 // Dead is cut off from every generator, with no sign of life. A branch in doubt may still feed it.
@@ -355,6 +367,7 @@ std::vector<BusState> BusStates::assess(const Evidence& evidence, bool test, Sel
     }
     if (task == 0) mark_adrift(evidence, selection, team);
     if (task == 2) mark_flagged(evidence, selection);
+    if (task == 2) mark_unsteady(evidence, selection);
     if (task == 3) mark_dead(evidence, selection);
   });
   if (test && witnesses_.flag_contradicted(selection)) {
@@ -390,8 +403,8 @@ BusState BusStates::state_of(const Evidence& evidence, BusIndex bus) const {
   };
   if (is_absurd && std::ranges::none_of(layout_.viewers_of[bus], measures_it)) return {};
 
-  const bool checked =
-      witnesses_.checked(bus) && adrift_[bus] == 0 && beside_liars_[bus] == 0 && empty_stubs_[bus] == 0;
+  const bool checked = witnesses_.checked(bus) && adrift_[bus] == 0 && beside_liars_[bus] == 0 &&
+                       empty_stubs_[bus] == 0 && unsteady_[bus] == 0;
   BusState state{.status = checked ? BusStatus::checked : BusStatus::unchecked,
                  .voltage_pu = evidence.full.voltages_pu[bus],
                  .sigma_pu = taps_.sigma_with_taps(bus, evidence.full.variances[bus])};
@@ -413,7 +426,7 @@ void BusStates::widen_untied(const solver::Problem& problem, const solver::Solut
     for (BusIndex bus = begin; bus < end; ++bus) {
       BusState& state = states[bus];
       if (state.status == BusStatus::checked || std::isnan(state.loose_bound_pu) ||
-          tie_of(layout_, spurs_, selection, problem, full, bus) != Tie::none)
+          (unsteady_[bus] == 0 && tie_of(layout_, spurs_, selection, problem, full, bus) != Tie::none))
         continue;
       const double furthest_pu = size_of(state.voltage_pu) +
                                  (layout_.may_have_source[bus] != 0 ? voltage_max_pu : dead_voltage_max_pu);

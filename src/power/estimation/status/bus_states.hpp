@@ -44,6 +44,7 @@ class BusStates {
   void examine_unanchored(const solver::Problem& problem, const solver::Solution& full,
                           const Selection& selection, Team& team);
   void mark_flagged(const Evidence& evidence, const Selection& selection);
+  void mark_unsteady(const Evidence& evidence, const Selection& selection);
   void mark_dead(const Evidence& evidence, const Selection& selection);
   void mark_adrift(const Evidence& evidence, const Selection& selection, Team& team);
   void mark_beside_liars(const Evidence& evidence, const Selection& selection);
@@ -76,6 +77,7 @@ class BusStates {
   Flags wanted_;
   Flags withheld_;
   Flags keeps_signed_value_;
+  Flags unsteady_;  // Nobody reads it, and the current that shows it may be in the middle of a step.
   Flags dead_;
   Flags adrift_;
   Flags beside_liars_;

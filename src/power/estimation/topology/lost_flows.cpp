@@ -12,6 +12,8 @@ namespace meridian::estimation {
 namespace {
 
 constexpr double memory_s = 0.3;
+constexpr float recent_s = 0.06F;
+constexpr float unrest_memory_s = 0.5;
 // A meter's filter spreads a trip over this long. A swing takes longer to bring a steady flow to nothing.
 constexpr float fall_max_s = 0.1F;
 constexpr double fall_seen_min_pu = 0.03;  // Noise doesn't take such a flow anywhere near nothing.
@@ -51,19 +53,21 @@ LostFlows::LostFlows(const Layout& layout, std::span<const std::int32_t> spurs, 
 
 // A frame whose window straddles a trip or a short circuit reads like a change of the spur's load. Only the
 // frames before it show that the current is in the middle of a step. A sag lowers it too, but with the
-// voltage.
+// voltage. A swing takes it as far, but has been moving it for a while.
 bool LostFlows::is_stepping(ChannelIndex channel, std::span<const Complex> values_pu,
                             const Selection& delivered) const {
-  constexpr double fallen_share_squared = 0.3;
+  constexpr double fallen_share = 0.55;
   constexpr double risen_share = 1.5;
   const Memory& flow = flows_[channel];
   const ChannelIndex voltage = layout_.meters[channel].voltage;
   if (!flow.watched || voltage < 0 || !delivered.in_use(channel) || !delivered.in_use(voltage)) return false;
   const double squared = std::norm(values_pu[channel]);
-  if (squared > square(risen_share * std::sqrt(flow.usual_squared) + small_flow_pu)) return true;
+  const double swing_pu = 2 * flow.unrest_pu;
+  if (std::sqrt(squared) > risen_share * flow.recent_pu + small_flow_pu + swing_pu) return true;
   return flow.carried && squared < falling_share_squared * flow.last_squared &&
          flow.usual_squared > square(fall_seen_min_pu) &&
-         squared < fallen_share_squared * flow.usual_squared * std::min(1.0, std::norm(values_pu[voltage])) &&
+         std::sqrt(squared) + swing_pu <
+             fallen_share * flow.recent_pu * std::min(1.0, size_of(values_pu[voltage])) &&
          flow_at(layout_, delivered, values_pu, channel) == Flow::flowing;
 }
 
@@ -183,6 +187,11 @@ void LostFlows::follow(std::span<const Complex> values_pu, const Selection& deli
       flows = !flow.lost && voltage >= 0 && delivered.in_use(voltage) &&
               clearly_flows(layout_, channel, values_pu[channel], values_pu[voltage]);
     }
+    const float miss_pu = std::sqrt(squared) - flow.recent_pu;
+    flow.recent_pu += (flow.watched ? std::min(gap_s / recent_s, 1.0F) : 1) * miss_pu;
+    flow.unrest_pu =
+        flow.watched ? std::lerp(flow.unrest_pu, std::abs(miss_pu), std::min(gap_s / unrest_memory_s, 1.0F))
+                     : 0;
     flow.watched = true;
     flow.busy_s = flow.lost ? 0 : flow.busy_s + gap_s;
     flow.slight = flow.usually_idle && flow.busy_s < surge_max_s;

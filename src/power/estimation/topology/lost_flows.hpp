@@ -43,6 +43,8 @@ class LostFlows {
   struct Memory {
     float usual_squared = 0;  // |I|², averaged over the last moments.
     float last_squared = 0;
+    float recent_pu = 0;      // |I|, over so short a time that it follows a swing,
+    float unrest_pu = 0;      // and by how much that has lately missed.
     float unsteady_s = 0;     // Since it last kept its size.
     float busy_s = INFINITY;  // Since it was last seen idle.
     bool carried = false;

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+
+#include "estimation/readings.hpp"
+
+namespace meridian::estimation {
+
+// Keeps what signed stations read at the timestamps that were solved lately, of any model and in any order.
+// One frame can't show that its meter's window straddles a switching. Another beside it can.
+class NearbyFrames {
+ public:
+  explicit NearbyFrames(Duration reach) : reach_(reach) {}
+
+  void learn(const grid::Model& model, const Readings& readings);
+  // Remembered::nearby_pu for this timestamp: from the last before it that has a value, or else the first
+  // after.
+  [[nodiscard]] std::vector<Complex> recall(const grid::Model& model, Instant time);
+  [[nodiscard]] bool has_any_near(Instant time) const;
+
+ private:
+  using Name = std::pair<StationId, std::string>;  // It outlasts a model.
+  struct Place {
+    grid::StationIndex station;
+    grid::ChannelIndex channel;
+    std::size_t column;
+  };
+  using Frame = std::vector<std::complex<float>>;  // By column. NaN for no value.
+
+  const std::vector<Place>& places_in(const grid::Model& model);
+
+  Duration reach_;
+  std::map<Name, std::size_t> columns_;
+  std::map<Digest, std::vector<Place>> places_;
+  std::map<Instant, Frame> frames_;
+};
+
+}  // namespace meridian::estimation
