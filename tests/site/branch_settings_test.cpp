@@ -21,13 +21,27 @@ class SetBranches : public ::testing::Test {
     site = admit_change(site, change_by(Role::administrator, site->history->next_sequence(), actions),
                         test_time);
   }
-  void activate(const Branches& branches, Slot after = 1) {
+  void activate(const Branches& branches, Slot after = 1, const std::vector<grid::Bus>& buses = {}) {
     grid::Model model = *first;
+    model.network.buses.insert(model.network.buses.end(), buses.begin(), buses.end());
     model.network.branches.insert(model.network.branches.end(), branches.begin(), branches.end());
     const grid::ModelPtr sealed = grid::seal(std::move(model));
     const Bytes packed = pack_model(*sealed);
     admit({StageModel{fmt::format("m{}", ++models), sealed->hash, packed},
            ActivateModel{slot += after, sealed->hash}});
+  }
+  // Equal three-winding transformers, a letter each, of which only the winding at bus 1 is there.
+  void activate_units(std::string_view units) {
+    Branches windings;
+    std::vector<grid::Bus> stars;
+    for (const char unit : units) {
+      windings.push_back(line("1"));
+      windings.back().to = static_cast<grid::BusIndex>(first->network.buses.size() + stars.size());
+      stars.push_back(first->network.buses[0]);
+      stars.back().number = 1'000'000 + static_cast<std::int32_t>(stars.size());
+      stars.back().name = fmt::format("Star 1-2-3 {}", unit);
+    }
+    activate(windings, 1, stars);
   }
   [[nodiscard]] Branches branches() const {
     const grid::ModelPtr model = site->model_at(slot + 100);
@@ -135,6 +149,35 @@ TEST_F(SetBranches, EqualCircuitsKeepTheirOrder) {
   EXPECT_EQ(states(), "-o-");
 }
 
+TEST_F(SetBranches, NamedCircuitsKeepTheirNamesWhenAnEqualOneFillsAGap) {
+  activate({line("2")});
+  admit({SetSwitch{slot, name("2"), false}});
+  activate({line("1"), line("2")});
+  EXPECT_EQ(states(), "-o");
+}
+
+TEST_F(SetBranches, ASwitchDoesNotPassToALineOfAnotherNameAndImpedance) {
+  activate({line("1")});
+  admit({SetSwitch{slot, name("1"), false}});
+  EXPECT_NE(error_of([&] { activate({line("2", 0.2)}); }).find("Release it"), std::string::npos);
+  activate({line("A")});
+  EXPECT_EQ(states(), "o") << "it only has a new name";
+}
+
+TEST_F(SetBranches, ASwitchFollowsItsTransformerWhenStarsAreNumberedAnew) {
+  const auto winding = [&](std::int32_t star) { return BranchName{name().bus, 1'000'000 + star, ""}; };
+  activate_units("AB");
+  admit({SetSwitch{slot, winding(2), false}});
+  activate_units("NAB");
+  EXPECT_EQ(states(), "--o");
+  activate_units("B");
+  EXPECT_EQ(states(), "o");
+  EXPECT_NE(error_of([&] { activate_units("NA"); }).find("Release it"), std::string::npos);
+  admit({SetSwitch{slot - 1, winding(1), {}}});
+  activate_units("NA");
+  EXPECT_EQ(states(), "--");
+}
+
 TEST_F(SetBranches, ASwitchDoesNotPassToACircuitThatMovesIntoItsRow) {
   activate({line("1"), line("2", 0.2)});
   admit({SetSwitch{slot, name("1"), false}});
@@ -190,6 +233,24 @@ TEST_F(SetBranches, ModelsOfBeforeTheUpgradeComeOutAsTheyDid) {
   activate({line("1"), line("2")});
   admit({FinishUpgrade{"0.3.0"}});
   EXPECT_EQ(states(), "--");
+}
+
+TEST_F(SetBranches, ASwitchThatLapsedBeforeTheUpgradeStaysSoAndAnotherStaysSet) {
+  for (const std::string circuit : {"", "1"}) {
+    Site older = small_site();
+    older.release = Release::v0_2;
+    site = with_history(older);
+    activate({line("1")});
+    admit({SetSwitch{slot, name(circuit), false}});
+    activate({line("1"), line("2", 0.2)});
+    admit({FinishUpgrade{"0.3.0"}});
+    const std::string before = states();
+    EXPECT_EQ(before, circuit.empty() ? "--" : "o-");
+    activate({line("1"), line("2", 0.21)});
+    EXPECT_EQ(states(), before);
+    activate({line("1", 0.21)});
+    EXPECT_EQ(states(), "-");
+  }
 }
 
 }  // namespace

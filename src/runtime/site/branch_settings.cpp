@@ -2,15 +2,22 @@
 
 #include <algorithm>
 
+#include "grid/star.hpp"
 #include "tables/text.hpp"
 
 namespace meridian::site {
 namespace {
 
 // In the order of the case.
-std::vector<grid::BranchIndex> joining(const BranchName& name, const grid::Topology& topology) {
+std::vector<grid::BranchIndex> joining(const BranchName& name, const std::string& star,
+                                       const grid::Network& network, const grid::Topology& topology) {
   std::vector<grid::BranchIndex> branches;
-  const grid::BusIndex bus = topology.find_bus(name.bus), far_bus = topology.find_bus(name.to_bus);
+  const grid::BusIndex bus = topology.find_bus(std::min(name.bus, name.to_bus));
+  grid::BusIndex far_bus = topology.find_bus(std::max(name.bus, name.to_bus));
+  if (!star.empty() && (far_bus < 0 || network.buses[far_bus].name != star)) {
+    const auto moved = std::ranges::find(network.buses, star, &grid::Bus::name);
+    if (moved != network.buses.end()) far_bus = static_cast<grid::BusIndex>(moved - network.buses.begin());
+  }
   if (bus < 0) return branches;
   for (const grid::BranchEnd& end : topology.ends_at(bus)) {
     if (end.far_bus == far_bus) branches.push_back(end.branch);
@@ -56,8 +63,11 @@ struct Successor {
 Successor successor_of(const Circuits& before, std::size_t index, const Circuits& now) {
   const grid::Branch& branch = before[index].branch;
   if (now.empty()) return {};
-  if (before.size() == 1 && now.size() == 1) return {0};
   const std::vector<std::size_t> namesakes = named(now, branch.circuit);
+  if (now.front().star != before[index].star) return {std::nullopt, false};
+  // Another name with another impedance is a new circuit, or an old one that was edited twice over.
+  if (before.size() == 1 && now.size() == 1)
+    return !namesakes.empty() || is_alike(now.front().branch, branch) ? Successor{0} : Successor{{}, false};
   Successor by_name{namesakes.empty() ? std::nullopt : std::optional(namesakes.front())};
   const bool by_rows = may_go_by_rows(now);
   if (by_name.position && !by_rows) return by_name;
@@ -65,6 +75,11 @@ Successor successor_of(const Circuits& before, std::size_t index, const Circuits
   const std::vector<std::size_t> twins = alike(now, branch), twins_before = alike(before, branch);
   if (twins.size() == 1 && twins_before.size() == 1) return {twins.front()};
   if (!by_rows) return by_name;
+  // Names that were no rows' numbers still hold, if the model has kept them all.
+  const auto is_kept = [&](const Circuit& circuit) { return !named(now, circuit.branch.circuit).empty(); };
+  if (!may_go_by_rows(before) && !twins.empty())
+    return {by_name.position,
+            std::ranges::all_of(before, is_kept) && is_alike(now[*by_name.position].branch, branch)};
   const bool is_edited = now.size() == before.size() && by_name.position;
   // Equal circuits keep their order.
   if (twins.size() == twins_before.size() || (twins.size() > twins_before.size() && !is_edited))
@@ -83,10 +98,16 @@ bool is_release(const Action& setting) {
   return tap != nullptr ? !tap->tap && !tap->shift_rad : !std::get<SetSwitch>(setting).closed;
 }
 
-Circuits circuits_of(const BranchName& name, const grid::Network& network, const grid::Topology& topology) {
+Circuits circuits_of(const BranchName& name, const std::string& star, const grid::Network& network,
+                     const grid::Topology& topology) {
   Circuits circuits;
-  for (const grid::BranchIndex index : joining(name, topology))
-    circuits.push_back({network.branches[index], network.buses[network.branches[index].from].number});
+  for (const grid::BranchIndex index : joining(name, star, network, topology)) {
+    const grid::Branch& branch = network.branches[index];
+    const grid::Bus &from = network.buses[branch.from], &to = network.buses[branch.to];
+    const grid::Bus& higher = from.number > to.number ? from : to;
+    circuits.push_back(
+        {branch, grid::is_star(from) ? 0 : from.number, grid::is_star(higher) ? higher.name : ""});
+  }
   return circuits;
 }
 
@@ -102,10 +123,14 @@ std::optional<MeantBranch> MeantBranch::find(const BranchName& name, Circuits pa
   return meant;
 }
 
+std::optional<MeantBranch> MeantBranch::find_older(const BranchName& name, Circuits parallel) {
+  return named(parallel, name.circuit).size() > 1 ? MeantBranch{} : find(name, std::move(parallel));
+}
+
 bool MeantBranch::was_set_among(const Circuits& circuits) const {
   return std::ranges::equal(first_, circuits, [](const Circuit& one, const Circuit& other) {
     return is_alike(one.branch, other.branch) && one.branch.circuit == other.branch.circuit &&
-           one.from_bus == other.from_bus;
+           one.from_bus == other.from_bus && one.star == other.star;
   });
 }
 
@@ -152,13 +177,16 @@ void BranchSettings::apply(const Action& setting) {
 }
 
 void BranchSettings::apply(const Action& setting, const MeantBranch& meant) {
+  if (meant.has_lapsed()) return;
   const BranchName& name = *branch_named_by(setting);
   if (const auto position = meant.position())
-    set(setting, joining(name, topology_)[*position], meant.is_turned());
+    set(setting, joining(name, meant.star(), base_, topology_)[*position], meant.is_turned());
 
   const std::string words =
       fmt::format("{} of {}-{} circuit {}", std::holds_alternative<SetTap>(setting) ? "tap" : "switch",
-                  std::min(name.bus, name.to_bus), std::max(name.bus, name.to_bus), meant.name_before());
+                  std::min(name.bus, name.to_bus),
+                  meant.star().empty() ? std::to_string(std::max(name.bus, name.to_bus)) : meant.star(),
+                  meant.name_before());
   in_doubt_.erase(words);
   if (!meant.is_sure() && !is_release(setting)) in_doubt_.insert(words);
 }

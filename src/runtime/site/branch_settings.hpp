@@ -13,17 +13,27 @@ namespace meridian::site {
 
 struct Circuit {
   grid::Branch branch;
-  std::int32_t from_bus = 0;  // Its number.
+  std::int32_t from_bus = 0;  // Its number, or 0 for a star.
+  std::string star;           // The name of the three-winding transformer's star bus that it goes to, if any.
 };
 using Circuits = std::vector<Circuit>;  // All that join two buses, in the order of the case.
 
-Circuits circuits_of(const BranchName& name, const grid::Network& network, const grid::Topology& topology);
+// Stars are numbered in the order of the file, and anew when one comes or goes. So a bus that is named `star`
+// stands for that end of `name`.
+Circuits circuits_of(const BranchName& name, const std::string& star, const grid::Network& network,
+                     const grid::Topology& topology);
 
 // The circuit that a BranchName meant in the model that its author saw, on its way through later ones.
 class MeantBranch {
  public:
   // Nothing if the name fits no one circuit.
   static std::optional<MeantBranch> find(const BranchName& name, Circuits parallel);
+  // The same for a setting of before release 0.3, in the last model of that time. One that fits several had
+  // lapsed, and stays so.
+  static std::optional<MeantBranch> find_older(const BranchName& name, Circuits parallel);
+
+  [[nodiscard]] bool has_lapsed() const { return first_.empty(); }
+  [[nodiscard]] std::string star() const { return has_lapsed() ? "" : first_[first_index_].star; }
 
   // Whether these are the circuits that it was set among, so that the models between don't matter.
   [[nodiscard]] bool was_set_among(const Circuits& circuits) const;
@@ -61,8 +71,8 @@ class BranchSettings {
   BranchSettings(grid::Network& network, const grid::Network& base)
       : network_(network), base_(base), topology_(base) {}
 
-  [[nodiscard]] Circuits circuits_for(const BranchName& name) const {
-    return circuits_of(name, base_, topology_);
+  [[nodiscard]] Circuits circuits_for(const BranchName& name, const std::string& star) const {
+    return circuits_of(name, star, base_, topology_);
   }
   // To the branch that has the name in this model.
   void apply(const Action& setting);

@@ -119,11 +119,11 @@ std::vector<std::optional<MeantBranch>> ModelHistory::follow(const Steps& settin
   const std::size_t last_place = activations.size() + (is_candidate ? 1 : 0);
   grid::ModelPtr unpacked;
   std::optional<grid::Topology> topology;
-  const auto circuits_in = [&](std::size_t place, const BranchName& name) {
-    if (place == last_place) return base.circuits_for(name);
+  const auto circuits_in = [&](std::size_t place, const BranchName& name, const std::string& star) {
+    if (place == last_place) return base.circuits_for(name, star);
     const Digest hash =
         place == 0 ? first_->hash : std::get<ActivateModel>(*activations[place - 1]->action).hash;
-    const std::tuple key{hash, std::min(name.bus, name.to_bus), std::max(name.bus, name.to_bus)};
+    const std::tuple key{hash, std::min(name.bus, name.to_bus), std::max(name.bus, name.to_bus), star};
     {
       const std::scoped_lock lock(cache_->mutex);
       if (const auto found = cache_->circuits.find(key); found != cache_->circuits.end())
@@ -131,12 +131,14 @@ std::vector<std::optional<MeantBranch>> ModelHistory::follow(const Steps& settin
     }
     if (!unpacked || unpacked->hash != hash) topology.emplace((unpacked = staged_model(hash))->network);
     const std::scoped_lock lock(cache_->mutex);
-    return cache_->circuits[key] = circuits_of(name, unpacked->network, *topology);
+    return cache_->circuits[key] = circuits_of(name, star, unpacked->network, *topology);
   };
-  // Of the model that its author saw, counting the first as 0.
+  // Of the model that its author saw, counting the first as 0. One of before the upgrade went by its name
+  // in every model of that time.
   const auto place_of = [&](const Step* step) {
     const auto known = std::ranges::find_if(activations.rbegin(), activations.rend(), [&](const Step* other) {
-      return other->slot <= step->slot && other->order < step->order;
+      return (other->slot <= step->slot && other->order < step->order) ||
+             (!step->follows_branches && !other->follows_branches);
     });
     return static_cast<std::size_t>(activations.rend() - known);
   };
@@ -149,12 +151,15 @@ std::vector<std::optional<MeantBranch>> ModelHistory::follow(const Steps& settin
     const bool is_overruled =
         place > 0 && place < activations.size() && activations[place]->slot == activations[place - 1]->slot;
     for (const std::size_t index : is_overruled ? std::span<std::size_t>() : moving)
-      meant[index]->follow(circuits_in(place, *branch_named_by(*settings[index]->action)));
+      meant[index]->follow(
+          circuits_in(place, *branch_named_by(*settings[index]->action), meant[index]->star()));
     for (std::size_t index = 0; index < settings.size(); ++index) {
       if (places[index] != place) continue;
       const BranchName& name = *branch_named_by(*settings[index]->action);
-      meant[index] = MeantBranch::find(name, circuits_in(place, name));
-      if (meant[index] && !meant[index]->was_set_among(base.circuits_for(name))) moving.push_back(index);
+      const auto find = settings[index]->follows_branches ? MeantBranch::find : MeantBranch::find_older;
+      const std::optional<MeantBranch>& one = meant[index] = find(name, circuits_in(place, name, ""));
+      if (one && !one->has_lapsed() && !one->was_set_among(base.circuits_for(name, one->star())))
+        moving.push_back(index);
     }
   }
   return meant;

@@ -68,8 +68,9 @@ class ModelHistory {
   struct Cache {
     std::mutex mutex;
     std::map<Digest, std::weak_ptr<const grid::Model>> by_lineage;
-    std::map<Digest, Digest> lineage_by_hash;                                     // What searches have found.
-    std::map<std::tuple<Digest, std::int32_t, std::int32_t>, Circuits> circuits;  // By model and bus numbers.
+    std::map<Digest, Digest> lineage_by_hash;  // What searches have found.
+    // By model, bus numbers and star.
+    std::map<std::tuple<Digest, std::int32_t, std::int32_t, std::string>, Circuits> circuits;
   };
 
   [[nodiscard]] Steps steps_of(Slot slot, const Departures& departures = {}) const;

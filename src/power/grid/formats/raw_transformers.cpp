@@ -149,7 +149,7 @@ void RawTransformers::build_star(const Unit& unit) {
   while (builder_.has_bus(next_star_number_)) ++next_star_number_;
   const BusIndex star = builder_.add_bus(
       {.number = next_star_number_,
-       .name = fmt::format("Star {}-{}-{} {}", number_of(1), number_of(2), number_of(3),
+       .name = fmt::format("{}{}-{}-{} {}", star_name_prefix, number_of(1), number_of(2), number_of(3),
                            unit[heading].text(4, "1")),
        .type = status == 0 ? BusType::isolated : BusType::load,
        .base_kv = 1,

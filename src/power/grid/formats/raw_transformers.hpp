@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "grid/formats/raw_record.hpp"
+#include "grid/star.hpp"
 
 namespace meridian::grid {
 
@@ -35,7 +36,7 @@ class RawTransformers {
   int version_;
   std::vector<Unit> units_;
   std::map<int, std::map<double, Complex>> corrections_;  // Factors, by table and then by ratio or angle.
-  std::int32_t next_star_number_ = 1'000'001;             // Past the largest that PSS/E allows.
+  std::int32_t next_star_number_ = first_star_number;
 };
 
 }  // namespace meridian::grid
