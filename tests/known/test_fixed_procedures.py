@@ -145,6 +145,36 @@ def test_a_restored_folder_hands_out_no_ended_key(lab):
     assert handed_out.read_bytes() != ended
 
 
+def test_a_restored_folder_hands_out_no_retired_authority(lab):
+    site = lab.wired().begin()
+    site.run("authority renew")
+    wait_for(lambda: site.run("credential renew", "nodes", "stations", "users", check=False).returncode == 0,
+             "the nodes to trust it")
+    site.run("credential retire", "--wait", 100, "--force")
+    backup = back_up(site)
+    site.run("authority retire")
+    for command in ("bundle", backup), ("credential", "renew", backup, "admin"), ("doctor", backup):
+        done = meridian(*command, check=False)
+        promise(done.returncode and "meridian authority retire" in done.stdout + done.stderr, done)
+    meridian("authority", "retire", backup)
+    trusted = "credentials/authority.crt"
+    assert (backup / trusted).read_text() == (site.folder / trusted).read_text()
+    meridian("bundle", backup)
+
+
+def test_keys_are_rotated_for_a_station_that_only_a_staged_model_has(lab):
+    site = lab.simulated("--mac", "--signed-share", 1).begin()
+    site.run("model export", site.logs / "full")
+    site.change_model("station remove", 1)
+    site.run("model stage", site.logs / "full", "full")
+    key = site.folder / "credentials" / "station-1.key"
+    staged = key.read_text()
+    site.run("key renew-secret")
+    wait_for(lambda: site.run("key rotate", check=False).returncode == 0, "the nodes to have the secret")
+    promise(key.read_text() != staged, "it keeps its key of the former secret")
+    assert "Ended 1 key" in site.run("key retire", 1, "--wait", 1).stdout
+
+
 def test_a_restored_folder_does_not_shorten_retention(lab):
     lab.needs("ip")  # Its ports are fixed.
     write_rows(lab.folder / "machines.csv", [{"name": f"m{n}", "host": f"127.0.8.{n}"} for n in range(1, 6)])

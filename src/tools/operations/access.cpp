@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "node/status_links.hpp"
+#include "operations/authority.hpp"
 #include "operations/bundles.hpp"
 #include "operations/lost_secrets.hpp"
 #include "operations/station_keys.hpp"
@@ -231,6 +232,8 @@ void remove_users(changes::Desk& desk, const std::vector<std::string>& users, co
 
 std::size_t renew_certificates(changes::Desk& desk, const std::vector<std::string>& holders,
                                const std::string& note) {
+  if (const site::Fault fault = fault_in_authorities(*desk.site()))
+    throw Error("nothing was changed: {}", *fault);
   require_same_at_nodes(desk, "authorities", site::authorities_fingerprint(*desk.site()),
                         "other authorities");
   std::vector<std::string> wanted = find_lost_secrets(*desk.site()).holders;

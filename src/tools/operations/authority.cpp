@@ -16,11 +16,41 @@ std::string newest_certificate(const fs::path& folder) {
   throw Error("{} is missing: this runs in the folder that `meridian init` made", key_file.string());
 }
 
+site::SecretFiles trusting_only_the_newest(const fs::path& folder) {
+  const fs::path former = folder / site::former_authorities_name;
+  const fs::path trusted = folder / site::authority_name;
+  return {{former, (fs::exists(former) ? read_file(former) : "") + read_file(trusted)},
+          {trusted, newest_certificate(folder)}};
+}
+
 }  // namespace
+
+site::Fault fault_in_authorities(const site::Site& site) {
+  const auto is_of_authority = [](const site::ChangePtr& change) {
+    return std::ranges::any_of(change->actions, [](const site::Action& action) {
+      return std::holds_alternative<site::NoteAuthority>(action);
+    });
+  };
+  if (site.history->certificates_before_new_authority ||
+      std::ranges::none_of(site.history->changes, is_of_authority) ||
+      !fs::exists(site.folder / site::authority_key_name))
+    return {};
+  const std::string newest = newest_certificate(site.folder);
+  if (read_file(site.folder / site::authority_name) == newest) return {};
+  // Release 0.2 could leave a key whose change was refused. The authority before that one is still needed.
+  const trust::Holder user = load_holder(site::user_credential(site).holder_file);
+  if (!trust::Verifier(newest, site::authority_key_name).signer_of({}, user.certificate_der(), user.sign({})))
+    return {};
+  return "this folder trusts an authority that has been retired, as a backup may: `meridian authority "
+         "retire` "
+         "ends that";
+}
 
 void renew_authority(changes::Desk& desk, const std::string& note) {
   const fs::path folder = desk.site()->folder;
   newest_certificate(folder);
+  if (const site::Fault fault = fault_in_authorities(*desk.site()))
+    throw Error("nothing was changed: {}", *fault);
   const std::string pem = trust::make_authority_pem(wall_clock());
   const std::string trusted =
       read_file(folder / site::authority_name) + trust::Holder(pem, "").certificate_pem();
@@ -33,7 +63,11 @@ void renew_authority(changes::Desk& desk, const std::string& note) {
 
 void retire_authorities(changes::Desk& desk, const std::string& note) {
   const site::SitePtr site = desk.site();
-  const std::string newest = newest_certificate(site->folder);
+  const site::SecretFiles files = trusting_only_the_newest(site->folder);
+  if (fault_in_authorities(*site)) {
+    site::write_secrets(files);
+    return refresh_bundles(*site);
+  }
   const auto older_count = site->history->certificates_before_new_authority;
   if (!older_count) throw Error("there is no older authority: `meridian authority renew` comes first");
   std::set<std::string> newer;
@@ -46,12 +80,7 @@ void retire_authorities(changes::Desk& desk, const std::string& note) {
         "revoke it",
         holder_name(facts.identity));
   }
-  const fs::path former = site->folder / site::former_authorities_name;
-  const fs::path trusted = site->folder / site::authority_name;
-  desk.commit({.actions = {site::NoteAuthority{false}},
-               .note = note,
-               .secrets = {{former, (fs::exists(former) ? read_file(former) : "") + read_file(trusted)},
-                           {trusted, newest}}});
+  desk.commit({.actions = {site::NoteAuthority{false}}, .note = note, .secrets = files});
   refresh_bundles(*desk.site());
 }
 

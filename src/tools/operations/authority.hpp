@@ -1,14 +1,18 @@
 #pragma once
 
 // The authority is replaced in two steps, with old and new both trusted in between. Trust travels in bundles,
-// never in a change: whoever has the old key can sign any change. Both functions throw Error.
+// never in a change: whoever has the old key can sign any change. All functions throw Error.
 
 #include "changes/desk.hpp"
+#include "site/rules.hpp"
 
 namespace meridian::operations {
 
 // Certificates are the new authority's from now on.
 void renew_authority(changes::Desk& desk, const std::string& note);
+
+// Whether the folder still trusts one that the site has retired. It says what to do about it.
+site::Fault fault_in_authorities(const site::Site& site);
 
 // Refuses while a certificate in force is an older authority's.
 void retire_authorities(changes::Desk& desk, const std::string& note);

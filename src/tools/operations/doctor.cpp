@@ -9,6 +9,7 @@
 #include "node/session.hpp"
 #include "node/status_links.hpp"
 #include "operations/access.hpp"
+#include "operations/authority.hpp"
 #include "operations/machines.hpp"
 #include "operations/rebalance.hpp"
 #include "operations/status.hpp"
@@ -143,6 +144,7 @@ class Doctor {
     }
     if (site_.history->certificates_before_new_authority)
       note(Severity::warning, "an older authority is still trusted: `meridian authority retire` ends it");
+    if (const site::Fault fault = fault_in_authorities(site_)) note(Severity::failure, "{}", *fault);
     const std::string authorities = site::authorities_fingerprint(site_);
     for (const auto& [node, answer] : up_) {
       if (answer.value("authorities", authorities) != authorities)

@@ -19,20 +19,39 @@ auto keys_of(const site::Site& site, StationId station) {
   return std::ranges::equal_range(site.station_keys, station, {}, &site::StationKey::station);
 }
 
+// As a model of today or one to come has it, or else by the kind of its newest key.
+grid::Station signer_of(const site::Site& site, StationId id) {
+  const grid::Station* station = site.models.station_from(id, site.slot_at(wall_clock()));
+  if (station != nullptr && station->is_signed()) return *station;
+  return {
+      .id = id,
+      .signing = keys_of(site, id).back().public_key.empty() ? grid::Signing::mac : grid::Signing::ed25519};
+}
+
 // Today or in a model to come.
-std::vector<grid::Station> signed_stations(const site::Site& site, const std::vector<StationId>& ids) {
-  std::map<StationId, const grid::Station*> by_id;
+std::map<StationId, grid::Station> signed_stations(const site::Site& site) {
+  std::map<StationId, grid::Station> by_id;
   for (const site::ModelVersion& version : site.models.from(site::slot_for_commands(site, wall_clock()))) {
     for (const grid::Station& station : version.model->stations) {
-      if (station.is_signed()) by_id[station.id] = &station;
+      if (station.is_signed()) by_id[station.id] = station;
     }
+  }
+  return by_id;
+}
+
+// Those too that only a staged or former model has, since an activation would put their keys to work.
+std::vector<grid::Station> key_holders(const site::Site& site, const std::vector<StationId>& ids) {
+  std::map<StationId, grid::Station> by_id = signed_stations(site);
+  for (const site::StationKey& key : site.station_keys) {
+    if (key.until_slot == site::StationKey{}.until_slot && !by_id.contains(key.station))
+      by_id[key.station] = signer_of(site, key.station);
   }
   for (const StationId id : ids) {
     if (!by_id.contains(id)) throw Error("the model has no signed station {}", id);
   }
   std::vector<grid::Station> stations;
   for (const auto& [id, station] : by_id) {
-    if (ids.empty() || std::ranges::count(ids, id) > 0) stations.push_back(*station);
+    if (ids.empty() || std::ranges::count(ids, id) > 0) stations.push_back(station);
   }
   if (stations.empty()) throw Error("the model has no signed station");
   return stations;
@@ -119,12 +138,7 @@ void next_key_into(changes::Draft& draft, const site::Site& site, const grid::St
 }
 
 void replace_lost_keys_into(changes::Draft& draft, const site::Site& site) {
-  for (const StationId id : find_lost_secrets(site).stations) {
-    const grid::Station* station = site.models.station_from(id, site.slot_at(wall_clock()));
-    const bool was_mac = keys_of(site, id).back().public_key.empty();
-    const grid::Station as_before{.id = id, .signing = was_mac ? grid::Signing::mac : grid::Signing::ed25519};
-    next_key_into(draft, site, station != nullptr && station->is_signed() ? *station : as_before);
-  }
+  for (const StationId id : find_lost_secrets(site).stations) next_key_into(draft, site, signer_of(site, id));
 }
 
 void require_newest_secret_at_nodes(const changes::Desk& desk, const changes::Draft& draft) {
@@ -156,7 +170,7 @@ std::size_t rotate_keys(changes::Desk& desk, const std::vector<StationId>& stati
                         const std::string& note) {
   // A station that signs with a key which an estimator lacks has its frames left out there.
   changes::Draft draft{.note = note, .before_secrets = [&] { wait_or_warn_until_spread(desk); }};
-  for (const grid::Station& station : signed_stations(*desk.site(), stations))
+  for (const grid::Station& station : key_holders(*desk.site(), stations))
     next_key_into(draft, *desk.site(), station);
   require_newest_secret_at_nodes(desk, draft);
   desk.commit(draft);
@@ -169,7 +183,7 @@ std::size_t retire_keys(changes::Desk& desk, const std::vector<StationId>& stati
   const site::SitePtr site = desk.site();
   std::vector<site::EndStationKey> endings;
   std::vector<StationId> affected;
-  for (const grid::Station& station : signed_stations(*site, stations)) {
+  for (const grid::Station& station : key_holders(*site, stations)) {
     const auto keys = keys_of(*site, station.id);
     for (const site::StationKey& key : keys) {
       const bool open = key.until_slot > site->settings.rate.at_or_after(from.value_or(wall_clock()));
@@ -180,6 +194,8 @@ std::size_t retire_keys(changes::Desk& desk, const std::vector<StationId>& stati
   }
   if (endings.empty()) return 0;
   for (const StationId station : affected) require_newest_key_kept(*site, station);
+  // The others sign nothing, so there is nothing to wait for.
+  std::erase_if(affected, [signing = signed_stations(*site)](StationId id) { return !signing.contains(id); });
   const std::vector<StationId> lagging =
       from ? std::vector<StationId>{} : wait_for_new_keys(site, affected, patience);
   std::erase_if(endings, [&](const site::EndStationKey& ending) {
