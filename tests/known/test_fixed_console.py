@@ -5,9 +5,9 @@ import time
 
 from browser import Browser
 from circuit import chain, iso
-from harness import wait_for, write_rows
+from harness import read_rows, wait_for, write_rows
 from http_client import Api, operator_token
-from lab import promise, soon
+from lab import next_second, promise, soon, time_of
 
 
 def going_on(api):
@@ -158,3 +158,33 @@ def test_a_gateway_with_a_new_disk_lists_ended_incidents(lab):
     site.wipe("gateway-1")
     site.start("gateway-1")
     promise(soon(lambda: api.get("incidents"), 6), "it lists none")
+
+
+def test_a_slow_stations_trouble_is_an_incident_that_outlasts_the_gateways_disks(lab):
+    site = lab.wired(apart=[1], rates={1: 2}, rate=20).begin()
+    api = Api(site)
+    site.meters[1].silent = True
+    found = soon(lambda: [one for one in going_on(api) if 1 in one["stations"]], 20)
+    promise(found, "there is no incident")
+    time.sleep(3)
+    site.wipe(*site.role("gateway"))
+    restarted = time.time()
+    site.start(*site.role("gateway"))
+    wait_for(lambda: [one for one in going_on(api) if time_of({"time": one["start"]}) < restarted - 2],
+             "its start to be found")
+
+
+def test_history_keeps_a_frequency_contested_through_one_cells_correction(lab):
+    site = lab.wired(chain(40), "--cells", 2, apart=[1])
+    cells = {int(row["bus"]): row["cell"] for row in read_rows(next(site.folder.rglob("cells.csv")))}
+    for meter in site.meters.values():
+        meter.claimed_hz = {bus: 59.0 for bus in cells if cells[bus] == cells[1]}
+    site.begin().meters[1].behind = 20
+    time.sleep(3)
+    moment = next_second()
+    wait_for(lambda: any(one.get("version", 0) > 1 for one in site.history(moment, moment + 0.05)),
+             "a correction")
+    browser = open_console(lab, site)
+    browser.run("location.hash = arguments[0]", "#history=" + iso(moment).replace("+00:00", "Z"))
+    browser.wait_text("#difference", "o")
+    promise("contested" in browser.text("#frequencies").lower(), browser.text("#frequencies"))

@@ -4,6 +4,7 @@
 
 #include "site/small_site.hpp"
 #include "web/onsets.hpp"
+#include "web/slow_stations.hpp"
 
 namespace meridian::web {
 namespace {
@@ -87,6 +88,30 @@ TEST_F(IncidentsTest, BlipsAndSlowStationsAreNoIncident) {
   for (StationId id = 1; id < 20; ++id) play(150ms, stations_with(Reason::residual, {id}));
   play(2s, stations_with(Reason::not_due, {1, 2, 3}));
   EXPECT_EQ(list(), Json::array());
+}
+
+TEST_F(IncidentsTest, ASlowStationsTroubleCountsThoughNoSampleMeetsItsFrames) {
+  const SlotRate rate{60};
+  for (const int station_rate : {1, 10, 15, 20}) {
+    incidents = {};
+    SlowStations slow;
+    const Slot first = rate.nearest(test_time) / 60 * 60;
+    for (Slot slot = first; slot < first + 300; ++slot) {
+      client::Estimate estimate;
+      estimate.time = rate.time_of(slot);
+      if (last_due_slot({.rate = station_rate}, rate, slot) != slot) {
+        estimate.findings = stations_with(Reason::not_due, {1, 2});
+      } else {
+        estimate.findings = stations_with(Reason::no_frame, {1});
+        if (slot == first + 60) estimate.findings = stations_with(Reason::no_frame, {1, 2});  // A stray.
+      }
+      slow.note(estimate);
+      if (slot % 3 == 1) incidents.observe(estimate, site->models.front().model, slow.carried());
+    }
+    ASSERT_EQ(list().size(), 1U) << station_rate;
+    EXPECT_EQ(list()[0]["stations"], Json({1}));
+    EXPECT_EQ(list()[0]["recovered"], 0);
+  }
 }
 
 TEST_F(IncidentsTest, EachKindIsOneIncidentWithItsStartAndEvidence) {

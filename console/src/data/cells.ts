@@ -17,6 +17,12 @@ export const lostCells = ({ grid, estimate }: Picture) =>
 export const lostCellAt = ({ grid, estimate }: Picture, row: number) =>
   estimate.cells.find(({ cell, version }) => cell === grid.cellOf(row) && version === 0);
 
+type Frequency = Estimate["frequencies"][number];
+
+/** As `disagree` in wire/estimate_record.cpp. */
+const disagree = (one: Frequency, other: Frequency) =>
+  Math.abs(one.hz - other.hz) > 0.1 || Math.abs(one.hzPerS - other.hzPerS) > 1;
+
 /** The whole grid's picture with one cell's correction in its place. */
 export function withCorrection({ grid, estimate: before }: Picture, correction: Estimate): Picture {
   const [corrected] = correction.cells;
@@ -43,6 +49,13 @@ export function withCorrection({ grid, estimate: before }: Picture, correction: 
     return !namedAgain.has(keyOf(finding)) && !(subject && grid.busesOf(subject).some(inCell));
   });
   const areas = new Set(correction.frequencies.map(({ area }) => area));
+  // What the other cells say of an area is known only from the picture before, so its doubt stands.
+  const shared = new Set(grid.buses.area.filter((_, row) => !inCell(row)));
+  const heldAgainstOthers = (own: Frequency): Frequency => {
+    const joined = before.frequencies.find(({ area }) => area === own.area && shared.has(area));
+    const isInDoubt = joined && (joined.status === Status.contested || disagree(own, joined));
+    return isInDoubt && own.status < Status.contested ? { ...own, status: Status.contested } : own;
+  };
   const cells = before.cells.map((one) => (one.cell === corrected.cell ? corrected : one));
   const estimated = new Set(cells.flatMap(({ cell, version }) => (version > 0 ? cell : [])));
   const count = (status: Status) =>
@@ -55,7 +68,7 @@ export function withCorrection({ grid, estimate: before }: Picture, correction: 
       findings: [...correction.findings, ...elsewhere],
       frequencies: [
         ...before.frequencies.filter(({ area }) => !areas.has(area)),
-        ...correction.frequencies,
+        ...correction.frequencies.map(heldAgainstOthers),
       ].sort((one, other) => one.area - other.area),
     },
   };

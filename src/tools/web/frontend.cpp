@@ -9,6 +9,7 @@
 #include "web/onsets.hpp"
 #include "web/pages.hpp"
 #include "web/queries.hpp"
+#include "web/slow_stations.hpp"
 #include "web/timeliness.hpp"
 
 namespace meridian::web {
@@ -237,10 +238,11 @@ class Frontend final : public node::Frontend {
 
   void observe(const client::Estimate& estimate) {
     timeliness_.add(estimate, monitor_->now());
+    slow_stations_.note(estimate);
     if (abs(estimate.time - last_sampled_) < incident_sample_interval) return;
     last_sampled_ = estimate.time;
     if (const grid::ModelPtr model = site_->find_model(estimate.model, estimate.slot))
-      incidents_.observe(estimate, model);
+      incidents_.observe(estimate, model, slow_stations_.carried());
     borrower_.poll(site_);
     onsets_.poll(site_);
     incident_file_.poll();
@@ -252,6 +254,7 @@ class Frontend final : public node::Frontend {
   std::string name_;
   net::TlsPtr tls_;
   std::shared_ptr<net::LocalDoor> door_;
+  SlowStations slow_stations_;
   Incidents incidents_;
   IncidentFile incident_file_;
   IncidentBorrower borrower_;

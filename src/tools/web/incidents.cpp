@@ -125,7 +125,8 @@ std::optional<std::int32_t> Incidents::area_of(const Trouble& trouble) const {
   return area != area_of_bus_.end() ? std::optional(area->second) : std::nullopt;
 }
 
-void Incidents::observe(const client::Estimate& estimate, const grid::ModelPtr& model) {
+void Incidents::observe(const client::Estimate& estimate, const grid::ModelPtr& model,
+                        std::vector<wire::NamedFinding> findings) {
   learn_areas(model);
   // Before the new evidence, which must not revive what ended while no estimates came.
   std::erase_if(tracks_, [&](const auto& entry) {
@@ -141,7 +142,8 @@ void Incidents::observe(const client::Estimate& estimate, const grid::ModelPtr& 
   if (abs(estimate.time - std::exchange(last_sample_, estimate.time)) > quiet_span)
     watched_since_ = estimate.time;
   ++samples_;
-  for (const wire::NamedFinding& finding : estimate.findings) {
+  findings.insert(findings.end(), estimate.findings.begin(), estimate.findings.end());
+  for (const wire::NamedFinding& finding : findings) {
     const auto trouble = trouble_of(finding);
     if (!trouble) continue;
     const bool undated = estimate.time - watched_since_ <= spreading_span;

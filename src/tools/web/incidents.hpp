@@ -43,7 +43,9 @@ class Incidents {
 
   static std::optional<Trouble> trouble_of(const wire::NamedFinding& finding);
 
-  void observe(const client::Estimate& estimate, const grid::ModelPtr& model);
+  // `findings` are added to the estimate's.
+  void observe(const client::Estimate& estimate, const grid::ModelPtr& model,
+               std::vector<wire::NamedFinding> findings = {});
 
   [[nodiscard]] Undated undated() const;
   // Groups those that have an onset anew, as if they had been watched all along.

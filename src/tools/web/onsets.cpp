@@ -3,6 +3,7 @@
 #include "archive/reader/reader.hpp"
 #include "base/log.hpp"
 #include "gateway/retelling.hpp"
+#include "web/slow_stations.hpp"
 
 namespace meridian::web {
 namespace {
@@ -60,6 +61,27 @@ struct Search {
   int looks = 0;
 };
 
+Troubles read_troubles(archive::ArchiveReader& reader, Slot slot) {
+  const site::SitePtr site = reader.site();
+  Troubles named;
+  gateway::Retelling retelling(*site, {}, [&](const client::Estimate& estimate, const grid::ModelPtr&) {
+    for (const wire::NamedFinding& finding : estimate.findings) {
+      if (const auto trouble = Incidents::trouble_of(finding)) named.insert(*trouble);
+    }
+  });
+  archive::Completeness read =
+      reader.read_estimates({slot, slot + 1}, [&](Slot, std::uint32_t version, ByteView record) {
+        if (version == 1 && !retelling.add(record)) throw Error("an estimate's model is unknown");
+      });
+  retelling.finish();
+  read.doubts.erase(archive::Completeness::deleted);  // The search ends where the archive does.
+  // Waiting wouldn't make those known.
+  std::erase_if(read.doubts,
+                [](const std::string& doubt) { return doubt.starts_with(archive::Completeness::unknown); });
+  if (named.empty() && !read.complete()) throw Error("{}", *read.doubts.begin());
+  return named;
+}
+
 }  // namespace
 
 Incidents::Onsets find_onsets(const Incidents::Undated& undated, const Look& look) {
@@ -107,23 +129,17 @@ Incidents::Onsets OnsetFinder::search(const site::SitePtr& site, const Incidents
   const SlotRate rate = site->settings.rate;
   Incidents::Onsets onsets = find_onsets(undated, [&](Instant time) {
     if (stopping_) throw Error("the gateway is stopping");
+    const grid::Model& model = *site->ready_model_at(time);
+    std::map<Slot, Troubles> by_slot;
     Troubles named;
-    gateway::Retelling retelling(*site, {}, [&](const client::Estimate& estimate, const grid::ModelPtr&) {
-      for (const wire::NamedFinding& finding : estimate.findings) {
-        if (const auto trouble = Incidents::trouble_of(finding)) named.insert(*trouble);
-      }
-    });
-    const Slot slot = rate.nearest(time);
-    archive::Completeness read =
-        reader.read_estimates({slot, slot + 1}, [&](Slot, std::uint32_t version, ByteView record) {
-          if (version == 1 && !retelling.add(record)) throw Error("an estimate's model is unknown");
-        });
-    retelling.finish();
-    read.doubts.erase(archive::Completeness::deleted);  // The search ends where the archive does.
-    // Waiting wouldn't make those known.
-    std::erase_if(read.doubts,
-                  [](const std::string& doubt) { return doubt.starts_with(archive::Completeness::unknown); });
-    if (named.empty() && !read.complete()) throw Error("{}", *read.doubts.begin());
+    for (const Incidents::Trouble& trouble : undated.troubles) {
+      const grid::StationIndex index = model.find_station(trouble.station);
+      const Slot slot =
+          index < 0 ? rate.nearest(time) : last_due_slot(model.stations[index], rate, rate.nearest(time));
+      const auto [there, is_new] = by_slot.try_emplace(slot);
+      if (is_new) there->second = read_troubles(reader, slot);
+      if (there->second.contains(trouble)) named.insert(trouble);
+    }
     return named;
   });
   for (auto& [trouble, onset] : onsets) onset = rate.time_of(rate.nearest(onset));
