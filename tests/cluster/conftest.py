@@ -11,6 +11,11 @@ from harness import Cluster
 CORES_EACH = 4
 
 
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    """The upgrades take longest, and would otherwise run on alone at the end."""
+    items.sort(key=lambda item: item.path.name != "test_upgrade.py")
+
+
 @pytest.fixture(scope="session", autouse=True)
 def own_cores() -> None:
     """Keeps each of several test processes, and its sites, on a few cores of its own.
