@@ -88,10 +88,6 @@ def test_a_fifth_of_the_stations_anchor_a_fifth_of_a_small_grid(lab):
     unit(lab, "estimation", "AFifthOfTheStationsAnchorAFifthOfASmallGrid")
 
 
-def test_an_open_breaker_outlasts_all_five_disks_in_an_upgrade(lab):
-    unit(lab, "replica", "OutlastsAllFiveDisksInAnUpgradeFromTheFirstRelease")
-
-
 def test_a_bound_holds_in_a_lone_frame_that_reads_like_the_case(lab):
     unit(lab, "estimation", "ABoundHoldsInALoneFrameThatReadsLikeTheCase")
 
@@ -110,3 +106,7 @@ def test_an_open_circuit_is_remembered_beside_an_equal_new_one(lab):
 
 def test_errors_within_the_standard_get_no_channel_named(lab):
     unit(lab, "estimation", "NoDrawWithinTheStandardRaisesAFinding")
+
+
+def test_an_open_breaker_outlasts_five_old_disks_in_an_upgrade(lab):
+    unit(lab, "replica", "OutlastsFiveOldDisksInAnUpgradeFromTheFirstRelease")

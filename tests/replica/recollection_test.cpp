@@ -223,11 +223,15 @@ TEST(Recollection, GoesWithABranchThatMovesToAnotherCell) {
   EXPECT_GT(after_cut, 30);
 }
 
-TEST(Recollection, DISABLED_OutlastsAllFiveDisksInAnUpgradeFromTheFirstRelease) {
+void replace_disks_in_an_upgrade(bool by_backups) {
   log::configure("test", log::Level::silent);
   Cluster cluster(1, Layout{.stations = 7, .release = site::Release::v0_1});
   ASSERT_TRUE(cluster.await_ready(10s));
   cluster.world.run_for(1s);
+  std::map<NodeId, SimulatedDisk::Image> backups;
+  for (SimulatedHost* replica : cluster.with(Role::estimator)) {
+    if (by_backups) backups[replica->self()] = replica->disk().image();
+  }
   for (const std::size_t station : {3, 4}) cluster.station(station).open_branch(3);
   cluster.world.run_for(500ms);
   for (const std::size_t station : {3, 4}) cluster.with(Role::station)[station]->kill();
@@ -235,7 +239,7 @@ TEST(Recollection, DISABLED_OutlastsAllFiveDisksInAnUpgradeFromTheFirstRelease) 
   ASSERT_TRUE(cluster.audit.estimates.rbegin()->second.names_a_branch);
   for (SimulatedHost* replica : cluster.with(Role::estimator)) {
     replica->cut_power();
-    replica->disk().restore({});
+    replica->disk().restore(backups[replica->self()]);
     replica->start();
   }
   const Slot restart = cluster.present();
@@ -243,6 +247,12 @@ TEST(Recollection, DISABLED_OutlastsAllFiveDisksInAnUpgradeFromTheFirstRelease) 
   ASSERT_GT(cluster.audit.estimates.rbegin()->first.slot, restart);
   PROMISE();
   EXPECT_TRUE(cluster.audit.estimates.rbegin()->second.names_a_branch);
+}
+
+TEST(Recollection, OutlastsAllFiveDisksInAnUpgradeFromTheFirstRelease) { replace_disks_in_an_upgrade(false); }
+
+TEST(Recollection, DISABLED_OutlastsFiveOldDisksInAnUpgradeFromTheFirstRelease) {
+  replace_disks_in_an_upgrade(true);
 }
 
 TEST_F(OpenedAndSilent, IsLearntByAReplicaThatComesBackWithAnEmptyDisk) {

@@ -9,7 +9,9 @@ namespace meridian::agreement {
 // the copy being written, and a save takes one sync and changes no metadata. Both calls block.
 class LedgerFile {
  public:
-  explicit LedgerFile(Disk& disk, std::string name = "ledger") : disk_(disk), name_(std::move(name)) {}
+  static constexpr const char* usual_name = "ledger";
+
+  explicit LedgerFile(Disk& disk, std::string name = usual_name) : disk_(disk), name_(std::move(name)) {}
 
   // A missing or damaged file reads as empty. That is safe: any disk may be old, so no start relies on one.
   Ledger load();

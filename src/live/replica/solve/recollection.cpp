@@ -1,5 +1,6 @@
 #include "replica/solve/recollection.hpp"
 
+#include "agreement/ledger_file.hpp"
 #include "agreement/messages.hpp"
 #include "agreement/timing.hpp"
 #include "base/log.hpp"
@@ -55,6 +56,18 @@ Recollection::Recollection(node::Host& host, SlotRate rate)
     log::warn("can't read the file '{}', so its switched branches must come from the stores: {}", file_name,
               error.what());
   }
+}
+
+bool Recollection::note_if_lost() {
+  if (!is_blank_) return false;
+  try {
+    if (disk_.open(file_name)) return true;
+    if (disk_.open(agreement::LedgerFile::usual_name)) return false;
+    disk_.replace_whole(file_name, {});
+  } catch (const DiskError& error) {
+    log::warn("can't save the file '{}': {}", file_name, error.what());
+  }
+  return true;
 }
 
 void Recollection::on_solved(const grid::Model& model, Instant time,

@@ -12,6 +12,8 @@ namespace {
 // Two stores may be behind.
 constexpr std::ptrdiff_t answers_needed = 3;
 constexpr int ticks_to_retry = 20;
+// A store of release 0.1 hangs up at the question, and needs its link for saving estimates.
+constexpr int ticks_to_retry_an_older_store = 20 * ticks_to_retry;
 // Rounds begin this long before a gain, so that the first estimate after it has nearly everything.
 constexpr Duration lead = 3s;
 constexpr Duration between_rounds = 200ms;
@@ -27,7 +29,7 @@ StoreInquiry::StoreInquiry(node::Host& host, const site::SitePtr& site, Recollec
       recollection_(recollection),
       worker_(host.make_worker("inquiry", 1, node::Priority::normal)),
       cell_(site->find_node(host.self())->cell) {
-  if (site_->allows(site::Release::v0_2)) {
+  if (site_->allows(site::Release::v0_2) || recollection_.note_if_lost()) {
     begin({}, {cell_});
     return;
   }
@@ -42,8 +44,10 @@ void StoreInquiry::on_link_up(node::Peer peer) {
   if (peer.role != Role::store) return;
   stores_.insert(peer);
   if (!round_) return;
+  const bool may_be_older = !site_->allows(site::Release::v0_2) && !linked_before_.insert(peer).second;
   for (auto& [id, question] : round_->open) {
-    if (!question.answered.contains(peer)) question.due[peer] = 0;
+    if (!question.answered.contains(peer))
+      question.due[peer] = may_be_older ? ticks_to_retry_an_older_store : 0;
   }
   ask(*round_);
 }

@@ -49,7 +49,7 @@ class StoreInquiry {
   Recollection& recollection_;
   node::Worker& worker_;
   const CellId cell_;
-  std::set<node::Peer> stores_;
+  std::set<node::Peer> stores_, linked_before_;
   Slot present_ = 0;
   std::uint64_t next_id_ = 0;
   std::optional<Round> round_;
