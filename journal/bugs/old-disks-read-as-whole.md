@@ -12,10 +12,10 @@ A newcomer counts once anybody has heard a count from it. A former disk takes on
 
 **What failed.** Seed 6 of the test with two old disks at a time recorded a loss where there was none. A store said `caught_up` up to 100 ms before its count was on the disk, and a power cut then left it looking old beside the next two. It now says so afterwards.
 Seed 3 then showed another false loss: a store held a peer's word from before its power cut against a third store's sighting from after it. A store now goes only by its own sightings and each peer's own word,
-and answers readers once the others have judged it. Seed 40 still shows the first, for empty disks on a site so young that no count has been heard; that is open. All were on seeds that the first four didn't draw.
+and answers readers once the others have judged it. Seed 40 still shows the first, for empty disks on a site so young that no count has been heard; that is [fixed since](caught-up-before-it-was-written.md). All were on seeds that the first four didn't draw.
 
 A model testing this fix found that a restart of a restored store hid the loss, or kept it at the whole archive. The backup's end was taken from the newest window at that start, and what a disk had outlasted was only in memory. Both are now in `origin`;
-`Losses.SinceABackupAreNeitherHiddenNorWidenedByARestart` shows it. Its third find is open: the count stands still until a store has caught up.
+`Losses.SinceABackupAreNeitherHiddenNorWidenedByARestart` shows it. Its third find [has its own file](backups-from-before-a-catch-up.md).
 
 **Considered.** Concentrators as witnesses: an owned one could have the archive marked as lost.
 

@@ -92,14 +92,6 @@ def test_a_bound_holds_in_a_lone_frame_that_reads_like_the_case(lab):
     unit(lab, "estimation", "ABoundHoldsInALoneFrameThatReadsLikeTheCase")
 
 
-def test_backups_of_stores_that_had_not_caught_up_hide_no_loss(lab):
-    unit(lab, "store", "SinceBackupsOfStoresThatHadNotCaughtUpAreKnown")
-
-
-def test_disks_replaced_in_a_sites_first_seconds_are_no_loss(lab):
-    unit(lab, "store", "AreNotSeenInDisksReplacedInASitesFirstSeconds")
-
-
 def test_an_open_circuit_is_remembered_beside_an_equal_new_one(lab):
     unit(lab, "replica", "DoubtsOneOfTwoEqualCircuitsThatALaterModelNumbersAnew")
 

@@ -1,7 +1,8 @@
 // What is lost for good stays known, and what only seemed lost comes back.
 
+#include "store/origins.hpp"
+#include "store/record_file.hpp"
 #include "store/rig.hpp"
-#include "support/known.hpp"
 
 namespace meridian::testing {
 namespace {
@@ -184,7 +185,7 @@ TEST(Losses, SinceABackupAreNeitherHiddenNorWidenedByARestart) {
   }
 }
 
-TEST(Losses, DISABLED_SinceBackupsOfStoresThatHadNotCaughtUpAreKnown) {
+TEST(Losses, SinceBackupsOfStoresThatHadNotCaughtUpAreKnown) {
   Rig rig;
   rig.flow(5s, 30);
   for (SimulatedHost* store : rig.stores) store->kill();
@@ -194,8 +195,45 @@ TEST(Losses, DISABLED_SinceBackupsOfStoresThatHadNotCaughtUpAreKnown) {
   ASSERT_TRUE(rig.wait_for("caught_up"));
   const Rig::Contents contents = rig.read_all();
   ASSERT_LT(contents.frames.size(), rig.saved().size());
-  PROMISE();
   EXPECT_FALSE(contents.completeness.complete());
+}
+
+// Meanwhile they take more steps than had been heard of, and restart.
+TEST(Losses, SinceBackupsAreKnownHoweverLongTheyRunWithoutCatchingUp) {
+  for (const bool is_witness_away : {false, true}) {
+    Rig rig;
+    rig.flow(5s, 30);
+    for (SimulatedHost* store : rig.stores) store->kill();
+    for (SimulatedHost* store : std::span(rig.stores).first(4)) store->start();
+    put_back_from_backups(rig, 3);
+    if (is_witness_away) rig.stores[3]->kill();
+    rig.world.run_for(60s);
+    for (SimulatedHost* store : rig.stores) store->kill();
+    for (SimulatedHost* store : rig.stores) store->start();
+    ASSERT_TRUE(rig.wait_for("caught_up"));
+    const Rig::Contents contents = rig.read_all();
+    ASSERT_LT(contents.frames.size(), rig.saved().size());
+    EXPECT_FALSE(contents.completeness.complete()) << is_witness_away;
+  }
+}
+
+TEST(Losses, AreNotSeenInPowerCutsOfStoresThatHaveNotCaughtUp) {
+  for (std::uint64_t seed = 1; seed <= seed_count(4); ++seed) {
+    Rig rig(seed);
+    world::Random& random = rig.world.random();
+    rig.estimators[0]->start();
+    for (SimulatedHost* store : rig.stores) store->kill();
+    for (int round = 0; round < 20; ++round) {
+      for (SimulatedHost* store : std::span(rig.stores).first(4)) {
+        if (store->running() && random.chance(0.3)) continue;
+        store->cut_power();
+        store->start();
+      }
+      rig.world.run_for(random.chance(0.5) ? random.between(1ms, 200ms) : random.between(1s, 5s));
+    }
+    rig.stores[4]->start();
+    EXPECT_TRUE(rig.wait_for("caught_up") && rig.wait_for("three_copies")) << seed;
+  }
 }
 
 TEST(Losses, OfAllFiveDisksToBackupsAreKnownToAnEstimator) {
@@ -266,9 +304,17 @@ TEST(Losses, AreNotSeenInOldDisksTwoAtATimeAmongPowerCuts) {
   for (std::uint64_t seed = 1; seed <= seed_count(8); ++seed) put_back_two_at_a_time(seed);
 }
 
-TEST(Losses, DISABLED_AreNotSeenInDisksReplacedInASitesFirstSeconds) {
-  PROMISE();
-  put_back_two_at_a_time(40);
+TEST(Losses, AreNotSeenInDisksReplacedInASitesFirstSeconds) { put_back_two_at_a_time(40); }
+
+TEST(Losses, ANewDiskSaysThatItHasCaughtUpOnlyOnceThatWouldOutlastAPowerCut) {
+  Rig rig;
+  for (SimulatedHost* store : rig.stores) Rig::destroy(store);
+  for (SimulatedHost* store : rig.stores) store->start();
+  SimulatedHost* store = rig.stores[0];
+  ASSERT_TRUE(rig.world.run_until([&] { return Rig::status(store)["caught_up"] == true; }, 10s));
+  store->cut_power();
+  const auto origin = store::read_record_file<store::Origin>(store->disk(), "origin", store::Origin::file_format);
+  EXPECT_FALSE(origin.value().is_new);
 }
 
 TEST(Losses, AreNotSeenInDisksThatAreReplacedTwoAtATime) {

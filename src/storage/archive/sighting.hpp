@@ -6,6 +6,7 @@ namespace meridian::archive {
 
 // How far a store's disk has come. A store that has caught up counts on every few seconds, and tells the
 // count once its disk has it. So a store that starts with less than was heard from it has an older disk.
+// One that hasn't caught up takes writes too. It counts steps instead, which never make up for a count.
 //
 // From a store to an estimator, and back on each new link. Only from release 0.3.
 struct Sighting {
@@ -13,7 +14,8 @@ struct Sighting {
   NodeId store = 0;
   std::uint64_t run = 0;  // Random, for each start of the store.
   std::uint64_t count = 0;
-  MERIDIAN_FIELDS(store, run, count)
+  std::uint64_t steps = 0;  // Since that count.
+  MERIDIAN_FIELDS(store, run, count, steps)
 };
 
 // Keeps the highest count of each store. True if this is the first.
@@ -22,7 +24,7 @@ inline bool note(std::vector<Sighting>& sightings, const Sighting& latest) {
   const bool is_first = known == sightings.end();
   if (is_first) {
     sightings.push_back(latest);
-  } else if (latest.count > known->count) {
+  } else if (std::pair(latest.count, latest.steps) > std::pair(known->count, known->steps)) {
     *known = latest;
   }
   return is_first;

@@ -11,11 +11,11 @@ namespace meridian::store {
 namespace {
 
 const char* const file_name = "origin";
-constexpr std::uint8_t current_format = 3;
 constexpr Duration between_counts = 2s;  // A backup that is younger than this may go unnoticed.
 constexpr Duration others_awaited_for = 3s;
 constexpr Duration retry_after = 1s;
 constexpr std::size_t wipes_max = 10'000;
+constexpr std::size_t stepping_runs_max = 1000;  // A sighting of an earlier one makes the disk look old.
 
 // A log doesn't count: it can reach the disk before this file does.
 bool is_of_the_archive(const std::string& name) {
@@ -23,7 +23,20 @@ bool is_of_the_archive(const std::string& name) {
 }
 
 bool is_ahead_of(const archive::Sighting& sighting, const Origin& origin) {
-  return sighting.run != origin.run && sighting.count > origin.count_at_start;
+  if (sighting.run == origin.run || sighting.count < origin.count_at_start) return false;
+  const auto includes_it = [&](const archive::Sighting& last) {
+    return last.run == sighting.run && last.steps >= sighting.steps;
+  };
+  return sighting.count > origin.count_at_start ||
+         (sighting.steps > 0 && std::ranges::none_of(origin.steps, includes_it));
+}
+
+archive::Sighting take_step(NodeId store, Origin& origin) {
+  std::vector<archive::Sighting>& steps = origin.steps;
+  const std::uint64_t taken = steps.empty() ? 0 : steps.back().steps;
+  if (!steps.empty() && steps.back().run == origin.run) steps.pop_back();
+  if (steps.size() == stepping_runs_max) steps.erase(steps.begin());
+  return steps.emplace_back(store, origin.run, origin.count, taken + 1);
 }
 
 }  // namespace
@@ -38,7 +51,7 @@ void Origins::load() {
   run_job(
       worker_,
       [&disk = host_.disk(), fresh = Origin{host_.random()}]() mutable {
-        const std::optional<Origin> kept = read_record_file<Origin>(disk, file_name, current_format);
+        const std::optional<Origin> kept = read_record_file<Origin>(disk, file_name, Origin::file_format);
         if (kept) return *kept;
         fresh.is_new = std::ranges::none_of(disk.list(), is_of_the_archive);
         return fresh;
@@ -49,7 +62,8 @@ void Origins::load() {
         own_ = *std::move(result.value);
         own_.run = host_.random();
         own_.count_at_start = own_.count;
-        own_.has_caught_up = own_.started_behind = false;
+        own_.has_caught_up = false;
+        std::erase_if(own_.steps, [&](const archive::Sighting& step) { return step.count != own_.count; });
         for (const Wipe& wipe : own_.wipes) causes_at_start_.insert(wipe.cause);
         for (const Outlasted& kept : own_.outlasted) causes_at_start_.erase(kept.wipe.cause);
         whole_until_at_start_ = own_.whole_until;
@@ -81,40 +95,47 @@ void Origins::on_tick(Instant now, bool is_caught_up) {
     on_news();
   }
   tell();
-  const bool counts = own_.has_caught_up && site_->allows(site::Release::v0_3);
-  if (counts && host_.steady_time() >= next_count_at_) is_saved_ = false;
+  if (site_->allows(site::Release::v0_3) && host_.steady_time() >= next_count_at_) is_saved_ = false;
   if (is_busy_ || (is_loaded_ && is_saved_) || host_.steady_time() < next_try_at_) return;
   is_busy_ = is_saved_ = true;
   next_try_at_ = host_.steady_time() + retry_after;
-  is_loaded_ ? save(now, counts) : load();
+  is_loaded_ ? save(now) : load();
 }
 
-void Origins::save(Instant now, bool counts) {
+void Origins::save(Instant now) {
+  const bool counts = own_.has_caught_up && site_->allows(site::Release::v0_3);
   // Frames of the window before may still be on their way.
   if (counts) own_.whole_until = archive::window_of(site_->settings.rate.nearest(now)) - 1;
   Origin next = own_;
+  std::optional<archive::Sighting> reached;
   if (counts) {
     next.count = std::max(own_.count, highest_heard_) + 1;
-    next_count_at_ = host_.steady_time() + between_counts;
+    next.started_behind = false;
+    reached = {host_.self(), next.run, next.count};
+  } else if (site_->allows(site::Release::v0_3)) {
+    reached = take_step(host_.self(), next);
   }
+  if (reached) next_count_at_ = host_.steady_time() + between_counts;
   run_job(
       worker_,
       [&disk = host_.disk(), next] {
         return unless_unusable([&] {
-          write_record_file(disk, file_name, current_format, next);
+          write_record_file(disk, file_name, Origin::file_format, next);
           return true;
         });
       },
-      [this, counts, count = next.count](Instant, const Result<bool>& written) {
-        has_counted_ |= counts;
+      [this, next, reached](Instant, const Result<bool>& written) {
+        has_saved_catch_up_ |= next.has_caught_up;
         is_busy_ = false;
         is_saved_ &= written.value.has_value();
         if (written.value) next_try_at_ = {};
-        if (!written.value.value_or(false) || std::exchange(own_.count, count) == count) return;
+        if (!written.value.value_or(false) || !reached) return;
+        own_.count = next.count;
+        own_.steps = next.steps;
         for (auto& [store, told] : told_) told = false;
         tell();
         for (const NodeId estimator : site_->nodes_with(Role::estimator))
-          host_.send({Role::estimator, estimator}, archive::Sighting{host_.self(), own_.run, count});
+          host_.send({Role::estimator, estimator}, *reached);
       });
 }
 
@@ -144,6 +165,7 @@ void Origins::take_news(NodeId store, const Origin& origin) {
   for (const Wipe& wipe : origin.wipes) add(wipe);
   for (const archive::Sighting& sighting : origin.sightings) heed(sighting);
   if (origin.count > 0) note(own_.sightings, {store, origin.run, origin.count});
+  if (!origin.steps.empty()) note(own_.sightings, origin.steps.back());
 }
 
 void Origins::on_sighting(Instant now, const archive::Sighting& sighting) {

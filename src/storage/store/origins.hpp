@@ -32,12 +32,16 @@ struct Outlasted {
 // store's file.
 struct Origin {
   static constexpr std::uint8_t kind = 0x4C;
+  static constexpr std::uint8_t file_format = 4;
   std::uint64_t disk = 0;  // Random.
   bool is_new = false;     // It was empty, and the store hasn't caught up on it yet.
   // The other stores' disks when it did. Those that are still new were so beside it, as on a new site.
   std::vector<std::uint64_t> began_with;
   std::vector<Wipe> wipes;
   std::uint64_t count = 0;                   // As in a Sighting.
+  // The last step of each run since that count. A backup may go on to take as many, but in other runs.
+  std::vector<archive::Sighting> steps;
+  bool started_behind = false;  // With less than someone had heard from it. On the disk until it counts again.
   std::vector<archive::Sighting> sightings;  // Of the other stores.
   // Where it was at its last count. What it takes before it catches up again says nothing of the time
   // between.
@@ -47,10 +51,9 @@ struct Origin {
   std::uint64_t run = 0;
   std::uint64_t count_at_start = 0;
   bool has_caught_up = false;
-  bool started_behind = false;            // With a lower count than someone had heard from it.
   std::vector<std::uint64_t> heard_runs;  // Of the linked stores.
-  MERIDIAN_FIELDS(disk, is_new, began_with, wipes, count, sightings, whole_until, outlasted, run,
-                  count_at_start, has_caught_up, started_behind, heard_runs)
+  MERIDIAN_FIELDS(disk, is_new, began_with, wipes, count, steps, started_behind, sightings, whole_until, outlasted, run,
+                  count_at_start, has_caught_up, heard_runs)
 };
 
 // Catch-up and reads take the answers of all five for proof, as at most two machines are lost at a time. This
@@ -73,13 +76,13 @@ class Origins {
 
   // A store that hasn't heard the others may be the third, so its word would mislead a reader.
   [[nodiscard]] bool awaits_others() const;
-  // Its disk was old or empty, and another start would still take it for that.
-  [[nodiscard]] bool looks_behind() const { return own_.started_behind && !has_counted_; }
+  // Until then, another start would still take an old or empty disk for that, even one that nobody has named yet.
+  [[nodiscard]] bool has_saved_catch_up() const { return has_saved_catch_up_; }
   [[nodiscard]] WindowSet wiped() const;
 
  private:
   void load();
-  void save(Instant now, bool counts);
+  void save(Instant now);
   void take_news(NodeId store, const Origin& origin);
   void heed(const archive::Sighting& sighting);
   [[nodiscard]] bool started_behind(NodeId store, const Origin& origin) const;
@@ -105,7 +108,7 @@ class Origins {
   std::set<std::uint64_t> caught_up_beside_;
   Instant caught_up_at_;
   Duration next_count_at_{};
-  bool has_counted_ = false;  // Or has tried to.
+  bool has_saved_catch_up_ = false;  // Or has tried to.
   bool was_new_ = false;
   bool is_loaded_ = false;
   bool is_saved_ = true;

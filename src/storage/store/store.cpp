@@ -222,7 +222,7 @@ class Store final : public node::Node {
     return last->until;
   }
   // An operator goes on to the next disk at this word, which must not then make a third.
-  [[nodiscard]] bool has_caught_up() const { return repair_.is_caught_up() && !origins_.looks_behind(); }
+  [[nodiscard]] bool has_caught_up() const { return repair_.is_caught_up() && origins_.has_saved_catch_up(); }
   [[nodiscard]] bool has_three_copies() const { return repair_.has_three_copies() && !wiped_until(); }
 
   std::array<Exchange*, 3> exchanges() {

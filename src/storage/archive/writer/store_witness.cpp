@@ -7,7 +7,7 @@ namespace meridian::archive {
 namespace {
 
 const char* const file_name = "stores";
-constexpr std::uint8_t current_format = 1;
+constexpr std::uint8_t current_format = 2;
 constexpr Duration between_savings = 30s;  // Its votes' syncs share the disk.
 
 struct Kept {
