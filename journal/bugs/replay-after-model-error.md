@@ -10,4 +10,4 @@ For conflicts it tries each station's other frames in turn, and keeps those that
 **Tests.** `test_replay_confirms_estimates_after_the_model_error_has_changed` and `Replay.FindsWhichOfConflictingFramesAnEstimateHad`. The older test of `ambiguous` now publishes a wrong estimate, since its right one is confirmed.
 A first unit test of `model_error` passed without the fix too: its grid has one bus, on which the setting has no effect. No test covers a rolling restart to a new setting.
 
-**What is left.** Estimates that 0.1 or 0.2 saved need `--model-error`. So do those that waited in a spool through the change, as a model testing this fix found: the spool doesn't keep the setting. One whose frames were never saved can't be confirmed by anything.
+**What is left.** Estimates that 0.1 or 0.2 saved need `--model-error`. So did those that [waited through the change](spooled-estimate-forgot-its-model-error.md). One whose frames were never saved can't be confirmed by anything.

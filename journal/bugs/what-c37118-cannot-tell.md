@@ -15,4 +15,3 @@ Two more are open, though a fix is possible.
 
 - **A concentrator's secret keeps a MAC frame out.** All concentrators check one tag, so whoever has their secret can make rivals that none can sift, and any cap on rivals can be filled. The fix is a tag for each concentrator, and so a new proof in every station.
   The attack also takes the station's own certificate, and with that its link can simply be displaced. Ed25519 has no such limit.
-- **Frames that 0.1 stored with a CFG-3 scale, corrected by hand.** Nothing in a model says whether a correction stood for that scale or for an instrument's error. Reading old frames as 0.1 did would make the uncorrected ones wrong.

@@ -299,6 +299,7 @@ class Lab(ExitStack):
         self.callback(tracer.wait)
         self.callback(tracer.kill)
         assert not soon(lambda: tracer.poll() is not None, 0.5), "strace couldn't attach"
+        return tracer
 
 
 def next_second():

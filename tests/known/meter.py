@@ -16,6 +16,7 @@ from plain_device import CFG2, DATA, SEND_CFG2, TIME_BASE, VOLTS_A_UNIT, PlainDe
 
 AMPS_A_UNIT = 100e6 / (3 * VOLTS_A_UNIT)
 FLOAT_PHASORS_AND_FREQUENCY = 0b1010
+CFG3 = 0x52
 
 
 class Meter(PlainDevice):
@@ -97,6 +98,23 @@ class Meter(PlainDevice):
         except OSError:
             pass  # The base class drops the client.
         super()._serve(ready, number)
+
+
+class KilovoltMeter(Meter):
+    """Sends its floats in kV and kA, and says so in a CFG-3."""
+
+    def _configuration(self, number):
+        body = struct.pack(">HIH", 0, TIME_BASE, len(self.stations))
+        for station in self.stations:
+            labels = list(self.circuit.readings(station))
+            body += b"\3SUB" + struct.pack(">H16x4H", station, FLOAT_PHASORS_AND_FREQUENCY, len(labels), 0, 0)
+            body += b"".join(bytes([len(label)]) + label.encode() for label in labels)
+            body += b"".join(struct.pack(">2xBxff", 1 if label == "V" else 9, 1000, 0) for label in labels)
+            body += struct.pack(">12xc12x", b"P")
+        return self._frame(CFG3, number, body + struct.pack(">h", self.rate))
+
+    def turn(self, seconds):
+        return super().turn(seconds) / 1000
 
 
 def command(stream, code):

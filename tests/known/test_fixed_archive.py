@@ -3,8 +3,12 @@
 import os
 import time
 
+import pytest
+from circuit import chain, iso
 from harness import wait_for
-from lab import estimates, following, let_pass, next_second, rows_of, time_of
+from http_client import Api
+from lab import Site, built, edit_rows, estimates, following, let_pass, next_second, promise, rows_of, time_of
+from meter import KilovoltMeter
 from shelves import RATE, WINDOW, blocks, sealed_window, start_archive
 
 
@@ -127,3 +131,86 @@ def test_replay_confirms_estimates_after_the_model_error_has_changed(lab):
     before = wait_for(confirmed, "an estimate to be confirmed")
     site.set("model_error", 0.1)
     assert before <= confirmed()
+
+
+def test_replay_confirms_estimates_that_waited_through_a_change_of_model_error(lab):
+    site = lab.simulated().begin()
+    stores, estimators = site.role("store"), site.role("estimator")
+    site.kill(*stores)
+    span = let_pass(1)
+    for name in estimators:
+        site.running[name].terminate()
+        site.running[name].wait()
+    site.set("model_error", 0.1)
+    site.start(*estimators, *stores)
+    wait_for(lambda: site.query("replay", *span, "--model-error", 0.02).returncode == 0, "their saving", 30)
+    outcomes = {row["outcome"] for row in rows_of(site.query("replay", *span))}
+    promise(outcomes == {"confirmed"}, f"replay says {outcomes}")
+
+
+def test_nothing_is_due_from_before_the_site_existed(lab):
+    site = lab.wired().begin()
+    _, end = let_pass(1)
+    due = Api(site).get("completeness", **{"from": iso(end - 3600), "to": iso(end)})["stations"][0]["due"]
+    promise(due < 600 * site.rate, f"{due} frames are due from a site that has just been made")
+
+
+def test_backfill_from_before_the_site_existed_is_due(lab):
+    site = lab.wired(apart=[1])
+    start_archive(site)
+    first = old_windows(site)[0] * WINDOW
+    start, end = first // site.rate - 100, let_pass(1)[1]
+    [row] = rows_of(site.query("completeness", start, end, "--stations", 1))
+    assert int(row["due"]) == end * site.rate - first
+
+
+@pytest.mark.parametrize("calls", ["rename,renameat,renameat2", "unlink,unlinkat"])
+def test_a_store_that_stands_still_as_it_deletes_respects_a_hold(lab, calls):
+    site = lab.wired(rate=RATE, retention_s=5)
+    stores = start_archive(site)
+    site.launch(*site.role("estimator"))
+    window = int(time.time() * RATE) // WINDOW + 1
+    files = [site.data_folder(store) / f"{window:012}-00000001.segment" for store in stores]
+    # Only a rename is traced by the name that it starts from, so sealing isn't held up.
+    paths = [f"-P{file}{end}" for file in files for end in ("", ".aside")]
+    trace = lab.folder / "trace"
+    tracer = lab.delay_calls(calls, 100, [site.running[store] for store in stores], f"-o{trace}", *paths)
+    stalled = wait_for(lambda: [file for file in files if f'("{file}' in trace.read_text()], "a deletion", 40)
+    start = window * WINDOW / RATE
+    site.run("hold", "late", "--from", iso(start + 1), "--to", iso(start + 2))
+    still_there = [file for file in files if file.exists()]
+    assert calls.startswith("unlink") or set(stalled) <= set(still_there)
+    tracer.kill()
+    time.sleep(1)
+    wait_for(lambda: not list(site.folder.rglob(f"{window:012}-*.aside")), "the stores to go on")
+    assert [file for file in still_there if not file.exists()] == []
+
+
+def test_frames_of_the_first_release_are_not_scaled_twice(lab, monkeypatch):
+    released, circuit = built("released/0.1.0/build/meridian"), chain(3)
+    meter = KilovoltMeter(circuit, [1, 2, 3], 10)
+    lab.callback(meter.close)
+    tables = circuit.write(lab.folder / "model", columns=lambda station: {"address": meter.address})
+    ratios = {"1": 1000, "2": 1, "3": 1.01}  # Only station 1's stands for the scale.
+    edit_rows(lab.folder / "model" / "channels.csv", lambda row: {"correction_ratio": ratios[row["station"]]})
+
+    def errors(site, span):
+        rows = rows_of(site.query("export", *span, "--channels", "V"))
+        truths = {str(station): abs(circuit.readings(station)["V"]) for station in meter.stations}
+        return {row["station"]: round(float(row["magnitude"]) / truths[row["station"]], 2) for row in rows}
+
+    with monkeypatch.context() as patch:
+        for module in "harness", "lab":
+            patch.setattr(f"{module}.BINARY", released)
+        site = Site(lab, *tables)
+        site.meters = {1: meter}
+        start_archive(site)
+        span = wait_for(lambda: errors(site, span := let_pass(1)) and span, "frames")
+        assert errors(site, span)["1"] == 1
+        site.kill(*site.running)
+    site.begin()
+    assert errors(site, span) == {"1": 1, "2": 1, "3": 1.01}
+    site.run("upgrade")
+    wait_for(lambda: site.says("caught_up", *site.role("store")), "the stores")
+    assert errors(site, span) == {"1": 1, "2": 1, "3": 1.01}
+    assert errors(site, let_pass(1))["1"] == 1000, "later frames are read as the estimators read them"

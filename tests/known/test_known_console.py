@@ -2,18 +2,11 @@
 
 import time
 
-from circuit import chain, iso
+from circuit import chain
 from harness import wait_for
 from http_client import Api
-from lab import let_pass, promise
+from lab import promise
 from test_fixed_console import going_on
-
-
-def test_nothing_is_due_from_before_the_site_existed(lab):
-    site = lab.wired().begin()
-    _, end = let_pass(1)
-    due = Api(site).get("completeness", **{"from": iso(end - 3600), "to": iso(end)})["stations"][0]["due"]
-    promise(due < 600 * site.rate, f"{due} frames are due from a site that has just been made")
 
 
 def test_two_scattered_forgers_are_not_called_bad_sensors(lab):

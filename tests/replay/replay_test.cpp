@@ -41,9 +41,9 @@ class Replay : public ::testing::Test {
     SimulatedHost& host = *rig.estimators[0];
     if (!host.running()) rig.start_estimators();
     rig.offered.push_back({{}, rig.world.now()});
-    ASSERT_TRUE(Rig::client(host).replicator.add_estimate(host.now(), slot, version,
-                                                          std::make_shared<const Bytes>(record),
-                                                          archive::Offer::send, rig.offered.size() - 1));
+    ASSERT_TRUE(Rig::client(host).replicator.add_estimate(
+        host.now(), slot, version, std::make_shared<const Bytes>(record), rig.site->settings.model_error,
+        archive::Offer::send, rig.offered.size() - 1));
   }
 
   std::vector<replay::Confirmation> confirm() {

@@ -313,7 +313,8 @@ TEST(Losses, ANewDiskSaysThatItHasCaughtUpOnlyOnceThatWouldOutlastAPowerCut) {
   SimulatedHost* store = rig.stores[0];
   ASSERT_TRUE(rig.world.run_until([&] { return Rig::status(store)["caught_up"] == true; }, 10s));
   store->cut_power();
-  const auto origin = store::read_record_file<store::Origin>(store->disk(), "origin", store::Origin::file_format);
+  const auto origin =
+      store::read_record_file<store::Origin>(store->disk(), "origin", store::Origin::file_format);
   EXPECT_FALSE(origin.value().is_new);
 }
 

@@ -81,7 +81,7 @@ TEST(Retention, EstimatesStampedByAClockThatJumpedDeleteNothingEvenAfterARestart
     rig.offered.push_back({{}, rig.world.now() - 2h});
     Rig::client(estimator).replicator.add_estimate(
         estimator.now(), rig.site->settings.rate.nearest(estimator.now()) + count, 1,
-        std::make_shared<const Bytes>(100), archive::Offer::send, rig.offered.size() - 1);
+        std::make_shared<const Bytes>(100), 0, archive::Offer::send, rig.offered.size() - 1);
     rig.world.run_for(400ms);
   }
   EXPECT_TRUE(rig.wait_all_saved());

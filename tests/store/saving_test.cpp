@@ -302,7 +302,7 @@ TEST(Saving, EveryVersionOfAnEstimateIsKeptAndSentOnlyWhereItIsLacking) {
     SimulatedHost& host = *rig.estimators[replica];
     rig.offered.push_back({{}, rig.world.now()});
     EXPECT_TRUE(Rig::client(host).replicator.add_estimate(
-        host.now(), slot, version, std::make_shared<const Bytes>(content(slot, version)), how,
+        host.now(), slot, version, std::make_shared<const Bytes>(content(slot, version)), 0, how,
         rig.offered.size() - 1));
   };
   const Slot first = rig.slot_now();

@@ -63,11 +63,13 @@ std::string subject_entry(const X509* certificate, int which) {
   return text.data();
 }
 
-Instant expiry_of(const X509* certificate) {
+Instant instant_of(const ASN1_TIME* time) {
   std::tm parts{};
-  ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &parts);
+  ASN1_TIME_to_tm(time, &parts);
   return Instant{std::chrono::seconds{timegm(&parts)}};
 }
+
+Instant expiry_of(const X509* certificate) { return instant_of(X509_get0_notAfter(certificate)); }
 
 Key make_key() {
   Key key(EVP_EC_gen("P-256"));
@@ -208,6 +210,10 @@ Verifier::Verifier(std::string_view authority_pem, const std::string& source) {
   ERR_clear_error();
   if (parts->authorities.empty()) throw Error("{}: holds no certificate", source);
   parts_ = parts;
+}
+
+Instant Verifier::first_made() const {
+  return instant_of(X509_get0_notBefore(parts_->authorities.front().get())) + backdating;
 }
 
 Instant Verifier::expires() const { return expiry_of(parts_->authorities.back().get()); }

@@ -57,7 +57,8 @@ class Verifier {
   // Dates are left to the caller: a record stays valid after its signer's certificate has expired.
   [[nodiscard]] std::optional<CertificateFacts> signer_of(ByteView message, ByteView certificate_der,
                                                           ByteView signature) const;
-  [[nodiscard]] Instant expires() const;  // The last of the authorities.
+  [[nodiscard]] Instant first_made() const;  // The first of the authorities, rounded down to a second.
+  [[nodiscard]] Instant expires() const;     // The last of the authorities.
 
  private:
   struct Parts;

@@ -26,6 +26,11 @@ bool vouches_for_time(std::uint16_t status, std::uint8_t time_quality) {
                          : (time_quality & c37118::clock_quality_mask) <= clock_quality_max;
 }
 
+// Than to 1. An instrument's own error is a few percent at most.
+bool is_nearer_to(Complex correction, Complex factor) {
+  return std::abs(std::log(correction / factor)) < std::abs(std::log(correction));
+}
+
 }  // namespace
 
 std::optional<Reason> objection_to(std::uint16_t status, std::uint8_t time_quality) {
@@ -45,7 +50,8 @@ bool is_idle(const c37118::RawBlock& block, c37118::BlockLayout layout) {
   return layout.phasors > 0;
 }
 
-Decoder::Decoder(ConfigurationPtr configuration, const grid::Model& model, SlotRate rate, Units units)
+Decoder::Decoder(ConfigurationPtr configuration, const grid::Model& model, SlotRate rate, Units units,
+                 Corrections corrections)
     : shape_(configuration->shape),
       layout_(configuration->pmu()),
       station_(configuration->station),
@@ -61,7 +67,10 @@ Decoder::Decoder(ConfigurationPtr configuration, const grid::Model& model, SlotR
     const grid::Channel& channel = model.channels[i];
     const double base = units == Units::per_unit ? grid::base_value_of(model.network, channel) : 1;
     const auto source_for = [&](int phasor, Complex weight) {
-      const Complex factor = c37118::phasor_factor(pmu, phasor) * weight;
+      const Complex stated = c37118::phasor_factor(pmu, phasor);
+      const bool is_in_correction = corrections == Corrections::of_release_0_1 && pmu.format.float_phasors &&
+                                    is_nearer_to(channel.correction, stated);
+      const Complex factor = is_in_correction ? weight : stated * weight;
       return Source{factor * channel.correction / base, phasor};
     };
     if (const int phasor = phasors.find(channel.name); phasor >= 0) {

@@ -21,13 +21,16 @@ struct Decoded {
 
 enum class Units : std::uint8_t { per_unit, volts_and_amperes };
 
+// Release 0.1 ignored CFG-3's scale and angle for floats, so a correction of its time may stand for them.
+enum class Corrections : std::uint8_t { of_the_instrument, of_release_0_1 };
+
 // Turns one station's frames into per-unit values in the order of the model's tables. It doesn't look at
 // proofs. Immutable, and so safe on any thread; it keeps no reference to the model.
 class Decoder {
  public:
   // The model must have the configuration's station. SignalNames tells how names match.
   Decoder(ConfigurationPtr configuration, const grid::Model& model, SlotRate rate,
-          Units units = Units::per_unit);
+          Units units = Units::per_unit, Corrections corrections = Corrections::of_the_instrument);
 
   // `values_pu` has one place for each of the station's channels, and all are written: NaN where the frame
   // has no value, or no such channel. `breakers` is either empty or has one place for each breaker of the

@@ -1,8 +1,9 @@
 #pragma once
 
 // An estimate can be solved again only with the `model_error` of its time, which its record doesn't hold. The
-// estimator that saves it notes its own setting in place of the item's delay. Stores of every release keep
-// that, and it is no part of the item's identity, so estimators whose settings differ still save one item.
+// estimator that saves it notes its own setting of that time in place of the item's delay. Stores of every
+// release keep that, and it is no part of the item's identity, so estimators whose settings differ still save
+// one item.
 
 #include <cmath>
 

@@ -38,10 +38,11 @@ struct Origin {
   // The other stores' disks when it did. Those that are still new were so beside it, as on a new site.
   std::vector<std::uint64_t> began_with;
   std::vector<Wipe> wipes;
-  std::uint64_t count = 0;                   // As in a Sighting.
+  std::uint64_t count = 0;  // As in a Sighting.
   // The last step of each run since that count. A backup may go on to take as many, but in other runs.
   std::vector<archive::Sighting> steps;
-  bool started_behind = false;  // With less than someone had heard from it. On the disk until it counts again.
+  bool started_behind =
+      false;  // With less than someone had heard from it. On the disk until it counts again.
   std::vector<archive::Sighting> sightings;  // Of the other stores.
   // Where it was at its last count. What it takes before it catches up again says nothing of the time
   // between.
@@ -52,8 +53,8 @@ struct Origin {
   std::uint64_t count_at_start = 0;
   bool has_caught_up = false;
   std::vector<std::uint64_t> heard_runs;  // Of the linked stores.
-  MERIDIAN_FIELDS(disk, is_new, began_with, wipes, count, steps, started_behind, sightings, whole_until, outlasted, run,
-                  count_at_start, has_caught_up, heard_runs)
+  MERIDIAN_FIELDS(disk, is_new, began_with, wipes, count, steps, started_behind, sightings, whole_until,
+                  outlasted, run, count_at_start, has_caught_up, heard_runs)
 };
 
 // Catch-up and reads take the answers of all five for proof, as at most two machines are lost at a time. This
@@ -76,7 +77,8 @@ class Origins {
 
   // A store that hasn't heard the others may be the third, so its word would mislead a reader.
   [[nodiscard]] bool awaits_others() const;
-  // Until then, another start would still take an old or empty disk for that, even one that nobody has named yet.
+  // Until then, another start would still take an old or empty disk for that, even one that nobody has named
+  // yet.
   [[nodiscard]] bool has_saved_catch_up() const { return has_saved_catch_up_; }
   [[nodiscard]] WindowSet wiped() const;
 

@@ -52,7 +52,8 @@ void Saver::stop() {
       add_gap(subject_of(key).as_gap());
   }
   std::vector<Spool::Entry> entries;
-  for (const auto& [subject, waiting] : waiting_) entries.push_back({subject, waiting.record});
+  for (const auto& [subject, waiting] : waiting_)
+    entries.push_back({subject, waiting.record, waiting.model_error});
   spool_.close(entries, member_.slot_at(0s), has_looked_back_ ? member_.fence().claimed_horizon() : 0);
 }
 
@@ -95,10 +96,13 @@ Duration Saver::turn_to_step_in(Slot slot) const {
 void Saver::on_decided(Key key, const SharedBytes& record, bool ours) {
   const Subject subject = subject_of(key);
   if (waiting_.contains(subject)) return;
-  Waiting& waiting =
-      waiting_[subject] = {record, spool_.add({subject, record}, member_.slot_at(0s)),
-                           ours ? archive::Offer::send : archive::Offer::ask_first, turn_to_step_in(key.slot),
-                           member_.watch().steady() + overdue_after};
+  const double model_error = site_->settings.model_error;
+  Waiting& waiting = waiting_[subject] = {record,
+                                          model_error,
+                                          spool_.add({subject, record, model_error}, member_.slot_at(0s)),
+                                          ours ? archive::Offer::send : archive::Offer::ask_first,
+                                          turn_to_step_in(key.slot),
+                                          member_.watch().steady() + overdue_after};
   waiting_bytes_ += cost_of(subject, *record);
   if (ours) hand_over(subject, waiting);
   make_room();
@@ -114,14 +118,14 @@ void Saver::add_gap(const archive::Gap& gap) {
     until = std::min(gap.range.until, archive::first_slot_of(archive::window_of(from) + 1));
     const Spool::Entry entry{{true, from, gap.version, until}, std::make_shared<const Bytes>()};
     if (!waiting_.contains(entry.subject))
-      waiting_[entry.subject] = {entry.record, spool_.add(entry, member_.slot_at(0s))};
+      waiting_[entry.subject] = {entry.record, 0, spool_.add(entry, member_.slot_at(0s))};
   }
 }
 
 void Saver::on_loaded(const Spool::SheetPtr& sheet, const std::vector<Spool::Entry>& entries) {
-  for (const auto& [subject, record] : entries) {
+  for (const auto& [subject, record, model_error] : entries) {
     if (const auto known = waiting_.find(subject); known != waiting_.end()) forget(known);
-    waiting_[subject] = {record, sheet, archive::Offer::backlog, turn_to_step_in(subject.slot)};
+    waiting_[subject] = {record, model_error, sheet, archive::Offer::backlog, turn_to_step_in(subject.slot)};
     waiting_bytes_ += cost_of(subject, *record);
     ++sheet->needed;
   }
@@ -160,7 +164,7 @@ void Saver::hand_over(const Subject& subject, Waiting& waiting) {
   waiting.handed_over = subject.is_gap
                             ? replicator_.add_gap(now, subject.as_gap(), last_ticket_ + 1)
                             : replicator_.add_estimate(now, subject.slot, subject.version, waiting.record,
-                                                       waiting.offer, last_ticket_ + 1);
+                                                       waiting.model_error, waiting.offer, last_ticket_ + 1);
   if (waiting.handed_over) handed_over_[++last_ticket_] = subject;
 }
 

@@ -37,6 +37,7 @@ class Saver {
  private:
   struct Waiting {
     SharedBytes record;
+    double model_error = 0;
     Spool::SheetPtr sheet;
     archive::Offer offer{};
     Duration due_at{};

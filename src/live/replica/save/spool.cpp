@@ -175,7 +175,7 @@ void Spool::perform(Disk& disk, Task& task) {
     std::shared_ptr<File> file = disk.open(task.name);
     if (!file) file = disk.create(task.name);
     for (const Entry& entry : task.entries)
-      file->write_at(file->size(), seal(entry.subject, ByteView(*entry.record)));
+      file->write_at(file->size(), seal(entry.subject, ByteView(*entry.record), entry.model_error));
     if (!task.syncs) return;
     file->sync();
     disk.sync_names();
@@ -258,7 +258,8 @@ void Spool::load_oldest() {
           std::vector<Entry> found;
           for_each_sealed(disk, name, [&](Reader& fields) {
             const auto subject = fields.read<Subject>();
-            found.push_back({subject, std::make_shared<const Bytes>(fields.read<Bytes>())});
+            found.push_back(
+                {subject, std::make_shared<const Bytes>(fields.read<Bytes>()), fields.read<double>()});
           });
           *entries = std::move(found);
         } catch (const DiskError& error) {

@@ -26,7 +26,8 @@ class Spool {
  public:
   struct Entry {
     Subject subject;
-    SharedBytes record;  // Empty for a gap.
+    SharedBytes record;      // Empty for a gap.
+    double model_error = 0;  // The setting when it was decided. A later start may have another.
   };
   // One file.
   struct Sheet {

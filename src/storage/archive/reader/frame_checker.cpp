@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "site/history.hpp"
+
 namespace meridian::archive {
 namespace {
 
@@ -89,6 +91,19 @@ bool is_steadily_late(const Block& block, std::size_t index, SlotRate rate, Dura
   return std::abs(late_ms - early_ms) <= change_max_ms;
 }
 
+// Until when the site ran release 0.1; 0 if it never did.
+Slot end_of_first_release(const site::Site& site) {
+  if (!site.allows(site::Release::v0_2)) return std::numeric_limits<Slot>::max();
+  if (!site.history || site.history->origin->allows(site::Release::v0_2)) return 0;
+  const auto is_upgrade = [](const site::Action& action) {
+    return std::holds_alternative<site::FinishUpgrade>(action);
+  };
+  for (const site::ChangePtr& change : site.history->changes) {
+    if (std::ranges::any_of(change->actions, is_upgrade)) return site.slot_at(change->by.issued);
+  }
+  return 0;
+}
+
 }  // namespace
 
 std::string_view to_string(Judgement judgement) {
@@ -110,6 +125,7 @@ std::string CheckedFrame::quality() const {
 FrameChecker::FrameChecker(const site::SitePtr& site, Proofs proofs, frames::Units units)
     : rate_(site->settings.rate),
       wait_(site->settings.wait),
+      first_release_until_(end_of_first_release(*site)),
       proofs_(proofs),
       units_(units),
       verifier_(site, site::estimators_secret(*site)) {}
@@ -128,8 +144,11 @@ void FrameChecker::follow_chain(Block& block, SlotRange range) const {
   }
 }
 
-const frames::Decoder* FrameChecker::find_decoder(const Block& block, wire::ConfigTag tag,
+const frames::Decoder* FrameChecker::find_decoder(const Block& block, const wire::FrameRecord& record,
                                                   const grid::ModelPtr& model) {
+  const wire::ConfigTag tag = record.config;
+  const auto corrections = record.slot < first_release_until_ ? frames::Corrections::of_release_0_1
+                                                              : frames::Corrections::of_the_instrument;
   Prepared& prepared = prepared_[{block.key().stream, tag}];
   const Configuration* stored = block.find_configuration(tag);
   // A chain is proved against its own block's configuration, and a tag is too short to show that this is it.
@@ -137,11 +156,11 @@ const frames::Decoder* FrameChecker::find_decoder(const Block& block, wire::Conf
     if (*stored->bytes != *prepared.configuration) prepared = {};
     prepared.configuration = stored->bytes;
   }
-  if (prepared.model != model) {
+  if (prepared.model != model || prepared.corrections != corrections) {
     if (stored == nullptr) return nullptr;
-    prepared = {model, stored->bytes};
+    prepared = {model, stored->bytes, corrections};
     if (auto configuration = parse_stored(block, tag))
-      prepared.decoder.emplace(std::move(configuration), *model, rate_, units_);
+      prepared.decoder.emplace(std::move(configuration), *model, rate_, units_, corrections);
   }
   return prepared.decoder ? &*prepared.decoder : nullptr;
 }
@@ -176,7 +195,7 @@ std::span<const CheckedFrame> FrameChecker::check_slot(const Block& block, std::
   int copies = 0;
   for (std::size_t at = 0; at < count; ++at) {
     const wire::FrameRecord record = block.frame(first + at);
-    const frames::Decoder* decoder = station != nullptr ? find_decoder(block, record.config, model) : nullptr;
+    const frames::Decoder* decoder = station != nullptr ? find_decoder(block, record, model) : nullptr;
     const Duration past = past_slot_of(record, decoder);
     if (past > past_slot) later_in_slot_ = std::min(later_in_slot_.value_or(past), past);
     if (past != past_slot) continue;

@@ -74,10 +74,12 @@ class FrameChecker {
   struct Prepared {
     grid::ModelPtr model;
     SharedBytes configuration;
+    frames::Corrections corrections{};
     std::optional<frames::Decoder> decoder;  // Nothing if the configuration is missing or malformed.
   };
 
-  const frames::Decoder* find_decoder(const Block& block, wire::ConfigTag tag, const grid::ModelPtr& model);
+  const frames::Decoder* find_decoder(const Block& block, const wire::FrameRecord& record,
+                                      const grid::ModelPtr& model);
 
   [[nodiscard]] Duration past_slot_of(const wire::FrameRecord& record, const frames::Decoder* decoder) const;
 
@@ -85,6 +87,7 @@ class FrameChecker {
 
   SlotRate rate_;
   Duration wait_;
+  Slot first_release_until_;
   Proofs proofs_;
   frames::Units units_;
   frames::Verifier verifier_;

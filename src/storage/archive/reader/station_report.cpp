@@ -41,7 +41,7 @@ struct Progress {
   StationRecord record;
   Schedule schedule;                // By the latest frame's configuration; before the first, by stations.csv.
   std::vector<SlotRange> in_model;  // Nothing is due outside these.
-  Slot counted_until = 0;
+  Slot counted_until = 0;           // At first, where the site began.
   Slot longest_gap = 0;
   std::map<std::uint16_t, std::int64_t> delays;
 
@@ -50,7 +50,7 @@ struct Progress {
       const Slot first_due = schedule.slot_due_from(std::max(from, counted_until));
       longest_gap = std::max(longest_gap, std::min(until, slot) - first_due);
     }
-    count_due_until(slot);
+    count_due_until(std::max(slot, counted_until));
   }
   void count_due_until(Slot slot) {
     for (const auto& [from, until] : in_model) {
@@ -103,7 +103,11 @@ class BlockArrivals final : public Part {
       ++progress.delays[coarsen(arrival.delay_ms)];
       const Schedule stated =
           arrival.data_rate != 0 ? Schedule(arrival.data_rate, settings_.rate) : progress.schedule;
-      if (record.present == 1) progress.schedule = stated;
+      if (record.present == 1) {
+        progress.schedule = stated;
+        // Backfill can be older than the site.
+        progress.counted_until = std::min(progress.counted_until, arrival.slot);
+      }
       if (arrival.slot < progress.counted_until) continue;  // A faster device's next frame in the same slot.
       progress.pass_gap_until(arrival.slot);
       progress.schedule = stated;
@@ -141,18 +145,25 @@ std::vector<SlotRange> spans_of_models(const site::Site& site, SlotRange range) 
   return spans;
 }
 
+// A site is made together with its first authority.
+Slot first_slot_of_site(const site::Site& site) {
+  return site.folder.empty() ? 0 : site.slot_at(site::read_authorities(site.folder).first_made());
+}
+
 }  // namespace
 
 StationReport report_stations(ArchiveReader& reader, const Query& query) {
   const site::Site& site = *reader.site();
   const SlotRate rate = site.settings.rate;
+  const Slot began = first_slot_of_site(site);
   std::map<StationId, Progress> stations;
   for (const SlotRange span : spans_of_models(site, query.range)) {
     std::ignore = site.any_model_between(span.from, span.from, [&](const grid::Model& model) {
       for (const grid::Station& station : model.stations) {
         if (!query.stations.empty() && std::ranges::count(query.stations, station.id) == 0) continue;
         const Schedule schedule(station.rate != 0 ? station.rate : rate.per_second, rate);
-        Progress& progress = stations.try_emplace(station.id, Progress{{station.id}, schedule}).first->second;
+        Progress& progress =
+            stations.try_emplace(station.id, Progress{{station.id}, schedule, {}, began}).first->second;
         progress.record.name = station.name;
         progress.schedule = schedule;
         if (progress.in_model.empty() || progress.in_model.back().until < span.from)

@@ -118,7 +118,6 @@ class Replicator::State {
     const Stream stream = content == Content::gap ? gap_stream(cell) : estimate_stream(item.slot, cell);
     PendingParcel& parcel = new_parcel(now, shard_of(stream, *site_), urgency);
     parcel.content = content;
-    if (content == Content::estimate) note_model_error(item, site_->settings.model_error);
     parcel.items = encode(item);
     parcel.tickets.push_back(ticket);
     if (offer != Offer::send) {
@@ -530,8 +529,10 @@ bool Replicator::add_frame(Instant now, const wire::FrameRecord& record, const S
 }
 
 bool Replicator::add_estimate(Instant now, Slot slot, std::uint32_t version, const SharedBytes& estimate,
-                              Offer offer, Ticket ticket) {
-  return state_->add_item(now, Content::estimate, {slot, version, *estimate}, offer, ticket);
+                              double model_error, Offer offer, Ticket ticket) {
+  Item item{slot, version, *estimate};
+  note_model_error(item, model_error);
+  return state_->add_item(now, Content::estimate, item, offer, ticket);
 }
 
 bool Replicator::add_gap(Instant now, const Gap& gap, Ticket ticket) {

@@ -56,9 +56,9 @@ class Replicator {
   // and is stored beside the frames, so a saved frame can always be decoded. The record is copied.
   [[nodiscard]] bool add_frame(Instant now, const wire::FrameRecord& record, const SharedBytes& configuration,
                                Urgency urgency, Ticket ticket);
-  // `estimate` is an encoded wire::EstimateRecord.
+  // `estimate` is an encoded wire::EstimateRecord, and `model_error` the setting when it was decided.
   [[nodiscard]] bool add_estimate(Instant now, Slot slot, std::uint32_t version, const SharedBytes& estimate,
-                                  Offer offer, Ticket ticket);
+                                  double model_error, Offer offer, Ticket ticket);
   // It lies in one window.
   [[nodiscard]] bool add_gap(Instant now, const Gap& gap, Ticket ticket);
 
