@@ -23,6 +23,6 @@ A model testing this fix found that a restart of a restored store hid the loss, 
 
 **What can't be known.** If every store's and estimator's disk goes back to one moment and all restart, each node has just what it would have had if the site had been off since then. No rule can tell the two apart.
 
-**What is left.** Backfill that reached older windows after a backup isn't known to be lost. If only estimators know, a read that comes before the first of them has linked is called whole. Nothing lets an operator acknowledge a loss.
+**What is left.** If only estimators know, a read that comes before the first of them has linked is called whole. Nothing lets an operator acknowledge a loss.
 
 **Cost.** Two syncs every 2 s at each store, and every 30 s at each estimator. A store that has started answers no reader for up to 3 s while another is down.

@@ -220,6 +220,35 @@ TEST_F(History, SaysThatItLacksWhatStillWaits) {
   expect_whole(from_, until);
 }
 
+// The two save only what they see, which is newer.
+TEST_F(History, SaysThatItLacksWhatWaitsAtReplicasThatTheStoresDoNotHear) {
+  start();
+  run_for(20s);
+  const std::vector<SimulatedHost*> replicas = cluster_->with(Role::estimator);
+  for (SimulatedHost* replica : std::span(replicas).first(2)) replica->kill();
+  for (SimulatedHost* replica : std::span(replicas).last(3)) {
+    for (SimulatedHost* store : cluster_->with(Role::store)) {
+      cluster_->world.cut(*replica, *store);
+      cluster_->world.cut(*store, *replica);
+    }
+  }
+  const Slot cut = cluster_->present();
+  run_for(20s);
+  for (SimulatedHost* replica : std::span(replicas).first(2)) replica->start();
+  run_for(6s);
+  for (const bool stores_restart : {false, true}) {
+    if (stores_restart) {
+      all(Role::store, &SimulatedHost::cut_power);
+      all(Role::store, &SimulatedHost::start);
+      run_for(4s);
+    }
+    const Read got = read(cut, cut + 120);
+    EXPECT_GT(got.lacking.size(), 0U);
+    EXPECT_FALSE(got.doubts.empty());
+    expect_whole(from_, from_ + 120);
+  }
+}
+
 TEST_F(History, KeepsOnDiskWhatDoesNotFitInMemory) {
   start();
   all(Role::store, &SimulatedHost::kill);

@@ -236,6 +236,68 @@ TEST(Losses, AreNotSeenInPowerCutsOfStoresThatHaveNotCaughtUp) {
   }
 }
 
+// Of the frames that `shelve_past` made.
+archive::Completeness read_the_past(Rig& rig) {
+  return rig.reader().read_frames({0, std::get<Slot>(rig.offered.front().identity)}, {}, [](auto) {});
+}
+
+TEST(Losses, OfWhatRepairBroughtAfterABackupAreKnown) {
+  for (const bool is_after_the_repair : {false, true}) {
+    Rig rig;
+    rig.shelve_past(3);
+    rig.flow(20s, 60);
+    auto backup = rig.stores[3]->disk().image();
+    Rig::destroy(rig.stores[0]);
+    rig.world.run_for(40s);
+    rig.stores[0]->start();
+    ASSERT_TRUE(rig.wait_for("caught_up") && rig.wait_for("three_copies"));
+    rig.flow(20s, 60);
+    if (is_after_the_repair) backup = rig.stores[3]->disk().image();
+    for (const int store : {1, 2, 3}) Rig::destroy(rig.stores[store]);
+    rig.stores[3]->disk().restore(backup);
+    for (const int store : {1, 2, 3}) rig.stores[store]->start();
+    ASSERT_TRUE(rig.wait_for("caught_up") && rig.wait_for("repair_done"));
+    rig.world.run_for(10s);
+    const SampleFrame oldest =
+        rig.station(victim).frame(std::get<Slot>(rig.offered.at(2 * Rig::station_count).identity));
+    EXPECT_EQ(rig.read_all().frames.contains({victim, oldest.slot, oldest.frame}), is_after_the_repair);
+    EXPECT_EQ(read_the_past(rig).complete(), is_after_the_repair);
+  }
+}
+
+TEST(Losses, OfBackfillAfterBackupsAreKnown) {
+  for (const std::size_t count : {3, 5}) {
+    Rig rig;
+    rig.estimators[0]->start();
+    rig.flow(30s, 30);
+    const std::span stores = std::span(rig.stores).first(count);
+    std::map<SimulatedHost*, world::SimulatedDisk::Image> backups;
+    for (SimulatedHost* store : stores) backups[store] = store->disk().image();
+    const Slot late = rig.first_slot - 10'000;
+    rig.offer(0, rig.station(victim).frame(late), archive::Urgency::backfill);
+    rig.flow(5s, 30);
+    ASSERT_TRUE(rig.wait_all_saved());
+    for (SimulatedHost* store : stores) store->cut_power();
+    for (SimulatedHost* store : stores) store->disk().restore(backups[store]);
+    for (SimulatedHost* store : stores) store->start();
+    expect_only_the_time_after_the_backups_in_doubt(rig, late - archive::window_slots);
+    EXPECT_FALSE(rig.reader().read_frames({late, late + 1}, {}, [](auto) {}).complete()) << count;
+  }
+}
+
+TEST(Losses, OfThreeDisksOutlastTheRecordOnOneThatReplacedThem) {
+  Rig rig;
+  rig.shelve_past(3);
+  start_with_empty_disks(rig, 3);
+  rig.flow(30s, 30);
+  rig.stores[0]->kill();
+  rig.stores[0]->disk().remove("origin");
+  rig.stores[0]->start();
+  ASSERT_TRUE(rig.wait_for("caught_up") && rig.wait_for("repair_done"));
+  rig.world.run_for(10s);
+  EXPECT_FALSE(read_the_past(rig).complete());
+}
+
 TEST(Losses, OfAllFiveDisksToBackupsAreKnownToAnEstimator) {
   Rig rig;
   rig.estimators[0]->start();

@@ -288,6 +288,17 @@ TEST(Saving, TheCapStopsAcknowledgementsAndDeletesNothing) {
   EXPECT_TRUE(rig.wait_all_saved(30s));
 }
 
+TEST(Saving, HistoryIsNotWholeWhileNoEstimatorHasBeenHeard) {
+  Rig rig;
+  const auto read = [&] {
+    return rig.reader().read_estimates({rig.first_slot, rig.first_slot + 1}, [](auto...) {});
+  };
+  EXPECT_FALSE(read().complete());
+  rig.start_estimators();
+  rig.world.run_for(100ms);
+  EXPECT_TRUE(read().complete());
+}
+
 TEST(Saving, EveryVersionOfAnEstimateIsKeptAndSentOnlyWhereItIsLacking) {
   Rig rig;
   rig.start_estimators();

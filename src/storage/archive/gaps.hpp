@@ -49,8 +49,9 @@ struct CellGaps {
   std::vector<Gap> recorded;  // In the windows that are listed.
   std::vector<Gap> overdue;
   std::vector<NodeId> accounted_by;
-  Slot newest = 0;  // Of an estimate here, if there is one and the accounts are too few.
-  MERIDIAN_FIELDS(cell, recorded, overdue, accounted_by, newest)
+  Slot newest = 0;           // Of an estimate here, if there is one and the accounts are too few.
+  Slot accounted_until = 0;  // Nothing earlier was waiting when this store last had enough accounts.
+  MERIDIAN_FIELDS(cell, recorded, overdue, accounted_by, newest, accounted_until)
 };
 
 struct EstimateListing {

@@ -4,6 +4,14 @@
 
 namespace meridian::archive {
 
+// A disk was given items of an old window, by repair or backfill. Its backups up to that count lack them.
+struct Gain {
+  std::uint64_t disk = 0;
+  std::uint64_t count = 0;
+  std::int64_t window = 0;
+  MERIDIAN_FIELDS(disk, count, window)
+};
+
 // How far a store's disk has come. A store that has caught up counts on every few seconds, and tells the
 // count once its disk has it. So a store that starts with less than was heard from it has an older disk.
 // One that hasn't caught up takes writes too. It counts steps instead, which never make up for a count.
@@ -14,8 +22,9 @@ struct Sighting {
   NodeId store = 0;
   std::uint64_t run = 0;  // Random, for each start of the store.
   std::uint64_t count = 0;
-  std::uint64_t steps = 0;  // Since that count.
-  MERIDIAN_FIELDS(store, run, count, steps)
+  std::uint64_t steps = 0;    // Since that count.
+  std::vector<Gain> gains{};  // That disk's. Only for estimators, which don't hear those of all.
+  MERIDIAN_FIELDS(store, run, count, steps, gains)
 };
 
 // Keeps the highest count of each store. True if this is the first.

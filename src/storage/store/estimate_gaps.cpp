@@ -9,15 +9,7 @@ std::function<archive::EstimateListing(archive::Listing)> find_gaps(archive::Slo
                                                                     const Accounts& accounts,
                                                                     OpenBlocks& open, Shelf& shelf) {
   std::map<Stream, archive::CellGaps> cells;
-  for (const site::NodeSpec& node : site.nodes) {
-    if (node.role != Role::estimator) continue;
-    archive::CellGaps& cell = cells[archive::gap_stream(node.cell)];
-    cell.cell = node.cell;
-    const auto account = accounts.find(node.id);
-    if (account == accounts.end()) continue;
-    cell.accounted_by.push_back(node.id);
-    cell.overdue.insert(cell.overdue.end(), account->second.overdue.begin(), account->second.overdue.end());
-  }
+  for (const auto& [id, cell] : accounts.by_cell(site)) cells[archive::gap_stream(id)] = cell;
   std::vector<Stream> streams;
   std::map<Stream, std::function<Slot()>> newest;
   for (const auto& [stream, cell] : cells) {

@@ -1,11 +1,9 @@
 #pragma once
 
-#include "archive/gaps.hpp"
+#include "store/accounts.hpp"
 #include "store/open_blocks.hpp"
 
 namespace meridian::store {
-
-using Accounts = std::map<NodeId, archive::Account>;  // Of the estimators that are linked.
 
 // Looks at the open blocks now, and returns the rest of the work, which blocks on the disk: it adds to the
 // listing of that range what is known of missing estimates.

@@ -15,6 +15,7 @@ constexpr Duration clean_every = 500ms;
 constexpr Duration between_clock_savings_max = 10s;
 constexpr Duration between_catalogue_savings = 30s;
 constexpr Duration between_comparisons_savings = 10s;
+constexpr Duration between_accounts_savings = 1s;
 constexpr Duration between_second_looks = 30s;          // At damage, and at the record of the layout.
 constexpr std::size_t loose_segments_max = 10'000;      // About a day's.
 constexpr std::uint64_t kept_from_repair_divisor = 10;  // Of all the space that the store can have.
@@ -63,6 +64,7 @@ void Keeper::on_tick(Instant now) {
     return;
   }
   clock_.on_tick(now);
+  accounts_.on_tick(now, *site_);
   disk_hung_ = log_.is_hung(now);
   if (disk_hung_) fail_waiting(now);
   if (next_study_.passed(now)) study_next();
@@ -85,6 +87,7 @@ void Keeper::recover(Instant now) {
         Disk& disk = host_.disk();
         shelf_.open();
         comparisons_.load(disk);
+        accounts_.load(disk);
         RecoveredLog recovered = recover_log(disk);
         const bool has_data = shelf_.oldest() != archive::window_end || !recovered.blocks.empty();
         return std::tuple(std::move(recovered), RetentionClock::load(disk), disk.free_bytes(),
@@ -204,6 +207,7 @@ void Keeper::seal_next(Instant now) {
 void Keeper::seal(Window window, bool late) {
   bool& sealing = sealing_[late ? 1 : 0];
   sealing = true;
+  oldest_gained_ = std::min(oldest_gained_, window);
   auto work = shelving(shelf_, window, open_.begin_sealing(window));
   const auto done = [this, window, &sealing](Instant now, const Result<bool>& result) {
     sealing = false;
@@ -225,9 +229,15 @@ void Keeper::seal(Window window, bool late) {
 
 void Keeper::add(Window window, std::vector<Addition> additions,
                  std::function<void(Instant, std::optional<bool>)> done) {
-  lanes_.run_in_order(
-      window, shelving(shelf_, window, std::move(additions)),
-      [done = std::move(done)](Instant now, const Result<bool>& result) { done(now, outcome_of(result)); });
+  lanes_.run_in_order(window, shelving(shelf_, window, std::move(additions)),
+                      [this, window, done = std::move(done)](Instant now, const Result<bool>& result) {
+                        if (result.value.value_or(false)) oldest_gained_ = std::min(oldest_gained_, window);
+                        done(now, outcome_of(result));
+                      });
+}
+
+Window Keeper::take_oldest_gained() {
+  return std::min(std::exchange(oldest_gained_, archive::window_end), open_.oldest_unsealed());
 }
 
 void Keeper::judge_damage(Window window, std::uint64_t damage_count, Evidence evidence) {
@@ -305,6 +315,7 @@ void Keeper::clean(Instant now) {
       [this, site = site_, clock, files, looks_again = is_due(next_second_look_, between_second_looks),
        saves_catalogue = is_due(next_catalogue_saving_, between_catalogue_savings),
        saves_comparisons = is_due(next_comparisons_saving_, between_comparisons_savings),
+       saves_accounts = is_due(next_accounts_saving_, between_accounts_savings),
        logs = log_.release(now, open_.oldest_log_needed(), room_bytes() > log_.bytes())](Window until) {
         Disk& disk = host_.disk();
         for (const std::string& name : logs) unless_unusable([&] { disk.remove(name); });
@@ -317,6 +328,7 @@ void Keeper::clean(Instant now) {
           if (looks_again) record_layout(disk, *site);
           if (saves_catalogue) shelf_.save_catalogue();
           if (saves_comparisons) unless_unusable([&] { comparisons_.save(disk, shelf_.oldest()); });
+          if (saves_accounts) unless_unusable([&] { accounts_.save(disk); });
           if (files) shelf_.file_old_segments(loose_segments_max);
         } catch (const DiskFull&) {  // NOLINT(bugprone-empty-catch): all of these can wait.
         }

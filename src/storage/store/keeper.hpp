@@ -1,5 +1,6 @@
 #pragma once
 
+#include "store/accounts.hpp"
 #include "store/comparisons.hpp"
 #include "store/retention.hpp"
 #include "store/retention_clock.hpp"
@@ -58,12 +59,14 @@ class Keeper {
   // What is left on the disk, and under the cap if that were a few windows higher.
   [[nodiscard]] std::uint64_t room_past_limits_bytes() const;
   [[nodiscard]] Window newest_at_start() const { return newest_at_start_; }
+  Window take_oldest_gained();  // Of the windows that have had new items since the last call.
   RetentionClock& clock() { return clock_; }
   // What a store with a new disk should start from.
   [[nodiscard]] std::optional<Instant> retention_time() const;
   Retention& retention() { return retention_; }
   [[nodiscard]] const Retention& retention() const { return retention_; }
   Comparisons& comparisons() { return comparisons_; }
+  Accounts& accounts() { return accounts_; }
 
  private:
   [[nodiscard]] std::uint64_t room_bytes_past_cap(std::uint64_t excess_bytes) const;
@@ -90,6 +93,7 @@ class Keeper {
   RetentionClock clock_;
   Retention retention_;
   Comparisons comparisons_;
+  Accounts accounts_;
 
   bool opened_ = false;
   bool memory_unsynced_ = true;
@@ -119,6 +123,8 @@ class Keeper {
   archive::Deadline next_catalogue_saving_;
   archive::Deadline next_second_look_;
   archive::Deadline next_comparisons_saving_;
+  archive::Deadline next_accounts_saving_;
+  Window oldest_gained_ = archive::window_end;
   Window first_taken_ = 0;
   Window scrub_from_ = 0;
   Window scrub_until_ = 0;

@@ -138,6 +138,13 @@ bool OpenBlocks::has_unsealed(Window window) const {
   return open != windows_.end() && (open->second.dirty || open->second.sealing);
 }
 
+Window OpenBlocks::oldest_unsealed() const {
+  for (const auto& [window, open] : windows_) {
+    if (open.dirty || open.sealing) return window;
+  }
+  return archive::window_end;
+}
+
 Duration OpenBlocks::unsealed_for(Instant now) const {
   Instant since = now;
   for (const auto& [window, open] : windows_) since = std::min({since, open.dirty.since, open.sealing.since});

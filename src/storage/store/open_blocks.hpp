@@ -41,6 +41,7 @@ class OpenBlocks {
                                                          std::span<const Stream> streams) const;
   BlockPtr share(BlockKey key);
   [[nodiscard]] bool has_unsealed(Window window) const;
+  [[nodiscard]] Window oldest_unsealed() const;
   [[nodiscard]] Duration unsealed_for(Instant now) const;  // Of the item that has waited longest.
 
   // Sealing. A window is sealed by one job at a time.

@@ -66,10 +66,8 @@ void Origins::load() {
         std::erase_if(own_.steps, [&](const archive::Sighting& step) { return step.count != own_.count; });
         for (const Wipe& wipe : own_.wipes) causes_at_start_.insert(wipe.cause);
         for (const Outlasted& kept : own_.outlasted) causes_at_start_.erase(kept.wipe.cause);
-        whole_until_at_start_ = own_.whole_until;
-        for (const Outlasted& kept : own_.outlasted)
-          whole_until_at_start_ = std::min(whole_until_at_start_, kept.whole_until);
-        was_new_ = own_.is_new;
+        at_start_ =
+            own_.outlasted.empty() ? Outlasted{{}, own_.whole_until, own_.count} : own_.outlasted.front();
         is_loaded_ = true;
         is_saved_ = false;
         next_try_at_ = {};
@@ -81,7 +79,7 @@ void Origins::load() {
       });
 }
 
-void Origins::on_tick(Instant now, bool is_caught_up) {
+void Origins::on_tick(Instant now, bool is_caught_up, archive::Window oldest_gained) {
   if (is_caught_up && !own_.has_caught_up) {
     judge(now);
     caught_up_at_ = now;
@@ -94,6 +92,7 @@ void Origins::on_tick(Instant now, bool is_caught_up) {
     own_.is_new = false;
     on_news();
   }
+  note_gain(oldest_gained);
   tell();
   if (site_->allows(site::Release::v0_3) && host_.steady_time() >= next_count_at_) is_saved_ = false;
   if (is_busy_ || (is_loaded_ && is_saved_) || host_.steady_time() < next_try_at_) return;
@@ -115,7 +114,10 @@ void Origins::save(Instant now) {
   } else if (site_->allows(site::Release::v0_3)) {
     reached = take_step(host_.self(), next);
   }
-  if (reached) next_count_at_ = host_.steady_time() + between_counts;
+  if (reached) {
+    reached->gains = own_.gains.of(own_.disk);
+    next_count_at_ = host_.steady_time() + between_counts;
+  }
   run_job(
       worker_,
       [&disk = host_.disk(), next] {
@@ -137,6 +139,21 @@ void Origins::save(Instant now) {
         for (const NodeId estimator : site_->nodes_with(Role::estimator))
           host_.send({Role::estimator, estimator}, *reached);
       });
+}
+
+void Origins::note_gain(archive::Window window) {
+  if (window < own_.whole_until) own_.untold_gain = std::min(own_.untold_gain, window);
+  if ((own_.started_behind && !own_.has_caught_up) || !own_.outlasted.empty()) return;
+  // The next count may be on the disk already.
+  if (!own_.gains.add({own_.disk, own_.count + 1, std::exchange(own_.untold_gain, archive::window_end)}))
+    return;
+  for (auto& [store, told] : told_) told = false;
+}
+
+void Origins::take_gains(const std::vector<archive::Gain>& gains) {
+  for (const archive::Gain& gain : gains) {
+    if (gain.window >= 0) own_.gains.add(gain);
+  }
 }
 
 void Origins::on_link_up(NodeId store) {
@@ -162,6 +179,7 @@ void Origins::on_message(Instant now, NodeId store, Origin origin) {
 }
 
 void Origins::take_news(NodeId store, const Origin& origin) {
+  take_gains(origin.gains.all);
   for (const Wipe& wipe : origin.wipes) add(wipe);
   for (const archive::Sighting& sighting : origin.sightings) heed(sighting);
   if (origin.count > 0) note(own_.sightings, {store, origin.run, origin.count});
@@ -180,6 +198,7 @@ void Origins::on_sighting(Instant now, const archive::Sighting& sighting) {
 
 void Origins::heed(const archive::Sighting& sighting) {
   if (sighting.store != host_.self()) return;
+  take_gains(sighting.gains);
   highest_heard_ = std::max(highest_heard_, sighting.count);
   if (is_ahead_of(sighting, own_) && !std::exchange(own_.started_behind, true)) {
     log::warn("its disk is empty, or older than when it last ran");
@@ -254,9 +273,10 @@ void Origins::add(const Wipe& wipe) {
   if (known == own_.wipes.end()) {
     if (own_.wipes.size() == wipes_max) return;
     own_.wipes.push_back(wipe);
-    if (!was_new_ && !causes_at_start_.contains(wipe.cause) && !wipe.made_good &&
+    // A disk that has never counted may be the replacement, which has lost this file.
+    if (at_start_.count > 0 && !causes_at_start_.contains(wipe.cause) && !wipe.made_good &&
         std::ranges::count(wipe.stores, host_.self()) > 0)
-      own_.outlasted.push_back({wipe, whole_until_at_start_});
+      own_.outlasted.push_back({wipe, at_start_.whole_until, at_start_.count});
   } else if (wipe.span.until > known->span.until || (wipe.made_good && !known->made_good)) {
     known->span.until = std::max(known->span.until, wipe.span.until);
     known->made_good |= wipe.made_good;
@@ -267,9 +287,11 @@ void Origins::add(const Wipe& wipe) {
 }
 
 void Origins::on_copied(archive::Window newest_at_start) {
-  for (auto [wipe, whole_until] : std::exchange(own_.outlasted, {})) {
+  for (auto [wipe, whole_until, count] : std::exchange(own_.outlasted, {})) {
     // This disk may be a backup, and knows nothing of what came after it.
-    add({{std::min(whole_until, newest_at_start), wipe.span.until}, host_.random()});
+    add({{std::min({whole_until, newest_at_start, own_.gains.oldest_since(own_.disk, count)}),
+          wipe.span.until},
+         host_.random()});
     // Three of the others may have had frames that this disk never did.
     Wipe rest = wipe;
     std::erase(rest.stores, host_.self());

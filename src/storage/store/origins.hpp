@@ -6,6 +6,7 @@
 #include "archive/sighting.hpp"
 #include "archive/upkeep_messages.hpp"
 #include "node/node.hpp"
+#include "store/gains.hpp"
 #include "store/window_set.hpp"
 
 namespace meridian::store {
@@ -24,8 +25,10 @@ struct Wipe {
 // A wipe that names this store, whose disk is from before it.
 struct Outlasted {
   Wipe wipe;
-  archive::Window whole_until = 0;  // As the disk then had it.
-  MERIDIAN_FIELDS(wipe, whole_until)
+  // As the disk then had them.
+  archive::Window whole_until = 0;
+  std::uint64_t count = 0;
+  MERIDIAN_FIELDS(wipe, whole_until, count)
 };
 
 // Between stores: first on every link, and then when there is news. Only from release 0.3. It is also the
@@ -48,13 +51,17 @@ struct Origin {
   // between.
   archive::Window whole_until = archive::window_end;
   std::vector<Outlasted> outlasted;  // Until three stores have all that it holds.
+  Gains gains;                       // Of every disk that any store has had.
+  // The oldest window that it has gained while it was found to be a backup. That isn't what the backup
+  // lacked.
+  archive::Window untold_gain = archive::window_end;
   // Of this run:
   std::uint64_t run = 0;
   std::uint64_t count_at_start = 0;
   bool has_caught_up = false;
   std::vector<std::uint64_t> heard_runs;  // Of the linked stores.
   MERIDIAN_FIELDS(disk, is_new, began_with, wipes, count, steps, started_behind, sightings, whole_until,
-                  outlasted, run, count_at_start, has_caught_up, heard_runs)
+                  outlasted, gains, untold_gain, run, count_at_start, has_caught_up, heard_runs)
 };
 
 // Catch-up and reads take the answers of all five for proof, as at most two machines are lost at a time. This
@@ -67,7 +74,8 @@ class Origins {
 
   // The store leaves its disk alone until this is done, or it couldn't be told to be new.
   [[nodiscard]] bool is_loaded() const { return is_loaded_; }
-  void on_tick(Instant now, bool is_caught_up);
+  // `oldest_gained` is of the windows that have had new items since the last tick.
+  void on_tick(Instant now, bool is_caught_up, archive::Window oldest_gained);
   // Three stores have all that this one held at its start, the last of it in that window.
   void on_copied(archive::Window newest_at_start);
   void on_link_up(NodeId store);
@@ -85,6 +93,8 @@ class Origins {
  private:
   void load();
   void save(Instant now);
+  void note_gain(archive::Window window);
+  void take_gains(const std::vector<archive::Gain>& gains);
   void take_news(NodeId store, const Origin& origin);
   void heed(const archive::Sighting& sighting);
   [[nodiscard]] bool started_behind(NodeId store, const Origin& origin) const;
@@ -102,7 +112,7 @@ class Origins {
   Origin own_;
   std::map<NodeId, Origin> others_;
   std::map<NodeId, bool> told_;  // For each linked store.
-  archive::Window whole_until_at_start_ = 0;
+  Outlasted at_start_;           // Without a wipe.
   std::set<std::uint64_t> causes_at_start_;
   std::vector<archive::Sighting> heard_of_self_;  // Until it is loaded.
   std::uint64_t highest_heard_ = 0;               // Of its own counts.
@@ -111,7 +121,6 @@ class Origins {
   Instant caught_up_at_;
   Duration next_count_at_{};
   bool has_saved_catch_up_ = false;  // Or has tried to.
-  bool was_new_ = false;
   bool is_loaded_ = false;
   bool is_saved_ = true;
   bool is_busy_ = false;

@@ -27,8 +27,6 @@ class ReadService {
   // Throws Malformed. `reply` is called once, and never from inside this call.
   void serve(Instant now, Asker& asker, ByteView request, Reply reply);
 
-  Accounts& accounts() { return accounts_; }
-
  private:
   void list(const archive::ListBlocks& request, bool with_gaps, Reply reply);
   void fetch(const archive::FetchBlocks& request, Asker asker, Reply reply);
@@ -45,7 +43,6 @@ class ReadService {
   const Origins& origins_;
   const Standing& standing_;
   node::Worker& worker_;
-  Accounts accounts_;
 };
 
 }  // namespace meridian::store

@@ -71,7 +71,7 @@ class Store final : public node::Node {
       case archive::Account::kind:
         if (auto account = decode<archive::Account>(message);
             from.role == Role::estimator && account.overdue.size() <= archive::account_gaps_max) {
-          reads_.accounts()[static_cast<NodeId>(from.id)] = std::move(account);
+          keeper_.accounts().linked[static_cast<NodeId>(from.id)] = std::move(account);
           return;
         }
         break;
@@ -140,7 +140,7 @@ class Store final : public node::Node {
   void on_wake(Instant now) override {
     intake_.on_wake(now);
     if (next_tick_.passed(now)) {
-      origins_.on_tick(now, keeper_.is_open() && repair_.is_caught_up());
+      origins_.on_tick(now, keeper_.is_open() && repair_.is_caught_up(), keeper_.take_oldest_gained());
       if (!origins_.is_loaded()) return host_.wake_by(now + Keeper::tick);
       if (repair_.is_caught_up() && repair_.is_done()) origins_.on_copied(keeper_.newest_at_start());
       next_tick_ = {now, Keeper::tick};
@@ -239,7 +239,7 @@ class Store final : public node::Node {
     intake_.on_link_down(peer);
     writers_.on_link_down(peer);
     reads_by_peer_.erase(peer);
-    if (peer.role == Role::estimator) reads_.accounts().erase(static_cast<NodeId>(peer.id));
+    if (peer.role == Role::estimator) keeper_.accounts().linked.erase(static_cast<NodeId>(peer.id));
     if (peer.role != Role::store) return;
     loss_teller_.on_link_down(peer);
     origins_.on_link_down(static_cast<NodeId>(peer.id));

@@ -443,7 +443,7 @@ Completeness ArchiveReader::read_estimates(SlotRange range, const OnEstimate& vi
 Completeness ArchiveReader::read_estimate_items(SlotRange range,
                                                 const std::function<void(const Item&)>& visit,
                                                 const std::set<CellId>& cells) {
-  UnknownSpans unknown(site()->settings.rate, range, cells);
+  UnknownSpans unknown(site(), range, cells);
   const auto visit_items = [&](std::span<const Block> blocks) {
     for (const Block& block : blocks) {
       for (std::size_t index = 0; index < block.size(); ++index) {

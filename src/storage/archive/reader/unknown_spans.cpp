@@ -20,18 +20,30 @@ void UnknownSpans::add(Cause cause, CellId cell, const Gap& gap) {
 }
 
 void UnknownSpans::on_listing(std::span<const CellGaps> answers) {
-  std::map<CellId, std::pair<std::set<NodeId>, Slot>> accounts;  // And the newest estimate.
+  struct Accounted {
+    std::set<NodeId> by;
+    Slot newest = 0;
+    Slot until = 0;
+  };
+  std::map<CellId, Accounted> cells;
   for (const CellGaps& answer : answers) {
     for (const Gap& gap : answer.recorded) add(Cause::recorded, answer.cell, gap);
     for (const Gap& gap : answer.overdue) add(Cause::overdue, answer.cell, gap);
-    auto& [estimators, newest] = accounts[answer.cell];
-    estimators.insert(answer.accounted_by.begin(), answer.accounted_by.end());
-    newest = std::max(newest, answer.newest);
+    Accounted& accounted = cells[answer.cell];
+    accounted.by.insert(answer.accounted_by.begin(), answer.accounted_by.end());
+    accounted.newest = std::max(accounted.newest, answer.newest);
+    accounted.until = std::max(accounted.until, answer.accounted_until);
   }
-  for (const auto& [cell, account] : accounts) {
-    const auto& [estimators, newest] = account;
-    if (estimators.size() < accounts_needed && newest > 0)
-      add(Cause::no_account, cell, {{newest - rate_.slots_in(versions_made_within + 1s), range_.until}});
+  for (const auto& [cell, accounted] : cells) {
+    if (accounted.by.size() >= accounts_needed) continue;
+    // A store's clock may have been ahead, and so may an estimate's.
+    const Slot by_newest = accounted.newest - site_->settings.rate.slots_in(versions_made_within + 1s);
+    const Slot from =
+        std::max(range_.from, accounted.newest > 0 ? std::min(accounted.until, by_newest) : accounted.until);
+    const auto has_cell = [id = cell](const grid::Model& model) { return id <= model.cells.count(); };
+    if (from < range_.until &&
+        (accounted.newest > 0 || site_->any_model_between(from, range_.until - 1, has_cell)))
+      add(Cause::no_account, cell, {{from, range_.until}});
   }
 }
 
@@ -52,6 +64,7 @@ std::set<std::string> UnknownSpans::doubts() const {
       ranges.push_back({from, until});
     ranges.back().until = std::max(ranges.back().until, until);
   }
+  const SlotRate rate = site_->settings.rate;
   std::set<std::string> doubts;
   for (const auto& [cause, ranges] : joined) {
     const char* const text = cause == Cause::recorded ? Completeness::unknown
@@ -59,8 +72,8 @@ std::set<std::string> UnknownSpans::doubts() const {
                                  ? "the estimators have yet to save some estimates"
                                  : "too few estimators are up to say what they published";
     for (const auto& [from, until] : ranges) {
-      doubts.insert(fmt::format("{}, from {} to {}", text, format_time(rate_.time_of(from)),
-                                format_time(rate_.time_of(until - 1))));
+      doubts.insert(fmt::format("{}, from {} to {}", text, format_time(rate.time_of(from)),
+                                format_time(rate.time_of(until - 1))));
     }
   }
   return doubts;

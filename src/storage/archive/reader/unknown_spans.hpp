@@ -4,6 +4,7 @@
 #include <set>
 
 #include "archive/gaps.hpp"
+#include "site/site.hpp"
 
 namespace meridian::archive {
 
@@ -11,8 +12,8 @@ namespace meridian::archive {
 class UnknownSpans {
  public:
   // No cells means all of them.
-  UnknownSpans(SlotRate rate, SlotRange range, std::set<CellId> cells)
-      : rate_(rate), range_(range), cells_(std::move(cells)) {}
+  UnknownSpans(site::SitePtr site, SlotRange range, std::set<CellId> cells)
+      : site_(std::move(site)), range_(range), cells_(std::move(cells)) {}
 
   // What all the stores that answered said with one listing. It comes before the estimates that it lists.
   void on_listing(std::span<const CellGaps> answers);
@@ -26,7 +27,7 @@ class UnknownSpans {
 
   void add(Cause cause, CellId cell, const Gap& gap);
 
-  SlotRate rate_;
+  site::SitePtr site_;
   SlotRange range_;
   std::set<CellId> cells_;
   std::set<std::tuple<Cause, Slot, Slot>> spans_;

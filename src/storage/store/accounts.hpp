@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "archive/deadline.hpp"
+#include "archive/gaps.hpp"
+#include "base/disk.hpp"
+#include "site/site.hpp"
+
+namespace meridian::store {
+
+// What the estimators say that they have yet to save. They don't save in order, so when too few are left to
+// ask, the newest saved estimate doesn't show how far history is whole. Their last word does, which is
+// therefore kept on the disk.
+class Accounts {
+ public:
+  std::map<NodeId, archive::Account> linked;
+
+  // These two on a worker, and the rest on the node's thread.
+  void load(Disk& disk);
+  void save(Disk& disk);
+
+  void on_tick(Instant now, const site::Site& site);
+  [[nodiscard]] std::map<CellId, archive::CellGaps> by_cell(const site::Site& site) const;
+
+ private:
+  mutable std::mutex mutex_;
+  std::map<CellId, Slot> accounted_until_;
+  bool changed_ = false;
+  std::optional<Instant> last_tick_;
+  archive::Deadline links_tested_;
+};
+
+}  // namespace meridian::store
