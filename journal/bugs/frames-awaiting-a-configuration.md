@@ -19,7 +19,7 @@ Frames that fit no configuration are counted in the log, and so are a plain devi
 A first version let held frames that go under two configurations reach the estimators. Of a signed station's copies the first stands, so a correction could have used the misread one. They are now only archived.
 
 **What is left.** With no earlier configuration, as in a concentrator's first minute, or where the frames' size changed in between, those before the last sign of a change were still dropped, for the whole stream; see [the later fix](doubt-with-only-one-configuration.md).
-A device that describes itself only while stopped isn't stopped for the routine request, so a change with no sign at all goes unseen until it is next dialled.
+A device that describes itself only while stopped was not yet [stopped for the routine request](unconfirmed-for-too-long.md).
 A concentrator keeps no configuration over a restart, so a push device is then out of the estimates until it sends one.
 
 **Tests.** `tests/devices/session_test.cpp`, and `tests/known/test_fixed_devices.py`.

@@ -12,7 +12,7 @@
 
 **It didn't cover `restart`**, which still left the device out of 41 estimates. That command replaces the program in place, with no orderly end, and the first test used SIGTERM. A concentrator now ends in good order first. Other roles restart as before.
 
-**What is left.** A concentrator that was down across a change marks up to a minute on each side of its absence as conflicts, though another path saw the change.
+**What is left.** A concentrator that was down across a change marks up to a minute on each side of its absence as conflicts, though another path saw the change, unless [the data place it](return-spoils-good-frames.md).
 
 **Tests.** `test_restarted_concentrators_go_on_with_a_pushing_device_and_mark_what_they_misread`, and `test_a_rolling_restart_keeps_a_pushing_device_in_the_estimates`, which was seen to fail before the second fix.
 

@@ -4,6 +4,7 @@
 #include "concentrator/frame_age.hpp"
 #include "concentrator/region.hpp"
 #include "support/known.hpp"
+#include "wire/whole_seconds.hpp"
 
 namespace meridian::testing {
 namespace {
@@ -326,6 +327,22 @@ TEST(DeviceClock, AnOutageDoesNotHideThatOneIsALittleBehind) {
       ASSERT_TRUE(error == 0s ? delay_ms > 2000 : std::chrono::abs(delay_ms * 1ms + error) < 20ms)
           << delay_ms;
     }
+  }
+}
+
+TEST(DeviceClock, NoWaitInASpoolIsStoredLikeAClockThatIsSecondsBehind) {
+  for (const bool timed : {true, false}) {
+    SCOPED_TRACE(timed);
+    Trial trial(timed);
+    trial.cut_uplink();
+    trial.world.run_for(15s);
+    trial.station(1).measuring = false;
+    trial.world.run_for(timed ? 1s : 11s);
+    trial.world.mend_all();
+    trial.expect_all_acknowledged(1);
+    ASSERT_GE(trial.first_delays_ms.size(), 900U);
+    for (const auto& [slot, delay_ms] : trial.first_delays_ms)
+      ASSERT_EQ(wire::whole_seconds_in(delay_ms), 0) << delay_ms;
   }
 }
 

@@ -43,6 +43,12 @@ struct SessionTest : ::testing::Test {
   void receive_data(int count, std::uint16_t status = 0) {
     for (int i = 0; i < count; ++i) receive(sample_frame(stream, noon, sample_data(status)));
   }
+  void receive_both(int count, std::uint16_t first_status, std::uint16_t second_status) {
+    Bytes frame;
+    encode_data(frame, stream, c37118::stamp_of(noon, stream.time_base),
+                std::vector{sample_data(first_status), sample_data(second_status)});
+    for (int i = 0; i < count; ++i) receive(frame);
+  }
   [[nodiscard]] static std::vector<long> right(std::size_t count) { return std::vector<long>(count, 1320); }
 
   c37118::Configuration stream = sample_stream(7, {.float_phasors = false});
@@ -476,6 +482,118 @@ TEST_F(SessionTest, ANewPositionIsSeldomANewConfiguration) {
   stream.data_rate = 30;
   receive_configuration();
   EXPECT_EQ(trouble, "it has a new configuration, of 30 frames a second");
+}
+
+TEST_F(SessionTest, AChangeThatIsUndoneBeforeItsConfigurationComesIsMarked) {
+  for (const int counted : {0, 1}) {
+    for (const bool another_changes : {false, true}) {
+      stream.pmus.resize(2, stream.pmus[0]);
+      stream.pmus[1].id = 8;
+      start(false);
+      receive_configuration();
+      volts.clear();
+      guesses = 0;
+      for (const double factor : {2.0, 0.5}) {
+        receive_both(5, configuration_changing, 0);
+        stream.pmus[0].phasors[0].scale *= factor;
+        stream.pmus[0].change_count += counted;
+        if (another_changes && factor > 1) stream.pmus[1].phasors[0].scale *= 2;
+        receive_both(10, 0, 0);
+      }
+      receive_configuration();
+      EXPECT_EQ(volts, right(15));
+      EXPECT_EQ(guesses, 15);
+    }
+  }
+}
+
+TEST_F(SessionTest, OnePmusNewConfigurationExplainsNoOthersAnnouncement) {
+  stream.pmus.resize(2, stream.pmus[0]);
+  stream.pmus[1].id = 8;
+  start(false);
+  receive_configuration();
+  receive_both(5, configuration_changing, configuration_changing);
+  stream.pmus[1].phasors[0].scale *= 2;
+  receive_both(5, configuration_changing, 0);
+  receive_configuration();
+  receive_both(5, configuration_changing, 0);
+  stream.pmus[0].phasors[0].scale *= 2;
+  receive_both(5, 0, configuration_changing);  // Nor does a rise hide a fall.
+  EXPECT_EQ(session->frames_held(), 5U);
+  receive_configuration();
+  EXPECT_EQ(volts, right(20));
+
+  receive_both(5, configuration_changing, configuration_changing);
+  stream.pmus[0].phasors[0].scale *= 2;
+  receive_configuration();
+  receive_both(5, 0, 0);
+  EXPECT_EQ(volts, right(30)) << "a PDC may announce one PMU's change in all";
+}
+
+TEST_F(SessionTest, AChangeThatClearlyFellInAGapPutsNoFrameInDoubt) {
+  const c37118::Configuration before = stream;
+  for (const int changes_at : {2, 5, 7}) {
+    stream = before;
+    memory.reset();
+    start(false);
+    receive_configuration();
+    volts.clear();
+    for (int index = 0; index < 10; ++index) {
+      if (index == 5) memory = session->memory();
+      if (index == 5) start(false);
+      if (index == changes_at) stream.pmus[0].phasors[0].scale *= 1.1;
+      receive_data(1);
+    }
+    receive_configuration();
+    EXPECT_EQ(volts == right(10), changes_at == 5);
+    EXPECT_EQ(std::ranges::count(volts, 1320), 10) << "each has its right reading, if not alone";
+  }
+}
+
+TEST_F(SessionTest, AnUnannouncedChangeIsMarkedThoughAConfigurationIsLost) {
+  start(false);
+  receive_configuration();
+  stream.pmus[0].phasors[0].scale *= 2;
+  receive_data(2 * 3600);
+  receive_configuration();
+  EXPECT_EQ(std::ranges::count(volts, 1320), 2 * 3600);
+}
+
+TEST_F(SessionTest, ADeviceThatAnswersNoRoutineRequestIsStoppedOnceAMinute) {
+  start(true);
+  receive_configuration();
+  const auto stops_in = [&](Duration span) {
+    commands.clear();
+    for (const Duration end = now + span; now < end; session->on_tick(now)) {
+      receive_data(30);
+      if (std::ranges::count(commands, Command::stop) > 0) return true;
+    }
+    return false;
+  };
+  EXPECT_FALSE(stops_in(55s));
+  EXPECT_TRUE(stops_in(15s));
+}
+
+TEST_F(SessionTest, ASuccessorKnowsThatTheStreamWasAPdcs) {
+  start(false);
+  for (const std::size_t count : {2, 1}) {
+    stream.pmus.resize(count, sample_pmu(8));
+    receive_configuration();
+  }
+  memory = session->memory();
+  start(false);
+  EXPECT_TRUE(session->has_had_several());
+}
+
+TEST(StationSplit, APdcsLastPmuIsNotTakenForTheStationThatHasTheStreamsId) {
+  c37118::Configuration stream = sample_stream(1);
+  stream.pmus = {sample_pmu(4)};
+  const auto has_it = [&](const std::vector<WantedStation>& wanted, bool has_had_several) {
+    return StationSplit(stream, wanted, [](const std::string&) {}, {}, has_had_several).has(1);
+  };
+  EXPECT_TRUE(has_it({{1}}, false));
+  EXPECT_FALSE(has_it({{1}}, true));
+  EXPECT_FALSE(has_it({{1}, {4}}, false));
 }
 
 TEST(Splitter, ADamagedSizeHoldsBackNoSoundFrame) {

@@ -128,8 +128,8 @@ class Agent {
                 {.on_configuration =
                      [this, wanted = devices::WantedStation{id_, address_in(options).pmu_id}](
                          const c37118::Configuration& stream) {
-                       split_.emplace(stream, std::span(&wanted, 1), complain,
-                                      std::exchange(stream_, stream));
+                       split_.emplace(stream, std::span(&wanted, 1), complain, std::exchange(stream_, stream),
+                                      reader_.has_had_several());
                        session_changed_ = true;
                      },
                  .on_data = [this](const c37118::Header& header, ByteView frame,

@@ -49,6 +49,7 @@ class DeviceReader {
   [[nodiscard]] Session::Memory memory() const { return session_.memory(); }
   void recall(const Session::Memory& memory, bool unbroken) { session_.recall(memory, unbroken); }
   [[nodiscard]] bool has_inherited_a_port() const { return inherited_.datagrams.descriptor() >= 0; }
+  [[nodiscard]] bool has_had_several() const { return session_.has_had_several(); }
   [[nodiscard]] std::size_t frames_held() const { return session_.frames_held(); }
   [[nodiscard]] std::size_t frames_unconfirmed() const { return session_.frames_unconfirmed(); }
 

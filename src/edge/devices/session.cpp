@@ -2,9 +2,9 @@
 
 #include <set>
 
-#include "c37118/big_endian.hpp"
 #include "c37118/data.hpp"
 #include "c37118/splitter.hpp"
+#include "devices/change_evidence.hpp"
 #include "grid/model.hpp"
 
 namespace meridian::devices {
@@ -26,9 +26,12 @@ constexpr Duration unanswered_max = 20s;  // While data come. A new connection m
 constexpr Duration trifle_interval = 10min;
 constexpr Duration ours_within = 500ms;
 constexpr Duration unconfigured_max = 7s;  // Time to ask for each type twice.
-// A device that takes no commands repeats its configuration once a minute.
-constexpr double kept_seconds = 65;
-constexpr std::size_t kept_bytes_max = 128 << 20;  // That long of 1,000 ordinary stations.
+// Then a routine request is worth a stop, while the frames that its answer may put in doubt are still kept.
+constexpr Duration unconfirmed_max = 60s;
+// A device that takes no commands repeats its configuration once a minute. That may be lost once, or be of a
+// kind that must come twice.
+constexpr double kept_seconds = 130;
+constexpr std::size_t kept_bytes_max = 128 << 20;  // A minute of 1,000 ordinary stations.
 constexpr std::size_t held_bytes_least = 16 << 20;
 
 Command request_for(FrameType type) {
@@ -37,21 +40,16 @@ Command request_for(FrameType type) {
                                    : Command::send_cfg3;
 }
 
+template <class Frames>
+std::vector<ByteView> frames_of(const Frames& frames) {
+  std::vector<ByteView> views;
+  views.reserve(frames.size());
+  for (const Session::Kept& kept : frames) views.emplace_back(kept.frame);
+  return views;
+}
+
 bool read_alike(const c37118::Configuration& left, const c37118::Configuration& right) {
   return left.time_base == right.time_base && std::ranges::equal(left.pmus, right.pmus, c37118::reads_like);
-}
-
-std::vector<std::size_t> status_offsets_of(const c37118::Configuration& configuration) {
-  std::vector<std::size_t> offsets;
-  offsets.reserve(configuration.pmus.size());
-  std::size_t offset = c37118::header_bytes;
-  for (const c37118::Pmu& pmu : configuration.pmus)
-    offsets.push_back(std::exchange(offset, offset + c37118::block_bytes(pmu)));
-  return offsets;
-}
-
-bool announces(ByteView frame, std::size_t status_offset) {
-  return (c37118::load<std::uint16_t>(&frame[status_offset]) & c37118::status::configuration_changing) != 0;
 }
 
 }  // namespace
@@ -87,7 +85,8 @@ Session::Memory Session::memory() const {
   return {configuration_ ? c37118::encode_configuration_frames(*configuration_, {}) : Bytes{},
           unconfirmed(),
           {held_.begin(), held_.end()},
-          passed_a_step_};
+          passed_a_step_,
+          has_had_several_};
 }
 
 void Session::recall(const Memory& memory, bool unbroken) {
@@ -96,6 +95,7 @@ void Session::recall(const Memory& memory, bool unbroken) {
                              [](const Kept& kept) { return c37118::read_header(kept.frame).has_value(); }))
       throw Malformed("a frame is damaged");
   }
+  has_had_several_ = memory.has_had_several;
   c37118::Splitter().feed(memory.configuration, [&](const c37118::Header&, ByteView frame) {
     if (auto configuration = reader_.read(frame)) adopt(std::move(*configuration));
   });
@@ -103,7 +103,7 @@ void Session::recall(const Memory& memory, bool unbroken) {
     if (kept.frame.size() != data_frame_bytes_) continue;
     unconfirmed_.insert(unconfirmed_.end(), kept.frame.begin(), kept.frame.end());
     unconfirmed_at_.push_back(kept.arrival);
-    changes_announced_ = changes_announced_in(kept.frame);
+    announcements_.take(kept.frame);
     steps_.take(kept.frame);
   }
   for (const Kept& kept : memory.held) hold(kept);
@@ -189,7 +189,7 @@ bool Session::takes_over(Duration now, const c37118::Configuration& lesser) {
   }
   if (unused.counted_at && now - *unused.counted_at <= answer_patience) return false;
   unused.counted_at = now;
-  const bool is_gone = to_seconds(now - taken_up_at_) > 2 * kept_seconds;  // The kind in use.
+  const bool is_gone = to_seconds(now - taken_up_at_) > kept_seconds;  // The kind in use.
   return ++unused.in_a_row >= 2 && (unused.is_news || is_gone);
 }
 
@@ -206,15 +206,22 @@ void Session::take_up(Duration now, c37118::Configuration next) {
 
   const bool changed = !configuration_ || !read_alike(*configuration_, next);
   const std::size_t bytes_before = data_frame_bytes_;
-  const std::size_t first = first_held_under(next, changed);
+  const bool both_fit = bytes_before == c37118::data_frame_bytes(next);
+  std::vector<Kept> before = changed ? unconfirmed() : std::vector<Kept>{};
+  const std::vector<ByteView> fitting = both_fit ? last_held_of_size(bytes_before) : std::vector<ByteView>{};
+  // Another reader may have seen that change, and its good frames shouldn't get rivals from here.
+  const bool is_in_gap = changed && hold_ == Hold::gap && both_fit && fitting.size() == held_.size() &&
+                         is_rescaled_between(*configuration_, next, frames_of(before), fitting);
+  const std::size_t undone = both_fit ? frames_before_an_undoing(*configuration_, next, fitting) : 0;
+  const std::size_t first = std::max(first_held_under(next, changed, is_in_gap),
+                                     undone > 0 ? held_.size() - fitting.size() + undone : 0);
   // The held frames before those were made under the old configuration, the new one, or one in between.
   std::vector<Kept> doubted(held_.begin(), held_.begin() + static_cast<std::ptrdiff_t>(first));
   for (Kept& kept : doubted) kept.arrival.may_be_misread = true;
-  if (changed) hand_on_again(doubted, Fit::first);
-  std::vector<Kept> before = changed ? unconfirmed() : std::vector<Kept>{};
-  const auto count = &c37118::Pmu::change_count;
-  if (changed || !std::ranges::equal(configuration_->pmus, next.pmus, {}, count, count))
-    changed_while_announced_ |= configuration_ && changes_announced_ > 0;
+  // Two copies show no doubt of a PMU that reads the same under both.
+  const bool go_under_both = changed && undone == 0;
+  if (go_under_both) hand_on_again(doubted, Fit::first);
+  if (configuration_) announcements_.note(*configuration_, next);
   if (changed || next.type != configuration_->type || next.data_rate != configuration_->data_rate ||
       now - adopted_at_ > trifle_interval) {
     adopted_at_ = now;
@@ -229,11 +236,14 @@ void Session::take_up(Duration now, c37118::Configuration next) {
   const bool is_placed =
       hold_ == Hold::change || hold_ == Hold::jump || (hold_ == Hold::gap && first < held_.size());
   const bool stepped = std::exchange(passed_a_step_, false);
-  if (bytes_before != data_frame_bytes_ || (is_placed && !stepped)) before.clear();
+  if (!both_fit || is_in_gap || (is_placed && !stepped)) before.clear();
+  if (const std::size_t forgotten = std::exchange(forgotten_, 0); forgotten > 0 && !before.empty())
+    handlers_.on_trouble(
+        fmt::format("{} of its frames may be misread, and are too old to be marked", forgotten));
   if (changed)
-    announced_ = hold_ == Hold::none && changes_announced_ > 0 && !stepped ? std::exchange(before, {})
-                                                                           : std::vector<Kept>{};
-  if (changed && bytes_before == data_frame_bytes_) {
+    announced_ = hold_ == Hold::none && announcements_.count() > 0 && !stepped ? std::exchange(before, {})
+                                                                               : std::vector<Kept>{};
+  if (go_under_both && both_fit) {
     before.insert(before.end(), doubted.begin(), doubted.end());
   } else {
     doubt(doubted, Fit::guess);
@@ -251,16 +261,22 @@ void Session::take_up(Duration now, c37118::Configuration next) {
   unconfirmed_at_.clear();
 }
 
+std::vector<ByteView> Session::last_held_of_size(std::size_t bytes) const {
+  auto first = held_.end();
+  while (first != held_.begin() && std::prev(first)->frame.size() == bytes) --first;
+  return frames_of(std::ranges::subrange(first, held_.end()));
+}
+
 // Only the frames since the last sign of a change are surely of a new configuration.
-std::size_t Session::first_held_under(const c37118::Configuration& configuration, bool changed) const {
+std::size_t Session::first_held_under(const c37118::Configuration& configuration, bool changed,
+                                      bool is_in_gap) const {
   const std::size_t bytes = c37118::data_frame_bytes(configuration);
-  std::size_t first = held_.size();
-  while (first > 0 && held_[first - 1].frame.size() == bytes) --first;
+  const std::size_t first = held_.size() - last_held_of_size(bytes).size();
   if (!changed) return first;
 
   // Where a frame can be kept under both configurations, a doubt loses nothing, and any sign raises it.
   const bool both_fit = bytes == data_frame_bytes_;
-  const std::vector<std::size_t> offsets = status_offsets_of(configuration);
+  const std::vector<std::size_t> offsets = block_offsets_of(configuration);
   StepDetector steps(configuration);
   // An announcement that stood as the frames took their new size was of that change, however long it lasts.
   std::set<std::size_t> explained;
@@ -279,7 +295,8 @@ std::size_t Session::first_held_under(const c37118::Configuration& configuration
     if (i > first && (std::ranges::any_of(offsets, falls) || step == Step::exchange || (both_fit && doubts)))
       last_sign = i;
   }
-  const bool unplaced = hold_ == Hold::gap || (handlers_.send && held_before_dial_ == held_.size());
+  const bool unplaced =
+      (hold_ == Hold::gap && !is_in_gap) || (handlers_.send && held_before_dial_ == held_.size());
   if (both_fit && unplaced && (!last_sign || handlers_.send)) return held_.size();
   return last_sign.value_or(first);
 }
@@ -319,7 +336,8 @@ void Session::adopt(c37118::Configuration configuration) {
     unconfirmed_at_.clear();
   }
   configuration_ = std::move(configuration);
-  status_offsets_ = status_offsets_of(*configuration_);
+  has_had_several_ |= configuration_->pmus.size() > 1;
+  announcements_.adopt(*configuration_);
   data_frame_bytes_ = c37118::data_frame_bytes(*configuration_);
   steps_ = StepDetector(*configuration_);
   handlers_.on_configuration(*configuration_);
@@ -335,7 +353,7 @@ void Session::release_held(Duration now, std::size_t first) {
       first < held_.size() && held_.back().arrival.live && now - held_.back().arrival.at < answer_patience;
   if (last_is_live) release(held_.back(), true);
   for (std::size_t i = first; i < held_.size(); ++i) {
-    changes_announced_ = changes_announced_in(held_[i].frame);
+    announcements_.take(held_[i].frame);
     steps_.take(held_[i].frame);
     if (!last_is_live || i + 1 < held_.size()) release(held_[i], false);
   }
@@ -358,6 +376,7 @@ void Session::hand_on(Duration now, const c37118::Header& header, ByteView frame
   if (unconfirmed_.size() > bytes_to_keep(frame.size())) {
     unconfirmed_.erase(unconfirmed_.begin(), unconfirmed_.begin() + std::ssize(frame));
     unconfirmed_at_.pop_front();
+    ++forgotten_;
   }
 }
 
@@ -377,21 +396,19 @@ bool Session::has_quickened(const c37118::Header& header) {
 
 Session::Hold Session::reason_to_hold(Duration now, const c37118::Header& header, ByteView frame, Step step) {
   if (frame.size() != data_frame_bytes_) {
-    changes_announced_ = 0;
+    announcements_.clear();
     handlers_.on_trouble("its data frames don't have the size that its configuration gives");
     return Hold::change;
   }
-  const std::size_t announced = changes_announced_in(frame);
-  const std::size_t before = std::exchange(changes_announced_, announced);
-  const bool has_new_configuration = announced != before && std::exchange(changed_while_announced_, false);
+  const Announcements::Edges edges = announcements_.take(frame);
   // The standard sets the bit before a change and clears it at the change; some devices set it at the change
   // or after. So either edge is a reason to ask. One that can't be asked must be waited for, unless it has
   // sent the new configuration already.
-  if (announced < before && (handlers_.send || !has_new_configuration)) return Hold::change;
+  if (edges.fall && (handlers_.send || !edges.is_explained)) return Hold::change;
   if (step == Step::exchange) return Hold::change;
   if (has_quickened(header)) return Hold::announcement;
   if (!handlers_.send) return Hold::none;
-  if (announced > before) return step == Step::jump ? Hold::change : Hold::announcement;
+  if (edges.rise) return step == Step::jump ? Hold::change : Hold::announcement;
   if (step == Step::none || (jump_held_at_ && now - *jump_held_at_ < jump_interval)) return Hold::none;
   jump_held_at_ = now;
   return Hold::jump;
@@ -405,7 +422,7 @@ void Session::on_data(Duration now, const c37118::Header& header, ByteView frame
   // Some devices send the new configuration just before they switch and clear the bit. Others set the bit as
   // they switch.
   if (const std::vector<Kept> frames = std::exchange(announced_, {});
-      !frames.empty() && fits && changes_announced_in(frame) >= changes_announced_)
+      !frames.empty() && fits && announcements_.count_in(frame) >= announcements_.count())
     doubt(frames, Fit::second);
   if (!fits || now - asked_at_ > jump_patience) let_jump_pass(now);
   if (hold_ == Hold::none) {
@@ -426,9 +443,7 @@ std::size_t Session::bytes_to_keep(std::size_t frame_bytes) const {
 }
 
 void Session::hold(Kept kept) {
-  // The awaited configuration may be lost once, or be of a kind that must come twice.
-  const std::size_t held_bytes_max =
-      std::clamp(2 * bytes_to_keep(kept.frame.size()), held_bytes_least, kept_bytes_max);
+  const std::size_t held_bytes_max = std::max(bytes_to_keep(kept.frame.size()), held_bytes_least);
   for (held_bytes_ += held_.emplace_back(std::move(kept)).frame.size(); held_bytes_ > held_bytes_max;
        held_.pop_front()) {
     held_bytes_ -= held_.front().frame.size();
@@ -440,8 +455,9 @@ void Session::hold(Kept kept) {
 
 void Session::ask(Duration now) {
   // Some devices describe themselves only while they are stopped. The three commands go together, so the
-  // stream hardly pauses. A routine request is no reason to risk a frame.
-  const bool stops = handlers_.is_ours_alone && hold_ != Hold::none && asks_ > 0 && data_since_ask_;
+  // stream hardly pauses. A routine request is seldom a reason to risk a frame.
+  const bool is_needed = hold_ != Hold::none || now - taken_up_at_ > unconfirmed_max;
+  const bool stops = handlers_.is_ours_alone && is_needed && asks_ > 0 && data_since_ask_;
   asked_at_ = now;
   data_since_ask_ = false;
   if (stops) command(Command::stop);
@@ -463,10 +479,6 @@ void Session::command(Command what) const {
 
 std::size_t Session::rank_of(FrameType type) const {
   return std::ranges::find(types_, type) - types_.begin();
-}
-
-std::size_t Session::changes_announced_in(ByteView frame) const {
-  return std::ranges::count_if(status_offsets_, [&](std::size_t offset) { return announces(frame, offset); });
 }
 
 }  // namespace meridian::devices

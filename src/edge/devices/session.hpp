@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/codec.hpp"
+#include "devices/announcements.hpp"
 #include "devices/step_detector.hpp"
 
 namespace meridian::devices {
@@ -52,7 +53,8 @@ class Session {
     Bytes configuration;  // As a frame. Empty if there is none yet.
     std::vector<Kept> unconfirmed, held;
     bool passed_a_step = false;
-    MERIDIAN_FIELDS(configuration, unconfirmed, held, passed_a_step)
+    bool has_had_several = false;
+    MERIDIAN_FIELDS(configuration, unconfirmed, held, passed_a_step, has_had_several)
   };
 
   // `now` here is any time that never steps.
@@ -76,6 +78,8 @@ class Session {
   [[nodiscard]] bool is_silent(Duration now) const;
   // On this connection.
   [[nodiscard]] bool is_configured() const { return is_configured_; }
+  // Whether any of its configurations so far has had more than one PMU.
+  [[nodiscard]] bool has_had_several() const { return has_had_several_; }
   // Of a data frame that is being handed on.
   [[nodiscard]] Instant time_of(const c37118::Header& header) const {
     return c37118::time_of(header.stamp, configuration_->time_base);
@@ -104,7 +108,9 @@ class Session {
   void hand_on(Duration now, const c37118::Header& header, ByteView frame, Arrival arrival);
   void release_held(Duration now, std::size_t first);
   void doubt(std::span<const Kept> frames, Fit fit);
-  [[nodiscard]] std::size_t first_held_under(const c37118::Configuration& configuration, bool changed) const;
+  [[nodiscard]] std::size_t first_held_under(const c37118::Configuration& configuration, bool changed,
+                                             bool is_in_gap) const;
+  [[nodiscard]] std::vector<ByteView> last_held_of_size(std::size_t bytes) const;
   void hand_on_again(std::span<const Kept> frames, Fit fit);
   [[nodiscard]] std::vector<Kept> unconfirmed() const;
   void hold(Kept kept);
@@ -116,7 +122,6 @@ class Session {
   void ask_for_better(Duration now, c37118::FrameType than);
   void command(c37118::Command what) const;
   [[nodiscard]] std::size_t rank_of(c37118::FrameType type) const;
-  [[nodiscard]] std::size_t changes_announced_in(ByteView frame) const;
 
   std::uint16_t stream_id_;
   std::vector<c37118::FrameType> types_;  // Best first.
@@ -137,10 +142,9 @@ class Session {
   Duration taken_up_at_{};
   bool is_configured_ = false;
   bool goes_on_unbroken_ = false;
-  std::vector<std::size_t> status_offsets_;
+  bool has_had_several_ = false;
   std::size_t data_frame_bytes_ = 0;
-  std::size_t changes_announced_ = 0;
-  bool changed_while_announced_ = false;
+  Announcements announcements_;
 
   StepDetector steps_;
   bool passed_a_step_ = false;  // Since the last configuration came.
@@ -159,6 +163,7 @@ class Session {
   // The frames handed on since the last configuration came, end to end, and when each was read.
   std::deque<std::uint8_t> unconfirmed_;
   std::deque<Arrival> unconfirmed_at_;
+  std::size_t forgotten_ = 0;  // So many came before those.
   bool data_since_ask_ = false;
   std::size_t asks_ = 0;  // Unanswered.
   Duration asked_at_{}, asked_for_better_at_{}, progress_at_{}, adopted_at_{};

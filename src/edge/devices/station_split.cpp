@@ -8,11 +8,17 @@ namespace meridian::devices {
 
 StationSplit::StationSplit(const c37118::Configuration& stream, std::span<const WantedStation> stations,
                            const std::function<void(const std::string& cause)>& on_trouble,
-                           const std::optional<c37118::Configuration>& before) {
+                           const std::optional<c37118::Configuration>& before, bool has_had_several) {
   const bool alone = stream.pmus.size() == 1;
+  // A lone device's PMU may go by another id than its stream. The last that is left of a PDC's is no such
+  // one.
+  const bool is_lone_device =
+      alone && !has_had_several && std::ranges::none_of(stations, [&](const WantedStation& other) {
+        return !other.pmu_id && other.station == stream.pmus[0].id;
+      });
   for (const auto& [station, pmu_id] : stations) {
     const std::uint16_t id =
-        pmu_id.value_or(alone && stream.stream_id == station ? stream.pmus[0].id : station);
+        pmu_id.value_or(is_lone_device && stream.stream_id == station ? stream.pmus[0].id : station);
     if (const auto count = std::ranges::count(stream.pmus, id, &c37118::Pmu::id); count != 1) {
       on_trouble(
           fmt::format("its stream has {} PMUs with the id {}{}", count, id,
@@ -33,7 +39,7 @@ StationSplit::StationSplit(const c37118::Configuration& stream, std::span<const 
     }
   }
   if (!before || c37118::data_frame_bytes(*before) != c37118::data_frame_bytes(stream)) return;
-  const StationSplit earlier(*before, stations, [](const std::string&) {});
+  const StationSplit earlier(*before, stations, [](const std::string&) {}, {}, alone && has_had_several);
   for (Part& part : parts_) part.is_new = !earlier.has(part.configuration->station);
   std::ranges::copy_if(earlier.parts_, std::back_inserter(departed_),
                        [&](const Part& part) { return !has(part.configuration->station); });

@@ -21,10 +21,11 @@ struct WantedStation {
 class StationSplit {
  public:
   // Stations that the stream lacks, or that are past the limits, go to `on_trouble` and are left out.
-  // `before` is the stream's configuration before this one, if it had any.
+  // `before` is the stream's configuration before this one, if it had any. `has_had_several` if
+  // any of its configurations had more than one PMU.
   StationSplit(const c37118::Configuration& stream, std::span<const WantedStation> stations,
                const std::function<void(const std::string& cause)>& on_trouble,
-               const std::optional<c37118::Configuration>& before = {});
+               const std::optional<c37118::Configuration>& before = {}, bool has_had_several = false);
 
   [[nodiscard]] bool has(StationId station) const;
   // `frame` has the size that the configuration gives. The view passed on lasts only for the call.

@@ -34,7 +34,7 @@ StampVerdict judge_stamp(Duration delay, const FrameAge& age);
 
 // The delay to archive. Readers tell a clock that is a little behind by its steady delay, and a frame's wait
 // in a spool or a hold would hide that. So one that was already late when it was made keeps only that
-// lateness.
+// lateness. Any other's wait is rounded up if it would look like a clock that is whole seconds behind.
 Duration telling_delay(Duration delay, const FrameAge& age, Duration wait);
 
 // Finds the ages of one connection's frames. `steady` is this machine's steady clock.

@@ -230,6 +230,7 @@ void PlainDevices::start_reading(const std::string& name, Stream& stream) {
               [this, &name, &stream](const c37118::Configuration& configuration) {
                 memories_.note_configuration(name);
                 stream.configuration_before = std::exchange(stream.configuration, configuration);
+                stream.has_had_several |= stream.reader->has_had_several();
                 bind_stations(name, stream);
               },
           .on_data =
@@ -281,8 +282,9 @@ void PlainDevices::bind_stations(const std::string& name, Stream& stream) {
     const auto complain = [&](const std::string& cause) {
       if (!binding.is_past) log::warn("device {}: {}", name, stream.split_trouble = cause);
     };
-    binding.split = std::make_shared<devices::StationSplit>(*stream.configuration, binding.stations, complain,
-                                                            stream.configuration_before);
+    binding.split =
+        std::make_shared<devices::StationSplit>(*stream.configuration, binding.stations, complain,
+                                                stream.configuration_before, stream.has_had_several);
   }
 }
 

@@ -65,6 +65,7 @@ class PlainDevices {
     std::optional<Instant> wish_changed_at;
     bool was_asked_last = false;  // For its configuration, as it is about to be let go.
     std::optional<c37118::Configuration> configuration, configuration_before;
+    bool has_had_several = false;  // PMUs, as any of its readers here knew.
     std::string split_trouble;
     std::optional<devices::DeviceReader> reader;
   };

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "site/history.hpp"
+#include "wire/whole_seconds.hpp"
 
 namespace meridian::archive {
 namespace {
@@ -54,14 +55,10 @@ std::optional<std::pair<std::size_t, std::size_t>> second_around(const Block& bl
   return std::pair{first, last};
 }
 
-// A locked clock can only be wrong by whole seconds, as after a leap second. The same whole number of them,
-// and an ordinary link's delay, then shows in frame after frame. A backlog's delays fall as it drains.
+// The same whole number of seconds shows in frame after frame. A backlog's delays mostly fall as it drains,
+// and a concentrator that knows of the wait stores none that look so.
 bool is_whole_seconds_late(const Block& block, std::size_t index, SlotRate rate) {
-  const auto seconds_late = [&](std::size_t at) {
-    constexpr int early_max_ms = 20, link_max_ms = 200;
-    const int delay_ms = block[at].delay_ms + early_max_ms;
-    return delay_ms % 1000 <= early_max_ms + link_max_ms ? delay_ms / 1000 : 0;
-  };
+  const auto seconds_late = [&](std::size_t at) { return wire::whole_seconds_in(block[at].delay_ms); };
   const int seconds = seconds_late(index);
   return seconds > 0 &&
          second_around(block, index, rate, [&](std::size_t at) { return seconds_late(at) == seconds; });

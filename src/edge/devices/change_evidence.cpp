@@ -1,0 +1,78 @@
+#include "devices/change_evidence.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+
+#include "devices/announcements.hpp"
+#include "devices/step_detector.hpp"
+
+namespace meridian::devices {
+namespace {
+
+// As logarithms of ratios. A voltage can move by less than the first between any two moments.
+constexpr double rescaling_least = 0.05;
+constexpr double miss_share_max = 1.0 / 3;
+
+}  // namespace
+
+bool is_rescaled_between(const c37118::Configuration& old, const c37118::Configuration& next,
+                         std::span<const ByteView> before, std::span<const ByteView> after) {
+  const std::vector<std::size_t> offsets = block_offsets_of(old);
+  if (before.empty() || after.empty() || old.time_base != next.time_base || offsets != block_offsets_of(next))
+    return false;
+  for (std::size_t index = 0; index < offsets.size(); ++index) {
+    const c37118::Pmu &was = old.pmus[index], &is = next.pmus[index];
+    if (c37118::reads_like(was, is)) continue;
+    if (was.format != is.format || was.phasors.size() != is.phasors.size()) return false;
+    const c37118::BlockLayout layout(is);
+    const auto shows_it = [&](std::size_t phasor) {
+      const double rescaling =
+          std::log(std::abs(c37118::phasor_factor(was, phasor) / c37118::phasor_factor(is, phasor)));
+      // False for a phasor that is zero or has no value.
+      const auto moves_by = [&](ByteView from, ByteView to, double expected) {
+        const auto size_in = [&](ByteView frame) {
+          return std::abs(c37118::RawBlock(layout, frame.subspan(offsets[index])).unscaled_phasor(phasor));
+        };
+        return std::abs(std::log(size_in(to) / size_in(from)) - expected) <
+               miss_share_max * std::abs(rescaling);
+      };
+      const auto is_level = [&](std::span<const ByteView> run) {
+        return std::ranges::all_of(run, [&](ByteView frame) { return moves_by(run.front(), frame, 0); });
+      };
+      return std::abs(rescaling) >= rescaling_least && moves_by(before.back(), after.front(), rescaling) &&
+             is_level(before) && is_level(after);
+    };
+    if (std::ranges::none_of(std::views::iota(std::size_t{0}, is.phasors.size()), shows_it)) return false;
+  }
+  return true;
+}
+
+std::size_t frames_before_an_undoing(const c37118::Configuration& old, const c37118::Configuration& next,
+                                     std::span<const ByteView> frames) {
+  const std::vector<std::size_t> offsets = block_offsets_of(next);
+  if (offsets != block_offsets_of(old)) return 0;
+  std::size_t count = 0;
+  for (std::size_t index = 0; index < offsets.size(); ++index) {
+    const c37118::Pmu& pmu = next.pmus[index];
+    if (!c37118::reads_like(old.pmus[index], pmu)) continue;
+    // Either sign alone is too little: the grid jumps too, and a PDC may raise all bits for one PMU.
+    const bool has_changed_twice =
+        static_cast<std::uint16_t>(pmu.change_count - old.pmus[index].change_count) > 1;
+    const auto falls_at = [&](std::size_t at) {
+      return announces(frames[at - 1], offsets[index]) && !announces(frames[at], offsets[index]);
+    };
+    if (!has_changed_twice &&
+        std::ranges::none_of(frames, [&](ByteView frame) { return announces(frame, offsets[index]); }))
+      continue;
+    StepDetector steps(c37118::Configuration{.pmus = {pmu}});
+    for (std::size_t at = 0; at < frames.size(); ++at) {
+      const bool jumps = steps.take(frames[at].subspan(offsets[index] - c37118::header_bytes)) != Step::none;
+      if (at > 0 && (has_changed_twice ? jumps || falls_at(at) : jumps && falls_at(at)))
+        count = std::max(count, at);
+    }
+  }
+  return count;
+}
+
+}  // namespace meridian::devices

@@ -1,0 +1,20 @@
+#pragma once
+
+// What a stream's data show of when it changed between two configurations whose frames have one size. All
+// the frames given here have that size.
+
+#include "c37118/configuration.hpp"
+
+namespace meridian::devices {
+
+// Whether the change surely fell between the two runs of frames. It did if, in every PMU that has changed,
+// some phasor's counts have moved by its new scale there, and by nothing like it within either run.
+bool is_rescaled_between(const c37118::Configuration& old, const c37118::Configuration& next,
+                         std::span<const ByteView> before, std::span<const ByteView> after);
+
+// How many of the first frames may be of a third configuration, which has come and gone unseen. That shows
+// in a PMU that reads the same under both, and yet gave signs of a change.
+std::size_t frames_before_an_undoing(const c37118::Configuration& old, const c37118::Configuration& next,
+                                     std::span<const ByteView> frames);
+
+}  // namespace meridian::devices
