@@ -7,6 +7,7 @@ import math
 import selectors
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -44,6 +45,7 @@ FUTURE_MAX_S = 2.0
 STEP_BACK_WAITED_MAX_S = 12.0
 REPORTS_MAX = 64
 TICK_S = 0.004
+CREDENTIAL_LOOK_S = 0.25
 
 log = logging.getLogger("meridian")
 
@@ -74,6 +76,7 @@ class Source:
     bus: NDArray[np.int32] = field(default_factory=lambda: np.empty(0, np.int32))
     clock_offset_s: float | None = None  # The gateway's time less our steady clock.
     clock_sampled: float = 0
+    credential_time: int = 0  # Of the file, as it was dialled.
 
 
 class Subscription:
@@ -119,6 +122,7 @@ class Subscription:
         self._last_news = self._last_search = self._steered = 0.0
         self._polled = 0.0  # Silence counts only up to the last look at the sockets.
         self._catching_up = False
+        self._next_credential_look = 0.0
         self._returned = 0.0  # When the caller was last given a record.
         # A gateway has taken the filter, so a bus that is unknown now is one that the model has lost.
         self._was_served = False
@@ -202,6 +206,7 @@ class Subscription:
         if gateway is None:
             return
         try:
+            source.credential_time = self._site.credential.stat().st_mtime_ns
             source.link = Link(gateway, self._site.tls())  # The credential may have been renewed.
         except OSError as error:
             self._roster.note_failure(gateway)
@@ -405,6 +410,17 @@ class Subscription:
             if not source.link and len(self._linked()) < wanted:
                 self._dial(source)
 
+    def _renew_a_standby(self, steady: float) -> None:
+        """Gateways all hang up when a certificate is retired. By then one link must have its successor."""
+        if steady < self._next_credential_look or not self._active.subscribed:
+            return
+        self._next_credential_look = steady + CREDENTIAL_LOOK_S
+        standbys = [source for source in self._linked() if source is not self._active]
+        with suppress(OSError):  # It is being replaced.
+            written = self._site.credential.stat().st_mtime_ns
+            if standbys and all(source.credential_time != written for source in self._linked()):
+                self._hang_up(standbys[0])
+
     def _move_to(self, source: Source) -> None:
         if source is not self._active:
             self._active = source
@@ -430,6 +446,7 @@ class Subscription:
         self._steered = steady
         self._return_from_the_future()
         self._overdue = self._is_overdue(running_s)
+        self._renew_a_standby(steady)
         self._keep_links(steady)
         races = {source: self._race_time(source, steady) for source in self._sources if source.protocol}
         for source, race in races.items():

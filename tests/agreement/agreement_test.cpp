@@ -130,6 +130,8 @@ TEST(Learner, FetchesWhatItMissedAcrossOneWayCuts) {
 
 TEST(Learner, SaysWhatWasDecidedWhileItWasAwayAndCanNoLongerBeHad) {
   Replicas five;
+  // A first start looks like a restart of all, of whose past nothing is known.
+  const Key before_the_start{five.replica(0).member.fence().floor() - 1, 0};
   five.gateway->freeze();
   five.world.run_for(2s);
   const Key gone = five.key_of(0);
@@ -140,7 +142,7 @@ TEST(Learner, SaysWhatWasDecidedWhileItWasAwayAndCanNoLongerBeHad) {
   five.gateway->thaw();
   five.world.run_for(2s);
   EXPECT_EQ(five.learner().decisions, (Decisions{{held, "held"}}));
-  EXPECT_EQ(five.learner().losses, std::set{gone});
+  EXPECT_EQ(five.learner().losses, (std::set{before_the_start, gone}));
 }
 
 TEST(Learner, PassesOnNoDecisionTwiceAfterAVoteFromTheFarFuture) {

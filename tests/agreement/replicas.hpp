@@ -53,10 +53,7 @@ class LearnerNode final : public world::Client {
               MERIDIAN_CHECK(
                   decisions.emplace(Key{decision.slot, decision.version}, as_text(*decision.record)).second);
             },
-            {},
-            [this](Instant, Slot slot, std::uint32_t version) {
-              if (version > 0) losses.insert({slot, version});
-            }) {}
+            {}, [this](Instant, Slot slot, std::uint32_t version) { losses.insert({slot, version}); }) {}
 
   void on_link_up(Instant now, node::Peer peer) override { learner.on_link_up(now, peer); }
   void on_link_down(Instant now, node::Peer peer) override { learner.on_link_down(now, peer); }

@@ -62,6 +62,7 @@ class MockGateway {
                   [this, &loop](const net::ConnectionPtr& made) {
                     link_.emplace(loop, made, net::Stream::Handlers{.on_message = [](ByteView) {}},
                                   net::Stream::Limits{});
+                    serials.push_back(link_->peer().serial);
                     link_->send(encode(wire::Welcome{.now = wall_clock() + ahead}));
                     link_->send(encode(wire::BusList{}));
                   }),
@@ -78,6 +79,7 @@ class MockGateway {
 
   [[nodiscard]] std::uint16_t port() const { return listener_.port(); }
   Duration ahead{};
+  std::vector<std::string> serials;  // Of the certificate of each link.
 
  private:
   std::optional<net::Stream> link_;
@@ -147,6 +149,24 @@ TEST(Subscription, ComesBackToThePresentWhenAClockThatWasAheadIsPutRight) {
   ASSERT_TRUE(mock.run_until([&] { return last.has_value(); }));
   mock.gateways.front().ahead = {};
   EXPECT_TRUE(mock.run_until([&] { return last <= wall_clock(); }));
+}
+
+TEST(Subscription, OneLinkTakesUpARenewedCertificateBeforeTheOldIsRetired) {
+  MockSite mock;
+  mock.add(true);
+  mock.add(true);
+  const Subscription subscription(mock.loop, mock.site, mock.credentials.tls(Role::viewer, "viewer"), {}, {});
+  const auto serials = [&] {
+    std::set<std::string> all;
+    for (const MockGateway& gateway : mock.gateways)
+      all.insert(gateway.serials.begin(), gateway.serials.end());
+    return all;
+  };
+  ASSERT_TRUE(mock.run_until([&] {
+    return std::ranges::none_of(mock.gateways, [](const MockGateway& one) { return one.serials.empty(); });
+  }));
+  std::ignore = mock.credentials.issue(Role::viewer, "viewer");
+  EXPECT_TRUE(mock.run_until([&] { return serials().size() == 2; }));
 }
 
 TEST(Subscription, WaitsOutASmallStepBack) {

@@ -60,6 +60,6 @@ class Link:
 
     def is_heard(self) -> bool:
         """Whether the link is still open once the node has handled all that was sent."""
-        self.send(GRADED_PONG, bytes(17))  # An estimator that has just started asks for the time first.
+        self.send(GRADED_PONG, bytes(25))  # An estimator that has just started asks for the time first.
         self.send(PING, bytes(8))
         return self.receive(PONG, GRADED_PONG) is not None

@@ -63,6 +63,22 @@ def test_estimators_that_start_with_their_clocks_ahead_never_take_the_feed_back_
     assert times == sorted(set(times)) and times[-1] < time.time() + 1
 
 
+def test_estimators_whose_clocks_most_machines_contradict_wait_though_no_station_sends(lab):
+    site = lab.simulated()
+    set_ahead = site.give_clocks(*site.role("estimator"))
+    set_ahead(60)
+    site.launch(*site.nodes)
+    feed = site.watch()
+    wait_for(lambda: any(one["by"] != "client" for one in feed.records() if one["type"] == "skipped")
+             or estimates(feed.records()), "a gateway's first record")
+    assert not estimates(feed.records())
+    set_ahead(0)
+    site.simulate()
+    wait_for(lambda: estimates(feed.records()), "estimates")
+    times = list(map(time_of, firsts(feed.records())))
+    assert times == sorted(set(times)) and times[-1] < time.time() + 1
+
+
 def test_a_gateway_that_boots_with_its_clock_ahead_leaves_no_http_stream_silent(lab):
     site = lab.wired()
     site.give_clocks("gateway-1")(3600)
@@ -161,6 +177,19 @@ def test_a_python_subscriber_does_not_take_its_own_pause_for_its_gateways_silenc
         time.sleep(1.6)
         next(feed)
     assert "gone silent" not in caplog.text
+
+
+def test_a_python_subscriber_takes_up_its_renewed_certificate_before_the_old_is_retired(lab):
+    site = lab.wired().begin()
+    with client.Subscription(client.Site.load(site.folder, "viewer")) as feed:
+        def links():
+            next(feed)
+            return {source.link for source in feed._sources if source.protocol}
+
+        wait_for(lambda: len(links()) == 2, "two links")
+        old = links()
+        site.run("credential renew", "viewer")
+        wait_for(lambda: links() - old, "a new link")
 
 
 def test_a_relay_and_pythons_archive_find_gateways_that_were_replaced_together(lab):

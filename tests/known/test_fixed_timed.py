@@ -272,3 +272,18 @@ def test_a_large_pdc_loses_none_of_its_held_frames(lab):
 
     soon(lambda: not lacking(), 35)
     promise(not lacking(), f"{lacking()} of a station's 3,000 frames are not in the archive")
+
+
+def test_retiring_a_users_old_certificate_leaves_no_gap(lab):
+    site = lab.wired(rate=60, **USUAL_TIMES).begin()
+    watches = [site.watch("--buses", "none", user="viewer") for _ in range(8)]
+    lost = 0
+    for _ in range(6):
+        site.run("credential renew", "viewer")
+        time.sleep(2)
+        start = time.time()
+        site.run("credential retire", "viewer")
+        time.sleep(1.5)
+        had = {one["time"] for one in estimates(firsts(site.feed.records()), start, start + 1)}
+        lost += sum(len(had - {one["time"] for one in estimates(watch.records())}) for watch in watches)
+        promise(lost < 4, f"eight subscribers lack {lost} estimates that another user got")

@@ -21,7 +21,7 @@ def reasons(records):
 
 def test_a_site_that_starts_with_its_clocks_ahead_and_no_stations_never_goes_back_in_time(lab):
     site = lab.simulated(**USUAL_TIMES)
-    set_ahead = site.give_clocks(*site.role("estimator"))
+    set_ahead = site.give_clocks(*site.nodes)
     set_ahead(60)
     site.launch(*site.nodes)
     feed = site.watch()
@@ -50,21 +50,6 @@ def test_estimates_go_on_while_all_disks_stall(lab):
     time.sleep(9)
     skips = reasons([one for one in firsts(site.feed.records()) if time_of(one) > start])
     promise(sum(skips.values()) < 10, f"skips: {skips}")
-
-
-def test_retiring_a_users_old_certificate_leaves_no_gap(lab):
-    site = lab.wired(rate=60, **USUAL_TIMES).begin()
-    watches = [site.watch("--buses", "none", user="viewer") for _ in range(8)]
-    lost = 0
-    for _ in range(6):
-        site.run("credential renew", "viewer")
-        time.sleep(2)
-        start = time.time()
-        site.run("credential retire", "viewer")
-        time.sleep(1.5)
-        had = {one["time"] for one in estimates(firsts(site.feed.records()), start, start + 1)}
-        lost += sum(len(had - {one["time"] for one in estimates(watch.records())}) for watch in watches)
-        promise(lost < 4, f"eight subscribers lack {lost} estimates that another user got")
 
 
 def test_an_http_subscriber_goes_on_at_another_gateway_with_no_gap(lab):

@@ -57,7 +57,7 @@ def test_a_cut_between_two_sites_costs_no_skip(lab):
 
 
 def test_clocks_a_few_seconds_ahead_after_a_power_cut_spoil_no_later_timestamp(lab):
-    unit(lab, "world", "ThatAreAFewSecondsAheadAfterAPowerCutSpoilNoLaterTimestamp")
+    unit(lab, "world", "ThatAllNodesShareAfterAPowerCutSpoilNoLaterTimestamp")
 
 
 def test_frozen_concentrators_cost_no_skip(lab):

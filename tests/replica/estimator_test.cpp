@@ -115,11 +115,27 @@ TEST_F(Estimators, TakeTurnsAndCloseAsSoonAsAllHasCome) {
     const bool has_long_jobs = seed == 1;
     start({.wait = 80ms, .solve_time = has_long_jobs ? 4ms : 1ms}, seed);
     for (SimulatedHost* station : cluster_->with(Role::station)) station->lag = 10ms;
+    std::map<Slot, Instant> proposed, cut_in;  // When each was first done.
+    cluster_->world.on_send = [&](const SimulatedHost& from, node::Peer, ByteView message) {
+      if (kind_of(message) == agreement::Prepare::kind)
+        cut_in.emplace(decode<agreement::Prepare>(message).key.slot, from.now());
+      if (kind_of(message) == agreement::Propose::kind)
+        proposed.emplace(decode<agreement::Propose>(message).key.slot, from.now());
+    };
     run_for(1s);
+    cluster_->world.on_send = {};
     const auto authors = recent_authors();
     EXPECT_EQ(authors.size(), 5U);
     for (const auto& [name, turns] : authors)
       EXPECT_NEAR(turns, 6, has_long_jobs ? 1 : 0) << name << " on seed " << seed;
+    for (Slot slot = cluster_->present() - 45; slot < cluster_->present() - 15; ++slot) {
+      const agreement::Seat proposer = agreement::seat_of(slot);
+      if (version(slot, 1).estimator == cluster_->name_of(estimator(proposer))) continue;
+      EXPECT_EQ(version(slot, 1).estimator, cluster_->name_of(estimator(agreement::in_line(proposer, 1))));
+      // It had waited for the frames, its own shortest solve and 3 ms, and no proposal had come.
+      EXPECT_GE(cut_in.at(slot), cluster_->site->settings.rate.time_of(slot) + 10ms + 2ms + 3ms);
+      EXPECT_LE(cut_in.at(slot), proposed.at(slot) + 200us);
+    }
     EXPECT_LT(version(from_ + 30, 1).age, 25ms);
     cluster_->expect_no_skips(0, from_);
     EXPECT_EQ(cluster_->audit.violations, std::vector<std::string>{});
@@ -679,6 +695,39 @@ TEST_F(Estimators, TheBackupCorrectsForADeadAuthor) {
   estimator(1).cut_power();
   run_for(3s);
   for (Slot slot = last - 30; slot < last; ++slot) EXPECT_TRUE(version(slot, 2).absent.empty());
+}
+
+TEST_F(Estimators, TheBackupMakesNoCorrectionFromOtherFramesThanTheAuthorHad) {
+  start({.paths = 1});
+  const grid::ModelPtr model = cluster_->site->model_at(0);
+  const RingStation unsigned_station(*model, 2, cluster_->site->settings.rate);
+  const auto is_forged = [](Slot slot) { return slot % 2 == 0; };
+  cluster_->world.tamper = [&](const SimulatedHost& from, node::Peer to, Bytes& message) {
+    if (from.peer().role != Role::concentrator || to != estimator(1).peer() || !wire::is_feed_batch(message))
+      return;
+    wire::FeedBatch batch = wire::read_feed_batch(message);
+    Bytes records;
+    for (Reader reader(batch.records); !reader.done();) {
+      wire::FrameRecord record = wire::read_frame_record(reader);
+      const Bytes forged = unsigned_station.frame(record.slot, record.slot + 20);
+      if (record.station == model->stations[2].id && is_forged(record.slot)) record.frame = forged;
+      wire::append(records, record);
+    }
+    batch.records = records;
+    wire::write_feed_batch(batch, false, message);
+  };
+  host(Role::station, 4).lag = 450ms;
+  run_for(2s);
+  const Slot last = cluster_->present() - 3;
+  estimator(1).cut_power();
+  run_for(3s);
+  int orphans = 0;
+  for (Slot slot = last - 40; slot < last; ++slot) {
+    if (version(slot, 1).estimator != "estimator-2") continue;
+    ++orphans;
+    EXPECT_EQ(has_version(slot, 2), !is_forged(slot)) << slot - last;
+  }
+  EXPECT_GE(orphans, 6);
 }
 
 TEST_F(Estimators, WithNoMajoritySubscribersAreToldSoInTime) {

@@ -227,6 +227,19 @@ struct StoreWitnessed {
   MERIDIAN_FIELDS(horizon, ledger)
 };
 
+// To the other replicas, from release 0.3: what the sender is making this version from. A record doesn't show
+// that, and a concentrator may have given each replica other frames.
+struct Basis {
+  static constexpr std::uint8_t kind = 0x75;
+  Key key;
+  std::vector<std::int32_t>
+      lacked;       // Stations with no usable frame, by the cell's model, in increasing order.
+  Digest digest{};  // Of all that the others' frames say.
+  MERIDIAN_FIELDS(key, lacked, digest)
+
+  bool operator==(const Basis&) const = default;
+};
+
 // From an operator: these two replicas are dead, so don't wait for them to answer a start.
 struct DeclareDead {
   static constexpr std::uint8_t kind = 0x6B;

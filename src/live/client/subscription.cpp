@@ -89,7 +89,8 @@ class Subscription::Links {
     Slot offered = 0;                   // The newest that it has said it has an estimate for.
     std::vector<CellId> skipped_cells;  // For its next report.
     Duration shares_until{};
-    bool named_missed = false;  // Its next count of missed corrections is of those.
+    bool named_missed = false;       // Its next count of missed corrections is of those.
+    net::Tls::Version credential{};  // As it was dialled.
   };
 
   [[nodiscard]] Instant own_clock() const { return options_.clock ? options_.clock() : wall_clock(); }
@@ -114,6 +115,7 @@ class Subscription::Links {
     if (options_.local_door && gateway.name == options_.first_gateway) {
       link.channel = std::make_unique<GatewayLink>(loop_, *options_.local_door, std::move(handlers));
     } else {
+      link.credential = tls_->loaded_version();
       link.channel = std::make_unique<GatewayLink>(loop_, net::Address{gateway.host, gateway.port}, tls_,
                                                    std::move(handlers));
     }
@@ -310,7 +312,22 @@ class Subscription::Links {
       merger_.start_at(site_->settings.rate.at_or_after(now()));
     }
     return_from_the_future(steady);
+    renew_a_standby(steady);
     advance();
+  }
+
+  // Gateways all hang up when a certificate is retired. By then one link must have its successor.
+  void renew_a_standby(Duration steady) {
+    if (options_.local_door || steady < next_credential_look_) return;
+    next_credential_look_ = steady + tick_interval;
+    loop_.helper().post([tls = tls_] { tls->refresh(); });  // It reads files.
+    const net::Tls::Version loaded = tls_->loaded_version();
+    if (active_ == nullptr || !active_->channel || !active_->subscribed ||
+        std::ranges::count(links_, loaded, &Link::credential) > 0)
+      return;
+    const auto standby =
+        std::ranges::find_if(links_, [&](const Link& link) { return link.channel && &link != active_; });
+    if (standby != links_.end()) give_up(*standby);
   }
 
   // After a clock that was far ahead has been put right, the next record would not be due for as long.
@@ -484,6 +501,7 @@ class Subscription::Links {
   Duration started_ = net::steady_clock();
   Duration last_news_ = started_;  // When any gateway last showed that it had a fresh estimate.
   Duration last_search_{};
+  Duration next_credential_look_{};
   Duration last_read_ = started_;
   // A gateway has taken the filter, so a bus that is unknown now is one that the model has lost.
   bool was_served_ = options_.from_slot > 0;

@@ -66,9 +66,13 @@ class Estimator final : public node::Node {
                recollection_,
                steps_,
                format_for(*site_)},
-        first_versions_(host, settings_, member_, feeds_, intake_, slots_, setup_, solver_threads(*site_)),
-        corrections_(host, settings_, member_, intake_, slots_, setup_),
-        saver_(host, site_, member_) {}
+        bases_(host, member_, slots_),
+        first_versions_(host, settings_, member_, feeds_, intake_, slots_, bases_, setup_,
+                        solver_threads(*site_)),
+        corrections_(host, settings_, member_, intake_, slots_, bases_, setup_),
+        saver_(host, site_, member_) {
+    bases_.on_site(*site_);
+  }
 
   void on_start(Instant now) override {
     member_.advance(now);
@@ -100,6 +104,8 @@ class Estimator final : public node::Node {
     member_.advance(now);
     if (from.role == Role::concentrator) {
       if (intake_.on_message(from.id, message)) first_versions_.advance();
+    } else if (kind_of(message) == agreement::Basis::kind) {
+      bases_.on_basis(member_.seats().require(from), decode<agreement::Basis>(message));
     } else if (saver_.on_message(now, from, message)) {
       return;
     } else if (from.role != Role::store || kind_of(message) == agreement::StoreWitnessed::kind) {
@@ -123,6 +129,7 @@ class Estimator final : public node::Node {
     site_ = site;
     setup_.format = format_for(*site);
     member_.on_site(*site);
+    bases_.on_site(*site);
     feeds_.on_site(site);
     intake_.on_site(site);
     saver_.on_site(now, std::move(site));
@@ -243,6 +250,7 @@ class Estimator final : public node::Node {
   StoreInquiry inquiry_;
   StepStore steps_;
   SolverLane::Setup setup_;
+  Bases bases_;
   FirstVersions first_versions_;
   Corrections corrections_;
   Saver saver_;

@@ -12,6 +12,8 @@ constexpr Duration tolerance = 1ms;
 constexpr Duration silence_max = 5s;
 // Until the stations have given a measure: clocks that are further apart don't tell the same time.
 constexpr Duration first_doubt = 50ms;
+// Machines that are merely badly set mustn't keep a start waiting.
+constexpr Duration machines_apart_max = 500ms;
 constexpr Duration trial_max = 5s;    // A start that hears a concentrator has judged its time by then.
 constexpr int drift_divisor = 5'000;  // Two free-running crystals part by at most 200 ppm.
 
@@ -31,7 +33,7 @@ ClusterClock::Standing ClusterClock::standing() const {
   using enum Standing;
   if (role_ == Role::estimator) {
     if (borne_out_) return counts_on_ ? proven : unopposed;
-    return stations_.is == StationsTime::Is::the_same ? tentative : opposed;
+    return stations_.is == StationsTime::Is::the_same && !outvoted_ ? tentative : opposed;
   }
   const auto is_backed = [&](Standing least) {
     return std::ranges::count_if(ranges_, [&](const auto& one) { return one.second.standing >= least; }) >=
@@ -77,6 +79,26 @@ void ClusterClock::inherit(Duration asked, Instant its_clock, Duration answered,
   std::erase_if(ranges_, [](const auto& entry) { return entry.second.standing <= Standing::tentative; });
 }
 
+void ClusterClock::note_machine(NodeId node, Duration asked, Instant its_clock, Duration answered) {
+  if (role_ != Role::estimator || borne_out_) return;
+  const Duration told = its_clock.time_since_epoch();
+  machines_[node] = {told - answered, told - asked, answered};
+}
+
+bool ClusterClock::most_machines_differ(Duration steady) const {
+  const Duration offset = zero_.time_since_epoch();
+  int heard = 0;
+  int ahead = 0;
+  int behind = 0;
+  for (const auto& [node, range] : machines_) {
+    if (steady - range.as_of > silence_max) continue;
+    ++heard;
+    ahead += static_cast<int>(range.low > offset + machines_apart_max);
+    behind += static_cast<int>(range.high < offset - machines_apart_max);
+  }
+  return 2 * std::max(ahead, behind) > heard;
+}
+
 void ClusterClock::narrow(NodeId estimator, const Range& fresh) {
   Range& known = ranges_.try_emplace(estimator, fresh).first->second;
   const Range old = known.aged(fresh.as_of);
@@ -103,6 +125,9 @@ void ClusterClock::observe_own(NodeId self, Duration before, Instant machine_clo
   narrow(self, {told - after, told - before, after, standing()});
   const Instant zero = now(machine_clock, after) - after;
   const Instant before_it = std::exchange(zero_, zero);
+  note_machine(self, before, machine_clock, after);
+  // Stations have borne out a time that it inherited, whatever the machines say.
+  outvoted_ = !borne_out_ && !counts_on_ && most_machines_differ(after);
   if (abs(zero - before_it) <= stations_.doubt) return;
   if (counts_on_ && zero < before_it) former_zero_ = before_it;
   // The stations' word was about the old time. If the others have moved it, ours may be the right one.
@@ -112,7 +137,7 @@ void ClusterClock::observe_own(NodeId self, Duration before, Instant machine_clo
 
 void ClusterClock::note(StationsTime stations) {
   using enum StationsTime::Is;
-  borne_out_ |= stations.is == the_same || stations.is == unopposed;
+  borne_out_ |= stations.is == the_same || (stations.is == unopposed && !outvoted_);
   if (stations.is == unopposed) return;
   if (stations.is != the_same && legacy_ != Legacy::awaited) legacy_ = Legacy::given_up;
   stations_ = stations;

@@ -20,7 +20,8 @@ namespace meridian::node {
 // An estimator that has just started has nothing to count on from, so its time is *tentative* until the
 // stations or the other clocks bear it out. Meanwhile it inherits the time from any node that still knows it.
 // Gateways, and estimators that know the time, don't heed a tentative clock. Concentrators must, so that the
-// stations can be compared with it.
+// stations can be compared with it. Stations that are silent or late say nothing of a small error, so the
+// time also stays tentative while most nodes' machines have another.
 class ClusterClock {
  public:
   // What speaks for a node's time. Only a proven one is inherited.
@@ -33,6 +34,8 @@ class ClusterClock {
                Standing standing = Standing::unopposed, Instant machine_clock = {});
   // For an estimator whose time is tentative: the same for any node whose time is proven.
   void inherit(Duration asked, Instant its_clock, Duration answered, Instant machine_clock);
+  // And for any node's machine clock.
+  void note_machine(NodeId node, Duration asked, Instant its_clock, Duration answered);
   // For an estimator, a few times a second: the same for its own machine's clock.
   void observe_own(NodeId self, Duration before, Instant machine_clock, Duration after);
   void note(StationsTime stations);
@@ -66,6 +69,7 @@ class ClusterClock {
   [[nodiscard]] bool heeds_tentative_clocks() const;
   void narrow(NodeId estimator, const Range& fresh);
   void forget_the_silent();
+  [[nodiscard]] bool most_machines_differ(Duration steady) const;
 
   Role role_;
   bool borne_out_ = false;
@@ -73,6 +77,8 @@ class ClusterClock {
   std::optional<Duration> first_unheeded_at_;
   std::map<NodeId, Duration> doubted_at_;  // By those whose clocks aren't heeded.
   std::map<NodeId, Range> ranges_;
+  std::map<NodeId, Range> machines_;  // While an estimator's time is tentative.
+  bool outvoted_ = false;             // Most of those are against it.
   Instant zero_;  // The cluster's time at which the steady clock read zero, as of the last observe_own.
   StationsTime stations_;
   bool counts_on_ = false;  // It believes only a machine clock that lies between `zero_` and the stations.

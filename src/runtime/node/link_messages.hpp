@@ -44,7 +44,8 @@ struct GradedPong {
   static constexpr std::uint8_t kind = 0x07;
   Pong pong;
   std::uint8_t standing = 0;  // A ClusterClock::Standing.
-  MERIDIAN_FIELDS(pong, standing)
+  Instant machine_clock;
+  MERIDIAN_FIELDS(pong, standing, machine_clock)
 };
 
 struct StatusRequest {

@@ -163,8 +163,9 @@ void Mesh::answer_ping(Link& link, const Ping& ping) {
     return;
   const Pong pong{ping.sent, clock_.to_tell(wall_clock(), net::steady_clock())};
   const bool graded = is_node(link.peer.role) && site_->allows(site::Release::v0_3);
-  link.stream->send(graded ? encode(GradedPong{pong, static_cast<std::uint8_t>(clock_.standing())})
-                           : encode(pong));
+  link.stream->send(graded
+                        ? encode(GradedPong{pong, static_cast<std::uint8_t>(clock_.standing()), wall_clock()})
+                        : encode(pong));
 }
 
 void Mesh::on_pong(Link& link, const Pong& pong, ClusterClock::Standing standing) {
@@ -346,6 +347,9 @@ void Mesh::serve(Link& link, ByteView message) {
   } else if (kind == GradedPong::kind && is_node(link.peer.role)) {
     const auto graded = decode<GradedPong>(message);
     on_pong(link, graded.pong, static_cast<ClusterClock::Standing>(graded.standing));
+    check_plausible(graded.machine_clock);
+    clock_.note_machine(static_cast<NodeId>(link.peer.id), graded.pong.ping_sent, graded.machine_clock,
+                        link.last_heard);
   } else if (kind == StatusRequest::kind && is_user(link.peer.role)) {
     link.stream->send(encode(StatusReply{status_()}));
   }

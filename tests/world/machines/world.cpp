@@ -119,7 +119,9 @@ bool World::send(SimulatedHost& from, node::Peer to, ByteView message, Lane lane
   if (on_send) on_send(from, to, message);
   const std::shared_ptr<Link> link = found->second;
   const int side = link->side_of(from);
-  enqueue(link, side, Bytes(message.begin(), message.end()), lane);
+  Bytes bytes(message.begin(), message.end());
+  if (tamper) tamper(from, to, bytes);
+  enqueue(link, side, std::move(bytes), lane);
   if (link->ends[side].queue(lane).bytes > queued_bytes_max) hang_up(from, to);
   return true;
 }
@@ -257,6 +259,7 @@ void World::tend_links(SimulatedHost& host) {
           its.inherit(steady - out - in, ours.to_tell(host.machine_clock(), steady) - out, steady,
                       other.machine_clock());
         }
+        its.note_machine(host.self(), other.steady() - out - in, host.machine_clock() - out, other.steady());
         ours.observe(other.self(), steady - out - in, its.to_tell(other.machine_clock(), steady) - in, steady,
                      its.standing(), host.machine_clock());
       }

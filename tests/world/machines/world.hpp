@@ -46,6 +46,8 @@ class World : public Scheduler {
   NetworkConditions network;
   // Sees every message that enters a link.
   std::function<void(const SimulatedHost& from, node::Peer to, ByteView message)> on_send;
+  // May then change it, as a node that lies would.
+  std::function<void(const SimulatedHost& from, node::Peer to, Bytes& message)> tamper;
   // A Node threw Malformed, and its link was dropped.
   std::function<void(const SimulatedHost& host, node::Peer from, const Malformed& error)> on_malformed;
   std::function<bool(NodeId, NodeId)> may_link;  // If it is empty, any two nodes may.

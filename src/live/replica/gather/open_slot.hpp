@@ -94,6 +94,7 @@ struct OpenSlot {
   std::optional<Instant> solved_at;
 
   DecidedVersion decided;
+  std::map<std::pair<std::uint32_t, agreement::Seat>, agreement::Basis> bases;  // By version and maker.
   bool cutoff_seen = false;    // A prompt correction has been considered since its last frames were due.
   int revision_examined = -1;  // At this revision there was nothing to correct.
 

@@ -29,11 +29,12 @@ bool means_absent(const estimation::Finding& finding) {
 }  // namespace
 
 Corrections::Corrections(node::Host& host, const site::Settings& settings, agreement::Member& member,
-                         Intake& intake, OpenSlots& slots, const SolverLane::Setup& setup)
+                         Intake& intake, OpenSlots& slots, const Bases& bases, const SolverLane::Setup& setup)
     : settings_(settings),
       member_(member),
       intake_(intake),
       slots_(slots),
+      bases_(bases),
       usual_(settings.rate),
       prompt_lane_(host.make_worker("correct", 1, node::Priority::normal), setup, 1,
                    [this](Instant now, Key key, const Value& value) {
@@ -99,6 +100,7 @@ bool Corrections::has_more(Slot slot, OpenSlot& open) {
     more = more || (here && decided.absent[station]);
     all = here || decided.absent[station];
   }
+  all = all && (!more || decided.revision || bases_.has_the_authors_frames(open));
   if (!(more && all)) open.revision_examined = readings.revision();
   return more && all;
 }
@@ -182,7 +184,9 @@ void Corrections::advance_late() {
 void Corrections::solve_next(SolverLane& lane, Slot slot, OpenSlot& open) {
   const Key key{slot, open.decided.version + 1};
   member_.voter().prepare(key);
-  lane.solve(key, open.begin_solve(key.version));
+  const auto input = open.begin_solve(key.version);
+  lane.solve(key, input);
+  bases_.announce(key, *input);
 }
 
 void Corrections::offer(Instant now, Key key, const Value& value) {

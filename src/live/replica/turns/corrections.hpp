@@ -2,19 +2,19 @@
 
 #include "replica/gather/intake.hpp"
 #include "replica/solve/solver_lane.hpp"
+#include "replica/turns/bases.hpp"
 #include "wire/estimate_record.hpp"
 
 namespace meridian::estimator {
 
 // Makes new versions from late frames. Version v + 1 is built by the author of v, which has all of v's
-// frames. If the author is gone the slot's other holder steps in, once v's findings show that it has them
-// too.
+// frames. If the author is gone the slot's other holder steps in, if it has the same ones.
 //
 // There are two lanes, so that a correction never delays a first version, nor a late one a prompt one.
 class Corrections {
  public:
   Corrections(node::Host& host, const site::Settings& settings, agreement::Member& member, Intake& intake,
-              OpenSlots& slots, const SolverLane::Setup& setup);
+              OpenSlots& slots, const Bases& bases, const SolverLane::Setup& setup);
 
   // False if this replica can never correct the slot, and so may drop it. `findings` are the record's, by the
   // indices of the cell's model.
@@ -42,6 +42,7 @@ class Corrections {
   agreement::Member& member_;
   Intake& intake_;
   OpenSlots& slots_;
+  const Bases& bases_;
   UsualAbsence usual_;  // At the prompt correction's cutoff.
   SolverLane prompt_lane_;
   SolverLane late_lane_;

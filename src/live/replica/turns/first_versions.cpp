@@ -28,13 +28,14 @@ void follow(Duration& typical, Duration sample) {
 }  // namespace
 
 FirstVersions::FirstVersions(node::Host& host, const site::Settings& settings, agreement::Member& member,
-                             Feeds& feeds, Intake& intake, OpenSlots& slots, const SolverLane::Setup& setup,
-                             int solver_threads)
+                             Feeds& feeds, Intake& intake, OpenSlots& slots, const Bases& bases,
+                             const SolverLane::Setup& setup, int solver_threads)
     : settings_(settings),
       member_(member),
       feeds_(feeds),
       intake_(intake),
       slots_(slots),
+      bases_(bases),
       signed_worker_(host.make_worker("solve-signed", 1, node::Priority::live)),
       lane_(host.make_worker("solve", 1, node::Priority::live), setup, solver_threads,
             std::bind_front(&FirstVersions::on_solved, this)),
@@ -172,7 +173,9 @@ void FirstVersions::advance() {
   solve_began_at_ = member_.watch().steady();
   // Nobody is ahead, or they have had their time, so any promises still needed are gathered during the solve.
   if (chosen_duty != Duty::twin) member_.voter().take_over({chosen->first, 1});
-  lane_.solve({chosen->first, 1}, chosen->second.begin_solve(1));
+  const auto input = chosen->second.begin_solve(1);
+  lane_.solve({chosen->first, 1}, input);
+  bases_.announce({chosen->first, 1}, *input);
 }
 
 // A slot stays open for its second copies, which seldom change a value. The solves needn't wait for them.

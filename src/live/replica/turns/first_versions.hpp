@@ -2,6 +2,7 @@
 
 #include "replica/gather/intake.hpp"
 #include "replica/solve/solver_lane.hpp"
+#include "replica/turns/bases.hpp"
 #include "replica/turns/stage_times.hpp"
 
 namespace meridian::estimator {
@@ -20,7 +21,8 @@ namespace meridian::estimator {
 class FirstVersions {
  public:
   FirstVersions(node::Host& host, const site::Settings& settings, agreement::Member& member, Feeds& feeds,
-                Intake& intake, OpenSlots& slots, const SolverLane::Setup& setup, int solver_threads);
+                Intake& intake, OpenSlots& slots, const Bases& bases, const SolverLane::Setup& setup,
+                int solver_threads);
 
   // Follows the timetable. Call it at every wake.
   void plan();
@@ -52,6 +54,7 @@ class FirstVersions {
   Feeds& feeds_;
   Intake& intake_;
   OpenSlots& slots_;
+  const Bases& bases_;
   node::Worker& signed_worker_;
   SolverLane lane_;
   Duration solve_began_at_{};
