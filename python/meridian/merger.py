@@ -26,6 +26,7 @@ class Merger:
         self.cells = [1]  # Those that a first record waits for, until a part tells its own model.
         self.missed_corrections = 0
         self._first_slot = 0
+        self._coming_cells: dict[int, list[int]] = {}  # By first slot.
         self._rate = rate
         self._deadline_s = deadline_s
         self._every = every
@@ -45,8 +46,13 @@ class Merger:
     def start_over(self, slot: int) -> None:
         self.next_slot, self.last_estimate = None, 0
         self._waiting, self._skips, self._versions = {}, [], {}
-        self._missed, self._counted = {}, {}
+        self._missed, self._counted, self._coming_cells = {}, {}, {}
         self.start_at(slot)
+
+    def await_cells_from(self, slot: int, cells: list[int]) -> None:
+        """For a model that no part may tell of."""
+        if slot >= (self.next_slot or 0):
+            self._coming_cells[slot] = cells
 
     def estimates_held(self, slot: int) -> int:
         """For how many cells it has the first version of a slot that is still to be handed over."""
@@ -111,6 +117,8 @@ class Merger:
             self._release_correction(self._waiting.pop(key))
         if self._missed:
             self._count_missed(slot)
+        for first in sorted(first for first in self._coming_cells if first <= slot):
+            self.cells = self._coming_cells.pop(first)
         self._skips = [skip for skip in self._skips if skip.until_slot > slot]
         held = sorted(key for key in self._waiting if key[:2] == (slot, 1))
         cells = (self._waiting[held[0]].cells_wanted if held else ()) or tuple(self.cells)

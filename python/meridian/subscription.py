@@ -259,6 +259,9 @@ class Subscription:
                 plan = source.reader.add_plan(read)
                 if not self._merger.last_estimate:
                     self._merger.cells = list(plan.cells)
+            case Kind.MODEL_USED:
+                slot, model = read.take("<q32s")
+                self._merger.await_cells_from(slot, list(source.reader.plans[model.hex()].cells))
             case Kind.NAMES:
                 source.reader.add_names(read)
             case Kind.PIECE:

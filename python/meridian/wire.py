@@ -48,6 +48,7 @@ class Kind(enum.IntEnum):
     HOLDING = 0x94
     MISSED_VERSIONS = 0x98
     SKIPPED_CELLS = 0x99
+    MODEL_USED = 0x9A
 
 
 class Refused(Exception):

@@ -32,12 +32,12 @@ class Recut : public ::testing::Test {
     for (const CellId cell : {1, 2}) holdings.sequences.try_emplace(cell, site, cell, find, start);
   }
 
-  static Bytes record_of(const grid::ModelPtr& whole, CellId cell, Slot slot) {
+  static Bytes record_of(const grid::ModelPtr& whole, CellId cell, Slot slot, std::uint32_t version = 1) {
     const grid::ModelPtr part = grid::make_cell_model(whole, cell);
     estimation::State state;
     state.buses.resize(part->network.buses.size());
     Team team(1);
-    return wire::EstimateEncoder(part).encode({.slot = slot, .version = 1}, state, team,
+    return wire::EstimateEncoder(part).encode({.slot = slot, .version = version}, state, team,
                                               [] { return std::vector<wire::AreaFrequency>(); });
   }
 
@@ -129,6 +129,73 @@ TEST_F(Recut, ProtocolOneFollowsItsBusOutOfALostCell) {
   }
   ASSERT_EQ(kind_of(link.sent.back()), wire::Delivery::kind);
   EXPECT_EQ(decode<wire::Delivery>(link.sent.back()).slot, start + 1029);
+}
+
+TEST_F(Recut, ProtocolOneGetsEachCorrectionOnceThoughItsBusComesBack) {
+  const std::int32_t bus = select_buses({}, *before, std::vector<CellId>{1}).numbers.front();
+  subscriber.on_message(encode(wire::Subscribe{{.all_buses = false, .buses = {bus}, .corrections = true}}));
+  const auto model_at = [&](Slot slot) { return slot >= start + 5 && slot < start + 7 ? after : before; };
+  for (Slot slot = start; slot < start + 16; ++slot) {
+    now = SlotRate{}.time_of(slot) + 10ms;
+    for (auto& [cell, sequence] : holdings.sequences) {
+      if (slot < start + 4) break;
+      const auto bytes = std::make_shared<const Bytes>(record_of(model_at(slot - 4), cell, slot - 4, 2));
+      sequence.add(now, {slot - 4, 2, sha256(*bytes), bytes});
+      sequence.advance(now, true);
+    }
+    subscriber.send_corrections();
+    for (const CellId cell : {1, 2}) decide(model_at(slot), cell, slot);
+    subscriber.send_corrections();
+  }
+  std::multiset<Slot> corrected;
+  for (const Bytes& message : link.sent) {
+    if (kind_of(message) == wire::Delivery::kind && decode<wire::Delivery>(message).version == 2)
+      corrected.insert(decode<wire::Delivery>(message).slot - start);
+  }
+  EXPECT_EQ(corrected, (std::multiset<Slot>{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11}));
+}
+
+TEST_F(Recut, AClientFollowsItsBusIntoALostCell) {
+  const wire::Filter filter{.all_buses = false,
+                            .buses = {select_buses({}, *before, std::vector<CellId>{1}).numbers.front()}};
+  subscriber.on_message(encode(wire::Want{filter}));
+  subscriber.on_message(encode(wire::Start{}));
+  for (Slot slot = start; slot < start + 30; ++slot) {
+    decide(slot < start + 3 ? before : after, 1, slot);
+    holdings.sequences.at(2).advance(now, false);
+    subscriber.send_first_records();
+  }
+  std::string told;
+  client::Merger merger(
+      {}, 250ms, filter,
+      {[&](const client::Estimate&) { told += "e"; },
+       [&](const client::Skipped& skip) { told += skip.reason == no_majority ? "s" : "?"; }});
+  client::PieceReader reader(true);
+  for (const Bytes& message : link.sent) {
+    if (kind_of(message) == wire::Plan::kind) {
+      reader.add(decode<wire::Plan>(message));
+    } else if (kind_of(message) == wire::Piece::kind) {
+      merger.add(reader.read(decode<wire::Piece>(message)));
+    } else if (kind_of(message) == wire::ModelUsed::kind) {
+      const auto used = decode<wire::ModelUsed>(message);
+      merger.await_cells_from(used.slot, reader.cells_under(used.model));
+    } else if (kind_of(message) == wire::CellSkip::kind) {
+      merger.add("gateway-1", decode<wire::CellSkip>(message).skip, decode<wire::CellSkip>(message).cell);
+    }
+  }
+  merger.release(now, true);
+  EXPECT_EQ(told.substr(0, 10), "eeesssssss");
+}
+
+TEST_F(Recut, ARelayKeepsItsLinkWhileTheCellThatItWantsIsStillToCome) {
+  subscriber.on_message(encode(wire::Want{{}, {3}, true}));
+  subscriber.on_message(encode(wire::Start{}));
+  decide(before, 1, start);
+  client::PieceReader reader(true, true);
+  reader.add(decode<wire::Plan>(link.sent.front()));
+  const client::Estimate estimate = reader.read(decode<wire::Piece>(link.sent.back()));
+  EXPECT_EQ(estimate.slot, start);
+  EXPECT_EQ(estimate.record, nullptr);
 }
 
 TEST_F(Recut, ARelayTakesInTheComingCellAndKeepsTheFormer) {

@@ -167,6 +167,37 @@ def test_an_http_stream_follows_its_bus_out_of_a_lost_cell(lab):
     assert max(later - earlier for earlier, later in zip(times, times[1:])) < 1.5 / site.rate
 
 
+def test_both_clients_follow_a_bus_into_a_lost_cell(lab):
+    site = lab.wired(chain(40), "--cells", 2).begin()
+    site.stage("swapped",
+               lambda model: edit_rows(model / "cells.csv", lambda row: {"cell": 3 - int(row["cell"])}))
+    watch = site.watch("--buses", 1)
+    (cell,) = wait_for(lambda: estimates(watch.records()), "an estimate")[0]["cells"]
+    lost = "no majority of estimators reachable"
+    with client.Subscription(client.Site.load(site.folder), client.Filter(buses=[1])) as feed:
+        wait_for(lambda: isinstance(next(feed), client.Estimate), "an estimate in Python")
+        site.kill(*site.role("estimator", cell=3 - cell["cell"])[:3])
+        site.run("model activate", "swapped", "--at", "now")
+        wait_for(lambda: lost in [getattr(next(feed), "reason", "") for _ in range(10)], "the true reason")
+    wait_for(lambda: lost in [one.get("reason") for one in watch.records()], "the true reason in C++")
+
+
+def test_an_http_stream_gets_the_corrections_of_the_cell_that_its_bus_has_left(lab):
+    site = lab.wired(chain(40), "--cells", 2, apart=[1])
+    site.begin().meters[1].behind = 3 * site.rate
+    site.stage("swapped",
+               lambda model: edit_rows(model / "cells.csv", lambda row: {"cell": 3 - int(row["cell"])}))
+    records = gateway_feed(site, "gateway-1", buses=1, corrections="true")
+
+    def corrected(*span):
+        return [one for one in estimates(records, *span) if one["version"] > 1]
+
+    model = wait_for(corrected, "a correction")[0]["model"]
+    site.run("model activate", "swapped", "--at", "now")
+    moved = wait_for(lambda: [time_of(one) for one in estimates(records) if one["model"] != model], "the cut")
+    wait_for(lambda: told_of(records) or corrected(moved[0] - 1, moved[0] - 0.2), "a correction from before")
+
+
 def test_a_python_subscriber_does_not_take_its_own_pause_for_its_gateways_silence(lab, caplog):
     site = lab.wired().begin()
     with client.Subscription(client.Site.load(site.folder)) as feed:

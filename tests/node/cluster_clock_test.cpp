@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "node/unslewed_clock.hpp"
+
 namespace meridian::node {
 namespace {
 
@@ -47,6 +49,31 @@ TEST(ClusterClock, GoesOnlyAsFarAsThreeOfFourDo) {
       clock.observe(++id, 10s, boot + 10s + sign * error, 10s);
     EXPECT_EQ(clock.now(boot + 10s, 10s), boot + 10s + sign * 5ms);
   }
+}
+
+// No faster than a crystal may, so it can't tell by itself.
+TEST(ClusterClock, TheOtherTwoHoldBackOneOfTheLastThreeThatDriftsAhead) {
+  ClusterClock clock(Role::estimator);
+  for (Duration steady = 1s; steady < 1h; steady += 250ms) {
+    const Instant machine = boot + steady + steady / 5000;
+    for (const NodeId id : {2, 3}) clock.observe(id, steady - 2ms, boot + steady - 1ms, steady);
+    clock.observe_own(1, steady, machine, steady);
+    clock.note({.doubt = 50ms});
+    ASSERT_LT(abs(clock.now(machine, steady) - (boot + steady)), 5ms) << to_seconds(steady);
+  }
+}
+
+TEST(UnslewedClock, KeepsTheCrystalsCorrectionThroughASlew) {
+  UnslewedClock clock;
+  Duration raw = 100s;
+  Duration steady = 50s;
+  const auto run_for_an_hour = [&](Duration steady_tick) {
+    const Duration before = clock.now(raw);
+    for (int tick = 0; tick < 3600 * 4; ++tick) clock.compare(raw += 250ms, steady += steady_tick);
+    return clock.now(raw) - before;
+  };
+  run_for_an_hour(250ms + 10us);
+  EXPECT_LT(abs(run_for_an_hour(270ms) - (1h + 144ms)), 1ms);
 }
 
 TEST(ClusterClock, FollowsAMajorityThatSteps) {

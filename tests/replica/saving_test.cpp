@@ -189,6 +189,29 @@ TEST_F(History, MarksWhatAPowerCutEverywhereMayHaveCost) {
   EXPECT_EQ(expect_each_loss_told(until), lost);
 }
 
+TEST_F(History, MarksWhatAPowerCutInAStallHasCostThoughTheStoresComeLater) {
+  for (const int starts_without_stores : {1, 2}) {
+    start();
+    for (SimulatedHost* replica : cluster_->with(Role::estimator)) replica->disk().sync_time = 100s;
+    run_for(8s);
+    all(Role::store, &SimulatedHost::cut_power);
+    run_for(500ms);
+    const Slot until = run_to_a_release();
+    for (int count = 0; count < starts_without_stores; ++count) {
+      for (SimulatedHost* host : cluster_->nodes()) {
+        host->cut_power();
+        host->disk().sync_time = 2ms;
+      }
+      run_for(3s);
+      for (const Role role : {Role::estimator, Role::concentrator}) all(role, &SimulatedHost::start);
+      run_for(6s);
+    }
+    recover();
+    EXPECT_GT(expect_each_loss_told(until), 0U) << starts_without_stores;
+    expect_whole(cluster_->present() - 120, cluster_->present() - 60);
+  }
+}
+
 TEST_F(History, IsWholeAfterAStopInGoodOrder) {
   start();
   all(Role::store, &SimulatedHost::kill);

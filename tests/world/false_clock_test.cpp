@@ -65,6 +65,21 @@ TEST_F(FalseClocks, OfMostEstimatorsCostNothingWhileTheStationsBearTheTimeOut) {
   }
 }
 
+TEST_F(FalseClocks, ThatAreSlewedAreFollowedNoFurtherThanAStep) {
+  for (const Duration each_tenth : {8ms, -8ms}) {
+    Cluster& cluster = start();
+    for (int tenth = 0; tenth < 60; ++tenth) {
+      step(0, 3, each_tenth);
+      cluster.world.run_for(100ms);
+      ASSERT_LT(abs(estimator(0).now() - cluster.world.now()), 60ms) << tenth;
+    }
+    step(0, 3, -60 * each_tenth);
+    cluster.world.run_for(1s);
+    cluster.expect_no_skips(0, from_ + 10);
+    ASSERT_EQ(cluster.audit.violations, std::vector<std::string>{}) << each_tenth.count();
+  }
+}
+
 TEST_F(FalseClocks, AreNotBelievedAfterARollingRestartEither) {
   Cluster& cluster = start();
   step(0, 3, 1h);

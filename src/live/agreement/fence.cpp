@@ -52,6 +52,8 @@ void Fence::begin_life() {
   answers_ = notes_ = {};
   three_answered_at_.reset();
   roll_call_.reset();
+  began_together_at_.reset();
+  stores_read_.clear();
   settled_ = false;
   floor_ = horizon_ = std::max(floor_, horizon_);
   send_claims();
@@ -67,7 +69,10 @@ void Fence::send_claims() {
   }
   on_claim(peers_.self(), {claim_});
   if (hurried) notes_[peers_.self()] = {claim_, claim_.boot, true};
-  if (!settled_) ask_stores(0);
+  for (const NodeId store : stores_) {
+    if (!settled_ || (began_together_at_ && !stores_read_.contains({Role::store, store})))
+      host_.send({Role::store, store}, StoreClaim{peers_.self(), 0});
+  }
   const bool renewing = time && horizon_ > std::max(floor_, rate_.nearest(*time));
   next_claim_at_ = watch_.steady() + (renewing ? renewal_interval : retry_interval);
 }
@@ -100,6 +105,12 @@ void Fence::on_noted(Seat from, const Witnessed& answer) {
 void Fence::on_store_witnessed(node::Peer store, const StoreWitnessed& answer) {
   for (Seat seat = 0; seat < replica_count; ++seat)
     merge(stores_ledger_.lives[seat], answer.ledger.lives[seat]);
+  stores_read_.insert(store);
+  for (Seat seat = 0; seat < replica_count; ++seat) {
+    if (!settled_ || answer.ledger.lives[seat].horizon <= first_floor_)
+      merge(stalled_lives_.lives[seat], answer.ledger.lives[seat]);
+  }
+  if (began_together_at_) note_unwitnessed();
   on_stores_[store] = std::max(on_stores_[store], answer.horizon);
   const auto has_it = [&](const auto& entry) { return entry.second >= answer.horizon; };
   if (settled_ && std::ranges::count_if(on_stores_, has_it) >= majority)
@@ -189,14 +200,23 @@ void Fence::declare_dead(std::bitset<replica_count> dead) {
 }
 
 // A horizon of the last moments may be only the floor of a replica that has settled before this one.
-void Fence::note_unwitnessed(Instant time, const Ledger& ledger) {
-  const Slot claimed_below = rate_.nearest(time + horizon_lead - straggler_wait);
+void Fence::note_unwitnessed() {
+  const Slot claimed_below = rate_.nearest(*began_together_at_ + horizon_lead - straggler_wait);
+  Ledger ledger = roll_call_->second;
   const Slot heard = ledger.lives[peers_.self()].horizon;
-  const Slot own = heard < claimed_below ? heard : stored_horizon_;
+  const Slot own =
+      std::max(heard < claimed_below ? heard : stored_horizon_, stalled_lives_.lives[peers_.self()].horizon);
+  for (Seat seat = 0; seat < replica_count; ++seat) merge(ledger.lives[seat], stalled_lives_.lives[seat]);
   const auto outlived_it = [&](const Life& life) {
     return life.horizon > own + rate_.slots_in(horizon_lead) && life.horizon < claimed_below;
   };
   if (std::ranges::count_if(ledger.lives, outlived_it) < majority) unwitnessed_below_ = own;
+}
+
+std::pair<Slot, Slot> Fence::perhaps_voted_on() const {
+  if (!began_together_at_ || unwitnessed_below_ == 0 || stores_.empty() || stores_read_.size() >= majority)
+    return {};
+  return {unwitnessed_below_, first_floor_};
 }
 
 // Most replicas are starting together, so there are only disks to go by, and some may be old. The clock backs
@@ -209,7 +229,8 @@ bool Fence::cover_what_disks_may_lack() {
   const Instant time = *peers_.majority_time() - (host_.steady_time() - called_at);
   Slot floor = rate_.nearest(time + horizon_lead);
   for (const Life& life : ledger.lives) floor = std::max(floor, life.horizon);
-  note_unwitnessed(time, ledger);
+  began_together_at_ = time;
+  note_unwitnessed();
   // From now on a start believes our ledger, so that must cover whatever this disk has forgotten of it.
   for (Life& life : ledger_.lives) life.horizon = std::max(life.horizon, floor);
   return true;
@@ -233,7 +254,7 @@ void Fence::try_to_settle() {
       roll_call_.emplace(host_.steady_time(), ledger_);
     if (!cover_what_disks_may_lack()) return;
   }
-  floor_ = horizon_ = std::max(floor_, ledger_.lives[peers_.self()].horizon);
+  first_floor_ = floor_ = horizon_ = std::max(floor_, ledger_.lives[peers_.self()].horizon);
   settled_ = true;
   declared_dead_.reset();
   answers_ = {};

@@ -2,6 +2,7 @@
 
 #include <bitset>
 #include <map>
+#include <set>
 
 #include "agreement/ledger_file.hpp"
 #include "agreement/peers.hpp"
@@ -44,8 +45,11 @@ class Fence {
   [[nodiscard]] bool covers(Slot slot) const { return slot >= floor_ && slot < horizon_; }
   [[nodiscard]] bool takes_new_values(Slot slot) const { return slot >= first_proposable_; }
   [[nodiscard]] Slot claimed_horizon() const { return claim_.horizon; }
-  // Once settled: the previous life's horizon if it may have ended together with two others, or else 0.
+  // Once settled: the previous life's horizon if it may have ended together with two others, or else 0. It
+  // rises if a store shows that the life went on through a stall.
   [[nodiscard]] Slot unwitnessed_below() const { return unwitnessed_below_; }
+  // Until enough stores have answered: from there to the floor that this life began with. Otherwise empty.
+  [[nodiscard]] std::pair<Slot, Slot> perhaps_voted_on() const;
   [[nodiscard]] int answers() const;  // From the others, to this life.
 
  private:
@@ -59,7 +63,7 @@ class Fence {
   [[nodiscard]] Slot horizon_by(const Answers& answers) const;
   bool disks_have_stalled();
   void ask_stores(Slot horizon);
-  void note_unwitnessed(Instant time, const Ledger& ledger);
+  void note_unwitnessed();
   bool cover_what_disks_may_lack();  // False if it can't yet.
   void try_to_settle();
   void raise_horizon();
@@ -99,6 +103,10 @@ class Fence {
   Slot first_proposable_ = 0;
   Slot stored_horizon_ = 0;  // Its own, as the disk had it at the start.
   Slot unwitnessed_below_ = 0;
+  std::optional<Instant> began_together_at_;  // The time of the roll call, once it is believed.
+  Slot first_floor_ = 0;
+  std::set<node::Peer> stores_read_;
+  Ledger stalled_lives_;  // What the stores have shown of earlier lives.
 };
 
 }  // namespace meridian::agreement

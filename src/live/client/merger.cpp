@@ -27,6 +27,7 @@ Merger::Merger(SlotRate rate, Duration deadline, const wire::Filter& filter, Han
       handlers_(std::move(handlers)) {}
 
 void Merger::start_at(Slot slot) {
+  if (next_slot_) coming_cells_.clear();
   next_slot_ = first_slot_ = subscribed_from(slot);
   last_estimate_.reset();
   waiting_.clear();
@@ -65,6 +66,10 @@ void Merger::await_cells(const Digest& model, const std::vector<CellId>& cells) 
     return entry.first != model &&
            std::ranges::none_of(waiting_, [&](const auto& held) { return held.second.model == entry.first; });
   });
+}
+
+void Merger::await_cells_from(Slot slot, std::vector<CellId> cells) {
+  if (slot >= next_slot_ && coming_cells_.size() < waiting_max_) coming_cells_[slot] = std::move(cells);
 }
 
 const std::vector<CellId>& Merger::cells_due() const {
@@ -181,6 +186,8 @@ Instant Merger::release(Instant now, bool may_give_up, const std::function<std::
       release_correction(waiting_.extract(waiting_.begin()).mapped());
     }
     release_missed();
+    while (!coming_cells_.empty() && coming_cells_.begin()->first <= *next_slot_)
+      cells_ = std::move(coming_cells_.extract(coming_cells_.begin()).mapped());
     // By a clock that is far behind, a lone skip would be held until there is no room for what follows it.
     const bool crowded = waiting_.size() > waiting_max_ * cells_.size();
     const Instant deadline = rate_.time_of(*next_slot_) + deadline_;

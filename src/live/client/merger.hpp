@@ -20,6 +20,8 @@ class Merger {
   // The cells that hold what is wanted under a model. A timestamp waits for those of its own model, and until
   // that is known for the ones given last.
   void await_cells(const Digest& model, const std::vector<CellId>& cells);
+  // The same for a model that no piece may tell of, once this slot is due.
+  void await_cells_from(Slot slot, std::vector<CellId> cells);
   // For how many cells it has the first version of a slot that is still to be handed over.
   [[nodiscard]] std::size_t estimates_held(Slot slot) const;
   // Whether it lacks one of them that isn't among these.
@@ -69,6 +71,7 @@ class Merger {
   Joiner joiner_;
   std::vector<CellId> cells_{1};
   std::map<Digest, std::vector<CellId>> cells_by_model_;
+  std::map<Slot, std::vector<CellId>> coming_cells_;
   Slot first_slot_ = 0;
   std::optional<Slot> next_slot_;
   std::optional<Slot> last_estimate_;

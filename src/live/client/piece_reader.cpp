@@ -83,8 +83,10 @@ Estimate PieceReader::read(wire::Piece piece) const {
                     {},
                     cell.numbers};
   if (for_relay_) {
-    if (!whole) throw Malformed("a relay was sent a part of a cell");
     estimate.cells = {{head.cell, head.version}};
+    // While the model lacks the cell that it wants, it gets the first with no buses.
+    if (cell.numbers->empty()) return estimate;
+    if (!whole) throw Malformed("a relay was sent a part of a cell");
     estimate.record = std::make_shared<const Bytes>(piece.record.begin(), piece.record.end());
     return estimate;
   }

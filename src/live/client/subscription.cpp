@@ -153,6 +153,11 @@ class Subscription::Links {
         return on_skip(link, {1, decode<wire::Skip>(message)});
       case wire::Plan::kind:
         return on_plan(link, decode<wire::Plan>(message));
+      case wire::ModelUsed::kind: {
+        const auto used = decode<wire::ModelUsed>(message);
+        merger_.await_cells_from(used.slot, link.reader.cells_under(used.model));
+        return advance();
+      }
       case wire::Names::kind:
         return link.reader.add(decode<wire::Names>(message));
       case wire::BusList::kind:

@@ -39,6 +39,8 @@ class Cursor {
   void skip_next(Sink& sink, const char* reason);
   // Another cell has the later timestamps. The corrections of those that it has sent still follow.
   void retire() { retired_ = true; }
+  // For a new one, if other cursors have had the earlier timestamps.
+  void owe_nothing_earlier() { resumed_at_ = next_slot_; }
   // Only while the link is idle, or first records would fall behind them. False if that held any back.
   bool send_corrections(Sink& sink);
 

@@ -36,8 +36,10 @@ void Source::take_in(const site::SitePtr& site, Slot from_slot) {
                          .on_skip = note_skip,
                          .on_correction = pass_on,
                          .on_missed_versions = [this](const std::vector<client::Missed>& missed) {
-                           for (const client::Missed& one : missed)
-                             on_loss_(host_.loop_time(), one.slot, one.version);
+                           for (const client::Missed& one : missed) {
+                             if (one.cell == cell_ || one.version == 0)
+                               on_loss_(host_.loop_time(), one.slot, one.version);
+                           }
                          }});
   } catch (const Error& error) {  // As while its credential is being replaced.
     if (std::exchange(trouble_, error.what()) != error.what())

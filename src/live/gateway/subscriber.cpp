@@ -18,6 +18,8 @@ void Subscriber::on_message(ByteView message) {
   const std::uint8_t kind = kind_of(message);
   running_ = false;
   cursors_.clear();
+  replaced_.clear();
+  passed_over_.clear();
   previewed_.clear();
   if (kind == wire::Unsubscribe::kind) return;
   if (kind == wire::Start::kind) {
@@ -186,7 +188,13 @@ bool Subscriber::is_idle() const { return outlet_.unsent_bytes() <= idle_bytes_m
 bool Subscriber::send(const Publication& estimate, wire::Mark mark) {
   Known& known = introduce(estimate.catalogue());
   if (mark == wire::Mark::first) follow(known.plan, estimate.slot());
-  if (!known.plan->cells.contains(estimate.cell())) return true;
+  const bool is_wanted = known.plan->cells.contains(estimate.cell());
+  if (mark == wire::Mark::first && protocol_ == 2) {
+    const Digest model = is_wanted ? Digest{} : estimate.catalogue()->model().hash;
+    if (std::exchange(passed_over_[estimate.cell()], model) != model && !is_wanted)
+      outlet_.send(wire::ModelUsed{estimate.slot(), model});
+  }
+  if (!is_wanted) return true;
   if (const auto ahead = previewed_.extract({estimate.slot(), estimate.cell()});
       ahead && ahead.mapped() == estimate.digest() && mark == wire::Mark::first) {
     outlet_.send(wire::Confirmation{estimate.cell(), estimate.slot(), estimate.digest()});
@@ -277,9 +285,11 @@ bool Subscriber::send_first_records(CellId cell, Slot until_slot) {
 bool Subscriber::send_corrections() {
   if (!want_.filter.corrections) return true;
   const auto has_some = [](const auto& entry) { return entry.second.has_corrections(); };
-  if (std::ranges::none_of(cursors_, has_some)) return true;
+  if (std::ranges::none_of(cursors_, has_some) && std::ranges::none_of(replaced_, &Cursor::has_corrections))
+    return true;
   if (outlet_.unsent_bytes() > 0) return false;
   bool all_sent = true;
+  for (Cursor& cursor : replaced_) all_sent &= cursor.send_corrections(*this);
   for (auto& [cell, cursor] : cursors_) all_sent &= cursor.send_corrections(*this);
   return all_sent;
 }
@@ -325,8 +335,11 @@ bool Subscriber::send_from_one_cell(Slot until_slot) {
     cursor.retire();
     current_ = elsewhere;
     serving_ = next->first;
-    cursors_.erase(serving_);
-    cursors_.try_emplace(serving_, next->second, want_.filter, slot, true);
+    const Slot forgotten = slot - sequence.rate().slots_in(2 * corrected_within);
+    std::erase_if(replaced_, [&](const Cursor& one) { return one.next_slot() < forgotten; });
+    if (auto former = cursors_.extract(serving_)) replaced_.push_back(std::move(former.mapped()));
+    cursors_.try_emplace(serving_, next->second, want_.filter, slot, true)
+        .first->second.owe_nothing_earlier();
   }
 }
 

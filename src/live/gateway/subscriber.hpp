@@ -91,6 +91,9 @@ class Subscriber final : private Cursor::Sink {
   FeedPlanPtr listed_;       // That of the last bus list.
   bool running_ = false;
   std::map<CellId, Cursor> cursors_;
+  std::list<Cursor> replaced_;  // Retired ones of protocol 1, whose cell has had the buses again since.
+  std::map<CellId, Digest>
+      passed_over_;  // The model of each cell's last estimate, if it had none of the buses.
   std::map<CellId, Slot> kept_until_;
   std::set<Slot> told_missed_;  // In protocol 1, which can't name them.
   bool takes_previews_ = false;

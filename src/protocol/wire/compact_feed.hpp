@@ -152,6 +152,15 @@ struct SkippedCells {
   MERIDIAN_FIELDS(cells)
 };
 
+// A cell's estimate of this slot has none of the buses that are wanted, since it is of this model. The cells
+// that have them may be lost, and then no piece would tell of the model.
+struct ModelUsed {
+  static constexpr std::uint8_t kind = 0x9A;
+  Slot slot = 0;
+  Digest model{};
+  MERIDIAN_FIELDS(slot, model)
+};
+
 // To a standby: the gateway has a first record of this slot for each cell that it wants.
 struct Progress {
   static constexpr std::uint8_t kind = 0x93;

@@ -4,6 +4,8 @@
 #include <utility>
 #include <vector>
 
+#include "node/unslewed_clock.hpp"
+
 namespace meridian::node {
 namespace {
 
@@ -128,7 +130,12 @@ void ClusterClock::observe_own(NodeId self, Duration before, Instant machine_clo
   note_machine(self, before, machine_clock, after);
   // Stations have borne out a time that it inherited, whatever the machines say.
   outvoted_ = !borne_out_ && !counts_on_ && most_machines_differ(after);
-  if (abs(zero - before_it) <= stations_.doubt) return;
+  const auto creep_max =
+      std::chrono::ceil<Duration>((after - std::exchange(zero_as_of_, after)) * crystal_error_max);
+  if (abs(zero - before_it) <= stations_.doubt) {
+    if (counts_on_) zero_ = std::clamp(zero, before_it - creep_max, before_it + creep_max);
+    return;
+  }
   if (counts_on_ && zero < before_it) former_zero_ = before_it;
   // The stations' word was about the old time. If the others have moved it, ours may be the right one.
   stations_.lead = 0us;
@@ -173,6 +180,13 @@ Instant ClusterClock::now(Instant machine_clock, Duration steady) const {
   int majority = std::max(majority_least, static_cast<int>(ranges_.size()) / 2 + 1);
   // Of the last three estimators, two can outvote the third only with the stations on their side.
   if (std::ssize(ranges_) == majority_least && ahead == 2 && stations_.is == StationsTime::Is::later)
+    majority = 2;
+  // A third that is ahead would close slots before their frames exist. To go back a little spoils none.
+  const Duration lateness = stations_.is == StationsTime::Is::earlier ? -stations_.lead.value_or(0us) : 0us;
+  const auto is_near = [&](const auto& entry) {
+    return entry.second.high >= offset - stations_.doubt - lateness;
+  };
+  if (std::ssize(ranges_) == majority_least && behind == 2 && std::ranges::count_if(ranges_, is_near) > 1)
     majority = 2;
   if (ahead < majority && behind < majority) return own_clock;
   std::vector<Duration> offsets;

@@ -12,10 +12,10 @@ namespace meridian::node {
 // ahead of it or all behind it; then it goes as far as three do. Other clocks are remembered against the
 // steady clock, so a step of this machine's own is seen through at once.
 //
-// Most estimators' clocks can step together, and what is decided or skipped in a false future can't be taken
-// back. So while the stations bear the cluster's time out, an estimator doesn't believe a machine clock that
-// is far from it, and counts on by its steady clock. It believes it again once the stations are as far
-// off on that side, as after a start with wrong clocks, or a suspension that the steady clock missed.
+// Most estimators' clocks can step or slew together, and what is decided or skipped in a false future can't
+// be taken back. So while the stations bear the cluster's time out, an estimator doesn't believe a machine
+// clock that is far from it, and counts on by its steady clock. It believes it again once the stations are as
+// far off on that side, as after a start with wrong clocks, or a suspension that the steady clock missed.
 //
 // An estimator that has just started has nothing to count on from, so its time is *tentative* until the
 // stations or the other clocks bear it out. Meanwhile it inherits the time from any node that still knows it.
@@ -79,7 +79,10 @@ class ClusterClock {
   std::map<NodeId, Range> ranges_;
   std::map<NodeId, Range> machines_;  // While an estimator's time is tentative.
   bool outvoted_ = false;             // Most of those are against it.
-  Instant zero_;  // The cluster's time at which the steady clock read zero, as of the last observe_own.
+  // The cluster's time at which the steady clock read zero. While it counts on, that creeps no faster than a
+  // crystal drifts, or a slew would carry it along.
+  Instant zero_;
+  Duration zero_as_of_{};
   StationsTime stations_;
   bool counts_on_ = false;  // It believes only a machine clock that lies between `zero_` and the stations.
   std::optional<Instant> former_zero_;  // Before the time last went back on the stations' word.

@@ -161,7 +161,7 @@ void Mesh::answer_ping(Link& link, const Ping& ping) {
   // The peer may know the time better, and would forget it on hearing ours.
   if (asks_all_for_time() && link.peer.role != Role::estimator && is_node(link.peer.role) && !link.told_time)
     return;
-  const Pong pong{ping.sent, clock_.to_tell(wall_clock(), net::steady_clock())};
+  const Pong pong{ping.sent, clock_.to_tell(wall_clock(), unslewed_.now())};
   const bool graded = is_node(link.peer.role) && site_->allows(site::Release::v0_3);
   link.stream->send(graded
                         ? encode(GradedPong{pong, static_cast<std::uint8_t>(clock_.standing()), wall_clock()})
@@ -171,12 +171,13 @@ void Mesh::answer_ping(Link& link, const Ping& ping) {
 void Mesh::on_pong(Link& link, const Pong& pong, ClusterClock::Standing standing) {
   if (standing > ClusterClock::Standing::proven) throw Malformed("a time has an unknown standing");
   check_plausible(pong.ping_sent, pong.clock);
-  if (pong.ping_sent > link.last_heard) throw Malformed("an answer came before its ping");
+  const Duration answered = unslewed_.now();
+  if (pong.ping_sent > answered) throw Malformed("an answer came before its ping");
   link.told_time = true;
   if (standing == ClusterClock::Standing::proven && asks_all_for_time())
-    clock_.inherit(pong.ping_sent, pong.clock, link.last_heard, wall_clock());
+    clock_.inherit(pong.ping_sent, pong.clock, answered, wall_clock());
   if (takes_time_from(link.peer.role))
-    clock_.observe(link.peer.id, pong.ping_sent, pong.clock, link.last_heard, standing, wall_clock());
+    clock_.observe(link.peer.id, pong.ping_sent, pong.clock, answered, standing, wall_clock());
 }
 
 // A concentrator decides for itself which stations are its own.
@@ -301,7 +302,7 @@ void Mesh::on_join(Link& link, const Join& join) {
   // A link that is up ignores a Join, so it does no harm if the first one said the same.
   if (!link.dialled || join.protocol > Join::first_protocol) link.stream->send(encode(join));
   refused_as_old_.erase(link.peer.id);
-  link.stream->send(encode(Ping{net::steady_clock()}));
+  link.stream->send(encode(Ping{unslewed_.now()}));
   bring_up(link);
 }
 
@@ -349,7 +350,7 @@ void Mesh::serve(Link& link, ByteView message) {
     on_pong(link, graded.pong, static_cast<ClusterClock::Standing>(graded.standing));
     check_plausible(graded.machine_clock);
     clock_.note_machine(static_cast<NodeId>(link.peer.id), graded.pong.ping_sent, graded.machine_clock,
-                        link.last_heard);
+                        unslewed_.now());
   } else if (kind == StatusRequest::kind && is_user(link.peer.role)) {
     link.stream->send(encode(StatusReply{status_()}));
   }
@@ -430,7 +431,12 @@ void Mesh::tick() {
   const Duration steady = net::steady_clock();
   // After a pause of our own, the silence says nothing about the others.
   const bool paused = steady - std::exchange(last_tick_, steady) > 2 * tick_interval;
-  if (self_.role == Role::estimator) clock_.observe_own(self_.id, steady, wall_clock(), net::steady_clock());
+  unslewed_.compare(UnslewedClock::raw(), net::steady_clock());
+  if (self_.role == Role::estimator) {
+    const Duration before = unslewed_.now();
+    const Instant machine_clock = wall_clock();
+    clock_.observe_own(self_.id, before, machine_clock, unslewed_.now());
+  }
   // The bundle may have lost an authority. This thread reads no file.
   loop_.helper().post([tls = tls_] { tls->refresh(); });
   if (const auto loaded = tls_->loaded_version(); std::exchange(judged_by_, loaded) != loaded)
@@ -445,7 +451,7 @@ void Mesh::tick() {
                (!std::exchange(link.written, false) || takes_time_from(link.peer.role) ||
                 asks_all_for_time())) {
       // Any message shows that we are alive, but only an answer tells the time.
-      link.stream->send(encode(Ping{steady}));
+      link.stream->send(encode(Ping{unslewed_.now()}));
     }
   }
   for (const site::NodeSpec& node : site_->nodes) {

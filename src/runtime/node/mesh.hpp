@@ -9,6 +9,7 @@
 #include "node/cluster_clock.hpp"
 #include "node/link_messages.hpp"
 #include "node/node.hpp"
+#include "node/unslewed_clock.hpp"
 #include "node/user_turns.hpp"
 
 namespace meridian::node {
@@ -33,7 +34,7 @@ class Mesh {
 
   void start(Node& node);  // Before the loop runs.
 
-  [[nodiscard]] Instant now() const { return clock_.now(wall_clock(), net::steady_clock()); }
+  [[nodiscard]] Instant now() const { return clock_.now(wall_clock(), unslewed_.now()); }
   [[nodiscard]] std::vector<std::string> linked_nodes() const;
 
   // As in Host.
@@ -44,7 +45,7 @@ class Mesh {
   [[nodiscard]] std::size_t queued_bytes(Peer to) const;
   [[nodiscard]] std::size_t unsent_bytes(Peer to) const;
   void note_stations_time(StationsTime time) { clock_.note(time); }
-  [[nodiscard]] bool time_is_in_doubt() const { return clock_.is_in_doubt(net::steady_clock()); }
+  [[nodiscard]] bool time_is_in_doubt() const { return clock_.is_in_doubt(unslewed_.now()); }
   [[nodiscard]] const Identity* identity_of(Peer peer) const;
   void disconnect(Peer peer);
   void adopt_site(site::SitePtr site);
@@ -122,6 +123,7 @@ class Mesh {
   Node* node_ = nullptr;
   std::function<std::string()> status_;
   ClusterClock clock_;
+  UnslewedClock unslewed_;  // Its steady clock.
   LinkId last_link_id_ = 0;
   std::pmr::unsynchronized_pool_resource link_memory_;  // Keeps them on a few pages, not among TLS buffers.
   std::pmr::map<LinkId, Link> links_{&link_memory_};

@@ -95,7 +95,7 @@ class Frontend final : public node::Frontend {
                      streams.publish(skipped, owner.site_->ready_model_at(skipped.slot));
                    },
                .on_correction = [&owner, this](const auto& estimate) { owner.publish(streams, estimate); },
-               .on_missed_versions = [this](const auto& missed) { streams.publish(missed); },
+               .on_missed_versions = [&owner, this](const auto& missed) { owner.publish(streams, missed); },
                .on_local_restart = [&owner] { owner.restart_.start_in(0ms); }}) {}
 
     LiveStreams streams;
@@ -131,7 +131,9 @@ class Frontend final : public node::Frontend {
   }
 
   void drop_idle_feeds() {
-    std::erase_if(feeds_, [](const Feed& feed) { return feed.streams.size() == 0; });
+    std::erase_if(feeds_, [](const Feed& feed) {
+      return feed.streams.size() == 0 && net::steady_clock() >= feed.streams.needed_until();
+    });
     if (!feeds_.empty()) sweep_.start_in(sweep_interval);
   }
 
@@ -227,13 +229,33 @@ class Frontend final : public node::Frontend {
   }
 
   void publish(LiveStreams& streams, const client::Estimate& estimate) {
-    if (const grid::ModelPtr model = site_->find_model(estimate.model, estimate.slot))
-      return streams.publish(estimate, model);
-    if (estimate.mark != wire::Mark::first)
-      return streams.publish(
-          std::vector{client::Missed{estimate.first_cell(), estimate.slot, estimate.version}});
+    const bool is_first = estimate.mark == wire::Mark::first;
+    if (const grid::ModelPtr model = site_->find_model(estimate.model, estimate.slot)) {
+      streams.publish(estimate, model);
+      for (LiveStreams* heir : is_first ? std::vector<LiveStreams*>{} : heirs_of(streams))
+        heir->publish(estimate, model, &streams);
+      return;
+    }
+    if (!is_first)
+      return publish(streams,
+                     std::vector{client::Missed{estimate.first_cell(), estimate.slot, estimate.version}});
     streams.publish(client::Skipped{estimate.slot, estimate.time, name_,
                                     "this gateway doesn't have the estimate's model yet"});
+  }
+
+  void publish(LiveStreams& streams, const std::vector<client::Missed>& missed) {
+    streams.publish(missed);
+    for (LiveStreams* heir : heirs_of(streams)) heir->publish(missed, &streams);
+  }
+
+  // The feeds that its streams may lately have moved to.
+  std::vector<LiveStreams*> heirs_of(const LiveStreams& streams) {
+    std::vector<LiveStreams*> heirs;
+    for (Feed& feed : feeds_) {
+      if (&feed.streams != &streams && net::steady_clock() < streams.needed_until())
+        heirs.push_back(&feed.streams);
+    }
+    return heirs;
   }
 
   void observe(const client::Estimate& estimate) {

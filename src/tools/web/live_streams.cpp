@@ -6,6 +6,7 @@ namespace meridian::web {
 namespace {
 
 constexpr std::size_t queued_bytes_max = 2 << 20;
+constexpr Duration correction_span = 20s;  // By then the last has come, or a notice of it.
 constexpr std::size_t everything = std::numeric_limits<std::size_t>::max();
 
 std::size_t bytes_of(const std::vector<net::SharedText>& texts) {
@@ -50,8 +51,10 @@ void LiveStreams::open(const ExchangePtr& exchange, const Request& request) {
 
 void LiveStreams::hand_over(const std::function<LiveStreams&(const std::vector<CellId>&, Slot)>& find) {
   for (Leaver& leaver : std::exchange(leavers_, {})) {
+    LiveStreams& next = find(leaver.cells, leaver.from_slot);
     leaver.audience.mapped().fitting_model = {};
-    find(leaver.cells, leaver.from_slot).audiences_.insert(std::move(leaver.audience));
+    leaver.audience.mapped().left_at.erase(&next);  // One that is gone may have had its address.
+    next.audiences_.insert(std::move(leaver.audience));
   }
 }
 
@@ -61,18 +64,23 @@ bool LiveStreams::fits(Audience& audience, const grid::ModelPtr& model) const {
   return true;
 }
 
-void LiveStreams::publish(const client::Estimate& whole, const grid::ModelPtr& model) {
+void LiveStreams::publish(const client::Estimate& whole, const grid::ModelPtr& model,
+                          const LiveStreams* former) {
   close_if(is_closed);
-  const bool first_record = whole.mark == wire::Mark::first;
-  if (first_record) await_lull();
+  if (whole.mark != wire::Mark::first) {
+    for (Audience* audience : takers_of_corrections()) {
+      if (whole.slot % audience->rendering.filter().every == 0 && takes(*audience, former, whole.slot))
+        send(*audience, whole, model);
+    }
+    return;
+  }
+  await_lull();
   for (auto next = audiences_.begin(); next != audiences_.end();) {
     const auto entry = next++;
     Audience& audience = entry->second;
-    Rendering& rendering = audience.rendering;
-    if (whole.slot % rendering.filter().every != 0 || !(first_record || rendering.filter().corrections))
-      continue;
-    if (first_record) send_held(audience, everything);
-    if (first_record && !fits(audience, model)) {
+    if (whole.slot % audience.rendering.filter().every != 0) continue;
+    send_held(audience, everything);
+    if (!fits(audience, model)) {
       // If it came here for this very timestamp, each cell has the buses in the other.
       if (whole.slot == from_slot_) {
         send_skip(audience, {whole.slot, whole.time, "http", client::model_changed});
@@ -81,23 +89,44 @@ void LiveStreams::publish(const client::Estimate& whole, const grid::ModelPtr& m
       }
       continue;
     }
-    net::SharedText bus_list;
-    net::SharedText record;
-    for (Stream& stream : audience.streams) {
-      if (!has_room(stream, rendering, whole.slot, first_record)) continue;
-      if (std::exchange(stream.model, model->hash) != model->hash) {
-        if (!bus_list) bus_list = net::share(rendering.bus_list(model));
-        stream.held.push_back(bus_list);
-      }
-      if (!record) record = net::share(rendering.render(whole, model));
-      stream.held.push_back(record);
-    }
-    pace(audience);
+    send(audience, whole, model);
   }
+}
+
+void LiveStreams::send(Audience& audience, const client::Estimate& whole, const grid::ModelPtr& model) {
+  Rendering& rendering = audience.rendering;
+  net::SharedText bus_list;
+  net::SharedText record;
+  for (Stream& stream : audience.streams) {
+    if (!has_room(stream, rendering, whole.slot, whole.mark == wire::Mark::first)) continue;
+    if (std::exchange(stream.model, model->hash) != model->hash) {
+      if (!bus_list) bus_list = net::share(rendering.bus_list(model));
+      stream.held.push_back(bus_list);
+    }
+    if (!record) record = net::share(rendering.render(whole, model));
+    stream.held.push_back(record);
+  }
+  pace(audience);
+}
+
+bool LiveStreams::takes(const Audience& audience, const LiveStreams* former, Slot slot) const {
+  const auto left = audience.left_at.find(former != nullptr ? former : this);
+  return left != audience.left_at.end() ? slot < left->second : former == nullptr;
+}
+
+// Those that are about to be handed over too.
+std::vector<LiveStreams::Audience*> LiveStreams::takers_of_corrections() {
+  std::vector<Audience*> takers;
+  for (auto& [query, audience] : audiences_) takers.push_back(&audience);
+  for (Leaver& leaver : leavers_) takers.push_back(&leaver.audience.mapped());
+  std::erase_if(takers, [](const Audience* one) { return !one->rendering.filter().corrections; });
+  return takers;
 }
 
 void LiveStreams::leave(Audiences::iterator entry, Slot slot) {
   std::vector<CellId> cells = entry->second.rendering.cells();
+  entry->second.left_at[this] = slot;
+  if (entry->second.rendering.filter().corrections) needed_until_ = net::steady_clock() + correction_span;
   leavers_.push_back({audiences_.extract(entry), std::move(cells), slot});
   on_leaving_();
 }
@@ -114,14 +143,14 @@ void LiveStreams::publish(const client::Skipped& skipped, const grid::ModelPtr& 
   }
 }
 
-void LiveStreams::publish(const std::vector<client::Missed>& missed) {
+void LiveStreams::publish(const std::vector<client::Missed>& missed, const LiveStreams* former) {
   close_if(is_closed);
-  for (auto& [query, audience] : audiences_) {
+  for (Audience* taker : takers_of_corrections()) {
+    Audience& audience = *taker;
     const wire::Filter& filter = audience.rendering.filter();
-    if (!filter.corrections) continue;
     for (Stream& stream : audience.streams) {
       const std::uint64_t count = std::ranges::count_if(missed, [&](const client::Missed& one) {
-        return stream.first_slot &&
+        return stream.first_slot && takes(audience, former, one.slot) &&
                (one.version == 0 || (one.slot >= *stream.first_slot && one.slot % filter.every == 0));
       });
       if (count > 0 && has_room(stream, audience.rendering, 0, false))
@@ -164,6 +193,8 @@ void LiveStreams::send_held(Audience& audience, std::size_t bytes) {
 }
 
 void LiveStreams::close_if(const std::function<bool(const net::HttpExchange&)>& condition) {
+  for (Leaver& leaver : leavers_)
+    leaver.audience.mapped().streams.remove_if([](const Stream& stream) { return !stream.exchange; });
   for (auto& [query, audience] : audiences_) {
     audience.streams.remove_if(
         [&](const Stream& stream) { return !stream.exchange || condition(*stream.exchange); });

@@ -31,10 +31,14 @@ class LiveStreams {
 
   [[nodiscard]] std::size_t size() const;
   void open(const ExchangePtr& exchange, const Request& request);
-  void publish(const client::Estimate& whole, const grid::ModelPtr& model);
+  // Until then, streams that have left still take its corrections of the timestamps that they had here.
+  [[nodiscard]] Duration needed_until() const { return needed_until_; }
+  // With `former`, it is a correction from that feed, for the streams that came from there.
+  void publish(const client::Estimate& whole, const grid::ModelPtr& model,
+               const LiveStreams* former = nullptr);
   // With the model of its timestamp, streams also leave cells that give nothing but skips.
   void publish(const client::Skipped& skipped, const grid::ModelPtr& model = nullptr);
-  void publish(const std::vector<client::Missed>& missed);
+  void publish(const std::vector<client::Missed>& missed, const LiveStreams* former = nullptr);
   void close_if(const std::function<bool(const net::HttpExchange&)>& condition);
 
  private:
@@ -51,6 +55,7 @@ class LiveStreams {
     std::list<Stream> streams;
     std::size_t bytes_per_lull = 0;
     Digest fitting_model{};  // The last under which these cells were the ones that it needs.
+    std::map<const LiveStreams*, Slot> left_at;  // The feeds that it has been in. They may be gone.
   };
   using Audiences = std::multimap<net::HttpFields, Audience>;
   struct Leaver {
@@ -63,15 +68,19 @@ class LiveStreams {
   static void send_held(Audience& audience, std::size_t bytes);
   static void pace(Audience& audience);
   static void send_skip(Audience& audience, const client::Skipped& skipped);
+  static void send(Audience& audience, const client::Estimate& whole, const grid::ModelPtr& model);
   bool fits(Audience& audience, const grid::ModelPtr& model) const;
   void leave(Audiences::iterator entry, Slot slot);
   void await_lull();
+  [[nodiscard]] bool takes(const Audience& audience, const LiveStreams* former, Slot slot) const;
+  [[nodiscard]] std::vector<Audience*> takers_of_corrections();
 
   std::vector<CellId> cells_;
   Slot from_slot_;
   std::function<void()> on_leaving_;
   Audiences audiences_;
   std::vector<Leaver> leavers_;
+  Duration needed_until_{};
   net::Timer lull_;
   bool lull_awaited_ = false;
 };

@@ -199,13 +199,15 @@ void Saver::on_tick() {
 }
 
 void Saver::look_back() {
-  if (has_looked_back_ || !member_.fence().settled() || spool_.is_reading()) return;
-  has_looked_back_ = true;
-  next_review_at_ = {};
-  spool_.forget_stop();
-  add_gap({spool_.unkept_before()});
+  if (!has_looked_back_) {
+    if (!member_.fence().settled() || spool_.is_reading()) return;
+    has_looked_back_ = true;
+    next_review_at_ = {};
+    spool_.forget_stop();
+    add_gap({spool_.unkept_before()});
+  }
   const Slot horizon = member_.fence().unwitnessed_below();
-  if (horizon == 0 || !site_->allows(site::Release::v0_3)) return;
+  if (horizon <= last_seconds_.until || !site_->allows(site::Release::v0_3)) return;
   // It was still running when it claimed that horizon.
   const Duration span = agreement::horizon_lead + on_disk_within + archive::versions_made_within;
   last_seconds_ = {std::max<Slot>(0, horizon - site_->settings.rate.slots_in(span)), horizon};
@@ -216,6 +218,13 @@ void Saver::look_back() {
   }
   hears_gateways_until_ = host_.steady_time() + gateways_heard_for;
   for (const node::Peer gateway : gateways_) host_.send(gateway, agreement::AskReleased{horizon});
+}
+
+// Its previous start may have gone on through a stall of the disks, which only the stores can tell.
+archive::SlotRange Saver::span_in_doubt() const {
+  const auto [from, until] = member_.fence().perhaps_voted_on();
+  return spool_.stopped_below() < from && from < until ? archive::SlotRange{from, until}
+                                                       : archive::SlotRange{};
 }
 
 // A gateway has no other way to write to history.
@@ -258,7 +267,7 @@ void Saver::note_undecided_votes() {
 // What isn't overdue yet is left to the replicas that live on, or to the mark of a start together.
 void Saver::note_unkept() {
   if (!has_looked_back_) return;
-  archive::SlotRange range;
+  archive::SlotRange range = span_in_doubt();
   for (const auto& [subject, waiting] : waiting_) {
     const bool is_kept = waiting.sheet->whole && (!subject.is_gap || waiting.sheet->synced);
     if (is_kept || waiting.overdue_at > member_.watch().steady()) continue;
@@ -271,6 +280,7 @@ void Saver::note_unkept() {
 void Saver::give_account() {
   if (!has_looked_back_ || !site_->allows(site::Release::v0_3)) return;
   std::vector<archive::Gap> overdue;
+  if (const archive::SlotRange doubt = span_in_doubt(); doubt.until > 0) overdue.push_back({doubt});
   if (const auto parked = spool_.parked_span()) {
     const SlotRate rate = site_->settings.rate;
     overdue.push_back({{parked->first - rate.slots_in(agreement::voting_window),

@@ -56,6 +56,7 @@ class Saver {
   [[nodiscard]] Duration turn_to_step_in(Slot slot) const;
 
   void look_back();
+  [[nodiscard]] archive::SlotRange span_in_doubt() const;
   void on_released(const agreement::Fetched& released);
   [[nodiscard]] bool may_have_majority(Slot slot) const;
   void note_undecided_votes();
