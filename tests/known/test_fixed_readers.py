@@ -141,6 +141,18 @@ def test_forward_sends_no_filler_when_its_concentrators_lists_change(lab):
     promise(max(statuses) >> 8 < INVALID, "there is filler for a station that never stopped")
 
 
+def test_forward_sends_no_filler_when_its_old_certificate_is_retired(lab):
+    site = lab.wired().begin()
+    forward, reader = start_forward(lab, site, "1")
+    lab.delay_calls("connect", 0.3, [forward], "-o/dev/null")  # As for a concentrator that is far away.
+    site.run("credential renew", "users")
+    start = let_pass(3)[1]
+    site.run("credential retire")
+    statuses = statuses_between(reader, start, int(time.time()) + 2)
+    assert len(statuses) > site.rate
+    promise(max(statuses) >> 8 < INVALID, "there is filler for a station that never stopped")
+
+
 def test_forward_follows_a_new_authority_and_key_with_only_the_concentrators_in_reach(lab):
     site = lab.simulated("--signed-share", 1).begin()
     site.nodes["forward"] = {"id": 0, "role": "", "link_port": 4712}

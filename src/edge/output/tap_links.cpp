@@ -34,6 +34,7 @@ std::map<NodeId, std::set<StationId>> by_concentrator(const site::Site& site,
 
 void TapLinks::tend(const site::Site& site) {
   const auto wanted = by_concentrator(site, stations_);
+  const net::Tls::Version credential = tls_->version();
   const auto is_unwanted = [&](const auto& entry) {
     const std::optional<net::Stream>& stream = entry.second.stream;
     return !wanted.contains(entry.first) ||
@@ -47,13 +48,14 @@ void TapLinks::tend(const site::Site& site) {
   });
   for (const auto& [id, stations] : wanted) {
     if (const auto old = links_.find(id);
-        old != links_.end() && !std::ranges::equal(std::views::keys(old->second.stations), stations))
+        old != links_.end() && (old->second.credential != credential || !std::ranges::equal(std::views::keys(old->second.stations), stations)))
       outdated_.insert(links_.extract(old));
     Link& link = links_[id];
     if (link.stream && net::steady_clock() - link.last_heard > silence_max)
       hang_up(link, "it is silent, or of a release that doesn't forward");
     if (link.stream) continue;
     for (const StationId station : stations) link.stations[station] = nullptr;
+    link.credential = credential;
     dial(site, *site.find_node(id), link);
   }
 }

@@ -26,6 +26,7 @@ class TapLinks {
     std::string name;
     std::map<StationId, frames::ConfigurationPtr> stations;  // The only ones that it is heard for.
     std::optional<net::Stream> stream;
+    net::Tls::Version credential;
     Duration last_heard{};
     bool is_served = false;
     std::string trouble;
@@ -40,7 +41,7 @@ class TapLinks {
   std::vector<StationId> stations_;
   OnFrame on_frame_;
   std::map<NodeId, Link> links_;
-  // A link asks only once. One with an outdated list goes on until its successor is served, as a change can
+  // A link asks only once. One with an outdated list or credential goes on until its successor is served, as a change can
   // outdate all of a station's links at once.
   std::map<NodeId, Link> outdated_;
 };
