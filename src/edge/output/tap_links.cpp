@@ -48,7 +48,8 @@ void TapLinks::tend(const site::Site& site) {
   });
   for (const auto& [id, stations] : wanted) {
     if (const auto old = links_.find(id);
-        old != links_.end() && (old->second.credential != credential || !std::ranges::equal(std::views::keys(old->second.stations), stations)))
+        old != links_.end() && (old->second.credential != credential ||
+                                !std::ranges::equal(std::views::keys(old->second.stations), stations)))
       outdated_.insert(links_.extract(old));
     Link& link = links_[id];
     if (link.stream && net::steady_clock() - link.last_heard > silence_max)

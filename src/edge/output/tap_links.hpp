@@ -41,8 +41,8 @@ class TapLinks {
   std::vector<StationId> stations_;
   OnFrame on_frame_;
   std::map<NodeId, Link> links_;
-  // A link asks only once. One with an outdated list or credential goes on until its successor is served, as a change can
-  // outdate all of a station's links at once.
+  // A link asks only once. One with an outdated list or credential goes on until its successor is served, as
+  // a change can outdate all of a station's links at once.
   std::map<NodeId, Link> outdated_;
 };
 
