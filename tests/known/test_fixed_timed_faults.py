@@ -213,3 +213,18 @@ def test_respelling_the_address_of_a_device_with_one_client_loses_no_frame(lab):
     site.change_model("model activate", "respelt")
     wait_for(lambda: not site.lacking(1, *let_pass(1)), "the new address to be read")
     promise_archived(site, 1, start, let_pass(1)[0], patience_s=0)
+
+
+def test_late_frames_of_a_whole_concentrator_all_make_corrections(lab):
+    site = lab.wired(chain(120), apart=[1], rate=60, deadline_ms=250, paths=1)
+    pdc = site.meters[2]
+    body = pdc.measure(0)[14:-2]
+    pdc.measure = lambda number: pdc._frame(DATA, number - pdc.behind, body)
+    site.begin()
+    pdc.behind = site.rate // 2
+    start = time.time() + 2
+    time.sleep(6)
+    newest = {one["time"]: one for one in estimates(site.feed.records(), start, start + 1)}
+    assert len(newest) > site.rate / 2
+    thin = sum(map(lacks_a_station, newest.values()))
+    promise(not thin, f"{thin} of {len(newest)} timestamps never get frames that were half a second late")

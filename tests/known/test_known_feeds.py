@@ -8,9 +8,8 @@ from collections import Counter
 from circuit import chain, iso
 from harness import wait_for
 from http_client import Api
-from lab import USUAL_TIMES, estimates, firsts, following, lacks_a_station, promise, time_of
+from lab import USUAL_TIMES, estimates, firsts, following, promise, time_of
 from link import Link
-from plain_device import DATA
 
 WELCOME, SUBSCRIBE, BUS_LIST, REFUSAL = 0x80, 0x81, 0x84, 0x87
 
@@ -73,18 +72,3 @@ def test_protocol_1_has_corrections_over_several_cells(lab):
         link.send(SUBSCRIBE, struct.pack("<?III??q", True, 0, 0, 1, False, True, 0))
         answer = link.receive(REFUSAL, BUS_LIST)
     promise(answer.startswith(struct.pack("<I", 40)) and len(answer) == 4 + 4 * 40, answer[4:].decode())
-
-
-def test_late_frames_of_a_whole_concentrator_all_make_corrections(lab):
-    site = lab.wired(chain(120), apart=[1], rate=60, deadline_ms=250, paths=1)
-    pdc = site.meters[2]
-    body = pdc.measure(0)[14:-2]
-    pdc.measure = lambda number: pdc._frame(DATA, number - pdc.behind, body)
-    site.begin()
-    pdc.behind = site.rate // 2
-    start = time.time() + 2
-    time.sleep(6)
-    newest = {one["time"]: one for one in estimates(site.feed.records(), start, start + 1)}
-    assert len(newest) > site.rate / 2
-    thin = sum(map(lacks_a_station, newest.values()))
-    promise(not thin, f"{thin} of {len(newest)} timestamps never get frames that were half a second late")

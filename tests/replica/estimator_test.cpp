@@ -820,6 +820,25 @@ TEST_F(Estimators, WhatThreeMadeWithFewConcentratorsIsCorrectedWhenTheCutHeals) 
   EXPECT_GT(thin, 240);
 }
 
+TEST_F(Estimators, LateFramesThatCameWhileTheAuthorWasCutOffMakeCorrections) {
+  start();
+  host(Role::station, 2).lag = 3500ms;
+  run_for(5s);
+  for (const SimulatedHost* concentrator : cluster_->with(Role::concentrator)) {
+    cluster_->world.cut(estimator(0), *concentrator);
+    cluster_->world.cut(*concentrator, estimator(0));
+  }
+  const Slot cut = cluster_->present();
+  run_for(3s);
+  cluster_->world.mend_all();
+  run_for(9s);
+  for (Slot slot = cut - 210; slot < cut - 30; ++slot) {
+    std::uint32_t last = 1;
+    while (has_version(slot, last + 1)) ++last;
+    ASSERT_EQ(version(slot, last).absent, std::set<StationId>{}) << slot - cut;
+  }
+}
+
 TEST_F(Estimators, ASubscriberIsToldIfAllRestartedWhileItsGatewayWasAway) {
   start();
   estimator(0).kill();

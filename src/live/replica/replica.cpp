@@ -96,7 +96,10 @@ class Estimator final : public node::Node {
     member_.on_link_down(peer);
     saver_.on_link_down(now, peer);
     inquiry_.on_link_down(peer);
-    if (peer.role == Role::concentrator) feeds_.on_link_down(peer.id);
+    if (peer.role == Role::concentrator) {
+      feeds_.on_link_down(peer.id);
+      intake_.on_link_down(peer.id);
+    }
     host_.wake_by(now);  // Turns may have changed.
   }
 

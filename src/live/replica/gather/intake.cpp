@@ -44,6 +44,10 @@ node::Metric& frame_counter(node::Host& host, const std::string& fate) {
                      "Frames from concentrators, by what became of them", fmt::format(R"(fate="{}")", fate));
 }
 
+void note_unheard(OpenSlot& open, NodeId concentrator) {
+  if (std::ranges::count(open.unheard, concentrator) == 0) open.unheard.push_back(concentrator);
+}
+
 }  // namespace
 
 Intake::Intake(node::Host& host, site::SitePtr site, const agreement::Member& member, Feeds& feeds,
@@ -169,6 +173,7 @@ bool Intake::on_batch(NodeId via, Feed& feed, const wire::FeedBatch& batch) {
     const bool shed =
         open && open->readings && slot <= last_late && !open->recalled && !afford_late_frames(feed, count);
     (shed ? frames_shed_ : open ? frames_taken_ : frames_unwanted_) += count;
+    if (shed) note_unheard(*open, via);
     if (!open || shed) continue;
     if (!open->readings && open->unread_bytes + records.size() > unread_bytes_max(*open->model))
       read(slot, *open);
@@ -345,7 +350,15 @@ void Intake::try_to_close(Slot slot, OpenSlot& open, Duration solve) {
   if (checking) return;
   open.closed_at = now;
   feeds_.explain_absences(*open.readings);
-  if (open.readings->stations_absent() > 0) open.unheard = feeds_.silent_for(slot);
+  if (open.readings->stations_absent() == 0) return;
+  for (const NodeId concentrator : feeds_.silent_for(slot)) note_unheard(open, concentrator);
+}
+
+void Intake::on_link_down(NodeId concentrator) {
+  for (auto& [slot, open] : slots_) {
+    if (open.closed_at && open.readings && open.readings->stations_absent() > 0)
+      note_unheard(open, concentrator);
+  }
 }
 
 bool Intake::recall(Slot slot, OpenSlot& open) {

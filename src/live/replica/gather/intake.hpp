@@ -32,7 +32,8 @@ class Intake {
   // For a slot that is being read. Sets frames_in_at and closed_at once they are due; otherwise asks for a
   // wake when they may be. A thin one leaves time for a solve of this length.
   void try_to_close(Slot slot, OpenSlot& open, Duration solve);
-  // Asks for the frames that a cut kept from a closed slot. False if there is nobody to ask.
+  void on_link_down(NodeId concentrator);  // Late frames may be lost with the link.
+  // Asks for the frames that a closed slot has missed. False if there is nobody to ask.
   bool recall(Slot slot, OpenSlot& open);
   [[nodiscard]] Attendance attendance(const OpenSlot& open) const;
 

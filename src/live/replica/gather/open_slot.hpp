@@ -81,7 +81,8 @@ struct OpenSlot {
   std::optional<Instant> frames_in_at;  // No more frames were awaited.
   std::optional<Instant> closed_at;     // And they were read, and their signatures checked.
 
-  // If it closed with stations absent: the concentrators that were silent, until they are asked for it again.
+  // If it closed with stations absent: the concentrators whose frames of it may have been missed or shed,
+  // until they are asked for it again.
   std::vector<NodeId> unheard;
   bool recalled = false;
 
