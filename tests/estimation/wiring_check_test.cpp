@@ -93,8 +93,13 @@ TEST_F(Wiring, NoReversedChannelIsMissedOrMisnamed) {
   EXPECT_EQ(tally.unseen + tally.wrong, 0);
 }
 
-TEST_F(Wiring, DISABLED_NoWrongRatioIsMissedOrMisnamed) {
+TEST_F(Wiring, NoWrongRatioIsMissedOrMisnamed) {
   const Tally tally = try_everywhere(WiringCause::wrong_ratio, times(5));
+  EXPECT_EQ(tally.unseen + tally.wrong, 0);
+}
+
+TEST_F(Wiring, DISABLED_NoRotationOfPhasesIsMissed) {
+  const Tally tally = try_everywhere(WiringCause::rotated_phases, times(std::polar(1.0, to_radians(120))), 2);
   PROMISE();
   EXPECT_EQ(tally.unseen + tally.wrong, 0);
 }

@@ -76,8 +76,8 @@ def test_a_short_circuit_leaves_no_unchecked_bus_wrong(lab):
     unit(lab, "estimation", "LeavesNoUncheckedBusWrong")
 
 
-def test_commission_misses_no_wrong_ratio(lab):
-    unit(lab, "estimation", "NoWrongRatioIsMissedOrMisnamed")
+def test_commission_misses_no_rotation_of_phases(lab):
+    unit(lab, "estimation", "NoRotationOfPhasesIsMissed")
 
 
 def test_a_tenth_of_the_stations_bound_a_quarter_of_the_buses(lab):

@@ -44,6 +44,31 @@ std::vector<ChannelIndex> Misfit::find_mirrored() {
   return find_unchecked_reversals(layout_, channels, problem_, *solution_, team_);
 }
 
+std::vector<ChannelIndex> Misfit::find_unlike_the_case() {
+  // A load may be twice the case's, or light.
+  constexpr double ratio_max = 2.5;
+  constexpr double ratio_min = 0.25;
+  constexpr double change_min_pu = small_flow_pu;
+  if (layout_.usual_voltages_pu.empty()) return {};
+  solve();
+  std::vector<ChannelIndex> found;
+  for (ChannelIndex channel = 0; channel < layout_.channel_count; ++channel) {
+    const Meter& meter = layout_.meters[channel];
+    if (!meter.is_current() || solution_->used[channel] == 0 || meter.voltage < 0) continue;
+    const Complex usual_pu = layout_.usual_powers_pu[channel];
+    const Complex power_pu = values_pu[meter.voltage] * std::conj(values_pu[channel]);
+    const Complex ratio = power_pu / usual_pu;
+    const double error_squared = std::norm(power_pu - usual_pu);
+    if (!(error_squared > square(change_min_pu)) ||
+        (std::abs(ratio) < ratio_max && std::abs(ratio) > ratio_min))
+      continue;
+    if (error_squared * solution_->redundancies[channel] < 4 * alarm_score * problem_.variances[channel] &&
+        !is_borne_out_beside(layout_, problem_, channel))
+      found.push_back(channel);
+  }
+  return found;
+}
+
 double Misfit::score_of(RowIndex row) const { return residual_score(problem_, *solution_, row); }
 
 Misfit::Response Misfit::respond_to(std::span<const ChannelIndex> channels,

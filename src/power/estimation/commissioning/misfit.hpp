@@ -24,6 +24,10 @@ class Misfit {
   // The currents in use that nothing can check, and that flow just opposite to the case's.
   std::vector<ChannelIndex> find_mirrored();
 
+  // Likewise those that are many times the case's, or a small part of it. An angle says little, as reactive
+  // flows vary.
+  std::vector<ChannelIndex> find_unlike_the_case();
+
   template <class Condition>
   [[nodiscard]] std::vector<ChannelIndex> channels_where(StationIndex station,
                                                          const Condition& condition) const {

@@ -62,8 +62,12 @@ class Inquiry {
     }
     for (const StationIndex station : suspects) examine(station);
     // Power may really flow that way today, so there is no remedy.
-    for (const ChannelIndex channel : misfit.find_mirrored())
-      faults.push_back({WiringCause::undecided, {channel}, -1});
+    const std::vector<ChannelIndex> mirrored = misfit.find_mirrored();
+    for (const ChannelIndex channel : mirrored) faults.push_back({WiringCause::undecided, {channel}, -1});
+    for (const ChannelIndex channel : misfit.find_unlike_the_case()) {
+      if (std::ranges::count(mirrored, channel) == 0)
+        faults.push_back({WiringCause::undecided, {channel}, 0});
+    }
   }
 
   std::vector<WiringFault> faults;
@@ -81,6 +85,12 @@ class Inquiry {
       std::optional<WiringFault> fault = misfit_.explain_and_mend(station);
       if (!fault) return;
       for (const ChannelIndex channel : fault->channels) usable_[channel] = misfit_.in_use[channel];
+      // An exchange that leaves one of its two wrong was only the nearest of the usual mistakes.
+      if (count > 0 && faults.back().cause == WiringCause::exchanged &&
+          std::ranges::includes(faults.back().channels, fault->channels)) {
+        faults.back().cause = WiringCause::undecided;
+        continue;
+      }
       faults.push_back(std::move(*fault));
     }
     set_in_use(station, false);

@@ -6,8 +6,8 @@
 namespace meridian::estimation {
 
 // Finds channels that are wired or tabled wrongly, by how they misfit the model. A fault is reported if most
-// of the timestamps show it. A channel that nothing else checks passes, unless it is a current that mirrors
-// the case's.
+// of the timestamps show it. A channel that nothing else checks passes, unless it is a current that is far
+// from the case's.
 std::vector<WiringFault> check_wiring(const grid::ModelPtr& model, std::span<const Readings> timestamps,
                                       double model_error);
 

@@ -84,6 +84,8 @@ std::string describe(const WiringFault& fault, const grid::Model& model) {
                         branch.circuit);
   } else if (fault.cause == WiringCause::undecided && fault.factor == -1.0) {
     text += "; it flows just opposite to the case's, so check its polarity";
+  } else if (fault.cause == WiringCause::undecided && fault.factor == 0.0) {
+    text += "; it is far from the case's flow, so check its ratio";
   } else if (fault.cause < WiringCause::exchanged) {
     text += fmt::format("; multiply by {:.5g} and turn by {:.4g} degrees", std::abs(fault.factor),
                         to_degrees(std::arg(fault.factor)) + 0.0);

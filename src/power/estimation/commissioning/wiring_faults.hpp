@@ -23,7 +23,9 @@ enum class WiringCause : std::uint8_t {
 struct WiringFault {
   WiringCause cause{};
   std::vector<grid::ChannelIndex> channels;
-  Complex factor{1, 0};           // To multiply their readings by.
+  // To multiply their readings by. Of an undecided current: -1 if it mirrors the case's, 0 if it is far from
+  // it.
+  Complex factor{1, 0};
   grid::BranchIndex branch = -1;  // For wrong_branch: the right one.
 
   [[nodiscard]] bool has_remedy() const { return cause < WiringCause::reads_nothing; }

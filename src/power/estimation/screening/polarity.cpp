@@ -26,20 +26,23 @@ bool mirrors_case(const Layout& layout, const solver::Problem& problem, ChannelI
   if (along >= 0 || square(along) < square(mirror_cosine) * std::norm(power) * std::norm(usual)) return false;
   const double ratio_squared = std::norm(power) / std::norm(usual);
   if (std::max(ratio_squared, 1 / ratio_squared) > square(size_ratio_max)) return false;
+  return !is_borne_out_beside(layout, problem, current);
+}
 
-  // Power that really goes the other way has to come from somewhere.
+}  // namespace
+
+bool is_borne_out_beside(const Layout& layout, const solver::Problem& problem, ChannelIndex current) {
+  const auto [power, usual] = measured_and_usual(layout, problem, current);
   const Meter& meter = layout.meters[current];
-  const double reversal_squared = std::norm(power - usual);
-  return std::ranges::none_of(layout.channels_touching[meter.bus], [&](ChannelIndex other) {
+  const double change_squared = std::norm(power - usual);
+  return std::ranges::any_of(layout.channels_touching[meter.bus], [&](ChannelIndex other) {
     if (other == current || other == meter.voltage || layout.meters[other].voltage != meter.voltage ||
         problem.variances[other] == solver::absent)
       return false;
     const auto [other_power, other_usual] = measured_and_usual(layout, problem, other);
-    return 4 * std::norm(other_power - other_usual) > reversal_squared;
+    return 4 * std::norm(other_power - other_usual) > change_squared;
   });
 }
-
-}  // namespace
 
 double reversal_shift_pu(const Layout& layout, ChannelIndex current, Complex value_pu) {
   return 2 * std::abs(layout.end_model(layout.meters[current]).per_current * value_pu);

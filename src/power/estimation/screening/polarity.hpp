@@ -21,4 +21,8 @@ void flag_harmful_reversals(const Layout& layout, std::span<const ChannelIndex> 
                             const solver::Problem& problem, const SignedState& signed_state,
                             Selection& selection);
 
+// Power that really differs from the case's has to come from somewhere. True if another current that this
+// station reads at this bus differs by half as much.
+bool is_borne_out_beside(const Layout& layout, const solver::Problem& problem, ChannelIndex current);
+
 }  // namespace meridian::estimation
