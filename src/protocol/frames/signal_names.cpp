@@ -71,4 +71,21 @@ std::optional<std::array<int, 3>> SignalNames::find_phases(std::string_view name
   return a != b && b != c && c != a ? std::optional(phases) : std::nullopt;
 }
 
+bool names_no_positive_sequence(const c37118::Pmu& pmu, const SignalNames& phasors, std::string_view name) {
+  const int index = phasors.find(name);
+  if (index < 0) return false;
+  const c37118::Component component = pmu.phasors[index].component;
+  if (component != c37118::Component::unknown) return component != c37118::Component::positive;
+  constexpr std::string_view letters = "abc";
+  const std::string label = tables::lower_case(name);
+  for (auto place = label.find_first_of(letters); place != std::string::npos;
+       place = label.find_first_of(letters, place + 1)) {
+    const auto is_sent = [&](char letter) {
+      return phasors.find(std::string(label).replace(place, 1, 1, letter)) >= 0;
+    };
+    if (std::ranges::all_of(letters, is_sent)) return true;
+  }
+  return false;
+}
+
 }  // namespace meridian::frames

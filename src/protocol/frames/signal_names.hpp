@@ -30,4 +30,8 @@ class SignalNames {
   std::vector<std::string> names_;
 };
 
+// Whether a row with this name would give the estimate one phase, or another sequence than the positive. A
+// device that doesn't say which phasor is what is judged by labels such as VA, VB and VC.
+bool names_no_positive_sequence(const c37118::Pmu& pmu, const SignalNames& phasors, std::string_view name);
+
 }  // namespace meridian::frames
