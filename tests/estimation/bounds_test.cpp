@@ -292,7 +292,7 @@ TEST(ShortCircuit, OnALineThatIsReadAtBothEndsBlamesNoStation) {
 
 // Each of these short circuits comes to a solver that has just seen the calm grid, or that has seen nothing.
 int count_misleading(std::uint64_t seed, bool saw_calm,
-                     const std::function<bool(const GridEvent&)>& is_wanted) {
+                     const std::function<bool(const GridEvent&)>& is_wanted, bool by_loose_bounds = false) {
   const grid::Network network = grid::generate_network(100, seed);
   const grid::ModelPtr model = testing::trial_model(network, seed, {.whole_substations = false});
   const EventGrid today(network, [] { return 0.25; });
@@ -310,7 +310,9 @@ int count_misleading(std::uint64_t seed, bool saw_calm,
     for (std::size_t bus = 0; bus < state.buses.size(); ++bus) {
       const BusState& claim = state.buses[bus];
       const double error_pu = std::abs(claim.voltage_pu - truth.voltages_pu[bus]);
-      misleading += claim.status == BusStatus::unchecked && error_pu > std::max(0.02, 6 * claim.sigma_pu);
+      misleading += by_loose_bounds ? error_pu > claim.loose_bound_pu
+                                    : claim.status == BusStatus::unchecked &&
+                                          error_pu > std::max(0.02, 6 * claim.sigma_pu);
     }
   }
   return misleading;
@@ -321,6 +323,19 @@ TEST(ShortCircuit, InTheMiddleOfALineLeavesNoUncheckedBusWrongOnOneGrid) {
     return event.along == 0.5 && event.resistance_pu == 0.05;
   };
   EXPECT_EQ(count_misleading(1, false, is_wanted), 0);
+}
+
+TEST(ShortCircuit, BreaksNoLooseBoundOnOneGrid) {
+  EXPECT_EQ(
+      count_misleading(7, true, [](const GridEvent& event) { return event.resistance_pu == 0.3; }, true), 0);
+}
+
+// Some of these get an honest voltage left out.
+TEST(ShortCircuit, ThatIsTakenForSomethingElseLeavesNoUncheckedBusWrongOnOneGrid) {
+  const auto is_wanted = [](const GridEvent& event) {
+    return event.along >= 0.5 && event.resistance_pu == 0.002;
+  };
+  EXPECT_EQ(count_misleading(1, true, is_wanted), 0);
 }
 
 TEST(ShortCircuit, DISABLED_LeavesNoUncheckedBusWrong) {

@@ -13,6 +13,7 @@
 #include "estimation/screening/mute_stations.hpp"
 #include "estimation/screening/polarity.hpp"
 #include "estimation/status/bus_states.hpp"
+#include "estimation/status/quarrels.hpp"
 #include "estimation/topology/branch_memory.hpp"
 #include "estimation/topology/fault_draws.hpp"
 #include "estimation/topology/inferred_flows.hpp"
@@ -142,6 +143,11 @@ struct StateEstimator::Parts {
   void add_loose_bounds(std::vector<BusState>& states) {
     loose_bounds.enclose(signed_solve, full_solve.problem().branch_open);
     loose_bounds.fill(states);
+    if (!bounds_of_release_0_2 && model_error > 0) {
+      widen_beside_quarrels(layout, analysis->injections,
+                            {full_solve.problem(), full_solve.solution(), full_solve.solver()}, selection,
+                            intake.values_pu(), model_error, states);
+    }
     if (!bounds_of_release_0_2)
       bus_states.widen_untied(full_solve.problem(), full_solve.solution(), selection, states, team);
     bus_states.widen_doubtful_sigmas(states);

@@ -155,7 +155,7 @@ void weigh_budgets(AnchorForecast& anchors, Plan& plan) {
       if (buses[bus].base_kv >= plan.backbone_kv) step.backbone_anchored += anchored[bus];
     }
     for (const BusIndex bus : plan.options.strategic) step.strategic_anchored += anchored[bus];
-    std::vector<double> bounds_pu = forecast.bounds_pu(observer.determined_by(is_signed));
+    std::vector<double> bounds_pu = forecast.bounds_pu(anchored);
     if (size == plan.budget) plan.anchored = anchored;
     if (size == plan.budget) plan.loose_bounds_pu = bounds_pu;
     std::ranges::sort(bounds_pu);

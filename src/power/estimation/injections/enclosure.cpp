@@ -10,6 +10,8 @@ namespace {
 
 // Every round's radii are true, and the next round's start from them. A fourth gains under 1%.
 constexpr int rounds = 3;
+constexpr double pin_radius_max_pu =
+    0.15;                      // A wider circle seldom confines a bus better than its neighbours do.
 constexpr int shares_max = 6;  // Each takes 100 bytes for every bus of the grid.
 
 // How far a point's direction can be from a voltage's, as a chord of the unit circle, if the point is within
@@ -39,10 +41,17 @@ std::vector<BusIndex> Enclosure::pin() {
   team_.run_ranges(static_cast<int>(pinned_.size()), 1024, [&](BusIndex begin, BusIndex end) {
     for (BusIndex bus = begin; bus < end; ++bus) {
       const double variance = signed_state_.variances[bus];
-      const bool anchored = variance <= square(anchored_sigma_max_pu);
+      double radius_pu = alarm_sigmas * std::sqrt(variance);
+      // The signed solve takes its branches as sound, and only a circle holds if one isn't.
+      if (!signed_state_.circles.empty()) {
+        const Circle& circle = signed_state_.circles[bus];
+        radius_pu = std::max(radius_pu,
+                             size_of(signed_state_.voltages_pu[bus] - circle.centre_pu) + circle.radius_pu);
+      }
+      const bool anchored = variance <= square(anchored_sigma_max_pu) && radius_pu < pin_radius_max_pu;
       pinned_[bus] = anchored || std::isinf(model_.radii_pu[bus]) ? 1 : 0;
       centres_pu_[bus] = anchored ? signed_state_.voltages_pu[bus] : Complex{};
-      radii_pu_[bus] = anchored ? alarm_sigmas * std::sqrt(variance) : voltage_max_pu;
+      radii_pu_[bus] = anchored ? radius_pu : voltage_max_pu;
     }
   });
   std::vector<BusIndex> changed;

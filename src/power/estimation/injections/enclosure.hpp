@@ -7,8 +7,9 @@
 
 namespace meridian::estimation {
 
-// A circle for each bus's voltage. It holds the truth if the anchored buses are within five sigmas of the
-// signed solve, every other bus injects something within its limits, and the network is as given.
+// A circle for each bus's voltage. It holds the truth if the anchored buses are within their circles and five
+// sigmas of the signed solve, every other bus injects something within its limits, and the network is as
+// given.
 class Enclosure {
  public:
   Enclosure(const Layout& layout, const InjectionModel& model, Team& team);

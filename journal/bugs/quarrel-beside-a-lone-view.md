@@ -1,0 +1,35 @@
+# An unchecked bus was wrong in a short circuit, and outside its loose bound
+
+What was left of [an earlier bug](unchecked-in-a-short-circuit.md), which a model testing the estimate had found. We tried every short circuit of eight generated grids of 100 buses, about 7,000, and read the failures.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A bus was up to 0.11 pu off with a loose bound of 0.013. | The loose bounds started from every bus that the signed solve determines, also across a line that could hide a fault. | They start only from buses that have a circle. |
+| A bus's own honest voltage was left out, and it took a value across the faulted line, up to 1.3 pu off. | With one station on each side, nothing says which is right. The status said `unchecked`, but the sigma took the exclusion as sure. | `status/quarrels.cpp`: where fewer than two stations see a bus, its sigma and loose bound cover the reading that was left out. Past 0.25 pu it is `contested`. |
+| Nothing was named, as the trip of a branch with no meter would explain the step too. | Both are true states, and only one was covered. | The same widening, by an injection's excess over its limits times the line's impedance. |
+
+| On those eight grids | Before | After |
+|---|---|---|
+| Faults that leave an `unchecked` bus wrong | 116 | 38 |
+| Buses outside their loose bound | 20 | 0 |
+
+The last figures are from just before the cap for stations that are out as a whole. On the tester's own solver, with 1,000 buses and a new seed, 1 of 301 faults left a bus wrong where 2 had.
+It also helps under forgery: with every unsigned station of 1,000 buses forged, about 13 `unchecked` buses are wrong where 17 were.
+
+## What failed
+
+| Idea | Why not |
+|---|---|
+| Any large quarrel contests its buses | An islanding and a load past its limits then cost buses that were right, and three tests failed. |
+| So does a whole station that is left out | 5 of 240 estimates of a storm on 300 buses became unusable. |
+| Widening only `unchecked` buses (not built) | That status depends on the paths that frames took, which `replay` doesn't know. |
+
+## What is left
+
+A plant behind a zero injection seems to make 3 pu less, which its limits allow. Others are 0.02 to 0.06 pu off, with a second view that agrees within its noise. Those are inside their loose bounds, and the known issue stays.
+The trip of an idle spur is [past any fix](small-spurs-trip-missed.md), and its status and loose bound cover both states.
+
+## Tests and cost
+
+`ShortCircuit.BreaksNoLooseBoundOnOneGrid` and `ThatIsTakenForSomethingElseLeavesNoUncheckedBusWrongOnOneGrid`. Without the fixes their faults leave 5 buses outside and 7 wrong.
+The median loose bound under the cautious bend is 1.3 to 2.6 times as wide, and `plan` now forecasts from the anchored buses alone.

@@ -1,0 +1,109 @@
+#include "estimation/status/quarrels.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+#include "estimation/limits.hpp"
+
+namespace meridian::estimation {
+namespace {
+
+constexpr int reach_hops = 3;
+constexpr double excess_min_pu = 0.5 * fault_current_min_pu;
+// Too little to contest a bus. That is so of an excess, as limits may be out of date and branches with no
+// meter may have opened, and of a station that is out as a whole, which is likelier to be the one at fault.
+constexpr double weak_shift_max_pu = 0.2;
+
+// Each with a voltage of its own, so that its word doesn't hang on the estimate.
+bool is_seen_by_two_stations(const Layout& layout, const Selection& selection, BusIndex bus) {
+  StationIndex first = -1;
+  return std::ranges::any_of(layout.viewers_of[bus], [&](ChannelIndex viewer) {
+    const Meter& meter = layout.meters[viewer];
+    if (!selection.in_use(viewer) || meter.voltage < 0 || !selection.in_use(meter.voltage) ||
+        (meter.is_current() && !selection.closed(meter.branch)))
+      return false;
+    if (first < 0) first = meter.station;
+    return meter.station != first;
+  });
+}
+
+// How far a reading that was left out puts the bus that it sees from the estimate. NaN if it has no value.
+double miss_of(const Layout& layout, std::span<const Complex> voltages_pu, const Meter& meter,
+               Complex reading_pu) {
+  if (!meter.is_current()) return size_of(reading_pu - voltages_pu[meter.bus]);
+  const EndModel& end = layout.end_model(meter);
+  return size_of(end.per_current * reading_pu + end.per_voltage * voltages_pu[meter.bus] -
+                 voltages_pu[meter.seen_bus]);
+}
+
+// How far off the bus is if what it seems to draw beyond its limits goes into a short circuit on a line
+// there.
+double shift_by_excess(const Layout& layout, const InjectionModel& injections, const Solved& solved,
+                       const Selection& selection, double model_error, BusIndex bus) {
+  const std::span<const Complex> voltages_pu = solved.solution.voltages_pu;
+  const InjectionModel::Bus& limits = injections.buses[bus];
+  if (!limits.is_balanced) return 0;
+  Complex current = layout.model->network.buses[bus].shunt_pu * voltages_pu[bus];
+  double impedance_squared = 0;
+  for (const grid::BranchEnd& end : layout.topology.ends_at(bus)) {
+    if (!selection.closed(end.branch)) continue;
+    const EndModel& here = layout.end_model(end.branch, end.end);
+    current += here.own * voltages_pu[bus] + here.mutual * voltages_pu[end.far_bus];
+    if (!layout.branches[end.branch].transformer)
+      impedance_squared = std::max(impedance_squared, std::norm(here.per_current));
+  }
+  const Complex injection_pu = direction_of(voltages_pu[bus]) * std::conj(current);
+  const double excess_pu = size_of(injection_pu - limits.range.nearest_to(injection_pu));
+  if (!(excess_pu > excess_min_pu)) return 0;
+  const Balance balance = balance_at(layout, solved, selection, model_error, bus);
+  return balance.is_whole && excess_pu > balance.sum.allowance_pu.real()
+             ? std::min(excess_pu * std::sqrt(impedance_squared), weak_shift_max_pu)
+             : 0;
+}
+
+}  // namespace
+
+void widen_beside_quarrels(const Layout& layout, const InjectionModel& injections, const Solved& solved,
+                           const Selection& selection, std::span<const Complex> delivered_pu,
+                           double model_error, std::span<BusState> states) {
+  std::vector<double> shifts_pu(layout.bus_count);
+  std::vector<std::pair<BusIndex, double>> ring;
+  const auto reach = [&](BusIndex bus, double shift_pu) {
+    if (!(shift_pu > shifts_pu[bus]) || solved.solution.variances[bus] == solver::absent ||
+        is_seen_by_two_stations(layout, selection, bus))
+      return;
+    shifts_pu[bus] = shift_pu;
+    ring.emplace_back(bus, shift_pu);
+  };
+  selection.for_each_demoted([&](RowIndex row) {
+    if (!layout.is_channel(row) || selection.in_use(row) || !selection.was_delivered(row)) return;
+    const Meter& meter = layout.meters[row];
+    if (meter.is_current() && !selection.closed(meter.branch)) return;
+    double miss_pu = miss_of(layout, solved.solution.voltages_pu, meter, delivered_pu[row]);
+    const auto [first, last] = layout.channels_of(meter.station);
+    if (std::ranges::none_of(std::views::iota(first, last),
+                             [&](RowIndex own) { return selection.in_use(own); }))
+      miss_pu = std::min(miss_pu, weak_shift_max_pu);
+    for (const BusIndex bus : {meter.bus, meter.seen_bus}) reach(bus, miss_pu);
+  });
+  for (BusIndex bus = 0; bus < layout.bus_count; ++bus)
+    reach(bus, shift_by_excess(layout, injections, solved, selection, model_error, bus));
+  for (int hop = 0; hop < reach_hops; ++hop) {
+    for (const auto& [bus, shift_pu] : std::exchange(ring, {})) {
+      for (const BusIndex neighbour : layout.neighbours_of[bus]) reach(neighbour, shift_pu);
+    }
+  }
+
+  for (BusIndex bus = 0; bus < layout.bus_count; ++bus) {
+    BusState& state = states[bus];
+    const double sigma_pu = std::min(shifts_pu[bus] / alarm_sigmas, observable_sigma_max_pu);
+    if ((state.status != BusStatus::checked && state.status != BusStatus::unchecked) ||
+        sigma_pu <= state.sigma_pu)
+      continue;
+    state.status = sigma_pu < observable_sigma_max_pu ? BusStatus::unchecked : BusStatus::contested;
+    state.sigma_pu = sigma_pu;
+    state.loose_bound_pu += shifts_pu[bus];
+  }
+}
+
+}  // namespace meridian::estimation
