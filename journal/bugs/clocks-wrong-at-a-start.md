@@ -33,4 +33,6 @@ Clocks that are under 10 s ahead look like slow links to the stations. So both c
 | With frames 300 ms late, a right clock was never believed | Delay hides some of the stations' lead | Any clock ahead that they are nearer to is believed | `AStepThatSlowStationsMakeTooIsFollowed` |
 | A gateway with a right clock stayed shut, and one that shared the wrong clock skipped the future | It went by whether the estimators differed from it | It goes by whether the stations are against that time | `AfterAPowerCutShutOnlyTheGatewaysThatShareThem` |
 
+Another model then found that a relay still opened on the contradicted time, since the stores never passed on that it was opposed. They do now (`ClusterClock.ARelayDoubtsATimeThatItSharesWhileTheEstimatorsFindItOpposed`, which fails without that).
+
 **Still open.** See [the other machines' clocks](other-machines-clocks-unasked.md).

@@ -63,6 +63,19 @@ TEST(ClusterClock, TheOtherTwoHoldBackOneOfTheLastThreeThatDriftsAhead) {
   }
 }
 
+TEST(ClusterClock, ARelayDoubtsATimeThatItSharesWhileTheEstimatorsFindItOpposed) {
+  ClusterClock store(Role::store);
+  ClusterClock relay(Role::gateway);
+  for (Duration steady = 10s; steady < 30s; steady += 250ms) {
+    const Instant clock = boot + steady;
+    for (NodeId id = 1; id <= 5; ++id) {
+      store.observe(id, steady, clock, steady, ClusterClock::Standing::opposed, clock);
+      relay.observe(5 + id, steady, store.to_tell(clock, steady), steady, store.standing(), clock);
+    }
+    ASSERT_TRUE(relay.is_in_doubt(steady)) << to_seconds(steady);
+  }
+}
+
 TEST(UnslewedClock, KeepsTheCrystalsCorrectionThroughASlew) {
   UnslewedClock clock;
   Duration raw = 100s;

@@ -554,6 +554,18 @@ TEST_F(Estimators, GoOnWhileTheirDisksStall) {
   }
 }
 
+TEST_F(Estimators, RestartWhileTwoOthersDisksStall) {
+  start();
+  for (const int index : {3, 4}) estimator(index).disk().sync_time = 100s;
+  for (const int index : {0, 1, 2}) {
+    estimator(index).kill();
+    estimator(index).start();
+    run_for(5s);
+    EXPECT_TRUE(Cluster::is_ready(estimator(index))) << index;
+  }
+  cluster_->expect_no_skips(0, from_);
+}
+
 // Every clock steps back and no station sends, so only the stores know better.
 TEST_F(Estimators, WhatWasVotedOnDuringAStallIsNotVotedOnAgain) {
   start();

@@ -49,6 +49,7 @@ void Fence::begin_life() {
   const std::uint64_t starts = (ledger_.lives[peers_.self()].boot >> boot_random_bits) + 1;
   claim_ = {starts << boot_random_bits | host_.random() >> (64 - boot_random_bits), 0};
   ledger_.lives[peers_.self()].boot = claim_.boot;
+  began_at_ = watch_.steady();
   answers_ = notes_ = {};
   three_answered_at_.reset();
   roll_call_.reset();
@@ -62,13 +63,15 @@ void Fence::begin_life() {
 void Fence::send_claims() {
   const std::optional<Instant> time = peers_.majority_time();
   if (settled_ && time) claim_.horizon = std::max(claim_.horizon, rate_.nearest(*time + horizon_lead));
-  const bool hurried = disks_have_stalled();
+  // A start of one or two needs only what three settled witnesses remember.
+  const bool hurried =
+      disks_have_stalled() || (!settled_ && !stores_.empty() && watch_.since(began_at_) > stall_least);
   const Bytes message = hurried ? encode(HurriedClaim{{claim_}}) : encode(Claim{claim_});
   for (Seat seat = 0; seat < replica_count; ++seat) {
     if (seat != peers_.self()) host_.send(seats_.peer(seat), ByteView(message));
   }
   on_claim(peers_.self(), {claim_});
-  if (hurried) notes_[peers_.self()] = {claim_, claim_.boot, true};
+  if (hurried && settled_) notes_[peers_.self()] = {claim_, claim_.boot, true};
   for (const NodeId store : stores_) {
     if (!settled_ || (began_together_at_ && !stores_read_.contains({Role::store, store})))
       host_.send({Role::store, store}, StoreClaim{peers_.self(), 0});
@@ -99,6 +102,7 @@ void Fence::on_noted(Seat from, const Witnessed& answer) {
   if (!take_in(answer)) return;
   const Slot before = horizon_by(notes_);
   notes_[from] = answer;
+  try_to_settle();
   if (const Slot noted = horizon_by(notes_); noted > std::max(before, horizon_)) ask_stores(noted);
 }
 
@@ -242,7 +246,10 @@ void Fence::try_to_settle() {
   int unaccounted = 0;
   for (Seat seat = 0; seat < replica_count; ++seat) {
     if (seat == peers_.self()) continue;
-    settled_answers += counts(seat, answers_) && answers_[seat]->settled;
+    const auto is_settled_by = [&](const Answers& answers) {
+      return counts(seat, answers) && answers[seat]->settled;
+    };
+    settled_answers += is_settled_by(answers_) || is_settled_by(notes_);
     unaccounted += !counts(seat, answers_) && !declared_dead_[seat];
   }
   const int answered = answers();
@@ -257,8 +264,8 @@ void Fence::try_to_settle() {
   first_floor_ = floor_ = horizon_ = std::max(floor_, ledger_.lives[peers_.self()].horizon);
   settled_ = true;
   declared_dead_.reset();
-  answers_ = {};
-  log::info("registered with {} replicas; voting from {}", answered,
+  answers_ = notes_ = {};
+  log::info("registered with {} replicas; voting from {}", std::max(answered, settled_answers),
             rate_.time_of(floor_) <= watch_.clock() ? "now" : format_time(rate_.time_of(floor_)));
   send_claims();
 }

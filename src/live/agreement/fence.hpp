@@ -91,6 +91,7 @@ class Fence {
   std::map<node::Peer, Slot> on_stores_;  // Our horizon that each has synced.
   Ledger stores_ledger_;                  // All that they have shown.
   Slot synced_horizon_ = 0;               // On the replicas' disks.
+  Duration began_at_{};
   Duration synced_at_{};
   std::bitset<replica_count> declared_dead_;
   std::optional<Duration> three_answered_at_;

@@ -41,6 +41,11 @@ ClusterClock::Standing ClusterClock::standing() const {
     return std::ranges::count_if(ranges_, [&](const auto& one) { return one.second.standing >= least; }) >=
            majority_least;
   };
+  // So a relay hears of it from the stores.
+  if (std::ranges::count(ranges_, opposed, [](const auto& one) { return one.second.standing; }) >=
+          majority_least &&
+      !is_backed(unopposed))
+    return opposed;
   return is_backed(proven) ? proven : is_backed(unopposed) ? unopposed : tentative;
 }
 
