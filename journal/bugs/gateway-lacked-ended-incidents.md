@@ -13,3 +13,7 @@
 **Tests.** `test_a_gateway_with_a_new_disk_lists_ended_incidents`, which failed without the fix; `IncidentsTest.WithANewDiskAGatewayListsWhatAnotherHas` and `AGatewayTakesFromAnotherOnlyWhatItWasNotWatching`.
 
 **Cost.** Two messages, and one connection to each other gateway after every gap in the estimates. If no gateway was watching, ended incidents are still only in the archive's estimates.
+
+**What a tester then found.** It asked only after 5 s with no estimate, so a shorter cut or a lost cell hid incidents. And it dropped the other's incident whole if it knew any part, so it missed how one had spread.
+It now asks for 11 s after any skip, and merges by trouble. Tests: `AGatewayLearnsHowAnIncidentSpreadWhileItWasDown` and `AGatewayTakesWhatALostCellHidOnceThatHasEnded`. While estimates are being skipped it so
+dials each other gateway every 3 s, and the file is saved every 5 s while an incident goes on.

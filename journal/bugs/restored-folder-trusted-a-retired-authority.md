@@ -13,3 +13,6 @@ every machine trusted the stolen authority again. `doctor` passed, and `authorit
 asks that the user's own certificate is the newest authority's.
 
 **Test.** `test_a_restored_folder_hands_out_no_retired_authority`, which failed without the fix. The tester's script expected the old advice, so it was rerun with either advice allowed.
+
+**What a tester then found.** With a backup from just after the first step, the user's certificate is the old authority's, so the check passed and every command refused in a circle. `authority retire` now gets in
+with a certificate made for the call, as `credential renew` does, and the check goes by that one. The test has this backup too.

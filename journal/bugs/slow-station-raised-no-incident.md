@@ -13,3 +13,5 @@
 **Tests.** `test_a_slow_stations_trouble_is_an_incident_that_outlasts_the_gateways_disks`, which failed without the fix, and `IncidentsTest.ASlowStationsTroubleCountsThoughNoSampleMeetsItsFrames`.
 
 **Cost.** The HTTP thread passes twice over every estimate's findings.
+
+**What a tester then found.** The search let one frame stand for its whole period, so stray lost frames dated an outage 24 s too early. It now asks for two frames in a row too. Only that tester's script checks this.

@@ -12,3 +12,7 @@
 **Tests.** Four in `site/branch_settings_test.cpp`, from `NamedCircuitsKeepTheirNamesWhenAnEqualOneFillsAGap` on, and `ASwitchThatLapsedBeforeTheUpgradeStaysSoAndAnotherStaysSet` among them. Each failed without the fix.
 
 **Cost.** More models are refused until a switch is released. A row of channels.csv still names a star by its number, so it must be edited when stars are numbered anew.
+
+**What a tester then found.** The fix had a bug of its own: an old switch whose circuit was gone at the upgrade went by its name for good, and opened a new line. It is now back only among the very circuits that it was set among
+(`ASwitchWhoseCircuitWentBeforeTheUpgradeIsBackOnlyWithThatCircuit`). And a star whose buses a file listed in another order was taken for another; they are now sorted. Dropping a switched unit whose number
+another takes over at the same bus is still refused, though the names would tell.

@@ -148,6 +148,7 @@ def test_a_restored_folder_hands_out_no_ended_key(lab):
 def test_a_restored_folder_hands_out_no_retired_authority(lab):
     site = lab.wired().begin()
     site.run("authority renew")
+    early = back_up(site).rename(site.logs / "early")
     wait_for(lambda: site.run("credential renew", "nodes", "stations", "users", check=False).returncode == 0,
              "the nodes to trust it")
     site.run("credential retire", "--wait", 100, "--force")
@@ -160,6 +161,11 @@ def test_a_restored_folder_hands_out_no_retired_authority(lab):
     trusted = "credentials/authority.crt"
     assert (backup / trusted).read_text() == (site.folder / trusted).read_text()
     meridian("bundle", backup)
+    done = meridian("credential", "renew", early, "admin", check=False)
+    promise("meridian authority retire" in done.stderr, done)
+    meridian("authority", "retire", early)
+    meridian("credential", "renew", early, "admin")
+    meridian("bundle", early)
 
 
 def test_keys_are_rotated_for_a_station_that_only_a_staged_model_has(lab):

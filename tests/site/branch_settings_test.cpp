@@ -31,7 +31,7 @@ class SetBranches : public ::testing::Test {
            ActivateModel{slot += after, sealed->hash}});
   }
   // Equal three-winding transformers, a letter each, of which only the winding at bus 1 is there.
-  void activate_units(std::string_view units) {
+  void activate_units(std::string_view units, std::string_view buses = "1-2-3") {
     Branches windings;
     std::vector<grid::Bus> stars;
     for (const char unit : units) {
@@ -39,7 +39,7 @@ class SetBranches : public ::testing::Test {
       windings.back().to = static_cast<grid::BusIndex>(first->network.buses.size() + stars.size());
       stars.push_back(first->network.buses[0]);
       stars.back().number = 1'000'000 + static_cast<std::int32_t>(stars.size());
-      stars.back().name = fmt::format("Star 1-2-3 {}", unit);
+      stars.back().name = fmt::format("Star {} {}", buses, unit);
     }
     activate(windings, 1, stars);
   }
@@ -170,6 +170,8 @@ TEST_F(SetBranches, ASwitchFollowsItsTransformerWhenStarsAreNumberedAnew) {
   admit({SetSwitch{slot, winding(2), false}});
   activate_units("NAB");
   EXPECT_EQ(states(), "--o");
+  activate_units("ABN", "1-3-2");
+  EXPECT_EQ(states(), "-o-");
   activate_units("B");
   EXPECT_EQ(states(), "o");
   EXPECT_NE(error_of([&] { activate_units("NA"); }).find("Release it"), std::string::npos);
@@ -233,6 +235,20 @@ TEST_F(SetBranches, ModelsOfBeforeTheUpgradeComeOutAsTheyDid) {
   activate({line("1"), line("2")});
   admit({FinishUpgrade{"0.3.0"}});
   EXPECT_EQ(states(), "--");
+}
+
+TEST_F(SetBranches, ASwitchWhoseCircuitWentBeforeTheUpgradeIsBackOnlyWithThatCircuit) {
+  Site older = small_site();
+  older.release = Release::v0_2;
+  site = with_history(older);
+  activate({line("1"), line("2", 0.2)});
+  admit({SetSwitch{slot, name("2"), false}});
+  activate({line("1")});
+  admit({FinishUpgrade{"0.3.0"}});
+  activate({line("1"), line("2", 0.3)});
+  EXPECT_EQ(states(), "--");
+  activate({line("1"), line("2", 0.2)});
+  EXPECT_EQ(states(), "-o");
 }
 
 TEST_F(SetBranches, ASwitchThatLapsedBeforeTheUpgradeStaysSoAndAnotherStaysSet) {

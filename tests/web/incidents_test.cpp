@@ -414,6 +414,38 @@ TEST_F(IncidentsTest, AGatewayTakesFromAnotherOnlyWhatItWasNotWatching) {
   EXPECT_EQ(list(), whole);
 }
 
+TEST_F(IncidentsTest, AGatewayLearnsHowAnIncidentSpreadWhileItWasDown) {
+  play(11s);
+  play(1s, stations_with(Reason::residual, {1}));
+  Incidents absent;
+  absent.restore(incidents.stored());
+  play(8s, stations_with(Reason::residual, {1, 2}) + stations_with(Reason::bad_signature, {3}));
+  play(6s);
+  const Json whole = list();
+  const Bytes others = std::exchange(incidents, std::move(absent)).stored();
+  play(1s);
+  incidents.adopt(others);
+  ASSERT_EQ(list().size(), whole.size());
+  for (const char* same : {"id", "kind", "last_seen", "stations"}) EXPECT_EQ(list()[0][same], whole[0][same]);
+}
+
+TEST_F(IncidentsTest, AGatewayTakesWhatALostCellHidOnceThatHasEnded) {
+  const Findings seen_by_both = stations_with(Reason::clock_unlocked, {1});
+  play(11s);
+  play(2s, seen_by_both + stations_with(Reason::no_frame, {2}));
+  play(6s);
+  const Json whole = list();
+  const Bytes others = std::exchange(incidents, {}).stored();
+  now = test_time;
+  play(11s);
+  play(2s, seen_by_both);
+  incidents.adopt(others);
+  EXPECT_EQ(list().size(), 1U) << "it may yet see it itself";
+  play(11s);
+  for (int times = 0; times < 2; ++times) incidents.adopt(others);
+  EXPECT_TRUE(std::ranges::is_permutation(list(), whole)) << list();
+}
+
 TEST_F(IncidentsTest, ADamagedFileIsRefusedWhole) {
   play(1s, stations_with(Reason::no_frame, {5}));
   const Bytes file = std::exchange(incidents, {}).stored();

@@ -9,8 +9,7 @@ namespace meridian::grid {
 constexpr std::int32_t first_star_number = 1'000'001;   // A RAW file's own buses have at most six digits.
 constexpr std::string_view star_name_prefix = "Star ";  // Its buses and circuit follow.
 
-inline bool is_star(const Bus& bus) {
-  return bus.number >= first_star_number && bus.name.starts_with(star_name_prefix);
-}
+// A star's name with its buses in increasing order, as a file may list them in any. Empty for any other bus.
+std::string unit_of(const Bus& bus);
 
 }  // namespace meridian::grid

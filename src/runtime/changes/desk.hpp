@@ -32,6 +32,7 @@ class Desk {
 
   [[nodiscard]] const site::SitePtr& site() const { return site_; }
   [[nodiscard]] const net::TlsPtr& tls() const { return tls_; }
+  [[nodiscard]] const std::filesystem::path& holder_file() const { return holder_file_; }
   [[nodiscard]] const Identity& identity() const { return identity_; }
 
   // Brings site() up to date. Throws Error if no node that is itself up to date answers.

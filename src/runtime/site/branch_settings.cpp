@@ -14,8 +14,8 @@ std::vector<grid::BranchIndex> joining(const BranchName& name, const std::string
   std::vector<grid::BranchIndex> branches;
   const grid::BusIndex bus = topology.find_bus(std::min(name.bus, name.to_bus));
   grid::BusIndex far_bus = topology.find_bus(std::max(name.bus, name.to_bus));
-  if (!star.empty() && (far_bus < 0 || network.buses[far_bus].name != star)) {
-    const auto moved = std::ranges::find(network.buses, star, &grid::Bus::name);
+  if (!star.empty() && (far_bus < 0 || grid::unit_of(network.buses[far_bus]) != star)) {
+    const auto moved = std::ranges::find(network.buses, star, grid::unit_of);
     if (moved != network.buses.end()) far_bus = static_cast<grid::BusIndex>(moved - network.buses.begin());
   }
   if (bus < 0) return branches;
@@ -105,8 +105,7 @@ Circuits circuits_of(const BranchName& name, const std::string& star, const grid
     const grid::Branch& branch = network.branches[index];
     const grid::Bus &from = network.buses[branch.from], &to = network.buses[branch.to];
     const grid::Bus& higher = from.number > to.number ? from : to;
-    circuits.push_back(
-        {branch, grid::is_star(from) ? 0 : from.number, grid::is_star(higher) ? higher.name : ""});
+    circuits.push_back({branch, grid::unit_of(from).empty() ? from.number : 0, grid::unit_of(higher)});
   }
   return circuits;
 }
@@ -123,8 +122,13 @@ std::optional<MeantBranch> MeantBranch::find(const BranchName& name, Circuits pa
   return meant;
 }
 
-std::optional<MeantBranch> MeantBranch::find_older(const BranchName& name, Circuits parallel) {
-  return named(parallel, name.circuit).size() > 1 ? MeantBranch{} : find(name, std::move(parallel));
+MeantBranch MeantBranch::find_older(const BranchName& name, Circuits at_upgrade,
+                                    const std::function<Circuits()>& when_set) {
+  if (!named(at_upgrade, name.circuit).empty())
+    return find(name, std::move(at_upgrade)).value_or(MeantBranch{});
+  MeantBranch meant = find(name, when_set()).value_or(MeantBranch{});
+  meant.is_gone_ = meant.awaits_its_model_ = true;
+  return meant;
 }
 
 bool MeantBranch::was_set_among(const Circuits& circuits) const {
@@ -140,10 +144,11 @@ void MeantBranch::follow(Circuits next) {
     index_ = first_index_;
     name_before_ = parallel_[index_].branch.circuit;
     former_.clear();
-    is_gone_ = false;
+    is_gone_ = awaits_its_model_ = false;
     is_sure_ = true;
     return;
   }
+  if (awaits_its_model_) return;
   auto [position, is_sure] = successor_of(parallel_, index_, next);
   const grid::Branch& branch = parallel_[index_].branch;
   // What looks like a new impedance is another circuit that has come back.

@@ -3,6 +3,7 @@
 // Switches and taps outlast the model that they were set on, though a later one may list the same branches
 // otherwise.
 
+#include <functional>
 #include <map>
 
 #include "grid/topology.hpp"
@@ -14,11 +15,11 @@ namespace meridian::site {
 struct Circuit {
   grid::Branch branch;
   std::int32_t from_bus = 0;  // Its number, or 0 for a star.
-  std::string star;           // The name of the three-winding transformer's star bus that it goes to, if any.
+  std::string star;           // The grid::unit_of its star, if it is a three-winding transformer's.
 };
 using Circuits = std::vector<Circuit>;  // All that join two buses, in the order of the case.
 
-// Stars are numbered in the order of the file, and anew when one comes or goes. So a bus that is named `star`
+// Stars are numbered in the order of the file, and anew when one comes or goes. So the bus of the unit `star`
 // stands for that end of `name`.
 Circuits circuits_of(const BranchName& name, const std::string& star, const grid::Network& network,
                      const grid::Topology& topology);
@@ -28,9 +29,11 @@ class MeantBranch {
  public:
   // Nothing if the name fits no one circuit.
   static std::optional<MeantBranch> find(const BranchName& name, Circuits parallel);
-  // The same for a setting of before release 0.3, in the last model of that time. One that fits several had
-  // lapsed, and stays so.
-  static std::optional<MeantBranch> find_older(const BranchName& name, Circuits parallel);
+  // The same for a setting of before release 0.3, which went by its name up to the last model of that time.
+  // If that fits several there, it has lapsed for good. If none, it is back only among the circuits of
+  // `when_set`.
+  static MeantBranch find_older(const BranchName& name, Circuits at_upgrade,
+                                const std::function<Circuits()>& when_set);
 
   [[nodiscard]] bool has_lapsed() const { return first_.empty(); }
   [[nodiscard]] std::string star() const { return has_lapsed() ? "" : first_[first_index_].star; }
@@ -55,6 +58,7 @@ class MeantBranch {
   Circuits first_;
   std::size_t first_index_ = 0;
   bool is_gone_ = false;
+  bool awaits_its_model_ = false;
   bool is_sure_ = true;
   std::string name_before_;
 };

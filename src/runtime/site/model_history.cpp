@@ -133,14 +133,19 @@ std::vector<std::optional<MeantBranch>> ModelHistory::follow(const Steps& settin
     const std::scoped_lock lock(cache_->mutex);
     return cache_->circuits[key] = circuits_of(name, star, unpacked->network, *topology);
   };
-  // Of the model that its author saw, counting the first as 0. One of before the upgrade went by its name
-  // in every model of that time.
+  const auto last_place_of = [&](const auto& test) {
+    return static_cast<std::size_t>(activations.rend() -
+                                    std::ranges::find_if(activations.rbegin(), activations.rend(), test));
+  };
+  // Of the model that its author saw, counting the first as 0.
+  const auto place_when_set = [&](const Step* step) {
+    return last_place_of(
+        [&](const Step* other) { return other->slot <= step->slot && other->order < step->order; });
+  };
+  const std::size_t place_at_upgrade =
+      last_place_of([](const Step* other) { return !other->follows_branches; });
   const auto place_of = [&](const Step* step) {
-    const auto known = std::ranges::find_if(activations.rbegin(), activations.rend(), [&](const Step* other) {
-      return (other->slot <= step->slot && other->order < step->order) ||
-             (!step->follows_branches && !other->follows_branches);
-    });
-    return static_cast<std::size_t>(activations.rend() - known);
+    return step->follows_branches ? place_when_set(step) : place_at_upgrade;
   };
   std::vector<std::size_t> places(settings.size());
   std::ranges::transform(settings, places.begin(), place_of);
@@ -156,9 +161,13 @@ std::vector<std::optional<MeantBranch>> ModelHistory::follow(const Steps& settin
     for (std::size_t index = 0; index < settings.size(); ++index) {
       if (places[index] != place) continue;
       const BranchName& name = *branch_named_by(*settings[index]->action);
-      const auto find = settings[index]->follows_branches ? MeantBranch::find : MeantBranch::find_older;
-      const std::optional<MeantBranch>& one = meant[index] = find(name, circuits_in(place, name, ""));
-      if (one && !one->has_lapsed() && !one->was_set_among(base.circuits_for(name, one->star())))
+      const auto when_set = [&] { return circuits_in(place_when_set(settings[index]), name, ""); };
+      std::optional<MeantBranch>& one = meant[index];
+      one = settings[index]->follows_branches
+                ? MeantBranch::find(name, when_set())
+                : MeantBranch::find_older(name, circuits_in(place, name, ""), when_set);
+      if (one && !one->has_lapsed() &&
+          !(one->position() && one->was_set_among(base.circuits_for(name, one->star()))))
         moving.push_back(index);
     }
   }

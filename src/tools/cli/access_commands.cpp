@@ -85,9 +85,12 @@ const Command credential("credential", "List, renew and revoke certificates", []
   options->add_site(verbs.add("list", "Certificates and tokens in force",
                               [options] { list_credentials(*options, false); }));
   CLI::App& renewing = verbs.add("renew", "Issue new certificates, leaving the old ones in force", [options] {
-    fmt::print(
-        "Issued {}. Once their holders have the new files, `meridian credential retire` ends the old ones.\n",
-        operations::renew_certificates_in(options->folder, options->holders, options->note));
+    operations::with_a_way_in(options->folder, [&](changes::Desk& desk) {
+      fmt::print(
+          "Issued {}. Once their holders have the new files, `meridian credential retire` ends the old "
+          "ones.\n",
+          operations::renew_certificates(desk, options->holders, options->note));
+    });
   });
   options->add_site_and_note(renewing);
   renewing
@@ -125,8 +128,9 @@ const Command authority("authority", "Replace the key that issues certificates",
       }));
   options->add_site_and_note(
       verbs.add("retire", "Trust only the newest, once it has issued every certificate in force", [options] {
-        changes::Desk desk = changes::open_desk(options->folder);
-        operations::retire_authorities(desk, options->note);
+        operations::with_a_way_in(options->folder, [&](changes::Desk& desk) {
+          operations::retire_authorities(desk, options->note);
+        });
         print_line("Retired. Copy every bundle out: each node then closes any link that an old one let in.");
       }));
   return verbs.chosen();

@@ -232,7 +232,7 @@ void remove_users(changes::Desk& desk, const std::vector<std::string>& users, co
 
 std::size_t renew_certificates(changes::Desk& desk, const std::vector<std::string>& holders,
                                const std::string& note) {
-  if (const site::Fault fault = fault_in_authorities(*desk.site()))
+  if (const site::Fault fault = fault_in_authorities(*desk.site(), desk.holder_file()))
     throw Error("nothing was changed: {}", *fault);
   require_same_at_nodes(desk, "authorities", site::authorities_fingerprint(*desk.site()),
                         "other authorities");
@@ -257,14 +257,13 @@ std::size_t renew_certificates(changes::Desk& desk, const std::vector<std::strin
 }
 
 // Nodes admit any certificate of the authority's that isn't revoked. This one's key lasts only for the call.
-std::size_t renew_certificates_in(const std::filesystem::path& folder,
-                                  const std::vector<std::string>& holders, const std::string& note) {
+void with_a_way_in(const std::filesystem::path& folder, const std::function<void(changes::Desk&)>& use) {
   const site::SitePtr site = site::open_site(folder);
   Credential credential = site::user_credential(*site);
   changes::Desk usual(site, credential);
   if (usual.try_refresh() || !std::filesystem::exists(folder / site::authority_key_name)) {
     changes::Desk desk = changes::open_desk(folder);
-    return renew_certificates(desk, holders, note);
+    return use(desk);
   }
   const Identity user = usual.identity();
   credential.holder_file = folder / site::credentials_name / "way-in";
@@ -276,7 +275,7 @@ std::size_t renew_certificates_in(const std::filesystem::path& folder,
   desk.refresh();
   if (revocations_for(*desk.site(), user.name).empty()) throw Error("{} has been removed", user.name);
   changes::finish_interrupted(*desk.site());
-  return renew_certificates(desk, holders, note);
+  use(desk);
 }
 
 std::size_t retire_certificates(changes::Desk& desk, const std::vector<std::string>& holders,

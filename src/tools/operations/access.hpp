@@ -38,9 +38,8 @@ void remove_users(changes::Desk& desk, const std::vector<std::string>& users, co
 // many. It also replaces all that a restored folder has lost.
 std::size_t renew_certificates(changes::Desk& desk, const std::vector<std::string>& holders,
                                const std::string& note);
-// The same, even if the folder's own user is among those lost.
-std::size_t renew_certificates_in(const std::filesystem::path& folder,
-                                  const std::vector<std::string>& holders, const std::string& note);
+// Opens a desk, even if the folder's own user's certificate has been ended, as in a backup.
+void with_a_way_in(const std::filesystem::path& folder, const std::function<void(changes::Desk&)>& use);
 
 // Revokes certificates that have a successor: one node at a time, and only once it shows the new one.
 // With no holders named, all of them. With `wait_for_stations`, a station's only once its links use the new

@@ -25,7 +25,7 @@ site::SecretFiles trusting_only_the_newest(const fs::path& folder) {
 
 }  // namespace
 
-site::Fault fault_in_authorities(const site::Site& site) {
+site::Fault fault_in_authorities(const site::Site& site, const std::filesystem::path& users_file) {
   const auto is_of_authority = [](const site::ChangePtr& change) {
     return std::ranges::any_of(change->actions, [](const site::Action& action) {
       return std::holds_alternative<site::NoteAuthority>(action);
@@ -38,18 +38,17 @@ site::Fault fault_in_authorities(const site::Site& site) {
   const std::string newest = newest_certificate(site.folder);
   if (read_file(site.folder / site::authority_name) == newest) return {};
   // Release 0.2 could leave a key whose change was refused. The authority before that one is still needed.
-  const trust::Holder user = load_holder(site::user_credential(site).holder_file);
+  const trust::Holder user = load_holder(users_file);
   if (!trust::Verifier(newest, site::authority_key_name).signer_of({}, user.certificate_der(), user.sign({})))
     return {};
-  return "this folder trusts an authority that has been retired, as a backup may: `meridian authority "
-         "retire` "
-         "ends that";
+  return "this folder trusts an authority that has been retired, as a backup may: "
+         "`meridian authority retire` ends that";
 }
 
 void renew_authority(changes::Desk& desk, const std::string& note) {
   const fs::path folder = desk.site()->folder;
   newest_certificate(folder);
-  if (const site::Fault fault = fault_in_authorities(*desk.site()))
+  if (const site::Fault fault = fault_in_authorities(*desk.site(), desk.holder_file()))
     throw Error("nothing was changed: {}", *fault);
   const std::string pem = trust::make_authority_pem(wall_clock());
   const std::string trusted =
@@ -64,7 +63,7 @@ void renew_authority(changes::Desk& desk, const std::string& note) {
 void retire_authorities(changes::Desk& desk, const std::string& note) {
   const site::SitePtr site = desk.site();
   const site::SecretFiles files = trusting_only_the_newest(site->folder);
-  if (fault_in_authorities(*site)) {
+  if (fault_in_authorities(*site, desk.holder_file())) {
     site::write_secrets(files);
     return refresh_bundles(*site);
   }

@@ -118,7 +118,11 @@ class Frontend final : public node::Frontend {
     return monitor_.emplace(
         loop_, site_, tls_, options_for({.all_buses = false}, {}),
         client::Handlers{.on_estimate = [this](const client::Estimate& estimate) { observe(estimate); },
-                         .on_skip = [this](const client::Skipped& skipped) { timeliness_.add(skipped); },
+                         .on_skip =
+                             [this](const client::Skipped& skipped) {
+                               timeliness_.add(skipped);
+                               borrower_.note_missed();
+                             },
                          .on_local_restart = [this] { restart_.start_in(0ms); }});
   }
 
@@ -261,6 +265,7 @@ class Frontend final : public node::Frontend {
   void observe(const client::Estimate& estimate) {
     timeliness_.add(estimate, monitor_->now());
     slow_stations_.note(estimate);
+    if (std::ranges::count(estimate.cells, 0U, &client::CellOutcome::version) > 0) borrower_.note_missed();
     if (abs(estimate.time - last_sampled_) < incident_sample_interval) return;
     last_sampled_ = estimate.time;
     if (const grid::ModelPtr model = site_->find_model(estimate.model, estimate.slot))

@@ -2,23 +2,26 @@
 
 #include "base/log.hpp"
 #include "site/identifies.hpp"
+#include "web/incident_file.hpp"
 #include "wire/incidents.hpp"
 
 namespace meridian::web {
 namespace {
 
-constexpr Duration retry_interval = 2s;
+constexpr Duration retry_interval = 3s;
+constexpr Duration time_to_end = Incidents::quiet_span + IncidentFile::save_interval_max + 1s;
 constexpr Duration answer_time_max = 30s;
 
 }  // namespace
 
 void IncidentBorrower::poll(const site::SitePtr& site) {
   if (!site->allows(site::Release::v0_3)) return;
-  if (std::exchange(watched_since_, incidents_.watched_since()) != watched_since_) questions_.clear();
+  if (std::exchange(watched_since_, incidents_.watched_since()) != watched_since_) note_missed();
   for (const site::NodeSpec& node : site->nodes) {
     if (node.role != Role::gateway || node.relay || node.name == self_) continue;
     Question& question = questions_[node.name];
-    if (net::steady_clock() >= question.next_try) ask(site, node, question);
+    if (question.answered_at < missed_at_ + time_to_end && net::steady_clock() >= question.next_try)
+      ask(site, node, question);
   }
 }
 
@@ -34,7 +37,8 @@ void IncidentBorrower::ask(const site::SitePtr& site, const site::NodeSpec& node
     } catch (const Malformed& error) {
       log::warn("can't read the incidents of {}: {}", name, error.what());
     }
-    question.next_try = Duration::max();
+    question.answered_at = net::steady_clock();
+    question.next_try = question.answered_at + retry_interval;
     question.stream.reset();
   };
   const auto on_close = [&question](const std::string&) {

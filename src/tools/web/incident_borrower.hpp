@@ -5,13 +5,14 @@
 
 namespace meridian::web {
 
-// Each time that a gateway begins to watch, this asks the other gateways for the incidents from before. It
-// goes on asking each until that one has answered.
+// After a gateway has missed estimates, this asks the other gateways for their incidents: at once, and again
+// until they have had time to see those end. It goes on asking one that hasn't answered.
 class IncidentBorrower {
  public:
   IncidentBorrower(net::Loop& loop, Incidents& incidents, std::string self, net::TlsPtr tls)
       : loop_(loop), incidents_(incidents), self_(std::move(self)), tls_(std::move(tls)) {}
 
+  void note_missed() { missed_at_ = net::steady_clock(); }
   void poll(const site::SitePtr& site);
 
  private:
@@ -19,6 +20,7 @@ class IncidentBorrower {
     std::unique_ptr<net::Stream> stream;
     Duration next_try{};  // On the steady clock.
     bool is_sent = false;
+    Duration answered_at{};
   };
 
   void ask(const site::SitePtr& site, const site::NodeSpec& node, Question& question);
@@ -28,6 +30,7 @@ class IncidentBorrower {
   std::string self_;
   net::TlsPtr tls_;
   Instant watched_since_;
+  Duration missed_at_{};
   std::map<std::string, Question> questions_;  // By gateway.
 };
 

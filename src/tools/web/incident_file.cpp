@@ -7,8 +7,6 @@ namespace meridian::web {
 namespace {
 
 constexpr Duration save_interval_min = 1s;
-// With no other news, only the times at which open incidents were last seen go stale.
-constexpr Duration save_interval_max = 10s;
 
 }  // namespace
 

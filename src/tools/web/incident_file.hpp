@@ -10,6 +10,9 @@ namespace meridian::web {
 // were read.
 class IncidentFile {
  public:
+  // With no other news, only the times at which open incidents were last seen go stale.
+  static constexpr Duration save_interval_max = 5s;
+
   // Restores what the file holds.
   IncidentFile(net::Loop& loop, Incidents& incidents, const std::filesystem::path& folder);
   IncidentFile(const IncidentFile&) = delete;

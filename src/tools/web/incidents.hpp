@@ -54,7 +54,7 @@ class Incidents {
   // For a later life of this gateway. It lists them as ended, until `date` finds that one is going on.
   [[nodiscard]] Bytes stored() const;
   void restore(ByteView bytes);  // Throws Malformed.
-  // The same for what another gateway has stored, of which it takes what this one wasn't watching.
+  // The same for what another gateway has stored, of which it takes what this one has missed.
   void adopt(ByteView bytes);
   // Since when estimates have come with no pause that would end an incident.
   [[nodiscard]] Instant watched_since() const { return watched_since_; }
@@ -120,6 +120,8 @@ class Incidents {
   [[nodiscard]] std::optional<std::int32_t> area_of(const Trouble& trouble) const;
   [[nodiscard]] bool explains(const Incident& incident, const Trouble& trouble) const;
   Incident& incident_for(const Trouble& trouble, Instant start, Instant now);
+  Incident* home_of(const Trouble& trouble, const Member& theirs);  // Null if this gateway missed it.
+  void adopt(const Incident& theirs);
   void settle(Instant now);
   static void note_seen(const Trouble& trouble, const Track& track);
   void look_for_attacks();

@@ -131,15 +131,21 @@ Incidents::Onsets OnsetFinder::search(const site::SitePtr& site, const Incidents
     if (stopping_) throw Error("the gateway is stopping");
     const grid::Model& model = *site->ready_model_at(time);
     std::map<Slot, Troubles> by_slot;
-    Troubles named;
-    for (const Incidents::Trouble& trouble : undated.troubles) {
-      const grid::StationIndex index = model.find_station(trouble.station);
-      const Slot slot =
-          index < 0 ? rate.nearest(time) : last_due_slot(model.stations[index], rate, rate.nearest(time));
+    const auto is_named = [&](const Incidents::Trouble& trouble, Slot slot) {
       const auto [there, is_new] = by_slot.try_emplace(slot);
       if (is_new) there->second = read_troubles(reader, slot);
-      if (there->second.contains(trouble)) named.insert(trouble);
-    }
+      return there->second.contains(trouble);
+    };
+    // As in SlowStations, a slower station's last two frames must both show it.
+    const auto is_going = [&](const Incidents::Trouble& trouble) {
+      const grid::StationIndex index = model.find_station(trouble.station);
+      if (index < 0) return is_named(trouble, rate.nearest(time));
+      const Slot last = last_due_slot(model.stations[index], rate, rate.nearest(time));
+      const Slot before = last_due_slot(model.stations[index], rate, last - 1);
+      return is_named(trouble, last) && (before == last - 1 || is_named(trouble, before));
+    };
+    Troubles named;
+    std::ranges::copy_if(undated.troubles, std::inserter(named, named.end()), is_going);
     return named;
   });
   for (auto& [trouble, onset] : onsets) onset = rate.time_of(rate.nearest(onset));

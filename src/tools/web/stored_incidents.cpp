@@ -56,37 +56,6 @@ Bytes Incidents::stored() const {
   return encode(Envelope{.checksum = sha256(content), .incidents = content});
 }
 
-void Incidents::adopt(ByteView bytes) {
-  Incidents theirs;
-  theirs.restore(bytes);
-  std::multimap<Trouble, const Member*> own;
-  for (const Incident& incident : incidents_) {
-    for (const auto& [trouble, member] : incident.troubles) {
-      if (member.began) own.emplace(trouble, &member);
-    }
-  }
-  const auto is_known = [&](const auto& item) {
-    const Member& their = item.second;
-    const auto [first, last] = own.equal_range(item.first);
-    return std::any_of(first, last, [&](const auto& entry) {
-      return *entry.second->began <= their.last_seen + debounce &&
-             *their.began <= entry.second->last_seen + debounce;
-    });
-  };
-  // This gateway has seen the later ones for itself.
-  const auto is_later = [&](const auto& item) {
-    return !item.second.began || *item.second.began + debounce >= watched_since_;
-  };
-  for (Incident& incident : theirs.incidents_) std::erase_if(incident.troubles, is_later);
-  theirs.incidents_.remove_if([&](const Incident& incident) {
-    return incident.troubles.empty() || std::ranges::any_of(incident.troubles, is_known);
-  });
-  if (theirs.incidents_.empty()) return;
-  incidents_.splice(incidents_.end(), theirs.incidents_);
-  incidents_.sort([](const Incident& one, const Incident& other) { return one.start > other.start; });
-  ++revision_;
-}
-
 void Incidents::restore(ByteView bytes) {
   if (meridian::kind_of(bytes) != Envelope::current_format) throw Malformed("its format is unknown");
   const auto envelope = decode<Envelope>(bytes);

@@ -1,0 +1,60 @@
+// How another gateway's incidents are merged into this one's.
+
+#include "web/incident_file.hpp"
+#include "web/incidents.hpp"
+
+namespace meridian::web {
+
+void Incidents::adopt(ByteView bytes) {
+  const Bytes before = stored();
+  Incidents theirs;
+  theirs.restore(bytes);
+  for (const Incident& incident : theirs.incidents_) adopt(incident);
+  incidents_.sort([](const Incident& one, const Incident& other) { return one.start > other.start; });
+  if (stored() != before) ++revision_;
+}
+
+Incidents::Incident* Incidents::home_of(const Trouble& trouble, const Member& theirs) {
+  for (Incident& incident : incidents_) {
+    const auto own = incident.troubles.find(trouble);
+    // One that is undated and older than the watch is for `date` to join to theirs.
+    if (own == incident.troubles.end() || (!own->second.began && *theirs.began + debounce < watched_since_))
+      continue;
+    if (own->second.began.value_or(incident.start) <= theirs.last_seen + debounce &&
+        *theirs.began <= own->second.last_seen + debounce)
+      return &incident;
+  }
+  return nullptr;
+}
+
+void Incidents::adopt(const Incident& theirs) {
+  // A file doesn't say which are going on, and their last sight can be as old as its last save.
+  const bool has_ended = theirs.last_seen + quiet_span + IncidentFile::save_interval_max < last_sample_;
+  Incident* home = nullptr;
+  std::map<Trouble, Member> missed;
+  for (const auto& [trouble, member] : theirs.troubles) {
+    if (!member.began) continue;
+    if (Incident* known = home_of(trouble, member)) {
+      home = known;
+      Member& own = known->troubles.at(trouble);
+      own.last_seen = std::max(own.last_seen, member.last_seen);
+    } else if (has_ended || *member.began + debounce < watched_since_) {  // Or else it may yet see it itself.
+      missed.emplace(trouble, member);
+    }
+  }
+  if (home == nullptr) {
+    if (missed.empty()) return;
+    home = &incidents_.emplace_back(theirs);
+    home->troubles.clear();
+  }
+  if (!missed.empty()) home->last_grown = std::max(home->last_grown, theirs.last_grown);
+  home->troubles.merge(missed);
+  home->areas.insert(theirs.areas.begin(), theirs.areas.end());
+  home->reasons.insert(theirs.reasons.begin(), theirs.reasons.end());
+  home->attack |= theirs.attack;
+  // Gateways sample at different moments, and an id shouldn't change for that.
+  if (theirs.start + debounce < home->start) home->start = theirs.start;
+  if (!home->open) home->last_seen = std::max(home->last_seen, theirs.last_seen);
+}
+
+}  // namespace meridian::web
