@@ -179,7 +179,10 @@ def test_a_store_that_stands_still_as_it_deletes_respects_a_hold(lab, calls):
     start = window * WINDOW / RATE
     site.run("hold", "late", "--from", iso(start + 1), "--to", iso(start + 2))
     still_there = [file for file in files if file.exists()]
-    assert calls.startswith("unlink") or set(stalled) <= set(still_there)
+    if calls.startswith("unlink"):
+        assert site.query("export", start + 1, start + 2).returncode == 3 or still_there
+    else:
+        assert set(stalled) <= set(still_there)
     tracer.kill()
     time.sleep(1)
     wait_for(lambda: not list(site.folder.rglob(f"{window:012}-*.aside")), "the stores to go on")

@@ -40,6 +40,10 @@ def test_a_third_store_restarts_while_two_are_gone(lab):
     unit(lab, "store", "AThirdStoreRestartsWhileTwoAreGone")
 
 
+def test_a_power_cut_just_after_a_disk_has_caught_up_is_no_loss(lab):
+    unit(lab, "store", "AreNotSeenAfterAPowerCutJustAsAnEstimatorTellsOfAnOldDisk")
+
+
 def test_a_restart_of_all_stores_compares_no_frames_again(lab):
     unit(lab, "store", "DoesNotCompareStandInsFramesAgainWhenAllRestart")
 

@@ -3,6 +3,7 @@
 #include "store/origins.hpp"
 #include "store/record_file.hpp"
 #include "store/rig.hpp"
+#include "support/known.hpp"
 
 namespace meridian::testing {
 namespace {
@@ -75,6 +76,52 @@ TEST(Losses, EndIfTheLastCopyCanBeReadAfterAll) {
   EXPECT_TRUE(rig.wait_for("three_copies"));
   EXPECT_EQ(rig.count_with_fewer_than_three_copies(), 0U);
   rig.expect_exactly_the_saved();
+}
+
+// In the last copy, a bad checksum in the index, or the end of the file gone.
+void damage_the_last_index(Rig& rig, bool is_cut_short, bool has_catalogue) {
+  rig.shelve_past(2);
+  rig.world.run_for(35s);
+  for (const int store : {0, 1}) Rig::destroy(rig.stores[store]);
+  rig.stores[2]->kill();
+  const auto file = rig.stores[2]->disk().open(Rig::segments_of(rig.stores[2]).front());
+  is_cut_short ? file->truncate(file->size() - 100) : file->write_at(file->size() - 46, Bytes{0, 0});
+  for (const std::string& name : rig.stores[2]->disk().list()) {
+    if (!has_catalogue && name.ends_with(".catalogue")) rig.stores[2]->disk().remove(name);
+  }
+  for (const int store : {0, 1, 2}) rig.stores[store]->start();
+  rig.world.run_for(60s);
+}
+
+TEST(Losses, AreNotMadeOfSoundBlocksWhoseIndexIsDamaged) {
+  for (const bool is_cut_short : {false, true}) {
+    Rig rig;
+    damage_the_last_index(rig, is_cut_short, is_cut_short);
+    EXPECT_EQ(rig.count_with_fewer_than_three_copies(), 0U) << is_cut_short;
+    rig.expect_exactly_the_saved();
+  }
+}
+
+TEST(Losses, OfBlocksThatNothingProvesAreKnown) {
+  Rig rig;
+  damage_the_last_index(rig, true, false);
+  expect_loss_known(rig);
+}
+
+TEST(Losses, OfADamagedBlockAreNotHiddenByADamagedIndex) {
+  for (const bool is_cut_short : {false, true}) {
+    Rig rig;
+    const std::string segment = lose_two_disks_and_damage_the_third(rig);
+    rig.stores[2]->cut_power();
+    const auto file = rig.stores[2]->disk().open(segment);
+    is_cut_short ? file->truncate(file->size() - 100) : file->write_at(file->size() - 46, Bytes{0, 0});
+    file->sync();
+    rig.stores[2]->start();
+    rig.world.run_for(60s);
+    const Rig::Contents contents = rig.read_all();
+    EXPECT_FALSE(contents.completeness.complete()) << is_cut_short;
+    EXPECT_TRUE(std::ranges::includes(rig.saved(), contents.frames)) << is_cut_short;
+  }
 }
 
 TEST(Losses, AreNotHiddenByBackfill) {
@@ -319,6 +366,65 @@ TEST(Losses, OfAllFiveDisksAreKnownToAnEstimatorThatStartsLater) {
   for (const SimulatedHost* store : rig.stores) EXPECT_EQ(Rig::status(store)["three_copies"], false);
 }
 
+// The stores count on beyond what it had heard, and restart together or one by one.
+TEST(Losses, OfAllFiveDisksAreKnownToAnEstimatorThatStartsAfterTheirRestart) {
+  for (const bool are_empty : {false, true}) {
+    for (const bool is_rolling : {false, true}) {
+      Rig rig;
+      rig.estimators[0]->start();
+      rig.flow(30s, 30);
+      std::map<SimulatedHost*, world::SimulatedDisk::Image> backups;
+      for (SimulatedHost* store : rig.stores) {
+        if (!are_empty) backups[store] = store->disk().image();
+      }
+      rig.flow(40s, 30);
+      const Slot lost = rig.slot_now() - 1200;
+      rig.estimators[0]->cut_power();
+      for (SimulatedHost* store : rig.stores) store->cut_power();
+      for (SimulatedHost* store : rig.stores) store->disk().restore(backups[store]);
+      for (SimulatedHost* store : rig.stores) store->start();
+      rig.flow(is_rolling ? 90s : 20s, 30);
+      for (SimulatedHost* store : rig.stores) {
+        store->kill();
+        store->start();
+        ASSERT_TRUE(!is_rolling || rig.wait_for("caught_up"));
+      }
+      rig.estimators[0]->start();
+      rig.world.run_for(20s);
+      const auto is_whole = [&](Slot slot) {
+        return rig.reader().read_frames({slot, slot + 60}, {}, [](auto) {}).complete();
+      };
+      EXPECT_FALSE(is_whole(lost)) << are_empty << is_rolling;
+      EXPECT_EQ(is_whole(rig.first_slot), !are_empty) << are_empty << is_rolling;
+    }
+  }
+}
+
+TEST(Losses, AreNotSeenInDisksThatWereReplacedInTurnWhileTheEstimatorsWereAway) {
+  Rig rig;
+  rig.estimators[0]->start();
+  rig.flow(40s, 30);
+  rig.estimators[0]->cut_power();
+  renew_each_store(rig, true);
+  renew_each_store(rig, false);
+  rig.estimators[0]->start();
+  rig.world.run_for(10s);
+  rig.expect_exactly_the_saved();
+}
+
+TEST(Losses, OfThreeDisksStandWhileAHoldKeepsTheirSpan) {
+  Rig rig(1, sample_site(Rig::station_count, {.retention = 20s}));
+  rig.change_site(
+      [&](site::Site& site) { site.holds.push_back({"trip", rig.first_slot, rig.first_slot + 60}); });
+  rig.flow(30s, 30);
+  start_with_empty_disks(rig, 3);
+  rig.flow(90s, 30);
+  EXPECT_EQ(Rig::status(rig.stores[4])["three_copies"], false);
+  rig.change_site([](site::Site& site) { site.holds.clear(); });
+  rig.flow(10s, 30);
+  EXPECT_TRUE(rig.wait_for("three_copies"));
+}
+
 TEST(Losses, OfFourDisksDoNotEndWithOneThatComesBack) {
   Rig rig;
   rig.shelve_past(3);
@@ -339,12 +445,15 @@ TEST(Losses, OfFourDisksDoNotEndWithOneThatComesBack) {
                    .complete());
 }
 
-void put_back_two_at_a_time(std::uint64_t seed) {
+void put_back_two_at_a_time(std::uint64_t seed, bool estimator_comes_and_goes = false) {
   Rig rig(seed);
   world::Random& random = rig.world.random();
   rig.estimators[0]->start();
   std::map<SimulatedHost*, world::SimulatedDisk::Image> backups;
   for (int round = 0; round < 8; ++round) {
+    SimulatedHost& estimator = *rig.estimators[0];
+    if (estimator_comes_and_goes && random.chance(0.4))
+      estimator.running() ? estimator.cut_power() : estimator.start();
     for (SimulatedHost* store : rig.stores) {
       if (random.chance(0.3)) backups[store] = store->disk().image();
     }
@@ -364,6 +473,15 @@ void put_back_two_at_a_time(std::uint64_t seed) {
 
 TEST(Losses, AreNotSeenInOldDisksTwoAtATimeAmongPowerCuts) {
   for (std::uint64_t seed = 1; seed <= seed_count(8); ++seed) put_back_two_at_a_time(seed);
+}
+
+TEST(Losses, AreNotSeenInOldDisksByAnEstimatorThatComesAndGoes) {
+  for (std::uint64_t seed = 1; seed <= seed_count(4); ++seed) put_back_two_at_a_time(seed, true);
+}
+
+TEST(Losses, DISABLED_AreNotSeenAfterAPowerCutJustAsAnEstimatorTellsOfAnOldDisk) {
+  PROMISE();
+  for (const std::uint64_t seed : {264, 288}) put_back_two_at_a_time(seed, true);
 }
 
 TEST(Losses, AreNotSeenInDisksReplacedInASitesFirstSeconds) { put_back_two_at_a_time(40); }

@@ -12,6 +12,8 @@ namespace {
 
 const char* const file_name = "origin";
 constexpr Duration between_counts = 2s;  // A backup that is younger than this may go unnoticed.
+// By so many counts, what the other stores have on their disks can trail what an estimator has heard.
+constexpr std::uint64_t sightings_trail_by = 2;
 constexpr Duration others_awaited_for = 3s;
 constexpr Duration retry_after = 1s;
 constexpr std::size_t wipes_max = 10'000;
@@ -62,7 +64,8 @@ void Origins::load() {
         own_ = *std::move(result.value);
         own_.run = host_.random();
         own_.count_at_start = own_.count;
-        own_.has_caught_up = false;
+        own_.has_caught_up = own_.was_behind_earlier = false;
+        heard_at_start_ = {{}, own_.heard_whole_until, own_.heard_count};
         std::erase_if(own_.steps, [&](const archive::Sighting& step) { return step.count != own_.count; });
         for (const Wipe& wipe : own_.wipes) causes_at_start_.insert(wipe.cause);
         for (const Outlasted& kept : own_.outlasted) causes_at_start_.erase(kept.wipe.cause);
@@ -71,7 +74,7 @@ void Origins::load() {
         is_loaded_ = true;
         is_saved_ = false;
         next_try_at_ = {};
-        for (const archive::Sighting& sighting : std::exchange(heard_of_self_, {})) heed(sighting);
+        for (const archive::Sighting& sighting : std::exchange(heard_of_self_, {})) heed_estimator(sighting);
         for (const auto& [store, origin] : others_) take_news(store, origin);
         judge(now);
         tell();
@@ -114,6 +117,11 @@ void Origins::save(Instant now) {
   } else if (site_->allows(site::Release::v0_3)) {
     reached = take_step(host_.self(), next);
   }
+  const bool is_heard = reached && (own_.started_behind ? counts : has_estimator_linked_);
+  if (is_heard) {
+    next.heard_whole_until = next.whole_until;
+    next.heard_count = next.count;
+  }
   if (reached) {
     reached->gains = own_.gains.of(own_.disk);
     next_count_at_ = host_.steady_time() + between_counts;
@@ -126,7 +134,7 @@ void Origins::save(Instant now) {
           return true;
         });
       },
-      [this, next, reached](Instant, const Result<bool>& written) {
+      [this, next, reached, is_heard](Instant, const Result<bool>& written) {
         has_saved_catch_up_ |= next.has_caught_up;
         is_busy_ = false;
         is_saved_ &= written.value.has_value();
@@ -134,8 +142,11 @@ void Origins::save(Instant now) {
         if (!written.value.value_or(false) || !reached) return;
         own_.count = next.count;
         own_.steps = next.steps;
+        own_.heard_whole_until = next.heard_whole_until;
+        own_.heard_count = next.heard_count;
         for (auto& [store, told] : told_) told = false;
         tell();
+        if (!is_heard) return;
         for (const NodeId estimator : site_->nodes_with(Role::estimator))
           host_.send({Role::estimator, estimator}, *reached);
       });
@@ -181,7 +192,12 @@ void Origins::on_message(Instant now, NodeId store, Origin origin) {
 void Origins::take_news(NodeId store, const Origin& origin) {
   take_gains(origin.gains.all);
   for (const Wipe& wipe : origin.wipes) add(wipe);
-  for (const archive::Sighting& sighting : origin.sightings) heed(sighting);
+  for (const archive::Sighting& sighting : origin.sightings) {
+    heed(sighting);
+    if (sighting.store != host_.self() || !is_ahead_of(sighting, own_)) continue;
+    is_behind_by_stores_ = true;
+    if (std::exchange(own_.was_behind_earlier, false)) on_news();
+  }
   if (origin.count > 0) note(own_.sightings, {store, origin.run, origin.count});
   if (!origin.steps.empty()) note(own_.sightings, origin.steps.back());
 }
@@ -191,7 +207,7 @@ void Origins::on_sighting(Instant now, const archive::Sighting& sighting) {
     if (sighting.store == host_.self()) note(heard_of_self_, sighting);
     return;
   }
-  heed(sighting);
+  heed_estimator(sighting);
   judge(now);
   tell();
 }
@@ -200,10 +216,28 @@ void Origins::heed(const archive::Sighting& sighting) {
   if (sighting.store != host_.self()) return;
   take_gains(sighting.gains);
   highest_heard_ = std::max(highest_heard_, sighting.count);
-  if (is_ahead_of(sighting, own_) && !std::exchange(own_.started_behind, true)) {
-    log::warn("its disk is empty, or older than when it last ran");
-    on_news();
-  }
+  if (is_ahead_of(sighting, own_)) note_behind();
+}
+
+void Origins::heed_estimator(const archive::Sighting& sighting) {
+  heed(sighting);
+  const Outlasted& heard = heard_at_start_;
+  if (sighting.store != host_.self() || sighting.run == own_.run ||
+      sighting.count <= heard.count + sightings_trail_by || heard.count == own_.count_at_start ||
+      is_behind_by_stores_ || std::exchange(own_.was_behind_earlier, true))
+    return;
+  // The runs since then vouch for nothing, and an empty disk was no former one.
+  own_.gains.add({own_.disk, own_.count + 1,
+                  std::min(heard.whole_until, own_.gains.oldest_since(own_.disk, heard.count))});
+  if (heard.count == 0) at_start_.count = 0;
+  note_behind();
+  on_news();
+}
+
+void Origins::note_behind() {
+  if (std::exchange(own_.started_behind, true)) return;
+  log::warn("its disk is empty, or older than when it last ran");
+  on_news();
 }
 
 // The store itself may not have heard yet what this one has. Others' sightings won't do: they may be of a
@@ -237,6 +271,7 @@ void Origins::judge(Instant now) {
       return behind.contains(store) && !origin.has_caught_up;
     };
     wipe_if_three(now, holders, is_still_behind);
+    wipe_if_three(now, holders, [](NodeId, const Origin& origin) { return origin.was_behind_earlier; });
     wipe_if_three(caught_up_at_, holders, [&](NodeId store, const Origin& origin) {
       return behind.contains(store) && caught_up_beside_.contains(origin.run);
     });

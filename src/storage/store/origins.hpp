@@ -35,7 +35,7 @@ struct Outlasted {
 // store's file.
 struct Origin {
   static constexpr std::uint8_t kind = 0x4C;
-  static constexpr std::uint8_t file_format = 4;
+  static constexpr std::uint8_t file_format = 5;
   std::uint64_t disk = 0;  // Random.
   bool is_new = false;     // It was empty, and the store hasn't caught up on it yet.
   // The other stores' disks when it did. Those that are still new were so beside it, as on a new site.
@@ -55,13 +55,19 @@ struct Origin {
   // The oldest window that it has gained while it was found to be a backup. That isn't what the backup
   // lacked.
   archive::Window untold_gain = archive::window_end;
+  // Its `whole_until` and `count` when an estimator last heard it, or it made up for being behind. If all
+  // stores' disks went back since, they may have caught up and restarted with nobody to tell them.
+  archive::Window heard_whole_until = 0;
+  std::uint64_t heard_count = 0;
   // Of this run:
   std::uint64_t run = 0;
   std::uint64_t count_at_start = 0;
   bool has_caught_up = false;
+  bool was_behind_earlier = false;        // In a run that no estimator heard, and no store knew.
   std::vector<std::uint64_t> heard_runs;  // Of the linked stores.
   MERIDIAN_FIELDS(disk, is_new, began_with, wipes, count, steps, started_behind, sightings, whole_until,
-                  outlasted, gains, untold_gain, run, count_at_start, has_caught_up, heard_runs)
+                  outlasted, gains, untold_gain, heard_whole_until, heard_count, was_behind_earlier, run,
+                  count_at_start, has_caught_up, heard_runs)
 };
 
 // Catch-up and reads take the answers of all five for proof, as at most two machines are lost at a time. This
@@ -81,6 +87,7 @@ class Origins {
   void on_link_up(NodeId store);
   void on_link_down(NodeId store);
   void on_message(Instant now, NodeId store, Origin origin);
+  void on_estimator_link_up() { has_estimator_linked_ = true; }
   void on_sighting(Instant now, const archive::Sighting& sighting);  // Of this store, by an estimator.
 
   // A store that hasn't heard the others may be the third, so its word would mislead a reader.
@@ -97,6 +104,8 @@ class Origins {
   void take_gains(const std::vector<archive::Gain>& gains);
   void take_news(NodeId store, const Origin& origin);
   void heed(const archive::Sighting& sighting);
+  void heed_estimator(const archive::Sighting& sighting);
+  void note_behind();
   [[nodiscard]] bool started_behind(NodeId store, const Origin& origin) const;
   [[nodiscard]] const Origin* origin_of(NodeId store) const;
   void judge(Instant now);
@@ -113,6 +122,9 @@ class Origins {
   std::map<NodeId, Origin> others_;
   std::map<NodeId, bool> told_;  // For each linked store.
   Outlasted at_start_;           // Without a wipe.
+  Outlasted heard_at_start_;
+  bool has_estimator_linked_ = false;
+  bool is_behind_by_stores_ = false;
   std::set<std::uint64_t> causes_at_start_;
   std::vector<archive::Sighting> heard_of_self_;  // Until it is loaded.
   std::uint64_t highest_heard_ = 0;               // Of its own counts.

@@ -41,6 +41,11 @@ bool Retention::is_held(Window window) const {
   return held_.contains(window);
 }
 
+WindowSet Retention::held() const {
+  const std::scoped_lock lock(mutex_);
+  return held_;
+}
+
 WindowSet Retention::unkept() const {
   const std::scoped_lock lock(mutex_);
   return WindowSet(archive::WindowSpan{0, first_retained_}).without(held_);

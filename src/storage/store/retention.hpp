@@ -21,6 +21,7 @@ class Retention {
   [[nodiscard]] Window first_retained() const;
   [[nodiscard]] bool is_kept(Window window) const;
   [[nodiscard]] bool is_held(Window window) const;
+  [[nodiscard]] WindowSet held() const;
   [[nodiscard]] WindowSet unkept() const;
 
   // What other stores can't vouch for.

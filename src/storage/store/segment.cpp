@@ -100,21 +100,32 @@ std::optional<Bytes> read_block(File& file, const IndexEntry& entry) {
   return bytes && checksum(*bytes) == entry.checksum ? std::move(bytes) : std::nullopt;
 }
 
-std::vector<Bytes> salvage_blocks(File& file, SegmentId id) {
+Salvage salvage_blocks(File& file, SegmentId id) {
   const Bytes content = read_exactly(file, 0, file.size()).value_or(Bytes{});
   Reader reader(content);
-  std::vector<Bytes> blocks;
-  while (const auto size = archive::measure_block(reader.rest(), id.window)) {
-    const ByteView block = reader.raw(*size);
-    blocks.emplace_back(block.begin(), block.end());
-  }
-  if (reader.rest().size() < sizeof(std::uint32_t) + blocks.size() * entry_bytes ||
-      reader.read<std::uint32_t>() != blocks.size())
+  Salvage found;
+  try {
+    while (const auto size = archive::measure_block(reader.rest(), id.window)) {
+      const std::uint64_t offset = content.size() - reader.rest().size();
+      const ByteView bytes = reader.raw(*size);
+      const archive::Block block = archive::decode_block(bytes);
+      found.index.push_back({block.key().stream, block.fingerprint(), offset,
+                             static_cast<std::uint32_t>(*size), checksum(bytes)});
+      found.blocks.emplace_back(bytes.begin(), bytes.end());
+    }
+  } catch (const Malformed&) {
     return {};
-  for (const Bytes& block : blocks) {
-    if (reader.read<IndexEntry>().checksum != checksum(block)) return {};
   }
-  return blocks;
+  const Bytes index = encode(found.index);
+  if (reader.rest().size() < index.size()) return found;
+  Reader old_index(reader.raw(index.size()));
+  found.is_whole = old_index.read<std::uint32_t>() == found.index.size() &&
+                   std::ranges::all_of(found.index, [&](const IndexEntry& entry) {
+                     return old_index.read<IndexEntry>().checksum == entry.checksum;
+                   });
+  if (reader.rest().size() >= footer_bytes)
+    found.is_whole |= reader.read<Footer>().index_checksum == checksum(index);
+  return found;
 }
 
 SegmentWriter::SegmentWriter(Disk& disk, SegmentId id)

@@ -52,9 +52,14 @@ class SegmentIndex {
 std::optional<SegmentIndex> read_index(File& file, SegmentId id);
 std::optional<Bytes> read_block(File& file, const IndexEntry& entry);
 
-// For a segment whose index or footer fails its checksum. All its blocks, if what is left of the index shows
-// that they are all there and sound; otherwise none.
-std::vector<Bytes> salvage_blocks(File& file, SegmentId id);
+// The blocks of a segment whose index or footer fails its checksum, as far as they can be decoded.
+struct Salvage {
+  std::vector<IndexEntry> index;  // Made anew.
+  std::vector<Bytes> blocks;
+  bool is_whole =
+      false;  // The footer, or what is left of the index, shows that they are all there and sound.
+};
+Salvage salvage_blocks(File& file, SegmentId id);
 
 // The segment exists only once `finish` has returned. Throws DiskError.
 class SegmentWriter {

@@ -137,6 +137,7 @@ class Shelf {
   void note_damage(Window window, std::uint32_t generation, const std::optional<IndexEntry>& block);
   void load_damage();
   [[nodiscard]] bool is_lost(const Shelved& shelved, const Damage& known, const Evidence& evidence) const;
+  std::vector<Bytes> sound_blocks_in(File& file, SegmentId id);  // It takes the mutex itself.
   void note_made_good(Window window, Shelved& shelved);
   void settle(Window window, Damage& known);
   const ShardPrints& summary_of(Window window, Shelved& shelved);

@@ -26,6 +26,9 @@ struct DamageFile {
   MERIDIAN_FIELDS(damage, losses)
 };
 
+// Of one shard. Repair may have brought blocks of other shards too.
+bool is_back(Fingerprint before, Fingerprint now) { return before == Fingerprint{} || before == now; }
+
 }  // namespace
 
 void Shelf::note_damage(Window window, std::uint32_t generation, const std::optional<IndexEntry>& block) {
@@ -47,10 +50,6 @@ void Shelf::note_damage(Window window, std::uint32_t generation, const std::opti
 }
 
 void Shelf::note_made_good(Window window, Shelved& shelved) {
-  // Repair may have brought blocks of other shards too.
-  const auto is_back = [](Fingerprint before, Fingerprint now) {
-    return before == Fingerprint{} || before == now;
-  };
   const bool is_as_before = shelved.is_damaged() && std::ranges::equal(shelved.summary_before_damage,
                                                                        summary_of(window, shelved), is_back);
   const auto index = index_of(window);
@@ -152,6 +151,16 @@ bool Shelf::is_lost(const Shelved& shelved, const Damage& known, const Evidence&
 void Shelf::judge_damage(Window window, std::uint64_t damage_count, const Evidence& evidence,
                          std::uint64_t loss_id) {
   std::unique_lock lock(mutex_);
+  // A segment that is written off is removed, so it is searched first.
+  std::set<std::uint32_t> without_index;
+  if (const Shelved* before = catalogue_.find(window)) {
+    for (const Damage& known : before->damage) {
+      if (known.standing && known.loss == 0 && !known.block) without_index.insert(known.generation);
+    }
+  }
+  lock.unlock();
+  for (const std::uint32_t generation : without_index) salvage({window, generation});
+  lock.lock();
   Shelved* shelved = catalogue_.find(window);
   if (shelved == nullptr) return;
   bool has_loss = false;
@@ -188,6 +197,39 @@ std::vector<SegmentId> Shelf::take_segments_to_salvage(bool again) {
   return {taken.begin(), taken.end()};
 }
 
+// Failing the segment's own checksums, the catalogue's fingerprints can show that the window is as it was.
+std::vector<Bytes> Shelf::sound_blocks_in(File& file, SegmentId id) {
+  Salvage found = salvage_blocks(file, id);
+  if (found.is_whole) return std::move(found.blocks);
+  const std::scoped_lock lock(mutex_);
+  Shelved* shelved = catalogue_.find(id.window);
+  if (shelved == nullptr || found.index.empty()) return {};
+  if (shelved->summary_before_damage.empty()) {
+    // Unproved blocks still show which shards had something. These marks equal no fingerprint of theirs.
+    shelved->summary_before_damage.resize(shards_.count);
+    for (const IndexEntry& entry : found.index)
+      shelved->summary_before_damage[archive::shard_of(entry.stream, shards_)] = archive::fingerprint_of({});
+    ++damage_changes_;
+    return {};
+  }
+  const auto index = index_of(id.window);
+  std::map<Stream, Fingerprint> latest;
+  for (const Location& at : index->all()) latest[at.stream] = at.fingerprint;
+  std::vector<Bytes> proved;
+  for (std::size_t at = 0; at < found.index.size(); ++at) {
+    const auto other = index->find(found.index[at].stream);
+    if (other && other->generation > id.generation) continue;
+    latest[found.index[at].stream] = found.index[at].fingerprint;
+    proved.push_back(std::move(found.blocks[at]));
+  }
+  std::vector<archive::BlockInfo> blocks;
+  blocks.reserve(latest.size());
+  for (const auto& [stream, fingerprint] : latest) blocks.push_back({stream, fingerprint});
+  return std::ranges::equal(shelved->summary_before_damage, prints_of(blocks), is_back)
+             ? proved
+             : std::vector<Bytes>{};
+}
+
 void Shelf::salvage(SegmentId id) {
   std::unique_lock lock(mutex_);
   Shelved* shelved = catalogue_.find(id.window);
@@ -201,7 +243,7 @@ void Shelf::salvage(SegmentId id) {
   std::vector<Addition> additions;
   std::set<std::uint64_t> read_after_all;
   for (const Damage& known : damage) {
-    std::vector<Bytes> blocks = known.block ? std::vector<Bytes>{} : salvage_blocks(*file, id);
+    std::vector<Bytes> blocks = known.block ? std::vector<Bytes>{} : sound_blocks_in(*file, id);
     if (auto block = known.block ? read_block(*file, *known.block) : std::nullopt)
       blocks.push_back(*std::move(block));
     for (Bytes& encoded : blocks) {

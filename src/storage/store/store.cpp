@@ -51,6 +51,7 @@ class Store final : public node::Node {
     if (peer.role == Role::store) repair_.on_link_up(now, static_cast<NodeId>(peer.id));
     if (peer.role == Role::store) loss_teller_.on_link_up(peer);
     if (peer.role == Role::store) origins_.on_link_up(static_cast<NodeId>(peer.id));
+    if (peer.role == Role::estimator) origins_.on_estimator_link_up();
     if (Writers::includes(peer)) writers_.on_round(peer, 0);
   }
 
@@ -215,10 +216,14 @@ class Store final : public node::Node {
     }
   }
 
-  // The end of what three empty disks may have cost, unless retention has deleted that far.
+  // The end of what three empty disks may have cost, unless retention has deleted that far and no hold keeps
+  // any.
   [[nodiscard]] std::optional<Window> wiped_until() const {
-    const auto last = origins_.wiped().before(archive::window_end);
-    if (!last || shelf_.expired().overlaps({last->until - 1, last->until})) return std::nullopt;
+    const WindowSet wiped = origins_.wiped();
+    const auto last = wiped.before(archive::window_end);
+    if (!last || (shelf_.expired().overlaps({last->until - 1, last->until}) &&
+                  wiped.shared_with(keeper_.retention().held()).without(shelf_.expired().windows()).empty()))
+      return std::nullopt;
     return last->until;
   }
   // An operator goes on to the next disk at this word, which must not then make a third.
