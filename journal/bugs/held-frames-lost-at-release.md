@@ -12,9 +12,9 @@ The first version still lacked 23,080 frames 35 s after the release, on a crowde
 
 **A second loss.** Of five minutes of 80 stations, the last station still lost 62 of 3,000 frames. The guess was that the stores answered `try_later`. It was wrong: with nothing offered again after that answer, the test passed.
 Room is checked for each frame of the stream, and the limit of that check is the same 8 MB as the limit of backfill. So the last stations of the frame that crossed it were turned away.
-`try_later` did lose frames too, as when many blocks of the past are opened at once: 336 of 400 in a unit test.
+`try_later` did lose frames too, as when many blocks of the past are opened at once: 336 of 400 in a unit test. A model testing the clients then lost a third of a fast device's held frames to it, at the stores' allowance of bytes.
 
-**Its fix.** A plain device's frame that finds no room, or is told to try later, is offered again every 0.5 s. A refused frame comes back with its receipt, so saved ones are never copied. After five minutes of refusals it is given up and counted, as no store takes a removed station's frames for ever.
+**Its fix.** A plain device's frame that finds no room, or is told to try later, is offered again every 0.5 s. A refused frame comes back with its receipt, so saved ones are never copied. After 15 minutes of refusals it is given up and counted, as no store takes a removed station's frames for ever.
 
 **What is left.** Released frames that wait for room die with their concentrator, so it takes the second path to save them.
 

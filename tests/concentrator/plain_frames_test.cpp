@@ -80,6 +80,7 @@ struct PlainSite {
 
   world::SimulatedHost& host() { return region.concentrator(0); }
   concentrator::Intake& intake() { return dynamic_cast<PlainReader&>(host().node()).intake; }
+  concentrator::Station& first_station() { return *dynamic_cast<PlainReader&>(host().node()).stations[0]; }
   double count(const char* outcome) {
     return host().metric_value("meridian_concentrator_outcomes_total",
                                fmt::format(R"(outcome="{}")", outcome));
@@ -148,8 +149,8 @@ TEST(PlainFrames, ThoseThatNoStoreWillEverTakeAreGivenUpAndCounted) {
   for (world::SimulatedHost* store : site.region.hosts[Role::store])
     store->node().on_site(site.region.world.now(), without);
   site.stream(0s, 100ms);
-  EXPECT_TRUE(site.region.world.run_until([&] { return site.intake().backlog_bytes() == 0; }, 6min));
-  EXPECT_EQ(dynamic_cast<PlainReader&>(site.host().node()).stations[0]->frames_lost, 6);
+  EXPECT_TRUE(site.region.world.run_until([&] { return site.intake().backlog_bytes() == 0; }, 16min));
+  EXPECT_EQ(site.first_station().frames_lost, 6);
 }
 
 TEST(PlainFrames, ThoseThatAreBehindByMoreThanTheRetentionTimeAreFiledByWhenTheyWereMade) {

@@ -114,3 +114,28 @@ def test_a_dialled_devices_unannounced_change_is_marked_though_its_readers_go(la
             row["quality"] or abs(float(row["magnitude"]) - 1.02) < 0.005 for row in rows)
 
     promise(soon(is_right_or_marked, 20), "they are exported 1.5% off, with no remark")
+
+
+def test_a_concentrator_that_was_stopped_puts_no_good_frame_of_a_dialled_device_in_conflict(lab):
+    site = lab.wired(apart=[1]).begin()
+    meter, asked = site.meters[1], []
+    meter.describes = lambda streaming: asked.append(streaming) or True
+    wait_for(lambda: asked, "a routine request")
+    span = let_pass(1)
+    site.running["concentrator-1"].terminate()
+    site.running["concentrator-1"].wait()
+    site.kill("concentrator-2", "concentrator-3")  # So that nothing else doubts them.
+    meter.forge = lambda station, readings: dict(zip(reversed(readings), readings.values()))
+    site.start("concentrator-1")
+    wait_for(lambda: not site.lacking(1, *let_pass(1)), "frames")
+    assert {row["quality"] for row in rows_of(site.query("export", *span, "--stations", 1))} == {""}
+
+
+def test_a_concentrator_that_is_stopped_lets_go_of_its_devices_before_it_waits_for_its_disk(lab):
+    site = lab.wired(apart=[1], pushing=[2], paths=1).begin()
+    [held] = site.meters[1]._clients
+    lab.delay_calls("rename,renameat,renameat2", 100, [site.running["concentrator-1"]], "-o/dev/null")
+    site.running["concentrator-1"].terminate()
+    wait_for(lambda: held not in site.meters[1]._clients, "the connection to end")
+    time.sleep(2.5)
+    assert site.running["concentrator-1"].poll() is None, "it was killed as frozen, with the connection open"

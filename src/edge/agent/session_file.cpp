@@ -67,10 +67,17 @@ std::function<void()> SessionFile::take_save(const devices::DeviceReader& reader
 }
 
 void SessionFile::remove() const {
+  remove_file(file_name_);
+  remove_frames();
+}
+
+void SessionFile::remove_frames() const {
+  for (const std::string& name : log_.file_names()) remove_file(name);
+}
+
+void SessionFile::remove_file(const std::string& name) const {
   try {
-    for (const std::string& name : {file_name_, log_.file_names()[0], log_.file_names()[1]}) {
-      if (disk_.open(name)) disk_.remove(name);
-    }
+    if (disk_.open(name)) disk_.remove(name);
   } catch (const DiskError& error) {
     log::warn("a device's file can't be removed: {}", error.what());
   }

@@ -21,13 +21,19 @@ class SessionFile {
   void restore(devices::DeviceReader& reader, bool may_go_on);
   // For each frame that the reader is handing on.
   void note_frame(const devices::DeviceReader& reader, ByteView frame, devices::Arrival arrival);
-  void sync_frames() { log_.sync(); }  // It blocks, and may be on any thread.
+  void sync_frames() { log_.sync(); }     // It blocks, and may be on any thread.
+  void skip_sync() { log_.skip_sync(); }  // As in SpoolWriter.
   // Saves the reader's present memory, when it is run. That blocks, and may be on any thread.
   // `is_last` if the reader reads no more.
   [[nodiscard]] std::function<void()> take_save(const devices::DeviceReader& reader, bool is_last) const;
-  void remove() const;  // Its files. It blocks, and goes where its writes are run, as the last of them.
+  // Its files, or only those of its frames. These block, and go where its writes are run, as the last of
+  // them.
+  void remove() const;
+  void remove_frames() const;
 
  private:
+  void remove_file(const std::string& name) const;
+
   Disk& disk_;
   std::string file_name_, stream_name_;
   UnconfirmedLog log_;

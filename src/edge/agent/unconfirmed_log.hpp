@@ -24,6 +24,7 @@ class UnconfirmedLog {
   // `earlier` of the frames just before it are unconfirmed too.
   void append(std::uint32_t boot, devices::Session::Kept kept, std::size_t earlier);
   void sync() { writer_.sync(); }
+  void skip_sync() { writer_.skip_sync(); }
   [[nodiscard]] const std::array<std::string, 2>& file_names() const { return file_names_; }
 
  private:

@@ -50,36 +50,43 @@ void DeviceMemories::note_configuration(const std::string& stream) {
   if (const auto found = memories_.find(stream); found != memories_.end()) found->second.is_outdated = true;
 }
 
-void DeviceMemories::tick() {
-  if (is_saving_) return;
-  const bool syncs = host_.steady_time() - synced_at_ >= sync_interval;
-  if (syncs) synced_at_ = host_.steady_time();
-  std::vector<std::function<void()>> jobs;
-  for (auto& [stream, memory] : memories_) {
-    if (syncs) jobs.emplace_back([file = memory.file] { file->sync_frames(); });
-    const bool holds = memory.reader->frames_held() > 0;
-    if (std::exchange(memory.is_outdated, false) || (holds ? syncs : memory.has_held_frames)) {
-      memory.has_held_frames = holds;
-      jobs.push_back(memory.file->take_save(*memory.reader, false));
-    }
-  }
-  if (jobs.empty()) return;
-  is_saving_ = true;
-  syncing_.submit(
-      [jobs = std::move(jobs)] {
-        for (const auto& job : jobs) job();
-      },
-      [this](Instant) { is_saving_ = false; });
+// One file a job, as an orderly stop waits for the one that is running.
+void DeviceMemories::run(std::function<void()> job) {
+  ++jobs_running_;
+  syncing_.submit(std::move(job), [this](Instant) { --jobs_running_; });
 }
 
-void DeviceMemories::save_last() {
-  for (const auto& [stream, memory] : memories_) {
-    // Hundreds of syncs would keep stand-ins from their devices. One that is dialled will be asked anyway.
-    const bool is_saved = !is_saving_ && !memory.is_outdated && !memory.has_held_frames;
-    if (!memory.pushes && is_saved && memory.reader->frames_held() == 0) continue;
-    memory.file->sync_frames();
-    memory.file->take_save(*memory.reader, true)();
+void DeviceMemories::tick() {
+  if (jobs_running_ > 0) return;
+  const bool syncs = host_.steady_time() - synced_at_ >= sync_interval;
+  if (syncs) synced_at_ = host_.steady_time();
+  for (auto& [stream, memory] : memories_) {
+    // A dialled device's frames are confirmed sooner than they would be synced.
+    if (syncs)
+      run([file = memory.file, pushes = memory.pushes] { pushes ? file->sync_frames() : file->skip_sync(); });
+    const bool holds = memory.reader->frames_held() > 0;
+    memory.is_being_saved =
+        std::exchange(memory.is_outdated, false) || (holds ? syncs : memory.has_held_frames);
+    if (!memory.is_being_saved) continue;
+    memory.has_held_frames = holds;
+    run(memory.file->take_save(*memory.reader, false));
   }
+}
+
+std::vector<std::function<void()>> DeviceMemories::take_last_saves() const {
+  std::vector<std::function<void()>> jobs;
+  for (const auto& [stream, memory] : memories_) {
+    const bool is_saved = !memory.is_being_saved && !memory.is_outdated && !memory.has_held_frames &&
+                          memory.reader->frames_held() == 0;
+    if (memory.pushes) jobs.emplace_back([file = memory.file] { file->sync_frames(); });
+    if (memory.pushes || !is_saved) jobs.push_back(memory.file->take_save(*memory.reader, true));
+  }
+  return jobs;
+}
+
+void DeviceMemories::forget_frames(const std::string& stream) const {
+  if (const auto found = memories_.find(stream); found != memories_.end())
+    found->second.file->remove_frames();
 }
 
 }  // namespace meridian::concentrator

@@ -22,14 +22,19 @@ class DeviceMemories {
   void note_frame(const std::string& stream, ByteView frame, devices::Arrival arrival);
   void note_configuration(const std::string& stream);
   void tick();
-  void save_last();  // Once the workers have stopped. It blocks.
+  // These two are for when the workers have stopped. The first gives jobs that block, and need no reader.
+  [[nodiscard]] std::vector<std::function<void()>> take_last_saves() const;
+  void forget_frames(const std::string& stream) const;  // They have been confirmed. It blocks.
 
  private:
+  void run(std::function<void()> job);
+
   struct Memory {
     const devices::DeviceReader* reader = nullptr;
     std::shared_ptr<agent::SessionFile> file;  // Jobs share it.
     bool pushes = false;
     bool is_outdated = false;
+    bool is_being_saved = false;
     bool has_held_frames = false;  // As saved.
   };
 
@@ -38,7 +43,7 @@ class DeviceMemories {
   std::set<std::string> left_;        // The files that were there at the start.
   std::map<std::string, Memory> memories_;
   Duration synced_at_{};
-  bool is_saving_ = false;
+  int jobs_running_ = 0;
 };
 
 }  // namespace meridian::concentrator

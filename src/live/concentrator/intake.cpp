@@ -17,7 +17,7 @@ constexpr Duration stamp_age_max = std::chrono::days{29};
 constexpr std::size_t unjudged_bytes_max = 8 << 20;  // Further frames are judged by our clock as it is.
 constexpr std::size_t early_bytes_max = 8 << 20;
 // Several times as long as a store takes to earn its allowances anew, or to learn of a new station.
-constexpr Duration refused_for_max = 5min;
+constexpr Duration refused_for_max = 15min;
 constexpr int judged_at_once_max = 500;
 constexpr Duration report_within = 70ms;  // Of a frame's arrival.
 constexpr Duration report_gathering = wire::link_receipt_interval / 2;

@@ -12,6 +12,7 @@ constexpr Duration stand_in_stagger = 400ms;
 // Long enough for the concentrator that takes over to connect.
 constexpr Duration hand_over_time = 2s;
 constexpr Duration last_answer_patience = 1s;
+constexpr Duration stop_patience = 500ms;  // For those answers as the process ends.
 constexpr std::ptrdiff_t old_bindings_max = 8;
 constexpr Duration stamp_age_max = wire::feed_late_max + 1s;
 // Twice as long as the other nodes wait before they give this one up.
@@ -156,6 +157,7 @@ bool PlainDevices::is_asked_for(const Stream& stream) const {
 }
 
 void PlainDevices::tick(Instant now, bool cut_off) {
+  if (is_stopping_) return;
   ticked_at_ = now;
   for (released_in_tick_ = 0; !released_.empty() && may_release(); released_.pop_front()) {
     const auto& [split, header, frame, arrival] = released_.front();
@@ -196,6 +198,45 @@ void PlainDevices::tick(Instant now, bool cut_off) {
   arm_watchdog();
 }
 
+// What is saved is from before the last answers, so the next process still marks a change that one shows.
+void PlainDevices::on_stop() {
+  is_stopping_ = true;
+  const std::vector<std::function<void()>> saves = memories_.take_last_saves();
+  const std::vector<std::string> confirmed = confirm_all();
+  // A slow disk mustn't keep stand-ins from the devices.
+  watchdog_.reset();
+  streams_.clear();
+  for (const std::string& name : confirmed) memories_.forget_frames(name);
+  for (const auto& save : saves) save();
+}
+
+// Otherwise the next process would put the last frames in conflict for any change that is made meanwhile.
+std::vector<std::string> PlainDevices::confirm_all() {
+  std::map<std::string, int> asked;
+  for (auto& [name, stream] : streams_) {
+    if (!stream.reader || stream.reader->frames_held() > 0) continue;
+    stream.reader->confirm();
+    if (stream.reader->awaits_an_answer()) asked[name] = stream.configurations;
+  }
+  const auto has_answered = [&](const auto& entry) {
+    const auto found = streams_.find(entry.first);
+    return found != streams_.end() && found->second.reader && found->second.reader->is_connected() &&
+           !found->second.reader->awaits_an_answer();
+  };
+  const Duration limit = net::steady_clock() + stop_patience;
+  net::Timer pause(loop_, [this] { loop_.stop(); });
+  while (!std::ranges::all_of(asked, has_answered) && net::steady_clock() < limit) {
+    pause.start_in(2ms);
+    loop_.run();
+  }
+  std::vector<std::string> confirmed;
+  for (const auto& entry : asked) {
+    if (has_answered(entry) && streams_.at(entry.first).configurations == entry.second)
+      confirmed.push_back(entry.first);
+  }
+  return confirmed;
+}
+
 // Two readers of such a device would evict each other for ever, and lose frames each time. The first on the
 // list never gives way, so one always reads it.
 void PlainDevices::give_way_if_evicted(Instant now, const std::string& name, Stream& stream) {
@@ -230,6 +271,7 @@ void PlainDevices::start_reading(const std::string& name, Stream& stream) {
               [this, &name, &stream](const c37118::Configuration& configuration) {
                 memories_.note_configuration(name);
                 stream.configuration_before = std::exchange(stream.configuration, configuration);
+                ++stream.configurations;
                 stream.has_had_several |= stream.reader->has_had_several();
                 bind_stations(name, stream);
               },

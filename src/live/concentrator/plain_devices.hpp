@@ -36,7 +36,7 @@ class PlainDevices {
   StandInVotes& votes() { return votes_; }
   // Every 50 ms or so. `cut_off` if it reaches no estimator, and too few stores.
   void tick(Instant now, bool cut_off);
-  void on_stop() { memories_.save_last(); }
+  void on_stop();  // As in Node. It runs the loop for a moment more.
 
   // The streams that it should read and can't, as a JSON array.
   [[nodiscard]] nlohmann::json troubles() const;
@@ -66,6 +66,7 @@ class PlainDevices {
     bool was_asked_last = false;  // For its configuration, as it is about to be let go.
     std::optional<c37118::Configuration> configuration, configuration_before;
     bool has_had_several = false;  // PMUs, as any of its readers here knew.
+    int configurations = 0;        // How many it has adopted.
     std::string split_trouble;
     std::optional<devices::DeviceReader> reader;
   };
@@ -93,12 +94,15 @@ class PlainDevices {
   static void bind_stations(const std::string& name, Stream& stream);
   void give_way_if_evicted(Instant now, const std::string& name, Stream& stream);
   void arm_watchdog();
+  // The streams whose frames so far a last answer confirms.
+  std::vector<std::string> confirm_all();
   [[nodiscard]] bool is_asked_for(const Stream& stream) const;
 
   net::Loop& loop_;
   NodeId self_;
   SlotRate rate_;
   Instant ticked_at_;
+  bool is_stopping_ = false;
   std::optional<Instant> earliest_;  // While the clock is in doubt.
   OnFrame on_frame_;
   std::function<bool()> has_room_;
