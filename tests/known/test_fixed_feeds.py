@@ -10,7 +10,7 @@ import pytest
 from circuit import chain
 from harness import wait_for
 from http_client import Api
-from lab import edit_rows, estimates, firsts, is_whole, let_pass, time_of
+from lab import USUAL_TIMES, edit_rows, estimates, firsts, is_whole, let_pass, time_of
 
 
 def gateway_feed(site, gateway, **query):
@@ -77,6 +77,21 @@ def test_estimators_whose_clocks_most_machines_contradict_wait_though_no_station
     wait_for(lambda: estimates(feed.records()), "estimates")
     times = list(map(time_of, firsts(feed.records())))
     assert times == sorted(set(times)) and times[-1] < time.time() + 1
+
+
+def test_a_site_that_starts_with_its_estimators_ahead_and_no_stations_never_goes_back_in_time(lab):
+    site = lab.simulated(**USUAL_TIMES)
+    set_ahead = site.give_clocks(*site.role("estimator"))
+    set_ahead(60)
+    site.start(*site.nodes)
+    feed = site.watch()
+    time.sleep(8)  # They would have begun to vote after 4 s.
+    set_ahead(0)
+    site.simulate()
+    later = time.time()
+    wait_for(lambda: estimates(feed.records(), later, time.time()), "estimates of the present")
+    times = list(map(time_of, firsts(feed.records())))
+    assert times == sorted(set(times))
 
 
 def test_a_gateway_that_boots_with_its_clock_ahead_leaves_no_http_stream_silent(lab):

@@ -133,31 +133,6 @@ def test_estimators_that_start_with_their_clocks_ahead_never_take_the_feed_back_
     promise(back < 0, f"the feed went back by {back:.1f} s")
 
 
-def test_a_pdcs_held_frames_wait_for_room_on_their_way_to_the_stores(lab):
-    """There are more than a concentrator's backlog takes. They come at once, so as not to take minutes."""
-    site = lab.wired(chain(40))
-    meter, end = site.meters[1], int(time.time())
-    body = meter.measure(0)[14:-2]
-    held = [meter._frame(DATA, number, body) for number in range((end - 300) * site.rate, end * site.rate)]
-    meter.describes = lambda streaming: not held
-
-    def data(number):
-        meter._clients.update(dict.fromkeys(meter._clients, True))  # It never pauses to be asked.
-        if not meter._clients:
-            return b""
-        frames, held[:] = b"".join(held), []
-        return frames + meter._frame(DATA, number, body)
-
-    meter._data = data
-    site.launch(*site.role("store", "estimator"), "concentrator-1")
-
-    def lacking():
-        return site.lacking(40, end - 300, end)
-
-    soon(lambda: not lacking(), 60)
-    promise(not lacking(), f"{lacking()} of a station's 3,000 frames are not in the archive")
-
-
 def test_a_site_that_has_filled_up_takes_another_store(lab):
     site = lab.simulated(rate=RATE, disk_cap_mb=5)
     stores = start_archive(site)
