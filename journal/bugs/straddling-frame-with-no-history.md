@@ -39,3 +39,12 @@ The same rule for spurs held a current against its mean over 0.3 s, which a deep
 
 `Feeder.ABoundHoldsInAFirstFrameThatStraddlesATrip` and `Feeder.ASwingInASpurIsNoFault` were the expected failures. `Bounds.HoldInAFrameThatStraddlesAnEvent` fails on all six layouts if every circle is taken as steady.
 `Feeder.ASwingInASpurIsNoFaultToAReplica` fails with the old mean. `Recollection.AnySolverIsToldTheSignedReadingsBesideItsTimestamp` covers the replica's part.
+
+## A filter that rings
+
+A model trying to break this fix sent readings through the standard's M-class filter. An open line then reads up to a few percent of its former or coming current, and two frames on either side of a crest agree.
+A dead bus was `anchored` in 5 of 40 trips and 5 of 40 reclosings. In the negative lobe it had no circle, and so kept a narrow loose bound.
+
+Each current's least and greatest size within a second now go through the proof too. One that was nothing, or is under 8% of what it was, is not steady. A spur with such a current is marked whether or not it has a circle.
+The tester's script then found no bound or loose bound broken at 10, 30 and 60 frames a second. `Feeder.ABoundHoldsInTheRippleOfALongFilter` fails without it.
+A replica whose very first two solves both lie on one crest has no such sizes to go by.

@@ -167,7 +167,7 @@ class Bounds : public ::testing::TestWithParam<Layouts> {
     const EventGrid::Truth before = today.after({});
     NearbyFrames frames(1s);
     if (saw_calm) frames.learn(*model, read_truth(*model, before, random_));
-    const Remembered remembered{.nearby_pu = frames.recall(*model, Instant{20ms})};
+    const Remembered remembered{.nearby = frames.recall(*model, Instant{20ms})};
     StateEstimator estimator(model, {});
     int broken = 0;
     for (const GridEvent& event : events) {

@@ -102,6 +102,22 @@ TEST_F(Feeder, ABoundHoldsInAFirstFrameThatStraddlesATrip) {
   EXPECT_FALSE(std::abs(bus.voltage_pu) - 0.1 > bus.bound_pu);
 }
 
+// An open line's readings through the standard's M-class filter, just after it trips and just before it closes.
+TEST_F(Feeder, ABoundHoldsInTheRippleOfALongFilter) {
+  sketch_.draft.stations[0].signing = grid::Signing::ed25519;
+  const auto expect_bounds_through = [&](const std::vector<double>& currents_pu) {
+    for (const double current_pu : currents_pu) {
+      const BusState bus = draw(current_pu);
+      EXPECT_FALSE(std::abs(bus.voltage_pu) > std::fmin(bus.bound_pu, bus.loose_bound_pu)) << current_pu;
+    }
+  };
+  ASSERT_EQ(draw(2, 70).status, BusStatus::anchored);
+  expect_bounds_through({0.3, -0.1, -0.1, 0.012, 0.012});
+  draw(0, 70);
+  expect_bounds_through({0.012, 0.012, -0.1, -0.1, 0.3});
+  EXPECT_EQ(draw(2, 200).status, BusStatus::anchored);
+}
+
 // The load was twice the case's, and a third of the window lay before the trip.
 TEST_F(Feeder, DISABLED_ABoundHoldsInALoneFrameThatReadsLikeTheCase) {
   sketch_.draft.stations[0].signing = grid::Signing::ed25519;

@@ -314,15 +314,15 @@ TEST(Recollection, AnySolverIsToldTheSignedReadingsBesideItsTimestamp) {
     std::ranges::fill(readings.values_pu, 0);
     readings.values_pu.back() = static_cast<double>(slot);
     if (is_heard) readings.stations.back().unusable.reset();
-    return recollection.recall(model, readings).nearby_pu.back();
+    return recollection.recall(model, readings).nearby.back().value_pu;
   };
-  EXPECT_EQ(beside(*first, 100), estimation::Remembered::unknown_pu);
-  EXPECT_EQ(beside(*first, 100), estimation::Remembered::unknown_pu);
+  EXPECT_EQ(beside(*first, 100), estimation::Nearby::unknown_pu);
+  EXPECT_EQ(beside(*first, 100), estimation::Nearby::unknown_pu);
   EXPECT_EQ(beside(*first, 105, false), 100.0);
   EXPECT_EQ(beside(*second, 110), 100.0);
   EXPECT_EQ(beside(*first, 105), 100.0);  // Corrections.
   EXPECT_EQ(beside(*first, 95), 100.0);
-  EXPECT_EQ(beside(*second, 2000), estimation::Remembered::unknown_pu);
+  EXPECT_EQ(beside(*second, 2000), estimation::Nearby::unknown_pu);
 }
 
 TEST(Recollection, StationsThatFallSilentTogetherAreUnreadToo) {

@@ -37,6 +37,17 @@ struct RivalCopy {
   std::vector<std::pair<grid::BreakerIndex, BreakerReading>> breakers;  // Those that differ.
 };
 
+// What a channel read at other timestamps.
+struct Nearby {
+  static constexpr Complex unknown_pu{INFINITY, 0};  // Not NaN, which would differ from itself.
+
+  Complex value_pu = unknown_pu;  // At the nearest.
+  float least_pu = INFINITY;      // Its sizes within a second, which is as long as any meter's filter rings.
+  float most_pu = 0;
+
+  bool operator==(const Nearby&) const = default;
+};
+
 // What earlier estimates took otherwise than the model has it, and nothing has put right since.
 struct Remembered {
   std::vector<grid::BreakerIndex> breakers;  // Both in increasing order.
@@ -45,10 +56,9 @@ struct Remembered {
   // Silent now, and perhaps last heard at a timestamp whose estimate isn't known here yet.
   std::vector<grid::StationIndex> unread;
   std::vector<grid::ChannelIndex> frozen;  // In increasing order.
-  // What each signed channel, in order, read at a timestamp beside this one. Empty if this one stands alone,
-  // as in a file of one: the case is then all that it can be held against.
-  std::vector<Complex> nearby_pu;
-  static constexpr Complex unknown_pu{INFINITY, 0};  // Not NaN, which would differ from itself.
+  // For each signed channel, in order. Empty if this timestamp stands alone, as in a file of one: the case is
+  // then all that it can be held against.
+  std::vector<Nearby> nearby;
 
   bool operator==(const Remembered&) const = default;
 };

@@ -249,7 +249,7 @@ struct StateEstimator::Parts {
     const auto solve_signed = [&] {
       const Team::Urgency urgency(signed_is_urgent);
       signed_inputs = signed_solve.pick(intake.values_pu(), intake.bits(), silent_breakers, delivered,
-                                        remembered.nearby_pu);
+                                        remembered.nearby);
       if (stop.stop_requested()) return;
       take_signed_solve();
       signed_verdicts = &signed_solve.run(signed_inputs);
@@ -320,7 +320,7 @@ struct StateEstimator::Parts {
     if (shared != nullptr) return *shared;
     const std::scoped_lock lock(memory_mutex);
     Remembered own = own_memory.recall(*layout.model, at);
-    if (own_frames.has_any_near(at)) own.nearby_pu = own_frames.recall(*layout.model, at);
+    if (own_frames.has_any_near(at)) own.nearby = own_frames.recall(*layout.model, at);
     return own;
   }
 
@@ -413,7 +413,7 @@ void StateEstimator::solve_signed_ahead(const Readings& readings, const Remember
   Remembered remembered = p.recall(shared, readings.time);
   const auto silent_breakers = silent_among(remembered.breakers, bits);
   const SignedSolve::Inputs inputs = p.signed_solve.pick(p.early_intake.values_pu(), bits, silent_breakers,
-                                                         delivered, std::move(remembered.nearby_pu));
+                                                         delivered, std::move(remembered.nearby));
   const std::stop_source stop;
   {
     const std::scoped_lock ahead_lock(p.ahead_mutex);
@@ -481,17 +481,17 @@ State StateEstimator::recompute(const Readings& readings, const std::vector<Find
     if (is_about_delivery(finding)) p.intake.withdraw(finding, p.selection);
   }
 
-  std::vector<Complex> nearby_pu;
-  nearby_pu.reserve(p.layout.signed_channels.size());
-  for (const ChannelIndex channel : p.layout.signed_channels)
-    nearby_pu.push_back(all_steady && p.selection.in_use(channel) ? p.intake.values_pu()[channel]
-                                                                  : Remembered::unknown_pu);
+  std::vector<Nearby> nearby(p.layout.signed_channels.size());
+  for (std::size_t at = 0; at < nearby.size() && all_steady; ++at) {
+    const ChannelIndex channel = p.layout.signed_channels[at];
+    if (p.selection.in_use(channel)) nearby[at].value_pu = p.intake.values_pu()[channel];
+  }
 
   // The findings don't say which solve gave up a branch or a zero injection, and the signed solve may only go
   // by its own verdicts. It reaches them again, as they follow from the signed readings alone.
   p.signed_solve
       .run(p.signed_solve.pick(p.intake.values_pu(), p.intake.bits(), silent_breakers, p.selection,
-                               std::move(nearby_pu)))
+                               std::move(nearby)))
       .apply_to(p.selection);
   // The currents of a branch that is not closed are named with it, though no test has demoted them.
   const auto only_follows_branch = [&](const Finding& finding) {

@@ -137,7 +137,7 @@ estimation::Remembered Recollection::recall(const grid::Model& model, const esti
   remembered.unread = find_unread(model, readings);
   remembered.frozen = frozen_.recall(model, readings.time);
   frames_.learn(model, readings);
-  remembered.nearby_pu = frames_.recall(model, readings.time);
+  remembered.nearby = frames_.recall(model, readings.time);
   return remembered;
 }
 

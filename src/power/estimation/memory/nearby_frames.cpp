@@ -36,9 +36,10 @@ bool NearbyFrames::has_any_near(Instant time) const {
                      [&](const auto& frame) { return frame.first != time; });
 }
 
-std::vector<Complex> NearbyFrames::recall(const grid::Model& model, Instant time) {
+std::vector<Nearby> NearbyFrames::recall(const grid::Model& model, Instant time) {
+  constexpr Duration ringing_max = 1s;
   const std::vector<Place>& places = places_in(model);
-  std::vector<Complex> values_pu(places.size(), Remembered::unknown_pu);
+  std::vector<Nearby> nearby(places.size());
   std::vector<std::size_t> wanted(places.size());
   std::iota(wanted.begin(), wanted.end(), 0);
   const auto search = [&](auto first, auto last) {
@@ -47,7 +48,7 @@ std::vector<Complex> NearbyFrames::recall(const grid::Model& model, Instant time
         const std::size_t column = places[at].column;
         if (column >= frame.size() || !std::isfinite(frame[column].real() + frame[column].imag()))
           return false;
-        values_pu[at] = frame[column];
+        nearby[at].value_pu = frame[column];
         return true;
       });
     }
@@ -55,7 +56,22 @@ std::vector<Complex> NearbyFrames::recall(const grid::Model& model, Instant time
   search(std::reverse_iterator(frames_.lower_bound(time)),
          std::reverse_iterator(frames_.lower_bound(time - reach_)));
   search(frames_.upper_bound(time), frames_.upper_bound(time + reach_));
-  return values_pu;
+
+  // As squares. A NaN changes neither.
+  std::vector<float> least(columns_.size(), INFINITY), most(columns_.size());
+  for (auto at = frames_.lower_bound(time - ringing_max); at != frames_.end() && at->first <= time + ringing_max; ++at) {
+    const Frame& frame = at->second;
+    for (std::size_t column = 0; column < frame.size() && at->first != time; ++column) {
+      const float squared = std::norm(frame[column]);
+      least[column] = std::min(least[column], squared);
+      most[column] = std::max(most[column], squared);
+    }
+  }
+  for (std::size_t at = 0; at < places.size(); ++at) {
+    nearby[at].least_pu = std::sqrt(least[places[at].column]);
+    nearby[at].most_pu = std::sqrt(most[places[at].column]);
+  }
+  return nearby;
 }
 
 }  // namespace meridian::estimation

@@ -45,7 +45,7 @@ double Proof::Known::radius_pu() const {
 Proof::Known Proof::Known::times(Complex factor) const {
   const double gain = size_of(factor);
   return {factor * value_pu, gain * sensor_sigma_pu, gain * model_sigma_pu,
-          gain * event_pu,   factor * nearby_pu,     is_steady};
+          gain * event_pu,   factor * nearby_pu, is_steady, gain * fall_pu, gain * rise_pu};
 }
 
 Proof::Known Proof::Known::plus(const Known& other) const {
@@ -54,7 +54,7 @@ Proof::Known Proof::Known::plus(const Known& other) const {
           model_sigma_pu + other.model_sigma_pu,
           event_pu + other.event_pu,
           nearby_pu + other.nearby_pu,
-          is_steady && other.is_steady};
+          is_steady && other.is_steady, fall_pu + other.fall_pu, rise_pu + other.rise_pu};
 }
 
 double Proof::Known::widening_to_hold(const Known& other) const {
@@ -67,7 +67,7 @@ Proof::Proof(const SignedPart& part, double model_error)
 Circle Proof::circle_of(BusIndex bus) const {
   return voltages_[bus]
              ? Circle{voltages_[bus]->value_pu, voltages_[bus]->radius_pu(), voltages_[bus]->is_steady}
-             : Circle{};
+             : Circle{.is_steady = is_shaken_[bus] == 0};
 }
 
 void Proof::wake(BusIndex bus) {
@@ -81,13 +81,16 @@ void Proof::offer(BusIndex bus, const Known& voltage) {
   wake(bus);
 }
 
-void Proof::take_readings(std::span<const Complex> values_pu, std::span<const Complex> nearby_pu) {
+void Proof::take_readings(std::span<const Complex> values_pu, std::span<const Nearby> nearby) {
   for (ChannelIndex channel = 0; channel < layout_.channel_count; ++channel) {
     if (!selection_->in_use(channel)) continue;
     const Meter& meter = layout_.meters[channel];
-    const Known reading{.value_pu = values_pu[channel],
-                        .sensor_sigma_pu = std::sqrt(meter.variance_of(values_pu[channel])),
-                        .nearby_pu = stands_alone_ ? 0 : nearby_pu[channel]};
+    Known reading{values_pu[channel], std::sqrt(meter.variance_of(values_pu[channel]))};
+    if (!stands_alone_) reading.nearby_pu = nearby[channel].value_pu;
+    if (!stands_alone_ && meter.is_current()) {
+      reading.fall_pu = std::max(0.0, nearby[channel].most_pu - size_of(reading.value_pu));
+      reading.rise_pu = std::max(0.0, size_of(reading.value_pu) - nearby[channel].least_pu);
+    }
     if (!meter.is_current()) {
       is_read_[meter.bus] = 1;
       offer(meter.bus, reading);
@@ -123,6 +126,13 @@ bool Proof::is_steady(Way way, const Known& voltage, const Known& current, bool 
   const double charging_pu = std::sqrt(layout_.branches[way.front().branch].charging_squared);
   return std::abs(change.imag()) >
          noise + (aside_share + charging_pu / size_of(usual_pu)) * std::abs(change.real());
+}
+
+// A long filter rings before and after a step, so that an open branch seems to carry a small part of its current.
+// Two frames on either side of a crest then agree.
+bool Proof::may_be_ripple(const Known& current, double flow_pu, double doubt_pu) {
+  constexpr double ripple_share = 0.08;  // The reference filters of C37.118.1 overshoot by less.
+  return flow_pu <= doubt_pu + ripple_share * current.fall_pu || flow_pu <= doubt_pu / 2 + current.rise_pu;
 }
 
 // A case that isn't solved tells only of a spur's first load.
@@ -224,8 +234,10 @@ std::optional<Proof::Crossing> Proof::cross(BusIndex bus, Way way, const Current
       layout_, part_.spurs, way,
       {near.value_pu, into.value_pu, doubt_pu, lowest_pu, current.lowest_voltage_pu == solver::absent});
   const bool is_read_transformer = tap_sigma > 0 && current.lowest_voltage_pu == solver::absent;
-  if (!is_steady(way, near, into, fault == HiddenFault::ruled_out && !is_read_transformer))
+  if (!is_steady(way, near, into, fault == HiddenFault::ruled_out && !is_read_transformer) || may_be_ripple(into, flow_pu, doubt_pu)) {
     voltage.is_steady = arrival.is_steady = false;
+    if (part_.spurs[index_of(way.front())] > 0) is_shaken_[way.front().far_bus] = 1;
+  }
   if (fault == HiddenFault::takes_all) arrival.event_pu += size_pu;
   note_arrival(way, {arrival, lowest_pu});
   return Crossing{voltage, fault == HiddenFault::ruled_out ? switched_pu : solver::absent};
@@ -298,17 +310,18 @@ void Proof::cross_by_balance(BusIndex bus) {
 }
 
 void Proof::run(const Selection& selection, std::span<const Complex> values_pu,
-                std::span<const Complex> nearby_pu) {
+                std::span<const Nearby> nearby) {
   selection_ = &selection;
-  stands_alone_ = nearby_pu.empty();
+  stands_alone_ = nearby.empty();
   voltages_.assign(layout_.bus_count, std::nullopt);
   views_.assign(layout_.bus_count, std::nullopt);
   is_read_.assign(layout_.bus_count, 0);
   is_due_.assign(layout_.bus_count, 0);
+  is_shaken_.assign(layout_.bus_count, 0);
   due_.clear();
   readings_.assign(2 * layout_.branches.size(), std::nullopt);
   arrivals_.assign(readings_.size(), std::nullopt);
-  take_readings(values_pu, nearby_pu);
+  take_readings(values_pu, nearby);
   std::size_t next = 0;
   for (int round = 0; round < rounds_max; ++round) {
     for (const std::size_t round_end = due_.size(); next < round_end; ++next) {

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "estimation/readings.hpp"
 #include "estimation/selection.hpp"
 #include "estimation/signed/signed_part.hpp"
 #include "estimation/signed/signed_state.hpp"
@@ -33,9 +34,9 @@ class Proof {
  public:
   Proof(const SignedPart& part, double model_error);
 
-  // All by the part's indices. `nearby_pu` is Remembered's.
+  // All by the part's indices. `nearby` is Remembered's.
   void run(const Selection& selection, std::span<const Complex> values_pu,
-           std::span<const Complex> nearby_pu);
+           std::span<const Nearby> nearby);
   [[nodiscard]] Circle circle_of(BusIndex bus) const;
 
  private:
@@ -47,6 +48,8 @@ class Proof {
     double event_pu = 0;  // The most that an event can add to its error.
     Complex nearby_pu;    // The same, worked out from the timestamp nearby.
     bool is_steady = true;
+    double fall_pu = 0;  // The most that its size has fallen within a second,
+    double rise_pu = 0;  // and risen.
 
     [[nodiscard]] double radius_pu() const;
     [[nodiscard]] Known times(Complex factor) const;
@@ -71,9 +74,10 @@ class Proof {
   [[nodiscard]] bool is_metered(BranchIndex branch) const {
     return readings_[2 * branch] || readings_[2 * branch + 1];
   }
-  void take_readings(std::span<const Complex> values_pu, std::span<const Complex> nearby_pu);
+  void take_readings(std::span<const Complex> values_pu, std::span<const Nearby> nearby);
   [[nodiscard]] bool is_steady(Way way, const Known& voltage, const Known& current,
                                bool rules_out_faults) const;
+  [[nodiscard]] static bool may_be_ripple(const Known& current, double flow_pu, double doubt_pu);
   [[nodiscard]] Complex case_current(Way way) const;
   void offer(BusIndex bus, const Known& voltage);
   void wake(BusIndex bus);
@@ -93,6 +97,7 @@ class Proof {
   // By bus: the best crossing to it with a current that was read, and that branch.
   std::vector<std::optional<std::pair<BranchIndex, Known>>> views_;
   Flags is_read_, is_due_;  // By bus.
+  Flags is_shaken_;  // By bus: the current into its spur is not steady.
   std::vector<BusIndex> due_;
   std::vector<grid::BranchEnd> way_;
   // By end. What arrives by a way of several branches is at the first.

@@ -81,15 +81,15 @@ SignedSolve::SignedSolve(const Layout& whole, const SignedPart& part, double mod
 bool SignedSolve::Inputs::operator==(const Inputs& other) const {
   return same_bits(values_pu, other.values_pu) && bits == other.bits &&
          silent_breakers == other.silent_breakers && undelivered == other.undelivered &&
-         nearby_pu == other.nearby_pu;
+         nearby == other.nearby;
 }
 
 SignedSolve::Inputs SignedSolve::pick(std::span<const Complex> values_pu, BranchReader::Bits bits,
                                       std::span<const grid::BreakerIndex> silent_breakers,
-                                      const Selection& delivered, std::vector<Complex> nearby_pu) const {
+                                      const Selection& delivered, std::vector<Nearby> nearby) const {
   Inputs inputs{.values_pu = std::vector<Complex>(layout_.channel_count),
                 .bits = std::vector<BreakerReading>(part_.breakers.size()),
-                .nearby_pu = std::move(nearby_pu)};
+                .nearby = std::move(nearby)};
   for (ChannelIndex channel = 0; channel < layout_.channel_count; ++channel) {
     const RowIndex row = part_.rows[channel];
     inputs.values_pu[channel] = values_pu[row];
@@ -257,7 +257,7 @@ void SignedSolve::publish(const solver::Solution& solution, SignedState& state) 
 
 void SignedSolve::prove() {
   if (!proof_) return;
-  proof_->run(selection_, inputs_.values_pu, inputs_.nearby_pu);
+  proof_->run(selection_, inputs_.values_pu, inputs_.nearby);
   for (BusIndex bus = 0; bus < layout_.bus_count; ++bus)
     state_.circles[part_.buses[bus]] = proof_->circle_of(bus);
 }

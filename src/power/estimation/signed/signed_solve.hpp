@@ -38,7 +38,7 @@ class SignedSolve {
     std::vector<BreakerReading> bits;
     std::vector<grid::BreakerIndex> silent_breakers;
     std::vector<std::tuple<ChannelIndex, Standing, Reason>> undelivered;
-    std::vector<Complex> nearby_pu;  // As Remembered has them.
+    std::vector<Nearby> nearby;  // As Remembered has them.
 
     bool operator==(const Inputs& other) const;
   };
@@ -46,7 +46,7 @@ class SignedSolve {
   // Takes the signed rows as `delivered` has them. It may be called during a run.
   [[nodiscard]] Inputs pick(std::span<const Complex> values_pu, BranchReader::Bits bits,
                             std::span<const grid::BreakerIndex> silent_breakers, const Selection& delivered,
-                            std::vector<Complex> nearby_pu) const;
+                            std::vector<Nearby> nearby) const;
   // Solves and tests until the rows agree among themselves. If nothing has changed since the last call, it
   // only finds that out.
   const Verdicts& run(const Inputs& inputs);
