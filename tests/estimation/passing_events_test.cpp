@@ -102,7 +102,8 @@ TEST_F(Feeder, ABoundHoldsInAFirstFrameThatStraddlesATrip) {
   EXPECT_FALSE(std::abs(bus.voltage_pu) - 0.1 > bus.bound_pu);
 }
 
-// An open line's readings through the standard's M-class filter, just after it trips and just before it closes.
+// An open line's readings through the standard's M-class filter, just after it trips and just before it
+// closes.
 TEST_F(Feeder, ABoundHoldsInTheRippleOfALongFilter) {
   sketch_.draft.stations[0].signing = grid::Signing::ed25519;
   const auto expect_bounds_through = [&](const std::vector<double>& currents_pu) {

@@ -1,10 +1,12 @@
 """What the estimate must get right on a grid of a thousand buses, worked on in one process."""
 
 import random
+import subprocess
 
 import numpy as np
 from circuit import estimate
 from harness import meridian, read_rows
+from lab import built
 from reference_wls import Case, Row
 from scipy import sparse
 from scipy.sparse.linalg import spsolve
@@ -63,3 +65,10 @@ def test_a_generators_trip_gets_no_closed_branch_named_open(lab):
     named = [one["channel"] for _, findings in estimate(lab.folder, grid.tables, trips, run=3)
              for one in findings if one["reason"] == "branch open" and not one["station"]]
     assert not named, f"no branch opened, and {named} are named open"
+
+
+def test_estimates_stay_usable_while_taps_move(lab):
+    arguments = "tap-moves --from 2 --seconds 0.2 --seeds 8 --buses 1000".split()
+    totals = subprocess.check_output([built("checks_bench"), *arguments], text=True).splitlines()
+    unusable = totals[-1].split()[2]
+    assert unusable.startswith("0/"), f"{unusable} estimates are unusable"

@@ -19,7 +19,7 @@ def test_a_storm_leaves_no_trusted_bus_wrong(lab):
     promise(not wrong, f"{wrong} trusted buses a timestamp are wrong")
 
 
-@pytest.mark.parametrize("event", ["island", "tap-moves"])
+@pytest.mark.parametrize("event", ["island", "tap-moves --seed 17"], ids=lambda event: event.split()[0])
 def test_estimates_stay_usable_through_a_real_event(lab, event):
     totals = benchmark(f"checks_bench {event} --from 2 --seconds 0.2 --seeds 8 --buses 1000")
     unusable = totals[-1].split()[2]

@@ -248,8 +248,8 @@ struct StateEstimator::Parts {
     };
     const auto solve_signed = [&] {
       const Team::Urgency urgency(signed_is_urgent);
-      signed_inputs = signed_solve.pick(intake.values_pu(), intake.bits(), silent_breakers, delivered,
-                                        remembered.nearby);
+      signed_inputs =
+          signed_solve.pick(intake.values_pu(), intake.bits(), silent_breakers, delivered, remembered.nearby);
       if (stop.stop_requested()) return;
       take_signed_solve();
       signed_verdicts = &signed_solve.run(signed_inputs);

@@ -174,7 +174,7 @@ const std::vector<ResidualTest::Suspect>& ResidualTest::find(const solver::Probl
                         score_idle_branch(branch, problem, solution, found);
                       });
       }
-      for (const Taps::Move& move : taps_->moves(problem, solution, candidate_score))
+      for (const Taps::Move& move : taps_->moves(problem, solution, solver, candidate_score))
         candidates_.push_back({move.row, move.score + (alarm_score - turn_score), false, move.branch});
     });
     candidates_.insert(candidates_.end(), idle.begin(), idle.end());

@@ -59,7 +59,8 @@ std::vector<Nearby> NearbyFrames::recall(const grid::Model& model, Instant time)
 
   // As squares. A NaN changes neither.
   std::vector<float> least(columns_.size(), INFINITY), most(columns_.size());
-  for (auto at = frames_.lower_bound(time - ringing_max); at != frames_.end() && at->first <= time + ringing_max; ++at) {
+  for (auto at = frames_.lower_bound(time - ringing_max);
+       at != frames_.end() && at->first <= time + ringing_max; ++at) {
     const Frame& frame = at->second;
     for (std::size_t column = 0; column < frame.size() && at->first != time; ++column) {
       const float squared = std::norm(frame[column]);

@@ -13,8 +13,8 @@ class NearbyFrames {
   explicit NearbyFrames(Duration reach) : reach_(reach) {}
 
   void learn(const grid::Model& model, const Readings& readings);
-  // Remembered::nearby for this timestamp. Each value is from the last before it that has a value, or else the first
-  // after.
+  // Remembered::nearby for this timestamp. Each value is from the last before it that has a value, or else
+  // the first after.
   [[nodiscard]] std::vector<Nearby> recall(const grid::Model& model, Instant time);
   [[nodiscard]] bool has_any_near(Instant time) const;
 

@@ -45,7 +45,8 @@ double Proof::Known::radius_pu() const {
 Proof::Known Proof::Known::times(Complex factor) const {
   const double gain = size_of(factor);
   return {factor * value_pu, gain * sensor_sigma_pu, gain * model_sigma_pu,
-          gain * event_pu,   factor * nearby_pu, is_steady, gain * fall_pu, gain * rise_pu};
+          gain * event_pu,   factor * nearby_pu,     is_steady,
+          gain * fall_pu,    gain * rise_pu};
 }
 
 Proof::Known Proof::Known::plus(const Known& other) const {
@@ -54,7 +55,9 @@ Proof::Known Proof::Known::plus(const Known& other) const {
           model_sigma_pu + other.model_sigma_pu,
           event_pu + other.event_pu,
           nearby_pu + other.nearby_pu,
-          is_steady && other.is_steady, fall_pu + other.fall_pu, rise_pu + other.rise_pu};
+          is_steady && other.is_steady,
+          fall_pu + other.fall_pu,
+          rise_pu + other.rise_pu};
 }
 
 double Proof::Known::widening_to_hold(const Known& other) const {
@@ -128,8 +131,8 @@ bool Proof::is_steady(Way way, const Known& voltage, const Known& current, bool 
          noise + (aside_share + charging_pu / size_of(usual_pu)) * std::abs(change.real());
 }
 
-// A long filter rings before and after a step, so that an open branch seems to carry a small part of its current.
-// Two frames on either side of a crest then agree.
+// A long filter rings before and after a step, so that an open branch seems to carry a small part of its
+// current. Two frames on either side of a crest then agree.
 bool Proof::may_be_ripple(const Known& current, double flow_pu, double doubt_pu) {
   constexpr double ripple_share = 0.08;  // The reference filters of C37.118.1 overshoot by less.
   return flow_pu <= doubt_pu + ripple_share * current.fall_pu || flow_pu <= doubt_pu / 2 + current.rise_pu;
@@ -234,7 +237,8 @@ std::optional<Proof::Crossing> Proof::cross(BusIndex bus, Way way, const Current
       layout_, part_.spurs, way,
       {near.value_pu, into.value_pu, doubt_pu, lowest_pu, current.lowest_voltage_pu == solver::absent});
   const bool is_read_transformer = tap_sigma > 0 && current.lowest_voltage_pu == solver::absent;
-  if (!is_steady(way, near, into, fault == HiddenFault::ruled_out && !is_read_transformer) || may_be_ripple(into, flow_pu, doubt_pu)) {
+  if (!is_steady(way, near, into, fault == HiddenFault::ruled_out && !is_read_transformer) ||
+      may_be_ripple(into, flow_pu, doubt_pu)) {
     voltage.is_steady = arrival.is_steady = false;
     if (part_.spurs[index_of(way.front())] > 0) is_shaken_[way.front().far_bus] = 1;
   }

@@ -35,8 +35,7 @@ class Proof {
   Proof(const SignedPart& part, double model_error);
 
   // All by the part's indices. `nearby` is Remembered's.
-  void run(const Selection& selection, std::span<const Complex> values_pu,
-           std::span<const Nearby> nearby);
+  void run(const Selection& selection, std::span<const Complex> values_pu, std::span<const Nearby> nearby);
   [[nodiscard]] Circle circle_of(BusIndex bus) const;
 
  private:
@@ -97,7 +96,7 @@ class Proof {
   // By bus: the best crossing to it with a current that was read, and that branch.
   std::vector<std::optional<std::pair<BranchIndex, Known>>> views_;
   Flags is_read_, is_due_;  // By bus.
-  Flags is_shaken_;  // By bus: the current into its spur is not steady.
+  Flags is_shaken_;         // By bus: the current into its spur is not steady.
   std::vector<BusIndex> due_;
   std::vector<grid::BranchEnd> way_;
   // By end. What arrives by a way of several branches is at the first.

@@ -126,28 +126,64 @@ void Taps::find_exposures(const std::vector<std::vector<solver::Term>>& pulls, c
   }
 }
 
+// What this solve leaves of a move in its residuals. It takes a pass over the whole grid.
+double Taps::information_of(const Transformer& transformer, const solver::Problem& problem,
+                            const solver::Solution& solution, const solver::Solver& solver) const {
+  Transformer used{transformer.branch};
+  for (const Miss& miss : transformer.misses) {
+    if (solution.used[miss.row] == 0) continue;
+    used.misses.push_back(miss);
+    used.weight += std::norm(miss.per_move) / problem.variances[miss.row];
+  }
+  const std::vector<solver::Term> pull = pull_of(used, problem);
+  std::vector<Complex> shifts(layout_.bus_count);
+  for (const solver::Term& term : pull) shifts[term.bus] = term.coefficient;
+  solver.multiply_by_covariance(shifts);
+  double followed = 0;
+  for (const solver::Term& term : pull) followed += (std::conj(term.coefficient) * shifts[term.bus]).real();
+  constexpr double share_min = 1e-9;  // Less is rounding.
+  return used.weight - followed > share_min * used.weight ? used.weight - followed : solver::absent;
+}
+
+// The case's flows give a first score. But a move on a stiff transformer makes the flows round it many times
+// those, and a sound one nearby can then outscore it. So the best are scored again by this very solve.
 std::vector<Taps::Move> Taps::moves(const solver::Problem& problem, const solver::Solution& solution,
-                                    double score_min) const {
-  std::vector<Move> found;
+                                    const solver::Solver& solver, double score_min) const {
+  constexpr std::size_t rescored_max = 24;
+  struct Candidate {
+    const Transformer* transformer;
+    RowIndex row;
+    Complex pull;
+    double information;
+  };
+  std::vector<Candidate> candidates;
   for (const Transformer& transformer : transformers_) {
     if (problem.branch_open[transformer.branch] != 0) continue;
-    Move move{transformer.branch};
+    RowIndex first_row = 0;
     Complex pull;
     double weight = 0;
     for (const auto& [row, per_move] : transformer.misses) {
       if (solution.used[row] == 0) continue;
       pull += std::conj(per_move) * solution.residuals_pu[row] / problem.variances[row];
-      if (weight == 0) move.row = row;
+      if (weight == 0) first_row = row;
       weight += std::norm(per_move) / problem.variances[row];
     }
     // Smaller flows than the case's have smaller errors, and tell more.
     const double information = transformer.information * std::max(1.0, weight / transformer.weight);
-    if (std::norm(pull) < score_min * information) continue;
-    const Complex voltage = solution.voltages_pu[layout_.branches[transformer.branch].from];
+    if (std::norm(pull) >= score_min * information)
+      candidates.push_back({&transformer, first_row, pull, information});
+  }
+  std::ranges::stable_sort(candidates, std::greater(),
+                           [](const Candidate& one) { return std::norm(one.pull) / one.information; });
+
+  std::vector<Move> found;
+  for (std::size_t rank = 0; auto& [transformer, row, pull, information] : candidates) {
+    if (rank++ < rescored_max) information = information_of(*transformer, problem, solution, solver);
+    const Complex voltage = solution.voltages_pu[layout_.branches[transformer->branch].from];
     const double size = (pull / voltage).real() / information;
-    move.score = square(size) * std::norm(voltage) * information;
-    if (move.score > score_min && std::abs(size) > tap_move_min && std::abs(size) < tap_move_max)
-      found.push_back(move);
+    const double score = square(size) * std::norm(voltage) * information;
+    if (std::abs(size) > tap_move_min && std::abs(size) < tap_move_max && score > score_min)
+      found.push_back({transformer->branch, row, score});
   }
   return found;
 }

@@ -25,7 +25,7 @@ class Taps {
   // The transformers whose tap would account for at least so much of the residuals. One move spoils the
   // currents and zero injections at both ends alike, so that they vouch for each other and none scores high.
   [[nodiscard]] std::vector<Move> moves(const solver::Problem& problem, const solver::Solution& solution,
-                                        double score_min) const;
+                                        const solver::Solver& solver, double score_min) const;
 
   // `variance` is the full solve's.
   [[nodiscard]] double sigma_with_taps(BusIndex bus, double variance) const;
@@ -35,7 +35,7 @@ class Taps {
     RowIndex row;
     Complex per_move;  // At a voltage of 1.
   };
-  // With every row present. Fewer rows tell less, so a score errs on the low side.
+  // With every row present, and the flows of the case.
   struct Transformer {
     BranchIndex branch = 0;
     boost::container::static_vector<Miss, 4> misses;
@@ -53,6 +53,8 @@ class Taps {
   void list_transformers(const solver::Problem& usual);
   [[nodiscard]] std::vector<solver::Term> pull_of(const Transformer& transformer,
                                                   const solver::Problem& usual) const;
+  [[nodiscard]] double information_of(const Transformer& transformer, const solver::Problem& problem,
+                                      const solver::Solution& solution, const solver::Solver& solver) const;
   void find_exposures(const std::vector<std::vector<solver::Term>>& pulls, const solver::Solver& solver,
                       const solver::Solution& usual, double tap_sigma);
 
