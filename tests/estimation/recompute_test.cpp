@@ -18,6 +18,7 @@ TEST(Recompute, GivesTheSameClaimsAfterTapsHaveMoved) {
       State again = replay.recompute(readings, state.findings);
       const State unsteady = replay.recompute(readings, state.findings, false);
       for (std::size_t bus = 0; bus < again.buses.size(); ++bus) {
+        EXPECT_TRUE(testing::same_bits(state.buses[bus].voltage_pu, again.buses[bus].voltage_pu)) << bus;
         if (!live.signed_state().circles[bus].is_steady) again.buses[bus] = unsteady.buses[bus];
       }
       testing::expect_same_buses(state, again);
