@@ -187,6 +187,41 @@ TEST_F(Recut, AClientFollowsItsBusIntoALostCell) {
   EXPECT_EQ(told.substr(0, 10), "eeesssssss");
 }
 
+TEST_F(Recut, OneIsToldIfItsFormerCellStaysOutOfReachUntilItsCorrectionsAreOver) {
+  holdings.catalogues.of(after);
+  const std::int32_t bus = select_buses({}, *before, std::vector<CellId>{1}).numbers.front();
+  const wire::Filter filter{.all_buses = false, .buses = {bus}, .corrections = true};
+  const Slot cut = start + 1000;
+  std::array<node::LinksOnlyHost, 4> links;
+  std::deque<Subscriber> all;
+  for (node::LinksOnlyHost& one : links) all.emplace_back(Outlet{one, {}}, holdings);
+  all[0].on_message(encode(wire::Subscribe{filter}));
+  all[1].on_message(encode(wire::Want{filter}));
+  all[1].on_message(encode(wire::Start{}));
+  for (Slot slot = start; slot < cut + 15 * 60; ++slot) {
+    now = SlotRate{}.time_of(slot) + 30ms;
+    if (slot % 60 == 40) decide(site->model_at(slot), 2, slot);
+    holdings.sequences.at(1).advance(now, false);
+    holdings.sequences.at(2).advance(now, true);
+    if (slot == cut - 60) all[1].prepare_for(holdings.catalogues.of(after), holdings.catalogues.of(before));
+    if (slot == cut + 60) {  // One resumes, and one is new.
+      std::vector<std::uint32_t> versions(120, 1);
+      std::ranges::fill(std::span(versions).last(60), wire::Start::none_wanted);
+      for (const int index : {2, 3}) all[index].on_message(encode(wire::Want{filter}));
+      all[2].on_message(encode(wire::Start{slot, {{1, slot, versions}}}));
+      all[3].on_message(encode(wire::Start{}));
+    }
+    for (Subscriber& one : all) {
+      one.send_first_records();
+      one.send_corrections();
+    }
+  }
+  for (const int index : {0, 1, 2, 3}) {
+    const auto kind = [](const Bytes& message) { return message[0]; };
+    EXPECT_EQ(std::ranges::count(links[index].sent, wire::MissedCorrections::kind, kind), index < 3 ? 1 : 0) << index;
+  }
+}
+
 TEST_F(Recut, ARelayKeepsItsLinkWhileTheCellThatItWantsIsStillToCome) {
   subscriber.on_message(encode(wire::Want{{}, {3}, true}));
   subscriber.on_message(encode(wire::Start{}));

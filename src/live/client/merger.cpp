@@ -13,8 +13,6 @@ constexpr Duration correction_span = 15s;
 // Records wait behind a lone skip until its deadline, and a gateway sends up to two seconds of them at once.
 constexpr Duration backlog_span = 2s;
 constexpr Slot waiting_least = 256;
-// In place of a version, for a timestamp at which another cell had the buses.
-constexpr std::uint32_t none_wanted = std::numeric_limits<std::uint32_t>::max();
 
 }  // namespace
 
@@ -91,7 +89,7 @@ std::vector<std::uint32_t> Merger::versions_of(CellId cell) const {
   const auto oldest = held.lower_bound(*next_slot_ - every_ - rate_.slots_in(correction_span));
   for (Slot slot = oldest == held.end() ? *next_slot_ : oldest->first; slot < *next_slot_; slot += every_) {
     const auto version = held.find(slot);
-    versions.push_back(version != held.end() ? version->second : none_wanted);
+    versions.push_back(version != held.end() ? version->second : wire::Start::none_wanted);
   }
   return versions;
 }

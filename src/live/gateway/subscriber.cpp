@@ -11,6 +11,8 @@ constexpr std::size_t queued_bytes_max = 256 << 10;  // For each cell.
 constexpr std::size_t idle_bytes_max = 4 << 10;
 constexpr std::size_t joined_kept = 8;
 constexpr Duration corrected_within = 16s;
+// After a former cell's last correction, and before clients and relays stop asking for that cell.
+constexpr Duration former_cell_given_up = 12s;
 
 }  // namespace
 
@@ -19,6 +21,7 @@ void Subscriber::on_message(ByteView message) {
   running_ = false;
   cursors_.clear();
   replaced_.clear();
+  left_at_.clear();
   passed_over_.clear();
   previewed_.clear();
   if (kind == wire::Unsubscribe::kind) return;
@@ -131,7 +134,10 @@ void Subscriber::start(const wire::Start& request) {
     keep(cell);
     const Slot slot = placed && place->from_slot > 0 ? place->from_slot : from_slot;
     Cursor& cursor = cursors_.try_emplace(cell, sequence, want_.filter, slot, catching_up).first->second;
-    if (placed && want_.filter.corrections) cursor.resume(place->versions, *this);
+    if (!placed || !want_.filter.corrections) continue;
+    cursor.resume(place->versions, *this);
+    const auto elsewhere = std::ranges::count(place->versions, wire::Start::none_wanted);
+    if (!current_->cells.contains(cell) && is_plausible(slot)) left_at_[cell] = slot - elsewhere * want_.filter.every;
   }
 }
 
@@ -170,7 +176,29 @@ void Subscriber::send_bus_list(const FeedPlanPtr& plan) {
 
 // A new model may have moved the buses that are wanted into other cells.
 void Subscriber::follow(const FeedPlanPtr& plan, Slot slot) {
-  if (std::exchange(current_, plan) != plan && protocol_ == 2) add_cursors(*plan, slot);
+  if (plan == current_) return;
+  note_former_cells(*plan, slot);
+  current_ = plan;
+  if (protocol_ == 2) add_cursors(*plan, slot);
+}
+
+void Subscriber::note_former_cells(const FeedPlan& plan, Slot slot) {
+  for (const CellId cell : current_->selection.cells) left_at_[cell] = slot;
+  for (const CellId cell : plan.selection.cells) left_at_.erase(cell);
+}
+
+// Word of what it has missed would come only when the cell is heard again, and by then nobody asks for it.
+void Subscriber::give_up_former_cells() {
+  std::erase_if(left_at_, [&](const auto& entry) {
+    const auto found = holdings_.sequences.find(entry.first);
+    if (found == holdings_.sequences.end()) return true;
+    const Sequencer& sequence = found->second;
+    const Slot last = sequence.next_slot() - 1;
+    if (last < std::max(entry.second + sequence.rate().slots_in(former_cell_given_up), sequence.oldest_slot())) return false;
+    const Sequencer::FirstRecord& record = sequence.first_record(last);
+    if (!record.estimate && std::string_view(record.skip_reason) == no_majority) report_missed({entry.first});
+    return true;
+  });
 }
 
 void Subscriber::add_cursors(const FeedPlan& plan, Slot slot) {
@@ -284,6 +312,7 @@ bool Subscriber::send_first_records(CellId cell, Slot until_slot) {
 
 bool Subscriber::send_corrections() {
   if (!want_.filter.corrections) return true;
+  give_up_former_cells();
   const auto has_some = [](const auto& entry) { return entry.second.has_corrections(); };
   if (std::ranges::none_of(cursors_, has_some) && std::ranges::none_of(replaced_, &Cursor::has_corrections))
     return true;
@@ -333,6 +362,7 @@ bool Subscriber::send_from_one_cell(Slot until_slot) {
       continue;
     }
     cursor.retire();
+    note_former_cells(*elsewhere, slot);
     current_ = elsewhere;
     serving_ = next->first;
     const Slot forgotten = slot - sequence.rate().slots_in(2 * corrected_within);

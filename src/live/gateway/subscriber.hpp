@@ -74,6 +74,8 @@ class Subscriber final : private Cursor::Sink {
   void keep(CellId cell);
   [[nodiscard]] bool had_other_cells_before(Slot slot, Slot span) const;
   void follow(const FeedPlanPtr& plan, Slot slot);
+  void note_former_cells(const FeedPlan& plan, Slot slot);
+  void give_up_former_cells();
   void add_cursors(const FeedPlan& plan, Slot slot);
   void send_names(Known& known, const Publication& estimate);
   void send_bus_list(const FeedPlanPtr& plan);
@@ -94,6 +96,7 @@ class Subscriber final : private Cursor::Sink {
   std::list<Cursor> replaced_;  // Retired ones of protocol 1, whose cell has had the buses again since.
   std::map<CellId, Digest>
       passed_over_;  // The model of each cell's last estimate, if it had none of the buses.
+  std::map<CellId, Slot> left_at_;  // Cells that had its buses, and may still correct them.
   std::map<CellId, Slot> kept_until_;
   std::set<Slot> told_missed_;  // In protocol 1, which can't name them.
   bool takes_previews_ = false;

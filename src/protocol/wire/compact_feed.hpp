@@ -32,6 +32,8 @@ struct WantPreviews : Want {
 
 struct Start {
   static constexpr std::uint8_t kind = 0x8D;
+  // In place of a version, for a timestamp at which another cell had the buses.
+  static constexpr std::uint32_t none_wanted = 0xFFFF'FFFF;
 
   // As in Resume, for one cell.
   struct Place {

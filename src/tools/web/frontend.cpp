@@ -1,6 +1,7 @@
 #include "web/frontend.hpp"
 
 #include "gateway/node_subscription.hpp"
+#include "gateway/sequencer.hpp"
 #include "operations/status.hpp"
 #include "site/history.hpp"
 #include "web/incident_borrower.hpp"
@@ -93,6 +94,7 @@ class Frontend final : public node::Frontend {
                .on_skip =
                    [&owner, this](const auto& skipped) {
                      streams.publish(skipped, owner.site_->ready_model_at(skipped.slot));
+                     owner.note_skip(streams, skipped.reason);
                    },
                .on_correction = [&owner, this](const auto& estimate) { owner.publish(streams, estimate); },
                .on_missed_versions = [&owner, this](const auto& missed) { owner.publish(streams, missed); },
@@ -234,6 +236,7 @@ class Frontend final : public node::Frontend {
 
   void publish(LiveStreams& streams, const client::Estimate& estimate) {
     const bool is_first = estimate.mark == wire::Mark::first;
+    for (const client::CellOutcome& cell : estimate.cells) note_skip(streams, cell.skip_reason);
     if (const grid::ModelPtr model = site_->find_model(estimate.model, estimate.slot)) {
       streams.publish(estimate, model);
       for (LiveStreams* heir : is_first ? std::vector<LiveStreams*>{} : heirs_of(streams))
@@ -250,6 +253,11 @@ class Frontend final : public node::Frontend {
   void publish(LiveStreams& streams, const std::vector<client::Missed>& missed) {
     streams.publish(missed);
     for (LiveStreams* heir : heirs_of(streams)) heir->publish(missed, &streams);
+  }
+
+  void note_skip(LiveStreams& streams, const std::string& reason) {
+    if (reason != gateway::no_majority || !streams.gives_up_on_leavers()) return;
+    for (LiveStreams* heir : heirs_of(streams)) heir->publish(std::vector{client::Missed{}}, &streams);
   }
 
   // The feeds that its streams may lately have moved to.

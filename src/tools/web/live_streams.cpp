@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::size_t queued_bytes_max = 2 << 20;
 constexpr Duration correction_span = 20s;  // By then the last has come, or a notice of it.
+constexpr Duration last_chance = 4s;  // Before that span's end.
 constexpr std::size_t everything = std::numeric_limits<std::size_t>::max();
 
 std::size_t bytes_of(const std::vector<net::SharedText>& texts) {
@@ -123,10 +124,17 @@ std::vector<LiveStreams::Audience*> LiveStreams::takers_of_corrections() {
   return takers;
 }
 
+bool LiveStreams::gives_up_on_leavers() {
+  return net::steady_clock() > needed_until_ - last_chance && !std::exchange(gave_up_, true);
+}
+
 void LiveStreams::leave(Audiences::iterator entry, Slot slot) {
   std::vector<CellId> cells = entry->second.rendering.cells();
   entry->second.left_at[this] = slot;
-  if (entry->second.rendering.filter().corrections) needed_until_ = net::steady_clock() + correction_span;
+  if (entry->second.rendering.filter().corrections) {
+    needed_until_ = net::steady_clock() + correction_span;
+    gave_up_ = false;
+  }
   leavers_.push_back({audiences_.extract(entry), std::move(cells), slot});
   on_leaving_();
 }
