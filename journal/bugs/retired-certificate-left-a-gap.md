@@ -10,4 +10,7 @@
 
 **Tests.** `Subscription.OneLinkTakesUpARenewedCertificateBeforeTheOldIsRetired` and `test_a_python_subscriber_takes_up_its_renewed_certificate_before_the_old_is_retired` fail without it. `test_retiring_a_users_old_certificate_leaves_no_gap` is now among the timed tests, unchanged.
 
-**Cost.** One more handshake for each subscriber and renewal, with no standby for up to 0.2 s. A site with one gateway has no standby, and there the race remains.
+**What the fix broke.** A model that was set to break it left the file half copied. Python hung up its standby and couldn't dial again. It now goes on with the last credential that it could load, as C++ does
+(`test_a_python_subscriber_goes_on_with_its_credential_while_the_file_is_half_copied`, which fails without that).
+
+**Cost.** A file that loads but that the gateways refuse costs the standby at once, where it did so at the next dial. One more handshake for each subscriber and renewal, with no standby for up to 0.2 s. A site with one gateway has no standby, and there the race remains.

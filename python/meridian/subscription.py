@@ -5,6 +5,7 @@ from __future__ import annotations
 import logging
 import math
 import selectors
+import ssl
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -76,7 +77,7 @@ class Source:
     bus: NDArray[np.int32] = field(default_factory=lambda: np.empty(0, np.int32))
     clock_offset_s: float | None = None  # The gateway's time less our steady clock.
     clock_sampled: float = 0
-    credential_time: int = 0  # Of the file, as it was dialled.
+    tls: ssl.SSLContext | None = None  # As it was dialled.
 
 
 class Subscription:
@@ -103,7 +104,8 @@ class Subscription:
         if not site.gateways or first_gateway not in (None, *(gateway.name for gateway in site.gateways)):
             raise ValueError(f"the site has no gateway {first_gateway or ''}".strip())
         self._site = site
-        site.tls()  # Raises if there is no credential.
+        self._tls = site.tls()  # Raises if there is no credential.
+        self._tls_written = self._files_written()
         self._wanted = wanted
         self._two_gateways = two_gateways
         self._merger = Merger(site.frames_per_second, site.deadline_s, wanted.every, on_correction)
@@ -206,8 +208,8 @@ class Subscription:
         if gateway is None:
             return
         try:
-            source.credential_time = self._site.credential.stat().st_mtime_ns
-            source.link = Link(gateway, self._site.tls())  # The credential may have been renewed.
+            source.tls = self._latest_tls()
+            source.link = Link(gateway, source.tls)
         except OSError as error:
             self._roster.note_failure(gateway)
             log.warning("%s: %s", gateway.name, error)
@@ -413,16 +415,25 @@ class Subscription:
             if not source.link and len(self._linked()) < wanted:
                 self._dial(source)
 
+    def _files_written(self) -> list[int]:
+        return [file.stat().st_mtime_ns for file in (self._site.credential, self._site.authority)]
+
+    def _latest_tls(self) -> ssl.SSLContext:
+        """While its files can't be loaded, as in the middle of a copy, it goes on with the one before."""
+        with suppress(OSError, ValueError):
+            if (written := self._files_written()) != self._tls_written:
+                self._tls, self._tls_written = self._site.tls(), written
+        return self._tls
+
     def _renew_a_standby(self, steady: float) -> None:
         """Gateways all hang up when a certificate is retired. By then one link must have its successor."""
         if steady < self._next_credential_look or not self._active.subscribed:
             return
         self._next_credential_look = steady + CREDENTIAL_LOOK_S
         standbys = [source for source in self._linked() if source is not self._active]
-        with suppress(OSError):  # It is being replaced.
-            written = self._site.credential.stat().st_mtime_ns
-            if standbys and all(source.credential_time != written for source in self._linked()):
-                self._hang_up(standbys[0])
+        tls = self._latest_tls()
+        if standbys and all(source.tls is not tls for source in self._linked()):
+            self._hang_up(standbys[0])
 
     def _move_to(self, source: Source) -> None:
         if source is not self._active:

@@ -218,7 +218,8 @@ TEST_F(Recut, OneIsToldIfItsFormerCellStaysOutOfReachUntilItsCorrectionsAreOver)
   }
   for (const int index : {0, 1, 2, 3}) {
     const auto kind = [](const Bytes& message) { return message[0]; };
-    EXPECT_EQ(std::ranges::count(links[index].sent, wire::MissedCorrections::kind, kind), index < 3 ? 1 : 0) << index;
+    EXPECT_EQ(std::ranges::count(links[index].sent, wire::MissedCorrections::kind, kind), index < 3 ? 1 : 0)
+        << index;
   }
 }
 

@@ -4,6 +4,7 @@ import socket
 import threading
 import time
 from datetime import UTC, datetime
+from itertools import islice
 
 import meridian as client
 import pytest
@@ -236,6 +237,20 @@ def test_a_python_subscriber_takes_up_its_renewed_certificate_before_the_old_is_
         old = links()
         site.run("credential renew", "viewer")
         wait_for(lambda: links() - old, "a new link")
+
+
+def test_a_python_subscriber_goes_on_with_its_credential_while_the_file_is_half_copied(lab):
+    site = lab.wired().begin()
+    whole = client.Site.load(site.folder, "viewer").credential.read_bytes()
+    (own := lab.folder / "own.pem").write_bytes(whole)
+    with client.Subscription(client.Site.load(site.folder, str(own)), first_gateway="gateway-1") as feed:
+        wait_for(lambda: isinstance(next(feed), client.Estimate), "an estimate")
+        own.write_bytes(whole[:200])
+        site.kill(*site.role("gateway"))
+        site.start("gateway-2")
+        back = datetime.now(UTC)
+        wait_for(lambda: any(isinstance(one, client.Estimate) and one.time > back
+                             for one in islice(feed, 10)), "estimates on a new link")
 
 
 def test_a_relay_and_pythons_archive_find_gateways_that_were_replaced_together(lab):

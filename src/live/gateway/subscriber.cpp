@@ -137,7 +137,8 @@ void Subscriber::start(const wire::Start& request) {
     if (!placed || !want_.filter.corrections) continue;
     cursor.resume(place->versions, *this);
     const auto elsewhere = std::ranges::count(place->versions, wire::Start::none_wanted);
-    if (!current_->cells.contains(cell) && is_plausible(slot)) left_at_[cell] = slot - elsewhere * want_.filter.every;
+    if (!current_->cells.contains(cell) && is_plausible(slot))
+      left_at_[cell] = slot - elsewhere * want_.filter.every;
   }
 }
 
@@ -194,7 +195,9 @@ void Subscriber::give_up_former_cells() {
     if (found == holdings_.sequences.end()) return true;
     const Sequencer& sequence = found->second;
     const Slot last = sequence.next_slot() - 1;
-    if (last < std::max(entry.second + sequence.rate().slots_in(former_cell_given_up), sequence.oldest_slot())) return false;
+    if (last <
+        std::max(entry.second + sequence.rate().slots_in(former_cell_given_up), sequence.oldest_slot()))
+      return false;
     const Sequencer::FirstRecord& record = sequence.first_record(last);
     if (!record.estimate && std::string_view(record.skip_reason) == no_majority) report_missed({entry.first});
     return true;

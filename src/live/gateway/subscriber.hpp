@@ -95,7 +95,7 @@ class Subscriber final : private Cursor::Sink {
   std::map<CellId, Cursor> cursors_;
   std::list<Cursor> replaced_;  // Retired ones of protocol 1, whose cell has had the buses again since.
   std::map<CellId, Digest>
-      passed_over_;  // The model of each cell's last estimate, if it had none of the buses.
+      passed_over_;                 // The model of each cell's last estimate, if it had none of the buses.
   std::map<CellId, Slot> left_at_;  // Cells that had its buses, and may still correct them.
   std::map<CellId, Slot> kept_until_;
   std::set<Slot> told_missed_;  // In protocol 1, which can't name them.

@@ -7,7 +7,7 @@ namespace {
 
 constexpr std::size_t queued_bytes_max = 2 << 20;
 constexpr Duration correction_span = 20s;  // By then the last has come, or a notice of it.
-constexpr Duration last_chance = 4s;  // Before that span's end.
+constexpr Duration last_chance = 4s;       // Before that span's end.
 constexpr std::size_t everything = std::numeric_limits<std::size_t>::max();
 
 std::size_t bytes_of(const std::vector<net::SharedText>& texts) {

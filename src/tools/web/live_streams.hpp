@@ -33,7 +33,8 @@ class LiveStreams {
   void open(const ExchangePtr& exchange, const Request& request);
   // Until then, streams that have left still take its corrections of the timestamps that they had here.
   [[nodiscard]] Duration needed_until() const { return needed_until_; }
-  // For when one of its cells is out of reach. True once, if those streams will so never hear what they missed.
+  // For when one of its cells is out of reach. True once, if those streams will so never hear what they
+  // missed.
   bool gives_up_on_leavers();
   // With `former`, it is a correction from that feed, for the streams that came from there.
   void publish(const client::Estimate& whole, const grid::ModelPtr& model,
