@@ -8,6 +8,10 @@
 
 **Fix.** A new credential outdates its links as a new list of stations does: each goes on until its successor is served.
 
-**Test.** `test_forward_sends_no_filler_when_its_old_certificate_is_retired`, seen to fail without the fix.
+The first version also dropped a working link when its successor was refused. A model testing it got filler from `credential renew` alone, with over 8 forwarders. Such a link now stays.
+
+**What is left.** With all 16 places of a concentrator taken, no successor gets in, and the gap comes at `credential retire` as before.
+
+**Tests.** `test_forward_sends_no_filler_when_its_old_certificate_is_retired` and `test_forward_keeps_its_links_while_a_new_certificates_are_refused`, each seen to fail without its fix.
 
 **Cost.** Two files' times are read four times a second.

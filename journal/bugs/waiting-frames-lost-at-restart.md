@@ -10,6 +10,8 @@
 
 **What wouldn't do.** Filing them at once by when they were made needs no disk. But it takes a clock that is sure, and a PDC whose stations are all ahead keeps that in doubt for a minute after every start.
 
+**What is left.** If the concentrator's own clock was the wrong one and it reboots, the frames are kept but marked, as a model testing the fix showed. Devices that were wrong, and are put right during the reboot, leave the same files. `DISABLED_ThoseThatWaitedForAWrongClockAreNotBlamedAfterAReboot` shows it.
+
 **Tests.** `ThoseThatWaitForAClockOutliveTheirConcentrator` in `tests/concentrator/plain_frames_test.cpp`, and `test_a_rolling_restart_loses_no_frame_of_a_device_that_is_ahead`. Both were seen to fail without the fix.
 
 **Cost.** A write for each such frame, and a sync a second while there are any. A power cut loses the last second.

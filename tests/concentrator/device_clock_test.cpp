@@ -159,6 +159,23 @@ TEST(DeviceClock, ABacklogIsJudgedByATimeThatItsMachineHeardOnlyAfterwards) {
   }
 }
 
+TEST(DeviceClock, ABacklogIsNotClearedByAMachineThatSharesItsDevicesError) {
+  for (const Duration error : {-3600s, 1s}) {
+    SCOPED_TRACE(to_seconds(error));
+    Trial trial(true);
+    TestStation& station = trial.station(1);
+    trial.cut_uplink();
+    station.machines_error = error;
+    trial.run_with_clock(error, 15s);
+    ++station.boot;
+    station.machines_error = 0s;
+    station.measuring = false;
+    trial.world.run_for(5s);
+    trial.world.mend_all();
+    trial.expect_true_verdicts();
+  }
+}
+
 TEST(DeviceClock, DISABLED_ABacklogIsNotBlamedForAMachineThatNeverHeardTheTime) {
   Trial trial(true);
   TestStation& station = trial.station(1);

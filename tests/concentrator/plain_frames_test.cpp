@@ -3,6 +3,7 @@
 #include "archive/messages.hpp"
 #include "concentrator/intake.hpp"
 #include "concentrator/region.hpp"
+#include "support/known.hpp"
 
 namespace meridian::testing {
 namespace {
@@ -88,9 +89,10 @@ struct PlainSite {
 
   void give(StationId id, Instant stamp, Duration held = {}) {
     const frames::ConfigurationPtr& configuration = configurations[id - 1];
-    intake().take(region.world.now(), *dynamic_cast<PlainReader&>(host().node()).stations[id - 1],
-                  configuration, sample_frame(configuration->parsed, stamp), {}, held == 0s,
-                  {.least = held, .most = held}, {id});
+    intake().take(region.world.now() + clock_error,
+                  *dynamic_cast<PlainReader&>(host().node()).stations[id - 1], configuration,
+                  sample_frame(configuration->parsed, stamp), {}, held == 0s, {.least = held, .most = held},
+                  {id});
   }
   // The first station's clock is off by `error`. Returns the slots in which it made its frames.
   std::vector<Slot> stream(Duration error, Duration span) {
@@ -105,6 +107,7 @@ struct PlainSite {
   }
 
   std::uint32_t boot = 1;
+  Duration clock_error{};  // The concentrator's.
   Region region;
   std::vector<frames::ConfigurationPtr> configurations;
   std::map<Slot, std::uint16_t> last_offered;  // The first station's delays.
@@ -138,7 +141,7 @@ TEST(PlainFrames, NoneIsLostWhenTheStoresSayToTryLater) {
     const Instant stamp = rate.time_of(rate.at_or_before(now - 1min - index * 10s));
     site.give(1, stamp, now - stamp);
   }
-  site.region.world.run_until([&] { return site.intake().backlog_bytes() == 0; }, 120s);
+  site.region.world.run_until([&] { return site.intake().released_frames_unsaved() == 0; }, 120s);
   EXPECT_EQ(site.count("saved"), frames);
 }
 
@@ -186,6 +189,26 @@ TEST(PlainFrames, ThoseThatWaitForAClockOutliveTheirConcentrator) {
       ASSERT_EQ(site.last_offered[slot + rate.slots_in(30s)], wire::delay_of_wrong_clock);
     EXPECT_TRUE(site.host().disk().list("").empty());
   }
+}
+
+TEST(PlainFrames, DISABLED_ThoseThatWaitedForAWrongClockAreNotBlamedAfterAReboot) {
+  PlainSite site(3);
+  for (world::SimulatedHost* estimator : site.region.hosts[Role::estimator]) estimator->kill();
+  site.host().kill();
+  site.host().step_clock(-1h);
+  site.host().start();
+  site.clock_error = -1h;
+  const std::vector<Slot> slots = site.stream(0s, 2s);
+  site.region.world.run_for(100ms);
+  site.host().shut_down();
+  site.host().step_clock(1h);
+  ++site.boot;
+  for (world::SimulatedHost* estimator : site.region.hosts[Role::estimator]) estimator->start();
+  site.host().start();
+  site.region.world.run_for(15s);
+  ASSERT_EQ(site.count("saved"), 3 * slots.size());
+  PROMISE();
+  EXPECT_NE(site.last_offered.at(slots[0]), wire::delay_of_wrong_clock);
 }
 
 }  // namespace

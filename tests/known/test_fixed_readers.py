@@ -153,6 +153,16 @@ def test_forward_sends_no_filler_when_its_old_certificate_is_retired(lab):
     promise(max(statuses) >> 8 < INVALID, "there is filler for a station that never stopped")
 
 
+def test_forward_keeps_its_links_while_a_new_certificates_are_refused(lab):
+    site = lab.wired().begin()
+    forward, reader = start_forward(lab, site, "1", group=FIRST_GROUP)
+    lab.firewall(f"meta skgid {FIRST_GROUP} tcp flags == syn reject with tcp reset;")
+    site.run("credential renew", "users")
+    statuses = statuses_between(reader, *let_pass(2))
+    assert len(statuses) > site.rate
+    promise(max(statuses) >> 8 < INVALID, "there is filler for a station that never stopped")
+
+
 def test_forward_follows_a_new_authority_and_key_with_only_the_concentrators_in_reach(lab):
     site = lab.simulated("--signed-share", 1).begin()
     site.nodes["forward"] = {"id": 0, "role": "", "link_port": 4712}

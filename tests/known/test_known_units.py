@@ -28,6 +28,10 @@ def test_a_spool_is_not_marked_for_a_machine_that_never_heard_the_time(lab):
     unit(lab, "concentrator", "ABacklogIsNotBlamedForAMachineThatNeverHeardTheTime")
 
 
+def test_frames_that_waited_for_a_wrong_clock_are_not_marked_after_a_reboot(lab):
+    unit(lab, "concentrator", "ThoseThatWaitedForAWrongClockAreNotBlamedAfterAReboot")
+
+
 def test_a_cluster_that_starts_with_its_clock_ahead_marks_no_frame(lab):
     unit(lab, "concentrator", "NoFrameIsBlamedByAClusterThatStartsAhead")
 

@@ -43,8 +43,12 @@ void TapLinks::tend(const site::Site& site) {
   std::erase_if(links_, is_unwanted);
   std::erase_if(outdated_, [&](const auto& entry) {
     const auto successor = links_.find(entry.first);
-    return is_unwanted(entry) || successor == links_.end() || successor->second.is_served ||
-           !successor->second.stream;
+    if (is_unwanted(entry) || successor == links_.end() || successor->second.is_served) return true;
+    // It may hold the place that its successor was refused. That is worth a gap only for other stations.
+    const Link& old = entry.second;
+    return !old.stream || net::steady_clock() - old.last_heard > silence_max ||
+           (!successor->second.stream && !std::ranges::equal(std::views::keys(old.stations),
+                                                             std::views::keys(successor->second.stations)));
   });
   for (const auto& [id, stations] : wanted) {
     if (const auto old = links_.find(id);

@@ -35,17 +35,13 @@ bool agree(Instant stamp, Instant read_at, const Birth& birth, Duration slack = 
          stamp >= read_at - birth.doubt_ms * 1ms - wire::feed_late_max - slack;
 }
 
-// A stamp that was disputed before any concentrator had told the time had only the machine's clock against
-// it.
-Birth corrected(Birth birth, const ToldTime* told) {
+// A frame that was read before any concentrator had told the time was judged only by the machine's clock.
+Birth corrected(Birth birth, Instant stamp, const ToldTime& told) {
   constexpr Duration telling_time_max = 250ms;
-  if (!birth.disputed || told == nullptr) return birth;
-  const Instant read_at = told->time_at(birth.latest.time);
-  const Duration slack = telling_time_max + drift_until(*told, birth.latest.time);
-  if (std::chrono::abs(read_at - *birth.disputed) <= slack) return birth;
-  birth.disputed = read_at + slack;
-  birth.doubt_ms = static_cast<std::uint32_t>(
-      std::min<std::int64_t>(birth.doubt_ms + 2 * slack / 1ms, std::numeric_limits<std::uint32_t>::max()));
+  const Instant read_at = told.time_at(birth.latest.time);
+  const Duration slack = telling_time_max + drift_until(told, birth.latest.time);
+  if (birth.disputed && std::chrono::abs(read_at - *birth.disputed) <= slack) return birth;
+  birth.disputed = agree(stamp, read_at, birth, slack) ? std::nullopt : std::optional(read_at);
   return birth;
 }
 
@@ -186,6 +182,19 @@ class Sender::State final : Paths::Owner {
     return found != told_.end() ? &*found : nullptr;
   }
 
+  // Nothing for a frame that isn't sound.
+  std::optional<Instant> stamp_of(const wire::LinkFrame& frame) {
+    try {
+      if (!time_base_ || time_base_->first != frame.config)
+        time_base_ = {frame.config,
+                      c37118::decode_configuration(spool_.configuration(frame.config)).time_base};
+    } catch (const Malformed&) {
+      return std::nullopt;
+    }
+    const std::optional<c37118::Header> header = c37118::read_header(frame.frame);
+    return header ? std::optional(c37118::time_of(header->stamp, time_base_->second)) : std::nullopt;
+  }
+
   void on_clock_wanted(Path& path, Instant time) {
     if (time < Instant{} || time > Instant{} + std::chrono::years{1000})
       throw Malformed("a time is out of range");
@@ -237,10 +246,10 @@ class Sender::State final : Paths::Owner {
     if (path.takes_timing && birth) {
       const ClockReading clock = clock_();
       const ToldTime* told = told_in(clock.boot);
-      const bool same_boot = birth->latest.boot == clock.boot;
-      const wire::LinkTiming timing =
-          timing_of(same_boot ? *birth : corrected(*birth, told_in(birth->latest.boot)),
-                    told != nullptr ? told->time_at(clock.time) : now, clock);
+      const ToldTime* then = birth->latest.boot != clock.boot ? told_in(birth->latest.boot) : nullptr;
+      const std::optional<Instant> stamp = then != nullptr ? stamp_of(frame) : std::nullopt;
+      const wire::LinkTiming timing = timing_of(stamp ? corrected(*birth, *stamp, *then) : *birth,
+                                                told != nullptr ? told->time_at(clock.time) : now, clock);
       writer(wire::LinkTimedFrame::kind, wire::LinkTimedFrame{timing, frame});
     } else {
       writer(wire::LinkFrame::kind, frame);
@@ -434,7 +443,8 @@ class Sender::State final : Paths::Owner {
   Observer observer_;
   bool datagrams_;
   std::function<ClockReading()> clock_;
-  std::vector<ToldTime> told_;  // There once any path takes timing.
+  std::optional<std::pair<wire::ConfigTag, std::uint32_t>> time_base_;  // The last that was looked up.
+  std::vector<ToldTime> told_;                                          // There once any path takes timing.
   Paths paths_;
 
   std::optional<wire::ConfigTag> config_;

@@ -7,6 +7,9 @@ namespace {
 
 // A store may share the disk, and a concentrator have hundreds of such streams.
 constexpr Duration sync_interval = 10s;
+// For all streams together, while the disk stands still.
+constexpr std::size_t waiting_bytes_max = 16 << 20;
+constexpr std::size_t bytes_a_write = 300;  // Beside its frame.
 
 std::string prefix_of(const std::string& stream) {
   return fmt::format("device-{:016x}-", Reader(sha256(as_bytes(stream))).read<std::uint64_t>());
@@ -16,8 +19,8 @@ std::string prefix_of(const std::string& stream) {
 
 DeviceMemories::DeviceMemories(node::Host& host)
     : host_(host),
-      writing_(host.make_worker("devices", 1, node::Priority::normal)),
-      syncing_(host.make_worker("devices-sync", 1, node::Priority::normal)) {
+      writing_(*host.loop(), wall_clock, "devices", 1, Precedence::ordinary),
+      syncing_(*host.loop(), wall_clock, "devices-sync", 1, Precedence::ordinary) {
   try {
     for (std::string& name : host.disk().list()) left_.insert(std::move(name));
   } catch (const DiskError& error) {
@@ -28,7 +31,11 @@ DeviceMemories::DeviceMemories(node::Host& host)
 void DeviceMemories::restore(const std::string& stream, devices::DeviceReader& reader, bool pushes) {
   const std::string prefix = prefix_of(stream);
   const auto file = std::make_shared<agent::SessionFile>(
-      host_.disk(), stream, [this](std::function<void()> job) { writing_.submit(std::move(job), {}); },
+      host_.disk(), stream,
+      [this](std::function<void()> job) {
+        ++writes_waiting_;
+        writing_.submit_with_epilogue(std::move(job), {}, [this] { --writes_waiting_; });
+      },
       prefix);
   if (left_.erase(prefix + "session") > 0) file->restore(reader, true);
   // Saved again at once, so that a later process doesn't take this one to have ended in good order.
@@ -36,12 +43,14 @@ void DeviceMemories::restore(const std::string& stream, devices::DeviceReader& r
 }
 
 void DeviceMemories::forget(const std::string& stream) {
+  if (is_closed_) return;
   auto forgotten = memories_.extract(stream);
   if (!forgotten) return;
   writing_.submit([file = std::move(forgotten.mapped().file)] { file->remove(); }, {});
 }
 
 void DeviceMemories::note_frame(const std::string& stream, ByteView frame, devices::Arrival arrival) {
+  if (is_closed_ || writes_waiting_ * (frame.size() + bytes_a_write) > waiting_bytes_max) return;
   if (const auto found = memories_.find(stream); found != memories_.end())
     found->second.file->note_frame(*found->second.reader, frame, arrival);
 }
@@ -73,20 +82,21 @@ void DeviceMemories::tick() {
   }
 }
 
-std::vector<std::function<void()>> DeviceMemories::take_last_saves() const {
-  std::vector<std::function<void()>> jobs;
+void DeviceMemories::close() {
+  is_closed_ = true;
   for (const auto& [stream, memory] : memories_) {
     const bool is_saved = !memory.is_being_saved && !memory.is_outdated && !memory.has_held_frames &&
                           memory.reader->frames_held() == 0;
-    if (memory.pushes) jobs.emplace_back([file = memory.file] { file->sync_frames(); });
-    if (memory.pushes || !is_saved) jobs.push_back(memory.file->take_save(*memory.reader, true));
+    if (memory.pushes) last_saves_.emplace_back([file = memory.file] { file->sync_frames(); });
+    if (memory.pushes || !is_saved) last_saves_.push_back(memory.file->take_save(*memory.reader, true));
   }
-  return jobs;
 }
 
-void DeviceMemories::forget_frames(const std::string& stream) const {
-  if (const auto found = memories_.find(stream); found != memories_.end())
-    found->second.file->remove_frames();
+void DeviceMemories::finish(std::span<const std::string> confirmed) {
+  writing_.stop();
+  syncing_.stop();
+  for (const std::string& stream : confirmed) memories_.at(stream).file->remove_frames();
+  for (const auto& save : last_saves_) save();
 }
 
 }  // namespace meridian::concentrator

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "agent/session_file.hpp"
-#include "node/node.hpp"
+#include "node/thread_worker.hpp"
 
 namespace meridian::concentrator {
 
@@ -22,9 +22,10 @@ class DeviceMemories {
   void note_frame(const std::string& stream, ByteView frame, devices::Arrival arrival);
   void note_configuration(const std::string& stream);
   void tick();
-  // These two are for when the workers have stopped. The first gives jobs that block, and need no reader.
-  [[nodiscard]] std::vector<std::function<void()>> take_last_saves() const;
-  void forget_frames(const std::string& stream) const;  // They have been confirmed. It blocks.
+  // Nothing more is noted, and `finish` will save what the readers know now. They may go meanwhile.
+  void close();
+  // It blocks. The frames of the `confirmed` streams can't be misread any more.
+  void finish(std::span<const std::string> confirmed);
 
  private:
   void run(std::function<void()> job);
@@ -39,11 +40,16 @@ class DeviceMemories {
   };
 
   node::Host& host_;
-  node::Worker &writing_, &syncing_;  // A write mustn't wait for a sync.
-  std::set<std::string> left_;        // The files that were there at the start.
+  std::set<std::string> left_;  // The files that were there at the start.
   std::map<std::string, Memory> memories_;
   Duration synced_at_{};
   int jobs_running_ = 0;
+  std::atomic<std::size_t> writes_waiting_ = 0;
+  bool is_closed_ = false;
+  std::vector<std::function<void()>> last_saves_;
+  // Not the host's, which would wait for a hung disk before the devices are let go. Last, so that they stop
+  // first. A write mustn't wait for a sync.
+  node::ThreadWorker writing_, syncing_;
 };
 
 }  // namespace meridian::concentrator

@@ -38,13 +38,15 @@ StampVerdict judge_stamp(Duration delay, const FrameAge& age) {
 
 Duration telling_delay(Duration delay, const FrameAge& age, Duration wait) {
   constexpr Duration whole_second_least = 900ms;
+  constexpr Duration doubt_max = 24h;  // More is that of a frame from before a boot.
   constexpr Duration stored_delay_max = 0xFFFF * 1ms;
   const Duration own = delay - age.least - age.in_link;
   const bool was_late =
       own - age.least / drift_divisor > std::min(wait + wire::suspect_past_wait, whole_second_least);
-  if (age.most && was_late) return own;
+  const bool has_age = age.most && *age.most - age.least < doubt_max;
+  if (has_age && was_late) return own;
   // With no age, a lost frame that is resent at once may still show its clock.
-  if (delay > stored_delay_max || (!age.most && delay < wire::feed_late_max + 500ms)) return delay;
+  if (delay > stored_delay_max || (!has_age && delay < wire::feed_late_max + 500ms)) return delay;
   return std::max<Duration>(delay,
                             wire::past_whole_seconds(static_cast<int>(std::max(delay, 0us) / 1ms)) * 1ms);
 }

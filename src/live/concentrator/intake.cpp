@@ -18,6 +18,7 @@ constexpr std::size_t unjudged_bytes_max = 8 << 20;  // Further frames are judge
 constexpr std::size_t early_bytes_max = 8 << 20;
 // Several times as long as a store takes to earn its allowances anew, or to learn of a new station.
 constexpr Duration refused_for_max = 15min;
+constexpr Duration held_least = 1s;  // A frame that has waited less is as good as live.
 constexpr int judged_at_once_max = 500;
 constexpr Duration report_within = 70ms;  // Of a frame's arrival.
 constexpr Duration report_gathering = wire::link_receipt_interval / 2;
@@ -188,7 +189,8 @@ void Intake::take(Instant now, Station& station, const frames::ConfigurationPtr&
                         configuration,
                         {station.id, placement->slot, configuration->tag, delay_ms, frame, proof},
                         origin,
-                        marked ? std::optional(off) : std::nullopt};
+                        marked ? std::optional(off) : std::nullopt,
+                        plain && !live && !page_ && age.least > held_least};
   const bool between_slots = placement->past_slot > 0us;
   // A wrong stamp stays unused when time has caught up with it.
   const bool usable =
@@ -361,8 +363,9 @@ void Intake::save(Instant now, const Arrival& arrival) {
     waiting_.add(now, arrival.origin, arrival.station.configuration_frame, arrival.record);
   } else {
     const SharedBytes& configuration = arrival.station.configuration_frame;
-    const Held held{
-        arrival.origin, fresh && can_save ? std::optional(now) : std::nullopt, arrival.lead, {}, page_};
+    const Held held{arrival.origin, fresh && can_save ? std::optional(now) : std::nullopt,
+                    arrival.lead,   {},
+                    page_,          arrival.was_released};
     const bool is_taken =
         replicate(now, arrival.record, configuration,
                   fresh ? archive::Urgency::live : archive::Urgency::backfill, held) ||
@@ -370,6 +373,7 @@ void Intake::save(Instant now, const Arrival& arrival) {
     if (!is_taken) return pass_over(turned_away_, arrival.station, arrival.origin);
   }
   ++arrival.station.frames_held;
+  released_unsaved_ += arrival.was_released ? 1 : 0;
   if (StationLink* link = link_of(arrival.station, arrival.origin)) link->hold(arrival.origin.sequence);
 }
 
@@ -459,6 +463,7 @@ void Intake::on_receipts(Instant now, std::span<const archive::Receipt> receipts
     const Duration took = std::max(now - live_since.value_or(now), 0us);
     if (live_since) tempo_.note_save(took);
     if (receipt.outcome != archive::Outcome::saved && try_again(now, receipt, held)) continue;
+    released_unsaved_ -= held.was_released ? 1 : 0;
     Station* station = let_go(origin);
     if (station == nullptr) continue;
     StationLink* link = link_of(*station, origin);

@@ -42,6 +42,7 @@ class Intake {
     return replicator_.backlog_bytes() + waiting_.bytes() + second_tries_.bytes();
   }
 
+  [[nodiscard]] std::size_t released_frames_unsaved() const { return released_unsaved_; }
   [[nodiscard]] bool has_room_to_spare() const;  // Beyond what live frames may need.
 
   // Whether the stores have answered for any frame since the last call.
@@ -62,7 +63,8 @@ class Intake {
     const frames::ConfigurationPtr& configuration;
     wire::FrameRecord record;
     Origin origin;
-    std::optional<Duration> lead;  // As in Held.
+    std::optional<Duration> lead;  // These two as in Held.
+    bool was_released = false;
   };
 
   // A plain device's frame whose stamp is far from a clock that may itself be wrong, or is so far ahead that
@@ -113,6 +115,7 @@ class Intake {
   std::deque<Unjudged> unjudged_;
   std::multimap<Instant, Unjudged> early_;  // By stamp.
   std::size_t unjudged_bytes_ = 0, early_bytes_ = 0;
+  std::size_t released_unsaved_ = 0;
   std::optional<WaitingLog> log_;
   WaitingLog::Page page_;  // That of the frame that is being taken again, or null.
   Tempo tempo_;

@@ -201,13 +201,12 @@ void PlainDevices::tick(Instant now, bool cut_off) {
 // What is saved is from before the last answers, so the next process still marks a change that one shows.
 void PlainDevices::on_stop() {
   is_stopping_ = true;
-  const std::vector<std::function<void()>> saves = memories_.take_last_saves();
+  memories_.close();
   const std::vector<std::string> confirmed = confirm_all();
   // A slow disk mustn't keep stand-ins from the devices.
   watchdog_.reset();
   streams_.clear();
-  for (const std::string& name : confirmed) memories_.forget_frames(name);
-  for (const auto& save : saves) save();
+  memories_.finish(confirmed);
 }
 
 // Otherwise the next process would put the last frames in conflict for any change that is made meanwhile.

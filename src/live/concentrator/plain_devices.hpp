@@ -38,6 +38,7 @@ class PlainDevices {
   void tick(Instant now, bool cut_off);
   void on_stop();  // As in Node. It runs the loop for a moment more.
 
+  [[nodiscard]] std::size_t frames_released() const { return released_.size(); }  // And waiting for room.
   // The streams that it should read and can't, as a JSON array.
   [[nodiscard]] nlohmann::json troubles() const;
 

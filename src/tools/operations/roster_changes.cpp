@@ -112,6 +112,17 @@ bool is_drained_for_restart(const site::Site& site, const std::string& name) {
   return false;
 }
 
+// They are only in its memory, and its devices' other concentrators are next.
+void wait_for_released_frames(changes::Desk& desk, const site::NodeSpec& node) {
+  constexpr Duration release_time_max = 5min;
+  wait_until_no(
+      [&]() -> site::Fault {
+        if (!ask(desk, node).value("releasing", false)) return {};
+        return fmt::format("{} has frames of plain devices that the stores have yet to take", node.name);
+      },
+      release_time_max);
+}
+
 void restart_one(changes::Desk& desk, const site::NodeSpec& node, bool flowing) {
   const std::string started = ask(desk, node).value("started", "");
   const bool was_full = takes_no_writes(desk, node);  // It may get room only once others have restarted too.
@@ -260,6 +271,7 @@ void restart_nodes(changes::Desk& desk, const std::vector<std::string>& names, D
       desk.commit({{site::NoteRestart{node.name}, site::SetDraining{node.name, node.draining = true}}, note});
       std::this_thread::sleep_for(pause);
     }
+    if (node.role == Role::concentrator) wait_for_released_frames(desk, node);
     restart_one(desk, node, at_work.contains({node.role, node.cell}));
     if (drain) desk.refresh();
     if (is_drained_for_restart(*desk.site(), node.name))
