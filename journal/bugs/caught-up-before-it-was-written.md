@@ -10,6 +10,6 @@
 
 **What failed.** The first try held it back only for disks that were empty or known to be old. Seed 6 then recorded a false loss: only an estimator knew that a disk was old, and its link came up after the store had said `caught_up`.
 
-**Tests.** `Losses.ANewDiskSaysThatItHasCaughtUpOnlyOnceThatWouldOutlastAPowerCut` and `Losses.AreNotSeenInDisksReplacedInASitesFirstSeconds`; both fail without the fix.
+**Tests.** `Losses.ANewDiskSaysThatItHasCaughtUpOnlyOnceThatWouldOutlastAPowerCut` fails without the fix. `Losses.AreNotSeenInDisksReplacedInASitesFirstSeconds` first showed the bug, but other changes have since moved its seed's timing, and it passes without the fix too.
 
 **Cost.** `caught_up` comes up to 100 ms and two syncs later. Reads don't wait for it.

@@ -6,10 +6,13 @@
 
 **Cause.** 0.2 began to apply the scale, to old frames too.
 
-**Fix.** In frames from before the site's upgrade from 0.1, a correction that is nearer to the scale and angle than to 1 is taken to include them. Any other is an instrument's, and the scale is applied beside it.
+**Fix.** In frames from before the site's upgrade from 0.1, a correction that is near the scale or the angle, and nearer than to none, is taken to include it. Any other is an instrument's, and the scale is applied beside it.
 So frames that 0.1 read right are read as it read them, and those that it read wrong stay put right.
 
 **A wrong guess.** This was listed as past a fix, since a model doesn't say what a correction was for. Its size does.
+
+**What failed.** The first rule asked only for "nearer". A model testing it found that a reversed polarity, 180°, is nearer to any angle than to none, so such a channel lost CFG-3's angle.
+`FirstRelease.ACorrectionStandsOnlyForThePartOfAScaleThatItIsNear` fails on that rule.
 
 **Test.** `test_frames_of_the_first_release_are_not_scaled_twice`, on an archive that 0.1 writes. It fails without the fix.
 

@@ -211,6 +211,40 @@ TEST_F(Queries, TheStationReportCountsGapsConflictsForgeriesAndDelays) {
   EXPECT_EQ(std::tuple(report[3].present, report[3].longest_gap), std::tuple(0, 500ms));
 }
 
+TEST(FirstRelease, ACorrectionStandsOnlyForThePartOfAScaleThatItIsNear) {
+  const auto turned = [](double ratio, double degrees) { return std::polar(ratio, to_radians(degrees)); };
+  const std::array<std::array<Complex, 3>, 8> cases{{
+      // What CFG-3 states, the correction, and what must be applied.
+      {1000, 1010, 1010},
+      {1000, -1000, -1000},
+      {1000, 1.01, 1010},
+      {3, 2, 6},
+      {turned(1, 30), -1, turned(1, 210)},
+      {turned(1000, 30), 1000, turned(1000, 30)},
+      {-1, 1, -1},
+      {-1, -1, -1},
+  }};
+  for (const auto& [stated, correction, applied] : cases) {
+    grid::Model model = *sample_site(3).model_at(0);
+    model.channels[model.stations[2].first_channel].correction = correction;
+    const c37118::Pmu pmu{
+        .id = 3,
+        .format = {.float_phasors = true},
+        .phasors = {{.name = "V1", .scale = std::abs(stated), .angle_offset_rad = -std::arg(stated)}},
+        .is_from_cfg3 = true};
+    const auto configuration = frames::parse_configuration(
+        3, c37118::encode_configuration({.type = c37118::FrameType::cfg3, .stream_id = 3, .pmus = {pmu}}));
+    Bytes frame;
+    const c37118::PmuData data{0, {stated}, 60, 0};  // Sent as 1.
+    c37118::encode_data(frame, configuration->parsed, {1, 0}, {&data, 1});
+    std::array<Complex, 2> values;
+    frames::Decoder(configuration, model, {}, frames::Units::volts_and_amperes,
+                    frames::Corrections::of_release_0_1)
+        .decode({3, 60, configuration->tag, 0, frame}, values);
+    EXPECT_LT(std::abs(values[0] / applied - 1.0), 1e-5) << stated << correction;
+  }
+}
+
 TEST_F(Queries, WhatIsDueFollowsTheRateThatTheDeviceStates) {
   const Slot second = first / 60 * 60 - 300;
   const SampleStation slow(*rig.site, 4, {}, 12), fast(*rig.site, 5, {}, 120);

@@ -48,6 +48,10 @@ def test_a_power_cut_just_after_a_disk_has_caught_up_is_no_loss(lab):
     unit(lab, "store", "AreNotSeenAfterAPowerCutJustAsAnEstimatorTellsOfAnOldDisk")
 
 
+def test_a_store_that_was_switched_off_spoils_no_backup(lab):
+    unit(lab, "store", "DoNotReachBeforeTheBackupsForAStoreThatWasOnlySwitchedOff")
+
+
 def test_a_restart_of_all_stores_compares_no_frames_again(lab):
     unit(lab, "store", "DoesNotCompareStandInsFramesAgainWhenAllRestart")
 

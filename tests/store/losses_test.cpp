@@ -312,6 +312,45 @@ TEST(Losses, OfWhatRepairBroughtAfterABackupAreKnown) {
   }
 }
 
+TEST(Losses, OfWhatRepairBroughtToALaterDiskOfARestoredStoreAreKnown) {
+  Rig rig;
+  rig.shelve_past(3);
+  rig.flow(20s, 60);
+  const auto backup = rig.stores[3]->disk().image();
+  for (const int store : {3, 0}) {
+    Rig::destroy(rig.stores[store]);
+    rig.world.run_for(store == 0 ? 40s : 0s);
+    rig.stores[store]->start();
+    ASSERT_TRUE(rig.wait_for("caught_up") && rig.wait_for("three_copies"));
+  }
+  for (const int store : {1, 2, 3}) Rig::destroy(rig.stores[store]);
+  rig.stores[3]->disk().restore(backup);
+  for (const int store : {1, 2, 3}) rig.stores[store]->start();
+  ASSERT_TRUE(rig.wait_for("caught_up") && rig.wait_for("repair_done"));
+  rig.world.run_for(10s);
+  EXPECT_FALSE(read_the_past(rig).complete());
+}
+
+TEST(Losses, DISABLED_DoNotReachBeforeTheBackupsForAStoreThatWasOnlySwitchedOff) {
+  Rig rig;
+  rig.shelve_past(3);
+  rig.flow(20s, 60);
+  const std::span stores = std::span(rig.stores).last(3);
+  std::map<SimulatedHost*, world::SimulatedDisk::Image> backups;
+  for (SimulatedHost* store : stores) backups[store] = store->disk().image();
+  rig.stores[0]->kill();
+  rig.world.run_for(40s);
+  rig.stores[0]->start();
+  rig.world.run_for(40s);
+  for (SimulatedHost* store : stores) store->cut_power();
+  for (SimulatedHost* store : stores) store->disk().restore(backups[store]);
+  for (SimulatedHost* store : stores) store->start();
+  ASSERT_TRUE(rig.wait_for("caught_up") && rig.wait_for("repair_done"));
+  rig.world.run_for(10s);
+  PROMISE();
+  EXPECT_TRUE(read_the_past(rig).complete());
+}
+
 TEST(Losses, OfBackfillAfterBackupsAreKnown) {
   for (const std::size_t count : {3, 5}) {
     Rig rig;

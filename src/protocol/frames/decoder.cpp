@@ -26,9 +26,18 @@ bool vouches_for_time(std::uint16_t status, std::uint8_t time_quality) {
                          : (time_quality & c37118::clock_quality_mask) <= clock_quality_max;
 }
 
-// Than to 1. An instrument's own error is a few percent at most.
-bool is_nearer_to(Complex correction, Complex factor) {
-  return std::abs(std::log(correction / factor)) < std::abs(std::log(correction));
+// A correction includes the factor's size or angle if it is near that, and nearer than to none. The rest is
+// the instrument's error, and perhaps a reversed polarity.
+Complex part_not_in(Complex correction, Complex factor) {
+  constexpr double error_max = 0.1;
+  const auto includes = [&](double rest, double whole) {
+    return std::abs(rest) < std::min(error_max, std::abs(whole));
+  };
+  const Complex rest = correction / factor;
+  const bool has_size = includes(std::log(std::abs(rest)), std::log(std::abs(correction)));
+  const bool has_angle = includes(std::arg(rest), std::arg(correction)) ||
+                         includes(std::arg(-rest), std::arg(correction * correction) / 2);
+  return std::polar(has_size ? 1 : std::abs(factor), has_angle ? 0 : std::arg(factor));
 }
 
 }  // namespace
@@ -68,9 +77,10 @@ Decoder::Decoder(ConfigurationPtr configuration, const grid::Model& model, SlotR
     const double base = units == Units::per_unit ? grid::base_value_of(model.network, channel) : 1;
     const auto source_for = [&](int phasor, Complex weight) {
       const Complex stated = c37118::phasor_factor(pmu, phasor);
-      const bool is_in_correction = corrections == Corrections::of_release_0_1 && pmu.format.float_phasors &&
-                                    is_nearer_to(channel.correction, stated);
-      const Complex factor = is_in_correction ? weight : stated * weight;
+      const bool may_be_in_correction =
+          corrections == Corrections::of_release_0_1 && pmu.format.float_phasors;
+      const Complex factor =
+          (may_be_in_correction ? part_not_in(channel.correction, stated) : stated) * weight;
       return Source{factor * channel.correction / base, phasor};
     };
     if (const int phasor = phasors.find(channel.name); phasor >= 0) {

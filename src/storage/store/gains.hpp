@@ -6,7 +6,8 @@
 namespace meridian::store {
 
 // From which window on the backups of each disk may lack what that disk held later. It errs only towards
-// earlier windows, so any two stores' lists can be joined.
+// earlier windows, so any two stores' lists can be joined. A store's id in place of a disk's stands for all
+// its disks.
 struct Gains {
   std::vector<archive::Gain> all;  // By disk and count. A disk's later ones have later windows.
   MERIDIAN_FIELDS(all)

@@ -91,6 +91,9 @@ void Origins::on_tick(Instant now, bool is_caught_up, archive::Window oldest_gai
       if (!origin.has_caught_up) caught_up_beside_.insert(origin.run);
       if (own_.is_new) own_.began_with.push_back(origin.disk);
     }
+    // What this disk gains, the store's earlier ones lack. After a loss, one of those may yet come back.
+    if (own_.started_behind && own_.count_at_start == 0 && !is_one_of_three_)
+      own_.gains.add({host_.self(), highest_heard_ + sightings_trail_by, 0});
     own_.has_caught_up = true;
     own_.is_new = false;
     on_news();
@@ -124,6 +127,7 @@ void Origins::save(Instant now) {
   }
   if (reached) {
     reached->gains = own_.gains.of(own_.disk);
+    std::ranges::copy(own_.gains.of(host_.self()), std::back_inserter(reached->gains));
     next_count_at_ = host_.steady_time() + between_counts;
   }
   run_job(
@@ -296,7 +300,9 @@ void Origins::wipe_if_three(Instant now, const std::vector<NodeId>& holders,
     wipe.stores.push_back(store);
     wipe.id ^= origin->run;
   }
-  if (wipe.stores.size() < archive::copies || std::ranges::count(own_.wipes, wipe.id, &Wipe::id) > 0) return;
+  if (wipe.stores.size() < archive::copies) return;
+  is_one_of_three_ |= std::ranges::count(wipe.stores, host_.self()) > 0;
+  if (std::ranges::count(own_.wipes, wipe.id, &Wipe::id) > 0) return;
   log::warn("{} stores of a shard have empty or old disks at once: saved frames may be lost",
             wipe.stores.size());
   wipe.cause = wipe.id;
@@ -324,7 +330,8 @@ void Origins::add(const Wipe& wipe) {
 void Origins::on_copied(archive::Window newest_at_start) {
   for (auto [wipe, whole_until, count] : std::exchange(own_.outlasted, {})) {
     // This disk may be a backup, and knows nothing of what came after it.
-    add({{std::min({whole_until, newest_at_start, own_.gains.oldest_since(own_.disk, count)}),
+    add({{std::min({whole_until, newest_at_start, own_.gains.oldest_since(own_.disk, count),
+                    own_.gains.oldest_since(host_.self(), count)}),
           wipe.span.until},
          host_.random()});
     // Three of the others may have had frames that this disk never did.

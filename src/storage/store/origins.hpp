@@ -125,6 +125,7 @@ class Origins {
   Outlasted heard_at_start_;
   bool has_estimator_linked_ = false;
   bool is_behind_by_stores_ = false;
+  bool is_one_of_three_ = false;  // In this run.
   std::set<std::uint64_t> causes_at_start_;
   std::vector<archive::Sighting> heard_of_self_;  // Until it is loaded.
   std::uint64_t highest_heard_ = 0;               // Of its own counts.
