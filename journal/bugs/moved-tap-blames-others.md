@@ -19,6 +19,9 @@ The 24 best are scored again with the covariance of the solve in hand.
 
 `test_estimates_stay_usable_while_taps_move` was the expected failure. The known issue stays, with other seeds.
 
+The sharper score then named two sound transformers of ACTIVSg2000 in 7 of about 170 draws of errors at the standard's limit, which we saw just after it had gone in. A tap's score now allows for the errors that
+a station's channels share, as a single row's does. None of 1,500 draws names a tap. `Instruments.ErrorsThatStationsShareAreNoMovedTap` has two of the draws that did.
+
 ## What failed
 
 | Idea | Why not |

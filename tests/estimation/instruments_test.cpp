@@ -75,6 +75,26 @@ TEST(Instruments, DISABLED_NoDrawWithinTheStandardRaisesAFinding) {
   }
 }
 
+TEST(Instruments, ErrorsThatStationsShareAreNoMovedTap) {
+  SKIP_WITHOUT_OUTSIDE_DATA();
+  const grid::ModelPtr model = testing::with_default_sigmas(
+      *testing::trial_model(grid::read_case(testing::outside_data() / "grids/case_ACTIVSg2000.m"), 3));
+  const simulation::World world(model, {}, {.start = testing::trial_start});
+  const simulation::Moment moment = world.at(testing::trial_start);
+  std::mt19937_64 random(3);
+  simulation::Snapshot snapshot = take_snapshot(world, testing::trial_start);
+  for (int draw = 0; draw <= 1492; ++draw) {
+    for (const grid::Station& station : model->stations) {
+      const Complex gain =
+          1.0 + std::polar(0.0099, to_radians(std::uniform_real_distribution(0.0, 360.0)(random)));
+      for (int at = station.first_channel; at < station.first_channel + station.channel_count; ++at)
+        snapshot.readings.values_pu[at] = moment.value_of(moment.flow->channels[at]) * gain;
+    }
+    if (draw != 1482 && draw != 1492) continue;  // These two come nearest to one.
+    ASSERT_EQ(StateEstimator(model, {}).estimate(snapshot.readings).findings.size(), 0U) << draw;
+  }
+}
+
 TEST(Instruments, TwoLargeStationsWithOppositeErrorsKeepTheCurrentBetweenThem) {
   testing::Sketch sketch({1, std::polar(1.0, -0.02)});
   sketch.line(0, 1);

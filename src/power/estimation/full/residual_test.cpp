@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "estimation/full/error_sizes.hpp"
+#include "estimation/full/shared_errors.hpp"
 #include "estimation/gather.hpp"
 #include "estimation/limits.hpp"
 #include "estimation/topology/branch_states.hpp"
@@ -101,9 +102,7 @@ void ResidualTest::allow_for_shared_errors(const solver::Problem& problem, const
   constexpr std::size_t candidates_max = 12;
   const auto is_plain = [](const Suspect& suspect) { return suspect.score > 4 * alarm_score; };
   if (candidates_.empty() || candidates_.size() > candidates_max ||
-      std::ranges::any_of(candidates_, is_plain) ||
-      std::ranges::none_of(layout_.common_variances,
-                           [](double variance) { return variance > 0 && variance != solver::absent; }))
+      std::ranges::any_of(candidates_, is_plain) || !has_shared_errors(layout_))
     return;
   for (Suspect& suspect : candidates_) {
     if (suspect.whole_station || suspect.score <= alarm_score) continue;
@@ -112,21 +111,9 @@ void ResidualTest::allow_for_shared_errors(const solver::Problem& problem, const
       if (term.applies(problem.branch_open)) reach[term.bus] += std::conj(term.coefficient);
     }
     solver.multiply_by_covariance(reach);
-    double added = 0;
-    for (StationIndex station = 0; station < std::ssize(layout_.common_variances); ++station) {
-      Complex together;
-      double apart = 0;
-      for (auto [channel, last] = layout_.channels_of(station); channel < last; ++channel) {
-        if (solution.used[channel] == 0) continue;
-        const Complex pull = std::conj(layout_.rows->evaluate(channel, reach, problem.branch_open)) /
-                             problem.variances[channel];
-        const Complex part = ((channel == suspect.row ? 1.0 : 0.0) - pull) * problem.values_pu[channel];
-        together += part;
-        apart += std::norm(part);
-      }
-      if (std::norm(together) > apart)
-        added += layout_.common_variances[station] * (std::norm(together) - apart);
-    }
+    const double added = variance_from_shared_errors(
+        layout_, problem, solution, reach,
+        [&](ChannelIndex channel) { return Complex(channel == suspect.row ? 1 : 0); });
     const double variance = solution.redundancies[suspect.row] * problem.variances[suspect.row];
     suspect.score *= variance / (variance + added);
   }

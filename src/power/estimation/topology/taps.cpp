@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <random>
 
+#include "estimation/full/shared_errors.hpp"
 #include "estimation/full/weights.hpp"
 #include "estimation/limits.hpp"
 #include "solver/observability.hpp"
@@ -127,8 +128,8 @@ void Taps::find_exposures(const std::vector<std::vector<solver::Term>>& pulls, c
 }
 
 // What this solve leaves of a move in its residuals. It takes a pass over the whole grid.
-double Taps::information_of(const Transformer& transformer, const solver::Problem& problem,
-                            const solver::Solution& solution, const solver::Solver& solver) const {
+Taps::Information Taps::information_of(const Transformer& transformer, const solver::Problem& problem,
+                                       const solver::Solution& solution, const solver::Solver& solver) const {
   Transformer used{transformer.branch};
   for (const Miss& miss : transformer.misses) {
     if (solution.used[miss.row] == 0) continue;
@@ -142,7 +143,15 @@ double Taps::information_of(const Transformer& transformer, const solver::Proble
   double followed = 0;
   for (const solver::Term& term : pull) followed += (std::conj(term.coefficient) * shifts[term.bus]).real();
   constexpr double share_min = 1e-9;  // Less is rounding.
-  return used.weight - followed > share_min * used.weight ? used.weight - followed : solver::absent;
+  if (!(used.weight - followed > share_min * used.weight)) return {.own = solver::absent};
+  const auto weight_of = [&](ChannelIndex channel) {
+    const auto miss = std::ranges::find(used.misses, channel, &Miss::row);
+    return miss == used.misses.end() ? 0 : std::conj(miss->per_move) / problem.variances[channel];
+  };
+  return {used.weight - followed,
+          has_shared_errors(layout_)
+              ? variance_from_shared_errors(layout_, problem, solution, shifts, weight_of)
+              : 0};
 }
 
 // The case's flows give a first score. But a move on a stiff transformer makes the flows round it many times
@@ -177,11 +186,12 @@ std::vector<Taps::Move> Taps::moves(const solver::Problem& problem, const solver
                            [](const Candidate& one) { return std::norm(one.pull) / one.information; });
 
   std::vector<Move> found;
-  for (std::size_t rank = 0; auto& [transformer, row, pull, information] : candidates) {
-    if (rank++ < rescored_max) information = information_of(*transformer, problem, solution, solver);
+  for (std::size_t rank = 0; auto& [transformer, row, pull, usual] : candidates) {
+    const auto [information, shared] =
+        rank++ < rescored_max ? information_of(*transformer, problem, solution, solver) : Information{usual};
     const Complex voltage = solution.voltages_pu[layout_.branches[transformer->branch].from];
     const double size = (pull / voltage).real() / information;
-    const double score = square(size) * std::norm(voltage) * information;
+    const double score = square(size) * std::norm(voltage) * information / (1 + shared / information);
     if (std::abs(size) > tap_move_min && std::abs(size) < tap_move_max && score > score_min)
       found.push_back({transformer->branch, row, score});
   }
