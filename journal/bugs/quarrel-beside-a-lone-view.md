@@ -33,3 +33,19 @@ The trip of an idle spur is [past any fix](small-spurs-trip-missed.md), and its 
 
 `ShortCircuit.BreaksNoLooseBoundOnOneGrid` and `ThatIsTakenForSomethingElseLeavesNoUncheckedBusWrongOnOneGrid`. Without the fixes their faults leave 5 buses outside and 7 wrong.
 The median loose bound under the cautious bend is 1.3 to 2.6 times as wide, and `plan` now forecasts from the anchored buses alone.
+
+## Shares of the buses, and storms
+
+`checks_bench --seed 901 --seeds 3 --from 6 --seconds 0.3 quiet storm`, before and after this fix and those for [straddling frames](straddling-frame-with-no-history.md) and [moved taps](moved-tap-blames-others.md). The seeds had no part in them.
+
+| Buses | `anchored`, calm | `checked`, calm | `anchored`, storm | `checked`, storm | Wrong `unchecked`, storm |
+|---|---|---|---|---|---|
+| Generated, 11,000 | 2,466; 2,466 | 6,025; 6,025 | 2,108; 2,108 | 3,405; 3,402 | 5.2; 4.5 |
+| ACTIVSg10k | 1,828; 1,828 | 5,857; 5,857 | 1,566; 1,566 | 3,191; 3,189 | 3.7; 3.7 |
+| case9241pegase | 1,616; 1,615 | 4,633; 4,633 | 1,385; 1,384 | 2,482; 2,468 | 18.5; 14.0 |
+| case10192_epigrids | 1,084; 1,084 | 5,513; 5,513 | 913; 914 | 2,763; 2,699 | 2.7; 4.4 |
+
+On twelve more seeds of the last grid, 4.9 were wrong before and 3.1 after.
+
+We had hoped that the same rule would cure the storm's wrong buses. It doesn't: a lie that the tests don't catch leaves no quarrel, and a bus that one liar alone sees reads just as it would if its load had changed.
+Such buses are `unchecked`, and none left its loose bound. The slow bend is as it was. So are the estimates that are unusable under attack: where every unsigned station is forged, three buses without a value are enough.
