@@ -10,4 +10,4 @@
 
 **Test.** `History.MarksWhatAPowerCutInAStallHasCostThoughTheStoresComeLater`, with one start and with two. It fails without the fix.
 
-**Cost.** If estimators that were killed together start again twice before three stores are up, the whole first outage stays marked as unknown.
+**Cost.** If estimators were killed together, and any starts twice before three stores are up, the whole first outage stays marked as unknown, though no disk had stalled. A model that tested the fix showed that. To lift it takes a file of its own for the doubt, which was not tried.

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections import deque
 from collections.abc import Callable, Collection
 
 from . import wire
@@ -26,6 +27,8 @@ class Merger:
         self.cells = [1]  # Those that a first record waits for, until a part tells its own model.
         self.missed_corrections = 0
         self._first_slot = 0
+        # After a new cut, these slots' estimates may come from other cells than were awaited.
+        self._skipped: deque[int] = deque(maxlen=CORRECTION_SPAN_S * rate // every + 1)
         self._coming_cells: dict[int, list[int]] = {}  # By first slot.
         self._rate = rate
         self._deadline_s = deadline_s
@@ -47,10 +50,13 @@ class Merger:
         self.next_slot, self.last_estimate = None, 0
         self._waiting, self._skips, self._versions = {}, [], {}
         self._missed, self._counted, self._coming_cells = {}, {}, {}
+        self._skipped.clear()
         self.start_at(slot)
 
     def await_cells_from(self, slot: int, cells: list[int]) -> None:
-        """For a model that no part may tell of."""
+        """The timestamps before this one keep theirs."""
+        if self.next_slot in (None, slot):
+            self.cells = cells
         if slot >= (self.next_slot or 0):
             self._coming_cells[slot] = cells
 
@@ -137,6 +143,7 @@ class Merger:
         if self._on_correction:
             self._note_versions(slot, {cell: int(cell in taken) for cell in cells})
         if not parts:
+            self._skipped.append(slot)
             return Skipped(slot, wire.time_of(slot, self._rate), skipped[0].by, skipped[0].skipped or "")
         self.last_estimate = slot
         return join(parts, skipped)
@@ -147,7 +154,8 @@ class Merger:
         for slot, cell in [key for key in self._missed if key[0] < next_slot]:
             version, counted = self._missed.pop((slot, cell)), self._counted.get((slot, cell), 0)
             is_forgotten = self._first_slot <= slot < oldest  # And so has been missed for sure.
-            handed = self._versions.get(cell, {}).get(slot, 0 if is_forgotten else version)
+            unlisted = 0 if is_forgotten or slot in self._skipped else version
+            handed = self._versions.get(cell, {}).get(slot, unlisted)
             if version > max(handed, counted):
                 self.missed_corrections += counted <= handed
                 self._counted[slot, cell] = version
@@ -172,6 +180,8 @@ class Merger:
 
     def _release_correction(self, part: Part) -> None:
         estimate, versions = part.estimate, self._versions.get(part.cell, {})
+        if self._on_correction and estimate.slot not in versions and estimate.slot in self._skipped:
+            versions = self._versions[part.cell] = dict(sorted({**versions, estimate.slot: 0}.items()))
         if self._on_correction and estimate.version > versions.get(estimate.slot, estimate.version):
             versions[estimate.slot] = estimate.version
             self._on_correction(estimate)

@@ -33,6 +33,7 @@ FIRST_CHOICE_GRACE_S = 0.3
 FIRST_RECORD_WAIT_S = 2.0
 READING_SPAN_S = 0.008  # Records may still be on their way this long after the last one.
 CATCHING_UP_SPAN_S = 0.5  # And this long while it works off a backlog that a gateway has said it holds.
+STUCK_MAX_S = 2.0  # Later records alone don't keep it waiting for longer: gateways have dropped that one.
 CLOCK_SAMPLE_LIFE_S = 2.0
 TRAVEL_MAX_S = 0.015  # A gateway's clock reads behind by as long as its messages take to come.
 SEARCH_DELAY_S = 0.08  # When no gateway has had news for this long, others are tried.
@@ -124,6 +125,7 @@ class Subscription:
         self._last_news = self._last_search = self._steered = 0.0
         self._polled = 0.0  # Silence counts only up to the last look at the sockets.
         self._catching_up = False
+        self._stuck_since = 0.0  # The record that is due has been late, and awaited, since then.
         self._next_credential_look = 0.0
         self._returned = 0.0  # When the caller was last given a record.
         # A gateway has taken the filter, so a bus that is unknown now is one that the model has lost.
@@ -148,7 +150,7 @@ class Subscription:
         if self._started is None:
             self._started = self._last_news = time.monotonic()
         # The caller may have been away for long, so nothing is given up before the sockets have been read.
-        idle, wait_s = False, 0.0
+        idle, wait_s, self._stuck_since = False, 0.0, time.monotonic()
         if self._catching_up:
             self._last_read = min(self._last_read + time.monotonic() - self._returned, time.monotonic())
         while not (record := self._merger.release(self._now_s(), idle, self._sources_of_next())):
@@ -177,7 +179,10 @@ class Subscription:
             self._catching_up, self._last_read = True, time.monotonic()
         self._catching_up &= is_late
         span_s = CATCHING_UP_SPAN_S if self._catching_up else READING_SPAN_S
-        return time.monotonic() - self._last_read <= span_s
+        steady = time.monotonic()
+        if not is_late:
+            self._stuck_since = steady
+        return steady - self._last_read <= span_s and steady - self._stuck_since < STUCK_MAX_S
 
     def _now_s(self) -> float:
         """This machine's clock, held to the median of it and the gateways': no one clock causes skips."""
@@ -268,8 +273,9 @@ class Subscription:
                 source.reader.add_names(read)
             case Kind.PIECE:
                 part = source.reader.read(read, self._site.frames_per_second, source.reasons or [])
-                if part.estimate.version == 1 and part.estimate.slot >= (self._merger.next_slot or 0):
-                    self._merger.cells = list(source.reader.plans[part.estimate.model].cells)
+                if part.estimate.version == 1:
+                    cells = source.reader.plans[part.estimate.model].cells
+                    self._merger.await_cells_from(part.estimate.slot, list(cells))
                 self._on_estimate(source, part)
             case Kind.PROGRESS:
                 slot, estimates = read.take("<qH")

@@ -303,6 +303,17 @@ TEST(Subscription, OneThatBeginsASecondBackWaitsForItsBacklog) {
   EXPECT_TRUE(*is_estimate);
 }
 
+TEST(Subscription, ALateRecordThatNeverComesIsSkippedThoughLaterOnesDo) {
+  MockSite mock;
+  mock.add(true);
+  const Slot from = SlotRate{}.at_or_before(wall_clock() - 1s);
+  bool served = false;
+  const Subscription subscription(mock.loop, mock.site, mock.credentials.tls(Role::viewer, "viewer"),
+                                  {.from_slot = from},
+                                  {.on_estimate = [&](const Estimate&) { served = true; }});
+  EXPECT_TRUE(mock.run_until([&] { return served; }));
+}
+
 TEST(Grace, MovesAfterThreeRacesAndGrowsPatientWhenMovingDoesNotHelp) {
   Grace grace;
   EXPECT_FALSE(grace.note_race(100s) || grace.note_race(101s) || grace.note_race(101100ms));

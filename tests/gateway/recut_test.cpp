@@ -23,6 +23,38 @@ grid::ModelPtr make_model(bool exchanged) {
   return grid::seal({std::move(network)});
 }
 
+// Notes an estimate as e, a late one as l, a skip for want of a majority as s, and any other as ?.
+struct Listener {
+  explicit Listener(const wire::Filter& filter)
+      : merger({}, 250ms, filter,
+               {[this](const client::Estimate&) { told += "e"; },
+                [this](const client::Skipped& skip) { told += skip.reason == no_majority ? "s" : "?"; },
+                [this](const client::Estimate&) { told += "l"; }}) {}
+
+  void read(const node::LinksOnlyHost& link, Instant now, bool may_give_up) {
+    client::PieceReader reader(true);
+    for (const Bytes& message : link.sent) {
+      if (kind_of(message) == wire::Plan::kind) {
+        reader.add(decode<wire::Plan>(message));
+      } else if (kind_of(message) == wire::Piece::kind) {
+        client::Estimate part = reader.read(decode<wire::Piece>(message));
+        if (part.mark == wire::Mark::first)
+          merger.await_cells_from(part.slot, part.model, reader.cells_under(part.model));
+        merger.add(std::move(part));
+      } else if (kind_of(message) == wire::ModelUsed::kind) {
+        const auto used = decode<wire::ModelUsed>(message);
+        merger.await_cells_from(used.slot, used.model, reader.cells_under(used.model));
+      } else if (kind_of(message) == wire::CellSkip::kind) {
+        merger.add("gateway-1", decode<wire::CellSkip>(message).skip, decode<wire::CellSkip>(message).cell);
+      }
+    }
+    merger.release(now, may_give_up);
+  }
+
+  std::string told;
+  client::Merger merger;
+};
+
 class Recut : public ::testing::Test {
  protected:
   Recut() {
@@ -165,26 +197,48 @@ TEST_F(Recut, AClientFollowsItsBusIntoALostCell) {
     holdings.sequences.at(2).advance(now, false);
     subscriber.send_first_records();
   }
-  std::string told;
-  client::Merger merger(
-      {}, 250ms, filter,
-      {[&](const client::Estimate&) { told += "e"; },
-       [&](const client::Skipped& skip) { told += skip.reason == no_majority ? "s" : "?"; }});
-  client::PieceReader reader(true);
-  for (const Bytes& message : link.sent) {
-    if (kind_of(message) == wire::Plan::kind) {
-      reader.add(decode<wire::Plan>(message));
-    } else if (kind_of(message) == wire::Piece::kind) {
-      merger.add(reader.read(decode<wire::Piece>(message)));
-    } else if (kind_of(message) == wire::ModelUsed::kind) {
-      const auto used = decode<wire::ModelUsed>(message);
-      merger.await_cells_from(used.slot, reader.cells_under(used.model));
-    } else if (kind_of(message) == wire::CellSkip::kind) {
-      merger.add("gateway-1", decode<wire::CellSkip>(message).skip, decode<wire::CellSkip>(message).cell);
-    }
+  Listener client(filter);
+  client.read(link, now, true);
+  EXPECT_EQ(client.told.substr(0, 10), "eeesssssss");
+}
+
+// It has all its messages at once, and its gateway was never told to prepare for the model.
+TEST_F(Recut, OneThatIsBehindFollowsItsBusOutOfALostCell) {
+  holdings.catalogues.of(after);
+  const wire::Filter filter{.all_buses = false,
+                            .buses = {select_buses({}, *before, std::vector<CellId>{1}).numbers.front()}};
+  const Slot cut = start + 1000;
+  subscriber.on_message(encode(wire::Want{filter}));
+  for (Slot slot = cut - 4; slot < cut + 30; ++slot) {
+    decide(site->model_at(slot), 2, slot);
+    holdings.sequences.at(1).advance(now, false);
+    if (slot == cut - 3) subscriber.on_message(encode(wire::Start{slot}));
+    subscriber.send_first_records();
   }
-  merger.release(now, true);
-  EXPECT_EQ(told.substr(0, 10), "eeesssssss");
+  Listener client(filter);
+  client.merger.start_at(cut - 3);
+  client.read(link, now, false);
+  EXPECT_EQ(client.told.substr(0, 10), "ssseeeeeee");
+}
+
+TEST_F(Recut, OneThatHeardNoGatewayAcrossItGetsTheNewCellsEstimatesLate) {
+  holdings.catalogues.of(before);
+  const wire::Filter filter{.all_buses = false,
+                            .buses = {select_buses({}, *before, std::vector<CellId>{1}).numbers.front()},
+                            .corrections = true};
+  const Slot cut = start + 1000;
+  for (Slot slot = cut - 30; slot < cut + 5; ++slot) {
+    for (const CellId cell : {1, 2}) decide(site->model_at(slot), cell, slot);
+  }
+  Listener client(filter);
+  client.merger.start_at(cut - 2);
+  client.merger.release(SlotRate{}.time_of(cut + 2) + 240ms, true);
+  subscriber.on_message(encode(wire::Want{filter, {}, true}));
+  subscriber.on_message(encode(client.merger.start()));
+  subscriber.send_first_records();
+  subscriber.send_corrections();
+  client.read(link, now, false);
+  EXPECT_EQ(client.told, "?????lllllee");
 }
 
 TEST_F(Recut, OneIsToldIfItsFormerCellStaysOutOfReachUntilItsCorrectionsAreOver) {

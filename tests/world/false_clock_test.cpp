@@ -177,6 +177,17 @@ TEST_F(FalseClocks, ThatMostMachinesContradictDecideNothingWhileTheStationsAreSi
   }
 }
 
+TEST_F(FalseClocks, OfMostMachinesThatAreAheadHoldUpNoStart) {
+  Cluster& cluster = start();
+  for (SimulatedHost* station : cluster.with(Role::station)) station->lag = 120ms;
+  for (SimulatedHost* node : cluster.nodes()) {
+    node->cut_power();
+    if (node->peer().role != Role::estimator) node->step_clock(1s);
+  }
+  for (SimulatedHost* node : cluster.nodes()) node->start();
+  EXPECT_TRUE(cluster.await_ready(10s));
+}
+
 TEST_F(FalseClocks, OfMostMachinesHoldUpNoStartThatTheStationsBearOut) {
   Cluster& cluster = start();
   for (SimulatedHost* node : cluster.nodes()) {

@@ -31,6 +31,7 @@ void Merger::start_at(Slot slot) {
   waiting_.clear();
   skips_.clear();
   versions_.clear();
+  skipped_.clear();
   missed_.clear();
   reported_.clear();
 }
@@ -59,6 +60,10 @@ bool Merger::has_skip_of_a_cell(Slot slot, std::span<const CellId> but) const {
 
 void Merger::await_cells(const Digest& model, const std::vector<CellId>& cells) {
   cells_ = cells;
+  note_cells(model, cells);
+}
+
+void Merger::note_cells(const Digest& model, const std::vector<CellId>& cells) {
   if (!cells_by_model_.try_emplace(model, cells).second) return;
   std::erase_if(cells_by_model_, [&](const auto& entry) {
     return entry.first != model &&
@@ -66,8 +71,19 @@ void Merger::await_cells(const Digest& model, const std::vector<CellId>& cells) 
   });
 }
 
-void Merger::await_cells_from(Slot slot, std::vector<CellId> cells) {
-  if (slot >= next_slot_ && coming_cells_.size() < waiting_max_) coming_cells_[slot] = std::move(cells);
+void Merger::await_cells_from(Slot slot, const Digest& model, const std::vector<CellId>& cells) {
+  if (slot < next_slot_) return;
+  note_cells(model, cells);
+  if (!next_slot_ || slot == *next_slot_) cells_ = cells;
+  coming_cells_[slot] = cells;
+  if (coming_cells_.size() > 2 * waiting_max_) coming_cells_.erase(std::prev(coming_cells_.end()));
+}
+
+std::optional<std::uint32_t> Merger::version_handed(CellId cell, Slot slot) const {
+  if (const auto versions = versions_.find(cell);
+      versions != versions_.end() && versions->second.contains(slot))
+    return versions->second.at(slot);
+  return skipped_.contains(slot) ? std::optional(0U) : std::nullopt;
 }
 
 const std::vector<CellId>& Merger::cells_due() const {
@@ -153,15 +169,14 @@ void Merger::release_missed() {
   std::uint64_t count = 0;  // Of timestamps and cells, each once.
   for (; !missed_.empty() && missed_.begin()->first.first < *next_slot_; missed_.erase(missed_.begin())) {
     const auto [key, version] = *missed_.begin();
-    const auto& versions = versions_[key.second];
-    const auto handed = versions.find(key.first);
+    const auto handed = version_handed(key.second, key.first);
     // One that is older than all that it remembers has been missed for sure.
     const bool is_forgotten =
         key.first >= first_slot_ && key.first < *next_slot_ - rate_.slots_in(correction_span);
-    if (handed == versions.end() ? !is_forgotten : handed->second >= version) continue;
+    if (handed ? *handed >= version : !is_forgotten) continue;
     std::uint32_t& reported = reported_[key];
     if (version <= reported) continue;
-    count += reported <= (handed == versions.end() ? 0 : handed->second) ? 1 : 0;
+    count += reported <= handed.value_or(0) ? 1 : 0;
     reported = version;
     news.push_back({key.second, key.first, version});
   }
@@ -231,7 +246,9 @@ void Merger::release_first(const std::vector<CellId>& cells, std::vector<CellOut
     versions[slot] = fits ? 1 : 0;
     versions.erase(versions.begin(), versions.lower_bound(slot - rate_.slots_in(correction_span)));
   }
+  skipped_.erase(skipped_.begin(), skipped_.lower_bound(slot - rate_.slots_in(correction_span)));
   if (parts.empty()) {
+    if (corrections_) skipped_.insert(slot);
     if (handlers_.on_skip)
       handlers_.on_skip({slot, rate_.time_of(slot), skipped.front().by, skipped.front().skip_reason});
     return;
@@ -243,10 +260,9 @@ void Merger::release_first(const std::vector<CellId>& cells, std::vector<CellOut
 }
 
 void Merger::release_correction(Estimate& estimate) {
-  auto& versions = versions_[estimate.first_cell()];
-  const auto handed = versions.find(estimate.slot);
-  if (handed == versions.end() || estimate.version <= handed->second) return;
-  handed->second = estimate.version;
+  const auto handed = version_handed(estimate.first_cell(), estimate.slot);
+  if (!handed || estimate.version <= *handed) return;
+  versions_[estimate.first_cell()][estimate.slot] = estimate.version;
   estimate.mark = estimate.version == 1 ? wire::Mark::late : wire::Mark::correction;
   handlers_.on_correction(estimate);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "client/joiner.hpp"
 #include "wire/compact_feed.hpp"
@@ -20,8 +21,8 @@ class Merger {
   // The cells that hold what is wanted under a model. A timestamp waits for those of its own model, and until
   // that is known for the ones given last.
   void await_cells(const Digest& model, const std::vector<CellId>& cells);
-  // The same for a model that no piece may tell of, once this slot is due.
-  void await_cells_from(Slot slot, std::vector<CellId> cells);
+  // The same, but the timestamps before this one keep theirs.
+  void await_cells_from(Slot slot, const Digest& model, const std::vector<CellId>& cells);
   // For how many cells it has the first version of a slot that is still to be handed over.
   [[nodiscard]] std::size_t estimates_held(Slot slot) const;
   // Whether it lacks one of them that isn't among these.
@@ -58,6 +59,8 @@ class Merger {
   [[nodiscard]] std::vector<std::uint32_t> versions_of(CellId cell) const;
   [[nodiscard]] std::vector<const wire::Skip*> skips_due(CellId cell);
   [[nodiscard]] const std::vector<CellId>& cells_due() const;
+  void note_cells(const Digest& model, const std::vector<CellId>& cells);
+  [[nodiscard]] std::optional<std::uint32_t> version_handed(CellId cell, Slot slot) const;
   void release_first(const std::vector<CellId>& cells, std::vector<CellOutcome> skipped);
   void release_correction(Estimate& estimate);
   void release_missed();
@@ -72,6 +75,7 @@ class Merger {
   std::vector<CellId> cells_{1};
   std::map<Digest, std::vector<CellId>> cells_by_model_;
   std::map<Slot, std::vector<CellId>> coming_cells_;
+  std::set<Slot> skipped_;  // After a new cut, their estimates may come from other cells than were awaited.
   Slot first_slot_ = 0;
   std::optional<Slot> next_slot_;
   std::optional<Slot> last_estimate_;

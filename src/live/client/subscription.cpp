@@ -26,6 +26,8 @@ constexpr Duration first_record_wait = 2s;
 constexpr Duration reading_span = 8ms;  // Records may still be in the socket this long after the last one.
 // And this long while it works off a backlog that a gateway has said it holds: many round trips.
 constexpr Duration catching_up_span = 500ms;
+// Later records alone don't keep it waiting for longer. A gateway has dropped the one that is due by then.
+constexpr Duration stuck_max = 2s;
 constexpr Duration search_delay = 80ms;  // When no gateway has had news for this long, others are tried.
 constexpr Duration trial_span = 1s;      // What a gateway is given to show that it has estimates.
 // A handshake isn't hurried: in a crowd, giving one up wastes what the gateway has spent on it.
@@ -55,6 +57,7 @@ class Subscription::Links {
         roster_(site_, options_.first_gateway),
         merger_(site_->settings.rate, site_->settings.deadline, options_.filter, std::move(handlers)),
         timer_(loop, [this] { on_timer(); }) {
+    if (!options_.cells.empty()) merger_.await_cells({}, options_.cells);  // Until a plan has come.
     if (options_.from_slot > 0) merger_.start_at(options_.from_slot);
     if (options_.local_door) clock_.trust(options_.first_gateway);
     timer_.start_in(0ms);
@@ -155,7 +158,7 @@ class Subscription::Links {
         return on_plan(link, decode<wire::Plan>(message));
       case wire::ModelUsed::kind: {
         const auto used = decode<wire::ModelUsed>(message);
-        merger_.await_cells_from(used.slot, link.reader.cells_under(used.model));
+        merger_.await_cells_from(used.slot, used.model, link.reader.cells_under(used.model));
         return advance();
       }
       case wire::Names::kind:
@@ -261,8 +264,8 @@ class Subscription::Links {
   }
 
   void on_piece(Link& link, Estimate estimate) {
-    if (estimate.mark == wire::Mark::first && estimate.slot >= merger_.next_slot())
-      merger_.await_cells(estimate.model, link.reader.cells_under(estimate.model));
+    if (estimate.mark == wire::Mark::first)
+      merger_.await_cells_from(estimate.slot, estimate.model, link.reader.cells_under(estimate.model));
     on_estimate(link, std::move(estimate));
   }
 
@@ -290,7 +293,7 @@ class Subscription::Links {
   // Having overslept, in a handler or anywhere else on the loop, we don't know what the sockets hold.
   void excuse_own_pause(Duration steady) {
     if (timer_due_ >= steady - 2 * reading_span) return;
-    last_read_ = steady;
+    last_read_ = stuck_since_ = steady;
     last_news_ = std::min(last_news_ + (steady - std::exchange(timer_due_, steady)), steady);
     for (Link& link : links_) link.last_heard = steady;
   }
@@ -302,7 +305,9 @@ class Subscription::Links {
     const bool is_late = slot && now() > site_->settings.rate.time_of(*slot) + site_->settings.deadline;
     const auto has_it = [&](const Link& link) { return link.channel && link.offered >= *slot; };
     catching_up_ = is_late && (catching_up_ || std::ranges::any_of(links_, has_it));
-    return steady - last_read_ < (catching_up_ ? catching_up_span : reading_span);
+    if (!is_late) stuck_since_ = steady;
+    return steady - last_read_ < (catching_up_ ? catching_up_span : reading_span) &&
+           steady - stuck_since_ < stuck_max;
   }
 
   void on_timer() {
@@ -373,6 +378,7 @@ class Subscription::Links {
         merger_.release(now(), !reading, [this](Slot slot) { return sources_of(slot); });
     const Duration steady = net::steady_clock();
     if (merger_.next_slot() != slot_before) {
+      stuck_since_ = steady;
       if (reading) last_read_ = steady;  // Handlers may have taken long.
       if (sender != nullptr) move_to(*sender, steady);
     }
@@ -508,6 +514,7 @@ class Subscription::Links {
   Duration last_search_{};
   Duration next_credential_look_{};
   Duration last_read_ = started_;
+  Duration stuck_since_ = started_;  // The record that is due has been late since then.
   // A gateway has taken the filter, so a bus that is unknown now is one that the model has lost.
   bool was_served_ = options_.from_slot > 0;
   bool catching_up_ = options_.from_slot > 0;

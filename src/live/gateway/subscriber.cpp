@@ -22,6 +22,7 @@ void Subscriber::on_message(ByteView message) {
   cursors_.clear();
   replaced_.clear();
   left_at_.clear();
+  followed_slot_ = 0;
   passed_over_.clear();
   previewed_.clear();
   if (kind == wire::Unsubscribe::kind) return;
@@ -134,12 +135,32 @@ void Subscriber::start(const wire::Start& request) {
     keep(cell);
     const Slot slot = placed && place->from_slot > 0 ? place->from_slot : from_slot;
     Cursor& cursor = cursors_.try_emplace(cell, sequence, want_.filter, slot, catching_up).first->second;
-    if (!placed || !want_.filter.corrections) continue;
+    if (!want_.filter.corrections || request.places.empty()) continue;
+    if (!placed) {
+      if (auto versions = versions_in_a_new_cell(cell, request.places.front(), slot); !versions.empty())
+        cursor.resume(std::move(versions), *this);
+      continue;
+    }
     cursor.resume(place->versions, *this);
     const auto elsewhere = std::ranges::count(place->versions, wire::Start::none_wanted);
     if (!current_->cells.contains(cell) && is_plausible(slot))
       left_at_[cell] = slot - elsewhere * want_.filter.every;
   }
+}
+
+// It skipped these last timestamps by itself, and can't have known that this cell had the buses by then.
+std::vector<std::uint32_t> Subscriber::versions_in_a_new_cell(CellId cell, const wire::Start::Place& former,
+                                                              Slot until) {
+  std::vector<std::uint32_t> versions;
+  if (protocol_ == 1 || former.from_slot != until || !is_plausible(until)) return versions;
+  const Slot oldest = until - holdings_.site->settings.rate.slots_in(corrected_within);
+  Slot slot = until - want_.filter.every;
+  for (auto held = former.versions.rbegin(); held != former.versions.rend() && *held == 0;
+       ++held, slot -= want_.filter.every) {
+    if (slot < oldest || !plan_at(slot)->cells.contains(cell)) break;
+    versions.push_back(0);
+  }
+  return versions;
 }
 
 Subscriber::Known& Subscriber::introduce(const CataloguePtr& catalogue) {
@@ -177,6 +198,7 @@ void Subscriber::send_bus_list(const FeedPlanPtr& plan) {
 
 // A new model may have moved the buses that are wanted into other cells.
 void Subscriber::follow(const FeedPlanPtr& plan, Slot slot) {
+  followed_slot_ = slot;
   if (plan == current_) return;
   note_former_cells(*plan, slot);
   current_ = plan;
@@ -216,16 +238,18 @@ bool Subscriber::has_room() const {
 
 bool Subscriber::is_idle() const { return outlet_.unsent_bytes() <= idle_bytes_max; }
 
+void Subscriber::tell_of_model(CellId cell, Slot slot, const Known& known) {
+  const bool is_wanted = known.plan->cells.contains(cell);
+  const Digest model = is_wanted ? Digest{} : known.catalogue->model().hash;
+  if (std::exchange(passed_over_[cell], model) != model && !is_wanted)
+    outlet_.send(wire::ModelUsed{slot, model});
+}
+
 bool Subscriber::send(const Publication& estimate, wire::Mark mark) {
   Known& known = introduce(estimate.catalogue());
   if (mark == wire::Mark::first) follow(known.plan, estimate.slot());
-  const bool is_wanted = known.plan->cells.contains(estimate.cell());
-  if (mark == wire::Mark::first && protocol_ == 2) {
-    const Digest model = is_wanted ? Digest{} : estimate.catalogue()->model().hash;
-    if (std::exchange(passed_over_[estimate.cell()], model) != model && !is_wanted)
-      outlet_.send(wire::ModelUsed{estimate.slot(), model});
-  }
-  if (!is_wanted) return true;
+  if (mark == wire::Mark::first && protocol_ == 2) tell_of_model(estimate.cell(), estimate.slot(), known);
+  if (!known.plan->cells.contains(estimate.cell())) return true;
   if (const auto ahead = previewed_.extract({estimate.slot(), estimate.cell()});
       ahead && ahead.mapped() == estimate.digest() && mark == wire::Mark::first) {
     outlet_.send(wire::Confirmation{estimate.cell(), estimate.slot(), estimate.digest()});
@@ -269,6 +293,18 @@ void Subscriber::send_preview(const Publication& proposal) {
 }
 
 void Subscriber::send_skip(CellId cell, Slot slot, Slot until_slot, const char* reason) {
+  // A cell that is lost never says that the buses have left it.
+  if (protocol_ == 2 && holdings_.sequences.size() > 1 && until_slot == slot + 1) {
+    if (const CataloguePtr catalogue =
+            holdings_.catalogues.find(holdings_.site->ready_model_at(slot)->hash)) {
+      const Known& known = introduce(catalogue);
+      // An estimate's word on its model comes before ours.
+      if (followed_slot_ == 0 ||
+          holdings_.site->ready_model_at(followed_slot_)->hash != catalogue->model().hash)
+        tell_of_model(cell, slot, known);
+      add_cursors(*known.plan, slot);
+    }
+  }
   wire::Skip skip{slot, until_slot, holdings_.gateway_name, reason};
   if (protocol_ == 2) return outlet_.send(wire::CellSkip{cell, std::move(skip)});
   outlet_.send(skip);

@@ -76,6 +76,10 @@ class Subscriber final : private Cursor::Sink {
   void follow(const FeedPlanPtr& plan, Slot slot);
   void note_former_cells(const FeedPlan& plan, Slot slot);
   void give_up_former_cells();
+  void tell_of_model(CellId cell, Slot slot, const Known& known);
+  [[nodiscard]] std::vector<std::uint32_t> versions_in_a_new_cell(CellId cell,
+                                                                  const wire::Start::Place& former,
+                                                                  Slot until);
   void add_cursors(const FeedPlan& plan, Slot slot);
   void send_names(Known& known, const Publication& estimate);
   void send_bus_list(const FeedPlanPtr& plan);
@@ -92,6 +96,7 @@ class Subscriber final : private Cursor::Sink {
   FeedPlanPtr current_;      // That of the newest first record; null without a filter that can be served.
   FeedPlanPtr listed_;       // That of the last bus list.
   bool running_ = false;
+  Slot followed_slot_ = 0;  // Of the last first record that was an estimate, since it last started.
   std::map<CellId, Cursor> cursors_;
   std::list<Cursor> replaced_;  // Retired ones of protocol 1, whose cell has had the buses again since.
   std::map<CellId, Digest>

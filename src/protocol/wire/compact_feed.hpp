@@ -154,8 +154,8 @@ struct SkippedCells {
   MERIDIAN_FIELDS(cells)
 };
 
-// A cell's estimate of this slot has none of the buses that are wanted, since it is of this model. The cells
-// that have them may be lost, and then no piece would tell of the model.
+// A cell's estimate or skip of this slot concerns none of the buses that are wanted, under this model. No
+// piece may tell of the model in time, if a cell is lost.
 struct ModelUsed {
   static constexpr std::uint8_t kind = 0x9A;
   Slot slot = 0;

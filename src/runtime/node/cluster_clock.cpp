@@ -92,18 +92,17 @@ void ClusterClock::note_machine(NodeId node, Duration asked, Instant its_clock, 
   machines_[node] = {told - answered, told - asked, answered};
 }
 
-bool ClusterClock::most_machines_differ(Duration steady) const {
+// A time that is too early takes no feed into the future.
+bool ClusterClock::most_machines_are_behind(Duration steady) const {
   const Duration offset = zero_.time_since_epoch();
   int heard = 0;
-  int ahead = 0;
   int behind = 0;
   for (const auto& [node, range] : machines_) {
     if (steady - range.as_of > silence_max) continue;
     ++heard;
-    ahead += static_cast<int>(range.low > offset + machines_apart_max);
     behind += static_cast<int>(range.high < offset - machines_apart_max);
   }
-  return 2 * std::max(ahead, behind) > heard;
+  return 2 * behind > heard;
 }
 
 void ClusterClock::narrow(NodeId estimator, const Range& fresh) {
@@ -134,7 +133,7 @@ void ClusterClock::observe_own(NodeId self, Duration before, Instant machine_clo
   const Instant before_it = std::exchange(zero_, zero);
   note_machine(self, before, machine_clock, after);
   // Stations have borne out a time that it inherited, whatever the machines say.
-  outvoted_ = !borne_out_ && !counts_on_ && most_machines_differ(after);
+  outvoted_ = !borne_out_ && !counts_on_ && most_machines_are_behind(after);
   const auto creep_max =
       std::chrono::ceil<Duration>((after - std::exchange(zero_as_of_, after)) * crystal_error_max);
   if (abs(zero - before_it) <= stations_.doubt) {

@@ -21,7 +21,7 @@ namespace meridian::node {
 // stations or the other clocks bear it out. Meanwhile it inherits the time from any node that still knows it.
 // Gateways, and estimators that know the time, don't heed a tentative clock. Concentrators must, so that the
 // stations can be compared with it. Stations that are silent or late say nothing of a small error, so the
-// time also stays tentative while most nodes' machines have another.
+// time also stays tentative while most nodes' machines are behind it.
 class ClusterClock {
  public:
   // What speaks for a node's time. Only a proven one is inherited.
@@ -69,7 +69,7 @@ class ClusterClock {
   [[nodiscard]] bool heeds_tentative_clocks() const;
   void narrow(NodeId estimator, const Range& fresh);
   void forget_the_silent();
-  [[nodiscard]] bool most_machines_differ(Duration steady) const;
+  [[nodiscard]] bool most_machines_are_behind(Duration steady) const;
 
   Role role_;
   bool borne_out_ = false;
