@@ -16,7 +16,7 @@ Room is checked for each frame of the stream, and the limit of that check is the
 
 **Its fix.** A plain device's frame that finds no room, or is told to try later, is offered again every 0.5 s. A refused frame comes back with its receipt, so saved ones are never copied. After 15 minutes of refusals it is given up and counted, as no store takes a removed station's frames for ever.
 
-**What is left.** Released frames that wait for room die with their concentrator, so it takes the second path to save them. `restart` took both paths within seconds, and now waits for them.
+**What is left.** Released frames that wait for room die with their concentrator, so it takes the second path to save them. `restart` took both paths within seconds, and now waits for them; `test_restart_waits_for_held_frames_that_the_stores_have_yet_to_take` was seen to fail without that.
 
 **Tests.** `NoneIsLostWhenAReleaseOverfillsTheBacklog` and `NoneIsLostWhenTheStoresSayToTryLater` in `tests/concentrator/plain_frames_test.cpp`; each was seen to fail without its half of the fix. `test_a_large_pdc_loses_none_of_its_held_frames` failed before it, and needs an idle machine.
 `test_a_pdcs_held_frames_wait_for_room_on_their_way_to_the_stores` has 40 stations, and passes without either fix. The caps have `ALargeStreamKeepsAMinuteOfFramesToo` in `tests/devices/session_test.cpp`.

@@ -7,7 +7,7 @@ from circuit import chain
 from harness import wait_for
 from lab import estimates, let_pass, promise, rows_of, soon
 from plain_device import DATA, PlainDevice
-from test_fixed_devices import always, never, promise_archived
+from test_fixed_devices import always, announce_a_change, never, promise_archived
 
 
 def test_a_pdcs_held_frames_wait_for_room_on_their_way_to_the_stores(lab):
@@ -139,3 +139,21 @@ def test_a_concentrator_that_is_stopped_lets_go_of_its_devices_before_it_waits_f
     wait_for(lambda: held not in site.meters[1]._clients, "the connection to end")
     time.sleep(2.5)
     assert site.running["concentrator-1"].poll() is None, "it was killed as frozen, with the connection open"
+
+
+def test_restart_waits_for_held_frames_that_the_stores_have_yet_to_take(lab):
+    site = lab.wired(pushing=[1])
+    meter = site.meters[1]
+    meter.push_to = meter.push_to[:1]
+    site.begin()
+    meter.describes, end = never, int(time.time()) - 60
+    announce_a_change(meter, 1)
+    time.sleep(0.5)
+    # Each opens a block of its own, which is more than the stores allow a station at once.
+    meter.extra = [meter.measure((end - 60 * minutes) * site.rate) for minutes in range(1, 66)]
+    time.sleep(2)
+    meter.describes = always
+    wait_for(lambda: rows_of(site.query("export", end - 3900, end, "--stations", 1)), "the release")
+    site.run("restart", "concentrator-1", "--pause", 0)
+    rows = rows_of(site.query("export", end - 3900, end, "--stations", 1, "--channels", "V"))
+    promise(len(rows) == 65, f"{len(rows)} of 65 frames are in the archive")

@@ -23,11 +23,13 @@ constexpr Duration hand_over_patience = 3s;
 constexpr int syncs_a_refresh = 5;
 constexpr int syncs_a_report = 60;
 constexpr const char* told_file = "told";
+constexpr std::uint32_t told_format = 1;
 
 struct ToldFile {
+  std::uint32_t format = 0;
   Digest hash{};
   std::vector<station::ToldTime> times;
-  MERIDIAN_FIELDS(hash, times)
+  MERIDIAN_FIELDS(format, hash, times)
 };
 
 // It signs if it has a key, or any of the models wants that. A proof does no harm to a frame that needs none,
@@ -84,9 +86,9 @@ std::vector<station::ToldTime> read_told_times(Disk& disk) {
   try {
     const std::optional<Bytes> content = disk.read_whole(told_file);
     if (!content) return {};
-    const auto [hash, times] = decode<ToldFile>(*content);
-    if (hash == sha256(encode(times))) return times;
-    throw Malformed("it is damaged");
+    const auto [format, hash, times] = decode<ToldFile>(*content);
+    if (format == told_format && hash == sha256(encode(times))) return times;
+    throw Malformed("it is damaged, or of another format");
   } catch (const Error& error) {
     log::warn("the file '{}' is of no use: {}", told_file, error.what());
     return {};
@@ -95,7 +97,7 @@ std::vector<station::ToldTime> read_told_times(Disk& disk) {
 
 void save_told_times(Disk& disk, const std::vector<station::ToldTime>& times) {
   try {
-    disk.replace_whole(told_file, encode(ToldFile{sha256(encode(times)), times}));
+    disk.replace_whole(told_file, encode(ToldFile{told_format, sha256(encode(times)), times}));
   } catch (const DiskError& error) {
     log::warn("the file '{}' can't be saved: {}", told_file, error.what());
   }

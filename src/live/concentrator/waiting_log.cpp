@@ -9,7 +9,7 @@
 namespace meridian::concentrator {
 namespace {
 
-constexpr std::string_view prefix = "waiting-";
+constexpr std::string_view prefix = "waiting-1-";  // With the format.
 constexpr Duration page_span = 5s;
 constexpr Duration sync_interval = 1s;
 
