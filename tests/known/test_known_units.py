@@ -52,6 +52,10 @@ def test_a_store_that_was_switched_off_spoils_no_backup(lab):
     unit(lab, "store", "DoNotReachBeforeTheBackupsForAStoreThatWasOnlySwitchedOff")
 
 
+def test_starved_stores_catch_up_after_a_power_cut(lab):
+    unit(lab, "store", "EndsThoughEveryStoreIsStarved")
+
+
 def test_a_restart_of_all_stores_compares_no_frames_again(lab):
     unit(lab, "store", "DoesNotCompareStandInsFramesAgainWhenAllRestart")
 

@@ -181,6 +181,24 @@ TEST(CatchUp, DISABLED_DoesNotCompareStandInsFramesAgainWhenAllRestart) {
   EXPECT_EQ(rig.total_of("meridian_store_repair_bytes_total"), 0);
 }
 
+bool catches_up_after_a_power_cut(Duration job_time) {
+  Rig rig;
+  flow_and_seal(rig);
+  for (SimulatedHost* store : rig.stores) {
+    store->cut_power();
+    store->job_time = job_time;
+    store->start();
+  }
+  return rig.wait_for("caught_up", 600s);
+}
+
+TEST(CatchUp, EndsThoughEveryStoreIsSlowToAnswer) { EXPECT_TRUE(catches_up_after_a_power_cut(3s)); }
+
+TEST(CatchUp, DISABLED_EndsThoughEveryStoreIsStarved) {
+  PROMISE();
+  EXPECT_TRUE(catches_up_after_a_power_cut(6s));
+}
+
 TEST(CatchUp, DISABLED_AThirdStoreRestartsWhileTwoAreGone) {
   Rig rig;
   for (const int store : {0, 1}) Rig::destroy(rig.stores[store]);

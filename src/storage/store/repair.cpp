@@ -72,6 +72,8 @@ void Repair::look_out(Instant now) {
 void Repair::on_link_up(Instant now, NodeId store) {
   on_link_down(now, store);
   linked_.insert(store);
+  // With this one, the others may not be worth waiting for.
+  if (std::exchange(longer_roll_, {}) > Duration{0} && pass_ && pass_->present.empty()) abandon_pass();
   next_pass_ = {};
 }
 
@@ -125,9 +127,9 @@ void Repair::call_roll(Instant now) {
   std::erase_if(asked, [&](NodeId store) { return unable_to_seal_.contains(store); });
   asked.push_back(host_.self());
   for (const NodeId store : asked) exchange_.ask(now, store, archive::Survey{});
-  exchange_.await(now, roll_patience, [this, asked](Instant when, const std::vector<Bytes>& replies) {
-    on_roll(when, asked, replies);
-  });
+  exchange_.await(
+      now, roll_patience + longer_roll_,
+      [this, asked](Instant when, const std::vector<Bytes>& replies) { on_roll(when, asked, replies); });
 }
 
 // The first three machines among the members that take writes or did lately; then among those that are full.
@@ -216,6 +218,16 @@ void Repair::on_roll(Instant now, const std::vector<NodeId>& asked, const std::v
     if (reply.accepting) expected_back_[asked[i]] = {now, grace};
     pass.present[asked[i]] = std::move(reply);
   }
+  // Stores that are short of processor time answer late. A catch-up that needs them has nothing to lose by
+  // waiting.
+  bool is_held_up = false;
+  for (std::size_t shard = 0; shard < standing_.size(); ++shard) {
+    is_held_up |= archive::is_member(site_->shards[shard], host_.self()) && !standing_[shard].caught_up &&
+                  (!covers(shard, {}) || !pass.present.contains(host_.self()));
+  }
+  if (is_held_up && now - pass.called_at >= roll_patience + longer_roll_)
+    longer_roll_ = std::min(2 * longer_roll_ + roll_patience, patience);
+  if (is_caught_up()) longer_roll_ = {};
   if (!pass.present.contains(host_.self())) return abandon_pass();
 
   had_damage_ = shelf_.damage_standing() > 0;

@@ -217,6 +217,7 @@ class Repair {
   // Sealing early is costly for the others, so a store that keeps falling short asks ever more rarely.
   archive::Deadline next_sealing_;
   Duration between_sealings_{0};
+  Duration longer_roll_{0};
   // They couldn't seal when last asked, and the others suffice. The next pass takes them for absent.
   std::set<NodeId> unable_to_seal_;
   std::map<Window, archive::Deadline> verdicts_due_;  // Until this store has caught up.
