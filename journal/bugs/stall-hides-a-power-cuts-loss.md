@@ -6,8 +6,11 @@
 
 **Cause.** The mark is dated by the last horizon. In a stall only the stores have that, and a start read them only until it had settled.
 
-**Fix.** It asks each store until that has answered, and marks again if one shows a later horizon of an earlier life. Until three have answered, it tells the stores that all the time since its own disk's horizon is in doubt, and writes that span to `unkept`, so that a second start marks it.
+**Fix.** It asks each store until that has answered, and marks again if one shows a later horizon of an earlier life. Until three have answered, it tells the stores that all the time since its own disk's horizon is in doubt, and writes that span to `unkept`, so that a second start asks again.
 
 **Test.** `History.MarksWhatAPowerCutInAStallHasCostThoughTheStoresComeLater`, with one start and with two. It fails without the fix.
 
-**Cost.** If estimators were killed together, and any starts twice before three stores are up, the whole first outage stays marked as unknown, though no disk had stalled. A model that tested the fix showed that. To lift it takes a file of its own for the doubt, which was not tried.
+**What the fix broke.** At first a second start marked that span for good, though no disk had stalled, as a model that tested the fix showed. The span now has fields of its own, and is marked only if the stores show a stall
+(`History.OfAnOutageWithNoStallIsWholeThoughOneRestartsBeforeTheStores`, which fails without that).
+
+**Cost.** After a power cut in a stall, a second start before three stores are up marks the whole outage.

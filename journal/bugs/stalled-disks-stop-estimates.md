@@ -15,4 +15,6 @@ So after 1.2 s without a sync, a replica asks the others to answer from memory, 
 
 **Cost.** Four messages, a thread in each store, and a file there after a stall. A start doesn't wait for stores that are down. It then has only the clock for what was voted on during the stall.
 
-**Still open.** If the stores' disks stall too, estimates stop. Nothing is then left that could outlast a power cut.
+**Still open.** If the stores' disks stall too, estimates stop. That is past any fix that keeps one content for each version by the disks alone. Let all disks stall at T, and compare a power cut at T + 1 s with one at T + 100 s.
+The disks hold the same in both. After the first, replicas must vote again within seconds of T. After the second, with clocks that come back as wrong as that, they would do the same, so they can't have voted on those timestamps before. A longer lead only moves the limit.
+Gateways skip with a reason meanwhile, and the replicas log the cause.

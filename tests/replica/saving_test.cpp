@@ -212,6 +212,22 @@ TEST_F(History, MarksWhatAPowerCutInAStallHasCostThoughTheStoresComeLater) {
   }
 }
 
+TEST_F(History, OfAnOutageWithNoStallIsWholeThoughOneRestartsBeforeTheStores) {
+  start();
+  for (SimulatedHost* host : cluster_->nodes()) host->cut_power();
+  const Slot cut = cluster_->present();
+  run_for(12s);
+  for (const Role role : {Role::estimator, Role::concentrator}) all(role, &SimulatedHost::start);
+  run_for(6s);
+  SimulatedHost& replica = *cluster_->with(Role::estimator)[0];
+  replica.shut_down();
+  run_for(100ms);
+  replica.start();
+  run_for(2s);
+  recover();
+  expect_whole(cut + 6 * 60, cut + 11 * 60);
+}
+
 TEST_F(History, IsWholeAfterAStopInGoodOrder) {
   start();
   all(Role::store, &SimulatedHost::kill);

@@ -73,7 +73,7 @@ void Fence::send_claims() {
   on_claim(peers_.self(), {claim_});
   if (hurried && settled_) notes_[peers_.self()] = {claim_, claim_.boot, true};
   for (const NodeId store : stores_) {
-    if (!settled_ || (began_together_at_ && !stores_read_.contains({Role::store, store})))
+    if (!settled_ || !stores_read_.contains({Role::store, store}))
       host_.send({Role::store, store}, StoreClaim{peers_.self(), 0});
   }
   const bool renewing = time && horizon_ > std::max(floor_, rate_.nearest(*time));
@@ -215,6 +215,11 @@ void Fence::note_unwitnessed() {
     return life.horizon > own + rate_.slots_in(horizon_lead) && life.horizon < claimed_below;
   };
   if (std::ranges::count_if(ledger.lives, outlived_it) < majority) unwitnessed_below_ = own;
+}
+
+std::optional<Slot> Fence::horizon_on_the_stores() const {
+  if (stores_read_.size() < majority) return std::nullopt;
+  return stalled_lives_.lives[peers_.self()].horizon;
 }
 
 std::pair<Slot, Slot> Fence::perhaps_voted_on() const {

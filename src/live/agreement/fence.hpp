@@ -50,6 +50,8 @@ class Fence {
   [[nodiscard]] Slot unwitnessed_below() const { return unwitnessed_below_; }
   // Until enough stores have answered: from there to the floor that this life began with. Otherwise empty.
   [[nodiscard]] std::pair<Slot, Slot> perhaps_voted_on() const;
+  // The highest that the stores synced for an earlier life, once enough of them have answered.
+  [[nodiscard]] std::optional<Slot> horizon_on_the_stores() const;
   [[nodiscard]] int answers() const;  // From the others, to this life.
 
  private:

@@ -205,6 +205,11 @@ void Saver::look_back() {
     next_review_at_ = {};
     spool_.forget_stop();
     add_gap({spool_.unkept_before()});
+    earlier_doubt_ = spool_.doubt_before();
+  }
+  if (const std::optional<Slot> stalled_below = member_.fence().horizon_on_the_stores()) {
+    const archive::SlotRange doubt = std::exchange(earlier_doubt_, {});
+    if (*stalled_below > doubt.from) add_gap({doubt});
   }
   const Slot horizon = member_.fence().unwitnessed_below();
   if (horizon <= last_seconds_.until || !site_->allows(site::Release::v0_3)) return;
@@ -223,8 +228,8 @@ void Saver::look_back() {
 // Its previous start may have gone on through a stall of the disks, which only the stores can tell.
 archive::SlotRange Saver::span_in_doubt() const {
   const auto [from, until] = member_.fence().perhaps_voted_on();
-  return spool_.stopped_below() < from && from < until ? archive::SlotRange{from, until}
-                                                       : archive::SlotRange{};
+  if (spool_.stopped_below() >= from || from >= until) return earlier_doubt_;
+  return {earlier_doubt_.until > 0 ? earlier_doubt_.from : from, until};
 }
 
 // A gateway has no other way to write to history.
@@ -267,14 +272,14 @@ void Saver::note_undecided_votes() {
 // What isn't overdue yet is left to the replicas that live on, or to the mark of a start together.
 void Saver::note_unkept() {
   if (!has_looked_back_) return;
-  archive::SlotRange range = span_in_doubt();
+  archive::SlotRange range;
   for (const auto& [subject, waiting] : waiting_) {
     const bool is_kept = waiting.sheet->whole && (!subject.is_gap || waiting.sheet->synced);
     if (is_kept || waiting.overdue_at > member_.watch().steady()) continue;
     range = {range.until == 0 ? subject.slot : std::min(range.from, subject.slot),
              std::max(range.until, subject.until)};
   }
-  spool_.note_unkept(range);
+  spool_.note_unkept(range, span_in_doubt());
 }
 
 void Saver::give_account() {

@@ -74,7 +74,8 @@ class Saver {
   archive::Ticket last_ticket_ = 0;
 
   bool has_looked_back_ = false;
-  archive::SlotRange last_seconds_;  // Of its previous start, if the others can't answer for them.
+  archive::SlotRange last_seconds_;   // Of its previous start, if the others can't answer for them.
+  archive::SlotRange earlier_doubt_;  // That start's span in doubt, until the stores have answered.
   Duration hears_gateways_until_{};
   std::set<node::Peer> gateways_;
   std::map<agreement::Key, bool> undecided_;  // At the last review, and whether it has been dealt with.

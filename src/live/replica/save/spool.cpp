@@ -60,7 +60,7 @@ void Spool::start() {
   struct Found {
     std::vector<Sheet> sheets;
     Slot stopped_below = 0;
-    archive::SlotRange unkept;
+    archive::SlotRange unkept, doubt;
   };
   auto found = std::make_shared<Found>();
   worker_.submit(
@@ -72,8 +72,9 @@ void Spool::start() {
             std::from_chars(name.data(), name.data() + name.size(), sheet.begun);
           }
           for_each_sealed(disk, stop_file, [&](Reader& fields) { fields(found->stopped_below); });
-          for_each_sealed(disk, unkept_file,
-                          [&](Reader& fields) { fields(found->unkept.from, found->unkept.until); });
+          for_each_sealed(disk, unkept_file, [&](Reader& fields) {
+            fields(found->unkept.from, found->unkept.until, found->doubt.from, found->doubt.until);
+          });
         } catch (const DiskError& error) {
           log::warn("can't look for unsaved estimates: {}", error.what());
         }
@@ -95,6 +96,7 @@ void Spool::start() {
         }
         stopped_below_ = found->stopped_below;
         unkept_before_ = found->unkept;
+        doubt_before_ = found->doubt;
         listed_ = true;
         load_oldest();
       });
@@ -114,17 +116,17 @@ void Spool::forget_stop() {
       nullptr);
 }
 
-void Spool::note_unkept(archive::SlotRange range) {
-  const std::pair ends(range.from, range.until);
+void Spool::note_unkept(archive::SlotRange range, archive::SlotRange doubt) {
+  const std::array ends{range.from, range.until, doubt.from, doubt.until};
   if (writing_unkept_ || unkept_written_ == ends) return;
   writing_unkept_ = true;
   auto is_written = std::make_shared<bool>(false);
   worker_.submit(
-      [&disk = host_.disk(), range, is_written, is_first = !unkept_written_] {
+      [&disk = host_.disk(), ends, is_written, is_first = !unkept_written_] {
         try {
           std::shared_ptr<File> file = disk.open(unkept_file);
           if (!file) file = disk.create(unkept_file);
-          file->write_at(0, seal(range.from, range.until));
+          file->write_at(0, seal(ends[0], ends[1], ends[2], ends[3]));
           file->sync();
           if (is_first) disk.sync_names();
           *is_written = true;

@@ -66,8 +66,10 @@ class Spool {
 
   // The slots of what is only in memory, for want of room. The file is written in place, which a full disk
   // allows. Call it again and again, as it does nothing while a write is under way.
-  void note_unkept(archive::SlotRange range);
+  // `doubt` is a span that only the stores can clear.
+  void note_unkept(archive::SlotRange range, archive::SlotRange doubt);
   [[nodiscard]] archive::SlotRange unkept_before() const { return unkept_before_; }  // By the last start.
+  [[nodiscard]] archive::SlotRange doubt_before() const { return doubt_before_; }
 
  private:
   struct Task {
@@ -95,8 +97,8 @@ class Spool {
   std::uint64_t bytes_ = 0;
   std::uint64_t free_bytes_ = std::numeric_limits<std::uint64_t>::max();
   Slot stopped_below_ = 0;
-  archive::SlotRange unkept_before_;
-  std::optional<std::pair<Slot, Slot>> unkept_written_;
+  archive::SlotRange unkept_before_, doubt_before_;
+  std::optional<std::array<Slot, 4>> unkept_written_;
   bool writing_unkept_ = false;
   bool listed_ = false;
   bool loading_ = false;
