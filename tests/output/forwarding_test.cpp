@@ -61,6 +61,20 @@ TEST_F(Forwarding, CopiesThatReadTheSameAreTheSame) {
   }
 }
 
+TEST_F(Forwarding, AFrameWaitsForAKeyThatIsNewerThanTheSite) {
+  auto earlier = std::make_shared<site::Site>(*site);
+  --earlier->station_keys.at(0).key_id;
+  aligner.set_site(earlier);
+  for (const Slot slot : {first, first + 1}) {
+    offer(1, slot, 1);
+    EXPECT_TRUE(aligner.awaits_a_key());
+    if (slot != first) aligner.set_site(site);
+    EXPECT_EQ((sent_at(slot, 100ms).at(0).status & status::invalid) != 0, slot == first);
+    EXPECT_FALSE(aligner.awaits_a_key());
+  }
+  EXPECT_EQ(aligner.take_dropped().forged, 1U);
+}
+
 TEST_F(Forwarding, SignalsThatWereLearntBeforeItListenedAreNotAnnounced) {
   for (const Slot slot : {first, first + 1}) {
     offer(1, slot, 1);

@@ -8,6 +8,14 @@ namespace {
 constexpr Duration heard_span = 2s;  // A station that is silent for longer isn't waited for.
 constexpr Duration ahead_max = 1s;
 constexpr Duration behind_max = 10s;  // Past its wait. Beyond either, it is the clock that has jumped.
+constexpr std::size_t keyless_max = 4096;
+
+bool names_a_newer_key(const site::Site& site, const wire::FrameRecord& record) {
+  const auto keys =
+      std::ranges::equal_range(site.station_keys, record.station, {}, &site::StationKey::station);
+  return record.proof.size() >= sizeof(std::uint16_t) &&
+         (keys.empty() || Reader(record.proof).read<std::uint16_t>() > keys.back().key_id);
+}
 
 bool is_due(const frames::StationConfiguration& configuration, Slot slot, SlotRate rate) {
   const int data_rate = configuration.shape.data_rate;
@@ -45,6 +53,10 @@ Aligner::Aligner(const site::SitePtr& site, const std::vector<StationId>& statio
 void Aligner::set_site(const site::SitePtr& site) {
   if (std::exchange(site_, site) == site) return;
   verifier_.emplace(site, site::estimators_secret(*site));
+  for (const Keyless& kept : std::exchange(keyless_, {})) {
+    Reader record(kept.record);
+    add(kept.came, kept.via, kept.configuration, wire::read_frame_record(record));
+  }
 }
 
 void Aligner::add(Instant now, NodeId via, const frames::ConfigurationPtr& configuration,
@@ -64,6 +76,9 @@ void Aligner::add(Instant now, NodeId via, const frames::ConfigurationPtr& confi
   if (copies.proved) return;
   // A MAC can't be checked without the estimators' secret, so then its two paths must agree.
   if (modelled->is_signed() && !verifier_->lacks_key_for(record)) {
+    if (names_a_newer_key(*site_, record) && keyless_.size() < keyless_max)
+      return wire::append(keyless_.emplace_back(Keyless{now, via, configuration, record.slot}).record,
+                          record);
     if (verifier_->verify(*configuration, record)) return void(++dropped_.forged);
     copies = {.settled = true, .proved = true};
   }
@@ -92,12 +107,14 @@ std::optional<Aligner::Row> Aligner::take(Instant now) {
   if (now > next_deadline() + behind_max || rate_.time_of(next_) > now + 2 * ahead_max) {
     next_ = (rate_.at_or_after(now) + every_ - 1) / every_ * every_;
     open_.clear();
+    keyless_.clear();
   }
   const auto found = open_.find(next_);
   const bool early = found != open_.end() && now >= rate_.time_of(next_) && is_complete(now, found->second);
   if (!early && now < next_deadline()) return std::nullopt;
 
   Row row{std::exchange(next_, next_ + every_), std::vector<Frame>(stations_.size())};
+  dropped_.forged += std::erase_if(keyless_, [&](const Keyless& kept) { return kept.slot < next_; });
   if (found == open_.end()) return row;
   for (std::size_t place = 0; place < row.frames.size(); ++place) {
     Copies& copies = found->second[place];

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "frames/proof.hpp"
@@ -26,6 +27,8 @@ class Aligner {
   void set_site(const site::SitePtr& site);
   void add(Instant now, NodeId via, const frames::ConfigurationPtr& configuration,
            const wire::FrameRecord& record);
+  // Whether a frame waits that names a newer key than the site has. A later site may still prove it in time.
+  [[nodiscard]] bool awaits_a_key() const { return !keyless_.empty(); }
   // The next slot, if it is ready. None is left out unless the clock jumps.
   std::optional<Row> take(Instant now);
   [[nodiscard]] Instant next_deadline() const { return rate_.time_of(next_) + wait_; }
@@ -49,6 +52,14 @@ class Aligner {
     bool disputed = false;
   };
 
+  struct Keyless {
+    Instant came;
+    NodeId via = 0;
+    frames::ConfigurationPtr configuration;
+    Slot slot = 0;
+    Bytes record;
+  };
+
   [[nodiscard]] bool is_complete(Instant now, const std::vector<Copies>& row) const;
 
   SlotRate rate_;
@@ -58,6 +69,7 @@ class Aligner {
   std::optional<frames::Verifier> verifier_;
   std::map<StationId, Station> stations_;
   std::map<Slot, std::vector<Copies>> open_;
+  std::deque<Keyless> keyless_;
   Slot next_ = 0;
   Dropped dropped_;
 };

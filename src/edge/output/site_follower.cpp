@@ -6,6 +6,7 @@ namespace meridian::output {
 namespace {
 
 constexpr Duration refresh_interval = 1s;
+constexpr int hurries_max = 5;  // In a row. After those, one for each ordinary refresh.
 
 }  // namespace
 
@@ -14,12 +15,25 @@ SiteFollower::SiteFollower(net::Loop& loop, const site::SitePtr& site,
     : site_(site),
       desk_(site, site::user_credential(*site)),
       reached_(std::move(reached)),
-      timer_(loop, [this] { refresh(); }),
+      timer_(loop,
+             [this] {
+               hurries_ = std::max(hurries_ - 1, 0);
+               refresh();
+             }),
       worker_(loop, wall_clock, "site", 1, Precedence::ordinary) {
   timer_.start_in(refresh_interval);
 }
 
+void SiteFollower::hurry(std::function<void()> then) {
+  then_ = std::move(then);
+  if (is_asking_ || hurries_ >= hurries_max) return;
+  ++hurries_;
+  timer_.stop();
+  refresh();
+}
+
 void SiteFollower::refresh() {
+  is_asking_ = true;
   std::vector<site::NodeSpec> nodes;
   for (const NodeId id : reached_ ? reached_() : std::vector<NodeId>{}) {
     if (const site::NodeSpec* node = site_->find_node(id)) nodes.push_back(*node);
@@ -34,7 +48,9 @@ void SiteFollower::refresh() {
       },
       [this](Instant) {
         site_ = desk_.site();
+        is_asking_ = false;
         timer_.start_in(refresh_interval);
+        if (then_) std::exchange(then_, nullptr)();
       });
 }
 

@@ -15,6 +15,8 @@ class SiteFollower {
   SiteFollower(net::Loop& loop, const site::SitePtr& site, std::function<std::vector<NodeId>()> reached = {});
 
   [[nodiscard]] const site::SitePtr& site() const { return site_; }
+  // Asks now, unless it has done so often of late. `then` follows the answer.
+  void hurry(std::function<void()> then);
 
  private:
   void refresh();
@@ -23,6 +25,9 @@ class SiteFollower {
   changes::Desk desk_;  // The worker's, while a refresh is under way.
   std::function<std::vector<NodeId>()> reached_;
   std::size_t turn_ = 0;
+  bool is_asking_ = false;
+  int hurries_ = 0;  // Lately.
+  std::function<void()> then_;
   net::Timer timer_;
   node::ThreadWorker worker_;
 };

@@ -78,6 +78,12 @@ class Forwarder {
   }
 
   void send_ready() {
+    if (aligner_.awaits_a_key()) {
+      follower_.hurry([this] {
+        aligner_.set_site(follower_.site());
+        send_timer_.start_in(0ms);
+      });
+    }
     while (const auto row = aligner_.take(wall_clock())) {
       const bool changed = stream_.adopt(*row);
       if (!server_) continue;
