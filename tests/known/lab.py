@@ -41,6 +41,15 @@ def built(program):
     return BINARY.parent / program
 
 
+def fake_time():
+    """The environment in which a program's time of day can be changed."""
+    library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
+    if not library:
+        pytest.skip("it takes libfaketime")
+    return {"LD_PRELOAD": str(library), "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+            "FAKETIME_FORCE_MONOTONIC_FIX": "0", "FAKETIME_DISABLE_SHM": "1"}
+
+
 def soon(probe, seconds):
     """Like `wait_for`, but gives the last result if none is true."""
     limit = time.monotonic() + seconds
@@ -212,9 +221,6 @@ class Site(Cluster):
 
     def give_clocks(self, *names):
         """Call it before they start. Returns a function that sets how many seconds they are ahead."""
-        library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
-        if not library:
-            pytest.skip("it takes libfaketime")
         offset = self.logs / f"clock-of-{names[0]}"
 
         def set_ahead(seconds):
@@ -222,10 +228,8 @@ class Site(Cluster):
             offset.with_suffix(".new").replace(offset)
 
         set_ahead(0)
-        self.environments |= dict.fromkeys(names, {
-            "LD_PRELOAD": str(library), "FAKETIME_TIMESTAMP_FILE": str(offset), "FAKETIME_NO_CACHE": "1",
-            "FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_FORCE_MONOTONIC_FIX": "0",
-            "FAKETIME_DISABLE_SHM": "1"})
+        self.environments |= dict.fromkeys(
+            names, fake_time() | {"FAKETIME_TIMESTAMP_FILE": str(offset), "FAKETIME_NO_CACHE": "1"})
         return set_ahead
 
 

@@ -1,0 +1,83 @@
+"""As test_fixed_timed.py, for new cuts, power cuts and starts."""
+
+import signal
+import time
+
+from circuit import chain, iso
+from harness import read_rows, wait_for
+from http_client import Api
+from lab import USUAL_TIMES, edit_rows, estimates, promise, soon, time_of
+from test_fixed_timed import pytestmark  # noqa: F401
+
+
+def site_before_a_cut(lab):
+    """Its model "swapped" moves the bus that is returned out of cell 1."""
+    site = lab.wired(chain(40), "--cells", 2, rate=20, **USUAL_TIMES).begin()
+    site.stage("swapped",
+               lambda model: edit_rows(model / "cells.csv", lambda row: {"cell": 3 - int(row["cell"])}))
+    return site, next(row["bus"] for row in read_rows(site.folder / "cells.csv") if row["cell"] == "1")
+
+
+def cut_soon(site):
+    at = int(time.time()) + 4
+    site.run("model activate", "swapped", "--at", iso(at))
+    return at
+
+
+def test_a_subscriber_that_is_behind_as_its_bus_leaves_a_lost_cell_goes_on(lab):
+    site, bus = site_before_a_cut(lab)
+    watches = [site.watch("--buses", bus) for _ in range(12)]
+    wait_for(lambda: all(watch.records() for watch in watches), "records")
+    at = cut_soon(site)
+    site.kill(*site.role("estimator", cell=1))
+    for moment, action in (at - 0.3, signal.SIGSTOP), (at + 1.3, signal.SIGCONT):
+        time.sleep(max(0, moment - time.time()))
+        for watch in watches:
+            watch.process.send_signal(action)
+    time.sleep(4)
+    hung = sum(time_of(watch.records()[-1]) < at + 2 for watch in watches)
+    promise(not hung, f"{hung} of 12 have had no record since the cut")
+
+
+def test_no_estimate_is_lost_untold_as_a_bus_leaves_a_lost_cell(lab):
+    site, bus = site_before_a_cut(lab)
+    feeds = [site.watch("--buses", bus, "--corrections").records for _ in range(8)]
+    feeds += [site.stream(Api(site, name).open("live", buses=bus, corrections="true")).copy
+              for name in site.role("gateway")]
+    wait_for(lambda: all(feed() for feed in feeds), "records")
+    at = cut_soon(site)
+    time.sleep(max(0, at - 0.05 - time.time()))
+    for name in site.role("estimator", cell=1):
+        site.pause(name)
+    time.sleep(18)  # A notice may wait until voting has ended.
+    published = {one["time"] for one in site.history(at, at + 3, "--buses", bus) if one["buses"]}
+    assert len(published) > 2 * site.rate
+    untold = sum(bool(published - {one["time"] for one in estimates(feed())})
+                 and not any(one["type"] == "missed_corrections" for one in feed()) for feed in feeds)
+    promise(not untold, f"{untold} of 10 subscribers lack estimates, and are told of none")
+
+
+def test_a_restart_after_a_power_cut_does_not_mark_the_whole_outage_as_unknown(lab):
+    site = lab.wired().begin()
+    stores, first = site.role("store"), site.role("estimator")[0]
+    site.kill(*site.nodes)
+    cut = time.time()
+    time.sleep(14)
+    site.start(*site.nodes.keys() - stores)
+    site.feed.next(lambda one: time_of(one) > cut + 14)
+    time.sleep(3)
+    site.running[first].terminate()
+    site.running[first].wait()
+    site.start(first, *stores)
+    site.wait_ready()
+    promise(soon(lambda: site.query("history", cut + 8, cut + 12).returncode == 0, 10),
+            "history may be incomplete where nothing was published")
+
+
+def test_estimators_with_the_right_time_start_among_wrong_clocks_and_slow_stations(lab):
+    site = lab.wired(chain(9), apart=[1], rate=20, **USUAL_TIMES)
+    site.give_clocks(*site.role("store", "concentrator"))(1)
+    site.meters[2].behind = 3
+    site.start(*site.nodes)
+    feed = site.watch()
+    promise(soon(lambda: estimates(feed.records()), 12), "there is no estimate after 12 s")
