@@ -49,3 +49,10 @@ On twelve more seeds of the last grid, 4.9 were wrong before and 3.1 after.
 
 We had hoped that the same rule would cure the storm's wrong buses. It doesn't: a lie that the tests don't catch leaves no quarrel, and a bus that one liar alone sees reads just as it would if its load had changed.
 Such buses are `unchecked`, and none left its loose bound. The slow bend is as it was. So are the estimates that are unusable under attack: where every unsigned station is forged, three buses without a value are enough.
+
+The three fixes together cost time. These are medians for a timestamp at 11,000 buses on one thread, in eight runs of each in turn on a crowded machine (`checks_bench --absent 0.003 --from 6 --seconds 1 quiet storm`).
+
+| Milliseconds | Before: best, worst | After: best, worst |
+|---|---|---|
+| Calm | 14.8, 26.1 | 17.1, 28.4 |
+| Storm | 23.6, 41.7 | 31.6, 51.8 |
