@@ -17,3 +17,6 @@
 **What a tester then found.** It asked only after 5 s with no estimate, so a shorter cut or a lost cell hid incidents. And it dropped the other's incident whole if it knew any part, so it missed how one had spread.
 It now asks for 11 s after any skip, and merges by trouble. Tests: `AGatewayLearnsHowAnIncidentSpreadWhileItWasDown` and `AGatewayTakesWhatALostCellHidOnceThatHasEnded`. While estimates are being skipped it so
 dials each other gateway every 3 s, and the file is saved every 5 s while an incident goes on.
+
+The test on real programs then failed one run in ten, and a model checking the tests traced it: a trouble that ends in the first seconds of a watch is never dated, and such ones weren't taken
+(`AnIncidentThatEndedUndatedIsTakenOnce`).

@@ -446,6 +446,19 @@ TEST_F(IncidentsTest, AGatewayTakesWhatALostCellHidOnceThatHasEnded) {
   EXPECT_TRUE(std::ranges::is_permutation(list(), whole)) << list();
 }
 
+TEST_F(IncidentsTest, AnIncidentThatEndedUndatedIsTakenOnce) {
+  play(1s, stations_with(Reason::no_frame, {1}));
+  play(6s);
+  const Json before = list();
+  const Bytes others = incidents.stored();
+  incidents.adopt(others);
+  EXPECT_EQ(list(), before);
+  incidents = {};
+  play(1s);
+  for (int times = 0; times < 2; ++times) incidents.adopt(others);
+  EXPECT_EQ(list(), before);
+}
+
 TEST_F(IncidentsTest, ADamagedFileIsRefusedWhole) {
   play(1s, stations_with(Reason::no_frame, {5}));
   const Bytes file = std::exchange(incidents, {}).stored();

@@ -38,7 +38,8 @@ site::Fault fault_in_authorities(const site::Site& site, const std::filesystem::
   const std::string newest = newest_certificate(site.folder);
   if (read_file(site.folder / site::authority_name) == newest) return {};
   // Release 0.2 could leave a key whose change was refused. The authority before that one is still needed.
-  const trust::Holder user = load_holder(users_file);
+  const trust::Holder user =
+      load_holder(users_file.empty() ? site::user_credential(site).holder_file : users_file.string());
   if (!trust::Verifier(newest, site::authority_key_name).signer_of({}, user.certificate_der(), user.sign({})))
     return {};
   return "this folder trusts an authority that has been retired, as a backup may: "

@@ -12,7 +12,8 @@ namespace meridian::operations {
 void renew_authority(changes::Desk& desk, const std::string& note);
 
 // Whether the folder still trusts one that the site has retired. It says what to do about it.
-site::Fault fault_in_authorities(const site::Site& site, const std::filesystem::path& users_file);
+// `users_file` is for a user's certificate other than the folder's own.
+site::Fault fault_in_authorities(const site::Site& site, const std::filesystem::path& users_file = {});
 
 // Refuses while a certificate in force is an older authority's.
 void retire_authorities(changes::Desk& desk, const std::string& note);

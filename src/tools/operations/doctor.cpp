@@ -144,8 +144,7 @@ class Doctor {
     }
     if (site_.history->certificates_before_new_authority)
       note(Severity::warning, "an older authority is still trusted: `meridian authority retire` ends it");
-    if (const site::Fault fault = fault_in_authorities(site_, site::user_credential(site_).holder_file))
-      note(Severity::failure, "{}", *fault);
+    if (const site::Fault fault = fault_in_authorities(site_)) note(Severity::failure, "{}", *fault);
     const std::string authorities = site::authorities_fingerprint(site_);
     for (const auto& [node, answer] : up_) {
       if (answer.value("authorities", authorities) != authorities)

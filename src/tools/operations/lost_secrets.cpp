@@ -91,7 +91,7 @@ site::Fault fault_in_mac_secret(const site::Site& site) {
 }
 
 site::Fault fault_in_secrets(const site::Site& site) {
-  if (site::Fault fault = fault_in_authorities(site, site::user_credential(site).holder_file)) return fault;
+  if (site::Fault fault = fault_in_authorities(site)) return fault;
   if (site::Fault fault = fault_in_mac_secret(site)) return fault;
   const auto [holders, stations] = find_lost_secrets(site);
   if (holders.empty() && stations.empty()) return {};

@@ -17,8 +17,9 @@ void Incidents::adopt(ByteView bytes) {
 Incidents::Incident* Incidents::home_of(const Trouble& trouble, const Member& theirs) {
   for (Incident& incident : incidents_) {
     const auto own = incident.troubles.find(trouble);
-    // One that is undated and older than the watch is for `date` to join to theirs.
-    if (own == incident.troubles.end() || (!own->second.began && *theirs.began + debounce < watched_since_))
+    // One that goes on undated, and is older than the watch, is for `date` to join to theirs.
+    if (own == incident.troubles.end() ||
+        (!own->second.began && tracks_.contains(trouble) && *theirs.began + debounce < watched_since_))
       continue;
     if (own->second.began.value_or(incident.start) <= theirs.last_seen + debounce &&
         *theirs.began <= own->second.last_seen + debounce)
@@ -32,8 +33,10 @@ void Incidents::adopt(const Incident& theirs) {
   const bool has_ended = theirs.last_seen + quiet_span + IncidentFile::save_interval_max < last_sample_;
   Incident* home = nullptr;
   std::map<Trouble, Member> missed;
-  for (const auto& [trouble, member] : theirs.troubles) {
-    if (!member.began) continue;
+  for (auto [trouble, member] : theirs.troubles) {
+    // One that ends in a watch's first seconds is never dated. One that goes on here will be.
+    if (!member.began && tracks_.contains(trouble)) continue;
+    member.began = member.began.value_or(theirs.start);
     if (Incident* known = home_of(trouble, member)) {
       home = known;
       Member& own = known->troubles.at(trouble);
