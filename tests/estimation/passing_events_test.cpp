@@ -119,6 +119,13 @@ TEST_F(Feeder, ABoundHoldsInTheRippleOfALongFilter) {
   EXPECT_EQ(draw(2, 200).status, BusStatus::anchored);
 }
 
+TEST_F(Feeder, DISABLED_ABoundHoldsIfTheFirstTwoFramesLieOnOneCrestOfThatRipple) {
+  sketch_.draft.stations[0].signing = grid::Signing::ed25519;
+  const BusState bus = draw(0.012, 2);
+  PROMISE();
+  EXPECT_FALSE(std::abs(bus.voltage_pu) > bus.bound_pu);
+}
+
 // The load was twice the case's, and a third of the window lay before the trip.
 TEST_F(Feeder, DISABLED_ABoundHoldsInALoneFrameThatReadsLikeTheCase) {
   sketch_.draft.stations[0].signing = grid::Signing::ed25519;

@@ -118,3 +118,15 @@ def test_errors_within_the_standard_get_no_channel_named(lab):
 
 def test_an_open_breaker_outlasts_five_old_disks_in_an_upgrade(lab):
     unit(lab, "replica", "OutlastsFiveOldDisksInAnUpgradeFromTheFirstRelease")
+
+
+def test_a_last_copy_with_nothing_readable_is_a_known_loss(lab):
+    unit(lab, "store", "OfALastCopyWithNothingReadableAreKnown")
+
+
+def test_a_bound_holds_in_a_solvers_first_two_frames_of_a_ripple(lab):
+    unit(lab, "estimation", "ABoundHoldsIfTheFirstTwoFramesLieOnOneCrestOfThatRipple")
+
+
+def test_a_backup_from_before_an_earlier_loss_hides_no_later_one(lab):
+    unit(lab, "store", "AreNotHiddenByABackupFromBeforeAnEarlierLoss")

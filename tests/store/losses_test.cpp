@@ -108,6 +108,25 @@ TEST(Losses, OfBlocksThatNothingProvesAreKnown) {
   expect_loss_known(rig);
 }
 
+TEST(Losses, DISABLED_OfALastCopyWithNothingReadableAreKnown) {
+  Rig rig;
+  rig.shelve_past(2);
+  rig.world.run_for(35s);
+  for (const int store : {0, 1}) Rig::destroy(rig.stores[store]);
+  rig.stores[2]->kill();
+  const auto file = rig.stores[2]->disk().open(Rig::segments_of(rig.stores[2]).front());
+  file->write_at(0, Bytes(file->size()));
+  for (const std::string& name : rig.stores[2]->disk().list()) {
+    if (name.ends_with(".catalogue")) rig.stores[2]->disk().remove(name);
+  }
+  for (const int store : {0, 1, 2}) rig.stores[store]->start();
+  rig.world.run_for(60s);
+  const Rig::Contents contents = rig.read_all();
+  ASSERT_LT(contents.frames.size(), rig.saved().size());
+  PROMISE();
+  EXPECT_FALSE(contents.completeness.complete());
+}
+
 TEST(Losses, OfADamagedBlockAreNotHiddenByADamagedIndex) {
   for (const bool is_cut_short : {false, true}) {
     Rig rig;
@@ -328,6 +347,36 @@ TEST(Losses, OfWhatRepairBroughtToALaterDiskOfARestoredStoreAreKnown) {
   for (const int store : {1, 2, 3}) rig.stores[store]->start();
   ASSERT_TRUE(rig.wait_for("caught_up") && rig.wait_for("repair_done"));
   rig.world.run_for(10s);
+  EXPECT_FALSE(read_the_past(rig).complete());
+}
+
+TEST(Losses, DISABLED_AreNotHiddenByABackupFromBeforeAnEarlierLoss) {
+  Rig rig;
+  rig.shelve_past(3);
+  rig.flow(20s, 60);
+  const auto backup = rig.stores[3]->disk().image();
+  // In the first loss two disks come back, so that the past is whole again.
+  const std::array former{rig.stores[2]->disk().image(), rig.stores[4]->disk().image()};
+  rig.flow(10s, 60);
+  for (const int store : {2, 3, 4}) Rig::destroy(rig.stores[store]);
+  rig.stores[2]->disk().restore(former[0]);
+  rig.stores[4]->disk().restore(former[1]);
+  for (const int store : {2, 3, 4}) rig.stores[store]->start();
+  ASSERT_TRUE(rig.wait_for("caught_up") && rig.wait_for("repair_done"));
+  rig.flow(10s, 60);
+  Rig::destroy(rig.stores[0]);
+  rig.world.run_for(40s);
+  rig.stores[0]->start();
+  ASSERT_TRUE(rig.wait_for("caught_up") && rig.wait_for("repair_done"));
+  for (const int store : {1, 2, 3}) Rig::destroy(rig.stores[store]);
+  rig.stores[3]->disk().restore(backup);
+  for (const int store : {1, 2, 3}) rig.stores[store]->start();
+  ASSERT_TRUE(rig.wait_for("caught_up") && rig.wait_for("repair_done"));
+  rig.world.run_for(10s);
+  const SampleFrame oldest =
+      rig.station(victim).frame(std::get<Slot>(rig.offered.at(2 * Rig::station_count).identity));
+  ASSERT_FALSE(rig.read_all().frames.contains({victim, oldest.slot, oldest.frame}));
+  PROMISE();
   EXPECT_FALSE(read_the_past(rig).complete());
 }
 
