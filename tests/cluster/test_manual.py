@@ -1,5 +1,6 @@
 """What the manual promises of commands and limits that no other test goes through."""
 
+import re
 import struct
 
 from harness import meridian, read_rows, wait_for
@@ -14,14 +15,27 @@ def test_full_stores_stop_no_estimate_and_still_answer_reads(make_cluster):
     cluster.up()
     cluster.simulate()
 
-    def full() -> bool:
-        stores = [node["detail"] for node in cluster.status()["nodes"] if node["role"] == "store"]
-        return sum(store.get("accepting") is False for store in stores) >= 3
+    def full_stores() -> set[str]:
+        nodes = cluster.status()["nodes"]
+        return {node["name"] for node in nodes if node["detail"].get("problem") == "the disk is full"}
 
-    wait_for(full, "three stores to reach their cap")
-    cluster.watch("--buses", "none").next(lambda record: record["counts"]["unobservable"] == 0)
-    assert cluster.run("export", "--from=-5m", "--to=now", check=False).stdout.count("\n") > 1
-    assert cluster.run("doctor", check=False).returncode == 1
+    def answers_while_three_stay_full():
+        """Sealing makes a little room again and again, and the store then logs that it takes writes."""
+        log = cluster.logs / "00-up.log"
+        logged = len(log.read_text())
+        if len(full := full_stores()) < 3:
+            return None
+        watch.next(lambda record: record["counts"]["unobservable"] == 0)
+        export = cluster.run("export", "--from=-5m", "--to=now", check=False)
+        doctor = cluster.run("doctor", check=False)
+        full &= full_stores()
+        full -= set(re.findall(r"(\S+) info: takes writes", log.read_text()[logged:]))
+        return (export, doctor) if len(full) >= 3 else None
+
+    watch = cluster.watch("--buses", "none")
+    export, doctor = wait_for(answers_while_three_stay_full, "three stores to stay at their cap")
+    assert export.stdout.count("\n") > 1
+    assert doctor.returncode == 1 and "takes no writes: the disk is full" in doctor.stdout
 
 
 def test_filters_limits_and_a_site_without_three_stores(make_cluster):

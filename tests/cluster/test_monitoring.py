@@ -8,6 +8,7 @@ import socket
 import subprocess
 import urllib.parse
 import urllib.request
+from datetime import datetime, timezone
 from pathlib import Path
 
 import yaml
@@ -74,6 +75,9 @@ def test_metrics_status_and_doctor_tell_of_silent_and_late_stations(make_cluster
     cluster.up()
     wait_for(lambda: "none of the" in cluster.run("status").stdout, "status to say that all are silent")
     cluster.simulate("--scenario", scenario)
+    # Until it starts all stations send, and the count passes through every number as they connect.
+    starts = wait_for(lambda: re.search(r"the scenario starts at (\S+)", cluster.log_tails()), "the scenario")
+    wait_for(lambda: datetime.now(timezone.utc) > datetime.fromisoformat(starts[1]), "its start")
     summary = f"{len(stations) - 5} of {len(stations)} stations send usable frames"
     wait_for(lambda: summary in cluster.run("status").stdout, "status to count five out")
     assert re.search(f"warning +stations +{summary}; not {silent[0]}, ", cluster.run("doctor").stdout)
