@@ -1,6 +1,6 @@
 # Two tests took a passing state for a lasting one
 
-**Found by** CI, on a commit where both had passed in three earlier runs.
+**Found by** CI, on a commit where both had passed before.
 
 **How it showed.** `test_full_stores_stop_no_estimate_and_still_answer_reads` saw three full stores, and then `doctor` exited with 0.
 `test_metrics_status_and_doctor_tell_of_silent_and_late_stations` saw `status` count 30 of 35 stations, and then `doctor` counted 35.
