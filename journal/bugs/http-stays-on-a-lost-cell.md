@@ -1,6 +1,6 @@
 # An HTTP stream didn't follow its bus out of a lost cell
 
-**Found by** a model testing this round's fixes.
+**Found by** a model testing earlier fixes.
 
 **How it showed.** A cell was lost, and a new model moved its buses to another. An open `/live?buses=` stream gave only skips from then on, while `watch` and new streams had every estimate.
 

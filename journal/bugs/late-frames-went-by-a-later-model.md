@@ -1,6 +1,6 @@
 # Frames that came late went by a later model
 
-**Found by** a model testing the round's fixes.
+**Found by** a model testing earlier fixes.
 
 **How it showed.** Two plain devices swapped stations while their link was congested. About half of each station's frames from the 4 s before were the other device's, with no remark.
 

@@ -8,7 +8,7 @@
 
 **Test.** `SickStore.WithoutRoomForItsCopiesLeavesThemToTheNext`.
 
-**What is left.** Stores fill up in the order in which they come to the shards, so copies that would fit can still be left out: at 75% full, `Repair.DISABLED_RestoresThreeCopiesWhileTheyFit` ends with 124 frames short.
+**What is left.** Stores fill up in the order in which they come to the shards, so copies that would fit could still be left out. That is [fixed since](copies-that-fit-left-out.md).
 The last tenth of each store stays with live frames. Giving it to repair would trade a third copy of the past for all new frames.
 
 **Cost.** None measured.

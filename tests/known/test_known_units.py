@@ -40,6 +40,14 @@ def test_a_concentrators_secret_keeps_no_mac_frame_out(lab):
     unit(lab, "concentrator", "AForgerWithAConcentratorsSecretKeepsNoMacFrameOut")
 
 
+def test_a_loss_is_not_hidden_by_backfill_that_only_new_disks_have(lab):
+    unit(lab, "store", "AreNotHiddenByBackfillThatOnlyNewDisksHave")
+
+
+def test_integer_copies_under_two_kinds_of_configuration_are_one_frame(lab):
+    unit(lab, "replica", "IntegerCopiesAreOneFrameThoughTwoKindsRoundTheirScaleApart")
+
+
 def test_a_third_store_restarts_while_two_are_gone(lab):
     unit(lab, "store", "AThirdStoreRestartsWhileTwoAreGone")
 

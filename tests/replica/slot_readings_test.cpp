@@ -6,6 +6,7 @@
 #include "replica/gather/feed.hpp"
 #include "replica/solve/area_frequencies.hpp"
 #include "site/in_memory.hpp"
+#include "support/known.hpp"
 #include "world/cluster/tiny_grid.hpp"
 
 namespace meridian::estimator {
@@ -74,6 +75,26 @@ TEST_F(SlotReadingsTest, ACopyUnderAnotherConfigurationIsARivalOnlyIfItReadsOthe
   std::swap(stream.pmus[0].phasors[1], stream.pmus[0].phasors[2]);
   offer(9);
   EXPECT_EQ(seen().rivals.size(), 1U);
+}
+
+TEST_F(SlotReadingsTest, DISABLED_IntegerCopiesAreOneFrameThoughTwoKindsRoundTheirScaleApart) {
+  world::RingStation device(*model_, plain_station, {});
+  c37118::Configuration stream = device.configuration->parsed;
+  stream.pmus[0].format.float_phasors = false;
+  for (c37118::PhasorChannel& phasor : stream.pmus[0].phasors) phasor.scale = 300'000.0 / 32'767;
+  const StationId id = device.configuration->station;
+  device.configuration = frames::parse_configuration(id, encode_configuration(stream));
+  const Bytes frame = device.frame(slot, slot);
+  for (NodeId via = 7; const auto kind : {c37118::FrameType::cfg2, c37118::FrameType::cfg3}) {
+    stream.type = kind;
+    const auto configuration = frames::parse_configuration(id, encode_configuration(stream));
+    const wire::FrameRecord record{id, slot, configuration->tag, 0, frame};
+    readings_.add(plain_station, frames::Decoder(configuration, *model_, {}), record,
+                  Fingerprinter(1, 2).of(record), via++);
+  }
+  ASSERT_LT(error_of(plain_station), 1e-3);
+  PROMISE();
+  EXPECT_TRUE(seen().rivals.empty());
 }
 
 TEST_F(SlotReadingsTest, AFloodOfRivalsLeavesRoomForTheOtherPath) {

@@ -159,6 +159,26 @@ TEST(Losses, AreNotHiddenByBackfill) {
   }
 }
 
+TEST(Losses, DISABLED_AreNotHiddenByBackfillThatOnlyNewDisksHave) {
+  Rig rig;
+  rig.shelve_past(1);
+  for (const int store : {0, 1}) Rig::destroy(rig.stores[store]);
+  rig.stores[2]->kill();
+  flip_bit_in_block(rig.stores[2], Rig::segments_of(rig.stores[2]).front());
+  for (const int store : {0, 1}) rig.stores[store]->start();
+  for (const Slot later : {1, 2, 3})
+    rig.offer(0, rig.station(victim).frame(std::get<Slot>(rig.offered.front().identity) + later),
+              archive::Urgency::backfill);
+  ASSERT_TRUE(rig.wait_all_saved());
+  rig.world.run_for(20s);
+  rig.stores[2]->start();
+  rig.world.run_for(90s);
+  const Rig::Contents contents = rig.read_all();
+  ASSERT_LT(contents.frames.size(), rig.saved().size());
+  PROMISE();
+  EXPECT_FALSE(contents.completeness.complete());
+}
+
 void start_with_empty_disks(Rig& rig, std::size_t count) {
   for (SimulatedHost* store : std::span(rig.stores).first(count)) Rig::destroy(store);
   for (SimulatedHost* store : std::span(rig.stores).first(count)) store->start();
