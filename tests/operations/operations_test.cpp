@@ -129,6 +129,32 @@ TEST(Rebalance, ANewConcentratorTakesItsShareAndOldPathsStayListed) {
   EXPECT_EQ(site::fault_in(after, site), std::nullopt);
 }
 
+TEST(Rebalance, NoConcentratorLeavesAListWhileItIsInTheSite) {
+  site::Site site = laid_out(9, {.concentrators = 4, .gateways = 3});
+  grid::Model model = grid::place_stations(grid::generate_network(400, 1));
+  assign_paths(model, site);
+  const auto expect_kept = [&](const grid::Model& before) {
+    for (std::size_t i = 0; i < model.stations.size(); ++i) {
+      for (const std::string& name : before.stations[i].concentrators)
+        ASSERT_EQ(std::ranges::count(model.stations[i].concentrators, name), 1) << name << ", station " << i;
+    }
+    EXPECT_EQ(site::fault_in(model, site), std::nullopt);
+  };
+  for (int number = 5; number < 9; ++number) {
+    site.nodes.push_back({static_cast<NodeId>(100 + number), site::node_name(Role::concentrator, number),
+                          Role::concentrator, fmt::format("new{}", number),
+                          number == 8 ? "far" : site.nodes.front().zone});
+    const grid::Model before = model;
+    add_to_paths(model, site, site.nodes.back());
+    expect_kept(before);
+  }
+  std::erase_if(site.nodes, [](const site::NodeSpec& node) { return node.name == "concentrator-2"; });
+  for (grid::Station& station : model.stations) std::erase(station.concentrators, "concentrator-2");
+  const grid::Model before = model;
+  assign_paths(model, site, true);
+  expect_kept(before);
+}
+
 TEST(ModelDifference, NamesWhatChanged) {
   const grid::ModelPtr before = small_site().models.front().model;
   grid::Model after = *before;

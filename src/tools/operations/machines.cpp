@@ -196,7 +196,8 @@ void assign_paths(grid::Model& model, const site::Site& site, bool may_reorder) 
     };
     const auto second = std::ranges::max_element(candidates, {}, distance);
     if (!std::get<0>(distance(*second))) continue;
-    if (std::erase(list, *second) == 0) list.pop_back();
+    // Only a spare that was added just now makes way, as the station may be sending to any other.
+    if (std::erase(list, *second) == 0 && list.size() > chosen_by_user[i]) list.pop_back();
     list.insert(list.begin() + 1, *second);
   }
   for (const auto& [station, leader] : followers) {

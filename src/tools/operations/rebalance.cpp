@@ -10,8 +10,6 @@
 namespace meridian::operations {
 namespace {
 
-constexpr std::size_t listed_concentrators_max = 4;
-
 // In how many shards each store is among the first `ranks`.
 std::map<NodeId, int> store_loads(const std::vector<site::Shard>& shards, std::size_t ranks) {
   std::map<NodeId, int> loads;
@@ -181,7 +179,6 @@ void add_to_paths(grid::Model& model, const site::Site& site, const site::NodeSp
     const std::vector<std::string> before = list;
     const std::string displaced = std::exchange(list[path], concentrator.name);
     list.insert(list.begin() + station->paths, displaced);
-    list.resize(std::min(list.size(), listed_concentrators_max));
     ++taken;
     for (grid::Station* mate : mates[station]) {
       if (mate->concentrators != before) continue;

@@ -19,7 +19,8 @@ std::vector<site::SetShard> shards_without(const site::Site& site, const site::N
 std::vector<site::SetShard> shards_spread(const site::Site& site);
 
 // The new concentrator takes its share of paths from the busiest. Those stay on the stations' lists as
-// spares, so a station that hasn't heard of the change is still heard itself.
+// spares, and nothing leaves a list: a concentrator hears only the stations that list it, and a device that
+// sends unasked, or an agent with an older bundle, goes on sending where it did.
 void add_to_paths(grid::Model& model, const site::Site& site, const site::NodeSpec& concentrator);
 
 }  // namespace meridian::operations
