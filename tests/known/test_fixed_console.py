@@ -188,3 +188,24 @@ def test_history_keeps_a_frequency_contested_through_one_cells_correction(lab):
     browser.run("location.hash = arguments[0]", "#history=" + iso(moment).replace("+00:00", "Z"))
     browser.wait_text("#difference", "o")
     promise("contested" in browser.text("#frequencies").lower(), browser.text("#frequencies"))
+
+
+def test_an_incident_outlasts_a_time_with_no_estimates(lab):
+    site = lab.wired(apart=[1]).begin()
+    api, most = Api(site, token=operator_token(site)), site.role("estimator")[:3]
+
+    def ones():
+        return [one for one in going_on(api) if one["stations"] == [1] and one["kind"] == "link"]
+
+    site.meters[1].silent = True
+    incident = wait_for(ones, "an incident")[0]["id"]
+    assert api.change(action="acknowledge", incident=incident, note="a crew is on its way").status == 200
+    wait_for(lambda: any("acknowledged" in one for one in ones()), "the acknowledgement")
+    for name in most:
+        site.pause(name)
+    time.sleep(9)
+    for name in most:
+        site.resume(name)
+    resumed = time.time()
+    wait_for(lambda: any(time_of({"time": one["last_seen"]}) > resumed for one in ones()), "it to go on")
+    promise(soon(lambda: any("acknowledged" in one for one in ones()), 40), "it is new, and unacknowledged")

@@ -511,5 +511,22 @@ TEST_F(IncidentsTest, TheListIsBounded) {
   EXPECT_EQ(list().size(), Incidents::kept_max);
 }
 
+TEST(Outages, ALookIntoOneTakesTheEstimateBeforeIt) {
+  int reads = 0;
+  const auto is_estimated = [&](Slot slot) {
+    ++reads;
+    return (slot >= 9000 && slot <= 9500 && slot != 9100) || slot >= 10700;
+  };
+  Outages outages(5000);
+  EXPECT_EQ(outages.last_estimated(10700, is_estimated), 10700);
+  EXPECT_EQ(outages.last_estimated(10699, is_estimated), 9500);
+  EXPECT_EQ(outages.last_estimated(9100, is_estimated), 9099);
+  EXPECT_EQ(outages.last_estimated(8999, is_estimated), 8999);
+  reads = 0;
+  EXPECT_EQ(outages.last_estimated(9501, is_estimated), 9500);
+  EXPECT_EQ(outages.last_estimated(8000, is_estimated), 8000);
+  EXPECT_EQ(reads, 0);
+}
+
 }  // namespace
 }  // namespace meridian::web

@@ -1,5 +1,7 @@
 #include "web/onsets.hpp"
 
+#include <numeric>
+
 #include "archive/reader/reader.hpp"
 #include "base/log.hpp"
 #include "gateway/retelling.hpp"
@@ -18,6 +20,7 @@ constexpr Duration step_min = 500ms;
 constexpr Duration age_max = 24h * 1000;
 constexpr int looks_max = 2000;  // Past it, onsets are only as exact as the steps back.
 constexpr Duration retry_interval = 5s;
+constexpr Duration outage_max = 24h;  // A longer time with no estimates ends every incident.
 
 struct Search {
   // Takes those out of `troubles` that were named in the quiet span up to `time`, and after `floor`.
@@ -61,10 +64,13 @@ struct Search {
   int looks = 0;
 };
 
-Troubles read_troubles(archive::ArchiveReader& reader, Slot slot) {
+// Nothing if no estimate was made for the timestamp.
+std::optional<Troubles> read_troubles(archive::ArchiveReader& reader, Slot slot) {
   const site::SitePtr site = reader.site();
   Troubles named;
+  bool is_estimated = false;
   gateway::Retelling retelling(*site, {}, [&](const client::Estimate& estimate, const grid::ModelPtr&) {
+    is_estimated = true;
     for (const wire::NamedFinding& finding : estimate.findings) {
       if (const auto trouble = Incidents::trouble_of(finding)) named.insert(*trouble);
     }
@@ -74,15 +80,38 @@ Troubles read_troubles(archive::ArchiveReader& reader, Slot slot) {
         if (version == 1 && !retelling.add(record)) throw Error("an estimate's model is unknown");
       });
   retelling.finish();
-  read.doubts.erase(archive::Completeness::deleted);  // The search ends where the archive does.
+  // The search ends where the archive does.
+  if (read.doubts.erase(archive::Completeness::deleted) > 0) is_estimated = true;
   // Waiting wouldn't make those known.
   std::erase_if(read.doubts,
                 [](const std::string& doubt) { return doubt.starts_with(archive::Completeness::unknown); });
   if (named.empty() && !read.complete()) throw Error("{}", *read.doubts.begin());
-  return named;
+  return is_estimated ? std::optional(named) : std::nullopt;
 }
 
 }  // namespace
+
+Slot Outages::last_estimated(Slot slot, const std::function<bool(Slot)>& is_estimated) {
+  const auto known = found_.lower_bound(slot);
+  if (known != found_.end() && slot > known->second.after)
+    return known->second.ends_all ? slot : known->second.after;
+  if (is_estimated(slot)) return slot;
+  Slot dark = slot;
+  Slot step = 1;
+  for (; !is_estimated(dark - step); step = 1 + (slot - dark) / 8) {
+    dark -= step;
+    if (slot - dark < longest_) continue;
+    found_[slot] = {dark - 1, true};
+    return slot;
+  }
+  Slot lit = dark - step;
+  while (dark - lit > 1) {
+    const Slot middle = std::midpoint(lit, dark);
+    (is_estimated(middle) ? lit : dark) = middle;
+  }
+  found_[slot] = {lit, false};
+  return lit;
+}
 
 Incidents::Onsets find_onsets(const Incidents::Undated& undated, const Look& look) {
   Search search{look};
@@ -127,15 +156,22 @@ void OnsetFinder::poll(const site::SitePtr& site) {
 Incidents::Onsets OnsetFinder::search(const site::SitePtr& site, const Incidents::Undated& undated) const {
   archive::ArchiveReader reader(site, archive::dial_with(site, credential_));
   const SlotRate rate = site->settings.rate;
+  Outages outages(rate.slots_in(outage_max));
   Incidents::Onsets onsets = find_onsets(undated, [&](Instant time) {
-    if (stopping_) throw Error("the gateway is stopping");
-    const grid::Model& model = *site->ready_model_at(time);
-    std::map<Slot, Troubles> by_slot;
-    const auto is_named = [&](const Incidents::Trouble& trouble, Slot slot) {
+    std::map<Slot, std::optional<Troubles>> by_slot;
+    const auto named_at = [&](Slot slot) -> const std::optional<Troubles>& {
+      if (stopping_) throw Error("the gateway is stopping");
       const auto [there, is_new] = by_slot.try_emplace(slot);
       if (is_new) there->second = read_troubles(reader, slot);
-      return there->second.contains(trouble);
+      return there->second;
     };
+    const auto is_named = [&](const Incidents::Trouble& trouble, Slot slot) {
+      const std::optional<Troubles>& named = named_at(slot);
+      return named && named->contains(trouble);
+    };
+    time = rate.time_of(
+        outages.last_estimated(rate.nearest(time), [&](Slot slot) { return named_at(slot).has_value(); }));
+    const grid::Model& model = *site->ready_model_at(time);
     // As in SlowStations, a slower station's last two frames must both show it.
     const auto is_going = [&](const Incidents::Trouble& trouble) {
       const grid::StationIndex index = model.find_station(trouble.station);

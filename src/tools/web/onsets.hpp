@@ -17,6 +17,26 @@ using Look = std::function<Incidents::Troubles(Instant)>;
 // further each time and then bisects, so it can miss a recovery shorter than an eighth of its own age.
 Incidents::Onsets find_onsets(const Incidents::Undated& undated, const Look& look);
 
+// A time with no estimates is no sign that troubles are over, so a look into one takes the estimate before
+// it.
+class Outages {
+ public:
+  explicit Outages(Slot longest) : longest_(longest) {}
+
+  // The last slot up to this one that has an estimate, or this one if none of the `longest` before it has. It
+  // too steps back an eighth further each time, so it can take two outages that are close for one.
+  Slot last_estimated(Slot slot, const std::function<bool(Slot)>& is_estimated);
+
+ private:
+  struct Outage {
+    Slot after = 0;
+    bool ends_all = false;  // It is longer than `longest`.
+  };
+
+  Slot longest_;
+  std::map<Slot, Outage> found_;  // By the last of its slots that was asked for.
+};
+
 // Dates the incidents' troubles from the archive, on a thread of its own.
 class OnsetFinder {
  public:
