@@ -13,6 +13,6 @@ A store that has stood still notes nothing until its links have been tested.
 
 **What failed.** A note that lagged by 15 s and was written every 10 s doubted more than `History.MarksWhatAPowerCutEverywhereMayHaveCost` allows.
 
-**What is left.** A correction that is made over 9 s after its timestamp can be missed, if it has waited under 2 s when the accounts end, and newer estimates are saved after that.
+**What is left.** A correction that is made over 9 s after its timestamp can be missed, if it has waited under 2 s when the accounts end, and newer estimates are saved after that. That is [fixed since](late-correction-missing-untold.md).
 
 **Cost.** Two more syncs a second at each store. If no store has the note, all of history is in doubt until three estimators are up.

@@ -288,6 +288,31 @@ TEST_F(History, SaysThatItLacksWhatWaitsAtReplicasThatTheStoresDoNotHear) {
   }
 }
 
+// The last corrections have waited for under 2 s when the stores stop hearing of them.
+TEST_F(History, SaysThatItLacksLateCorrectionsThatHadJustBegunToWait) {
+  start();
+  cluster_->with(Role::station)[2]->lag = 9s;
+  run_for(15s);
+  const std::vector<SimulatedHost*> replicas = cluster_->with(Role::estimator);
+  for (SimulatedHost* store : cluster_->with(Role::store)) store->disk().full = true;
+  const Slot full = cluster_->present();
+  run_for(1900ms);
+  for (SimulatedHost* replica : std::span(replicas).first(2)) replica->cut_power();
+  for (SimulatedHost* replica : std::span(replicas).first(2)) replica->disk().restore({});
+  for (SimulatedHost* replica : std::span(replicas).last(3)) {
+    for (SimulatedHost* store : cluster_->with(Role::store)) {
+      cluster_->world.cut(*replica, *store);
+      cluster_->world.cut(*store, *replica);
+    }
+  }
+  run_for(3s);
+  for (SimulatedHost* store : cluster_->with(Role::store)) store->disk().full = false;
+  for (SimulatedHost* replica : std::span(replicas).first(2)) replica->start();
+  run_for(8s);
+  EXPECT_GT(expect_each_loss_told(full - 8 * 60), 0U);
+  expect_whole(from_, from_ + 60);
+}
+
 TEST_F(History, KeepsOnDiskWhatDoesNotFitInMemory) {
   start();
   all(Role::store, &SimulatedHost::kill);

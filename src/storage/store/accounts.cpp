@@ -7,8 +7,8 @@ namespace {
 
 const char* const file_name = "accounted";
 constexpr std::uint8_t current_format = 1;
-// For the last version to be made, and for a silent link to be closed.
-constexpr Duration accounts_lag = archive::versions_made_within + 1s;
+// For the last version to be made, for the next account to name it, and for a silent link to be closed.
+constexpr Duration accounts_lag = archive::versions_made_within + 500ms + 1s;
 // After this store has stood still, its links may be dead, or have news waiting.
 constexpr Duration stall_least = 1s;
 constexpr Duration links_tested_within = 3s;

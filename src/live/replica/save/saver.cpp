@@ -291,8 +291,10 @@ void Saver::give_account() {
     overdue.push_back({{parked->first - rate.slots_in(agreement::voting_window),
                         parked->second + rate.slots_in(on_disk_within)}});
   }
+  // The stores take older timestamps for whole unless they hear of them, however new the version.
+  const Slot all_made_through = member_.slot_at(-archive::versions_made_within);
   for (const auto& [subject, waiting] : waiting_) {
-    if (waiting.overdue_at > member_.watch().steady()) continue;
+    if (waiting.overdue_at > member_.watch().steady() && subject.slot > all_made_through) continue;
     if (overdue.size() < archive::account_gaps_max) {
       overdue.push_back(subject.as_gap());
     } else {
