@@ -12,9 +12,9 @@ What it copies while it is known to be a backup is told afterwards, or its own c
 **Considered.** Keeping gains in the sightings alone. A replacement disk copies everything, and its sighting would overwrite the former disk's before that came back.
 
 **What failed.** A model testing this fix found that gains went by disk alone, so a backup from before a replacement still vouched for the later disk. A disk that replaces another, outside a loss, now voids the store's earlier backups;
-`Losses.OfWhatRepairBroughtToALaterDiskOfARestoredStoreAreKnown` fails without that. One backup from before two separate losses of three disks is still trusted for the second.
+`Losses.OfWhatRepairBroughtToALaterDiskOfARestoredStoreAreKnown` fails without that. One backup from before two separate losses of three disks was still trusted for the second, which is [fixed since](backup-outlived-two-losses.md).
 
-It also found the fix's price, which is a known issue. A store that is off for over 15 s has the others copy its whole history, so their earlier backups shorten nothing, though it came back and they gave those copies up. A restart of all five did the same, probably as they then copy stand-ins' parts.
+It also found the fix's price, which is [fixed since](outage-spoilt-backups.md). A store that is off for over 15 s has the others copy its whole history, so their earlier backups shorten nothing, though it came back and they gave those copies up. A restart of all five did the same, probably as they then copy stand-ins' parts.
 A gain matters only if a store outside the loss has lost or given up the same shard's blocks since. That takes gains and drops for each shard, in one order across stores, and wasn't built. The doubt is the safe error.
 
 **Tests.** `Losses.OfWhatRepairBroughtAfterABackupAreKnown` and `Losses.OfBackfillAfterBackupsAreKnown`; both fail without the fix.

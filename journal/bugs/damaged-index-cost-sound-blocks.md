@@ -12,4 +12,4 @@
 
 **Tests.** `Losses.AreNotMadeOfSoundBlocksWhoseIndexIsDamaged` and `Losses.OfBlocksThatNothingProvesAreKnown` fail without the fix. `Losses.OfADamagedBlockAreNotHiddenByADamagedIndex` guards against serving a bad block, and passes without it too.
 
-**What is left.** It is all or nothing: one bad block beside a bad index costs the segment. A fingerprint doesn't cover a frame's delay and concentrator. A last copy with no readable block and no catalogue is still written off untold.
+**What is left.** It is all or nothing: one bad block beside a bad index costs the segment. A fingerprint doesn't cover a frame's delay and concentrator. A last copy with no readable block and no catalogue was still written off untold, which is [fixed since](third-fault-written-off.md).

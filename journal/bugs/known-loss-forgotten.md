@@ -13,8 +13,8 @@ and those wait up to 3 s before they call themselves caught up.
 
 **Considered.** Having stores that catch up beside damage inherit the mark. After a total power cut all five would, and they would then keep each other from ever clearing it.
 
-**What it doesn't do.** Size is evidence and not proof: if backfill has reached only the two new disks, their block may be larger and still lack frames. A lost index tells only which shards had
-anything. Three disks that are replaced at once leave nobody who knows. A loss that 0.2 has already written off or hidden isn't found. Before the upgrade is finished, only the one store knows.
+**What it doesn't do.** Size is evidence and not proof, and a lost index tells only which shards had anything: [fixed since](third-fault-written-off.md).
+Three disks that are replaced at once leave nobody who knows. A loss that 0.2 has already written off or hidden isn't found. Before the upgrade is finished, only the one store knows.
 
 **Tests.** `Losses.*` in tests/store/losses_test.cpp.
 

@@ -40,10 +40,6 @@ def test_a_concentrators_secret_keeps_no_mac_frame_out(lab):
     unit(lab, "concentrator", "AForgerWithAConcentratorsSecretKeepsNoMacFrameOut")
 
 
-def test_a_loss_is_not_hidden_by_backfill_that_only_new_disks_have(lab):
-    unit(lab, "store", "AreNotHiddenByBackfillThatOnlyNewDisksHave")
-
-
 def test_integer_copies_under_two_kinds_of_configuration_are_one_frame(lab):
     unit(lab, "replica", "IntegerCopiesAreOneFrameThoughTwoKindsRoundTheirScaleApart")
 
@@ -54,10 +50,6 @@ def test_a_third_store_restarts_while_two_are_gone(lab):
 
 def test_a_power_cut_just_after_a_disk_has_caught_up_is_no_loss(lab):
     unit(lab, "store", "AreNotSeenAfterAPowerCutJustAsAnEstimatorTellsOfAnOldDisk")
-
-
-def test_a_store_that_was_switched_off_spoils_no_backup(lab):
-    unit(lab, "store", "DoNotReachBeforeTheBackupsForAStoreThatWasOnlySwitchedOff")
 
 
 def test_starved_stores_catch_up_after_a_power_cut(lab):
@@ -128,13 +120,5 @@ def test_an_open_breaker_outlasts_five_old_disks_in_an_upgrade(lab):
     unit(lab, "replica", "OutlastsFiveOldDisksInAnUpgradeFromTheFirstRelease")
 
 
-def test_a_last_copy_with_nothing_readable_is_a_known_loss(lab):
-    unit(lab, "store", "OfALastCopyWithNothingReadableAreKnown")
-
-
 def test_a_bound_holds_in_a_solvers_first_two_frames_of_a_ripple(lab):
     unit(lab, "estimation", "ABoundHoldsIfTheFirstTwoFramesLieOnOneCrestOfThatRipple")
-
-
-def test_a_backup_from_before_an_earlier_loss_hides_no_later_one(lab):
-    unit(lab, "store", "AreNotHiddenByABackupFromBeforeAnEarlierLoss")

@@ -108,23 +108,61 @@ TEST(Losses, OfBlocksThatNothingProvesAreKnown) {
   expect_loss_known(rig);
 }
 
-TEST(Losses, DISABLED_OfALastCopyWithNothingReadableAreKnown) {
+// Of a store that is down.
+void blank_first_segment_and_catalogue(SimulatedHost* store) {
+  const auto file = store->disk().open(Rig::segments_of(store).front());
+  file->write_at(0, Bytes(file->size()));
+  for (const std::string& name : store->disk().list()) {
+    if (name.ends_with(".catalogue")) store->disk().remove(name);
+  }
+}
+
+TEST(Losses, OfALastCopyWithNothingReadableAreKnown) {
   Rig rig;
   rig.shelve_past(2);
   rig.world.run_for(35s);
   for (const int store : {0, 1}) Rig::destroy(rig.stores[store]);
   rig.stores[2]->kill();
-  const auto file = rig.stores[2]->disk().open(Rig::segments_of(rig.stores[2]).front());
-  file->write_at(0, Bytes(file->size()));
-  for (const std::string& name : rig.stores[2]->disk().list()) {
-    if (name.ends_with(".catalogue")) rig.stores[2]->disk().remove(name);
-  }
+  blank_first_segment_and_catalogue(rig.stores[2]);
   for (const int store : {0, 1, 2}) rig.stores[store]->start();
   rig.world.run_for(60s);
-  const Rig::Contents contents = rig.read_all();
-  ASSERT_LT(contents.frames.size(), rig.saved().size());
-  PROMISE();
-  EXPECT_FALSE(contents.completeness.complete());
+  expect_loss_known(rig);
+}
+
+// Only the victim sends, so the other shards have nothing anywhere.
+void save_a_frame_of_the_victim(Rig& rig, Slot slot) {
+  rig.offer(0, rig.station(victim).frame(slot), archive::Urgency::backfill);
+  EXPECT_TRUE(rig.wait_all_saved());
+  rig.world.run_for(40s);
+}
+
+TEST(Losses, AreNotMadeOfASegmentWithNothingReadableBesideOneNewDisk) {
+  Rig rig;
+  save_a_frame_of_the_victim(rig, rig.first_slot - 10'000);
+  for (SimulatedHost* store : rig.stores) store->cut_power();
+  Rig::destroy(rig.stores[0]);
+  blank_first_segment_and_catalogue(rig.stores[2]);
+  for (SimulatedHost* store : rig.stores) store->start();
+  ASSERT_TRUE(rig.wait_for("caught_up") && rig.wait_for("three_copies"));
+  rig.expect_exactly_the_saved();
+}
+
+TEST(Losses, OfALastCopyWithNoIndexAreNotHiddenByAStandInsPart) {
+  Rig rig;
+  const Slot slot = archive::first_slot_of(archive::window_of(rig.first_slot) - 20);
+  save_a_frame_of_the_victim(rig, slot);
+  auto part = rig.stores[2]->disk().image();
+  std::erase_if(part, [](const auto& file) { return !file.first.ends_with(".segment"); });
+  save_a_frame_of_the_victim(rig, slot + 1);
+  for (SimulatedHost* store : rig.stores) store->kill();
+  part.merge(rig.stores[3]->disk().image());
+  rig.stores[3]->disk().restore(part);
+  for (const int store : {0, 1}) Rig::destroy(rig.stores[store]);
+  for (const std::string& name : Rig::segments_of(rig.stores[2]))
+    rig.stores[2]->disk().open(name)->truncate(0);
+  for (SimulatedHost* store : rig.stores) store->start();
+  rig.world.run_for(60s);
+  expect_loss_known(rig);
 }
 
 TEST(Losses, OfADamagedBlockAreNotHiddenByADamagedIndex) {
@@ -159,7 +197,7 @@ TEST(Losses, AreNotHiddenByBackfill) {
   }
 }
 
-TEST(Losses, DISABLED_AreNotHiddenByBackfillThatOnlyNewDisksHave) {
+TEST(Losses, AreNotHiddenByBackfillThatOnlyNewDisksHave) {
   Rig rig;
   rig.shelve_past(1);
   for (const int store : {0, 1}) Rig::destroy(rig.stores[store]);
@@ -175,7 +213,6 @@ TEST(Losses, DISABLED_AreNotHiddenByBackfillThatOnlyNewDisksHave) {
   rig.world.run_for(90s);
   const Rig::Contents contents = rig.read_all();
   ASSERT_LT(contents.frames.size(), rig.saved().size());
-  PROMISE();
   EXPECT_FALSE(contents.completeness.complete());
 }
 
@@ -351,6 +388,27 @@ TEST(Losses, OfWhatRepairBroughtAfterABackupAreKnown) {
   }
 }
 
+TEST(Losses, OfWhatRepairBroughtAfterABackupAreKnownInEveryShard) {
+  for (std::size_t shard = 0; shard < 5; ++shard) {
+    Rig rig;
+    const auto member = [&](std::size_t place) { return rig.stores[(shard + place) % rig.stores.size()]; };
+    rig.shelve_past(3);
+    rig.flow(20s, 60);
+    const auto backup = member(3)->disk().image();
+    Rig::destroy(member(0));
+    rig.world.run_for(40s);
+    member(0)->start();
+    ASSERT_TRUE(rig.wait_for("caught_up") && rig.wait_for("three_copies"));
+    for (const int place : {1, 2, 3}) Rig::destroy(member(place));
+    member(3)->disk().restore(backup);
+    for (const int place : {1, 2, 3}) member(place)->start();
+    ASSERT_TRUE(rig.wait_for("caught_up") && rig.wait_for("repair_done"));
+    rig.world.run_for(10s);
+    ASSERT_LT(rig.read_all().frames.size(), rig.saved().size());
+    EXPECT_FALSE(read_the_past(rig).complete()) << shard;
+  }
+}
+
 TEST(Losses, OfWhatRepairBroughtToALaterDiskOfARestoredStoreAreKnown) {
   Rig rig;
   rig.shelve_past(3);
@@ -370,7 +428,7 @@ TEST(Losses, OfWhatRepairBroughtToALaterDiskOfARestoredStoreAreKnown) {
   EXPECT_FALSE(read_the_past(rig).complete());
 }
 
-TEST(Losses, DISABLED_AreNotHiddenByABackupFromBeforeAnEarlierLoss) {
+TEST(Losses, AreNotHiddenByABackupFromBeforeAnEarlierLoss) {
   Rig rig;
   rig.shelve_past(3);
   rig.flow(20s, 60);
@@ -396,28 +454,98 @@ TEST(Losses, DISABLED_AreNotHiddenByABackupFromBeforeAnEarlierLoss) {
   const SampleFrame oldest =
       rig.station(victim).frame(std::get<Slot>(rig.offered.at(2 * Rig::station_count).identity));
   ASSERT_FALSE(rig.read_all().frames.contains({victim, oldest.slot, oldest.frame}));
-  PROMISE();
   EXPECT_FALSE(read_the_past(rig).complete());
 }
 
-TEST(Losses, DISABLED_DoNotReachBeforeTheBackupsForAStoreThatWasOnlySwitchedOff) {
+TEST(Losses, AreNotHiddenByABackupOfADiskThatGaveWayToItsFormerOne) {
   Rig rig;
   rig.shelve_past(3);
   rig.flow(20s, 60);
-  const std::span stores = std::span(rig.stores).last(3);
-  std::map<SimulatedHost*, world::SimulatedDisk::Image> backups;
-  for (SimulatedHost* store : stores) backups[store] = store->disk().image();
-  rig.stores[0]->kill();
+  auto aside = rig.stores[3]->disk().image();
+  const auto put_in = [&](const world::SimulatedDisk::Image& image) {
+    rig.stores[3]->cut_power();
+    rig.stores[3]->disk().restore(image);
+    rig.stores[3]->start();
+    ASSERT_TRUE(rig.wait_for("caught_up") && rig.wait_for("three_copies"));
+    rig.flow(20s, 60);
+  };
+  put_in({});
+  put_in(std::exchange(aside, rig.stores[3]->disk().image()));
+  Rig::destroy(rig.stores[0]);
   rig.world.run_for(40s);
   rig.stores[0]->start();
-  rig.world.run_for(40s);
-  for (SimulatedHost* store : stores) store->cut_power();
-  for (SimulatedHost* store : stores) store->disk().restore(backups[store]);
-  for (SimulatedHost* store : stores) store->start();
+  ASSERT_TRUE(rig.wait_for("caught_up") && rig.wait_for("three_copies"));
+  for (const int store : {1, 2, 3}) Rig::destroy(rig.stores[store]);
+  rig.stores[3]->disk().restore(aside);
+  for (const int store : {1, 2, 3}) rig.stores[store]->start();
   ASSERT_TRUE(rig.wait_for("caught_up") && rig.wait_for("repair_done"));
   rig.world.run_for(10s);
-  PROMISE();
-  EXPECT_TRUE(read_the_past(rig).complete());
+  const SampleFrame oldest =
+      rig.station(victim).frame(std::get<Slot>(rig.offered.at(2 * Rig::station_count).identity));
+  ASSERT_FALSE(rig.read_all().frames.contains({victim, oldest.slot, oldest.frame}));
+  EXPECT_FALSE(read_the_past(rig).complete());
+}
+
+// The first store's absence gives copies to the next three, each in another shard.
+TEST(Losses, DoNotReachBeforeTheBackupsForAStoreThatWasOnlySwitchedOff) {
+  for (const std::size_t first : {1, 2}) {
+    Rig rig;
+    rig.shelve_past(3);
+    rig.flow(20s, 60);
+    const std::span stores = std::span(rig.stores).subspan(first, 3);
+    std::map<SimulatedHost*, world::SimulatedDisk::Image> backups;
+    for (SimulatedHost* store : stores) backups[store] = store->disk().image();
+    rig.stores[0]->kill();
+    rig.world.run_for(40s);
+    rig.stores[0]->start();
+    rig.world.run_for(40s);
+    for (SimulatedHost* store : stores) store->cut_power();
+    for (SimulatedHost* store : stores) store->disk().restore(backups[store]);
+    for (SimulatedHost* store : stores) store->start();
+    ASSERT_TRUE(rig.wait_for("caught_up") && rig.wait_for("repair_done"));
+    rig.world.run_for(10s);
+    EXPECT_TRUE(read_the_past(rig).complete()) << first;
+  }
+}
+
+// Any disk that a store ever had may come back, on any number of stores at once.
+TEST(Losses, AreNeverHiddenAmongBackupsOutagesAndNewDisks) {
+  for (std::uint64_t seed = 1; seed <= seed_count(3); ++seed) {
+    Rig rig(seed);
+    world::Random& random = rig.world.random();
+    rig.estimators[0]->start();
+    rig.shelve_past(3);
+    std::map<SimulatedHost*, std::vector<world::SimulatedDisk::Image>> backups;
+    for (int round = 0; round < 6; ++round) {
+      rig.flow(random.between(3s, 20s), 120);
+      ASSERT_TRUE(rig.wait_all_saved());
+      for (SimulatedHost* store : rig.stores) {
+        if (round == 0 || random.chance(0.4)) backups[store].push_back(store->disk().image());
+      }
+      const double share = random.chance(0.6) ? 0.25 : 0.7;
+      std::vector<SimulatedHost*> hit = rig.stores;
+      std::erase_if(hit, [&](SimulatedHost*) { return !random.chance(share); });
+      for (SimulatedHost* store : hit) {
+        store->cut_power();
+        if (random.chance(0.2)) continue;
+        store->disk().restore(random.chance(0.25) ? world::SimulatedDisk::Image{}
+                                                  : random.pick(backups[store]));
+      }
+      if (hit.size() < 3) rig.world.run_for(25s);
+      for (SimulatedHost* store : hit) store->start();
+      ASSERT_TRUE(rig.wait_for("caught_up") && rig.wait_for("repair_done")) << seed;
+      rig.world.run_for(15s);
+      const std::set<Rig::Identity> present = rig.read_all().frames;
+      std::set<Slot> lacking;
+      for (const Rig::Identity& frame : rig.saved()) {
+        if (!present.contains(frame)) lacking.insert(std::get<Slot>(frame));
+      }
+      for (const Slot slot : lacking) {
+        ASSERT_FALSE(rig.reader().read_frames({slot, slot + 1}, {}, [](auto) {}).complete())
+            << "seed " << seed << ", round " << round << ", slot " << slot - rig.first_slot;
+      }
+    }
+  }
 }
 
 TEST(Losses, OfBackfillAfterBackupsAreKnown) {

@@ -8,7 +8,7 @@ namespace {
 using archive::Gain;
 
 constexpr std::size_t gains_of_a_disk_max = 16;
-constexpr std::size_t gains_max = 100'000;  // Over 6,000 disks.
+constexpr std::size_t gains_max = 100'000;  // Over 1,000 disks in five shards each.
 
 }  // namespace
 
@@ -40,6 +40,14 @@ archive::Window Gains::oldest_since(std::uint64_t disk, std::uint64_t count) con
   const auto steps = std::ranges::equal_range(all, disk, {}, &Gain::disk);
   const auto first = std::ranges::lower_bound(steps, count, {}, &Gain::count);
   return first != steps.end() ? first->window : archive::window_end;
+}
+
+std::vector<archive::Window> Gains::oldest_by_shard(std::uint64_t disk, std::uint64_t count,
+                                                    std::size_t shards) const {
+  std::vector<archive::Window> oldest(shards, oldest_since(disk, count));
+  for (std::size_t shard = 0; shard < shards; ++shard)
+    oldest[shard] = std::min(oldest[shard], oldest_since(part_of(disk, shard), count));
+  return oldest;
 }
 
 }  // namespace meridian::store

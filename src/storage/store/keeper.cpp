@@ -34,9 +34,10 @@ Duration between_clock_savings(Duration retention) {
 
 std::uint64_t less(std::uint64_t have, std::uint64_t need) { return have - std::min(have, need); }
 
-auto shelving(Shelf& shelf, Window window, std::vector<Addition> additions) {
-  return [&shelf, window, additions = std::move(additions)]() mutable {
-    return shelf.add(window, std::move(additions));
+auto shelving(Shelf& shelf, Window window, std::vector<Addition> additions,
+              std::shared_ptr<std::set<std::size_t>> grown = nullptr) {
+  return [&shelf, window, additions = std::move(additions), grown = std::move(grown)]() mutable {
+    return shelf.add(window, std::move(additions), grown.get());
   };
 }
 
@@ -207,7 +208,7 @@ void Keeper::seal_next(Instant now) {
 void Keeper::seal(Window window, bool late) {
   bool& sealing = sealing_[late ? 1 : 0];
   sealing = true;
-  oldest_gained_ = std::min(oldest_gained_, window);
+  growth_.written = std::min(growth_.written, window);
   auto work = shelving(shelf_, window, open_.begin_sealing(window));
   const auto done = [this, window, &sealing](Instant now, const Result<bool>& result) {
     sealing = false;
@@ -229,15 +230,20 @@ void Keeper::seal(Window window, bool late) {
 
 void Keeper::add(Window window, std::vector<Addition> additions,
                  std::function<void(Instant, std::optional<bool>)> done) {
-  lanes_.run_in_order(window, shelving(shelf_, window, std::move(additions)),
-                      [this, window, done = std::move(done)](Instant now, const Result<bool>& result) {
-                        if (result.value.value_or(false)) oldest_gained_ = std::min(oldest_gained_, window);
+  const auto grown = std::make_shared<std::set<std::size_t>>();
+  lanes_.run_in_order(window, shelving(shelf_, window, std::move(additions), grown),
+                      [this, window, grown, done = std::move(done)](Instant now, const Result<bool>& result) {
+                        for (const std::size_t shard : *grown) {
+                          Window& oldest = growth_.copied.try_emplace(shard, window).first->second;
+                          oldest = std::min(oldest, window);
+                        }
                         done(now, outcome_of(result));
                       });
 }
 
-Window Keeper::take_oldest_gained() {
-  return std::min(std::exchange(oldest_gained_, archive::window_end), open_.oldest_unsealed());
+Growth Keeper::take_growth() {
+  growth_.written = std::min(growth_.written, open_.oldest_unsealed());
+  return std::exchange(growth_, {});
 }
 
 void Keeper::judge_damage(Window window, std::uint64_t damage_count, Evidence evidence) {

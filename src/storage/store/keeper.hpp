@@ -2,6 +2,7 @@
 
 #include "store/accounts.hpp"
 #include "store/comparisons.hpp"
+#include "store/gains.hpp"
 #include "store/retention.hpp"
 #include "store/retention_clock.hpp"
 #include "store/shelf_lanes.hpp"
@@ -59,7 +60,7 @@ class Keeper {
   // What is left on the disk, and under the cap if that were a few windows higher.
   [[nodiscard]] std::uint64_t room_past_limits_bytes() const;
   [[nodiscard]] Window newest_at_start() const { return newest_at_start_; }
-  Window take_oldest_gained();  // Of the windows that have had new items since the last call.
+  Growth take_growth();  // Since the last call.
   RetentionClock& clock() { return clock_; }
   // What a store with a new disk should start from.
   [[nodiscard]] std::optional<Instant> retention_time() const;
@@ -124,7 +125,7 @@ class Keeper {
   archive::Deadline next_second_look_;
   archive::Deadline next_comparisons_saving_;
   archive::Deadline next_accounts_saving_;
-  Window oldest_gained_ = archive::window_end;
+  Growth growth_;
   Window first_taken_ = 0;
   Window scrub_from_ = 0;
   Window scrub_until_ = 0;

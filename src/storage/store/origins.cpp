@@ -43,6 +43,29 @@ archive::Sighting take_step(NodeId store, Origin& origin) {
 
 }  // namespace
 
+const Voucher* Wipe::voucher_of(NodeId store) const {
+  const auto found = std::ranges::find(vouchers, store, &Voucher::store);
+  return found != vouchers.end() ? &*found : nullptr;
+}
+
+// A saved item had three copies, so it is gone only if three of these stores held it and none has brought it
+// back. Each of the three has then no voucher, or was given the item after its backup.
+archive::Window Wipe::lost_from(std::size_t shards) const {
+  archive::Window from = until;
+  for (const Voucher& voucher : vouchers) from = std::min(from, voucher.whole_until);
+  for (std::size_t shard = 0; shard < shards; ++shard) {
+    std::vector<archive::Window> lack_from;
+    for (const NodeId store : stores) {
+      const Voucher* voucher = voucher_of(store);
+      lack_from.push_back(
+          voucher != nullptr && shard < voucher->gained_from.size() ? voucher->gained_from[shard] : 0);
+    }
+    std::ranges::sort(lack_from);
+    from = std::min(from, lack_from.at(archive::copies - 1));
+  }
+  return std::max<archive::Window>(from, 0);
+}
+
 Origins::Origins(node::Host& host, const site::SitePtr& site)
     : host_(host),
       site_(site),
@@ -67,8 +90,8 @@ void Origins::load() {
         own_.has_caught_up = own_.was_behind_earlier = false;
         heard_at_start_ = {{}, own_.heard_whole_until, own_.heard_count};
         std::erase_if(own_.steps, [&](const archive::Sighting& step) { return step.count != own_.count; });
-        for (const Wipe& wipe : own_.wipes) causes_at_start_.insert(wipe.cause);
-        for (const Outlasted& kept : own_.outlasted) causes_at_start_.erase(kept.wipe.cause);
+        for (const Wipe& wipe : own_.wipes) wipes_at_start_.insert(wipe.id);
+        for (const Outlasted& kept : own_.outlasted) wipes_at_start_.erase(kept.wipe.id);
         at_start_ =
             own_.outlasted.empty() ? Outlasted{{}, own_.whole_until, own_.count} : own_.outlasted.front();
         is_loaded_ = true;
@@ -82,7 +105,7 @@ void Origins::load() {
       });
 }
 
-void Origins::on_tick(Instant now, bool is_caught_up, archive::Window oldest_gained) {
+void Origins::on_tick(Instant now, bool is_caught_up, const Growth& growth) {
   if (is_caught_up && !own_.has_caught_up) {
     judge(now);
     caught_up_at_ = now;
@@ -91,14 +114,17 @@ void Origins::on_tick(Instant now, bool is_caught_up, archive::Window oldest_gai
       if (!origin.has_caught_up) caught_up_beside_.insert(origin.run);
       if (own_.is_new) own_.began_with.push_back(origin.disk);
     }
-    // What this disk gains, the store's earlier ones lack. After a loss, one of those may yet come back.
-    if (own_.started_behind && own_.count_at_start == 0 && !is_one_of_three_)
-      own_.gains.add({host_.self(), highest_heard_ + sightings_trail_by, 0});
+    if (own_.started_behind && own_.count_at_start == 0 && !is_one_of_three_) note_replacement(0);
     own_.has_caught_up = true;
     own_.is_new = false;
     on_news();
   }
-  note_gain(oldest_gained);
+  // After a loss an earlier disk may yet come back, and speak for that loss.
+  if (own_.has_caught_up && own_.started_behind && !has_noted_replacement_ &&
+      (at_start_.count == 0 ||
+       own_.gains.oldest_since(host_.self(), own_.count_at_start) < archive::window_end))
+    note_replacement(end_of_loss_at(now));
+  note_growth(growth);
   tell();
   if (site_->allows(site::Release::v0_3) && host_.steady_time() >= next_count_at_) is_saved_ = false;
   if (is_busy_ || (is_loaded_ && is_saved_) || host_.steady_time() < next_try_at_) return;
@@ -127,6 +153,8 @@ void Origins::save(Instant now) {
   }
   if (reached) {
     reached->gains = own_.gains.of(own_.disk);
+    for (std::size_t shard = 0; shard < site_->shards.size(); ++shard)
+      std::ranges::copy(own_.gains.of(Gains::part_of(own_.disk, shard)), std::back_inserter(reached->gains));
     std::ranges::copy(own_.gains.of(host_.self()), std::back_inserter(reached->gains));
     next_count_at_ = host_.steady_time() + between_counts;
   }
@@ -156,13 +184,27 @@ void Origins::save(Instant now) {
       });
 }
 
-void Origins::note_gain(archive::Window window) {
-  if (window < own_.whole_until) own_.untold_gain = std::min(own_.untold_gain, window);
-  if ((own_.started_behind && !own_.has_caught_up) || !own_.outlasted.empty()) return;
-  // The next count may be on the disk already.
-  if (!own_.gains.add({own_.disk, own_.count + 1, std::exchange(own_.untold_gain, archive::window_end)}))
-    return;
-  for (auto& [store, told] : told_) told = false;
+// What this disk gains, the store's earlier ones lack.
+void Origins::note_replacement(archive::Window losses_until) {
+  has_noted_replacement_ = true;
+  if (own_.gains.add({host_.self(), highest_heard_ + sightings_trail_by, losses_until})) on_news();
+}
+
+void Origins::note_growth(const Growth& growth) {
+  const bool may_tell = (!own_.started_behind || own_.has_caught_up) && own_.outlasted.empty();
+  const auto put_by = [&](archive::Window window) {
+    if (window < own_.whole_until) own_.untold_gain = std::min(own_.untold_gain, window);
+  };
+  const auto list = [&](std::uint64_t disk, archive::Window window) {
+    // The next count may be on the disk already.
+    if (!own_.gains.add({disk, own_.count + 1, window})) return;
+    for (auto& [store, told] : told_) told = false;
+  };
+  put_by(growth.written);
+  for (const auto& [shard, window] : growth.copied) {
+    if (window < own_.whole_until) may_tell ? list(Gains::part_of(own_.disk, shard), window) : put_by(window);
+  }
+  if (may_tell) list(own_.disk, std::exchange(own_.untold_gain, archive::window_end));
 }
 
 void Origins::take_gains(const std::vector<archive::Gain>& gains) {
@@ -183,8 +225,8 @@ void Origins::on_link_down(NodeId store) {
 
 void Origins::on_message(Instant now, NodeId store, Origin origin) {
   for (const Wipe& wipe : origin.wipes) {
-    if (wipe.span.from < 0 || wipe.span.until > archive::window_end)
-      throw Malformed("a loss names no windows");
+    if (wipe.until < 0 || wipe.until > archive::window_end || wipe.stores.size() < archive::copies)
+      throw Malformed("a loss makes no sense");
   }
   if (is_loaded_) take_news(store, origin);
   if (!others_.contains(store)) told_[store] = false;
@@ -231,8 +273,9 @@ void Origins::heed_estimator(const archive::Sighting& sighting) {
       is_behind_by_stores_ || std::exchange(own_.was_behind_earlier, true))
     return;
   // The runs since then vouch for nothing, and an empty disk was no former one.
-  own_.gains.add({own_.disk, own_.count + 1,
-                  std::min(heard.whole_until, own_.gains.oldest_since(own_.disk, heard.count))});
+  const archive::Window gained =
+      std::ranges::min(own_.gains.oldest_by_shard(own_.disk, heard.count, site_->shards.size()));
+  own_.gains.add({own_.disk, own_.count + 1, std::min(heard.whole_until, gained)});
   if (heard.count == 0) at_start_.count = 0;
   note_behind();
   on_news();
@@ -290,10 +333,22 @@ void Origins::judge(Instant now) {
   }
 }
 
+std::set<NodeId> Origins::still_behind() const {
+  std::set<NodeId> stores;
+  for (const auto& [store, origin] : others_) {
+    if (started_behind(store, origin) && !origin.has_caught_up) stores.insert(store);
+  }
+  return stores;
+}
+
+// Frames come a little ahead of their time.
+archive::Window Origins::end_of_loss_at(Instant time) const {
+  return archive::window_of(site_->settings.rate.nearest(time + 1s)) + 1;
+}
+
 void Origins::wipe_if_three(Instant now, const std::vector<NodeId>& holders,
                             const std::function<bool(NodeId, const Origin&)>& has_lost) {
-  // Frames come a little ahead of their time.
-  Wipe wipe{{0, archive::window_of(site_->settings.rate.nearest(now + 1s)) + 1}};
+  Wipe wipe{end_of_loss_at(now)};
   for (const NodeId store : holders) {
     const Origin* origin = origin_of(store);
     if (origin == nullptr || !has_lost(store, *origin)) continue;
@@ -305,7 +360,6 @@ void Origins::wipe_if_three(Instant now, const std::vector<NodeId>& holders,
   if (std::ranges::count(own_.wipes, wipe.id, &Wipe::id) > 0) return;
   log::warn("{} stores of a shard have empty or old disks at once: saved frames may be lost",
             wipe.stores.size());
-  wipe.cause = wipe.id;
   add(wipe);
 }
 
@@ -314,32 +368,31 @@ void Origins::add(const Wipe& wipe) {
   if (known == own_.wipes.end()) {
     if (own_.wipes.size() == wipes_max) return;
     own_.wipes.push_back(wipe);
-    // A disk that has never counted may be the replacement, which has lost this file.
-    if (at_start_.count > 0 && !causes_at_start_.contains(wipe.cause) && !wipe.made_good &&
-        std::ranges::count(wipe.stores, host_.self()) > 0)
+    // A disk that has never counted may be the replacement, which has lost this file. Once fewer than three
+    // lack a voucher, an older backup would only widen the loss.
+    if (at_start_.count > 0 && !wipes_at_start_.contains(wipe.id) &&
+        wipe.stores.size() >= wipe.vouchers.size() + archive::copies &&
+        std::ranges::count(wipe.stores, host_.self()) > 0 && wipe.voucher_of(host_.self()) == nullptr)
       own_.outlasted.push_back({wipe, at_start_.whole_until, at_start_.count});
-  } else if (wipe.span.until > known->span.until || (wipe.made_good && !known->made_good)) {
-    known->span.until = std::max(known->span.until, wipe.span.until);
-    known->made_good |= wipe.made_good;
-  } else {
-    return;
+    return on_news();
   }
-  on_news();
+  bool is_news = wipe.until > known->until;
+  known->until = std::max(known->until, wipe.until);
+  for (const Voucher& voucher : wipe.vouchers) {
+    if (known->voucher_of(voucher.store) != nullptr) continue;
+    known->vouchers.push_back(voucher);
+    is_news = true;
+  }
+  if (is_news) on_news();
 }
 
 void Origins::on_copied(archive::Window newest_at_start) {
   for (auto [wipe, whole_until, count] : std::exchange(own_.outlasted, {})) {
+    // Another disk had taken this one's place by the time of that loss.
+    if (own_.gains.oldest_since(host_.self(), count) < wipe.until) continue;
     // This disk may be a backup, and knows nothing of what came after it.
-    add({{std::min({whole_until, newest_at_start, own_.gains.oldest_since(own_.disk, count),
-                    own_.gains.oldest_since(host_.self(), count)}),
-          wipe.span.until},
-         host_.random()});
-    // Three of the others may have had frames that this disk never did.
-    Wipe rest = wipe;
-    std::erase(rest.stores, host_.self());
-    rest.id ^= Reader(sha256(encode(host_.self()))).read<std::uint64_t>();
-    if (rest.stores.size() >= archive::copies) add(rest);
-    wipe.made_good = true;
+    wipe.vouchers.push_back({host_.self(), std::min(whole_until, newest_at_start),
+                             own_.gains.oldest_by_shard(own_.disk, count, site_->shards.size())});
     add(wipe);
   }
 }
@@ -372,7 +425,8 @@ bool Origins::awaits_others() const {
 WindowSet Origins::wiped() const {
   WindowSet windows;
   for (const Wipe& wipe : own_.wipes) {
-    if (!wipe.made_good) windows.add(wipe.span);
+    if (const archive::Window from = wipe.lost_from(site_->shards.size()); from < wipe.until)
+      windows.add({from, wipe.until});
   }
   return windows;
 }

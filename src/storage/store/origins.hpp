@@ -11,15 +11,26 @@
 
 namespace meridian::store {
 
-// Three of a shard's members have had empty or old disks at once, so whatever was saved in this span may be
+// A former disk of a store has come back, and three stores have all that it holds. That is all that the store
+// had when it was lost, before these windows.
+struct Voucher {
+  NodeId store = 0;
+  archive::Window whole_until = 0;
+  std::vector<archive::Window> gained_from;  // By shard.
+  MERIDIAN_FIELDS(store, whole_until, gained_from)
+};
+
+// Three of a shard's members have had empty or old disks at once, so whatever was saved until then may be
 // gone.
 struct Wipe {
-  archive::WindowSpan span;
-  std::uint64_t id = 0;        // The same whoever notices it.
-  std::vector<NodeId> stores;  // Those members. It is made good if one of their former disks comes back.
-  bool made_good = false;      // This is never undone.
-  std::uint64_t cause = 0;     // Its own id, or that of the one of which it is what remains.
-  MERIDIAN_FIELDS(span, id, stores, made_good, cause)
+  archive::Window until = 0;
+  std::uint64_t id = 0;             // The same whoever notices it.
+  std::vector<NodeId> stores;       // Those members.
+  std::vector<Voucher> vouchers{};  // Of some of them.
+  MERIDIAN_FIELDS(until, id, stores, vouchers)
+
+  [[nodiscard]] const Voucher* voucher_of(NodeId store) const;
+  [[nodiscard]] archive::Window lost_from(std::size_t shards) const;
 };
 
 // A wipe that names this store, whose disk is from before it.
@@ -35,7 +46,7 @@ struct Outlasted {
 // store's file.
 struct Origin {
   static constexpr std::uint8_t kind = 0x4C;
-  static constexpr std::uint8_t file_format = 5;
+  static constexpr std::uint8_t file_format = 6;
   std::uint64_t disk = 0;  // Random.
   bool is_new = false;     // It was empty, and the store hasn't caught up on it yet.
   // The other stores' disks when it did. Those that are still new were so beside it, as on a new site.
@@ -80,8 +91,7 @@ class Origins {
 
   // The store leaves its disk alone until this is done, or it couldn't be told to be new.
   [[nodiscard]] bool is_loaded() const { return is_loaded_; }
-  // `oldest_gained` is of the windows that have had new items since the last tick.
-  void on_tick(Instant now, bool is_caught_up, archive::Window oldest_gained);
+  void on_tick(Instant now, bool is_caught_up, const Growth& growth);
   // Three stores have all that this one held at its start, the last of it in that window.
   void on_copied(archive::Window newest_at_start);
   void on_link_up(NodeId store);
@@ -96,11 +106,15 @@ class Origins {
   // yet.
   [[nodiscard]] bool has_saved_catch_up() const { return has_saved_catch_up_; }
   [[nodiscard]] WindowSet wiped() const;
+  // The stores that are known to have started on an empty or old disk, and haven't caught up.
+  [[nodiscard]] std::set<NodeId> still_behind() const;
 
  private:
   void load();
   void save(Instant now);
-  void note_gain(archive::Window window);
+  void note_growth(const Growth& growth);
+  void note_replacement(archive::Window losses_until);
+  [[nodiscard]] archive::Window end_of_loss_at(Instant time) const;
   void take_gains(const std::vector<archive::Gain>& gains);
   void take_news(NodeId store, const Origin& origin);
   void heed(const archive::Sighting& sighting);
@@ -126,7 +140,8 @@ class Origins {
   bool has_estimator_linked_ = false;
   bool is_behind_by_stores_ = false;
   bool is_one_of_three_ = false;  // In this run.
-  std::set<std::uint64_t> causes_at_start_;
+  bool has_noted_replacement_ = false;
+  std::set<std::uint64_t> wipes_at_start_;
   std::vector<archive::Sighting> heard_of_self_;  // Until it is loaded.
   std::uint64_t highest_heard_ = 0;               // Of its own counts.
   // The runs that hadn't caught up when this one did, itself included. An estimator's word may come later.

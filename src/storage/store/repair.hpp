@@ -35,6 +35,8 @@ class Repair {
   void on_link_up(Instant now, NodeId store);
   void on_link_down(Instant now, NodeId store);
   void on_site(const site::Site& before);
+  // At every tick: the stores that have yet to catch up on an empty or old disk.
+  void note_lost_disks(const std::set<NodeId>& stores);
 
   [[nodiscard]] bool is_caught_up() const;
   // Whether every sealed item that is saved in this store's shards was on three machines when they last
@@ -171,6 +173,7 @@ class Repair {
   void pass_over_what_lacks_room();
   void next_difference(Instant now);
   void plan_fetches(Instant now, const std::map<NodeId, RepairListing>& listings);
+  [[nodiscard]] std::uint64_t third_fault_through(std::size_t shard, const std::set<NodeId>& damaged) const;
   [[nodiscard]] Evidence evidence_of(const std::map<NodeId, RepairListing>& listings,
                                      const std::set<NodeId>& damaged) const;
   [[nodiscard]] bool covers_own_damage(const std::map<NodeId, RepairListing>& listings) const;
@@ -221,6 +224,8 @@ class Repair {
   // They couldn't seal when last asked, and the others suffice. The next pass takes them for absent.
   std::set<NodeId> unable_to_seal_;
   std::map<Window, archive::Deadline> verdicts_due_;  // Until this store has caught up.
+  // How much damage had been found when each was last among those. It may catch up before the verdict.
+  std::map<NodeId, std::uint64_t> lost_disk_at_damage_;
   std::set<Window> borrowed_for_;
   std::uint64_t damage_checked_ = 0;
   std::uint64_t damage_noticed_ = 0;

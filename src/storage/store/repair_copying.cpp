@@ -96,6 +96,26 @@ bool Repair::covers_own_damage(const std::map<NodeId, RepairListing>& listings) 
   });
 }
 
+void Repair::note_lost_disks(const std::set<NodeId>& stores) {
+  for (const NodeId store : stores) lost_disk_at_damage_[store] = shelf_.damage_count();
+}
+
+// One of the two may be damage. Three with damage write nothing off as it is.
+std::uint64_t Repair::third_fault_through(std::size_t shard, const std::set<NodeId>& damaged) const {
+  std::vector<std::uint64_t> faults{0, 0};
+  bool has_damage = false;
+  for (const NodeId store : archive::possible_holders(site_->shards[shard])) {
+    if (store == host_.self()) continue;
+    if (damaged.contains(store) && !std::exchange(has_damage, true)) {
+      faults.push_back(shelf_.damage_count());
+    } else if (lost_disk_at_damage_.contains(store)) {
+      faults.push_back(lost_disk_at_damage_.at(store));
+    }
+  }
+  std::ranges::sort(faults, std::greater{});
+  return faults[1];
+}
+
 // Where a write-off is in sight, the judgement waits for it, as all have then sealed what they hold.
 Evidence Repair::evidence_of(const std::map<NodeId, RepairListing>& listings,
                              const std::set<NodeId>& damaged) const {
@@ -104,6 +124,7 @@ Evidence Repair::evidence_of(const std::map<NodeId, RepairListing>& listings,
     if (std::ranges::count(archive::possible_holders(site_->shards[shard]), host_.self()) == 0) continue;
     if (covers(shard, damaged) ? pass_->seals_first : has_heard_all(shard, damaged))
       evidence.shards.insert(shard);
+    evidence.third_fault_through[shard] = third_fault_through(shard, damaged);
   }
   for (const auto& [store, listing] : listings) evidence.listings.push_back(listing);
   return evidence;

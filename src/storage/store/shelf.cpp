@@ -271,7 +271,7 @@ SegmentId Shelf::next_segment(Window window) {
   return {window, ++catalogue_.find_or_add(window).last_generation};
 }
 
-bool Shelf::add(Window window, std::vector<Addition> additions) {
+bool Shelf::add(Window window, std::vector<Addition> additions, std::set<std::size_t>* grown) {
   std::ranges::stable_sort(additions, {}, &Addition::stream);
   std::optional<SegmentWriter> writer;
   SegmentId id;
@@ -289,6 +289,7 @@ bool Shelf::add(Window window, std::vector<Addition> additions) {
     for (const Merger& merger : batch) {
       if (merger.block.bytes.empty()) continue;
       if (!writer) writer.emplace(disk_, id = next_segment(window));
+      if (grown != nullptr) grown->insert(archive::shard_of(merger.block.key.stream, shards_));
       writer->add(merger.block.key.stream, merger.block.fingerprint, merger.block.bytes);
     }
     batch.clear();

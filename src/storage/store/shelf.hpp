@@ -41,6 +41,8 @@ struct Evidence {
   std::vector<RepairListing> listings;  // Of every store that took part.
   std::set<std::size_t> shards;         // Those in which no other store need be heard.
   bool covers_all_saved = false;        // In all this store's shards, if no loss comes to light.
+  // For those shards: damage up to this count stood while two other holders had lost their copies too.
+  std::map<std::size_t, std::uint64_t> third_fault_through{};
 };
 
 // The sealed part of one store: its segments, by window. All calls block on the disk, so they are made on
@@ -80,7 +82,8 @@ class Shelf {
 
   // Changing.
   // A union, durable on return. Returns whether anything was new.
-  bool add(Window window, std::vector<Addition> additions);
+  // It adds the shards in which something was to `grown`, even if it then throws.
+  bool add(Window window, std::vector<Addition> additions, std::set<std::size_t>* grown = nullptr);
   // Of the damage found in the window up to that count: what no store can make good becomes a Loss with this
   // id. If there is none, and the evidence covers all that was saved, the damage is written off.
   void judge_damage(Window window, std::uint64_t damage_count, const Evidence& evidence,

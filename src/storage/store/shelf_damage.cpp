@@ -122,29 +122,32 @@ std::size_t Shelf::lost_windows() const {
 }
 
 // The items of a damaged block can't be looked for. But a block that includes them is that very one, or a
-// larger one; and where its holder has damage too, that may be backfill which lacks them just the same.
+// larger one; and where its holder has damage too, that may be backfill which lacks them just the same. After
+// two other faults any store's may be that, or a stand-in's part, so only the very same will do.
 bool Shelf::is_lost(const Shelved& shelved, const Damage& known, const Evidence& evidence) const {
-  const auto is_anywhere = [&](const auto& is_such) {
-    return std::ranges::any_of(evidence.listings, [&](const RepairListing& listing) {
-      return std::ranges::any_of(listing.blocks, [&](const archive::BlockInfo& block) {
-        return is_such(block, listing.is_damaged_in(block.stream));
-      });
-    });
+  const auto is_third_fault = [&](std::size_t shard) {
+    return known.number <= evidence.third_fault_through.at(shard);
   };
   if (const std::optional<IndexEntry>& lost = known.block) {
-    return evidence.shards.contains(archive::shard_of(lost->stream, shards_)) &&
-           !is_anywhere([&](const archive::BlockInfo& block, bool beside_damage) {
-             return block.stream == lost->stream &&
-                    (block.fingerprint == lost->fingerprint || (!beside_damage && block.bytes >= lost->size));
+    const std::size_t shard = archive::shard_of(lost->stream, shards_);
+    return evidence.shards.contains(shard) &&
+           std::ranges::none_of(evidence.listings, [&](const RepairListing& listing) {
+             const bool size_counts = !is_third_fault(shard) && !listing.is_damaged_in(lost->stream);
+             return std::ranges::any_of(listing.blocks, [&](const archive::BlockInfo& block) {
+               return block.stream == lost->stream &&
+                      (block.fingerprint == lost->fingerprint || (size_counts && block.bytes >= lost->size));
+             });
            });
   }
-  // Without its index, all that is known is which shards had anything.
+  // Without its index, at most the summary is known.
+  const ShardPrints& before = shelved.summary_before_damage;
   return std::ranges::any_of(evidence.shards, [&](std::size_t shard) {
-    return shard < shelved.summary_before_damage.size() &&
-           shelved.summary_before_damage[shard] != Fingerprint{} &&
-           !is_anywhere([&](const archive::BlockInfo& block, bool) {
-             return archive::shard_of(block.stream, shards_) == shard;
-           });
+    if (shard >= before.size()) return is_third_fault(shard);
+    if (before[shard] == Fingerprint{}) return false;
+    return std::ranges::none_of(evidence.listings, [&](const RepairListing& listing) {
+      const Fingerprint held = prints_of(listing.blocks)[shard];
+      return is_third_fault(shard) ? held == before[shard] : held != Fingerprint{};
+    });
   });
 }
 

@@ -141,7 +141,7 @@ class Store final : public node::Node {
   void on_wake(Instant now) override {
     intake_.on_wake(now);
     if (next_tick_.passed(now)) {
-      origins_.on_tick(now, keeper_.is_open() && repair_.is_caught_up(), keeper_.take_oldest_gained());
+      origins_.on_tick(now, keeper_.is_open() && repair_.is_caught_up(), keeper_.take_growth());
       if (!origins_.is_loaded()) return host_.wake_by(now + Keeper::tick);
       if (repair_.is_caught_up() && repair_.is_done()) origins_.on_copied(keeper_.newest_at_start());
       next_tick_ = {now, Keeper::tick};
@@ -149,6 +149,7 @@ class Store final : public node::Node {
       keeper_.on_tick(now);
       writers_.on_tick();
       loss_teller_.tell();
+      repair_.note_lost_disks(origins_.still_behind());
       repair_.on_tick(now);
       surplus_.on_tick(now);
       for (const auto& [metric, value] : gauges_) *metric = value();
