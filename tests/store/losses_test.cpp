@@ -147,6 +147,28 @@ TEST(Losses, AreNotMadeOfASegmentWithNothingReadableBesideOneNewDisk) {
   rig.expect_exactly_the_saved();
 }
 
+TEST(Losses, AreNotMadeOfADamagedBlockWithAFrameThatWasNeverSaved) {
+  Rig rig;
+  const Slot slot = archive::first_slot_of(archive::window_of(rig.first_slot) - 20);
+  save_a_frame_of_the_victim(rig, slot);
+  for (SimulatedHost* store : rig.stores) store->kill();
+  const SampleFrame unsaved = rig.station(victim).frame(slot + 1);
+  const auto block = std::make_shared<archive::Block>(archive::BlockKey{archive::window_of(slot), victim});
+  block->add_configuration({unsaved.record().config, unsaved.configuration});
+  block->insert(unsaved.item());
+  world::SimulatedDisk disk(rig.world, rig.world.random());
+  disk.restore(rig.stores[2]->disk().image());
+  store::Shelf shelf(disk, rig.site->shard_map());
+  shelf.open();
+  shelf.add(archive::window_of(slot), {{victim, block}});
+  rig.stores[2]->disk().restore(disk.image());
+  flip_bit_in_block(rig.stores[2], Rig::segments_of(rig.stores[2]).back());
+  for (SimulatedHost* store : rig.stores) store->start();
+  rig.world.run_for(60s);
+  EXPECT_TRUE(rig.wait_for("three_copies"));
+  rig.expect_exactly_the_saved();
+}
+
 TEST(Losses, OfALastCopyWithNoIndexAreNotHiddenByAStandInsPart) {
   Rig rig;
   const Slot slot = archive::first_slot_of(archive::window_of(rig.first_slot) - 20);

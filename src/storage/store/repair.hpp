@@ -36,7 +36,7 @@ class Repair {
   void on_link_down(Instant now, NodeId store);
   void on_site(const site::Site& before);
   // At every tick: the stores that have yet to catch up on an empty or old disk.
-  void note_lost_disks(const std::set<NodeId>& stores);
+  void note_lost_disks(std::set<NodeId> stores);
 
   [[nodiscard]] bool is_caught_up() const;
   // Whether every sealed item that is saved in this store's shards was on three machines when they last
@@ -224,6 +224,7 @@ class Repair {
   // They couldn't seal when last asked, and the others suffice. The next pass takes them for absent.
   std::set<NodeId> unable_to_seal_;
   std::map<Window, archive::Deadline> verdicts_due_;  // Until this store has caught up.
+  std::set<NodeId> lost_disks_;
   // How much damage had been found when each was last among those. It may catch up before the verdict.
   std::map<NodeId, std::uint64_t> lost_disk_at_damage_;
   std::set<Window> borrowed_for_;

@@ -96,7 +96,9 @@ bool Repair::covers_own_damage(const std::map<NodeId, RepairListing>& listings) 
   });
 }
 
-void Repair::note_lost_disks(const std::set<NodeId>& stores) {
+// One that has caught up since the last tick may have met damage before it did.
+void Repair::note_lost_disks(std::set<NodeId> stores) {
+  stores.merge(std::exchange(lost_disks_, stores));
   for (const NodeId store : stores) lost_disk_at_damage_[store] = shelf_.damage_count();
 }
 
@@ -119,7 +121,8 @@ std::uint64_t Repair::third_fault_through(std::size_t shard, const std::set<Node
 // Where a write-off is in sight, the judgement waits for it, as all have then sealed what they hold.
 Evidence Repair::evidence_of(const std::map<NodeId, RepairListing>& listings,
                              const std::set<NodeId>& damaged) const {
-  Evidence evidence{.covers_all_saved = pass_->differences.front().writes_off_damage};
+  Evidence evidence{.covers_all_saved = pass_->differences.front().writes_off_damage,
+                    .knows_lost_disks = site_->allows(site::Release::v0_3)};
   for (std::size_t shard = 0; shard < standing_.size(); ++shard) {
     if (std::ranges::count(archive::possible_holders(site_->shards[shard]), host_.self()) == 0) continue;
     if (covers(shard, damaged) ? pass_->seals_first : has_heard_all(shard, damaged))

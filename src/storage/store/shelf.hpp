@@ -43,6 +43,7 @@ struct Evidence {
   bool covers_all_saved = false;        // In all this store's shards, if no loss comes to light.
   // For those shards: damage up to this count stood while two other holders had lost their copies too.
   std::map<std::size_t, std::uint64_t> third_fault_through{};
+  bool knows_lost_disks = false;  // Not before the upgrade is finished.
 };
 
 // The sealed part of one store: its segments, by window. All calls block on the disk, so they are made on
@@ -164,7 +165,8 @@ class Shelf {
       indexes_;  // Those last read, the oldest first.
   ExpiredWindows expired_;
   Losses losses_;
-  std::set<Window> damaged_windows_;  // And some that no longer are.
+  std::set<Window> damaged_windows_;          // And some that no longer are.
+  std::uint64_t damage_of_earlier_runs_ = 0;  // As a count.
   std::uint64_t damage_changes_ = 0;
   std::mutex saving_damage_;  // Taken before the other mutex.
   std::uint64_t damage_changes_saved_ = 0;

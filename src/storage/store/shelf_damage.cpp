@@ -91,6 +91,7 @@ void Shelf::load_damage() {
     shelved.damage.back().loss = kept.loss;
     shelved.summary_before_damage = kept.summary_before;
   }
+  damage_of_earlier_runs_ = damage_count_;
 }
 
 void Shelf::save_damage() {
@@ -130,12 +131,17 @@ bool Shelf::is_lost(const Shelved& shelved, const Damage& known, const Evidence&
   };
   if (const std::optional<IndexEntry>& lost = known.block) {
     const std::size_t shard = archive::shard_of(lost->stream, shards_);
+    // Where this run would have seen two other faults, all that was saved has a sound copy. The block may
+    // have been larger by items that never were.
+    const bool may_be_smaller =
+        evidence.covers_all_saved && evidence.knows_lost_disks && known.number > damage_of_earlier_runs_;
     return evidence.shards.contains(shard) &&
            std::ranges::none_of(evidence.listings, [&](const RepairListing& listing) {
-             const bool size_counts = !is_third_fault(shard) && !listing.is_damaged_in(lost->stream);
+             const bool others_count = !is_third_fault(shard) && !listing.is_damaged_in(lost->stream);
              return std::ranges::any_of(listing.blocks, [&](const archive::BlockInfo& block) {
                return block.stream == lost->stream &&
-                      (block.fingerprint == lost->fingerprint || (size_counts && block.bytes >= lost->size));
+                      (block.fingerprint == lost->fingerprint ||
+                       (others_count && (may_be_smaller || block.bytes >= lost->size)));
              });
            });
   }
