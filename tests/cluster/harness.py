@@ -174,6 +174,18 @@ class Cluster:
         self.ports = {node["name"]: node["port"] for node in status["nodes"]}
         return status
 
+    def doctor(self) -> str:
+        """It must find no failure. Slow syncs are the work of other tests, so it waits for a lull in them."""
+
+        def in_a_lull() -> subprocess.CompletedProcess[str] | None:
+            done = self.run("doctor", check=False)
+            failures = [line for line in done.stdout.splitlines() if line.startswith("failure")]
+            return None if failures and all(line.endswith("ms to sync") for line in failures) else done
+
+        done = wait_for(in_a_lull, "the disk to sync in time")
+        assert done.returncode == 0, done.stdout + done.stderr
+        return done.stdout
+
     def node(self, name: str) -> Json:
         """Its entry in the status; "detail" is the node's own report."""
         return next(node for node in self.status()["nodes"] if node["name"] == name)

@@ -80,17 +80,21 @@ def test_metrics_status_and_doctor_tell_of_silent_and_late_stations(make_cluster
     wait_for(lambda: datetime.now(timezone.utc) > datetime.fromisoformat(starts[1]), "its start")
     summary = f"{len(stations) - 5} of {len(stations)} stations send usable frames"
     wait_for(lambda: summary in cluster.run("status").stdout, "status to count five out")
-    assert re.search(f"warning +stations +{summary}; not {silent[0]}, ", cluster.run("doctor").stdout)
+    assert re.search(f"warning +stations +{summary}; not {silent[0]}, ", cluster.doctor())
 
     def at_concentrator(row):
         series = station_series(cluster, row["concentrators"].split()[0])
         label = f'station="{row["station"]}"'
         return {re.sub(f"{label},?", "", key): value for key, value in series.items() if label in key}
 
+    # Before the scenario its frames were on time, for about as long as they have now been late.
+    earlier = at_concentrator(late)
+    late_ones, on_time = 'frames_total{arrival="late"}', 'frames_total{arrival="on_time"}'
+    wait_for(lambda: at_concentrator(late)[late_ones] > earlier[late_ones] + 10, "more late frames")
     slow, prompt = at_concentrator(late), at_concentrator(sound)
-    assert slow['frames_total{arrival="late"}'] > slow['frames_total{arrival="on_time"}']
-    assert prompt['frames_total{arrival="on_time"}'] > prompt['frames_total{arrival="late"}']
-    assert 0.3 < slow["delay_seconds_total{}"] / slow['frames_total{arrival="late"}'] < 1
+    assert slow[on_time] == earlier[on_time]
+    assert prompt[on_time] > prompt[late_ones]
+    assert 0.3 < slow["delay_seconds_total{}"] / slow[late_ones] < 1
     assert prompt["due_frames_per_second{}"] == 10 and prompt["unlocked_frames_total{}"] == 0
     assert prompt["clock_error_seconds{}"] <= 1e-5
     key = f'named_total{{station="{silent[0]}",verdict="missing"}}'

@@ -67,7 +67,7 @@ def test_a_destroyed_store_and_estimator_are_replaced(cluster):
     wait_for(lambda: all(node["ready"] for node in cluster.status()["nodes"]), "the replacements to work")
     wait_for(lambda: cluster.report("store-2")["three_copies"], "three copies")
     cluster.watch("--buses", "none").next(lambda record: record["estimator"] == "estimator-3")
-    cluster.run("doctor")
+    cluster.doctor()
 
 
 def test_the_chosen_nodes_restart_in_turn(cluster):

@@ -22,7 +22,10 @@ def blocks(site, window, station):
     found = {}
     for store in site.role("store"):
         for file in site.data_folder(store).glob(f"*{window}-*.segment"):
-            data = file.read_bytes()
+            try:
+                data = file.read_bytes()
+            except FileNotFoundError:  # It has been rewritten under another name.
+                return blocks(site, window, station)
             index = data[-44 - struct.unpack_from("<I", data, len(data) - 20)[0]:-44]
             if (station,) in struct.iter_unpack("<I36x", index[4:]):
                 found.setdefault(store, []).append(file)

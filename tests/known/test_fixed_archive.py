@@ -22,15 +22,13 @@ def site_that_minds_permissions(lab):
 
 def test_frames_that_went_with_three_disks_are_known_to_be_lost(lab):
     site = lab.wired(rate=RATE)
+    # A store that takes 20 ms gets a stand-in, whose part of a block would stay.
+    holders, stand_ins = ["store-2", "store-3", "store-4"], ["store-1", "store-5"]
+    site.cut(site.role("concentrator"), stand_ins)
     start_archive(site)
-
-    def window_on_three():
-        """A slow store gets a stand-in, whose part of a block stays. Such a window won't do."""
-        window, span = sealed_window(site)
-        holders = list(blocks(site, window, 1))
-        return len(holders) == 3 and (holders, span)
-
-    holders, span = wait_for(window_on_three, "a window that only three stores hold")
+    window, span = sealed_window(site)
+    lab.heal()
+    assert list(blocks(site, window, 1)) == holders
     site.wipe(*holders)
     site.start(*holders)
     wait_for(lambda: site.says("caught_up", *site.role("store")), "the stores")
@@ -113,8 +111,14 @@ def test_a_site_that_has_filled_up_takes_another_store(lab):
     stores = start_archive(site)
     site.start(*site.role("estimator"))
     site.simulate()
-    wait_for(lambda: sum(not site.says("accepting", store) for store in stores) >= 3, "them to fill")
-    wait_for(lambda: not any(site.says("repair_done", store) for store in stores), "repair to stop", 20)
+
+    def is_stuck():
+        """Stores are full in passing long before this, as sealing makes room again and again."""
+        reports = [node["detail"] for node in site.status()["nodes"] if node["name"] in stores]
+        return (sum(one.get("problem") == "the disk is full" for one in reports) >= 3
+                and all(one.get("repair_done") is False for one in reports))
+
+    wait_for(is_stuck, "them to fill, and repair to stop")
     site.run("roster add", "store")
     site.launch("store-6")
     wait_for(lambda: site.says("caught_up", "store-6"), "the newcomer to catch up")

@@ -2,6 +2,7 @@
 
 import shutil
 import time
+from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 
@@ -29,6 +30,16 @@ def list_it_from_its_other_end(site):
     site.change_model("model activate", "turned")
 
 
+def copy_disks(site):
+    def copy(file, to):
+        with suppress(FileNotFoundError):  # A running estimator removes what the stores have taken.
+            shutil.copy2(file, to)
+
+    for name in site.role("estimator"):
+        wait_for((site.data_folder(name) / "branches").exists, "a memory to copy")
+        shutil.copytree(site.data_folder(name), site.logs / name, copy_function=copy)
+
+
 def start_on_old_disks(site):
     names = site.role("estimator")
     site.kill(*names)
@@ -48,9 +59,7 @@ def bring_back_old_disks(site):
 def test_an_open_breaker_is_remembered(lab, step):
     grid = behind_a_breaker(24)
     site = lab.wired(grid, apart=[101]).begin()
-    for name in site.role("estimator"):
-        wait_for((site.data_folder(name) / "branches").exists, "a memory to copy")
-        shutil.copytree(site.data_folder(name), site.logs / name)
+    copy_disks(site)
     site.become(after := tripped(grid, (101, 102)))
     time.sleep(1)
     site.meters[101].silent = True
@@ -276,9 +285,7 @@ def test_a_trip_that_only_a_meter_saw_is_doubted_until_the_stores_have_told_of_i
     grid = replace(grid, breakers=(), meters=grid.meters | {101: [102]},
                    loads=grid.loads | {102: 100 + 5j})
     site = lab.wired(grid, apart=[101]).begin()
-    for name in site.role("estimator"):
-        wait_for((site.data_folder(name) / "branches").exists, "a memory to copy")
-        shutil.copytree(site.data_folder(name), site.logs / name)
+    copy_disks(site)
     site.become(tripped(grid, (101, 102)))
     time.sleep(1)
     site.meters[101].silent = True

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import os
 import random
 import resource
 import shutil
@@ -128,6 +129,12 @@ class Drill:
     def send(self, number: signal.Signals, *names: str) -> None:
         for name in names:
             self._processes[name].send_signal(number)
+
+    def freeze(self, *names: str) -> None:
+        """Returns once every thread stands still: one that is in a slow call still finishes it."""
+        self.send(signal.SIGSTOP, *names)
+        for name in names:
+            os.waitid(os.P_PID, self._processes[name].pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
 
     def limit_files(self, size: int, *names: str) -> None:
         """At 0 every write to a file fails, which needs no privilege, as a full file system would."""

@@ -51,7 +51,7 @@ def freeze(drill: Drill) -> None:
 def old_disk(drill: Drill) -> None:
     names = drill.pick("estimator") + drill.pick("store")
     with drill.phase("disks copied", *UNHARMED):
-        drill.send(signal.SIGSTOP, *names)
+        drill.freeze(*names)
         for name in names:
             shutil.copytree(drill.data(name), drill.folder / f"old-{name}")
         drill.send(signal.SIGCONT, *names)
