@@ -101,6 +101,35 @@ TEST_F(SetBranches, AModelIsRefusedIfNothingShowsWhichCircuitIsLeft) {
   EXPECT_EQ(states(), "-");
 }
 
+TEST_F(SetBranches, AReleaseOfAReplacedCircuitLeavesItsSiblingsSetting) {
+  activate({line("1"), line("2", 0.2)});
+  admit({SetSwitch{slot, name("2"), false}, SetTap{slot, name("2"), 1.05}});
+  admit({SetSwitch{slot, name("1"), false}, SetTap{slot, name("1"), 1.02}});
+  admit({SetSwitch{slot, name("1"), {}}, SetTap{slot, name("1")}});
+  for (int model = 0; model < 2; ++model) {
+    activate({line("1", 0.2), line("2", 0.3)});
+    EXPECT_EQ(states(), "o-");
+    EXPECT_EQ(branches()[0].tap, 1.05);
+  }
+}
+
+TEST_F(SetBranches, AReleaseOfACircuitThatHasGoneHidesNoDoubtOfItsNamesake) {
+  activate({line("1"), line("2", 0.2), line("3", 0.3)});
+  admit({SetSwitch{slot, name("2"), false}, SetSwitch{slot, name("1"), {}}});
+  activate({line("1", 0.2), line("2", 0.3)});
+  EXPECT_NE(error_of([&] { activate({line("1", 0.4)}); }).find("Release it"), std::string::npos);
+}
+
+TEST_F(SetBranches, AReleaseAmongEqualCircuitsHoldsAfterARollback) {
+  const Branches former{line("1"), line("2", 0.2)};
+  activate(former);
+  admit({SetSwitch{slot, name("1"), false}, SetSwitch{slot, name("2"), false}});
+  activate({line("1", 0.3), line("2"), line("3"), line("4", 0.2)});
+  admit({SetSwitch{slot, name("2"), {}}});
+  activate(former);
+  EXPECT_EQ(states(), "-o");
+}
+
 TEST_F(SetBranches, ASettingGoesWithALineThatIsRebuiltByWayOfAModelWithBoth) {
   activate({line("1")});
   admit({SetSwitch{slot, name(), false}, SetTap{slot, name(), 1.05}});

@@ -82,12 +82,14 @@ Successor successor_of(const Circuits& before, std::size_t index, const Circuits
             std::ranges::all_of(before, is_kept) && is_alike(now[*by_name.position].branch, branch)};
   const bool is_edited = now.size() == before.size() && by_name.position;
   // Equal circuits keep their order.
+  const auto rank = static_cast<std::size_t>(std::ranges::find(twins_before, index) - twins_before.begin());
   if (twins.size() == twins_before.size() || (twins.size() > twins_before.size() && !is_edited))
-    return {twins[std::ranges::find(twins_before, index) - twins_before.begin()]};
+    return {twins[rank]};
   const auto was_there = [&](const Circuit& circuit) { return !alike(before, circuit.branch).empty(); };
   if (is_edited && (is_alike(now[*by_name.position].branch, branch) || !was_there(now[*by_name.position])))
     return by_name;
   if (twins.empty() && now.size() < before.size() && std::ranges::all_of(now, was_there)) return {};
+  if (!twins.empty()) return {rank < twins.size() ? std::optional(twins[rank]) : std::nullopt, false};
   return {by_name.position, false};
 }
 
@@ -128,6 +130,7 @@ MeantBranch MeantBranch::find_older(const BranchName& name, Circuits at_upgrade,
     return find(name, std::move(at_upgrade)).value_or(MeantBranch{});
   MeantBranch meant = find(name, when_set()).value_or(MeantBranch{});
   meant.is_gone_ = meant.awaits_its_model_ = true;
+  meant.name_before_.clear();
   return meant;
 }
 
@@ -155,7 +158,11 @@ void MeantBranch::follow(Circuits next) {
   if (position && may_go_by_rows(next) && alike(parallel_, next[*position].branch).empty() &&
       !alike(former_, next[*position].branch).empty())
     position.reset();
-  name_before_ = branch.circuit;
+  // A guess by name must not land on a sibling: if this is a release, it would end that one's setting.
+  if (position && !is_sure && !is_alike(next[*position].branch, branch) &&
+      !alike(parallel_, next[*position].branch).empty())
+    position.reset();
+  name_before_ = is_gone_ ? "" : branch.circuit;
   is_sure_ = is_sure || is_gone_;
   is_gone_ = !position || (is_gone_ && !(is_sure && is_alike(next[*position].branch, branch)));
   if (is_gone_) return;

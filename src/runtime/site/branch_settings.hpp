@@ -47,7 +47,7 @@ class MeantBranch {
     return is_gone_ ? std::nullopt : std::optional(index_);
   }
   [[nodiscard]] bool is_turned() const { return parallel_[index_].from_bus != first_[first_index_].from_bus; }
-  // These two are of the latest step.
+  // These two are of the latest step. There is no name if it was gone before that, as another may have it.
   [[nodiscard]] bool is_sure() const { return is_sure_; }
   [[nodiscard]] const std::string& name_before() const { return name_before_; }
 
