@@ -47,7 +47,7 @@ paths:
         - $ref: "#/components/parameters/format"
         - name: corrections
           in: query
-          description: Also later and late versions, and a record of type missed_corrections for those that the gateway missed. The stream ends if the client is too slow to take one.
+          description: Also later and late versions from the stream's first timestamp on, and a record of type missed_corrections for those that the gateway missed. The stream ends if the client is too slow to take one.
           schema: {type: boolean, default: false}
       responses:
         "200": {$ref: "#/components/responses/records"}

@@ -86,6 +86,18 @@ TEST_F(LiveStreamsTest, StreamsOfEveryTimestampAreNeverHeldBack) {
   EXPECT_EQ(count_once_at_least(console_count, first_slot), console_count);
 }
 
+// A cut may have had its buses in other cells then, and such a correction has none of them.
+TEST_F(LiveStreamsTest, AStreamGetsNoCorrectionFromBeforeItsFirstRecord) {
+  const Client& client = connect("corrections=true");
+  publish(first_slot - 2, wire::Mark::correction);
+  publish(first_slot);
+  publish(first_slot - 1, wire::Mark::correction);
+  publish(first_slot, wire::Mark::correction);
+  ASSERT_EQ(count_once_at_least(1, first_slot, wire::Mark::correction), 1);
+  EXPECT_FALSE(client.has(label(first_slot - 2, wire::Mark::correction)));
+  EXPECT_FALSE(client.has(label(first_slot - 1, wire::Mark::correction)));
+}
+
 TEST_F(LiveStreamsTest, WhatIsHeldKeepsItsOrder) {
   for (int i = 0; i < console_count; ++i) connect("every=30&corrections=true");
   publish(first_slot);

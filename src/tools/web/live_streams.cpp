@@ -99,7 +99,10 @@ void LiveStreams::send(Audience& audience, const client::Estimate& whole, const 
   net::SharedText bus_list;
   net::SharedText record;
   for (Stream& stream : audience.streams) {
-    if (!has_room(stream, rendering, whole.slot, whole.mark == wire::Mark::first)) continue;
+    const bool is_first = whole.mark == wire::Mark::first;
+    // Before a stream began, a cut may have had its buses in other cells than these.
+    if (!is_first && (!stream.first_slot || whole.slot < *stream.first_slot)) continue;
+    if (!has_room(stream, rendering, whole.slot, is_first)) continue;
     if (std::exchange(stream.model, model->hash) != model->hash) {
       if (!bus_list) bus_list = net::share(rendering.bus_list(model));
       stream.held.push_back(bus_list);
