@@ -10,6 +10,6 @@
 
 **Test.** `test_replay_confirms_estimates_that_waited_through_a_change_of_model_error`, which fails without the fix.
 
-**What is left.** An estimate that only a gateway still had, after a power cut at every estimator, is noted with the new setting. `replay` then confirms it only if the span has one with the old, or with `--model-error`.
+**What is left.** An estimate that only a gateway still had, after a power cut at every estimator, is noted with the new setting. [`replay` looks for the old one](replay-of-what-a-gateway-kept.md).
 
 **Cost.** 8 bytes for each estimate in the spool.

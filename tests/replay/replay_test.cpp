@@ -12,6 +12,8 @@ using Verdict = replay::Confirmation::Outcome;
 // Every station measures the site's one bus, each a little differently.
 class Replay : public ::testing::Test {
  protected:
+  explicit Replay(site::Site site = sample_site(Rig::station_count)) : rig(1, std::move(site)) {}
+
   static Complex value_of(StationId id) { return {1 + 0.0004 * id, 0.1}; }
   SampleFrame frame(StationId id, Slot slot, double twist = 0) {
     return rig.station(id).frame_of(slot, {value_of(id) + twist, value_of(id)});
@@ -42,7 +44,7 @@ class Replay : public ::testing::Test {
     if (!host.running()) rig.start_estimators();
     rig.offered.push_back({{}, rig.world.now()});
     ASSERT_TRUE(Rig::client(host).replicator.add_estimate(
-        host.now(), slot, version, std::make_shared<const Bytes>(record), rig.site->settings.model_error,
+        host.now(), slot, version, std::make_shared<const Bytes>(record), noted_model_error,
         archive::Offer::send, rig.offered.size() - 1));
   }
 
@@ -60,6 +62,7 @@ class Replay : public ::testing::Test {
   Rig rig;
   std::uint8_t format = wire::compact_format;
   estimation::EstimatorOptions options;
+  double noted_model_error = rig.site->settings.model_error;
   Slot first = rig.first_slot;
 };
 
@@ -107,6 +110,31 @@ TEST_F(Replay, FindsWhichOfConflictingFramesAnEstimateHad) {
     rig.offer(1, rival);
   }
   publish(first, 1);
+  EXPECT_EQ(confirm().at(0).outcome, Verdict::confirmed);
+}
+
+// A second bus is seen only through its line, so that `model_error` shows in its sigma.
+class ReplayOfALine : public Replay {
+ protected:
+  ReplayOfALine() : Replay(site_with_a_line()) {}
+
+  static site::Site site_with_a_line() {
+    grid::Model model = *sample_site(Rig::station_count).model_at(0);
+    model.network.buses[0].load_pu = {1, 0};
+    model.network.buses.push_back({.number = 2, .base_kv = 345, .zero_injection = true});
+    model.network.branches.push_back({.from = 0, .to = 1, .impedance_pu = {0, 0.1}, .charging_pu = 1});
+    return site::make_in_memory(std::move(model), {}, {.stores = 5});
+  }
+};
+
+// As one is that only a gateway kept through a power cut, if the setting was changed then.
+TEST_F(ReplayOfALine, ConfirmsAnEstimateThatIsNotedWithALaterModelError) {
+  options.model_error = 0.2;
+  archive_frames(first);
+  publish(first, 1);
+  ASSERT_EQ(confirm().at(0).outcome, Verdict::differs);
+  noted_model_error = options.model_error;
+  publish(first - 1001, 1);  // Just before the span.
   EXPECT_EQ(confirm().at(0).outcome, Verdict::confirmed);
 }
 

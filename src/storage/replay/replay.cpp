@@ -29,6 +29,10 @@ constexpr double voltage_tolerance_pu = 2e-6;
 constexpr double claim_tolerance = 0.02;
 constexpr double compact_claim_step = 0.125;  // Format 2 rounds sigmas and bounds up by at most this share.
 
+archive::SlotRange just_before(archive::SlotRange range, const site::Site& site) {
+  return {std::max<Slot>(0, range.from - site.settings.rate.slots_in(look_back)), range.from};
+}
+
 // What a published estimate says that it had of a station.
 enum class Had : std::uint8_t { one_frame, rival_frames, nothing };
 
@@ -343,6 +347,11 @@ archive::Completeness confirm(archive::ArchiveReader& estimates, archive::Archiv
   const site::Site& site = *estimates.site();
   Gatherer gatherer(frames);
   Trials trials(gatherer, model_error.value_or(site.settings.model_error));
+  // An estimate that only a gateway kept through a power cut is noted with the setting of the next start.
+  const auto expect_note = [&](const archive::Item& item) {
+    if (const std::optional<double> noted = archive::noted_model_error(item)) trials.expect(*noted);
+  };
+  estimates.read_estimate_items(just_before(range, site), expect_note, cells);
   CellModels models(site);
   std::vector<Archived> records;  // Of one window.
   const auto judge_records = [&](std::span<const Block> blocks) {
@@ -384,9 +393,10 @@ archive::Completeness confirm(archive::ArchiveReader& estimates, archive::Archiv
   const auto take = [&](const archive::Item& item) {
     if (!records.empty() && archive::window_of(records.back().head.slot) != archive::window_of(item.slot))
       finish_window();
-    const std::optional<double> noted = archive::noted_model_error(item);
-    if (noted) trials.expect(*noted);
-    records.push_back({wire::decode_without_buses(item.body), {item.body.begin(), item.body.end()}, noted});
+    expect_note(item);
+    records.push_back({wire::decode_without_buses(item.body),
+                       {item.body.begin(), item.body.end()},
+                       archive::noted_model_error(item)});
   };
   completeness.doubts.merge(estimates.read_estimate_items(range, take, cells).doubts);
   finish_window();
@@ -399,9 +409,9 @@ archive::Completeness estimate_afresh(archive::ArchiveReader& estimates, archive
   Gatherer gatherer(frames);
   // Where the span begins, the published estimates knew which silent branches were open.
   std::vector<wire::EstimateRecord> earlier;
-  estimates.read_estimates(
-      {std::max<Slot>(0, range.from - frames.site()->settings.rate.slots_in(look_back)), range.from},
-      [&](Slot, std::uint32_t, ByteView bytes) { earlier.push_back(wire::decode_without_buses(bytes)); });
+  estimates.read_estimates(just_before(range, *frames.site()), [&](Slot, std::uint32_t, ByteView bytes) {
+    earlier.push_back(wire::decode_without_buses(bytes));
+  });
   std::optional<estimation::CellEstimators> solver;
   Digest hash{};
   const auto solver_of = [&](const grid::ModelPtr& next) -> estimation::CellEstimators& {
