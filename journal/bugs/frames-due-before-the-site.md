@@ -12,4 +12,4 @@
 
 **Tests.** `test_nothing_is_due_from_before_the_site_existed` and `test_backfill_from_before_the_site_existed_is_due`; both fail without the fix.
 
-**What is left.** The time from `init` until the stations first send does count. If the clock was ahead at `init`, by under a day, a station's gap before its first frame isn't counted until that time.
+**What is left.** The time from `init` until the stations first send does count. A clock that was ahead at `init` [hid gaps](completeness-by-wrong-dates.md).

@@ -7,7 +7,8 @@ import pytest
 from circuit import chain, iso
 from harness import wait_for
 from http_client import Api
-from lab import Site, built, edit_rows, estimates, following, let_pass, next_second, promise, rows_of, time_of
+from lab import (Site, built, edit_rows, estimates, fake_time, following, let_pass, next_second, promise,
+                 rows_of, time_of)
 from meter import KilovoltMeter
 from shelves import RATE, WINDOW, blocks, sealed_window, start_archive
 
@@ -157,6 +158,28 @@ def test_nothing_is_due_from_before_the_site_existed(lab):
     _, end = let_pass(1)
     due = Api(site).get("completeness", **{"from": iso(end - 3600), "to": iso(end)})["stations"][0]["due"]
     promise(due < 600 * site.rate, f"{due} frames are due from a site that has just been made")
+
+
+def test_completeness_shows_a_silent_station_though_inits_clock_was_ahead(lab, monkeypatch):
+    with monkeypatch.context() as patch:
+        for name, value in (fake_time() | {"FAKETIME": "+8h"}).items():
+            patch.setenv(name, value)
+        site = lab.wired(apart=[1])
+    site.meters[1].silent = True
+    site.launch(*site.nodes)
+    wait_for(lambda: not site.lacking(2, *let_pass(1)), "the other stations' frames")
+    [row] = rows_of(site.query("completeness", *let_pass(1), "--stations", 1))
+    promise(int(row["due"]) == site.rate, f"{row['due']} of its frames are due")
+    _, end = let_pass(1)
+    [row] = rows_of(site.query("completeness", end - 3600, end, "--stations", 1))
+    assert 2 * site.rate <= int(row["due"]) < 600 * site.rate
+
+
+def test_no_frame_of_the_future_is_due(lab):
+    site = lab.wired().begin()
+    start, end = let_pass(1)
+    row = Api(site).get("completeness", **{"from": iso(start), "to": iso(end + 3600)})["stations"][0]
+    promise(site.rate <= row["due"] <= (time.time() - start) * site.rate, f"{row['due']} frames are due")
 
 
 def test_backfill_from_before_the_site_existed_is_due(lab):

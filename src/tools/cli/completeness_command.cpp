@@ -13,9 +13,7 @@ Command::Run define(CLI::App& app) {
 
   return [options] {
     archive::Query query = options->query();
-    // What isn't due yet isn't missing.
-    const Slot current = options->reader().site()->settings.rate.at_or_before(wall_clock());
-    query.range.until = std::max(query.range.from, std::min(query.range.until, current));
+    query = archive::due_by(std::move(query), options->reader().site()->slot_at(wall_clock()));
     const archive::StationReport result = archive::report_stations(options->reader(), query);
     tables::CsvWriter table(
         tables::CsvWriter::standard_output(),

@@ -109,7 +109,8 @@ void get_trend(const Request& request, Answer& answer) {
 
 void get_completeness(const Request& request, Answer& answer) {
   request.allow_only({"from", "to", "stations"});
-  const archive::StationReport report = archive::report_stations(answer.archive(), query_of(request));
+  const archive::Query query = archive::due_by(query_of(request), request.site->slot_at(wall_clock()));
+  const archive::StationReport report = archive::report_stations(answer.archive(), query);
   Json list = Json::array();
   for (const archive::StationRecord& one : report.stations) {
     list.push_back({{"station", one.station},

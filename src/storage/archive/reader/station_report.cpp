@@ -9,6 +9,9 @@
 namespace meridian::archive {
 namespace {
 
+constexpr std::uint16_t live_delay_max_ms = 1000;
+constexpr Duration init_ahead_max = 24h;  // Before that, no certificate of the site is valid.
+
 // Keeps the histogram of a long backfill small.
 std::uint16_t coarsen(std::uint16_t delay_ms) {
   const int dropped_bits = delay_ms < 256 ? 0 : static_cast<int>(std::bit_width(delay_ms)) - 6;
@@ -145,17 +148,48 @@ std::vector<SlotRange> spans_of_models(const site::Site& site, SlotRange range) 
   return spans;
 }
 
-// A site is made together with its first authority.
-Slot first_slot_of_site(const site::Site& site) {
-  return site.folder.empty() ? 0 : site.slot_at(site::read_authorities(site.folder).first_made());
+// The first slot in the range for which any station's frame reached a concentrator promptly, or else the
+// range's end. Backfill doesn't count, as it can be older than the site.
+Slot first_live_slot(ArchiveReader& reader, SlotRange range) {
+  struct Found {};
+  Slot first = range.until;
+  try {
+    reader.read_frames(range, {}, [&](std::span<const Block> blocks) {
+      for (const Block& block : blocks) {
+        for (std::size_t index = 0; index < block.size() && block.slot_at(index) < first; ++index) {
+          if (block[index].delay_ms <= live_delay_max_ms) first = block.slot_at(index);
+        }
+      }
+      if (first < range.until) throw Found{};
+    });
+  } catch (const Found&) {
+    return first;
+  }
+  return range.until;
+}
+
+// Where the site began, if that is within the range. It is made together with its first authority, but that
+// one's date is by the clock of `init`, which may have been ahead.
+Slot first_slot_of_site(ArchiveReader& reader, SlotRange range) {
+  const site::Site& site = *reader.site();
+  if (site.folder.empty()) return 0;
+  const Slot made = site.slot_at(site::read_authorities(site.folder).first_made());
+  if (made <= range.from) return made;
+  return first_live_slot(reader,
+                         {made - site.settings.rate.slots_in(init_ahead_max), std::min(made, range.until)});
 }
 
 }  // namespace
 
+Query due_by(Query query, Slot present) {
+  query.range.until = std::max(query.range.from, std::min(query.range.until, present));
+  return query;
+}
+
 StationReport report_stations(ArchiveReader& reader, const Query& query) {
   const site::Site& site = *reader.site();
   const SlotRate rate = site.settings.rate;
-  const Slot began = first_slot_of_site(site);
+  const Slot began = first_slot_of_site(reader, query.range);
   std::map<StationId, Progress> stations;
   for (const SlotRange span : spans_of_models(site, query.range)) {
     std::ignore = site.any_model_between(span.from, span.from, [&](const grid::Model& model) {

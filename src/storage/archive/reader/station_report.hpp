@@ -26,6 +26,9 @@ struct StationReport : QueryResult {
   std::vector<StationRecord> stations;  // By id, silent ones too.
 };
 
+// Ends its span at the present: what isn't due yet isn't missing.
+Query due_by(Query query, Slot present);
+
 StationReport report_stations(ArchiveReader& reader, const Query& query);
 
 }  // namespace meridian::archive

@@ -1,0 +1,17 @@
+# `completeness` hid a silent station, and HTTP's counted the future
+
+**Found by** the project's own list of known issues, and a model that read the code.
+
+**How it showed.** After `init` with its clock 8 hours ahead, a silent station had 0 frames due. And `/completeness` of a span that ends in an hour had 36,010 frames due at 10 a second.
+
+**Cause.** The site's beginning was the date of its first authority, which is by `init`'s clock. Only the command ended a span at the present.
+
+**Fix.** If a span starts before that date, the archive is searched from a day earlier, when the certificates become valid, for the first frame of any station that came within a second. The site began then at the latest.
+The command and HTTP end a span with one function.
+
+**Considered.** Ignoring a date that is still to come: the same span would read differently once that date had passed. The first estimate: it comes 4 s after the first frames.
+
+**Tests.** `test_completeness_shows_a_silent_station_though_inits_clock_was_ahead` and `test_no_frame_of_the_future_is_due`. Both fail without the fix.
+
+**Cost.** A span that starts before the authority's date takes one more listing from the stores, and reads the first window if that date was wrong.
+With such a date, the time from `init` until any station first sends isn't counted.
