@@ -9,7 +9,7 @@
 **Fix.** An estimator with an empty disk asks all the same, a store that has hung up only every few seconds, and doubts silent breakers until three have answered. It leaves an empty `branches` file, so a restart doesn't end the doubt.
 
 **What was dropped.** Asking at every start. In an ordinary upgrade from 0.1 no estimator has the file, so each would break its links to the old stores over and over, and doubt every silent station meanwhile.
-So five disks that are put back from backups just then still pass for knowledge, which stays a known issue.
+So five disks that were put back from backups just then [still passed for knowledge](old-disks-in-an-upgrade.md).
 
 **Tests.** `test_an_open_breaker_outlasts_all_five_disks_beside_the_first_releases_stores` runs release 0.1's stores, and failed without the fix. `Recollection.OutlastsAllFiveDisksInAnUpgradeFromTheFirstRelease` was the expected failure.
 

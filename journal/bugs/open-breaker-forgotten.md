@@ -15,4 +15,4 @@ The stored estimates' models are now built if they aren't at hand; before, an in
 **Tests.** `test_an_open_breaker_is_remembered`; `OpenedAndSilent.*` and `Recollection.*` in `replica/recollection_test.cpp`.
 
 **Cost.** A restarted replica doubts silent breakers until three stores answer, and so does a cell for a second after a recut. A branch whose station was removed while it was open stays in doubt until the operator switches it.
-Not covered: a trip that only a meter saw, in the last 0.2 s before a recut, until the stores have told of it; and a parallel circuit that a later model numbers anew, if another has the same impedance or every replica was down at the change.
+Not covered: a trip that only a meter saw, in the last 0.2 s before a recut, until the stores have told of it. Equal circuits that a model numbers anew [came later](open-circuit-among-equals.md).

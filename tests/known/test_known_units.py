@@ -108,16 +108,8 @@ def test_a_bound_holds_in_a_lone_frame_that_reads_like_the_case(lab):
     unit(lab, "estimation", "ABoundHoldsInALoneFrameThatReadsLikeTheCase")
 
 
-def test_an_open_circuit_is_remembered_beside_an_equal_new_one(lab):
-    unit(lab, "replica", "DoubtsOneOfTwoEqualCircuitsThatALaterModelNumbersAnew")
-
-
 def test_errors_within_the_standard_get_no_channel_named(lab):
     unit(lab, "estimation", "NoDrawWithinTheStandardRaisesAFinding")
-
-
-def test_an_open_breaker_outlasts_five_old_disks_in_an_upgrade(lab):
-    unit(lab, "replica", "OutlastsFiveOldDisksInAnUpgradeFromTheFirstRelease")
 
 
 def test_a_bound_holds_in_a_solvers_first_two_frames_of_a_ripple(lab):

@@ -6,7 +6,6 @@
 
 #include "base/log.hpp"
 #include "site/model_history.hpp"
-#include "support/known.hpp"
 #include "world/cluster/cluster.hpp"
 #include "world/cluster/tiny_grid.hpp"
 
@@ -181,7 +180,7 @@ TEST(Recollection, FollowsAParallelCircuitThatALaterModelNumbersAnew) {
   }
 }
 
-TEST(Recollection, DISABLED_DoubtsOneOfTwoEqualCircuitsThatALaterModelNumbersAnew) {
+TEST(Recollection, DoubtsOneOfTwoEqualCircuitsThatALaterModelNumbersAnew) {
   const auto with_breakers = [](const std::vector<std::string>& bits) {
     grid::Model model = make_ring(5);
     for (int circuit = 0; const std::string& bit : bits) {
@@ -197,8 +196,48 @@ TEST(Recollection, DISABLED_DoubtsOneOfTwoEqualCircuitsThatALaterModelNumbersAne
   memory.learn(*before, World::beginning,
                std::array{Finding{Subject::breaker, 0, Verdict::flagged, Reason::branch_open}});
   ASSERT_EQ(memory.recall(*before, World::beginning + 1min).breakers, std::vector{0});
-  PROMISE();
   EXPECT_EQ(memory.recall(*with_breakers({"NEW", "OPEN"}), World::beginning + 2min).breakers, std::vector{1});
+}
+
+TEST(Recollection, FollowsOneOfTwoEqualCircuitsByItsMeter) {
+  const auto with_meters = [](const std::vector<std::string>& meters) {
+    grid::Model model = make_ring(5);
+    for (int circuit = 0; const std::string& meter : meters) {
+      model.network.branches.push_back(
+          {.from = 4, .to = 2, .circuit = std::to_string(++circuit), .impedance_pu = {0, 0.1}});
+      model.channels.push_back({4, meter, grid::ChannelKind::current, 4, 4 + circuit});
+    }
+    return grid::seal(std::move(model));
+  };
+  using namespace estimation;
+  BranchMemory memory;
+  memory.learn(*with_meters({"OPEN", "OTHER"}), World::beginning,
+               std::array{Finding{Subject::branch, 5, Verdict::flagged, Reason::branch_open}});
+  EXPECT_EQ(memory.recall(*with_meters({"OTHER", "OPEN"}), World::beginning + 1min).branches, std::vector{6});
+}
+
+TEST(Recollection, FollowsACircuitThatWasNumberedAnewWhileAllReplicasWereDown) {
+  const auto with_bits = [](const std::vector<std::string>& bits) {
+    grid::Model model = make_ring(5);
+    for (int circuit = 0; const std::string& bit : bits) {
+      model.network.branches.push_back(
+          {.from = 0, .to = 2, .circuit = std::to_string(++circuit), .impedance_pu = {0, 0.1}});
+      model.breakers.push_back({0, bit, 4 + circuit});
+    }
+    return grid::seal(std::move(model));
+  };
+  using namespace estimation;
+  BranchMemory archived;
+  archived.learn(*with_bits({"OPEN"}), World::beginning,
+                 std::array{Finding{Subject::breaker, 0, Verdict::flagged, Reason::branch_open}});
+  const grid::ModelPtr after = with_bits({"NEW", "OPEN"});
+  const Instant restart = World::beginning + 1min;
+  // It goes by its file until the stores have answered.
+  BranchMemory memory;
+  memory.restore(decode<std::vector<BranchMemory::Name>>(encode(archived.standing())));
+  std::ignore = memory.recall(*after, restart);
+  memory.restore(archived.standing(), restart);
+  EXPECT_EQ(memory.recall(*after, restart + 1s).breakers, std::vector{1});
 }
 
 TEST(Recollection, GoesWithABranchThatMovesToAnotherCell) {
@@ -245,14 +284,34 @@ void replace_disks_in_an_upgrade(bool by_backups) {
   const Slot restart = cluster.present();
   cluster.world.run_for(15s);
   ASSERT_GT(cluster.audit.estimates.rbegin()->first.slot, restart);
-  PROMISE();
   EXPECT_TRUE(cluster.audit.estimates.rbegin()->second.names_a_branch);
 }
 
 TEST(Recollection, OutlastsAllFiveDisksInAnUpgradeFromTheFirstRelease) { replace_disks_in_an_upgrade(false); }
 
-TEST(Recollection, DISABLED_OutlastsFiveOldDisksInAnUpgradeFromTheFirstRelease) {
-  replace_disks_in_an_upgrade(true);
+TEST(Recollection, OutlastsFiveOldDisksInAnUpgradeFromTheFirstRelease) { replace_disks_in_an_upgrade(true); }
+
+TEST(Recollection, InAnUpgradeOneReplicaWaitsForTheStoresOnlyIfItsDiskMayBeOld) {
+  log::configure("test", log::Level::silent);
+  Cluster cluster(1, Layout{.frames_per_second = 10, .stations = 7, .release = site::Release::v0_1});
+  ASSERT_TRUE(cluster.await_ready(10s));
+  cluster.world.run_for(5s);
+  for (SimulatedHost* store : cluster.with(Role::store)) store->kill();
+  SimulatedHost& replica = *cluster.with(Role::estimator).front();
+  const auto waits = [&] { return replica.disk().read_whole("branches") == Bytes{}; };
+  const auto waits_after = [&](Duration away) {
+    replica.kill();
+    cluster.world.run_for(away);
+    replica.start();
+    cluster.world.run_for(10s);
+    return waits();
+  };
+  EXPECT_FALSE(waits_after(1s));
+  EXPECT_TRUE(waits_after(70s));
+  EXPECT_TRUE(waits_after(1s));
+  for (SimulatedHost* store : cluster.with(Role::store)) store->start();
+  cluster.world.run_for(15s);
+  EXPECT_FALSE(waits());
 }
 
 TEST_F(OpenedAndSilent, IsLearntByAReplicaThatComesBackWithAnEmptyDisk) {

@@ -154,7 +154,7 @@ class Estimator final : public node::Node {
     member_.set_concentrators_heard(first_versions_.lane().is_ready_for(*in_use_) ? feeds_.count_heard() : 0,
                                     feeds_.lacks_stations());
     saver_.on_tick();
-    inquiry_.on_tick(member_.slot_at(0s));
+    inquiry_.on_tick(member_);
     corrections_.advance_late();
   }
 

@@ -48,7 +48,7 @@ void Saver::stop() {
   look_back();
   for (const Key key : member_.voter().undecided_votes()) {
     const auto known = undecided_.find(key);
-    if (known != undecided_.end() ? !known->second : may_have_majority(key.slot))
+    if (known != undecided_.end() ? !known->second : member_.may_have_majority(key.slot))
       add_gap(subject_of(key).as_gap());
   }
   std::vector<Spool::Entry> entries;
@@ -245,22 +245,14 @@ void Saver::on_released(const agreement::Fetched& released) {
              false);
 }
 
-// After a start, two replicas may vote for seconds while the other three sit out.
-bool Saver::may_have_majority(Slot slot) const {
-  int sitting_out = 0;
-  for (agreement::Seat seat = 0; seat < agreement::replica_count; ++seat)
-    sitting_out += member_.peers().health(seat).floor > slot ? 1 : 0;
-  return sitting_out < agreement::majority;
-}
-
 void Saver::note_undecided_votes() {
   const std::map<Key, bool> before = std::exchange(undecided_, {});
   Slot unmarked_until = 0;
   for (const Key key : member_.voter().undecided_votes()) {
     const auto found = before.find(key);
-    undecided_[key] = found != before.end() || !may_have_majority(key.slot);
+    undecided_[key] = found != before.end() || !member_.may_have_majority(key.slot);
     if (found != before.end() && !found->second) add_gap(subject_of(key).as_gap());
-    if (!may_have_majority(key.slot)) unmarked_until = std::max(unmarked_until, key.slot + 1);
+    if (!member_.may_have_majority(key.slot)) unmarked_until = std::max(unmarked_until, key.slot + 1);
   }
   // One of those that sit out may have cast the third vote in its earlier life. Only a gateway would know.
   if (unmarked_until == 0 || host_.steady_time() < next_inquiry_at_ || !site_->allows(site::Release::v0_3))

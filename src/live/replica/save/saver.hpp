@@ -58,7 +58,6 @@ class Saver {
   void look_back();
   [[nodiscard]] archive::SlotRange span_in_doubt() const;
   void on_released(const agreement::Fetched& released);
-  [[nodiscard]] bool may_have_majority(Slot slot) const;
   void note_undecided_votes();
   void note_unkept();
   void give_account();

@@ -70,6 +70,19 @@ bool Recollection::note_if_lost() {
   return true;
 }
 
+void Recollection::note_as_lost() {
+  is_blank_ = true;
+  worker_.submit(
+      [&disk = disk_] {
+        try {
+          disk.replace_whole(file_name, {});
+        } catch (const DiskError& error) {
+          log::warn("can't save the file '{}': {}", file_name, error.what());
+        }
+      },
+      [this](Instant) { saved_.reset(); });
+}
+
 void Recollection::on_solved(const grid::Model& model, Instant time,
                              std::span<const estimation::Finding> findings) {
   memory_.learn(model, time, findings);

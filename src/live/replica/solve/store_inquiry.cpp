@@ -19,6 +19,8 @@ constexpr Duration lead = 3s;
 constexpr Duration between_rounds = 200ms;
 // An estimate is on the stores this long after its timestamp.
 constexpr Duration saving_time = 1s;
+// A disk that is further behind than this may be from a backup.
+constexpr Duration restart_time_max = 60s;
 constexpr Slot never = std::numeric_limits<Slot>::max();
 
 }  // namespace
@@ -29,11 +31,24 @@ StoreInquiry::StoreInquiry(node::Host& host, const site::SitePtr& site, Recollec
       recollection_(recollection),
       worker_(host.make_worker("inquiry", 1, node::Priority::normal)),
       cell_(site->find_node(host.self())->cell) {
-  if (site_->allows(site::Release::v0_2) || recollection_.note_if_lost()) {
-    begin({}, {cell_});
-    return;
+  may_go_without_ = !site_->allows(site::Release::v0_2) && !recollection_.note_if_lost();
+  if (!may_go_without_) begin({}, {cell_});
+}
+
+// The stores may not know the question, so it is put only if this disk may be old and the others' too. A
+// replica that is just restarted beside running ones learns from their estimates.
+void StoreInquiry::decide_whether_to_ask(const agreement::Member& member) {
+  const agreement::Fence& fence = member.fence();
+  if (!fence.settled()) return;
+  if (!member.may_have_majority(present_) ||
+      fence.stored_horizon() < present_ - site_->settings.rate.slots_in(restart_time_max)) {
+    may_go_without_ = false;
+    recollection_.note_as_lost();
+    return begin({}, {cell_});
   }
-  // The stores may not know the question, and the site has only ever had one cell.
+  if (!recollection_.first_decided()) return;
+  may_go_without_ = false;
+  // The site has only ever had one cell.
   settled_ = 0;
   surveyed_changes_ = 0;
   recollection_.on_restored();
@@ -58,8 +73,9 @@ void StoreInquiry::on_link_down(node::Peer peer) {
   for (auto& [id, question] : round_->open) question.due.erase(peer);
 }
 
-void StoreInquiry::on_tick(Slot present) {
-  present_ = present;
+void StoreInquiry::on_tick(const agreement::Member& member) {
+  const Slot present = present_ = member.slot_at(0s);
+  if (may_go_without_) return decide_whether_to_ask(member);
   if (round_) return ask(*round_);
   if (is_busy_ || !settled_) return;
   if (surveyed_changes_ != (site_->history ? site_->history->changes.size() : 0)) return survey(*settled_);

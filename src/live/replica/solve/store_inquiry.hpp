@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "agreement/member.hpp"
 #include "replica/solve/recollection.hpp"
 #include "site/site.hpp"
 #include "wire/estimate_record.hpp"
@@ -20,7 +21,7 @@ class StoreInquiry {
   void on_link_down(node::Peer peer);
   // False if the message is not for it.
   bool on_message(node::Peer from, ByteView message);
-  void on_tick(Slot present);
+  void on_tick(const agreement::Member& member);
 
  private:
   // For one cell's last estimates.
@@ -37,6 +38,7 @@ class StoreInquiry {
     std::vector<wire::EstimateRecord> records;
   };
 
+  void decide_whether_to_ask(const agreement::Member& member);
   void begin(std::optional<Slot> gain, const std::vector<CellId>& cells);
   void ask(Round& round);
   void conclude(Round& answered);
@@ -50,6 +52,7 @@ class StoreInquiry {
   node::Worker& worker_;
   const CellId cell_;
   std::set<node::Peer> stores_, linked_before_;
+  bool may_go_without_ = false;  // In an upgrade from 0.1, until it knows whether the start needs a round.
   Slot present_ = 0;
   std::uint64_t next_id_ = 0;
   std::optional<Round> round_;

@@ -106,16 +106,37 @@ std::vector<BranchIndex> BranchMemory::parallel_to(const grid::Network& network,
   return circuits;
 }
 
-void BranchMemory::place_at(const grid::Network& network, BranchIndex branch, Entry& entry) const {
-  const auto impedance_of = [&](BranchIndex index) { return network.branches[index].impedance_pu; };
+void BranchMemory::place_at(const grid::Model& model, const Name& name, BranchIndex branch,
+                            Entry& entry) const {
+  const auto impedance_of = [&](BranchIndex index) { return model.network.branches[index].impedance_pu; };
   entry.branch = branch;
-  entry.impedance_pu = impedance_of(branch);
-  if (std::ranges::count(parallel_to(network, branch), impedance_of(branch), impedance_of) > 1)
-    entry.impedance_pu.reset();
+  Marks& marks = entry.marks.emplace(Marks{});
+  if (std::ranges::count(parallel_to(model.network, branch), impedance_of(branch), impedance_of) == 1)
+    marks.impedance_pu = impedance_of(branch);
+  if (const grid::ChannelIndex meter = first_meter_[branch]; meter >= 0) {
+    marks.station = model.stations[model.channels[meter].station].id;
+    marks.signal = model.channels[meter].name;
+  }
+  for (const grid::BreakerIndex breaker : model.breakers_of(model.find_station(name.station))) {
+    if (model.breakers[breaker].branch != branch) continue;
+    marks.station = name.station;
+    marks.signal = model.breakers[breaker].bit_name;
+  }
+}
+
+bool BranchMemory::has_signal(const grid::Model& model, BranchIndex branch, const Marks& marks) const {
+  const grid::StationIndex station = model.find_station(marks.station);
+  for (grid::ChannelIndex meter = first_meter_[branch]; meter >= 0; meter = next_meter_[meter]) {
+    if (model.channels[meter].station == station && model.channels[meter].name == marks.signal) return true;
+  }
+  return std::ranges::any_of(model.breakers_of(station), [&](grid::BreakerIndex breaker) {
+    return model.breakers[breaker].branch == branch && model.breakers[breaker].bit_name == marks.signal;
+  });
 }
 
 // False if this model has none such.
-bool BranchMemory::find_branch(const grid::Network& network, const Name& name, Entry& entry) const {
+bool BranchMemory::find_branch(const grid::Model& model, const Name& name, Entry& entry) const {
+  const grid::Network& network = model.network;
   BranchIndex any = entry.branch;
   if (!joins_buses_of(name, network, any)) {
     any = 0;
@@ -124,19 +145,25 @@ bool BranchMemory::find_branch(const grid::Network& network, const Name& name, E
   }
   const std::vector<BranchIndex> circuits = parallel_to(network, any);
   const auto is_alike = [&](BranchIndex index) {
-    return network.branches[index].impedance_pu == entry.impedance_pu;
+    return entry.marks && network.branches[index].impedance_pu == entry.marks->impedance_pu;
+  };
+  const auto is_wired = [&](BranchIndex index) {
+    return entry.marks && has_signal(model, index, *entry.marks);
   };
   const auto is_named = [&](BranchIndex index) { return network.branches[index].circuit == name.circuit; };
-  const auto found = std::ranges::count_if(circuits, is_alike) == 1
-                         ? std::ranges::find_if(circuits, is_alike)
-                         : std::ranges::find_if(circuits, is_named);
-  if (found != circuits.end()) place_at(network, *found, entry);
+  auto found = std::ranges::find_if(circuits, is_named);
+  if (std::ranges::count_if(circuits, is_alike) == 1) {
+    found = std::ranges::find_if(circuits, is_alike);
+  } else if (std::ranges::count_if(circuits, is_wired) == 1) {
+    found = std::ranges::find_if(circuits, is_wired);
+  }
+  if (found != circuits.end()) place_at(model, name, *found, entry);
   return found != circuits.end();
 }
 
 BranchMemory::Place BranchMemory::find(const grid::Model& model, const Name& name, Entry& entry) const {
   const grid::Network& network = model.network;
-  if (!find_branch(network, name, entry)) return {};
+  if (!find_branch(model, name, entry)) return {};
   const bool is_turned = network.buses[network.branches[entry.branch].from].number != name.from;
   Place place{entry.branch, is_turned ? opposite_of(name.end) : name.end};
   for (const grid::BreakerIndex breaker : model.breakers_of(model.find_station(name.station))) {
@@ -174,11 +201,12 @@ void BranchMemory::list_meters(const grid::Model& model) {
 }
 
 // What wasn't heard is only another solver's memory.
-void BranchMemory::note(const grid::Network& network, const Name& name, BranchIndex branch, Instant time,
+void BranchMemory::note(const grid::Model& model, const Name& name, BranchIndex branch, Instant time,
                         bool heard) {
   Entry& entry = entries_.try_emplace(name, Entry{time, time, Instant::max()}).first->second;
-  place_at(network, branch, entry);
+  place_at(model, name, branch, entry);
   entry.since = std::min(entry.since, time);
+  entry.was_heard |= heard;
   if (!heard && time - echo_max < entry.until) return;
   entry.last_seen = std::max(entry.last_seen, time);
   if (time >= entry.until) entry.until = Instant::max();
@@ -192,7 +220,7 @@ void BranchMemory::note_unwatched(const grid::Model& model, BranchIndex branch, 
     name.station = former_station;
     name.end = has_from ? grid::End::to : grid::End::from;
   }
-  note(model.network, name, branch, time, false);
+  note(model, name, branch, time, false);
 }
 
 void BranchMemory::learn(const grid::Model& model, Instant time, std::span<const Finding> findings) {
@@ -239,11 +267,11 @@ void BranchMemory::learn(const grid::Model& model, Instant time, std::span<const
     Name name = name_of_branch(model.network, breaker.branch);
     name.station = model.stations[breaker.station].id;
     name.end = breaker.end;
-    note(model.network, name, breaker.branch, time, report.heard_station(breaker.station));
+    note(model, name, breaker.branch, time, report.heard_station(breaker.station));
   }
   for (const BranchIndex branch : report.branches) {
     if (first_meter_[branch] >= 0)
-      note(model.network, name_of_branch(model.network, branch), branch, time, heard_meter(branch));
+      note(model, name_of_branch(model.network, branch), branch, time, heard_meter(branch));
   }
   for (const BranchIndex branch : report.unwatched) note_unwatched(model, branch, time);
 }
@@ -269,13 +297,18 @@ Remembered BranchMemory::recall(const grid::Model& model, Instant time) {
 std::vector<Name> BranchMemory::standing() const {
   std::vector<Name> names;
   for (const auto& [name, entry] : entries_) {
-    if (entry.until == Instant::max()) names.push_back(name);
+    if (entry.until == Instant::max()) names.emplace_back(name).marks = entry.marks;
   }
   return names;
 }
 
 void BranchMemory::restore(std::span<const Name> names, Instant time) {
-  for (const Name& name : names) entries_.try_emplace(name, Entry{.last_seen = time});
+  for (const Name& name : names) {
+    const auto [place, is_new] = entries_.try_emplace(name, Entry{.last_seen = time});
+    Entry& entry = place->second;
+    // One that came without marks, and hasn't been heard since, was placed by its number alone.
+    if (name.marks && (is_new || !entry.was_heard)) entry.marks = name.marks;
+  }
 }
 
 }  // namespace meridian::estimation

@@ -16,6 +16,12 @@ namespace meridian::estimation {
 // A model that takes the breaker or meter away ends nothing, as that says nothing of the branch.
 class BranchMemory {
  public:
+  // What tells a circuit from those beside it, should a later model number them anew.
+  struct Marks {
+    std::optional<Complex> impedance_pu{};  // Unless a parallel circuit has the same.
+    StationId station = 0;
+    std::string signal{};  // That station's bit or current on the circuit. Empty if there is none.
+  };
   // In terms that outlast a model. This is stored.
   struct Name {
     std::int32_t from = 0;  // Bus numbers.
@@ -26,7 +32,11 @@ class BranchMemory {
     grid::End end{};
     MERIDIAN_FIELDS(from, to, circuit, in_service, station, end)
 
-    auto operator<=>(const Name&) const = default;
+    // Only between standing() and restore(): they are neither stored nor compared.
+    std::optional<Marks> marks{};
+
+    auto operator<=>(const Name& other) const { return fields() <=> other.fields(); }
+    bool operator==(const Name& other) const { return fields() == other.fields(); }
   };
 
   void learn(const grid::Model& model, Instant time, std::span<const Finding> findings);
@@ -43,8 +53,8 @@ class BranchMemory {
     Instant last_seen = Instant::min();
     Instant until = Instant::max();
     grid::BranchIndex branch = 0;  // Where it was last found.
-    // Its own there, unless a parallel circuit has the same. A later model may number the circuits anew.
-    std::optional<Complex> impedance_pu{};
+    std::optional<Marks> marks{};  // Its own there.
+    bool was_heard = false;        // In an estimate that it learnt, and not only remembered by another.
   };
   // A name in one model.
   struct Place {
@@ -56,12 +66,12 @@ class BranchMemory {
 
   [[nodiscard]] std::vector<grid::BranchIndex> parallel_to(const grid::Network& network,
                                                            grid::BranchIndex branch) const;
-  void place_at(const grid::Network& network, grid::BranchIndex branch, Entry& entry) const;
-  bool find_branch(const grid::Network& network, const Name& name, Entry& entry) const;
+  void place_at(const grid::Model& model, const Name& name, grid::BranchIndex branch, Entry& entry) const;
+  [[nodiscard]] bool has_signal(const grid::Model& model, grid::BranchIndex branch, const Marks& marks) const;
+  bool find_branch(const grid::Model& model, const Name& name, Entry& entry) const;
   Place find(const grid::Model& model, const Name& name, Entry& entry) const;
   void note_unwatched(const grid::Model& model, grid::BranchIndex branch, Instant time);
-  void note(const grid::Network& network, const Name& name, grid::BranchIndex branch, Instant time,
-            bool heard);
+  void note(const grid::Model& model, const Name& name, grid::BranchIndex branch, Instant time, bool heard);
   void list_meters(const grid::Model& model);
 
   std::map<Name, Entry> entries_;
