@@ -12,7 +12,7 @@
 
 - A concentrator that had stopped in good order put its last 5 s of good frames in conflict, if the device changed while it was down. It now asks once more as it stops, and forgets the frames that the answer confirms.
 - On a slow disk an orderly stop waited for all streams' syncs with the devices' connections open, until the watchdog killed it: 2 s were lost, for 0.4. Dialled devices' frames are no longer synced, each file is a job of its own, and the connections close before the last saves.
-- With a hung disk, each stream kept up to 64 MB of writes waiting. They now share 16 MB, which only the tester's script has checked: 60 streams levelled off at 61 MB in all. The process still can't end until the disk answers, but it lets go of its devices first.
+- With a hung disk, each stream kept up to 64 MB of writes waiting. They now share 16 MB, which only the tester's script has checked: 60 streams levelled off at 61 MB in all. The process then [couldn't end](hung-disk-kept-a-concentrator.md) until the disk answered.
 
 **What is left.** The frames aren't synced, so a power cut of all readers can lose the marks. Syncing each frame would take 60 syncs a second for each stream. A device with one client can also change in the 50 ms between that last answer and the hand-over.
 

@@ -10,7 +10,7 @@
 
 The first version also dropped a working link when its successor was refused. A model testing it got filler from `credential renew` alone, with over 8 forwarders. Such a link now stays.
 
-**What is left.** With all 16 places of a concentrator taken, no successor gets in, and the gap comes at `credential retire` as before.
+**What was left.** With all 16 places of a concentrator taken, [no successor got in](no-place-for-a-renewed-forwarder.md).
 
 **Tests.** `test_forward_sends_no_filler_when_its_old_certificate_is_retired` and `test_forward_keeps_its_links_while_a_new_certificates_are_refused`, each seen to fail without its fix.
 

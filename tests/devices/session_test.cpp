@@ -550,6 +550,43 @@ TEST_F(SessionTest, AChangeThatClearlyFellInAGapPutsNoFrameInDoubt) {
   }
 }
 
+TEST_F(SessionTest, AHoldForAnotherReasonHidesNoEarlierChange) {
+  for (const std::string_view reason : {"hang-up", "successor", "event"}) {
+    SCOPED_TRACE(reason);
+    memory.reset();
+    start(true);
+    receive_configuration();
+    stream.pmus[0].phasors[0].scale *= 1.01;
+    receive_data(5);
+    volts.clear();
+    c37118::PmuData event = sample_data();
+    event.phasors[0] *= std::polar(1.0, 0.1);
+    if (reason == "hang-up") session->start(now);
+    if (reason == "successor") memory = session->memory();
+    if (reason == "successor") start(true);
+    receive(sample_frame(stream, noon, reason == "event" ? event : sample_data()));
+    receive_configuration();
+    EXPECT_EQ(std::ranges::count(volts, 1320), 6);
+  }
+}
+
+TEST_F(SessionTest, AChangeThatIsAnnouncedOrShowsInTheDataPutsNoEarlierFrameInDoubt) {
+  for (const std::string_view sign : {"announced hang-up", "large hang-up", "jump"}) {
+    SCOPED_TRACE(sign);
+    start(true);
+    receive_configuration();
+    volts.clear();
+    const std::uint16_t status = sign == "announced hang-up" ? configuration_changing : 0;
+    receive_data(1, status);
+    receive_configuration();
+    receive_data(5, status);
+    stream.pmus[0].phasors[0].scale *= sign == "large hang-up" ? 1.1 : 1.03;
+    sign == "jump" ? receive_data(1) : session->start(now);
+    receive_configuration();
+    EXPECT_EQ(volts, right(sign == "jump" ? 7 : 6));
+  }
+}
+
 TEST_F(SessionTest, AnUnannouncedChangeIsMarkedThoughAConfigurationIsLost) {
   start(false);
   receive_configuration();

@@ -1,6 +1,9 @@
 """A plain device's frames are neither lost nor misread on their way to the archive. These must pass."""
 
+import fcntl
+import signal
 import time
+from pathlib import Path
 
 import pytest
 from circuit import chain
@@ -139,6 +142,32 @@ def test_a_concentrator_that_is_stopped_lets_go_of_its_devices_before_it_waits_f
     wait_for(lambda: held not in site.meters[1]._clients, "the connection to end")
     time.sleep(2.5)
     assert site.running["concentrator-1"].poll() is None, "it was killed as frozen, with the connection open"
+
+
+def test_a_concentrator_whose_disk_hangs_ends_when_it_is_told_to(lab):
+    site = lab.wired().begin()
+    concentrator = site.running["concentrator-1"]
+    lab.hang_disks(concentrator)
+    time.sleep(2)
+    concentrator.terminate()
+    # strace keeps the thread that it delays, even after SIGKILL, so the process can't be waited for.
+    status = Path(f"/proc/{concentrator.pid}/status")
+    promise(soon(lambda: "(zombie)" in status.read_text(), 15), "it waits for its disk")
+
+
+def test_a_concentrator_whose_disk_hangs_is_restarted(lab):
+    site = lab.wired(pushing=[1, 2, 3]).begin()
+    folder = site.data_folder("concentrator-1")
+    [session] = wait_for(lambda: list(folder.glob("device-*-session")), "a save")
+    # Whoever opens a leased file waits for 45 s, and unlike a thread that strace delays it can be ended.
+    leased = folder / "leased"
+    leased.touch()
+    lease = lab.enter_context(leased.open())
+    fcntl.fcntl(lease, fcntl.F_SETSIG, signal.SIGURG)  # Which is ignored.
+    fcntl.fcntl(lease, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+    leased.rename(session.with_suffix(".draft"))
+    restart = site.spawn("restart", "concentrator-1", "--pause", 0)
+    promise(soon(lambda: restart.poll() == 0, 30), "it waits for its disk")
 
 
 def test_restart_waits_for_held_frames_that_the_stores_have_yet_to_take(lab):

@@ -101,10 +101,10 @@ def test_a_plain_devices_reader_is_not_drained_for_its_certificate(lab):
     assert "drain" not in site.run("audit").stdout.lower()
 
 
-def start_forward(lab, site, stations, **how):
+def start_forward(lab, site, stations, wait_ms=4000, **how):
     lab.needs()
-    forward = subprocess.Popen([BINARY, "forward", site.folder, "--stations", stations, "--wait-ms", "4000"],
-                               **how)
+    forward = subprocess.Popen(
+        [BINARY, "forward", site.folder, "--stations", stations, "--wait-ms", str(wait_ms)], **how)
     lab.callback(forward.wait)
     lab.callback(forward.kill)
 

@@ -17,6 +17,7 @@ from meter import next_frame
 from plain_device import DATA, START
 from shelves import RATE, start_archive
 from test_fixed_devices import INVALID, ask, next_valid_data, promise_archived, schedule, serve
+from test_fixed_readers import start_forward, statuses_between
 from test_fixed_timed import pytestmark  # noqa: F401
 
 
@@ -35,17 +36,66 @@ def test_stations_with_one_path_miss_no_estimate_at_a_new_certificate(lab):
     promise(not lacking(start), f"{lacking(start)} estimates lack stations")
 
 
+def test_sixteen_forwarders_send_no_filler_at_a_new_certificate(lab):
+    site = lab.wired().begin()
+    forward, reader = start_forward(lab, site, "1")
+    for port in range(4713, 4728):
+        site.spawn("forward", "--stations", 1, "--port", port)
+    lab.delay_calls("connect", 0.3, [forward], "-o/dev/null")
+    time.sleep(2)
+    start = int(time.time()) + 1
+    site.run("credential renew", "users")
+    time.sleep(2)
+    site.run("credential retire")
+    promise(max(statuses_between(reader, start, int(time.time()) + 2)) >> 8 < INVALID, "there is filler")
+
+
+def count_filled(frames):
+    return sum(frame[1] >> 4 == 0 and struct.pack(">f", math.nan) * 2 in frame for frame in frames)
+
+
+def promise_no_filler_at_new_keys(lab, connecting_s):
+    site = lab.simulated("--signed-share", 1).begin()
+    # They look at their keys in turn, so some take a new one up at once.
+    forward, reader = start_forward(lab, site, ",".join(map(str, range(1, 30))), wait_ms=300)
+    lab.delay_calls("connect", connecting_s, [forward], "-o/dev/null")
+    next_valid_data(reader)
+    start = time.time()
+    for _ in range(3):
+        site.run("key rotate")
+        time.sleep(2.3)
+    frames = [next_frame(reader) for _ in range(int((time.time() - start) * site.rate))]
+    promise(not count_filled(frames), f"{count_filled(frames)} frames have filler")
+
+
+def test_forward_on_a_slow_link_sends_no_filler_at_a_new_key(lab):
+    promise_no_filler_at_new_keys(lab, 0.6)
+
+
+def test_an_agent_that_was_stopped_puts_no_good_frame_in_conflict(lab):
+    site = lab.wired(by_agent=[1]).begin()
+    meter, asked = site.meters[1], []
+    meter.describes = lambda streaming: asked.append(streaming) or True
+    wait_for(lambda: asked, "a routine request")
+    span = let_pass(1)
+    site.agents[1].terminate()
+    site.agents[1].wait()
+    meter.forge = lambda station, readings: dict(zip(reversed(readings), readings.values()))
+    site.spawn("agent", 1, meter.address)
+    wait_for(lambda: not site.lacking(1, *let_pass(1)), "frames")
+    assert {row["quality"] for row in rows_of(site.query("export", *span, "--stations", 1))} == {""}
+
+
 def test_forward_sends_no_filler_when_the_roster_changes(lab):
     site = lab.simulated(rate=60).begin()
     stations = ",".join(map(str, range(1, 30)))
     reader = ask(lab, serve(site, "forward", "--stations", stations, "--wait-ms", 500), START)
     next_valid_data(reader)
-    not_a_number = struct.pack(">f", math.nan)
     for _ in range(3):
         site.run("roster add", "concentrator")
         site.launch(site.status()["nodes"][-1]["name"])
         frames = [next_frame(reader) for _ in range(7 * site.rate)]
-        filled = sum(frame[1] >> 4 == 0 and not_a_number * 2 in frame for frame in frames)
+        filled = count_filled(frames)
         promise(not filled, f"{filled} frames have filler for stations that never stopped")
 
 

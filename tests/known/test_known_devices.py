@@ -5,9 +5,9 @@ import time
 from circuit import chain, is_misleading, polar
 from harness import wait_for
 from lab import USUAL_TIMES, bus_of, edit_rows, estimates, firsts, following, lacks_a_station, let_pass
-from lab import next_second, promise, rows_of, soon
-from test_fixed_devices import INVALID, promise_archived
-from test_fixed_readers import start_forward, statuses_between
+from lab import next_second, promise, rows_of
+from test_fixed_devices import promise_archived
+from test_fixed_timed_faults import promise_no_filler_at_new_keys
 
 
 def test_a_clock_that_is_a_tenth_of_a_second_behind_is_not_exported_as_good(lab):
@@ -75,24 +75,5 @@ def test_a_fresh_reader_takes_no_pdcs_last_pmu_for_the_station_with_its_stream_i
     promise(not kept, f"{kept} of another PMU's frames are archived as station 1's")
 
 
-def test_a_concentrator_whose_disk_hangs_ends_when_it_is_told_to(lab):
-    site = lab.wired().begin()
-    concentrator = site.running["concentrator-1"]
-    lab.hang_disks(concentrator)
-    time.sleep(2)
-    concentrator.terminate()
-    promise(soon(lambda: concentrator.poll() is not None, 5), "it waits for its disk")
-
-
-def test_sixteen_forwarders_send_no_filler_at_a_new_certificate(lab):
-    site = lab.wired().begin()
-    forward, reader = start_forward(lab, site, "1")
-    for port in range(4713, 4728):
-        site.spawn("forward", "--stations", 1, "--port", port)
-    lab.delay_calls("connect", 0.3, [forward], "-o/dev/null")
-    time.sleep(2)
-    start = int(time.time()) + 1
-    site.run("credential renew", "users")
-    time.sleep(2)
-    site.run("credential retire")
-    promise(max(statuses_between(reader, start, int(time.time()) + 2)) >> 8 < INVALID, "there is filler")
+def test_forward_on_a_very_slow_link_sends_no_filler_at_a_new_key(lab):
+    promise_no_filler_at_new_keys(lab, 6)

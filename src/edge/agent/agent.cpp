@@ -157,15 +157,19 @@ class Agent {
   }
 
   std::optional<devices::DeviceSockets> finish() {
+    const bool stops = !handed_over_;  // Whatever signal comes while it waits.
+    if (stops) confirm_last_frames();
     chores_.join();
     if (running_sync_) running_sync_();
     net::run_on(writing_.loop(), [] {}).wait();
     spool_.sync();
     session_file_.sync_frames();
     session_file_.take_save(reader_, true)();
+    // Only a later frame would show in their log that they have been confirmed.
+    if (reader_.frames_unconfirmed() == 0) session_file_.remove_frames();
     if (has_new_time()) save_told_times(*disk_, sender_.told_times());
     report();
-    return std::move(handed_over_);
+    return stops ? std::nullopt : std::move(handed_over_);
   }
 
  private:
@@ -201,6 +205,12 @@ class Agent {
     }
     hand_over_timer_.emplace(loop_, [this, at_the_latest] { hand_over(at_the_latest); });
     hand_over_timer_->start_in(5ms);
+  }
+
+  // Otherwise the next process would put them in conflict for a small change that is made meanwhile.
+  void confirm_last_frames() {
+    reader_.confirm();
+    devices::await_last_answers(loop_, [this] { return !reader_.awaits_an_answer(); });
   }
 
   // Since it last said so.

@@ -14,13 +14,11 @@ namespace {
 constexpr double rescaling_least = 0.05;
 constexpr double miss_share_max = 1.0 / 3;
 
-}  // namespace
-
-bool is_rescaled_between(const c37118::Configuration& old, const c37118::Configuration& next,
-                         std::span<const ByteView> before, std::span<const ByteView> after) {
+// `after` may be empty.
+bool is_rescaled(const c37118::Configuration& old, const c37118::Configuration& next,
+                 std::span<const ByteView> before, std::span<const ByteView> after) {
   const std::vector<std::size_t> offsets = block_offsets_of(old);
-  if (before.empty() || after.empty() || old.time_base != next.time_base || offsets != block_offsets_of(next))
-    return false;
+  if (before.empty() || old.time_base != next.time_base || offsets != block_offsets_of(next)) return false;
   for (std::size_t index = 0; index < offsets.size(); ++index) {
     const c37118::Pmu &was = old.pmus[index], &is = next.pmus[index];
     if (c37118::reads_like(was, is)) continue;
@@ -40,10 +38,41 @@ bool is_rescaled_between(const c37118::Configuration& old, const c37118::Configu
       const auto is_level = [&](std::span<const ByteView> run) {
         return std::ranges::all_of(run, [&](ByteView frame) { return moves_by(run.front(), frame, 0); });
       };
-      return std::abs(rescaling) >= rescaling_least && moves_by(before.back(), after.front(), rescaling) &&
-             is_level(before) && is_level(after);
+      return std::abs(rescaling) >= rescaling_least && is_level(before) && is_level(after) &&
+             (after.empty() || moves_by(before.back(), after.front(), rescaling));
     };
     if (std::ranges::none_of(std::views::iota(std::size_t{0}, is.phasors.size()), shows_it)) return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+bool is_rescaled_between(const c37118::Configuration& old, const c37118::Configuration& next,
+                         std::span<const ByteView> before, std::span<const ByteView> after) {
+  return !after.empty() && is_rescaled(old, next, before, after);
+}
+
+bool is_rescaled_after(const c37118::Configuration& old, const c37118::Configuration& next,
+                       std::span<const ByteView> frames) {
+  return is_rescaled(old, next, frames, {});
+}
+
+bool explains_jump(const c37118::Configuration& old, const c37118::Configuration& next, ByteView from,
+                   ByteView to) {
+  if (block_offsets_of(old) != block_offsets_of(next)) return false;
+  const c37118::DataFrame last = c37118::decode_data(old, from), misread = c37118::decode_data(old, to),
+                          reread = c37118::decode_data(next, to);
+  for (std::size_t index = 0; index < old.pmus.size(); ++index) {
+    if (c37118::reads_like(old.pmus[index], next.pmus[index])) continue;
+    const auto is_undone = [&](std::size_t phasor) {
+      const Complex was = last.pmus[index].phasors[phasor];
+      const double jump = std::abs(misread.pmus[index].phasors[phasor] - was);
+      return jump > jump_share_least * std::abs(was) &&
+             std::abs(reread.pmus[index].phasors[phasor] - was) < miss_share_max * jump;
+    };
+    const std::size_t phasors = std::min(old.pmus[index].phasors.size(), next.pmus[index].phasors.size());
+    if (std::ranges::none_of(std::views::iota(std::size_t{0}, phasors), is_undone)) return false;
   }
   return true;
 }

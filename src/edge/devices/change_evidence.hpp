@@ -12,6 +12,15 @@ namespace meridian::devices {
 bool is_rescaled_between(const c37118::Configuration& old, const c37118::Configuration& next,
                          std::span<const ByteView> before, std::span<const ByteView> after);
 
+// The same with no frames from after it: the change is so large that these would show it, and they don't.
+bool is_rescaled_after(const c37118::Configuration& old, const c37118::Configuration& next,
+                       std::span<const ByteView> frames);
+
+// Whether a jump from one frame to the next is the change, and not the grid's. It is if, in every PMU that
+// has changed, some phasor's jump goes when the second frame is read under the new configuration.
+bool explains_jump(const c37118::Configuration& old, const c37118::Configuration& next, ByteView from,
+                   ByteView to);
+
 // How many of the first frames may be of a third configuration, which has come and gone unseen. That shows
 // in a PMU that reads the same under both, and yet gave signs of a change.
 std::size_t frames_before_an_undoing(const c37118::Configuration& old, const c37118::Configuration& next,

@@ -220,4 +220,13 @@ std::string DeviceReader::explain_silence() const {
       *address_.stream_id);
 }
 
+void await_last_answers(net::Loop& loop, const std::function<bool()>& have_answers) {
+  const Duration limit = net::steady_clock() + 500ms;
+  net::Timer pause(loop, [&loop] { loop.stop(); });
+  while (!have_answers() && net::steady_clock() < limit) {
+    pause.start_in(2ms);
+    loop.run();
+  }
+}
+
 }  // namespace meridian::devices

@@ -103,4 +103,7 @@ class DeviceReader {
   Duration trouble_at_{};
 };
 
+// As a process ends, after `confirm`: runs the loop until its readers `have_answers`, or for half a second.
+void await_last_answers(net::Loop& loop, const std::function<bool()>& have_answers);
+
 }  // namespace meridian::devices

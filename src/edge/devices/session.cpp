@@ -212,6 +212,7 @@ void Session::take_up(Duration now, c37118::Configuration next) {
   // Another reader may have seen that change, and its good frames shouldn't get rivals from here.
   const bool is_in_gap = changed && hold_ == Hold::gap && both_fit && fitting.size() == held_.size() &&
                          is_rescaled_between(*configuration_, next, frames_of(before), fitting);
+  const bool came_with_hold = both_fit && !before.empty() && has_come_with_hold(next, before);
   const std::size_t undone = both_fit ? frames_before_an_undoing(*configuration_, next, fitting) : 0;
   const std::size_t first = std::max(first_held_under(next, changed, is_in_gap),
                                      undone > 0 ? held_.size() - fitting.size() + undone : 0);
@@ -233,8 +234,7 @@ void Session::take_up(Duration now, c37118::Configuration next) {
 
   // The change came with a held frame, or is announced and may be still to come, unless the data stepped
   // before: a device may announce a change long after it has made it.
-  const bool is_placed =
-      hold_ == Hold::change || hold_ == Hold::jump || (hold_ == Hold::gap && first < held_.size());
+  const bool is_placed = came_with_hold || (hold_ == Hold::gap && first < held_.size());
   const bool stepped = std::exchange(passed_a_step_, false);
   if (!both_fit || is_in_gap || (is_placed && !stepped)) before.clear();
   if (const std::size_t forgotten = std::exchange(forgotten_, 0); forgotten > 0 && !before.empty())
@@ -259,6 +259,14 @@ void Session::take_up(Duration now, c37118::Configuration next) {
   release_held(now, first);
   unconfirmed_.clear();
   unconfirmed_at_.clear();
+}
+
+// A hang-up or a jump may have another cause, and follow a change that gave no sign.
+bool Session::has_come_with_hold(const c37118::Configuration& next, std::span<const Kept> before) const {
+  if (hold_ == Hold::jump)
+    return explains_jump(*configuration_, next, before.back().frame, held_.front().frame);
+  return hold_ == Hold::change && (holds_for_a_sign_ || announcements_.count() > 0 ||
+                                   is_rescaled_after(*configuration_, next, frames_of(before)));
 }
 
 std::vector<ByteView> Session::last_held_of_size(std::size_t bytes) const {
@@ -359,6 +367,7 @@ void Session::release_held(Duration now, std::size_t first) {
   }
   held_.clear();
   held_bytes_ = held_before_dial_ = 0;
+  holds_for_a_sign_ = false;
   hold_ = Hold::none;
 }
 
@@ -430,6 +439,7 @@ void Session::on_data(Duration now, const c37118::Header& header, ByteView frame
     hold_ = reason_to_hold(now, header, frame, step);
     passed_a_step_ |= hold_ == Hold::none && step != Step::none;
     if (hold_ == Hold::none) return hand_on(now, header, frame, {true, now});
+    holds_for_a_sign_ = true;
     asks_ = 0;
     if (fits || now - asked_at_ >= answer_patience / 10) ask(now);
   }

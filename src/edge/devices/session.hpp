@@ -110,6 +110,8 @@ class Session {
   void doubt(std::span<const Kept> frames, Fit fit);
   [[nodiscard]] std::size_t first_held_under(const c37118::Configuration& configuration, bool changed,
                                              bool is_in_gap) const;
+  [[nodiscard]] bool has_come_with_hold(const c37118::Configuration& next,
+                                        std::span<const Kept> before) const;
   [[nodiscard]] std::vector<ByteView> last_held_of_size(std::size_t bytes) const;
   void hand_on_again(std::span<const Kept> frames, Fit fit);
   [[nodiscard]] std::vector<Kept> unconfirmed() const;
@@ -153,6 +155,7 @@ class Session {
   std::optional<int> short_gaps_;  // Between stamps, in a row. Nothing until a gap has fitted the rate.
 
   Hold hold_ = Hold::change;
+  bool holds_for_a_sign_ = false;  // In the data, and not just for a new connection.
   std::deque<Kept> held_;
   std::size_t held_bytes_ = 0;
   std::size_t held_before_dial_ = 0;  // So many came on earlier connections.

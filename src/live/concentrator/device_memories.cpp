@@ -93,10 +93,14 @@ void DeviceMemories::close() {
 }
 
 void DeviceMemories::finish(std::span<const std::string> confirmed) {
-  writing_.stop();
-  syncing_.stop();
-  for (const std::string& stream : confirmed) memories_.at(stream).file->remove_frames();
-  for (const auto& save : last_saves_) save();
+  const auto step = [this](const std::function<void()>& work) {
+    work();
+    host_.note_stop_progress();
+  };
+  step([this] { writing_.stop(); });
+  step([this] { syncing_.stop(); });
+  for (const std::string& stream : confirmed) step([&] { memories_.at(stream).file->remove_frames(); });
+  for (const auto& save : last_saves_) step(save);
 }
 
 }  // namespace meridian::concentrator

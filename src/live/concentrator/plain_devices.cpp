@@ -12,7 +12,6 @@ constexpr Duration stand_in_stagger = 400ms;
 // Long enough for the concentrator that takes over to connect.
 constexpr Duration hand_over_time = 2s;
 constexpr Duration last_answer_patience = 1s;
-constexpr Duration stop_patience = 500ms;  // For those answers as the process ends.
 constexpr std::ptrdiff_t old_bindings_max = 8;
 constexpr Duration stamp_age_max = wire::feed_late_max + 1s;
 // Twice as long as the other nodes wait before they give this one up.
@@ -222,12 +221,7 @@ std::vector<std::string> PlainDevices::confirm_all() {
     return found != streams_.end() && found->second.reader && found->second.reader->is_connected() &&
            !found->second.reader->awaits_an_answer();
   };
-  const Duration limit = net::steady_clock() + stop_patience;
-  net::Timer pause(loop_, [this] { loop_.stop(); });
-  while (!std::ranges::all_of(asked, has_answered) && net::steady_clock() < limit) {
-    pause.start_in(2ms);
-    loop_.run();
-  }
+  devices::await_last_answers(loop_, [&] { return std::ranges::all_of(asked, has_answered); });
   std::vector<std::string> confirmed;
   for (const auto& entry : asked) {
     if (has_answered(entry) && streams_.at(entry.first).configurations == entry.second)

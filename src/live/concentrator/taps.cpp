@@ -1,5 +1,7 @@
 #include "concentrator/taps.hpp"
 
+#include <algorithm>
+
 namespace meridian::concentrator {
 namespace {
 
@@ -8,10 +10,24 @@ constexpr std::size_t queued_bytes_max = 1 << 20;
 
 }  // namespace
 
+// A link with a renewed certificate must be served before the one that it replaces can go without a gap. So
+// there are spare places, for users who hold one under another certificate.
+bool Taps::has_place_for(node::Peer user) const {
+  if (users_.size() < users_max) return true;
+  const Identity* asker = host_.identity_of(user);
+  return asker != nullptr && users_.size() < 2 * users_max &&
+         std::ranges::any_of(
+             users_,
+             [&](const auto& entry) {
+               const Identity* holder = host_.identity_of(entry.first);
+               return holder != nullptr && holder->name == asker->name && holder->serial != asker->serial;
+             });
+}
+
 void Taps::on_request(node::Peer user, const wire::TapRequest& request) {
   if (request.stations.size() > stations_max || users_.contains(user))
     throw Malformed("a link may ask once, for up to {} stations", stations_max);
-  if (users_.size() >= users_max) return void(host_.send(user, wire::TapAlive{false}));
+  if (!has_place_for(user)) return void(host_.send(user, wire::TapAlive{false}));
   auto& stations = users_[user];
   for (const StationId station : request.stations) stations.try_emplace(station);
 }

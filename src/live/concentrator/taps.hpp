@@ -23,6 +23,8 @@ class Taps {
   void tick();
 
  private:
+  [[nodiscard]] bool has_place_for(node::Peer user) const;
+
   node::Host& host_;
   // Each one's stations, with the configuration that it was last sent.
   std::map<node::Peer, std::unordered_map<StationId, std::optional<wire::ConfigTag>>> users_;

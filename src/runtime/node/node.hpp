@@ -110,6 +110,9 @@ class Host {
   // The cluster's time, for callbacks from loop(), which aren't told it.
   [[nodiscard]] virtual Instant loop_time() const { return {}; }
 
+  // From an on_stop with many steps on the disk, after each. Otherwise a slow disk may be taken to hang.
+  virtual void note_stop_progress() {}
+
   // Lives as long as the host.
   virtual Worker& make_worker(const std::string& name, int threads, Priority priority) = 0;
   virtual Disk& disk() = 0;

@@ -11,6 +11,7 @@
 #include "base/team.hpp"
 #include "node/mesh.hpp"
 #include "node/metrics.hpp"
+#include "node/stall_guard.hpp"
 #include "node/thread_worker.hpp"
 
 namespace meridian::node {
@@ -20,6 +21,7 @@ namespace {
 constexpr Duration concentrator_nap = 10ms;
 // The cluster's time may step while a timer runs on the steady clock.
 constexpr Duration sleep_max = 50ms;
+constexpr Duration stop_stall_max = 3s;
 
 Precedence precedence_of(Role role) {
   if (role == Role::store) return Precedence::saving;
@@ -61,13 +63,18 @@ class ProcessHost final : public Host {
     for (ThreadWorker& worker : workers_) worker.stop();
   }
 
-  void run() {
+  void run(const std::function<void()>& on_stalled_stop) {
     loop_.stop_on_signals();
     mesh_.start(*node_);
     node_->on_start(mesh_.now());
     loop_.run();
+    if (on_stalled_stop) stop_guard_.emplace(stop_stall_max, on_stalled_stop);
     for (ThreadWorker& worker : workers_) worker.stop();
     node_->on_stop();
+  }
+
+  void note_stop_progress() override {
+    if (stop_guard_) stop_guard_->note_progress();
   }
 
   [[nodiscard]] NodeId self() const override { return self_; }
@@ -142,6 +149,7 @@ class ProcessHost final : public Host {
     return answer;
   }
 
+  std::optional<StallGuard> stop_guard_;  // First, as the others may block when they go.
   NodeId self_;
   Precedence precedence_;
   net::TlsPtr tls_;
@@ -170,7 +178,7 @@ void run_node(const site::SitePtr& site, const std::string& name, const Program&
   mallopt(M_MMAP_THRESHOLD, 4 << 20);
   // Each thread keeps this much after its work, and a gateway's queries have over a hundred threads.
   mallopt(M_TRIM_THRESHOLD, self->role == Role::gateway ? 1 << 20 : 16 << 20);
-  ProcessHost(site, *self, program).run();
+  ProcessHost(site, *self, program).run(program.on_stalled_stop);
 }
 
 }  // namespace meridian::node

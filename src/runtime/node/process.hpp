@@ -8,6 +8,8 @@ namespace meridian::node {
 struct Program {
   std::function<std::unique_ptr<Node>(Host&, site::SitePtr)> make_node;
   MakeFrontend make_frontend;  // Optional.
+  // Optional. Called on another thread if the node's stop has stood still for seconds, to end the process.
+  std::function<void()> on_stalled_stop;
 };
 
 // Runs one node on real sockets, threads and disk, until SIGINT or SIGTERM. Throws Error.

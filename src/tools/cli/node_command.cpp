@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "base/log.hpp"
 #include "changes/keeper.hpp"
 #include "cli/command.hpp"
 #include "concentrator/concentrator.hpp"
@@ -52,14 +53,20 @@ const Command command("node", "Run one node", [](CLI::App& app) -> Command::Run 
     }
     // A concentrator first ends in good order, or its successor couldn't go on with pushing devices.
     const std::function<void()> run_afresh = hooks.restart;
-    bool restarts = false;
+    std::atomic<bool> restarts = false;
     if (node != nullptr && node->role == Role::concentrator) {
       hooks.restart = [&] {
-        if (!std::exchange(restarts, true)) kill(getpid(), SIGTERM);
+        if (!restarts.exchange(true)) kill(getpid(), SIGTERM);
+      };
+      // To its files this is a kill, which they bear at any time.
+      program.on_stalled_stop = [&] {
+        log::warn("its disk doesn't answer, so it ends without saving what it knows of its devices");
+        if (restarts) run_afresh();
+        _exit(1);
       };
     }
     node::run_node(site, *name, program);
-    while (std::exchange(restarts, false)) {
+    while (restarts.exchange(false)) {
       run_afresh();
       node::run_node(site::open_site_for_node(*folder, *name), *name, program);  // That has failed.
     }

@@ -14,6 +14,8 @@ namespace meridian::operations {
 namespace {
 
 constexpr Duration evidence_span = 1s;
+// Nobody tells them of a new key. They ask a second after their last answer, which may take one too.
+constexpr Duration notice_for_forwarders = 3s;
 
 auto keys_of(const site::Site& site, StationId station) {
   return std::ranges::equal_range(site.station_keys, station, {}, &site::StationKey::station);
@@ -169,7 +171,11 @@ void renew_mac_secret(changes::Desk& desk, const std::string& note) {
 std::size_t rotate_keys(changes::Desk& desk, const std::vector<StationId>& stations,
                         const std::string& note) {
   // A station that signs with a key which an estimator lacks has its frames left out there.
-  changes::Draft draft{.note = note, .before_secrets = [&] { wait_or_warn_until_spread(desk); }};
+  const auto give_notice = [&] {
+    wait_or_warn_until_spread(desk);
+    std::this_thread::sleep_for(notice_for_forwarders);
+  };
+  changes::Draft draft{.note = note, .before_secrets = give_notice};
   for (const grid::Station& station : key_holders(*desk.site(), stations))
     next_key_into(draft, *desk.site(), station);
   require_newest_secret_at_nodes(desk, draft);
