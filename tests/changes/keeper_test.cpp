@@ -24,6 +24,7 @@ struct Witness {
   std::map<Digest, Outcome> outcomes;
   std::set<Peer> links;
   std::vector<Bytes> messages;
+  int leaves = 0;
 };
 
 class Recorder final : public node::Node {
@@ -43,6 +44,7 @@ class Recorder final : public node::Node {
   }
   void on_wake(Instant /*now*/) override {}
   void on_site(Instant /*now*/, site::SitePtr site) override { witness_.site = std::move(site); }
+  void on_leave_to_delete(Duration /*until*/) override { ++witness_.leaves; }
   [[nodiscard]] nlohmann::json status(Instant /*now*/) const override { return {{"ready", true}}; }
 
  private:
@@ -51,7 +53,8 @@ class Recorder final : public node::Node {
 
 class Cluster {
  public:
-  explicit Cluster(std::uint64_t seed = 1) : world(seed) {
+  explicit Cluster(std::uint64_t seed = 1, site::Site layout = small_site())
+      : site(std::make_shared<site::Site>(std::move(layout))), world(seed) {
     log::configure("test", log::Level::silent);
     for (const site::NodeSpec& node : site->nodes) {
       hosts_[node.name] = &world.add({node.role, node.id}, [this, &node](world::SimulatedHost& host) {
@@ -105,7 +108,7 @@ class Cluster {
     }
   }
 
-  const site::SitePtr site = std::make_shared<site::Site>(small_site());
+  const site::SitePtr site;
   std::map<std::string, Witness> seen;
   world::World world;
 
@@ -455,6 +458,42 @@ TEST(Keeper, ASwitchOrRevocationIsNeverStale) {
   EXPECT_EQ(result_of(activation), Result::refused);
   EXPECT_EQ(result_of(site::SetSwitch{later, name_of_branch(*cluster.site, 0), false}), Result::saved);
   EXPECT_EQ(result_of(site::RevokeCertificate{{Role::viewer, "viewer", "SERIAL"}}), Result::saved);
+}
+
+TEST(Keeper, GoesOnWithoutTwoMachinesThatHadThreeStores) {
+  site::Site layout = small_site({.stores = 6});
+  layout.settings.retention = 1h;
+  for (site::NodeSpec& node : layout.nodes) {
+    if (node.name == "store-6") node.machine = layout.find_node("store-1")->machine;
+  }
+  Cluster cluster(1, layout);
+  for (const char* name : {"store-1", "store-6", "store-5", "estimator-1", "estimator-5"})
+    cluster[name].kill();
+  cluster["estimator-2"].kill();
+  cluster["estimator-2"].start();
+  cluster.world.run_for(5s);
+  EXPECT_NE(cluster.seen["estimator-2"].site, nullptr);
+  const int leaves = cluster.seen["store-2"].leaves;
+  const site::ActivateModel activation{cluster.site->slot_at(cluster.world.now() + 1min),
+                                       cluster.site->models.front().model->hash};
+  EXPECT_EQ(cluster.submit("store-3", cluster.next_change(Role::operator_, activation)), Result::saved);
+  cluster.world.run_for(2s);
+  EXPECT_GT(cluster.seen["store-2"].leaves, leaves);
+}
+
+TEST(Keeper, IssuesNoCertificateOverARevocationThatItsAuthorDidntSee) {
+  Cluster cluster;
+  const auto revocation =
+      cluster.next_change(Role::administrator, site::RevokeCertificate{{Role::viewer, "ana", "OLD"}});
+  ASSERT_EQ(cluster.submit("store-1", revocation), Result::saved);
+  const auto issue = [&](const std::string& name, std::vector<Digest> basis) {
+    const auto change = cluster.next_change(
+        Role::administrator, site::NoteCertificate{{Role::viewer, name, "NEW"}, cluster.world.now() + 1h});
+    return cluster.submit("store-2", change, encode(SubmitInFull{change->record, "", std::move(basis)}));
+  };
+  EXPECT_EQ(issue("ana", {}), Result::overtaken);
+  EXPECT_EQ(issue("bob", {}), Result::saved);
+  EXPECT_EQ(issue("ana", {revocation->id}), Result::saved);
 }
 
 TEST(Keeper, TakesNoWordFromAConcentrator) {

@@ -593,6 +593,18 @@ TEST_F(Estimators, VoteOnNothingPastAHorizonThatNoDisksHave) {
   EXPECT_LE(cluster_->audit.estimates.rbegin()->first.slot, from_ + 4 * 60 + 1);
 }
 
+// A start could read just the other three.
+TEST_F(Estimators, VoteOnNothingPastAHorizonThatAnyThreeOfSixStoresHave) {
+  start({.stores = 6});
+  for (SimulatedHost* replica : cluster_->with(Role::estimator)) replica->disk().sync_time = 100s;
+  const std::span stalled = std::span(cluster_->site->shards.front().stores).first(3);
+  for (SimulatedHost* store : cluster_->with(Role::store)) {
+    if (std::ranges::count(stalled, store->self()) > 0) store->disk().sync_time = 100s;
+  }
+  run_for(7s);
+  EXPECT_LE(cluster_->audit.estimates.rbegin()->first.slot, from_ + 4 * 60 + 1);
+}
+
 TEST_F(Estimators, AModelAtShortNoticeCostsNoSkip) {
   start();
   for (int change = 1; change <= 6; ++change, run_for(150ms))

@@ -34,7 +34,8 @@ void Member::on_site(const site::Site& site) {
   site_upgraded_ = site.allows(site::Release::v0_2);
   speaks_0_3_ = site.allows(site::Release::v0_3);
   relays_.set_site(site);
-  fence_.set_stores(speaks_0_3_ ? site.nodes_with(Role::store) : std::vector<NodeId>{});
+  // A shard's five, so that any three that are read include one of any three that were written.
+  fence_.set_stores(speaks_0_3_ ? site.shards.at(0).stores : std::vector<NodeId>{});
 }
 
 void Member::on_link_up(node::Peer peer) {

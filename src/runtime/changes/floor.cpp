@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "changes/quorum.hpp"
+
 namespace meridian::changes {
 namespace {
 
@@ -54,7 +56,6 @@ void Floor::on_answer(const site::Site& site, NodeId store, const RollAnswer& an
 }
 
 bool Floor::is_held(const site::Site& site, const std::optional<Digest>& intent) const {
-  const std::vector<NodeId> stores = site.nodes_with(Role::store);
   const Duration steady = host_.steady_time();
   const auto gives_it = [&](NodeId store) {
     const auto grant = grants_.find(store);
@@ -62,7 +63,7 @@ bool Floor::is_held(const site::Site& site, const std::optional<Digest>& intent)
     const RollAnswer& latest = grant->second.latest;
     return !intent || (latest.are_saved && std::ranges::count(latest.intents, *intent) > 0);
   };
-  return 2 * std::ranges::count_if(stores, gives_it) > std::ssize(stores);
+  return are_most_stores(site, gives_it);
 }
 
 std::set<Digest> Floor::noted_intents() const {

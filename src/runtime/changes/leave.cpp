@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "site/roster.hpp"
+#include "changes/quorum.hpp"
 
 namespace meridian::changes {
 namespace {
@@ -39,15 +39,18 @@ std::optional<Duration> LeaveSeeker::take(const site::Site& site, const std::set
   if (is_sure_ && granted_.empty()) return std::nullopt;
   const std::ptrdiff_t stores = std::ssize(site.nodes_with(Role::store));
   is_sure_ |= std::ranges::count(compared, Role::store, &node::Peer::role) >= stores - 1;
-  const std::ptrdiff_t needed = stores - (site::copies - 1) - (is_sure_ ? 1 : 0);
-  if (std::ssize(granted_) < needed) return std::nullopt;
-  std::vector<Duration> newest_first;
-  newest_first.reserve(granted_.size());
-  for (const auto& [peer, asked_at] : granted_) newest_first.push_back(asked_at);
-  std::ranges::sort(newest_first, std::greater{});
-  is_sure_ = true;
-  taken_ = newest_first.at(needed - 1);
-  return taken_ + leave_life;
+  std::multimap<Duration, node::Peer, std::greater<>> newest_first;
+  for (const auto& [peer, asked_at] : granted_) newest_first.emplace(asked_at, peer);
+  std::set<node::Peer> heard;
+  if (is_sure_) heard.insert({Role::store, host_.self()});
+  for (const auto& [asked_at, peer] : newest_first) {
+    heard.insert(peer);
+    if (!stores_include_a_holder(site, heard)) continue;
+    is_sure_ = true;
+    taken_ = asked_at;
+    return taken_ + leave_life;
+  }
+  return std::nullopt;
 }
 
 }  // namespace meridian::changes

@@ -2,7 +2,7 @@
 
 // A store deletes only under a short leave, so that a hold which is called saved is never overlooked.
 //
-// The store asks, and has leave for `leave_life` from the moment of asking, once all but two of the stores
+// The store asks, and has leave for `leave_life` from the moment of asking, once all but two machines' stores
 // have answered and it has applied all that they hold. They include a holder of each saved change. A hold is
 // called saved only `leave_wait` after enough disks have it. A leave that was asked for before then has run
 // out, and one that was asked for later came with the hold. Both times are steady, so no step of a clock

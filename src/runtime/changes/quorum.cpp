@@ -1,6 +1,7 @@
 #include "changes/quorum.hpp"
 
 #include <algorithm>
+#include <numeric>
 
 #include "site/roster.hpp"
 
@@ -53,10 +54,30 @@ site::Fault store_that_may_overlook(const site::Site& site, const std::set<NodeI
   return {};
 }
 
+bool stores_include_a_holder(const site::Site& site, const std::set<node::Peer>& heard) {
+  const std::vector<NodeId> stores = site.nodes_with(Role::store);
+  std::set<NodeId> unheard(stores.begin(), stores.end());
+  std::erase_if(unheard, [&](NodeId store) { return heard.contains({Role::store, store}); });
+  return machines_holding(site, stores, unheard) < site::copies;
+}
+
+bool are_most_stores(const site::Site& site, const std::function<bool(NodeId)>& counts) {
+  std::map<std::string_view, std::pair<int, int>> by_machine;  // Those that count, and all.
+  for (const NodeId store : site.nodes_with(Role::store)) {
+    auto& [counted, all] = by_machine[site.find_node(store)->machine];
+    counted += counts(store) ? 1 : 0;
+    ++all;
+  }
+  int vote = 1;
+  for (const auto& [machine, stores] : by_machine) vote = std::lcm(vote, stores.second);
+  std::int64_t lead = 0;
+  for (const auto& [machine, stores] : by_machine) lead += 2 * stores.first * (vote / stores.second) - vote;
+  return lead > 0;
+}
+
 bool includes_a_holder(const site::Site& site, const site::NodeSpec& self,
                        const std::set<node::Peer>& heard) {
-  const std::vector<NodeId> stores = site.nodes_with(Role::store);
-  if (std::ssize(stores) - count_among(stores, Role::store, heard) < site::copies) return true;
+  if (stores_include_a_holder(site, heard)) return true;
   const auto hears = [&](CellId cell) {
     return count_among(site.estimators_of(cell), Role::estimator, heard) >= site::copies;
   };
@@ -75,7 +96,10 @@ std::set<node::Peer> founders_among(const site::Site& site, const std::set<node:
   }
   std::set<node::Peer> founders;
   for (const auto& [key, group] : groups) {
-    if (std::ssize(group) >= site::copies) founders.insert(group.begin(), group.end());
+    std::set<std::string_view> machines;
+    for (const node::Peer peer : group)
+      machines.insert(site.find_node(static_cast<NodeId>(peer.id))->machine);
+    if (std::ssize(machines) >= site::copies) founders.insert(group.begin(), group.end());
   }
   return founders;
 }

@@ -17,13 +17,20 @@ site::Fault shortfall_of(const site::Site& site, const std::set<NodeId>& holders
 // saved only once every store has it.
 site::Fault store_that_may_overlook(const site::Site& site, const std::set<NodeId>& holders);
 
-// Whether `heard` must include a holder of each saved change: all but two of the stores do, and so do three
+// Whether the stores among `heard` must include a holder of each saved change: all but two machines' do.
+bool stores_include_a_holder(const site::Site& site, const std::set<node::Peer>& heard);
+
+// Each machine has one vote, which its stores share. So any two such majorities have a store in common, and
+// the loss of two machines leaves one.
+bool are_most_stores(const site::Site& site, const std::function<bool(NodeId)>& counts);
+
+// Whether `heard` must include a holder of each saved change: those stores do, and so do three
 // estimators in each of over half of the cells. An estimator goes by its own cell. A node never counts
 // itself, as its own disk may be old.
 bool includes_a_holder(const site::Site& site, const site::NodeSpec& self, const std::set<node::Peer>& heard);
 
-// Those of the `blank` nodes that count all the same. At most two machines are lost at a time, so three blank
-// stores, or three of a cell's estimators, are new, or else there is nobody to wait for.
+// Those of the `blank` nodes that count all the same. At most two machines are lost at a time, so blank
+// stores on three, or three of a cell's estimators, are new, or else there is nobody to wait for.
 std::set<node::Peer> founders_among(const site::Site& site, const std::set<node::Peer>& blank);
 
 }  // namespace meridian::changes

@@ -18,10 +18,19 @@ bool changes_model(const Change& change) { return has_any<ActivateModel>(change)
 std::vector<ChangePtr> possible_rivals(const Site& site, const Change& change) {
   const bool model = changes_model(change), roster = changes_roster(change);
   std::vector<ChangePtr> found;
-  if (!model && !roster) return found;
+  std::set<std::string_view> issued_to;
+  for (const Action& action : change.actions) {
+    if (const auto* noted = std::get_if<NoteCertificate>(&action)) issued_to.insert(noted->holder.name);
+  }
+  const auto revokes_one = [&](const Action& action) {
+    const auto* revocation = std::get_if<RevokeCertificate>(&action);
+    return revocation != nullptr && issued_to.contains(revocation->holder.name);
+  };
+  if (!model && !roster && issued_to.empty()) return found;
   std::ranges::copy_if(site.history->changes, std::back_inserter(found), [&](const ChangePtr& other) {
     return other->id != change.id && !site.history->void_changes.contains(other->id) &&
-           ((model && changes_model(*other)) || (roster && changes_roster(*other)));
+           ((model && changes_model(*other)) || (roster && changes_roster(*other)) ||
+            std::ranges::any_of(other->actions, revokes_one));
   });
   return found;
 }

@@ -1,7 +1,8 @@
 #pragma once
 
 // Most changes mean the same whatever came before them. A new model or roster is worked out from the one that
-// its author saw, so it would undo, or clash with, another that the author didn't see: its rival.
+// its author saw, so it would undo, or clash with, another that the author didn't see: its rival. So would a
+// new certificate undo a revocation of its holder's.
 
 #include "site/history.hpp"
 

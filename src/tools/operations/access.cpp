@@ -215,6 +215,12 @@ void revoke(changes::Desk& desk, const std::vector<std::string>& holders, const 
     std::ranges::move(actions, std::back_inserter(draft.actions));
   }
   desk.commit(draft);
+  // A renewal may have come first. Any later one is refused.
+  std::ignore = desk.try_refresh();
+  draft.actions.clear();
+  for (const std::string& holder : holders)
+    std::ranges::move(revocations_for(*desk.site(), holder), std::back_inserter(draft.actions));
+  if (!draft.actions.empty()) desk.commit(draft);
   wait_until_spread(desk);
 }
 
