@@ -386,3 +386,17 @@ def test_no_bundle_gets_the_key_of_an_overruled_change(lab):
     assert "credential renew" in site.run("bundle", "--stations", 1, check=False).stderr
     site.run("credential renew", "admin")
     site.run("bundle", "--stations", 1)
+
+
+def test_a_ban_and_its_end_reach_an_agents_bundle(lab):
+    site = lab.wired().begin()
+    site.run("bundle", "--stations", 1)
+    bundle = site.folder / "bundles" / "agents" / "station-1"
+
+    def contents():
+        return {file: file.read_bytes() for file in bundle.rglob("*") if file.is_file()}
+
+    for words in ["ban"], ["ban", "--undo"], ["drain"]:
+        before = contents()
+        site.run(words[0], "concentrator-1", *words[1:])
+        promise(contents() != before, f"the bundle is as it was before {words}")

@@ -5,6 +5,7 @@
 #include "changes/audit.hpp"
 #include "changes/desk.hpp"
 #include "cli/change_options.hpp"
+#include "operations/bundles.hpp"
 #include "operations/holds.hpp"
 
 namespace meridian::cli {
@@ -43,6 +44,9 @@ Command::Run committing(const std::shared_ptr<Options>& options,
     const site::Action action = make(*options, *desk.site());
     desk.commit({{action}, options->note});
     fmt::print("Saved: {}.\n", site::describe(action, desk.site()->settings.rate));
+    // Agents learn from their bundles which concentrators to leave out.
+    if (std::holds_alternative<site::SetBanned>(action) || std::holds_alternative<site::SetDraining>(action))
+      operations::refresh_bundles(*desk.site());
     return 0;
   };
 }
