@@ -130,6 +130,7 @@ class Subscription:
         self._returned = 0.0  # When the caller was last given a record.
         # A gateway has taken the filter, so a bus that is unknown now is one that the model has lost.
         self._was_served = False
+        self._unconfirmed_offset_s: float | None = None  # The time at which it began less the steady time.
 
     @property
     def missed_corrections(self) -> int:
@@ -153,7 +154,7 @@ class Subscription:
         idle, wait_s, self._stuck_since = False, 0.0, time.monotonic()
         if self._catching_up:
             self._last_read = min(self._last_read + time.monotonic() - self._returned, time.monotonic())
-        while not (record := self._merger.release(self._now_s(), idle, self._sources_of_next())):
+        while not (record := self._release(idle)):
             if wait_s:  # Not before the sockets have been read, or the active gateway would seem behind.
                 wait_s = min(wait_s, self._steer(time.monotonic() - self._started))
             self._serve_links(wait_s)
@@ -183,6 +184,10 @@ class Subscription:
         if not is_late:
             self._stuck_since = steady
         return steady - self._last_read <= span_s and steady - self._stuck_since < STUCK_MAX_S
+
+    def _release(self, may_give_up: bool) -> Estimate | Skipped | None:
+        self._leave_a_false_start()
+        return self._merger.release(self._now_s(), may_give_up, self._sources_of_next())
 
     def _now_s(self) -> float:
         """This machine's clock, held to the median of it and the gateways': no one clock causes skips."""
@@ -364,8 +369,9 @@ class Subscription:
 
     def _is_overdue(self, running_s: float) -> bool:
         rate = self._site.frames_per_second
-        if running_s > FIRST_RECORD_WAIT_S:
+        if running_s > FIRST_RECORD_WAIT_S and self._merger.next_slot is None:
             self._merger.start_at(int(self._now_s() * rate))
+            self._unconfirmed_offset_s = self._now_s() - time.monotonic()
         if self._merger.next_slot is None:
             return running_s > FIRST_CHOICE_GRACE_S
         # While records still come, it is we who are behind, and a second copy would only add to that.
@@ -378,18 +384,39 @@ class Subscription:
 
         Estimates are repeated only on the word of two clocks.
         """
-        rate, steady = self._site.frames_per_second, time.monotonic()
+        rate = self._site.frames_per_second
         limit_s = (self._merger.next_slot or 0) / rate - self._interval_s - STEP_BACK_WAITED_MAX_S
         # Gateways' clocks also seem to step back when their messages are read late. Our own doesn't.
         if max(self._now_s(), time.time()) >= limit_s:
             return
+        if self._merger.last_estimate < int(self._now_s() * rate) or self._count_clocks_before(limit_s) > 1:
+            self._start_over()
+
+    def _leave_a_false_start(self) -> None:
+        """A feed that began with no gateway began on the word of this machine's clock, perhaps at a boot."""
+        if self._unconfirmed_offset_s is None:
+            return
+        earliest_s = time.monotonic() + self._unconfirmed_offset_s - STEP_BACK_WAITED_MAX_S
+        latest_s, behind = earliest_s + 2 * STEP_BACK_WAITED_MAX_S, self._count_clocks_before(earliest_s)
+        if self._merger.last_estimate:
+            self._unconfirmed_offset_s = None
+        elif self._now_s() > latest_s or (self._now_s() < earliest_s and behind > 1):
+            self._start_over()
+        elif self._count_clocks_before(latest_s) - behind > 1:
+            self._unconfirmed_offset_s = None
+
+    def _count_clocks_before(self, time_s: float) -> int:
+        steady = time.monotonic()
         clocks = [time.time(), *(steady + s.clock_offset_s for s in self._sources if s.clock_offset_s)]
-        present = int(self._now_s() * rate)
-        if self._merger.last_estimate < present or sum(clock < limit_s for clock in clocks) > 1:
-            self._merger.start_over(present)
-            for source in self._sources:
-                source.subscribed, source.offered = False, 0
-                source.reports.clear()
+        return sum(clock < time_s for clock in clocks)
+
+    def _start_over(self) -> None:
+        self._merger.start_over(int(self._now_s() * self._site.frames_per_second))
+        if self._unconfirmed_offset_s is not None:
+            self._unconfirmed_offset_s = self._now_s() - time.monotonic()
+        for source in self._sources:
+            source.subscribed, source.offered = False, 0
+            source.reports.clear()
 
     def _trial_end(self, source: Source) -> float:
         if source is self._active and not self._overdue:

@@ -320,6 +320,7 @@ class Subscription::Links {
     }
     if (!merger_.next_slot() && steady - started_ > first_record_wait) {
       merger_.start_at(site_->settings.rate.at_or_after(now()));
+      unconfirmed_offset_ = now().time_since_epoch() - steady;
     }
     return_from_the_future(steady);
     renew_a_standby(steady);
@@ -350,7 +351,24 @@ class Subscription::Links {
     if (now() >= limit || own_clock() >= limit) return;
     const Slot present = site_->settings.rate.at_or_after(now());
     if (merger_.last_estimate() >= present && clock_.count_before(limit, own_clock(), steady) < 2) return;
-    merger_.start_at(present);
+    start_over(steady);
+  }
+
+  // A feed that began with no gateway began on the word of this machine's clock, perhaps just after a boot.
+  void leave_a_false_start(Duration steady) {
+    if (!unconfirmed_offset_) return;
+    const Instant earliest{steady + *unconfirmed_offset_ - step_back_waited_max};
+    const Instant latest = earliest + 2 * step_back_waited_max;
+    const int behind = clock_.count_before(earliest, own_clock(), steady);
+    const int agreeing = clock_.count_before(latest, own_clock(), steady) - behind;
+    const bool has_moved = now() > latest || (now() < earliest && behind >= 2);
+    if (merger_.last_estimate() || (!has_moved && agreeing >= 2)) return unconfirmed_offset_.reset();
+    if (has_moved) start_over(steady);
+  }
+
+  void start_over(Duration steady) {
+    merger_.start_at(site_->settings.rate.at_or_after(now()));
+    if (unconfirmed_offset_) unconfirmed_offset_ = now().time_since_epoch() - steady;
     reached_back_ = false;
     for (Link& link : links_) {
       link.reports.clear();
@@ -368,6 +386,7 @@ class Subscription::Links {
   // `sender` has just brought an estimate that the next record needed.
   void advance(Link* sender = nullptr) {
     excuse_own_pause(net::steady_clock());
+    leave_a_false_start(net::steady_clock());
     const bool reading = awaits_records(net::steady_clock());
     if (options_.for_relay && merger_.next_slot() && !std::exchange(reached_back_, true)) {
       merger_.reach_back(options_.cells.at(0));
@@ -517,6 +536,7 @@ class Subscription::Links {
   Duration stuck_since_ = started_;  // The record that is due has been late since then.
   // A gateway has taken the filter, so a bus that is unknown now is one that the model has lost.
   bool was_served_ = options_.from_slot > 0;
+  std::optional<Duration> unconfirmed_offset_;  // The time at which it began less the steady time.
   bool catching_up_ = options_.from_slot > 0;
   bool reached_back_ = false;
   Duration timer_due_ = started_;

@@ -1,0 +1,39 @@
+"""Clients on a machine whose clock is wrong. These must pass."""
+
+import os
+import subprocess
+import sys
+import time
+
+import pytest
+from harness import BINARY, ROOT, Watch, wait_for
+from lab import promise, soon, time_of
+
+PYTHON_WATCH = """
+import json, sys, meridian
+for one in meridian.Subscription(meridian.Site.load(sys.argv[1]), meridian.Filter(buses=[1])):
+    kind = "estimate" if isinstance(one, meridian.Estimate) else "skipped"
+    print(json.dumps({"type": kind, "time": one.time.isoformat()}), flush=True)
+"""
+
+
+@pytest.mark.parametrize("ahead_s", [300, -3600])
+def test_a_subscriber_that_boots_with_a_wrong_clock_and_no_gateway_joins_the_present(lab, ahead_s):
+    site = lab.wired().begin()
+    site.give_clocks("user")(ahead_s)
+    environment = os.environ | site.environments["user"] | {"PYTHONPATH": str(ROOT / "python")}
+    site.kill(*site.role("gateway"))
+    watches = []
+    for words in [BINARY, "watch", "--json"], [sys.executable, "-B", "-c", PYTHON_WATCH]:
+        output = site.logs / f"client-{len(watches)}.jsonl"
+        with output.open("w") as file:
+            process = lab.enter_context(subprocess.Popen([*words, site.folder], env=environment, stdout=file))
+        lab.callback(process.kill)
+        watches.append(Watch(process, output))
+    wait_for(lambda: all(watch.records() for watch in watches), "their first skips")
+    site.start(*site.role("gateway"))
+    started = time.time()
+    for watch in watches:
+        promise(soon(lambda: any(one["type"] == "estimate" for one in watch.records()), 30), "it is silent")
+        promise(not any(ahead_s + 200 < time_of(one) - started < -100 for one in watch.records()),
+                "it went through every timestamp since its clock's time")
