@@ -48,6 +48,10 @@ def test_a_third_store_restarts_while_two_are_gone(lab):
     unit(lab, "store", "AThirdStoreRestartsWhileTwoAreGone")
 
 
+def test_a_backup_whose_segments_vanished_hides_no_loss(lab):
+    unit(lab, "store", "OfSegmentsThatVanishedAfterABackupHadReadOriginAreKnown")
+
+
 def test_a_power_cut_just_after_a_disk_has_caught_up_is_no_loss(lab):
     unit(lab, "store", "AreNotSeenAfterAPowerCutJustAsAnEstimatorTellsOfAnOldDisk")
 

@@ -590,6 +590,125 @@ TEST(Losses, OfBackfillAfterBackupsAreKnown) {
   }
 }
 
+// As with tar or rsync: the folder is listed first, and `origin` is read last.
+world::SimulatedDisk::Image finish_slow_copy(const world::SimulatedDisk::Image& listed,
+                                             SimulatedHost* store) {
+  auto copy = store->disk().image();
+  std::erase_if(copy, [&](const auto& file) { return !listed.contains(file.first); });
+  return copy;
+}
+
+TEST(Losses, OfBackfillDuringSlowBackupsAreKnownEvenAfterARestart) {
+  for (const bool restarts : {false, true}) {
+    Rig rig;
+    rig.flow(30s, 30);
+    const std::span stores = std::span(rig.stores).first(3);
+    std::map<SimulatedHost*, world::SimulatedDisk::Image> backups;
+    for (SimulatedHost* store : stores) backups[store] = store->disk().image();
+    const Slot late = rig.first_slot - 10'000;
+    rig.offer(0, rig.station(victim).frame(late), archive::Urgency::backfill);
+    rig.flow(40s, 30);
+    for (SimulatedHost* store : stores) backups[store] = finish_slow_copy(backups[store], store);
+    rig.flow(10s, 30);
+    for (SimulatedHost* store : rig.stores) store->cut_power();
+    for (SimulatedHost* store : stores) store->disk().restore(backups[store]);
+    if (restarts) {
+      for (SimulatedHost* store : stores) store->start();
+      rig.flow(30s, 30);
+      for (SimulatedHost* store : stores) store->kill();
+    }
+    for (SimulatedHost* store : rig.stores) store->start();
+    expect_only_the_time_after_the_backups_in_doubt(rig, late - archive::window_slots);
+    EXPECT_FALSE(rig.reader().read_frames({late, late + 1}, {}, [](auto) {}).complete()) << restarts;
+  }
+}
+
+// The fourth store stands in for the first, which fetches its own copies once the second has lost its disk.
+// When they are surplus, the fourth rewrites those windows' segments without them.
+void rewrite_segments_during_a_backup(bool reads_origin_first) {
+  Rig rig;
+  rig.stores[0]->kill();
+  rig.flow(20s, 60);
+  rig.stores[0]->start();
+  rig.flow(60s, 60);
+  SimulatedHost* backed_up = rig.stores[3];
+  const auto listed = backed_up->disk().image();
+  rig.stores[1]->kill();
+  rig.flow(30s, 60);
+  rig.stores[1]->start();
+  rig.flow(60s, 60);
+  auto backup = finish_slow_copy(listed, backed_up);
+  if (reads_origin_first) backup["origin"] = listed.at("origin");
+  rig.flow(10s, 60);
+  for (const int store : {2, 3, 4}) Rig::destroy(rig.stores[store]);
+  backed_up->disk().restore(backup);
+  for (const int store : {2, 3, 4}) rig.stores[store]->start();
+  ASSERT_TRUE(rig.wait_for("caught_up") && rig.wait_for("repair_done"));
+  rig.world.run_for(10s);
+  const std::set<Rig::Identity> present = rig.read_all().frames;
+  const Slot slot = rig.first_slot + 601;
+  ASSERT_TRUE(std::ranges::any_of(rig.saved(), [&](const Rig::Identity& frame) {
+    return std::get<Slot>(frame) == slot && !present.contains(frame);
+  }));
+  PROMISE();
+  EXPECT_FALSE(rig.reader().read_frames({slot, slot + 1}, {}, [](auto) {}).complete());
+}
+
+TEST(Losses, OfSegmentsThatWereRewrittenDuringASlowBackupAreKnown) {
+  rewrite_segments_during_a_backup(false);
+}
+
+TEST(Losses, DISABLED_OfSegmentsThatVanishedAfterABackupHadReadOriginAreKnown) {
+  rewrite_segments_during_a_backup(true);
+}
+
+void set_release(Rig& rig, site::Release release) {
+  rig.change_site([&](site::Site& site) { site.release = release; });
+}
+
+TEST(Losses, OfThreeDisksInAnUpgradeAreKnownOnceItIsFinished) {
+  for (const bool are_in_turn : {false, true}) {
+    Rig rig(1, [] {
+      site::Site site = sample_site(Rig::station_count);
+      site.release = site::Release::v0_2;
+      return site;
+    }());
+    rig.shelve_past(2);
+    for (SimulatedHost* store : rig.stores) {
+      store->kill();
+      store->disk().remove("origin");  // Release 0.2 has none.
+      store->start();
+    }
+    ASSERT_TRUE(rig.wait_for("caught_up"));
+    are_in_turn ? renew_each_store(rig, true) : start_with_empty_disks(rig, 3);
+    ASSERT_TRUE(rig.wait_for("caught_up"));
+    set_release(rig, site::Release::v0_3);
+    rig.flow(20s, 60);
+    renew_each_store(rig, false);
+    EXPECT_EQ(read_the_past(rig).complete(), are_in_turn);
+    EXPECT_TRUE(rig.reader().read_frames({rig.slot_now() - 600, rig.slot_now()}, {}, [](auto) {}).complete());
+  }
+}
+
+// Their bundles are from before the upgrade, of which the estimators bring word.
+TEST(Losses, OfAllFiveDisksAreKnownThoughTheStoresCatchUpAsOfAnEarlierRelease) {
+  Rig rig;
+  rig.estimators[0]->start();
+  rig.flow(40s, 30);
+  rig.estimators[0]->cut_power();
+  set_release(rig, site::Release::v0_2);
+  start_with_empty_disks(rig, 5);
+  ASSERT_TRUE(rig.wait_for("caught_up"));
+  rig.world.run_for(5s);
+  set_release(rig, site::Release::v0_3);
+  rig.estimators[0]->start();
+  rig.world.run_for(5s);
+  EXPECT_FALSE(rig.read_all().completeness.complete());
+  rig.flow(20s, 60);
+  renew_each_store(rig, false);
+  EXPECT_TRUE(rig.reader().read_frames({rig.slot_now() - 1800, rig.slot_now()}, {}, [](auto) {}).complete());
+}
+
 TEST(Losses, OfThreeDisksOutlastTheRecordOnOneThatReplacedThem) {
   Rig rig;
   rig.shelve_past(3);

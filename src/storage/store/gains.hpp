@@ -11,6 +11,7 @@ namespace meridian::store {
 struct Growth {
   archive::Window written = archive::window_end;  // In any shard.
   std::map<std::size_t, archive::Window> copied;  // By repair, for each shard.
+  archive::Window moved = archive::window_end;    // Nothing is new there but the files' names.
 };
 
 // From which window on the backups of each disk may lack what that disk held later. It errs only towards

@@ -243,6 +243,7 @@ void Keeper::add(Window window, std::vector<Addition> additions,
 
 Growth Keeper::take_growth() {
   growth_.written = std::min(growth_.written, open_.oldest_unsealed());
+  growth_.moved = shelf_.take_oldest_moved();
   return std::exchange(growth_, {});
 }
 

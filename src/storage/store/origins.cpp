@@ -6,6 +6,7 @@
 #include "base/log.hpp"
 #include "store/jobs.hpp"
 #include "store/record_file.hpp"
+#include "store/segment.hpp"
 
 namespace meridian::store {
 namespace {
@@ -22,6 +23,18 @@ constexpr std::size_t stepping_runs_max = 1000;  // A sighting of an earlier one
 // A log doesn't count: it can reach the disk before this file does.
 bool is_of_the_archive(const std::string& name) {
   return name.ends_with(".segment") || name.ends_with(".page") || name == "expired";
+}
+
+// If the folder is a copy, it was listed no earlier than in the window of its newest segment.
+void allow_for_a_slow_copy(Origin& origin, const std::vector<std::string>& names) {
+  archive::Window newest = 0;
+  for (const std::string& name : names) {
+    // Later ones are what a wrong clock left.
+    if (const auto id = SegmentId::parse(name); id && id->window <= origin.whole_until + 1)
+      newest = std::max(newest, id->window);
+  }
+  origin.copied_until = std::min({origin.copied_until, newest, origin.new_files.oldest_since(0, newest)});
+  origin.heard_whole_until = std::min(origin.heard_whole_until, origin.copied_until);
 }
 
 bool is_ahead_of(const archive::Sighting& sighting, const Origin& origin) {
@@ -76,8 +89,11 @@ void Origins::load() {
   run_job(
       worker_,
       [&disk = host_.disk(), fresh = Origin{host_.random()}]() mutable {
-        const std::optional<Origin> kept = read_record_file<Origin>(disk, file_name, Origin::file_format);
-        if (kept) return *kept;
+        std::optional<Origin> kept = read_record_file<Origin>(disk, file_name, Origin::file_format);
+        if (kept) {
+          allow_for_a_slow_copy(*kept, disk.list());
+          return *kept;
+        }
         fresh.is_new = std::ranges::none_of(disk.list(), is_of_the_archive);
         return fresh;
       },
@@ -87,13 +103,14 @@ void Origins::load() {
         own_ = *std::move(result.value);
         own_.run = host_.random();
         own_.count_at_start = own_.count;
-        own_.has_caught_up = own_.was_behind_earlier = false;
+        own_.has_caught_up = own_.was_behind_earlier = own_.caught_up_unheard = false;
         heard_at_start_ = {{}, own_.heard_whole_until, own_.heard_count};
         std::erase_if(own_.steps, [&](const archive::Sighting& step) { return step.count != own_.count; });
         for (const Wipe& wipe : own_.wipes) wipes_at_start_.insert(wipe.id);
         for (const Outlasted& kept : own_.outlasted) wipes_at_start_.erase(kept.wipe.id);
-        at_start_ =
-            own_.outlasted.empty() ? Outlasted{{}, own_.whole_until, own_.count} : own_.outlasted.front();
+        at_start_ = own_.outlasted.empty()
+                        ? Outlasted{{}, std::min(own_.whole_until, own_.copied_until), own_.count}
+                        : own_.outlasted.front();
         is_loaded_ = true;
         is_saved_ = false;
         next_try_at_ = {};
@@ -115,6 +132,11 @@ void Origins::on_tick(Instant now, bool is_caught_up, const Growth& growth) {
       if (own_.is_new) own_.began_with.push_back(origin.disk);
     }
     if (own_.started_behind && own_.count_at_start == 0 && !is_one_of_three_) note_replacement(0);
+    own_.caught_up_unheard = !site_->allows(site::Release::v0_3) && others_.empty();
+    if (own_.caught_up_unheard && own_.is_new) {
+      own_.empty_from = now - (host_.steady_time() - started_);
+      own_.empty_until = now;
+    }
     own_.has_caught_up = true;
     own_.is_new = false;
     on_news();
@@ -124,7 +146,7 @@ void Origins::on_tick(Instant now, bool is_caught_up, const Growth& growth) {
       (at_start_.count == 0 ||
        own_.gains.oldest_since(host_.self(), own_.count_at_start) < archive::window_end))
     note_replacement(end_of_loss_at(now));
-  note_growth(growth);
+  note_growth(now, growth);
   tell();
   if (site_->allows(site::Release::v0_3) && host_.steady_time() >= next_count_at_) is_saved_ = false;
   if (is_busy_ || (is_loaded_ && is_saved_) || host_.steady_time() < next_try_at_) return;
@@ -136,7 +158,10 @@ void Origins::on_tick(Instant now, bool is_caught_up, const Growth& growth) {
 void Origins::save(Instant now) {
   const bool counts = own_.has_caught_up && site_->allows(site::Release::v0_3);
   // Frames of the window before may still be on their way.
-  if (counts) own_.whole_until = archive::window_of(site_->settings.rate.nearest(now)) - 1;
+  if (counts) {
+    own_.whole_until = archive::window_of(site_->settings.rate.nearest(now)) - 1;
+    own_.copied_until = archive::window_end;
+  }
   Origin next = own_;
   std::optional<archive::Sighting> reached;
   if (counts) {
@@ -148,7 +173,7 @@ void Origins::save(Instant now) {
   }
   const bool is_heard = reached && (own_.started_behind ? counts : has_estimator_linked_);
   if (is_heard) {
-    next.heard_whole_until = next.whole_until;
+    next.heard_whole_until = std::min(next.whole_until, next.copied_until);
     next.heard_count = next.count;
   }
   if (reached) {
@@ -190,16 +215,22 @@ void Origins::note_replacement(archive::Window losses_until) {
   if (own_.gains.add({host_.self(), highest_heard_ + sightings_trail_by, losses_until})) on_news();
 }
 
-void Origins::note_growth(const Growth& growth) {
+void Origins::note_growth(Instant now, const Growth& growth) {
   const bool may_tell = (!own_.started_behind || own_.has_caught_up) && own_.outlasted.empty();
   const auto put_by = [&](archive::Window window) {
     if (window < own_.whole_until) own_.untold_gain = std::min(own_.untold_gain, window);
   };
+  const auto note_new_file = [&](archive::Window window) {
+    const auto moment = static_cast<std::uint64_t>(archive::window_of(site_->settings.rate.nearest(now)));
+    if (window < own_.whole_until) own_.new_files.add({0, moment, window});
+  };
   const auto list = [&](std::uint64_t disk, archive::Window window) {
+    note_new_file(window);
     // The next count may be on the disk already.
     if (!own_.gains.add({disk, own_.count + 1, window})) return;
     for (auto& [store, told] : told_) told = false;
   };
+  note_new_file(growth.moved);
   put_by(growth.written);
   for (const auto& [shard, window] : growth.copied) {
     if (window < own_.whole_until) may_tell ? list(Gains::part_of(own_.disk, shard), window) : put_by(window);
@@ -229,6 +260,7 @@ void Origins::on_message(Instant now, NodeId store, Origin origin) {
       throw Malformed("a loss makes no sense");
   }
   if (is_loaded_) take_news(store, origin);
+  if (own_.caught_up_unheard && origin.caught_up_unheard) caught_up_beside_.insert(origin.run);
   if (!others_.contains(store)) told_[store] = false;
   others_[store] = std::move(origin);
   if (is_loaded_) judge(now);
@@ -306,6 +338,7 @@ void Origins::judge(Instant now) {
       behind.insert(store);
   }
   const auto is_new = [](const auto& other) { return other.second.is_new; };
+  if (own_.empty_until != Instant{}) judge_upgrade();
   if (behind.empty() && !own_.is_new && std::ranges::none_of(others_, is_new)) return;
   for (const site::Shard& shard : site_->shards) {
     // A newcomer that has never caught up is empty by right while the store before it is there.
@@ -333,6 +366,24 @@ void Origins::judge(Instant now) {
   }
 }
 
+// Empty disks catch up only once all their peers are there, so of those that were lost together, each was
+// still empty when the first had caught up. On a new site all were.
+void Origins::judge_upgrade() {
+  const Instant time = own_.empty_until;
+  const auto was_empty = [&](NodeId, const Origin& origin) {
+    return origin.empty_from <= time && time <= origin.empty_until;
+  };
+  const auto was_older = [&](NodeId store) {
+    const Origin* origin = origin_of(store);
+    return origin != nullptr && !origin->is_new && origin->empty_until < own_.empty_from;
+  };
+  for (const site::Shard& shard : site_->shards) {
+    std::vector<NodeId> members = shard.stores;
+    std::ranges::sort(members);
+    if (std::ranges::any_of(members, was_older)) wipe_if_three(time, members, was_empty, &Origin::disk);
+  }
+}
+
 std::set<NodeId> Origins::still_behind() const {
   std::set<NodeId> stores;
   for (const auto& [store, origin] : others_) {
@@ -347,13 +398,14 @@ archive::Window Origins::end_of_loss_at(Instant time) const {
 }
 
 void Origins::wipe_if_three(Instant now, const std::vector<NodeId>& holders,
-                            const std::function<bool(NodeId, const Origin&)>& has_lost) {
+                            const std::function<bool(NodeId, const Origin&)>& has_lost,
+                            std::uint64_t Origin::* named_by) {
   Wipe wipe{end_of_loss_at(now)};
   for (const NodeId store : holders) {
     const Origin* origin = origin_of(store);
     if (origin == nullptr || !has_lost(store, *origin)) continue;
     wipe.stores.push_back(store);
-    wipe.id ^= origin->run;
+    wipe.id ^= origin->*named_by;
   }
   if (wipe.stores.size() < archive::copies) return;
   is_one_of_three_ |= std::ranges::count(wipe.stores, host_.self()) > 0;
@@ -370,8 +422,8 @@ void Origins::add(const Wipe& wipe) {
     own_.wipes.push_back(wipe);
     // A disk that has never counted may be the replacement, which has lost this file. Once fewer than three
     // lack a voucher, an older backup would only widen the loss.
-    if (at_start_.count > 0 && !wipes_at_start_.contains(wipe.id) &&
-        wipe.stores.size() >= wipe.vouchers.size() + archive::copies &&
+    if (at_start_.count > 0 && end_of_loss_at(own_.empty_until) < wipe.until &&
+        !wipes_at_start_.contains(wipe.id) && wipe.stores.size() >= wipe.vouchers.size() + archive::copies &&
         std::ranges::count(wipe.stores, host_.self()) > 0 && wipe.voucher_of(host_.self()) == nullptr)
       own_.outlasted.push_back({wipe, at_start_.whole_until, at_start_.count});
     return on_news();
@@ -386,13 +438,13 @@ void Origins::add(const Wipe& wipe) {
   if (is_news) on_news();
 }
 
-void Origins::on_copied(archive::Window newest_at_start) {
+void Origins::on_copied() {
   for (auto [wipe, whole_until, count] : std::exchange(own_.outlasted, {})) {
     // Another disk had taken this one's place by the time of that loss.
     if (own_.gains.oldest_since(host_.self(), count) < wipe.until) continue;
     // This disk may be a backup, and knows nothing of what came after it.
-    wipe.vouchers.push_back({host_.self(), std::min(whole_until, newest_at_start),
-                             own_.gains.oldest_by_shard(own_.disk, count, site_->shards.size())});
+    wipe.vouchers.push_back(
+        {host_.self(), whole_until, own_.gains.oldest_by_shard(own_.disk, count, site_->shards.size())});
     add(wipe);
   }
 }

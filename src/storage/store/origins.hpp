@@ -70,15 +70,25 @@ struct Origin {
   // stores' disks went back since, they may have caught up and restarted with nobody to tell them.
   archive::Window heard_whole_until = 0;
   std::uint64_t heard_count = 0;
+  // A copy of a running store can have this file from its end, and only the segments that there were at its
+  // start. So these are the old windows that got new files, with the window of that moment in place of a
+  // count.
+  Gains new_files;
+  // What a start made of that, and of its newest segment. It holds until the next count.
+  archive::Window copied_until = archive::window_end;
+  // If it was empty and caught up before the upgrade was finished, when stores can't tell each other.
+  Instant empty_from, empty_until;
   // Of this run:
   std::uint64_t run = 0;
   std::uint64_t count_at_start = 0;
   bool has_caught_up = false;
   bool was_behind_earlier = false;        // In a run that no estimator heard, and no store knew.
+  bool caught_up_unheard = false;         // As far as it and its peers knew, the upgrade wasn't finished.
   std::vector<std::uint64_t> heard_runs;  // Of the linked stores.
   MERIDIAN_FIELDS(disk, is_new, began_with, wipes, count, steps, started_behind, sightings, whole_until,
-                  outlasted, gains, untold_gain, heard_whole_until, heard_count, was_behind_earlier, run,
-                  count_at_start, has_caught_up, heard_runs)
+                  outlasted, gains, untold_gain, heard_whole_until, heard_count, new_files, copied_until,
+                  empty_from, empty_until, was_behind_earlier, caught_up_unheard, run, count_at_start,
+                  has_caught_up, heard_runs)
 };
 
 // Catch-up and reads take the answers of all five for proof, as at most two machines are lost at a time. This
@@ -92,8 +102,7 @@ class Origins {
   // The store leaves its disk alone until this is done, or it couldn't be told to be new.
   [[nodiscard]] bool is_loaded() const { return is_loaded_; }
   void on_tick(Instant now, bool is_caught_up, const Growth& growth);
-  // Three stores have all that this one held at its start, the last of it in that window.
-  void on_copied(archive::Window newest_at_start);
+  void on_copied();  // Three stores have all that this one held at its start.
   void on_link_up(NodeId store);
   void on_link_down(NodeId store);
   void on_message(Instant now, NodeId store, Origin origin);
@@ -112,7 +121,7 @@ class Origins {
  private:
   void load();
   void save(Instant now);
-  void note_growth(const Growth& growth);
+  void note_growth(Instant now, const Growth& growth);
   void note_replacement(archive::Window losses_until);
   [[nodiscard]] archive::Window end_of_loss_at(Instant time) const;
   void take_gains(const std::vector<archive::Gain>& gains);
@@ -123,8 +132,10 @@ class Origins {
   [[nodiscard]] bool started_behind(NodeId store, const Origin& origin) const;
   [[nodiscard]] const Origin* origin_of(NodeId store) const;
   void judge(Instant now);
+  void judge_upgrade();
   void wipe_if_three(Instant now, const std::vector<NodeId>& holders,
-                     const std::function<bool(NodeId, const Origin&)>& has_lost);
+                     const std::function<bool(NodeId, const Origin&)>& has_lost,
+                     std::uint64_t Origin::* named_by = &Origin::run);
   void add(const Wipe& wipe);
   void on_news();
   void tell();

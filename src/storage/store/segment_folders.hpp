@@ -33,7 +33,7 @@ class SegmentFolders {
   void remove_folder(Window page);  // Once it is empty.
 
   [[nodiscard]] std::size_t loose_count() const { return loose_.size(); }
-  void file_oldest_page();
+  Window file_oldest_page();  // Returns that page.
 
  private:
   void discard(const std::string& path);

@@ -114,6 +114,8 @@ class Shelf {
   // These don't block.
   // What the summary of a window with these blocks is. They are by stream.
   [[nodiscard]] ShardPrints prints_of(std::span<const archive::BlockInfo> blocks) const;
+  // Of the windows whose blocks have gone to files of other names since the last call.
+  Window take_oldest_moved() { return oldest_moved_.exchange(archive::window_end); }
   Losses& losses() { return losses_; }
   [[nodiscard]] std::size_t lost_windows() const;  // That retention hasn't deleted.
   ExpiredWindows& expired() { return expired_; }
@@ -148,6 +150,7 @@ class Shelf {
   // Adds the segment, if it has bytes, and removes the others from that generation on.
   Files install(SegmentId id, std::uint64_t bytes, std::uint32_t replaces_from);
   void note_drop(Window window);
+  void note_move(Window window);
   void publish_totals();
 
   std::shared_ptr<const WindowIndex> lock_and_get_index(Window window);
@@ -179,6 +182,7 @@ class Shelf {
   std::atomic<std::uint64_t> damage_standing_{0};
   std::atomic<Window> oldest_{archive::window_end};
   std::atomic<Window> newest_{0};
+  std::atomic<Window> oldest_moved_{archive::window_end};
   std::atomic<std::uint64_t> typical_window_bytes_{0};
 };
 

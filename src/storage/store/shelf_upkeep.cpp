@@ -44,7 +44,13 @@ void Shelf::save_catalogue() {
 
 void Shelf::file_old_segments(std::size_t loose_max) {
   const std::scoped_lock lock(mutex_);
-  if (catalogue_.folders().loose_count() > loose_max) catalogue_.folders().file_oldest_page();
+  if (catalogue_.folders().loose_count() > loose_max) note_move(catalogue_.folders().file_oldest_page());
+}
+
+void Shelf::note_move(Window window) {
+  for (Window oldest = oldest_moved_;
+       window < oldest && !oldest_moved_.compare_exchange_weak(oldest, window);) {
+  }
 }
 
 // Freeing a large file takes long, and happens when it is closed. So callers close these without the mutex.
@@ -58,6 +64,7 @@ Shelf::Files Shelf::install(SegmentId id, std::uint64_t bytes, std::uint32_t rep
     replaced.push_back(catalogue_.open_segment({id.window, generation}));
     catalogue_.remove_segment({id.window, generation});
   }
+  if (bytes > 0 && !replaced.empty()) note_move(id.window);
   if (shelved.segment_bytes.empty()) {
     damage_standing_ -= std::ranges::count_if(shelved.damage, &Damage::standing);
     damage_changes_ += damaged_windows_.erase(id.window);

@@ -143,7 +143,7 @@ class Store final : public node::Node {
     if (next_tick_.passed(now)) {
       origins_.on_tick(now, keeper_.is_open() && repair_.is_caught_up(), keeper_.take_growth());
       if (!origins_.is_loaded()) return host_.wake_by(now + Keeper::tick);
-      if (repair_.is_caught_up() && repair_.is_done()) origins_.on_copied(keeper_.newest_at_start());
+      if (repair_.is_caught_up() && repair_.is_done()) origins_.on_copied();
       next_tick_ = {now, Keeper::tick};
       tell_of_slow_frames(now);
       keeper_.on_tick(now);
