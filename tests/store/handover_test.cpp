@@ -107,6 +107,21 @@ TEST(Handover, ANewcomerThatHasCaughtUpCountsAmongThreeEmptyDisks) {
   EXPECT_FALSE(contents.completeness.complete());
 }
 
+TEST(Handover, TwoLostMachinesAreNoLossThoughOneHadBothStores) {
+  site::Site site = with_spare_stores(2);
+  const std::vector<NodeId> ids = site.nodes_with(Role::store);
+  std::ranges::find(site.nodes, ids[5], &site::NodeSpec::id)->machine = site.find_node(ids[0])->machine;
+  Rig rig(1, site);
+  rig.shelve_past(4);
+  hand_over(rig, rig.stores[0], rig.stores[5]);
+  rig.world.run_for(40s);
+  for (const int store : {0, 5, 1}) Rig::destroy(rig.stores[store]);
+  for (const int store : {0, 5, 1}) rig.stores[store]->start();
+  ASSERT_TRUE(rig.wait_for("caught_up"));
+  EXPECT_TRUE(rig.wait_for("three_copies"));
+  rig.expect_exactly_the_saved();
+}
+
 TEST(Handover, AStoreThatStaysInTheSiteGivesUpWhatItHandedOver) {
   Rig rig(1, with_spare_stores(2));
   rig.shelve_past(4);

@@ -401,13 +401,15 @@ void Origins::wipe_if_three(Instant now, const std::vector<NodeId>& holders,
                             const std::function<bool(NodeId, const Origin&)>& has_lost,
                             std::uint64_t Origin::* named_by) {
   Wipe wipe{end_of_loss_at(now)};
+  archive::MachineCount machines(*site_);  // A newcomer can be beside the store that it took over from.
   for (const NodeId store : holders) {
     const Origin* origin = origin_of(store);
     if (origin == nullptr || !has_lost(store, *origin)) continue;
     wipe.stores.push_back(store);
+    machines.add(store);
     wipe.id ^= origin->*named_by;
   }
-  if (wipe.stores.size() < archive::copies) return;
+  if (!machines.enough()) return;
   is_one_of_three_ |= std::ranges::count(wipe.stores, host_.self()) > 0;
   if (std::ranges::count(own_.wipes, wipe.id, &Wipe::id) > 0) return;
   log::warn("{} stores of a shard have empty or old disks at once: saved frames may be lost",

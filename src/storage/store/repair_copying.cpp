@@ -104,18 +104,23 @@ void Repair::note_lost_disks(std::set<NodeId> stores) {
 
 // One of the two may be damage. Three with damage write nothing off as it is.
 std::uint64_t Repair::third_fault_through(std::size_t shard, const std::set<NodeId>& damaged) const {
-  std::vector<std::uint64_t> faults{0, 0};
+  std::vector<std::pair<std::uint64_t, NodeId>> faults;
   bool has_damage = false;
   for (const NodeId store : archive::possible_holders(site_->shards[shard])) {
     if (store == host_.self()) continue;
     if (damaged.contains(store) && !std::exchange(has_damage, true)) {
-      faults.push_back(shelf_.damage_count());
+      faults.emplace_back(shelf_.damage_count(), store);
     } else if (lost_disk_at_damage_.contains(store)) {
-      faults.push_back(lost_disk_at_damage_.at(store));
+      faults.emplace_back(lost_disk_at_damage_.at(store), store);
     }
   }
   std::ranges::sort(faults, std::greater{});
-  return faults[1];
+  archive::MachineCount machines(*site_);
+  machines.add(host_.self());
+  for (const auto& [through, store] : faults) {
+    if (machines.add(store) && machines.enough()) return through;
+  }
+  return 0;
 }
 
 // Where a write-off is in sight, the judgement waits for it, as all have then sealed what they hold.
