@@ -7,6 +7,7 @@
 #include "c37118/samples.hpp"
 #include "c37118/splitter.hpp"
 #include "store/rig.hpp"
+#include "support/known.hpp"
 
 namespace meridian::testing {
 namespace {
@@ -345,6 +346,41 @@ TEST_F(Queries, AClockThatIsWholeSecondsBehindIsToldFromASlowLinkAndABacklog) {
   }
   EXPECT_EQ(marked, (std::map<std::string, int>{{"3", 150}}));
   EXPECT_EQ(late, (std::map<std::string, int>{{"4", 200}}));
+}
+
+TEST_F(Queries, AClockThatIsWholeSecondsBehindIsMarkedOnBothSidesOfAWindowsEdge) {
+  const Slot edge = archive::first_slot_of(archive::window_of(first) - 1);
+  const archive::SlotRange range{edge - 100, edge + 100};
+  for (Slot slot = range.from; slot < range.until; ++slot) {
+    const auto send = [&](StationId id, Slot from, Slot until, Slot delay_ms) {
+      SampleFrame frame = rig.station(id).frame(slot);
+      frame.delay_ms = static_cast<std::uint16_t>(slot >= edge + from && slot < edge + until ? delay_ms : 10);
+      rig.offer(0, frame);
+    };
+    send(3, -80, 10, 2010);
+    send(4, -10, 80, 2010);
+    send(5, -6, 6, 1100 - 17 * (slot - edge));  // A burst.
+  }
+  ASSERT_TRUE(rig.wait_all_saved());
+  std::map<std::string, int> remarked;
+  for (const auto& row : split(run(archive::export_readings, {range, {3, 4, 5}, {"V1"}}))) {
+    if (row[5] == "stamp far from now" || row[5] == "steadily late") ++remarked[row[1] + " " + row[5]];
+  }
+  EXPECT_EQ(remarked,
+            (std::map<std::string, int>{{"3 stamp far from now", 90}, {"4 stamp far from now", 90}}));
+}
+
+TEST_F(Queries, DISABLED_OneFrameOfAWrongClockPastAWindowsEdgeIsMarked) {
+  const Slot edge = archive::first_slot_of(archive::window_of(first) - 1);
+  for (Slot slot = edge - 80; slot < edge + 80; ++slot) {
+    SampleFrame frame = rig.station(3).frame(slot);
+    frame.delay_ms = slot <= edge ? 2010 : 10;
+    rig.offer(0, frame);
+  }
+  ASSERT_TRUE(rig.wait_all_saved());
+  const Rows rows = split(run(archive::export_readings, {{edge - 1, edge + 1}, {3}, {"V1"}}));
+  PROMISE();
+  EXPECT_EQ(std::ranges::count(rows, "stamp far from now", [](const auto& row) { return row[5]; }), 2);
 }
 
 TEST_F(Queries, ALateStationIsRemarkedOnFromItsBlocksFirstFrame) {

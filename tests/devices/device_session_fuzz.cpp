@@ -30,15 +30,16 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   };
   const auto ignore = [](const auto&) {};
   std::optional<devices::StationSplit> split;
-  devices::Session session(1, c37118::FrameType::cfg2,
-                           {size % 2 == 0 ? std::function<void(ByteView)>(ignore) : nullptr,
-                            [&](const c37118::Configuration& stream) {
-                              split.emplace(stream, std::vector<devices::WantedStation>{{1}, {2}}, ignore);
-                            },
-                            [&](const c37118::Header& header, ByteView frame, devices::Arrival arrival) {
-                              split.value().split(header, frame, arrival.fit, decode);
-                            },
-                            ignore});
+  devices::Session session(
+      1, c37118::FrameType::cfg2,
+      {size % 2 == 0 ? std::function<void(ByteView)>(ignore) : nullptr,
+       [&](const c37118::Configuration& stream) {
+         split.emplace(stream, std::vector<devices::WantedStation>{{1}, {2}}, ignore);
+       },
+       [&](const c37118::Header& header, ByteView frame, const devices::Arrival& arrival) {
+         split.value().split(header, frame, arrival, decode);
+       },
+       ignore});
   Duration now{};
   for (ByteView rest(data, size); rest.size() >= 2; session.on_tick(now += 300ms)) {
     const std::uint8_t how = rest[0];

@@ -17,9 +17,8 @@ struct ReaderTest : ::testing::Test {
   void read(const std::string& address, DeviceSockets inherited = {}) {
     readers.emplace_back(loop, ports, parse_address(address),
                          DeviceReader::Handlers{[](const c37118::Configuration&) {},
-                                                [this](const c37118::Header& header, ByteView, Arrival) {
-                                                  ++received[header.stream_id];
-                                                },
+                                                [this](const c37118::Header& header, ByteView,
+                                                       const Arrival&) { ++received[header.stream_id]; },
                                                 [](const std::string&) {}},
                          std::move(inherited));
   }
@@ -219,7 +218,8 @@ TEST_F(ReaderTest, TwoConcentratorsHearOneGroupOnTheInterfaceThatFacesItsDevices
   int heard_by_other = 0;
   const DeviceReader other(
       loop, other_ports, parse_address(address(7, "239.255.71.1")),
-      {[](const auto&) {}, [&](const auto&, ByteView, Arrival) { ++heard_by_other; }, [](const auto&) {}});
+      {[](const auto&) {}, [&](const auto&, ByteView, const Arrival&) { ++heard_by_other; },
+       [](const auto&) {}});
   const net::DatagramSocket device(loop, anywhere, {});
   const net::Endpoint group = net::resolve({"239.255.71.1", port});
   run_until([&] { return received[7] >= 5 && received[8] >= 5 && heard_by_other >= 5; },

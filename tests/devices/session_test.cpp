@@ -22,8 +22,9 @@ struct SessionTest : ::testing::Test {
     Session::Handlers handlers{
         .on_configuration = [this](const c37118::Configuration& configuration) { known = configuration; },
         .on_data =
-            [this](const c37118::Header&, ByteView frame, Arrival arrival) {
+            [this](const c37118::Header&, ByteView frame, const Arrival& arrival) {
               if (arrival.fit == Fit::guess) return void(++guesses);
+              if (arrival.fit == Fit::retraction) return retractions.push_back(*arrival.retracted);
               read_at.push_back(arrival.at);
               only_for_archive += arrival.may_be_misread ? 1 : 0;
               volts.push_back(std::lround(std::abs(decode_data(known, frame).pmus[0].phasors[0]) / 100));
@@ -58,6 +59,7 @@ struct SessionTest : ::testing::Test {
   std::vector<Command> commands;
   int only_for_archive = 0;
   int guesses = 0;  // They are marked, and noted nowhere else here.
+  std::vector<PmuIds> retractions;
   bool ours_alone = true, unbroken = false;
   std::optional<Session::Memory> memory;
   std::vector<Duration> read_at;
@@ -587,6 +589,120 @@ TEST_F(SessionTest, AChangeThatIsAnnouncedOrShowsInTheDataPutsNoEarlierFrameInDo
   }
 }
 
+TEST_F(SessionTest, FramesHeldBetweenAChangeOfScaleAndOneOfSizeAreMarked) {
+  start(false);
+  receive_configuration();
+  receive_data(3, configuration_changing);
+  stream.pmus[0].phasors[0].scale *= 2;
+  receive_data(5);
+  stream.pmus[0].format.float_phasors = true;
+  receive_data(2);
+  receive_configuration();
+  EXPECT_EQ(volts, right(5));
+  EXPECT_EQ(guesses, 5);
+}
+
+TEST_F(SessionTest, AJumpAmongFramesThatNoEarlierConfigurationFitsMarksThoseBeforeIt) {
+  const c37118::Configuration lone = stream;
+  for (const std::string_view sign : {"lone device", "bit 10", "none"}) {
+    SCOPED_TRACE(sign);
+    stream = lone;
+    if (sign != "lone device") stream.pmus.push_back(sample_pmu(8));
+    const auto receive_five = [&](std::uint16_t status) {
+      sign == "lone device" ? receive_data(5) : receive_both(5, status, 0);
+    };
+    start(false);
+    guesses = 0;
+    receive_five(0);
+    if (sign != "none") stream.pmus[0].phasors[0].scale *= 2;
+    receive_five(sign == "bit 10" ? configuration_changing : 0);
+    receive_configuration();
+    EXPECT_EQ(guesses, sign == "none" ? 0 : 5);
+  }
+}
+
+TEST_F(SessionTest, DISABLED_APdcsUnannouncedChangeBeforeItsFirstConfigurationIsMarked) {
+  stream.pmus.push_back(sample_pmu(8));
+  start(false);
+  receive_both(5, 0, 0);
+  stream.pmus[0].phasors[0].scale *= 2;
+  receive_both(5, 0, 0);
+  receive_configuration();
+  PROMISE();
+  EXPECT_EQ(volts, right(5));
+}
+
+TEST_F(SessionTest, FramesOfAConfigurationThatCameAndWentUnannouncedAreRetracted) {
+  stream.pmus.push_back(sample_pmu(8));
+  for (const bool resizes : {false, true}) {
+    start(false);
+    receive_configuration();
+    receive_both(5, 0, 0);
+    stream.pmus[0].phasors[0].scale *= 2;
+    receive_both(5, 0, 0);
+    stream.pmus[0].phasors[0].scale /= 2;
+    stream.pmus[0].format.float_phasors = resizes;
+    for (c37118::Pmu& pmu : stream.pmus) pmu.change_count += 2;
+    receive_configuration();
+    EXPECT_EQ(std::exchange(retractions, {}), std::vector(10, PmuIds{stream.pmus[0].id}));
+
+    receive_both(5, 0, 0);
+    c37118::PmuData fault = sample_data();
+    fault.phasors[0] /= 2;
+    Bytes frame;
+    encode_data(frame, stream, c37118::stamp_of(noon, stream.time_base), std::vector{fault, fault});
+    receive(frame);
+    receive_configuration();
+    EXPECT_TRUE(retractions.empty()) << "a later jump is the grid's";
+  }
+}
+
+TEST_F(SessionTest, FramesBetweenAnEarlyConfigurationAndItsChangeAreRetracted) {
+  for (const bool takes_commands : {false, true}) {
+    for (const bool is_early : {false, true}) {
+      start(takes_commands);
+      receive_configuration();
+      receive_data(2, configuration_changing);
+      receive_configuration();
+      c37118::Configuration next = stream;
+      next.pmus[0].phasors[0].scale *= 2;
+      if (!is_early) stream = next;
+      for (int i = 0; i < 2; ++i) {
+        receive(encode_configuration(next));
+        receive_data(3, configuration_changing);
+      }
+      stream = next;
+      receive_data(1);
+      EXPECT_EQ(std::exchange(retractions, {}).size(), is_early ? 6U : 0U);
+    }
+  }
+}
+
+TEST_F(SessionTest, ALesserKindConfirmsNoFrameWhileTheBetterMayStillCome) {
+  start(true);
+  c37118::Configuration lesser = stream;
+  lesser.type = FrameType::cfg3;
+  lesser.pmus[0].phasors[0].scale *= 2;
+  receive(encode_configuration(lesser));
+  session->on_tick(now += 1s);
+  receive_data(5);
+  receive(encode_configuration(lesser));
+  EXPECT_EQ(std::exchange(volts, {}), std::vector<long>(5, 2640));
+  receive_configuration();
+  EXPECT_EQ(volts, right(5));
+}
+
+TEST_F(SessionTest, HeldFramesThatAreGivenUpGoOnAsGuessesOrAreCounted) {
+  start(true);
+  receive_configuration();
+  receive_data(3, configuration_changing);
+  stream.pmus[0].format.float_phasors = true;
+  receive_data(2);
+  session->give_up_held();
+  EXPECT_EQ(guesses, 3);
+  EXPECT_EQ(trouble, "2 of its frames are dropped, as their configuration never came");
+}
+
 TEST_F(SessionTest, AnUnannouncedChangeIsMarkedThoughAConfigurationIsLost) {
   start(false);
   receive_configuration();
@@ -694,7 +810,7 @@ TEST(StationSplit, GivesEachStationFramesOfItsOwn) {
                 "its stream has 0 PMUs with the id 64; if it goes by another, put pmu=N in its address"});
   const Bytes frame = sample_frame(stream, noon);
   std::vector<StationId> seen;
-  split.split(c37118::read_header(frame).value(), frame, Fit::first,
+  split.split(c37118::read_header(frame).value(), frame, {},
               [&](const frames::ConfigurationPtr& configuration, ByteView own) {
                 seen.push_back(configuration->station);
                 EXPECT_EQ(to_hex(own), to_hex(sample_frame(
@@ -710,10 +826,11 @@ TEST(StationSplit, AStationThatOnlyOneConfigurationHasIsMarkedAsInDoubt) {
   after.pmus = {sample_pmu(14), sample_pmu(16)};
   StationSplit split(after, std::vector<WantedStation>{{14}, {15}, {16}}, [](const std::string&) {}, before);
   using Doubts = std::map<StationId, frames::Doubt>;
+  const auto retracted = std::make_shared<const PmuIds>(PmuIds{16});
   const auto doubts = [&](Fit fit) {
     const Bytes frame = sample_frame(after, noon);
     Doubts seen;
-    split.split(c37118::read_header(frame).value(), frame, fit,
+    split.split(c37118::read_header(frame).value(), frame, {.fit = fit, .retracted = retracted},
                 [&](const frames::ConfigurationPtr& configuration, ByteView) {
                   seen[configuration->station] = configuration->doubt;
                 });
@@ -721,6 +838,7 @@ TEST(StationSplit, AStationThatOnlyOneConfigurationHasIsMarkedAsInDoubt) {
   };
   EXPECT_EQ(doubts(Fit::second), (Doubts{{14, none}, {15, retraction}, {16, guess}}));
   EXPECT_EQ(doubts(Fit::guess), (Doubts{{14, guess}, {16, guess}}));
+  EXPECT_EQ(doubts(Fit::retraction), (Doubts{{16, retraction}}));
   EXPECT_EQ(doubts(Fit::first), (Doubts{{14, none}, {16, none}}));
 }
 
@@ -730,7 +848,7 @@ TEST(StationSplit, AStationMayHaveAnotherNumberThanItsDevice) {
   const Bytes frame = sample_frame(stream, noon);
   std::optional<frames::Placement> placement;
   StationSplit(stream, wanted, [](const std::string& cause) { FAIL() << cause; })
-      .split(c37118::read_header(frame).value(), frame, Fit::first,
+      .split(c37118::read_header(frame).value(), frame, {},
              [&](const frames::ConfigurationPtr& configuration, ByteView own) {
                EXPECT_EQ(configuration->station, 14);
                placement = frames::place(*configuration, own, {});

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from circuit import chain
 from harness import wait_for
-from lab import estimates, let_pass, promise, rows_of, soon
+from lab import edit_rows, estimates, let_pass, promise, rows_of, soon
 from plain_device import DATA, PlainDevice
 from test_fixed_devices import always, announce_a_change, never, promise_archived
 
@@ -186,3 +186,17 @@ def test_restart_waits_for_held_frames_that_the_stores_have_yet_to_take(lab):
     site.run("restart", "concentrator-1", "--pause", 0)
     rows = rows_of(site.query("export", end - 3900, end, "--stations", 1, "--channels", "V"))
     promise(len(rows) == 65, f"{len(rows)} of 65 frames are in the archive")
+
+
+def test_held_frames_outlast_a_model_that_gives_their_station_another_device(lab):
+    site = lab.wired(apart=[1]).begin()
+    meter, successor = site.meters[1], lab.meter(chain(3), [1], site.rate)
+    site.stage("moved", lambda folder: edit_rows(folder / "stations.csv", lambda row: {
+        "address": successor.address} if row["station"] == "1" else {}))
+    meter.describes = never
+    announce_a_change(meter, 1)
+    span = let_pass(1)
+    site.change_model("model activate", "moved")
+    wait_for(lambda: not site.lacking(1, *let_pass(3)), "the other device to be read")
+    meter.describes = always
+    promise_archived(site, 1, *span)

@@ -2,6 +2,7 @@
 
 import math
 import shutil
+import signal
 import struct
 import subprocess
 import time
@@ -70,6 +71,18 @@ def promise_no_filler_at_new_keys(lab, connecting_s):
 
 def test_forward_on_a_slow_link_sends_no_filler_at_a_new_key(lab):
     promise_no_filler_at_new_keys(lab, 0.6)
+
+
+def test_forward_sends_no_filler_for_a_pause_of_its_own(lab):
+    site = lab.wired().begin()
+    forward, reader = start_forward(lab, site, "1", wait_ms=200)
+    start = next_second()
+    for seconds in 0.5, 3:
+        forward.send_signal(signal.SIGSTOP)
+        time.sleep(seconds)
+        forward.send_signal(signal.SIGCONT)
+        time.sleep(1)
+    promise(max(statuses_between(reader, start, int(time.time()) + 1)) >> 8 < INVALID, "there is filler")
 
 
 def test_an_agent_that_was_stopped_puts_no_good_frame_in_conflict(lab):

@@ -4,10 +4,9 @@ import os
 import subprocess
 import time
 
-from circuit import chain
 from harness import BINARY, end, wait_for
-from lab import edit_rows, let_pass, next_second, promise, soon
-from test_fixed_devices import always, announce_a_change, never, promise_archived, schedule
+from lab import let_pass, next_second, promise, soon
+from test_fixed_devices import promise_archived, schedule
 
 
 def test_a_device_that_has_hung_up_in_quick_succession_keeps_both_paths(lab):
@@ -20,20 +19,6 @@ def test_a_device_that_has_hung_up_in_quick_succession_keeps_both_paths(lab):
     site.kill("concentrator-1")
     time.sleep(3)
     promise_archived(site, 1, start, start + 2, patience_s=2)
-
-
-def test_held_frames_outlast_a_model_that_gives_their_station_another_device(lab):
-    site = lab.wired(apart=[1]).begin()
-    meter, successor = site.meters[1], lab.meter(chain(3), [1], site.rate)
-    site.stage("moved", lambda folder: edit_rows(folder / "stations.csv", lambda row: {
-        "address": successor.address} if row["station"] == "1" else {}))
-    meter.describes = never
-    announce_a_change(meter, 1)
-    span = let_pass(1)
-    site.change_model("model activate", "moved")
-    wait_for(lambda: not site.lacking(1, *let_pass(3)), "the other device to be read")
-    meter.describes = always
-    promise_archived(site, 1, *span)
 
 
 def test_an_agent_that_boots_with_its_clock_ahead_runs_until_its_station_becomes_plain(lab):

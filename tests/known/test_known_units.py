@@ -24,6 +24,14 @@ def test_an_unannounced_change_of_scale_is_not_misread_live(lab):
     unit(lab, "devices", "AnUnannouncedChangeOfScaleIsNotMisreadLive")
 
 
+def test_a_pdcs_change_before_its_first_configuration_is_marked(lab):
+    unit(lab, "devices", "APdcsUnannouncedChangeBeforeItsFirstConfigurationIsMarked")
+
+
+def test_one_frame_of_a_wrong_clock_past_a_windows_edge_is_marked(lab):
+    unit(lab, "archive", "OneFrameOfAWrongClockPastAWindowsEdgeIsMarked")
+
+
 def test_a_spool_is_not_marked_for_a_machine_that_never_heard_the_time(lab):
     unit(lab, "concentrator", "ABacklogIsNotBlamedForAMachineThatNeverHeardTheTime")
 

@@ -69,7 +69,7 @@ net::Socket lock_folder(const std::filesystem::path& folder) {
   return lock;
 }
 
-station::Birth birth_of(const station::Sender& sender, Instant stamp, devices::Arrival arrival) {
+station::Birth birth_of(const station::Sender& sender, Instant stamp, const devices::Arrival& arrival) {
   // In this order, so that a delay between the readings makes no frame seem older than it is.
   const Duration held = net::steady_clock() - arrival.at;
   const station::ClockReading clock = read_boot_clock();
@@ -135,7 +135,7 @@ class Agent {
                        session_changed_ = true;
                      },
                  .on_data = [this](const c37118::Header& header, ByteView frame,
-                                   devices::Arrival arrival) { on_data(header, frame, arrival); },
+                                   const devices::Arrival& arrival) { on_data(header, frame, arrival); },
                  .on_trouble = complain},
                 std::move(inherited)),
         timer_(loop, [this] { tick(); }),
@@ -179,20 +179,19 @@ class Agent {
     return [this](std::function<void()> job) { writing_.loop().post(std::move(job)); };
   }
 
-  void on_data(const c37118::Header& header, ByteView stream_frame, devices::Arrival arrival) {
+  void on_data(const c37118::Header& header, ByteView stream_frame, const devices::Arrival& arrival) {
     session_file_.note_frame(reader_, stream_frame, arrival);
-    split_->split(header, stream_frame, arrival.fit,
-                  [&](const frames::ConfigurationPtr& configuration, ByteView frame) {
-                    const auto placement = frames::place(*configuration, frame, site_->settings.rate);
-                    if (std::exchange(config_, configuration->tag) != configuration->tag)
-                      sender_.set_configuration(*configuration);
-                    const Slot slot = placement ? placement->slot : 0;
-                    const Duration held = net::steady_clock() - arrival.at;
-                    sender_.submit(wall_clock(), slot, frame,
-                                   prover_.prove_next(*configuration, frame, last_link_),
-                                   arrival.live || held < held_live_max,
-                                   birth_of(sender_, site_->settings.rate.time_of(slot), arrival));
-                  });
+    split_->split(
+        header, stream_frame, arrival, [&](const frames::ConfigurationPtr& configuration, ByteView frame) {
+          const auto placement = frames::place(*configuration, frame, site_->settings.rate);
+          if (std::exchange(config_, configuration->tag) != configuration->tag)
+            sender_.set_configuration(*configuration);
+          const Slot slot = placement ? placement->slot : 0;
+          const Duration held = net::steady_clock() - arrival.at;
+          sender_.submit(wall_clock(), slot, frame, prover_.prove_next(*configuration, frame, last_link_),
+                         arrival.live || held < held_live_max,
+                         birth_of(sender_, site_->settings.rate.time_of(slot), arrival));
+        });
   }
 
   // Waits for a moment at which no frame is half read or held. Those that stay held pass by the session's

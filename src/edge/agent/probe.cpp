@@ -108,7 +108,7 @@ ProbeResult probe(const std::string& address_text, Duration span, std::optional<
              changed = true;
            },
        .on_data =
-           [&](const c37118::Header& header, ByteView frame, devices::Arrival arrival) {
+           [&](const c37118::Header& header, ByteView frame, const devices::Arrival& arrival) {
              if (!arrival.live && result.stamps.size() <= 1) return;  // They came before the listening began.
              if (result.stamps.empty()) end.start_in(span);
              if (result.stamps.size() == frames_max) return loop.stop();

@@ -41,7 +41,8 @@ void SessionFile::restore(devices::DeviceReader& reader, bool may_go_on) {
   }
 }
 
-void SessionFile::note_frame(const devices::DeviceReader& reader, ByteView frame, devices::Arrival arrival) {
+void SessionFile::note_frame(const devices::DeviceReader& reader, ByteView frame,
+                             const devices::Arrival& arrival) {
   if (arrival.fit == devices::Fit::first && !arrival.may_be_misread)
     log_.append(read_boot_clock().boot, {{frame.begin(), frame.end()}, arrival}, reader.frames_unconfirmed());
 }

@@ -20,7 +20,7 @@ class SessionFile {
   // before has only just ended, and in good order.
   void restore(devices::DeviceReader& reader, bool may_go_on);
   // For each frame that the reader is handing on.
-  void note_frame(const devices::DeviceReader& reader, ByteView frame, devices::Arrival arrival);
+  void note_frame(const devices::DeviceReader& reader, ByteView frame, const devices::Arrival& arrival);
   void sync_frames() { log_.sync(); }     // It blocks, and may be on any thread.
   void skip_sync() { log_.skip_sync(); }  // As in SpoolWriter.
   // Saves the reader's present memory, when it is run. That blocks, and may be on any thread.

@@ -6,7 +6,7 @@
 namespace meridian::agent {
 
 // In place of a time on the steady clock of another boot.
-constexpr devices::Arrival arrival_before_boot{.live = false, .doubt = std::chrono::days{30}};
+inline const devices::Arrival arrival_before_boot{.live = false, .doubt = std::chrono::days{30}};
 
 // The frames that have gone on since the device's last configuration. The next may show that they were
 // misread, perhaps to the successor of an agent that was killed, and the spool lets go of them far sooner.

@@ -14,6 +14,19 @@ namespace {
 constexpr double rescaling_least = 0.05;
 constexpr double miss_share_max = 1.0 / 3;
 
+bool has_changed_twice(const c37118::Pmu& was, const c37118::Pmu& is) {
+  return static_cast<std::uint16_t>(is.change_count - was.change_count) > 1;
+}
+
+// For each frame, whether one PMU's phasors jump in it.
+std::vector<bool> jumps_of(const c37118::Pmu& pmu, std::size_t offset, std::span<const ByteView> frames) {
+  StepDetector steps(c37118::Configuration{.pmus = {pmu}});
+  std::vector<bool> jumps;
+  for (const ByteView frame : frames)
+    jumps.push_back(steps.take(frame.subspan(offset - c37118::header_bytes)) != Step::none);
+  return jumps;
+}
+
 // `after` may be empty.
 bool is_rescaled(const c37118::Configuration& old, const c37118::Configuration& next,
                  std::span<const ByteView> before, std::span<const ByteView> after) {
@@ -47,6 +60,35 @@ bool is_rescaled(const c37118::Configuration& old, const c37118::Configuration& 
 }
 
 }  // namespace
+
+PmuIds pmus_changed_twice(const c37118::Configuration& old, const c37118::Configuration& next) {
+  PmuIds ids;
+  for (const c37118::Pmu& pmu : next.pmus) {
+    const auto was = std::ranges::find(old.pmus, pmu.id, &c37118::Pmu::id);
+    if (was != old.pmus.end() && has_changed_twice(*was, pmu)) ids.insert(pmu.id);
+  }
+  return ids;
+}
+
+PmuIds pmus_that_differ(const c37118::Configuration& old, const c37118::Configuration& next) {
+  PmuIds ids;
+  for (std::size_t index = 0; index < next.pmus.size(); ++index) {
+    if (!c37118::reads_like(old.pmus[index], next.pmus[index])) ids.insert(next.pmus[index].id);
+  }
+  return ids;
+}
+
+PmuIds pmus_that_jump(const c37118::Configuration& configuration, const PmuIds& among,
+                      std::span<const ByteView> frames) {
+  const std::vector<std::size_t> offsets = block_offsets_of(configuration);
+  PmuIds ids;
+  for (std::size_t index = 0; index < offsets.size(); ++index) {
+    const c37118::Pmu& pmu = configuration.pmus[index];
+    if (among.contains(pmu.id) && std::ranges::count(jumps_of(pmu, offsets[index], frames), true) > 0)
+      ids.insert(pmu.id);
+  }
+  return ids;
+}
 
 bool is_rescaled_between(const c37118::Configuration& old, const c37118::Configuration& next,
                          std::span<const ByteView> before, std::span<const ByteView> after) {
@@ -86,19 +128,16 @@ std::size_t frames_before_an_undoing(const c37118::Configuration& old, const c37
     const c37118::Pmu& pmu = next.pmus[index];
     if (!c37118::reads_like(old.pmus[index], pmu)) continue;
     // Either sign alone is too little: the grid jumps too, and a PDC may raise all bits for one PMU.
-    const bool has_changed_twice =
-        static_cast<std::uint16_t>(pmu.change_count - old.pmus[index].change_count) > 1;
+    const bool is_recounted = has_changed_twice(old.pmus[index], pmu);
     const auto falls_at = [&](std::size_t at) {
       return announces(frames[at - 1], offsets[index]) && !announces(frames[at], offsets[index]);
     };
-    if (!has_changed_twice &&
+    if (!is_recounted &&
         std::ranges::none_of(frames, [&](ByteView frame) { return announces(frame, offsets[index]); }))
       continue;
-    StepDetector steps(c37118::Configuration{.pmus = {pmu}});
-    for (std::size_t at = 0; at < frames.size(); ++at) {
-      const bool jumps = steps.take(frames[at].subspan(offsets[index] - c37118::header_bytes)) != Step::none;
-      if (at > 0 && (has_changed_twice ? jumps || falls_at(at) : jumps && falls_at(at)))
-        count = std::max(count, at);
+    const std::vector<bool> jumps = jumps_of(pmu, offsets[index], frames);
+    for (std::size_t at = 1; at < frames.size(); ++at) {
+      if (is_recounted ? jumps[at] || falls_at(at) : jumps[at] && falls_at(at)) count = std::max(count, at);
     }
   }
   return count;

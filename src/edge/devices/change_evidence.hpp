@@ -3,9 +3,20 @@
 // What a stream's data show of when it changed between two configurations whose frames have one size. All
 // the frames given here have that size.
 
+#include <set>
+
 #include "c37118/configuration.hpp"
 
 namespace meridian::devices {
+
+using PmuIds = std::set<std::uint16_t>;
+
+// By their change counts, so a configuration has come and gone unseen. The two may differ in any way.
+PmuIds pmus_changed_twice(const c37118::Configuration& old, const c37118::Configuration& next);
+// As `next` names them. The two have as many PMUs.
+PmuIds pmus_that_differ(const c37118::Configuration& old, const c37118::Configuration& next);
+PmuIds pmus_that_jump(const c37118::Configuration& configuration, const PmuIds& among,
+                      std::span<const ByteView> frames);
 
 // Whether the change surely fell between the two runs of frames. It did if, in every PMU that has changed,
 // some phasor's counts have moved by its new scale there, and by nothing like it within either run.

@@ -140,7 +140,7 @@ Session::Handlers DeviceReader::session_handlers() {
   Session::Handlers handlers{
       .on_configuration = handlers_.on_configuration,
       .on_data =
-          [this](const c37118::Header& header, ByteView frame, Arrival arrival) {
+          [this](const c37118::Header& header, ByteView frame, const Arrival& arrival) {
             pauses_.note_running(net::steady_clock());
             failures_ = 0;
             if (!trouble_.empty() && net::steady_clock() - trouble_at_ > trouble_remembered) trouble_.clear();

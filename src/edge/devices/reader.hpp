@@ -57,6 +57,7 @@ class DeviceReader {
   void confirm() {
     if (in_session_) session_.confirm(net::steady_clock());
   }
+  void give_up_held() { session_.give_up_held(); }
   [[nodiscard]] bool awaits_an_answer() const { return in_session_ && session_.awaits_an_answer(); }
 
   // Whether no frame is half read.

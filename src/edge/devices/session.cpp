@@ -4,7 +4,6 @@
 
 #include "c37118/data.hpp"
 #include "c37118/splitter.hpp"
-#include "devices/change_evidence.hpp"
 #include "grid/model.hpp"
 
 namespace meridian::devices {
@@ -135,6 +134,21 @@ void Session::confirm(Duration now) {
   if (is_configured_ && hold_ == Hold::none) ask(now);
 }
 
+void Session::give_up_held() {
+  const std::vector<Kept> frames(held_.begin(), held_.end());
+  held_.clear();
+  held_bytes_ = held_before_dial_ = 0;
+  doubt(frames, Fit::guess);
+  report_dropped(std::ranges::count_if(
+      frames, [&](const Kept& kept) { return kept.frame.size() != data_frame_bytes_; }));
+}
+
+void Session::report_dropped(std::size_t frames) {
+  if (const std::size_t dropped = frames + std::exchange(overflowed_, 0); dropped > 0)
+    handlers_.on_trouble(
+        fmt::format("{} of its frames are dropped, as their configuration never came", dropped));
+}
+
 bool Session::is_stuck(Duration now) const {
   if (!handlers_.send) return false;
   if (!is_configured_) return now - progress_at_ > unconfigured_max;
@@ -221,15 +235,25 @@ void Session::take_up(Duration now, c37118::Configuration next) {
   for (Kept& kept : doubted) kept.arrival.may_be_misread = true;
   // Two copies show no doubt of a PMU that reads the same under both.
   const bool go_under_both = changed && undone == 0;
-  if (go_under_both) hand_on_again(doubted, Fit::first);
+  if (go_under_both) both_fit ? hand_on_again(doubted, Fit::first) : doubt(doubted, Fit::guess);
+  // No second copy will show these to be misread.
+  if (configuration_ && passed_a_step_ && !(changed && both_fit)) {
+    if (const PmuIds recounted = pmus_changed_twice(*configuration_, next); !recounted.empty())
+      retract(pmus_that_jump(*configuration_, recounted, frames_of(unconfirmed())));
+  }
+  if (changed) former_ = both_fit ? configuration_ : std::nullopt;
   if (configuration_) announcements_.note(*configuration_, next);
   if (changed || next.type != configuration_->type || next.data_rate != configuration_->data_rate ||
       now - adopted_at_ > trifle_interval) {
     adopted_at_ = now;
+    if (!configuration_ || next.type != configuration_->type) kind_since_ = now;
     if (configuration_ && (changed || next.data_rate != configuration_->data_rate))
       handlers_.on_trouble(
           fmt::format("it has a new configuration, of {} frames a second", next.frames_per_second()));
     adopt(std::move(next));
+  } else {
+    for (std::size_t index = 0; index < next.pmus.size(); ++index)
+      configuration_->pmus[index].change_count = next.pmus[index].change_count;
   }
 
   // The change came with a held frame, or is announced and may be still to come, unless the data stepped
@@ -250,15 +274,41 @@ void Session::take_up(Duration now, c37118::Configuration next) {
   }
   doubt(before, Fit::second);
 
-  const auto lost = std::ranges::count_if(doubted, [&](const Kept& kept) {
+  report_dropped(std::ranges::count_if(doubted, [&](const Kept& kept) {
     return kept.frame.size() != bytes_before && kept.frame.size() != data_frame_bytes_;
-  });
-  if (const std::size_t dropped = lost + std::exchange(overflowed_, 0); dropped > 0)
-    handlers_.on_trouble(
-        fmt::format("{} of its frames are dropped, as their configuration never came", dropped));
+  }));
+  if (changed) clear_unconfirmed();
   release_held(now, first);
+  if (announcements_.count() == 0 || to_seconds(now - adopted_at_) > kept_seconds) former_.reset();
+  // The better kind may be slow to come, and read differently.
+  const bool awaits_better =
+      handlers_.send && rank_of(configuration_->type) > 0 && to_seconds(now - kind_since_) < kept_seconds;
+  if (!former_ && !awaits_better) clear_unconfirmed();
+}
+
+void Session::clear_unconfirmed() {
   unconfirmed_.clear();
   unconfirmed_at_.clear();
+}
+
+void Session::retract(PmuIds pmus) {
+  if (pmus.empty()) return;
+  handlers_.on_trouble(fmt::format("{} of its frames may be misread for {} of its PMUs, and are marked",
+                                   unconfirmed_at_.size(), pmus.size()));
+  hand_on_again(unconfirmed(), Fit::retraction, std::make_shared<const PmuIds>(std::move(pmus)));
+}
+
+// The data show whether the device has only now gone over to the configuration that it gave earlier.
+void Session::note_announcements_end(ByteView frame) {
+  if (!former_ || unconfirmed_at_.empty()) return;
+  const Bytes last(unconfirmed_.end() - std::ssize(frame), unconfirmed_.end());
+  if (explains_jump(*former_, *configuration_, last, frame)) {
+    retract(pmus_that_differ(*former_, *configuration_));
+    clear_unconfirmed();  // The stores take no third copy.
+  } else if (announcements_.count() > 0) {
+    return;
+  }
+  former_.reset();
 }
 
 // A hang-up or a jump may have another cause, and follow a change that gave no sign.
@@ -282,8 +332,12 @@ std::size_t Session::first_held_under(const c37118::Configuration& configuration
   const std::size_t first = held_.size() - last_held_of_size(bytes).size();
   if (!changed) return first;
 
-  // Where a frame can be kept under both configurations, a doubt loses nothing, and any sign raises it.
+  // Under both configurations only the PMUs that have changed are marked, so any sign raises a doubt. A guess
+  // marks them all, and somewhere in a PDC's stream the grid often jumps, so that takes more.
   const bool both_fit = bytes == data_frame_bytes_;
+  const bool any_jump_counts =
+      both_fit || configuration.pmus.size() == 1 ||
+      (configuration_ && !pmus_changed_twice(*configuration_, configuration).empty());
   const std::vector<std::size_t> offsets = block_offsets_of(configuration);
   StepDetector steps(configuration);
   // An announcement that stood as the frames took their new size was of that change, however long it lasts.
@@ -299,8 +353,13 @@ std::size_t Session::first_held_under(const c37118::Configuration& configuration
       return announces(held_[i - 1].frame, offset) && !announces(held_[i].frame, offset) &&
              (explained.erase(offset) == 0 || step == Step::jump);
     };
-    const bool doubts = step == Step::jump || (handlers_.send && i == held_before_dial_);
-    if (i > first && (std::ranges::any_of(offsets, falls) || step == Step::exchange || (both_fit && doubts)))
+    const auto rises = [&](std::size_t offset) {
+      return !announces(held_[i - 1].frame, offset) && announces(held_[i].frame, offset);
+    };
+    if (i == first) continue;
+    if (std::ranges::any_of(offsets, falls) || step == Step::exchange ||
+        (step == Step::jump && (any_jump_counts || std::ranges::any_of(offsets, rises))) ||
+        (both_fit && handlers_.send && i == held_before_dial_))
       last_sign = i;
   }
   const bool unplaced =
@@ -320,11 +379,12 @@ void Session::doubt(std::span<const Kept> frames, Fit fit) {
 }
 
 // Those that fit the present configuration.
-void Session::hand_on_again(std::span<const Kept> frames, Fit fit) {
+void Session::hand_on_again(std::span<const Kept> frames, Fit fit,
+                            const std::shared_ptr<const PmuIds>& retracted) {
   for (const auto& [frame, arrival] : frames) {
     if (frame.size() == data_frame_bytes_)
       handlers_.on_data(*c37118::read_header(frame), frame,
-                        {false, arrival.at, arrival.doubt, arrival.may_be_misread, fit});
+                        {false, arrival.at, arrival.doubt, arrival.may_be_misread, fit, retracted});
   }
 }
 
@@ -339,10 +399,7 @@ std::vector<Session::Kept> Session::unconfirmed() const {
 }
 
 void Session::adopt(c37118::Configuration configuration) {
-  if (c37118::data_frame_bytes(configuration) != data_frame_bytes_) {
-    unconfirmed_.clear();
-    unconfirmed_at_.clear();
-  }
+  if (c37118::data_frame_bytes(configuration) != data_frame_bytes_) clear_unconfirmed();
   configuration_ = std::move(configuration);
   has_had_several_ |= configuration_->pmus.size() > 1;
   announcements_.adopt(*configuration_);
@@ -377,7 +434,7 @@ void Session::let_jump_pass(Duration now) {
   release_held(now, 0);
 }
 
-void Session::hand_on(Duration now, const c37118::Header& header, ByteView frame, Arrival arrival) {
+void Session::hand_on(Duration now, const c37118::Header& header, ByteView frame, const Arrival& arrival) {
   flowed_at_ = now;
   handlers_.on_data(header, frame, arrival);
   unconfirmed_at_.push_back(arrival);
@@ -410,6 +467,7 @@ Session::Hold Session::reason_to_hold(Duration now, const c37118::Header& header
     return Hold::change;
   }
   const Announcements::Edges edges = announcements_.take(frame);
+  if (edges.fall) note_announcements_end(frame);
   // The standard sets the bit before a change and clears it at the change; some devices set it at the change
   // or after. So either edge is a reason to ask. One that can't be asked must be waited for, unless it has
   // sent the new configuration already.

@@ -3,18 +3,21 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <memory>
 
 #include "base/codec.hpp"
 #include "devices/announcements.hpp"
+#include "devices/change_evidence.hpp"
 #include "devices/step_detector.hpp"
 
 namespace meridian::devices {
 
 // What is known of the configuration that a frame is handed on under.
 enum class Fit : std::uint8_t {
-  first,   // It was the device's, as far as anything shows yet.
-  second,  // The frame has gone on under the one before, and was made under either.
-  guess,   // It is the only one that the frame fits, but the device may have had another.
+  first,       // It was the device's, as far as anything shows yet.
+  second,      // The frame has gone on under the one before, and was made under either.
+  guess,       // It is the only one that the frame fits, but the device may have had another.
+  retraction,  // The frame has gone on under it as sound, and some PMUs may have had another.
 };
 
 // How a data frame came from its device.
@@ -24,9 +27,10 @@ struct Arrival {
   Duration doubt{};             // and at most so much earlier, but for its way here.
   bool may_be_misread = false;  // It is handed on under two configurations, so it is only for the archive.
   Fit fit = Fit::first;         // Of this handing on alone, and so never saved.
+  std::shared_ptr<const PmuIds> retracted;  // Likewise: those of a retraction.
   MERIDIAN_FIELDS(live, at, doubt, may_be_misread)
 };
-using OnData = std::function<void(const c37118::Header&, ByteView frame, Arrival)>;
+using OnData = std::function<void(const c37118::Header&, ByteView frame, const Arrival&)>;
 
 // The client's side of the conversation with a plain device, with no clock or socket of its own. It hands on
 // a data frame only after the configuration that the frame was made under, and holds frames until it has
@@ -71,6 +75,8 @@ class Session {
   void on_tick(Duration now);
   // Asks for the configuration before that is due, unless it is being asked for anyway.
   void confirm(Duration now);
+  // Before it goes with no successor: held frames go on as guesses, as far as they fit.
+  void give_up_held();
   [[nodiscard]] bool awaits_an_answer() const { return handlers_.send && asks_ > 0; }
 
   // No data has come through for so long that it is time to connect afresh.
@@ -105,15 +111,20 @@ class Session {
   bool has_quickened(const c37118::Header& header);
   Hold reason_to_hold(Duration now, const c37118::Header& header, ByteView frame, Step step);
   void let_jump_pass(Duration now);
-  void hand_on(Duration now, const c37118::Header& header, ByteView frame, Arrival arrival);
+  void hand_on(Duration now, const c37118::Header& header, ByteView frame, const Arrival& arrival);
   void release_held(Duration now, std::size_t first);
+  void clear_unconfirmed();
+  void retract(PmuIds pmus);
+  void note_announcements_end(ByteView frame);
+  void report_dropped(std::size_t frames);
   void doubt(std::span<const Kept> frames, Fit fit);
   [[nodiscard]] std::size_t first_held_under(const c37118::Configuration& configuration, bool changed,
                                              bool is_in_gap) const;
   [[nodiscard]] bool has_come_with_hold(const c37118::Configuration& next,
                                         std::span<const Kept> before) const;
   [[nodiscard]] std::vector<ByteView> last_held_of_size(std::size_t bytes) const;
-  void hand_on_again(std::span<const Kept> frames, Fit fit);
+  void hand_on_again(std::span<const Kept> frames, Fit fit,
+                     const std::shared_ptr<const PmuIds>& retracted = {});
   [[nodiscard]] std::vector<Kept> unconfirmed() const;
   void hold(Kept kept);
   [[nodiscard]] std::size_t bytes_to_keep(std::size_t frame_bytes) const;
@@ -163,13 +174,16 @@ class Session {
   // Handed on before a configuration that came while bit 10 was up. The next frame shows if they are in
   // doubt.
   std::vector<Kept> announced_;
+  // The one before a configuration that came while bit 10 was up. The device may go by it until the bit
+  // falls, so no configuration confirms a frame meanwhile.
+  std::optional<c37118::Configuration> former_;
   // The frames handed on since the last configuration came, end to end, and when each was read.
   std::deque<std::uint8_t> unconfirmed_;
   std::deque<Arrival> unconfirmed_at_;
   std::size_t forgotten_ = 0;  // So many came before those.
   bool data_since_ask_ = false;
   std::size_t asks_ = 0;  // Unanswered.
-  Duration asked_at_{}, asked_for_better_at_{}, progress_at_{}, adopted_at_{};
+  Duration asked_at_{}, asked_for_better_at_{}, progress_at_{}, adopted_at_{}, kind_since_{};
   std::optional<Duration> data_at_;
   Duration flowed_at_{};  // When a frame or a configuration last came through.
 };

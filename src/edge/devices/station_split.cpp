@@ -51,11 +51,12 @@ bool StationSplit::has(StationId station) const {
 }
 
 void StationSplit::split(
-    const c37118::Header& header, ByteView frame, Fit fit,
+    const c37118::Header& header, ByteView frame, const Arrival& arrival,
     const std::function<void(const frames::ConfigurationPtr&, ByteView frame)>& on_frame) {
   const auto pass = [&](Part& part, frames::Doubt doubt) {
     const bool marked = doubt != frames::Doubt::none;
-    if (marked && !part.doubtful) part.doubtful = frames::with_doubt(*part.configuration, doubt);
+    if (marked && (!part.doubtful || part.doubtful->doubt != doubt))
+      part.doubtful = frames::with_doubt(*part.configuration, doubt);
     if (!part.untouched) {
       c37118::begin_frame(frame_, {c37118::FrameType::data, part.configuration->station, header.stamp});
       Writer(frame_).raw(c37118::body_of(frame).subspan(
@@ -64,9 +65,14 @@ void StationSplit::split(
     }
     on_frame(marked ? part.doubtful : part.configuration, part.untouched ? frame : ByteView(frame_));
   };
+  const Fit fit = arrival.fit;
   for (Part& part : parts_) {
     const bool is_guess = fit == Fit::guess || (fit == Fit::second && part.is_new);
-    pass(part, is_guess ? frames::Doubt::guess : frames::Doubt::none);
+    if (fit != Fit::retraction) {
+      pass(part, is_guess ? frames::Doubt::guess : frames::Doubt::none);
+    } else if (arrival.retracted->contains(part.configuration->pmu().id)) {
+      pass(part, frames::Doubt::retraction);
+    }
   }
   if (fit != Fit::second) return;
   for (Part& part : departed_) pass(part, frames::Doubt::retraction);

@@ -31,7 +31,7 @@ class StationSplit {
   // `frame` has the size that the configuration gives. The view passed on lasts only for the call.
   // A frame's second copy shows a doubt only for a station that both configurations have. Any other gets a
   // copy whose configuration says so, as does a guess.
-  void split(const c37118::Header& header, ByteView frame, Fit fit,
+  void split(const c37118::Header& header, ByteView frame, const Arrival& arrival,
              const std::function<void(const frames::ConfigurationPtr&, ByteView frame)>& on_frame);
 
  private:

@@ -49,9 +49,8 @@ class Concentrator final : public node::Node {
     if (host_.loop() != nullptr) {
       devices_.emplace(
           host_,
-          [this](const frames::ConfigurationPtr& configuration, ByteView frame, devices::Arrival arrival) {
-            on_device_frame(configuration, frame, arrival);
-          },
+          [this](const frames::ConfigurationPtr& configuration, ByteView frame,
+                 const devices::Arrival& arrival) { on_device_frame(configuration, frame, arrival); },
           [this] { return intake_.has_room_to_spare(); });
       intake_.open_log(agent::read_boot_clock().boot);
     }
@@ -294,7 +293,7 @@ class Concentrator final : public node::Node {
   }
 
   void on_device_frame(const frames::ConfigurationPtr& configuration, ByteView frame,
-                       devices::Arrival arrival) {
+                       const devices::Arrival& arrival) {
     const Duration held = net::steady_clock() - arrival.at;
     const Instant now = host_.loop_time();
     intake_.take(now, admit_plain(configuration->station), configuration, frame, {}, arrival.live,

@@ -49,7 +49,7 @@ void DeviceMemories::forget(const std::string& stream) {
   writing_.submit([file = std::move(forgotten.mapped().file)] { file->remove(); }, {});
 }
 
-void DeviceMemories::note_frame(const std::string& stream, ByteView frame, devices::Arrival arrival) {
+void DeviceMemories::note_frame(const std::string& stream, ByteView frame, const devices::Arrival& arrival) {
   if (is_closed_ || writes_waiting_ * (frame.size() + bytes_a_write) > waiting_bytes_max) return;
   if (const auto found = memories_.find(stream); found != memories_.end())
     found->second.file->note_frame(*found->second.reader, frame, arrival);

@@ -19,7 +19,7 @@ class DeviceMemories {
   void restore(const std::string& stream, devices::DeviceReader& reader, bool pushes);
   // These three pass over a stream that wasn't restored.
   void forget(const std::string& stream);
-  void note_frame(const std::string& stream, ByteView frame, devices::Arrival arrival);
+  void note_frame(const std::string& stream, ByteView frame, const devices::Arrival& arrival);
   void note_configuration(const std::string& stream);
   void tick();
   // Nothing more is noted, and `finish` will save what the readers know now. They may go meanwhile.

@@ -269,7 +269,8 @@ void PlainDevices::start_reading(const std::string& name, Stream& stream) {
                 bind_stations(name, stream);
               },
           .on_data =
-              [this, &name, &stream](const c37118::Header& header, ByteView frame, devices::Arrival arrival) {
+              [this, &name, &stream](const c37118::Header& header, ByteView frame,
+                                     const devices::Arrival& arrival) {
                 memories_.note_frame(name, frame, arrival);
                 on_data(stream, header, frame, arrival);
               },
@@ -279,12 +280,13 @@ void PlainDevices::start_reading(const std::string& name, Stream& stream) {
 }
 
 void PlainDevices::stop_reading(const std::string& name, Stream& stream) {
+  if (stream.reader) stream.reader->give_up_held();
   memories_.forget(name);
   stream.reader.reset();
 }
 
 void PlainDevices::on_data(Stream& stream, const c37118::Header& header, ByteView frame,
-                           devices::Arrival arrival) {
+                           const devices::Arrival& arrival) {
   auto binding = stream.bindings.begin();
   if (stream.bindings.size() > 1) {
     const Instant stamp = c37118::time_of(header.stamp, stream.configuration->time_base);
@@ -304,8 +306,8 @@ void PlainDevices::on_data(Stream& stream, const c37118::Header& header, ByteVie
 bool PlainDevices::may_release() const { return released_in_tick_ < released_in_tick_max && has_room_(); }
 
 void PlainDevices::hand_on(devices::StationSplit& split, const c37118::Header& header, ByteView frame,
-                           devices::Arrival arrival) {
-  split.split(header, frame, arrival.fit, [&](const frames::ConfigurationPtr& configuration, ByteView own) {
+                           const devices::Arrival& arrival) {
+  split.split(header, frame, arrival, [&](const frames::ConfigurationPtr& configuration, ByteView own) {
     released_in_tick_ += arrival.live ? 0 : 1;
     on_frame_(configuration, own, arrival);
   });

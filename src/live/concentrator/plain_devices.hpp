@@ -15,7 +15,8 @@ namespace meridian::concentrator {
 // `paths`, and others while the estimators ask it to stand in.
 class PlainDevices {
  public:
-  using OnFrame = std::function<void(const frames::ConfigurationPtr&, ByteView frame, devices::Arrival)>;
+  using OnFrame =
+      std::function<void(const frames::ConfigurationPtr&, ByteView frame, const devices::Arrival&)>;
 
   // The host has a loop. `has_room` says whether frames that aren't live can be saved now.
   PlainDevices(node::Host& host, OnFrame on_frame, std::function<bool()> has_room)
@@ -86,9 +87,9 @@ class PlainDevices {
                                                    bool complains);
   void bind_streams(const site::Site& site, const site::NodeSpec& self, Slot earliest, Slot latest);
   void add_to_stream(const site::Site& site, const site::NodeSpec& self, const grid::Station& station);
-  void on_data(Stream& stream, const c37118::Header& header, ByteView frame, devices::Arrival arrival);
+  void on_data(Stream& stream, const c37118::Header& header, ByteView frame, const devices::Arrival& arrival);
   void hand_on(devices::StationSplit& split, const c37118::Header& header, ByteView frame,
-               devices::Arrival arrival);
+               const devices::Arrival& arrival);
   [[nodiscard]] bool may_release() const;
   void start_reading(const std::string& name, Stream& stream);
   void stop_reading(const std::string& name, Stream& stream);

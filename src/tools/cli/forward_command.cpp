@@ -16,6 +16,8 @@ constexpr Duration report_interval = 10s;
 // It listens once it knows every station's signals, or after this long, so that few clients see them change.
 constexpr Duration learning_time = 3s;
 constexpr Duration hop_allowance = 10ms;
+constexpr Duration pause_least = 50ms;
+constexpr Duration catching_up_time = 20ms;
 
 struct ForwardOptions : StreamOptions {
   std::vector<StationId> stations;
@@ -45,10 +47,21 @@ class Forwarder {
   }
 
  private:
+  // After a pause of its own, what has come in time is still in the sockets, and no link has been silent.
+  bool is_catching_up() {
+    const Duration steady = net::steady_clock();
+    // Once between two sendings, or a process that is always late would never send.
+    if (send_due_ && steady - *send_due_ > pause_least) {
+      send_due_.reset();
+      caught_up_at_ = steady + catching_up_time;
+    }
+    return steady < caught_up_at_;
+  }
+
   void tend() {
     tending_timer_.start_in(tending_interval);
     aligner_.set_site(follower_.site());
-    links_.tend(*follower_.site());
+    if (!is_catching_up()) links_.tend(*follower_.site());
     if (!server_ && (stream_.has_heard_all() || net::steady_clock() - started_ > learning_time)) listen();
     if (++tendings_ % (report_interval / tending_interval) != 0) return;
     if (const std::vector<StationId> ids = stream_.left_out(); !ids.empty())
@@ -78,6 +91,7 @@ class Forwarder {
   }
 
   void send_ready() {
+    if (is_catching_up()) return send_timer_.start_in(catching_up_time / 4);
     if (aligner_.awaits_a_key()) {
       follower_.hurry([this] {
         aligner_.set_site(follower_.site());
@@ -93,8 +107,9 @@ class Forwarder {
       }
       server_->send(stream_.frame_for(*row));
     }
-    send_timer_.start_in(
-        std::clamp<Duration>(aligner_.next_deadline() - wall_clock(), 0ms, tending_interval));
+    const auto rest = std::clamp<Duration>(aligner_.next_deadline() - wall_clock(), 0ms, tending_interval);
+    send_due_ = net::steady_clock() + rest;
+    send_timer_.start_in(rest);
   }
 
   net::Loop& loop_;
@@ -105,6 +120,8 @@ class Forwarder {
   output::TapLinks links_;
   std::optional<devices::DeviceServer> server_;
   Duration started_ = net::steady_clock();
+  std::optional<Duration> send_due_;
+  Duration caught_up_at_{};
   std::int64_t tendings_ = 0;
   net::Timer tending_timer_{loop_, [this] { tend(); }};
   net::Timer send_timer_{loop_, [this] { send_ready(); }};

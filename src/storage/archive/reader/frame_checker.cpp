@@ -37,7 +37,21 @@ frames::ConfigurationPtr parse_stored(const Block& block, wire::ConfigTag tag) {
   }
 }
 
+// Whether these frames may be the end of a longer run in the next or previous window, which isn't at hand. A
+// burst isn't: its delays fall as fast as its stamps rise.
+bool is_cut_by_window(const Block& block, std::size_t first, std::size_t last, SlotRate rate) {
+  if (last - first < 2 || last - first + 1 == block.size()) return false;
+  const Slot span = block.slot_at(last) - block.slot_at(first);
+  const Slot spacing = span / static_cast<Slot>(last - first);
+  const Window window = block.key().window;
+  const bool is_at_edge = block.slot_at(first) - spacing < first_slot_of(window) ||
+                          block.slot_at(last) + spacing >= first_slot_of(window + 1);
+  return is_at_edge &&
+         2 * std::abs(block[last].delay_ms - block[first].delay_ms) * rate.per_second < 1000 * span;
+}
+
 // The first and last of a second's frames on end that all pass the test, with the one at `index` among them.
+// At a window's edge fewer may do.
 template <class Test>
 std::optional<std::pair<std::size_t, std::size_t>> second_around(const Block& block, std::size_t index,
                                                                  SlotRate rate, const Test& passes) {
@@ -48,6 +62,8 @@ std::optional<std::pair<std::size_t, std::size_t>> second_around(const Block& bl
       --first;
     } else if (last + 1 < block.size() && passes(last + 1)) {
       ++last;
+    } else if (is_cut_by_window(block, first, last, rate)) {
+      break;
     } else {
       return std::nullopt;
     }

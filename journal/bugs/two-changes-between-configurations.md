@@ -1,0 +1,18 @@
+# Frames of a configuration that a reader never saw were exported as good
+
+**Found by** a model testing the clients and connectors, in four forms.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A pushing device changed its scale and then its size, both announced. The 42 frames between were 50% wrong. | They went on under the old configuration, and a second copy was to make the conflict. None fitted. | They go on as guesses. |
+| A reader with no configuration of that size held frames across a change of scale. The 40 before it were 100% wrong. | A jump was a sign only if both configurations fitted. | It is one for a lone device too, and with a rise of bit 10, or a change count that has moved twice. |
+| A scale was changed and put back, or the size changed next, with no frame held. 42 frames were 50% wrong. | Only held frames were searched for an undoing. | A PMU whose count has moved twice, and whose data jumped, has its unconfirmed frames retracted. |
+| A device gave its new configuration half a second before it switched. Those 4 to 6 frames were 100% wrong. | Only the first frame after the configuration was looked at. | The former configuration is kept while bit 10 is up. If the data go over as it falls, the frames since are retracted. |
+
+**Rejected.** Marking at every jump, or retracting a whole stream: somewhere in a large PDC's stream the grid often jumps, so adding one PMU would mark a minute of all its stations.
+
+**What is left.** A PDC's change that only a jump shows, before the reader's first configuration of that size: `DISABLED_APdcsUnannouncedChangeBeforeItsFirstConfigurationIsMarked`. An unseen configuration with no jump, or of a device that doesn't count its changes, leaves what the grid could have made.
+
+**Tests.** `FramesHeldBetweenAChangeOfScaleAndOneOfSizeAreMarked` and the three enabled ones after it in `tests/devices/session_test.cpp`, each seen to fail without its fix. The tester's cases passed afterwards.
+
+**Cost.** All of such a PMU's frames since its last configuration are marked, the good ones too. So are a lone device's held frames from before a real event, and held frames of an old size.
