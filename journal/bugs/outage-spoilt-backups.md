@@ -16,5 +16,6 @@ The time since the oldest backup is a loss as before.
 guard against a hidden loss, and pass without it too. The second passed on 500 seeds; with one shard's gains used for all, seed 144 failed.
 
 **What is left.** A shard's gains aren't told apart. The doubt still reaches back if each of three stores is empty, or gained something in the same shard, though not the same frames. Backfill counts for all shards.
+`test_a_store_that_was_switched_off_spoils_no_lone_backup` shows it.
 
 **Cost.** `origin` has format 6. The stores' message of every 2 s grows by up to 400 bytes for each disk and each of its shards.

@@ -13,5 +13,6 @@
 **Test.** `Losses.AreNotMadeOfADamagedBlockWithAFrameThatWasNeverSaved` fails without the fix, as does that seed.
 
 **What is left.** The false loss stays if the store restarts between the find and the verdict, or if no other store has any block of that station and window.
+`test_a_damaged_block_of_which_nothing_was_saved_is_no_loss` shows the second. That rule was kept as a guard against a lost disk that nobody noticed.
 
 **Cost.** None.

@@ -60,6 +60,14 @@ def test_a_backup_whose_segments_vanished_hides_no_loss(lab):
     unit(lab, "store", "OfSegmentsThatVanishedAfterABackupHadReadOriginAreKnown")
 
 
+def test_a_store_that_was_switched_off_spoils_no_lone_backup(lab):
+    unit(lab, "store", "DoNotReachBeforeALoneBackupForAStoreThatWasOnlySwitchedOff")
+
+
+def test_a_damaged_block_of_which_nothing_was_saved_is_no_loss(lab):
+    unit(lab, "store", "AreNotMadeOfADamagedBlockOfWhichNothingWasSaved")
+
+
 def test_a_power_cut_just_after_a_disk_has_caught_up_is_no_loss(lab):
     unit(lab, "store", "AreNotSeenAfterAPowerCutJustAsAnEstimatorTellsOfAnOldDisk")
 

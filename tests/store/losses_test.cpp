@@ -147,10 +147,10 @@ TEST(Losses, AreNotMadeOfASegmentWithNothingReadableBesideOneNewDisk) {
   rig.expect_exactly_the_saved();
 }
 
-TEST(Losses, AreNotMadeOfADamagedBlockWithAFrameThatWasNeverSaved) {
+void damage_a_block_with_an_unsaved_frame(bool has_a_saved_one) {
   Rig rig;
   const Slot slot = archive::first_slot_of(archive::window_of(rig.first_slot) - 20);
-  save_a_frame_of_the_victim(rig, slot);
+  if (has_a_saved_one) save_a_frame_of_the_victim(rig, slot);
   for (SimulatedHost* store : rig.stores) store->kill();
   const SampleFrame unsaved = rig.station(victim).frame(slot + 1);
   const auto block = std::make_shared<archive::Block>(archive::BlockKey{archive::window_of(slot), victim});
@@ -165,8 +165,17 @@ TEST(Losses, AreNotMadeOfADamagedBlockWithAFrameThatWasNeverSaved) {
   flip_bit_in_block(rig.stores[2], Rig::segments_of(rig.stores[2]).back());
   for (SimulatedHost* store : rig.stores) store->start();
   rig.world.run_for(60s);
+  PROMISE();
   EXPECT_TRUE(rig.wait_for("three_copies"));
   rig.expect_exactly_the_saved();
+}
+
+TEST(Losses, AreNotMadeOfADamagedBlockWithAFrameThatWasNeverSaved) {
+  damage_a_block_with_an_unsaved_frame(true);
+}
+
+TEST(Losses, DISABLED_AreNotMadeOfADamagedBlockOfWhichNothingWasSaved) {
+  damage_a_block_with_an_unsaved_frame(false);
 }
 
 TEST(Losses, OfALastCopyWithNoIndexAreNotHiddenByAStandInsPart) {
@@ -528,6 +537,26 @@ TEST(Losses, DoNotReachBeforeTheBackupsForAStoreThatWasOnlySwitchedOff) {
     rig.world.run_for(10s);
     EXPECT_TRUE(read_the_past(rig).complete()) << first;
   }
+}
+
+TEST(Losses, DISABLED_DoNotReachBeforeALoneBackupForAStoreThatWasOnlySwitchedOff) {
+  Rig rig;
+  rig.shelve_past(3);
+  rig.flow(20s, 60);
+  ASSERT_TRUE(rig.wait_all_saved());
+  const auto backup = rig.stores[3]->disk().image();
+  rig.stores[0]->kill();
+  rig.world.run_for(40s);
+  rig.stores[0]->start();
+  rig.world.run_for(40s);
+  for (const int store : {2, 3, 4}) Rig::destroy(rig.stores[store]);
+  rig.stores[3]->disk().restore(backup);
+  for (const int store : {2, 3, 4}) rig.stores[store]->start();
+  ASSERT_TRUE(rig.wait_for("caught_up") && rig.wait_for("repair_done"));
+  rig.world.run_for(10s);
+  ASSERT_EQ(rig.read_all().frames, rig.saved());
+  PROMISE();
+  EXPECT_TRUE(read_the_past(rig).complete());
 }
 
 // Any disk that a store ever had may come back, on any number of stores at once.
