@@ -130,6 +130,18 @@ TEST_F(SetBranches, AReleaseAmongEqualCircuitsHoldsAfterARollback) {
   EXPECT_EQ(states(), "-o");
 }
 
+TEST_F(SetBranches, AReleasedSwitchStaysSoWhenAModelOfBeforeAnEditComesBack) {
+  const Branches former{line("1"), line("2", 0.2)};
+  activate(former);
+  admit({SetSwitch{slot, name("1"), false}, SetTap{slot, name("2"), 1.05}});
+  activate({line("1", 0.11), line("2", 0.2)});
+  admit({SetSwitch{slot, name("1"), {}}, SetTap{slot, name("1")}});
+  activate({line("1", 0.2), line("2", 0.11)});
+  activate(former);
+  EXPECT_EQ(states(), "--");
+  EXPECT_EQ(branches()[1].tap, 1.05);
+}
+
 TEST_F(SetBranches, ASettingGoesWithALineThatIsRebuiltByWayOfAModelWithBoth) {
   activate({line("1")});
   admit({SetSwitch{slot, name(), false}, SetTap{slot, name(), 1.05}});

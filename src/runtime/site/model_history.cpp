@@ -152,6 +152,32 @@ std::vector<std::optional<MeantBranch>> ModelHistory::follow(const Steps& settin
 
   std::vector<std::optional<MeantBranch>> meant(settings.size());
   std::vector<std::size_t> moving;
+  // A release ends the settings that are on its circuit in its own model. Followed apart, the two could come
+  // to different circuits of a later one.
+  const auto group_of = [&](std::size_t index) {
+    const BranchName& name = *branch_named_by(*settings[index]->action);
+    return std::pair(settings[index]->action->index(), std::min(name.bus, name.to_bus));
+  };
+  std::map<decltype(group_of(0)), std::size_t> last_release;  // Its place.
+  std::map<decltype(group_of(0)), std::vector<std::size_t>> unreleased;
+  for (std::size_t index = 0; index < settings.size(); ++index) {
+    if (is_release(*settings[index]->action))
+      last_release[group_of(index)] = std::max(last_release[group_of(index)], places[index]);
+  }
+  const auto end_settings_by = [&](std::size_t release) {
+    std::erase_if(unreleased[group_of(release)], [&](std::size_t index) {
+      const auto far_bus_of = [&](std::size_t one) {
+        const BranchName& name = *branch_named_by(*settings[one]->action);
+        return meant[one]->star().empty() ? std::max(name.bus, name.to_bus) : 0;
+      };
+      if (index > release || far_bus_of(index) != far_bus_of(release) ||
+          meant[index]->star() != meant[release]->star() ||
+          meant[index]->position() != meant[release]->position())
+        return false;
+      meant[index].emplace();
+      return true;
+    });
+  };
   for (std::size_t place = 0; place <= last_place; ++place) {
     const bool is_overruled =
         place > 0 && place < activations.size() && activations[place]->slot == activations[place - 1]->slot;
@@ -166,10 +192,26 @@ std::vector<std::optional<MeantBranch>> ModelHistory::follow(const Steps& settin
       one = settings[index]->follows_branches
                 ? MeantBranch::find(name, when_set())
                 : MeantBranch::find_older(name, circuits_in(place, name, ""), when_set);
-      if (one && !one->has_lapsed() &&
-          !(one->position() && one->was_set_among(base.circuits_for(name, one->star()))))
-        moving.push_back(index);
+      if (!one || one->has_lapsed()) continue;
+      moving.push_back(index);
+      if (!is_release(*settings[index]->action)) {
+        unreleased[group_of(index)].push_back(index);
+      } else if (one->position() && !is_overruled) {
+        end_settings_by(index);
+      }
     }
+    // The models between don't matter to one that is among its own circuits in the last.
+    std::erase_if(moving, [&](std::size_t index) {
+      MeantBranch& one = *meant[index];
+      if (one.has_lapsed()) return true;
+      const std::size_t needed_until =
+          is_release(*settings[index]->action) ? 0 : last_release[group_of(index)];
+      if (place != std::max(places[index], needed_until) || !one.position()) return false;
+      Circuits last = base.circuits_for(*branch_named_by(*settings[index]->action), one.star());
+      if (!one.was_set_among(last)) return false;
+      one.follow(std::move(last));
+      return true;
+    });
   }
   return meant;
 }
