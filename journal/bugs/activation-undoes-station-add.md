@@ -6,7 +6,7 @@
 
 **Cause.** Edits go into the active and waiting models, not into staged ones, and the check for rivals goes by what `activate` saw.
 
-**Fix.** `activate` compares the stations in force with those at the model's latest staging, and refuses if it would undo a difference. A model that has been active is a rollback, and is exempt.
+**Fix.** `activate` compares the stations in force with those at the model's latest staging, and refuses if it would undo a difference. `rollback` is exempt.
 Carrying the edits over was dropped: an operator can't stage, and the model would no longer be the one that was tried in shadow.
 
 **What failed.** A tester got past the first version with a model that only waited for its time, and with a station that was removed and added again.

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import harness
 import pytest
 from circuit import chain, iso
-from harness import meridian, wait_for, write_rows
+from harness import meridian, read_rows, wait_for, write_rows
 from http_client import Api
 from lab import USUAL_TIMES, edit_rows, estimates, let_pass, promise, soon, time_of
 from lab import built, rows_of
@@ -349,6 +349,30 @@ def test_a_staged_model_undoes_no_station_that_was_added_or_removed_since(lab):
     site.run("station remove", 999)
     site.run("station add", "--stations", site.logs / "s.csv", "--channels", site.logs / "c.csv")
     assert "station 999 was added" in site.run("model activate", "third", check=False).stderr
+
+
+def test_a_model_that_was_active_undoes_no_later_station_add(lab):
+    site = lab.simulated().begin()
+    write_rows(site.logs / "s.csv", [{"station": 999}])
+    write_rows(site.logs / "c.csv", [{"station": 999, "channel": "V", "kind": "V", "bus": 1}])
+    site.change_model("station add", "--stations", site.logs / "s.csv", "--channels", site.logs / "c.csv")
+    assert "station 999 was added" in site.run("model activate", "initial", check=False).stderr
+    site.change_model("model rollback")
+    site.run("model activate", "initial")
+
+
+def test_shadow_fails_a_model_that_reads_less(lab):
+    site = lab.wired(chain(4)).begin()
+    start, end = let_pass(1)
+    wait_for(lambda: not site.lacking(1, start, end), "the frames")
+    span = "--from", iso(start), "--seconds", 1
+    site.run("model export", folder := site.logs / "model")
+    rows = read_rows(folder / "channels.csv")
+    renamed = [rows[0] | {"channel": "V_OTHER"}, *rows[1:]]
+    site.run("model shadow", folder, *span)
+    for channels in renamed, [row for row in rows if row["kind"] == "V" and row["bus"] != "4"]:
+        write_rows(folder / "channels.csv", channels)
+        assert "fit the candidate worse" in site.run("model shadow", folder, *span, check=False).stderr
 
 
 def test_commands_that_refresh_an_agents_bundle_at_once_leave_it_whole(lab):

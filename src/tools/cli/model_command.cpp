@@ -111,7 +111,7 @@ void activate(const Options& options) {
   }
   const Digest hash = options.model.empty() ? operations::previous_model(site, at)
                                             : operations::find_staged(site, options.model).hash;
-  print_effect(desk, operations::activate_model(desk, hash, at, options.note));
+  print_effect(desk, operations::activate_model(desk, hash, at, options.note, options.model.empty()));
 }
 
 const Command model("model", "Check, compare, stage, try, activate and roll back models", [](CLI::App& app) {

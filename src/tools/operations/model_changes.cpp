@@ -108,17 +108,25 @@ std::vector<Need> needs_at_activation(const site::Site& site, const grid::Model&
   return needs;
 }
 
-// A model that is only staged isn't edited along with the others, so it would undo a later `station add` or
-// `remove`. For one that has been active, that is what is asked for.
+bool has_been_active(const site::Site& site, const Digest& hash) {
+  return std::ranges::any_of(site.history->models->activations_from(0), [&](const auto& activation) {
+    return activation.hash == hash && activation.from_slot <= soon(site);
+  });
+}
+
+// A model that is neither active nor waiting isn't edited along with the others, so it would undo a later
+// `station add` or `remove`.
 void require_no_stations_undone(const site::Site& site, const grid::Model& model, Slot from_slot) {
   const site::ModelHistory& models = *site.history->models;
-  for (const site::ActivateModel& activation : models.activations_from(0)) {
-    if (activation.hash == model.hash && activation.from_slot <= soon(site)) return;
-  }
   site::ActivateModel latest{0, models.staged().front().hash};
   Digest staged_against = latest.hash;
   bool is_edited_since = false;
   std::set<std::string> removed_since;
+  const auto count_from = [&](const Digest& hash) {
+    staged_against = hash;
+    is_edited_since = false;
+    removed_since.clear();
+  };
   for (const site::ChangePtr& change : site.history->changes) {
     if (site.history->void_changes.contains(change->id)) continue;
     const bool stages = std::ranges::any_of(
@@ -126,13 +134,12 @@ void require_no_stations_undone(const site::Site& site, const grid::Model& model
     for (const site::Action& action : change->actions) {
       if (const auto* stage = std::get_if<site::StageModel>(&action);
           stage != nullptr && stage->hash == model.hash) {
-        staged_against = latest.hash;
-        is_edited_since = false;
-        removed_since.clear();
+        count_from(latest.hash);
       } else if (const auto* activation = std::get_if<site::ActivateModel>(&action)) {
         is_edited_since = is_edited_since || stages;
         if (activation->from_slot >= latest.from_slot && activation->from_slot <= from_slot)
           latest = *activation;
+        if (activation->hash == model.hash && activation->from_slot <= soon(site)) count_from(model.hash);
       } else if (const auto* revocation = std::get_if<site::RevokeCertificate>(&action);
                  revocation != nullptr && stages) {
         removed_since.insert(holder_name(revocation->holder));
@@ -272,10 +279,12 @@ Slot edit_models(changes::Desk& desk, const ModelEdit& edit, changes::Draft draf
 }
 
 Slot activate_model(changes::Desk& desk, const Digest& hash, std::optional<Instant> at,
-                    const std::string& note) {
+                    const std::string& note, bool is_rollback) {
   const site::SitePtr site = desk.site();
   const grid::ModelPtr model = site->history->models->staged_model(hash);
-  require_no_stations_undone(*site, *model, at ? site->settings.rate.at_or_after(*at) : soon(*site));
+  // To undo the last change is just what a rollback asks for.
+  if (!is_rollback || !has_been_active(*site, hash))
+    require_no_stations_undone(*site, *model, at ? site->settings.rate.at_or_after(*at) : soon(*site));
   std::vector<Need> needs = needs_at_activation(*site, *model);
   if (desk.identity().role != Role::administrator ||
       !std::filesystem::exists(site->folder / site::authority_key_name)) {

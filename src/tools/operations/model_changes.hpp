@@ -38,7 +38,7 @@ Slot edit_models(changes::Desk& desk, const ModelEdit& edit, changes::Draft draf
 // Without a time, in a few seconds. Models that wait for a later time still follow. Stations that come back
 // with it, or lack the kind of key that it asks for, get new credentials.
 Slot activate_model(changes::Desk& desk, const Digest& hash, std::optional<Instant> at,
-                    const std::string& note);
+                    const std::string& note, bool is_rollback);
 
 // The model that was displaced by the one in force at that time, or at present.
 Digest previous_model(const site::Site& site, std::optional<Instant> at);

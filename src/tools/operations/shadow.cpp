@@ -68,7 +68,8 @@ class Trial {
 
   [[nodiscard]] ShadowScore mean_over(int timestamps) const {
     ShadowScore mean = totals_;
-    for (double* count : {&mean.named, &mean.missing, &mean.anchored, &mean.unobservable})
+    for (double* count :
+         {&mean.named, &mean.missing, &mean.not_in_frames, &mean.anchored, &mean.unobservable})
       *count /= timestamps;
     for (auto& [name, share] : mean.share_named) share /= timestamps;
     return mean;
@@ -86,6 +87,10 @@ class Trial {
       const int weight =
           finding.subject == estimation::Subject::station ? model->stations[finding.index].channel_count : 1;
       (finding.verdict == estimation::Verdict::missing ? totals_.missing : totals_.named) += weight;
+      if (finding.verdict == estimation::Verdict::missing &&
+          finding.reason == estimation::Reason::channel_not_in_frame &&
+          finding.subject != estimation::Subject::breaker)
+        totals_.not_in_frames += weight;
       if (finding.verdict != estimation::Verdict::missing) named.insert(name_of(*model, finding));
     }
     for (const std::string& name : named) ++totals_.share_named[name];
@@ -96,15 +101,17 @@ class Trial {
   ShadowScore totals_;
 };
 
-void note_largest_move(ShadowReport& report, const grid::Network& old_grid, const estimation::State& before,
-                       const grid::Network& new_grid, const estimation::State& after) {
+void compare_buses(ShadowReport& report, const grid::Network& old_grid, const estimation::State& before,
+                   const grid::Network& new_grid, const estimation::State& after) {
   std::map<std::int32_t, Complex> old_voltages;
   for (std::size_t i = 0; i < before.buses.size(); ++i)
     old_voltages[old_grid.buses[i].number] = before.buses[i].voltage_pu;
   for (std::size_t i = 0; i < after.buses.size(); ++i) {
     const auto old = old_voltages.find(new_grid.buses[i].number);
-    const double move =
-        old == old_voltages.end() ? no_value : std::abs(old->second - after.buses[i].voltage_pu);
+    if (old == old_voltages.end()) continue;
+    report.buses_lost += static_cast<int>(std::isnan(after.buses[i].voltage_pu.real())) -
+                         static_cast<int>(std::isnan(old->second.real()));
+    const double move = std::abs(old->second - after.buses[i].voltage_pu);
     if (move > report.largest_move_pu)
       std::tie(report.largest_move_pu, report.bus_moved_most) = std::pair{move, old->first};
   }
@@ -144,8 +151,8 @@ ShadowReport try_in_shadow(const site::SitePtr& site, const grid::ModelPtr& cand
         const Instant time = site->settings.rate.time_of(slot);
         const auto before = active.estimate(blocks, slot, time);
         if (!before) continue;
-        note_largest_move(report, active.model->network, *before, tried.model->network,
-                          *tried.estimate(blocks, slot, time));
+        compare_buses(report, active.model->network, *before, tried.model->network,
+                      *tried.estimate(blocks, slot, time));
         ++report.timestamps;
       }
     }
@@ -154,6 +161,7 @@ ShadowReport try_in_shadow(const site::SitePtr& site, const grid::ModelPtr& cand
     throw Error("the stores gave no frames for that time{}",
                 completeness.complete() ? "" : ": " + *completeness.doubts.begin());
   }
+  report.buses_lost /= report.timestamps;
   report.active = active.mean_over(report.timestamps);
   report.candidate = tried.mean_over(report.timestamps);
   return report;

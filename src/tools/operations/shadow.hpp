@@ -11,6 +11,7 @@ namespace meridian::operations {
 struct ShadowScore {
   double named = 0;  // Measurements and branches that were excluded or flagged.
   double missing = 0;
+  double not_in_frames = 0;  // Of those, the channels whose stations did send.
   double anchored = 0;
   double unobservable = 0;
   std::map<std::string, double> share_named;  // Of the timestamps, by "channel I7_3 of station 40".
@@ -22,8 +23,12 @@ struct ShadowReport {
   ShadowScore candidate;
   double largest_move_pu = 0;  // Between the two, at a bus where both have a value.
   std::int32_t bus_moved_most = 0;
+  double buses_lost = 0;  // Of those in both models, how many fewer have a value under the candidate.
 
-  [[nodiscard]] bool fits_worse() const { return candidate.named >= active.named + 1; }
+  [[nodiscard]] bool fits_worse() const {
+    return candidate.named + candidate.not_in_frames >= active.named + active.not_in_frames + 1 ||
+           buses_lost >= 1;
+  }
 };
 
 // Estimates a sample of these slots under the model then in force, and under the candidate with the same

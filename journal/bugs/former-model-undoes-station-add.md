@@ -1,0 +1,13 @@
+# A model that had been active undid a later `station add`
+
+**Found by** a model testing the operator's tools.
+
+**How it showed.** A site went from its summer model to its winter one, and added a station. `model activate summer` said Saved, and the station was turned away from then on.
+
+**Cause.** [The check](activation-undoes-station-add.md) took every model that had once been active for a rollback.
+
+**Fix.** Only `rollback` is exempt. Any other such model is compared with the stations in force, if one was added or removed since it was last activated or staged.
+
+**Test.** `test_a_model_that_was_active_undoes_no_later_station_add`, which fails without the fix.
+
+**Cost.** Such a model must be staged again, even as it is.
