@@ -240,6 +240,45 @@ TEST(Recollection, FollowsACircuitThatWasNumberedAnewWhileAllReplicasWereDown) {
   EXPECT_EQ(memory.recall(*after, restart + 1s).breakers, std::vector{1});
 }
 
+// Each line is from bus 1, with its far bus, its reactance and the name of its bit.
+grid::ModelPtr with_lines(const std::vector<std::tuple<grid::BusIndex, double, std::string>>& lines) {
+  grid::Model model = make_ring(6);
+  std::map<grid::BusIndex, int> circuits;
+  for (const auto& [far_bus, reactance_pu, bit] : lines) {
+    model.breakers.push_back({0, bit, static_cast<grid::BranchIndex>(model.network.branches.size())});
+    model.network.branches.push_back({.from = 0,
+                                      .to = far_bus,
+                                      .circuit = std::to_string(++circuits[far_bus]),
+                                      .impedance_pu = {0, reactance_pu}});
+  }
+  return grid::seal(std::move(model));
+}
+
+// The breakers of `after` that are remembered while their station is silent, if the first of `before` opened.
+std::vector<grid::BreakerIndex> remembered_in(const grid::ModelPtr& before, const grid::ModelPtr& after) {
+  using namespace estimation;
+  BranchMemory memory;
+  memory.learn(*before, World::beginning,
+               std::array{Finding{Subject::breaker, 0, Verdict::flagged, Reason::branch_open}});
+  memory.learn(*after, World::beginning + 1min, std::array{Finding{Subject::station, 0, Verdict::missing}});
+  return memory.recall(*after, World::beginning + 2min).breakers;
+}
+
+TEST(Recollection, FollowsABreakerWhoseLineGetsANewBus) {
+  EXPECT_EQ(remembered_in(with_lines({{2, 0.1, "OPEN"}}), with_lines({{3, 0.05, "OPEN"}})), std::vector{0});
+  EXPECT_EQ(remembered_in(with_lines({{2, 0.1, "OPEN"}, {2, 0.2, "OTHER"}}),
+                          with_lines({{2, 0.2, "OTHER"}, {3, 0.05, "OPEN"}})),
+            std::vector{1});
+  EXPECT_EQ(remembered_in(with_lines({{2, 0.1, "OPEN"}, {2, 0.1, "OTHER"}}),
+                          with_lines({{2, 0.1, "OTHER"}, {3, 0.05, "OPEN"}})),
+            std::vector{1});
+}
+
+TEST(Recollection, DoesNotPassFromADroppedCircuitToTheOneBesideIt) {
+  EXPECT_EQ(remembered_in(with_lines({{2, 0.1, "OPEN"}, {2, 0.2, "OTHER"}}), with_lines({{2, 0.2, "OTHER"}})),
+            std::vector<grid::BreakerIndex>{});
+}
+
 TEST(Recollection, GoesWithABranchThatMovesToAnotherCell) {
   log::configure("test", log::Level::silent);
   // The branch is in the middle of cell 1, far from the halo of cell 2.
@@ -312,6 +351,26 @@ TEST(Recollection, InAnUpgradeOneReplicaWaitsForTheStoresOnlyIfItsDiskMayBeOld) 
   for (SimulatedHost* store : cluster.with(Role::store)) store->start();
   cluster.world.run_for(15s);
   EXPECT_FALSE(waits());
+}
+
+TEST(Recollection, WaitsForThreeStoresOfEveryShard) {
+  log::configure("test", log::Level::silent);
+  Cluster cluster(1, Layout{.frames_per_second = 10, .stations = 7, .stores = 10});
+  ASSERT_TRUE(cluster.await_ready(10s));
+  std::vector<SimulatedHost*> away = cluster.with(Role::store);
+  const auto three = std::span(cluster.site->shards.front().stores).first(3);
+  std::erase_if(away, [&](SimulatedHost* store) { return std::ranges::count(three, store->self()) == 0; });
+  for (SimulatedHost* store : away) store->kill();
+  SimulatedHost& replica = *cluster.with(Role::estimator).front();
+  replica.cut_power();
+  replica.disk().restore({});
+  replica.start();
+  cluster.world.run_for(6s);
+  // It writes its memory once that is whole.
+  EXPECT_FALSE(replica.disk().read_whole("branches"));
+  away.front()->start();
+  cluster.world.run_for(6s);
+  EXPECT_TRUE(replica.disk().read_whole("branches"));
 }
 
 TEST_F(OpenedAndSilent, IsLearntByAReplicaThatComesBackWithAnEmptyDisk) {

@@ -2,6 +2,7 @@
 
 #include "archive/last_estimates.hpp"
 #include "archive/messages.hpp"
+#include "archive/quorum.hpp"
 #include "base/log.hpp"
 #include "replica/solve/archived_memory.hpp"
 #include "site/history.hpp"
@@ -9,8 +10,6 @@
 namespace meridian::estimator {
 namespace {
 
-// Two stores may be behind.
-constexpr std::ptrdiff_t answers_needed = 3;
 constexpr int ticks_to_retry = 20;
 // A store of release 0.1 hangs up at the question, and needs its link for saving estimates.
 constexpr int ticks_to_retry_an_older_store = 20 * ticks_to_retry;
@@ -126,8 +125,13 @@ bool StoreInquiry::on_message(node::Peer from, ByteView message) {
   for (const Bytes& bytes : decode<archive::LastEstimates>(message).records)
     round_->records.push_back(wire::decode_without_buses(bytes));
   question.answered.insert(from);
-  if (std::ssize(question.answered) >= std::min(answers_needed, std::ssize(site_->nodes_with(Role::store))))
-    round_->open.erase(id);
+  const auto is_covered = [&](const site::Shard& shard) {
+    return archive::covers_all_saved(shard, [&](NodeId store) {
+      return question.answered.contains({Role::store, store}) ? archive::Witness::sure
+                                                              : archive::Witness::silent;
+    });
+  };
+  if (std::ranges::all_of(site_->shards, is_covered)) round_->open.erase(id);
   if (round_->open.empty()) conclude(*round_);
   return true;
 }

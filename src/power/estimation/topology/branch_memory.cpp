@@ -42,6 +42,19 @@ grid::BreakerIndex any_breaker_at(const grid::Model& model, BranchIndex branch, 
   return found == model.breakers.end() ? -1 : static_cast<grid::BreakerIndex>(found - model.breakers.begin());
 }
 
+// Where this model has the marks' bit or current. -1 if nowhere.
+BranchIndex branch_of_signal(const grid::Model& model, const BranchMemory::Marks& marks) {
+  const grid::StationIndex station = marks.signal.empty() ? -1 : model.find_station(marks.station);
+  if (station < 0) return -1;
+  for (const grid::BreakerIndex breaker : model.breakers_of(station)) {
+    if (model.breakers[breaker].bit_name == marks.signal) return model.breakers[breaker].branch;
+  }
+  const grid::Station& its = model.stations[station];
+  const auto channels = std::span(model.channels).subspan(its.first_channel, its.channel_count);
+  const auto meter = std::ranges::find(channels, marks.signal, &grid::Channel::name);
+  return meter == channels.end() ? -1 : meter->branch;
+}
+
 }  // namespace
 
 // What one estimate says. Its findings may come from outside, so one that is out of range is passed over.
@@ -111,7 +124,10 @@ void BranchMemory::place_at(const grid::Model& model, const Name& name, BranchIn
   const auto impedance_of = [&](BranchIndex index) { return model.network.branches[index].impedance_pu; };
   entry.branch = branch;
   Marks& marks = entry.marks.emplace(Marks{});
-  if (std::ranges::count(parallel_to(model.network, branch), impedance_of(branch), impedance_of) == 1)
+  for (const BranchIndex other : parallel_to(model.network, branch)) {
+    if (other != branch) marks.others_pu.push_back(impedance_of(other));
+  }
+  if (std::ranges::count(marks.others_pu, impedance_of(branch)) == 0)
     marks.impedance_pu = impedance_of(branch);
   if (const grid::ChannelIndex meter = first_meter_[branch]; meter >= 0) {
     marks.station = model.stations[model.channels[meter].station].id;
@@ -122,16 +138,6 @@ void BranchMemory::place_at(const grid::Model& model, const Name& name, BranchIn
     marks.station = name.station;
     marks.signal = model.breakers[breaker].bit_name;
   }
-}
-
-bool BranchMemory::has_signal(const grid::Model& model, BranchIndex branch, const Marks& marks) const {
-  const grid::StationIndex station = model.find_station(marks.station);
-  for (grid::ChannelIndex meter = first_meter_[branch]; meter >= 0; meter = next_meter_[meter]) {
-    if (model.channels[meter].station == station && model.channels[meter].name == marks.signal) return true;
-  }
-  return std::ranges::any_of(model.breakers_of(station), [&](grid::BreakerIndex breaker) {
-    return model.breakers[breaker].branch == branch && model.breakers[breaker].bit_name == marks.signal;
-  });
 }
 
 // False if this model has none such.
@@ -147,15 +153,19 @@ bool BranchMemory::find_branch(const grid::Model& model, const Name& name, Entry
   const auto is_alike = [&](BranchIndex index) {
     return entry.marks && network.branches[index].impedance_pu == entry.marks->impedance_pu;
   };
-  const auto is_wired = [&](BranchIndex index) {
-    return entry.marks && has_signal(model, index, *entry.marks);
+  const auto is_another = [&](BranchIndex index) {
+    return std::ranges::count(entry.marks->others_pu, network.branches[index].impedance_pu) > 0;
   };
   const auto is_named = [&](BranchIndex index) { return network.branches[index].circuit == name.circuit; };
-  auto found = std::ranges::find_if(circuits, is_named);
-  if (std::ranges::count_if(circuits, is_alike) == 1) {
-    found = std::ranges::find_if(circuits, is_alike);
-  } else if (std::ranges::count_if(circuits, is_wired) == 1) {
-    found = std::ranges::find_if(circuits, is_wired);
+  auto found = std::ranges::find_if(circuits, is_alike);
+  if (std::ranges::count_if(circuits, is_alike) != 1)
+    found = std::ranges::find(circuits, entry.marks ? branch_of_signal(model, *entry.marks) : -1);
+  if (found == circuits.end()) {
+    // Of equal circuits, only a bit or current that is now elsewhere tells which has left.
+    const bool is_dropped =
+        entry.marks && (entry.marks->impedance_pu || branch_of_signal(model, *entry.marks) >= 0) &&
+        circuits.size() <= entry.marks->others_pu.size() && std::ranges::all_of(circuits, is_another);
+    if (!is_dropped) found = std::ranges::find_if(circuits, is_named);
   }
   if (found != circuits.end()) place_at(model, name, *found, entry);
   return found != circuits.end();
@@ -163,12 +173,17 @@ bool BranchMemory::find_branch(const grid::Model& model, const Name& name, Entry
 
 BranchMemory::Place BranchMemory::find(const grid::Model& model, const Name& name, Entry& entry) const {
   const grid::Network& network = model.network;
-  if (!find_branch(model, name, entry)) return {};
-  const bool is_turned = network.buses[network.branches[entry.branch].from].number != name.from;
-  Place place{entry.branch, is_turned ? opposite_of(name.end) : name.end};
+  // A line that has a new bus in it, or a bus of another number, still has its bit or current.
+  const bool has_moved = !find_branch(model, name, entry);
+  const BranchIndex branch = !has_moved    ? entry.branch
+                             : entry.marks ? branch_of_signal(model, *entry.marks)
+                                           : -1;
+  if (branch < 0) return {};
+  const bool is_turned = network.buses[network.branches[branch].from].number != name.from;
+  Place place{branch, is_turned ? opposite_of(name.end) : name.end};
   for (const grid::BreakerIndex breaker : model.breakers_of(model.find_station(name.station))) {
-    if (model.breakers[breaker].branch == place.branch && model.breakers[breaker].end == place.end)
-      return {place.branch, place.end, breaker};
+    const grid::Breaker& one = model.breakers[breaker];
+    if (one.branch == branch && (has_moved || one.end == place.end)) return {branch, one.end, breaker};
   }
   return first_meter_[place.branch] < 0 && watched_elsewhere_[place.branch] ? Place{} : place;
 }
@@ -256,7 +271,8 @@ void BranchMemory::learn(const grid::Model& model, Instant time, std::span<const
     };
     if (is_over()) {
       entry.until = time;
-    } else if (place.branch >= 0 && model.network.branches[place.branch].circuit != name.circuit) {
+    } else if (place.branch >= 0 && joins_buses_of(name, model.network, place.branch) &&
+               model.network.branches[place.branch].circuit != name.circuit) {
       renamed.emplace_back(name, entry).first.circuit = model.network.branches[place.branch].circuit;
       entry.until = time;
     }

@@ -19,6 +19,7 @@ class BranchMemory {
   // What tells a circuit from those beside it, should a later model number them anew.
   struct Marks {
     std::optional<Complex> impedance_pu{};  // Unless a parallel circuit has the same.
+    std::vector<Complex> others_pu{};       // The impedances of the parallel circuits.
     StationId station = 0;
     std::string signal{};  // That station's bit or current on the circuit. Empty if there is none.
   };
@@ -67,7 +68,6 @@ class BranchMemory {
   [[nodiscard]] std::vector<grid::BranchIndex> parallel_to(const grid::Network& network,
                                                            grid::BranchIndex branch) const;
   void place_at(const grid::Model& model, const Name& name, grid::BranchIndex branch, Entry& entry) const;
-  [[nodiscard]] bool has_signal(const grid::Model& model, grid::BranchIndex branch, const Marks& marks) const;
   bool find_branch(const grid::Model& model, const Name& name, Entry& entry) const;
   Place find(const grid::Model& model, const Name& name, Entry& entry) const;
   void note_unwatched(const grid::Model& model, grid::BranchIndex branch, Instant time);
