@@ -87,10 +87,7 @@ class Trial {
       const int weight =
           finding.subject == estimation::Subject::station ? model->stations[finding.index].channel_count : 1;
       (finding.verdict == estimation::Verdict::missing ? totals_.missing : totals_.named) += weight;
-      if (finding.verdict == estimation::Verdict::missing &&
-          finding.reason == estimation::Reason::channel_not_in_frame &&
-          finding.subject != estimation::Subject::breaker)
-        totals_.not_in_frames += weight;
+      if (finding.reason == estimation::Reason::no_value) totals_.not_in_frames += weight;
       if (finding.verdict != estimation::Verdict::missing) named.insert(name_of(*model, finding));
     }
     for (const std::string& name : named) ++totals_.share_named[name];
