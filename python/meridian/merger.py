@@ -172,7 +172,9 @@ class Merger:
     def _skip_due(self, slot: int, cell: int, now_s: float, may_give_up: bool, sources: int) -> Cell | None:
         reasons = {skip.by: skip.reason for skip in self._skips if skip.slot <= slot and skip.cell == cell}
         left_s = slot / self._rate + self._deadline_s - now_s
-        if reasons and (len(reasons) >= sources or left_s <= LONE_SKIP_LEAD_S):
+        # A later estimate shows that time has passed, though this machine's clock may be far behind.
+        is_past = any(key[0] >= slot + self._deadline_s * self._rate for key in self._waiting)
+        if reasons and (len(reasons) >= sources or left_s <= LONE_SKIP_LEAD_S or is_past):
             return Cell(cell, 0, "", *reasons.popitem())
         if may_give_up and left_s <= OWN_SKIP_LEAD_S:
             return Cell(cell, 0, "", "client", "no gateway answered in time")

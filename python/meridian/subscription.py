@@ -325,6 +325,11 @@ class Subscription:
 
     def _on_estimate(self, source: Source, part: Part) -> None:
         slot, self._was_served = part.estimate.slot, True
+        # It may come before any clock shows that the feed began in the past.
+        time_s, offset_s = slot / self._site.frames_per_second, self._unconfirmed_offset_s
+        if offset_s is not None and time_s > time.monotonic() + offset_s + STEP_BACK_WAITED_MAX_S:
+            self._unconfirmed_offset_s = None
+            self._start_over(time_s)
         if part.estimate.version == 1:
             self._note_news(source, slot)
         self._note_reading(slot)
@@ -390,7 +395,7 @@ class Subscription:
         if max(self._now_s(), time.time()) >= limit_s:
             return
         if self._merger.last_estimate < int(self._now_s() * rate) or self._count_clocks_before(limit_s) > 1:
-            self._start_over()
+            self._start_over(self._now_s())
 
     def _leave_a_false_start(self) -> None:
         """A feed that began with no gateway began on the word of this machine's clock, perhaps at a boot."""
@@ -401,7 +406,7 @@ class Subscription:
         if self._merger.last_estimate:
             self._unconfirmed_offset_s = None
         elif self._now_s() > latest_s or (self._now_s() < earliest_s and behind > 1):
-            self._start_over()
+            self._start_over(self._now_s())
         elif self._count_clocks_before(latest_s) - behind > 1:
             self._unconfirmed_offset_s = None
 
@@ -410,8 +415,8 @@ class Subscription:
         clocks = [time.time(), *(steady + s.clock_offset_s for s in self._sources if s.clock_offset_s)]
         return sum(clock < time_s for clock in clocks)
 
-    def _start_over(self) -> None:
-        self._merger.start_over(int(self._now_s() * self._site.frames_per_second))
+    def _start_over(self, time_s: float) -> None:
+        self._merger.start_over(round(time_s * self._site.frames_per_second))
         if self._unconfirmed_offset_s is not None:
             self._unconfirmed_offset_s = self._now_s() - time.monotonic()
         for source in self._sources:

@@ -91,6 +91,15 @@ TEST(Merger, DropsNoEstimateThatWaitsBehindALoneSkipByASlowClock) {
   EXPECT_EQ(log, expected);
 }
 
+TEST(Merger, HoldsALoneSkipOnlyUntilAnEstimateShowsThatItsDeadlineHasPassed) {
+  Merging m;
+  m.merger.add("a", {600, 614, "a", ""});
+  m.merger.add(estimate(614));
+  EXPECT_EQ(m.release(614, -20s), "");
+  m.merger.add(estimate(616));
+  EXPECT_TRUE(m.release(616, -20s).starts_with("600:a "));
+}
+
 TEST(Json, GivesAnUnobservableBusNoValueAndKeepsNamesAsText) {
   using enum estimation::BusStatus;
   Estimate one = estimate(600);

@@ -247,6 +247,15 @@ def test_the_merger_joins_only_the_parts_of_one_model():
     assert merger.release(10.1, True) is None and [one.model for one in late] == ["new"]
 
 
+def test_a_lone_skip_is_held_only_until_an_estimate_shows_that_its_deadline_has_passed():
+    merger = Merger(10, 0.25, 1, None)
+    merger.add(Skip(100, 102, "gateway-1", "no majority"))
+    merger.add(made_up(102))
+    assert merger.release(-50, True) is None
+    merger.add(made_up(103))
+    assert merger.release(-50, True).slot == 100
+
+
 def test_an_areas_frequency_is_contested_if_its_cells_disagree():
     sure, other = Frequency(1, Status.ANCHORED, 60, 0), Frequency(2, Status.CHECKED, 50, 0)
     assert best_frequencies([other, Frequency(1, Status.CHECKED, 60.05, 0), sure]) == [sure, other]

@@ -4,9 +4,11 @@ import os
 import subprocess
 import sys
 import time
+from contextlib import suppress
 
 import pytest
 from harness import BINARY, ROOT, Watch, wait_for
+from http_client import Api
 from lab import promise, soon, time_of
 
 PYTHON_WATCH = """
@@ -37,3 +39,19 @@ def test_a_subscriber_that_boots_with_a_wrong_clock_and_no_gateway_joins_the_pre
         promise(soon(lambda: any(one["type"] == "estimate" for one in watch.records()), 30), "it is silent")
         promise(not any(ahead_s + 200 < time_of(one) - started < -100 for one in watch.records()),
                 "it went through every timestamp since its clock's time")
+
+
+def test_a_gateway_that_boots_years_behind_serves_http_once_its_clock_is_put_right(lab):
+    site = lab.wired()
+    set_ahead = site.give_clocks("gateway-1")
+    site.begin().kill("gateway-1")
+    set_ahead(-10 * 365 * 86400)
+    site.launch("gateway-1")
+    time.sleep(5)  # It begins its own feed after 2 s.
+    set_ahead(0)
+
+    def counts_estimates():
+        with suppress(OSError):
+            return Api(site).get("timeliness")["estimates"] > 0
+
+    promise(soon(counts_estimates, 30), "its HTTP port is dead")

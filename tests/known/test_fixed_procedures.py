@@ -424,3 +424,19 @@ def test_a_ban_and_its_end_reach_an_agents_bundle(lab):
         before = contents()
         site.run(words[0], "concentrator-1", *words[1:])
         promise(contents() != before, f"the bundle is as it was before {words}")
+
+
+def test_a_bundle_of_agents_gets_back_a_station_that_one_model_lacked(lab):
+    site = lab.wired(chain(4)).begin()
+    site.run("bundle", "--stations", "1,2")
+    (bundle,) = (site.folder / "bundles" / "agents").iterdir()
+
+    def drop(model):
+        for table in model / "stations.csv", model / "channels.csv":
+            write_rows(table, [row for row in harness.read_rows(table) if row["station"] != "2"])
+
+    site.stage("less", drop)
+    site.change_model("model activate", "less")
+    site.run("bundle")
+    site.run("model rollback")
+    promise((bundle / "credentials" / "station-2.pem").exists(), "the bundle has lost it")

@@ -155,6 +155,43 @@ TEST(Rebalance, NoConcentratorLeavesAListWhileItIsInTheSite) {
   expect_kept(before);
 }
 
+TEST(Rebalance, ANewConcentratorPutsNoStationsPathsIntoOneZone) {
+  site::Site site = laid_out(6, {.concentrators = 6, .gateways = 3});
+  grid::Model model = grid::place_stations(grid::generate_network(600, 1));
+  assign_paths(model, site);
+  site.nodes.push_back({99, "concentrator-7", Role::concentrator, "new", site.nodes.front().zone});
+  add_to_paths(model, site, site.nodes.back());
+  std::size_t taken = 0;
+  for (const grid::Station& station : model.stations) {
+    const std::vector<std::string>& list = station.concentrators;
+    ASSERT_NE(site.find_node(list[0])->zone, site.find_node(list[1])->zone) << station.id;
+    taken += std::ranges::count(list, "concentrator-7");
+  }
+  EXPECT_EQ(taken, 2 * model.stations.size() / 7);
+}
+
+TEST(Paths, EveryStationsConcentratorsOutliveTwoMachines) {
+  const grid::Model bare = grid::place_stations(grid::generate_network(400, 1));
+  for (int count = 5; count <= 16; ++count) {
+    site::Site site = laid_out(5, {.concentrators = count, .gateways = 3});
+    grid::Model model = bare;
+    for (grid::Station& station : model.stations) station.paths = 1 + station.id % 2;
+    const auto expect_three_machines = [&] {
+      for (const grid::Station& station : model.stations) {
+        std::set<std::string> machines;
+        for (const std::string& name : station.concentrators) machines.insert(site.find_node(name)->machine);
+        ASSERT_GE(machines.size(), 3) << count << " concentrators, station " << station.id;
+      }
+    };
+    assign_paths(model, site);
+    expect_three_machines();
+    std::erase_if(site.nodes, [](const site::NodeSpec& node) { return node.name == "concentrator-2"; });
+    for (grid::Station& station : model.stations) std::erase(station.concentrators, "concentrator-2");
+    assign_paths(model, site, true);
+    expect_three_machines();
+  }
+}
+
 TEST(ModelDifference, NamesWhatChanged) {
   const grid::ModelPtr before = small_site().models.front().model;
   grid::Model after = *before;

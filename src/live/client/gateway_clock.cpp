@@ -25,8 +25,9 @@ void GatewayClock::sample(const std::string& gateway, Instant its_time, Duration
 
 Instant GatewayClock::now(Instant machine_time, Duration steady) const {
   const auto trusted = samples_.find(trusted_);
-  const Duration own =
-      trusted != samples_.end() ? trusted->second.offset : machine_time.time_since_epoch() - steady;
+  // Once its link is gone, it may have put its clock right unheard.
+  const bool is_heard = trusted != samples_.end() && steady - trusted->second.taken <= 2 * sample_life;
+  const Duration own = is_heard ? trusted->second.offset : machine_time.time_since_epoch() - steady;
   std::vector offsets{own};
   for (const auto& [gateway, sample] : samples_) offsets.push_back(sample.offset);
   std::ranges::sort(offsets);

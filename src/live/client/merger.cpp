@@ -201,15 +201,15 @@ Instant Merger::release(Instant now, bool may_give_up, const std::function<std::
     release_missed();
     while (!coming_cells_.empty() && coming_cells_.begin()->first <= *next_slot_)
       cells_ = std::move(coming_cells_.extract(coming_cells_.begin()).mapped());
-    // By a clock that is far behind, a lone skip would be held until there is no room for what follows it.
-    const bool crowded = waiting_.size() > waiting_max_ * cells_.size();
     const Instant deadline = rate_.time_of(*next_slot_) + deadline_;
+    // A later estimate shows that time has passed, though this machine's clock may be far behind.
+    const bool is_past = !waiting_.empty() && rate_.time_of(waiting_.rbegin()->second.slot) >= deadline;
     std::vector<CellOutcome> skipped;
     const std::vector<CellId>& cells = cells_due();
     for (const CellId cell : cells) {
       if (waiting_.contains({*next_slot_, 1, cell})) continue;
       if (const auto skips = skips_due(cell); !skips.empty()) {
-        if (!crowded && now < deadline - lone_skip_lead && skips.size() < sources(*next_slot_))
+        if (!is_past && now < deadline - lone_skip_lead && skips.size() < sources(*next_slot_))
           return deadline - lone_skip_lead;
         skipped.push_back({.cell = cell, .by = skips.front()->by, .skip_reason = skips.front()->reason});
       } else if (may_give_up && now >= deadline - own_skip_lead) {

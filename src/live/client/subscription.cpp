@@ -282,6 +282,9 @@ class Subscription::Links {
     estimate.time = checked_time_of(slot);
     was_served_ = true;
     const bool first = estimate.version == 1;
+    // It may come before any clock shows that the feed began in the past.
+    if (began_offset_ && estimate.time > Instant{net::steady_clock() + *began_offset_ + step_back_waited_max})
+      start_over(estimate.time);
     if (first && is_fresh(slot)) note_news(link);
     note_reading(slot);
     const std::size_t held = merger_.estimates_held(slot);
@@ -320,7 +323,7 @@ class Subscription::Links {
     }
     if (!merger_.next_slot() && steady - started_ > first_record_wait) {
       merger_.start_at(site_->settings.rate.at_or_after(now()));
-      unconfirmed_offset_ = now().time_since_epoch() - steady;
+      began_alone_ = true;
     }
     return_from_the_future(steady);
     renew_a_standby(steady);
@@ -351,24 +354,27 @@ class Subscription::Links {
     if (now() >= limit || own_clock() >= limit) return;
     const Slot present = site_->settings.rate.at_or_after(now());
     if (merger_.last_estimate() >= present && clock_.count_before(limit, own_clock(), steady) < 2) return;
-    start_over(steady);
+    start_over(now());
   }
 
-  // A feed that began with no gateway began on the word of this machine's clock, perhaps just after a boot.
+  // Until an estimate comes, the feed may rest on one machine's clock, perhaps just after a boot. It goes
+  // back only from a start that no second clock has borne out, as gateways' seem behind when they are read
+  // late.
   void leave_a_false_start(Duration steady) {
-    if (!unconfirmed_offset_) return;
-    const Instant earliest{steady + *unconfirmed_offset_ - step_back_waited_max};
+    if (merger_.last_estimate()) began_alone_ = false;
+    if (merger_.last_estimate() || !merger_.next_slot() || options_.from_slot > 0)
+      return began_offset_.reset();
+    if (!began_offset_) began_offset_ = now().time_since_epoch() - steady;
+    const Instant earliest{steady + *began_offset_ - step_back_waited_max};
     const Instant latest = earliest + 2 * step_back_waited_max;
     const int behind = clock_.count_before(earliest, own_clock(), steady);
-    const int agreeing = clock_.count_before(latest, own_clock(), steady) - behind;
-    const bool has_moved = now() > latest || (now() < earliest && behind >= 2);
-    if (merger_.last_estimate() || (!has_moved && agreeing >= 2)) return unconfirmed_offset_.reset();
-    if (has_moved) start_over(steady);
+    if (now() > latest || (began_alone_ && now() < earliest && behind >= 2)) return start_over(now());
+    if (clock_.count_before(latest, own_clock(), steady) - behind >= 2) began_alone_ = false;
   }
 
-  void start_over(Duration steady) {
-    merger_.start_at(site_->settings.rate.at_or_after(now()));
-    if (unconfirmed_offset_) unconfirmed_offset_ = now().time_since_epoch() - steady;
+  void start_over(Instant time) {
+    merger_.start_at(site_->settings.rate.nearest(time));
+    began_offset_.reset();
     reached_back_ = false;
     for (Link& link : links_) {
       link.reports.clear();
@@ -536,7 +542,8 @@ class Subscription::Links {
   Duration stuck_since_ = started_;  // The record that is due has been late since then.
   // A gateway has taken the filter, so a bus that is unknown now is one that the model has lost.
   bool was_served_ = options_.from_slot > 0;
-  std::optional<Duration> unconfirmed_offset_;  // The time at which it began less the steady time.
+  bool began_alone_ = false;
+  std::optional<Duration> began_offset_;  // The time at which it began less the steady time.
   bool catching_up_ = options_.from_slot > 0;
   bool reached_back_ = false;
   Duration timer_due_ = started_;

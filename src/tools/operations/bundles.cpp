@@ -48,7 +48,8 @@ bool is_revoked_newcomer(const site::Site& site, const fs::path& secret) {
 }
 
 // A bundle that exists is updated in place, since a node may be running from it.
-fs::path bundle_credentials(const site::Site& site, const fs::path& name, std::set<fs::path> secrets) {
+fs::path bundle_credentials(const site::Site& site, const fs::path& name, std::set<fs::path> secrets,
+                            bool keeps_holders = false) {
   std::erase_if(secrets, [&](const fs::path& secret) {
     return !fs::exists(secret) && is_revoked_newcomer(site, secret);
   });
@@ -59,7 +60,8 @@ fs::path bundle_credentials(const site::Site& site, const fs::path& name, std::s
   const bool is_new = fs::create_directories(bundle / site::credentials_name);
   fs::permissions(bundle / site::credentials_name, fs::perms::owner_all);
   for (const auto& old : fs::directory_iterator(bundle / site::credentials_name)) {
-    const bool is_secret = old.path().extension() == ".pem" || old.path().extension() == ".key";
+    const bool is_secret =
+        (old.path().extension() == ".pem" && !keeps_holders) || old.path().extension() == ".key";
     if (is_secret && !secrets.contains(site.folder / site::credentials_name / old.path().filename()))
       fs::remove(old);
   }
@@ -121,9 +123,10 @@ std::set<fs::path> secrets_of(const site::Site& site, const std::vector<StationI
   return secrets;
 }
 
-fs::path bundle_agents(const site::Site& site, const fs::path& name, const std::vector<StationId>& stations) {
+fs::path bundle_agents(const site::Site& site, const fs::path& name, const std::vector<StationId>& stations,
+                       bool keeps_holders = false) {
   const auto lock = lock_bundles(site);
-  fs::path bundle = bundle_credentials(site, "agents" / name, secrets_of(site, stations));
+  fs::path bundle = bundle_credentials(site, "agents" / name, secrets_of(site, stations), keeps_holders);
   const fs::path draft = bundle.string() + ".draft";
   fs::remove_all(draft);
   write_agents_site(site, stations, draft);
@@ -203,7 +206,8 @@ void refresh_bundles(const site::Site& site) {
       if (fs::exists(bundle / site::credentials_name / fmt::format("station-{}.pem", station->id)))
         stations.push_back(station->id);
     }
-    if (!stations.empty()) bundle_agents(site, bundle.filename(), stations);
+    // Its certificates say whose it is, so that of a station which the model lacks for now stays.
+    if (!stations.empty()) bundle_agents(site, bundle.filename(), stations, true);
   }
 }
 

@@ -184,21 +184,32 @@ void assign_paths(grid::Model& model, const site::Site& site, bool may_reorder) 
   grid::assign_concentrators(model, names, site.settings.seed);
   for (std::size_t i = 0; i < model.stations.size(); ++i) {
     std::vector<std::string>& list = model.stations[i].concentrators;
-    if ((chosen_by_user[i] >= 2 && !may_reorder) || list.size() < 2) continue;
     std::vector<std::string> candidates = list;
     for (std::size_t step = 0; step < names.size(); ++step)
       candidates.push_back(names[(i + step) % names.size()]);
+    const auto put = [&](const std::string& name, std::ptrdiff_t place) {
+      // Only a spare that was added just now makes way, as the station may be sending to any other.
+      if (std::erase(list, name) == 0 && list.size() > chosen_by_user[i]) list.pop_back();
+      list.insert(list.begin() + std::min(place, std::ssize(list)), name);
+    };
     const site::NodeSpec& first = *nodes.at(list.front());
     const auto distance = [&](const std::string& name) {
       const bool other_zone = nodes.at(name)->zone != first.zone;
       return std::tuple{nodes.at(name)->machine != first.machine, other_zone,
                         other_zone && std::ranges::count(list, name) > 0};
     };
-    const auto second = std::ranges::max_element(candidates, {}, distance);
-    if (!std::get<0>(distance(*second))) continue;
-    // Only a spare that was added just now makes way, as the station may be sending to any other.
-    if (std::erase(list, *second) == 0 && list.size() > chosen_by_user[i]) list.pop_back();
-    list.insert(list.begin() + 1, *second);
+    if ((chosen_by_user[i] < 2 || may_reorder) && list.size() >= 2) {
+      const std::string second = *std::ranges::max_element(candidates, {}, distance);
+      if (std::get<0>(distance(second))) put(second, 1);
+    }
+    // So that it outlives two machines.
+    if (!may_reorder && list.size() == chosen_by_user[i]) continue;
+    std::set<std::string_view> machines;
+    for (const std::string& name : list) machines.insert(nodes.at(name)->machine);
+    const auto third = std::ranges::find_if(
+        candidates, [&](const std::string& name) { return !machines.contains(nodes.at(name)->machine); });
+    if (machines.size() < 3 && third != candidates.end())
+      put(*third, std::max<std::ptrdiff_t>(model.stations[i].paths, 2));
   }
   for (const auto& [station, leader] : followers) {
     if (std::ssize(leader->concentrators) >= station->paths) station->concentrators = leader->concentrators;

@@ -25,7 +25,7 @@ std::vector<Machine> read_machines(const std::filesystem::path& file);
 std::vector<site::NodeSpec> place_nodes(const std::vector<Machine>& machines, const site::NodeCounts& counts);
 
 // Completes the stations' lists of concentrators, with the paths of each ending on different machines, and in
-// different zones where the site has them.
+// different zones where the site has them. A spare is on a third machine.
 // Paths that a list already names stay as they are, unless `may_reorder`.
 void assign_paths(grid::Model& model, const site::Site& site, bool may_reorder = false);
 

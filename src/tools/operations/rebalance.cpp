@@ -173,7 +173,12 @@ void add_to_paths(grid::Model& model, const site::Site& site, const site::NodeSp
     const auto shares_machine = [&](const std::string& name) {
       return site.find_node(name)->machine == concentrator.machine;
     };
-    if (std::ranges::any_of(std::span(list).first(station->paths), shares_machine) ||
+    const auto shares_zone = [&](const std::string& name) {
+      return site.find_node(name)->zone == concentrator.zone;
+    };
+    const std::span used = std::span(list).first(station->paths);
+    if (std::ranges::any_of(used, shares_machine) ||
+        (std::ranges::any_of(used, shares_zone) && !shares_zone(list[path])) ||
         std::ranges::count(list, concentrator.name) > 0)
       continue;
     const std::vector<std::string> before = list;

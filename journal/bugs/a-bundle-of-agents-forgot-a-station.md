@@ -1,0 +1,11 @@
+# A bundle of agents forgot a station
+
+**Found by** a model testing the operator's tools.
+
+**How it showed.** A bundle was made for stations 1 and 2. A model dropped station 2, and `model rollback` brought it back. That agent then refused to start from the refreshed bundle.
+
+**Cause.** A refresh takes a bundle's members from its certificates, and had deleted station 2's.
+
+**Fix.** A refresh leaves such a certificate, as it does in a bundle of one station. It still removes the station's key.
+
+**Test.** `test_a_bundle_of_agents_gets_back_a_station_that_one_model_lacked`, which fails without the fix.
