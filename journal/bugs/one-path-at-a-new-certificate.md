@@ -10,7 +10,7 @@
 
 **What didn't do.** The first version spared only a one-path device's first concentrator. A model testing the fix had it drain the only reader of a device with two paths, which lost 34 frames.
 
-**What is left.** It doesn't drain one that any plain device lists: the move would lose frames for good, to save a few estimates. The quicker dial has no test of its own.
+**What is left.** It doesn't drain one that any plain device lists: the move would lose frames for good, to save a few estimates. Making the new link before the old one goes wouldn't do either, by reading: an estimator forgets a concentrator's stations when a link is replaced, so the gap would only shrink to a round trip, and come to all concentrators at once at `credential renew`. The quicker dial is [tested with two paths](two-drains-in-a-row.md).
 
 **Tests.** `test_stations_with_one_path_are_elsewhere_when_a_concentrators_certificate_is_retired` and `test_a_plain_devices_reader_is_not_drained_for_its_certificate`.
 

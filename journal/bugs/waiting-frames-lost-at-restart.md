@@ -12,6 +12,8 @@
 
 **What is left.** If the concentrator's own clock was the wrong one and it reboots, the frames are kept but marked, as a model testing the fix showed. Devices that were wrong, and are put right during the reboot, leave the same files. `DISABLED_ThoseThatWaitedForAWrongClockAreNotBlamedAfterAReboot` shows it.
 
+Two ways out were weighed, and not built. Believing the stations over a clock that nothing had compared would export that second case as good. Dating the frames by the machine's clock after the reboot helps only if that is still wrong alike, and would clear a device that is 1 s ahead whenever a machine boots 1 s slow.
+
 **Tests.** `ThoseThatWaitForAClockOutliveTheirConcentrator` in `tests/concentrator/plain_frames_test.cpp`, and `test_a_rolling_restart_loses_no_frame_of_a_device_that_is_ahead`. Both were seen to fail without the fix.
 
 **Cost.** A write for each such frame, and a sync a second while there are any. A power cut loses the last second.

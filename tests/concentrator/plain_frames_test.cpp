@@ -141,7 +141,20 @@ TEST(PlainFrames, NoneIsLostWhenTheStoresSayToTryLater) {
     const Instant stamp = rate.time_of(rate.at_or_before(now - 1min - index * 10s));
     site.give(1, stamp, now - stamp);
   }
-  site.region.world.run_until([&] { return site.intake().released_frames_unsaved() == 0; }, 120s);
+  site.region.world.run_until([&] { return !site.intake().has_plain_backlog(); }, 120s);
+  EXPECT_EQ(site.count("saved"), frames);
+}
+
+TEST(PlainFrames, ABacklogShowsUntilItIsSaved) {
+  PlainSite site(1);
+  std::size_t frames = site.stream(0s, 3s).size();
+  EXPECT_FALSE(site.intake().has_plain_backlog());
+  for (world::SimulatedHost* store : site.region.hosts[Role::store]) store->kill();
+  frames += site.stream(0s, 3s).size();
+  EXPECT_TRUE(site.intake().has_plain_backlog());
+  for (world::SimulatedHost* store : site.region.hosts[Role::store]) store->start();
+  site.region.world.run_for(1s);
+  EXPECT_TRUE(site.region.world.run_until([&] { return !site.intake().has_plain_backlog(); }, 60s));
   EXPECT_EQ(site.count("saved"), frames);
 }
 

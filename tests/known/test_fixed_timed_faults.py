@@ -85,6 +85,17 @@ def test_forward_sends_no_filler_for_a_pause_of_its_own(lab):
     promise(max(statuses_between(reader, start, int(time.time()) + 1)) >> 8 < INVALID, "there is filler")
 
 
+def test_draining_both_readers_of_a_device_loses_next_to_no_frame(lab):
+    site = lab.wired()
+    site.meters[1].clients_max = 2
+    site.begin()
+    start = next_second()
+    site.run("drain", "concentrator-1")
+    site.run("drain", "concentrator-2")
+    lacking = site.lacking(1, start, let_pass(5)[1])
+    promise(lacking <= 2, f"{lacking} frames are lost")
+
+
 def test_an_agent_that_was_stopped_puts_no_good_frame_in_conflict(lab):
     site = lab.wired(by_agent=[1]).begin()
     meter, asked = site.meters[1], []

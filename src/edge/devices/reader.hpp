@@ -34,7 +34,7 @@ class DeviceReader {
   DeviceReader& operator=(const DeviceReader&) = delete;
   ~DeviceReader();
 
-  // For a device that takes one client, whose last reader may be about to let go: it is dialled without
+  // For a device that takes few clients, one of which may be about to let go: it is dialled without
   // backing off for so long.
   void keep_trying_for(Duration span) { eager_until_ = net::steady_clock() + span; }
 

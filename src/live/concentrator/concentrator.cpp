@@ -148,17 +148,16 @@ class Concentrator final : public node::Node {
         troubles.push_back({{"station", station->id}, {"reason", to_string(described.trouble)}});
       }
     }
-    return {
-        {"ready", feed_.reaches_a_cell(now) && intake_.replicator().can_save()},
-        {"state", states.at(static_cast<std::size_t>(
-                      state(feed_.reaches_a_cell(now), intake_.replicator().can_save())))},
-        {"stations", static_cast<int>(stations_heard_)},
-        {"stations_on_time", awaited},
-        {"troubled_stations", troubles},
-        {"troubled_devices", devices_ ? devices_->troubles() : nlohmann::json::array()},
-        {"estimators", feed_.replicas_reached(now)},
-        {"releasing", intake_.released_frames_unsaved() > 0 || (devices_ && devices_->frames_released() > 0)},
-        {"backlog_bytes", intake_.backlog_bytes()}};
+    return {{"ready", feed_.reaches_a_cell(now) && intake_.replicator().can_save()},
+            {"state", states.at(static_cast<std::size_t>(
+                          state(feed_.reaches_a_cell(now), intake_.replicator().can_save())))},
+            {"stations", static_cast<int>(stations_heard_)},
+            {"stations_on_time", awaited},
+            {"troubled_stations", troubles},
+            {"troubled_devices", devices_ ? devices_->troubles() : nlohmann::json::array()},
+            {"estimators", feed_.replicas_reached(now)},
+            {"releasing", intake_.has_plain_backlog() || (devices_ && devices_->frames_released() > 0)},
+            {"backlog_bytes", intake_.backlog_bytes()}};
   }
 
  private:

@@ -19,6 +19,7 @@ constexpr std::size_t early_bytes_max = 8 << 20;
 // Several times as long as a store takes to earn its allowances anew, or to learn of a new station.
 constexpr Duration refused_for_max = 15min;
 constexpr Duration held_least = 1s;  // A frame that has waited less is as good as live.
+constexpr Duration read_at_step = 100ms;
 constexpr int judged_at_once_max = 500;
 constexpr Duration report_within = 70ms;  // Of a frame's arrival.
 constexpr Duration report_gathering = wire::link_receipt_interval / 2;
@@ -103,6 +104,10 @@ bool Intake::has_room_to_spare() const {
   return backlog_bytes() < backlog_bytes_max / 4 && unjudged_bytes_ < unjudged_bytes_max / 2;
 }
 
+bool Intake::has_plain_backlog() const {
+  return !unsaved_.empty() && host_.steady_time() - unsaved_.begin()->first > held_least;
+}
+
 void Intake::note_sockets_read(Instant now) {
   sockets_read_at_ = now;
   rivals_.start_checks();
@@ -185,12 +190,15 @@ void Intake::take(Instant now, Station& station, const frames::ConfigurationPtr&
   const bool marked = far || suspect || (sure && verdict != StampVerdict::right);
   const std::uint16_t delay_ms =
       marked ? wire::delay_of_wrong_clock : delay_to_record(telling_delay(delay, age, settings_.wait));
-  const Arrival arrival{station,
-                        configuration,
-                        {station.id, placement->slot, configuration->tag, delay_ms, frame, proof},
-                        origin,
-                        marked ? std::optional(off) : std::nullopt,
-                        plain && !live && !page_ && age.least > held_least};
+  // The stores may refuse a stuck clock's frames for good, and that mustn't hold up every restart.
+  const bool is_awaited = plain && !page_ && !(live && marked);
+  const Arrival arrival{
+      station,
+      configuration,
+      {station.id, placement->slot, configuration->tag, delay_ms, frame, proof},
+      origin,
+      marked ? std::optional(off) : std::nullopt,
+      is_awaited ? std::optional((steady - age.least) / read_at_step * read_at_step) : std::nullopt};
   const bool between_slots = placement->past_slot > 0us;
   // A wrong stamp stays unused when time has caught up with it.
   const bool usable =
@@ -365,7 +373,7 @@ void Intake::save(Instant now, const Arrival& arrival) {
     const SharedBytes& configuration = arrival.station.configuration_frame;
     const Held held{arrival.origin, fresh && can_save ? std::optional(now) : std::nullopt,
                     arrival.lead,   {},
-                    page_,          arrival.was_released};
+                    page_,          arrival.read_at};
     const bool is_taken =
         replicate(now, arrival.record, configuration,
                   fresh ? archive::Urgency::live : archive::Urgency::backfill, held) ||
@@ -373,7 +381,7 @@ void Intake::save(Instant now, const Arrival& arrival) {
     if (!is_taken) return pass_over(turned_away_, arrival.station, arrival.origin);
   }
   ++arrival.station.frames_held;
-  released_unsaved_ += arrival.was_released ? 1 : 0;
+  if (arrival.read_at) ++unsaved_[*arrival.read_at];
   if (StationLink* link = link_of(arrival.station, arrival.origin)) link->hold(arrival.origin.sequence);
 }
 
@@ -463,7 +471,7 @@ void Intake::on_receipts(Instant now, std::span<const archive::Receipt> receipts
     const Duration took = std::max(now - live_since.value_or(now), 0us);
     if (live_since) tempo_.note_save(took);
     if (receipt.outcome != archive::Outcome::saved && try_again(now, receipt, held)) continue;
-    released_unsaved_ -= held.was_released ? 1 : 0;
+    if (held.read_at && --unsaved_.at(*held.read_at) == 0) unsaved_.erase(*held.read_at);
     Station* station = let_go(origin);
     if (station == nullptr) continue;
     StationLink* link = link_of(*station, origin);

@@ -42,7 +42,8 @@ class Intake {
     return replicator_.backlog_bytes() + waiting_.bytes() + second_tries_.bytes();
   }
 
-  [[nodiscard]] std::size_t released_frames_unsaved() const { return released_unsaved_; }
+  // Whether a plain device's frame has been only in memory for over a second, and so would end with it.
+  [[nodiscard]] bool has_plain_backlog() const;
   [[nodiscard]] bool has_room_to_spare() const;  // Beyond what live frames may need.
 
   // Whether the stores have answered for any frame since the last call.
@@ -64,7 +65,7 @@ class Intake {
     wire::FrameRecord record;
     Origin origin;
     std::optional<Duration> lead;  // These two as in Held.
-    bool was_released = false;
+    std::optional<Duration> read_at;
   };
 
   // A plain device's frame whose stamp is far from a clock that may itself be wrong, or is so far ahead that
@@ -115,7 +116,7 @@ class Intake {
   std::deque<Unjudged> unjudged_;
   std::multimap<Instant, Unjudged> early_;  // By stamp.
   std::size_t unjudged_bytes_ = 0, early_bytes_ = 0;
-  std::size_t released_unsaved_ = 0;
+  std::map<Duration, std::size_t> unsaved_;  // How many frames, by Held::read_at.
   std::optional<WaitingLog> log_;
   WaitingLog::Page page_;  // That of the frame that is being taken again, or null.
   Tempo tempo_;

@@ -23,6 +23,10 @@ constexpr int released_in_tick_max = 2000;  // So that live frames wait a millis
 // More than it takes those further down the list to give way, so that not all do when all are cut off.
 constexpr int evictions_to_yield = 5;
 
+bool is_over_tcp(const devices::DeviceAddress& address) {
+  return address.transport == devices::Transport::tcp || address.transport == devices::Transport::tcp_udp;
+}
+
 }  // namespace
 
 void PlainDevices::set_roster(const site::Site& site, Slot earliest, Slot latest) {
@@ -130,8 +134,7 @@ void PlainDevices::add_to_stream(const site::Site& site, const site::NodeSpec& s
   stream.rank = stream.stations.empty() ? better : std::min(stream.rank, better);
   stream.place = stream.stations.empty() ? place : std::min(stream.place, place);
   stream.hands_over = (self.draining || self.banned) && !pushes;
-  stream.may_shut_others_out = station.paths == 1 && (address->transport == devices::Transport::tcp ||
-                                                      address->transport == devices::Transport::tcp_udp);
+  stream.may_shut_others_out = station.paths == 1 && is_over_tcp(*address);
   if (std::ranges::count(stream.stations, station.id, &devices::WantedStation::station) == 0)
     stream.stations.push_back({station.id, address->pmu_id});
   stream.address = std::move(*address);
@@ -275,7 +278,7 @@ void PlainDevices::start_reading(const std::string& name, Stream& stream) {
                 on_data(stream, header, frame, arrival);
               },
           .on_trouble = [&name](const std::string& cause) { log::warn("device {}: {}", name, cause); }});
-  if (stream.may_shut_others_out) stream.reader->keep_trying_for(lead + linger + 1s);
+  if (is_over_tcp(stream.address)) stream.reader->keep_trying_for(lead + linger + 1s);
   memories_.restore(name, *stream.reader, stream.address.transport == devices::Transport::push);
 }
 

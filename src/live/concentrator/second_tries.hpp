@@ -15,7 +15,7 @@ struct Held {
   std::optional<Duration> lead;
   std::optional<Duration> first_refused;  // On the steady clock.
   WaitingLog::Page page;
-  bool was_released = false;  // It is a plain device's, which was held, and is on no disk.
+  std::optional<Duration> read_at;  // On the steady clock, roughly, if it is a plain device's and on no disk.
 };
 
 // Frames that the stores or their backlog wouldn't take, and that no resend would save.

@@ -115,6 +115,7 @@ bool is_drained_for_restart(const site::Site& site, const std::string& name) {
 // They are only in its memory, and its devices' other concentrators are next.
 void wait_for_released_frames(changes::Desk& desk, const site::NodeSpec& node) {
   constexpr Duration release_time_max = 5min;
+  if (node.banned) return;  // No store takes them.
   wait_until_no(
       [&]() -> site::Fault {
         if (!ask(desk, node).value("releasing", false)) return {};
@@ -196,7 +197,10 @@ void remove_node(changes::Desk& desk, const std::string& name, const std::string
                  const Progress& progress) {
   const site::SitePtr before = desk.site();
   const site::NodeSpec node = node_named(*before, name);
-  if (node.role == Role::concentrator) take_off_paths(desk, node, note, progress);
+  if (node.role == Role::concentrator) {
+    take_off_paths(desk, node, note, progress);
+    wait_for_released_frames(desk, node);
+  }
   if (node.role == Role::store) relieve_store(desk, node, note, progress);
   changes::Draft draft{revocations_for(*desk.site(), name), note};
   draft.actions.emplace_back(site::RemoveNode{name});
