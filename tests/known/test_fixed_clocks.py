@@ -7,9 +7,10 @@ import time
 from contextlib import suppress
 
 import pytest
+from circuit import chain
 from harness import BINARY, ROOT, Watch, wait_for
 from http_client import Api
-from lab import promise, soon, time_of
+from lab import let_pass, promise, rows_of, soon, time_of
 
 PYTHON_WATCH = """
 import json, sys, meridian
@@ -55,3 +56,19 @@ def test_a_gateway_that_boots_years_behind_serves_http_once_its_clock_is_put_rig
             return Api(site).get("timeliness")["estimates"] > 0
 
     promise(soon(counts_estimates, 30), "its HTTP port is dead")
+
+
+def test_a_key_ends_by_the_clusters_clock_and_not_the_operators(lab):
+    site = lab.wired(chain(3, signed=(1,))).begin()
+    span = let_pass(1)
+
+    def judgements(span):
+        rows = rows_of(site.query("export", *span, "--stations", 1, "--format", "frames"))
+        return {row["judgement"] for row in rows}
+
+    wait_for(lambda: judgements(span) == {"verified"}, "saved frames")
+    site.run("key rotate", 1)
+    site.give_clocks("user")(-120)
+    words = BINARY, "key", "retire", site.folder, "1", "--from", "now"
+    subprocess.run(words, env=os.environ | site.environments["user"], check=True)
+    promise(judgements(span) == {"verified"}, f"frames from before the command are {judgements(span)}")

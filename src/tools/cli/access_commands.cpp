@@ -148,9 +148,10 @@ const Command key("key", "Rotate the keys that stations sign with", [](CLI::App&
   CLI::App& retiring =
       verbs.add("retire", "End every key but the newest, once the stations use that", [options] {
         changes::Desk desk = changes::open_desk(options->folder);
-        fmt::print("Ended {} keys.\n",
-                   operations::retire_keys(desk, options->stations, optional_time(options->from),
-                                           from_seconds(options->wait_s), options->note));
+        const auto from =
+            options->from == "now" ? operations::cluster_time(desk) : optional_time(options->from);
+        fmt::print("Ended {} keys.\n", operations::retire_keys(desk, options->stations, from,
+                                                               from_seconds(options->wait_s), options->note));
       });
   options->add_site_and_note(
       verbs.add("renew-secret", "Make a new secret for later MAC keys to derive from", [options] {

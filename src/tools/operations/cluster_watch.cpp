@@ -12,6 +12,17 @@ json ask(const changes::Desk& desk, const site::NodeSpec& node) {
   return node::query_status(*desk.site(), {node}, desk.tls()).front();
 }
 
+Instant cluster_time(const changes::Desk& desk) {
+  const Duration asked_at = net::steady_clock();
+  std::vector<Instant> times;
+  for (const json& answer : node::query_status(*desk.site(), desk.site()->nodes, desk.tls())) {
+    if (const auto time = parse_time(answer.value("cluster_clock", ""))) times.push_back(*time);
+  }
+  if (times.empty()) throw Error("nothing was changed: no node tells the cluster's time");
+  std::ranges::sort(times);
+  return times[times.size() / 2] + (net::steady_clock() - asked_at);
+}
+
 void wait_until_no(const std::function<site::Fault()>& objection, Duration patience) {
   const auto limit = std::chrono::steady_clock::now() + patience;
   while (const site::Fault fault = objection()) {

@@ -208,8 +208,9 @@ std::size_t retire_keys(changes::Desk& desk, const std::vector<StationId>& stati
     return std::ranges::count(lagging, ending.station) > 0;
   });
   changes::Draft draft{.note = note};
+  const Instant end = from ? *from : cluster_time(desk);
   for (site::EndStationKey& ending : endings) {
-    ending.until_slot = site->settings.rate.at_or_after(from.value_or(wall_clock()));
+    ending.until_slot = site->settings.rate.at_or_after(end);
     draft.actions.emplace_back(ending);
   }
   if (!endings.empty()) desk.commit(draft);
