@@ -142,6 +142,42 @@ TEST_F(SetBranches, AReleasedSwitchStaysSoWhenAModelOfBeforeAnEditComesBack) {
   EXPECT_EQ(branches()[1].tap, 1.05);
 }
 
+TEST_F(SetBranches, AModelThatPutsABusIntoASwitchedLineIsRefused) {
+  const auto split = [&](Slot after) {
+    grid::Bus middle = first->network.buses[1];
+    middle.number = 5000;
+    Branches halves{line("1", 0.05), line("1", 0.05)};
+    halves[0].to = halves[1].from = static_cast<grid::BusIndex>(first->network.buses.size());
+    activate(halves, after, {middle});
+  };
+  activate({line("1")});
+  const Slot today = slot;
+  admit({SetSwitch{today, name(), false}});
+  EXPECT_NE(error_of([&] { split(10); }).find("Release it"), std::string::npos);
+  admit({SetSwitch{today, name(), {}}});
+  split(10);
+  EXPECT_NE(error_of([&] { admit({SetSwitch{today, name(), false}}); }).find("Release it"), std::string::npos)
+      << "while the model waits";
+  admit({SetSwitch{slot - 1, name(), {}}});
+  admit({SetSwitch{today, name(), false}});
+  EXPECT_EQ(states(), "--");
+}
+
+TEST_F(SetBranches, AModelThatGivesASwitchedLinesBusesOtherNumbersIsRefused) {
+  const auto number_from = [&](std::int32_t number) {
+    std::vector<grid::Bus> ends(2, first->network.buses[1]);
+    for (grid::Bus& end : ends) end.number = number++;
+    grid::Branch between = line("1");
+    between.from = static_cast<grid::BusIndex>(first->network.buses.size());
+    between.to = between.from + 1;
+    activate({between}, 1, ends);
+  };
+  number_from(5000);
+  admit({SetSwitch{slot, {5000, 5001}, false}});
+  EXPECT_NE(error_of([&] { number_from(6000); }).find("Release it"), std::string::npos);
+  activate({});
+}
+
 TEST_F(SetBranches, ASettingGoesWithALineThatIsRebuiltByWayOfAModelWithBoth) {
   activate({line("1")});
   admit({SetSwitch{slot, name(), false}, SetTap{slot, name(), 1.05}});

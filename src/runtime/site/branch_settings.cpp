@@ -93,6 +93,14 @@ Successor successor_of(const Circuits& before, std::size_t index, const Circuits
   return {by_name.position, false};
 }
 
+std::string words_of_doubt(const std::string& setting) {
+  return fmt::format(
+      "nothing shows which of that model's circuits the {} is set on, if any. Release it first, with an --at "
+      "just before the model's time, or at its own if that is later. Then run this again, and set it anew if "
+      "it still applies",
+      setting);
+}
+
 }  // namespace
 
 bool is_release(const Action& setting) {
@@ -250,12 +258,36 @@ std::vector<std::string> BranchSettings::idle() const {
 }
 
 Fault BranchSettings::doubt() const {
-  if (in_doubt_.empty()) return {};
-  return fmt::format(
-      "nothing shows which of that model's circuits the {} is set on, if any. Release it first, with an --at "
-      "just before the model's time, or at its own if that is later. Then run this again, and set it anew if "
-      "it still applies",
-      *in_doubt_.begin());
+  return in_doubt_.empty() ? Fault{} : words_of_doubt(*in_doubt_.begin());
+}
+
+Fault BranchSettings::doubt_of_rerouting(const grid::Network& next) const {
+  const grid::Topology topology(next);
+  const auto has_new_neighbour = [&](std::int32_t number) {
+    const grid::BusIndex bus = topology.find_bus(number);
+    // It may be there under another number.
+    if (bus < 0)
+      return std::ranges::any_of(next.buses,
+                                 [&](const grid::Bus& one) { return topology_.find_bus(one.number) < 0; });
+    return std::ranges::any_of(topology.ends_at(bus), [&](const grid::BranchEnd& end) {
+      const grid::Bus& far = next.buses[end.far_bus];
+      return grid::unit_of(far).empty() && joining({number, far.number}, "", base_, topology_).empty();
+    });
+  };
+  for (const auto* kind : {&switched_, &tapped_}) {
+    for (const grid::BranchIndex index : *kind) {
+      const grid::Branch& branch = base_.branches[index];
+      const auto [bus, to_bus] = std::minmax(base_.buses[branch.from].number, base_.buses[branch.to].number);
+      const Circuits before = circuits_for({bus, to_bus}, ""),
+                     now = circuits_of({bus, to_bus}, "", next, topology);
+      if (before.front().star.empty() && now.size() < before.size() && alike(now, branch).empty() &&
+          (has_new_neighbour(bus) || has_new_neighbour(to_bus))) {
+        return words_of_doubt(fmt::format("{} of {}-{} circuit {}", kind == &tapped_ ? "tap" : "switch", bus,
+                                          to_bus, branch.circuit));
+      }
+    }
+  }
+  return {};
 }
 
 }  // namespace meridian::site

@@ -85,6 +85,9 @@ class BranchSettings {
 
   // A setting that went by its circuit's name, though this model may have given that to another.
   [[nodiscard]] Fault doubt() const;
+  // A setting whose circuit `next` lacks, while one of its ends has a new neighbour there. That may be the
+  // same line with a bus put into it, or with a bus of another number.
+  [[nodiscard]] Fault doubt_of_rerouting(const grid::Network& next) const;
   // In words, those that are set just as the model has them. They differ from nothing, but bind later models.
   [[nodiscard]] std::vector<std::string> idle() const;
 

@@ -284,7 +284,22 @@ Fault ModelHistory::doubt_in_settings(Slot slot) const {
   const Steps steps = steps_of(slot);
   const grid::ModelPtr base = base_of(steps);
   grid::Network network = base->network;
-  return edit(network, base->network, steps, false).doubt();
+  if (Fault doubt = edit(network, base->network, steps, false).doubt()) return doubt;
+
+  // The model before, with the settings that were made on it or earlier.
+  const auto is_activation = [](const Step* step) {
+    return std::holds_alternative<ActivateModel>(*step->action);
+  };
+  const auto last = std::ranges::find_if(steps.rbegin(), steps.rend(), is_activation);
+  if (last == steps.rend()) return {};
+  Steps earlier = steps;
+  std::erase_if(earlier, [&](const Step* step) {
+    return step->slot >= (*last)->slot && (is_activation(step) || step->order > (*last)->order);
+  });
+  if (std::ranges::all_of(earlier, is_activation)) return {};
+  const grid::ModelPtr former = base_of(earlier);
+  network = former->network;
+  return edit(network, former->network, earlier, false).doubt_of_rerouting(base->network);
 }
 
 std::vector<std::string> ModelHistory::idle_settings(Slot slot) const {
