@@ -5,17 +5,17 @@ admitted before the round; the others are testers' finds. The [README](../README
 
 ## Fixed
 
-Every file in bugs/ that the later tables don't name is a fix. Many say what they leave. These are the worst of the testers' finds:
+Nearly every file in bugs/ is of a fix. Many say what they leave, and the later tables name the worst of that. These are the worst of the testers' finds:
 
 | Area | Bugs |
 |---|---|
-| Saved frames | [repair-skips-what-it-dropped](bugs/repair-skips-what-it-dropped.md), [roster-change-leaves-two-copies](bugs/roster-change-leaves-two-copies.md), [roster-change-spoils-zones](bugs/roster-change-spoils-zones.md), [hold-saved-yet-deleted](bugs/hold-saved-yet-deleted.md), [leave-from-stores-that-forgot](bugs/leave-from-stores-that-forgot.md), [restored-folder-shortened-retention](bugs/restored-folder-shortened-retention.md), [sick-store-stops-others](bugs/sick-store-stops-others.md) |
-| Reads that looked whole | [known-loss-forgotten](bugs/known-loss-forgotten.md), [three-empty-disks-read-as-whole](bugs/three-empty-disks-read-as-whole.md), [old-disks-read-as-whole](bugs/old-disks-read-as-whole.md), [backup-older-than-a-repair](bugs/backup-older-than-a-repair.md), [rate-changed-empties-reads](bugs/rate-changed-empties-reads.md), [history-whole-while-unsaved](bugs/history-whole-while-unsaved.md), [http10-cut-off-looks-whole](bugs/http10-cut-off-looks-whole.md) |
-| Models and cells | [scheduled-model-acts-today](bugs/scheduled-model-acts-today.md), [change-misses-a-cell](bugs/change-misses-a-cell.md), [parts-of-two-models-joined](bugs/parts-of-two-models-joined.md), [new-cell-estimates-early](bugs/new-cell-estimates-early.md), [switch-on-the-wrong-circuit](bugs/switch-on-the-wrong-circuit.md), [stranded-change-undoes-a-saved-one](bugs/stranded-change-undoes-a-saved-one.md), [model-hash-by-processor](bugs/model-hash-by-processor.md) |
+| Saved frames | [repair-skips-what-it-dropped](bugs/repair-skips-what-it-dropped.md), [roster-change-leaves-two-copies](bugs/roster-change-leaves-two-copies.md), [roster-change-spoils-zones](bugs/roster-change-spoils-zones.md), [hold-saved-yet-deleted](bugs/hold-saved-yet-deleted.md), [leave-from-stores-that-forgot](bugs/leave-from-stores-that-forgot.md), [restored-folder-shortened-retention](bugs/restored-folder-shortened-retention.md), [sick-store-stops-others](bugs/sick-store-stops-others.md), [quorums-counted-stores-not-machines](bugs/quorums-counted-stores-not-machines.md) |
+| Reads that looked whole | [known-loss-forgotten](bugs/known-loss-forgotten.md), [three-empty-disks-read-as-whole](bugs/three-empty-disks-read-as-whole.md), [old-disks-read-as-whole](bugs/old-disks-read-as-whole.md), [backup-older-than-a-repair](bugs/backup-older-than-a-repair.md), [rate-changed-empties-reads](bugs/rate-changed-empties-reads.md), [history-whole-while-unsaved](bugs/history-whole-while-unsaved.md), [http10-cut-off-looks-whole](bugs/http10-cut-off-looks-whole.md), [third-fault-written-off](bugs/third-fault-written-off.md), [slow-backup-hid-a-loss](bugs/slow-backup-hid-a-loss.md), [disks-lost-around-an-upgrade](bugs/disks-lost-around-an-upgrade.md) |
+| Models and cells | [scheduled-model-acts-today](bugs/scheduled-model-acts-today.md), [change-misses-a-cell](bugs/change-misses-a-cell.md), [parts-of-two-models-joined](bugs/parts-of-two-models-joined.md), [new-cell-estimates-early](bugs/new-cell-estimates-early.md), [switch-on-the-wrong-circuit](bugs/switch-on-the-wrong-circuit.md), [stranded-change-undoes-a-saved-one](bugs/stranded-change-undoes-a-saved-one.md), [model-hash-by-processor](bugs/model-hash-by-processor.md), [release-ended-a-siblings-setting](bugs/release-ended-a-siblings-setting.md), [open-line-with-a-new-bus](bugs/open-line-with-a-new-bus.md), [switch-lapsed-in-a-split-line](bugs/switch-lapsed-in-a-split-line.md) |
 | Values | [anchored-outside-its-bound](bugs/anchored-outside-its-bound.md), [fault-hidden-from-one-end](bugs/fault-hidden-from-one-end.md), [events-through-a-filter](bugs/events-through-a-filter.md), [values-across-a-lost-flow](bugs/values-across-a-lost-flow.md), [frozen-reading-believed-again](bugs/frozen-reading-believed-again.md), [frequency-from-the-wrong-stations](bugs/frequency-from-the-wrong-stations.md), [zero-currents-darken-the-grid](bugs/zero-currents-darken-the-grid.md) |
-| Devices | [devices-fail-over-in-cells](bugs/devices-fail-over-in-cells.md), [silent-name-server](bugs/silent-name-server.md), [clock-judged-on-arrival](bugs/clock-judged-on-arrival.md), [frames-awaiting-a-configuration](bugs/frames-awaiting-a-configuration.md), [held-frames-lost-at-release](bugs/held-frames-lost-at-release.md), [reader-gives-up](bugs/reader-gives-up.md), [copies-bits-and-what-is-passed-on](bugs/copies-bits-and-what-is-passed-on.md) |
-| Feeds | [five-empty-disks](bugs/five-empty-disks.md), [clock-settled-replica-vouches](bugs/clock-settled-replica-vouches.md), [slewed-clocks-followed](bugs/slewed-clocks-followed.md), [missed-corrections-untold](bugs/missed-corrections-untold.md), [clients-skip-what-is-there](bugs/clients-skip-what-is-there.md), [recut-loses-or-repeats-records](bugs/recut-loses-or-repeats-records.md), [thin-replicas-keep-their-turns](bugs/thin-replicas-keep-their-turns.md) |
-| Crashes and access | [refusal-aborts-gateway](bugs/refusal-aborts-gateway.md), [second-want-kills-gateway](bugs/second-want-kills-gateway.md), [relay-use-after-free](bugs/relay-use-after-free.md), [removed-user-goes-on](bugs/removed-user-goes-on.md), [one-caller-holds-up-the-rest](bugs/one-caller-holds-up-the-rest.md), [rotation-skipped-staged-stations](bugs/rotation-skipped-staged-stations.md) |
+| Devices | [devices-fail-over-in-cells](bugs/devices-fail-over-in-cells.md), [silent-name-server](bugs/silent-name-server.md), [clock-judged-on-arrival](bugs/clock-judged-on-arrival.md), [frames-awaiting-a-configuration](bugs/frames-awaiting-a-configuration.md), [held-frames-lost-at-release](bugs/held-frames-lost-at-release.md), [reader-gives-up](bugs/reader-gives-up.md), [copies-bits-and-what-is-passed-on](bugs/copies-bits-and-what-is-passed-on.md), [two-changes-between-configurations](bugs/two-changes-between-configurations.md), [restart-dropped-a-backlog](bugs/restart-dropped-a-backlog.md), [lists-of-concentrators-shared-zones-and-machines](bugs/lists-of-concentrators-shared-zones-and-machines.md) |
+| Feeds | [five-empty-disks](bugs/five-empty-disks.md), [clock-settled-replica-vouches](bugs/clock-settled-replica-vouches.md), [slewed-clocks-followed](bugs/slewed-clocks-followed.md), [missed-corrections-untold](bugs/missed-corrections-untold.md), [clients-skip-what-is-there](bugs/clients-skip-what-is-there.md), [recut-loses-or-repeats-records](bugs/recut-loses-or-repeats-records.md), [thin-replicas-keep-their-turns](bugs/thin-replicas-keep-their-turns.md), [a-subscriber-began-on-its-own-wrong-clock](bugs/a-subscriber-began-on-its-own-wrong-clock.md) |
+| Crashes and access | [refusal-aborts-gateway](bugs/refusal-aborts-gateway.md), [second-want-kills-gateway](bugs/second-want-kills-gateway.md), [relay-use-after-free](bugs/relay-use-after-free.md), [removed-user-goes-on](bugs/removed-user-goes-on.md), [one-caller-holds-up-the-rest](bugs/one-caller-holds-up-the-rest.md), [rotation-skipped-staged-stations](bugs/rotation-skipped-staged-stations.md), [a-renewal-undid-a-removal](bugs/a-renewal-undid-a-removal.md) |
 | Tools | [secret-apart-from-its-change](bugs/secret-apart-from-its-change.md), [restored-folder-hands-out-ended-keys](bugs/restored-folder-hands-out-ended-keys.md), [restart-at-a-bad-time](bugs/restart-at-a-bad-time.md), [files-misread](bugs/files-misread.md), [console-says-what-is-not-so](bugs/console-says-what-is-not-so.md) |
 
 Of the admitted ones, these are fixed. A star means that a part is in a later table.
@@ -23,7 +23,7 @@ Of the admitted ones, these are fixed. A star means that a part is in a later ta
 | K | Bug | Account |
 |---|---|---|
 | 1* | A published estimate was missing from history, untold | [published-estimate-not-in-history](bugs/published-estimate-not-in-history.md) |
-| 2* | Open breakers were forgotten with five disks | [open-breaker-forgotten](bugs/open-breaker-forgotten.md), [open-breaker-forgotten-in-an-upgrade](bugs/open-breaker-forgotten-in-an-upgrade.md) |
+| 2 | Open breakers were forgotten with five disks | [open-breaker-forgotten](bugs/open-breaker-forgotten.md), [open-breaker-forgotten-in-an-upgrade](bugs/open-breaker-forgotten-in-an-upgrade.md), [old-disks-in-an-upgrade](bugs/old-disks-in-an-upgrade.md) |
 | 4*, 6* | A spool dropped a waiting frame; fast devices' and far-off frames weren't archived | [spool-drops-a-waiting-frame](bugs/spool-drops-a-waiting-frame.md), [over-240-frames-a-second](bugs/over-240-frames-a-second.md), [far-off-stamps-not-archived](bugs/far-off-stamps-not-archived.md) |
 | 7, 8, 9 | Damage after a restore; damage on three stores; copies that would fit | [copied-folder-not-synced](bugs/copied-folder-not-synced.md), [damage-on-three-stores](bugs/damage-on-three-stores.md), [copies-that-fit-left-out](bugs/copies-that-fit-left-out.md) |
 | 10 | Retention deleted young frames | [slow-station-expires-early](bugs/slow-station-expires-early.md) |
@@ -49,8 +49,9 @@ Of the admitted ones, these are fixed. A star means that a part is in a later ta
 | | An `unchecked` bus is wrong in a short circuit | From about one fault in seven to one in two hundred | [unchecked-in-a-short-circuit](bugs/unchecked-in-a-short-circuit.md), [quarrel-beside-a-lone-view](bugs/quarrel-beside-a-lone-view.md) |
 | | A bound fails in a frame that straddles an event | Left for a lone frame, and a replica's first two | [straddling-frame-with-no-history](bugs/straddling-frame-with-no-history.md) |
 | | A split along lines with no meter | Named once the ends are 60° apart | [angle-spins-across-unmetered-lines](bugs/angle-spins-across-unmetered-lines.md) |
-| | Damage to a last copy can go untold | Left where backfill hides it | [known-loss-forgotten](bugs/known-loss-forgotten.md) |
-| | Backups are doubted too far back; a false loss just after a catch-up | Both err on the safe side | [backup-older-than-a-repair](bugs/backup-older-than-a-repair.md), [restart-before-the-estimators-tell](bugs/restart-before-the-estimators-tell.md) |
+| | A loss can go untold | Left where segments vanish under a backup, during an upgrade, and in two narrow races | [slow-backup-hid-a-loss](bugs/slow-backup-hid-a-loss.md), [disks-lost-around-an-upgrade](bugs/disks-lost-around-an-upgrade.md), [third-fault-written-off](bugs/third-fault-written-off.md), [backup-outlived-two-losses](bugs/backup-outlived-two-losses.md) |
+| | Misread frames can go unmarked | Left for some pairs of changes, and a frame or two at a window's edge | [two-changes-between-configurations](bugs/two-changes-between-configurations.md), [hold-hid-an-earlier-change](bugs/hold-hid-an-earlier-change.md), [slow-clock-at-a-windows-edge](bugs/slow-clock-at-a-windows-edge.md) |
+| | Reads doubt more than is lost | A few cases are left, which err on the safe side | [outage-spoilt-backups](bugs/outage-spoilt-backups.md), [unsaved-frame-made-a-loss](bugs/unsaved-frame-made-a-loss.md), [two-machines-counted-as-three-disks](bugs/two-machines-counted-as-three-disks.md), [restart-before-the-estimators-tell](bugs/restart-before-the-estimators-tell.md) |
 | 19 to 21, 70, 71, 73 | Storms and slow bends leave buses wrong, or estimates unusable | A bend's fringe is better. The one rule that was tried on the storm didn't cure it. | [bend-just-begun](bugs/bend-just-begun.md), [quarrel-beside-a-lone-view](bugs/quarrel-beside-a-lone-view.md) |
 | 23, 25, 72 | Moved taps and islandings go unnamed, or get honest data excluded | After tap moves, 4 unusable of 360 where it was 28 | [moved-tap-blames-others](bugs/moved-tap-blames-others.md) |
 | 27 | Errors within the standard get channels named | One draw in 300 on one grid | [shared-errors-exclude-honest-stations](bugs/shared-errors-exclude-honest-stations.md) |
@@ -84,6 +85,7 @@ K18 and K50 to K52, on what colluding stations can do, are in [security](../docs
 |---|---|---|
 | 46, 53, 54 | Stand-ins' parts are compared again; forgeries fill the stores, or keep a MAC frame out | Fixes were weighed and not built: [restart-of-all-compares-again](bugs/restart-of-all-compares-again.md), [forgeries-fill-the-stores](bugs/forgeries-fill-the-stores.md), [what-c37118-cannot-tell](bugs/what-c37118-cannot-tell.md) |
 | 22, 37, 48, 79 | A reversed current that nothing checks is believed; scattered forgers are called sensors; changes stay in memory; HTTP can't resume, and protocol 1 has no corrections over cells | No time |
+| | The last testers' finds: `commission` applies a remedy twice; an old id acknowledges a spread incident; two lost machines beside a store that hasn't started | No time |
 | | The README's other rows, which earlier fixes left | No time |
 | 40, 43, 47, 64 to 69, 74, 75, 78 | Skips and unusable estimates at full size, or short of cores | They take separate machines or speed work, and the round had neither |
 | 61, 81 | What has never been tried | The README lists it |
