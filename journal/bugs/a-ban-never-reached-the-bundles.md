@@ -9,3 +9,6 @@
 **Fix.** Both refresh the bundles.
 
 **Test.** `test_a_ban_and_its_end_reach_an_agents_bundle`, which fails without the fix.
+
+**What is left.** A model testing the fix made a ban in the site's folder and lifted it from a user's bundle, which can't refresh the agents' bundles. They kept the ban. The command and the manual now say to run `meridian bundle`.
+An agent can't just try a banned concentrator last: one that an attacker owns would acknowledge its frames.

@@ -9,3 +9,5 @@
 **Fix.** A refresh leaves such a certificate, as it does in a bundle of one station. It still removes the station's key.
 
 **Test.** `test_a_bundle_of_agents_gets_back_a_station_that_one_model_lacked`, which fails without the fix.
+
+**What the fix broke.** A model testing it removed station 2 and added another with that number, whose certificate and key then went into the old bundle. A certificate now stays only while its holder has one in force. The same test shows it.

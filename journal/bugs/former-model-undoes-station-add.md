@@ -11,3 +11,6 @@
 **Test.** `test_a_model_that_was_active_undoes_no_later_station_add`, which fails without the fix.
 
 **Cost.** Such a model must be staged again, even as it is.
+
+**What the fix broke.** A model testing it activated a model with another station, rolled it back and added a concentrator. The first model was then refused for a removal that nobody had made. Until the first edit, the comparison now follows whole
+activations. `test_a_model_that_was_rolled_back_can_be_activated_after_a_change_of_roster` fails without that.

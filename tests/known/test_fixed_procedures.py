@@ -361,6 +361,20 @@ def test_a_model_that_was_active_undoes_no_later_station_add(lab):
     site.run("model activate", "initial")
 
 
+def drop_station_2(model):
+    for table in model / "stations.csv", model / "channels.csv":
+        write_rows(table, [row for row in read_rows(table) if row["station"] != "2"])
+
+
+def test_a_model_that_was_rolled_back_can_be_activated_after_a_change_of_roster(lab):
+    site = lab.wired(chain(4)).begin()
+    site.stage("less", drop_station_2)
+    site.change_model("model activate", "less")
+    site.change_model("model rollback")
+    site.run("roster add", "concentrator")
+    promise(site.run("model activate", "less", check=False).returncode == 0, "it is refused")
+
+
 def test_shadow_fails_a_model_that_reads_less(lab):
     site = lab.wired(chain(4)).begin()
     start, end = let_pass(1)
@@ -430,13 +444,11 @@ def test_a_bundle_of_agents_gets_back_a_station_that_one_model_lacked(lab):
     site = lab.wired(chain(4)).begin()
     site.run("bundle", "--stations", "1,2")
     (bundle,) = (site.folder / "bundles" / "agents").iterdir()
-
-    def drop(model):
-        for table in model / "stations.csv", model / "channels.csv":
-            write_rows(table, [row for row in harness.read_rows(table) if row["station"] != "2"])
-
-    site.stage("less", drop)
+    site.stage("less", drop_station_2)
     site.change_model("model activate", "less")
     site.run("bundle")
-    site.run("model rollback")
+    site.change_model("model rollback")
     promise((bundle / "credentials" / "station-2.pem").exists(), "the bundle has lost it")
+    site.change_model("station remove", 2)
+    site.run("bundle")
+    promise(not (bundle / "credentials" / "station-2.pem").exists(), "it would get the next station 2's keys")

@@ -7,6 +7,7 @@
 #include "cli/change_options.hpp"
 #include "operations/bundles.hpp"
 #include "operations/holds.hpp"
+#include "site/folder.hpp"
 
 namespace meridian::cli {
 namespace {
@@ -47,6 +48,11 @@ Command::Run committing(const std::shared_ptr<Options>& options,
     // Agents learn from their bundles which concentrators to leave out.
     if (std::holds_alternative<site::SetBanned>(action) || std::holds_alternative<site::SetDraining>(action))
       operations::refresh_bundles(*desk.site());
+    if (std::holds_alternative<site::SetBanned>(action) &&
+        !std::filesystem::exists(desk.site()->folder / site::authority_key_name))
+      fmt::print(
+          stderr,
+          "Note: for agents to follow, run `meridian bundle` in the site's folder, and copy theirs.\n");
     return 0;
   };
 }

@@ -60,10 +60,11 @@ fs::path bundle_credentials(const site::Site& site, const fs::path& name, std::s
   const bool is_new = fs::create_directories(bundle / site::credentials_name);
   fs::permissions(bundle / site::credentials_name, fs::perms::owner_all);
   for (const auto& old : fs::directory_iterator(bundle / site::credentials_name)) {
-    const bool is_secret =
-        (old.path().extension() == ".pem" && !keeps_holders) || old.path().extension() == ".key";
-    if (is_secret && !secrets.contains(site.folder / site::credentials_name / old.path().filename()))
-      fs::remove(old);
+    if (secrets.contains(site.folder / site::credentials_name / old.path().filename())) continue;
+    const bool is_certificate = old.path().extension() == ".pem";
+    // A removed station's number may go to another, whose secrets aren't for this bundle.
+    if (is_certificate && keeps_holders && !revocations_for(site, old.path().stem()).empty()) continue;
+    if (is_certificate || old.path().extension() == ".key") fs::remove(old);
   }
   site::SecretFiles replacements;
   for (const fs::path& secret : secrets) {

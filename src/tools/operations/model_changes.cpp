@@ -139,6 +139,7 @@ void require_no_stations_undone(const site::Site& site, const grid::Model& model
         is_edited_since = is_edited_since || stages;
         if (activation->from_slot >= latest.from_slot && activation->from_slot <= from_slot)
           latest = *activation;
+        if (!is_edited_since) staged_against = latest.hash;  // What a whole model changes is no edit.
         if (activation->hash == model.hash && activation->from_slot <= soon(site)) count_from(model.hash);
       } else if (const auto* revocation = std::get_if<site::RevokeCertificate>(&action);
                  revocation != nullptr && stages) {
