@@ -15,3 +15,15 @@ The command and HTTP end a span with one function.
 
 **Cost.** A span that starts before the authority's date takes one more listing from the stores, and reads the first window if that date was wrong.
 With such a date, the time from `init` until any station first sends isn't counted.
+
+## A gateway whose clock was behind then had nothing due
+
+**Found by** a model testing the fix. With its machine 10 minutes behind, a gateway gave a silent station 0 frames due and no gap.
+
+**Cause.** The span was ended at the machine's clock.
+
+**Fix.** It ends at the time of the gateway's own subscription, which goes by the gateways' clocks.
+
+**What is left.** A relay has no such subscription until it is asked for incidents or timeliness, and the command has none: `test_frames_are_due_at_a_relay_whose_clock_is_behind`.
+
+**Test.** `test_frames_are_due_at_a_gateway_whose_clock_is_behind`, seen to fail without the fix.

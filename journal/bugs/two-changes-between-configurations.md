@@ -16,3 +16,17 @@
 **Tests.** `FramesHeldBetweenAChangeOfScaleAndOneOfSizeAreMarked` and the three enabled ones after it in `tests/devices/session_test.cpp`, each seen to fail without its fix. The tester's cases passed afterwards.
 
 **Cost.** All of such a PMU's frames since its last configuration are marked, the good ones too. So are a lone device's held frames from before a real event, and held frames of an old size.
+
+## Good frames that this fix marked
+
+**Found by** a model testing the fix.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A device that keeps bit 10 up was edited again after 25 s. 247 frames were conflicts, though answers had confirmed 200. | The former configuration was kept though the data had gone over already. | It isn't kept if the new one undoes the jump at the first held frame. |
+| A lone PMU gained a phasor, and an event marked the 100 held frames before it. | Any jump of a lone device was a sign. | Not if its count has moved by exactly 1. |
+| An event, then a restart with the count back at 0, retracted all 100 frames since the last configuration. | A count that fell was taken for thousands of changes. | Only the frames from the first jump on are retracted. |
+
+**Rejected.** Taking a fallen count for no change: an edit that a restart undoes leaves the same frames and configurations, and would be exported as good. So the event's own frames stay marked: `DISABLED_AnEventBeforeADevicesRestartIsNotMarked`.
+
+**Tests.** `AnswersConfirmFramesWhileBit10IsUpOnceTheDataHaveShownTheChange`, `AJumpAmongHeldFramesIsTheGridsIfTheResizedDeviceCountsOneChange` and `AChangeCountThatStartsAgainRetractsOnlyTheFramesSinceAJump`, each seen to fail without its fix.

@@ -370,6 +370,39 @@ TEST_F(Queries, AClockThatIsWholeSecondsBehindIsMarkedOnBothSidesOfAWindowsEdge)
             (std::map<std::string, int>{{"3 stamp far from now", 90}, {"4 stamp far from now", 90}}));
 }
 
+TEST_F(Queries, ABacklogThatDrainsOverAWindowsEdgeIsToldFromAWrongClockOnAnUnevenLink) {
+  const Slot edge = archive::first_slot_of(archive::window_of(first) - 1);
+  const archive::SlotRange range{edge - 100, edge + 100};
+  for (Slot slot = range.from; slot < range.until; ++slot) {
+    const auto send = [&](StationId id, Slot delay_ms) {
+      SampleFrame frame = rig.station(id).frame(slot);
+      frame.delay_ms = static_cast<std::uint16_t>(delay_ms);
+      rig.offer(0, frame);
+    };
+    send(3, 1100 - 6 * (slot - edge));
+    send(4, slot < edge + 20 ? 2060 - 20 * ((slot - range.from) % 3) : 10);
+  }
+  ASSERT_TRUE(rig.wait_all_saved());
+  std::map<std::string, int> remarked;
+  for (const auto& row : split(run(archive::export_readings, {range, {3, 4}, {"V1"}}))) {
+    if (row[5] == "stamp far from now" || row[5] == "steadily late") ++remarked[row[1] + " " + row[5]];
+  }
+  EXPECT_EQ(remarked, (std::map<std::string, int>{{"4 stamp far from now", 120}}));
+}
+
+TEST_F(Queries, DISABLED_AStallJustBeforeAWindowsEdgeIsNotTakenForAWrongClock) {
+  const Slot edge = archive::first_slot_of(archive::window_of(first) - 1);
+  for (Slot slot = edge - 80; slot < edge + 80; ++slot) {
+    SampleFrame frame = rig.station(3).frame(slot);
+    frame.delay_ms = static_cast<std::uint16_t>(slot < edge - 5 ? 10 : 1100 - 6 * (slot - edge));
+    rig.offer(0, frame);
+  }
+  ASSERT_TRUE(rig.wait_all_saved());
+  const Rows rows = split(run(archive::export_readings, {{edge - 5, edge}, {3}, {"V1"}}));
+  PROMISE();
+  EXPECT_EQ(std::ranges::count(rows, "stamp far from now", [](const auto& row) { return row[5]; }), 0);
+}
+
 TEST_F(Queries, DISABLED_OneFrameOfAWrongClockPastAWindowsEdgeIsMarked) {
   const Slot edge = archive::first_slot_of(archive::window_of(first) - 1);
   for (Slot slot = edge - 80; slot < edge + 80; ++slot) {

@@ -44,6 +44,11 @@ struct SessionTest : ::testing::Test {
   void receive_data(int count, std::uint16_t status = 0) {
     for (int i = 0; i < count; ++i) receive(sample_frame(stream, noon, sample_data(status)));
   }
+  void receive_event(int count) {
+    c37118::PmuData sag = sample_data();
+    sag.phasors[0] /= 2;
+    for (int i = 0; i < count; ++i) receive(sample_frame(stream, noon, sag));
+  }
   void receive_both(int count, std::uint16_t first_status, std::uint16_t second_status) {
     Bytes frame;
     encode_data(frame, stream, c37118::stamp_of(noon, stream.time_base),
@@ -655,6 +660,63 @@ TEST_F(SessionTest, FramesOfAConfigurationThatCameAndWentUnannouncedAreRetracted
     receive_configuration();
     EXPECT_TRUE(retractions.empty()) << "a later jump is the grid's";
   }
+}
+
+TEST_F(SessionTest, AChangeCountThatStartsAgainRetractsOnlyTheFramesSinceAJump) {
+  stream.pmus[0].change_count = 7;
+  start(false);
+  receive_configuration();
+  receive_data(5);
+  stream.pmus[0].phasors[0].scale *= 2;
+  receive_data(3);
+  stream.pmus[0].phasors[0].scale /= 2;  // The restart undoes it.
+  stream.pmus[0].change_count = 0;
+  receive_configuration();
+  EXPECT_EQ(retractions.size(), 3U);
+}
+
+TEST_F(SessionTest, DISABLED_AnEventBeforeADevicesRestartIsNotMarked) {
+  stream.pmus[0].change_count = 7;
+  start(false);
+  receive_configuration();
+  receive_data(5);
+  receive_event(3);
+  stream.pmus[0].change_count = 0;
+  receive_configuration();
+  receive_event(3);
+  PROMISE();
+  EXPECT_TRUE(retractions.empty());
+}
+
+TEST_F(SessionTest, AJumpAmongHeldFramesIsTheGridsIfTheResizedDeviceCountsOneChange) {
+  for (const int changes : {0, 1, 2}) {
+    start(false);
+    receive_configuration();
+    receive_data(3);
+    stream.pmus[0].format.float_phasors = !stream.pmus[0].format.float_phasors;
+    stream.pmus[0].change_count += changes;
+    receive_data(5);
+    receive_event(2);
+    receive_configuration();
+    EXPECT_EQ(std::exchange(guesses, 0), changes == 1 ? 0 : 5) << changes;
+  }
+}
+
+TEST_F(SessionTest, AnswersConfirmFramesWhileBit10IsUpOnceTheDataHaveShownTheChange) {
+  start(true);
+  receive_configuration();
+  receive_data(3);
+  stream.pmus[0].phasors[0].scale *= 2;
+  receive_data(1, configuration_changing);
+  receive_configuration();
+  receive_data(5, configuration_changing);
+  receive_configuration();
+  receive_data(2, configuration_changing);
+  EXPECT_EQ(std::exchange(volts, {}), right(11));
+  stream.pmus[0].phasors[0].scale *= 1.005;
+  receive_configuration();
+  receive_data(1, configuration_changing);
+  EXPECT_EQ(volts.size(), 2U + 1);
 }
 
 TEST_F(SessionTest, FramesBetweenAnEarlyConfigurationAndItsChangeAreRetracted) {

@@ -182,6 +182,16 @@ def test_no_frame_of_the_future_is_due(lab):
     promise(site.rate <= row["due"] <= (time.time() - start) * site.rate, f"{row['due']} frames are due")
 
 
+def test_frames_are_due_at_a_gateway_whose_clock_is_behind(lab):
+    site = lab.wired()
+    site.give_clocks("gateway-1")(-600)
+    site.begin()
+    start, end = let_pass(1)
+    api = Api(site, "gateway-1")
+    wait_for(lambda: api.get("completeness", **{"from": iso(start), "to": iso(end)})["stations"][0]["due"]
+             == site.rate, "a second's frames to be due")
+
+
 def test_backfill_from_before_the_site_existed_is_due(lab):
     site = lab.wired(apart=[1])
     start_archive(site)

@@ -32,6 +32,14 @@ def test_one_frame_of_a_wrong_clock_past_a_windows_edge_is_marked(lab):
     unit(lab, "archive", "OneFrameOfAWrongClockPastAWindowsEdgeIsMarked")
 
 
+def test_an_event_before_a_devices_restart_is_not_marked(lab):
+    unit(lab, "devices", "AnEventBeforeADevicesRestartIsNotMarked")
+
+
+def test_a_stall_just_before_a_windows_edge_is_not_taken_for_a_wrong_clock(lab):
+    unit(lab, "archive", "AStallJustBeforeAWindowsEdgeIsNotTakenForAWrongClock")
+
+
 def test_a_spool_is_not_marked_for_a_machine_that_never_heard_the_time(lab):
     unit(lab, "concentrator", "ABacklogIsNotBlamedForAMachineThatNeverHeardTheTime")
 

@@ -70,6 +70,11 @@ PmuIds pmus_changed_twice(const c37118::Configuration& old, const c37118::Config
   return ids;
 }
 
+bool is_next_in_count(const c37118::Configuration& old, const c37118::Configuration& next) {
+  return old.pmus.size() == 1 && next.pmus.size() == 1 && old.pmus[0].id == next.pmus[0].id &&
+         next.pmus[0].change_count == old.pmus[0].change_count + 1;
+}
+
 PmuIds pmus_that_differ(const c37118::Configuration& old, const c37118::Configuration& next) {
   PmuIds ids;
   for (std::size_t index = 0; index < next.pmus.size(); ++index) {
@@ -88,6 +93,21 @@ PmuIds pmus_that_jump(const c37118::Configuration& configuration, const PmuIds& 
       ids.insert(pmu.id);
   }
   return ids;
+}
+
+std::size_t frames_before_any_doubt(const c37118::Configuration& old, const c37118::Configuration& next,
+                                    const PmuIds& among, std::span<const ByteView> frames) {
+  const std::vector<std::size_t> offsets = block_offsets_of(old);
+  std::size_t count = frames.size();
+  for (std::size_t index = 0; index < offsets.size(); ++index) {
+    const c37118::Pmu& was = old.pmus[index];
+    const auto is = std::ranges::find(next.pmus, was.id, &c37118::Pmu::id);
+    if (!among.contains(was.id) || is == next.pmus.end()) continue;
+    if (static_cast<std::int16_t>(is->change_count - was.change_count) >= 0) return 0;
+    const std::vector<bool> jumps = jumps_of(was, offsets[index], frames);
+    count = std::min<std::size_t>(count, std::ranges::find(jumps, true) - jumps.begin());
+  }
+  return count;
 }
 
 bool is_rescaled_between(const c37118::Configuration& old, const c37118::Configuration& next,

@@ -13,10 +13,17 @@ using PmuIds = std::set<std::uint16_t>;
 
 // By their change counts, so a configuration has come and gone unseen. The two may differ in any way.
 PmuIds pmus_changed_twice(const c37118::Configuration& old, const c37118::Configuration& next);
+// Whether both are of one lone PMU, whose change count leaves no room for a configuration between them.
+bool is_next_in_count(const c37118::Configuration& old, const c37118::Configuration& next);
 // As `next` names them. The two have as many PMUs.
 PmuIds pmus_that_differ(const c37118::Configuration& old, const c37118::Configuration& next);
 PmuIds pmus_that_jump(const c37118::Configuration& configuration, const PmuIds& among,
                       std::span<const ByteView> frames);
+// How many of the first frames are free of doubt, though these PMUs jump and seem to have changed twice. A
+// count that has fallen shows only a restart, which may have undone a change, so the doubt begins with the
+// jump.
+std::size_t frames_before_any_doubt(const c37118::Configuration& old, const c37118::Configuration& next,
+                                    const PmuIds& among, std::span<const ByteView> frames);
 
 // Whether the change surely fell between the two runs of frames. It did if, in every PMU that has changed,
 // some phasor's counts have moved by its new scale there, and by nothing like it within either run.

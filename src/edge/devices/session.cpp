@@ -238,10 +238,15 @@ void Session::take_up(Duration now, c37118::Configuration next) {
   if (go_under_both) both_fit ? hand_on_again(doubted, Fit::first) : doubt(doubted, Fit::guess);
   // No second copy will show these to be misread.
   if (configuration_ && passed_a_step_ && !(changed && both_fit)) {
-    if (const PmuIds recounted = pmus_changed_twice(*configuration_, next); !recounted.empty())
-      retract(pmus_that_jump(*configuration_, recounted, frames_of(unconfirmed())));
+    if (const PmuIds recounted = pmus_changed_twice(*configuration_, next); !recounted.empty()) {
+      const std::vector<Kept> frames = unconfirmed();
+      const PmuIds jumped = pmus_that_jump(*configuration_, recounted, frames_of(frames));
+      retract(jumped, frames_before_any_doubt(*configuration_, next, jumped, frames_of(frames)));
+    }
   }
-  if (changed) former_ = both_fit ? configuration_ : std::nullopt;
+  const bool has_gone_over = came_with_hold && !held_.empty() && fitting.size() == held_.size() &&
+                             explains_jump(*configuration_, next, before.back().frame, fitting.front());
+  if (changed) former_ = both_fit && !has_gone_over ? configuration_ : std::nullopt;
   if (configuration_) announcements_.note(*configuration_, next);
   if (changed || next.type != configuration_->type || next.data_rate != configuration_->data_rate ||
       now - adopted_at_ > trifle_interval) {
@@ -291,11 +296,13 @@ void Session::clear_unconfirmed() {
   unconfirmed_at_.clear();
 }
 
-void Session::retract(PmuIds pmus) {
+void Session::retract(PmuIds pmus, std::size_t first) {
   if (pmus.empty()) return;
   handlers_.on_trouble(fmt::format("{} of its frames may be misread for {} of its PMUs, and are marked",
-                                   unconfirmed_at_.size(), pmus.size()));
-  hand_on_again(unconfirmed(), Fit::retraction, std::make_shared<const PmuIds>(std::move(pmus)));
+                                   unconfirmed_at_.size() - first, pmus.size()));
+  const std::vector<Kept> frames = unconfirmed();
+  hand_on_again(std::span(frames).subspan(first), Fit::retraction,
+                std::make_shared<const PmuIds>(std::move(pmus)));
 }
 
 // The data show whether the device has only now gone over to the configuration that it gave earlier.
@@ -336,7 +343,9 @@ std::size_t Session::first_held_under(const c37118::Configuration& configuration
   // marks them all, and somewhere in a PDC's stream the grid often jumps, so that takes more.
   const bool both_fit = bytes == data_frame_bytes_;
   const bool any_jump_counts =
-      both_fit || configuration.pmus.size() == 1 ||
+      both_fit ||
+      (configuration.pmus.size() == 1 &&
+       !(configuration_ && is_next_in_count(*configuration_, configuration))) ||
       (configuration_ && !pmus_changed_twice(*configuration_, configuration).empty());
   const std::vector<std::size_t> offsets = block_offsets_of(configuration);
   StepDetector steps(configuration);

@@ -114,7 +114,7 @@ class Session {
   void hand_on(Duration now, const c37118::Header& header, ByteView frame, const Arrival& arrival);
   void release_held(Duration now, std::size_t first);
   void clear_unconfirmed();
-  void retract(PmuIds pmus);
+  void retract(PmuIds pmus, std::size_t first = 0);  // The unconfirmed frames from that one on.
   void note_announcements_end(ByteView frame);
   void report_dropped(std::size_t frames);
   void doubt(std::span<const Kept> frames, Fit fit);

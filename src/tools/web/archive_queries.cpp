@@ -109,7 +109,7 @@ void get_trend(const Request& request, Answer& answer) {
 
 void get_completeness(const Request& request, Answer& answer) {
   request.allow_only({"from", "to", "stations"});
-  const archive::Query query = archive::due_by(query_of(request), request.site->slot_at(wall_clock()));
+  const archive::Query query = archive::due_by(query_of(request), request.site->slot_at(request.asked_at));
   const archive::StationReport report = archive::report_stations(answer.archive(), query);
   Json list = Json::array();
   for (const archive::StationRecord& one : report.stations) {

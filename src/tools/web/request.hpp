@@ -23,6 +23,7 @@ struct Request {
   Identity user;
   net::HttpFields query;
   std::string body;
+  Instant asked_at;  // By the gateways' clocks, as this machine's may be wrong.
 
   void allow_only(std::initializer_list<std::string_view> names) const;
   [[nodiscard]] bool has(const std::string& name) const { return query.contains(name); }

@@ -38,7 +38,9 @@ frames::ConfigurationPtr parse_stored(const Block& block, wire::ConfigTag tag) {
 }
 
 // Whether these frames may be the end of a longer run in the next or previous window, which isn't at hand. A
-// burst isn't: its delays fall as fast as its stamps rise.
+// burst isn't: its delays fall as fast as its stamps rise. Nor is a stretch of a backlog that drains slowly:
+// its delay falls into or out of the run by no more than the time between two frames, where a clock's would
+// jump.
 bool is_cut_by_window(const Block& block, std::size_t first, std::size_t last, SlotRate rate) {
   if (last - first < 2 || last - first + 1 == block.size()) return false;
   const Slot span = block.slot_at(last) - block.slot_at(first);
@@ -46,6 +48,11 @@ bool is_cut_by_window(const Block& block, std::size_t first, std::size_t last, S
   const Window window = block.key().window;
   const bool is_at_edge = block.slot_at(first) - spacing < first_slot_of(window) ||
                           block.slot_at(last) + spacing >= first_slot_of(window + 1);
+  const auto drains_after = [&](std::size_t at) {
+    const int fall_ms = block[at].delay_ms - block[at + 1].delay_ms;
+    return fall_ms > 0 && (fall_ms - 1) * Slot{rate.per_second} <= 1000 * spacing;  // Delays are rounded.
+  };
+  if ((first > 0 && drains_after(first - 1)) || (last + 1 < block.size() && drains_after(last))) return false;
   return is_at_edge &&
          2 * std::abs(block[last].delay_ms - block[first].delay_ms) * rate.per_second < 1000 * span;
 }
