@@ -15,3 +15,6 @@ And stores that all caught up unheard count as having done so together, when an 
 **What is left.** Until `upgrade`, reads are called whole, as in 0.2. Disks that are put back from backups before then are never told, nor are five empty ones: nobody has counted yet, and a node of 0.2 would stop at the message. The overlap goes by the stores' clocks.
 
 **Cost.** None.
+
+**What the fix broke.** A model testing it gave a folder of 0.2 its first start with this release, upgraded it, and later replaced one disk. All stores recorded a loss: the new disk passed for one that had an archive while the others were empty.
+A disk that began among stores that tell each other is no such witness. `Losses.AreNotMadeOfOneNewDiskOnASiteThatFirstStartedInAnUpgrade` fails without that.

@@ -719,6 +719,21 @@ TEST(Losses, OfThreeDisksInAnUpgradeAreKnownOnceItIsFinished) {
   }
 }
 
+TEST(Losses, AreNotMadeOfOneNewDiskOnASiteThatFirstStartedInAnUpgrade) {
+  Rig rig(1, [] {
+    site::Site site = sample_site(Rig::station_count);
+    site.release = site::Release::v0_2;
+    return site;
+  }());
+  rig.flow(20s, 60);
+  set_release(rig, site::Release::v0_3);
+  rig.flow(20s, 60);
+  start_with_empty_disks(rig, 1);
+  ASSERT_TRUE(rig.wait_for("caught_up"));
+  rig.flow(10s, 60);
+  EXPECT_TRUE(rig.read_all().completeness.complete());
+}
+
 // Their bundles are from before the upgrade, of which the estimators bring word.
 TEST(Losses, OfAllFiveDisksAreKnownThoughTheStoresCatchUpAsOfAnEarlierRelease) {
   Rig rig;

@@ -375,7 +375,9 @@ void Origins::judge_upgrade() {
   };
   const auto was_older = [&](NodeId store) {
     const Origin* origin = origin_of(store);
-    return origin != nullptr && !origin->is_new && origin->empty_until < own_.empty_from;
+    // One that began beside others' disks did so after the upgrade.
+    return origin != nullptr && !origin->is_new && origin->began_with.empty() &&
+           origin->empty_until < own_.empty_from;
   };
   for (const site::Shard& shard : site_->shards) {
     std::vector<NodeId> members = shard.stores;
