@@ -1,14 +1,16 @@
 """Open bugs in the order, timeliness and completeness of what subscribers get."""
 
 import json
+import os
 import struct
+import subprocess
 import time
 from collections import Counter
 
 from circuit import chain, iso
-from harness import wait_for
+from harness import BINARY, Watch, wait_for
 from http_client import Api
-from lab import USUAL_TIMES, estimates, firsts, following, let_pass, promise, time_of
+from lab import USUAL_TIMES, estimates, firsts, following, let_pass, promise, soon, time_of
 from link import Link
 from test_fixed_feeds import delivers, site_with_a_relay
 
@@ -82,3 +84,18 @@ def test_frames_are_due_at_a_relay_whose_clock_is_behind(lab):
     start, end = let_pass(1)
     row = Api(site, "gateway-3").get("completeness", **{"from": iso(start), "to": iso(end)})["stations"][0]
     promise(row["due"] == site.rate, f"{row['due']} frames are due")
+
+
+def test_a_subscriber_with_a_slow_clock_and_one_gateway_gets_skips_in_an_outage(lab):
+    site = lab.wired().begin()
+    site.kill(*site.role("gateway")[1:])
+    site.give_clocks("user")(-60)
+    output = site.logs / "slow.jsonl"
+    with output.open("w") as file:
+        words = BINARY, "watch", site.folder, "--json"
+        process = subprocess.Popen(words, env=os.environ | site.environments["user"], stdout=file)
+    lab.callback(process.kill)
+    watch = Watch(process, output)
+    watch.next()
+    site.kill(*site.role("estimator")[:3])
+    promise(soon(lambda: watch.records()[-1]["type"] == "skipped", 5), "it is silent")
