@@ -662,6 +662,45 @@ TEST_F(SessionTest, FramesOfAConfigurationThatCameAndWentUnannouncedAreRetracted
   }
 }
 
+TEST_F(SessionTest, FramesHeldSinceAnEarlierEditAreNotTakenForThoseOfTheNext) {
+  for (const bool is_soon : {true, false}) {
+    start(false);
+    receive_configuration();
+    if (!is_soon) now += 5min;
+    receive_data(2, configuration_changing);
+    receive_data(5);
+    stream.pmus[0].phasors[0].scale *= 2;
+    receive_configuration();
+    // With no change before it, the fall can only be of this one, which has corrected a wrong scale.
+    EXPECT_EQ(std::exchange(only_for_archive, 0), is_soon ? 10 : 0);
+  }
+}
+
+TEST_F(SessionTest, DISABLED_FramesHeldSinceAnEarlierEditAreMarkedAtASmallOne) {
+  start(false);
+  receive_configuration();
+  receive_data(2, configuration_changing);
+  receive_data(5);
+  stream.pmus[0].phasors[0].scale *= 1.03;
+  receive_configuration();
+  PROMISE();
+  EXPECT_EQ(only_for_archive, 10);
+}
+
+TEST_F(SessionTest, HeldFramesAreMarkedIfTheConfigurationThatUndoesTheirChangeComesFirst) {
+  for (const bool rescales : {true, false}) {
+    start(false);
+    receive_configuration();
+    receive_data(5, configuration_changing);
+    if (rescales) stream.pmus[0].phasors[0].scale *= 2;
+    receive_data(4);
+    if (rescales) stream.pmus[0].phasors[0].scale /= 2;
+    stream.pmus[0].change_count += 2;
+    receive_configuration();
+    EXPECT_EQ(std::exchange(guesses, 0), rescales ? 4 : 0);
+  }
+}
+
 TEST_F(SessionTest, AChangeCountThatStartsAgainRetractsOnlyTheFramesSinceAJump) {
   stream.pmus[0].change_count = 7;
   start(false);

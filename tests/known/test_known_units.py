@@ -32,6 +32,10 @@ def test_one_frame_of_a_wrong_clock_past_a_windows_edge_is_marked(lab):
     unit(lab, "archive", "OneFrameOfAWrongClockPastAWindowsEdgeIsMarked")
 
 
+def test_frames_held_since_an_earlier_edit_are_marked_at_a_small_one(lab):
+    unit(lab, "devices", "FramesHeldSinceAnEarlierEditAreMarkedAtASmallOne")
+
+
 def test_an_event_before_a_devices_restart_is_not_marked(lab):
     unit(lab, "devices", "AnEventBeforeADevicesRestartIsNotMarked")
 

@@ -227,9 +227,14 @@ void Session::take_up(Duration now, c37118::Configuration next) {
   const bool is_in_gap = changed && hold_ == Hold::gap && both_fit && fitting.size() == held_.size() &&
                          is_rescaled_between(*configuration_, next, frames_of(before), fitting);
   const bool came_with_hold = both_fit && !before.empty() && has_come_with_hold(next, before);
-  const std::size_t undone = both_fit ? frames_before_an_undoing(*configuration_, next, fitting) : 0;
-  const std::size_t first = std::max(first_held_under(next, changed, is_in_gap),
-                                     undone > 0 ? held_.size() - fitting.size() + undone : 0);
+  std::size_t undone = both_fit ? frames_before_an_undoing(*configuration_, next, fitting) : 0;
+  std::size_t first = std::max(first_held_under(next, changed, is_in_gap),
+                               undone > 0 ? held_.size() - fitting.size() + undone : 0);
+  if (first == 0 && fitting.size() == held_.size() && may_follow_all_held(next, changed)) {
+    first = held_.size();
+    if (!changed) undone = first;
+  }
+  if (changed) changed_at_ = now;
   // The held frames before those were made under the old configuration, the new one, or one in between.
   std::vector<Kept> doubted(held_.begin(), held_.begin() + static_cast<std::ptrdiff_t>(first));
   for (Kept& kept : doubted) kept.arrival.may_be_misread = true;
@@ -324,6 +329,19 @@ bool Session::has_come_with_hold(const c37118::Configuration& next, std::span<co
     return explains_jump(*configuration_, next, before.back().frame, held_.front().frame);
   return hold_ == Hold::change && (holds_for_a_sign_ || announcements_.count() > 0 ||
                                    is_rescaled_after(*configuration_, next, frames_of(before)));
+}
+
+// A device may send a configuration before any frame of it, and the sign that began the hold may be of the
+// edit before. The held frames must all fit.
+bool Session::may_follow_all_held(const c37118::Configuration& next, bool changed) const {
+  if (hold_ != Hold::change || !holds_for_a_sign_ || held_.empty() || unconfirmed_at_.empty()) return false;
+  const std::vector<Kept> before = unconfirmed();
+  std::vector<ByteView> frames = frames_of(before);
+  for (const Kept& kept : held_) frames.emplace_back(kept.frame);
+  if (!changed) return !pmus_that_jump(next, pmus_changed_twice(*configuration_, next), frames).empty();
+  // Level data alone are too little: the correction of a wrong scale leaves the counts as they were.
+  return changed_at_ && to_seconds(held_.front().arrival.at - *changed_at_) < kept_seconds &&
+         is_rescaled_after(*configuration_, next, frames);
 }
 
 std::vector<ByteView> Session::last_held_of_size(std::size_t bytes) const {

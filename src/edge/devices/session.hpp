@@ -122,6 +122,7 @@ class Session {
                                              bool is_in_gap) const;
   [[nodiscard]] bool has_come_with_hold(const c37118::Configuration& next,
                                         std::span<const Kept> before) const;
+  [[nodiscard]] bool may_follow_all_held(const c37118::Configuration& next, bool changed) const;
   [[nodiscard]] std::vector<ByteView> last_held_of_size(std::size_t bytes) const;
   void hand_on_again(std::span<const Kept> frames, Fit fit,
                      const std::shared_ptr<const PmuIds>& retracted = {});
@@ -153,6 +154,8 @@ class Session {
   };
   std::map<c37118::FrameType, Unused> unused_;
   Duration taken_up_at_{};
+  std::optional<Duration>
+      changed_at_;  // When the last configuration came that read differently, or the first.
   bool is_configured_ = false;
   bool goes_on_unbroken_ = false;
   bool has_had_several_ = false;
