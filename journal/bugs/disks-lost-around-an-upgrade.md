@@ -18,3 +18,4 @@ And stores that all caught up unheard count as having done so together, when an 
 
 **What the fix broke.** A model testing it gave a folder of 0.2 its first start with this release, upgraded it, and later replaced one disk. All stores recorded a loss: the new disk passed for one that had an archive while the others were empty.
 A disk that began among stores that tell each other is no such witness. `Losses.AreNotMadeOfOneNewDiskOnASiteThatFirstStartedInAnUpgrade` fails without that.
+A second model got the same from one damaged `origin` file. A disk that has such a file, readable or not, has run this release, and is no witness either. The same test shows it.

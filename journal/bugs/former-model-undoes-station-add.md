@@ -14,3 +14,6 @@
 
 **What the fix broke.** A model testing it activated a model with another station, rolled it back and added a concentrator. The first model was then refused for a removal that nobody had made. Until the first edit, the comparison now follows whole
 activations. `test_a_model_that_was_rolled_back_can_be_activated_after_a_change_of_roster` fails without that.
+
+That first mending followed models that were still waiting too, so a `station add` of a station that one of them had made no difference, and was undone. A second model testing it found that.
+The comparison now begins with the model in force at the first edit's own time: `test_a_staged_model_undoes_no_added_station_that_a_waiting_model_had_too`.

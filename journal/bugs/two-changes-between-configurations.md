@@ -30,3 +30,6 @@
 **Rejected.** Taking a fallen count for no change: an edit that a restart undoes leaves the same frames and configurations, and would be exported as good. So the event's own frames stay marked: `DISABLED_AnEventBeforeADevicesRestartIsNotMarked`.
 
 **Tests.** `AnswersConfirmFramesWhileBit10IsUpOnceTheDataHaveShownTheChange`, `AJumpAmongHeldFramesIsTheGridsIfTheResizedDeviceCountsOneChange` and `AChangeCountThatStartsAgainRetractsOnlyTheFramesSinceAJump`, each seen to fail without its fix.
+
+**Undone.** Taking a count that had moved by exactly 1 for proof of one change was wrong. A model testing it had a device restart at count 0 with a new size, and then edited its scale: 40 frames were exported twice too large, unmarked.
+That is worse than marking good frames before an event, so the rule is gone, and that cost is a known issue.

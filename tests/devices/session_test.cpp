@@ -727,7 +727,8 @@ TEST_F(SessionTest, DISABLED_AnEventBeforeADevicesRestartIsNotMarked) {
   EXPECT_TRUE(retractions.empty());
 }
 
-TEST_F(SessionTest, AJumpAmongHeldFramesIsTheGridsIfTheResizedDeviceCountsOneChange) {
+// Even a count that moved by 1 may have started again in between.
+TEST_F(SessionTest, AJumpAmongAResizedDevicesHeldFramesMarksThoseBeforeIt) {
   for (const int changes : {0, 1, 2}) {
     start(false);
     receive_configuration();
@@ -737,8 +738,21 @@ TEST_F(SessionTest, AJumpAmongHeldFramesIsTheGridsIfTheResizedDeviceCountsOneCha
     receive_data(5);
     receive_event(2);
     receive_configuration();
-    EXPECT_EQ(std::exchange(guesses, 0), changes == 1 ? 0 : 5) << changes;
+    EXPECT_EQ(std::exchange(guesses, 0), 5) << changes;
   }
+}
+
+TEST_F(SessionTest, DISABLED_AnEventAmongAResizedDevicesHeldFramesMarksNone) {
+  start(false);
+  receive_configuration();
+  receive_data(3);
+  stream.pmus[0].format.float_phasors = !stream.pmus[0].format.float_phasors;
+  stream.pmus[0].change_count += 1;
+  receive_data(5);
+  receive_event(2);
+  receive_configuration();
+  PROMISE();
+  EXPECT_EQ(guesses, 0);
 }
 
 TEST_F(SessionTest, AnswersConfirmFramesWhileBit10IsUpOnceTheDataHaveShownTheChange) {

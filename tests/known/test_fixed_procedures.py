@@ -375,6 +375,22 @@ def test_a_model_that_was_rolled_back_can_be_activated_after_a_change_of_roster(
     promise(site.run("model activate", "less", check=False).returncode == 0, "it is refused")
 
 
+def test_a_staged_model_undoes_no_added_station_that_a_waiting_model_had_too(lab):
+    site = lab.wired(chain(4)).begin()
+    site.run("model export", whole := site.logs / "whole")
+    site.stage("less", drop_station_2)
+    site.change_model("model activate", "less")
+    site.stage("old", lambda model: edit_rows(model / "channels.csv", lambda row: {"sigma": 0.003}))
+    site.run("model stage", whole, "whole")
+    site.run("model activate", "whole", "--at", iso(time.time() + 3600))
+    for table in "stations.csv", "channels.csv":
+        write_rows(site.logs / table, [row for row in read_rows(whole / table) if row["station"] == "2"])
+    site.run("station add", "--stations", site.logs / "stations.csv",
+             "--channels", site.logs / "channels.csv")
+    late = site.run("model activate", "old", "--at", iso(time.time() + 7200), check=False)
+    promise("station 2 was added" in late.stderr, f"it isn't refused: {late.stderr}")
+
+
 def test_shadow_fails_a_model_that_reads_less(lab):
     site = lab.wired(chain(4)).begin()
     start, end = let_pass(1)

@@ -40,6 +40,10 @@ def test_an_event_before_a_devices_restart_is_not_marked(lab):
     unit(lab, "devices", "AnEventBeforeADevicesRestartIsNotMarked")
 
 
+def test_an_event_among_a_resized_devices_held_frames_is_not_marked(lab):
+    unit(lab, "devices", "AnEventAmongAResizedDevicesHeldFramesMarksNone")
+
+
 def test_a_stall_just_before_a_windows_edge_is_not_taken_for_a_wrong_clock(lab):
     unit(lab, "archive", "AStallJustBeforeAWindowsEdgeIsNotTakenForAWrongClock")
 

@@ -732,6 +732,12 @@ TEST(Losses, AreNotMadeOfOneNewDiskOnASiteThatFirstStartedInAnUpgrade) {
   ASSERT_TRUE(rig.wait_for("caught_up"));
   rig.flow(10s, 60);
   EXPECT_TRUE(rig.read_all().completeness.complete());
+  rig.stores[4]->kill();
+  rig.stores[4]->disk().replace_whole("origin", Bytes(100));
+  rig.stores[4]->start();
+  ASSERT_TRUE(rig.wait_for("caught_up"));
+  rig.flow(10s, 60);
+  EXPECT_TRUE(rig.read_all().completeness.complete()) << "with a damaged record of its origin";
 }
 
 // Their bundles are from before the upgrade, of which the estimators bring word.

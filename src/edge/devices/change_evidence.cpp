@@ -70,11 +70,6 @@ PmuIds pmus_changed_twice(const c37118::Configuration& old, const c37118::Config
   return ids;
 }
 
-bool is_next_in_count(const c37118::Configuration& old, const c37118::Configuration& next) {
-  return old.pmus.size() == 1 && next.pmus.size() == 1 && old.pmus[0].id == next.pmus[0].id &&
-         next.pmus[0].change_count == old.pmus[0].change_count + 1;
-}
-
 PmuIds pmus_that_differ(const c37118::Configuration& old, const c37118::Configuration& next) {
   PmuIds ids;
   for (std::size_t index = 0; index < next.pmus.size(); ++index) {

@@ -13,8 +13,6 @@ using PmuIds = std::set<std::uint16_t>;
 
 // By their change counts, so a configuration has come and gone unseen. The two may differ in any way.
 PmuIds pmus_changed_twice(const c37118::Configuration& old, const c37118::Configuration& next);
-// Whether both are of one lone PMU, whose change count leaves no room for a configuration between them.
-bool is_next_in_count(const c37118::Configuration& old, const c37118::Configuration& next);
 // As `next` names them. The two have as many PMUs.
 PmuIds pmus_that_differ(const c37118::Configuration& old, const c37118::Configuration& next);
 PmuIds pmus_that_jump(const c37118::Configuration& configuration, const PmuIds& among,

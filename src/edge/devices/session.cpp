@@ -361,9 +361,7 @@ std::size_t Session::first_held_under(const c37118::Configuration& configuration
   // marks them all, and somewhere in a PDC's stream the grid often jumps, so that takes more.
   const bool both_fit = bytes == data_frame_bytes_;
   const bool any_jump_counts =
-      both_fit ||
-      (configuration.pmus.size() == 1 &&
-       !(configuration_ && is_next_in_count(*configuration_, configuration))) ||
+      both_fit || configuration.pmus.size() == 1 ||
       (configuration_ && !pmus_changed_twice(*configuration_, configuration).empty());
   const std::vector<std::size_t> offsets = block_offsets_of(configuration);
   StepDetector steps(configuration);

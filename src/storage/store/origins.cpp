@@ -94,7 +94,10 @@ void Origins::load() {
           allow_for_a_slow_copy(*kept, disk.list());
           return *kept;
         }
-        fresh.is_new = std::ranges::none_of(disk.list(), is_of_the_archive);
+        const std::vector<std::string> names = disk.list();
+        fresh.is_new = std::ranges::none_of(names, is_of_the_archive);
+        // With its record damaged, it mustn't pass for a disk of an earlier release, which has none.
+        if (std::ranges::count(names, file_name) > 0) fresh.began_with = {fresh.disk};
         return fresh;
       },
       [this](Instant now, Result<Origin>& result) {

@@ -122,7 +122,9 @@ void require_no_stations_undone(const site::Site& site, const grid::Model& model
   Digest staged_against = latest.hash;
   bool is_edited_since = false;
   std::set<std::string> removed_since;
+  std::map<Slot, Digest> whole_since;
   const auto count_from = [&](const Digest& hash) {
+    whole_since.clear();
     staged_against = hash;
     is_edited_since = false;
     removed_since.clear();
@@ -136,10 +138,14 @@ void require_no_stations_undone(const site::Site& site, const grid::Model& model
           stage != nullptr && stage->hash == model.hash) {
         count_from(latest.hash);
       } else if (const auto* activation = std::get_if<site::ActivateModel>(&action)) {
-        is_edited_since = is_edited_since || stages;
+        // What whole models changed before the first edit is no edit.
+        if (stages && !std::exchange(is_edited_since, true)) {
+          const auto later = whole_since.upper_bound(activation->from_slot);
+          if (later != whole_since.begin()) staged_against = std::prev(later)->second;
+        }
+        if (!stages) whole_since[activation->from_slot] = activation->hash;
         if (activation->from_slot >= latest.from_slot && activation->from_slot <= from_slot)
           latest = *activation;
-        if (!is_edited_since) staged_against = latest.hash;  // What a whole model changes is no edit.
         if (activation->hash == model.hash && activation->from_slot <= soon(site)) count_from(model.hash);
       } else if (const auto* revocation = std::get_if<site::RevokeCertificate>(&action);
                  revocation != nullptr && stages) {
