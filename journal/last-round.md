@@ -51,6 +51,8 @@ Of the admitted ones, these are fixed. A star means that a part is in a later ta
 | | A split along lines with no meter | Named once the ends are 60° apart | [angle-spins-across-unmetered-lines](bugs/angle-spins-across-unmetered-lines.md) |
 | | A loss can go untold | Left where segments vanish under a backup, during an upgrade, and in two narrow races | [slow-backup-hid-a-loss](bugs/slow-backup-hid-a-loss.md), [disks-lost-around-an-upgrade](bugs/disks-lost-around-an-upgrade.md), [third-fault-written-off](bugs/third-fault-written-off.md), [backup-outlived-two-losses](bugs/backup-outlived-two-losses.md) |
 | | Misread frames can go unmarked | Left for some pairs of changes, and a frame or two at a window's edge | [two-changes-between-configurations](bugs/two-changes-between-configurations.md), [hold-hid-an-earlier-change](bugs/hold-hid-an-earlier-change.md), [slow-clock-at-a-windows-edge](bugs/slow-clock-at-a-windows-edge.md) |
+| | Good frames are marked around a device's restart, a change of size, or a window's edge | Fixes for misread frames caused these. One cure let a wrong value through, and was undone. | [two-changes-between-configurations](bugs/two-changes-between-configurations.md) |
+| | A subscriber's own clock is wrong | Left while it reaches only one gateway | [a-subscriber-began-on-its-own-wrong-clock](bugs/a-subscriber-began-on-its-own-wrong-clock.md) |
 | | Reads doubt more than is lost | A few cases are left, which err on the safe side | [outage-spoilt-backups](bugs/outage-spoilt-backups.md), [unsaved-frame-made-a-loss](bugs/unsaved-frame-made-a-loss.md), [two-machines-counted-as-three-disks](bugs/two-machines-counted-as-three-disks.md), [restart-before-the-estimators-tell](bugs/restart-before-the-estimators-tell.md) |
 | 19 to 21, 70, 71, 73 | Storms and slow bends leave buses wrong, or estimates unusable | A bend's fringe is better. The one rule that was tried on the storm didn't cure it. | [bend-just-begun](bugs/bend-just-begun.md), [quarrel-beside-a-lone-view](bugs/quarrel-beside-a-lone-view.md) |
 | 23, 25, 72 | Moved taps and islandings go unnamed, or get honest data excluded | After tap moves, 4 unusable of 360 where it was 28 | [moved-tap-blames-others](bugs/moved-tap-blames-others.md) |
