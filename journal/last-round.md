@@ -16,7 +16,7 @@ Nearly every file in bugs/ is of a fix. Many say what they leave, and the later 
 | Devices | [devices-fail-over-in-cells](bugs/devices-fail-over-in-cells.md), [silent-name-server](bugs/silent-name-server.md), [clock-judged-on-arrival](bugs/clock-judged-on-arrival.md), [frames-awaiting-a-configuration](bugs/frames-awaiting-a-configuration.md), [held-frames-lost-at-release](bugs/held-frames-lost-at-release.md), [reader-gives-up](bugs/reader-gives-up.md), [copies-bits-and-what-is-passed-on](bugs/copies-bits-and-what-is-passed-on.md), [two-changes-between-configurations](bugs/two-changes-between-configurations.md), [restart-dropped-a-backlog](bugs/restart-dropped-a-backlog.md), [lists-of-concentrators-shared-zones-and-machines](bugs/lists-of-concentrators-shared-zones-and-machines.md) |
 | Feeds | [five-empty-disks](bugs/five-empty-disks.md), [clock-settled-replica-vouches](bugs/clock-settled-replica-vouches.md), [slewed-clocks-followed](bugs/slewed-clocks-followed.md), [missed-corrections-untold](bugs/missed-corrections-untold.md), [clients-skip-what-is-there](bugs/clients-skip-what-is-there.md), [recut-loses-or-repeats-records](bugs/recut-loses-or-repeats-records.md), [thin-replicas-keep-their-turns](bugs/thin-replicas-keep-their-turns.md), [a-subscriber-began-on-its-own-wrong-clock](bugs/a-subscriber-began-on-its-own-wrong-clock.md) |
 | Crashes and access | [refusal-aborts-gateway](bugs/refusal-aborts-gateway.md), [second-want-kills-gateway](bugs/second-want-kills-gateway.md), [relay-use-after-free](bugs/relay-use-after-free.md), [removed-user-goes-on](bugs/removed-user-goes-on.md), [one-caller-holds-up-the-rest](bugs/one-caller-holds-up-the-rest.md), [rotation-skipped-staged-stations](bugs/rotation-skipped-staged-stations.md), [a-renewal-undid-a-removal](bugs/a-renewal-undid-a-removal.md) |
-| Tools | [secret-apart-from-its-change](bugs/secret-apart-from-its-change.md), [restored-folder-hands-out-ended-keys](bugs/restored-folder-hands-out-ended-keys.md), [restart-at-a-bad-time](bugs/restart-at-a-bad-time.md), [files-misread](bugs/files-misread.md), [console-says-what-is-not-so](bugs/console-says-what-is-not-so.md) |
+| Tools | [secret-apart-from-its-change](bugs/secret-apart-from-its-change.md), [restored-folder-hands-out-ended-keys](bugs/restored-folder-hands-out-ended-keys.md), [restart-at-a-bad-time](bugs/restart-at-a-bad-time.md), [files-misread](bugs/files-misread.md), [commission-applied-a-remedy-twice](bugs/commission-applied-a-remedy-twice.md), [old-id-acknowledged-a-spread](bugs/old-id-acknowledged-a-spread.md), [console-says-what-is-not-so](bugs/console-says-what-is-not-so.md) |
 
 Of the admitted ones, these are fixed. A star means that a part is in a later table.
 
@@ -87,7 +87,7 @@ K18 and K50 to K52, on what colluding stations can do, are in [security](../docs
 |---|---|---|
 | 46, 53, 54 | Stand-ins' parts are compared again; forgeries fill the stores, or keep a MAC frame out | Fixes were weighed and not built: [restart-of-all-compares-again](bugs/restart-of-all-compares-again.md), [forgeries-fill-the-stores](bugs/forgeries-fill-the-stores.md), [what-c37118-cannot-tell](bugs/what-c37118-cannot-tell.md) |
 | 22, 37, 48, 79 | A reversed current that nothing checks is believed; scattered forgers are called sensors; changes stay in memory; HTTP can't resume, and protocol 1 has no corrections over cells | No time |
-| | The last testers' finds: `commission` applies a remedy twice; an old id acknowledges a spread incident; two lost machines beside a store that hasn't started | No time |
+| | Two lost machines beside a store that hasn't started | No time |
 | | The README's other rows, which earlier fixes left | No time |
 | 40, 43, 47, 64 to 69, 74, 75, 78 | Skips and unusable estimates at full size, or short of cores | They take separate machines or speed work, and the round had neither |
 | 61, 81 | What has never been tried | The README lists it |

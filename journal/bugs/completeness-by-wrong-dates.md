@@ -24,6 +24,11 @@ With such a date, the time from `init` until any station first sends isn't count
 
 **Fix.** It ends at the time of the gateway's own subscription, which goes by the gateways' clocks.
 
-**What is left.** A relay has no such subscription until it is asked for incidents or timeliness, and the command has none: `test_frames_are_due_at_a_relay_whose_clock_is_behind`.
+A relay has no such subscription until it is asked for incidents or timeliness, and the command has none. They take the median of the stores' cluster clocks, since a read needs the stores anyway.
+With its clock 10 minutes ahead, the command had counted 6,020 frames of the future as missing.
 
-**Test.** `test_frames_are_due_at_a_gateway_whose_clock_is_behind`, seen to fail without the fix.
+**Considered.** Ending the span at the last frame of any station: for one silent station that reads every other's frames.
+
+**Tests.** `test_frames_are_due_at_a_gateway_whose_clock_is_behind`, `test_frames_are_due_at_a_relay_whose_clock_is_behind` and `test_completeness_goes_by_the_stores_time_on_a_machine_with_a_wrong_clock`. Each fails without its fix.
+
+**Cost.** One more question to each store, which waits 2 s for one that is frozen.

@@ -192,6 +192,17 @@ def test_frames_are_due_at_a_gateway_whose_clock_is_behind(lab):
              == site.rate, "a second's frames to be due")
 
 
+@pytest.mark.parametrize("ahead_s", [-600, 600])
+def test_completeness_goes_by_the_stores_time_on_a_machine_with_a_wrong_clock(lab, monkeypatch, ahead_s):
+    site = lab.wired().begin()
+    site.give_clocks("user")(ahead_s)
+    start, end = let_pass(1)
+    for name, value in site.environments["user"].items():
+        monkeypatch.setenv(name, value)
+    row = rows_of(site.query("completeness", start, end + 3600))[0]
+    assert site.rate <= int(row["due"]) <= (time.time() + 1 - start) * site.rate
+
+
 def test_backfill_from_before_the_site_existed_is_due(lab):
     site = lab.wired(apart=[1])
     start_archive(site)

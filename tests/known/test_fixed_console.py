@@ -209,3 +209,27 @@ def test_an_incident_outlasts_a_time_with_no_estimates(lab):
     resumed = time.time()
     wait_for(lambda: any(time_of({"time": one["last_seen"]}) > resumed for one in ones()), "it to go on")
     promise(soon(lambda: any("acknowledged" in one for one in ones()), 40), "it is new, and unacknowledged")
+
+
+def test_an_acknowledgement_from_before_an_incident_spread_does_not_cover_it(lab):
+    site = lab.wired(chain(8), apart=range(1, 5)).begin()
+    api = Api(site, token=operator_token(site))
+
+    def links(count):
+        return [one for one in going_on(api) if one["kind"] == "link" and len(one["stations"]) == count]
+
+    site.meters[1].silent = True
+    incident = wait_for(lambda: links(1), "an incident")[0]["id"]
+    time.sleep(3)
+    for station in 2, 3, 4:
+        site.meters[station].silent = True
+    wait_for(lambda: links(4), "it to spread")
+    time.sleep(3)
+    api.change(action="acknowledge", incident=incident)
+    promise(not soon(lambda: "acknowledged" in links(4)[0], 2), "it covers stations that nobody has seen")
+
+    def is_acknowledged_as_it_is():
+        api.change(action="acknowledge", incident=links(4)[0]["id"])
+        return soon(lambda: "acknowledged" in links(4)[0], 5)
+
+    wait_for(is_acknowledged_as_it_is, "its present id to acknowledge it")

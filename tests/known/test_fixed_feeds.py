@@ -8,7 +8,7 @@ from itertools import islice
 
 import meridian as client
 import pytest
-from circuit import chain
+from circuit import chain, iso
 from harness import wait_for
 from http_client import Api
 from lab import USUAL_TIMES, edit_rows, estimates, firsts, is_whole, let_pass, time_of
@@ -292,3 +292,12 @@ def test_an_unknown_bus_is_refused_though_the_client_started_first(lab):
     site.begin()
     wait_for(watch.process.poll, "it to be refused")
     assert not estimates(watch.records())
+
+
+def test_frames_are_due_at_a_relay_whose_clock_is_behind(lab):
+    site = site_with_a_relay(lab)
+    site.give_clocks("gateway-3")(-600)
+    delivers(site.begin(), "gateway-3")
+    start, end = let_pass(1)
+    row = Api(site, "gateway-3").get("completeness", **{"from": iso(start), "to": iso(end)})["stations"][0]
+    assert row["due"] == site.rate

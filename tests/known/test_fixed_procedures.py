@@ -468,3 +468,28 @@ def test_a_bundle_of_agents_gets_back_a_station_that_one_model_lacked(lab):
     site.change_model("station remove", 2)
     site.run("bundle")
     promise(not (bundle / "credentials" / "station-2.pem").exists(), "it would get the next station 2's keys")
+
+
+def test_commission_confirms_its_own_table_on_an_export_with_corrections(lab):
+    site = lab.wired(chain(6)).begin()
+    folder = lab.folder / "turned"
+    tables = chain(6).write(folder)
+    wrong, first, second = folder / "channels.csv", folder / "first.csv", folder / "second.csv"
+
+    def turn(row):
+        return {"correction_angle": 120 * ((row["station"], row["channel"]) == ("3", "V"))}
+
+    edit_rows(wrong, turn)
+    site.stage("staged", lambda staged: edit_rows(staged / "channels.csv", turn))
+    site.change_model("model activate", "staged")
+
+    def export():
+        done = site.query("export", *let_pass(1))
+        rows = rows_of(done)
+        return len({row["station"] for row in rows}) == 6 and "corrected" in rows[0] and done.stdout
+
+    (folder / "readings.csv").write_text(wait_for(export, "readings under the wrong table"))
+    options = "commission", *tables[:4], "--readings", folder / "readings.csv"
+    assert meridian(*options, "--channels", wrong, "--out", first, check=False).returncode == 3
+    again = meridian(*options, "--channels", first, "--out", second, check=False)
+    assert again.returncode == 0 and read_rows(first) == read_rows(second), again.stdout

@@ -10,9 +10,8 @@ from collections import Counter
 from circuit import chain, iso
 from harness import BINARY, Watch, wait_for
 from http_client import Api
-from lab import USUAL_TIMES, estimates, firsts, following, let_pass, promise, soon, time_of
+from lab import USUAL_TIMES, estimates, firsts, following, promise, soon, time_of
 from link import Link
-from test_fixed_feeds import delivers, site_with_a_relay
 
 WELCOME, SUBSCRIBE, BUS_LIST, REFUSAL = 0x80, 0x81, 0x84, 0x87
 
@@ -75,15 +74,6 @@ def test_protocol_1_has_corrections_over_several_cells(lab):
         link.send(SUBSCRIBE, struct.pack("<?III??q", True, 0, 0, 1, False, True, 0))
         answer = link.receive(REFUSAL, BUS_LIST)
     promise(answer.startswith(struct.pack("<I", 40)) and len(answer) == 4 + 4 * 40, answer[4:].decode())
-
-
-def test_frames_are_due_at_a_relay_whose_clock_is_behind(lab):
-    site = site_with_a_relay(lab)
-    site.give_clocks("gateway-3")(-600)
-    delivers(site.begin(), "gateway-3")
-    start, end = let_pass(1)
-    row = Api(site, "gateway-3").get("completeness", **{"from": iso(start), "to": iso(end)})["stations"][0]
-    promise(row["due"] == site.rate, f"{row['due']} frames are due")
 
 
 def test_a_subscriber_with_a_slow_clock_and_one_gateway_gets_skips_in_an_outage(lab):

@@ -215,6 +215,17 @@ TEST_F(IncidentsTest, AnAcknowledgementLapsesWhenTroubleSpreadsOrReturns) {
   EXPECT_TRUE(list()[1].contains("acknowledged"));
 }
 
+TEST_F(IncidentsTest, AnIdFromBeforeTroubleSpreadAcknowledgesNothing) {
+  play(3s, stations_with(Reason::no_frame, {1}));
+  const Json as_it_was = list()[0];
+  play(3s, stations_with(Reason::no_frame, {1, 2}));
+  ASSERT_EQ(list().size(), 1U);
+  acknowledge(as_it_was);
+  EXPECT_FALSE(list()[0].contains("acknowledged"));
+  acknowledge(list()[0]);
+  EXPECT_TRUE(list()[0].contains("acknowledged"));
+}
+
 TEST_F(IncidentsTest, AnAcknowledgementIsOfOneIncidentThoughAStationHasBeenInTwo) {
   for (const int chosen : {0, 1}) {
     play(20s);

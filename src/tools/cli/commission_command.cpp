@@ -14,7 +14,7 @@ struct Options : ReadingsOptions {
 std::vector<estimation::Readings> choose_timestamps(const grid::ModelPtr& model, const Options& options) {
   std::vector<estimation::Readings> chosen;
   estimation::with_readings_file(model, options.readings, options.units(),
-                                 [&](estimation::ReadingsFile& file) {
+                                 estimation::Corrections::of_the_model, [&](estimation::ReadingsFile& file) {
                                    chosen.clear();
                                    while (std::optional<estimation::Readings> readings = file.next())
                                      estimation::keep_telling_timestamps(chosen, std::move(*readings));

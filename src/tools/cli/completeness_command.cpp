@@ -1,5 +1,6 @@
 #include "archive/reader/station_report.hpp"
 #include "cli/archive_options.hpp"
+#include "operations/cluster_watch.hpp"
 #include "tables/csv_writer.hpp"
 
 namespace meridian::cli {
@@ -13,7 +14,9 @@ Command::Run define(CLI::App& app) {
 
   return [options] {
     archive::Query query = options->query();
-    query = archive::due_by(std::move(query), options->reader().site()->slot_at(wall_clock()));
+    const site::Site& site = *options->reader().site();
+    const Instant now = operations::archive_time(site, site::user_credential(site));
+    query = archive::due_by(std::move(query), site.slot_at(now));
     const archive::StationReport result = archive::report_stations(options->reader(), query);
     tables::CsvWriter table(
         tables::CsvWriter::standard_output(),

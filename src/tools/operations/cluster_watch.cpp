@@ -8,19 +8,36 @@ namespace meridian::operations {
 
 using nlohmann::json;
 
+namespace {
+
+std::optional<Instant> time_told_by(const site::Site& site, const std::vector<site::NodeSpec>& nodes,
+                                    const net::TlsPtr& tls) {
+  const Duration asked_at = net::steady_clock();
+  std::vector<Instant> times;
+  for (const json& answer : node::query_status(site, nodes, tls)) {
+    if (const auto time = parse_time(answer.value("cluster_clock", ""))) times.push_back(*time);
+  }
+  if (times.empty()) return std::nullopt;
+  std::ranges::sort(times);
+  return times[times.size() / 2] + (net::steady_clock() - asked_at);
+}
+
+}  // namespace
+
 json ask(const changes::Desk& desk, const site::NodeSpec& node) {
   return node::query_status(*desk.site(), {node}, desk.tls()).front();
 }
 
 Instant cluster_time(const changes::Desk& desk) {
-  const Duration asked_at = net::steady_clock();
-  std::vector<Instant> times;
-  for (const json& answer : node::query_status(*desk.site(), desk.site()->nodes, desk.tls())) {
-    if (const auto time = parse_time(answer.value("cluster_clock", ""))) times.push_back(*time);
-  }
-  if (times.empty()) throw Error("nothing was changed: no node tells the cluster's time");
-  std::ranges::sort(times);
-  return times[times.size() / 2] + (net::steady_clock() - asked_at);
+  const auto time = time_told_by(*desk.site(), desk.site()->nodes, desk.tls());
+  if (!time) throw Error("nothing was changed: no node tells the cluster's time");
+  return *time;
+}
+
+Instant archive_time(const site::Site& site, const Credential& credential) {
+  std::vector<site::NodeSpec> stores = site.nodes;
+  std::erase_if(stores, [](const site::NodeSpec& node) { return node.role != Role::store; });
+  return time_told_by(site, stores, std::make_shared<net::Tls>(credential)).value_or(wall_clock());
 }
 
 void wait_until_no(const std::function<site::Fault()>& objection, Duration patience) {

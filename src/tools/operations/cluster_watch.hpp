@@ -17,6 +17,8 @@ nlohmann::json ask(const changes::Desk& desk, const site::NodeSpec& node);
 // For what can't be undone, as this machine's clock may be minutes off. It errs late, by as long as an answer
 // takes. Throws Error if no node answers.
 Instant cluster_time(const changes::Desk& desk);
+// The same for a read, from the stores alone. It is this machine's time if none of them tells.
+Instant archive_time(const site::Site& site, const Credential& credential);
 
 // Calls `objection` until it gives none. Throws Error with the last one if `patience` runs out.
 void wait_until_no(const std::function<site::Fault()>& objection, Duration patience);

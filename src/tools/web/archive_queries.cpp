@@ -2,6 +2,7 @@
 #include "archive/reader/station_report.hpp"
 #include "archive/reader/trend.hpp"
 #include "gateway/retelling.hpp"
+#include "operations/cluster_watch.hpp"
 #include "web/queries.hpp"
 #include "web/rendering.hpp"
 
@@ -109,7 +110,9 @@ void get_trend(const Request& request, Answer& answer) {
 
 void get_completeness(const Request& request, Answer& answer) {
   request.allow_only({"from", "to", "stations"});
-  const archive::Query query = archive::due_by(query_of(request), request.site->slot_at(request.asked_at));
+  const Instant now =
+      request.asked_at ? *request.asked_at : operations::archive_time(*request.site, answer.credential());
+  const archive::Query query = archive::due_by(query_of(request), request.site->slot_at(now));
   const archive::StationReport report = archive::report_stations(answer.archive(), query);
   Json list = Json::array();
   for (const archive::StationRecord& one : report.stations) {

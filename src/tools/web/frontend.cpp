@@ -183,7 +183,8 @@ class Frontend final : public node::Frontend {
     const std::optional<Identity> user = authenticate(*exchange, *site_);
     if (!user) throw HttpError(401, "this needs a user's certificate or token");
     exchange->admit();
-    Request request{site_, *user, exchange->query, exchange->body, monitor_ ? monitor_->now() : wall_clock()};
+    Request request{site_, *user, exchange->query, exchange->body};
+    if (monitor_) request.asked_at = monitor_->now();
     const std::string call = exchange->method + " " + exchange->path;
     if (call == "GET /api/v1/session") return respond(*exchange, describe_session(*user));
     if (call == "GET /api/v1/live") return open_stream(exchange, request);

@@ -23,7 +23,8 @@ struct Request {
   Identity user;
   net::HttpFields query;
   std::string body;
-  Instant asked_at;  // By the gateways' clocks, as this machine's may be wrong.
+  // By the gateways' clocks, as this machine's may be wrong. A relay may not have asked them.
+  std::optional<Instant> asked_at;
 
   void allow_only(std::initializer_list<std::string_view> names) const;
   [[nodiscard]] bool has(const std::string& name) const { return query.contains(name); }

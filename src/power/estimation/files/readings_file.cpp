@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "grid/base_values.hpp"
+#include "grid/file_precision.hpp"
 #include "tables/text.hpp"
 
 namespace meridian::estimation {
@@ -26,7 +27,8 @@ const std::vector<std::string_view> ReadingsFile::required_columns{"time", "stat
 
 tables::CsvReader ReadingsFile::open(const std::filesystem::path& path) { return {path, required_columns}; }
 
-ReadingsFile::ReadingsFile(grid::ModelPtr model, tables::CsvReader table, Units units, Order order)
+ReadingsFile::ReadingsFile(grid::ModelPtr model, tables::CsvReader table, Units units, Order order,
+                           Corrections corrections)
     : model_(std::move(model)),
       table_(std::move(table)),
       time_(table_.column("time")),
@@ -36,7 +38,10 @@ ReadingsFile::ReadingsFile(grid::ModelPtr model, tables::CsvReader table, Units 
       angle_(table_.column("angle")),
       quality_(table_.column("quality")),
       corrected_(table_.column("corrected")),
+      ratio_(table_.column("correction_ratio")),
+      turn_(table_.column("correction_angle")),
       units_(units),
+      corrections_(corrections),
       followed_by_(model_->channels.size() + model_->breakers.size()) {
   if (!magnitude_) {
     magnitude_ = table_.column("rms");
@@ -94,6 +99,15 @@ grid::ChannelIndex ReadingsFile::find_channel() {
   return last_channel_ = index;
 }
 
+Complex ReadingsFile::correction_to_apply(grid::ChannelIndex channel) {
+  const Complex wanted = model_->channels[channel].correction;
+  if (!table_.has(corrected_) || !table_.yes_no(corrected_)) return wanted;
+  if (corrections_ == Corrections::of_the_row || !table_.has(ratio_)) return 1;
+  const grid::PolarDegrees applied{table_.number(ratio_), table_.number_or(turn_, 0)};
+  if (applied.magnitude == 0) table_.fail_cell(ratio_, "a factor other than 0");
+  return wanted / applied.value();
+}
+
 std::optional<ReadingRow> ReadingsFile::parse_row() {
   if (!table_.next()) return std::nullopt;
   const Instant time = table_.time(time_);
@@ -108,9 +122,8 @@ std::optional<ReadingRow> ReadingsFile::parse_row() {
     return ReadingRow{time, channel, marked, magnitude};
   }
   const double angle = to_radians(measured_number(table_, angle_, false));
-  const bool corrected = table_.has(corrected_) && table_.yes_no(corrected_);
   const Complex value = magnitude * Complex{std::cos(angle), std::sin(angle)};
-  return ReadingRow{time, channel, marked, corrected ? value : value * model_->channels[channel].correction};
+  return ReadingRow{time, channel, marked, value * correction_to_apply(channel)};
 }
 
 void ReadingsFile::convert_units(Readings& readings) {
@@ -189,9 +202,9 @@ std::optional<Readings> ReadingsFile::next() {
 }
 
 void with_readings_file(const grid::ModelPtr& model, const std::filesystem::path& path, Units units,
-                        const std::function<void(ReadingsFile&)>& work) {
+                        Corrections corrections, const std::function<void(ReadingsFile&)>& work) {
   const auto attempt = [&](ReadingsFile::Order order) {
-    ReadingsFile file(model, ReadingsFile::open(path), units, order);
+    ReadingsFile file(model, ReadingsFile::open(path), units, order, corrections);
     work(file);
   };
   try {

@@ -16,6 +16,12 @@ enum class Units : std::uint8_t {
   si  // Phase-to-neutral volts, and amperes.
 };
 
+// Whose correction a row gets that says which one it has had.
+enum class Corrections : std::uint8_t {
+  of_the_row,   // The one that was in force at its time.
+  of_the_model  // For judging a table other than the one that the export was made under.
+};
+
 // A row is earlier than the timestamp before it. Reading again with Order::any copes with that.
 class OutOfOrder : public Error {
  public:
@@ -32,7 +38,8 @@ class ReadingsFile {
  public:
   enum class Order : std::uint8_t { by_time, any };
 
-  ReadingsFile(grid::ModelPtr model, tables::CsvReader table, Units units, Order order);
+  ReadingsFile(grid::ModelPtr model, tables::CsvReader table, Units units, Order order,
+               Corrections corrections = Corrections::of_the_row);
   static tables::CsvReader open(const std::filesystem::path& path);
   static const std::vector<std::string_view> required_columns;
 
@@ -43,6 +50,7 @@ class ReadingsFile {
   std::optional<ReadingRow> parse_row();
   std::optional<ReadingRow> next_row() { return sorter_ ? sorter_->next() : parse_row(); }
   grid::ChannelIndex find_channel();
+  Complex correction_to_apply(grid::ChannelIndex channel);
   // In a ReadingRow, the breaker bits are numbered after the channels.
   [[nodiscard]] grid::ChannelIndex first_bit() const {
     return static_cast<grid::ChannelIndex>(model_->channels.size());
@@ -52,8 +60,9 @@ class ReadingsFile {
 
   grid::ModelPtr model_;
   tables::CsvReader table_;
-  tables::Column time_, station_, channel_, magnitude_, angle_, quality_, corrected_;
+  tables::Column time_, station_, channel_, magnitude_, angle_, quality_, corrected_, ratio_, turn_;
   Units units_;
+  Corrections corrections_;
   std::map<std::pair<grid::StationIndex, std::string>, grid::ChannelIndex> by_name_;
   std::vector<grid::ChannelIndex> followed_by_;  // By channel or bit: whose row came next the last time.
   grid::ChannelIndex last_channel_ = 0;
@@ -64,6 +73,6 @@ class ReadingsFile {
 // Calls `work` with the file. If its rows turn out not to be in order of time, calls it afresh with them
 // sorted.
 void with_readings_file(const grid::ModelPtr& model, const std::filesystem::path& path, Units units,
-                        const std::function<void(ReadingsFile&)>& work);
+                        Corrections corrections, const std::function<void(ReadingsFile&)>& work);
 
 }  // namespace meridian::estimation

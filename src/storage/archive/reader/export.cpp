@@ -132,10 +132,11 @@ QueryResult export_readings(ArchiveReader& reader, const Query& query, const Sin
   std::vector<std::string_view> header{"time",  "station", "channel", per_unit ? "magnitude" : "rms",
                                        "angle", "quality"};
   if (!per_unit) header.emplace_back("unit");
-  // So that `meridian estimate` doesn't apply the corrections of channels.csv a second time.
+  // So that `estimate` doesn't apply the corrections of channels.csv a second time, and `commission` can put
+  // another table's in their place.
   const bool says_corrected =
       reader.site()->any_model_between(query.range.from, query.range.until, has_corrections);
-  if (says_corrected) header.emplace_back("corrected");
+  if (says_corrected) header.insert(header.end(), {"corrected", "correction_ratio", "correction_angle"});
   return export_table(reader, query, sink, header, [&](CsvWriter& table, const StationSlot& slot) {
     const Instant time = slot.time();
     for (const CheckedFrame& frame : slot.frames) {
@@ -151,7 +152,10 @@ QueryResult export_readings(ArchiveReader& reader, const Query& query, const Sin
         cells(time, slot.station(), slot.channels[channel].name, size,
               tables::Fixed{to_degrees(std::arg(value)), 7}, quality);
         if (!per_unit) table.cell(query.unit_of(slot.channels[channel]));
-        if (says_corrected) table.cell("yes");
+        if (says_corrected) {
+          const Complex correction = slot.channels[channel].correction;
+          cells("yes", std::abs(correction), to_degrees(std::arg(correction)));
+        }
         table.end_row();
       }
     }
