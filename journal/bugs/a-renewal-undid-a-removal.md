@@ -10,4 +10,4 @@
 
 **Test.** `Keeper.IssuesNoCertificateOverARevocationThatItsAuthorDidntSee`, which fails without the fix. The second look has no test of its own, as its window is a few milliseconds.
 
-**What is left.** Neither change takes the floor, so that a revocation needs no more than a Saved change does. Two that are judged at different nodes in the same instant can both pass. `user list` then shows the holder.
+**What is left.** Neither change takes the floor, so that a revocation needs no more than a Saved change does. Two that are judged at different nodes in the same instant can both pass. `user list` then shows the holder. The gap lasts until the renewal has spread, so a slow disk or link widens it: `test_a_renewal_at_another_node_undoes_no_removal`.

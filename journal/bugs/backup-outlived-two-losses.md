@@ -11,6 +11,6 @@ The same happened with a backup of a replacement disk, after the store had gone 
 
 **Tests.** `Losses.AreNotHiddenByABackupFromBeforeAnEarlierLoss` and `Losses.AreNotHiddenByABackupOfADiskThatGaveWayToItsFormerOne`; both fail without the fix.
 
-**What is left.** The two losses are ordered by their windows, so by the cluster's clock. A second one in the very window of the catch-up counts as the first.
+**What is left.** The two losses are ordered by their windows, so by the cluster's clock. A second one in the very window of the catch-up counts as the first: `test_a_second_loss_in_one_window_is_told`.
 
 **Cost.** None measured.

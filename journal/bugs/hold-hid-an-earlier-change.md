@@ -8,7 +8,7 @@
 
 **Fix.** After a new connection, the earlier frames are spared only if bit 10 was up, or the scale changed by so much that they would show it. After a jump, only if the new configuration undoes it. An agent now asks once more as it stops, as a concentrator does, or a change while it is down would mark its last good frames.
 
-**What is left.** Of two changes between two configurations, one with a sign hides an earlier one with none.
+**What is left.** Of two changes between two configurations, one with a sign hides an earlier one with none: `test_a_change_with_a_sign_hides_no_earlier_one`.
 
 **Tests.** `AHoldForAnotherReasonHidesNoEarlierChange` in `tests/devices/session_test.cpp`, seen to fail without the fix. The test after it holds what must stay unmarked, and so does `test_an_agent_that_was_stopped_puts_no_good_frame_in_conflict`. The tester's four cases passed afterwards.
 

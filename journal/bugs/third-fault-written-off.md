@@ -15,6 +15,6 @@ It is a loss unless some store has the very block, or the very summary of the sh
 **Tests.** `Losses.OfALastCopyWithNothingReadableAreKnown`, `Losses.OfALastCopyWithNoIndexAreNotHiddenByAStandInsPart` and `Losses.AreNotHiddenByBackfillThatOnlyNewDisksHave` fail without the fix.
 `Losses.AreNotMadeOfASegmentWithNothingReadableBesideOneNewDisk` guards against a false loss, and passes without it too.
 
-**What is left.** The note is in memory. It is gone if the damaged store restarts after the new disks have caught up and before its verdict, for which they wait 3 s. Stores know of each other's disks only once the upgrade is finished.
+**What is left.** The note is in memory. It is gone if the damaged store restarts after the new disks have caught up and before its verdict, for which they wait 3 s: `test_a_restart_before_a_verdict_hides_no_damage`. Stores know of each other's disks only once the upgrade is finished.
 
 **Cost.** After three faults a window can be marked though nothing is lost, as when the damaged block was a stand-in's part.

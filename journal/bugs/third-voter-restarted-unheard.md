@@ -10,6 +10,6 @@
 
 **Wrong guesses.** Three scripted forms of the case passed without the fix. The restarted replica must be heard again before the next review, within 250 ms, which takes one that dials the others.
 
-**What is left.** If no gateway that published it can be reached for those 16 s, or the two voters stop too, there is still no mark.
+**What is left.** If no gateway that published it can be reached for those 16 s, or the two voters stop too, there is still no mark: `test_history_tells_of_an_unheard_vote_whose_other_voters_stop` and `test_history_tells_of_an_unheard_vote_whose_gateways_are_cut_off`.
 
 **Test.** `History.OutlivesTheRestartOfAThirdVoterThatOnlyTheGatewaysHeard`.

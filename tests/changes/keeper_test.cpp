@@ -9,6 +9,7 @@
 #include "changes/messages.hpp"
 #include "site/rivals.hpp"
 #include "site/small_site.hpp"
+#include "support/known.hpp"
 #include "world/machines/world.hpp"
 
 namespace meridian::changes {
@@ -494,6 +495,33 @@ TEST(Keeper, IssuesNoCertificateOverARevocationThatItsAuthorDidntSee) {
   EXPECT_EQ(issue("ana", {}), Result::overtaken);
   EXPECT_EQ(issue("bob", {}), Result::saved);
   EXPECT_EQ(issue("ana", {revocation->id}), Result::saved);
+}
+
+// `user remove` looks again once its change is saved, and revokes any new certificate that it then sees.
+TEST(Keeper, DISABLED_ARenewalAtAnotherNodeIsRefusedOrSeenByTheRemoval) {
+  for (Duration lead{0}; lead < 400ms && !HasFailure(); lead += 20ms) {
+    Cluster cluster;
+    cluster["user"].dial(cluster["store-2"].peer());
+    cluster["store-2"].lag = 30ms;
+    cluster["store-2"].disk().sync_time = 200ms;
+    cluster.world.run_for(1s);
+    const auto renewal = cluster.next_change(
+        Role::administrator, site::NoteCertificate{{Role::viewer, "ana", "NEW"}, cluster.world.now() + 1h});
+    const auto removal =
+        cluster.next_change(Role::administrator, site::RevokeCertificate{{Role::viewer, "ana", "OLD"}});
+    cluster.send("user", "store-2", encode(SubmitInFull{renewal->record, "", {}}));
+    cluster.world.run_for(lead);
+    ASSERT_EQ(cluster.submit("store-1", removal), Result::saved);
+    cluster.world.run_for(10ms);
+    const bool is_seen = has(cluster.seen["store-1"].site, renewal);
+    cluster.world.run_for(5s);
+    ASSERT_TRUE(cluster.seen["user"].outcomes.contains(renewal->id));
+    const site::SitePtr after = cluster.seen["store-1"].site;
+    PROMISE();
+    EXPECT_TRUE(is_seen || cluster.seen["user"].outcomes[renewal->id].result != Result::saved ||
+                after->revoked_serials.contains("NEW"))
+        << "the renewal began " << to_seconds(lead) << " s earlier";
+  }
 }
 
 TEST(Keeper, TakesNoWordFromAConcentrator) {

@@ -271,6 +271,27 @@ TEST(Concentrator, BackfillKeepsNoStationOnAThinLinkOutOfTheEstimates) {
   EXPECT_TRUE(region.world.run_until([&] { return region.station(1).sender.unsettled() < 20; }, 30s));
 }
 
+TEST(Concentrator, DISABLED_AStationOnAThinLinkIsInTheEstimatesAsItsBackfillBegins) {
+  Region region(std::vector(4, Signing::none));
+  world::SimulatedHost& uplink = *region.hosts[Role::station][0];
+  region.station(1).datagrams_blocked = true;
+  region.world.run_for(5s);
+  std::size_t live_bytes = 0;
+  region.world.on_send = [&](const world::SimulatedHost& from, node::Peer, ByteView message) {
+    if (&from == &uplink) live_bytes += message.size();
+  };
+  region.world.run_for(1s);
+  uplink.bytes_per_second = 3.0 * static_cast<double>(live_bytes);
+  ASSERT_EQ(region.count_late(1, region.run(2s)), 0U);
+  for (const int index : {0, 1, 2}) region.world.cut(uplink, region.concentrator(index));
+  region.world.run_for(40s);
+  region.world.mend_all();
+  const std::size_t backlog = region.station(1).sender.unsettled();
+  ASSERT_TRUE(region.world.run_until([&] { return region.station(1).sender.unsettled() < backlog; }, 10s));
+  PROMISE();
+  EXPECT_LT(region.count_late(1, region.run(5s)), 15U);
+}
+
 TEST(Concentrator, AFloodCostsOnlyItsStation) {
   Region region({Signing::none, Signing::none}, 1);
   TestStation& flooder = region.station(1);

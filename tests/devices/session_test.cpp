@@ -577,6 +577,21 @@ TEST_F(SessionTest, AHoldForAnotherReasonHidesNoEarlierChange) {
   }
 }
 
+TEST_F(SessionTest, DISABLED_AChangeWithASignHidesNoEarlierOneWithNone) {
+  start(true);
+  receive_configuration();
+  stream.pmus[0].phasors[0].scale *= 1.01;
+  receive_data(5);
+  ASSERT_EQ(std::ranges::count(std::exchange(volts, {}), 1307), 5);
+  stream.pmus[0].phasors[0].scale *= 2;
+  stream.pmus[0].change_count += 2;
+  receive_data(1, configuration_changing);
+  receive_configuration();
+  ASSERT_EQ(std::ranges::count(volts, 1320), 1);
+  PROMISE();
+  EXPECT_EQ(volts.size() - 1 + guesses + retractions.size(), 5U) << "a second copy or a mark for each";
+}
+
 TEST_F(SessionTest, AChangeThatIsAnnouncedOrShowsInTheDataPutsNoEarlierFrameInDoubt) {
   for (const std::string_view sign : {"announced hang-up", "large hang-up", "jump"}) {
     SCOPED_TRACE(sign);

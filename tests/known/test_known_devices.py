@@ -7,6 +7,7 @@ from harness import wait_for
 from lab import USUAL_TIMES, bus_of, edit_rows, estimates, firsts, following, lacks_a_station, let_pass
 from lab import next_second, promise, rows_of
 from test_fixed_devices import promise_archived
+from test_fixed_readers import edit_station
 from test_fixed_timed_faults import promise_no_filler_at_new_keys
 
 
@@ -62,6 +63,20 @@ def test_stations_with_one_path_miss_no_estimate_at_a_plain_readers_new_certific
     time.sleep(1)
     lacking = sum(map(lacks_a_station, estimates(firsts(site.feed.records()), start)))
     promise(not lacking, f"{lacking} estimates lack stations")
+
+
+def test_a_station_with_one_concentrator_misses_no_estimate_at_its_new_certificate(lab):
+    site = lab.wired(by_agent=[1], rate=60, **USUAL_TIMES)
+    edit_station(1, lambda row: {"paths": 1, "concentrators": "concentrator-1"})(site.folder)
+    site.begin()
+    lab.delay_calls("connect", 0.3, [site.agents[1]], "-o/dev/null")
+    wait_for(lambda: not any(map(lacks_a_station, estimates(following(site.feed, 2)))), "a calm", 15)
+    start = time.time()
+    site.run("credential renew", "station-1")
+    site.run("credential retire", "station-1")
+    time.sleep(1)
+    lacking = sum(map(lacks_a_station, estimates(firsts(site.feed.records()), start)))
+    promise(not lacking, f"{lacking} estimates lack it")
 
 
 def test_a_fresh_reader_takes_no_pdcs_last_pmu_for_the_station_with_its_stream_id(lab):

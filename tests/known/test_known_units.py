@@ -88,6 +88,58 @@ def test_a_power_cut_just_after_a_disk_has_caught_up_is_no_loss(lab):
     unit(lab, "store", "AreNotSeenAfterAPowerCutJustAsAnEstimatorTellsOfAnOldDisk")
 
 
+def test_history_tells_of_an_unheard_vote_whose_other_voters_stop(lab):
+    unit(lab, "replica", "OutlivesAnUnheardThirdVoterThoughTheOtherTwoStop")
+
+
+def test_history_tells_of_an_unheard_vote_whose_gateways_are_cut_off(lab):
+    unit(lab, "replica", "OutlivesAnUnheardThirdVoterThoughTheGatewaysAreCutOff")
+
+
+def test_lost_disks_are_told_while_the_estimators_are_away(lab):
+    unit(lab, "store", "OfAllFiveDisksAreKnownWhileTheEstimatorsAreAway")
+
+
+def test_recent_backups_hide_no_loss_after_a_power_cut(lab):
+    unit(lab, "store", "SinceRecentBackupsAreKnownAfterAPowerCutEverywhere")
+
+
+def test_a_restart_before_a_verdict_hides_no_damage(lab):
+    unit(lab, "store", "OfALastCopyAreKnownThoughItsStoreRestartsBeforeItsVerdict")
+
+
+def test_a_second_loss_in_one_window_is_told(lab):
+    unit(lab, "store", "OfBackfillBetweenTwoLossesInOneWindowAreKnown")
+
+
+def test_a_kept_span_does_not_read_as_deleted_for_its_files_times(lab):
+    unit(lab, "store", "AnEarlierReleasesMarkIsClearedThoughFilesHaveLostTheirTimes")
+
+
+def test_a_change_with_a_sign_hides_no_earlier_one(lab):
+    unit(lab, "devices", "AChangeWithASignHidesNoEarlierOneWithNone")
+
+
+def test_a_renewal_at_another_node_undoes_no_removal(lab):
+    unit(lab, "changes", "ARenewalAtAnotherNodeIsRefusedOrSeenByTheRemoval")
+
+
+def test_a_store_on_a_full_disk_catches_up(lab):
+    unit(lab, "store", "WhoseDiskOtherFilesHaveFilledCatchesUpAfterARestart")
+
+
+def test_a_new_disk_catches_up_from_full_ones(lab):
+    unit(lab, "store", "ANewDiskCatchesUpFromFullOnes")
+
+
+def test_a_bad_inode_stops_no_retention(lab):
+    unit(lab, "store", "DeletesOldWindowsThoughItsListOfThemIsUnusable")
+
+
+def test_a_station_on_a_thin_link_is_in_the_estimates_as_its_backfill_begins(lab):
+    unit(lab, "concentrator", "AStationOnAThinLinkIsInTheEstimatesAsItsBackfillBegins")
+
+
 def test_starved_stores_catch_up_after_a_power_cut(lab):
     unit(lab, "store", "EndsThoughEveryStoreIsStarved")
 

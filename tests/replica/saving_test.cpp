@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/log.hpp"
+#include "support/known.hpp"
 #include "world/cluster/cluster.hpp"
 
 namespace meridian::world {
@@ -59,6 +60,32 @@ class History : public ::testing::Test {
     run_for(100ms);
     world.on_send = usual;
     return cluster_->present();
+  }
+
+  // Two replicas sit out, and a third loses power just after a vote that only the gateways have heard.
+  Slot lose_a_third_voter_unheard(std::uint64_t seed) {
+    World& world = cluster_->world;
+    const std::vector<SimulatedHost*> replicas = cluster_->with(Role::estimator);
+    for (SimulatedHost* sitting_out : {replicas[1], replicas[2]}) {
+      sitting_out->kill();
+      sitting_out->start();
+    }
+    run_for(500ms + seed * 30ms);         // Replicas look at their undecided votes four times a second.
+    SimulatedHost& third = *replicas[0];  // It dials the others, and so is back soonest.
+    bool has_voted = false;
+    const auto usual = world.on_send;
+    world.on_send = [&](const SimulatedHost& from, node::Peer to, ByteView message) {
+      usual(from, to, message);
+      if (&from != &third || to.role != Role::estimator || kind_of(message) != agreement::Vote::kind) return;
+      has_voted = true;
+      for (SimulatedHost* replica : replicas) world.cut(from, *replica);
+    };
+    EXPECT_TRUE(world.run_until([&] { return has_voted; }, 1s));
+    run_for(10ms);
+    world.on_send = usual;
+    third.cut_power();
+    world.mend_all();
+    return cluster_->present() + 1;
   }
 
   Read read(Slot from, Slot until) {
@@ -133,29 +160,38 @@ TEST_F(History, OutlivesAKillOfEveryEstimatorAtTheMomentOfRelease) {
 TEST_F(History, OutlivesTheRestartOfAThirdVoterThatOnlyTheGatewaysHeard) {
   for (std::uint64_t seed = 1; seed <= 4; ++seed) {
     start(seed);
-    World& world = cluster_->world;
-    const std::vector<SimulatedHost*> replicas = cluster_->with(Role::estimator);
-    for (SimulatedHost* sitting_out : {replicas[1], replicas[2]}) {
-      sitting_out->kill();
-      sitting_out->start();
-    }
-    run_for(500ms + seed * 30ms);         // Replicas look at their undecided votes four times a second.
-    SimulatedHost& third = *replicas[0];  // It dials the others, and so is back soonest.
-    bool has_voted = false;
-    const auto usual = world.on_send;
-    world.on_send = [&](const SimulatedHost& from, node::Peer to, ByteView message) {
-      usual(from, to, message);
-      if (&from != &third || to.role != Role::estimator || kind_of(message) != agreement::Vote::kind) return;
-      has_voted = true;
-      for (SimulatedHost* replica : replicas) world.cut(from, *replica);
-    };
-    ASSERT_TRUE(world.run_until([&] { return has_voted; }, 1s));
-    run_for(10ms);
-    world.on_send = usual;
-    third.cut_power();
-    const Slot until = cluster_->present() + 1;
-    world.mend_all();
+    const Slot until = lose_a_third_voter_unheard(seed);
     recover();
+    expect_each_loss_told(until);
+  }
+}
+
+TEST_F(History, DISABLED_OutlivesAnUnheardThirdVoterThoughTheOtherTwoStop) {
+  for (std::uint64_t seed = 1; seed <= 4 && !HasFailure(); ++seed) {
+    start(seed);
+    const Slot until = lose_a_third_voter_unheard(seed);
+    const std::vector<SimulatedHost*> replicas = cluster_->with(Role::estimator);
+    replicas[0]->start();
+    run_for(500ms);
+    for (SimulatedHost* voter : {replicas[3], replicas[4]}) voter->cut_power();
+    recover(20s);
+    PROMISE();
+    expect_each_loss_told(until);
+  }
+}
+
+TEST_F(History, DISABLED_OutlivesAnUnheardThirdVoterThoughTheGatewaysAreCutOff) {
+  for (std::uint64_t seed = 1; seed <= 4 && !HasFailure(); ++seed) {
+    start(seed);
+    const Slot until = lose_a_third_voter_unheard(seed);
+    cluster_->with(Role::estimator)[0]->start();
+    for (SimulatedHost* replica : cluster_->with(Role::estimator)) {
+      for (SimulatedHost* gateway : cluster_->with(Role::gateway)) cluster_->world.cut(*replica, *gateway);
+    }
+    run_for(20s);
+    cluster_->world.mend_all();
+    recover(10s);
+    PROMISE();
     expect_each_loss_told(until);
   }
 }

@@ -2,6 +2,7 @@
 
 #include "store/record_file.hpp"
 #include "store/rig.hpp"
+#include "support/known.hpp"
 
 namespace meridian::testing {
 namespace {
@@ -94,6 +95,18 @@ TEST_F(Expired, AnEarlierReleasesMarkIsClearedWhereThreeNeverDeleted) {
   upgrade_with_lists_of_an_earlier_release();
   rig.expect_exactly_the_saved();
   EXPECT_EQ(rig.count_with_fewer_than_three_copies(), 0U);
+}
+
+TEST_F(Expired, DISABLED_AnEarlierReleasesMarkIsClearedThoughFilesHaveLostTheirTimes) {
+  delete_at(member(0));
+  for (SimulatedHost* store : rig.stores) {
+    store->kill();
+    store->disk().restore(store->disk().image());
+  }
+  upgrade_with_lists_of_an_earlier_release();
+  ASSERT_EQ(rig.read_all().frames, rig.saved());
+  PROMISE();
+  EXPECT_FALSE(says_deleted());
 }
 
 // Repair gives three stores the same part of each block, which looks like a whole shard.

@@ -129,6 +129,36 @@ TEST(Losses, OfALastCopyWithNothingReadableAreKnown) {
   expect_loss_known(rig);
 }
 
+// Its store can't reach the fifth, and so gives no verdict, until the new disks have caught up.
+void damage_a_last_copy_behind_a_cut(bool restarts) {
+  Rig rig;
+  rig.shelve_past(2);
+  rig.world.run_for(35s);
+  for (const int store : {0, 1}) Rig::destroy(rig.stores[store]);
+  rig.stores[2]->kill();
+  blank_first_segment_and_catalogue(rig.stores[2]);
+  rig.world.cut(*rig.stores[2], *rig.stores[4]);
+  for (const int store : {0, 1, 2}) rig.stores[store]->start();
+  const auto has_caught_up = [&](int store) { return Rig::status(rig.stores[store])["caught_up"] == true; };
+  ASSERT_TRUE(rig.world.run_until([&] { return has_caught_up(0) && has_caught_up(1); }, 60s));
+  if (restarts) {
+    rig.stores[2]->kill();
+    rig.stores[2]->start();
+  }
+  rig.world.mend_all();
+  rig.world.run_for(60s);
+  const Rig::Contents contents = rig.read_all();
+  ASSERT_LT(contents.frames.size(), rig.saved().size());
+  PROMISE();
+  EXPECT_FALSE(contents.completeness.complete());
+}
+
+TEST(Losses, OfALastCopyAreKnownThoughItsVerdictIsLate) { damage_a_last_copy_behind_a_cut(false); }
+
+TEST(Losses, DISABLED_OfALastCopyAreKnownThoughItsStoreRestartsBeforeItsVerdict) {
+  damage_a_last_copy_behind_a_cut(true);
+}
+
 // Only the victim sends, so the other shards have nothing anywhere.
 void save_a_frame_of_the_victim(Rig& rig, Slot slot) {
   rig.offer(0, rig.station(victim).frame(slot), archive::Urgency::backfill);
@@ -488,6 +518,37 @@ TEST(Losses, AreNotHiddenByABackupFromBeforeAnEarlierLoss) {
   EXPECT_FALSE(read_the_past(rig).complete());
 }
 
+// The disk that replaces the fourth store's in one loss is given backfill, and goes in a second loss.
+void lose_three_disks_twice(Duration between) {
+  Rig rig;
+  rig.flow(30s, 60);
+  const auto backup = rig.stores[3]->disk().image();
+  const std::array former{rig.stores[2]->disk().image(), rig.stores[4]->disk().image()};
+  const Slot next_window = archive::first_slot_of(archive::window_of(rig.slot_now()) + 2);
+  rig.world.run_for(rig.site->settings.rate.time_of(next_window) - 1s - rig.world.now());
+  for (const int store : {2, 3, 4}) Rig::destroy(rig.stores[store]);
+  rig.stores[2]->disk().restore(former[0]);
+  rig.stores[4]->disk().restore(former[1]);
+  for (const int store : {2, 3, 4}) rig.stores[store]->start();
+  ASSERT_TRUE(rig.wait_for("caught_up") && rig.wait_for("repair_done"));
+  const SampleFrame late = rig.station(1).frame(rig.first_slot - 10'000);
+  rig.offer(0, late, archive::Urgency::backfill);
+  ASSERT_TRUE(rig.wait_all_saved());
+  rig.world.run_for(between);
+  for (const int store : {1, 2, 3}) Rig::destroy(rig.stores[store]);
+  rig.stores[3]->disk().restore(backup);
+  for (const int store : {1, 2, 3}) rig.stores[store]->start();
+  ASSERT_TRUE(rig.wait_for("caught_up") && rig.wait_for("repair_done"));
+  rig.world.run_for(20s);
+  ASSERT_FALSE(rig.read_all().frames.contains({late.station, late.slot, late.frame}));
+  PROMISE();
+  EXPECT_FALSE(rig.reader().read_frames({late.slot, late.slot + 1}, {}, [](auto) {}).complete());
+}
+
+TEST(Losses, OfBackfillBetweenTwoLossesAreKnown) { lose_three_disks_twice(10s); }
+
+TEST(Losses, DISABLED_OfBackfillBetweenTwoLossesInOneWindowAreKnown) { lose_three_disks_twice(500ms); }
+
 TEST(Losses, AreNotHiddenByABackupOfADiskThatGaveWayToItsFormerOne) {
   Rig rig;
   rig.shelve_past(3);
@@ -791,6 +852,41 @@ TEST(Losses, OfAllFiveDisksAreKnownToAnEstimatorThatStartsLater) {
   rig.world.run_for(2s);
   EXPECT_FALSE(rig.read_all().completeness.complete());
   for (const SimulatedHost* store : rig.stores) EXPECT_EQ(Rig::status(store)["three_copies"], false);
+}
+
+TEST(Losses, DISABLED_OfAllFiveDisksAreKnownWhileTheEstimatorsAreAway) {
+  Rig rig;
+  rig.estimators[0]->start();
+  rig.flow(5s, 30);
+  ASSERT_TRUE(rig.wait_all_saved());
+  rig.estimators[0]->cut_power();
+  start_with_empty_disks(rig, 5);
+  rig.world.run_for(20s);
+  const Rig::Contents contents = rig.read_all();
+  ASSERT_LT(contents.frames.size(), rig.saved().size());
+  PROMISE();
+  EXPECT_FALSE(contents.completeness.complete());
+}
+
+// The estimators keep their disks, but last wrote down the stores' counts before the backups.
+TEST(Losses, DISABLED_SinceRecentBackupsAreKnownAfterAPowerCutEverywhere) {
+  Rig rig;
+  for (SimulatedHost* estimator : rig.estimators) estimator->start();
+  rig.flow(40s, 30);
+  std::map<SimulatedHost*, world::SimulatedDisk::Image> backups;
+  for (SimulatedHost* store : rig.stores) backups[store] = store->disk().image();
+  rig.flow(15s, 30);
+  ASSERT_TRUE(rig.wait_all_saved());
+  for (SimulatedHost* estimator : rig.estimators) estimator->cut_power();
+  for (SimulatedHost* store : rig.stores) store->cut_power();
+  for (SimulatedHost* store : rig.stores) store->disk().restore(backups[store]);
+  for (SimulatedHost* store : rig.stores) store->start();
+  for (SimulatedHost* estimator : rig.estimators) estimator->start();
+  rig.world.run_for(20s);
+  const Rig::Contents contents = rig.read_all();
+  ASSERT_LT(contents.frames.size(), rig.saved().size());
+  PROMISE();
+  EXPECT_FALSE(contents.completeness.complete());
 }
 
 // The stores count on beyond what it had heard, and restart together or one by one.

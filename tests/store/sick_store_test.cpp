@@ -1,6 +1,7 @@
 // One store with a bad disk or file holds up no other, and itself as little as can be.
 
 #include "store/rig.hpp"
+#include "support/known.hpp"
 
 namespace meridian::testing {
 namespace {
@@ -52,6 +53,41 @@ TEST(SickStore, ThatHasReachedItsCapCatchesUpAfterARestart) {
   // Later the stand-in, which has room here, would take its place and merge them.
   EXPECT_TRUE(rig.wait_for("caught_up", 5s));
   EXPECT_EQ(Rig::status(rig.stores[0])["accepting"], false);
+}
+
+TEST(SickStore, DISABLED_WhoseDiskOtherFilesHaveFilledCatchesUpAfterARestart) {
+  Rig rig;
+  rig.flow(20s, 30);
+  ASSERT_TRUE(rig.wait_all_saved());
+  rig.stores[0]->kill();
+  rig.stores[0]->disk().full = true;
+  rig.stores[0]->start();
+  PROMISE();
+  EXPECT_TRUE(rig.wait_for("caught_up"));
+}
+
+TEST(SickStore, DISABLED_ANewDiskCatchesUpFromFullOnes) {
+  Rig rig;
+  rig.flow(20s, 30);
+  ASSERT_TRUE(rig.wait_all_saved());
+  for (SimulatedHost* store : rig.stores) store->disk().full = true;
+  Rig::destroy(rig.stores[0]);
+  rig.stores[0]->disk().full = false;
+  rig.stores[0]->start();
+  PROMISE();
+  EXPECT_TRUE(rig.wait_until([&] { return Rig::status(rig.stores[0])["caught_up"] == true; }, 60s));
+}
+
+TEST(SickStore, DISABLED_DeletesOldWindowsThoughItsListOfThemIsUnusable) {
+  Rig rig(1, sample_site(Rig::station_count, {.retention = 20s}));
+  rig.flow(50s, 30);
+  const std::string oldest = std::ranges::min(Rig::segments_of(rig.stores[0]));
+  ASSERT_EQ(std::ranges::count(Rig::segments_of(rig.stores[1]), oldest), 1);
+  rig.stores[0]->disk().unusable.insert("expired");
+  rig.flow(90s, 30);
+  ASSERT_EQ(std::ranges::count(Rig::segments_of(rig.stores[1]), oldest), 0);
+  PROMISE();
+  EXPECT_LE(Rig::segments_of(rig.stores[0]).size(), Rig::segments_of(rig.stores[1]).size() + 1);
 }
 
 TEST(SickStore, WithoutRoomForItsCopiesLeavesThemToTheNext) {
