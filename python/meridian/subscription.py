@@ -35,6 +35,7 @@ READING_SPAN_S = 0.008  # Records may still be on their way this long after the 
 CATCHING_UP_SPAN_S = 0.5  # And this long while it works off a backlog that a gateway has said it holds.
 STUCK_MAX_S = 2.0  # Later records alone don't keep it waiting for longer: gateways have dropped that one.
 CLOCK_SAMPLE_LIFE_S = 2.0
+LOWER_CLOCK_SPAN_S = 1.0  # A clock that goes back is followed within two of these.
 TRAVEL_MAX_S = 0.015  # A gateway's clock reads behind by as long as its messages take to come.
 SEARCH_DELAY_S = 0.08  # When no gateway has had news for this long, others are tried.
 TRIAL_S = 1.0  # What a gateway is given to show that it has estimates.
@@ -78,6 +79,7 @@ class Source:
     bus: NDArray[np.int32] = field(default_factory=lambda: np.empty(0, np.int32))
     clock_offset_s: float | None = None  # The gateway's time less our steady clock.
     clock_sampled: float = 0
+    lower_clock: tuple[float, float] | None = None  # The best offset since, and when the first came.
     tls: ssl.SSLContext | None = None  # As it was dialled.
 
 
@@ -261,6 +263,8 @@ class Subscription:
                 source.reasons = [read.text() for _ in range(read.count())]
                 source.on_trial_since = time.monotonic()
                 self._expected_age_s = expected_age_us / 1e6
+                if time.monotonic() - source.clock_sampled > CLOCK_SAMPLE_LIFE_S:
+                    source.clock_offset_s = None  # It may have been put right while it wasn't heard.
                 self._sample_clock(source, now_us)
             case Kind.TIME:
                 self._sample_clock(source, *read.take("<q"))
@@ -357,9 +361,14 @@ class Subscription:
         """The sample that was delayed least is the largest."""
         steady = time.monotonic()
         offset_s = gateway_us / 1e6 - steady
-        expired = steady - source.clock_sampled > CLOCK_SAMPLE_LIFE_S
-        if source.clock_offset_s is None or offset_s > source.clock_offset_s or expired:
-            source.clock_offset_s, source.clock_sampled = offset_s, steady
+        if source.clock_offset_s is not None and offset_s < source.clock_offset_s:
+            # Messages that waited out our own pause look like a clock that went back, but are read at once.
+            best_s, since = source.lower_clock or (offset_s, steady)
+            offset_s = max(offset_s, best_s)
+            source.lower_clock = offset_s, since
+            if steady - since < LOWER_CLOCK_SPAN_S:
+                return
+        source.clock_offset_s, source.clock_sampled, source.lower_clock = offset_s, steady, None
 
     def _sources_of_next(self) -> int:
         """How many gateways may have more of the next slot than we do, counting those that skipped it."""

@@ -1,5 +1,6 @@
 """What subscribers get, or are told, when clocks are wrong and gateways are lost, cut off or replaced."""
 
+import signal
 import socket
 import threading
 import time
@@ -301,3 +302,19 @@ def test_frames_are_due_at_a_relay_whose_clock_is_behind(lab):
     start, end = let_pass(1)
     row = Api(site, "gateway-3").get("completeness", **{"from": iso(start), "to": iso(end)})["stations"][0]
     assert row["due"] == site.rate
+
+
+def test_a_pause_as_the_gateways_freeze_leaves_no_clients_skips_late(lab):
+    site = lab.wired().begin()
+    with client.Subscription(client.Site.load(site.folder)) as feed:
+        wait_for(lambda: isinstance(next(feed), client.Estimate), "an estimate in Python")
+        site.feed.process.send_signal(signal.SIGSTOP)
+        lab.callback(site.feed.process.send_signal, signal.SIGCONT)
+        time.sleep(0.5)
+        for gateway in site.role("gateway"):
+            site.pause(gateway)
+        time.sleep(6)
+        site.feed.process.send_signal(signal.SIGCONT)
+        wait_for(lambda: any(time.time() - next(feed).time.timestamp() < 3 for _ in range(20)),
+                 "Python's skips to catch up")
+    wait_for(lambda: time.time() - time_of(site.feed.records()[-1]) < 3, "the skips of watch to catch up")

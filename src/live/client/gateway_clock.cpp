@@ -7,6 +7,8 @@ namespace meridian::client {
 namespace {
 
 constexpr Duration sample_life = 2s;
+// A clock that goes back is followed within two of these.
+constexpr Duration lower_span = 1s;
 // A gateway's clock reads behind by as long as its messages take to come, which is allowed for up to here.
 constexpr Duration travel_max = 15ms;
 
@@ -18,9 +20,21 @@ void GatewayClock::sample(const std::string& gateway, Instant its_time, Duration
       std::ranges::min_element(samples_, {}, [](const auto& one) { return one.second.taken; });
   if (samples_.size() > 2 && steady - oldest->second.taken > 2 * sample_life) samples_.erase(oldest);
   const Sample fresh{its_time.time_since_epoch() - steady, steady};
-  Sample& kept = samples_.try_emplace(gateway, fresh).first->second;
+  Kept& kept = samples_.try_emplace(gateway, Kept{fresh}).first->second;
   // The sample that was delayed least is the largest.
-  if (fresh.offset >= kept.offset || steady - kept.taken >= sample_life) kept = fresh;
+  if (fresh.offset >= kept.offset) {
+    kept = {fresh};
+    return;
+  }
+  // Messages that waited out a pause of ours look like a clock that went back, but are read all at once.
+  if (!kept.lower) kept.lower = fresh;
+  kept.lower->offset = std::max(kept.lower->offset, fresh.offset);
+  if (steady - kept.lower->taken >= lower_span) kept = {{kept.lower->offset, steady}};
+}
+
+void GatewayClock::forget_if_old(const std::string& gateway, Duration steady) {
+  const auto kept = samples_.find(gateway);
+  if (kept != samples_.end() && steady - kept->second.taken >= sample_life) samples_.erase(kept);
 }
 
 Instant GatewayClock::now(Instant machine_time, Duration steady) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "base/time.hpp"
 
@@ -10,6 +11,8 @@ namespace meridian::client {
 class GatewayClock {
  public:
   void sample(const std::string& gateway, Instant its_time, Duration steady);
+  // Before a new link's first sample: the gateway may have put its clock right while it wasn't heard.
+  void forget_if_old(const std::string& gateway, Duration steady);
   // A gateway in this process knows the cluster's time, which then counts in place of the machine's.
   void trust(const std::string& gateway) { trusted_ = gateway; }
 
@@ -23,7 +26,11 @@ class GatewayClock {
     Duration taken{};
   };
 
-  std::map<std::string, Sample> samples_;
+  struct Kept : Sample {
+    std::optional<Sample> lower;  // The best of those that came since, with the time of their first.
+  };
+
+  std::map<std::string, Kept> samples_;
   std::string trusted_;
 };
 

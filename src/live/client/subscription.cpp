@@ -168,6 +168,7 @@ class Subscription::Links {
             std::make_shared<std::vector<std::int32_t>>(decode<wire::BusList>(message).numbers);
         return;
       case wire::Welcome::kind:
+        clock_.forget_if_old(link.gateway.name, link.last_heard);
         sample_clock(link, decode<wire::Welcome>(message).now);
         link.welcomed = true;
         link.on_trial_since = link.last_heard;
