@@ -8,7 +8,7 @@
 
 **Fix.** It also signs whenever it has the station's key, so no clock decides that.
 
-**What is left.** Such an agent still takes its concentrators from the later model, and won't start if that gives the station an address. A concentrator has the same mistake until it hears the estimators; that wasn't attempted.
+**What is left.** See [the agent's route and start](agent-boots-into-a-future-model.md), and [the concentrator's](concentrator-boots-into-a-future-model.md).
 
 **Tests.** `test_an_agent_that_boots_with_its_clock_ahead_uses_no_future_model` in `tests/known/test_fixed_devices.py`.
 

@@ -12,7 +12,7 @@
 | A `udp://` device with one stream lost a quarter of its frames after a failover | The stand-in turned off the stream that the first had taken back | A reader turns off only a stream that still comes to it |
 | A PDC that serves its newest client was fought over | `init` and `roster add` gave its stations different concentrators; and a station that the stream lacked called readers back that had given way | A stream's stations get one list, and move together. Such a station is passed over. |
 
-**What is left.** A site whose lists for one stream differ already, or are written so, keeps them. A device that hangs up twice within seconds is still taken for one that serves a single client.
+**What is left.** A site whose lists for one stream differ already, or are written so, keeps them. A device that [hangs up very quickly](quick-hang-ups-lost-a-path.md) is still taken for one that serves a single client.
 
 **Tests.** `tests/agent/disk_spool_test.cpp`, `tests/devices/session_test.cpp`, and `tests/known/test_fixed_devices.py`.
 

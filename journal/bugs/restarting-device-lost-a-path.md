@@ -10,7 +10,7 @@
 
 Trying again sooner than in a day was ruled out: each try costs a true one-client device some frames.
 
-**What is left.** A device that hangs up twice within a second, or eleven times within 5 s each, is still misjudged for a day.
+**What is left.** See [quicker hang-ups](quick-hang-ups-lost-a-path.md).
 
 **Tests.** `test_a_device_that_has_restarted_a_few_times_keeps_both_paths` in `tests/known/test_fixed_devices.py`.
 

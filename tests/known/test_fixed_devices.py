@@ -233,6 +233,23 @@ def test_a_device_that_has_restarted_a_few_times_keeps_both_paths(lab):
     promise_archived(site, 1, start, start + 2, patience_s=2)
 
 
+def promise_both_paths_after_hang_ups(lab, times, pause_s, rest_s=0):
+    site = lab.wired(rate=60).begin()
+    for _ in range(times):
+        site.meters[1].hangs_up = True
+        time.sleep(pause_s)
+    time.sleep(rest_s)
+    wait_for(lambda: not site.lacking(1, *let_pass(2)), "the device to be read again")
+    start = next_second()
+    site.kill("concentrator-1")
+    time.sleep(3)
+    promise_archived(site, 1, start, start + 2, patience_s=2)
+
+
+def test_a_device_that_has_hung_up_more_than_once_a_second_keeps_both_paths(lab):
+    promise_both_paths_after_hang_ups(lab, 5, 0.7, rest_s=4)
+
+
 def test_frames_that_are_stamped_ahead_are_archived(lab):
     site = lab.wired(apart=[1]).begin()
     site.meters[1].clock_error_s = 3
@@ -286,13 +303,54 @@ def test_frames_that_are_held_past_a_change_of_model_go_by_their_own(lab):
     assert {round(float(row["magnitude"]), 3) for row in rows} == {1.001}
 
 
+def boot_agent_an_hour_ahead(lab, site, folder, **how):
+    end(site.agents[1])
+    site.give_clocks("agent")(3600)
+    agent = subprocess.Popen([BINARY, "agent", folder, "1", site.meters[1].address],
+                             env=os.environ | site.environments["agent"], **how)
+    lab.callback(agent.kill)
+    return agent
+
+
+@pytest.mark.parametrize("how", ["from the site", "from a bundle", "cut off"])
+def test_an_agent_that_boots_with_its_clock_ahead_runs_until_its_station_becomes_plain(lab, how):
+    site = lab.wired(by_agent=[1]).begin()
+    schedule(site, {"address": site.meters[1].address})
+    folder = site.run("bundle", "--stations", 1).stdout.strip() if how == "from a bundle" else site.folder
+    away = ["concentrator-1", "concentrator-2", "concentrator-3"] if how == "cut off" else []
+    site.kill(*away)
+    agent = boot_agent_an_hour_ahead(lab, site, folder)
+    promise(not soon(lambda: agent.poll() is not None, 4), "it exits half an hour early")
+    for name in away:
+        site.start(name)
+    wait_for(lambda: not site.lacking(1, *let_pass(1)), "its frames")
+
+
+def test_an_agent_that_boots_with_its_clock_ahead_keeps_todays_concentrators(lab):
+    site = lab.wired(by_agent=[1]).begin()
+    schedule(site, {"concentrators": "concentrator-3", "paths": "1"})
+    log = site.logs / "agent-ahead.log"
+    with log.open("w") as file:
+        boot_agent_an_hour_ahead(lab, site, site.folder, stderr=file)
+    promise(soon(lambda: "streaming to concentrator-1 concentrator-2" in log.read_text(), 20),
+            "it goes by the later model's list")
+
+
+def test_an_agent_whose_station_has_become_plain_as_scheduled_does_not_start(lab):
+    site = lab.wired(by_agent=[1]).begin()
+    site.stage("later", lambda model: edit_rows(model / "stations.csv", lambda row: {
+        "address": site.meters[1].address} if row["station"] == "1" else {}))
+    due = time.time() + 8
+    site.run("model activate", "later", "--at", iso(due))
+    end(site.agents[1])
+    time.sleep(max(due + 1 - time.time(), 0))
+    assert "has an address" in site.run("agent", 1, site.meters[1].address, check=False).stderr
+
+
 def test_an_agent_that_boots_with_its_clock_ahead_uses_no_future_model(lab):
     site = lab.wired(chain(3, signed=(1,))).begin()
     schedule(site, {"signed": "no"})
-    end(site.agents[1])
-    site.give_clocks("agent")(3600)
-    lab.callback(subprocess.Popen([BINARY, "agent", site.folder, "1", site.meters[1].address],
-                                  env=os.environ | site.environments["agent"]).kill)
+    boot_agent_an_hour_ahead(lab, site, site.folder)
     options = "--stations", 1, "--format", "frames"
     rows = wait_for(lambda: rows_of(site.query("export", *let_pass(1), *options)), "its frames")
     judgements = {row["judgement"] for row in rows}

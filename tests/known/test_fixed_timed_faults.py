@@ -18,8 +18,13 @@ from meter import next_frame
 from plain_device import DATA, START
 from shelves import RATE, start_archive
 from test_fixed_devices import INVALID, ask, next_valid_data, promise_archived, schedule, serve
+from test_fixed_devices import promise_both_paths_after_hang_ups
 from test_fixed_readers import start_forward, statuses_between
 from test_fixed_timed import pytestmark  # noqa: F401
+
+
+def test_a_device_that_has_hung_up_in_quick_succession_keeps_both_paths(lab):
+    promise_both_paths_after_hang_ups(lab, 10, 0.4)
 
 
 def test_stations_with_one_path_miss_no_estimate_at_a_new_certificate(lab):

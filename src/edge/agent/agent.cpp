@@ -12,6 +12,7 @@
 #include "devices/station_split.hpp"
 #include "frames/proof.hpp"
 #include "net/run_on.hpp"
+#include "site/history.hpp"
 #include "station/net_links.hpp"
 
 namespace meridian::agent {
@@ -20,6 +21,7 @@ namespace {
 constexpr Duration sync_interval = 1s;
 constexpr Duration held_live_max = 1s;  // A frame that was held no longer than this still goes out at once.
 constexpr Duration hand_over_patience = 3s;
+constexpr Duration time_patience = 3s;
 constexpr int syncs_a_refresh = 5;
 constexpr int syncs_a_report = 60;
 constexpr const char* told_file = "told";
@@ -32,21 +34,74 @@ struct ToldFile {
   MERIDIAN_FIELDS(format, hash, times)
 };
 
+// This machine's clock may be ahead. Only the site's last change is surely past, with any notice that a
+// command gave by itself.
+Slot surely_reached(const site::Site& site) {
+  const Slot present = site.slot_at(wall_clock());
+  if (!site.history || site.history->changes.empty()) return present;
+  return std::min(present, site::slot_for_commands(site, site.history->changes.back()->by.issued));
+}
+
+// With the models that this machine's clock alone has left behind.
+site::SitePtr load_site_in_doubt(const std::filesystem::path& folder) {
+  site::SitePtr site = site::load_site(folder);
+  const Slot first = surely_reached(*site);
+  if (!site->history || first >= site->models.front().from_slot) return site;
+  const auto wider = std::make_shared<site::Site>(*site);
+  wider->models = site::Timetable(site->history->models->versions_from(first, first));
+  return wider;
+}
+
+bool needs_an_agent(const site::Site& site, StationId id, Slot from) {
+  return std::ranges::any_of(site.models.from(from), [&](const site::ModelVersion& version) {
+    const grid::StationIndex index = version.model->find_station(id);
+    return index >= 0 && version.model->stations[index].address.empty();
+  });
+}
+
+std::shared_ptr<net::Tls> tls_of(const site::Site& site, StationId id) {
+  return std::make_shared<net::Tls>(site.credential_of(fmt::format("station-{}", id)));
+}
+
+// Nothing unless this machine's clock alone says that the agent's time is over. A concentrator is then asked,
+// before the device is touched, which may by now be another's to read. With no answer the agent runs, as one
+// would that had never stopped.
+std::optional<station::ToldTime> time_to_start_by(const site::SitePtr& site, StationId id) {
+  const Slot reached = surely_reached(*site);
+  if (needs_an_agent(*site, id, site->slot_at(wall_clock())) || !needs_an_agent(*site, id, reached))
+    return std::nullopt;
+  const Instant earliest = site->settings.rate.time_of(reached);
+  net::Loop loop;
+  station::Hub hub(loop, site);
+  station::NetLinks links(hub, tls_of(*site, id));
+  station::MemorySpool spool(1);
+  station::Sender sender(station::route_of(*site, id, earliest), links, spool, {},
+                         {.datagrams = false, .seed = id, .clock = read_boot_clock});
+  links.drive(sender);
+  net::Timer pause(loop, [&loop] { loop.stop(); });
+  const Duration limit = net::steady_clock() + time_patience;
+  while (sender.told_times().empty() && net::steady_clock() < limit) {
+    pause.start_in(10ms);
+    loop.run();
+  }
+  if (!sender.told_times().empty()) return sender.told_times().back();
+  log::warn(
+      "by this machine's clock the station needs no agent any more, but no concentrator confirms the time");
+  return station::ToldTime{earliest, read_boot_clock()};
+}
+
 // It signs if it has a key, or any of the models wants that. A proof does no harm to a frame that needs none,
 // and this machine's clock may be wrong about which model holds.
-frames::Prover prover_for(const site::Site& site, StationId id) {
-  const Slot present = site.slot_at(wall_clock());
+frames::Prover prover_for(const site::Site& site, StationId id, Instant now) {
+  const Slot present = site.slot_at(now);
   if (site.models.station_from(id, present) == nullptr)
     throw Error("{} has no station {}", site.folder.string(), id);
-  bool dials = false;
   bool signs = std::filesystem::exists(site::station_secret_file(site.folder, id));
   for (const site::ModelVersion& version : site.models.from(present)) {
     const grid::StationIndex index = version.model->find_station(id);
-    if (index < 0) continue;
-    dials |= version.model->stations[index].address.empty();
-    signs |= version.model->stations[index].is_signed();
+    signs |= index >= 0 && version.model->stations[index].is_signed();
   }
-  if (!dials) {
+  if (!needs_an_agent(site, id, present)) {
     throw Error(
         "station {} has an address in stations.csv, so concentrators read it themselves: remove that first",
         id);
@@ -109,7 +164,8 @@ class Agent {
       : loop_(loop),
         id_(options.station),
         site_(std::move(site)),
-        prover_(prover_for(*site_, id_)),
+        start_time_(time_to_start_by(site_, id_)),
+        prover_(prover_for(*site_, id_, own_time())),
         folder_(options.spool.empty() ? site_->folder / "data" / fmt::format("station-{}", id_)
                                       : options.spool),
         disk_(open_disk(folder_)),
@@ -117,8 +173,8 @@ class Agent {
         spool_(*disk_, id_, options.spool_bytes_max, run_writes()),
         session_file_(*disk_, devices::name_of_stream(address_in(options)), run_writes()),
         hub_(loop, site_),
-        links_(hub_, std::make_shared<net::Tls>(site_->credential_of(fmt::format("station-{}", id_)))),
-        route_(station::route_of(*site_, id_, wall_clock())),
+        links_(hub_, tls_of(*site_, id_)),
+        route_(station::route_of(*site_, id_, own_time())),
         sender_(route_, links_, spool_,
                 {.on_outcome =
                      [this](Instant, const station::SpooledFrame&, station::Outcome outcome) {
@@ -187,6 +243,7 @@ class Agent {
           if (std::exchange(config_, configuration->tag) != configuration->tag)
             sender_.set_configuration(*configuration);
           const Slot slot = placement ? placement->slot : 0;
+          if (placement) devices_epoch_ = site_->settings.rate.time_of(slot) - arrival.at;
           const Duration held = net::steady_clock() - arrival.at;
           sender_.submit(wall_clock(), slot, frame, prover_.prove_next(*configuration, frame, last_link_),
                          arrival.live || held < held_live_max,
@@ -218,10 +275,23 @@ class Agent {
     return !times.empty() && std::exchange(last_told_, times.back().time) != times.back().time;
   }
 
+  [[nodiscard]] Instant own_time() const {
+    return start_time_ ? start_time_->time_at(read_boot_clock().time) : wall_clock();
+  }
+
+  // By which a model is chosen. Any one of the machine, the device and the concentrator may be wrong.
+  [[nodiscard]] Instant present() const {
+    const station::ClockReading clock = read_boot_clock();
+    const std::vector<station::ToldTime>& told = sender_.told_times();
+    if (!devices_epoch_ || told.empty() || told.back().at.boot != clock.boot) return own_time();
+    std::array times{wall_clock(), *devices_epoch_ + net::steady_clock(), told.back().time_at(clock.time)};
+    std::ranges::sort(times);
+    return times[1];
+  }
+
   void follow_route() {
-    const Instant now = wall_clock();
-    if (station::Route route = station::route_of(*site_, id_, now); route != route_)
-      sender_.set_route(now, route_ = std::move(route));
+    if (station::Route route = station::route_of(*site_, id_, present()); route != route_)
+      sender_.set_route(wall_clock(), route_ = std::move(route));
   }
 
   void tick() {
@@ -251,16 +321,16 @@ class Agent {
         save_told_times(*disk_, times);
       };
     }
-    chores_.loop().post(
-        [this, sync = running_sync_, folder = site_->folder, refresh = ticks_ % syncs_a_refresh == 0] {
-          sync();
-          if (refresh) reread(folder);
-          loop_.post([this] { running_sync_ = nullptr; });
-        });
+    chores_.loop().post([this, sync = running_sync_, folder = site_->folder, now = present(),
+                         refresh = ticks_ % syncs_a_refresh == 0] {
+      sync();
+      if (refresh) reread(folder, now);
+      loop_.post([this] { running_sync_ = nullptr; });
+    });
   }
 
   // Keys rotate and concentrators come and go. Runs on the chores' thread.
-  void reread(const std::filesystem::path& folder) {
+  void reread(const std::filesystem::path& folder, Instant now) {
     try {
       std::filesystem::file_time_type newest = std::filesystem::file_time_type::min();
       for (const auto& path : {folder, folder / "credentials"}) {
@@ -269,8 +339,8 @@ class Agent {
         }
       }
       if (newest == site_version_) return;
-      const site::SitePtr site = site::load_site(folder);
-      loop_.post([this, site, prover = prover_for(*site, id_)] {
+      const site::SitePtr site = load_site_in_doubt(folder);
+      loop_.post([this, site, prover = prover_for(*site, id_, now)] {
         prover_ = prover;
         hub_.set_site(site_ = site);
         follow_route();
@@ -293,6 +363,8 @@ class Agent {
   net::Loop& loop_;
   const StationId id_;
   site::SitePtr site_;
+  const std::optional<station::ToldTime> start_time_;  // In place of this machine's clock.
+  std::optional<Instant> devices_epoch_;               // Its last stamp, less the steady clock then.
   frames::Prover prover_;
   frames::ChainLink last_link_{};
   std::filesystem::path folder_;
@@ -332,7 +404,7 @@ std::optional<devices::DeviceSockets> run_agent(const AgentOptions& options,
                                                 devices::DeviceSockets inherited) {
   log::configure(fmt::format("station-{}", options.station));
   net::Loop loop;
-  Agent agent(loop, options, site::load_site(options.site), std::move(inherited));
+  Agent agent(loop, options, load_site_in_doubt(options.site), std::move(inherited));
   loop.stop_on_signals();
   set_precedence(Precedence::forwarding);
   loop.run();

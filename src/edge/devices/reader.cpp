@@ -130,9 +130,12 @@ void DeviceReader::on_hang_up(const std::string& cause) {
   if (!in_session_ || evictions_ == 0 || lasted >= eviction_time_max) {
     evictions_ = in_session_ ? 1 : 0;
     slow_hang_ups_ = 0;
+    has_met_a_prompt_rival_ = false;
   } else if (lasted < eviction_time_usual || ++slow_hang_ups_ % slow_hang_ups_an_eviction == 0) {
     ++evictions_;
   }
+  // The rival's wait, with as much to spare, and two round trips each for its link and for this one.
+  has_met_a_prompt_rival_ |= in_session_ && lasted < 2 * redial_min + 4 * dial_took_;
   disconnect(evictions_ > 1 ? "it keeps hanging up; it may serve only its newest client" : cause);
 }
 
@@ -154,6 +157,7 @@ Session::Handlers DeviceReader::session_handlers() {
 
 void DeviceReader::start_session() {
   in_session_ = true;
+  dial_took_ = net::steady_clock() - attempt_began_;
   session_.start(net::steady_clock());
 }
 

@@ -42,6 +42,8 @@ class DeviceReader {
   // How many connections in a row the device has served and then soon closed, as one does that drops its
   // client for a newer one.
   [[nodiscard]] int evictions() const { return evictions_; }
+  // Whether one of them ended as soon as a reader that it had evicted would dial again.
+  [[nodiscard]] bool has_met_a_prompt_rival() const { return has_met_a_prompt_rival_; }
   // Why no data comes, as far as it can tell. Empty while all is well.
   [[nodiscard]] std::string trouble() const;
 
@@ -95,11 +97,12 @@ class DeviceReader {
   Session session_;  // Outlasts connections, with the frames that it holds.
   bool in_session_ = false;
   c37118::Splitter stream_splitter_, datagram_splitter_;
-  Duration attempt_began_{}, eager_until_{};
+  Duration attempt_began_{}, dial_took_{}, eager_until_{};
   PauseWatch pauses_{net::steady_clock()};
   int failures_ = 0;  // In a row.
   int evictions_ = 0;
   int slow_hang_ups_ = 0;
+  bool has_met_a_prompt_rival_ = false;
   std::string trouble_;
   Duration trouble_at_{};
 };

@@ -18,6 +18,11 @@ constexpr Duration stamp_age_max = wire::feed_late_max + 1s;
 constexpr Duration freeze_max = 2s;
 // Then it tries again, in case the device has been changed or was misjudged.
 constexpr Duration give_way_time = std::chrono::hours{24};
+// Each try costs a device with one client some frames. So only one that may have hung up by itself is tried
+// sooner, and ever more rarely while each try ends within a minute.
+constexpr Duration give_way_time_in_doubt = 4s;
+constexpr int give_way_growth = 8;
+constexpr Duration try_time = 60s;
 constexpr std::size_t released_bytes_max = 256 << 20;
 constexpr int released_in_tick_max = 2000;  // So that live frames wait a millisecond or two at most.
 // More than it takes those further down the list to give way, so that not all do when all are cut off.
@@ -237,12 +242,20 @@ std::vector<std::string> PlainDevices::confirm_all() {
 // list never gives way, so one always reads it.
 void PlainDevices::give_way_if_evicted(Instant now, const std::string& name, Stream& stream) {
   if (!stream.reader) {
-    if (stream.gives_way_until && now > *stream.gives_way_until) stream.gives_way_until.reset();
+    if (stream.gives_way_until && now > *stream.gives_way_until) {
+      stream.gives_way_until.reset();
+      stream.tried_again_at = now;
+    }
     return;
   }
   if (stream.rank == 0 || stream.reader->evictions() < (stream.gives_way_until ? 1 : 2)) return;
   log::warn("device {}: it seems to serve only its newest client, and is left to one concentrator", name);
-  stream.gives_way_until = now + give_way_time;
+  if (!stream.gives_way_until && now > stream.tried_again_at + try_time) stream.gave_way_for = {};
+  stream.gave_way_for =
+      stream.reader->has_met_a_prompt_rival()
+          ? give_way_time
+          : std::clamp(give_way_growth * stream.gave_way_for, give_way_time_in_doubt, give_way_time);
+  stream.gives_way_until = now + stream.gave_way_for;
   stop_reading(name, stream);
 }
 

@@ -61,6 +61,8 @@ class PlainDevices {
     int rank = 0;   // How many come before it on those lists.
     // The device seems to serve only its newest client, so it is read as if it had one path.
     std::optional<Instant> gives_way_until;
+    Duration gave_way_for{};  // The last time.
+    Instant tried_again_at;
     bool has_yielded = false;  // To another reader, for as long as this concentrator is cut off.
     bool hands_over = false;
     bool may_shut_others_out = false;  // Over TCP with one path, as a device that takes one client is set.
