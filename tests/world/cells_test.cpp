@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "base/log.hpp"
+#include "support/known.hpp"
 #include "world/cluster/trial.hpp"
 
 namespace meridian::world {
@@ -49,6 +50,35 @@ TEST(SiteOfCells, LosesOneCellByItselfAndStillTakesChanges) {
   EXPECT_NE(cluster.audit.estimates.at({calm, 1}).model, cluster.site->models.front().model->hash);
   cluster.expect_archive_whole(calm);
   EXPECT_EQ(cluster.audit.violations, std::vector<std::string>{});
+}
+
+// A small stand-in for a large grid: its solves take as long, and it keeps up while all is well.
+TEST(SiteOfCells, DISABLED_SkipsFewTimestampsWhileTwoSitesAreCutApart) {
+  log::configure("world", log::Level::silent);
+  Cluster cluster(
+      2, {.frames_per_second = 60, .between_zones = 8ms, .solve_time = 44ms, .stations = 15, .cells = 3});
+  const Watcher& first_cell = cluster.watch_only({3});
+  ASSERT_TRUE(cluster.await_ready(10s));
+  cluster.world.run_for(3s);
+  const Slot cut_at = cluster.present();
+  const int home = cluster.with(Role::gateway).front()->zone;
+  for (const SimulatedHost* one : cluster.nodes()) {
+    for (const SimulatedHost* other : cluster.nodes()) {
+      if (one->zone != other->zone && one->zone != home && other->zone != home)
+        cluster.world.cut(*one, *other);
+    }
+  }
+  cluster.world.run_for(10s);
+  const auto skips = [&](Slot from, Slot until) {
+    int count = 0;
+    for (Slot slot = from; slot < until; ++slot)
+      count += first_cell.first_records.at(slot).skip_reason ? 1 : 0;
+    return count;
+  };
+  ASSERT_LE(skips(cut_at - 135, cut_at - 15), 1);
+  ASSERT_EQ(cluster.audit.violations, std::vector<std::string>{});
+  PROMISE();
+  EXPECT_LE(skips(cut_at - 15, cluster.present() - 30), 15);
 }
 
 }  // namespace
