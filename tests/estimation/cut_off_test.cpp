@@ -34,6 +34,25 @@ TEST(CutOff, APlantThatIsIdleInTheCaseIsMissedWhenItsFlowStops) {
             BusStatus::unobservable);
 }
 
+// The chain is too long to count as a pocket, and its last bus is idle in the case.
+TEST(CutOff, ALoadThatIsIdleInTheCaseStaysOutForASolverThatDidNotSeeItTrip) {
+  Sketch sketch(std::vector<Complex>(80, 1.0));
+  grid::BranchIndex line = 0;
+  for (grid::BusIndex bus = 1; bus < 80; ++bus) line = sketch.line(bus - 1, bus);
+  sketch.draft.network.generators.resize(1);
+  for (grid::Bus& bus : sketch.draft.network.buses) bus.load_pu = 0;
+  sketch.station();
+  sketch.voltage(78);
+  sketch.current(78, line);
+  const grid::ModelPtr model = grid::seal(sketch.draft);
+  const Remembered remembered{.branches = {line}};
+  StateEstimator estimator(model, {});
+  for (Duration time = 2s; time < 3s; time += 100ms) {
+    EXPECT_EQ(estimator.conclude(sketch.read(*model, time, line), &remembered)->buses[79].status,
+              BusStatus::unobservable);
+  }
+}
+
 // Bus 0 is the plant, 1 is its empty switchyard, and 2 begins a long chain that nothing else sees.
 TEST(CutOff, APlantsSwitchyardGivesTheGridNoValueOnceItsLineCarriesNothing) {
   std::vector<Complex> voltages_pu(80, std::polar(1.0, -0.2));

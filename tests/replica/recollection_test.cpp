@@ -301,6 +301,65 @@ TEST(Recollection, GoesWithABranchThatMovesToAnotherCell) {
   EXPECT_GT(after_cut, 30);
 }
 
+class MovingBranch : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    log::configure("test", log::Level::silent);
+    cluster_.emplace(1, Layout{.frames_per_second = 10, .stations = 42, .cells = 2});
+    ASSERT_TRUE(cluster_->await_ready(10s));
+    run_for(1s);
+  }
+
+  void run_for(Duration span) { cluster_->world.run_for(span); }
+  void open_and_fall_silent() {
+    for (const std::size_t station : {10, 11}) cluster_->station(station).open_branch(10);
+    run_for(500ms);
+    for (const std::size_t station : {10, 11}) cluster_->with(Role::station)[station]->kill();
+  }
+  void swap_cells(Duration notice) {
+    grid::Model model = *cluster_->site->model_at(0);
+    for (grid::Bus& bus : model.network.buses) bus.cell = static_cast<CellId>(3 - bus.cell);
+    activate(*cluster_, std::move(model), notice);
+  }
+  void expect_named_from_now_on() {
+    const Slot from = cluster_->present();
+    run_for(2s);
+    int named = 0;
+    for (const auto& [key, estimate] : cluster_->audit.estimates) {
+      if (key.slot < from) continue;
+      EXPECT_TRUE(estimate.names_a_branch) << cluster_->audit.name_of(key.slot);
+      ++named;
+    }
+    EXPECT_GT(named, 10);
+  }
+
+  std::optional<Cluster> cluster_;
+};
+
+TEST_F(MovingBranch, IsRememberedWhenItComesBackSoon) {
+  open_and_fall_silent();
+  run_for(12s);
+  swap_cells(5s);
+  run_for(7s);
+  const site::ActivateModel back{cluster_->present() + 50, cluster_->site->model_at(0)->hash};
+  ASSERT_EQ(cluster_->commit(*cluster_->with(Role::store).front(), back), changes::Result::saved);
+  run_for(8s);
+  expect_named_from_now_on();
+}
+
+TEST_F(MovingBranch, IsRememberedThoughItOpenedAndMovedWhileThreeStoresWereDown) {
+  swap_cells(8s);
+  run_for(1s);
+  const std::vector<SimulatedHost*> stores = cluster_->with(Role::store);
+  for (SimulatedHost* store : std::span(stores).first(3)) store->kill();
+  run_for(1s);
+  open_and_fall_silent();
+  run_for(10s);
+  for (SimulatedHost* store : std::span(stores).first(3)) store->start();
+  run_for(10s);
+  expect_named_from_now_on();
+}
+
 void replace_disks_in_an_upgrade(bool by_backups) {
   log::configure("test", log::Level::silent);
   Cluster cluster(1, Layout{.stations = 7, .release = site::Release::v0_1});

@@ -18,9 +18,16 @@ constexpr Duration lead = 3s;
 constexpr Duration between_rounds = 200ms;
 // An estimate is on the stores this long after its timestamp.
 constexpr Duration saving_time = 1s;
+// A cell's estimates this near to a gain are its last before it.
+constexpr Duration near_gain = 100ms;
+// Stores that answer get what estimators kept for them in an outage. After this long with no more, none is
+// left.
+constexpr Duration backlog_patience = 30s;
 // A disk that is further behind than this may be from a backup.
 constexpr Duration restart_time_max = 60s;
 constexpr Slot never = std::numeric_limits<Slot>::max();
+
+Slot at_least_a_slot(SlotRate rate, Duration span) { return std::max<Slot>(1, rate.slots_in(span)); }
 
 }  // namespace
 
@@ -82,7 +89,7 @@ void StoreInquiry::on_tick(const agreement::Member& member) {
   if (gains_.empty() || gains_.begin()->first > present + rate.slots_in(lead) ||
       (present < next_round_at_ && present >= next_round_at_ - rate.slots_in(lead)))
     return;
-  next_round_at_ = present + std::max<Slot>(1, rate.slots_in(between_rounds));
+  next_round_at_ = present + at_least_a_slot(rate, between_rounds);
   std::vector<CellId> others;
   for (CellId cell = 1; cell <= gains_.begin()->second; ++cell) {
     if (cell != cell_) others.push_back(cell);
@@ -93,6 +100,7 @@ void StoreInquiry::on_tick(const agreement::Member& member) {
 void StoreInquiry::begin(std::optional<Slot> gain, const std::vector<CellId>& cells) {
   round_ = Round{gain, present_};
   for (const CellId cell : cells) {
+    round_->newest[cell] = 0;
     Question& question = round_->open[next_id_++] = {cell};
     for (const node::Peer store : stores_) question.due[store] = 0;
   }
@@ -122,8 +130,11 @@ bool StoreInquiry::on_message(node::Peer from, ByteView message) {
     question.due[from] = ticks_to_retry;
     return true;
   }
-  for (const Bytes& bytes : decode<archive::LastEstimates>(message).records)
-    round_->records.push_back(wire::decode_without_buses(bytes));
+  for (const Bytes& bytes : decode<archive::LastEstimates>(message).records) {
+    const wire::EstimateRecord& record = round_->records.emplace_back(wire::decode_without_buses(bytes));
+    Slot& newest = round_->newest.at(question.cell);
+    newest = std::max(newest, record.slot);
+  }
   question.answered.insert(from);
   const auto is_covered = [&](const site::Shard& shard) {
     return archive::covers_all_saved(shard, [&](NodeId store) {
@@ -157,6 +168,18 @@ void StoreInquiry::conclude(Round& answered) {
       });
 }
 
+// The wait is counted in rounds, so that another outage uses none of it up.
+bool StoreInquiry::awaits_later_estimates(const Round& round) {
+  const SlotRate rate = site_->settings.rate;
+  const auto reaches = [from = round.gain.value_or(0) - at_least_a_slot(rate, near_gain)](const auto& cell) {
+    return cell.second >= from;
+  };
+  if (std::ranges::all_of(round.newest, reaches)) return false;
+  const bool has_news = std::exchange(newest_, round.newest) != round.newest;
+  waited_ = has_news ? 0 : waited_ + at_least_a_slot(rate, between_rounds);
+  return waited_ < rate.slots_in(backlog_patience);
+}
+
 void StoreInquiry::finish(const Round& round) {
   const SlotRate rate = site_->settings.rate;
   if (!round.gain) {
@@ -169,7 +192,8 @@ void StoreInquiry::finish(const Round& round) {
     settled_ = settled;
     return survey(settled);
   }
-  if (round.begun < *round.gain + rate.slots_in(saving_time)) return;
+  if (round.begun < *round.gain + rate.slots_in(saving_time) || awaits_later_estimates(round)) return;
+  newest_.clear();
   settled_ = round.gain;
   gains_.erase(*round.gain);
   tell_recollection();

@@ -224,7 +224,9 @@ void BranchMemory::note(const grid::Model& model, const Name& name, BranchIndex 
   entry.was_heard |= heard;
   if (!heard && time - echo_max < entry.until) return;
   entry.last_seen = std::max(entry.last_seen, time);
-  if (time >= entry.until) entry.until = Instant::max();
+  if (time < entry.until) return;
+  entry.until = Instant::max();
+  entry.has_left = false;
 }
 
 // An estimate doesn't say which end it was, but one that has a breaker would have been named by that.
@@ -271,6 +273,7 @@ void BranchMemory::learn(const grid::Model& model, Instant time, std::span<const
     };
     if (is_over()) {
       entry.until = time;
+      entry.has_left = place.branch < 0;
     } else if (place.branch >= 0 && joins_buses_of(name, model.network, place.branch) &&
                model.network.branches[place.branch].circuit != name.circuit) {
       renamed.emplace_back(name, entry).first.circuit = model.network.branches[place.branch].circuit;
@@ -322,6 +325,10 @@ void BranchMemory::restore(std::span<const Name> names, Instant time) {
   for (const Name& name : names) {
     const auto [place, is_new] = entries_.try_emplace(name, Entry{.last_seen = time});
     Entry& entry = place->second;
+    if (std::exchange(entry.has_left, false)) {
+      entry.until = Instant::max();
+      entry.last_seen = std::max(entry.last_seen, time);
+    }
     // One that came without marks, and hasn't been heard since, was placed by its number alone.
     if (name.marks && (is_new || !entry.was_heard)) entry.marks = name.marks;
   }

@@ -56,6 +56,7 @@ class BranchMemory {
     grid::BranchIndex branch = 0;  // Where it was last found.
     std::optional<Marks> marks{};  // Its own there.
     bool was_heard = false;        // In an estimate that it learnt, and not only remembered by another.
+    bool has_left = false;         // It ended only as the model lacked its branch, which may come back.
   };
   // A name in one model.
   struct Place {

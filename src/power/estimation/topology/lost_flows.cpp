@@ -99,6 +99,11 @@ bool LostFlows::is_at_dead_bus(ChannelIndex channel, std::span<const Complex> va
                               });
 }
 
+bool LostFlows::is_usually_idle(BranchIndex branch) const {
+  return std::ranges::any_of(layout_.currents_on[branch],
+                             [&](ChannelIndex channel) { return flows_[channel].usually_idle; });
+}
+
 void LostFlows::find(Instant time, std::span<const Complex> values_pu, const Selection& delivered,
                      std::span<const BranchIndex> recalled) {
   const auto reads_open = [&](BranchIndex branch) {
@@ -142,10 +147,8 @@ void LostFlows::find(Instant time, std::span<const Complex> values_pu, const Sel
   const Inquest inquest(layout_, values_pu, delivered, recalled);
   for (const BranchIndex branch : recalled) {
     // Doubt of an idle branch may have come from a trip beside it, and must then end with that. But a plant
-    // that is idle in the case may have run today.
-    const auto usually_idle = [&](ChannelIndex channel) { return flows_[channel].usually_idle; };
-    if (std::ranges::any_of(layout_.currents_on[branch], usually_idle) && !inquest.leads_to_source(branch))
-      continue;
+    // or load that is idle in the case may have run today.
+    if (is_usually_idle(branch) && !inquest.leads_to_injection(branch)) continue;
     if (!was_watched(branch) && reads_open(branch) && lost.insert(branch).second) hearsay_.push_back(branch);
   }
   lost_.assign(lost.begin(), lost.end());
@@ -217,13 +220,16 @@ BranchState LostFlows::outcome_for(BranchIndex branch, const Inquest& inquest,
   // A long line's charging is far from nothing, and a closed line may well have eased to about that.
   const bool may_have_eased = std::ranges::binary_search(presumed_, branch) &&
                               std::ranges::any_of(layout_.currents_on[branch], carries_something);
-  if (!(may_have_eased || std::ranges::binary_search(slight_, branch)) || !inquest.ends_are_live(branch))
-    return inquest.outcome_for(branch);
+  const bool is_hearsay = std::ranges::binary_search(hearsay_, branch);
+  if (!(may_have_eased || std::ranges::binary_search(slight_, branch)) || !inquest.ends_are_live(branch)) {
+    const BranchState outcome = inquest.outcome_for(branch);
+    // The others may only have doubted it, and nothing here says that it ever carried a flow.
+    return outcome == BranchState::open && is_hearsay && is_usually_idle(branch) ? BranchState::in_doubt
+                                                                                 : outcome;
+  }
   if (may_have_eased || inquest.ends_are_seen(branch)) return BranchState::closed;
   // Branches open together, as when an island parts.
-  return std::ranges::binary_search(hearsay_, branch) || inquest.lost_another_near(branch)
-             ? BranchState::in_doubt
-             : BranchState::closed;
+  return is_hearsay || inquest.lost_another_near(branch) ? BranchState::in_doubt : BranchState::closed;
 }
 
 void LostFlows::blame(std::span<const Complex> values_pu, Selection& selection) {

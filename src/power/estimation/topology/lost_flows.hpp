@@ -58,6 +58,7 @@ class LostFlows {
               ChannelIndex end);
   [[nodiscard]] BranchState outcome_for(BranchIndex branch, const Inquest& inquest,
                                         std::span<const Complex> values_pu) const;
+  [[nodiscard]] bool is_usually_idle(BranchIndex branch) const;
   [[nodiscard]] bool ends_differ(BranchIndex branch, const solver::Solution& solution) const;
   [[nodiscard]] bool is_at_dead_bus(ChannelIndex channel, std::span<const Complex> values_pu,
                                     const Selection& delivered) const;
