@@ -53,6 +53,24 @@ TEST(CutOff, ALoadThatIsIdleInTheCaseStaysOutForASolverThatDidNotSeeItTrip) {
   }
 }
 
+TEST(CutOff, AStationWithOnlyBreakerBitsIsNamedWhenItsFrameIsMissingOrUnfit) {
+  Sketch sketch({1.0, std::polar(1.0, -0.07)});
+  const grid::BranchIndex line = sketch.line(0, 1);
+  sketch.station();
+  sketch.voltage(0);
+  sketch.current(0, line);
+  sketch.station();
+  sketch.breaker(1, line);
+  const grid::ModelPtr model = grid::seal(sketch.draft);
+  Readings readings = sketch.read(*model);
+  EXPECT_TRUE(StateEstimator(model, {}).estimate(readings).findings.empty());
+  for (const Finding& expected : {Finding{Subject::station, 1, Verdict::missing, Reason::no_frame},
+                                  Finding{Subject::station, 1, Verdict::excluded, Reason::bad_signature}}) {
+    readings.stations[1].unusable = expected.reason;
+    EXPECT_EQ(std::ranges::count(StateEstimator(model, {}).estimate(readings).findings, expected), 1);
+  }
+}
+
 // Bus 0 is the plant, 1 is its empty switchyard, and 2 begins a long chain that nothing else sees.
 TEST(CutOff, APlantsSwitchyardGivesTheGridNoValueOnceItsLineCarriesNothing) {
   std::vector<Complex> voltages_pu(80, std::polar(1.0, -0.2));

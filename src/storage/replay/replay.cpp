@@ -38,7 +38,7 @@ enum class Had : std::uint8_t { one_frame, rival_frames, nothing };
 
 std::vector<Had> frames_of(const std::vector<estimation::Finding>& findings, const grid::Model& model) {
   std::vector<Had> had(model.stations.size());
-  // A station that has only breaker bits here is never named, and the findings hold its branches' states.
+  // Older estimates never name a station that has only breaker bits. The findings hold its branches' states.
   for (std::size_t station = 0; station < had.size(); ++station) {
     if (model.stations[station].channel_count == 0) had[station] = Had::nothing;
   }

@@ -103,6 +103,13 @@ void Intake::expect_second_copies(const std::vector<NodeId>& usual) {
   }
 }
 
+// The selection names a station by its channels, and one that has only breaker bits has none.
+void Intake::apply_or_note(const Finding& finding, Selection& selection) {
+  if (finding.subject == Subject::station && layout_.model->stations.at(finding.index).channel_count == 0)
+    return notes_.push_back(finding);
+  selection.apply(finding);
+}
+
 void Intake::note_delivery(const Readings& readings, Selection& selection) {
   bits_ = readings.breakers;
   notes_.clear();
@@ -113,12 +120,14 @@ void Intake::note_delivery(const Readings& readings, Selection& selection) {
     if (!reading.unusable) continue;
     for (const grid::BreakerIndex breaker : breakers_of_[station]) bits_[breaker] = BreakerReading::unknown;
     const bool absent = *reading.unusable == Reason::no_frame || *reading.unusable == Reason::not_due;
-    selection.demote_station(station, absent ? Standing::missing : Standing::excluded, *reading.unusable);
+    apply_or_note(
+        {Subject::station, station, absent ? Verdict::missing : Verdict::excluded, *reading.unusable},
+        selection);
   }
   for (const Finding& remark : readings.remarks) {
     const bool on_values = remark.subject == Subject::station || remark.subject == Subject::channel;
     if (on_values && !concerns_refused_copy(remark)) {
-      selection.apply(remark);
+      apply_or_note(remark, selection);
     } else {
       notes_.push_back(remark);
     }
@@ -237,7 +246,7 @@ void Intake::settle(const Readings& readings, Selection& selection) {
     if (settled) {
       notes_.push_back({Subject::station, dispute.station, Verdict::flagged, Reason::copies_differ});
     } else {
-      selection.demote_station(dispute.station, Standing::excluded, Reason::copies_differ);
+      apply_or_note({Subject::station, dispute.station, Verdict::excluded, Reason::copies_differ}, selection);
     }
     for (const Dispute::Copy& copy : dispute.copies) {
       for (const auto& [breaker, bit] : copy.other_bits) {

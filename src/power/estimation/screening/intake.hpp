@@ -34,6 +34,7 @@ class Intake {
   struct Dispute;
 
   void note_delivery(const Readings& readings, Selection& selection);
+  void apply_or_note(const Finding& finding, Selection& selection);
   void note_paths(const Readings& readings);
   void screen(const Readings& readings, Selection& selection) const;
   void settle(const Readings& readings, Selection& selection);
