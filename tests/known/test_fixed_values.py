@@ -2,11 +2,13 @@
 
 import cmath
 import math
+from dataclasses import replace
 
+import pytest
 from circuit import LINE, TRUSTED, Circuit, chain, estimate, is_misleading, iso, tripped
 from harness import meridian, wait_for, write_rows
 from http_client import Api
-from lab import edit_rows, estimates, is_whole, promise
+from lab import bus_of, edit_rows, estimates, following, is_whole, promise
 
 
 def records_until(site, condition, **query):
@@ -118,3 +120,27 @@ def test_rounding_moves_no_flow_on_a_bus_tie_by_1_mva(lab):
     flows = [one["flows"][1] for one in estimates(records)]
     worst = max(abs(complex(flow["mw"], flow["mvar"]) - truth) for flow in flows if "mw" in flow)
     promise(worst < 1, f"from exact readings, a flow is {worst:.1f} MVA off")
+
+
+@pytest.mark.parametrize("case_mw, feeder", [(0.2, 2), (1.5, 101)], ids=["metered", "unmetered"])
+def test_the_trip_of_a_load_that_is_small_in_the_case_outlasts_a_change_of_model(lab, case_mw, feeder):
+    # The spurs of bus 3 make the grid too large to count as a pocket. Bus 101 is a zero injection.
+    spurs = {(3, bus): LINE for bus in range(10, 80)}
+    lines = {(1, 2): LINE, (1, 3): LINE, (2, 101): LINE, (101, 102): LINE, (feeder, 103): LINE} | spurs
+    loads = {2: 50 + 10j, 3: 20 + 5j, 102: 40 + 8j, 103: 60 + 12j} | {bus: 1 + 0.2j for _, bus in spurs}
+    meters = {1: [2, 3], 2: [1, 101] + [103] * (feeder == 2), 3: [1], 102: [101]}
+    grid = Circuit(lines, loads, {1: 1.03}, meters)
+    write_rows(limits := lab.folder / "limits.csv",
+               [{"bus": 103, "p_min": -100, "p_max": 0, "q_min": -50, "q_max": 50}])
+    case = replace(grid, loads=loads | {103: case_mw * (1 + 0.2j)}).case()
+    site = lab.wired(grid, "--limits", limits, case=case, rate=30).begin()
+
+    def statuses():
+        return {bus_of(one, 103)["status"] for one in following(site.feed, 2) if is_whole(one)}
+
+    wait_for(lambda: (seen := statuses()) and seen <= set(TRUSTED), "the load to have a value")
+    site.become(tripped(grid, (feeder, 103)))
+    wait_for(lambda: statuses() == {"unobservable"}, "the trip to be found")
+    site.stage("next", lambda model: edit_rows(model / "channels.csv", lambda row: {"sigma": 0.0011}))
+    site.change_model("model activate", "next")
+    assert wait_for(statuses, "estimates") == {"unobservable"}

@@ -56,6 +56,7 @@ struct Remembered {
   // Silent now, and perhaps last heard at a timestamp whose estimate isn't known here yet.
   std::vector<grid::StationIndex> unread;
   std::vector<grid::ChannelIndex> frozen;  // In increasing order.
+  std::vector<grid::BranchIndex> doubted;  // For any reason, and with no meter too. In increasing order.
   // For each signed channel, in order. Empty if this timestamp stands alone, as in a file of one: the case is
   // then all that it can be held against.
   std::vector<Nearby> nearby;

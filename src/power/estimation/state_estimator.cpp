@@ -104,7 +104,7 @@ struct StateEstimator::Parts {
     const std::vector<BranchIndex> faulted =
         fault_draws.find(time, solve, selection, injection_test.limits_fit());
     lost_flows.doubt_after_solve(full_solve.solution(), selection);
-    inferred_flows.doubt(time, solve, selection);
+    inferred_flows.doubt(time, solve, remembered, selection);
     doubt_rival_branches(layout, intake.values_pu(), model_error, full_solve.problem(), full_solve.solution(),
                          selection);
     fault_draws.doubt(faulted, selection);

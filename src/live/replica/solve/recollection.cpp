@@ -87,6 +87,7 @@ void Recollection::on_solved(const grid::Model& model, Instant time,
                              std::span<const estimation::Finding> findings) {
   memory_.learn(model, time, findings);
   frozen_.learn(model, time, findings);
+  doubts_.learn(model, time, findings);
   const auto [entry, is_new] = silent_.try_emplace(rate_.nearest(time));
   if (!is_new) return;
   for (const estimation::Finding& finding : findings) {
@@ -149,6 +150,7 @@ estimation::Remembered Recollection::recall(const grid::Model& model, const esti
       rate_.nearest(readings.time) >= incomplete_from_ || timestamps_decided_ < timestamps_to_learn;
   remembered.unread = find_unread(model, readings);
   remembered.frozen = frozen_.recall(model, readings.time);
+  remembered.doubted = doubts_.recall(model, readings.time);
   frames_.learn(model, readings);
   remembered.nearby = frames_.recall(model, readings.time);
   return remembered;

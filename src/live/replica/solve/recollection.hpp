@@ -1,5 +1,6 @@
 #pragma once
 
+#include "estimation/memory/doubt_memory.hpp"
 #include "estimation/memory/frozen_memory.hpp"
 #include "estimation/memory/nearby_frames.hpp"
 #include "estimation/topology/branch_memory.hpp"
@@ -50,6 +51,7 @@ class Recollection {
   Disk& disk_;
   node::Worker& worker_;
   estimation::BranchMemory memory_;
+  estimation::DoubtMemory doubts_;
   estimation::FrozenMemory frozen_;       // Not kept on disk, as half a second of readings shows it again.
   estimation::NearbyFrames frames_{15s};  // No correction is older.
   bool disk_busy_ = false;

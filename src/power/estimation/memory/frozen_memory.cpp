@@ -2,24 +2,9 @@
 
 #include <algorithm>
 
+#include "estimation/memory/named_channels.hpp"
+
 namespace meridian::estimation {
-namespace {
-
-// No correction is this much older than the newest estimate, unless a clock has stepped.
-constexpr Duration disorder_max = 15s;
-
-// The channels [first, second) that a finding is about. It may come from outside, and be out of range.
-std::pair<grid::ChannelIndex, grid::ChannelIndex> channels_of(const grid::Model& model,
-                                                              const Finding& finding) {
-  const auto index = static_cast<std::size_t>(finding.index);
-  if (finding.subject == Subject::channel && index < model.channels.size())
-    return {finding.index, finding.index + 1};
-  if (finding.subject != Subject::station || index >= model.stations.size()) return {};
-  const grid::Station& station = model.stations[index];
-  return {station.first_channel, station.first_channel + station.channel_count};
-}
-
-}  // namespace
 
 // -1 if this model has none such.
 grid::ChannelIndex FrozenMemory::find(const grid::Model& model, const Name& name) {

@@ -14,6 +14,9 @@ constexpr double memory_s = 0.3;
 constexpr double telling_flow_pu = 0.01;
 constexpr double vanished_share = 0.1;  // Of the case's flow.
 constexpr double absurd_flow_pu = 1;    // Beyond a bus's limits.
+constexpr double back_sigmas = 3.5;
+// Every replica that works has a turn in this time, at any rate.
+constexpr Duration turn_max = 6s;
 
 }  // namespace
 
@@ -98,10 +101,18 @@ bool InferredFlows::has_vanished(const Leg& leg, const Solved& solved, const Sel
 void InferredFlows::Memory::follow(const Sum& sum, double share) {
   constexpr double carrying_sigmas = 6;
   constexpr double fallen_sigmas = 2;
-  constexpr double back_sigmas = 3.5;
   lost = (lost || lately_pu > carrying_sigmas * sum.sigma_pu) &&
          sum.size_pu < (lost ? back_sigmas : fallen_sigmas) * sum.sigma_pu;
   if (!lost) lately_pu += share * (sum.size_pu - lately_pu);
+}
+
+// A solver that watched all along ends a doubt that had another cause. If none does, it becomes this one's
+// own.
+bool InferredFlows::Memory::takes_others_word(Instant time, const Sum& sum) {
+  if (lost || time < watched_until || sum.size_pu >= back_sigmas * sum.sigma_pu) return false;
+  told_since = told_since.value_or(time);
+  lost = time - *told_since > turn_max;
+  return true;
 }
 
 // Most of an inferred flow's sigma is fixed error, and the noise that is left averages out. So the mean is
@@ -135,14 +146,21 @@ bool InferredFlows::Memory::was_clear_of_noise(double usual_squared, double vari
   return std::norm(mean_pu) > std::max(least_squared, usual_squared / 4);
 }
 
-bool InferredFlows::has_fallen(std::size_t index, const Solved& solved, double share) {
+bool InferredFlows::has_fallen(std::size_t index, Instant time, const Solved& solved,
+                               const Remembered& remembered) {
   const Leg& leg = legs_[index];
   const Complex power_pu =
       direction_of(solved.solution.voltages_pu[leg.bus]) * std::conj(current_into(leg.bus, leg.end, solved));
   if (std::isnan(power_pu.real())) return leg.memory.lost;
   Memory& memory = seen_.emplace_back(index, leg.memory).second;
   if (const std::optional<Sum> sum = left_by_meters(leg, solved)) {
-    memory.follow(*sum, share);
+    if (std::ranges::binary_search(remembered.doubted, leg.end.branch) &&
+        memory.takes_others_word(time, *sum))
+      return true;
+    memory.told_since.reset();
+    if (!remembered.may_lack_some) memory.watched_until = time + turn_max;
+    memory.follow(*sum,
+                  last_ == Instant::min() ? 1 : std::clamp(to_seconds(time - last_) / memory_s, 0.0, 1.0));
     return memory.lost;
   }
   if (std::norm(power_pu) < leg.vanished_squared &&
@@ -226,9 +244,8 @@ void InferredFlows::doubt_at_partings(const Solved& solved, Selection& selection
   }
 }
 
-void InferredFlows::doubt(Instant time, const Solved& solved, Selection& selection) {
-  const double share =
-      last_ == Instant::min() ? 1 : std::clamp(to_seconds(time - last_) / memory_s, 0.0, 1.0);
+void InferredFlows::doubt(Instant time, const Solved& solved, const Remembered& remembered,
+                          Selection& selection) {
   seen_.clear();
   for (std::size_t index = 0; index < legs_.size(); ++index) {
     const Leg& leg = legs_[index];
@@ -236,7 +253,7 @@ void InferredFlows::doubt(Instant time, const Solved& solved, Selection& selecti
         !selection.closed(leg.end.branch))
       continue;
     if (leg.vanished_squared > 0 &&
-        (has_fallen(index, solved, share) || has_vanished(leg, solved, selection))) {
+        (has_fallen(index, time, solved, remembered) || has_vanished(leg, solved, selection))) {
       selection.set_branch(leg.end.branch, BranchState::in_doubt);
     } else {
       doubt_if_overfed(leg, solved, selection);
