@@ -122,8 +122,11 @@ def test_rounding_moves_no_flow_on_a_bus_tie_by_1_mva(lab):
     promise(worst < 1, f"from exact readings, a flow is {worst:.1f} MVA off")
 
 
-@pytest.mark.parametrize("case_mw, feeder", [(0.2, 2), (1.5, 101)], ids=["metered", "unmetered"])
-def test_the_trip_of_a_load_that_is_small_in_the_case_outlasts_a_change_of_model(lab, case_mw, feeder):
+def statuses_of_the_load(site):
+    return {bus_of(one, 103)["status"] for one in following(site.feed, 2) if is_whole(one)}
+
+
+def trip_a_load_that_is_small_in_the_case(lab, case_mw, feeder):
     # The spurs of bus 3 make the grid too large to count as a pocket. Bus 101 is a zero injection.
     spurs = {(3, bus): LINE for bus in range(10, 80)}
     lines = {(1, 2): LINE, (1, 3): LINE, (2, 101): LINE, (101, 102): LINE, (feeder, 103): LINE} | spurs
@@ -133,14 +136,16 @@ def test_the_trip_of_a_load_that_is_small_in_the_case_outlasts_a_change_of_model
     write_rows(limits := lab.folder / "limits.csv",
                [{"bus": 103, "p_min": -100, "p_max": 0, "q_min": -50, "q_max": 50}])
     case = replace(grid, loads=loads | {103: case_mw * (1 + 0.2j)}).case()
-    site = lab.wired(grid, "--limits", limits, case=case, rate=30).begin()
-
-    def statuses():
-        return {bus_of(one, 103)["status"] for one in following(site.feed, 2) if is_whole(one)}
-
-    wait_for(lambda: (seen := statuses()) and seen <= set(TRUSTED), "the load to have a value")
+    site = lab.wired(grid, "--limits", limits, case=case).begin()
+    wait_for(lambda: (seen := statuses_of_the_load(site)) and seen <= set(TRUSTED), "the load's value")
     site.become(tripped(grid, (feeder, 103)))
-    wait_for(lambda: statuses() == {"unobservable"}, "the trip to be found")
+    wait_for(lambda: statuses_of_the_load(site) == {"unobservable"}, "the trip to be found")
+    return site
+
+
+@pytest.mark.parametrize("case_mw, feeder", [(0.2, 2), (1.5, 101)], ids=["metered", "unmetered"])
+def test_the_trip_of_a_load_that_is_small_in_the_case_outlasts_a_change_of_model(lab, case_mw, feeder):
+    site = trip_a_load_that_is_small_in_the_case(lab, case_mw, feeder)
     site.stage("next", lambda model: edit_rows(model / "channels.csv", lambda row: {"sigma": 0.0011}))
     site.change_model("model activate", "next")
-    assert wait_for(statuses, "estimates") == {"unobservable"}
+    assert wait_for(lambda: statuses_of_the_load(site), "estimates") == {"unobservable"}

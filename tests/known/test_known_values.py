@@ -27,3 +27,12 @@ def test_a_reversed_current_that_nothing_checks_leaves_no_trusted_bus_wrong(lab)
     readings = grid.snapshot() | {(1, "I2"): -grid.current(1, 2)}
     states, _ = estimate(lab.folder, grid.write(lab.folder), [readings] * 60)[-1]
     promise(not is_misleading(states[2], grid.voltage[2]), f"it is published as {states[2]}")
+
+
+def test_the_trip_of_an_unmetered_load_outlasts_a_restart_of_all_estimators(lab):
+    site = trip_a_load_that_is_small_in_the_case(lab, 1.5, 101)
+    site.kill(*site.role("estimator"))
+    site.start(*site.role("estimator"))
+    site.wait_ready()
+    seen = wait_for(lambda: statuses_of_the_load(site), "estimates")
+    promise(seen == {"unobservable"}, f"the dead bus is {seen}")

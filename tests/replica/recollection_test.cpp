@@ -355,8 +355,15 @@ TEST_F(MovingBranch, IsRememberedThoughItOpenedAndMovedWhileThreeStoresWereDown)
   run_for(1s);
   open_and_fall_silent();
   run_for(10s);
+  // The stores answer the new cell before the old one has given them what it kept.
+  std::vector<SimulatedHost*> old_cell = cluster_->with(Role::estimator);
+  std::erase_if(old_cell,
+                [&](SimulatedHost* one) { return cluster_->site->find_node(one->self())->cell != 1; });
+  for (SimulatedHost* replica : old_cell) replica->freeze();
   for (SimulatedHost* store : std::span(stores).first(3)) store->start();
-  run_for(10s);
+  run_for(5s);
+  for (SimulatedHost* replica : old_cell) replica->thaw();
+  run_for(15s);
   expect_named_from_now_on();
 }
 

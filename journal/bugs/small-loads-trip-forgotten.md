@@ -1,0 +1,20 @@
+# The trip of a load that is small in the case was forgotten
+
+**Found by** a model testing the core.
+
+**How it showed.** A load of 0.2 or 1.5 MW in the case drew 60 MW, and its line tripped. Estimates named that. After one `tap` elsewhere the dead bus was `unchecked` at 1.01 pu for good. So it was in a restarted estimator's turns, and in corrections.
+
+| The line | Cause | Fix |
+|---|---|---|
+| Has a meter | A new solver took the others' word for a line that is idle in the case only if it led to a generator. | It does so for any bus that isn't a zero injection. It doubts the line and doesn't call the bus dead, as the others may only have doubted it. |
+| Has none, and hangs on a zero injection whose other lines have | Only the solvers that saw the flow fall knew of it. | `DoubtMemory` keeps what estimates doubt. A solver that hasn't judged that line in the last 6 s takes its word while the meters leave the line nothing. |
+
+Why the first one hid: on a grid of under 64 buses the grid's own side counts as a pocket with a generator, and every test had such a grid.
+
+**Considered.** Keeping the second in `BranchMemory`. An unmetered branch stays there until the operator switches it, so every passing doubt would have been for good.
+
+**Tests.** `test_the_trip_of_a_load_that_is_small_in_the_case_outlasts_a_change_of_model` and `ALoadThatIsIdleInTheCaseStaysOutForASolverThatDidNotSeeItTrip`.
+
+**What is left.** The second isn't kept on disk or handed to another cell, and covers only that rule.
+
+**Cost.** A line that reads as nothing, and is in doubt for any reason at a change of model, can stay in doubt until it carries a flow or is switched.
