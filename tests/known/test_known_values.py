@@ -6,6 +6,7 @@ from circuit import LINE, TRUSTED, Circuit, estimate, is_misleading, polar, trip
 from harness import wait_for
 from http_client import Api
 from lab import estimates, promise
+from test_fixed_values import statuses_of_the_load, trip_a_load_that_is_small_in_the_case
 
 
 def test_no_angle_is_trusted_across_a_line_with_no_meter_that_has_tripped(lab):
