@@ -18,6 +18,8 @@
 
 **Considered and dropped.** One voting store for each machine: removing it would swap a voter, and two majorities need then share none. A majority within each machine would have made ten stores on five machines less available than before.
 
+**What is left.** Three of six machines are no majority, so two can't be lost while a sixth store has yet to start. Giving the newest store no vote among an even number would mend that. It wasn't built: when a store is then added or removed, two majorities need share no store, and two rival changes might both be Saved.
+
 **Tests.** `Quorum.TwoStoresOfOneMachineAreOneLoss`, `Keeper.GoesOnWithoutTwoMachinesThatHadThreeStores` and `Estimators.VoteOnNothingPastAHorizonThatAnyThreeOfSixStoresHave`. Each fails without the fix.
 The fence's test shows only that it no longer trusts such three; a second vote wasn't reproduced.
 

@@ -12,6 +12,7 @@
 
 **Tests.** `Losses.OfBackfillDuringSlowBackupsAreKnownEvenAfterARestart` and `Losses.OfSegmentsThatWereRewrittenDuringASlowBackupAreKnown`; both fail without the fix. Filing into pages has no test.
 
-**What is left.** A copy that reads `origin` first, and then finds that a segment was rewritten or filed away, lacks it untold. The copying tool reports that, and `test_a_backup_whose_segments_vanished_hides_no_loss` shows it. To tell it takes a checksum of each page's names in `origin`, which wasn't tried.
+**What is left.** A copy that reads `origin` first, and then finds that a segment was rewritten or filed away, lacks it untold. The copying tool reports that, and `test_a_backup_whose_segments_vanished_hides_no_loss` shows it. To tell it takes a checksum of each page's names in `origin`, which is a new format.
+Counting every rewritten or filed window as a gain was tried, and passes that test. It was dropped, since stores file day-old pages all the time: the loss after any restore, even from snapshots, would reach back a day before the backup.
 
 **Cost.** A snapshot looks like a copy that began in its newest segment's window. So one that is made within two windows of a repair, backfill or drop vouches only up to those windows. Each start lists its folder once more.

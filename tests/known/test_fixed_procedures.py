@@ -391,6 +391,45 @@ def test_a_staged_model_undoes_no_added_station_that_a_waiting_model_had_too(lab
     promise("station 2 was added" in late.stderr, f"it isn't refused: {late.stderr}")
 
 
+def test_a_staged_model_takes_no_new_concentrator_from_a_device_that_pushes(lab):
+    site = lab.wired(chain(6), pushing=range(1, 7)).begin()
+    site.stage("old", lambda model: edit_rows(model / "channels.csv", lambda row: {"sigma": 0.003}))
+    site.run("roster add", "concentrator")
+    site.stage("fresh", lambda model: edit_rows(model / "channels.csv", lambda row: {"sigma": 0.004}))
+    assert "concentrator-4" in (site.logs / "fresh" / "stations.csv").read_text()
+    late = site.run("model activate", "old", check=False)
+    promise("concentrator-4 was put on the list" in late.stderr, f"it isn't refused: {late.stderr}")
+    site.run("model activate", "fresh")
+
+
+@pytest.mark.parametrize("second", ["model activate", "station remove"])
+def test_a_rollback_undoes_only_the_last_of_two_changes_in_quick_succession(lab, second):
+    site = lab.wired(chain(4)).begin()
+    site.run("station remove", 2)
+    site.run("model recut")  # Its long notice gives the next command the same slot, even on a busy machine.
+    site.run("station remove", 3)
+    site.stage("next", lambda model: edit_rows(model / "channels.csv", lambda row: {"sigma": 0.003}))
+    site.run(second, "next" if second == "model activate" else 4)
+    site.run("model rollback")
+    site.run("model export", site.logs / "after")
+    assert "0.003" not in {row["sigma"] for row in read_rows(site.logs / "after" / "channels.csv")}
+    stations = {row["station"] for row in read_rows(site.logs / "after" / "stations.csv")}
+    promise(stations == {"1", "4"}, f"the stations are {stations}")
+
+
+def test_shadow_fails_a_model_that_misreads_a_slow_station(lab):
+    site = lab.wired(chain(4), apart=[2], rates={2: 10}, rate=30).begin()
+    start, end = let_pass(2)
+    wait_for(lambda: not site.lacking(1, start, end), "the frames")
+    span = "--from", iso(start), "--seconds", 2
+    site.run("model export", folder := site.logs / "model")
+    site.run("model shadow", folder, *span)
+    edit_rows(folder / "channels.csv",
+              lambda row: {"channel": "V_OTHER"} if (row["station"], row["kind"]) == ("2", "V") else {})
+    promise("fit the candidate worse" in site.run("model shadow", folder, *span, check=False).stderr,
+            "it passes")
+
+
 def test_shadow_fails_a_model_that_reads_less(lab):
     site = lab.wired(chain(4)).begin()
     start, end = let_pass(1)

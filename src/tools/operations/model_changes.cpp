@@ -108,14 +108,57 @@ std::vector<Need> needs_at_activation(const site::Site& site, const grid::Model&
   return needs;
 }
 
+// Commands that follow an edit within its notice share its slot. Each still counts as a step of its own,
+// unlike a waiting model that was replaced before its time.
+std::vector<site::ActivateModel> activations_in_turn(const site::Site& site) {
+  std::map<Slot, std::vector<site::ActivateModel>> at_edits;
+  for (const site::ChangePtr& change : site.history->changes) {
+    if (site.history->void_changes.contains(change->id)) continue;
+    bool stages = false;
+    std::optional<site::ActivateModel> own;
+    for (const site::Action& action : change->actions) {
+      stages |= std::holds_alternative<site::StageModel>(action);
+      const auto* activation = std::get_if<site::ActivateModel>(&action);
+      if (activation != nullptr && (!own || activation->from_slot == own->from_slot)) own = *activation;
+    }
+    if (own && (stages || at_edits.contains(own->from_slot))) at_edits[own->from_slot].push_back(*own);
+  }
+  std::vector<site::ActivateModel> activations;
+  for (const site::ActivateModel& last : site.history->models->activations_from(0)) {
+    std::ranges::copy(at_edits[last.from_slot], std::back_inserter(activations));
+    activations.push_back(last);
+  }
+  return activations;
+}
+
+// Such a device may have been pointed at them, and can neither be told nor resend. Others are dialled, or
+// go on to the next on their list.
+void require_no_listeners_undone(const grid::Model& then, const grid::Model& now, const grid::Model& model) {
+  const auto lists = [](const grid::Model& one, StationId id, const std::string& name) {
+    const grid::StationIndex index = one.find_station(id);
+    return index >= 0 && std::ranges::count(one.stations[index].concentrators, name) > 0;
+  };
+  for (const grid::Station& station : model.stations) {
+    const grid::StationIndex index = now.find_station(station.id);
+    if (index < 0 || !station.address.starts_with("push://")) continue;
+    for (const std::string& name : now.stations[index].concentrators) {
+      if (lists(then, station.id, name) || lists(model, station.id, name)) continue;
+      throw Error(
+          "nothing was changed: {} was put on the list of station {} since that model was staged, and it "
+          "would undo that. Export the active model, make the edits there, and stage that",
+          name, station.id);
+    }
+  }
+}
+
 bool has_been_active(const site::Site& site, const Digest& hash) {
-  return std::ranges::any_of(site.history->models->activations_from(0), [&](const auto& activation) {
+  return std::ranges::any_of(activations_in_turn(site), [&](const auto& activation) {
     return activation.hash == hash && activation.from_slot <= soon(site);
   });
 }
 
 // A model that is neither active nor waiting isn't edited along with the others, so it would undo a later
-// `station add` or `remove`.
+// `station add` or `remove`, or a change of the concentrators.
 void require_no_stations_undone(const site::Site& site, const grid::Model& model, Slot from_slot) {
   const site::ModelHistory& models = *site.history->models;
   site::ActivateModel latest{0, models.staged().front().hash};
@@ -168,6 +211,7 @@ void require_no_stations_undone(const site::Site& site, const grid::Model& model
           station.id, is_in(*now) ? "added" : "removed");
     }
   }
+  require_no_listeners_undone(*then, *now, model);
 }
 
 void commit_with_credentials(changes::Desk& desk, changes::Draft draft, const std::vector<Need>& needs) {
@@ -317,7 +361,7 @@ Digest previous_model(const site::Site& site, std::optional<Instant> at) {
   const Slot slot = at ? site.settings.rate.at_or_after(*at) : soon(site);
   const site::ModelHistory& history = *site.history->models;
   const Digest in_force = history.activations_from(slot).front().hash;
-  const std::vector<site::ActivateModel> activations = history.activations_from(0);
+  const std::vector<site::ActivateModel> activations = activations_in_turn(site);
   for (auto earlier = activations.rbegin(); earlier != activations.rend(); ++earlier) {
     if (earlier->from_slot <= slot && earlier->hash != in_force) return earlier->hash;
   }

@@ -1,6 +1,7 @@
 #include "operations/shadow.hpp"
 
 #include <algorithm>
+#include <numeric>
 
 #include "archive/reader/frame_checker.hpp"
 #include "archive/reader/reader.hpp"
@@ -114,6 +115,14 @@ void compare_buses(ShadowReport& report, const grid::Network& old_grid, const es
   }
 }
 
+// Every so many slots, all of its stations report.
+Slot common_period(const grid::Model& model, Slot rate) {
+  Slot period = 1;
+  for (const grid::Station& station : model.stations)
+    period = std::lcm(period, rate / std::gcd(rate, Slot{station.rate}));
+  return period;
+}
+
 // What `worse` names at most timestamps, and `better` doesn't.
 std::string named_only_by(const char* title, const ShadowScore& worse, const ShadowScore& better) {
   std::string text;
@@ -133,10 +142,13 @@ ShadowReport try_in_shadow(const site::SitePtr& site, const grid::ModelPtr& cand
                            archive::SlotRange range) {
   Trial active(site, site->model_at(range.from));
   Trial tried(site, site->history->models->with_settings(candidate, range.from));
-  // Whole seconds where the span allows: stations at a fraction of the rate all report then.
+  // Where the span allows, only slots at which all stations report, or the means would dilute a slow one's
+  // fault. At whole seconds even those do whose rate the model doesn't state.
   const Slot rate = site->settings.rate.per_second;
   const Slot spacing = (range.until - range.from) / timestamps_max + 1;
-  const Slot step = spacing > rate ? (spacing + rate - 1) / rate * rate : spacing;
+  const Slot period =
+      spacing > rate ? rate : std::lcm(common_period(*active.model, rate), common_period(*tried.model, rate));
+  const Slot step = period <= range.until - range.from ? (spacing + period - 1) / period * period : spacing;
   ShadowReport report;
   archive::ArchiveReader reader(site, archive::dial_with(site, site::user_credential(*site)));
   const auto completeness = reader.read_frames(range, {}, [&](std::span<const archive::Block> rest) {
