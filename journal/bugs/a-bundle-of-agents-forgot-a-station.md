@@ -11,3 +11,6 @@
 **Test.** `test_a_bundle_of_agents_gets_back_a_station_that_one_model_lacked`, which fails without the fix.
 
 **What the fix broke.** A model testing it removed station 2 and added another with that number, whose certificate and key then went into the old bundle. A certificate now stays only while its holder has one in force. The same test shows it.
+
+**What is left.** A model testing the operator's tools rolled a `station remove` back, and the shared bundle didn't get that station again. A refresh can't tell it from another with its number, and giving one's key to the other's machine is worse. That takes a stored list of members, and wasn't tried.
+The rollback now says to make such a bundle again. `test_a_shared_bundle_gets_back_a_station_whose_removal_is_rolled_back` shows it.

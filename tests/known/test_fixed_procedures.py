@@ -417,6 +417,42 @@ def test_a_rollback_undoes_only_the_last_of_two_changes_in_quick_succession(lab,
     promise(stations == {"1", "4"}, f"the stations are {stations}")
 
 
+def test_a_cancelled_model_undoes_no_later_activation(lab):
+    site = lab.wired(chain(4)).begin()
+    later = iso(time.time() + 3600)
+    for name, sigma in ("planned", 0.003), ("first", 0.004), ("second", 0.005):
+        site.stage(name, lambda model: edit_rows(model / "channels.csv", lambda row: {"sigma": sigma}))
+
+    def last_model():
+        listed = [line.split() for line in site.run("model list").stdout.splitlines()]
+        return [words[1] for words in listed if words[2:4] == ["active", "from"]]
+
+    site.run("model activate", "planned", "--at", later)
+    site.run("model rollback", "--at", later)
+    for name in "first", "second":
+        site.change_model("model activate", name)
+        promise(last_model() == [name], f"{last_model()} takes the place of {name} in an hour")
+    site.run("model rollback", user="operator")
+    assert last_model() == ["first"]
+    site.run("model activate", "planned", "--at", later)
+    site.run("model activate", "second")
+    assert last_model() == ["planned"]
+
+
+def test_a_plan_goes_by_the_model_in_force_and_not_by_an_old_folder(lab):
+    site = lab.wired(chain(4)).begin()
+    old = back_up(site)
+    site.change_model("station remove", 2)
+
+    def planned(name):
+        meridian("plan", old, "--out", site.logs / name, "--seconds", 1)
+        return {row["station"] for row in read_rows(site.logs / name / "stations.csv") if row["address"]}
+
+    promise(planned("plan") == {"1", "3", "4"}, "it counts on a station that was removed")
+    shutil.rmtree(old / "credentials")
+    assert planned("without a credential") == {"1", "3", "4"}
+
+
 def test_shadow_fails_a_model_that_misreads_a_slow_station(lab):
     site = lab.wired(chain(4), apart=[2], rates={2: 10}, rate=30).begin()
     start, end = let_pass(2)

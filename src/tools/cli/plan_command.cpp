@@ -1,5 +1,6 @@
 #include <set>
 
+#include "changes/desk.hpp"
 #include "cli/command.hpp"
 #include "grid/case_file.hpp"
 #include "grid/generator.hpp"
@@ -24,8 +25,19 @@ struct Options {
   planning::PlanOptions plan;
 };
 
+// A plan needs no credential, so a folder without a user's will do.
+site::SitePtr current_site(const std::filesystem::path& folder) {
+  try {
+    return changes::open_current_site(folder);
+  } catch (const Error& error) {
+    site::SitePtr site = site::open_site(folder);
+    fmt::print(stderr, "No node was asked for the site's latest changes: {}\n", error.what());
+    return site;
+  }
+}
+
 grid::Model existing_model(const Options& options) {
-  if (!options.site.empty()) return *site::open_site(options.site)->ready_model_at(wall_clock());
+  if (!options.site.empty()) return *current_site(options.site)->ready_model_at(wall_clock());
   grid::Network network = options.grid.empty() ? grid::generate_network(options.buses, options.seed)
                                                : grid::read_case(options.grid);
   if (!options.tables.stations.empty()) return grid::read_model(std::move(network), options.tables);

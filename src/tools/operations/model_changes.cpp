@@ -151,6 +151,29 @@ void require_no_listeners_undone(const grid::Model& then, const grid::Model& now
   }
 }
 
+// A waiting model is cancelled by activating the one before it for the same time. Returns those times, from
+// the slot until the next real change of model.
+std::vector<Slot> cancellations_after(const site::Site& site, Slot slot) {
+  std::set<Slot> taken, overruled;
+  for (const site::ChangePtr& change : site.history->changes) {
+    if (site.history->void_changes.contains(change->id)) continue;
+    bool stages = false;
+    for (const site::Action& action : change->actions) {
+      stages |= std::holds_alternative<site::StageModel>(action);
+      const auto* activation = std::get_if<site::ActivateModel>(&action);
+      if (activation != nullptr && !stages && !taken.insert(activation->from_slot).second)
+        overruled.insert(activation->from_slot);
+    }
+  }
+  const std::vector<site::ActivateModel> activations = site.history->models->activations_from(slot);
+  std::vector<Slot> slots;
+  for (const site::ActivateModel& waiting : std::span(activations).subspan(1)) {
+    if (waiting.hash != activations.front().hash || !overruled.contains(waiting.from_slot)) break;
+    slots.push_back(waiting.from_slot);
+  }
+  return slots;
+}
+
 bool has_been_active(const site::Site& site, const Digest& hash) {
   return std::ranges::any_of(activations_in_turn(site), [&](const auto& activation) {
     return activation.hash == hash && activation.from_slot <= soon(site);
@@ -349,10 +372,16 @@ Slot activate_model(changes::Desk& desk, const Digest& hash, std::optional<Insta
     }
   }
   const Slot from_slot = at ? site->settings.rate.at_or_after(*at) : soon(*site);
-  commit_with_credentials(desk, {{site::ActivateModel{from_slot, hash}}, note}, needs);
+  changes::Draft draft{{site::ActivateModel{from_slot, hash}}, note};
+  for (const Slot slot : cancellations_after(*site, from_slot))
+    draft.actions.emplace_back(site::ActivateModel{slot, hash});
+  commit_with_credentials(desk, std::move(draft), needs);
   if (!needs.empty()) {
-    fmt::print(stderr, "Note: {} stations, {} among them, have new credentials: copy their bundles over.\n",
-               needs.size(), needs.front().station->id);
+    fmt::print(
+        stderr,
+        "Note: {} stations, {} among them, have new credentials: copy their bundles over. A removed one has "
+        "left any bundle that it shared, so make that again with `meridian bundle --stations`.\n",
+        needs.size(), needs.front().station->id);
   }
   return from_slot;
 }

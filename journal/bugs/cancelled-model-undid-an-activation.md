@@ -1,0 +1,13 @@
+# A cancelled model undid a later activation
+
+**Found by** a model testing the operator's tools.
+
+**How it showed.** A waiting model was cancelled by `rollback --at` its time. A fix was then activated, and at that time the estimates went back to the model before the fix.
+
+**Cause.** A cancellation is only an activation, for the same time, of the model that was then in force.
+
+**Fix.** `activate` and `rollback` put their model at such times too, in the same change. A time counts if a whole model there has overruled another, and is the same as the one before it. A model that is simply scheduled to come back still does.
+
+**Test.** `test_a_cancelled_model_undoes_no_later_activation`, which fails without the fix.
+
+**Cost.** To replace a waiting model by today's, and use a third until then, activate the third first.
