@@ -163,6 +163,22 @@ TEST_F(SetBranches, AModelThatPutsABusIntoASwitchedLineIsRefused) {
   EXPECT_EQ(states(), "--");
 }
 
+TEST_F(SetBranches, AModelThatLoopsASwitchedLineIntoANeighbourOfBothEndsIsRefused) {
+  grid::Bus middle = first->network.buses[1];
+  middle.number = 5000;
+  const auto looped = [&](const std::string& circuit) {
+    Branches halves{line(circuit, 0.05), line(circuit, 0.05)};
+    halves[0].to = halves[1].from = static_cast<grid::BusIndex>(first->network.buses.size());
+    return halves;
+  };
+  const Branches old = looped("1"), added = looped("2");
+  activate({old[0], old[1], line("1")}, 1, {middle});
+  admit({SetSwitch{slot, name(), false}});
+  EXPECT_NE(error_of([&] { activate({old[0], old[1], added[0], added[1]}, 1, {middle}); }).find("Release it"),
+            std::string::npos);
+  activate(old, 1, {middle});  // It may still be retired.
+}
+
 TEST_F(SetBranches, AModelThatGivesASwitchedLinesBusesOtherNumbersIsRefused) {
   const auto number_from = [&](std::int32_t number) {
     std::vector<grid::Bus> ends(2, first->network.buses[1]);

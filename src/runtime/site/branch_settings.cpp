@@ -263,7 +263,7 @@ Fault BranchSettings::doubt() const {
 
 Fault BranchSettings::doubt_of_rerouting(const grid::Network& next) const {
   const grid::Topology topology(next);
-  const auto has_new_neighbour = [&](std::int32_t number) {
+  const auto has_new_circuit = [&](std::int32_t number) {
     const grid::BusIndex bus = topology.find_bus(number);
     // It may be there under another number.
     if (bus < 0)
@@ -271,7 +271,9 @@ Fault BranchSettings::doubt_of_rerouting(const grid::Network& next) const {
                                  [&](const grid::Bus& one) { return topology_.find_bus(one.number) < 0; });
     return std::ranges::any_of(topology.ends_at(bus), [&](const grid::BranchEnd& end) {
       const grid::Bus& far = next.buses[end.far_bus];
-      return grid::unit_of(far).empty() && joining({number, far.number}, "", base_, topology_).empty();
+      const BranchName name{number, far.number};
+      return grid::unit_of(far).empty() &&
+             joining(name, "", next, topology).size() > joining(name, "", base_, topology_).size();
     });
   };
   for (const auto* kind : {&switched_, &tapped_}) {
@@ -281,7 +283,7 @@ Fault BranchSettings::doubt_of_rerouting(const grid::Network& next) const {
       const Circuits before = circuits_for({bus, to_bus}, ""),
                      now = circuits_of({bus, to_bus}, "", next, topology);
       if (before.front().star.empty() && now.size() < before.size() && alike(now, branch).empty() &&
-          (has_new_neighbour(bus) || has_new_neighbour(to_bus))) {
+          (has_new_circuit(bus) || has_new_circuit(to_bus))) {
         return words_of_doubt(fmt::format("{} of {}-{} circuit {}", kind == &tapped_ ? "tap" : "switch", bus,
                                           to_bus, branch.circuit));
       }
