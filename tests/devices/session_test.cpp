@@ -406,6 +406,34 @@ TEST_F(SessionTest, FramesThatNoConfigurationFitsAreCounted) {
   EXPECT_EQ(trouble, "3 of its frames are dropped, as their configuration never came");
 }
 
+TEST_F(SessionTest, APushedSmallChangeIsKeptUnderBothOnlyIfItCameAsBit10Rose) {
+  for (const bool changes_first : {false, true}) {
+    volts.clear();
+    start(false);
+    receive_configuration();
+    receive_data(20);
+    if (changes_first) stream.pmus[0].phasors[0].scale *= 1.015;
+    receive_data(10, configuration_changing);
+    if (!changes_first) stream.pmus[0].phasors[0].scale *= 1.015;
+    receive_data(5);
+    receive_configuration();
+    EXPECT_EQ(volts.size(), changes_first ? 45U : 35U);
+    EXPECT_EQ(std::ranges::count(volts, 1320), 35);
+  }
+}
+
+TEST_F(SessionTest, DISABLED_APushedChangeThatNoPhasorShowsIsKeptUnderBothIfItCameAsBit10Rose) {
+  start(false);
+  receive_configuration();
+  receive_data(20);
+  stream.pmus[0].phasors[0].scale *= 1.001;
+  receive_data(10, configuration_changing);
+  receive_data(5);
+  receive_configuration();
+  PROMISE();
+  EXPECT_EQ(volts.size(), 45U);
+}
+
 TEST_F(SessionTest, ASmallChangeThatIsAnnouncedAsItIsMadeIsKeptUnderBoth) {
   start(false);
   receive_configuration();

@@ -116,6 +116,10 @@ def test_a_kept_span_does_not_read_as_deleted_for_its_files_times(lab):
     unit(lab, "store", "AnEarlierReleasesMarkIsClearedThoughFilesHaveLostTheirTimes")
 
 
+def test_a_pushed_change_at_the_rise_of_bit_10_is_marked_though_no_phasor_shows_it(lab):
+    unit(lab, "devices", "APushedChangeThatNoPhasorShowsIsKeptUnderBothIfItCameAsBit10Rose")
+
+
 def test_a_change_with_a_sign_hides_no_earlier_one(lab):
     unit(lab, "devices", "AChangeWithASignHidesNoEarlierOneWithNone")
 

@@ -5,7 +5,6 @@
 #include <ranges>
 
 #include "devices/announcements.hpp"
-#include "devices/step_detector.hpp"
 
 namespace meridian::devices {
 namespace {
@@ -116,7 +115,7 @@ bool is_rescaled_after(const c37118::Configuration& old, const c37118::Configura
 }
 
 bool explains_jump(const c37118::Configuration& old, const c37118::Configuration& next, ByteView from,
-                   ByteView to) {
+                   ByteView to, double share_least) {
   if (block_offsets_of(old) != block_offsets_of(next)) return false;
   const c37118::DataFrame last = c37118::decode_data(old, from), misread = c37118::decode_data(old, to),
                           reread = c37118::decode_data(next, to);
@@ -125,7 +124,7 @@ bool explains_jump(const c37118::Configuration& old, const c37118::Configuration
     const auto is_undone = [&](std::size_t phasor) {
       const Complex was = last.pmus[index].phasors[phasor];
       const double jump = std::abs(misread.pmus[index].phasors[phasor] - was);
-      return jump > jump_share_least * std::abs(was) &&
+      return jump > share_least * std::abs(was) &&
              std::abs(reread.pmus[index].phasors[phasor] - was) < miss_share_max * jump;
     };
     const std::size_t phasors = std::min(old.pmus[index].phasors.size(), next.pmus[index].phasors.size());

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "c37118/configuration.hpp"
+#include "devices/step_detector.hpp"
 
 namespace meridian::devices {
 
@@ -35,7 +36,7 @@ bool is_rescaled_after(const c37118::Configuration& old, const c37118::Configura
 // Whether a jump from one frame to the next is the change, and not the grid's. It is if, in every PMU that
 // has changed, some phasor's jump goes when the second frame is read under the new configuration.
 bool explains_jump(const c37118::Configuration& old, const c37118::Configuration& next, ByteView from,
-                   ByteView to);
+                   ByteView to, double share_least = jump_share_least);
 
 // How many of the first frames may be of a third configuration, which has come and gone unseen. That shows
 // in a PMU that reads the same under both, and yet gave signs of a change.

@@ -30,6 +30,8 @@ constexpr Duration unconfirmed_max = 60s;
 // A device that takes no commands repeats its configuration once a minute. That may be lost once, or be of a
 // kind that must come twice.
 constexpr double kept_seconds = 130;
+// Of a phasor. Only the frames at the edges of bit 10 are looked at, so it can be far less than a jump.
+constexpr double announced_move_least = 0.002;
 constexpr std::size_t kept_bytes_max = 128 << 20;  // A minute of 1,000 ordinary stations.
 constexpr std::size_t held_bytes_least = 16 << 20;
 
@@ -227,6 +229,7 @@ void Session::take_up(Duration now, c37118::Configuration next) {
   const bool is_in_gap = changed && hold_ == Hold::gap && both_fit && fitting.size() == held_.size() &&
                          is_rescaled_between(*configuration_, next, frames_of(before), fitting);
   const bool came_with_hold = both_fit && !before.empty() && has_come_with_hold(next, before);
+  const std::size_t spared = came_with_hold ? frames_before_a_change_at_a_rise(next, before) : before.size();
   std::size_t undone = both_fit ? frames_before_an_undoing(*configuration_, next, fitting) : 0;
   std::size_t first = std::max(first_held_under(next, changed, is_in_gap),
                                undone > 0 ? held_.size() - fitting.size() + undone : 0);
@@ -270,7 +273,11 @@ void Session::take_up(Duration now, c37118::Configuration next) {
   // before: a device may announce a change long after it has made it.
   const bool is_placed = came_with_hold || (hold_ == Hold::gap && first < held_.size());
   const bool stepped = std::exchange(passed_a_step_, false);
-  if (!both_fit || is_in_gap || (is_placed && !stepped)) before.clear();
+  if (!both_fit || is_in_gap) {
+    before.clear();
+  } else if (is_placed && !stepped) {
+    before.erase(before.begin(), before.begin() + static_cast<std::ptrdiff_t>(spared));
+  }
   if (const std::size_t forgotten = std::exchange(forgotten_, 0); forgotten > 0 && !before.empty())
     handlers_.on_trouble(
         fmt::format("{} of its frames may be misread, and are too old to be marked", forgotten));
@@ -329,6 +336,24 @@ bool Session::has_come_with_hold(const c37118::Configuration& next, std::span<co
     return explains_jump(*configuration_, next, before.back().frame, held_.front().frame);
   return hold_ == Hold::change && (holds_for_a_sign_ || announcements_.count() > 0 ||
                                    is_rescaled_after(*configuration_, next, frames_of(before)));
+}
+
+// A device that can't be asked is held only when bit 10 falls, but may have changed as it rose. All of them,
+// unless the data show that.
+std::size_t Session::frames_before_a_change_at_a_rise(const c37118::Configuration& next,
+                                                      std::span<const Kept> before) const {
+  if (handlers_.send || held_.empty() || held_.front().frame.size() != data_frame_bytes_)
+    return before.size();
+  const auto shows_it = [&](const Kept& from, const Kept& to) {
+    return explains_jump(*configuration_, next, from.frame, to.frame, announced_move_least);
+  };
+  if (shows_it(before.back(), held_.front())) return before.size();
+  for (std::size_t at = 1; at < before.size(); ++at) {
+    if (announcements_.count_in(before[at].frame) > announcements_.count_in(before[at - 1].frame) &&
+        shows_it(before[at - 1], before[at]))
+      return at;
+  }
+  return before.size();
 }
 
 // A device may send a configuration before any frame of it, and the sign that began the hold may be of the

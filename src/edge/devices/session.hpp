@@ -122,6 +122,8 @@ class Session {
                                              bool is_in_gap) const;
   [[nodiscard]] bool has_come_with_hold(const c37118::Configuration& next,
                                         std::span<const Kept> before) const;
+  [[nodiscard]] std::size_t frames_before_a_change_at_a_rise(const c37118::Configuration& next,
+                                                             std::span<const Kept> before) const;
   [[nodiscard]] bool may_follow_all_held(const c37118::Configuration& next, bool changed) const;
   [[nodiscard]] std::vector<ByteView> last_held_of_size(std::size_t bytes) const;
   void hand_on_again(std::span<const Kept> frames, Fit fit,
