@@ -13,7 +13,7 @@ Nearly every file in bugs/ is of a fix. Many say what they leave, and the later 
 | Reads that looked whole | [known-loss-forgotten](bugs/known-loss-forgotten.md), [three-empty-disks-read-as-whole](bugs/three-empty-disks-read-as-whole.md), [old-disks-read-as-whole](bugs/old-disks-read-as-whole.md), [backup-older-than-a-repair](bugs/backup-older-than-a-repair.md), [rate-changed-empties-reads](bugs/rate-changed-empties-reads.md), [history-whole-while-unsaved](bugs/history-whole-while-unsaved.md), [http10-cut-off-looks-whole](bugs/http10-cut-off-looks-whole.md), [third-fault-written-off](bugs/third-fault-written-off.md), [slow-backup-hid-a-loss](bugs/slow-backup-hid-a-loss.md), [disks-lost-around-an-upgrade](bugs/disks-lost-around-an-upgrade.md) |
 | Models and cells | [scheduled-model-acts-today](bugs/scheduled-model-acts-today.md), [change-misses-a-cell](bugs/change-misses-a-cell.md), [parts-of-two-models-joined](bugs/parts-of-two-models-joined.md), [new-cell-estimates-early](bugs/new-cell-estimates-early.md), [switch-on-the-wrong-circuit](bugs/switch-on-the-wrong-circuit.md), [stranded-change-undoes-a-saved-one](bugs/stranded-change-undoes-a-saved-one.md), [model-hash-by-processor](bugs/model-hash-by-processor.md), [release-ended-a-siblings-setting](bugs/release-ended-a-siblings-setting.md), [open-line-with-a-new-bus](bugs/open-line-with-a-new-bus.md), [switch-lapsed-in-a-split-line](bugs/switch-lapsed-in-a-split-line.md) |
 | Values | [anchored-outside-its-bound](bugs/anchored-outside-its-bound.md), [fault-hidden-from-one-end](bugs/fault-hidden-from-one-end.md), [events-through-a-filter](bugs/events-through-a-filter.md), [values-across-a-lost-flow](bugs/values-across-a-lost-flow.md), [frozen-reading-believed-again](bugs/frozen-reading-believed-again.md), [frequency-from-the-wrong-stations](bugs/frequency-from-the-wrong-stations.md), [zero-currents-darken-the-grid](bugs/zero-currents-darken-the-grid.md), [open-breaker-forgotten-at-a-cut](bugs/open-breaker-forgotten-at-a-cut.md), [small-loads-trip-forgotten](bugs/small-loads-trip-forgotten.md), [station-with-only-bits-unnamed](bugs/station-with-only-bits-unnamed.md) |
-| Devices | [devices-fail-over-in-cells](bugs/devices-fail-over-in-cells.md), [silent-name-server](bugs/silent-name-server.md), [clock-judged-on-arrival](bugs/clock-judged-on-arrival.md), [frames-awaiting-a-configuration](bugs/frames-awaiting-a-configuration.md), [held-frames-lost-at-release](bugs/held-frames-lost-at-release.md), [reader-gives-up](bugs/reader-gives-up.md), [copies-bits-and-what-is-passed-on](bugs/copies-bits-and-what-is-passed-on.md), [two-changes-between-configurations](bugs/two-changes-between-configurations.md), [restart-dropped-a-backlog](bugs/restart-dropped-a-backlog.md), [lists-of-concentrators-shared-zones-and-machines](bugs/lists-of-concentrators-shared-zones-and-machines.md) |
+| Devices | [devices-fail-over-in-cells](bugs/devices-fail-over-in-cells.md), [silent-name-server](bugs/silent-name-server.md), [clock-judged-on-arrival](bugs/clock-judged-on-arrival.md), [frames-awaiting-a-configuration](bugs/frames-awaiting-a-configuration.md), [held-frames-lost-at-release](bugs/held-frames-lost-at-release.md), [reader-gives-up](bugs/reader-gives-up.md), [copies-bits-and-what-is-passed-on](bugs/copies-bits-and-what-is-passed-on.md), [two-changes-between-configurations](bugs/two-changes-between-configurations.md), [restart-dropped-a-backlog](bugs/restart-dropped-a-backlog.md), [banned-reader-kept-its-device](bugs/banned-reader-kept-its-device.md), [lists-of-concentrators-shared-zones-and-machines](bugs/lists-of-concentrators-shared-zones-and-machines.md) |
 | Feeds | [five-empty-disks](bugs/five-empty-disks.md), [clock-settled-replica-vouches](bugs/clock-settled-replica-vouches.md), [slewed-clocks-followed](bugs/slewed-clocks-followed.md), [missed-corrections-untold](bugs/missed-corrections-untold.md), [clients-skip-what-is-there](bugs/clients-skip-what-is-there.md), [recut-loses-or-repeats-records](bugs/recut-loses-or-repeats-records.md), [thin-replicas-keep-their-turns](bugs/thin-replicas-keep-their-turns.md), [a-subscriber-began-on-its-own-wrong-clock](bugs/a-subscriber-began-on-its-own-wrong-clock.md), [a-pause-left-skips-late](bugs/a-pause-left-skips-late.md) |
 | Crashes and access | [refusal-aborts-gateway](bugs/refusal-aborts-gateway.md), [second-want-kills-gateway](bugs/second-want-kills-gateway.md), [relay-use-after-free](bugs/relay-use-after-free.md), [removed-user-goes-on](bugs/removed-user-goes-on.md), [one-caller-holds-up-the-rest](bugs/one-caller-holds-up-the-rest.md), [rotation-skipped-staged-stations](bugs/rotation-skipped-staged-stations.md), [a-renewal-undid-a-removal](bugs/a-renewal-undid-a-removal.md) |
 | Tools | [secret-apart-from-its-change](bugs/secret-apart-from-its-change.md), [restored-folder-hands-out-ended-keys](bugs/restored-folder-hands-out-ended-keys.md), [restart-at-a-bad-time](bugs/restart-at-a-bad-time.md), [files-misread](bugs/files-misread.md), [commission-applied-a-remedy-twice](bugs/commission-applied-a-remedy-twice.md), [old-id-acknowledged-a-spread](bugs/old-id-acknowledged-a-spread.md), [console-says-what-is-not-so](bugs/console-says-what-is-not-so.md) |

@@ -1,10 +1,12 @@
 """Fixed bugs of the stores and of history, on real programs."""
 
+import json
 import os
 import time
+from dataclasses import replace
 
 import pytest
-from circuit import chain, iso
+from circuit import LINE, chain, iso
 from harness import wait_for
 from http_client import Api
 from lab import (Site, built, edit_rows, estimates, fake_time, following, let_pass, next_second, promise,
@@ -265,3 +267,31 @@ def test_frames_of_the_first_release_are_not_scaled_twice(lab, monkeypatch):
     wait_for(lambda: site.says("caught_up", *site.role("store")), "the stores")
     assert errors(site, span) == {"1": 1, "2": 1, "3": 1.01}
     assert errors(site, let_pass(1))["1"] == 1000, "later frames are read as the estimators read them"
+
+
+def test_a_trend_keeps_the_sign_of_a_frequency(lab):
+    site = lab.wired().begin()
+    site.meters[1].claimed_hz[1] = -0.5
+
+    def means():
+        rows = rows_of(site.query("trend", *let_pass(1), "--stations", 1, "--points", 1))
+        return [float(row["mean"]) for row in rows if row["quantity"] == "frequency" and row["mean"]]
+
+    assert wait_for(lambda: [mean for mean in means() if abs(mean) < 1], "the new frequency") == [-0.5]
+
+
+def test_a_buss_history_is_read_over_the_time_when_it_was_added(lab):
+    site = lab.wired(grid := chain(3)).begin()
+    wider = replace(grid, lines=grid.lines | {(2, 9): LINE}, loads=grid.loads | {9: 0.1})
+    start = let_pass(1)[0]
+    site.stage("wider", lambda model: (model / "grid.m").write_text(wider.case()))
+    site.change_model("model activate", "wider")
+    end = let_pass(1)[1]
+
+    def by_http():
+        span = {"from": iso(start), "to": iso(end), "allow_incomplete": "true"}
+        return map(json.loads, Api(site).open("estimates", buses="1,9", **span).readlines())
+
+    for read in lambda: site.history(start, end, "--buses", "1,9"), by_http:
+        wait_for(lambda: {len(one.get("buses", [])) for one in read()} == {1, 2}, "both models' estimates")
+    assert "no bus 8" in site.query("history", start, end, "--buses", "1,8").stderr

@@ -209,3 +209,21 @@ def test_a_change_during_an_orderly_restart_leaves_no_frame_misread_and_unmarked
         return rows and all(row["quality"] or abs(float(row["magnitude"]) - 1.02) < 0.005 for row in rows)
 
     promise(soon(is_right_or_marked, 20), "they are exported 1.5% off, with no remark")
+
+
+def site_whose_only_reader_is_cut_off(lab):
+    """The cut keeps it from overhearing its ban, which is otherwise a race."""
+    site = lab.wired(paths=1)
+    site.meters[1].clients_max = 1
+    names = site.begin().role("concentrator")
+    reader = wait_for(lambda: next((one for one in names if site.report(one)["stations"]), None), "a reader")
+    site.cut([reader], site.nodes.keys() - {reader})
+    wait_for(lambda: site.report(reader)["state"] == "not forwarding", "it to miss its links")
+    time.sleep(2)
+    return site, reader
+
+
+def test_a_banned_concentrator_lets_go_of_a_device_that_takes_one_client(lab):
+    site, reader = site_whose_only_reader_is_cut_off(lab)
+    wait_for(lambda: "may not know" not in site.run("ban", reader).stderr, "the ban to reach it")
+    wait_for(lambda: not site.lacking(1, *let_pass(1)), "a stand-in to read the device")

@@ -4,10 +4,11 @@ import time
 
 from circuit import chain, is_misleading, polar
 from harness import wait_for
+from http_client import Api, operator_token
 from lab import USUAL_TIMES, bus_of, edit_rows, estimates, firsts, following, lacks_a_station, let_pass
-from lab import next_second, promise, rows_of
+from lab import next_second, promise, rows_of, soon
 from test_fixed_devices import promise_archived
-from test_fixed_readers import edit_station
+from test_fixed_readers import edit_station, site_whose_only_reader_is_cut_off
 from test_fixed_timed_faults import promise_no_filler_at_new_keys
 
 
@@ -92,3 +93,9 @@ def test_a_fresh_reader_takes_no_pdcs_last_pmu_for_the_station_with_its_stream_i
 
 def test_forward_on_a_very_slow_link_sends_no_filler_at_a_new_key(lab):
     promise_no_filler_at_new_keys(lab, 6)
+
+
+def test_a_concentrator_that_is_banned_over_http_lets_go_of_its_device(lab):
+    site, reader = site_whose_only_reader_is_cut_off(lab)
+    Api(site, token=operator_token(site)).change(action="ban", concentrator=reader)
+    promise(soon(lambda: not site.lacking(1, *let_pass(1)), 8), "no frame of the device is archived")

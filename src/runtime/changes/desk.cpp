@@ -17,6 +17,8 @@ namespace {
 constexpr Duration short_timeout = 700ms;  // So that a frozen node costs little.
 constexpr Duration long_timeout = 3s;
 constexpr std::size_t patient_tries = 4;
+constexpr Duration ban_patience = 2s;
+constexpr Duration ban_retry_interval = 50ms;
 constexpr Duration outcome_timeout = 20s;
 constexpr Duration commit_patience = 30s;
 constexpr int overrulings_max = 8;
@@ -243,6 +245,31 @@ void Desk::tell_banned(const site::Change& change) const {
   }
 }
 
+// Its peers drop it before it hears of its ban, and it would keep a device that takes one client for ever.
+void Desk::tell_of_own_ban(const site::Change& change) const {
+  for (const site::NodeSpec& node : site_->nodes) {
+    if (!is_user(identity_.role) || !node.banned || !only_bans(change, node.name)) continue;
+    const Duration limit = net::steady_clock() + ban_patience;
+    try {
+      while (true) {
+        node::Session session(*site_, node, tls_);
+        try {
+          session.send(Submit{change.record}, long_timeout);
+          session.receive(long_timeout);
+          break;
+        } catch (const Error&) {  // It hangs up until it has lost its peers.
+          if (net::steady_clock() > limit) throw;
+        }
+        std::this_thread::sleep_for(ban_retry_interval);
+      }
+    } catch (const Error& error) {
+      fmt::print(stderr,
+                 "Note: {} may not know of its ban. If it runs, stop it, or it may keep a device: {}\n",
+                 node.name, error.what());
+    }
+  }
+}
+
 Digest Desk::commit(const Draft& draft) {
   const site::ChangePtr change = sign(draft);
   PendingSecrets secrets(site_->folder, change->id, draft.secrets);
@@ -266,6 +293,7 @@ Digest Desk::commit(const Draft& draft) {
   const bool saved = outcome.result == Result::saved;
   if (saved) warn_if_late(*change, site_->settings.rate);
   if (saved) tell_banned(*change);
+  if (saved) tell_of_own_ban(*change);
   if (saved && draft.before_secrets) draft.before_secrets();
   // Otherwise it may yet be overruled, so its secrets wait for a command that finds it at the nodes.
   if (saved) {

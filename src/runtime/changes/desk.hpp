@@ -60,6 +60,7 @@ class Desk {
   [[nodiscard]] std::vector<site::NodeSpec> nodes_to_try() const;
   bool refresh_from(const site::NodeSpec& node, Duration timeout);
   void tell_banned(const site::Change& change) const;
+  void tell_of_own_ban(const site::Change& change) const;
   void file(const std::vector<site::ChangePtr>& changes) const;
   [[nodiscard]] bool has(const site::ChangePtr& change) const;
 

@@ -8,6 +8,13 @@
 
 namespace meridian::changes {
 
+// Such a change may be handed to that concentrator itself.
+inline bool only_bans(const site::Change& change, const std::string& concentrator) {
+  const auto* ban =
+      change.actions.size() == 1 ? std::get_if<site::SetBanned>(change.actions.data()) : nullptr;
+  return ban != nullptr && ban->banned && ban->concentrator == concentrator;
+}
+
 // Concentrators may be in an attacker's hands, so nobody takes a change, or word of one, from them.
 constexpr bool is_source(Role role) {
   return role == Role::store || role == Role::estimator || role == Role::gateway;

@@ -358,10 +358,11 @@ class Keeper final : public node::Node {
     }
   }
 
-  // A banned concentrator has no link by which to learn of one. It passes nothing on, and the sender's own
-  // credential has been checked at its link.
+  // A banned concentrator has no link by which to learn of one, or of its ban. It passes nothing on, and the
+  // sender's own credential has been checked at its link.
   void take_revocation(Peer from, const site::ChangePtr& change) {
-    if (!only_revokes(*change) || is_in_touch()) throw Malformed("it may not submit a change here");
+    if (!(only_revokes(*change) || only_bans(*change, self_.name)) || is_in_touch())
+      throw Malformed("it may not submit a change here");
     exchange_.add(change);
     unapplied_.push_back(change);
     host_.send(from, Outcome{change->id, Result::unconfirmed, "a concentrator can't tell what is saved"});

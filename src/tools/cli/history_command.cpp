@@ -24,12 +24,16 @@ Command::Run define(CLI::App& app) {
     choose_buses(options->buses, filter);
     const auto print = tables::CsvWriter::standard_output();
     const site::SitePtr site = options->reader().site();
+    // A bus that was added or removed within the span is only left out where the model lacks it.
+    const bool fits_a_model = site->any_model_between(range.from, range.until, [&](const grid::Model& model) {
+      return gateway::select_buses(filter, model).unknown.empty();
+    });
     Digest selected_for{};
     gateway::Selection selection;
     const auto visit = [&](const client::Estimate& estimate, const grid::ModelPtr& model) {
       if (std::exchange(selected_for, model->hash) != model->hash)
         selection = gateway::select_buses(filter, *model);
-      if (!selection.unknown.empty()) throw Error("{}", selection.unknown);
+      if (!fits_a_model && !selection.unknown.empty()) throw Error("{}", selection.unknown);
       print(client::to_json(gateway::narrow(estimate, selection)) + "\n");
     };
     gateway::Retelling retelling(*site, {}, visit);

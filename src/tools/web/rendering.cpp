@@ -29,6 +29,9 @@ Rendering::Rendering(const Request& request)
                        : request.has("time") ? request.time("time")
                                              : wall_clock();
   adopt(request.site->model_at(rate_.nearest(time)));
+  // A bus may have been added within the span.
+  if (request.has("to") && (!selection_.unknown.empty() || std::ranges::count(angle_rows_, -1) > 0))
+    adopt(request.site->model_at(rate_.nearest(request.time("to"))));
   if (!selection_.unknown.empty()) throw Error("{}", selection_.unknown);
   for (std::size_t i = 0; i < angle_rows_.size(); ++i) {
     if (angle_rows_[i] < 0) throw Error("the model has no bus {}", angle_buses_[i]);

@@ -20,7 +20,7 @@ struct Direction {
   double rank = angle_rank(unit);
 };
 
-// Of phasors; a frequency is a phasor with no angle.
+// Of phasors or frequencies. A device may send the latter as a deviation, which has a sign.
 struct Sums {
   std::uint32_t count = 0;
   std::uint32_t left_out = 0;
@@ -32,8 +32,11 @@ struct Sums {
 
   void add(Complex value) {
     const double size = std::sqrt(std::norm(value));
+    add(size, {size > 0 ? value * (1 / size) : 1});
+  }
+
+  void add(double size, Direction direction = {1}) {
     if (!std::isfinite(size)) return;
-    const Direction direction{size > 0 ? value * (1 / size) : 1};
     merge({1, 0, size, {size, size}, direction.unit, direction, direction});
   }
 
@@ -83,8 +86,10 @@ class BlockSums final : public Part {
       for (const auto& [channel, sums] : chosen_) {
         if (frame.copies > 1 || frame.objection()) {
           ++sums[point].left_out;
+        } else if (channel < 0) {
+          sums[point].add(frame.decoded.frequency_hz);
         } else {
-          sums[point].add(channel < 0 ? Complex{frame.decoded.frequency_hz} : frame.values_pu[channel]);
+          sums[point].add(frame.values_pu[channel]);
         }
       }
     }
