@@ -28,6 +28,10 @@ class Roster:
     def __len__(self) -> int:
         return len(self._in_turn)
 
+    @property
+    def changes_known(self) -> int:
+        return self._changes
+
     def learn(self, changes: int, gateways: list[Gateway], revoked_serials: list[str]) -> None:
         """A gateway may be behind, so an older list is ignored. Nothing undoes a revocation."""
         self._revoked_serials.update(revoked_serials)

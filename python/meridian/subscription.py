@@ -47,6 +47,8 @@ FUTURE_MAX_S = 2.0
 # A smaller step back of the cluster's time is waited out. Stations can't tell such an error from a delay.
 STEP_BACK_WAITED_MAX_S = 12.0
 REPORTS_MAX = 64
+# The first to answer may have missed a change. By the last of these, the others have said what they know.
+REFUSALS_TO_END = 3
 TICK_S = 0.004
 CREDENTIAL_LOOK_S = 0.25
 
@@ -81,6 +83,7 @@ class Source:
     clock_sampled: float = 0
     lower_clock: tuple[float, float] | None = None  # The best offset since, and when the first came.
     tls: ssl.SSLContext | None = None  # As it was dialled.
+    changes_known: int | None = None
 
 
 class Subscription:
@@ -132,6 +135,9 @@ class Subscription:
         self._returned = 0.0  # When the caller was last given a record.
         # A gateway has taken the filter, so a bus that is unknown now is one that the model has lost.
         self._was_served = False
+        self._refusers: set[str] = set()
+        self._refused_at_changes: int | None = None  # How many the best informed of them knew of.
+        self._refusals = 0  # By those that knew as many.
         self._unconfirmed_offset_s: float | None = None  # The time at which it began less the steady time.
 
     @property
@@ -212,6 +218,7 @@ class Subscription:
                 log.warning("%s: %s", source.link.gateway.name, cause)
         source.link, source.reasons, source.protocol, source.subscribed = None, None, 0, False
         source.offered, source.skipped_cells, source.named_missed = 0, [], False
+        source.changes_known = None
         source.reports.clear()
 
     def _dial(self, source: Source) -> None:
@@ -317,15 +324,34 @@ class Subscription:
                 self._merger.missed_corrections += 0 if source.named_missed else read.take("<Q")[0]
                 source.named_missed = False
             case Kind.GATEWAYS:
-                self._roster.learn(*read.gateways())
+                changes, gateways, revoked_serials = read.gateways()
+                source.changes_known = changes
+                self._roster.learn(changes, gateways, revoked_serials)
             case Kind.REFUSAL:
-                raise wire.Refused(read.text())
+                cause = read.text()
+                raise wire.Refused(cause) if self._is_last_word(source) else ConnectionError(cause)
+
+    def _is_last_word(self, refuser: Source) -> bool:
+        """A gateway that is cut off refuses by a former model."""
+        if not refuser.link or refuser.protocol != 2 or refuser.changes_known is None:
+            return True
+        self._refusers.add(refuser.link.gateway.name)
+        if len(self._refusers) >= len(self._roster):
+            return True
+        if refuser.changes_known < self._roster.changes_known:
+            return False
+        if self._refused_at_changes != refuser.changes_known:
+            self._refused_at_changes, self._refusals = refuser.changes_known, 0
+        self._refusals += 1
+        return self._refusals >= REFUSALS_TO_END
 
     def _settle_protocol(self, source: Source, protocol: int) -> None:
         if source.link and source.reasons and not source.protocol:
             source.protocol, source.reader = protocol, PieceReader(self._wanted.findings)
             if protocol == 2:
-                source.link.send(wire.want(self._wanted, self._corrections, self._was_served))
+                # While a refusal stands, the gateway that took the filter may be the one that is behind.
+                resuming = self._was_served and self._refused_at_changes != self._roster.changes_known
+                source.link.send(wire.want(self._wanted, self._corrections, resuming))
 
     def _on_estimate(self, source: Source, part: Part) -> None:
         slot, self._was_served = part.estimate.slot, True

@@ -1,5 +1,6 @@
 """What subscribers get, or are told, when clocks are wrong and gateways are lost, cut off or replaced."""
 
+import shutil
 import signal
 import socket
 import threading
@@ -318,3 +319,25 @@ def test_a_pause_as_the_gateways_freeze_leaves_no_clients_skips_late(lab):
         wait_for(lambda: any(time.time() - next(feed).time.timestamp() < 3 for _ in range(20)),
                  "Python's skips to catch up")
     wait_for(lambda: time.time() - time_of(site.feed.records()[-1]) < 3, "the skips of watch to catch up")
+
+
+def test_only_a_gateway_that_has_the_latest_model_can_refuse_a_bus(lab):
+    site = lab.wired(chain(3), "--gateways", 3).begin()
+    older = shutil.copytree(site.folder, site.logs / "older", ignore=shutil.ignore_patterns("data"))
+    site.feed.process.kill()
+    site.cut(["gateway-3"], [name for name in site.nodes if name != "gateway-3"])
+    site.feed = site.watch("--gateway", "gateway-1")
+    site.stage("longer", lambda model: (model / "grid.m").write_text(chain(4).case()))
+    site.change_model("model activate", "longer")
+    watch = site.watch("--buses", 4, "--gateway", "gateway-3")
+    wait_for(lambda: estimates(watch.records()) or watch.process.poll() is not None, "an answer")
+    assert estimates(watch.records())
+    for folder in site.folder, older:
+        with client.Subscription(client.Site.load(folder), client.Filter(buses=[4]),
+                                 first_gateway="gateway-3") as feed:
+            wait_for(lambda: isinstance(next(feed), client.Estimate), "an estimate in Python")
+    site.kill("gateway-2")
+    assert "no bus 5" in site.run("watch", "--buses", 5, "--seconds", 30, check=False).stderr
+    with client.Subscription(client.Site.load(site.folder), client.Filter(buses=[5])) as feed:
+        with pytest.raises(client.Refused, match="no bus 5"):
+            list(islice(feed, 300))

@@ -24,6 +24,7 @@ class Roster {
   void set_site(site::SitePtr site);
   [[nodiscard]] bool admits(const site::GatewayAddress& gateway, const Identity& shown) const;
   [[nodiscard]] std::size_t size() const { return in_turn_.size(); }
+  [[nodiscard]] std::uint64_t changes_known() const { return changes_known_; }
   // Empty for a gateway that was added after the subscriber read the site.
   [[nodiscard]] std::string zone_of(const std::string& name) const;
 

@@ -38,6 +38,8 @@ constexpr Duration future_max = 2s;
 // A smaller step back of the cluster's time is waited out. Stations can't tell such an error from a delay.
 constexpr Duration step_back_waited_max = 12s;
 constexpr std::size_t reports_max = 64;
+// The first to answer may have missed a change. By the last of these, the others have said what they know.
+constexpr int refusals_to_end = 3;
 
 }  // namespace
 
@@ -94,6 +96,7 @@ class Subscription::Links {
     Duration shares_until{};
     bool named_missed = false;       // Its next count of missed corrections is of those.
     net::Tls::Version credential{};  // As it was dialled.
+    std::optional<std::uint64_t> changes_known;
   };
 
   [[nodiscard]] Instant own_clock() const { return options_.clock ? options_.clock() : wall_clock(); }
@@ -188,10 +191,13 @@ class Subscription::Links {
       case wire::MissedCorrections::kind:
         if (std::exchange(link.named_missed, false)) return;
         return merger_.report_missed_corrections(decode<wire::MissedCorrections>(message).count);
-      case site::GatewayList::kind:
-        roster_.learn(decode<site::GatewayList>(message));
+      case site::GatewayList::kind: {
+        auto list = decode<site::GatewayList>(message);
+        link.changes_known = list.changes;
+        roster_.learn(std::move(list));
         for (Link& one : links_) check_admission(one);
         return advance();
+      }
       case wire::Refusal::kind:
         return on_refusal(link,
                           fmt::format("{}: {}", link.gateway.name, decode<wire::Refusal>(message).reason));
@@ -201,17 +207,34 @@ class Subscription::Links {
   }
 
   void on_refusal(Link& link, const std::string& cause) {
-    if (!on_refusal_) throw Error("{}", cause);
-    on_refusal_(cause);
+    if (on_refusal_) {
+      on_refusal_(cause);
+    } else if (is_last_word(link)) {
+      throw Error("{}", cause);
+    }
     give_up(link);
     advance();
+  }
+
+  // A gateway that is cut off refuses by a former model.
+  bool is_last_word(const Link& refuser) {
+    refusers_.insert(refuser.gateway.name);
+    if (refuser.protocol != 2 || !refuser.changes_known || refusers_.size() >= roster_.size()) return true;
+    if (*refuser.changes_known < roster_.changes_known()) return false;
+    if (std::exchange(refused_at_changes_, refuser.changes_known) != refuser.changes_known) refusals_ = 0;
+    return ++refusals_ >= refusals_to_end;
+  }
+
+  // While a refusal stands, the gateway that took the filter may be the one that is behind.
+  [[nodiscard]] bool is_resuming() const {
+    return was_served_ && refused_at_changes_ != roster_.changes_known();
   }
 
   void settle_protocol(Link& link, int protocol) {
     if (!link.welcomed || link.protocol != 0) return;
     link.protocol = protocol;
     if (protocol == 2)
-      link.channel->send(encode(wire::WantPreviews{{options_.filter, options_.cells, was_served_}}));
+      link.channel->send(encode(wire::WantPreviews{{options_.filter, options_.cells, is_resuming()}}));
     advance();
   }
 
@@ -543,6 +566,9 @@ class Subscription::Links {
   Duration stuck_since_ = started_;  // The record that is due has been late since then.
   // A gateway has taken the filter, so a bus that is unknown now is one that the model has lost.
   bool was_served_ = options_.from_slot > 0;
+  std::set<std::string> refusers_;
+  std::optional<std::uint64_t> refused_at_changes_;  // How many the best informed of them knew of.
+  int refusals_ = 0;                                 // By those that knew as many.
   bool began_alone_ = false;
   std::optional<Duration> began_offset_;  // The time at which it began less the steady time.
   bool catching_up_ = options_.from_slot > 0;

@@ -9,7 +9,7 @@ namespace meridian::client {
 
 // A live feed that fails over between the site's gateways, and says "skipped" itself when none answers.
 // Gateways tell it of others that are added, moved or removed.
-// Handlers run on the loop. If a gateway refuses the filter and there is no handler for that, Loop::run
+// Handlers run on the loop. If the gateways refuse the filter and there is no handler for that, Loop::run
 // throws Error.
 class Subscription {
  public:
