@@ -17,3 +17,5 @@
 **What is left.** A ban over HTTP, one that the command can't deliver, and a revocation. No gateway has a link to a concentrator.
 
 **Cost.** `ban` takes a few seconds longer if the concentrator doesn't answer.
+
+**A cut with no ban** loses the frames too: `test_a_concentrator_that_is_cut_off_lets_go_of_its_device`.

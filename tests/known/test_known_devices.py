@@ -99,3 +99,8 @@ def test_a_concentrator_that_is_banned_over_http_lets_go_of_its_device(lab):
     site, reader = site_whose_only_reader_is_cut_off(lab)
     Api(site, token=operator_token(site)).change(action="ban", concentrator=reader)
     promise(soon(lambda: not site.lacking(1, *let_pass(1)), 8), "no frame of the device is archived")
+
+
+def test_a_concentrator_that_is_cut_off_lets_go_of_its_device(lab):
+    site, _ = site_whose_only_reader_is_cut_off(lab)
+    promise(soon(lambda: not site.lacking(1, *let_pass(1)), 8), "no frame of the device is archived")

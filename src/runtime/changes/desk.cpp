@@ -253,8 +253,8 @@ void Desk::tell_of_own_ban(const site::Change& change) const {
     try {
       while (true) {
         node::Session session(*site_, node, tls_);
+        session.send(Submit{change.record}, long_timeout);
         try {
-          session.send(Submit{change.record}, long_timeout);
           session.receive(long_timeout);
           break;
         } catch (const Error&) {  // It hangs up until it has lost its peers.
