@@ -11,3 +11,8 @@
 **Test.** `test_a_cancelled_model_undoes_no_later_activation`, which fails without the fix.
 
 **Cost.** To replace a waiting model by today's, and use a third until then, activate the third first.
+
+## The fix then cancelled a model that really waited
+
+**Found by** a model testing the fix. A model was scheduled twice for one time, tried at once and rolled back, and never came. Any time that was overruled counted as cancelled once the same model was in force.
+It now counts only if it was overruled with the model that stood before it then: `test_trying_a_model_that_was_scheduled_twice_does_not_cancel_it`.

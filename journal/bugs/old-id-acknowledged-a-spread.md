@@ -6,10 +6,12 @@
 
 **Cause.** An acknowledgement lapsed only if the incident grew after it was *sent*. The id has the time of the last growth that its reader saw, and that wasn't compared.
 
-**Fix.** It lapses too if the incident last grew over 2 s after the time in the id.
+**Fix.** It lapses too if one of the incident's troubles began over 2 s after the time in the id.
+
+**Wrong guess.** We first compared when the gateway had *seen* the growth. A model testing the fix paused one for 4.8 s, and that one never showed the acknowledgement.
 
 **Considered.** An exact match of that time, or a count of members in the id. Gateways group on their own, and differ a little in both, so one wouldn't honour another's id. The 2 s are the span within which they already take two troubles for one.
 
 **Tests.** `test_an_acknowledgement_from_before_an_incident_spread_does_not_cover_it`, which fails without the fix, and `AnIdFromBeforeTroubleSpreadAcknowledgesNothing`.
 
-**Cost.** A gateway that saw a growth over 2 s later than another shows the incident as not acknowledged until it is acknowledged there too.
+**Cost.** A gateway that dates a trouble over 2 s later than another shows the incident as not acknowledged until it is acknowledged there too.

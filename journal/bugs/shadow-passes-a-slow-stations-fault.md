@@ -11,3 +11,7 @@
 **Test.** `test_shadow_fails_a_model_that_misreads_a_slow_station`, which fails without the fix.
 
 **Cost.** Fewer timestamps: five in the default span, if a station reports once a second.
+
+## The fix then passed a model that is dark between such a station's frames
+
+**Found by** a model testing the fix. Timestamps at which all report are the best case for observability. `shadow` now judges a second sample from all timestamps too, and fails on either. That takes up to twice as long. The same test shows it.

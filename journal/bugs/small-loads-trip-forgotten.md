@@ -18,3 +18,9 @@ Why the first one hid: on a grid of under 64 buses the grid's own side counts as
 **What is left.** The second isn't kept on disk or handed to another cell, and covers only that rule.
 
 **Cost.** A line that reads as nothing, and is in doubt for any reason at a change of model, can stay in doubt until it carries a flow or is switched.
+
+## Both fixes first kept live buses out for good
+
+**Found by** a model testing the fixes. A light load's spur is doubted while a line beside it is open. After a change of model every solver took that doubt over, and it outlasted the reclosing.
+We had seen that risk, and took it for rare. A doubt is now left alone if another branch has tripped there: `test_a_doubt_that_came_from_a_neighbours_trip_ends_with_it`.
+So the first bug is left where such a spur trips together with a neighbour.

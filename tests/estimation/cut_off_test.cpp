@@ -51,6 +51,11 @@ TEST(CutOff, ALoadThatIsIdleInTheCaseStaysOutForASolverThatDidNotSeeItTrip) {
     EXPECT_EQ(estimator.conclude(sketch.read(*model, time, line), &remembered)->buses[79].status,
               BusStatus::unobservable);
   }
+
+  // A doubt beside another branch's trip is that one's, and isn't taken over.
+  const Remembered beside{.branches = {line - 1, line}, .doubted = {line}};
+  EXPECT_NE(StateEstimator(model, {}).conclude(sketch.read(*model, 2s, line), &beside)->buses[79].status,
+            BusStatus::unobservable);
 }
 
 TEST(CutOff, AStationWithOnlyBreakerBitsIsNamedWhenItsFrameIsMissingOrUnfit) {

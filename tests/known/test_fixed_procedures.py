@@ -439,6 +439,18 @@ def test_a_cancelled_model_undoes_no_later_activation(lab):
     assert last_model() == ["planned"]
 
 
+def test_trying_a_model_that_was_scheduled_twice_does_not_cancel_it(lab):
+    site = lab.wired(chain(4)).begin()
+    later = iso(time.time() + 3600)
+    for name, sigma in ("planned", 0.003), ("better", 0.004):
+        site.stage(name, lambda model: edit_rows(model / "channels.csv", lambda row: {"sigma": sigma}))
+        site.run("model activate", name, "--at", later)
+    site.change_model("model activate", "better")
+    site.change_model("model rollback")
+    listed = [line.split() for line in site.run("model list").stdout.splitlines()]
+    assert [words[1] for words in listed if words[2:4] == ["active", "from"]] == ["better"]
+
+
 def test_a_plan_goes_by_the_model_in_force_and_not_by_an_old_folder(lab):
     site = lab.wired(chain(4)).begin()
     old = back_up(site)
@@ -464,6 +476,11 @@ def test_shadow_fails_a_model_that_misreads_a_slow_station(lab):
               lambda row: {"channel": "V_OTHER"} if (row["station"], row["kind"]) == ("2", "V") else {})
     promise("fit the candidate worse" in site.run("model shadow", folder, *span, check=False).stderr,
             "it passes")
+    site.run("model export", thin := site.logs / "thin")
+    for table in thin / "stations.csv", thin / "channels.csv":
+        write_rows(table, [row for row in read_rows(table) if row["station"] in ("2", "4")])
+    promise("fit the candidate worse" in site.run("model shadow", thin, *span, check=False).stderr,
+            "it passes one that leaves buses dark between that station's frames")
 
 
 def test_shadow_fails_a_model_that_reads_less(lab):

@@ -226,6 +226,21 @@ TEST_F(IncidentsTest, AnIdFromBeforeTroubleSpreadAcknowledgesNothing) {
   EXPECT_TRUE(list()[0].contains("acknowledged"));
 }
 
+TEST_F(IncidentsTest, AGatewayThatStoodStillAsTroubleBeganHonoursTheAcknowledgement) {
+  const Findings link = stations_with(Reason::no_frame, {1});
+  Incidents other;
+  play(11s);
+  play(100ms, link);
+  std::swap(incidents, other);
+  now -= 100ms;
+  play(4s, link);
+  const Json seen_there = list()[0];
+  std::swap(incidents, other);
+  play(1s, link);
+  acknowledge(seen_there);
+  EXPECT_TRUE(list()[0].contains("acknowledged"));
+}
+
 TEST_F(IncidentsTest, AnAcknowledgementIsOfOneIncidentThoughAStationHasBeenInTwo) {
   for (const int chosen : {0, 1}) {
     play(20s);

@@ -264,7 +264,7 @@ struct StateEstimator::Parts {
       if (task == 1) return solve_signed();
       const Team::Urgency urgency(!signed_is_urgent);
       team.run(3, [&](int part) {
-        if (part == 0) lost_flows.find(time, intake.values_pu(), delivered, remembered.branches);
+        if (part == 0) lost_flows.find(time, intake.values_pu(), delivered, remembered);
         if (part == 1) history.find_frozen(time, intake.values_pu(), delivered, remembered.frozen);
         if (part == 2) quarantined = history.quarantined(time);
       });

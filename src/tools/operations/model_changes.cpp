@@ -154,21 +154,25 @@ void require_no_listeners_undone(const grid::Model& then, const grid::Model& now
 // A waiting model is cancelled by activating the one before it for the same time. Returns those times, from
 // the slot until the next real change of model.
 std::vector<Slot> cancellations_after(const site::Site& site, Slot slot) {
-  std::set<Slot> taken, overruled;
+  std::set<Slot> taken;
+  std::map<Slot, bool> is_cancelled;
+  std::map<Slot, Digest> timetable{{0, site.history->models->staged().front().hash}};  // As it then stood.
   for (const site::ChangePtr& change : site.history->changes) {
     if (site.history->void_changes.contains(change->id)) continue;
     bool stages = false;
     for (const site::Action& action : change->actions) {
       stages |= std::holds_alternative<site::StageModel>(action);
       const auto* activation = std::get_if<site::ActivateModel>(&action);
-      if (activation != nullptr && !stages && !taken.insert(activation->from_slot).second)
-        overruled.insert(activation->from_slot);
+      if (activation == nullptr) continue;
+      const auto entry = timetable.insert_or_assign(activation->from_slot, activation->hash).first;
+      if (!stages && !taken.insert(entry->first).second && entry != timetable.begin())
+        is_cancelled[entry->first] = std::prev(entry)->second == entry->second;
     }
   }
   const std::vector<site::ActivateModel> activations = site.history->models->activations_from(slot);
   std::vector<Slot> slots;
   for (const site::ActivateModel& waiting : std::span(activations).subspan(1)) {
-    if (waiting.hash != activations.front().hash || !overruled.contains(waiting.from_slot)) break;
+    if (waiting.hash != activations.front().hash || !is_cancelled[waiting.from_slot]) break;
     slots.push_back(waiting.from_slot);
   }
   return slots;

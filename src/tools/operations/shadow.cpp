@@ -136,19 +136,10 @@ std::string named_only_by(const char* title, const ShadowScore& worse, const Sha
   return count == 0 ? "" : fmt::format("Named only under the {} model:\n{}", title, text);
 }
 
-}  // namespace
-
-ShadowReport try_in_shadow(const site::SitePtr& site, const grid::ModelPtr& candidate,
-                           archive::SlotRange range) {
+ShadowReport try_every(Slot step, const site::SitePtr& site, const grid::ModelPtr& candidate,
+                       archive::SlotRange range) {
   Trial active(site, site->model_at(range.from));
   Trial tried(site, site->history->models->with_settings(candidate, range.from));
-  // Where the span allows, only slots at which all stations report, or the means would dilute a slow one's
-  // fault. At whole seconds even those do whose rate the model doesn't state.
-  const Slot rate = site->settings.rate.per_second;
-  const Slot spacing = (range.until - range.from) / timestamps_max + 1;
-  const Slot period =
-      spacing > rate ? rate : std::lcm(common_period(*active.model, rate), common_period(*tried.model, rate));
-  const Slot step = period <= range.until - range.from ? (spacing + period - 1) / period * period : spacing;
   ShadowReport report;
   archive::ArchiveReader reader(site, archive::dial_with(site, site::user_credential(*site)));
   const auto completeness = reader.read_frames(range, {}, [&](std::span<const archive::Block> rest) {
@@ -174,6 +165,26 @@ ShadowReport try_in_shadow(const site::SitePtr& site, const grid::ModelPtr& cand
   report.active = active.mean_over(report.timestamps);
   report.candidate = tried.mean_over(report.timestamps);
   return report;
+}
+
+}  // namespace
+
+// A slow station's fault shows only when it reports, and a bus that rests on it goes dark only in between.
+// Means over both would dilute either. At whole seconds even those report whose rate the model doesn't state.
+ShadowReport try_in_shadow(const site::SitePtr& site, const grid::ModelPtr& candidate,
+                           archive::SlotRange range) {
+  const Slot rate = site->settings.rate.per_second;
+  const Slot spacing = (range.until - range.from) / timestamps_max + 1;
+  const Slot period = spacing > rate ? rate
+                                     : std::lcm(common_period(*site->model_at(range.from), rate),
+                                                common_period(*candidate, rate));
+  if (period == 1 || period > range.until - range.from) return try_every(spacing, site, candidate, range);
+  const ShadowReport with_all = try_every((spacing + period - 1) / period * period, site, candidate, range);
+  if (with_all.fits_worse()) return with_all;
+  Slot step = spacing;
+  while (std::gcd(step, period) != 1) ++step;
+  const ShadowReport between = try_every(step, site, candidate, range);
+  return between.fits_worse() ? between : with_all;
 }
 
 std::string format_report(const ShadowReport& report) {

@@ -325,10 +325,12 @@ const Incidents::Acknowledgement* Incidents::acknowledgement_of(const Incident& 
   for (auto entry = acknowledgements_.lower_bound(incident.start - joining_span);
        entry != acknowledgements_.end() && entry->first <= incident.last_seen; ++entry) {
     const Acknowledgement& one = entry->second;
-    // It covers what its id showed, however late it was sent. Gateways see a growth at slightly different
-    // times.
-    const Instant covered_until = std::min(one.by->issued, entry->first + joining_span);
-    if (covered_until < incident.last_grown || (incident.attack && !one.attack)) continue;
+    if (one.by->issued < incident.last_grown || (incident.attack && !one.attack)) continue;
+    // It covers what its id showed, however late it was sent. Gateways date a trouble a little differently.
+    const auto is_newer = [&, grown = entry->first](const auto& item) {
+      return item.second.began.value_or(incident.last_grown) > grown + joining_span;
+    };
+    if (std::ranges::any_of(incident.troubles, is_newer)) continue;
     // Troubles of a kind that begin so close together are one incident.
     const bool same_start =
         one.key.starts_with(kind) && one.start && abs(*one.start - incident.start) <= debounce;

@@ -147,14 +147,16 @@ bool InferredFlows::Memory::was_clear_of_noise(double usual_squared, double vari
 }
 
 bool InferredFlows::has_fallen(std::size_t index, Instant time, const Solved& solved,
-                               const Remembered& remembered) {
+                               const Remembered& remembered, const Selection& selection) {
   const Leg& leg = legs_[index];
   const Complex power_pu =
       direction_of(solved.solution.voltages_pu[leg.bus]) * std::conj(current_into(leg.bus, leg.end, solved));
   if (std::isnan(power_pu.real())) return leg.memory.lost;
   Memory& memory = seen_.emplace_back(index, leg.memory).second;
   if (const std::optional<Sum> sum = left_by_meters(leg, solved)) {
+    // Beside a trip it is doubted for that, which must end with it.
     if (std::ranges::binary_search(remembered.doubted, leg.end.branch) &&
+        !has_another_opened_near(layout_, selection, leg.bus, leg.end.branch, 2) &&
         memory.takes_others_word(time, *sum))
       return true;
     memory.told_since.reset();
@@ -253,7 +255,7 @@ void InferredFlows::doubt(Instant time, const Solved& solved, const Remembered& 
         !selection.closed(leg.end.branch))
       continue;
     if (leg.vanished_squared > 0 &&
-        (has_fallen(index, time, solved, remembered) || has_vanished(leg, solved, selection))) {
+        (has_fallen(index, time, solved, remembered, selection) || has_vanished(leg, solved, selection))) {
       selection.set_branch(leg.end.branch, BranchState::in_doubt);
     } else {
       doubt_if_overfed(leg, solved, selection);

@@ -58,7 +58,8 @@ class InferredFlows {
   [[nodiscard]] double variance_into(BusIndex bus, const grid::BranchEnd& end, const Solved& solved) const;
   [[nodiscard]] std::optional<Sum> left_by_meters(const Leg& leg, const Solved& solved) const;
   [[nodiscard]] bool has_vanished(const Leg& leg, const Solved& solved, const Selection& selection) const;
-  bool has_fallen(std::size_t index, Instant time, const Solved& solved, const Remembered& remembered);
+  bool has_fallen(std::size_t index, Instant time, const Solved& solved, const Remembered& remembered,
+                  const Selection& selection);
   [[nodiscard]] bool hangs_loose(BusIndex bus, const Solved& solved, const Selection& selection) const;
   void doubt_at_partings(const Solved& solved, Selection& selection) const;
   void doubt_if_overfed(const Leg& leg, const Solved& solved, Selection& selection) const;

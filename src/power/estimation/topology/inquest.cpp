@@ -112,6 +112,11 @@ bool Inquest::lost_another_near(BranchIndex branch) const {
   return pocket_at(from, to, Lost::avoided).lost_another || pocket_at(to, from, Lost::avoided).lost_another;
 }
 
+bool Inquest::leads_to_source(BranchIndex branch) const {
+  const auto [from, to] = layout_.rows->ends_of(branch);
+  return pocket_at(from, to, Lost::crossed).has_source || pocket_at(to, from, Lost::crossed).has_source;
+}
+
 bool Inquest::leads_to_injection(BranchIndex branch) const {
   const auto [from, to] = layout_.rows->ends_of(branch);
   return pocket_at(from, to, Lost::crossed).may_inject || pocket_at(to, from, Lost::crossed).may_inject;

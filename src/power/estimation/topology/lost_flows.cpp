@@ -104,8 +104,19 @@ bool LostFlows::is_usually_idle(BranchIndex branch) const {
                              [&](ChannelIndex channel) { return flows_[channel].usually_idle; });
 }
 
+bool LostFlows::is_doubted_beside_a_trip(BranchIndex branch, const Remembered& remembered) const {
+  const auto has_tripped = [&](const grid::BranchEnd& end) {
+    return std::ranges::binary_search(remembered.branches, end.branch) && !is_usually_idle(end.branch);
+  };
+  const auto [from, to] = layout_.rows->ends_of(branch);
+  return std::ranges::binary_search(remembered.doubted, branch) &&
+         (std::ranges::any_of(layout_.topology.ends_at(from), has_tripped) ||
+          std::ranges::any_of(layout_.topology.ends_at(to), has_tripped));
+}
+
 void LostFlows::find(Instant time, std::span<const Complex> values_pu, const Selection& delivered,
-                     std::span<const BranchIndex> recalled) {
+                     const Remembered& remembered) {
+  const std::span<const BranchIndex> recalled = remembered.branches;
   const auto reads_open = [&](BranchIndex branch) {
     return flow_on(layout_, delivered, values_pu, branch) == Flow::like_open;
   };
@@ -148,7 +159,9 @@ void LostFlows::find(Instant time, std::span<const Complex> values_pu, const Sel
   for (const BranchIndex branch : recalled) {
     // Doubt of an idle branch may have come from a trip beside it, and must then end with that. But a plant
     // or load that is idle in the case may have run today.
-    if (is_usually_idle(branch) && !inquest.leads_to_injection(branch)) continue;
+    if (is_usually_idle(branch) && !inquest.leads_to_source(branch) &&
+        (!inquest.leads_to_injection(branch) || is_doubted_beside_a_trip(branch, remembered)))
+      continue;
     if (!was_watched(branch) && reads_open(branch) && lost.insert(branch).second) hearsay_.push_back(branch);
   }
   lost_.assign(lost.begin(), lost.end());

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/time.hpp"
+#include "estimation/readings.hpp"
 #include "estimation/selection.hpp"
 #include "estimation/topology/inquest.hpp"
 #include "solver/solver.hpp"
@@ -19,10 +20,9 @@ class LostFlows {
   // `spurs` are spur_widths().
   LostFlows(const Layout& layout, std::span<const std::int32_t> spurs, Team& team);
 
-  // Before `remember`, with the readings as delivered. `recalled` are the branches that others found open or
-  // in doubt, in increasing order.
+  // Before `remember`, with the readings as delivered.
   void find(Instant time, std::span<const Complex> values_pu, const Selection& delivered,
-            std::span<const BranchIndex> recalled);
+            const Remembered& remembered);
   // Only for a timestamp later than all before it. It may run beside `blame`.
   void remember(Instant time, std::span<const Complex> values_pu, const Selection& delivered);
   // Opens, doubts or flags what `find` found, as far as the buses that it cuts off let one tell.
@@ -59,6 +59,7 @@ class LostFlows {
   [[nodiscard]] BranchState outcome_for(BranchIndex branch, const Inquest& inquest,
                                         std::span<const Complex> values_pu) const;
   [[nodiscard]] bool is_usually_idle(BranchIndex branch) const;
+  [[nodiscard]] bool is_doubted_beside_a_trip(BranchIndex branch, const Remembered& remembered) const;
   [[nodiscard]] bool ends_differ(BranchIndex branch, const solver::Solution& solution) const;
   [[nodiscard]] bool is_at_dead_bus(ChannelIndex channel, std::span<const Complex> values_pu,
                                     const Selection& delivered) const;
