@@ -8,7 +8,7 @@
 
 **Fix.** It lapses too if one of the incident's troubles began over 2 s after the time in the id.
 
-**Wrong guess.** We first compared when the gateway had *seen* the growth. A model testing the fix paused one for 4.8 s, and that one never showed the acknowledgement.
+**Wrong guess.** We first compared when the gateway had *seen* the growth. A model testing the fix paused one for 4.8 s, and that one never showed the acknowledgement. A gateway now also takes a trouble's earlier beginning from another.
 
 **Considered.** An exact match of that time, or a count of members in the id. Gateways group on their own, and differ a little in both, so one wouldn't honour another's id. The 2 s are the span within which they already take two troubles for one.
 

@@ -18,3 +18,7 @@
 **What is left.** The old cell's estimates are missed if they reach the stores over 30 s after those are back.
 
 **Cost.** If another cell had no estimate just before a cut, a cell that gains branches doubts those at silent stations for 30 s more.
+
+## The longer inquiry then revived a breaker that had closed
+
+**Found by** a model testing the fix. Each round took up a dead cell's last names again, also after the new cell had seen them end. A round with no newer estimate is now passed over: `IsNotTakenForOpenAgainFromTheLastEstimatesOfACellThatIsDown`.

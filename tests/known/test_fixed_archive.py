@@ -286,6 +286,7 @@ def test_a_buss_history_is_read_over_the_time_when_it_was_added(lab):
     start = let_pass(1)[0]
     site.stage("wider", lambda model: (model / "grid.m").write_text(wider.case()))
     site.change_model("model activate", "wider")
+    site.change_model("model rollback")
     end = let_pass(1)[1]
 
     def by_http():

@@ -149,6 +149,9 @@ def test_the_trip_of_a_load_that_is_small_in_the_case_outlasts_a_change_of_model
     site.stage("next", lambda model: edit_rows(model / "channels.csv", lambda row: {"sigma": 0.0011}))
     site.change_model("model activate", "next")
     assert wait_for(lambda: statuses_of_the_load(site), "estimates") == {"unobservable"}
+    site.meters[102].forge = lambda station, readings: readings | (
+        {"I101": complex(math.nan, math.nan)} if station == 102 else {})
+    assert wait_for(lambda: statuses_of_the_load(site), "estimates") == {"unobservable"}
 
 
 def test_a_doubt_that_came_from_a_neighbours_trip_ends_with_it(lab):

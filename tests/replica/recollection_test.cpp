@@ -311,6 +311,12 @@ class MovingBranch : public ::testing::Test {
   }
 
   void run_for(Duration span) { cluster_->world.run_for(span); }
+  std::vector<SimulatedHost*> first_cell() {
+    std::vector<SimulatedHost*> replicas = cluster_->with(Role::estimator);
+    std::erase_if(replicas,
+                  [&](SimulatedHost* one) { return cluster_->site->find_node(one->self())->cell != 1; });
+    return replicas;
+  }
   void open_and_fall_silent() {
     for (const std::size_t station : {10, 11}) cluster_->station(station).open_branch(10);
     run_for(500ms);
@@ -356,15 +362,29 @@ TEST_F(MovingBranch, IsRememberedThoughItOpenedAndMovedWhileThreeStoresWereDown)
   open_and_fall_silent();
   run_for(10s);
   // The stores answer the new cell before the old one has given them what it kept.
-  std::vector<SimulatedHost*> old_cell = cluster_->with(Role::estimator);
-  std::erase_if(old_cell,
-                [&](SimulatedHost* one) { return cluster_->site->find_node(one->self())->cell != 1; });
-  for (SimulatedHost* replica : old_cell) replica->freeze();
+  for (SimulatedHost* replica : first_cell()) replica->freeze();
   for (SimulatedHost* store : std::span(stores).first(3)) store->start();
   run_for(5s);
-  for (SimulatedHost* replica : old_cell) replica->thaw();
+  for (SimulatedHost* replica : first_cell()) replica->thaw();
   run_for(15s);
   expect_named_from_now_on();
+}
+
+TEST_F(MovingBranch, IsNotTakenForOpenAgainFromTheLastEstimatesOfACellThatIsDown) {
+  for (const std::size_t station : {10, 11}) cluster_->station(station).open_branch(10);
+  swap_cells(8s);
+  run_for(3s);
+  for (SimulatedHost* replica : first_cell()) replica->freeze();
+  run_for(7s);
+  for (SimulatedHost* replica : first_cell()) replica->thaw();
+  run_for(1s);
+  for (const std::size_t station : {10, 11}) cluster_->station(station).open_branch(-1);
+  run_for(3s);
+  for (const std::size_t station : {10, 11}) cluster_->with(Role::station)[station]->kill();
+  run_for(35s);
+  const auto& [key, last] = *cluster_->audit.estimates.rbegin();
+  EXPECT_GT(key.slot, cluster_->present() - 10);
+  EXPECT_FALSE(last.names_a_branch);
 }
 
 void replace_disks_in_an_upgrade(bool by_backups) {

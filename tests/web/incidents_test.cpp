@@ -230,12 +230,14 @@ TEST_F(IncidentsTest, AGatewayThatStoodStillAsTroubleBeganHonoursTheAcknowledgem
   const Findings link = stations_with(Reason::no_frame, {1});
   Incidents other;
   play(11s);
-  play(100ms, link);
-  std::swap(incidents, other);
-  now -= 100ms;
-  play(4s, link);
+  play(5s, link);
   const Json seen_there = list()[0];
   std::swap(incidents, other);
+  now -= 16s;
+  play(11s);
+  now += 4s;
+  play(1s, link);
+  incidents.adopt(other.stored());
   play(1s, link);
   acknowledge(seen_there);
   EXPECT_TRUE(list()[0].contains("acknowledged"));

@@ -41,6 +41,11 @@ void Incidents::adopt(const Incident& theirs) {
       home = known;
       Member& own = known->troubles.at(trouble);
       own.last_seen = std::max(own.last_seen, member.last_seen);
+      if (own.began && *member.began + debounce < *own.began) {
+        own.began = member.began;
+        const auto track = tracks_.find(trouble);
+        if (track != tracks_.end() && track->second.incident == known) track->second.began = *member.began;
+      }
     } else if (has_ended || *member.began + debounce < watched_since_) {  // Or else it may yet see it itself.
       missed.emplace(trouble, member);
     }

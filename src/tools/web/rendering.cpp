@@ -30,8 +30,14 @@ Rendering::Rendering(const Request& request)
                                              : wall_clock();
   adopt(request.site->model_at(rate_.nearest(time)));
   // A bus may have been added within the span.
-  if (request.has("to") && (!selection_.unknown.empty() || std::ranges::count(angle_rows_, -1) > 0))
-    adopt(request.site->model_at(rate_.nearest(request.time("to"))));
+  const auto has_all = [this](const grid::Model& model) {
+    const grid::Topology topology(model.network);
+    return gateway::select_buses(filter_, model, cells_).unknown.empty() &&
+           std::ranges::all_of(angle_buses_, [&](std::int32_t bus) { return topology.find_bus(bus) >= 0; });
+  };
+  if ((!selection_.unknown.empty() || std::ranges::count(angle_rows_, -1) > 0) && request.has("to") &&
+      request.site->any_model_between(rate_.nearest(time), rate_.nearest(request.time("to")), has_all))
+    return;
   if (!selection_.unknown.empty()) throw Error("{}", selection_.unknown);
   for (std::size_t i = 0; i < angle_rows_.size(); ++i) {
     if (angle_rows_[i] < 0) throw Error("the model has no bus {}", angle_buses_[i]);

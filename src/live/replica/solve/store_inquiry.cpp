@@ -151,7 +151,8 @@ void StoreInquiry::conclude(Round& answered) {
   const auto round = std::make_shared<Round>(std::move(answered));
   const auto names = std::make_shared<std::vector<estimation::BranchMemory::Name>>();
   round_.reset();
-  if (round->records.empty()) return finish(*round);
+  // The same answers again would bring back what this cell has seen end since.
+  if (round->records.empty() || round->newest == newest_) return finish(*round);
   is_busy_ = true;
   worker_.submit(
       [site = site_, round, names] {
@@ -226,6 +227,7 @@ void StoreInquiry::survey(Slot after) {
       [this, changes, gains](Instant) {
         is_busy_ = false;
         gains_ = std::move(*gains);
+        newest_.clear();
         surveyed_changes_ = changes;
         tell_recollection();
       });

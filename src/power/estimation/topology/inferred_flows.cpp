@@ -103,6 +103,7 @@ void InferredFlows::Memory::follow(const Sum& sum, double share) {
   constexpr double fallen_sigmas = 2;
   lost = (lost || lately_pu > carrying_sigmas * sum.sigma_pu) &&
          sum.size_pu < (lost ? back_sigmas : fallen_sigmas) * sum.sigma_pu;
+  lost_by_sum = lost;
   if (!lost) lately_pu += share * (sum.size_pu - lately_pu);
 }
 
@@ -165,6 +166,12 @@ bool InferredFlows::has_fallen(std::size_t index, Instant time, const Solved& so
                   last_ == Instant::min() ? 1 : std::clamp(to_seconds(time - last_) / memory_s, 0.0, 1.0));
     return memory.lost;
   }
+  // A meter that drops out beside it takes back nothing that the sum showed.
+  if ((memory.lost_by_sum || memory.told_since) &&
+      std::norm(power_pu) < square(back_sigmas) * variance_into(leg.bus, leg.end, solved))
+    return true;
+  memory.lost_by_sum = false;
+  memory.told_since.reset();
   if (std::norm(power_pu) < leg.vanished_squared &&
       memory.was_clear_of_noise(leg.usual_squared, variance_into(leg.bus, leg.end, solved))) {
     memory.lost = memory.carried = true;

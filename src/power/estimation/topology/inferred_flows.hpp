@@ -35,6 +35,7 @@ class InferredFlows {
     [[nodiscard]] bool was_clear_of_noise(double usual_squared, double variance) const;
 
     bool lost = false;
+    bool lost_by_sum = false;
     double lately_pu = 0;                    // The mean of what the meters beside it left for it.
     Instant watched_until = Instant::min();  // Till then it goes by what it has seen of that itself.
     std::optional<Instant> told_since;       // It has only others' word that the flow has gone.
