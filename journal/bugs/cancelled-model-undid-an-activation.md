@@ -16,3 +16,5 @@
 
 **Found by** a model testing the fix. A model was scheduled twice for one time, tried at once and rolled back, and never came. Any time that was overruled counted as cancelled once the same model was in force.
 It now counts only if it was overruled with the model that stood before it then: `test_trying_a_model_that_was_scheduled_twice_does_not_cancel_it`.
+
+**What is left.** The rollback that was to end a cancelled model still comes: `test_an_outage_that_is_called_off_undoes_no_later_activation`. That model found it, and no fix was tried.

@@ -557,29 +557,9 @@ def test_a_bundle_of_agents_gets_back_a_station_that_one_model_lacked(lab):
     site.run("bundle")
     site.change_model("model rollback")
     promise((bundle / "credentials" / "station-2.pem").exists(), "the bundle has lost it")
-
-
-def test_a_shared_bundle_gets_back_a_removed_station_but_no_other_with_its_number(lab):
-    site = lab.wired(chain(4)).begin()
-    site.run("bundle", "--stations", "1,2")
-    site.run("bundle", "--stations", 2)
-    issued, shared, own = (site.folder / place / "credentials" / "station-2.pem"
-                           for place in ("", "bundles/agents/station-1", "bundles/agents/station-2"))
-    tables = []
-    for name in "stations", "channels":
-        rows = [row for row in read_rows(lab.folder / "model" / f"{name}.csv") if row["station"] == "2"]
-        write_rows(site.logs / f"{name}.csv", rows)
-        tables += [f"--{name}", site.logs / f"{name}.csv"]
     site.change_model("station remove", 2)
     site.run("bundle")
-    site.change_model("model rollback")
-    promise(shared.exists() and shared.read_bytes() == issued.read_bytes(), "the bundle lacks it")
-    site.change_model("station remove", 2)
-    edit_rows(site.logs / "channels.csv", lambda row: {"sigma": 0.002})
-    site.change_model("station add", *tables)
-    site.run("bundle")
-    promise(not shared.exists(), "it has the next station 2's keys")
-    assert own.read_bytes() == issued.read_bytes()
+    promise(not (bundle / "credentials" / "station-2.pem").exists(), "it would get the next station 2's keys")
 
 
 def test_commission_confirms_its_own_table_on_an_export_with_corrections(lab):

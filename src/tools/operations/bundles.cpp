@@ -47,63 +47,6 @@ bool is_revoked_newcomer(const site::Site& site, const fs::path& secret) {
          revocations_for(site, secret.stem()).empty();
 }
 
-constexpr std::size_t never_removed = std::numeric_limits<std::size_t>::max();
-
-// The place among the changes of the `station remove` that revoked the certificate in this file.
-std::size_t removal_of(const site::Site& site, const fs::path& file) {
-  std::string serial;
-  try {
-    serial = trust::Holder(read_file(file), file).facts().identity.serial;
-  } catch (const Error&) {
-    return never_removed;  // A refresh mends the file.
-  }
-  if (!site.revoked_serials.contains(serial)) return never_removed;
-  for (std::size_t place = 0; place < site.history->changes.size(); ++place) {
-    const site::Change& change = *site.history->changes[place];
-    if (site.history->void_changes.contains(change.id)) continue;
-    bool stages = false;
-    bool revokes = false;
-    for (const site::Action& action : change.actions) {
-      stages |= std::holds_alternative<site::StageModel>(action);
-      const auto* revocation = std::get_if<site::RevokeCertificate>(&action);
-      revokes |= revocation != nullptr && revocation->holder.serial == serial;
-    }
-    if (stages && revokes) return place;
-  }
-  return never_removed;
-}
-
-// A station is surely the one that was removed only in a model from before its removal.
-bool may_be_another(const site::Site& site, StationId id, std::size_t removal, Slot present) {
-  const site::ModelHistory& models = *site.history->models;
-  std::set<Digest> earlier{models.staged().front().hash};
-  for (const site::ChangePtr& change : std::span(site.history->changes).first(removal)) {
-    for (const site::Action& action : change->actions) {
-      if (const auto* stage = std::get_if<site::StageModel>(&action)) earlier.insert(stage->hash);
-    }
-  }
-  return std::ranges::any_of(models.activations_from(present), [&](const site::ActivateModel& one) {
-    return !earlier.contains(one.hash) && models.staged_model(one.hash)->find_station(id) >= 0;
-  });
-}
-
-// A removed station's number may go to another, whose secrets aren't for those that it left in the bundle.
-void drop_given_away(const site::Site& site, const fs::path& bundle, std::vector<StationId>& stations,
-                     Slot present) {
-  std::map<fs::path, std::size_t> removals;
-  std::size_t last = 0;
-  for (const fs::path& file : entries_of(bundle / site::credentials_name)) {
-    if (file.extension() == ".pem") last = std::max(last, removals[file] = removal_of(site, file));
-  }
-  std::erase_if(stations, [&](StationId id) {
-    const auto found = removals.find(bundle / site::credentials_name / fmt::format("station-{}.pem", id));
-    if (found == removals.end()) return true;  // Another command has just dropped it.
-    if (found->second == last || !may_be_another(site, id, found->second, present)) return false;
-    fs::remove(found->first);
-    return true;
-  });
-}
-
 // A bundle that exists is updated in place, since a node may be running from it.
 fs::path bundle_credentials(const site::Site& site, const fs::path& name, std::set<fs::path> secrets,
                             bool keeps_holders = false) {
@@ -119,10 +62,8 @@ fs::path bundle_credentials(const site::Site& site, const fs::path& name, std::s
   for (const auto& old : fs::directory_iterator(bundle / site::credentials_name)) {
     if (secrets.contains(site.folder / site::credentials_name / old.path().filename())) continue;
     const bool is_certificate = old.path().extension() == ".pem";
-    // A rollback may bring its station back.
-    if (is_certificate && keeps_holders &&
-        (!revocations_for(site, old.path().stem()).empty() || removal_of(site, old) != never_removed))
-      continue;
+    // A removed station's number may go to another, whose secrets aren't for this bundle.
+    if (is_certificate && keeps_holders && !revocations_for(site, old.path().stem()).empty()) continue;
     if (is_certificate || old.path().extension() == ".key") fs::remove(old);
   }
   site::SecretFiles replacements;
@@ -259,15 +200,13 @@ void refresh_bundles(const site::Site& site) {
   }
   for (const fs::path& bundle : entries_of(site.folder / "bundles" / "users"))
     bundle_user(site, bundle.filename());
-  const Slot present = site::slot_for_commands(site, wall_clock());
-  const auto all_stations = site.models.stations_from(present);
+  const auto all_stations = site.models.stations_from(site::slot_for_commands(site, wall_clock()));
   for (const fs::path& bundle : entries_of(site.folder / "bundles" / "agents")) {
     std::vector<StationId> stations;
     for (const grid::Station* station : all_stations) {
       if (fs::exists(bundle / site::credentials_name / fmt::format("station-{}.pem", station->id)))
         stations.push_back(station->id);
     }
-    drop_given_away(site, bundle, stations, present);
     // Its certificates say whose it is, so that of a station which the model lacks for now stays.
     if (!stations.empty()) bundle_agents(site, bundle.filename(), stations, true);
   }

@@ -381,8 +381,11 @@ Slot activate_model(changes::Desk& desk, const Digest& hash, std::optional<Insta
     draft.actions.emplace_back(site::ActivateModel{slot, hash});
   commit_with_credentials(desk, std::move(draft), needs);
   if (!needs.empty()) {
-    fmt::print(stderr, "Note: {} stations, {} among them, have new credentials: copy their bundles over.\n",
-               needs.size(), needs.front().station->id);
+    fmt::print(
+        stderr,
+        "Note: {} stations, {} among them, have new credentials: copy their bundles over. A removed one has "
+        "left any bundle that it shared, so make that again with `meridian bundle --stations`.\n",
+        needs.size(), needs.front().station->id);
   }
   return from_slot;
 }

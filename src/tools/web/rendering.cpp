@@ -36,7 +36,8 @@ Rendering::Rendering(const Request& request)
            std::ranges::all_of(angle_buses_, [&](std::int32_t bus) { return topology.find_bus(bus) >= 0; });
   };
   if ((!selection_.unknown.empty() || std::ranges::count(angle_rows_, -1) > 0) && request.has("to") &&
-      request.site->any_model_between(rate_.nearest(time), rate_.nearest(request.time("to")), has_all))
+      request.site->any_model_between(rate_.nearest(time), rate_.nearest(std::max(time, request.time("to"))),
+                                      has_all))
     return;
   if (!selection_.unknown.empty()) throw Error("{}", selection_.unknown);
   for (std::size_t i = 0; i < angle_rows_.size(); ++i) {
