@@ -25,4 +25,4 @@ Why the first one hid: on a grid of under 64 buses the grid's own side counts as
 We had seen that risk, and took it for rare. A doubt is now left alone if another branch has tripped there: `test_a_doubt_that_came_from_a_neighbours_trip_ends_with_it`.
 So the first bug is left where such a spur trips together with a neighbour.
 
-The same model found that a second without one of the currents beside the unmetered line ended the doubt for good. What the meters' sum showed now stands while there is none, unless the solve shows a flow. The first test has that step.
+The same model found that a second without one of the currents beside the unmetered line ended the doubt for good. What the meters' sum showed now stands while there is none, unless the solve shows a flow. [Its own entry](gap-beside-an-unmetered-trip.md) names the test.

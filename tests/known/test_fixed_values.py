@@ -154,6 +154,22 @@ def test_the_trip_of_a_load_that_is_small_in_the_case_outlasts_a_change_of_model
     assert wait_for(lambda: statuses_of_the_load(site), "estimates") == {"unobservable"}
 
 
+def test_the_trip_of_an_unmetered_load_outlasts_a_gap_in_a_current_beside_it(lab):
+    site = trip_a_load_that_is_small_in_the_case(lab, 1.5, 101)
+    factors = {"V": 1.001, "I101": 1}  # An ordinary error, without which the voltages alone would tell.
+    site.meters[102].forge = lambda station, readings: {
+        label: value * (factors[label] if station == 102 else 1) for label, value in readings.items()}
+    site.stage("next", lambda model: edit_rows(model / "channels.csv", lambda row: {"sigma": 0.0011}))
+    site.change_model("model activate", "next")
+    following(site.feed, 6)  # Until the new solvers go by their own watch.
+    assert wait_for(lambda: statuses_of_the_load(site), "estimates") == {"unobservable"}
+    for factor in float("nan"), 1:
+        factors["I101"] = factor
+        following(site.feed, 1)
+    seen = wait_for(lambda: statuses_of_the_load(site), "estimates")
+    promise(seen == {"unobservable"}, f"the dead bus is {seen}")
+
+
 def test_a_doubt_that_came_from_a_neighbours_trip_ends_with_it(lab):
     spurs = {(3, bus): LINE for bus in range(10, 80)} | {(101, bus): LINE for bus in (102, 103, 104)}
     lines = {(1, 2): LINE / 6, (1, 3): LINE, (2, 101): LINE / 6} | spurs

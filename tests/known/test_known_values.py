@@ -5,7 +5,7 @@ import time
 from circuit import LINE, TRUSTED, Circuit, estimate, is_misleading, polar, tripped
 from harness import wait_for
 from http_client import Api
-from lab import edit_rows, estimates, following, promise
+from lab import estimates, promise
 from test_fixed_values import statuses_of_the_load, trip_a_load_that_is_small_in_the_case
 
 
@@ -28,22 +28,6 @@ def test_a_reversed_current_that_nothing_checks_leaves_no_trusted_bus_wrong(lab)
     readings = grid.snapshot() | {(1, "I2"): -grid.current(1, 2)}
     states, _ = estimate(lab.folder, grid.write(lab.folder), [readings] * 60)[-1]
     promise(not is_misleading(states[2], grid.voltage[2]), f"it is published as {states[2]}")
-
-
-def test_the_trip_of_an_unmetered_load_outlasts_a_gap_in_a_current_beside_it(lab):
-    site = trip_a_load_that_is_small_in_the_case(lab, 1.5, 101)
-    factors = {"V": 1.001, "I101": 1}  # An ordinary error, without which the voltages alone would tell.
-    site.meters[102].forge = lambda station, readings: {
-        label: value * (factors[label] if station == 102 else 1) for label, value in readings.items()}
-    site.stage("next", lambda model: edit_rows(model / "channels.csv", lambda row: {"sigma": 0.0011}))
-    site.change_model("model activate", "next")
-    following(site.feed, 6)  # Until the new solvers go by their own watch.
-    assert statuses_of_the_load(site) == {"unobservable"}
-    for factor in float("nan"), 1:
-        factors["I101"] = factor
-        following(site.feed, 1)
-    seen = wait_for(lambda: statuses_of_the_load(site), "estimates")
-    promise(seen == {"unobservable"}, f"the dead bus is {seen}")
 
 
 def test_the_trip_of_an_unmetered_load_outlasts_a_restart_of_all_estimators(lab):
