@@ -13,3 +13,5 @@
 **Test.** `test_only_a_gateway_that_has_the_latest_model_can_refuse_a_bus`, which fails without the fix.
 
 **Cost.** A true refusal takes up to two more connections, and up to 0.6 s if only one gateway of several is up. A client that reaches only stale gateways gets skips, unless those are all that there are. HTTP still gives the answer of the gateway that is asked.
+
+**What is left.** A model testing the fix paused the good gateway for 1.5 s, and 5 of 5 Python clients with an old bundle ended. The stale gateway's three refusals take about 0.5 s, and count though the other dial is still open. Counting none during a handshake wasn't tried. `test_a_stale_gateway_ends_no_client_while_another_is_slow_to_answer` shows it.

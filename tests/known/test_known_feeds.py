@@ -2,11 +2,15 @@
 
 import json
 import os
+import shutil
+import signal
 import struct
 import subprocess
+import threading
 import time
 from collections import Counter
 
+import meridian as client
 from circuit import chain, iso
 from harness import BINARY, Watch, wait_for
 from http_client import Api
@@ -89,3 +93,21 @@ def test_a_subscriber_with_a_slow_clock_and_one_gateway_gets_skips_in_an_outage(
     watch.next()
     site.kill(*site.role("estimator")[:3])
     promise(soon(lambda: watch.records()[-1]["type"] == "skipped", 5), "it is silent")
+
+
+def test_a_stale_gateway_ends_no_client_while_another_is_slow_to_answer(lab):
+    site = lab.wired(chain(3)).begin()
+    older = shutil.copytree(site.folder, site.logs / "older", ignore=shutil.ignore_patterns("data"))
+    site.feed.process.kill()
+    site.cut(["gateway-2"], site.nodes.keys() - {"gateway-2"})
+    site.feed = site.watch("--gateway", "gateway-1")
+    site.stage("longer", lambda model: (model / "grid.m").write_text(chain(4).case()))
+    site.change_model("model activate", "longer")
+    slow = site.running["gateway-1"]
+    slow.send_signal(signal.SIGSTOP)
+    threading.Timer(1.5, slow.send_signal, [signal.SIGCONT]).start()
+    try:
+        with client.Subscription(client.Site.load(older), client.Filter(buses=[4])) as feed:
+            wait_for(lambda: isinstance(next(feed), client.Estimate), "an estimate")
+    except client.Refused as refusal:
+        promise(False, str(refusal))
