@@ -7,7 +7,7 @@
 | The line | Cause | Fix |
 |---|---|---|
 | Has a meter | A new solver took the others' word for a line that is idle in the case only if it led to a generator. | It does so for any bus that isn't a zero injection. It doubts the line and doesn't call the bus dead, as the others may only have doubted it. |
-| Has none, and hangs on a zero injection whose other lines have | Only the solvers that saw the flow fall knew of it. | `DoubtMemory` keeps what estimates doubt. A solver that hasn't judged that line in the last 6 s takes its word while the meters leave the line nothing. |
+| Has none, and hangs on a zero injection whose other lines have | Only the solvers that saw the flow fall knew of it. | `DoubtMemory` keeps what estimates doubt. A solver that hasn't judged that line since it started, or last paused for 6 s, takes its word while the meters leave the line nothing. |
 
 Why the first one hid: on a grid of under 64 buses the grid's own side counts as a pocket with a generator, and every test had such a grid.
 
@@ -23,6 +23,7 @@ Why the first one hid: on a grid of under 64 buses the grid's own side counts as
 
 **Found by** a model testing the fixes. A light load's spur is doubted while a line beside it is open. After a change of model every solver took that doubt over, and it outlasted the reclosing.
 We had seen that risk, and took it for rare. A doubt is now left alone if another branch has tripped there: `test_a_doubt_that_came_from_a_neighbours_trip_ends_with_it`.
-So the first bug is left where such a spur trips together with a neighbour.
+A station's silence through the reclosing did the same, as solvers then counted as not having watched. Only their own pause counts now.
+The first bug is left where such a spur trips together with a neighbour.
 
 The same model found that a second without one of the currents beside the unmetered line ended the doubt for good. What the meters' sum showed now stands while there is none, unless the solve shows a flow. [Its own entry](gap-beside-an-unmetered-trip.md) names the test.

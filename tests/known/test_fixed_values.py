@@ -170,17 +170,21 @@ def test_the_trip_of_an_unmetered_load_outlasts_a_gap_in_a_current_beside_it(lab
     promise(seen == {"unobservable"}, f"the dead bus is {seen}")
 
 
-def test_a_doubt_that_came_from_a_neighbours_trip_ends_with_it(lab):
+@pytest.mark.parametrize("meanwhile", ["another model", "silence"])
+def test_a_doubt_that_came_from_a_neighbours_trip_ends_with_it(lab, meanwhile):
     spurs = {(3, bus): LINE for bus in range(10, 80)} | {(101, bus): LINE for bus in (102, 103, 104)}
     lines = {(1, 2): LINE / 6, (1, 3): LINE, (2, 101): LINE / 6} | spurs
     loads = {bus: 1 + 0.2j for _, bus in spurs} | {2: 10 + 2j, 3: 20 + 5j, 102: 40 + 8j, 104: 40 + 8j}
     meters = {1: [2, 3], 2: [1, 101], 3: [1], 101: [2, 102, 104]}
     grid, case = (Circuit(lines, loads | {103: mw * (1 + 0.2j)}, {1: 1.03}, meters) for mw in (0.05, 3))
-    site = lab.wired(grid, case=case.case()).begin()
+    site = lab.wired(grid, apart=[101], case=case.case()).begin()
     site.become(tripped(grid, (101, 102)))
     wait_for(lambda: "unobservable" in statuses_of_the_load(site), "the spur beside it to be doubted")
-    site.stage("next", lambda model: edit_rows(model / "channels.csv", lambda row: {"sigma": 0.0011}))
-    site.change_model("model activate", "next")
-    following(site.feed, 2)
+    site.meters[101].silent = meanwhile == "silence"
+    if meanwhile == "another model":
+        site.stage("next", lambda model: edit_rows(model / "channels.csv", lambda row: {"sigma": 0.0011}))
+        site.change_model("model activate", "next")
+    following(site.feed, 7 if meanwhile == "silence" else 2)
     site.become(grid)
+    site.meters[101].silent = False
     wait_for(lambda: (seen := statuses_of_the_load(site)) and seen <= set(TRUSTED), "its value to be back")

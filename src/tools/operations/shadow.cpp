@@ -137,7 +137,7 @@ std::string named_only_by(const char* title, const ShadowScore& worse, const Sha
 }
 
 ShadowReport try_every(Slot step, const site::SitePtr& site, const grid::ModelPtr& candidate,
-                       archive::SlotRange range) {
+                       archive::SlotRange range, bool needs_frames = true) {
   Trial active(site, site->model_at(range.from));
   Trial tried(site, site->history->models->with_settings(candidate, range.from));
   ShadowReport report;
@@ -158,6 +158,7 @@ ShadowReport try_every(Slot step, const site::SitePtr& site, const grid::ModelPt
     }
   });
   if (report.timestamps == 0) {
+    if (!needs_frames) return report;
     throw Error("the stores gave no frames for that time{}",
                 completeness.complete() ? "" : ": " + *completeness.doubts.begin());
   }
@@ -181,9 +182,10 @@ ShadowReport try_in_shadow(const site::SitePtr& site, const grid::ModelPtr& cand
   if (period == 1 || period > range.until - range.from) return try_every(spacing, site, candidate, range);
   const ShadowReport with_all = try_every((spacing + period - 1) / period * period, site, candidate, range);
   if (with_all.fits_worse()) return with_all;
+  // If all stations are slow, this sample may have no frames.
   Slot step = spacing;
   while (std::gcd(step, period) != 1) ++step;
-  const ShadowReport between = try_every(step, site, candidate, range);
+  const ShadowReport between = try_every(step, site, candidate, range, false);
   return between.fits_worse() ? between : with_all;
 }
 

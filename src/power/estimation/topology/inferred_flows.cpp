@@ -110,7 +110,7 @@ void InferredFlows::Memory::follow(const Sum& sum, double share) {
 // A solver that watched all along ends a doubt that had another cause. If none does, it becomes this one's
 // own.
 bool InferredFlows::Memory::takes_others_word(Instant time, const Sum& sum) {
-  if (lost || time < watched_until || sum.size_pu >= back_sigmas * sum.sigma_pu) return false;
+  if (lost || sum.size_pu >= back_sigmas * sum.sigma_pu) return false;
   told_since = told_since.value_or(time);
   lost = time - *told_since > turn_max;
   return true;
@@ -147,6 +147,11 @@ bool InferredFlows::Memory::was_clear_of_noise(double usual_squared, double vari
   return std::norm(mean_pu) > std::max(least_squared, usual_squared / 4);
 }
 
+// With no pause in which others may have seen a flow come and go.
+Instant InferredFlows::running_since(Instant time) const {
+  return time - turn_max > last_ ? time : running_since_;
+}
+
 bool InferredFlows::has_fallen(std::size_t index, Instant time, const Solved& solved,
                                const Remembered& remembered, const Selection& selection) {
   const Leg& leg = legs_[index];
@@ -156,12 +161,13 @@ bool InferredFlows::has_fallen(std::size_t index, Instant time, const Solved& so
   Memory& memory = seen_.emplace_back(index, leg.memory).second;
   if (const std::optional<Sum> sum = left_by_meters(leg, solved)) {
     // Beside a trip it is doubted for that, which must end with it.
-    if (std::ranges::binary_search(remembered.doubted, leg.end.branch) &&
+    if (memory.watched_at < running_since(time) &&
+        std::ranges::binary_search(remembered.doubted, leg.end.branch) &&
         !has_another_opened_near(layout_, selection, leg.bus, leg.end.branch, 2) &&
         memory.takes_others_word(time, *sum))
       return true;
     memory.told_since.reset();
-    if (!remembered.may_lack_some) memory.watched_until = time + turn_max;
+    if (!remembered.may_lack_some) memory.watched_at = time;
     memory.follow(*sum,
                   last_ == Instant::min() ? 1 : std::clamp(to_seconds(time - last_) / memory_s, 0.0, 1.0));
     return memory.lost;
@@ -272,6 +278,7 @@ void InferredFlows::doubt(Instant time, const Solved& solved, const Remembered& 
 }
 
 void InferredFlows::remember(Instant time) {
+  running_since_ = running_since(time);
   last_ = time;
   for (const auto& [index, memory] : seen_) legs_[index].memory = memory;
 }

@@ -36,9 +36,9 @@ class InferredFlows {
 
     bool lost = false;
     bool lost_by_sum = false;
-    double lately_pu = 0;                    // The mean of what the meters beside it left for it.
-    Instant watched_until = Instant::min();  // Till then it goes by what it has seen of that itself.
-    std::optional<Instant> told_since;       // It has only others' word that the flow has gone.
+    double lately_pu = 0;                 // The mean of what the meters beside it left for it.
+    Instant watched_at = Instant::min();  // When this solver last judged that by itself.
+    std::optional<Instant> told_since;    // It has only others' word that the flow has gone.
     // Of the power that the solves gave it, where there was no such sum.
     Complex mean_pu, last_pu;
     double scatter_squared = 0;
@@ -59,6 +59,7 @@ class InferredFlows {
   [[nodiscard]] double variance_into(BusIndex bus, const grid::BranchEnd& end, const Solved& solved) const;
   [[nodiscard]] std::optional<Sum> left_by_meters(const Leg& leg, const Solved& solved) const;
   [[nodiscard]] bool has_vanished(const Leg& leg, const Solved& solved, const Selection& selection) const;
+  [[nodiscard]] Instant running_since(Instant time) const;
   bool has_fallen(std::size_t index, Instant time, const Solved& solved, const Remembered& remembered,
                   const Selection& selection);
   [[nodiscard]] bool hangs_loose(BusIndex bus, const Solved& solved, const Selection& selection) const;
@@ -70,6 +71,7 @@ class InferredFlows {
   std::vector<Leg> legs_;
   std::vector<std::pair<std::size_t, Memory>> seen_;  // By the last `doubt`, with their places in legs_.
   Instant last_ = Instant::min();
+  Instant running_since_ = Instant::min();
 };
 
 }  // namespace meridian::estimation
