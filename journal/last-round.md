@@ -11,10 +11,10 @@ Nearly every file in bugs/ is of a fix. Many say what they leave, and the later 
 |---|---|
 | Saved frames | [repair-skips-what-it-dropped](bugs/repair-skips-what-it-dropped.md), [roster-change-leaves-two-copies](bugs/roster-change-leaves-two-copies.md), [roster-change-spoils-zones](bugs/roster-change-spoils-zones.md), [hold-saved-yet-deleted](bugs/hold-saved-yet-deleted.md), [leave-from-stores-that-forgot](bugs/leave-from-stores-that-forgot.md), [restored-folder-shortened-retention](bugs/restored-folder-shortened-retention.md), [sick-store-stops-others](bugs/sick-store-stops-others.md), [quorums-counted-stores-not-machines](bugs/quorums-counted-stores-not-machines.md) |
 | Reads that looked whole | [known-loss-forgotten](bugs/known-loss-forgotten.md), [three-empty-disks-read-as-whole](bugs/three-empty-disks-read-as-whole.md), [old-disks-read-as-whole](bugs/old-disks-read-as-whole.md), [backup-older-than-a-repair](bugs/backup-older-than-a-repair.md), [rate-changed-empties-reads](bugs/rate-changed-empties-reads.md), [history-whole-while-unsaved](bugs/history-whole-while-unsaved.md), [http10-cut-off-looks-whole](bugs/http10-cut-off-looks-whole.md), [third-fault-written-off](bugs/third-fault-written-off.md), [slow-backup-hid-a-loss](bugs/slow-backup-hid-a-loss.md), [disks-lost-around-an-upgrade](bugs/disks-lost-around-an-upgrade.md) |
-| Models and cells | [scheduled-model-acts-today](bugs/scheduled-model-acts-today.md), [change-misses-a-cell](bugs/change-misses-a-cell.md), [parts-of-two-models-joined](bugs/parts-of-two-models-joined.md), [new-cell-estimates-early](bugs/new-cell-estimates-early.md), [switch-on-the-wrong-circuit](bugs/switch-on-the-wrong-circuit.md), [stranded-change-undoes-a-saved-one](bugs/stranded-change-undoes-a-saved-one.md), [model-hash-by-processor](bugs/model-hash-by-processor.md), [release-ended-a-siblings-setting](bugs/release-ended-a-siblings-setting.md), [open-line-with-a-new-bus](bugs/open-line-with-a-new-bus.md), [switch-lapsed-in-a-split-line](bugs/switch-lapsed-in-a-split-line.md) |
+| Models and cells | [scheduled-model-acts-today](bugs/scheduled-model-acts-today.md), [change-misses-a-cell](bugs/change-misses-a-cell.md), [parts-of-two-models-joined](bugs/parts-of-two-models-joined.md), [new-cell-estimates-early](bugs/new-cell-estimates-early.md), [switch-on-the-wrong-circuit](bugs/switch-on-the-wrong-circuit.md), [stranded-change-undoes-a-saved-one](bugs/stranded-change-undoes-a-saved-one.md), [model-hash-by-processor](bugs/model-hash-by-processor.md), [release-ended-a-siblings-setting](bugs/release-ended-a-siblings-setting.md), [open-line-with-a-new-bus](bugs/open-line-with-a-new-bus.md), [switch-lapsed-in-a-split-line](bugs/switch-lapsed-in-a-split-line.md), [activation-undoes-a-new-concentrator](bugs/activation-undoes-a-new-concentrator.md), [rollback-undid-two-changes](bugs/rollback-undid-two-changes.md), [cancelled-model-undid-an-activation](bugs/cancelled-model-undid-an-activation.md) |
 | Values | [anchored-outside-its-bound](bugs/anchored-outside-its-bound.md), [fault-hidden-from-one-end](bugs/fault-hidden-from-one-end.md), [events-through-a-filter](bugs/events-through-a-filter.md), [values-across-a-lost-flow](bugs/values-across-a-lost-flow.md), [frozen-reading-believed-again](bugs/frozen-reading-believed-again.md), [frequency-from-the-wrong-stations](bugs/frequency-from-the-wrong-stations.md), [zero-currents-darken-the-grid](bugs/zero-currents-darken-the-grid.md), [open-breaker-forgotten-at-a-cut](bugs/open-breaker-forgotten-at-a-cut.md), [small-loads-trip-forgotten](bugs/small-loads-trip-forgotten.md), [station-with-only-bits-unnamed](bugs/station-with-only-bits-unnamed.md) |
-| Devices | [devices-fail-over-in-cells](bugs/devices-fail-over-in-cells.md), [silent-name-server](bugs/silent-name-server.md), [clock-judged-on-arrival](bugs/clock-judged-on-arrival.md), [frames-awaiting-a-configuration](bugs/frames-awaiting-a-configuration.md), [held-frames-lost-at-release](bugs/held-frames-lost-at-release.md), [reader-gives-up](bugs/reader-gives-up.md), [copies-bits-and-what-is-passed-on](bugs/copies-bits-and-what-is-passed-on.md), [two-changes-between-configurations](bugs/two-changes-between-configurations.md), [restart-dropped-a-backlog](bugs/restart-dropped-a-backlog.md), [banned-reader-kept-its-device](bugs/banned-reader-kept-its-device.md), [lists-of-concentrators-shared-zones-and-machines](bugs/lists-of-concentrators-shared-zones-and-machines.md) |
-| Feeds | [five-empty-disks](bugs/five-empty-disks.md), [clock-settled-replica-vouches](bugs/clock-settled-replica-vouches.md), [slewed-clocks-followed](bugs/slewed-clocks-followed.md), [missed-corrections-untold](bugs/missed-corrections-untold.md), [clients-skip-what-is-there](bugs/clients-skip-what-is-there.md), [recut-loses-or-repeats-records](bugs/recut-loses-or-repeats-records.md), [thin-replicas-keep-their-turns](bugs/thin-replicas-keep-their-turns.md), [a-subscriber-began-on-its-own-wrong-clock](bugs/a-subscriber-began-on-its-own-wrong-clock.md), [a-pause-left-skips-late](bugs/a-pause-left-skips-late.md) |
+| Devices | [devices-fail-over-in-cells](bugs/devices-fail-over-in-cells.md), [silent-name-server](bugs/silent-name-server.md), [clock-judged-on-arrival](bugs/clock-judged-on-arrival.md), [frames-awaiting-a-configuration](bugs/frames-awaiting-a-configuration.md), [held-frames-lost-at-release](bugs/held-frames-lost-at-release.md), [reader-gives-up](bugs/reader-gives-up.md), [copies-bits-and-what-is-passed-on](bugs/copies-bits-and-what-is-passed-on.md), [two-changes-between-configurations](bugs/two-changes-between-configurations.md), [restart-dropped-a-backlog](bugs/restart-dropped-a-backlog.md), [banned-reader-kept-its-device](bugs/banned-reader-kept-its-device.md), [lists-of-concentrators-shared-zones-and-machines](bugs/lists-of-concentrators-shared-zones-and-machines.md), [agent-boots-into-a-future-model](bugs/agent-boots-into-a-future-model.md), [pushed-change-at-the-rise-of-bit-10](bugs/pushed-change-at-the-rise-of-bit-10.md) |
+| Feeds | [five-empty-disks](bugs/five-empty-disks.md), [clock-settled-replica-vouches](bugs/clock-settled-replica-vouches.md), [slewed-clocks-followed](bugs/slewed-clocks-followed.md), [missed-corrections-untold](bugs/missed-corrections-untold.md), [clients-skip-what-is-there](bugs/clients-skip-what-is-there.md), [recut-loses-or-repeats-records](bugs/recut-loses-or-repeats-records.md), [thin-replicas-keep-their-turns](bugs/thin-replicas-keep-their-turns.md), [a-subscriber-began-on-its-own-wrong-clock](bugs/a-subscriber-began-on-its-own-wrong-clock.md), [a-pause-left-skips-late](bugs/a-pause-left-skips-late.md), [stale-gateway-refuses-a-new-bus](bugs/stale-gateway-refuses-a-new-bus.md) |
 | Crashes and access | [refusal-aborts-gateway](bugs/refusal-aborts-gateway.md), [second-want-kills-gateway](bugs/second-want-kills-gateway.md), [relay-use-after-free](bugs/relay-use-after-free.md), [removed-user-goes-on](bugs/removed-user-goes-on.md), [one-caller-holds-up-the-rest](bugs/one-caller-holds-up-the-rest.md), [rotation-skipped-staged-stations](bugs/rotation-skipped-staged-stations.md), [a-renewal-undid-a-removal](bugs/a-renewal-undid-a-removal.md) |
 | Tools | [secret-apart-from-its-change](bugs/secret-apart-from-its-change.md), [restored-folder-hands-out-ended-keys](bugs/restored-folder-hands-out-ended-keys.md), [restart-at-a-bad-time](bugs/restart-at-a-bad-time.md), [files-misread](bugs/files-misread.md), [commission-applied-a-remedy-twice](bugs/commission-applied-a-remedy-twice.md), [old-id-acknowledged-a-spread](bugs/old-id-acknowledged-a-spread.md), [console-says-what-is-not-so](bugs/console-says-what-is-not-so.md) |
 
@@ -52,6 +52,10 @@ Of the admitted ones, these are fixed. A star means that a part is in a later ta
 | | A loss can go untold | Left where segments vanish under a backup, during an upgrade, and in two narrow races | [slow-backup-hid-a-loss](bugs/slow-backup-hid-a-loss.md), [disks-lost-around-an-upgrade](bugs/disks-lost-around-an-upgrade.md), [third-fault-written-off](bugs/third-fault-written-off.md), [backup-outlived-two-losses](bugs/backup-outlived-two-losses.md) |
 | | Misread frames can go unmarked | Left for some pairs of changes, and a frame or two at a window's edge | [two-changes-between-configurations](bugs/two-changes-between-configurations.md), [hold-hid-an-earlier-change](bugs/hold-hid-an-earlier-change.md), [slow-clock-at-a-windows-edge](bugs/slow-clock-at-a-windows-edge.md) |
 | | Good frames are marked around a device's restart, a change of size, or a window's edge | Fixes for misread frames caused these. One cure let a wrong value through, and was undone. | [two-changes-between-configurations](bugs/two-changes-between-configurations.md) |
+| | A small load's trip is forgotten | Left beside another trip, and for an unmetered line when all estimators restart | [small-loads-trip-forgotten](bugs/small-loads-trip-forgotten.md) |
+| | A device is left with one path, or with a reader that can't deliver | Left for five hang-ups a second, a cut, and a ban that doesn't reach the node | [quick-hang-ups-lost-a-path](bugs/quick-hang-ups-lost-a-path.md), [banned-reader-kept-its-device](bugs/banned-reader-kept-its-device.md) |
+| | A shared bundle lacks a station whose removal is rolled back | The fix gave a new station's key to the old machine, and was undone | [a-bundle-of-agents-forgot-a-station](bugs/a-bundle-of-agents-forgot-a-station.md) |
+| | A gateway that is cut off refuses a new bus | Left while no better one answers in time | [stale-gateway-refuses-a-new-bus](bugs/stale-gateway-refuses-a-new-bus.md) |
 | | A subscriber's own clock is wrong | Left while it reaches only one gateway | [a-subscriber-began-on-its-own-wrong-clock](bugs/a-subscriber-began-on-its-own-wrong-clock.md) |
 | | Reads doubt more than is lost | A few cases are left, which err on the safe side | [outage-spoilt-backups](bugs/outage-spoilt-backups.md), [unsaved-frame-made-a-loss](bugs/unsaved-frame-made-a-loss.md), [two-machines-counted-as-three-disks](bugs/two-machines-counted-as-three-disks.md), [restart-before-the-estimators-tell](bugs/restart-before-the-estimators-tell.md) |
 | 19 to 21, 70, 71, 73 | Storms and slow bends leave buses wrong, or estimates unusable | A bend's fringe is better. The one rule that was tried on the storm didn't cure it. | [bend-just-begun](bugs/bend-just-begun.md), [quarrel-beside-a-lone-view](bugs/quarrel-beside-a-lone-view.md) |
@@ -87,7 +91,7 @@ K18 and K50 to K52, on what colluding stations can do, are in [security](../docs
 |---|---|---|
 | 46, 53, 54 | Stand-ins' parts are compared again; forgeries fill the stores, or keep a MAC frame out | Fixes were weighed and not built: [restart-of-all-compares-again](bugs/restart-of-all-compares-again.md), [forgeries-fill-the-stores](bugs/forgeries-fill-the-stores.md), [what-c37118-cannot-tell](bugs/what-c37118-cannot-tell.md) |
 | 22, 37, 48, 79 | A reversed current that nothing checks is believed; scattered forgers are called sensors; changes stay in memory; HTTP can't resume, and protocol 1 has no corrections over cells | No time |
-| | Two lost machines beside a store that hasn't started | No time |
+| | Two lost machines beside a store that hasn't started | A tie-break was weighed and not built: [quorums-counted-stores-not-machines](bugs/quorums-counted-stores-not-machines.md) |
 | | The README's other rows, which earlier fixes left | No time |
 | 40, 43, 47, 64 to 69, 74, 75, 78 | Skips and unusable estimates at full size, or short of cores | They take separate machines or speed work, and the round had neither |
 | 61, 81 | What has never been tried | The README lists it |
