@@ -24,6 +24,7 @@ Why the first one hid: on a grid of under 64 buses the grid's own side counts as
 **Found by** a model testing the fixes. A light load's spur is doubted while a line beside it is open. After a change of model every solver took that doubt over, and it outlasted the reclosing.
 We had seen that risk, and took it for rare. A doubt is now left alone if another branch has tripped there: `test_a_doubt_that_came_from_a_neighbours_trip_ends_with_it`.
 A station's silence through the reclosing did the same, as solvers then counted as not having watched. Only their own pause counts now.
+A third model then had the reclosing fall in such a pause. So the memory itself now notes whether a doubt began beside an open branch, which we should have done first.
 The first bug is left where such a spur trips together with a neighbour.
 
 The same model found that a second without one of the currents beside the unmetered line ended the doubt for good. What the meters' sum showed now stands while there is none, unless the solve shows a flow. [Its own entry](gap-beside-an-unmetered-trip.md) names the test.

@@ -170,7 +170,7 @@ def test_the_trip_of_an_unmetered_load_outlasts_a_gap_in_a_current_beside_it(lab
     promise(seen == {"unobservable"}, f"the dead bus is {seen}")
 
 
-@pytest.mark.parametrize("meanwhile", ["another model", "silence"])
+@pytest.mark.parametrize("meanwhile", ["another model", "silence", "both"])
 def test_a_doubt_that_came_from_a_neighbours_trip_ends_with_it(lab, meanwhile):
     spurs = {(3, bus): LINE for bus in range(10, 80)} | {(101, bus): LINE for bus in (102, 103, 104)}
     lines = {(1, 2): LINE / 6, (1, 3): LINE, (2, 101): LINE / 6} | spurs
@@ -180,8 +180,8 @@ def test_a_doubt_that_came_from_a_neighbours_trip_ends_with_it(lab, meanwhile):
     site = lab.wired(grid, apart=[101], case=case.case()).begin()
     site.become(tripped(grid, (101, 102)))
     wait_for(lambda: "unobservable" in statuses_of_the_load(site), "the spur beside it to be doubted")
-    site.meters[101].silent = meanwhile == "silence"
-    if meanwhile == "another model":
+    site.meters[101].silent = meanwhile != "another model"
+    if meanwhile != "silence":
         site.stage("next", lambda model: edit_rows(model / "channels.csv", lambda row: {"sigma": 0.0011}))
         site.change_model("model activate", "next")
     following(site.feed, 7 if meanwhile == "silence" else 2)

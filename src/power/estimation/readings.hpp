@@ -57,6 +57,7 @@ struct Remembered {
   std::vector<grid::StationIndex> unread;
   std::vector<grid::ChannelIndex> frozen;  // In increasing order.
   std::vector<grid::BranchIndex> doubted;  // For any reason, and with no meter too. In increasing order.
+  std::vector<grid::BranchIndex> doubted_alone;  // Those of them that didn't begin with a trip beside them.
   // For each signed channel, in order. Empty if this timestamp stands alone, as in a file of one: the case is
   // then all that it can be held against.
   std::vector<Nearby> nearby;

@@ -180,7 +180,7 @@ ShadowReport try_in_shadow(const site::SitePtr& site, const grid::ModelPtr& cand
                                      : std::lcm(common_period(*site->model_at(range.from), rate),
                                                 common_period(*candidate, rate));
   if (period == 1 || period > range.until - range.from) return try_every(spacing, site, candidate, range);
-  const ShadowReport with_all = try_every((spacing + period - 1) / period * period, site, candidate, range);
+  ShadowReport with_all = try_every((spacing + period - 1) / period * period, site, candidate, range);
   if (with_all.fits_worse()) return with_all;
   // If all stations are slow, this sample may have no frames.
   Slot step = spacing;

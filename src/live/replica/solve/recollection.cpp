@@ -150,7 +150,7 @@ estimation::Remembered Recollection::recall(const grid::Model& model, const esti
       rate_.nearest(readings.time) >= incomplete_from_ || timestamps_decided_ < timestamps_to_learn;
   remembered.unread = find_unread(model, readings);
   remembered.frozen = frozen_.recall(model, readings.time);
-  remembered.doubted = doubts_.recall(model, readings.time);
+  doubts_.recall(model, readings.time, remembered);
   frames_.learn(model, readings);
   remembered.nearby = frames_.recall(model, readings.time);
   return remembered;

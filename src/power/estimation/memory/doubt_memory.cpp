@@ -7,6 +7,20 @@
 namespace meridian::estimation {
 namespace {
 
+constexpr Duration beginning = 1s;  // A trip is named within this time of the doubts that it causes.
+
+bool is_beside_an_open_branch(const grid::Network& network, const grid::Branch& branch,
+                              std::span<const Finding> findings) {
+  return std::ranges::any_of(findings, [&](const Finding& finding) {
+    if (finding.subject != Subject::branch || finding.reason != Reason::branch_open ||
+        static_cast<std::size_t>(finding.index) >= network.branches.size())
+      return false;
+    const grid::Branch& open = network.branches[finding.index];
+    return open.from == branch.from || open.from == branch.to || open.to == branch.from ||
+           open.to == branch.to;
+  });
+}
+
 // A solver can't judge a zero injection while a reading beside it is out.
 std::vector<bool> buses_beside_unused_channels(const grid::Model& model, std::span<const Finding> findings) {
   std::vector<bool> marked(model.network.buses.size());
@@ -52,7 +66,9 @@ void DoubtMemory::learn(const grid::Model& model, Instant time, std::span<const 
         entries_.try_emplace(name_of(network, finding.index), Entry{time, time, finding.index}).first->second;
     entry.since = std::min(entry.since, time);
     entry.last_seen = std::max(entry.last_seen, time);
-    if (time >= entry.until) entry.until = Instant::max();
+    if (time >= entry.until) entry = {entry.since, entry.last_seen, finding.index, Instant::max(), time};
+    if (entry.is_alone && abs(time - entry.began) < beginning)
+      entry.is_alone = !is_beside_an_open_branch(network, network.branches[finding.index], findings);
   }
   std::vector<bool> is_unjudged;
   for (auto& [name, entry] : entries_) {
@@ -66,14 +82,14 @@ void DoubtMemory::learn(const grid::Model& model, Instant time, std::span<const 
   }
 }
 
-std::vector<grid::BranchIndex> DoubtMemory::recall(const grid::Model& model, Instant time) {
-  std::vector<grid::BranchIndex> branches;
+void DoubtMemory::recall(const grid::Model& model, Instant time, Remembered& remembered) {
   for (auto& [name, entry] : entries_) {
-    if (entry.since <= time && time < entry.until && find(model.network, name, entry))
-      branches.push_back(entry.branch);
+    if (time < entry.since || time >= entry.until || !find(model.network, name, entry)) continue;
+    remembered.doubted.push_back(entry.branch);
+    if (entry.is_alone) remembered.doubted_alone.push_back(entry.branch);
   }
-  std::ranges::sort(branches);
-  return branches;
+  std::ranges::sort(remembered.doubted);
+  std::ranges::sort(remembered.doubted_alone);
 }
 
 }  // namespace meridian::estimation

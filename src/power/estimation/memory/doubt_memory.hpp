@@ -13,8 +13,8 @@ namespace meridian::estimation {
 class DoubtMemory {
  public:
   void learn(const grid::Model& model, Instant time, std::span<const Finding> findings);
-  // In increasing order.
-  [[nodiscard]] std::vector<grid::BranchIndex> recall(const grid::Model& model, Instant time);
+  // Fills in `doubted` and `doubted_alone`.
+  void recall(const grid::Model& model, Instant time, Remembered& remembered);
 
  private:
   using Name = std::tuple<std::int32_t, std::int32_t, std::string>;  // Bus numbers and circuit.
@@ -22,6 +22,8 @@ class DoubtMemory {
     Instant since, last_seen;
     grid::BranchIndex branch = 0;    // Where it was last found.
     Instant until = Instant::max();  // When an estimate first left it out, with nothing named beside it.
+    Instant began = since;           // The last time.
+    bool is_alone = true;            // It didn't begin with an open branch at either end.
   };
 
   static Name name_of(const grid::Network& network, grid::BranchIndex branch);

@@ -162,7 +162,7 @@ bool InferredFlows::has_fallen(std::size_t index, Instant time, const Solved& so
   if (const std::optional<Sum> sum = left_by_meters(leg, solved)) {
     // Beside a trip it is doubted for that, which must end with it.
     if (memory.watched_at < running_since(time) &&
-        std::ranges::binary_search(remembered.doubted, leg.end.branch) &&
+        std::ranges::binary_search(remembered.doubted_alone, leg.end.branch) &&
         !has_another_opened_near(layout_, selection, leg.bus, leg.end.branch, 2) &&
         memory.takes_others_word(time, *sum))
       return true;
