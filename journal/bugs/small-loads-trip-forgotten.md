@@ -28,3 +28,7 @@ A third model then had the reclosing fall in such a pause. So the memory itself 
 The first bug is left where such a spur trips together with a neighbour.
 
 The same model found that a second without one of the currents beside the unmetered line ended the doubt for good. What the meters' sum showed now stands while there is none, unless the solve shows a flow. [Its own entry](gap-beside-an-unmetered-trip.md) names the test.
+
+The third model also kept a metered spur out, beside lines that are idle in the case. That now goes by the memory's note too: `ADoubtBesideAnotherBranchsTripIsNotTakenOver`.
+A standing plant's line sticks in the same way, and did before. That is left, as its trip matters more: `test_a_standing_plants_line_is_not_doubted_for_good`.
+And while a current beside a reclosed unmetered line is out, its bus lacked a value in 8 and 20% of estimates.

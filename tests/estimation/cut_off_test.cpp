@@ -1,4 +1,5 @@
 #include "estimation/fixtures.hpp"
+#include "support/known.hpp"
 
 namespace meridian::estimation {
 namespace {
@@ -34,28 +35,48 @@ TEST(CutOff, APlantThatIsIdleInTheCaseIsMissedWhenItsFlowStops) {
             BusStatus::unobservable);
 }
 
-// The chain is too long to count as a pocket, and its last bus is idle in the case.
-TEST(CutOff, ALoadThatIsIdleInTheCaseStaysOutForASolverThatDidNotSeeItTrip) {
+// For a new solver, of the last bus of a chain that is too long to count as a pocket. Its line is idle in
+// the case, and reads as nothing.
+constexpr grid::BranchIndex idle_line = 78;
+BusStatus status_behind_an_idle_line(const Remembered& remembered, bool has_plant = false) {
   Sketch sketch(std::vector<Complex>(80, 1.0));
-  grid::BranchIndex line = 0;
-  for (grid::BusIndex bus = 1; bus < 80; ++bus) line = sketch.line(bus - 1, bus);
+  for (grid::BusIndex bus = 1; bus < 80; ++bus) sketch.line(bus - 1, bus);
   sketch.draft.network.generators.resize(1);
+  if (has_plant) sketch.draft.network.generators.push_back({.bus = 79, .power_max_pu = 2});
   for (grid::Bus& bus : sketch.draft.network.buses) bus.load_pu = 0;
   sketch.station();
   sketch.voltage(78);
-  sketch.current(78, line);
+  sketch.current(78, idle_line);
   const grid::ModelPtr model = grid::seal(sketch.draft);
-  const Remembered remembered{.branches = {line}};
   StateEstimator estimator(model, {});
-  for (Duration time = 2s; time < 3s; time += 100ms) {
-    EXPECT_EQ(estimator.conclude(sketch.read(*model, time, line), &remembered)->buses[79].status,
-              BusStatus::unobservable);
-  }
+  const auto status_at = [&](Duration time) {
+    return estimator.conclude(sketch.read(*model, time, idle_line), &remembered)->buses[79].status;
+  };
+  const BusStatus first = status_at(2s);
+  for (Duration time = 2100ms; time < 3s; time += 100ms) EXPECT_EQ(status_at(time), first);
+  return first;
+}
 
-  // A doubt beside another branch's trip is that one's, and isn't taken over.
-  const Remembered beside{.branches = {line - 1, line}, .doubted = {line}};
-  EXPECT_NE(StateEstimator(model, {}).conclude(sketch.read(*model, 2s, line), &beside)->buses[79].status,
+TEST(CutOff, ALoadThatIsIdleInTheCaseStaysOutForASolverThatDidNotSeeItTrip) {
+  const std::vector line{idle_line};
+  EXPECT_EQ(status_behind_an_idle_line({.branches = line}), BusStatus::unobservable);
+  EXPECT_EQ(status_behind_an_idle_line({.branches = line, .doubted = line, .doubted_alone = line}),
             BusStatus::unobservable);
+}
+
+TEST(CutOff, ADoubtBesideAnotherBranchsTripIsNotTakenOver) {
+  const std::vector line{idle_line};
+  EXPECT_NE(status_behind_an_idle_line({.branches = line, .doubted = line}), BusStatus::unobservable);
+  EXPECT_NE(status_behind_an_idle_line(
+                {.branches = {idle_line - 1, idle_line}, .doubted = line, .doubted_alone = line}),
+            BusStatus::unobservable);
+}
+
+TEST(CutOff, DISABLED_ADoubtOfAStandingPlantsLineBesideATripIsNotTakenOver) {
+  const std::vector line{idle_line};
+  const BusStatus status = status_behind_an_idle_line({.branches = line, .doubted = line}, true);
+  PROMISE();
+  EXPECT_NE(status, BusStatus::unobservable);
 }
 
 TEST(CutOff, AStationWithOnlyBreakerBitsIsNamedWhenItsFrameIsMissingOrUnfit) {

@@ -210,3 +210,7 @@ def test_errors_within_the_standard_get_no_channel_named(lab):
 
 def test_a_bound_holds_in_a_solvers_first_two_frames_of_a_ripple(lab):
     unit(lab, "estimation", "ABoundHoldsIfTheFirstTwoFramesLieOnOneCrestOfThatRipple")
+
+
+def test_a_standing_plants_line_is_not_doubted_for_good(lab):
+    unit(lab, "estimation", "ADoubtOfAStandingPlantsLineBesideATripIsNotTakenOver")

@@ -110,7 +110,8 @@ bool LostFlows::is_doubted_beside_a_trip(BranchIndex branch, const Remembered& r
   };
   const auto [from, to] = layout_.rows->ends_of(branch);
   return std::ranges::binary_search(remembered.doubted, branch) &&
-         (std::ranges::any_of(layout_.topology.ends_at(from), has_tripped) ||
+         (!std::ranges::binary_search(remembered.doubted_alone, branch) ||
+          std::ranges::any_of(layout_.topology.ends_at(from), has_tripped) ||
           std::ranges::any_of(layout_.topology.ends_at(to), has_tripped));
 }
 
