@@ -1,0 +1,138 @@
+# The last check of release 0.3, at bf9ec937
+
+A model that didn't write the code recorded what stations, subscribers and operators sent and got while nodes failed under load, and held the record against the promises.
+There was one run on each of three sites. The seeds, faults and limits were fixed beforehand, and no run was repeated.
+
+No acknowledged frame or Saved change was lost, no held span was deleted, no version differed, and no bus was guessed or outside a bound.
+The check was not clean. One window of the archive went on reading as damaged, and every run broke rules of time, the full-size one by far the most.
+
+## Method
+
+The recorder and the rules are those of [the history checker](../docs/history-checker.md). A script that isn't in this repository added faults and rules to them.
+Every node was the unchanged program, in its own process. All ran on one 32-core AMD EPYC virtual machine: the two small sites side by side, and then the large one alone.
+
+| | Full size | One cell | Three cells |
+|---|---|---|---|
+| Buses, stations, concentrators | 11,000, 3,200, 40 | 1,500, 436, 6 | The same |
+| Seed | 810811 | 810801 | 810803 |
+| Cores | 32 | 13 | 19 |
+| Layout | A trial site | Six network namespaces as machines, two in each of three zones, each with its own bundle | The same |
+| `retention_s` | None | 45 | 45 |
+| Seconds under faults | 380 | 230 | 240 |
+| Subscribers, all recording | 10 | 9 | 12 |
+
+W was 80 ms. The attacks were [the drill's](../tools/history/attacks.toml). On the small sites its outage of a tenth of the stations lasted 25 s, and came again for 20 s about every 80 s.
+
+The full-size site had the drill's ten faults, and one more after the third. That one made a hold and moved a tap, destroyed and replaced a store and an estimator, and added and removed a gateway.
+
+The small sites had these, in order. A cut drops packets silently, both ways.
+
+1. A machine is killed just before a tap's time, and a model is activated while it is down.
+2. A machine is frozen for 16 s, over a rollback.
+3. A machine is cut off for 20 s, over a tap.
+4. Two machines go back to copies of their disks from before a tap.
+5. A zone is cut from the other two for 14 s, over a tap. Then two holds are released.
+6. Two zones are cut apart for 8 s. Then a zone is killed for 10 s.
+7. Three stores are killed and three estimators frozen. Then one store's disk is full, and then all are.
+8. A store, a gateway and a concentrator are added, and a machine is killed at once.
+9. A concentrator, a gateway and a store are removed. At once two machines are destroyed, a tap moves, and both are replaced.
+10. Every node is killed twice, while a tap waits for its time.
+11. A frozen machine is replaced, and its old processes are woken.
+12. Bits flip in two stores and an estimator. Then two machines are destroyed for good, and the archive is read from the three stores that are left.
+
+Throughout, one user put a hold on three windows of every four, each 10 s before retention would take it. Another exported young, nearly expired and old windows, and read history.
+
+| Added rule | The planted violation that it noticed |
+|---|---|
+| An export under faults that exits with 0 has each frame that was acknowledged before it, and none has a frame twice | A frame left out; a frame doubled |
+| History under faults that exits with 0 has each version that was delivered 2 s before, with its digest | A version left out; another digest |
+| No young or held window is deleted | A read that calls a young one deleted; a hold claimed for one that retention did delete |
+| Each estimate names the model of its time | The older model, one timestamp too long |
+| Each Saved change is in the audit at the end | One left out |
+| The roster has the added nodes and not the removed, which exit | A removed node listed |
+| `replay` across a model change doesn't differ | None was planted |
+
+The violations were planted in copies of each run's own record. The first three rules apply only to the small sites.
+
+## Results
+
+Each figure is the number of cases that broke a rule, of those checked. With three cells, a timestamp counts once for each cell.
+
+| Rule | Full size | One cell | Three cells |
+|---|---|---|---|
+| An acknowledged frame is in the archive | 0 of 69,910,934 | 0 of 4,359,851 | 0 of 4,561,337 |
+| No frame is there twice | 0 of 69,910,934 | 0 of 4,359,946 | 0 of 4,562,120 |
+| Nothing is acknowledged without three stores | 0 of 720 | 0 of 720 | 0 of 2,160 |
+| Reads are complete at the end | 0 of 96 | **2 of 44** | 0 of 46 |
+| An export under faults has each acknowledged frame | | 0 of 6,824,855 | 0 of 7,225,635 |
+| History under faults has each version | | 0 of 14,539 | 0 of 46,063 |
+| No read finds a young or held window deleted | | 0 of 108 | 0 of 116 |
+| One first record a timestamp, in order | 0 of 233,010 | 0 of 123,178 | 0 of 406,175 |
+| A version is the same everywhere | 0 of 829,233 | 0 of 460,722 | 0 of 1,436,779 |
+| A correction has every frame of the version before | 0 of 3,419 | 0 of 3,705 | 0 of 14,116 |
+| A delivered estimate is in history | 0 of 25,083 | 0 of 10,851 | 0 of 38,186 |
+| History is unknown only around a fault | 0 of 1 | **1 of 2**, [a false alarm](#mistakes-of-the-checker) | 0 of 21 |
+| Nothing is decided without a majority | 0 of 420 | 0 of 420 | 0 of 420 |
+| A station that sent nothing is named | 0 of 6,252,272 | 0 of 532,024 | 0 of 1,497,915 |
+| A frame with a bad signature is not used | 0 of 49,652 | 0 of 31,929 | 0 of 108,764 |
+| An undetermined bus has no value | 0 of 2,799,404 | 0 of 266,525 | 0 of 302,511 |
+| A bus is within its bound | 0 of 7,464,500 | 0 of 763,047 | 0 of 781,477 |
+| A bus is within its loose bound | 0 of 28,580,708 | 0 of 2,587,678 | 0 of 2,820,220 |
+| An estimate names the model of its time | 0 of 75,088 | 0 of 42,578 | 0 of 87,178 |
+| A Saved change is in the audit | 0 of 11 | 0 of 39 | 0 of 41 |
+| `replay` doesn't differ | 0 of 18 | 0 of 117 | 0 of 397 |
+
+Every other rule of safety held too. On each small site retention deleted 8 windows, the two released ones among them, and kept the 21 or 22 that were held.
+
+| Rule of time | Full size | One cell | Three cells |
+|---|---|---|---|
+| A first record by t + 250 ms, at a gateway | **2,955 of 96,484** | 0 of 38,780 | **36 of 124,452** |
+| The same through the client library | **7,124 of 66,870** | **13 of 38,790** | **318 of 136,560** |
+| No skip where none is allowed | **668 of 17,496** | 0 of 6,875 | **8 of 22,554** |
+| No skip from 10 s after a majority returns | **469 of 2,794** | Not reached | Not reached |
+| An estimate is usable | **210 of 19,510** | **25 of 6,881** | **366 of 22,571** |
+| The same in a recovery's first 10 s | **75 of 874** | **15 of 422** | **23 of 1,373** |
+| No first estimate leaves most buses dark | **418 of 50,689** | **135 of 20,643** | **4,341 of 74,950** |
+| No more buses go dark than before | **3 of 8** | 0 of 3 | **6 of 9** |
+| What came by t + 170 ms is in a version by t + 250 ms | **2,019 of 16,797** | **20 of 6,881** | **430 of 22,572** |
+| At most 15 are skipped or unusable when a zone or two machines fail | | **1 of 9**: 17, at two old disks | **1 of 27**: 54, at a zone's cut |
+| Acknowledgements go on | **4 of 17,200** | 0 of 11,274 | 0 of 35,478 |
+| A correction reaches everyone who isn't told of missing it | 0 of 16,956 | 0 of 6,347 | 0 of 19,379 |
+| Estimates resume within 10 s | 0 of 2 | 0 of 2 | 0 of 6 |
+
+At full size the calm phase and the first four faults cost no skip. The skips that broke a rule came while stores caught up or took a backlog, while four exports ran, and at the model change just after. The latest estimate was 2.5 s old.
+
+The stations shared the nodes' cores. They sent up to 0.27 s late on the small sites and 1.05 s late on the large one, which by itself leaves first estimates dark. The recorder's own timer woke up to 23, 41 and 430 ms late.
+The machine's host took 3.4% of the processor time during the small runs, and 0.1% during the large one. The record doesn't divide the lateness between the product and the machine.
+
+### The window that read as damaged
+
+With one cell, bits flipped in a running store's segments, and 6 s later two other stores were destroyed. That is three stores, one more than is promised.
+The store repaired all but one block. After 60 s it still had `three_copies` false, and both `export` and `history` of that window exited with 3 and spoke of damage. They lacked no acknowledged frame and no delivered estimate.
+
+By the segments' indexes, the block is the one that holds history's marks of a power cut. The damaged copy was an earlier form of it, and all three stores held a later one. With two stores gone, [only the very same block will do](../docs/stores.md#damage).
+This was seen once. The cause is read from the files, and wasn't tested. The same faults left no such window with three cells.
+
+## Mistakes of the checker
+
+The check ran a copy of `tools/history` with the first two of these mended, and with a larger cache. The repository's copy still has all four.
+
+- It reads history from 5 s before the first record, but a correction can be of an older timestamp. That gave a false "not in history" in a trial run. The copy reads from 17 s before.
+- Its export begins a quarter of a slot early, in the window before. If retention has deleted that one, a held window seems deleted. The copy begins at the slot.
+- It wants a long mark in history to reach its fault. With one cell, retention had deleted the window in between. The estimators' logs show that the mark was the power cut's, from 14.5 s before it, as documented.
+- It wants a correction to name no station as missing that the version before didn't. That fails if the twin never had a frame that the author excluded for its signature, though no used frame is lost. It showed twice, in a trial run.
+
+## Trial runs
+
+The script was prepared on the earlier commit `10571c49`, on 100 to 300 buses and four crowded cores. Two of seven runs were ended early for overload. None of the rest lost an acknowledged frame, and their times weren't judged.
+In one of them three cells had too few cores, so that stores stayed behind and steps timed out. History then lacked 1,313 of 72,315 delivered versions, and marked all of them as unknown, mostly by whole windows. The cause wasn't found. Estimates that wait for longer than the retention time are the first thing to try.
+
+## What the check can't see
+
+- All that [the history checker can't](../docs/history-checker.md#what-it-cant-see), but for cuts. A killed process loses no unsynced write, and no clock was wrong.
+- Separate machines, delay between zones, slow or lossy links, and 150 subscribers. At full size: cuts, retention, several cells, and adding or removing a store or concentrator.
+- Rare failures. Each fault struck once or twice, at victims that the seed chose.
+- Windows that retention deleted, beyond what was read while they were young.
+- A model that really differs. The changes were to sigmas, and to a tap by millionths, so that the simulated grid still fitted. No station was added or removed, and no cell was cut anew.
+- Which model was due between a concentrator's coming or going and the next tap.
+- The promises that these clients don't use: HTTP, the console, Python, agents, plain devices, C37.118 output, access, upgrades and the tools for files.
