@@ -106,6 +106,7 @@ The [changelog](../CHANGELOG.md#what-the-fixes-cost) has every cost, with its fi
 |---|---|
 | About half of the `anchored` buses lose their anchor, and bounds are wider | Bounds that hold through trips and short circuits |
 | A timestamp takes longer to solve and check | The same |
+| One 32-core machine no longer keeps up with the storm at full size | Not traced to a fix. We first ran `make bench` after the last one, which was too late. Alternating runs at `ffa99508` skipped 184 and 219 of 1,200, much as the final code does. |
 | A start waits for the time to be borne out, and a new site for its first horizon | One content for each version |
 | Holds and changes take longer, and a store that is out of touch deletes nothing | Saved means saved |
 | After a loss or a power cut, reads of that span stay incomplete | No read looks whole when it isn't |
