@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(meridian VERSION 0.3.0 LANGUAGES C CXX)
+project(meridian VERSION 0.4.0 LANGUAGES C CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -16,6 +16,7 @@ option(MERIDIAN_BENCHMARKS "Build the benchmarks" ON)
 option(MERIDIAN_SANITIZE "Build with the address and undefined-behaviour sanitizers" OFF)
 option(MERIDIAN_FUZZ "Build the fuzz targets (needs clang)" OFF)
 
+include(cmake/QuickBuild.cmake)
 include(cmake/Modules.cmake)
 include(cmake/Dependencies.cmake)
 

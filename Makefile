@@ -41,8 +41,7 @@ bench:
 
 lint:
 	tools/install-packages build test lint
-	$(call compile,$(BUILD),,meridian)
-	tools/lint $(BUILD)
+	tools/lint $(BUILD)/tidy
 
 package: build
 	cd $(BUILD) && cpack

@@ -22,7 +22,7 @@
 namespace meridian::gateway {
 namespace {
 
-constexpr Slot start = 6000;
+constexpr Slot cells_start = 6000;
 constexpr CellId cell_count = 3;
 
 const grid::ModelPtr& cut_model() {
@@ -45,7 +45,7 @@ Bytes record_of(CellId cell, Slot slot, std::uint32_t version, int finding_count
   }
   for (std::int32_t one = 0; one < finding_count; ++one)
     state.findings.push_back(
-        {estimation::Subject::zero_injection, static_cast<std::int32_t>(slot - start) + one});
+        {estimation::Subject::zero_injection, static_cast<std::int32_t>(slot - cells_start) + one});
   Team team(1);
   return wire::EstimateEncoder(part).encode({.slot = slot, .version = version}, state, team,
                                             [] { return std::vector<wire::AreaFrequency>(1); });
@@ -110,7 +110,7 @@ class Cells : public ::testing::Test {
   Cells() {
     const auto find = [this](const auto&) { return holdings.catalogues.of(cut_model()); };
     for (CellId cell = 1; cell <= cell_count; ++cell)
-      holdings.sequences.try_emplace(cell, site, cell, find, start);
+      holdings.sequences.try_emplace(cell, site, cell, find, cells_start);
   }
 
   void pass_until(Slot slot, Duration age) {
@@ -153,13 +153,13 @@ class Cells : public ::testing::Test {
 
 TEST_F(Cells, TheArchiveDoesNotTellWhatACellSavedBeforeItsModelHeld) {
   const site::Site cut_later{
-      .models = {{0, grid::seal({grid::generate_network(1500, 2)})}, {start + 1, cut_model()}}};
+      .models = {{0, grid::seal({grid::generate_network(1500, 2)})}, {cells_start + 1, cut_model()}}};
   std::vector<Slot> told;
   Retelling retelling(cut_later, {},
                       [&](const client::Estimate& one, const auto&) { told.push_back(one.slot); });
-  for (const Slot slot : {start, start + 1}) ASSERT_TRUE(retelling.add(record_of(2, slot, 1)));
+  for (const Slot slot : {cells_start, cells_start + 1}) ASSERT_TRUE(retelling.add(record_of(2, slot, 1)));
   retelling.finish();
-  EXPECT_EQ(told, std::vector{start + 1});
+  EXPECT_EQ(told, std::vector{cells_start + 1});
 }
 
 TEST_F(Cells, EveryFilterAndProtocolAndTheArchiveGiveTheSameValues) {
@@ -176,7 +176,7 @@ TEST_F(Cells, EveryFilterAndProtocolAndTheArchiveGiveTheSameValues) {
   node::LinksOnlyHost old_link;
   Subscriber old({old_link, {}}, holdings);
   old.on_message(encode(wire::Subscribe{}));
-  decide({1, 2, 3}, start);
+  decide({1, 2, 3}, cells_start);
 
   auto client = clients.begin();
   for (const wire::Want& want : wants) {
@@ -189,7 +189,7 @@ TEST_F(Cells, EveryFilterAndProtocolAndTheArchiveGiveTheSameValues) {
           part.time = {};
           retold += to_json(part);
         });
-    for (const CellId cell : {3, 1, 2}) ASSERT_TRUE(retelling.add(record_of(cell, start, 1)));
+    for (const CellId cell : {3, 1, 2}) ASSERT_TRUE(retelling.add(record_of(cell, cells_start, 1)));
     retelling.finish();
     EXPECT_EQ(*client->firsts.at(0).bus_numbers, selection.numbers);
     EXPECT_EQ(to_json(client++->firsts.at(0)), retold);
@@ -201,7 +201,7 @@ TEST_F(Cells, EveryFilterAndProtocolAndTheArchiveGiveTheSameValues) {
 
   node::LinksOnlyHost second_link;
   Subscriber second({second_link, {}}, holdings);
-  second.on_message(encode(wire::Subscribe{{}, start}));
+  second.on_message(encode(wire::Subscribe{{}, cells_start}));
   second.send_first_records();
   EXPECT_EQ(second_link.sent, old_link.sent);
   EXPECT_EQ(holdings.joined.size(), 1);
@@ -212,24 +212,24 @@ TEST_F(Cells, ASubscriberWaitsOnlyForItsOwnAndALostCellIsSkippedByItself) {
   Client& first = subscribe({{}, {1}});
   Client& second = subscribe({{}, {2}});
   Client& standby = clients.emplace_back(holdings, wire::Want{});
-  decide({1, 3}, start);
+  decide({1, 3}, cells_start);
   EXPECT_EQ(first.firsts.size(), 1);
   EXPECT_EQ(whole.pieces, 2);
   EXPECT_TRUE(whole.firsts.empty() && standby.reports.empty());
 
-  pass_until(start, 230ms);
+  pass_until(cells_start, 230ms);
   EXPECT_EQ(second.skips.at(0).reason, "no estimate was decided in time");
   EXPECT_EQ(std::pair(standby.reports.at(0).estimates, standby.pieces), std::pair(std::uint16_t{2}, 0));
   EXPECT_EQ(standby.skipped_cells, std::vector<CellId>{2});
   const auto json = nlohmann::json::parse(to_json(whole.firsts.at(0)));
   EXPECT_EQ(json["cells"][1],
             R"({"cell":2,"skipped":"no estimate was decided in time","by":"gateway-1"})"_json);
-  EXPECT_EQ(json["cells"][2]["digest"], to_hex(sha256(record_of(3, start, 1))));
+  EXPECT_EQ(json["cells"][2]["digest"], to_hex(sha256(record_of(3, cells_start, 1))));
   EXPECT_EQ(json["buses"].size(), select_buses({}, model, std::vector<CellId>{1, 3}).rows.size());
   EXPECT_EQ(json["measurements"][1]["cell"], 3);
 
-  decide({2}, start, 240ms);
-  decide({1, 3}, start, 240ms, 2);
+  decide({2}, cells_start, 240ms);
+  decide({1, 3}, cells_start, 240ms, 2);
   ASSERT_EQ(whole.corrections.size(), 3);
   EXPECT_EQ(std::pair(whole.corrections[0].mark, whole.corrections[0].first_cell()),
             std::pair(wire::Mark::late, CellId{2}));
@@ -237,11 +237,11 @@ TEST_F(Cells, ASubscriberWaitsOnlyForItsOwnAndALostCellIsSkippedByItself) {
 
 TEST_F(Cells, AStandbyThatChangesWhatItWantsIsToldOnlyOfWhatEveryCellHasReleased) {
   Client& standby = clients.emplace_back(holdings, wire::Want{});
-  for (Slot slot = start; slot <= start + 1; ++slot) decide({1, 2, 3}, slot);
-  ASSERT_EQ(standby.reports.back().slot, start + 1);
+  for (Slot slot = cells_start; slot <= cells_start + 1; ++slot) decide({1, 2, 3}, slot);
+  ASSERT_EQ(standby.reports.back().slot, cells_start + 1);
   standby.subscriber.on_message(encode(wire::Want{{.every = 10}}));
-  for (Slot slot = start + 2; slot <= start + 10; ++slot) decide({1}, slot);
-  EXPECT_EQ(standby.reports.back().slot, start + 1);
+  for (Slot slot = cells_start + 2; slot <= cells_start + 10; ++slot) decide({1}, slot);
+  EXPECT_EQ(standby.reports.back().slot, cells_start + 1);
 }
 
 // Under the sanitizers, this also looks for reads out of bounds.
@@ -253,7 +253,7 @@ TEST_F(Cells, NoSeriesOfRequestsDoesMoreThanEndItsOwnLink) {
   node::LinksOnlyHost link;
   Subscriber subscriber({link, {}}, holdings);
   Client& bystander = subscribe({{.all_buses = false}, {1}});
-  for (Slot slot = start; slot < start + 40; ++slot) {
+  for (Slot slot = cells_start; slot < cells_start + 40; ++slot) {
     for (int request = 0; request < 8; ++request) {
       const wire::Filter filter{.all_buses = false,
                                 .buses = draw({std::vector<std::int32_t>{}, {1}, {1, 700, 1400}, {-1}}),
@@ -281,12 +281,12 @@ TEST_F(Cells, NoSeriesOfRequestsDoesMoreThanEndItsOwnLink) {
 
 TEST_F(Cells, ResumingSendsOnlyTheCellsAndVersionsThatAreLacking) {
   Client& client = subscribe({{.corrections = true}});
-  decide({1, 2, 3}, start);
-  decide({1}, start, 40ms, 2);
-  decide({1, 2}, start + 1);
+  decide({1, 2, 3}, cells_start);
+  decide({1}, cells_start, 40ms, 2);
+  decide({1, 2}, cells_start + 1);
   client.subscriber.on_message(encode(wire::Unsubscribe{}));
-  decide({3}, start + 1);
-  decide({2}, start, 50ms, 2);
+  decide({3}, cells_start + 1);
+  decide({2}, cells_start, 50ms, 2);
   client.pieces = 0;
   client.subscriber.on_message(encode(client.merger.start()));
   client.read(now);
@@ -303,20 +303,20 @@ TEST_F(Cells, APreviewIsHandedOverOnlyIfItIsWhatWasDecided) {
     for (CellId cell = 1; cell <= cell_count; ++cell) propose(cell, slot);
   };
   // As far ahead as it goes, and one more.
-  for (Slot slot = start; slot <= start + wire::Preview::slots_max + 1; ++slot) propose_all(slot);
+  for (Slot slot = cells_start; slot <= cells_start + wire::Preview::slots_max + 1; ++slot) propose_all(slot);
   EXPECT_EQ(ahead[0]->previews, cell_count * (wire::Preview::slots_max + 1));
   EXPECT_TRUE(ahead[0]->firsts.empty());
-  decide({1, 2, 3}, start);
+  decide({1, 2, 3}, cells_start);
   EXPECT_EQ(ahead[0]->pieces + ahead[1]->pieces, 0);
 
   finding_count = 2;  // Another replica's values win, one of them after a preview of its own.
-  propose(1, start + 1);
-  decide({1, 2, 3}, start + 1);
+  propose(1, cells_start + 1);
+  decide({1, 2, 3}, cells_start + 1);
   EXPECT_EQ(ahead[0]->pieces, 2);
-  pass_until(start + 2, 240ms);  // Nothing is decided in time.
+  pass_until(cells_start + 2, 240ms);  // Nothing is decided in time.
   finding_count = 1;
-  decide({1, 2, 3}, start + 2, 241ms);
-  decide({1, 2, 3}, start + 3, 224ms);
+  decide({1, 2, 3}, cells_start + 2, 241ms);
+  decide({1, 2, 3}, cells_start + 3, 224ms);
 
   for (const int which : {0, 1}) {
     EXPECT_EQ(plain[which]->previews, 0);
@@ -327,19 +327,19 @@ TEST_F(Cells, APreviewIsHandedOverOnlyIfItIsWhatWasDecided) {
                 client::to_json(plain[which]->firsts.at(index)));
     }
   }
-  EXPECT_THROW(std::ignore = ahead[0]->reader.confirm({1, start + 4, {}}), Malformed);
-  EXPECT_THROW(std::ignore = ahead[0]->reader.confirm({1, start + 9, {}}), Malformed);
+  EXPECT_THROW(std::ignore = ahead[0]->reader.confirm({1, cells_start + 4, {}}), Malformed);
+  EXPECT_THROW(std::ignore = ahead[0]->reader.confirm({1, cells_start + 9, {}}), Malformed);
 }
 
 // The gateway serves one cell's first records, and then every cell's corrections.
 TEST_F(Cells, ACorrectionNeverComesBeforeItsFirstRecord) {
   Client& client = subscribe({{.corrections = true}});
   client.read(now);
-  now = SlotRate{}.time_of(start) + 100ms;
+  now = SlotRate{}.time_of(cells_start) + 100ms;
   Sequencer& behind = holdings.sequences.at(2);
   for (const std::uint32_t version : {1, 2}) {
-    const auto bytes = std::make_shared<const Bytes>(record_of(2, start, version));
-    behind.add(now, {start, version, sha256(*bytes), bytes});
+    const auto bytes = std::make_shared<const Bytes>(record_of(2, cells_start, version));
+    behind.add(now, {cells_start, version, sha256(*bytes), bytes});
   }
   behind.advance(now, true);
   client.subscriber.send_first_records(1);
@@ -357,20 +357,20 @@ TEST_F(Cells, ACorrectionNeverComesBeforeItsFirstRecord) {
 TEST_F(Cells, ALinkIsSentOnlyTheNamesThatItsPiecesNeed) {
   Client& early = subscribe({});
   finding_count = 300;
-  decide({1, 2, 3}, start);
+  decide({1, 2, 3}, cells_start);
   finding_count = 2;
   Client& late = subscribe({{}, {2}});
   Client& without_findings = subscribe({{.findings = false}});
   Client& standby = clients.emplace_back(holdings, wire::Want{});
   const CataloguePtr catalogue = holdings.catalogues.of(cut_model());
   standby.subscriber.prepare_for(catalogue, catalogue);
-  for (const Slot slot : {start + 1, start + 2}) decide({1, 2, 3}, slot);
+  for (const Slot slot : {cells_start + 1, cells_start + 2}) decide({1, 2, 3}, slot);
   EXPECT_EQ(early.names, 900);
   EXPECT_EQ(late.names, 3);
   EXPECT_EQ(without_findings.names + standby.names, 0);
   EXPECT_EQ(late.firsts.at(1).findings.at(1).name, early.firsts.at(0).findings.at(303).name);
 
-  const NameSet& names = holdings.sequences.at(1).first_record(start).estimate->names();
+  const NameSet& names = holdings.sequences.at(1).first_record(cells_start).estimate->names();
   EXPECT_EQ(catalogue->names(1).message_for(names, model.hash),
             catalogue->names(1).message_for(names, model.hash));
 }
@@ -380,7 +380,7 @@ TEST_F(Cells, ACrowdIsAdmittedInOrderAndABoundedAmountAtATime) {
   const std::size_t cost = subscribe({}).subscriber.plan_cost_bytes();
   EXPECT_EQ(cost, clients.back().link.sent.at(0).size());
   Admissions admissions;
-  const std::vector<Bytes> latest{encode(wire::Want{}), encode(wire::Start{start})};
+  const std::vector<Bytes> latest{encode(wire::Want{}), encode(wire::Start{cells_start})};
   for (std::uint32_t id = 0; id <= crowd; ++id) {
     for (const Bytes& message :
          {encode(wire::Subscribe{}), latest[0], encode(wire::Unsubscribe{}), latest[1]})
@@ -388,7 +388,7 @@ TEST_F(Cells, ACrowdIsAdmittedInOrderAndABoundedAmountAtATime) {
   }
   admissions.remove({Role::viewer, 0});
   std::uint32_t admitted = 0;
-  const Instant began = SlotRate{}.time_of(start);
+  const Instant began = SlotRate{}.time_of(cells_start);
   for (now = began; admitted < crowd; now = admissions.next_turn().value_or(now)) {
     std::size_t spent = 0;
     while (const auto applicant = admissions.take_next(now)) {
@@ -408,7 +408,7 @@ TEST_F(Cells, ACrowdIsAdmittedInOrderAndABoundedAmountAtATime) {
 
 TEST_F(Cells, ATieLinesFlowComesFromOneCellsVoltages) {
   Client& client = subscribe({});
-  decide({1, 2, 3}, start);
+  decide({1, 2, 3}, cells_start);
   const client::FlowCalculator calculator(cut_model());
   const client::FlowColumns flows = calculator.flows(client.firsts.at(0));
   const client::FlowColumns exact = calculator.flows(
@@ -426,9 +426,9 @@ TEST_F(Cells, ATieLinesFlowComesFromOneCellsVoltages) {
 
 TEST_F(Cells, AClientRefusesBytesThatDoNotMatchTheirDigestOrHash) {
   for (const bool findings : {true, false}) subscribe({{.findings = findings}, {1}});
-  decide({1}, start);
+  decide({1}, cells_start);
   for (Client& client : clients) {
-    client.subscriber.on_message(encode(wire::Start{start}));
+    client.subscriber.on_message(encode(wire::Start{cells_start}));
     client.subscriber.send_first_records();
     Bytes message = client.link.sent.at(0);
     EXPECT_NO_THROW(std::ignore = client.reader.read(decode<wire::Piece>(message)));

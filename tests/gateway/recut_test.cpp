@@ -14,7 +14,7 @@
 namespace meridian::gateway {
 namespace {
 
-constexpr Slot start = 6000;
+constexpr Slot recut_start = 6000;
 
 grid::ModelPtr make_model(bool exchanged) {
   grid::Network network = grid::generate_network(200, 2);
@@ -61,7 +61,7 @@ class Recut : public ::testing::Test {
     const auto find = [this](const auto& record) {
       return holdings.catalogues.of(site->find_model(record.model));
     };
-    for (const CellId cell : {1, 2}) holdings.sequences.try_emplace(cell, site, cell, find, start);
+    for (const CellId cell : {1, 2}) holdings.sequences.try_emplace(cell, site, cell, find, recut_start);
   }
 
   static Bytes record_of(const grid::ModelPtr& whole, CellId cell, Slot slot, std::uint32_t version = 1) {
@@ -92,7 +92,7 @@ class Recut : public ::testing::Test {
 
   grid::ModelPtr before = make_model(false), after = make_model(true);
   site::SitePtr site =
-      std::make_shared<site::Site>(site::Site{.models = {{0, before}, {start + 1000, after}}});
+      std::make_shared<site::Site>(site::Site{.models = {{0, before}, {recut_start + 1000, after}}});
   Holdings holdings{site, "gateway-1"};
   node::LinksOnlyHost link;
   Subscriber subscriber{{link, {}}, holdings};
@@ -103,8 +103,8 @@ TEST_F(Recut, AClientListsAPartOfAnotherModelAsSkippedAndGivesItLate) {
   const wire::Filter filter{.corrections = true};
   subscriber.on_message(encode(wire::Want{filter}));
   subscriber.on_message(encode(wire::Start{}));
-  decide(after, 2, start);
-  decide(before, 1, start);
+  decide(after, 2, recut_start);
+  decide(before, 1, recut_start);
   std::vector<client::Estimate> told;
   const auto tell = [&](const client::Estimate& one) { told.push_back(one); };
   client::Merger merger({}, 250ms, filter, {tell, {}, tell});
@@ -126,7 +126,8 @@ TEST_F(Recut, TheArchiveTellsEachPartUnderItsOwnModel) {
     EXPECT_EQ(one.model, model->hash);
     told.push_back(one);
   });
-  ASSERT_TRUE(retelling.add(record_of(after, 2, start)) && retelling.add(record_of(before, 1, start)));
+  ASSERT_TRUE(retelling.add(record_of(after, 2, recut_start)) &&
+              retelling.add(record_of(before, 1, recut_start)));
   retelling.finish();
   expect_one_model_each(told);
 }
@@ -136,16 +137,16 @@ TEST_F(Recut, ProtocolOneHasOneRecordForEachTimestampInOrder) {
   subscriber.on_message(encode(wire::Subscribe{{.all_buses = false, .buses = {bus}}}));
   // The models of cells 1 and 2. The bus is in cell 1 under B, and in cell 2 under A.
   const std::vector<std::string> models{"BB", "BA", "AA", "AA", "AB", "AB", "BB", "AA", "BA", "BB"};
-  for (Slot slot = start; slot < start + std::ssize(models); ++slot) {
+  for (Slot slot = recut_start; slot < recut_start + std::ssize(models); ++slot) {
     for (const CellId cell : slot % 2 == 0 ? std::array{1, 2} : std::array{2, 1})
-      decide(models[slot - start][cell - 1] == 'B' ? before : after, cell, slot);
+      decide(models[slot - recut_start][cell - 1] == 'B' ? before : after, cell, slot);
   }
   std::string told;
   for (const Bytes& message : link.sent) {
     if (kind_of(message) == wire::Delivery::kind)
-      told += fmt::format("{} ", decode<wire::Delivery>(message).slot - start);
+      told += fmt::format("{} ", decode<wire::Delivery>(message).slot - recut_start);
     if (kind_of(message) == wire::Skip::kind)
-      told += fmt::format("({}) ", decode<wire::Skip>(message).slot - start);
+      told += fmt::format("({}) ", decode<wire::Skip>(message).slot - recut_start);
   }
   EXPECT_EQ(told, "0 1 2 3 (4) (5) 6 7 8 9 ");
 }
@@ -154,23 +155,25 @@ TEST_F(Recut, ProtocolOneFollowsItsBusOutOfALostCell) {
   holdings.catalogues.of(after);
   const std::int32_t bus = select_buses({}, *before, std::vector<CellId>{1}).numbers.front();
   subscriber.on_message(encode(wire::Subscribe{{.all_buses = false, .buses = {bus}}}));
-  for (Slot slot = start; slot < start + 1030; ++slot) {
+  for (Slot slot = recut_start; slot < recut_start + 1030; ++slot) {
     decide(site->model_at(slot), 2, slot);
     holdings.sequences.at(1).advance(now, false);
     subscriber.send_first_records();
   }
   ASSERT_EQ(kind_of(link.sent.back()), wire::Delivery::kind);
-  EXPECT_EQ(decode<wire::Delivery>(link.sent.back()).slot, start + 1029);
+  EXPECT_EQ(decode<wire::Delivery>(link.sent.back()).slot, recut_start + 1029);
 }
 
 TEST_F(Recut, ProtocolOneGetsEachCorrectionOnceThoughItsBusComesBack) {
   const std::int32_t bus = select_buses({}, *before, std::vector<CellId>{1}).numbers.front();
   subscriber.on_message(encode(wire::Subscribe{{.all_buses = false, .buses = {bus}, .corrections = true}}));
-  const auto model_at = [&](Slot slot) { return slot >= start + 5 && slot < start + 7 ? after : before; };
-  for (Slot slot = start; slot < start + 16; ++slot) {
+  const auto model_at = [&](Slot slot) {
+    return slot >= recut_start + 5 && slot < recut_start + 7 ? after : before;
+  };
+  for (Slot slot = recut_start; slot < recut_start + 16; ++slot) {
     now = SlotRate{}.time_of(slot) + 10ms;
     for (auto& [cell, sequence] : holdings.sequences) {
-      if (slot < start + 4) break;
+      if (slot < recut_start + 4) break;
       const auto bytes = std::make_shared<const Bytes>(record_of(model_at(slot - 4), cell, slot - 4, 2));
       sequence.add(now, {slot - 4, 2, sha256(*bytes), bytes});
       sequence.advance(now, true);
@@ -182,7 +185,7 @@ TEST_F(Recut, ProtocolOneGetsEachCorrectionOnceThoughItsBusComesBack) {
   std::multiset<Slot> corrected;
   for (const Bytes& message : link.sent) {
     if (kind_of(message) == wire::Delivery::kind && decode<wire::Delivery>(message).version == 2)
-      corrected.insert(decode<wire::Delivery>(message).slot - start);
+      corrected.insert(decode<wire::Delivery>(message).slot - recut_start);
   }
   EXPECT_EQ(corrected, (std::multiset<Slot>{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11}));
 }
@@ -192,8 +195,8 @@ TEST_F(Recut, AClientFollowsItsBusIntoALostCell) {
                             .buses = {select_buses({}, *before, std::vector<CellId>{1}).numbers.front()}};
   subscriber.on_message(encode(wire::Want{filter}));
   subscriber.on_message(encode(wire::Start{}));
-  for (Slot slot = start; slot < start + 30; ++slot) {
-    decide(slot < start + 3 ? before : after, 1, slot);
+  for (Slot slot = recut_start; slot < recut_start + 30; ++slot) {
+    decide(slot < recut_start + 3 ? before : after, 1, slot);
     holdings.sequences.at(2).advance(now, false);
     subscriber.send_first_records();
   }
@@ -207,7 +210,7 @@ TEST_F(Recut, OneThatIsBehindFollowsItsBusOutOfALostCell) {
   holdings.catalogues.of(after);
   const wire::Filter filter{.all_buses = false,
                             .buses = {select_buses({}, *before, std::vector<CellId>{1}).numbers.front()}};
-  const Slot cut = start + 1000;
+  const Slot cut = recut_start + 1000;
   subscriber.on_message(encode(wire::Want{filter}));
   for (Slot slot = cut - 4; slot < cut + 30; ++slot) {
     decide(site->model_at(slot), 2, slot);
@@ -226,7 +229,7 @@ TEST_F(Recut, OneThatHeardNoGatewayAcrossItGetsTheNewCellsEstimatesLate) {
   const wire::Filter filter{.all_buses = false,
                             .buses = {select_buses({}, *before, std::vector<CellId>{1}).numbers.front()},
                             .corrections = true};
-  const Slot cut = start + 1000;
+  const Slot cut = recut_start + 1000;
   for (Slot slot = cut - 30; slot < cut + 5; ++slot) {
     for (const CellId cell : {1, 2}) decide(site->model_at(slot), cell, slot);
   }
@@ -245,14 +248,14 @@ TEST_F(Recut, OneIsToldIfItsFormerCellStaysOutOfReachUntilItsCorrectionsAreOver)
   holdings.catalogues.of(after);
   const std::int32_t bus = select_buses({}, *before, std::vector<CellId>{1}).numbers.front();
   const wire::Filter filter{.all_buses = false, .buses = {bus}, .corrections = true};
-  const Slot cut = start + 1000;
+  const Slot cut = recut_start + 1000;
   std::array<node::LinksOnlyHost, 4> links;
   std::deque<Subscriber> all;
   for (node::LinksOnlyHost& one : links) all.emplace_back(Outlet{one, {}}, holdings);
   all[0].on_message(encode(wire::Subscribe{filter}));
   all[1].on_message(encode(wire::Want{filter}));
   all[1].on_message(encode(wire::Start{}));
-  for (Slot slot = start; slot < cut + 15 * 60; ++slot) {
+  for (Slot slot = recut_start; slot < cut + 15 * 60; ++slot) {
     now = SlotRate{}.time_of(slot) + 30ms;
     if (slot % 60 == 40) decide(site->model_at(slot), 2, slot);
     holdings.sequences.at(1).advance(now, false);
@@ -280,11 +283,11 @@ TEST_F(Recut, OneIsToldIfItsFormerCellStaysOutOfReachUntilItsCorrectionsAreOver)
 TEST_F(Recut, ARelayKeepsItsLinkWhileTheCellThatItWantsIsStillToCome) {
   subscriber.on_message(encode(wire::Want{{}, {3}, true}));
   subscriber.on_message(encode(wire::Start{}));
-  decide(before, 1, start);
+  decide(before, 1, recut_start);
   client::PieceReader reader(true, true);
   reader.add(decode<wire::Plan>(link.sent.front()));
   const client::Estimate estimate = reader.read(decode<wire::Piece>(link.sent.back()));
-  EXPECT_EQ(estimate.slot, start);
+  EXPECT_EQ(estimate.slot, recut_start);
   EXPECT_EQ(estimate.record, nullptr);
 }
 
@@ -294,7 +297,7 @@ TEST_F(Recut, ARelayTakesInTheComingCellAndKeepsTheFormer) {
   subscriber.on_message(encode(wire::Start{}));
   subscriber.prepare_for(holdings.catalogues.of(after), holdings.catalogues.of(before));
   EXPECT_EQ(subscriber.cells(), (std::vector<CellId>{1, 2}));
-  decide(after, 2, start);
+  decide(after, 2, recut_start);
   EXPECT_EQ(subscriber.cells(), (std::vector<CellId>{1, 2}));
 }
 
@@ -302,7 +305,7 @@ TEST_F(Recut, OneThatResumesAfterItGetsTheFormerCellsCorrections) {
   const std::int32_t bus = select_buses({}, *before, std::vector<CellId>{1}).numbers.front();
   const wire::Filter filter{.all_buses = false, .buses = {bus}, .corrections = true};
   client::Merger merger({}, 250ms, filter, {.on_correction = [](const client::Estimate&) {}});
-  const Slot cut = start + 1000;
+  const Slot cut = recut_start + 1000;
   for (Slot slot = cut - 5; slot < cut + 5; ++slot) {
     const grid::ModelPtr model = site->model_at(slot);
     for (const CellId cell : {1, 2}) decide(model, cell, slot);

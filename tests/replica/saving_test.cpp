@@ -369,7 +369,9 @@ TEST_F(History, MarksWhatFitsNeitherInMemoryNorOnDisk) {
   const std::set<Key> lacking = read(from_, until).lacking;
   EXPECT_FALSE(lacking.empty());
   for (const Key key : lacking) {
-    if (key.slot % 64 == 0) EXPECT_FALSE(read(key.slot, key.slot + 1).doubts.empty());
+    if (key.slot % 64 == 0) {
+      EXPECT_FALSE(read(key.slot, key.slot + 1).doubts.empty());
+    }
   }
   expect_whole(until - 600, until);
 }

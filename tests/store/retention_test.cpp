@@ -79,7 +79,7 @@ TEST(Retention, EstimatesStampedByAClockThatJumpedDeleteNothingEvenAfterARestart
   SimulatedHost& estimator = *rig.estimators[0];
   for (int count = 0; count < 100; ++count) {
     rig.offered.push_back({{}, rig.world.now() - 2h});
-    Rig::client(estimator).replicator.add_estimate(
+    std::ignore = Rig::client(estimator).replicator.add_estimate(
         estimator.now(), rig.site->settings.rate.nearest(estimator.now()) + count, 1,
         std::make_shared<const Bytes>(100), 0, archive::Offer::send, rig.offered.size() - 1);
     rig.world.run_for(400ms);

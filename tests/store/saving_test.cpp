@@ -136,7 +136,9 @@ TEST(SecondPath, AForgeryOrNothingFromTheFirstIsNotTakenForItsFrame) {
     const SampleFrame genuine = rig.station(3).frame(rig.slot_now());
     SampleFrame forged = genuine;
     forged.frame[20] ^= 1;
-    if (forges) ASSERT_EQ(rig.save(0, forged), Outcome::saved);
+    if (forges) {
+      ASSERT_EQ(rig.save(0, forged), Outcome::saved);
+    }
     EXPECT_EQ(contents_written(rig, [&] { EXPECT_EQ(rig.save(1, genuine), Outcome::saved); }),
               (std::set{archive::Content::packed_frames, archive::Content::frame_query}));
     EXPECT_LT(rig.offered.back().took, 60ms);

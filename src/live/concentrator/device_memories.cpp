@@ -6,9 +6,9 @@ namespace meridian::concentrator {
 namespace {
 
 // A store may share the disk, and a concentrator have hundreds of such streams.
-constexpr Duration sync_interval = 10s;
+constexpr Duration memory_sync_interval = 10s;
 // For all streams together, while the disk stands still.
-constexpr std::size_t waiting_bytes_max = 16 << 20;
+constexpr std::size_t unwritten_bytes_max = 16 << 20;
 constexpr std::size_t bytes_a_write = 300;  // Beside its frame.
 
 std::string prefix_of(const std::string& stream) {
@@ -50,7 +50,7 @@ void DeviceMemories::forget(const std::string& stream) {
 }
 
 void DeviceMemories::note_frame(const std::string& stream, ByteView frame, const devices::Arrival& arrival) {
-  if (is_closed_ || writes_waiting_ * (frame.size() + bytes_a_write) > waiting_bytes_max) return;
+  if (is_closed_ || writes_waiting_ * (frame.size() + bytes_a_write) > unwritten_bytes_max) return;
   if (const auto found = memories_.find(stream); found != memories_.end())
     found->second.file->note_frame(*found->second.reader, frame, arrival);
 }
@@ -67,7 +67,7 @@ void DeviceMemories::run(std::function<void()> job) {
 
 void DeviceMemories::tick() {
   if (jobs_running_ > 0) return;
-  const bool syncs = host_.steady_time() - synced_at_ >= sync_interval;
+  const bool syncs = host_.steady_time() - synced_at_ >= memory_sync_interval;
   if (syncs) synced_at_ = host_.steady_time();
   for (auto& [stream, memory] : memories_) {
     // A dialled device's frames are confirmed sooner than they would be synced.

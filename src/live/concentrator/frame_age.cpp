@@ -15,7 +15,7 @@ constexpr Duration jitter_max = 250ms;
 // In a second. A link that drains or fills changes faster, and a clock that is being slewed slower.
 constexpr Duration steady_change_max = 100ms;
 constexpr Duration clock_max = std::chrono::years{1000};  // Keeps the arithmetic inside 64 bits.
-constexpr Duration settling_time = 2s;
+constexpr Duration age_settling_time = 2s;
 constexpr Duration sighting_span = 100ms;
 constexpr std::size_t sightings_max = 2048;
 
@@ -97,7 +97,7 @@ bool AgeGauge::may_be_held_up(Duration steady, wire::Sequence sequence, Instant 
   const auto frames_on = static_cast<double>(static_cast<std::int64_t>(sequence - last_right_->sequence));
   const double strays_s = to_seconds(stamp - last_right_->stamp) - frames_on * to_seconds(period);
   const bool goes_on = std::abs(strays_s) < to_seconds(wire::feed_late_max / 2);
-  if (!goes_on || steady - settled_at_ > settling_time) last_right_.reset();
+  if (!goes_on || steady - settled_at_ > age_settling_time) last_right_.reset();
   return last_right_.has_value();
 }
 

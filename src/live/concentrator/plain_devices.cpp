@@ -13,7 +13,7 @@ constexpr Duration stand_in_stagger = 400ms;
 constexpr Duration hand_over_time = 2s;
 constexpr Duration last_answer_patience = 1s;
 constexpr std::ptrdiff_t old_bindings_max = 8;
-constexpr Duration stamp_age_max = wire::feed_late_max + 1s;
+constexpr Duration device_stamp_age_max = wire::feed_late_max + 1s;
 // Twice as long as the other nodes wait before they give this one up.
 constexpr Duration freeze_max = 2s;
 // Then it tries again, in case the device has been changed or was misjudged.
@@ -307,8 +307,8 @@ void PlainDevices::on_data(Stream& stream, const c37118::Header& header, ByteVie
   if (stream.bindings.size() > 1) {
     const Instant stamp = c37118::time_of(header.stamp, stream.configuration->time_base);
     // An older stamp is a wrong clock's, and will be marked so. It mustn't hide the frame from its station.
-    const Instant oldest =
-        earliest_.value_or(ticked_at_) - (net::steady_clock() - arrival.at) - arrival.doubt - stamp_age_max;
+    const Instant oldest = earliest_.value_or(ticked_at_) - (net::steady_clock() - arrival.at) -
+                           arrival.doubt - device_stamp_age_max;
     const Slot slot = rate_.at_or_before(std::max(stamp, oldest) + frames::off_grid_max);
     binding = std::prev(
         std::ranges::upper_bound(binding + 1, stream.bindings.end(), slot, {}, &Binding::from_slot));

@@ -4,7 +4,7 @@ namespace meridian::concentrator {
 namespace {
 
 constexpr std::size_t station_waiting_max = 128;
-constexpr std::size_t waiting_bytes_max = 8 << 20;
+constexpr std::size_t unchecked_bytes_max = 8 << 20;
 constexpr std::size_t checks_a_turn = 8;
 constexpr int threads = 2;  // All that a flood can cost.
 
@@ -25,7 +25,7 @@ bool RivalChecker::add(Origin origin, const frames::ConfigurationPtr& configurat
                        const wire::FrameRecord& record) {
   std::deque<Rival>& waiting = queues_[origin.station].waiting;
   const bool full =
-      waiting.size() >= station_waiting_max || (waiting_bytes_ > waiting_bytes_max && !waiting.empty());
+      waiting.size() >= station_waiting_max || (waiting_bytes_ > unchecked_bytes_max && !waiting.empty());
   if (full) {
     waiting_bytes_ -= waiting.front().bytes.size();
     waiting.pop_front();

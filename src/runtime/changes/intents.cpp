@@ -9,7 +9,7 @@ namespace meridian::changes {
 namespace {
 
 constexpr const char* file_name = "intents";
-constexpr Duration pause_after_failed_save = 1s;
+constexpr Duration pause_after_unsaved_intents = 1s;
 
 struct IntentsFile {
   static constexpr std::uint8_t kind = 1;  // Its format.
@@ -50,7 +50,7 @@ void Intents::note(const Digest& id) {
         saving_ = false;
         if (!*failure) return void(saved_ = ids);
         log::warn("could not note a site change: {}", **failure);
-        save_again_at_ = host_.steady_time() + pause_after_failed_save;
+        save_again_at_ = host_.steady_time() + pause_after_unsaved_intents;
       });
 }
 

@@ -3,7 +3,7 @@
 namespace meridian::changes {
 namespace {
 
-constexpr Duration between_calls = 200ms;  // For peers that have been linked since.
+constexpr Duration between_roll_calls = 200ms;  // For peers that have been linked since.
 
 }  // namespace
 
@@ -15,13 +15,13 @@ bool Roll::has_heard_since(Instant now, Duration since, const site::Site& site, 
   }
   if (includes_a_holder(site, self, heard)) return true;
   const Duration steady = host_.steady_time();
-  if (!called_at_ || *called_at_ < since || steady >= *called_at_ + between_calls) {
+  if (!called_at_ || *called_at_ < since || steady >= *called_at_ + between_roll_calls) {
     called_at_ = steady;
     for (const node::Peer peer : compared) {
       if (peer.role != Role::gateway) host_.send(peer, RollCall{steady});
     }
   }
-  host_.wake_by(now + (*called_at_ + between_calls - steady));
+  host_.wake_by(now + (*called_at_ + between_roll_calls - steady));
   return false;
 }
 

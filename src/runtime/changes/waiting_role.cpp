@@ -5,7 +5,7 @@
 namespace meridian::changes {
 namespace {
 
-constexpr std::size_t backlog_bytes_max = 256 << 10;
+constexpr std::size_t role_backlog_bytes_max = 256 << 10;
 constexpr std::size_t message_overhead_bytes = 64;
 
 }  // namespace
@@ -41,7 +41,7 @@ void WaitingRole::on_message(Instant now, node::Peer from, ByteView message) {
   if (role_) return role_->on_message(now, from, message);
   Backlog& backlog = backlogs_[from];
   backlog.bytes += message.size() + message_overhead_bytes;
-  if (backlog.bytes <= backlog_bytes_max) {
+  if (backlog.bytes <= role_backlog_bytes_max) {
     backlog.messages.emplace_back(message.begin(), message.end());
     return;
   }

@@ -4,7 +4,7 @@ namespace meridian::store {
 namespace {
 
 // 64 MB, or ten disturbed minutes at full size. Further versions are merged again, which costs only time.
-constexpr std::size_t versions_max = 1'000'000;
+constexpr std::size_t absorbed_versions_max = 1'000'000;
 
 }  // namespace
 
@@ -14,7 +14,7 @@ bool Absorbed::has_lost(Window window, Losses since) const {
 }
 
 void Absorbed::add(Window window, const Versions& versions, Losses before) {
-  if (count_ >= versions_max || has_lost(window, before)) return;
+  if (count_ >= absorbed_versions_max || has_lost(window, before)) return;
   const std::size_t had = in(window).size();
   Known& known = known_[window];
   if (had == 0) known.as_of = before;

@@ -5,8 +5,8 @@
 namespace meridian::store {
 namespace {
 
-const char* const file_name = "accounted";
-constexpr std::uint8_t current_format = 1;
+const char* const accounts_file = "accounted";
+constexpr std::uint8_t accounts_format = 1;
 // For the last version to be made, for the next account to name it, and for a silent link to be closed.
 constexpr Duration accounts_lag = archive::versions_made_within + 500ms + 1s;
 // After this store has stood still, its links may be dead, or have news waiting.
@@ -22,7 +22,7 @@ struct Entry {
 }  // namespace
 
 void Accounts::load(Disk& disk) {
-  const auto entries = read_record_file<std::vector<Entry>>(disk, file_name, current_format);
+  const auto entries = read_record_file<std::vector<Entry>>(disk, accounts_file, accounts_format);
   if (!entries) return;
   const std::scoped_lock lock(mutex_);
   for (const auto& [cell, until] : *entries) accounted_until_[cell] = until;
@@ -35,7 +35,7 @@ void Accounts::save(Disk& disk) {
   entries.reserve(accounted_until_.size());
   for (const auto& [cell, until] : accounted_until_) entries.push_back({cell, until});
   lock.unlock();
-  write_record_file(disk, file_name, current_format, entries);
+  write_record_file(disk, accounts_file, accounts_format, entries);
 }
 
 void Accounts::on_tick(Instant now, const site::Site& site) {

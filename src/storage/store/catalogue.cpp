@@ -11,12 +11,12 @@ namespace {
 
 using archive::page_start;
 
-constexpr std::uint8_t current_format = 1;
+constexpr std::uint8_t catalogue_format = 1;
 constexpr std::size_t head_bytes_max = 64;  // With its checksum and size, but without the summary.
 
 // Enough for a start, which reads no further.
 struct Head {
-  std::uint8_t format = current_format;
+  std::uint8_t format = catalogue_format;
   std::uint32_t shard_count = 0;
   std::uint64_t names_checksum = 0;
   std::uint64_t bytes = 0;
@@ -257,7 +257,7 @@ std::optional<Catalogue::PageFile> Catalogue::read_file(Window page, bool with_w
     Reader reader(content);
     PageFile file{reader.read<std::uint64_t>()};
     const auto head = reader.read<ByteView>();
-    if (checksum(head) != file.checksum || kind_of(head) != current_format) return std::nullopt;
+    if (checksum(head) != file.checksum || kind_of(head) != catalogue_format) return std::nullopt;
     file.head = decode<Head>(head);
     if (file.head.shard_count != shard_count_) return std::nullopt;
     if (!with_windows) return file;
@@ -289,8 +289,8 @@ bool Catalogue::write_file(Window number, const Windows& windows) {
       names.push_back({window, generation});
     }
   }
-  const Bytes head = encode(Head{current_format, static_cast<std::uint32_t>(shard_count_), checksum_of(names),
-                                 page.bytes.value_or(0), page.summary, checksum(body)});
+  const Bytes head = encode(Head{catalogue_format, static_cast<std::uint32_t>(shard_count_),
+                                 checksum_of(names), page.bytes.value_or(0), page.summary, checksum(body)});
   if (page.file_checksum == checksum(head)) return true;
   Bytes content;
   Writer{content}(checksum(head), head);

@@ -5,12 +5,12 @@
 namespace meridian::store {
 namespace {
 
-const char* const file_name = "compared";
-constexpr std::uint8_t current_format = 1;
+const char* const comparisons_file = "compared";
+constexpr std::uint8_t comparisons_format = 1;
 // 2.8 MB on disk: three days in which every window of every shard went to two stand-ins.
 constexpr std::size_t known_max = 100'000;
 
-struct Entry {
+struct ComparedEntry {
   archive::Window window = 0;
   std::uint32_t shard = 0;
   archive::Fingerprint holdings;
@@ -20,21 +20,22 @@ struct Entry {
 }  // namespace
 
 void Comparisons::load(Disk& disk) {
-  const auto entries = read_record_file<std::vector<Entry>>(disk, file_name, current_format);
+  const auto entries =
+      read_record_file<std::vector<ComparedEntry>>(disk, comparisons_file, comparisons_format);
   if (!entries) return;
   const std::scoped_lock lock(mutex_);
-  for (const Entry& entry : *entries) known_[{entry.window, entry.shard}] = entry.holdings;
+  for (const ComparedEntry& entry : *entries) known_[{entry.window, entry.shard}] = entry.holdings;
 }
 
 void Comparisons::save(Disk& disk, archive::Window oldest_kept) {
   std::unique_lock lock(mutex_);
   known_.erase(known_.begin(), known_.lower_bound({oldest_kept, 0}));
   if (!std::exchange(changed_, false)) return;
-  std::vector<Entry> entries;
+  std::vector<ComparedEntry> entries;
   entries.reserve(known_.size());
   for (const auto& [place, holdings] : known_) entries.push_back({place.first, place.second, holdings});
   lock.unlock();
-  write_record_file(disk, file_name, current_format, entries);
+  write_record_file(disk, comparisons_file, comparisons_format, entries);
 }
 
 bool Comparisons::has(Place place, archive::Fingerprint holdings) const {

@@ -8,15 +8,15 @@ namespace {
 using archive::Window;
 using archive::WindowSpan;
 
-const char* const file_name = "expired";
+const char* const expired_file = "expired";
 constexpr std::uint8_t hearsay_format = 1;
-constexpr std::uint8_t current_format = 2;
+constexpr std::uint8_t expired_format = 2;
 
 }  // namespace
 
 void ExpiredWindows::load(Disk& disk) {
-  for (const std::uint8_t format : {current_format, hearsay_format}) {
-    const auto spans = read_record_file<std::vector<WindowSpan>>(disk, file_name, format);
+  for (const std::uint8_t format : {expired_format, hearsay_format}) {
+    const auto spans = read_record_file<std::vector<WindowSpan>>(disk, expired_file, format);
     if (!spans) continue;
     const std::scoped_lock lock(mutex_);
     windows_.add(WindowSet(*spans));
@@ -29,9 +29,9 @@ void ExpiredWindows::save(Disk& disk) {
   const std::uint64_t changes = changes_;
   if (changes == changes_saved_) return;
   const std::vector<WindowSpan> spans = windows_.spans();
-  const std::uint8_t format = is_hearsay_ ? hearsay_format : current_format;
+  const std::uint8_t format = is_hearsay_ ? hearsay_format : expired_format;
   lock.unlock();
-  write_record_file(disk, file_name, format, spans);
+  write_record_file(disk, expired_file, format, spans);
   changes_saved_ = changes;
 }
 

@@ -5,8 +5,8 @@
 namespace meridian::store {
 namespace {
 
-const char* const file_name = "layout";
-constexpr std::uint8_t current_format = 1;
+const char* const layout_file = "layout";
+constexpr std::uint8_t layout_format = 1;
 
 struct Layout {
   std::int32_t rate = 0;
@@ -24,10 +24,10 @@ Layout layout_of(const site::Site& site) {
 
 site::Fault contradiction_in_layout(Disk& disk, const site::Site& site, bool has_data) {
   const Layout wanted = layout_of(site);
-  const auto kept = read_record_file<Layout>(disk, file_name, current_format);
+  const auto kept = read_record_file<Layout>(disk, layout_file, layout_format);
   if (!kept || kept == wanted) return {};
   if (!has_data) {
-    disk.remove(file_name);
+    disk.remove(layout_file);
     return {};
   }
   if (kept->rate == wanted.rate)
@@ -37,8 +37,8 @@ site::Fault contradiction_in_layout(Disk& disk, const site::Site& site, bool has
 }
 
 void record_layout(Disk& disk, const site::Site& site) {
-  if (!read_record_file<Layout>(disk, file_name, current_format))
-    unless_unusable([&] { write_record_file(disk, file_name, current_format, layout_of(site)); });
+  if (!read_record_file<Layout>(disk, layout_file, layout_format))
+    unless_unusable([&] { write_record_file(disk, layout_file, layout_format, layout_of(site)); });
 }
 
 }  // namespace meridian::store

@@ -11,12 +11,12 @@
 namespace meridian::store {
 namespace {
 
-const char* const file_name = "origin";
+const char* const origin_file = "origin";
 constexpr Duration between_counts = 2s;  // A backup that is younger than this may go unnoticed.
 // By so many counts, what the other stores have on their disks can trail what an estimator has heard.
 constexpr std::uint64_t sightings_trail_by = 2;
 constexpr Duration others_awaited_for = 3s;
-constexpr Duration retry_after = 1s;
+constexpr Duration origin_retry_after = 1s;
 constexpr std::size_t wipes_max = 10'000;
 constexpr std::size_t stepping_runs_max = 1000;  // A sighting of an earlier one makes the disk look old.
 
@@ -89,7 +89,7 @@ void Origins::load() {
   run_job(
       worker_,
       [&disk = host_.disk(), fresh = Origin{host_.random()}]() mutable {
-        std::optional<Origin> kept = read_record_file<Origin>(disk, file_name, Origin::file_format);
+        std::optional<Origin> kept = read_record_file<Origin>(disk, origin_file, Origin::file_format);
         if (kept) {
           allow_for_a_slow_copy(*kept, disk.list());
           return *kept;
@@ -97,7 +97,7 @@ void Origins::load() {
         const std::vector<std::string> names = disk.list();
         fresh.is_new = std::ranges::none_of(names, is_of_the_archive);
         // With its record damaged, it mustn't pass for a disk of an earlier release, which has none.
-        if (std::ranges::count(names, file_name) > 0) fresh.began_with = {fresh.disk};
+        if (std::ranges::count(names, origin_file) > 0) fresh.began_with = {fresh.disk};
         return fresh;
       },
       [this](Instant now, Result<Origin>& result) {
@@ -154,7 +154,7 @@ void Origins::on_tick(Instant now, bool is_caught_up, const Growth& growth) {
   if (site_->allows(site::Release::v0_3) && host_.steady_time() >= next_count_at_) is_saved_ = false;
   if (is_busy_ || (is_loaded_ && is_saved_) || host_.steady_time() < next_try_at_) return;
   is_busy_ = is_saved_ = true;
-  next_try_at_ = host_.steady_time() + retry_after;
+  next_try_at_ = host_.steady_time() + origin_retry_after;
   is_loaded_ ? save(now) : load();
 }
 
@@ -190,7 +190,7 @@ void Origins::save(Instant now) {
       worker_,
       [&disk = host_.disk(), next] {
         return unless_unusable([&] {
-          write_record_file(disk, file_name, Origin::file_format, next);
+          write_record_file(disk, origin_file, Origin::file_format, next);
           return true;
         });
       },

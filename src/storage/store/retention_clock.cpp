@@ -5,9 +5,9 @@
 namespace meridian::store {
 namespace {
 
-const char* const file_name = "clock";
+const char* const clock_file = "clock";
 constexpr std::uint8_t first_format = 1;
-constexpr std::uint8_t current_format = 2;
+constexpr std::uint8_t clock_format = 2;
 
 struct FirstState {
   Duration running{};
@@ -31,15 +31,15 @@ bool is_known(const RetentionClock::Offset& offset) { return offset.stamp_less_r
 }  // namespace
 
 std::optional<RetentionClock::State> RetentionClock::load(Disk& disk) {
-  auto state = read_record_file<State>(disk, file_name, current_format);
-  if (auto first = state ? std::nullopt : read_record_file<FirstState>(disk, file_name, first_format))
+  auto state = read_record_file<State>(disk, clock_file, clock_format);
+  if (auto first = state ? std::nullopt : read_record_file<FirstState>(disk, clock_file, first_format))
     state = State{first->running, std::move(first->offsets)};
   return state && !state->offsets.empty() ? std::move(state) : std::nullopt;
 }
 
 void RetentionClock::save(Disk& disk, const State& state, const site::Site& site) {
-  if (site.allows(site::Release::v0_3)) return write_record_file(disk, file_name, current_format, state);
-  write_record_file(disk, file_name, first_format, FirstState{state.running, state.offsets});
+  if (site.allows(site::Release::v0_3)) return write_record_file(disk, clock_file, clock_format, state);
+  write_record_file(disk, clock_file, first_format, FirstState{state.running, state.offsets});
 }
 
 void RetentionClock::start_from(Instant time) {

@@ -10,12 +10,12 @@ namespace meridian::store {
 namespace {
 
 constexpr std::uint64_t segment_magic = 0x4745'534E'4449'524D;  // "MRIDNSEG"
-constexpr std::uint32_t current_format = 1;
+constexpr std::uint32_t segment_format = 1;
 
 // Every format ends with these 44 bytes.
 struct Footer {
   std::uint64_t magic = segment_magic;
-  std::uint32_t format = current_format;
+  std::uint32_t format = segment_format;
   SegmentId id;
   std::uint32_t index_bytes = 0;
   std::uint64_t index_checksum = 0;
@@ -86,7 +86,7 @@ std::optional<SegmentIndex> read_index(File& file, SegmentId id) {
   const auto footer = reader.read<Footer>();
   if (reader.read<std::uint64_t>() != checksum(ByteView(*trailer).first(footer_bytes))) return std::nullopt;
   if (footer.magic != segment_magic || footer.id != id) return std::nullopt;
-  if (footer.format != current_format) {
+  if (footer.format != segment_format) {
     throw Error("{} is in format {}, which this release doesn't know", id.name(), footer.format);
   }
   if (footer.index_bytes > size - trailer_bytes) return std::nullopt;

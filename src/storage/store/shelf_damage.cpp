@@ -8,8 +8,8 @@
 namespace meridian::store {
 namespace {
 
-const char* const file_name = "damage";
-constexpr std::uint8_t current_format = 1;
+const char* const damage_file = "damage";
+constexpr std::uint8_t damage_format = 1;
 constexpr std::size_t salvaged_again_max = 16;  // Segments at a time. Each may be read whole.
 
 struct KeptDamage {
@@ -79,7 +79,7 @@ void Shelf::settle(Window window, Damage& known) {
 }
 
 void Shelf::load_damage() {
-  const auto file = read_record_file<DamageFile>(disk_, file_name, current_format);
+  const auto file = read_record_file<DamageFile>(disk_, damage_file, damage_format);
   damage_standing_ = 0;
   if (!file) return;
   for (const archive::Loss& loss : file->losses) losses_.add(loss);
@@ -113,7 +113,7 @@ void Shelf::save_damage() {
     }
   }
   lock.unlock();
-  unless_unusable([&] { write_record_file(disk_, file_name, current_format, file); });
+  unless_unusable([&] { write_record_file(disk_, damage_file, damage_format, file); });
   damage_changes_saved_ = changes;
 }
 

@@ -5,7 +5,7 @@
 #include "operations/lost_secrets.hpp"
 #include "operations/station_keys.hpp"
 
-namespace meridian::cli {
+namespace meridian::cli::access_commands {
 namespace {
 
 struct Options : ChangeOptions {
@@ -190,4 +190,4 @@ const Command bundle(
     });
 
 }  // namespace
-}  // namespace meridian::cli
+}  // namespace meridian::cli::access_commands

@@ -5,7 +5,7 @@
 #include "changes/keeper.hpp"
 #include "cli/command.hpp"
 
-namespace meridian::cli {
+namespace meridian::cli::agent_command {
 namespace {
 
 constexpr const char* sockets_variable = "MERIDIAN_DEVICE_SOCKETS";
@@ -43,4 +43,4 @@ const Command agent_command(
     });
 
 }  // namespace
-}  // namespace meridian::cli
+}  // namespace meridian::cli::agent_command

@@ -2,7 +2,7 @@
 #include "cli/readings_options.hpp"
 #include "estimation/commissioning/wiring_check.hpp"
 
-namespace meridian::cli {
+namespace meridian::cli::commission_command {
 namespace {
 
 constexpr int faults_found_exit_code = 3;
@@ -58,4 +58,4 @@ const Command commission("commission", "Check channels against the model for wir
                          });
 
 }  // namespace
-}  // namespace meridian::cli
+}  // namespace meridian::cli::commission_command

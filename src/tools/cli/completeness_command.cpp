@@ -3,7 +3,7 @@
 #include "operations/cluster_watch.hpp"
 #include "tables/csv_writer.hpp"
 
-namespace meridian::cli {
+namespace meridian::cli::completeness_command {
 namespace {
 
 Command::Run define(CLI::App& app) {
@@ -41,4 +41,4 @@ const Command command("completeness", "For each station: how many frames were ar
                       define);
 
 }  // namespace
-}  // namespace meridian::cli
+}  // namespace meridian::cli::completeness_command

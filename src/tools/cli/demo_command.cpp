@@ -1,7 +1,7 @@
 #include "cli/site_options.hpp"
 #include "operations/demo.hpp"
 
-namespace meridian::cli {
+namespace meridian::cli::demo_command {
 namespace {
 
 const Command demo("demo", "Make a trial site, run it, and feed it from simulated stations",
@@ -31,4 +31,4 @@ const Command demo("demo", "Make a trial site, run it, and feed it from simulate
                    });
 
 }  // namespace
-}  // namespace meridian::cli
+}  // namespace meridian::cli::demo_command

@@ -4,7 +4,7 @@
 #include "simulation/script.hpp"
 #include "site/folder.hpp"
 
-namespace meridian::cli {
+namespace meridian::cli::disturb_command {
 namespace {
 
 struct Options {
@@ -41,4 +41,4 @@ const Command disturb(
     });
 
 }  // namespace
-}  // namespace meridian::cli
+}  // namespace meridian::cli::disturb_command

@@ -2,7 +2,7 @@
 #include "cli/command.hpp"
 #include "operations/doctor.hpp"
 
-namespace meridian::cli {
+namespace meridian::cli::doctor_command {
 namespace {
 
 struct Options {
@@ -35,4 +35,4 @@ const Command doctor("doctor", "Check clocks, links, certificates, disks and the
                      });
 
 }  // namespace
-}  // namespace meridian::cli
+}  // namespace meridian::cli::doctor_command

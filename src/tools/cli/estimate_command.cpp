@@ -5,7 +5,7 @@
 #include "estimation/disputes.hpp"
 #include "estimation/files/estimate_file.hpp"
 
-namespace meridian::cli {
+namespace meridian::cli::estimate_command {
 namespace {
 
 struct Options : ReadingsOptions {
@@ -55,4 +55,4 @@ const Command estimate(
     });
 
 }  // namespace
-}  // namespace meridian::cli
+}  // namespace meridian::cli::estimate_command

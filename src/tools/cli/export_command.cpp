@@ -5,7 +5,7 @@
 #include "cli/archive_options.hpp"
 #include "tables/csv_writer.hpp"
 
-namespace meridian::cli {
+namespace meridian::cli::export_command {
 namespace {
 
 archive::FileSink files_in(const std::filesystem::path& folder) {
@@ -58,4 +58,4 @@ Command::Run define(CLI::App& app) {
 const Command command("export", "Write archived readings to standard output", define);
 
 }  // namespace
-}  // namespace meridian::cli
+}  // namespace meridian::cli::export_command

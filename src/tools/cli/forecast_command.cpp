@@ -4,7 +4,7 @@
 #include "cli/command.hpp"
 #include "node/status_links.hpp"
 
-namespace meridian::cli {
+namespace meridian::cli::forecast_command {
 namespace {
 
 std::string in_words(double seconds) {
@@ -59,4 +59,4 @@ Command::Run define(CLI::App& app) {
 const Command command("forecast", "Each store's use of its disk, and when it will be full", define);
 
 }  // namespace
-}  // namespace meridian::cli
+}  // namespace meridian::cli::forecast_command

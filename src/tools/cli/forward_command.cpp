@@ -8,7 +8,7 @@
 #include "output/site_follower.hpp"
 #include "output/tap_links.hpp"
 
-namespace meridian::cli {
+namespace meridian::cli::forward_command {
 namespace {
 
 constexpr Duration tending_interval = 250ms;
@@ -153,4 +153,4 @@ const Command command("forward", "Serve stations' measured frames as one aligned
                       });
 
 }  // namespace
-}  // namespace meridian::cli
+}  // namespace meridian::cli::forward_command

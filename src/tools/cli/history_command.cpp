@@ -4,7 +4,7 @@
 #include "gateway/retelling.hpp"
 #include "tables/csv_writer.hpp"
 
-namespace meridian::cli {
+namespace meridian::cli::history_command {
 namespace {
 
 Command::Run define(CLI::App& app) {
@@ -51,4 +51,4 @@ Command::Run define(CLI::App& app) {
 const Command command("history", "Every version of past estimates, as the JSON records of `watch`", define);
 
 }  // namespace
-}  // namespace meridian::cli
+}  // namespace meridian::cli::history_command

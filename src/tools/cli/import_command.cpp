@@ -2,7 +2,7 @@
 #include "grid/case_report.hpp"
 #include "grid/generator.hpp"
 
-namespace meridian::cli {
+namespace meridian::cli::import_command {
 namespace {
 
 struct Options {
@@ -39,4 +39,4 @@ const Command command("import", "Check a MATPOWER or PSS/E RAW case, and convert
                       });
 
 }  // namespace
-}  // namespace meridian::cli
+}  // namespace meridian::cli::import_command

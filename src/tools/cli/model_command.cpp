@@ -7,7 +7,7 @@
 #include "operations/shadow.hpp"
 #include "site/folder.hpp"
 
-namespace meridian::cli {
+namespace meridian::cli::model_command {
 namespace {
 
 namespace fs = std::filesystem;
@@ -208,4 +208,4 @@ const Command station("station", "Add or remove stations", [](CLI::App& app) {
 });
 
 }  // namespace
-}  // namespace meridian::cli
+}  // namespace meridian::cli::model_command

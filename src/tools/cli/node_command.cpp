@@ -12,7 +12,7 @@
 #include "store/store.hpp"
 #include "web/frontend.hpp"
 
-namespace meridian::cli {
+namespace meridian::cli::node_command {
 namespace {
 
 std::unique_ptr<node::Node> make_role(node::Host& host, site::SitePtr site,
@@ -75,4 +75,4 @@ const Command command("node", "Run one node", [](CLI::App& app) -> Command::Run 
 });
 
 }  // namespace
-}  // namespace meridian::cli
+}  // namespace meridian::cli::node_command

@@ -9,7 +9,7 @@
 #include "operations/holds.hpp"
 #include "site/folder.hpp"
 
-namespace meridian::cli {
+namespace meridian::cli::operator_commands {
 namespace {
 
 struct Options : ChangeOptions {
@@ -169,4 +169,4 @@ const Command audit("audit", "List who changed what, oldest first", [](CLI::App&
 });
 
 }  // namespace
-}  // namespace meridian::cli
+}  // namespace meridian::cli::operator_commands

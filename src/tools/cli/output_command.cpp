@@ -5,7 +5,7 @@
 #include "output/site_follower.hpp"
 #include "output/virtual_stations.hpp"
 
-namespace meridian::cli {
+namespace meridian::cli::output_command {
 namespace {
 
 using estimation::BusStatus;
@@ -106,4 +106,4 @@ const Command command(
     });
 
 }  // namespace
-}  // namespace meridian::cli
+}  // namespace meridian::cli::output_command

@@ -8,7 +8,7 @@
 #include "planning/report.hpp"
 #include "site/site.hpp"
 
-namespace meridian::cli {
+namespace meridian::cli::plan_command {
 namespace {
 
 struct Options {
@@ -118,4 +118,4 @@ const Command command(
     });
 
 }  // namespace
-}  // namespace meridian::cli
+}  // namespace meridian::cli::plan_command

@@ -3,7 +3,7 @@
 #include "agent/probe.hpp"
 #include "cli/command.hpp"
 
-namespace meridian::cli {
+namespace meridian::cli::probe_command {
 namespace {
 
 const Command probe(
@@ -37,4 +37,4 @@ const Command probe(
     });
 
 }  // namespace
-}  // namespace meridian::cli
+}  // namespace meridian::cli::probe_command

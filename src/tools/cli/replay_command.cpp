@@ -6,7 +6,7 @@
 #include "grid/model_tables.hpp"
 #include "replay/replay.hpp"
 
-namespace meridian::cli {
+namespace meridian::cli::replay_command {
 namespace {
 
 struct Options : ArchiveOptions {
@@ -103,4 +103,4 @@ const Command command("replay",
                       "Confirm published estimates from the archive, or estimate a past span afresh", define);
 
 }  // namespace
-}  // namespace meridian::cli
+}  // namespace meridian::cli::replay_command

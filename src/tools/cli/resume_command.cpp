@@ -8,7 +8,7 @@
 #include "node/session.hpp"
 #include "node/status_links.hpp"
 
-namespace meridian::cli {
+namespace meridian::cli::resume_command {
 namespace {
 
 struct Options {
@@ -68,4 +68,4 @@ const Command resume("resume", "Let three estimators start again without the oth
                      });
 
 }  // namespace
-}  // namespace meridian::cli
+}  // namespace meridian::cli::resume_command

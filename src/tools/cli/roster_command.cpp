@@ -3,7 +3,7 @@
 #include "operations/machines.hpp"
 #include "operations/roster_changes.hpp"
 
-namespace meridian::cli {
+namespace meridian::cli::roster_command {
 namespace {
 
 struct Options : ChangeOptions {
@@ -116,4 +116,4 @@ const Command restart("restart", "Restart nodes one at a time, without a gap in 
                       });
 
 }  // namespace
-}  // namespace meridian::cli
+}  // namespace meridian::cli::roster_command

@@ -8,7 +8,7 @@
 #include "simulation/treachery.hpp"
 #include "site/folder.hpp"
 
-namespace meridian::cli {
+namespace meridian::cli::simulate_command {
 namespace {
 
 using simulation::FleetFigures;
@@ -120,4 +120,4 @@ const Command simulate("simulate", "Play a site's stations and attackers", [](CL
 });
 
 }  // namespace
-}  // namespace meridian::cli
+}  // namespace meridian::cli::simulate_command

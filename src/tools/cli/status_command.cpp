@@ -5,7 +5,7 @@
 #include "cli/command.hpp"
 #include "operations/status.hpp"
 
-namespace meridian::cli {
+namespace meridian::cli::status_command {
 namespace {
 
 struct Options {
@@ -47,4 +47,4 @@ const Command status(
     });
 
 }  // namespace
-}  // namespace meridian::cli
+}  // namespace meridian::cli::status_command

@@ -2,7 +2,7 @@
 #include "cli/archive_options.hpp"
 #include "tables/csv_writer.hpp"
 
-namespace meridian::cli {
+namespace meridian::cli::trend_command {
 namespace {
 
 Command::Run define(CLI::App& app) {
@@ -41,4 +41,4 @@ Command::Run define(CLI::App& app) {
 const Command command("trend", "Minimum, mean and maximum of archived readings, for plots", define);
 
 }  // namespace
-}  // namespace meridian::cli
+}  // namespace meridian::cli::trend_command

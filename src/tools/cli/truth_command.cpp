@@ -3,7 +3,7 @@
 #include "cli/world_options.hpp"
 #include "site/folder.hpp"
 
-namespace meridian::cli {
+namespace meridian::cli::truth_command {
 namespace {
 
 struct Options {
@@ -53,4 +53,4 @@ const Command truth(
     });
 
 }  // namespace
-}  // namespace meridian::cli
+}  // namespace meridian::cli::truth_command

@@ -3,7 +3,7 @@
 #include "operations/local_nodes.hpp"
 #include "site/folder.hpp"
 
-namespace meridian::cli {
+namespace meridian::cli::up_command {
 namespace {
 
 struct Options {
@@ -42,4 +42,4 @@ const Command up("up", "Run this machine's nodes, each in its own process",
                  });
 
 }  // namespace
-}  // namespace meridian::cli
+}  // namespace meridian::cli::up_command

@@ -1,7 +1,7 @@
 #include "cli/change_options.hpp"
 #include "operations/upgrade.hpp"
 
-namespace meridian::cli {
+namespace meridian::cli::upgrade_command {
 namespace {
 
 const Command upgrade("upgrade", "Finish an upgrade, once every node runs the new program",
@@ -17,4 +17,4 @@ const Command upgrade("upgrade", "Finish an upgrade, once every node runs the ne
                       });
 
 }  // namespace
-}  // namespace meridian::cli
+}  // namespace meridian::cli::upgrade_command

@@ -7,7 +7,7 @@
 #include "client/json.hpp"
 #include "client/subscription.hpp"
 
-namespace meridian::cli {
+namespace meridian::cli::watch_command {
 namespace {
 
 struct WatchArguments {
@@ -103,4 +103,4 @@ const Command command(
     });
 
 }  // namespace
-}  // namespace meridian::cli
+}  // namespace meridian::cli::watch_command

@@ -26,7 +26,7 @@ constexpr double disk_bytes_most = 64e9;
 constexpr double saved_bytes_per_frame = 400;  // All its copies together.
 constexpr Duration retention_least = 15s;
 constexpr Duration retention_most = 1h;
-constexpr Duration patience = 90s;  // For the first estimate.
+constexpr Duration demo_patience = 90s;  // For the first estimate.
 constexpr Duration progress_period = 5s;
 
 // A container's limit, from a control group file that holds "max" or an amount and perhaps its divisor.
@@ -178,8 +178,8 @@ int run_demo(DemoOptions options) {
       announce(site, status);
       flowing_since = Clock::now();
     }
-    if (!flowing_since && Clock::now() - started > patience) {
-      throw Error("no estimate came in {} s\n{}", to_seconds(patience), format_status(status));
+    if (!flowing_since && Clock::now() - started > demo_patience) {
+      throw Error("no estimate came in {} s\n{}", to_seconds(demo_patience), format_status(status));
     }
     if (report_due) {
       report_progress(Clock::now() - started, status);

@@ -9,7 +9,7 @@
 namespace meridian::operations {
 namespace {
 
-constexpr Duration patience = 2min;
+constexpr Duration handover_patience = 2min;
 constexpr Duration patience_for_copying = 24h;
 
 bool keeps_copy(const std::vector<NodeId>& stores, NodeId store) {
@@ -128,7 +128,7 @@ void relieve_store(changes::Desk& desk, const site::NodeSpec& store, const std::
                    const Progress& progress) {
   if (const std::vector<site::SetShard> moves = shards_without(*desk.site(), store); !moves.empty()) {
     require_room(desk, moves);
-    wait_until_no([&] { return lack_of_copies(desk, store.id); }, patience);
+    wait_until_no([&] { return lack_of_copies(desk, store.id); }, handover_patience);
     commit_moves(desk, moves, note);
   }
   progress(fmt::format("{} stays until the others have three copies without it ...", store.name));
@@ -142,7 +142,7 @@ void relieve_store(changes::Desk& desk, const site::NodeSpec& store, const std::
 void spread_shards(changes::Desk& desk, const std::string& note, const Progress& progress) {
   for (std::vector<site::SetShard> moves; !(moves = shards_spread(*desk.site())).empty();) {
     require_room(desk, moves);
-    wait_until_no([&] { return lack_of_copies(desk); }, patience);
+    wait_until_no([&] { return lack_of_copies(desk); }, handover_patience);
     std::set<std::uint32_t> shards;
     for (const auto& [shard, stores] : moves) {
       if (!std::ranges::is_permutation(stores, desk.site()->shards[shard].stores)) shards.insert(shard);

@@ -9,7 +9,7 @@
 namespace meridian::operations {
 namespace {
 
-constexpr Duration patience = 20s;
+constexpr Duration hold_patience = 20s;
 
 std::set<NodeId> stores_holding(const changes::Desk& desk, const Digest& change) {
   const site::Site& site = *desk.site();
@@ -38,7 +38,7 @@ void set_hold(changes::Desk& desk, const site::Hold& hold, const std::string& no
           const site::Fault fault = changes::store_that_may_overlook(site, stores_holding(desk, change));
           return fault ? "the hold is in force, but is not yet safe: " + *fault : fault;
         },
-        patience);
+        hold_patience);
   }
   const Duration retention = site.settings.retention;
   if (retention > 0s && site.settings.rate.time_of(hold.from_slot) < wall_clock() - retention) {

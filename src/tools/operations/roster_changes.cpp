@@ -19,7 +19,7 @@
 namespace meridian::operations {
 namespace {
 
-constexpr Duration patience = 2min;
+constexpr Duration roster_patience = 2min;
 
 // Names are never used twice, so that an old credential can't pass for a new node's.
 std::string next_name(const site::Site& site, Role role) {
@@ -136,7 +136,7 @@ void restart_one(changes::Desk& desk, const site::NodeSpec& node, bool flowing) 
         if (status.value("started", started) != started && (idle || status.value("ready", false))) return {};
         return fmt::format("{} is not back at work, and no other node was touched since", node.name);
       },
-      patience);
+      roster_patience);
 }
 
 }  // namespace
@@ -266,7 +266,7 @@ void restart_nodes(changes::Desk& desk, const std::vector<std::string>& names, D
         std::rotate(next, full, full + 1);
       return objection_to_sparing(desk, node, at_work.contains({node.role, node.cell}));
     };
-    wait_until_no(objection, patience);
+    wait_until_no(objection, roster_patience);
     desk.refresh();
     node = node_named(*desk.site(), node.name);
     // Left to find it gone, its stations would all dial their spares in the same instant.

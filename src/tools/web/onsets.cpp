@@ -19,7 +19,7 @@ constexpr Duration precision = 50ms;
 constexpr Duration step_min = 500ms;
 constexpr Duration age_max = 24h * 1000;
 constexpr int looks_max = 2000;  // Past it, onsets are only as exact as the steps back.
-constexpr Duration retry_interval = 5s;
+constexpr Duration onset_retry_interval = 5s;
 constexpr Duration outage_max = 24h;  // A longer time with no estimates ends every incident.
 
 struct Search {
@@ -148,7 +148,7 @@ void OnsetFinder::poll(const site::SitePtr& site) {
         }
       },
       [=, this](Instant) {
-        next_search_ = *onsets ? Duration{} : net::steady_clock() + retry_interval;
+        next_search_ = *onsets ? Duration{} : net::steady_clock() + onset_retry_interval;
         if (*onsets) incidents_.date(undated, **onsets);
       });
 }

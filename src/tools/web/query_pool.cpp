@@ -9,9 +9,9 @@ namespace meridian::web {
 namespace {
 
 constexpr std::size_t chunk_bytes = 256 << 10;
-constexpr std::size_t queued_bytes_max = 2 << 20;  // And the longest answer that isn't a download.
+constexpr std::size_t answer_queue_bytes_max = 2 << 20;  // And the longest answer that isn't a download.
 
-constexpr Duration sweep_interval = 100ms;
+constexpr Duration query_sweep_interval = 100ms;
 constexpr Duration idle_before_tidying = 5s;
 
 struct DownloadMustWait {};
@@ -131,13 +131,13 @@ class QueryPool::Reply final : public Answer {
     if (content_type_.empty()) content_type_ = content_type;
     pending_ += bytes;
     if (!is_download_ && shared_->downloads_max > 0) {
-      if (pending_.size() <= queued_bytes_max) return;
+      if (pending_.size() <= answer_queue_bytes_max) return;
       Shared::end_turn(shared_, job_);
       if (!shared_->admit_download(job_)) throw DownloadMustWait{};
       is_download_ = true;
     }
     if (pending_.size() < chunk_bytes) return;
-    while (send_pending() > queued_bytes_max) std::this_thread::sleep_for(5ms);
+    while (send_pending() > answer_queue_bytes_max) std::this_thread::sleep_for(5ms);
   }
 
   void give(const std::string& content_type, net::SharedText whole) override {
@@ -219,7 +219,7 @@ void QueryPool::submit(const ExchangePtr& exchange, Request request, Query query
                                       [](const auto& entry) { return key_of(entry.second.user); });
   if (own >= waiting_per_user_max || shared_->exchanges.size() >= waiting_max)
     throw HttpError(503, "too many queries are waiting");
-  if (shared_->exchanges.empty()) sweep_.start_in(sweep_interval);
+  if (shared_->exchanges.empty()) sweep_.start_in(query_sweep_interval);
   const std::uint64_t number = ++shared_->last_number;
   const auto dropped = std::make_shared<std::atomic<bool>>(false);
   Identity user = request.user;
@@ -247,7 +247,7 @@ void QueryPool::drop_abandoned() {
     *caller.dropped = true;
     return true;
   });
-  shared_->exchanges.empty() ? tidy_.start_in(idle_before_tidying) : sweep_.start_in(sweep_interval);
+  shared_->exchanges.empty() ? tidy_.start_in(idle_before_tidying) : sweep_.start_in(query_sweep_interval);
 }
 
 // An answer that has begun is cut off when its exchange goes.

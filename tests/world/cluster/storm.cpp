@@ -8,7 +8,7 @@ namespace {
 
 constexpr std::size_t disks_lost_max = 2;
 constexpr Duration resumption_max = 10s;
-constexpr Duration recovery_max = 40s;
+constexpr Duration storm_recovery_max = 40s;
 constexpr Duration early_frame_max = 60s;  // Concentrators refuse for good what is stamped further ahead.
 
 class Storm {
@@ -217,7 +217,7 @@ class Storm {
     const auto& estimates = cluster_.audit.estimates;
     const auto resumed = [&] { return !estimates.empty() && estimates.rbegin()->first.slot > healed; };
     if (!world_.run_until(resumed, resumption_max)) cluster_.audit.violation("progress: no estimate in 10 s");
-    if (!cluster_.await_ready(recovery_max)) return;
+    if (!cluster_.await_ready(storm_recovery_max)) return;
 
     // Every frame is acknowledged in the end, unless a false cluster time put it too far in the future.
     const bool refusals = greatest_warp_ >= early_frame_max;
@@ -228,7 +228,7 @@ class Storm {
                cluster_.audit.acknowledged.contains(sent.first);
       });
     };
-    for (const Instant end = world_.now() + recovery_max; !all_acknowledged(); world_.run_for(250ms)) {
+    for (const Instant end = world_.now() + storm_recovery_max; !all_acknowledged(); world_.run_for(250ms)) {
       if (world_.now() > end) return cluster_.audit.violation("progress: frames are still unacknowledged");
     }
     world_.run_for(1s);

@@ -5,11 +5,11 @@
 namespace meridian::estimator {
 namespace {
 
-constexpr const char* file_name = "steps";
+constexpr const char* steps_file = "steps";
 constexpr Duration keep_interval = 1s;
 constexpr Duration save_interval = 10s;  // The file has 32 bytes for each branch.
 
-struct Stored {
+struct StoredSteps {
   static constexpr std::uint8_t current_format = 1;
 
   std::uint8_t format = current_format;
@@ -22,12 +22,12 @@ struct Stored {
 StepStore::StepStore(node::Host& host)
     : disk_(host.disk()), worker_(host.make_worker("steps", 1, node::Priority::normal)) {
   try {
-    const std::optional<Bytes> bytes = disk_.read_whole(file_name);
+    const std::optional<Bytes> bytes = disk_.read_whole(steps_file);
     if (!bytes) return;
-    if (kind_of(*bytes) != Stored::current_format) throw Malformed("unknown format");
-    keep(decode<Stored>(*bytes).steps);
+    if (kind_of(*bytes) != StoredSteps::current_format) throw Malformed("unknown format");
+    keep(decode<StoredSteps>(*bytes).steps);
   } catch (const Error& error) {
-    log::warn("can't read the file '{}', so the usual steps are learnt anew: {}", file_name, error.what());
+    log::warn("can't read the file '{}', so the usual steps are learnt anew: {}", steps_file, error.what());
   }
 }
 
@@ -55,7 +55,7 @@ void StepStore::save_if_due() {
   worker_.submit(
       [&disk = disk_, steps] {
         try {
-          disk.replace_whole(file_name, encode(Stored{.steps = *steps}));
+          disk.replace_whole(steps_file, encode(StoredSteps{.steps = *steps}));
         } catch (const DiskError&) {
           return;  // The ledger is on the same disk, and tells of the trouble.
         }

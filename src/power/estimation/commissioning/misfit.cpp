@@ -12,7 +12,7 @@
 namespace meridian::estimation {
 namespace {
 
-constexpr double tie_margin = 6;  // As a log-likelihood.
+constexpr double misfit_tie_margin = 6;  // As a log-likelihood.
 constexpr double tie_share = 0.99;
 constexpr double factor_sigma_max = 0.1;  // Relative. Any vaguer, and 30 degrees couldn't be told from none.
 constexpr std::size_t exchanged_among_max = 24;
@@ -221,7 +221,7 @@ std::optional<WiringFault> Misfit::explain_and_mend(StationIndex station) {
   for (const StationIndex near : stations) add_explanations(near, explanations);
   const double best_gain = std::ranges::max(explanations, {}, &Explanation::gain).gain;
   if (best_gain < alarm_score) return std::nullopt;
-  const double tied_gain = tie_share * best_gain - tie_margin;
+  const double tied_gain = tie_share * best_gain - misfit_tie_margin;
   std::erase_if(explanations, [&](const Explanation& explanation) { return explanation.gain < tied_gain; });
 
   // Among equals, an exchange or a usual mistake is far likelier than a factor that merely happens to fit.
@@ -242,8 +242,9 @@ std::optional<WiringFault> Misfit::explain_and_mend(StationIndex station) {
   if (nested && (any_usual || worst_balance < tied_gain)) {
     // Where the other channels are too weak to tell, a pure turn of a voltage is likely the whole station's.
     const double gain = std::ranges::max(explanations, {}, &Explanation::gain).gain;
-    std::erase_if(explanations,
-                  [&](const Explanation& explanation) { return explanation.gain < gain - tie_margin; });
+    std::erase_if(explanations, [&](const Explanation& explanation) {
+      return explanation.gain < gain - misfit_tie_margin;
+    });
     const Explanation& fewest = explanations.front();
     const bool turned_voltage = !layout_.meters[fewest.channels.front()].is_current() &&
                                 std::abs(std::abs(fewest.factor) - 1) < 3 * fewest.sigma;

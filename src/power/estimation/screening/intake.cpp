@@ -13,7 +13,7 @@ namespace meridian::estimation {
 namespace {
 
 // Beyond any real grid, faults included, and small enough that no sum of squares overflows.
-constexpr double voltage_max_pu = 3;
+constexpr double reading_voltage_max_pu = 3;
 constexpr double current_max_pu = 1e4;
 
 }  // namespace
@@ -56,7 +56,7 @@ Intake::Intake(const Layout& layout, Team& team, std::optional<double> model_err
   breakers_of_ = Lists(breakers);
   for (const Meter& meter : layout.meters)
     limits_squared_.push_back(
-        static_cast<float>(square(meter.is_current() ? current_max_pu : voltage_max_pu)));
+        static_cast<float>(square(meter.is_current() ? current_max_pu : reading_voltage_max_pu)));
 }
 
 void Intake::screen(const Readings& readings, Selection& selection) const {

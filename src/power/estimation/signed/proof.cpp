@@ -8,7 +8,7 @@
 namespace meridian::estimation {
 namespace {
 
-constexpr int rounds_max = 8;
+constexpr int proof_rounds_max = 8;
 constexpr std::size_t parallel_max = 4;
 
 // Branches in parallel. The near end's current is own·V + mutual·V_far, and the far end's likewise.
@@ -327,7 +327,7 @@ void Proof::run(const Selection& selection, std::span<const Complex> values_pu,
   arrivals_.assign(readings_.size(), std::nullopt);
   take_readings(values_pu, nearby);
   std::size_t next = 0;
-  for (int round = 0; round < rounds_max; ++round) {
+  for (int round = 0; round < proof_rounds_max; ++round) {
     for (const std::size_t round_end = due_.size(); next < round_end; ++next) {
       const BusIndex bus = due_[next];
       is_due_[bus] = 0;

@@ -9,7 +9,7 @@ namespace meridian::estimation {
 namespace {
 
 constexpr int reach_hops = 3;
-constexpr double excess_min_pu = 0.5 * fault_current_min_pu;
+constexpr double quarrel_excess_min_pu = 0.5 * fault_current_min_pu;
 // Too little to contest a bus. That is so of an excess, as limits may be out of date and branches with no
 // meter may have opened, and of a station that is out as a whole, which is likelier to be the one at fault.
 constexpr double weak_shift_max_pu = 0.2;
@@ -54,7 +54,7 @@ double shift_by_excess(const Layout& layout, const InjectionModel& injections, c
   }
   const Complex injection_pu = direction_of(voltages_pu[bus]) * std::conj(current);
   const double excess_pu = size_of(injection_pu - limits.range.nearest_to(injection_pu));
-  if (!(excess_pu > excess_min_pu)) return 0;
+  if (!(excess_pu > quarrel_excess_min_pu)) return 0;
   const Balance balance = balance_at(layout, solved, selection, model_error, bus);
   return balance.is_whole && excess_pu > balance.sum.allowance_pu.real()
              ? std::min(excess_pu * std::sqrt(impedance_squared), weak_shift_max_pu)

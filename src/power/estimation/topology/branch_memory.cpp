@@ -13,7 +13,7 @@ using grid::BranchIndex;
 using Name = BranchMemory::Name;
 
 // No correction is this much older than the newest estimate, unless a clock has stepped.
-constexpr Duration disorder_max = 15s;
+constexpr Duration branch_disorder_max = 15s;
 // For this long after a memory has ended, solvers that haven't heard so may still repeat it.
 constexpr Duration echo_max = 1s;
 // In the name of a breaker that the model no longer has.
@@ -253,15 +253,15 @@ void BranchMemory::learn(const grid::Model& model, Instant time, std::span<const
     return meter >= 0;
   };
 
-  std::erase_if(entries_, [&](const auto& entry) { return entry.second.until < time - disorder_max; });
+  std::erase_if(entries_, [&](const auto& entry) { return entry.second.until < time - branch_disorder_max; });
   std::vector<std::pair<Name, Entry>> renamed;
   for (auto& [name, entry] : entries_) {
-    if (entry.last_seen > time + disorder_max) entry.since = entry.last_seen = Instant::min();
+    if (entry.last_seen > time + branch_disorder_max) entry.since = entry.last_seen = Instant::min();
     if (time <= entry.last_seen || time >= entry.until) continue;
     const Place place = find(model, name, entry);
     const auto is_over = [&] {
       // It may have been handed over for a cut that is about to come.
-      if (place.branch < 0) return time - disorder_max > entry.last_seen;
+      if (place.branch < 0) return time - branch_disorder_max > entry.last_seen;
       if (model.network.branches[place.branch].in_service != name.in_service) return true;
       if (place.breaker >= 0) return report.heard_as_modelled(place.breaker);
       if (heard_meter(place.branch) && !report.branches.contains(place.branch)) return true;
@@ -299,7 +299,7 @@ Remembered BranchMemory::recall(const grid::Model& model, Instant time) {
   Remembered remembered;
   if (!entries_.empty()) list_meters(model);
   for (auto& [name, entry] : entries_) {
-    const bool still_to_come = time < entry.since && entry.since < time + disorder_max;
+    const bool still_to_come = time < entry.since && entry.since < time + branch_disorder_max;
     if (still_to_come || time > entry.until) continue;
     const Place place = find(model, name, entry);
     if (place.branch < 0 || model.network.branches[place.branch].in_service != name.in_service) continue;

@@ -12,8 +12,8 @@ namespace {
 // Protection clears any short circuit sooner. A step that lasts is a load's or a generator's.
 constexpr Duration fault_length_max = 2s;
 // The usual injection follows a swing, but not the few frames over which a meter's filter spreads a fault.
-constexpr double memory_s = 0.06;
-constexpr double unrest_memory_s = 0.5;
+constexpr double draw_memory_s = 0.06;
+constexpr double draw_unrest_memory_s = 0.5;
 constexpr double sagged_share = 0.9;  // Of the case's voltage, or of 1 pu if that is less.
 constexpr int exposed_hops = 4;
 constexpr grid::InjectionRange anything{{-solver::absent, -solver::absent}, {solver::absent, solver::absent}};
@@ -126,10 +126,10 @@ bool FaultDraws::has_stepped(BusIndex bus, const Solved& solved, const Selection
   const double step_min_pu = fault_current_min_pu + 2 * memory.unrest_pu;
   if (memory.usual_pu && std::norm(now.known_pu - *memory.usual_pu) <= square(step_min_pu)) {
     const Complex miss_pu = now.known_pu - *memory.usual_pu;
-    const double share = std::min(gap_s / memory_s, 1.0);
+    const double share = std::min(gap_s / draw_memory_s, 1.0);
     *memory.usual_pu += share * miss_pu;
     memory.error_pu *= 1 - share;
-    memory.unrest_pu += std::min(gap_s / unrest_memory_s, 1.0) * (size_of(miss_pu) - memory.unrest_pu);
+    memory.unrest_pu += std::min(gap_s / draw_unrest_memory_s, 1.0) * (size_of(miss_pu) - memory.unrest_pu);
     memory.stepped_s = 0;
     return false;
   }

@@ -10,13 +10,13 @@
 namespace meridian::estimation {
 namespace {
 
-constexpr double memory_s = 0.3;
+constexpr double inferred_memory_s = 0.3;
 constexpr double telling_flow_pu = 0.01;
 constexpr double vanished_share = 0.1;  // Of the case's flow.
 constexpr double absurd_flow_pu = 1;    // Beyond a bus's limits.
 constexpr double back_sigmas = 3.5;
 // Every replica that works has a turn in this time, at any rate.
-constexpr Duration turn_max = 6s;
+constexpr Duration inferred_turn_max = 6s;
 
 }  // namespace
 
@@ -112,7 +112,7 @@ void InferredFlows::Memory::follow(const Sum& sum, double share) {
 bool InferredFlows::Memory::takes_others_word(Instant time, const Sum& sum) {
   if (lost || sum.size_pu >= back_sigmas * sum.sigma_pu) return false;
   told_since = told_since.value_or(time);
-  lost = time - *told_since > turn_max;
+  lost = time - *told_since > inferred_turn_max;
   return true;
 }
 
@@ -149,7 +149,7 @@ bool InferredFlows::Memory::was_clear_of_noise(double usual_squared, double vari
 
 // With no pause in which others may have seen a flow come and go.
 Instant InferredFlows::running_since(Instant time) const {
-  return time - turn_max > last_ ? time : running_since_;
+  return time - inferred_turn_max > last_ ? time : running_since_;
 }
 
 bool InferredFlows::has_fallen(std::size_t index, Instant time, const Solved& solved,
@@ -168,8 +168,9 @@ bool InferredFlows::has_fallen(std::size_t index, Instant time, const Solved& so
       return true;
     memory.told_since.reset();
     if (!remembered.may_lack_some) memory.watched_at = time;
-    memory.follow(*sum,
-                  last_ == Instant::min() ? 1 : std::clamp(to_seconds(time - last_) / memory_s, 0.0, 1.0));
+    memory.follow(*sum, last_ == Instant::min()
+                            ? 1
+                            : std::clamp(to_seconds(time - last_) / inferred_memory_s, 0.0, 1.0));
     return memory.lost;
   }
   // A meter that drops out beside it takes back nothing that the sum showed.

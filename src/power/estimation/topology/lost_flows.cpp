@@ -11,7 +11,7 @@
 namespace meridian::estimation {
 namespace {
 
-constexpr double memory_s = 0.3;
+constexpr double flow_memory_s = 0.3;
 constexpr float recent_s = 0.06F;
 constexpr float unrest_memory_s = 0.5;
 // A meter's filter spreads a trip over this long. A swing takes longer to bring a steady flow to nothing.
@@ -121,7 +121,7 @@ void LostFlows::find(Instant time, std::span<const Complex> values_pu, const Sel
   const auto reads_open = [&](BranchIndex branch) {
     return flow_on(layout_, delivered, values_pu, branch) == Flow::like_open;
   };
-  const bool follows_on = time > last_ && time - from_seconds(memory_s) < last_;
+  const bool follows_on = time > last_ && time - from_seconds(flow_memory_s) < last_;
   const auto was_watched = [&](BranchIndex branch) {
     return follows_on && std::ranges::any_of(layout_.currents_on[branch], [&](ChannelIndex channel) {
              return flows_[channel].watched && delivered.in_use(channel);
@@ -171,7 +171,7 @@ void LostFlows::find(Instant time, std::span<const Complex> values_pu, const Sel
 }
 
 void LostFlows::remember(Instant time, std::span<const Complex> values_pu, const Selection& delivered) {
-  const double gap_s = last_ == Instant::min() ? memory_s : to_seconds(time - last_);
+  const double gap_s = last_ == Instant::min() ? flow_memory_s : to_seconds(time - last_);
   last_ = time;
   for (const ChannelIndex channel : incidental_) flows_[channel].slight = true;
   team_.run_ranges(layout_.channel_count, 2048, [&](ChannelIndex begin, ChannelIndex end) {
@@ -181,7 +181,7 @@ void LostFlows::remember(Instant time, std::span<const Complex> values_pu, const
 
 void LostFlows::follow(std::span<const Complex> values_pu, const Selection& delivered, float gap_s,
                        ChannelIndex begin, ChannelIndex end) {
-  const float share = std::min(gap_s / static_cast<float>(memory_s), 1.0F);
+  const float share = std::min(gap_s / static_cast<float>(flow_memory_s), 1.0F);
   for (ChannelIndex channel = begin; channel < end; ++channel) {
     Memory& flow = flows_[channel];
     const Flow seen =

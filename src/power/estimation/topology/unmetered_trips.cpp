@@ -11,7 +11,7 @@
 namespace meridian::estimation {
 namespace {
 
-constexpr double memory_s = 0.3;
+constexpr double unmetered_memory_s = 0.3;
 constexpr Duration stale_after = 2s;
 constexpr Duration named_for = 600s;  // At most, since nothing but history says so.
 // An island's ends come together again at every turn. This covers a slip of 0.04 Hz or more.
@@ -122,7 +122,7 @@ void UnmeteredTrips::update(Memory& memory, Instant time, Powers now) {
     memory.step_squared = std::norm(now.into_branch[0] - memory.before);
   }
   const bool afresh = !remembered || tripped != memory.tripped;
-  const double share = afresh ? 1 : std::min(to_seconds(time - memory.seen) / memory_s, 1.0);
+  const double share = afresh ? 1 : std::min(to_seconds(time - memory.seen) / unmetered_memory_s, 1.0);
 
   if (tripped) now.into_branch = {};
   for (const int side : {0, 1}) {

@@ -6,12 +6,12 @@
 namespace meridian::archive {
 namespace {
 
-const char* const file_name = "stores";
-constexpr std::uint8_t current_format = 2;
+const char* const sightings_file = "stores";
+constexpr std::uint8_t sightings_format = 2;
 constexpr Duration between_savings = 30s;  // Its votes' syncs share the disk.
 
 struct Kept {
-  std::uint8_t format = current_format;
+  std::uint8_t format = sightings_format;
   std::vector<Sighting> sightings;
   Digest digest{};  // Of the list.
   MERIDIAN_FIELDS(format, sightings, digest)
@@ -21,18 +21,18 @@ Digest digest_of(const std::vector<Sighting>& sightings) { return sha256(encode(
 
 std::vector<Sighting> load(Disk& disk) {
   try {
-    const std::optional<Bytes> file = disk.read_whole(file_name);
+    const std::optional<Bytes> file = disk.read_whole(sightings_file);
     const Kept kept = file ? decode<Kept>(*file) : Kept{};
-    if (kept.format == current_format && kept.digest == digest_of(kept.sightings)) return kept.sightings;
+    if (kept.format == sightings_format && kept.digest == digest_of(kept.sightings)) return kept.sightings;
   } catch (const Error& error) {
-    log::warn("can't read the file {}: {}", file_name, error.what());
+    log::warn("can't read the file {}: {}", sightings_file, error.what());
   }
   return {};
 }
 
 void save(Disk& disk, const std::vector<Sighting>& sightings) {
   try {
-    disk.replace_whole(file_name, encode(Kept{current_format, sightings, digest_of(sightings)}));
+    disk.replace_whole(sightings_file, encode(Kept{sightings_format, sightings, digest_of(sightings)}));
   } catch (const DiskError& error) {
     log::warn("{}", error.what());
   }
