@@ -13,8 +13,8 @@
 namespace meridian::site {
 namespace {
 
-// Release 0.1 wrote format 1, and reads no other. Format 2 adds an estimator's cell. Format 3 adds
-// nothing, but says that the site never had a node of an earlier release.
+// Release 0.1 wrote format 1, and reads no other. Format 2 adds an estimator's cell. Later ones add
+// nothing, but say that the site never had a node of an earlier release.
 constexpr int first_format = static_cast<int>(Release::v0_1);
 constexpr int config_format = static_cast<int>(Release::current);
 
