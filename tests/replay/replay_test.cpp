@@ -158,7 +158,7 @@ TEST_F(Replay, HoldsAnOlderReleasesEstimateToItsSigmas) {
 TEST_F(Replay, KnowsTheLastReleasesEstimateByItsBounds) {
   for (const Slot slot : {first, first + 1, first + 2}) archive_frames(slot);
   publish(first, 1);
-  options.bounds_of_release_0_2 = true;
+  options.revision = estimation::Revision::v0_2;
   publish(first + 1, 1);
   publish(first + 2, 1, {}, 1e-3F);
   const auto results = confirm();

@@ -16,8 +16,8 @@ solver::RowsPtr series_rows_of(grid::Model model);
 
 // What follows from a model alone. It is immutable, so all of a process's estimators for one model share it.
 struct Analysis {
-  Analysis(const grid::ModelPtr& model, double model_error)
-      : layout(model),
+  Analysis(const grid::ModelPtr& model, double model_error, Revision revision = Revision::current)
+      : layout(model, revision),
         feeds(fault_feeds(layout)),
         spurs(spur_widths(layout)),
         signed_part(layout, spurs),
@@ -35,6 +35,7 @@ struct Analysis {
 };
 
 // The one that is in use already, or else a new one. From any thread.
-std::shared_ptr<const Analysis> analysis_of(const grid::ModelPtr& model, double model_error);
+std::shared_ptr<const Analysis> analysis_of(const grid::ModelPtr& model, double model_error,
+                                            Revision revision = Revision::current);
 
 }  // namespace meridian::estimation

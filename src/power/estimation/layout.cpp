@@ -182,10 +182,12 @@ Lists::Lists(const Nested& lists) {
   }
 }
 
-Layout::Layout(const grid::ModelPtr& sealed) : Layout(sealed, stored_solution_pu(sealed->network)) {}
+Layout::Layout(const grid::ModelPtr& sealed, Revision method)
+    : Layout(sealed, stored_solution_pu(sealed->network), method) {}
 
-Layout::Layout(grid::ModelPtr part, std::vector<Complex> usual_voltages)
+Layout::Layout(grid::ModelPtr part, std::vector<Complex> usual_voltages, Revision method)
     : model(std::move(part)),
+      revision(method),
       rows(std::make_shared<solver::Rows>(*model)),
       topology(model->network),
       bus_count(rows->bus_count()),

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "estimation/limits.hpp"
+#include "estimation/revision.hpp"
 #include "grid/model.hpp"
 #include "grid/topology.hpp"
 #include "solver/memory.hpp"
@@ -100,10 +101,11 @@ struct BranchModel {
 
 // Look-ups on a model, shared by all the checks. Immutable.
 struct Layout {
-  explicit Layout(const grid::ModelPtr& sealed);
-  Layout(grid::ModelPtr part, std::vector<Complex> usual_voltages);
+  explicit Layout(const grid::ModelPtr& sealed, Revision method = Revision::current);
+  Layout(grid::ModelPtr part, std::vector<Complex> usual_voltages, Revision method);
 
   grid::ModelPtr model;
+  Revision revision;
   solver::RowsPtr rows;
   grid::Topology topology;
   BusIndex bus_count;

@@ -33,10 +33,9 @@ bool is_about_delivery(const Finding& finding) {
 
 struct StateEstimator::Parts {
   Parts(const grid::ModelPtr& model, const EstimatorOptions& options)
-      : analysis(analysis_of(model, options.model_error)),
+      : analysis(analysis_of(model, options.model_error, options.revision)),
         layout(analysis->layout),
         model_error(options.model_error),
-        bounds_of_release_0_2(options.bounds_of_release_0_2),
         team(options.threads),
         untouched(layout),
         delivered(layout),
@@ -48,7 +47,7 @@ struct StateEstimator::Parts {
         inferred_flows(layout, analysis->injections),
         fault_draws(layout, analysis->injections, analysis->spurs, options.model_error, team),
         signed_solve(layout, analysis->signed_part, options.model_error,
-                     options.model_error > 0 && !options.bounds_of_release_0_2, team),
+                     options.model_error > 0 && options.revision >= Revision::v0_3, team),
         full_solve(layout, analysis->taps, options.model_error, team),
         injection_test(layout, analysis->injections, options.model_error, team),
         loose_bounds(layout, analysis->injections, team),
@@ -56,7 +55,7 @@ struct StateEstimator::Parts {
         usual_steps(layout),
         past_trips(layout),
         trips(past_trips),
-        bus_states(*analysis, options.model_error, !options.bounds_of_release_0_2),
+        bus_states(*analysis, options.model_error, options.revision >= Revision::v0_3),
         begun(layout),
         solved(layout),
         usual_paths(model->stations.size()) {}
@@ -143,12 +142,12 @@ struct StateEstimator::Parts {
   void add_loose_bounds(std::vector<BusState>& states) {
     loose_bounds.enclose(signed_solve, full_solve.problem().branch_open);
     loose_bounds.fill(states);
-    if (!bounds_of_release_0_2 && model_error > 0) {
+    if (layout.revision >= Revision::v0_3 && model_error > 0) {
       widen_beside_quarrels(layout, analysis->injections,
                             {full_solve.problem(), full_solve.solution(), full_solve.solver()}, selection,
                             intake.values_pu(), model_error, states);
     }
-    if (!bounds_of_release_0_2)
+    if (layout.revision >= Revision::v0_3)
       bus_states.widen_untied(full_solve.problem(), full_solve.solution(), selection, states, team);
     bus_states.widen_doubtful_sigmas(states);
   }
@@ -344,7 +343,6 @@ struct StateEstimator::Parts {
   std::shared_ptr<const Analysis> analysis;
   const Layout& layout;
   double model_error;
-  bool bounds_of_release_0_2;
   Team team;
   const Selection untouched;
   Selection delivered;  // Before any test on values, but that for mute stations.

@@ -6,6 +6,7 @@
 #include "base/team.hpp"
 #include "estimation/memory/learnt_steps.hpp"
 #include "estimation/readings.hpp"
+#include "estimation/revision.hpp"
 #include "estimation/signed/signed_state.hpp"
 #include "estimation/state.hpp"
 #include "estimation/topology/branch_memory.hpp"
@@ -15,8 +16,7 @@ namespace meridian::estimation {
 struct EstimatorOptions {
   double model_error = 0.02;  // Share of each branch flow; 0 is textbook WLS.
   int threads = 1;
-  // Only to replay what that release published: its bounds don't hold through every trip or short circuit.
-  bool bounds_of_release_0_2 = false;
+  Revision revision = Revision::current;
 };
 
 using StatePtr = std::shared_ptr<const State>;

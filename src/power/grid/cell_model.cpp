@@ -63,6 +63,13 @@ Network cut_out(const Network& whole, const std::vector<bool>& inside, CellPart&
 
 }  // namespace
 
+std::vector<TapChanger> tap_changers_on(const std::vector<BranchIndex>& branches,
+                                        std::vector<TapChanger> whole) {
+  for (TapChanger& changer : whole) changer.branch = position_in(branches, changer.branch);
+  std::erase_if(whole, [](const TapChanger& changer) { return changer.branch < 0; });
+  return whole;
+}
+
 std::vector<bool> interior_of(const Network& network, const Topology& topology, CellId cell) {
   const std::vector<Bus>& buses = network.buses;
   std::vector<bool> inside(buses.size());

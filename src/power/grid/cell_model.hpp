@@ -31,6 +31,10 @@ inline std::int32_t position_in(const std::vector<std::int32_t>& rows, std::int3
   return found != rows.end() && *found == whole_index ? static_cast<std::int32_t>(found - rows.begin()) : -1;
 }
 
+// Those of `whole` that are on these branches, by their positions in that ascending list.
+std::vector<TapChanger> tap_changers_on(const std::vector<BranchIndex>& branches,
+                                        std::vector<TapChanger> whole);
+
 class Topology;
 
 // By bus: whether it is in the cell or its halo, with all its branches. Substations stay whole.

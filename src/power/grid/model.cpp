@@ -15,6 +15,10 @@ namespace {
 
 bool finite(Complex value) { return std::isfinite(value.real()) && std::isfinite(value.imag()); }
 
+bool is_ordered(const std::optional<Range>& range) {
+  return !range || (std::isfinite(range->most - range->least) && range->least <= range->most);
+}
+
 template <class T>
 bool indexes(std::int32_t index, const std::vector<T>& items) {
   return index >= 0 && index < std::ssize(items);
@@ -27,7 +31,8 @@ void check_buses(const Network& network) {
     const bool sound = bus.type >= BusType::load && bus.type <= BusType::isolated && bus.base_kv >= 0 &&
                        std::isfinite(bus.base_kv) && finite(bus.load_pu) && finite(bus.shunt_pu) &&
                        finite(bus.voltage_pu) && indexes(bus.substation, network.buses) &&
-                       !std::isinf(bus.latitude_deg) && !std::isinf(bus.longitude_deg);
+                       !std::isinf(bus.latitude_deg) && !std::isinf(bus.longitude_deg) &&
+                       is_ordered(bus.shunt_range_pu);
     if (!sound) throw Error("bus {} has a value out of range", bus.number);
   }
 }
@@ -39,7 +44,9 @@ void check_branch(const Network& network, const Branch& branch) {
   }
   const auto sound = [&branch] {
     const BranchAdmittance y = admittance_of(branch);
-    return finite(branch.impedance_pu) && finite(y.ff) && finite(y.ft) && finite(y.tf) && finite(y.tt);
+    return finite(branch.impedance_pu) && finite(y.ff) && finite(y.ft) && finite(y.tf) && finite(y.tt) &&
+           is_ordered(branch.tap_range) && (!branch.tap_range || branch.tap_range->least > 0) &&
+           is_ordered(branch.shift_range_rad);
   };
   if (!(branch.tap > 0) || !std::isfinite(branch.tap) || !std::isfinite(branch.shift_rad) || !sound()) {
     throw Error("the branch from bus {} to bus {} has an impedance or tap out of range",
@@ -145,6 +152,8 @@ ModelPtr seal(Model model) {
                            [&](BreakerIndex i) { return model.breakers[i].station; });
   model.cells = CellMap(model.network);
   note_cells_of_stations(model);
+  model.tap_changers = model.part ? tap_changers_on(model.part->branches, model.part->whole->tap_changers)
+                                  : find_tap_changers(model.network);
   Bytes content = encode_model(model);
   // The same rows under another whole are another model: its estimates name that whole, by its positions.
   if (model.part) Writer{content}(model.part->whole->hash, model.part->cell);

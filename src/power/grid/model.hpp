@@ -7,6 +7,7 @@
 #include "base/bytes.hpp"
 #include "base/identity.hpp"
 #include "grid/cell_map.hpp"
+#include "grid/controls.hpp"
 #include "grid/network.hpp"
 
 namespace meridian::grid {
@@ -99,6 +100,7 @@ struct Model {
   Digest lineage{};                    // Which of a site's changes it was built from: see site::ModelHistory.
   Digest wiring{};  // Of all that decoding a frame depends on, which no switch or tap changes.
   CellMap cells;
+  std::vector<TapChanger> tap_changers;  // find_tap_changers(), of the whole network in a cell's model too.
   std::shared_ptr<const CellPart> part;  // Only in a cell's model: where its rows are in the whole.
 
   // -1 if there is none.
@@ -112,7 +114,7 @@ struct Model {
   }
   std::vector<BreakerIndex> breakers_by_station;
 
-  // Format 1. encode_model() adds `limits`.
+  // Format 1. encode_model() adds the rest.
   MERIDIAN_FIELDS(network, stations, channels, breakers)
 };
 

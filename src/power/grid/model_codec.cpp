@@ -9,8 +9,17 @@ constexpr std::uint32_t model_magic = 0x4C444F4D;  // "MODL"
 // with none is in format 1, so that a model of release 0.1 keeps its hash.
 constexpr std::uint16_t plain_format = 1;
 constexpr std::uint16_t format_with_sections = 2;
+constexpr std::uint16_t format_with_controls = 3;  // The same, with a section from `tap_ranges` on.
 
-enum class SectionKind : std::uint8_t { cells = 1, limits };  // These numbers are stored: append only.
+// These numbers are stored: append only.
+enum class SectionKind : std::uint8_t {
+  cells = 1,
+  limits,
+  tap_ranges,
+  shift_ranges,
+  shunt_ranges,
+  confirmed_zero_injections
+};
 
 struct Section {
   SectionKind kind{};
@@ -24,6 +33,42 @@ struct ModelWithSections {
   MERIDIAN_FIELDS(model, sections)
 };
 
+struct RangeAt {
+  std::uint32_t row = 0;
+  Range range;
+  MERIDIAN_FIELDS(row, range)
+};
+
+template <class Row>
+void add_ranges(SectionKind kind, const std::vector<Row>& rows, std::optional<Range> Row::* field,
+                std::vector<Section>& sections) {
+  std::vector<RangeAt> stated;
+  for (std::uint32_t row = 0; row < rows.size(); ++row) {
+    if (const std::optional<Range>& range = rows[row].*field) stated.push_back({row, *range});
+  }
+  if (!stated.empty()) Writer{sections.emplace_back(Section{kind}).content}(stated);
+}
+
+template <class Row>
+void take_ranges(Reader& reader, std::vector<Row>& rows, std::optional<Range> Row::* field) {
+  for (const RangeAt& stated : reader.read<std::vector<RangeAt>>()) {
+    if (stated.row >= rows.size()) throw Malformed("a model has a range for a bus or branch that it lacks");
+    rows[stated.row].*field = stated.range;
+  }
+}
+
+std::vector<Section> sections_of_format_3(const Network& network) {
+  std::vector<Section> sections;
+  add_ranges(SectionKind::tap_ranges, network.branches, &Branch::tap_range, sections);
+  add_ranges(SectionKind::shift_ranges, network.branches, &Branch::shift_range_rad, sections);
+  add_ranges(SectionKind::shunt_ranges, network.buses, &Bus::shunt_range_pu, sections);
+  if (std::ranges::any_of(network.buses, &Bus::zero_injection_confirmed)) {
+    Writer writer(sections.emplace_back(Section{SectionKind::confirmed_zero_injections}).content);
+    for (const Bus& bus : network.buses) writer(bus.zero_injection_confirmed);
+  }
+  return sections;
+}
+
 std::vector<Section> sections_of(const Model& model) {
   std::vector<Section> sections;
   const std::vector<Bus>& buses = model.network.buses;
@@ -33,6 +78,7 @@ std::vector<Section> sections_of(const Model& model) {
   }
   if (!model.limits.empty())
     Writer{sections.emplace_back(Section{SectionKind::limits}).content}(model.limits);
+  std::ranges::move(sections_of_format_3(model.network), std::back_inserter(sections));
   return sections;
 }
 
@@ -45,6 +91,15 @@ void apply(const Section& section, Model& model) {
     case SectionKind::limits:
       model.limits = reader.read<std::vector<InjectionLimit>>();
       return;
+    case SectionKind::tap_ranges:
+      return take_ranges(reader, model.network.branches, &Branch::tap_range);
+    case SectionKind::shift_ranges:
+      return take_ranges(reader, model.network.branches, &Branch::shift_range_rad);
+    case SectionKind::shunt_ranges:
+      return take_ranges(reader, model.network.buses, &Bus::shunt_range_pu);
+    case SectionKind::confirmed_zero_injections:
+      for (Bus& bus : model.network.buses) bus.zero_injection_confirmed = reader.read<bool>();
+      return;
   }
   throw Malformed("a model has a section of kind {}, which this release doesn't know",
                   static_cast<int>(section.kind));
@@ -52,10 +107,15 @@ void apply(const Section& section, Model& model) {
 
 }  // namespace
 
+bool needs_format_3(const Network& network) { return !sections_of_format_3(network).empty(); }
+
 Bytes encode_model(const Model& model) {
   const std::vector<Section> sections = sections_of(model);
+  const std::uint16_t format = sections.empty()                                 ? plain_format
+                               : sections.back().kind < SectionKind::tap_ranges ? format_with_sections
+                                                                                : format_with_controls;
   Bytes bytes;
-  Writer{bytes}(model_magic, sections.empty() ? plain_format : format_with_sections, model);
+  Writer{bytes}(model_magic, format, model);
   if (!sections.empty()) Writer{bytes}(sections);
   return bytes;
 }
@@ -64,9 +124,9 @@ ModelPtr decode_model(ByteView bytes) {
   Reader reader(bytes);
   if (reader.read<std::uint32_t>() != model_magic) throw Malformed("this isn't a model");
   const auto format = reader.read<std::uint16_t>();
-  if (format != plain_format && format != format_with_sections) {
+  if (format < plain_format || format > format_with_controls) {
     throw Malformed("a model is in format {}, and this version reads formats up to {}", format,
-                    format_with_sections);
+                    format_with_controls);
   }
   ModelWithSections stored = format == plain_format ? ModelWithSections{decode<Model>(reader.rest())}
                                                     : decode<ModelWithSections>(reader.rest());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -14,6 +15,18 @@ using BusIndex = std::int32_t;     // Position in Network::buses.
 using BranchIndex = std::int32_t;  // Position in Network::branches.
 
 enum class BusType : std::uint8_t { load = 1, generator = 2, reference = 3, isolated = 4 };
+
+// What a setting can be. If the two are equal it doesn't move, and is as the model has it.
+struct Range {
+  double least = 0;
+  double most = 0;
+
+  static Range around(double centre, double reach) { return {centre - reach, centre + reach}; }
+  [[nodiscard]] bool is_fixed() const { return least == most; }
+  bool operator==(const Range&) const = default;
+
+  MERIDIAN_FIELDS(least, most)
+};
 
 struct Bus {
   std::int32_t number = 0;
@@ -29,6 +42,12 @@ struct Bus {
   double latitude_deg = no_value;
   double longitude_deg = no_value;
   CellId cell = 1;  // The one that publishes it. A model's encoding has it in a section of its own.
+  // Model format 3. Of the imaginary part of `shunt_pu`; without one, the default of controls.hpp applies.
+  std::optional<Range> shunt_range_pu;
+  bool zero_injection_confirmed = false;  // Model format 3. The operator's word that nothing is connected.
+
+  // The middle of a three-winding transformer, which cases give a base of 1 kV.
+  [[nodiscard]] bool is_star() const { return base_kv == 1 && zero_injection; }
 
   MERIDIAN_FIELDS(number, name, type, base_kv, load_pu, shunt_pu, voltage_pu, zero_injection, area,
                   substation, latitude_deg, longitude_deg)
@@ -49,6 +68,9 @@ struct Branch {
   bool transformer = false;
   bool in_service = true;
   double rating_mva = 0;  // 0 if unknown.
+  // Model format 3. Of `tap` and `shift_rad`; without one, the default of controls.hpp applies.
+  std::optional<Range> tap_range;
+  std::optional<Range> shift_range_rad;
 
   MERIDIAN_FIELDS(from, to, circuit, impedance_pu, charging_pu, from_shunt_pu, to_shunt_pu, tap, shift_rad,
                   transformer, in_service, rating_mva)

@@ -229,7 +229,7 @@ bool compare(const Archived& archived, const Job& job, Solver& solver, Confirmat
 
 struct Releases {
   explicit Releases(double model_error)
-      : current({model_error}), older({.model_error = model_error, .bounds_of_release_0_2 = true}) {}
+      : current({model_error}), older({.model_error = model_error, .revision = estimation::Revision::v0_2}) {}
 
   Solver current, older;
 };

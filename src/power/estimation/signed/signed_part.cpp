@@ -91,7 +91,7 @@ Layout SignedPart::extract(const Layout& whole) {
     breakers.push_back(index);
     part->breakers.push_back(std::move(breaker));
   }
-  return {std::move(part), std::move(usual_voltages_pu)};
+  return {std::move(part), std::move(usual_voltages_pu), whole.revision};
 }
 
 }  // namespace meridian::estimation

@@ -29,6 +29,12 @@ State published_state(const grid::Model& model, const State& state) {
   if (!model.part) return published;
   published.buses.clear();
   for (const grid::BusIndex bus : model.part->published) published.buses.push_back(state.buses[bus]);
+  published.inner_voltages_pu.clear();
+  for (std::size_t at = 0; at < state.inner_voltages_pu.size(); ++at) {
+    const grid::BranchIndex branch = model.part->branches[model.tap_changers[at].branch];
+    if (model.part->whole->cells.cell_of_branch(branch) == model.part->cell)
+      published.inner_voltages_pu.push_back(state.inner_voltages_pu[at]);
+  }
   for (Finding& finding : published.findings) {
     if (const auto* rows = rows_of(*model.part, finding.subject)) finding.index = (*rows)[finding.index];
   }

@@ -9,6 +9,7 @@
 namespace meridian::estimation {
 
 // The buses of CellMap::buses_of, and every finding, the halo's too, with the whole model's indices.
+// The inner voltages are those of the tap changers whose CellMap::cell_of_branch is this cell.
 State published_state(const grid::Model& model, const State& state);
 
 // Whether the model has the row that a finding with the whole model's index is about.

@@ -80,6 +80,9 @@ struct Finding {
 struct State {
   std::vector<BusState> buses;    // In the model's order.
   std::vector<Finding> findings;  // Everything that was not plainly used.
+  // One for each of Model::tap_changers, from which grid::with_inner_voltage() gives the branch as it stands.
+  // NaN where the readings don't show its flow. Empty if every tap was taken to be as the model has it.
+  std::vector<Complex> inner_voltages_pu;
 };
 
 std::string_view to_string(BusStatus status);
