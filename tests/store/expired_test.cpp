@@ -1,6 +1,6 @@
 // A span reads as deleted unless the stores prove it whole.
 
-#include "store/record_file.hpp"
+#include "archive/record_file.hpp"
 #include "store/rig.hpp"
 #include "support/known.hpp"
 
@@ -22,7 +22,7 @@ class Expired : public ::testing::Test {
   }
   void write_list_of_an_earlier_release(SimulatedHost* store) {
     store->kill();
-    store::write_record_file(store->disk(), "expired", 1, std::vector{span});
+    archive::write_record_file(store->disk(), "expired", 1, std::vector{span});
   }
   void start_and_settle() {
     for (SimulatedHost* store : rig.stores) {

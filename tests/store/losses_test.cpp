@@ -1,7 +1,7 @@
 // What is lost for good stays known, and what only seemed lost comes back.
 
+#include "archive/record_file.hpp"
 #include "store/origins.hpp"
-#include "store/record_file.hpp"
 #include "store/rig.hpp"
 #include "support/known.hpp"
 
@@ -1017,8 +1017,8 @@ TEST(Losses, ANewDiskSaysThatItHasCaughtUpOnlyOnceThatWouldOutlastAPowerCut) {
   ASSERT_TRUE(rig.world.run_until([&] { return Rig::status(store)["caught_up"] == true; }, 10s));
   store->cut_power();
   const auto origin =
-      store::read_record_file<store::Origin>(store->disk(), "origin", store::Origin::file_format);
-  EXPECT_FALSE(origin.value().is_new);
+      archive::read_record_file<store::Origin>(store->disk(), "origin", store::Origin::file_format);
+  EXPECT_FALSE(origin.content.value().is_new);
 }
 
 TEST(Losses, AreNotSeenInDisksThatAreReplacedTwoAtATime) {

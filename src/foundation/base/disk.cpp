@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <bit>
 #include <cerrno>
 #include <cstdio>
 #include <system_error>
@@ -74,6 +75,15 @@ class PosixFile final : public File {
 
   std::uint64_t size() override { return status().st_size; }
   Instant last_written() override { return Instant{std::chrono::seconds{status().st_mtime}}; }
+
+  // Inodes are used again, so the time of birth goes with the number.
+  std::uint64_t identity() override {
+    struct statx status{};
+    if (::statx(descriptor_, "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status) != 0)
+      fail(path_, "measure");
+    return std::rotl<std::uint64_t>(status.stx_ino, 32) ^
+           (status.stx_btime.tv_sec * 1'000'000'000ULL + status.stx_btime.tv_nsec);
+  }
 
   // Unlike read_at, this works on pipes too.
   std::string read_to_end() {

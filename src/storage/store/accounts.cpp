@@ -1,6 +1,6 @@
 #include "store/accounts.hpp"
 
-#include "store/record_file.hpp"
+#include "archive/record_file.hpp"
 
 namespace meridian::store {
 namespace {
@@ -22,8 +22,9 @@ struct Entry {
 }  // namespace
 
 void Accounts::load(Disk& disk) {
-  const auto entries = read_record_file<std::vector<Entry>>(disk, accounts_file, accounts_format);
-  if (!entries) return;
+  const auto entries =
+      archive::read_record_file<std::vector<Entry>>(disk, accounts_file, accounts_format).content;
+  if (!entries) return;  // History then only claims less.
   const std::scoped_lock lock(mutex_);
   for (const auto& [cell, until] : *entries) accounted_until_[cell] = until;
 }
@@ -35,7 +36,7 @@ void Accounts::save(Disk& disk) {
   entries.reserve(accounted_until_.size());
   for (const auto& [cell, until] : accounted_until_) entries.push_back({cell, until});
   lock.unlock();
-  write_record_file(disk, accounts_file, accounts_format, entries);
+  archive::write_record_file(disk, accounts_file, accounts_format, entries);
 }
 
 void Accounts::on_tick(Instant now, const site::Site& site) {

@@ -1,6 +1,6 @@
 #include "store/comparisons.hpp"
 
-#include "store/record_file.hpp"
+#include "archive/record_file.hpp"
 
 namespace meridian::store {
 namespace {
@@ -21,8 +21,9 @@ struct ComparedEntry {
 
 void Comparisons::load(Disk& disk) {
   const auto entries =
-      read_record_file<std::vector<ComparedEntry>>(disk, comparisons_file, comparisons_format);
-  if (!entries) return;
+      archive::read_record_file<std::vector<ComparedEntry>>(disk, comparisons_file, comparisons_format)
+          .content;
+  if (!entries) return;  // A catch-up then only takes longer.
   const std::scoped_lock lock(mutex_);
   for (const ComparedEntry& entry : *entries) known_[{entry.window, entry.shard}] = entry.holdings;
 }
@@ -35,7 +36,7 @@ void Comparisons::save(Disk& disk, archive::Window oldest_kept) {
   entries.reserve(known_.size());
   for (const auto& [place, holdings] : known_) entries.push_back({place.first, place.second, holdings});
   lock.unlock();
-  write_record_file(disk, comparisons_file, comparisons_format, entries);
+  archive::write_record_file(disk, comparisons_file, comparisons_format, entries);
 }
 
 bool Comparisons::has(Place place, archive::Fingerprint holdings) const {

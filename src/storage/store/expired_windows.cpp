@@ -1,6 +1,6 @@
 #include "store/expired_windows.hpp"
 
-#include "store/record_file.hpp"
+#include "archive/record_file.hpp"
 
 namespace meridian::store {
 namespace {
@@ -14,14 +14,18 @@ constexpr std::uint8_t expired_format = 2;
 
 }  // namespace
 
-void ExpiredWindows::load(Disk& disk) {
+bool ExpiredWindows::load(Disk& disk) {
   for (const std::uint8_t format : {expired_format, hearsay_format}) {
-    const auto spans = read_record_file<std::vector<WindowSpan>>(disk, expired_file, format);
+    const auto [spans, is_damaged] =
+        archive::read_record_file<std::vector<WindowSpan>>(disk, expired_file, format);
+    if (is_damaged) return false;
     if (!spans) continue;
     const std::scoped_lock lock(mutex_);
     windows_.add(WindowSet(*spans));
     is_hearsay_ = format == hearsay_format;
+    break;
   }
+  return true;
 }
 
 void ExpiredWindows::save(Disk& disk) {
@@ -31,7 +35,7 @@ void ExpiredWindows::save(Disk& disk) {
   const std::vector<WindowSpan> spans = windows_.spans();
   const std::uint8_t format = is_hearsay_ ? hearsay_format : expired_format;
   lock.unlock();
-  write_record_file(disk, expired_file, format, spans);
+  archive::write_record_file(disk, expired_file, format, spans);
   changes_saved_ = changes;
 }
 

@@ -17,7 +17,7 @@ namespace meridian::store {
 // Any thread may call; only `load` and `save` block, and those one at a time.
 class ExpiredWindows {
  public:
-  void load(Disk& disk);
+  bool load(Disk& disk);  // False if the file is damaged.
   void save(Disk& disk);  // If anything is new. Throws DiskError.
 
   void add(const WindowSet& windows);

@@ -96,6 +96,7 @@ void Keeper::recover(Instant now) {
       },
       [this](Instant when, auto& result) {
         recovering_ = false;
+        start_failure_ = result.error;
         if (!result.value) return log::warn("can't read the store's folder: {}", result.error);
         auto& [recovered, clock, free_bytes, contradiction] = *result.value;
         contradiction_ = contradiction;

@@ -47,6 +47,9 @@ class Keeper {
   [[nodiscard]] bool is_open() const { return opened_; }  // The log has been read.
   // Why writes can't be taken, or nothing.
   [[nodiscard]] std::optional<std::string_view> why_not_accepting() const;
+  // Why the last try to read the folder failed, as for a file of a later release. Nothing is written until
+  // one succeeds.
+  [[nodiscard]] const std::string& start_failure() const { return start_failure_; }
   // False once retention has passed it.
   [[nodiscard]] bool is_kept(Window window) const { return retention_.is_kept(window); }
   // Whether new frames of it are refused. Retention passes a window no sooner.
@@ -102,6 +105,7 @@ class Keeper {
   bool disk_failed_ = false;
   bool disk_hung_ = false;
   std::optional<std::string> contradiction_;  // Of the folder by the site. It isn't opened then.
+  std::string start_failure_;
   bool probing_ = false;
   bool recovering_ = false;
   std::array<bool, 2> sealing_{};  // A live window, and a late one.

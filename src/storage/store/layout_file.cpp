@@ -1,6 +1,7 @@
 #include "store/layout_file.hpp"
 
-#include "store/record_file.hpp"
+#include "archive/record_file.hpp"
+#include "store/unusable_files.hpp"
 
 namespace meridian::store {
 namespace {
@@ -24,7 +25,8 @@ Layout layout_of(const site::Site& site) {
 
 site::Fault contradiction_in_layout(Disk& disk, const site::Site& site, bool has_data) {
   const Layout wanted = layout_of(site);
-  const auto kept = read_record_file<Layout>(disk, layout_file, layout_format);
+  const auto kept = archive::read_record_file<Layout>(disk, layout_file, layout_format).content;
+  // A damaged file stops no store. The other stores have theirs, and none catches up without them.
   if (!kept || kept == wanted) return {};
   if (!has_data) {
     disk.remove(layout_file);
@@ -37,8 +39,8 @@ site::Fault contradiction_in_layout(Disk& disk, const site::Site& site, bool has
 }
 
 void record_layout(Disk& disk, const site::Site& site) {
-  if (!read_record_file<Layout>(disk, layout_file, layout_format))
-    unless_unusable([&] { write_record_file(disk, layout_file, layout_format, layout_of(site)); });
+  if (!archive::read_record_file<Layout>(disk, layout_file, layout_format).content)
+    unless_unusable([&] { archive::write_record_file(disk, layout_file, layout_format, layout_of(site)); });
 }
 
 }  // namespace meridian::store

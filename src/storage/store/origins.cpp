@@ -3,10 +3,11 @@
 #include <ranges>
 
 #include "archive/quorum.hpp"
+#include "archive/record_file.hpp"
 #include "base/log.hpp"
 #include "store/jobs.hpp"
-#include "store/record_file.hpp"
 #include "store/segment.hpp"
+#include "store/unusable_files.hpp"
 
 namespace meridian::store {
 namespace {
@@ -89,7 +90,7 @@ void Origins::load() {
   run_job(
       worker_,
       [&disk = host_.disk(), fresh = Origin{host_.random()}]() mutable {
-        std::optional<Origin> kept = read_record_file<Origin>(disk, origin_file, Origin::file_format);
+        auto [kept, is_damaged] = archive::read_record_file<Origin>(disk, origin_file, Origin::file_format);
         if (kept) {
           allow_for_a_slow_copy(*kept, disk.list());
           return *kept;
@@ -97,11 +98,12 @@ void Origins::load() {
         const std::vector<std::string> names = disk.list();
         fresh.is_new = std::ranges::none_of(names, is_of_the_archive);
         // With its record damaged, it mustn't pass for a disk of an earlier release, which has none.
-        if (std::ranges::count(names, origin_file) > 0) fresh.began_with = {fresh.disk};
+        if (is_damaged) fresh.began_with = {fresh.disk};
         return fresh;
       },
       [this](Instant now, Result<Origin>& result) {
         is_busy_ = false;
+        start_failure_ = result.error;
         if (!result.value) return log::warn("can't read the store's folder: {}", result.error);
         own_ = *std::move(result.value);
         own_.run = host_.random();
@@ -190,7 +192,7 @@ void Origins::save(Instant now) {
       worker_,
       [&disk = host_.disk(), next] {
         return unless_unusable([&] {
-          write_record_file(disk, origin_file, Origin::file_format, next);
+          archive::write_record_file(disk, origin_file, Origin::file_format, next);
           return true;
         });
       },

@@ -101,6 +101,7 @@ class Origins {
 
   // The store leaves its disk alone until this is done, or it couldn't be told to be new.
   [[nodiscard]] bool is_loaded() const { return is_loaded_; }
+  [[nodiscard]] const std::string& start_failure() const { return start_failure_; }
   void on_tick(Instant now, bool is_caught_up, const Growth& growth);
   void on_copied();  // Three stores have all that this one held at its start.
   void on_link_up(NodeId store);
@@ -160,6 +161,7 @@ class Origins {
   Instant caught_up_at_;
   Duration next_count_at_{};
   bool has_saved_catch_up_ = false;  // Or has tried to.
+  std::string start_failure_;
   bool is_loaded_ = false;
   bool is_saved_ = true;
   bool is_busy_ = false;

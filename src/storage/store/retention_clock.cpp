@@ -1,6 +1,6 @@
 #include "store/retention_clock.hpp"
 
-#include "store/record_file.hpp"
+#include "archive/record_file.hpp"
 
 namespace meridian::store {
 namespace {
@@ -31,15 +31,18 @@ bool is_known(const RetentionClock::Offset& offset) { return offset.stamp_less_r
 }  // namespace
 
 std::optional<RetentionClock::State> RetentionClock::load(Disk& disk) {
-  auto state = read_record_file<State>(disk, clock_file, clock_format);
-  if (auto first = state ? std::nullopt : read_record_file<FirstState>(disk, clock_file, first_format))
+  auto [state, is_damaged] = archive::read_record_file<State>(disk, clock_file, clock_format);
+  if (is_damaged) return std::nullopt;  // It then starts from the newest window, as without the file.
+  if (auto first = state ? std::nullopt
+                         : archive::read_record_file<FirstState>(disk, clock_file, first_format).content)
     state = State{first->running, std::move(first->offsets)};
   return state && !state->offsets.empty() ? std::move(state) : std::nullopt;
 }
 
 void RetentionClock::save(Disk& disk, const State& state, const site::Site& site) {
-  if (site.allows(site::Release::v0_3)) return write_record_file(disk, clock_file, clock_format, state);
-  write_record_file(disk, clock_file, first_format, FirstState{state.running, state.offsets});
+  if (site.allows(site::Release::v0_3))
+    return archive::write_record_file(disk, clock_file, clock_format, state);
+  archive::write_record_file(disk, clock_file, first_format, FirstState{state.running, state.offsets});
 }
 
 void RetentionClock::start_from(Instant time) {

@@ -66,7 +66,7 @@ void Shelf::open() {
   const std::scoped_lock lock(mutex_);
   indexes_.clear();
   catalogue_.open();
-  expired_.load(disk_);
+  if (!expired_.load(disk_)) has_lost_records_ = true;
   load_damage();
   publish_totals();
 }

@@ -120,6 +120,8 @@ class Shelf {
   [[nodiscard]] std::size_t lost_windows() const;  // That retention hasn't deleted.
   ExpiredWindows& expired() { return expired_; }
   [[nodiscard]] const ExpiredWindows& expired() const { return expired_; }
+  // Its list of damage or of deleted windows was itself damaged, so it may lack more than it knows.
+  [[nodiscard]] bool has_lost_records() const { return has_lost_records_; }
   [[nodiscard]] std::uint64_t drop_count() const { return drop_count_; }
   [[nodiscard]] std::uint64_t bytes() const { return bytes_; }
   [[nodiscard]] std::uint64_t damage_count() const { return damage_count_; }  // Ever found.
@@ -176,6 +178,7 @@ class Shelf {
   std::set<SegmentId> to_salvage_;
   Window salvaged_again_until_ = -1;
   std::deque<Window> dropped_;  // Where the latest drops were.
+  std::atomic<bool> has_lost_records_{false};
   std::atomic<std::uint64_t> drop_count_{0};
   std::atomic<std::uint64_t> bytes_{0};
   std::atomic<std::uint64_t> damage_count_{0};

@@ -1,9 +1,10 @@
 // The part of Shelf that keeps track of damage, until it is made good or known to be a loss.
 
 #include "archive/block_codec.hpp"
+#include "archive/record_file.hpp"
 #include "base/log.hpp"
-#include "store/record_file.hpp"
 #include "store/shelf.hpp"
+#include "store/unusable_files.hpp"
 
 namespace meridian::store {
 namespace {
@@ -79,7 +80,8 @@ void Shelf::settle(Window window, Damage& known) {
 }
 
 void Shelf::load_damage() {
-  const auto file = read_record_file<DamageFile>(disk_, damage_file, damage_format);
+  const auto [file, is_damaged] = archive::read_record_file<DamageFile>(disk_, damage_file, damage_format);
+  if (is_damaged) has_lost_records_ = true;
   damage_standing_ = 0;
   if (!file) return;
   for (const archive::Loss& loss : file->losses) losses_.add(loss);
@@ -113,7 +115,7 @@ void Shelf::save_damage() {
     }
   }
   lock.unlock();
-  unless_unusable([&] { write_record_file(disk_, damage_file, damage_format, file); });
+  unless_unusable([&] { archive::write_record_file(disk_, damage_file, damage_format, file); });
   damage_changes_saved_ = changes;
 }
 

@@ -190,6 +190,9 @@ class Store final : public node::Node {
       status["lost_with_disks_until"] =
           format_time(site_->settings.rate.time_of(archive::first_slot_of(*until)));
     if (problem) status["problem"] = *problem;
+    for (const std::string& failure : {origins_.start_failure(), keeper_.start_failure()}) {
+      if (!failure.empty()) status["problem"] = failure;
+    }
     if (const Window oldest = shelf_.oldest(); oldest != archive::window_end) {
       const SlotRate rate = site_->settings.rate;
       status["sealed_from"] = format_time(rate.time_of(archive::first_slot_of(oldest)));

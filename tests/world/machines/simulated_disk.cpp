@@ -6,7 +6,8 @@ namespace meridian::world {
 
 class SimulatedDisk::Inode final : public File {
  public:
-  Inode(SimulatedDisk& disk, const Bytes& content) : disk_(disk), cached_(content), durable_(content) {}
+  Inode(SimulatedDisk& disk, const Bytes& content)
+      : disk_(disk), cached_(content), durable_(content), identity_(++disk.files_made_) {}
 
   std::size_t read_at(std::uint64_t offset, std::span<std::uint8_t> into) override {
     if (offset >= cached_.size()) return 0;
@@ -23,6 +24,8 @@ class SimulatedDisk::Inode final : public File {
   void truncate(std::uint64_t size) override { change({Change::truncate, disk_.call_time(), size, {}}); }
   std::uint64_t size() override { return cached_.size(); }
   Instant last_written() override { return written_; }
+  std::uint64_t identity() override { return identity_; }
+  void set_identity(std::uint64_t identity) { identity_ = identity; }
 
   void sync() override {
     disk_.spend_on_sync();
@@ -90,6 +93,7 @@ class SimulatedDisk::Inode final : public File {
   Instant written_;  // A file from an image has no time.
   Bytes cached_;
   Bytes durable_;
+  std::uint64_t identity_;
   std::deque<Change> changes_;
 };
 
@@ -185,6 +189,15 @@ void SimulatedDisk::restore(const Image& image) {
   for (const auto& [name, content] : image) names_[name] = std::make_shared<Inode>(*this, content);
   durable_names_ = names_;
   name_changes_.clear();
+}
+
+std::function<void()> SimulatedDisk::snapshot() {
+  std::map<std::string, std::uint64_t> identities;
+  for (const auto& [name, inode] : names_) identities[name] = inode->identity();
+  return [this, files = image(), identities] {
+    restore(files);
+    for (const auto& [name, inode] : names_) inode->set_identity(identities.at(name));
+  };
 }
 
 bool SimulatedDisk::flip_bit() {

@@ -38,7 +38,9 @@ class SimulatedDisk final : public Disk {
   void cut_power();
   [[nodiscard]] Image image() const;
   void restore(const Image& image);  // An empty image gives an empty disk.
-  bool flip_bit();                   // False if there was none to flip.
+  // As of the whole disk, so that files keep their identities. Calling the result puts it back.
+  [[nodiscard]] std::function<void()> snapshot();
+  bool flip_bit();  // False if there was none to flip.
 
   // How long the calls since the last take have blocked.
   Duration take_time_spent() { return std::exchange(spent_, {}); }
@@ -61,6 +63,7 @@ class SimulatedDisk final : public Disk {
   const Scheduler& scheduler_;
   Random& random_;
   Duration spent_{};
+  std::uint64_t files_made_ = 0;
   Names names_;
   Names durable_names_;
   std::deque<NameChange> name_changes_;

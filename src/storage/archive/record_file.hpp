@@ -1,0 +1,41 @@
+#pragma once
+
+// A small file that is replaced whole: a checksum of the rest, a format, and one record.
+
+#include "base/codec.hpp"
+#include "base/disk.hpp"
+
+namespace meridian::archive {
+
+// A later release wrote the file. It must be neither passed over nor replaced.
+class NewerFormat : public Error {
+ public:
+  using Error::Error;
+};
+
+// With neither, the file is missing or in an earlier format than was asked for.
+template <class Content>
+struct Stored {
+  std::optional<Content> content;
+  bool is_damaged = false;  // It is there, and can't be read or fails its checksum.
+};
+
+Bytes record_file_of(std::uint8_t format, ByteView record);
+// Logs any damage. Throws NewerFormat, or a DiskError that isn't the file's own fault.
+Stored<Bytes> read_record(Disk& disk, const std::string& name, std::uint8_t format);
+
+template <class Content>
+void write_record_file(Disk& disk, const std::string& name, std::uint8_t format, const Content& content) {
+  Bytes record;
+  Writer{record}(content);
+  disk.replace_whole(name, record_file_of(format, record));
+}
+
+template <class Content>
+Stored<Content> read_record_file(Disk& disk, const std::string& name, std::uint8_t format) {
+  const auto [record, is_damaged] = read_record(disk, name, format);
+  if (!record) return {std::nullopt, is_damaged};
+  return {Reader(*record).read<Content>()};
+}
+
+}  // namespace meridian::archive
