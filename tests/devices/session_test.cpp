@@ -191,6 +191,7 @@ TEST_F(SessionTest, AnOutageDoesNotChooseTheKindOfConfiguration) {
   const auto run = [&](Duration span, bool hears_cfg1, bool hears_cfg2) {
     for (const Duration end = now + span; now < end; now += 500ms) {
       session->is_stuck(now) ? session->start(now) : session->on_tick(now);
+      session->commands().send_due(now + 250ms);
       for (const Command command : std::exchange(commands, {})) {
         if (command == Command::send_cfg1 && hears_cfg1) receive(encode_configuration(capability));
         if (command == Command::send_cfg2 && hears_cfg2) receive_configuration();
@@ -481,6 +482,7 @@ TEST_F(SessionTest, StopsOnlyItsOwnStreamToGetAnAnswer) {
     receive_data(70);
     commands.clear();
     session->on_tick(now);
+    for (int step = 0; step < 3; ++step) session->commands().send_due(now += 200ms);
     EXPECT_EQ(commands, ours ? (std::vector{Command::stop, Command::send_cfg2, Command::start})
                              : std::vector{Command::send_cfg2});
   }
@@ -491,16 +493,6 @@ TEST_F(SessionTest, HeldFramesAreNoSilence) {
   receive_configuration();
   receive_data(300, configuration_changing);
   EXPECT_FALSE(session->is_stuck(now));
-}
-
-TEST_F(SessionTest, LeavesAStreamOnThatHasGoneToAnotherReader) {
-  start(true);
-  receive_configuration();
-  receive_data(1);
-  session->stop(now + 2s);
-  EXPECT_EQ(commands.back(), Command::start);
-  session->stop(now);
-  EXPECT_EQ(commands.back(), Command::stop);
 }
 
 TEST_F(SessionTest, ANewPositionIsSeldomANewConfiguration) {
@@ -1018,6 +1010,7 @@ TEST(StationSplit, AStationMayHaveAnotherNumberThanItsDevice) {
 TEST(Address, ReadsEveryFormAndSaysWhatIsWrong) {
   EXPECT_EQ(parse_address("TCP://Host/").device.text(), "host:4712");
   EXPECT_EQ(parse_address("udp://10.0.0.1").device.port, 4713);
+  for (const int id : {0, 65'535}) EXPECT_EQ(parse_address(fmt::format("tcp://h?id={}", id)).stream_id, id);
   const DeviceAddress mixed = parse_address("tcp+udp://h:5?id=60&data_port=9&cfg=3");
   EXPECT_TRUE(mixed.stream_id == 60 && mixed.data_port == 9 && mixed.configuration == FrameType::cfg3);
   for (const char* wrong : {"h:4712", "http://h", "tcp://", "tcp://h:0", "tcp://h:70000", "tcp://h?id=x",

@@ -74,11 +74,11 @@ std::string describe_pmu(const c37118::Pmu& pmu, const c37118::PmuData& data, st
         fmt::format("  {:<18} {:>26}{}{}\n", phasors[i], reading, component.empty() ? "" : "  ", component);
   }
   for (std::size_t i = 0; i < pmu.analogs.size(); ++i) {
-    text += fmt::format("  {:<18} {:>12g} (analog)\n", analogs[i], data.analogs[i]);
+    text += fmt::format("  {:<18} {:>12g} (analog)\n", analogs[i],
+                        c37118::scaled_analog(pmu, i, data.analogs[i]));
   }
   for (std::size_t bit = 0; bit < 16 * pmu.digitals.size(); ++bit) {
-    const c37118::DigitalWord& word = pmu.digitals[bit / 16];
-    if ((word.valid_bits >> bit % 16 & 1) == 0 || word.names[bit % 16].empty()) continue;
+    if (!pmu.digitals[bit / 16].is_in_use(bit % 16)) continue;
     text += fmt::format("  {:<18} {:>12} (digital)\n", bits[bit], data.digitals[bit / 16] >> bit % 16 & 1);
   }
   return text;
@@ -100,7 +100,7 @@ ProbeResult probe(const std::string& address_text, Duration span, std::optional<
   c37118::Configuration latest;
   bool changed = false;
   devices::DataPorts ports(loop);
-  const devices::DeviceReader reader(
+  devices::DeviceReader reader(
       loop, ports, address,
       {.on_configuration =
            [&](const c37118::Configuration& configuration) {
@@ -124,6 +124,7 @@ ProbeResult probe(const std::string& address_text, Duration span, std::optional<
              if (arrival.live) result.delays.push_back(wall_clock() - result.stamps.back());
            },
        .on_trouble = [](const std::string&) {}});
+  reader.stop_any_stream_it_starts();
   loop.run();
   if (result.stamps.empty())
     throw Error("{}: {}", address_text, reader.trouble().empty() ? "no data came" : reader.trouble());

@@ -73,7 +73,7 @@ DeviceAddress parse_address(std::string_view text) {
     std::string_view value = take_until(rest, "&");
     const std::string_view name = take_until(value, "=");
     if (name == "id") {
-      address.stream_id = number(name, value, 65'534);
+      address.stream_id = number(name, value, 65'535, 0);
     } else if (name == "pmu") {
       address.pmu_id = number(name, value, 65'535, 0);
     } else if (name == "cfg") {

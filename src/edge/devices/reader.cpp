@@ -27,16 +27,18 @@ DeviceReader::DeviceReader(net::Loop& loop, DataPorts& ports, DeviceAddress addr
       handlers_(std::move(handlers)),
       inherited_(std::move(inherited)),
       timer_(loop, [this] { tick(); }),
+      command_timer_(loop, [this] { send_due_command(); }),
       session_(address_.stream_id.value(), address_.configuration, session_handlers()) {
   timer_.start_in(0ms);
 }
 
 DeviceReader::~DeviceReader() {
+  if (!in_session_) return;
   // Only datagrams would go on for ever. They may also be another reader's.
-  if (!in_session_ || !datagrams_ || !address_.group.empty() || datagrams_->is_shared()) return;
-  if (stream_ && stream_->is_shared()) return;
-  session_.stop(net::steady_clock());
-  if (stream_) stream_->stream().flush();
+  const bool is_ours_alone =
+      datagrams_ && address_.group.empty() && !datagrams_->is_shared() && !(stream_ && stream_->is_shared());
+  session_.leave(net::steady_clock(),
+                 is_ours_alone && (stops_any_stream_ || address_.transport == Transport::udp));
 }
 
 void DeviceReader::tick() {
@@ -51,6 +53,7 @@ void DeviceReader::tick() {
     disconnect(explain_silence());
   } else if (in_session_) {
     session_.on_tick(now);
+    send_due_command();
     // A group's membership ends with its interface, which may since have been made again.
     try {
       if (datagrams_ && session_.is_silent(now)) datagrams_->join_group();
@@ -119,6 +122,9 @@ void DeviceReader::hang_up() {
 }
 
 void DeviceReader::on_hang_up(const std::string& cause) {
+  if (in_session_) session_.on_hang_up(net::steady_clock());
+  if (in_session_ && session_.awaits_a_better_kind())
+    return disconnect("it hangs up when it is asked for a kind of configuration that it lacks");
   if (in_session_ && !session_.is_configured()) {
     return disconnect(
         fmt::format("it hangs up without a word: its stream id may not be {} (then put ?id=N in its "
@@ -159,10 +165,27 @@ void DeviceReader::start_session() {
   in_session_ = true;
   dial_took_ = net::steady_clock() - attempt_began_;
   session_.start(net::steady_clock());
+  send_due_command();
+}
+
+void DeviceReader::send_due_command() {
+  Commands& commands = session_.commands();
+  if (!in_session_ || !commands.next_due()) return;
+  const Duration now = net::steady_clock();
+  commands.send_due(now);
+  if (const auto due = commands.next_due()) command_timer_.start_in(std::max(*due - now, 0us));
+}
+
+void DeviceReader::on_frame(const c37118::Header& header, ByteView frame) {
+  session_.on_frame(net::steady_clock(), header, frame);
+  send_due_command();
 }
 
 void DeviceReader::send(ByteView command) {
-  if (stream_) return stream_->stream().write(command);
+  if (stream_) {
+    stream_->stream().write(command);
+    return stream_->stream().flush();  // Or it could leave in one write with the next.
+  }
   datagrams_->send(command);
   if (answers_ && c37118::decode_command(command) != c37118::Command::start) answers_->send(command);
 }
@@ -171,7 +194,7 @@ void DeviceReader::on_datagram(ByteView datagram) {
   // A whole frame needs no splitter, where the start of one whose rest was lost would hold it up.
   if (const auto header = c37118::read_header(datagram); header && in_session_) {
     datagram_splitter_ = {};
-    session_.on_frame(net::steady_clock(), *header, datagram);
+    on_frame(*header, datagram);
   } else {
     on_bytes(datagram_splitter_, datagram);
   }
@@ -180,9 +203,7 @@ void DeviceReader::on_datagram(ByteView datagram) {
 void DeviceReader::on_bytes(c37118::Splitter& splitter, ByteView bytes) {
   if (!in_session_) return;
   splitter.expect_data_bytes(session_.data_frame_bytes());
-  splitter.feed(bytes, [this](const c37118::Header& header, ByteView frame) {
-    session_.on_frame(net::steady_clock(), header, frame);
-  });
+  splitter.feed(bytes, [this](const c37118::Header& header, ByteView frame) { on_frame(header, frame); });
 }
 
 void DeviceReader::disconnect(const std::string& cause) {

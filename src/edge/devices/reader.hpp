@@ -38,6 +38,10 @@ class DeviceReader {
   // backing off for so long.
   void keep_trying_for(Duration span) { eager_until_ = net::steady_clock() + span; }
 
+  // As it goes. Otherwise a stream is left on if the device itself is set where to send it: it may have more
+  // receivers than this one, and one switch for all.
+  void stop_any_stream_it_starts() { stops_any_stream_ = true; }
+
   [[nodiscard]] bool is_connected() const { return in_session_ && session_.is_configured(); }
   // How many connections in a row the device has served and then soon closed, as one does that drops its
   // client for a newer one.
@@ -73,6 +77,8 @@ class DeviceReader {
   Session::Handlers session_handlers();
   void start_session();
   void send(ByteView command);
+  void send_due_command();
+  void on_frame(const c37118::Header& header, ByteView frame);
   void on_datagram(ByteView datagram);
   void on_bytes(c37118::Splitter& splitter, ByteView bytes);
   void on_hang_up(const std::string& cause);
@@ -87,7 +93,7 @@ class DeviceReader {
   DeviceAddress address_;
   Handlers handlers_;
   DeviceSockets inherited_;  // For the first connection.
-  net::Timer timer_;
+  net::Timer timer_, command_timer_;
 
   std::optional<net::Lookup> attempt_;  // Nothing between connections.
   std::optional<SharedStream> stream_;
@@ -96,6 +102,7 @@ class DeviceReader {
       answers_;      // A socket that is bound to a group hears no answer to itself.
   Session session_;  // Outlasts connections, with the frames that it holds.
   bool in_session_ = false;
+  bool stops_any_stream_ = false;
   c37118::Splitter stream_splitter_, datagram_splitter_;
   Duration attempt_began_{}, dial_took_{}, eager_until_{};
   PauseWatch pauses_{net::steady_clock()};

@@ -9,7 +9,6 @@
 namespace meridian::devices {
 namespace {
 
-using c37118::Command;
 using c37118::FrameType;
 
 constexpr Duration answer_patience = 1s;
@@ -23,6 +22,8 @@ constexpr Duration unanswered_max = 20s;  // While data come. A new connection m
 // A name, a count or a receiver's position may change at any time, and each configuration takes one of the
 // few places in an archive's block. One that reads as the last is adopted only this long after it.
 constexpr Duration trifle_interval = 10min;
+// Unanswered requests. Until then the device is more likely busy, and a longer pause would only cost frames.
+constexpr std::size_t short_pauses_max = 10;
 constexpr Duration ours_within = 500ms;
 constexpr Duration unconfigured_max = 7s;  // Time to ask for each type twice.
 // Then a routine request is worth a stop, while the frames that its answer may put in doubt are still kept.
@@ -35,12 +36,6 @@ constexpr double announced_move_least = 0.002;
 constexpr std::size_t kept_bytes_max = 128 << 20;  // A minute of 1,000 ordinary stations.
 constexpr std::size_t held_bytes_least = 16 << 20;
 
-Command request_for(FrameType type) {
-  return type == FrameType::cfg1   ? Command::send_cfg1
-         : type == FrameType::cfg2 ? Command::send_cfg2
-                                   : Command::send_cfg3;
-}
-
 template <class Frames>
 std::vector<ByteView> frames_of(const Frames& frames) {
   std::vector<ByteView> views;
@@ -49,23 +44,18 @@ std::vector<ByteView> frames_of(const Frames& frames) {
   return views;
 }
 
-bool read_alike(const c37118::Configuration& left, const c37118::Configuration& right) {
-  return left.time_base == right.time_base && std::ranges::equal(left.pmus, right.pmus, c37118::reads_like);
-}
-
 }  // namespace
 
 Session::Session(std::uint16_t stream_id, FrameType preferred, Handlers handlers)
-    : stream_id_(stream_id), types_{preferred}, handlers_(std::move(handlers)) {
-  // CFG-1 comes last, as it tells what a device could send, which need not be what it does.
-  for (const FrameType type : {FrameType::cfg2, FrameType::cfg3, FrameType::cfg1}) {
-    if (type != preferred) types_.push_back(type);
-  }
-}
+    : stream_id_(stream_id),
+      handlers_(std::move(handlers)),
+      commands_(stream_id, handlers_.send),
+      kinds_(preferred) {}
 
 void Session::start(Duration now) {
   progress_at_ = flowed_at_ = now;
   reader_ = {};
+  commands_.on_new_connection();
   asks_ = 0;
   data_since_ask_ = false;
   if (std::exchange(goes_on_unbroken_, false)) return;
@@ -76,10 +66,12 @@ void Session::start(Duration now) {
   passed_a_step_ |= hold_ == Hold::announcement;
   hold_ = handlers_.send ? Hold::change : Hold::gap;
   ask(now);
+  ask_for_better(now, kinds_.to_try(0));
 }
 
-void Session::stop(Duration now) const {
-  if (!data_at_ || now - *data_at_ < silence_allowed(ours_within)) command(Command::stop);
+void Session::leave(Duration now, bool may_stop) const {
+  commands_.leave(may_stop && commands_.has_started_the_stream() && data_at_ &&
+                  now - *data_at_ < silence_allowed(ours_within));
 }
 
 Session::Memory Session::memory() const {
@@ -130,6 +122,9 @@ void Session::on_tick(Duration now) {
   if (lesser_ && now - lesser_at_ >= answer_patience) take_up(now, std::move(*lesser_));
   if (now - asked_at_ > jump_patience) let_jump_pass(now);
   if (now - asked_at_ >= (hold_ != Hold::none ? answer_patience : refresh_interval)) ask(now);
+  // No lost request or answer may settle the kind for good.
+  if (is_configured_ && now - asked_for_better_at_ >= refresh_interval)
+    ask_for_better(now, configuration_->type);
 }
 
 void Session::confirm(Duration now) {
@@ -160,13 +155,14 @@ bool Session::is_stuck(Duration now) const {
 
 bool Session::is_silent(Duration now) const { return now - progress_at_ > silence_allowed(silence_max); }
 
-Duration Session::silence_allowed(Duration least) const {
-  return least +
-         (configuration_ ? from_seconds(2 / std::max(configuration_->frames_per_second(), 1e-5)) : 0s);
+Duration Session::silence_allowed(Duration least) const { return least + 2 * period(); }
+
+Duration Session::period() const {
+  return configuration_ ? from_seconds(1 / std::max(configuration_->frames_per_second(), 1e-5)) : 0s;
 }
 
 void Session::on_configuration(Duration now, const c37118::Header& header, ByteView frame) {
-  const bool is_lesser = is_configured_ && rank_of(header.type) > rank_of(configuration_->type);
+  const bool is_lesser = is_configured_ && kinds_.rank_of(header.type) > kinds_.rank_of(configuration_->type);
   if (is_lesser && handlers_.send) return;
   std::optional<c37118::Configuration> configuration;
   try {
@@ -175,49 +171,39 @@ void Session::on_configuration(Duration now, const c37118::Header& header, ByteV
     handlers_.on_trouble(fmt::format("its configuration can't be read: {}", error.what()));
   }
   if (!configuration || (is_lesser && !takes_over(now, *configuration))) return;
+  kinds_.on_answer(header.type);
+  commands_.on_answer(now);
   // One that can't be asked may send several kinds in a row, and the held frames get only one chance. One
   // that can may have been out of reach while the better kinds were asked for.
-  const std::size_t rank_hoped = configuration_ ? rank_of(configuration_->type) : 0;
-  if (!is_configured_ && (handlers_.send || !held_.empty()) && rank_of(header.type) > rank_hoped) {
+  const std::size_t rank_hoped = configuration_ ? kinds_.rank_of(configuration_->type) : 0;
+  if (!is_configured_ && (handlers_.send || !held_.empty()) && kinds_.rank_of(header.type) > rank_hoped) {
     if (!lesser_) {
       lesser_at_ = asked_at_ = progress_at_ = now;
       ask_for_better(now, header.type);
-      command(Command::start);
+      commands_.start(now);
     }
-    if (!lesser_ || rank_of(header.type) <= rank_of(lesser_->type)) lesser_ = std::move(configuration);
+    if (!lesser_ || kinds_.rank_of(header.type) <= kinds_.rank_of(lesser_->type))
+      lesser_ = std::move(configuration);
     return;
   }
-  // No lost request or answer may settle the kind for good.
-  if (now - asked_for_better_at_ >= refresh_interval) ask_for_better(now, header.type);
   take_up(now, std::move(*configuration));
 }
 
-// A device that can't be asked may send several kinds that read differently, and one of them may be lost. Or
-// it may have gone over to a lesser kind for good. So news in such a kind holds the frames, until that comes
-// again or the kind in use does.
 bool Session::takes_over(Duration now, const c37118::Configuration& lesser) {
-  Unused& unused = unused_.try_emplace(lesser.type, *configuration_).first->second;
-  const bool differs = !read_alike(std::exchange(unused.configuration, lesser), lesser);
-  // A CFG-1 needn't tell what the device does.
-  if (differs && lesser.type != FrameType::cfg1 && now - taken_up_at_ > answer_patience) {
-    unused.is_news = true;
-    if (hold_ == Hold::none) hold_ = Hold::announcement;
-  }
-  if (unused.counted_at && now - *unused.counted_at <= answer_patience) return false;
-  unused.counted_at = now;
-  const bool is_gone = to_seconds(now - taken_up_at_) > kept_seconds;  // The kind in use.
-  return ++unused.in_a_row >= 2 && (unused.is_news || is_gone);
+  const LesserKinds::Verdict verdict = lesser_kinds_.take(now, lesser, *configuration_, taken_up_at_);
+  if (verdict != LesserKinds::Verdict::nothing_new && hold_ == Hold::none) hold_ = Hold::announcement;
+  return verdict == LesserKinds::Verdict::takes_over;
 }
 
 void Session::take_up(Duration now, c37118::Configuration next) {
   taken_up_at_ = now;
-  for (auto& [type, unused] : unused_) unused = {std::move(unused.configuration)};
+  lesser_kinds_.on_kind_in_use();
   lesser_.reset();
   asks_ = 0;
   flowed_at_ = now;
   if (!std::exchange(is_configured_, true)) {
     progress_at_ = now;
-    command(Command::start);
+    commands_.start(now);
   }
 
   const bool changed = !configuration_ || !read_alike(*configuration_, next);
@@ -298,8 +284,8 @@ void Session::take_up(Duration now, c37118::Configuration next) {
   release_held(now, first);
   if (announcements_.count() == 0 || to_seconds(now - adopted_at_) > kept_seconds) former_.reset();
   // The better kind may be slow to come, and read differently.
-  const bool awaits_better =
-      handlers_.send && rank_of(configuration_->type) > 0 && to_seconds(now - kind_since_) < kept_seconds;
+  const bool awaits_better = handlers_.send && kinds_.rank_of(configuration_->type) > 0 &&
+                             to_seconds(now - kind_since_) < kept_seconds;
   if (!former_ && !awaits_better) clear_unconfirmed();
 }
 
@@ -534,6 +520,7 @@ Session::Hold Session::reason_to_hold(Duration now, const c37118::Header& header
 void Session::on_data(Duration now, const c37118::Header& header, ByteView frame) {
   data_at_ = now;
   data_since_ask_ = true;
+  commands_.on_data(now);
   if (is_configured_ || !handlers_.send) progress_at_ = now;
   const bool fits = frame.size() == data_frame_bytes_;
   // Some devices send the new configuration just before they switch and clear the bit. Others set the bit as
@@ -572,31 +559,24 @@ void Session::hold(Kept kept) {
 }
 
 void Session::ask(Duration now) {
-  // Some devices describe themselves only while they are stopped. The three commands go together, so the
-  // stream hardly pauses. A routine request is seldom a reason to risk a frame.
+  // Some devices describe themselves only while they are stopped. A routine request is seldom a reason to
+  // risk a frame.
   const bool is_needed = hold_ != Hold::none || now - taken_up_at_ > unconfirmed_max;
-  const bool stops = handlers_.is_ours_alone && is_needed && asks_ > 0 && data_since_ask_;
+  const FrameType kind = is_configured_ ? configuration_->type : kinds_.to_try(asks_);
+  if (handlers_.send && handlers_.is_ours_alone && is_needed && asks_ > 0 && data_since_ask_) {
+    if (asks_ > (is_configured_ ? short_pauses_max : 1)) commands_.lengthen_pauses();
+    commands_.request_in_a_pause(now, kind, configuration_ ? period() : 100ms);
+  } else {
+    commands_.request(now, kind);
+  }
   asked_at_ = now;
   data_since_ask_ = false;
-  if (stops) command(Command::stop);
-  // Each type gets two tries, so that one lost datagram doesn't give two concentrators different
-  // configurations.
-  command(request_for(is_configured_ ? configuration_->type : types_[asks_ / 2 % types_.size()]));
   ++asks_;
-  if (stops) command(Command::start);
 }
 
 void Session::ask_for_better(Duration now, FrameType than) {
   asked_for_better_at_ = now;
-  for (const FrameType type : std::span(types_).first(rank_of(than))) command(request_for(type));
-}
-
-void Session::command(Command what) const {
-  if (handlers_.send) handlers_.send(c37118::encode_command(stream_id_, what));
-}
-
-std::size_t Session::rank_of(FrameType type) const {
-  return std::ranges::find(types_, type) - types_.begin();
+  for (const FrameType kind : kinds_.take_better(now, than)) commands_.request(now, kind);
 }
 
 }  // namespace meridian::devices

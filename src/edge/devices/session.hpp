@@ -8,6 +8,8 @@
 #include "base/codec.hpp"
 #include "devices/announcements.hpp"
 #include "devices/change_evidence.hpp"
+#include "devices/commands.hpp"
+#include "devices/kinds.hpp"
 #include "devices/step_detector.hpp"
 
 namespace meridian::devices {
@@ -66,8 +68,11 @@ class Session {
 
   // For each connection. What was held on the last one stays held.
   void start(Duration now);
-  // Only if the data come to us: a device with one stream may have given it to another reader.
-  void stop(Duration now) const;
+  void on_hang_up(Duration now) { kinds_.on_hang_up(now, is_configured_ || lesser_); }  // By the device.
+  // With `may_stop`, it turns off a stream that it turned on and that still comes to it.
+  void leave(Duration now, bool may_stop) const;
+  // Its owner sends those that fall due between the calls here.
+  Commands& commands() { return commands_; }
   [[nodiscard]] Memory memory() const;  // Throws Error.
   // Before `start`. `unbroken` if no frame can have been missed since. Throws Malformed.
   void recall(const Memory& memory, bool unbroken);
@@ -84,6 +89,7 @@ class Session {
   [[nodiscard]] bool is_silent(Duration now) const;
   // On this connection.
   [[nodiscard]] bool is_configured() const { return is_configured_; }
+  [[nodiscard]] bool awaits_a_better_kind() const { return lesser_.has_value(); }
   // Whether any of its configurations so far has had more than one PMU.
   [[nodiscard]] bool has_had_several() const { return has_had_several_; }
   // Of a data frame that is being handed on.
@@ -136,25 +142,18 @@ class Session {
   void on_data(Duration now, const c37118::Header& header, ByteView frame);
   void ask(Duration now);
   void ask_for_better(Duration now, c37118::FrameType than);
-  void command(c37118::Command what) const;
-  [[nodiscard]] std::size_t rank_of(c37118::FrameType type) const;
+  [[nodiscard]] Duration period() const;
 
   std::uint16_t stream_id_;
-  std::vector<c37118::FrameType> types_;  // Best first.
   Handlers handlers_;
+  Commands commands_;
+  Kinds kinds_;
+  LesserKinds lesser_kinds_;
 
   c37118::ConfigurationReader reader_;
   std::optional<c37118::Configuration> configuration_;
   std::optional<c37118::Configuration> lesser_;  // A better kind may follow it.
   Duration lesser_at_{};
-  // The last of each lesser kind that a device has sent unasked, and how many since the kind in use.
-  struct Unused {
-    c37118::Configuration configuration;
-    int in_a_row = 0;  // Copies that come together count once.
-    std::optional<Duration> counted_at;
-    bool is_news = false;
-  };
-  std::map<c37118::FrameType, Unused> unused_;
   Duration taken_up_at_{};
   std::optional<Duration>
       changed_at_;  // When the last configuration came that read differently, or the first.

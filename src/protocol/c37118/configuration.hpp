@@ -39,6 +39,15 @@ struct DigitalWord {
   std::uint16_t normal_state = 0;
   std::uint16_t valid_bits = 0xFFFF;
 
+  // Many devices leave the mask empty.
+  [[nodiscard]] bool is_valid(std::size_t bit) const {
+    return valid_bits == 0 || (valid_bits >> bit & 1) != 0;
+  }
+  // Whether it is worth showing unasked.
+  [[nodiscard]] bool is_in_use(std::size_t bit) const {
+    return is_valid(bit) && (valid_bits != 0 || !names.at(bit).empty());
+  }
+
   bool operator==(const DigitalWord&) const = default;
 };
 
@@ -94,6 +103,12 @@ struct Configuration {
 
   [[nodiscard]] double frames_per_second() const { return data_rate < 0 ? -1.0 / data_rate : data_rate; }
 };
+
+// The same data frame means the same under both.
+bool read_alike(const Configuration& left, const Configuration& right);
+// The same, but for two kinds of frame it allows for what a CFG-2 can't say or says more roughly: long names,
+// which phasor is which phase, an analog value's scale, and the last digit of a phasor's.
+bool mean_the_same(const Configuration& left, const Configuration& right);
 
 // Throws Error if it doesn't fit one frame, or if a name is longer than the type allows: 16 bytes, or 255 in
 // CFG-3.

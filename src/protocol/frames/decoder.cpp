@@ -103,9 +103,7 @@ Decoder::Decoder(ConfigurationPtr configuration, const grid::Model& model, SlotR
   for (const grid::BreakerIndex i : model.breakers_of(index)) {
     const grid::Breaker& breaker = model.breakers[i];
     const int bit = bits.find(breaker.bit_name);
-    // Many devices leave the mask of valid bits empty.
-    const std::uint16_t mask = bit >= 0 ? pmu.digitals[bit / 16].valid_bits : 0;
-    const bool valid = bit >= 0 && (mask == 0 || (mask >> bit % 16 & 1) != 0);
+    const bool valid = bit >= 0 && pmu.digitals[bit / 16].is_valid(bit % 16);
     if (!valid) absent_breakers_.push_back(i);
     sources_.push_back({{}, valid ? bit : -1, i, breaker.closed_when});
   }

@@ -27,10 +27,7 @@ std::vector<Signal> signals_of(const c37118::Pmu& pmu) {
   signals.push_back({"DFREQ", Kind::rocof, 0, "Hz/s"});
   for (std::size_t i = 0; i < pmu.analogs.size(); ++i) signals.push_back({analogs[i], Kind::analog, i});
   for (std::size_t i = 0; i < 16 * pmu.digitals.size(); ++i) {
-    const c37118::DigitalWord& word = pmu.digitals[i / 16];
-    // Many devices leave the mask of valid bits empty.
-    if ((word.valid_bits >> i % 16 & 1) != 0 || (word.valid_bits == 0 && !word.names[i % 16].empty()))
-      signals.push_back({bits[i], Kind::digital, i});
+    if (pmu.digitals[i / 16].is_in_use(i % 16)) signals.push_back({bits[i], Kind::digital, i});
   }
   return signals;
 }
