@@ -68,8 +68,9 @@ void run(const grid::ModelPtr& model, const simulation::Scenario& scenario, std:
     const auto encode_us = [&](int threads) {
       Team team(threads);
       return median_us([&](int index) {
-        records[index] = encoder.encode({.format = format}, states[index], team,
-                                        [] { return std::vector<wire::AreaFrequency>(16); });
+        records[index] = encoder.encode({.format = format}, states[index], team, [] {
+          return wire::Frequencies{std::vector<wire::AreaFrequency>(16)};
+        });
         sha256(records[index]);
       });
     };

@@ -111,7 +111,7 @@ estimation::StatePtr conclude(estimation::StateEstimator& estimator, const wire:
                               const estimation::Readings& readings, Digest& digest) {
   estimation::StatePtr state = estimator.conclude(readings);
   const Digest own = sha256(encoder.encode({.format = wire::compact_format}, *state, estimator.team(),
-                                           [] { return std::vector<wire::AreaFrequency>{}; }));
+                                           [] { return wire::Frequencies{}; }));
   std::ranges::transform(digest, own, digest.begin(), std::bit_xor<>());
   return state;
 }

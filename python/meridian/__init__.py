@@ -1,13 +1,14 @@
 """Subscribes to Meridian's checked grid states, and reads its archive. See docs/python.md."""
 
 from .archive import Archive, Incomplete, Series
-from .records import Cell, Estimate, Finding, Frequency, Skipped, Status
+from .records import Bus, Cell, Estimate, Finding, Frequency, Island, Skipped, Status, Transformer
 from .site import Gateway, Site
 from .subscription import Subscription
 from .wire import Filter, Refused
 
 __all__ = [
     "Archive",
+    "Bus",
     "Cell",
     "Estimate",
     "Filter",
@@ -15,10 +16,12 @@ __all__ = [
     "Frequency",
     "Gateway",
     "Incomplete",
+    "Island",
     "Refused",
     "Series",
     "Site",
     "Skipped",
     "Status",
     "Subscription",
+    "Transformer",
 ]

@@ -90,6 +90,39 @@ def decode_findings(section: bytes) -> list[tuple[int, int, int, list[int]]]:
     return [(group[0], group[1], group[2], own) for group, own in zip(groups, indices)]
 
 
+class TapLayout(NamedTuple):
+    ratios: Array
+    shifts_rad: Array
+    step_bits: Array
+    rows: Array
+
+
+class TapDecoder:
+    def __init__(self, layouts: Sequence[TapLayout], row_count: int) -> None:
+        if any(len(column) != len(one.rows) for one in layouts for column in one):
+            raise ValueError("a layout of taps makes no sense")
+        sizes = [len(one.rows) for one in layouts]
+        ratios, shifts_rad, step_bits, rows = map(np.concatenate, zip(*layouts))
+        self._column_sizes = np.repeat(sizes, 2)
+        self._code_bits = np.concatenate([np.tile(one.step_bits, 2) for one in layouts], dtype=np.int64)
+        taps = np.zeros(row_count, np.int64)  # In coding order, the tap of each row.
+        taps[rows[rows >= 0]] = np.flatnonzero(rows >= 0)
+        self._ratio_codes = taps + np.repeat(starts_of(sizes), sizes)[taps]
+        self._shift_codes = self._ratio_codes + np.repeat(sizes, sizes)[taps]
+        self._ratios, self._shifts_rad = ratios[taps], shifts_rad[taps]
+        self._steps = 0.5 ** step_bits[taps].astype(np.float64)
+
+    def decode(self, sections: Sequence[bytes]) -> tuple[Array, Array]:
+        """The ratios, and the shifts in degrees."""
+        orders = np.repeat([struct.unpack_from("<2b", one) for one in sections], self._column_sizes)
+        codes = Codes([one[2:] for one in sections])
+        numbers = codes.numbers(np.clip(orders + self._code_bits, 0, ORDER_MAX))
+        steps = np.where(numbers[self._ratio_codes] > 0, self._steps, np.nan)
+        folded = numbers[self._ratio_codes] - 1, numbers[self._shift_codes]
+        ratio_moves, shift_moves = (((one >> 1) ^ -(one & 1)) * steps for one in folded)
+        return self._ratios * (1 + ratio_moves), np.degrees(self._shifts_rad + shift_moves)
+
+
 class ChunkDecoder:
     """Decodes all of a plan's chunks at once, since a numpy call costs as much as a chunk's work."""
 

@@ -3,18 +3,19 @@
 from __future__ import annotations
 
 import hashlib
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field, replace
 from operator import attrgetter
 from typing import NamedTuple
 
 import numpy as np
 
-from .compact import Array, ChunkDecoder, ChunkLayout, Columns, decode_findings
-from .records import Cell, Estimate, Finding, Frequency, Status
+from .compact import Array, ChunkDecoder, ChunkLayout, Columns, TapDecoder, TapLayout, decode_findings
+from .records import Cell, Estimate, Finding, Frequency, Island, Status, Transformer
 from .wire import SUBJECTS, VERDICTS, Reader, time_of
 
-COMPACT_FORMAT = 2
+COMPACT_FORMAT, EXTENDED_FORMAT = 2, 3
+EMPTY_SECTIONS = 5  # In format 3. Their hashes in the head hold more fields.
 PLANS_KEPT = 4
 GAP_MAX_HZ, GAP_MAX_HZ_S = 0.1, 1.0
 
@@ -28,11 +29,18 @@ class CellPlan(NamedTuple):
     decoder: ChunkDecoder | None
 
 
+class TapPlan(NamedTuple):
+    transformers: list[Transformer]
+    sections: list[int]
+    decoder: TapDecoder
+
+
 @dataclass
 class Plan:
     cell_count: int
     cells: dict[int, CellPlan]
     names: dict[tuple[int, int], tuple[int | None, str]] = field(default_factory=dict)
+    taps: dict[int, TapPlan] = field(default_factory=dict)  # By cell.
 
 
 class Part(NamedTuple):
@@ -74,6 +82,16 @@ class PieceReader:
             del self.plans[next(iter(self.plans))]
         return plan
 
+    def add_taps(self, read: Reader) -> None:
+        model, cell = read.take("<32sH")
+        transformers = [Transformer._make((*read.take("<4xii"), read.text())) for _ in range(read.count())]
+        layouts = {
+            read.count(): TapLayout(*map(read.array, ("<f8", "<f8", "u1", "<i4")))
+            for _ in range(read.count())
+        }
+        decoder = TapDecoder(list(layouts.values()), len(transformers))
+        self.plans[model.hex()].taps[cell] = TapPlan(transformers, list(layouts), decoder)
+
     def add_names(self, read: Reader) -> None:
         names = self.plans[read.take("32s")[0].hex()].names
         for _ in range(read.count()):
@@ -95,6 +113,15 @@ class PieceReader:
         plan = self.plans[model.hex()]
         own = plan.cells[cell]
         wanted = [sections[one] for one in [0] * self._with_findings + own.sections]
+        more_fields = b"".join(start for size, start in sections if size == 0)
+        taps = None
+        if more_fields:
+            if more_fields[0] != EXTENDED_FORMAT:
+                raise ValueError(f"an estimate is in format {more_fields[0]}")
+            model = more_fields[8:]
+            of_islands, *of_taps = sections[[size for size, _ in sections].index(0) + EMPTY_SECTIONS:]
+            taps = plan.taps.get(cell) if of_taps else None
+            wanted += [of_islands, *(of_taps[one] for one in (taps.sections if taps else ()))]
         bodies = [read.take(f"{size}s")[0] for size, _ in wanted]
         checks = [(record, digest)] if wanted == sections else zip(bodies, (start for _, start in wanted))
         if not all(hashlib.sha256(content).digest().startswith(start) for content, start in checks):
@@ -106,7 +133,8 @@ class PieceReader:
             for subject, verdict, reason, indices in groups
             for index in indices
         ]
-        columns = own.decoder.decode(bodies) if own.decoder else message.columns(len(own.numbers), True)
+        chunks, added = bodies[: len(own.sections)], bodies[len(own.sections):]
+        columns = own.decoder.decode(chunks) if own.decoder else message.columns(len(own.numbers), True)
         near, far = slice(len(own.positions)), slice(len(own.positions), None)
         far_ends = own.numbers[far], columns.vm[far], columns.va[far]
         outcome = Cell(cell, version, digest.hex(), estimator, None, findings, *far_ends)
@@ -114,18 +142,38 @@ class PieceReader:
             slot, time_of(slot, frames_per_second), version, digest.hex(), estimator, model.hex(),
             dict(zip(Status, counts)), frequencies, findings, own.numbers[near],
             **columns.take(near)._asdict(), cells=[outcome] if plan.cell_count > 1 else [],
+            islands=Reader(added[0], offset=0).islands() if added else [],
         )
+        if taps:
+            ratio, shift = taps.decoder.decode(added[1:])
+            estimate = replace(estimate, transformers=taps.transformers, ratio=ratio, shift=shift)
         return Part(estimate, own.positions if plan.cell_count > 1 else None, tuple(plan.cells))
 
 
-def best_frequencies(frequencies: Sequence[Frequency]) -> list[Frequency]:
+def held_against(one: Frequency, other: Frequency) -> Frequency:
+    if abs(one.hz - other.hz) > GAP_MAX_HZ or abs(one.hz_per_s - other.hz_per_s) > GAP_MAX_HZ_S:
+        return one._replace(status=max(one.status, Status.CONTESTED))
+    return one
+
+
+def best_frequencies(frequencies: Iterable[Frequency]) -> dict[int, Frequency]:
     """Each area's most trusted one. It is contested if another cell's disagrees with it."""
     best: dict[int, Frequency] = {}
     for one in sorted(frequencies, key=lambda one: (one.area, one.status)):
-        kept = best.setdefault(one.area, one)
-        if abs(kept.hz - one.hz) > GAP_MAX_HZ or abs(kept.hz_per_s - one.hz_per_s) > GAP_MAX_HZ_S:
-            best[one.area] = kept._replace(status=max(kept.status, Status.CONTESTED))
-    return list(best.values())
+        best[one.area] = held_against(best.get(one.area, one), one)
+    return best
+
+
+def join_frequencies(estimates: Sequence[Estimate]) -> tuple[list[Frequency], list[Island]]:
+    """An area that any cell has split is so in the whole. Its rest is what all the cells say of the rest."""
+    areas = best_frequencies(area for one in estimates for area in one.frequencies)
+    apart = [part for one in estimates for part in one.islands if part.buses]
+    for part in apart:
+        areas[part.frequency.area] = held_against(areas[part.frequency.area], part.frequency)
+    split = {part.frequency.area for part in apart}
+    rests = filter(None, (one.frequency_at(None, area) for one in estimates for area in split))
+    islands = [Island(rest, []) for rest in best_frequencies(rests).values()] + apart
+    return list(areas.values()), sorted(islands, key=attrgetter("frequency.area"))
 
 
 def join(parts: Sequence[Part], skipped: Sequence[Cell]) -> Estimate:
@@ -145,11 +193,16 @@ def join(parts: Sequence[Part], skipped: Sequence[Cell]) -> Estimate:
     names = "bus", *Columns._fields
     columns = {name: np.concatenate([getattr(one, name) for one in estimates])[order] for name in names}
     digests = "".join(one.digest for one in estimates)
+    frequencies, islands = join_frequencies(estimates)
     return replace(
         estimates[0],
         digest=hashlib.sha256(bytes.fromhex(digests)).hexdigest() if len(parts) > 1 else digests,
         counts={status: sum(one.counts[status] for one in estimates) for status in Status},
-        frequencies=best_frequencies([area for one in estimates for area in one.frequencies]),
+        frequencies=frequencies,
+        islands=islands,
+        transformers=[transformer for one in estimates for transformer in one.transformers],
+        ratio=np.concatenate([one.ratio for one in estimates]),
+        shift=np.concatenate([one.shift for one in estimates]),
         findings=[finding for one in estimates for finding in one.findings],
         cells=sorted([*skipped, *(one.cells[0] for one in estimates)], key=attrgetter("cell")),
         **columns,

@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import enum
+import math
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
 from typing import Any, NamedTuple
@@ -36,6 +38,31 @@ class Frequency(NamedTuple):
     status: Status
     hz: float
     hz_per_s: float
+
+
+class Island(NamedTuple):
+    """One part of an area that is split, with the frequency of its island's own stations."""
+
+    frequency: Frequency
+    buses: list[int]  # Empty for the rest of the area.
+
+
+class Transformer(NamedTuple):
+    bus: int  # The tap is at this end.
+    to_bus: int
+    circuit: str
+
+
+class Bus(NamedTuple):
+    """One row of an estimate."""
+
+    status: Status = Status.UNOBSERVABLE
+    dead: bool = False
+    vm: float = math.nan
+    va: float = math.nan
+    sigma: float = math.nan
+    bound: float = math.nan
+    loose_bound: float = math.nan
 
 
 def no_values() -> NDArray[Any]:
@@ -96,6 +123,25 @@ class Estimate(Record):
     # Only on a site of several cells. A first record lists those asked for, and has no buses of a skipped
     # one. A correction is of one cell.
     cells: list[Cell] = field(default_factory=list)
+    islands: list[Island] = field(default_factory=list)
+    # The tap changers between these buses. Their flows follow from these settings, and not from the model's.
+    transformers: Sequence[Transformer] = ()
+    ratio: NDArray[np.float64] = field(default_factory=no_values)
+    shift: NDArray[np.float64] = field(default_factory=no_values)  # Degrees.
+
+    def at(self, bus: int) -> Bus:
+        """A bus that the record lacks, as when its cell was skipped, is unobservable."""
+        if bus not in self.bus:
+            return Bus()
+        row = self.row(bus)
+        values = (float(one[row]) for one in (self.vm, self.va, self.sigma, self.bound, self.loose_bound))
+        return Bus(Status(self.status[row]), bool(self.dead[row]), *values)
+
+    def frequency_at(self, bus: int | None, area: int) -> Frequency | None:
+        """That of the bus's island if its area is split, or else of its area. None if none was measured."""
+        own = [part.frequency for part in self.islands if bus in part.buses]
+        rests = [part.frequency for part in self.islands if not part.buses]
+        return next((one for one in own + rests + self.frequencies if one.area == area), None)
 
     def row(self, bus: int) -> int:
         """Raises KeyError if the bus is not among these. Rows can move when the model changes."""

@@ -285,6 +285,8 @@ class Subscription:
             case Kind.MODEL_USED:
                 slot, model = read.take("<q32s")
                 self._merger.await_cells_from(slot, list(source.reader.plans[model.hex()].cells))
+            case Kind.TAP_PLAN:
+                source.reader.add_taps(read)
             case Kind.NAMES:
                 source.reader.add_names(read)
             case Kind.PIECE:

@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from .compact import Columns
-from .records import Estimate, Finding, Frequency, Status
+from .records import Estimate, Finding, Frequency, Island, Status
 from .site import Gateway
 
 PROTOCOL = 1
@@ -49,6 +49,7 @@ class Kind(enum.IntEnum):
     MISSED_VERSIONS = 0x98
     SKIPPED_CELLS = 0x99
     MODEL_USED = 0x9A
+    TAP_PLAN = 0x9B
 
 
 class Refused(Exception):
@@ -116,10 +117,10 @@ def start(from_slot: int, places: Sequence[tuple[int, int, Sequence[int]]]) -> b
 class Reader:
     """Takes one message apart. Raises one of MALFORMED if it can't."""
 
-    def __init__(self, message: bytes) -> None:
+    def __init__(self, message: bytes, offset: int = 1) -> None:
         self.kind = message[0]
         self._message = message
-        self._offset = 1
+        self._offset = offset
 
     def take(self, layout: str) -> tuple[Any, ...]:
         values = struct.unpack_from(layout, self._message, self._offset)
@@ -144,9 +145,15 @@ class Reader:
     def _top_halves(self) -> NDArray[np.float32]:
         return (self.array("<u2").astype(np.uint32) << 16).view(np.float32)
 
+    def _frequency(self) -> Frequency:
+        area, status, hz, hz_per_s = self.take("<iBff")
+        return Frequency(area, Status(status), hz, hz_per_s)
+
     def frequencies(self) -> list[Frequency]:
-        entries = (self.take("<iBff") for _ in range(self.count()))
-        return [Frequency(area, Status(status), hz, hz_per_s) for area, status, hz, hz_per_s in entries]
+        return [self._frequency() for _ in range(self.count())]
+
+    def islands(self) -> list[Island]:
+        return [Island(self._frequency(), self.array("<i4").tolist()) for _ in range(self.count())]
 
     def columns(self, row_count: int, with_loose_bounds: bool) -> Columns:
         status, vm, va = self.array("u1"), self.array("<f4"), self.array("<f4")

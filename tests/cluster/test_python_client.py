@@ -258,9 +258,9 @@ def test_a_lone_skip_is_held_only_until_an_estimate_shows_that_its_deadline_has_
 
 def test_an_areas_frequency_is_contested_if_its_cells_disagree():
     sure, other = Frequency(1, Status.ANCHORED, 60, 0), Frequency(2, Status.CHECKED, 50, 0)
-    assert best_frequencies([other, Frequency(1, Status.CHECKED, 60.05, 0), sure]) == [sure, other]
+    assert best_frequencies([other, Frequency(1, Status.CHECKED, 60.05, 0), sure]) == {1: sure, 2: other}
     for rival in Frequency(1, Status.CHECKED, 59.5, 0), Frequency(1, Status.UNCHECKED, 60, -3):
-        assert best_frequencies([rival, sure]) == [sure._replace(status=Status.CONTESTED)]
+        assert best_frequencies([rival, sure]) == {1: sure._replace(status=Status.CONTESTED)}
 
 
 def test_the_merger_prefers_an_estimate_to_one_gateways_skip_and_repeats_nothing():

@@ -35,7 +35,8 @@ const grid::ModelPtr& cut_model() {
 }
 
 // Each cell is turned a little differently, as if they disagreed.
-Bytes record_of(CellId cell, Slot slot, std::uint32_t version, int finding_count = 1) {
+Bytes record_of(CellId cell, Slot slot, std::uint32_t version, int finding_count = 1,
+                bool moves_taps = true) {
   const grid::ModelPtr part = grid::make_cell_model(cut_model(), cell);
   const estimation::State whole = testing::made_up_state(*cut_model(), 1);
   estimation::State state;
@@ -46,9 +47,11 @@ Bytes record_of(CellId cell, Slot slot, std::uint32_t version, int finding_count
   for (std::int32_t one = 0; one < finding_count; ++one)
     state.findings.push_back(
         {estimation::Subject::zero_injection, static_cast<std::int32_t>(slot - cells_start) + one});
+  if (moves_taps) testing::move_taps(*part, state);
   Team team(1);
-  return wire::EstimateEncoder(part).encode({.slot = slot, .version = version}, state, team,
-                                            [] { return std::vector<wire::AreaFrequency>(1); });
+  return wire::EstimateEncoder(part).encode(
+      {.format = wire::extended_format, .slot = slot, .version = version}, state, team,
+      [] { return wire::Frequencies{std::vector<wire::AreaFrequency>(1)}; });
 }
 
 struct Client {
@@ -69,7 +72,9 @@ struct Client {
     for (const Bytes& message : std::exchange(link.sent, {})) {
       if (kind_of(message) == wire::Plan::kind) {
         reader.add(decode<wire::Plan>(message));
-        merger.await_cells(cut_model()->hash, reader.cells_under(cut_model()->hash));
+        merger.await_cells(cut_model()->older_hash, reader.cells_under(cut_model()->older_hash));
+      } else if (kind_of(message) == wire::TapPlan::kind) {
+        reader.add(decode<wire::TapPlan>(message));
       } else if (kind_of(message) == wire::Names::kind) {
         reader.add(decode<wire::Names>(message));
         names += decode<wire::Names>(message).entries.size();
@@ -122,14 +127,15 @@ class Cells : public ::testing::Test {
   void decide(std::initializer_list<CellId> cells, Slot slot, Duration age = 30ms,
               std::uint32_t version = 1) {
     for (const CellId cell : cells) {
-      const auto bytes = std::make_shared<const Bytes>(record_of(cell, slot, version, finding_count));
+      const auto bytes =
+          std::make_shared<const Bytes>(record_of(cell, slot, version, finding_count, moves_taps));
       holdings.sequences.at(cell).add(SlotRate{}.time_of(slot) + age, {slot, version, sha256(*bytes), bytes});
     }
     pass_until(slot, age);
   }
 
   void propose(CellId cell, Slot slot) {
-    const auto bytes = std::make_shared<const Bytes>(record_of(cell, slot, 1, finding_count));
+    const auto bytes = std::make_shared<const Bytes>(record_of(cell, slot, 1, finding_count, moves_taps));
     const PublicationPtr proposal = holdings.sequences.at(cell).preview({slot, 1, sha256(*bytes), bytes});
     for (Client& client : clients) {
       if (proposal) client.subscriber.send_preview(*proposal);
@@ -149,6 +155,7 @@ class Cells : public ::testing::Test {
   std::list<Client> clients;
   Instant now;
   int finding_count = 1;
+  bool moves_taps = true;
 };
 
 TEST_F(Cells, TheArchiveDoesNotTellWhatACellSavedBeforeItsModelHeld) {
@@ -185,7 +192,7 @@ TEST_F(Cells, EveryFilterAndProtocolAndTheArchiveGiveTheSameValues) {
     Retelling retelling(
         *site, [&](const auto&) { return selection.cells; },
         [&](const client::Estimate& estimate, const auto&) {
-          client::Estimate part = narrow(estimate, selection, want.filter.findings);
+          client::Estimate part = narrow(estimate, selection, model, want.filter.findings);
           part.time = {};
           retold += to_json(part);
         });
@@ -197,7 +204,12 @@ TEST_F(Cells, EveryFilterAndProtocolAndTheArchiveGiveTheSameValues) {
   const client::Estimate& whole = clients.front().firsts.at(0);
   EXPECT_EQ(std::accumulate(whole.counts.begin(), whole.counts.end(), 0U), model.network.buses.size());
   old.send_first_records();
-  EXPECT_EQ(old_link.sent.at(1), encode(static_cast<const wire::Delivery&>(whole)));
+  EXPECT_EQ(whole.taps.settings.size(), model.tap_changers.size());
+  auto of_old = decode<wire::Delivery>(old_link.sent.at(1));
+  EXPECT_GT(std::erase_if(of_old.findings,
+                          [](const auto& one) { return one.reason == estimation::Reason::tap_moved; }),
+            0);
+  EXPECT_EQ(encode(of_old), encode(static_cast<const wire::Delivery&>(whole)));
 
   node::LinksOnlyHost second_link;
   Subscriber second({second_link, {}}, holdings);
@@ -355,6 +367,7 @@ TEST_F(Cells, ACorrectionNeverComesBeforeItsFirstRecord) {
 }
 
 TEST_F(Cells, ALinkIsSentOnlyTheNamesThatItsPiecesNeed) {
+  moves_taps = false;
   Client& early = subscribe({});
   finding_count = 300;
   decide({1, 2, 3}, cells_start);

@@ -39,7 +39,7 @@ struct Listener {
       } else if (kind_of(message) == wire::Piece::kind) {
         client::Estimate part = reader.read(decode<wire::Piece>(message));
         if (part.mark == wire::Mark::first)
-          merger.await_cells_from(part.slot, part.model, reader.cells_under(part.model));
+          merger.await_cells_from(part.slot, part.planned_model, reader.cells_under(part.planned_model));
         merger.add(std::move(part));
       } else if (kind_of(message) == wire::ModelUsed::kind) {
         const auto used = decode<wire::ModelUsed>(message);
@@ -70,7 +70,7 @@ class Recut : public ::testing::Test {
     state.buses.resize(part->network.buses.size());
     Team team(1);
     return wire::EstimateEncoder(part).encode({.slot = slot, .version = version}, state, team,
-                                              [] { return std::vector<wire::AreaFrequency>(); });
+                                              [] { return wire::Frequencies{}; });
   }
 
   void decide(const grid::ModelPtr& whole, CellId cell, Slot slot) {
@@ -113,7 +113,7 @@ TEST_F(Recut, AClientListsAPartOfAnotherModelAsSkippedAndGivesItLate) {
     if (kind_of(message) == wire::Plan::kind) reader.add(decode<wire::Plan>(message));
     if (kind_of(message) != wire::Piece::kind) continue;
     client::Estimate part = reader.read(decode<wire::Piece>(message));
-    merger.await_cells(part.model, reader.cells_under(part.model));
+    merger.await_cells(part.planned_model, reader.cells_under(part.planned_model));
     merger.add(std::move(part));
     merger.release(now, false);
   }
@@ -313,7 +313,7 @@ TEST_F(Recut, OneThatResumesAfterItGetsTheFormerCellsCorrections) {
     part.slot = slot;
     part.version = 1;
     part.mark = wire::Mark::first;
-    part.model = model->hash;
+    part.planned_model = part.model = model->hash;
     part.cells = {{.cell = static_cast<CellId>(slot < cut ? 1 : 2), .version = 1}};
     merger.await_cells(part.model, {part.first_cell()});
     merger.add(std::move(part));

@@ -39,7 +39,7 @@ class Replay : public ::testing::Test {
     Team alone(1);
     const Bytes record =
         wire::EstimateEncoder(model).encode({.format = format, .slot = slot, .version = version}, state,
-                                            alone, [] { return std::vector<wire::AreaFrequency>{}; });
+                                            alone, [] { return wire::Frequencies{}; });
     SimulatedHost& host = *rig.estimators[0];
     if (!host.running()) rig.start_estimators();
     rig.offered.push_back({{}, rig.world.now()});

@@ -154,13 +154,13 @@ TEST_F(SlotReadingsTest, AnAreasFrequencyIsTheMedianOfTheStationsUsed) {
       std::vector<estimation::BusState>(5, {estimation::BusStatus::checked}),
       {{estimation::Subject::station, 3, estimation::Verdict::excluded, Reason::residual}}};
   state.buses[3].status = estimation::BusStatus::unobservable;
-  const auto areas = AreaFrequencies(*model_).of(input, state);
+  const auto areas = AreaFrequencies(*model_).of(input, state).areas;
   ASSERT_EQ(areas.size(), 1U);
   EXPECT_EQ(areas[0].hz, 60);
   EXPECT_EQ(areas[0].hz_per_s, 2);
   EXPECT_EQ(areas[0].status, estimation::BusStatus::contested);  // The first station is signed.
   input.frequencies[0] = {59.95, 1.5};
-  EXPECT_EQ(AreaFrequencies(*model_).of(input, state).at(0).status, estimation::BusStatus::checked);
+  EXPECT_EQ(AreaFrequencies(*model_).of(input, state).areas.at(0).status, estimation::BusStatus::checked);
 }
 
 TEST_F(SlotReadingsTest, AWrongFrequencyIsLeftOutOrClaimsLess) {
@@ -168,7 +168,8 @@ TEST_F(SlotReadingsTest, AWrongFrequencyIsLeftOutOrClaimsLess) {
   const auto area_with = [&](std::vector<StationFrequency> frequencies) {
     SlotInput input = *readings_.snapshot();
     input.frequencies = std::move(frequencies);
-    const auto areas = AreaFrequencies(*model_).of(input, {std::vector<estimation::BusState>(5, {checked})});
+    const auto areas =
+        AreaFrequencies(*model_).of(input, {std::vector<estimation::BusState>(5, {checked})}).areas;
     return areas.empty() ? std::pair(0.0F, unobservable) : std::pair(areas[0].hz, areas[0].status);
   };
   EXPECT_EQ(area_with({{600, 0}, {0, 0}, {60, 0}, {60, 0}, {}}), std::pair(60.0F, checked));
@@ -183,7 +184,8 @@ TEST_F(SlotReadingsTest, OnlySignedStationsGiveAnAnchoredFrequency) {
   const auto area_with = [&](std::vector<StationFrequency> frequencies) {
     SlotInput input = *readings_.snapshot();
     input.frequencies = std::move(frequencies);
-    const auto areas = AreaFrequencies(*model_).of(input, {std::vector<estimation::BusState>(5, {anchored})});
+    const auto areas =
+        AreaFrequencies(*model_).of(input, {std::vector<estimation::BusState>(5, {anchored})}).areas;
     return std::pair(areas.at(0).hz, areas.at(0).status);
   };
   EXPECT_EQ(area_with({{60, 0}, {}, {59.95, 0}, {59.95, 0}, {}}), std::pair(60.0F, anchored));
@@ -197,7 +199,8 @@ TEST_F(SlotReadingsTest, NoFrequencyIsTrustedAgainstASignedStationsWord) {
   SlotInput input = *readings_.snapshot();
   input.frequencies = {{60, 0}, {}, {57, 0}, {57, 0}, {}};
   for (const estimation::BusStatus status : {checked, unchecked}) {
-    const auto areas = AreaFrequencies(*model_).of(input, {std::vector<estimation::BusState>(5, {status})});
+    const auto areas =
+        AreaFrequencies(*model_).of(input, {std::vector<estimation::BusState>(5, {status})}).areas;
     EXPECT_EQ(areas.at(0).status, contested);
   }
 }
@@ -210,9 +213,10 @@ TEST(AreaFrequencies, ACellGivesNoneForAnAreaThatIsOnlyInItsHalo) {
   const grid::ModelPtr cell = grid::make_cell_model(site::make_in_memory(ring).model_at(0), 1);
   SlotInput input = *SlotReadings(cell, slot, {}).snapshot();
   std::ranges::fill(input.frequencies, StationFrequency{60, 0});
-  const auto areas = AreaFrequencies(*cell).of(
-      input,
-      {std::vector<estimation::BusState>(cell->network.buses.size(), {estimation::BusStatus::checked})});
+  const auto areas = AreaFrequencies(*cell)
+                         .of(input, {std::vector<estimation::BusState>(cell->network.buses.size(),
+                                                                       {estimation::BusStatus::checked})})
+                         .areas;
   ASSERT_EQ(areas.size(), 1U);
   EXPECT_EQ(areas[0].area, 1);
 }

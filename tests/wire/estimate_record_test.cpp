@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "grid/generator.hpp"
+#include "grid/model_codec.hpp"
 #include "wire/made_up_state.hpp"
 
 namespace meridian::wire {
@@ -20,7 +21,7 @@ Bytes encode_as(std::uint8_t format, const estimation::State& state, int threads
                 const grid::ModelPtr& model = sample_model()) {
   Team team(threads);
   return EstimateEncoder(model).encode({.format = format, .slot = 77, .version = 2, .estimator = "e"}, state,
-                                       team, [] { return std::vector<AreaFrequency>{{3, {}, 60, 0}}; });
+                                       team, [] { return Frequencies{{{3, {}, 60, 0}}}; });
 }
 
 void expect_covers(const BusState& kept, const BusState& exact) {
@@ -108,7 +109,9 @@ TEST(CompactRecord, IsTheSameOnAnyNumberOfThreadsAndFormatOneIsStillWritten) {
 }
 
 TEST(CompactRecord, BentBytesAreReadOrRefused) {
-  const Bytes sound = encode_as(compact_format, testing::made_up_state(*sample_model(), 2));
+  estimation::State state = testing::made_up_state(*sample_model(), 2);
+  testing::move_taps(*sample_model(), state);
+  const Bytes sound = encode_as(extended_format, state);
   std::mt19937 random(1);
   int refused = 0;
   for (int trial = 0; trial < 1500; ++trial) {
@@ -145,6 +148,64 @@ TEST(CompactRecord, IsWhatItHasAlwaysBeen) {
   model.cells = grid::CellMap(model.network);
   EXPECT_EQ(to_hex(sha256(encode_as(compact_format, state, 1, std::make_shared<grid::Model>(model)))),
             "00209756f30af2f7df2ff6e571c4c75a9d95fb0502b6df4785b771d1675026a8");
+}
+
+Complex flow_mva(const grid::BranchAdmittance& y, const BusState& from, const BusState& to) {
+  return 100.0 * from.voltage_pu * std::conj(y.ff * from.voltage_pu + y.ft * to.voltage_pu);
+}
+
+TEST(ExtendedRecord, GivesEachTapChangersFlowInFourBytesAndWarnsOlderReaders) {
+  const grid::Model& model = *sample_model();
+  estimation::State state = testing::made_up_state(model, 5);
+  for (std::size_t bus = 0; bus < state.buses.size(); ++bus)
+    state.buses[bus] = {BusStatus::checked, false, model.network.buses[bus].voltage_pu, 0.001};
+  const std::size_t size_before = encode_as(compact_format, state).size();
+  testing::move_taps(model, state);
+  const Bytes bytes = encode_as(extended_format, state, 3);
+  EXPECT_LE(bytes.size(), size_before + 4 * model.tap_changers.size());
+
+  const EstimateRecord record = decode_estimate(bytes, model);
+  EXPECT_EQ(record.findings.size(), state.findings.size());
+  const auto for_older_readers = decode_findings(CompactRecord(bytes).split().front(), true);
+  ASSERT_GT(model.tap_changers.size(), TapLayout::taps_max);
+  for (std::size_t at = 0; at < model.tap_changers.size(); ++at) {
+    const grid::BranchIndex index = model.tap_changers[at].branch;
+    const grid::Branch& branch = model.network.branches[index];
+    const auto& [from, to] = std::tie(state.buses[branch.from], state.buses[branch.to]);
+    const auto decoded_mva = [&](const grid::BranchAdmittance& y) {
+      return flow_mva(y, record.buses.at(branch.from), record.buses.at(branch.to));
+    };
+    const bool is_warned_of =
+        std::ranges::count(for_older_readers, estimation::Finding{estimation::Subject::branch, index,
+                                                                  estimation::Verdict::flagged,
+                                                                  estimation::Reason::tap_moved}) > 0;
+    if (std::isnan(state.inner_voltages_pu[at].real())) {
+      ASSERT_TRUE(std::isnan(record.taps.settings.at(at).ratio) && is_warned_of);
+      continue;
+    }
+    const Complex exact_mva = flow_mva(
+        grid::admittance_of(grid::with_inner_voltage(branch, from.voltage_pu, state.inner_voltages_pu[at])),
+        from, to);
+    ASSERT_LT(std::abs(decoded_mva(admittance_at(branch, record.taps.settings.at(at))) - exact_mva), 1);
+    const double older_error_mva = std::abs(flow_mva(grid::admittance_of(branch), from, to) - exact_mva);
+    ASSERT_EQ(is_warned_of, older_error_mva > std::max(1.0, 0.02 * std::abs(exact_mva)));
+  }
+}
+
+TEST(ExtendedRecord, NamesItsRevisionAndItsModelAsEachReleaseKnowsIt) {
+  grid::Network network = grid::generate_network(100, 3);
+  network.buses[5].shunt_range_pu = {0, 0.5};
+  const grid::ModelPtr model = grid::seal({network});
+  Team team(1);
+  const Bytes bytes = EstimateEncoder(model).encode(
+      {.format = extended_format, .revision = estimation::Revision::v0_4}, testing::made_up_state(*model, 1),
+      team, [] { return Frequencies{{}, {{{3, {}, 61, 0}, {7, 8}}}}; });
+  const EstimateRecord record = decode_estimate(bytes, *model);
+  EXPECT_EQ(std::tuple(record.format, record.revision, record.model),
+            std::tuple(extended_format, estimation::Revision::v0_4, model->hash));
+  EXPECT_EQ(record.islands.at(0).buses, (std::vector{7, 8}));
+  EXPECT_EQ(bytes.front(), compact_format);
+  EXPECT_EQ(CompactRecord(bytes).planned_model, grid::decode_model(grid::split_model(*model).older)->hash);
 }
 
 }  // namespace

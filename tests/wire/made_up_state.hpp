@@ -34,4 +34,14 @@ inline estimation::State made_up_state(const grid::Model& model, std::uint64_t s
   return state;
 }
 
+// Gives a state inner voltages, as if most taps had stepped. Every tenth has none.
+inline void move_taps(const grid::Model& model, estimation::State& state) {
+  for (const grid::TapChanger& changer : model.tap_changers) {
+    const grid::BusIndex bus = model.network.branches[changer.branch].from;
+    const int number = model.network.buses[bus].number;
+    const Complex move = std::polar(1 + 0.0125 * (number % 9 - 4), 0.001 * (number % 3 - 1));
+    state.inner_voltages_pu.push_back(number % 10 == 0 ? no_value : state.buses[bus].voltage_pu / move);
+  }
+}
+
 }  // namespace meridian::testing

@@ -50,10 +50,10 @@ ByteView VirtualStations::frame_for(const client::Estimate& estimate, const grid
     block.status = c37118::status::modified;
     block.phasors = {state.voltage_pu * found->second.base_volts};
     block.analogs = {state.sigma_pu, state.bound_pu};
-    const auto area = std::ranges::find(estimate.frequencies, found->second.area, &wire::AreaFrequency::area);
-    if (area == estimate.frequencies.end() || area->status > least_status_.frequency) continue;
-    block.frequency_hz = area->hz;
-    block.rocof_hz_s = area->hz_per_s;
+    const wire::AreaFrequency* frequency = estimate.frequency_at(found->first, found->second.area);
+    if (frequency == nullptr || frequency->status > least_status_.frequency) continue;
+    block.frequency_hz = frequency->hz;
+    block.rocof_hz_s = frequency->hz_per_s;
   }
   return encode(estimate.time);
 }

@@ -101,7 +101,7 @@ wire::BusColumns in_model_order(const Estimate& estimate, const grid::Model& mod
 
 FlowColumns FlowCalculator::flows(const wire::Delivery& estimate) const {
   MERIDIAN_CHECK(estimate.model == model_->hash);
-  return derive(estimate.buses, estimate.findings, [&](grid::BranchIndex branch) {
+  return derive(estimate.buses, estimate, [&](grid::BranchIndex branch) {
     return estimate.buses.at(model_->network.branches[branch].to);
   });
 }
@@ -109,7 +109,7 @@ FlowColumns FlowCalculator::flows(const wire::Delivery& estimate) const {
 FlowColumns FlowCalculator::flows(const Estimate& estimate) const {
   if (estimate.cells.empty()) return flows(static_cast<const wire::Delivery&>(estimate));
   MERIDIAN_CHECK(estimate.model == model_->hash);
-  return derive(in_model_order(estimate, *model_), estimate.findings, [&](grid::BranchIndex branch) {
+  return derive(in_model_order(estimate, *model_), estimate, [&](grid::BranchIndex branch) {
     const auto cell =
         std::ranges::find(estimate.cells, model_->cells.cell_of_branch(branch), &CellOutcome::cell);
     if (cell == estimate.cells.end() || !cell->far_end_positions) return estimation::BusState{};
@@ -187,13 +187,14 @@ BusStatus Islands::tie(grid::BusIndex one, grid::BusIndex other) const {
 }
 
 FlowColumns FlowCalculator::derive(
-    const wire::BusColumns& buses, const std::vector<wire::NamedFinding>& findings,
+    const wire::BusColumns& buses, const wire::Delivery& estimate,
     const std::function<estimation::BusState(grid::BranchIndex)>& far_end) const {
   const grid::Network& network = model_->network;
   const grid::CellMap& cells = model_->cells;
   MERIDIAN_CHECK(buses.size() == network.buses.size());
   const std::size_t count = network.branches.size();
-  const auto [closed, doubted, shown] = branch_states(findings);
+  const auto [closed, doubted, shown] = branch_states(estimate.findings);
+  const std::vector<const wire::TapSetting*> taps = estimate.taps.by_branch(count);
   std::vector<Complex> voltages_pu(network.buses.size());
   for (std::size_t bus = 0; bus < voltages_pu.size(); ++bus) voltages_pu[bus] = buses.at(bus).voltage_pu;
 
@@ -205,13 +206,15 @@ FlowColumns FlowCalculator::derive(
         cells.cell_of_bus(branch.from) == cells.cell_of_bus(branch.to)
             ? estimation::BusState{buses.status_at(branch.to), false, voltages_pu[branch.to]}
             : far_end(static_cast<grid::BranchIndex>(index));
+    const bool tap_unknown = closed[index] && taps[index] != nullptr && std::isnan(taps[index]->ratio);
     const BusStatus status =
-        std::max({buses.status_at(branch.from), to.status,
+        std::max({buses.status_at(branch.from), tap_unknown ? BusStatus::unobservable : to.status,
                   doubted[index] ? BusStatus::contested : BusStatus::anchored, shown[index]});
     flows.status[index] = static_cast<std::uint8_t>(status) | (closed[index] ? 0 : FlowColumns::open_bit);
     if (!closed[index] || status == BusStatus::unobservable) continue;
-    const Complex current_pu =
-        admittances_[index].ff * voltages_pu[branch.from] + admittances_[index].ft * to.voltage_pu;
+    const grid::BranchAdmittance y =
+        taps[index] != nullptr ? admittance_at(branch, *taps[index]) : admittances_[index];
+    const Complex current_pu = y.ff * voltages_pu[branch.from] + y.ft * to.voltage_pu;
     const Complex power_mva = voltages_pu[branch.from] * std::conj(current_pu) * network.base_mva;
     flows.mw[index] = power_mva.real();
     flows.mvar[index] = power_mva.imag();

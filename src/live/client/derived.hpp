@@ -11,7 +11,8 @@
 
 namespace meridian::client {
 
-// By branch, in the model's order: the power into its from end. NaN where either bus has no value.
+// By branch, in the model's order: the power into its from end. NaN where either bus has no value, or a
+// tap changer no setting.
 struct FlowColumns {
   std::vector<std::uint8_t> status;  // A BusStatus, plus open_bit.
   std::vector<float> mw;
@@ -70,7 +71,7 @@ class FlowCalculator {
   [[nodiscard]] BranchStates branch_states(const std::vector<wire::NamedFinding>& findings) const;
   // `far_end(branch)` is the state of a tie line's to bus in the cell that gives its flow.
   [[nodiscard]] FlowColumns derive(
-      const wire::BusColumns& buses, const std::vector<wire::NamedFinding>& findings,
+      const wire::BusColumns& buses, const wire::Delivery& estimate,
       const std::function<estimation::BusState(grid::BranchIndex)>& far_end) const;
 
   grid::ModelPtr model_;

@@ -10,10 +10,33 @@ void keep_best_frequencies(std::vector<wire::AreaFrequency>& frequencies) {
   wire::AreaFrequency* best = nullptr;
   for (wire::AreaFrequency& one : frequencies) {
     if (best == nullptr || best->area != one.area) best = &one;
-    if (disagree(*best, one)) best->status = std::max(best->status, estimation::BusStatus::contested);
+    best->hold_against(one);
   }
   frequencies.erase(std::ranges::unique(frequencies, {}, &wire::AreaFrequency::area).begin(),
                     frequencies.end());
+}
+
+// An area that any cell has split is so in the whole, and its rest is what all the cells say of the rest.
+void join_frequencies(const std::vector<Estimate>& parts, Estimate& joined) {
+  std::vector<wire::AreaFrequency> rests;
+  for (const Estimate& part : parts) {
+    std::ranges::copy(part.frequencies, std::back_inserter(joined.frequencies));
+    std::ranges::copy_if(part.islands, std::back_inserter(joined.islands),
+                         [](const wire::IslandFrequency& one) { return !one.buses.empty(); });
+    for (const wire::AreaFrequency& area : part.frequencies)
+      rests.push_back(*part.frequency_at(-1, area.area));
+  }
+  keep_best_frequencies(joined.frequencies);
+  keep_best_frequencies(rests);
+  for (std::size_t index = 0; index < rests.size(); ++index) {
+    wire::AreaFrequency& whole = joined.frequencies[index];
+    if (std::ranges::count(joined.islands, whole.area, &wire::IslandFrequency::area) == 0) continue;
+    joined.islands.insert(joined.islands.begin(), wire::IslandFrequency{rests[index]});
+    for (const wire::IslandFrequency& one : joined.islands) {
+      if (one.area == whole.area) whole.hold_against(one);
+    }
+  }
+  std::ranges::stable_sort(joined.islands, {}, &wire::IslandFrequency::area);
 }
 
 }  // namespace
@@ -44,6 +67,22 @@ void Joiner::order_rows(const std::vector<Estimate>& parts) {
   positions_ = share(positions);
 }
 
+wire::Taps Joiner::join_taps(const std::vector<Estimate>& parts) {
+  std::vector<wire::Transformers> sources;
+  std::vector<wire::TapSetting> settings;
+  for (const Estimate& part : parts) {
+    if (!part.taps.settings.empty()) sources.push_back(part.taps.transformers);
+    settings.insert(settings.end(), part.taps.settings.begin(), part.taps.settings.end());
+  }
+  if (sources != transformer_sources_) {
+    std::vector<wire::Transformer> all;
+    for (const wire::Transformers& source : sources) all.insert(all.end(), source->begin(), source->end());
+    transformers_ = std::make_shared<const std::vector<wire::Transformer>>(std::move(all));
+    transformer_sources_ = std::move(sources);
+  }
+  return {transformers_, std::move(settings)};
+}
+
 Estimate Joiner::join(std::vector<Estimate> parts, std::vector<CellOutcome> skipped) {
   std::erase_if(parts, [&, model = parts.front().model](const Estimate& part) {
     if (part.model != model)
@@ -70,11 +109,11 @@ Estimate Joiner::join(std::vector<Estimate> parts, std::vector<CellOutcome> skip
     for (std::size_t status = 0; status < part.counts.size(); ++status)
       joined.counts[status] += part.counts[status];
     std::ranges::move(part.findings, std::back_inserter(joined.findings));
-    std::ranges::copy(part.frequencies, std::back_inserter(joined.frequencies));
     std::ranges::move(part.cells, std::back_inserter(joined.cells));
   }
   joined.digest = parts.size() == 1 ? first.digest : sha256(digests);
-  keep_best_frequencies(joined.frequencies);
+  join_frequencies(parts, joined);
+  joined.taps = join_taps(parts);
   std::ranges::sort(joined.cells, {}, &CellOutcome::cell);
   return joined;
 }

@@ -18,11 +18,14 @@ class Joiner {
 
  private:
   void order_rows(const std::vector<Estimate>& parts);
+  wire::Taps join_taps(const std::vector<Estimate>& parts);
 
   // From one timestamp to the next these seldom change.
   std::vector<Numbers> sources_;
   std::vector<std::vector<std::int32_t>> rows_;  // For each part: where its rows go.
   Numbers numbers_, positions_;
+  std::vector<wire::Transformers> transformer_sources_;
+  wire::Transformers transformers_;
 };
 
 }  // namespace meridian::client

@@ -44,6 +44,25 @@ Json describe(const CellOutcome& cell) {
           {"estimator", cell.by}};
 }
 
+Json describe(const wire::AreaFrequency& area) {
+  return {
+      {"area", area.area}, {"status", to_string(area.status)}, {"hz", area.hz}, {"hz_per_s", area.hz_per_s}};
+}
+
+void append_taps(const wire::Taps& taps, fmt::memory_buffer& text) {
+  const auto out = fmt::appender(text);
+  for (std::size_t row = 0; row < taps.settings.size(); ++row) {
+    const wire::Transformer& transformer = (*taps.transformers)[row];
+    fmt::format_to(out, FMT_COMPILE(R"({}{{"bus":{},"to_bus":{},"circuit":{})"), row == 0 ? "" : ",",
+                   transformer.bus, transformer.to_bus, dump(transformer.circuit));
+    if (const auto [ratio, shift_rad] = taps.settings[row]; !std::isnan(ratio)) {
+      fmt::format_to(out, FMT_COMPILE(R"(,"ratio":{},"shift":{})"), static_cast<float>(ratio),
+                     static_cast<float>(to_degrees(shift_rad)));
+    }
+    text.push_back('}');
+  }
+}
+
 // Buses are most of the text and hold none of a user's, so they are written directly: a JSON tree of
 // 11,000 objects can't be built 60 times a second.
 void append_buses(const Estimate& estimate, fmt::memory_buffer& text) {
@@ -83,11 +102,10 @@ std::string to_json(const Estimate& estimate) {
     head["counts"][std::string(to_string(static_cast<BusStatus>(status)))] = estimate.counts[status];
   }
   Json& frequencies = head["frequencies"] = Json::array();
-  for (const wire::AreaFrequency& area : estimate.frequencies) {
-    frequencies.push_back({{"area", area.area},
-                           {"status", to_string(area.status)},
-                           {"hz", area.hz},
-                           {"hz_per_s", area.hz_per_s}});
+  for (const wire::AreaFrequency& area : estimate.frequencies) frequencies.push_back(describe(area));
+  for (const wire::IslandFrequency& part : estimate.islands) {
+    Json& entry = head["islands"].emplace_back(describe(part));
+    if (!part.buses.empty()) entry["buses"] = part.buses;
   }
   Json& measurements = head["measurements"] = Json::array();
   for (const wire::NamedFinding& finding : estimate.findings) measurements.push_back(describe(finding));
@@ -97,6 +115,8 @@ std::string to_json(const Estimate& estimate) {
   text.append(std::string_view(start).substr(0, start.size() - 1));
   text.append(std::string_view(R"(,"buses":[)"));
   append_buses(estimate, text);
+  if (!estimate.taps.settings.empty()) text.append(std::string_view(R"(],"taps":[)"));
+  append_taps(estimate.taps, text);
   text.append(std::string_view("]}"));
   return fmt::to_string(text);
 }

@@ -66,8 +66,9 @@ void Merger::await_cells(const Digest& model, const std::vector<CellId>& cells) 
 void Merger::note_cells(const Digest& model, const std::vector<CellId>& cells) {
   if (!cells_by_model_.try_emplace(model, cells).second) return;
   std::erase_if(cells_by_model_, [&](const auto& entry) {
-    return entry.first != model &&
-           std::ranges::none_of(waiting_, [&](const auto& held) { return held.second.model == entry.first; });
+    return entry.first != model && std::ranges::none_of(waiting_, [&](const auto& held) {
+             return held.second.planned_model == entry.first;
+           });
   });
 }
 
@@ -89,7 +90,7 @@ std::optional<std::uint32_t> Merger::version_handed(CellId cell, Slot slot) cons
 const std::vector<CellId>& Merger::cells_due() const {
   const auto lowest = waiting_.lower_bound({*next_slot_, 1, 0});
   if (lowest == waiting_.lower_bound({*next_slot_, 2, 0})) return cells_;
-  const auto found = cells_by_model_.find(lowest->second.model);
+  const auto found = cells_by_model_.find(lowest->second.planned_model);
   return found != cells_by_model_.end() ? found->second : cells_;
 }
 

@@ -23,6 +23,14 @@ void PieceReader::add(wire::Plan plan) {
   if (known_.size() > wire::Plan::kept) known_.pop_front();
 }
 
+void PieceReader::add(wire::TapPlan plan) {
+  for (const wire::TapPlan::Section& section : plan.sections) section.layout.check(plan.transformers.size());
+  Known& known = known_[index_of(plan.model)];
+  Cell& cell = known.cells[known.index_of(plan.cell)];
+  cell.transformers = std::make_shared<const std::vector<wire::Transformer>>(std::move(plan.transformers));
+  cell.tap_sections = std::move(plan.sections);
+}
+
 void PieceReader::add(wire::Names names) {
   Known& known = known_[index_of(names.model)];
   for (wire::Names::Entry& entry : names.entries)
@@ -53,6 +61,12 @@ std::size_t PieceReader::index_of(const Digest& model) const {
   return found - known_.begin();
 }
 
+std::size_t PieceReader::Known::index_of(CellId cell) const {
+  const auto id = std::ranges::find(cell_ids, cell);
+  if (id == cell_ids.end()) throw Malformed("a cell has come that isn't in its plan");
+  return id - cell_ids.begin();
+}
+
 const std::vector<CellId>& PieceReader::cells_under(const Digest& model) const {
   return known_[index_of(model)].cell_ids;
 }
@@ -60,12 +74,11 @@ const std::vector<CellId>& PieceReader::cells_under(const Digest& model) const {
 Estimate PieceReader::read(wire::Piece piece) const {
   wire::CompactRecord record(piece.record);
   wire::EstimateRecord& head = record.summary;
-  const Known& known = known_[index_of(head.model)];
-  const auto id = std::ranges::find(known.cell_ids, head.cell);
-  if (id == known.cell_ids.end()) throw Malformed("a piece is of a cell that isn't in its plan");
-  const Cell& cell = known.cells[id - known.cell_ids.begin()];
+  const Known& known = known_[index_of(record.planned_model)];
+  const Cell& cell = known.cells[known.index_of(head.cell)];
 
-  const bool whole = with_findings_ && cell.chunks.size() + 1 == record.sections.size();
+  const bool whole = with_findings_ && cell.chunks.size() == record.chunk_count &&
+                     record.tap_section(cell.tap_sections.size()) >= record.sections.size();
   if (whole && sha256(piece.record) != piece.digest) throw Malformed("an estimate doesn't match its digest");
   Reader bodies(record.rest);
   const auto next_body = [&](std::size_t section) {
@@ -82,6 +95,7 @@ Estimate PieceReader::read(wire::Piece piece) const {
                      std::move(piece.plain)},
                     {},
                     cell.numbers};
+  estimate.planned_model = record.planned_model;
   if (for_relay_) {
     estimate.cells = {{head.cell, head.version}};
     // While the model lacks the cell that it wants, it gets the first with no buses.
@@ -109,6 +123,13 @@ Estimate PieceReader::read(wire::Piece piece) const {
   estimate.buses.resize(row_count);
   for (const auto& [section, layout] : cell.chunks)
     wire::decode_chunk(layout, next_body(section), estimate.buses);
+  if (record.is_extended())
+    estimate.islands = decode<std::vector<wire::IslandFrequency>>(next_body(record.island_section()));
+  if (record.has_taps() && cell.transformers) {
+    estimate.taps = {cell.transformers, std::vector<wire::TapSetting>(cell.transformers->size())};
+    for (const auto& [number, layout] : cell.tap_sections)
+      wire::decode_taps(layout, next_body(record.tap_section(number)), estimate.taps.settings);
+  }
 
   if (known.cell_count > 1) {
     std::vector<std::int32_t> far_rows(row_count - own_count);

@@ -17,6 +17,7 @@ class PieceReader {
       : with_findings_(with_findings), for_relay_(for_relay) {}
 
   void add(wire::Plan plan);
+  void add(wire::TapPlan plan);
   void add(wire::Names names);
   // It checks the digest of a whole record, and otherwise each section's hash. The time is left to fill in.
   [[nodiscard]] Estimate read(wire::Piece piece) const;
@@ -30,6 +31,8 @@ class PieceReader {
   struct Cell {
     std::vector<wire::CellPlan::Chunk> chunks;
     Numbers numbers, positions, far_end_positions;
+    wire::Transformers transformers;
+    std::vector<wire::TapPlan::Section> tap_sections;
   };
   struct Known {
     Digest model{};
@@ -37,6 +40,8 @@ class PieceReader {
     std::vector<CellId> cell_ids;
     std::vector<Cell> cells;
     std::unordered_map<std::uint64_t, wire::Names::Entry> names;
+
+    [[nodiscard]] std::size_t index_of(CellId cell) const;
   };
 
   [[nodiscard]] std::size_t index_of(const Digest& model) const;

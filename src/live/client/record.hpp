@@ -28,14 +28,22 @@ struct CellOutcome {
 // Of several cells, it has the sum of their counts, and as its digest the SHA-256 of theirs in a row.
 struct Estimate : wire::Delivery {
   Instant time;
-  Numbers bus_numbers;  // Of each row of `buses`.
+  // Of each row of `buses`. Rows are in the model's order, whatever the filter's, so reach a bus by bus().
+  Numbers bus_numbers;
   // These two only on a site of several cells. A first record lists the cells asked for, and has no buses of
   // a skipped one. A correction is of one cell.
   Numbers bus_positions;  // In the model.
   std::vector<CellOutcome> cells;
-  SharedBytes record;  // For a relay: one whole cell's bytes, and nothing but the summary is decoded.
+  SharedBytes record;      // For a relay: one whole cell's bytes, and nothing but the summary is decoded.
+  Digest planned_model{};  // How the feed's plans name its model.
 
   [[nodiscard]] CellId first_cell() const { return cells.empty() ? CellId{1} : cells.front().cell; }
+
+  // By its number. A bus that the record lacks, as when its cell was skipped, is unobservable.
+  [[nodiscard]] estimation::BusState bus(std::int32_t number) const {
+    const auto found = std::ranges::find(*bus_numbers, number);
+    return found != bus_numbers->end() ? buses.at(found - bus_numbers->begin()) : estimation::BusState{};
+  }
 };
 
 struct Skipped {

@@ -164,6 +164,8 @@ class Subscription::Links {
         merger_.await_cells_from(used.slot, used.model, link.reader.cells_under(used.model));
         return advance();
       }
+      case wire::TapPlan::kind:
+        return link.reader.add(decode<wire::TapPlan>(message));
       case wire::Names::kind:
         return link.reader.add(decode<wire::Names>(message));
       case wire::BusList::kind:
@@ -289,7 +291,8 @@ class Subscription::Links {
 
   void on_piece(Link& link, Estimate estimate) {
     if (estimate.mark == wire::Mark::first)
-      merger_.await_cells_from(estimate.slot, estimate.model, link.reader.cells_under(estimate.model));
+      merger_.await_cells_from(estimate.slot, estimate.planned_model,
+                               link.reader.cells_under(estimate.planned_model));
     on_estimate(link, std::move(estimate));
   }
 

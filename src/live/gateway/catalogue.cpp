@@ -14,7 +14,7 @@ bool is_whole(const wire::Filter& filter) {
 
 Catalogue::Catalogue(grid::ModelPtr model) : model_(std::move(model)), finder_(*model_) {
   for (CellId cell = 1; cell <= model_->cells.count(); ++cell) {
-    CellIndex& index = cells_.emplace_back(CellIndex{wire::layout_of(*model_, cell)});
+    CellIndex& index = cells_.emplace_back(CellIndex{wire::layout_of(*model_, cell), {*model_, cell}});
     index.chunk_of_row.resize(model_->cells.buses_of(cell).size());
     for (std::uint32_t chunk = 0; chunk < index.layout->size(); ++chunk) {
       for (const std::int32_t row : (*index.layout)[chunk].rows) index.chunk_of_row[row] = chunk;
@@ -40,9 +40,10 @@ FeedPlan Catalogue::make_plan(const wire::Want& want) const {
   FeedPlan plan{finder_.select(want.filter, want.cells), want.filter.findings, is_whole(want.filter)};
   std::vector<std::vector<grid::BusIndex>> by_cell(cells_.size() + 1);
   for (const grid::BusIndex bus : plan.selection.rows) by_cell[model_->cells.cell_of_bus(bus)].push_back(bus);
-  wire::Plan message{model_->hash, model_->cells.count()};
+  wire::Plan message{model_->older_hash, model_->cells.count()};
   for (const CellId cell : plan.selection.cells)
     message.cells.push_back(plan_cell(cell, by_cell[cell], want.filter.all_buses, plan.cells[cell]));
+  for (const wire::CellPlan& buses : message.cells) plan_taps(buses, plan.cells[buses.cell]);
   plan.message = std::make_shared<const Bytes>(encode(message));
   plan.bus_list = std::make_shared<const Bytes>(encode(wire::BusList{plan.selection.numbers}));
   return plan;
@@ -80,6 +81,29 @@ wire::CellPlan Catalogue::plan_cell(CellId cell, std::span<const grid::BusIndex>
     for (std::int32_t& row : message.chunks.back().layout.rows) row = row_in_piece[row];
   }
   return message;
+}
+
+// A setting serves to work out a flow, which takes the voltages at both ends.
+void Catalogue::plan_taps(const wire::CellPlan& buses, FeedPlan::Cell& plan) const {
+  const wire::CellTaps& all = taps(buses.cell);
+  std::vector<bool> held(model_->network.buses.size());
+  for (const grid::BusIndex bus : buses.positions) held[bus] = true;
+  wire::TapPlan message{model_->older_hash, buses.cell};
+  std::vector<std::int32_t> row_in_piece;
+  for (const wire::Transformer& transformer : *all.transformers) {
+    const grid::Branch& branch = model_->network.branches[transformer.branch];
+    const bool wanted = held[branch.from] && held[branch.to];
+    row_in_piece.push_back(wanted ? static_cast<std::int32_t>(message.transformers.size()) : -1);
+    if (wanted) message.transformers.push_back(transformer);
+  }
+  for (std::uint32_t number = 0; number < all.sections.size(); ++number) {
+    const wire::TapLayout& layout = all.sections[number];
+    if (std::ranges::all_of(layout.rows, [&](std::int32_t row) { return row_in_piece[row] < 0; })) continue;
+    plan.tap_sections.push_back(number);
+    message.sections.push_back({number, layout});
+    for (std::int32_t& row : message.sections.back().layout.rows) row = row_in_piece[row];
+  }
+  if (!message.sections.empty()) plan.tap_message = std::make_shared<const Bytes>(encode(message));
 }
 
 CataloguePtr Catalogues::find(const Digest& model) {

@@ -15,6 +15,8 @@ struct FeedPlan {
     std::vector<std::uint32_t> chunks;   // Those that hold them.
     bool as_chunks = false;              // Whether sending those is cheaper than sending plain rows.
     client::Numbers numbers, positions;  // Of its own buses.
+    std::vector<std::uint32_t> tap_sections;
+    SharedBytes tap_message;  // A wire::TapPlan; null if it has no taps.
   };
 
   Selection selection;
@@ -34,6 +36,7 @@ class Catalogue {
 
   [[nodiscard]] const grid::Model& model() const { return *model_; }
   [[nodiscard]] const wire::Layout& layout(CellId cell) const;  // Throws Malformed if there is no such cell.
+  [[nodiscard]] const wire::CellTaps& taps(CellId cell) const { return cells_.at(cell - 1).taps; }
   // Those who want all buses share a plan.
   FeedPlanPtr plan_for(const wire::Want& want);
   NameBook& names(CellId cell) { return cells_.at(cell - 1).names; }
@@ -41,6 +44,7 @@ class Catalogue {
  private:
   struct CellIndex {
     std::shared_ptr<const wire::Layout> layout;
+    wire::CellTaps taps;
     std::vector<std::uint32_t> chunk_of_row;
     NameBook names;
   };
@@ -48,6 +52,7 @@ class Catalogue {
   [[nodiscard]] FeedPlan make_plan(const wire::Want& want) const;
   wire::CellPlan plan_cell(CellId cell, std::span<const grid::BusIndex> selected, bool with_far_ends,
                            FeedPlan::Cell& plan) const;
+  void plan_taps(const wire::CellPlan& buses, FeedPlan::Cell& plan) const;
 
   grid::ModelPtr model_;
   BusFinder finder_;

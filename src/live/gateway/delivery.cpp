@@ -4,6 +4,26 @@
 #include "site/history.hpp"
 
 namespace meridian::gateway {
+namespace {
+
+// As a subscriber to these buses gets them. A setting fits only its own cell's voltages.
+wire::Taps taps_between(const wire::Taps& all, const Selection& selection, const grid::Model& model) {
+  std::vector<wire::Transformer> transformers;
+  std::vector<wire::TapSetting> settings;
+  for (std::size_t row = 0; row < all.settings.size(); ++row) {
+    const grid::Branch& branch = model.network.branches.at((*all.transformers)[row].branch);
+    if (!std::ranges::binary_search(selection.rows, branch.from) ||
+        !std::ranges::binary_search(selection.rows, branch.to) ||
+        model.cells.cell_of_bus(branch.from) != model.cells.cell_of_bus(branch.to))
+      continue;
+    transformers.push_back((*all.transformers)[row]);
+    settings.push_back(all.settings[row]);
+  }
+  return {std::make_shared<const std::vector<wire::Transformer>>(std::move(transformers)),
+          std::move(settings)};
+}
+
+}  // namespace
 
 using client::share;
 
@@ -34,7 +54,7 @@ client::Estimate make_delivery(wire::EstimateRecord record, const Digest& digest
   const bool of_several = model.cells.count() > 1;
   const wire::Mark mark = record.version == 1 ? wire::Mark::first : wire::Mark::correction;
   client::Estimate estimate{{{mark, record.slot, record.version, digest, record.estimator, record.model,
-                              record.counts, std::move(record.frequencies)}},
+                              record.counts, std::move(record.frequencies), std::move(record.islands)}},
                             site.settings.rate.time_of(record.slot)};
   for (const auto& finding : record.findings)
     estimate.findings.emplace_back(name_finding(finding, model, site)).cell = of_several ? record.cell : 0;
@@ -48,6 +68,7 @@ client::Estimate make_delivery(wire::EstimateRecord record, const Digest& digest
   }
   estimate.bus_numbers = share(numbers);
   estimate.buses = record.buses.take(own_rows);
+  estimate.taps = std::move(record.taps);
   if (!of_several) return estimate;
   estimate.bus_positions = share(own_positions);
   estimate.cells.push_back({record.cell, record.version, digest, std::move(record.estimator), "",
@@ -55,11 +76,15 @@ client::Estimate make_delivery(wire::EstimateRecord record, const Digest& digest
   return estimate;
 }
 
-client::Estimate narrow(const client::Estimate& whole, const Selection& selection, bool with_findings) {
+client::Estimate narrow(const client::Estimate& whole, const Selection& selection, const grid::Model& model,
+                        bool with_findings) {
   client::Estimate part{{static_cast<const wire::Summary&>(whole)}, whole.time};
   if (with_findings) part.findings = whole.findings;
   for (const client::CellOutcome& one : whole.cells)
     part.cells.push_back({one.cell, one.version, one.digest, one.by, one.skip_reason});
+  part.taps = selection.rows.size() == model.network.buses.size()
+                  ? whole.taps
+                  : taps_between(whole.taps, selection, model);
   if (!whole.bus_positions) {
     part.buses = whole.buses.take(selection.rows);
     part.bus_numbers = share(selection.numbers);

@@ -18,6 +18,7 @@ client::Estimate make_delivery(wire::EstimateRecord record, const Digest& digest
                                const site::Site& site);
 
 // Leaves only the selected buses of an estimate that has all those of its cells.
-client::Estimate narrow(const client::Estimate& whole, const Selection& selection, bool with_findings = true);
+client::Estimate narrow(const client::Estimate& whole, const Selection& selection, const grid::Model& model,
+                        bool with_findings = true);
 
 }  // namespace meridian::gateway

@@ -39,10 +39,10 @@ std::vector<std::size_t> NameSet::numbers() const {
   return numbers;
 }
 
-NameSet NameBook::note(std::span<const wire::FindingRecord> findings, const grid::Model& model,
+NameSet NameBook::note(std::span<const estimation::Finding> findings, const grid::Model& model,
                        const site::Site& site) {
   NameSet names;
-  for (const wire::FindingRecord& finding : findings) {
+  for (const estimation::Finding& finding : findings) {
     const std::uint64_t key = wire::Names::key_of(finding.subject, finding.index);
     auto found = numbers_.find(key);
     if (found == numbers_.end()) {

@@ -27,7 +27,7 @@ class NameSet {
 class NameBook {
  public:
   // Throws Malformed for a finding that isn't in the model.
-  NameSet note(std::span<const wire::FindingRecord> findings, const grid::Model& model,
+  NameSet note(std::span<const estimation::Finding> findings, const grid::Model& model,
                const site::Site& site);
   // A wire::Names. Links that lack the same share it.
   SharedBytes message_for(const NameSet& names, const Digest& model);

@@ -12,14 +12,19 @@ Publication::Publication(const agreement::Decision& decision, wire::EstimateReco
       record_(std::move(record)) {
   if (!is_compact()) {
     record_ = wire::decode_estimate(*bytes_, catalogue_->model());
+    all_findings_.assign(record_.findings.begin(), record_.findings.end());
     return;
   }
   const wire::CompactRecord compact(*bytes_);
   head_ = compact.head;
   sections_ = compact.split();
   decoded_.resize(catalogue_->layout(cell()).size());
-  if (sections_.size() != decoded_.size() + 1) throw Malformed("an estimate doesn't fit its model");
-  names_ = catalogue_->names(cell()).note(record_.findings, catalogue_->model(), *site_);
+  compact.check_fit(catalogue_->layout(cell()), catalogue_->taps(cell()));
+  if (compact.is_extended()) islands_ = sections_[compact.island_section()];
+  for (std::size_t section = compact.tap_section(0); section < sections_.size(); ++section)
+    taps_.push_back(sections_[section]);
+  all_findings_ = wire::decode_findings(sections_.front(), true);
+  names_ = catalogue_->names(cell()).note(all_findings_, catalogue_->model(), *site_);
 }
 
 SharedBytes Publication::share(Messages& kept, const FeedPlanPtr& plan, const auto& make) const {
@@ -64,12 +69,13 @@ wire::BusColumns Publication::take(const FeedPlan::Cell& plan, std::size_t row_c
 }
 
 wire::Summary Publication::summary() const {
-  return {mark_, slot(), version(), digest_, record_.estimator, record_.model, counts(), record_.frequencies};
+  return {mark_,         slot(),   version(),           digest_,        record_.estimator,
+          record_.model, counts(), record_.frequencies, record_.islands};
 }
 
 const std::vector<wire::NamedFinding>& Publication::named_findings() const {
-  for (std::size_t next = named_findings_.size(); next < record_.findings.size(); ++next)
-    named_findings_.push_back(name_finding(record_.findings[next], catalogue_->model(), *site_));
+  for (std::size_t next = named_findings_.size(); next < all_findings_.size(); ++next)
+    named_findings_.push_back(name_finding(all_findings_[next], catalogue_->model(), *site_));
   return named_findings_;
 }
 
@@ -82,6 +88,10 @@ SharedBytes Publication::piece_for(const FeedPlanPtr& plan, bool as_preview) con
                  if (plan->findings) parts.push_back(sections_.front());
                  if (own.as_chunks) {
                    for (const std::uint32_t chunk : own.chunks) parts.push_back(sections_[chunk + 1]);
+                 }
+                 parts.push_back(islands_);
+                 if (!taps_.empty()) {
+                   for (const std::uint32_t number : own.tap_sections) parts.push_back(taps_[number]);
                  }
                  std::uint32_t size = 0;
                  for (const ByteView part : parts) size += part.size();

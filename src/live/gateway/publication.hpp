@@ -22,7 +22,7 @@ class Publication {
   [[nodiscard]] std::span<const wire::FindingRecord> findings() const { return record_.findings; }
   [[nodiscard]] const NameSet& names() const { return names_; }  // Of its findings, if it is compact.
   [[nodiscard]] const CataloguePtr& catalogue() const { return catalogue_; }
-  [[nodiscard]] bool is_compact() const { return record_.format == wire::compact_format; }
+  [[nodiscard]] bool is_compact() const { return record_.format != wire::plain_format; }
 
   // Decodes these chunks side by side, ahead of those who need them.
   void decode_ahead(const std::vector<bool>& chunks, const net::Loop& loop) const;
@@ -48,6 +48,10 @@ class Publication {
   wire::Mark mark_;
   ByteView head_;
   std::vector<ByteView> sections_;
+  ByteView islands_;
+  std::vector<ByteView> taps_;
+  // With `tap_moved`, since a link doesn't say whether its subscriber reads tap settings.
+  std::vector<estimation::Finding> all_findings_;
   NameSet names_;
 
   mutable wire::EstimateRecord record_;  // Its buses are filled in chunk by chunk.

@@ -166,11 +166,16 @@ std::vector<std::uint32_t> Subscriber::versions_in_a_new_cell(CellId cell, const
 Subscriber::Known& Subscriber::introduce(const CataloguePtr& catalogue) {
   const auto found = std::ranges::find(known_, catalogue, &Known::catalogue);
   if (found != known_.end()) return *found;
-  std::erase_if(known_,
-                [&](const Known& one) { return one.catalogue->model().hash == catalogue->model().hash; });
+  std::erase_if(known_, [&](const Known& one) {
+    return one.catalogue->model().older_hash == catalogue->model().older_hash;
+  });
   known_.push_back({catalogue, catalogue->plan_for(want_)});
   if (known_.size() > wire::Plan::kept) known_.pop_front();
-  if (protocol_ == 2) outlet_.send(known_.back().plan->message);
+  if (protocol_ == 1) return known_.back();
+  outlet_.send(known_.back().plan->message);
+  for (const auto& [id, cell] : known_.back().plan->cells) {
+    if (cell.tap_message) outlet_.send(cell.tap_message);
+  }
   return known_.back();
 }
 
@@ -187,7 +192,8 @@ void Subscriber::send_names(Known& known, const Publication& estimate) {
   if (!want_.filter.findings) return;
   const NameSet lacked = known.names_sent[estimate.cell()].absorb(estimate.names());
   if (lacked.empty()) return;
-  outlet_.send(known.catalogue->names(estimate.cell()).message_for(lacked, known.catalogue->model().hash));
+  outlet_.send(
+      known.catalogue->names(estimate.cell()).message_for(lacked, known.catalogue->model().older_hash));
 }
 
 void Subscriber::send_bus_list(const FeedPlanPtr& plan) {
@@ -240,7 +246,7 @@ bool Subscriber::is_idle() const { return outlet_.unsent_bytes() <= idle_bytes_m
 
 void Subscriber::tell_of_model(CellId cell, Slot slot, const Known& known) {
   const bool is_wanted = known.plan->cells.contains(cell);
-  const Digest model = is_wanted ? Digest{} : known.catalogue->model().hash;
+  const Digest model = is_wanted ? Digest{} : known.catalogue->model().older_hash;
   if (std::exchange(passed_over_[cell], model) != model && !is_wanted)
     outlet_.send(wire::ModelUsed{slot, model});
 }

@@ -37,6 +37,7 @@ int solver_threads(const site::Site& site) {
 }
 
 std::uint8_t format_for(const site::Site& site) {
+  if (site.allows(site::Release::v0_4)) return wire::extended_format;
   return site.allows(site::Release::v0_2) ? wire::compact_format : wire::plain_format;
 }
 

@@ -78,7 +78,6 @@ std::vector<Section> sections_of(const Model& model) {
   }
   if (!model.limits.empty())
     Writer{sections.emplace_back(Section{SectionKind::limits}).content}(model.limits);
-  std::ranges::move(sections_of_format_3(model.network), std::back_inserter(sections));
   return sections;
 }
 
@@ -105,12 +104,7 @@ void apply(const Section& section, Model& model) {
                   static_cast<int>(section.kind));
 }
 
-}  // namespace
-
-bool needs_format_3(const Network& network) { return !sections_of_format_3(network).empty(); }
-
-Bytes encode_model(const Model& model) {
-  const std::vector<Section> sections = sections_of(model);
+Bytes encode_with(const Model& model, const std::vector<Section>& sections) {
   const std::uint16_t format = sections.empty()                                 ? plain_format
                                : sections.back().kind < SectionKind::tap_ranges ? format_with_sections
                                                                                 : format_with_controls;
@@ -120,7 +114,22 @@ Bytes encode_model(const Model& model) {
   return bytes;
 }
 
-ModelPtr decode_model(ByteView bytes) {
+}  // namespace
+
+bool needs_format_3(const Network& network) { return !sections_of_format_3(network).empty(); }
+
+Bytes encode_model(const Model& model) {
+  std::vector<Section> sections = sections_of(model);
+  std::ranges::move(sections_of_format_3(model.network), std::back_inserter(sections));
+  return encode_with(model, sections);
+}
+
+SplitModel split_model(const Model& model) {
+  const std::vector<Section> added = sections_of_format_3(model.network);
+  return {encode_with(model, sections_of(model)), added.empty() ? Bytes{} : encode(added)};
+}
+
+ModelPtr decode_model(ByteView bytes, ByteView added) {
   Reader reader(bytes);
   if (reader.read<std::uint32_t>() != model_magic) throw Malformed("this isn't a model");
   const auto format = reader.read<std::uint16_t>();
@@ -130,6 +139,8 @@ ModelPtr decode_model(ByteView bytes) {
   }
   ModelWithSections stored = format == plain_format ? ModelWithSections{decode<Model>(reader.rest())}
                                                     : decode<ModelWithSections>(reader.rest());
+  if (!added.empty())
+    std::ranges::move(decode<std::vector<Section>>(added), std::back_inserter(stored.sections));
   for (const Section& section : stored.sections) apply(section, stored.model);
   try {
     return seal(std::move(stored.model));

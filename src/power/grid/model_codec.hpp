@@ -10,7 +10,13 @@ Bytes encode_model(const Model& model);
 // It states a range or confirms a zero injection, and so has format 3, which release 0.3 can't read.
 bool needs_format_3(const Network& network);
 
-// Checks and seals it. Throws Malformed.
-ModelPtr decode_model(ByteView bytes);
+// What release 0.3 can read of a model, and format 3's sections, if it has any.
+struct SplitModel {
+  Bytes older, added;
+};
+SplitModel split_model(const Model& model);
+
+// Checks and seals it. `added` is that of a SplitModel. Throws Malformed.
+ModelPtr decode_model(ByteView bytes, ByteView added = {});
 
 }  // namespace meridian::grid

@@ -34,9 +34,6 @@ constexpr bool has(Column column, std::uint8_t kind) {
   return (kind & status_bits) != static_cast<std::uint8_t>(BusStatus::unobservable);
 }
 
-constexpr std::uint32_t fold_sign(std::uint32_t number) { return number << 1 ^ -(number >> 31); }
-constexpr std::uint32_t unfold_sign(std::uint32_t number) { return number >> 1 ^ -(number & 1); }
-
 // To the nearest, modulo 2^32. Adding the constant leaves it in the mantissa's lowest bits.
 std::uint32_t round_wrapping(double value) { return std::bit_cast<std::uint64_t>(value + 0x1.8p52); }
 
@@ -173,15 +170,6 @@ std::size_t predict_claims(const ChunkLayout& layout, Scratch& work) {
     count += present;
   }
   return count;
-}
-
-// A code is shortest when its order is a little under the numbers' usual length. Every fourth is enough.
-int usual_order(std::span<const std::uint32_t> numbers, const std::uint8_t* scales = nullptr) {
-  int sum = 0;
-  int count = 0;
-  for (std::size_t i = 0; i < numbers.size(); i += 4, ++count)
-    sum += static_cast<int>(std::bit_width(numbers[i])) - (scales != nullptr ? scales[i] : 0);
-  return count == 0 ? 0 : static_cast<int>(std::floor(static_cast<double>(sum) / count - 0.5));
 }
 
 auto scaled_order(int order, const Scratch& work) {
@@ -371,7 +359,7 @@ Bytes encode_findings(std::span<const estimation::Finding> findings) {
   return out;
 }
 
-std::vector<estimation::Finding> decode_findings(ByteView bytes) {
+std::vector<estimation::Finding> decode_findings(ByteView bytes, bool with_moved_taps) {
   Reader in(bytes);
   const auto groups = in.read<std::vector<FindingGroup>>();
   GolombReader& reader = scratch_of_thread().reader;
@@ -383,6 +371,7 @@ std::vector<estimation::Finding> decode_findings(ByteView bytes) {
     if (group.count > reader.numbers_left()) throw Malformed("findings are cut short");
     gaps.resize(group.count);
     reader.get(gaps, fixed_order(group.order));
+    if (group.reason == estimation::Reason::tap_moved && !with_moved_taps) continue;
     std::uint32_t index = 0;
     for (const std::uint32_t gap : gaps)
       findings.push_back(

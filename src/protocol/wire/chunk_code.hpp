@@ -29,6 +29,7 @@ void decode_chunk(const ChunkLayout& layout, ByteView bytes, BusColumns& columns
 
 // They come back sorted by subject, verdict, reason and index.
 Bytes encode_findings(std::span<const estimation::Finding> findings);
-std::vector<estimation::Finding> decode_findings(ByteView bytes);  // Throws Malformed.
+// `tap_moved` is only for those who get no tap settings. Throws Malformed.
+std::vector<estimation::Finding> decode_findings(ByteView bytes, bool with_moved_taps = false);
 
 }  // namespace meridian::wire

@@ -3,7 +3,7 @@
 // Protocol 2, between a gateway and a subscriber that has taken up its Offer. Estimates come cell by cell,
 // in the bytes that the replica made. The welcome, the time, the list of gateways, refusals, missed
 // corrections and Unsubscribe are as in protocol 1, and so is the delivery of an estimate of format 1.
-// docs/subscribing.md is the reference.
+// These messages name a model by its `older_hash`. docs/subscribing.md is the reference.
 
 #include "wire/subscription.hpp"
 
@@ -75,6 +75,23 @@ struct Plan {
   MERIDIAN_FIELDS(model, cell_count, cells)
 };
 
+// Follows a plan, for each cell that has tap changers between its pieces' rows.
+struct TapPlan {
+  static constexpr std::uint8_t kind = 0x9B;
+
+  struct Section {
+    std::uint32_t number = 0;  // Among the record's sections of taps.
+    TapLayout layout;          // With the rows of `transformers`.
+    MERIDIAN_FIELDS(number, layout)
+  };
+
+  Digest model{};
+  CellId cell = 1;
+  std::vector<Transformer> transformers;
+  std::vector<Section> sections;
+  MERIDIAN_FIELDS(model, cell, transformers, sections)
+};
+
 // Adds to a plan the names of what findings speak of, before the first piece that does.
 struct Names {
   static constexpr std::uint8_t kind = 0x8F;
@@ -101,7 +118,8 @@ struct Piece {
   static constexpr std::uint8_t kind = 0x91;
   Mark mark = Mark::first;
   Digest digest{};
-  // The compact record's head, its findings if they were asked for, and the plan's chunks.
+  // The compact record's head, its findings if they were asked for, and the plan's chunks. In format 3, then
+  // its islands and the plan's sections of taps.
   ByteView record;
   BusColumns plain;
   MERIDIAN_FIELDS(mark, digest, record, plain, plain.loose_bound_pu)

@@ -48,6 +48,10 @@ bool disagree(const AreaFrequency& one, const AreaFrequency& other) {
   return std::abs(one.hz - other.hz) > gap_max_hz || std::abs(one.hz_per_s - other.hz_per_s) > gap_max_hz_s;
 }
 
+void AreaFrequency::hold_against(const AreaFrequency& other) {
+  if (disagree(*this, other)) status = std::max(status, estimation::BusStatus::contested);
+}
+
 EstimateRecord pack_state(const estimation::State& state) {
   Team alone(1);
   return pack_state(state, alone);
@@ -68,7 +72,10 @@ EstimateRecord pack_state(const estimation::State& state, Team& team) {
 }
 
 EstimateEncoder::EstimateEncoder(grid::ModelPtr model)
-    : model_(std::move(model)), layout_(layout_of(grid::whole_of(*model_), grid::cell_of(*model_))) {
+    : model_(std::move(model)),
+      layout_(layout_of(grid::whole_of(*model_), grid::cell_of(*model_))),
+      taps_(grid::whole_of(*model_), grid::cell_of(*model_)),
+      tap_moves_(grid::whole_of(*model_), grid::cell_of(*model_), *taps_.transformers) {
   const grid::CellMap& cells = grid::whole_of(*model_).cells;
   const auto buses = cells.buses_of(grid::cell_of(*model_));
   for (std::int32_t row = 0; row < std::ssize(buses); ++row) {
@@ -77,13 +84,13 @@ EstimateEncoder::EstimateEncoder(grid::ModelPtr model)
 }
 
 Bytes EstimateEncoder::encode(EstimateRecord label, const estimation::State& state, Team& team,
-                              const std::function<std::vector<AreaFrequency>()>& frequencies) const {
+                              const std::function<Frequencies()>& frequencies) const {
   const grid::Model& whole = grid::whole_of(*model_);
   label.model = whole.hash;
   if (label.format == plain_format && !model_->part) {
     EstimateRecord packed;
     team.run(2, [&](int task) {
-      task == 0 ? void(packed = pack_state(state, team)) : void(label.frequencies = frequencies());
+      task == 0 ? void(packed = pack_state(state, team)) : void(label.frequencies = frequencies().areas);
     });
     label.counts = packed.counts;
     label.findings = std::move(packed.findings);
@@ -91,29 +98,50 @@ Bytes EstimateEncoder::encode(EstimateRecord label, const estimation::State& sta
     return meridian::encode(label);
   }
 
-  label.format = compact_format;
+  const bool extended =
+      std::exchange(label.format, compact_format) == extended_format || whole.older_hash != whole.hash;
   label.cell = grid::cell_of(*model_);
   label.lineage = whole.lineage;
   const estimation::State of_cell =
       model_->part ? estimation::published_state(*model_, state) : estimation::State{};
   const estimation::State& published = model_->part ? of_cell : state;
   MERIDIAN_CHECK(published.buses.size() == whole.cells.buses_of(label.cell).size());
-  std::vector<Bytes> bodies(layout_->size() + 1);
+  std::vector<estimation::Finding> findings = published.findings;
+  const std::vector<Complex> moves =
+      published.inner_voltages_pu.empty() ? std::vector<Complex>{} : tap_moves_.find(published, findings);
+
+  const std::size_t mark = layout_->size() + 1;
+  const std::size_t islands = mark + CompactRecord::empty_sections;
+  const std::size_t tap_count = extended && !moves.empty() ? taps_.sections.size() : 0;
+  std::vector<Bytes> bodies(islands + 1 + tap_count);
   std::vector<CompactRecord::Section> sections(bodies.size());
-  team.run(static_cast<int>(bodies.size()) + 1, [&](int task) {
-    if (task == 0) {
-      label.frequencies = frequencies();
-      for (const std::int32_t row : own_rows_)
-        ++label.counts[static_cast<std::size_t>(published.buses[row].status)];
-      return;
-    }
-    Bytes& body = bodies[task - 1];
-    body =
-        task == 1 ? encode_findings(published.findings) : encode_chunk((*layout_)[task - 2], published.buses);
-    sections[task - 1] = CompactRecord::Section::of(body);
+  const auto make_body = [&](std::size_t section) -> Bytes {
+    if (section == 0) return encode_findings(findings);
+    if (section < mark) return encode_chunk((*layout_)[section - 1], published.buses);
+    if (section > islands) return encode_taps(taps_.sections[section - islands - 1], moves);
+    if (section < islands) return {};
+    Frequencies measured = frequencies();
+    label.frequencies = std::move(measured.areas);
+    for (const std::int32_t row : own_rows_)
+      ++label.counts[static_cast<std::size_t>(published.buses[row].status)];
+    return meridian::encode(measured.islands);
+  };
+  team.run(static_cast<int>(bodies.size()), [&](int task) {
+    const std::size_t section = (islands + task) % bodies.size();  // The frequencies take longest.
+    bodies[section] = make_body(section);
+    sections[section] = CompactRecord::Section::of(bodies[section]);
   });
+  if (extended) {
+    sections[mark].hash = extended_format | static_cast<unsigned>(label.revision) << 8;
+    Reader hash(whole.hash);
+    for (std::size_t section = mark + 1; section < islands; ++section) hash(sections[section].hash);
+    label.model = whole.older_hash;
+  } else {
+    bodies.resize(mark);
+    sections.resize(mark);
+  }
   Bytes bytes;
-  bytes.reserve(4 * published.buses.size() + 4096);
+  bytes.reserve(4 * (published.buses.size() + moves.size()) + 4096);
   Writer writer(bytes);
   visit_compact_head(writer, label, sections);
   for (const Bytes& body : bodies) writer.raw(body);
@@ -129,6 +157,18 @@ CompactRecord::CompactRecord(ByteView bytes) {
   Reader reader(bytes);
   visit_compact_head(reader, summary, sections);
   if (sections.empty()) throw Malformed("an estimate has no sections");
+  const auto mark = std::ranges::find(sections.begin() + 1, sections.end(), 0U, &Section::size);
+  chunk_count = mark - sections.begin() - 1;
+  planned_model = summary.model;
+  if (mark != sections.end()) {
+    summary.format = static_cast<std::uint8_t>(mark->hash);
+    summary.revision = static_cast<estimation::Revision>(mark->hash >> 8);
+    if (!is_extended() || island_section() >= sections.size())
+      throw Malformed("an estimate is in format {}, which this release doesn't know", summary.format);
+    Bytes hash;
+    for (const Section& section : std::span(mark + 1, empty_sections - 1)) Writer{hash}(section.hash);
+    summary.model = decode<Digest>(hash);
+  }
   rest = reader.rest();
   head = bytes.first(bytes.size() - rest.size());
 }
@@ -142,6 +182,11 @@ std::vector<ByteView> CompactRecord::split() const {
   return bodies;
 }
 
+void CompactRecord::check_fit(const Layout& layout, const CellTaps& taps) const {
+  if (chunk_count != layout.size() || (has_taps() && sections.size() != tap_section(taps.sections.size())))
+    throw Malformed("an estimate doesn't fit its model");
+}
+
 EstimateRecord decode_without_buses(ByteView bytes) {
   if (!is_compact(bytes)) {
     auto record = decode<EstimateRecord>(bytes);
@@ -149,8 +194,11 @@ EstimateRecord decode_without_buses(ByteView bytes) {
     return record;
   }
   CompactRecord compact(bytes);
-  for (const estimation::Finding& finding : decode_findings(compact.split().front()))
+  const std::vector<ByteView> bodies = compact.split();
+  for (const estimation::Finding& finding : decode_findings(bodies.front()))
     compact.summary.findings.push_back({finding});
+  if (compact.is_extended())
+    compact.summary.islands = decode<std::vector<IslandFrequency>>(bodies[compact.island_section()]);
   return std::move(compact.summary);
 }
 
@@ -164,12 +212,18 @@ EstimateRecord decode_estimate(ByteView bytes, const grid::Model& model) {
   }
   EstimateRecord record = decode_without_buses(bytes);
   const auto layout = layout_of(model, record.cell);
-  const std::vector<ByteView> bodies = CompactRecord(bytes).split();
-  if (record.model != model.hash || bodies.size() != layout->size() + 1)
-    throw Malformed("an estimate doesn't fit its model");
+  const CellTaps taps(model, record.cell);
+  const CompactRecord compact(bytes);
+  const std::vector<ByteView> bodies = compact.split();
+  if (record.model != model.hash) throw Malformed("an estimate doesn't fit its model");
+  compact.check_fit(*layout, taps);
   record.buses.resize(model.cells.buses_of(record.cell).size());
   for (std::size_t chunk = 0; chunk < layout->size(); ++chunk)
     decode_chunk((*layout)[chunk], bodies[chunk + 1], record.buses);
+  if (!compact.has_taps()) return record;
+  record.taps = {taps.transformers, std::vector<TapSetting>(taps.transformers->size())};
+  for (std::size_t number = 0; number < taps.sections.size(); ++number)
+    decode_taps(taps.sections[number], bodies[compact.tap_section(number)], record.taps.settings);
   return record;
 }
 

@@ -5,11 +5,25 @@
 // the second, each packed from a byte's lowest bit. So neither waits for the other, and an array language
 // reads both without a loop.
 
+#include <cmath>
+
 #include "base/codec.hpp"
 
 namespace meridian::wire {
 
 constexpr int golomb_order_max = 30;
+
+constexpr std::uint32_t fold_sign(std::uint32_t number) { return number << 1 ^ -(number >> 31); }
+constexpr std::uint32_t unfold_sign(std::uint32_t number) { return number >> 1 ^ -(number & 1); }
+
+// A code is shortest when its order is a little under the numbers' usual length. Every fourth is enough.
+inline int usual_order(std::span<const std::uint32_t> numbers, const std::uint8_t* scales = nullptr) {
+  int sum = 0;
+  int count = 0;
+  for (std::size_t i = 0; i < numbers.size(); i += 4, ++count)
+    sum += static_cast<int>(std::bit_width(numbers[i])) - (scales != nullptr ? scales[i] : 0);
+  return count == 0 ? 0 : static_cast<int>(std::floor(static_cast<double>(sum) / count - 0.5));
+}
 
 class GolombWriter {
  public:

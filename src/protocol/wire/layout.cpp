@@ -29,6 +29,10 @@ struct Vertex {
   bool placed = false;
 };
 
+double impedance_size_pu(const grid::Branch& branch) {
+  return std::max(std::abs(branch.impedance_pu.real()), std::abs(branch.impedance_pu.imag()));
+}
+
 std::vector<Vertex> make_graph(const grid::Model& model, CellId cell) {
   const grid::Network& network = model.network;
   const auto buses = model.cells.buses_of(cell);
@@ -42,10 +46,8 @@ std::vector<Vertex> make_graph(const grid::Model& model, CellId cell) {
     const std::int32_t from = row_of[branch.from];
     const std::int32_t to = row_of[branch.to];
     if (from < 0 || to < 0) continue;
-    const double impedance_pu =
-        std::max(std::abs(branch.impedance_pu.real()), std::abs(branch.impedance_pu.imag()));
-    const double tap = std::min(std::abs(branch.tap), 1.0);
-    const double step_pu = step_mva / network.base_mva * impedance_pu * tap * tap;
+    const double impedance_pu = impedance_size_pu(branch);
+    const double step_pu = step_for_pu(network, branch);
     for (const auto& [near, far] : {std::pair(from, to), std::pair(to, from)}) {
       graph[near].step_pu = std::min(graph[near].step_pu, step_pu);
       graph[near].neighbours.push_back({impedance_pu, far});
@@ -85,6 +87,11 @@ void grow_tree(std::vector<Vertex>& graph, std::int32_t root, ChunkLayout& chunk
 }
 
 }  // namespace
+
+double step_for_pu(const grid::Network& network, const grid::Branch& branch) {
+  const double tap = std::min(std::abs(branch.tap), 1.0);
+  return std::min(step_max_pu, step_mva / network.base_mva * impedance_size_pu(branch) * tap * tap);
+}
 
 Layout make_layout(const grid::Model& model, CellId cell) {
   std::vector<Vertex> graph = make_graph(model, cell);

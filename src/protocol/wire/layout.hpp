@@ -10,6 +10,9 @@ namespace meridian::wire {
 // format 2, and can never change.
 using Layout = std::vector<ChunkLayout>;
 
+// The coarsest rounding of its ends' voltages that keeps a branch's flow within 1 MVA.
+double step_for_pu(const grid::Network& network, const grid::Branch& branch);
+
 // Takes about 0.3 ms for a thousand buses. Empty for a cell that the model lacks.
 Layout make_layout(const grid::Model& model, CellId cell);
 

@@ -103,14 +103,27 @@ struct Summary {
   Digest model{};
   std::array<std::uint32_t, 5> counts{};
   std::vector<AreaFrequency> frequencies;
+  std::vector<IslandFrequency> islands;  // Protocol 1 has no place for them.
   MERIDIAN_FIELDS(mark, slot, version, digest, estimator, model, counts[0], counts[1], counts[2], counts[3],
                   counts[4], frequencies)
+
+  // That of the bus's island if its area is split, or else of its area. Null if none was measured.
+  [[nodiscard]] const AreaFrequency* frequency_at(std::int32_t bus, std::int32_t area) const {
+    const auto whole = std::ranges::find(frequencies, area, &AreaFrequency::area);
+    const AreaFrequency* found = whole != frequencies.end() ? &*whole : nullptr;
+    for (const IslandFrequency& part : islands) {
+      if (part.area == area && std::ranges::find(part.buses, bus) != part.buses.end()) return &part;
+      if (part.area == area && part.buses.empty()) found = &part;
+    }
+    return found;
+  }
 };
 
 struct Delivery : Summary {
   static constexpr std::uint8_t kind = 0x85;
   std::vector<NamedFinding> findings;
   BusColumns buses;
+  Taps taps;  // Of the transformers between these buses. Protocol 1 has `tap_moved` findings in their place.
 
   auto fields() { return std::tuple_cat(Summary::fields(), std::tie(findings, buses)); }
   [[nodiscard]] auto fields() const { return std::tuple_cat(Summary::fields(), std::tie(findings, buses)); }

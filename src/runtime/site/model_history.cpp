@@ -21,9 +21,11 @@ constexpr std::size_t thorough_tries = 5'000;
 }  // namespace
 
 Bytes pack_model(const grid::Model& model) {
-  const Bytes plain = grid::encode_model(model);
+  const auto [plain, added] = grid::split_model(model);
   Bytes packed(ZSTD_compressBound(plain.size()));
   packed.resize(ZSTD_compress(packed.data(), packed.size(), plain.data(), plain.size(), packing_level));
+  // Subscribers and agents of release 0.3 unpack staged models too, and so get the part that they know.
+  if (!added.empty()) Writer{packed}(std::uint32_t{ZSTD_MAGIC_SKIPPABLE_START}, added);
   return packed;
 }
 
@@ -35,7 +37,9 @@ grid::ModelPtr unpack_model(ByteView packed) {
   if (ZSTD_decompress(plain.data(), plain.size(), packed.data(), packed.size()) != size) {
     throw Malformed("a packed model is damaged");
   }
-  return grid::decode_model(plain);
+  Reader skipped(packed.subspan(ZSTD_findFrameCompressedSize(packed.data(), packed.size())));
+  const bool has_more = !skipped.done() && skipped.read<std::uint32_t>() == ZSTD_MAGIC_SKIPPABLE_START;
+  return grid::decode_model(plain, has_more ? skipped.read<ByteView>() : ByteView{});
 }
 
 grid::ModelPtr only_stations(std::vector<grid::Station> stations) {

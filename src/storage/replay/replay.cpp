@@ -201,7 +201,7 @@ bool compare(const Archived& archived, const Job& job, Solver& solver, Confirmat
   // A bus claims less where its author had not seen a current steady, which the estimate doesn't record.
   std::vector<estimation::BusState> unsteady;
   const std::vector<double> rounding_errors_pu = wire::rounding_errors_pu(record, whole);
-  const double share = record.format == wire::compact_format ? compact_claim_step : 0;
+  const double share = record.format != wire::plain_format ? compact_claim_step : 0;
   if (again.size() != record.buses.size()) throw Malformed("an archived estimate doesn't fit its model");
   int valued_in_one = 0;
   bool is_near = true;

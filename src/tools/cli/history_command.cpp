@@ -34,7 +34,7 @@ Command::Run define(CLI::App& app) {
       if (std::exchange(selected_for, model->hash) != model->hash)
         selection = gateway::select_buses(filter, *model);
       if (!fits_a_model && !selection.unknown.empty()) throw Error("{}", selection.unknown);
-      print(client::to_json(gateway::narrow(estimate, selection)) + "\n");
+      print(client::to_json(gateway::narrow(estimate, selection, *model)) + "\n");
     };
     gateway::Retelling retelling(*site, {}, visit);
     const auto completeness =

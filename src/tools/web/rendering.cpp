@@ -12,6 +12,16 @@ std::string framed(const M& message) {
   return std::string(as_text(encode(ByteView(encode(message)))));
 }
 
+TapColumns columns_of(const wire::Taps& taps) {
+  TapColumns columns;
+  for (std::size_t row = 0; row < taps.settings.size(); ++row) {
+    columns.branches.push_back((*taps.transformers)[row].branch);
+    columns.ratios.push_back(taps.settings[row].ratio);
+    columns.shifts_deg.push_back(to_degrees(taps.settings[row].shift_rad));
+  }
+  return columns;
+}
+
 }  // namespace
 
 Rendering::Rendering(const Request& request)
@@ -83,11 +93,11 @@ std::string Rendering::bus_list(const grid::ModelPtr& model) {
 std::string Rendering::render(const client::Estimate& whole, const grid::ModelPtr& model) {
   adopt(model);
   if ((with_flows_ || !angle_rows_.empty()) && !calculator_) calculator_.emplace(model);
-  client::Estimate part = gateway::narrow(whole, selection_, filter_.findings);
+  client::Estimate part = gateway::narrow(whole, selection_, *model, filter_.findings);
   if (binary_) return render_binary(whole, std::move(part));
   std::string line = client::to_json(part);
   line.pop_back();
-  if (with_flows_) line += R"(,"flows":)" + to_text(describe_flows(calculator_->flows(whole)));
+  if (with_flows_) line += R"(,"flows":)" + to_text(describe_flows(whole));
   if (!angle_rows_.empty()) line += R"(,"angles":)" + to_text(describe_angles(whole));
   return line + "}\n";
 }
@@ -104,6 +114,8 @@ std::string Rendering::render_binary(const client::Estimate& whole, client::Esti
     cells.entries.push_back({one.cell, one.version, one.digest, one.by, one.skip_reason});
   if (!cells.entries.empty()) bytes += framed(cells);
   bytes += framed(LooseBounds{part.buses.loose_bound_pu});
+  if (!part.islands.empty()) bytes += framed(SplitAreas{part.islands});
+  if (!part.taps.settings.empty()) bytes += framed(columns_of(part.taps));
   bytes += framed<wire::Delivery>(part);
   if (with_flows_) bytes += framed(Flows{calculator_->flows(whole)});
   return relisted ? bytes + framed(wire::BusList{selection_.numbers}) : bytes;
@@ -123,8 +135,10 @@ std::string Rendering::render(wire::MissedCorrections missed) const {
   return binary_ ? framed(missed) : client::to_json(missed) + "\n";
 }
 
-Json Rendering::describe_flows(const client::FlowColumns& flows) const {
+Json Rendering::describe_flows(const client::Estimate& whole) const {
   const grid::Network& network = model_->network;
+  const client::FlowColumns flows = calculator_->flows(whole);
+  const std::vector<const wire::TapSetting*> taps = whole.taps.by_branch(network.branches.size());
   std::vector<bool> selected(network.buses.size());
   for (const grid::BusIndex row : selection_.rows) selected[row] = true;
   Json list = Json::array();
@@ -139,6 +153,8 @@ Json Rendering::describe_flows(const client::FlowColumns& flows) const {
                                          {"status", to_string(status)}});
     if ((flows.status[index] & client::FlowColumns::open_bit) != 0) entry["open"] = true;
     if (!std::isnan(flows.mw[index])) entry.update({{"mw", flows.mw[index]}, {"mvar", flows.mvar[index]}});
+    if (!std::isnan(flows.mw[index]) && taps[index] != nullptr)
+      entry.update({{"ratio", taps[index]->ratio}, {"shift", to_degrees(taps[index]->shift_rad)}});
   }
   return list;
 }

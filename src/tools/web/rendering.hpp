@@ -21,6 +21,21 @@ struct LooseBounds {
   MERIDIAN_FIELDS(loose_bound_pu)
 };
 
+// In a binary answer, precedes a delivery that has an area split.
+struct SplitAreas {
+  static constexpr std::uint8_t kind = 0x9C;
+  std::vector<wire::IslandFrequency> islands;
+  MERIDIAN_FIELDS(islands)
+};
+
+// In a binary answer, precedes a delivery that has tap settings.
+struct TapColumns {
+  static constexpr std::uint8_t kind = 0x9D;
+  std::vector<grid::BranchIndex> branches;
+  std::vector<float> ratios, shifts_deg;
+  MERIDIAN_FIELDS(branches, ratios, shifts_deg)
+};
+
 // In a binary answer on a site of several cells, precedes each delivery.
 struct Cells {
   struct Entry {
@@ -66,7 +81,7 @@ class Rendering {
  private:
   void adopt(const grid::ModelPtr& model);
   [[nodiscard]] std::string render_binary(const client::Estimate& whole, client::Estimate part) const;
-  [[nodiscard]] Json describe_flows(const client::FlowColumns& flows) const;
+  [[nodiscard]] Json describe_flows(const client::Estimate& whole) const;
   [[nodiscard]] Json describe_angles(const client::Estimate& whole) const;
 
   wire::Filter filter_;

@@ -43,6 +43,8 @@ std::string describe_model(const grid::Model& model) {
                                             put("to", branch.to);
                                             put("circuit", branch.circuit);
                                             put("transformer", branch.transformer);
+                                            put("ratio", branch.tap);
+                                            put("shift", rounded(to_degrees(branch.shift_rad)));
                                             put("in_service", branch.in_service);
                                             put("rating_mva", rounded(branch.rating_mva));
                                           })},
@@ -104,7 +106,8 @@ void get_model(const Request& request, Answer& answer) {
   const Slot slot =
       request.site->settings.rate.nearest(request.has("time") ? request.time("time") : wall_clock());
   grid::ModelPtr model = request.site->model_at(slot);
-  if (request.has("hash") && request.text("hash") != to_hex(model->hash)) {
+  if (request.has("hash") && request.text("hash") != to_hex(model->hash) &&
+      request.text("hash") != to_hex(model->older_hash)) {
     const auto hash = trust::parse_key(request.text("hash"));
     if (!hash) throw Error("hash takes 64 hexadecimal digits");
     model = request.site->find_model(*hash, slot);

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "replica/gather/slot_readings.hpp"
+#include "replica/solve/synchronous_islands.hpp"
 #include "wire/estimate_record.hpp"
 
 namespace meridian::estimator {
@@ -12,20 +13,30 @@ namespace meridian::estimator {
 // that a cell has only in its halo.
 class AreaFrequencies {
  public:
-  explicit AreaFrequencies(const grid::Model& model);
-
-  [[nodiscard]] std::vector<wire::AreaFrequency> of(const SlotInput& input,
-                                                    const estimation::State& state) const;
-
- private:
   struct Member {
     grid::StationIndex station;
     grid::BusIndex bus;
     bool is_signed;
   };
-  double nominal_hz_;
-  std::map<std::int32_t, std::vector<Member>> areas_;
+
+  explicit AreaFrequencies(const grid::Model& model);  // The model must outlive it.
+
+  [[nodiscard]] wire::Frequencies of(const SlotInput& input, const estimation::State& state);
+
+ private:
+  struct Area {
+    std::vector<Member> members;
+    std::vector<Member> heard;          // Those that count at this timestamp.
+    std::vector<grid::BusIndex> buses;  // The cell's own.
+  };
+
+  void split(const SynchronousIslands::Labels& labels, const SlotInput& input, const estimation::State& state,
+             wire::Frequencies& frequencies) const;
+
+  const grid::Model& model_;
+  std::map<std::int32_t, Area> areas_;
   std::vector<std::int32_t> channel_counts_;  // By station.
+  SynchronousIslands islands_;
 };
 
 }  // namespace meridian::estimator

@@ -123,7 +123,20 @@ ImportedCase CaseBuilder::finish(std::string format) {
   return std::move(imported_);
 }
 
+void round_ranges_to_file_precision(Network& network) {
+  const auto round = [](std::optional<Range>& range, const auto& rounded) {
+    if (range) range = {rounded(range->least), rounded(range->most)};
+  };
+  for (Bus& bus : network.buses)
+    round(bus.shunt_range_pu,
+          [&](double pu) { return to_file_precision(pu * network.base_mva) / network.base_mva; });
+  for (Branch& branch : network.branches)
+    round(branch.shift_range_rad,
+          [](double radians) { return to_radians(to_file_precision(to_degrees(radians))); });
+}
+
 void round_to_file_precision(Network& network) {
+  round_ranges_to_file_precision(network);
   const double base = network.base_mva;
   const auto round_power = [base](double& pu) { pu = to_file_precision(pu * base) / base; };
   const auto round_complex_power = [base](Complex& pu) {

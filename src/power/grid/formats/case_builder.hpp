@@ -67,5 +67,6 @@ class CaseBuilder {
 
 // See file_precision.hpp.
 void round_to_file_precision(Network& network);
+void round_ranges_to_file_precision(Network& network);  // A part of the above.
 
 }  // namespace meridian::grid

@@ -72,6 +72,7 @@ class MatpowerReader {
     for (const auto& [bus, substation] : substations_)
       imported.network.buses[bus].substation = -1 - substation;
     renumber_substations(imported.network);
+    read_ranges(imported.network);
     return imported;
   }
 
@@ -188,6 +189,38 @@ class MatpowerReader {
     builder_.add_load(builder_.bus_numbered(row[1]), on * per_unit({row[4], -row[6]}));
     builder_.add_load(builder_.bus_numbered(row[2]), on * per_unit({-row[5], -row[7]}));
     builder_.note("a DC line became a load at each end");
+  }
+
+  // As with other details, a row whose bus or branch has gone from the main tables is passed over.
+  void read_ranges(Network& network) {
+    const Topology topology(network);
+    const auto bus_in = [&](const Row& row, std::size_t column) {
+      return topology.find_bus(builder_.whole_number(row[column], "a bus number", 0));
+    };
+    const auto range_in = [&](const Row& row, std::size_t column, double unit) {
+      if (row[column] > row[column + 1]) builder_.fail("a range should have its least value first");
+      return Range{row[column] * unit, row[column + 1] * unit};
+    };
+    const auto read_branches = [&](std::string_view field, std::optional<Range> Branch::* range,
+                                   double unit) {
+      for_each_row(field, 5, [&](const Row& row) {
+        if (range == &Branch::tap_range) std::ignore = positive(row[4], "a ratio");
+        if (bus_in(row, 1) < 0 || bus_in(row, 2) < 0) return;
+        const auto end = topology.find_end(bus_in(row, 1), bus_in(row, 2), row.text(3));
+        if (end && end->end == End::from) network.branches[end->branch].*range = range_in(row, 4, unit);
+      });
+    };
+    read_branches("tap_ranges", &Branch::tap_range, 1);
+    read_branches("shift_ranges", &Branch::shift_range_rad, to_radians(1));
+    for_each_row("shunt_ranges", 3, [&](const Row& row) {
+      if (const BusIndex bus = bus_in(row, 1); bus >= 0)
+        network.buses[bus].shunt_range_pu = range_in(row, 2, 1 / network.base_mva);
+    });
+    for_each_row("confirmed_zero_injections", 1, [&](const Row& row) {
+      if (const BusIndex bus = bus_in(row, 1); bus >= 0)
+        network.buses[bus].zero_injection_confirmed = network.buses[bus].zero_injection;
+    });
+    round_ranges_to_file_precision(network);
   }
 
   MatlabFields fields_;

@@ -33,6 +33,7 @@ class MatpowerWriter {
         "mpc.details_version = 1;\n";
     write_bus_details();
     write_branch_details();
+    write_ranges();
     return std::move(out_);
   }
 
@@ -111,6 +112,34 @@ class MatpowerWriter {
           from.imag(), to.real(), to.imag(), std::ranges::count(parallel, x) == 1 ? x : 0, parallel.size());
     }
     out_ += "};\n";
+  }
+
+  // A table with no rows is left out.
+  void table(std::string_view field, std::string_view columns, const auto& items, const auto& write_row) {
+    const std::size_t start = out_.size();
+    for (const auto& item : items) write_row(item);
+    if (out_.size() > start)
+      out_.insert(start, fmt::format("\n% {}\nmpc.{} = {{\n", columns, field)) += "};\n";
+  }
+
+  void write_ranges() {
+    const auto degrees = [](double radians) { return to_file_precision(to_degrees(radians)); };
+    const auto branch_row = [&](const Branch& branch, double least, double most) {
+      row(number(branch.from), number(branch.to), matlab_text(branch.circuit), least, most);
+    };
+    table("tap_ranges", "from to circuit least most", network_.branches, [&](const Branch& branch) {
+      if (const auto& range = branch.tap_range) branch_row(branch, range->least, range->most);
+    });
+    table("shift_ranges", "from to circuit least_deg most_deg", network_.branches, [&](const Branch& branch) {
+      if (const auto& range = branch.shift_range_rad)
+        branch_row(branch, degrees(range->least), degrees(range->most));
+    });
+    table("shunt_ranges", "bus least_Bs most_Bs", network_.buses, [&](const Bus& bus) {
+      if (const auto& range = bus.shunt_range_pu) row(bus.number, mega(range->least), mega(range->most));
+    });
+    table("confirmed_zero_injections", "bus", network_.buses, [&](const Bus& bus) {
+      if (bus.zero_injection_confirmed) row(bus.number);
+    });
   }
 
   const Network& network_;

@@ -55,6 +55,7 @@ constexpr auto reason_names = std::to_array<std::string_view>({
     "looks reversed",
     "unexplained drift",
     "impossible injection",
+    "tap moved",
 });
 
 }  // namespace

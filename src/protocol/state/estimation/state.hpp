@@ -65,6 +65,7 @@ enum class Reason : std::uint8_t {
   looks_reversed,
   unexplained_drift,
   impossible_injection,  // It implies that buses inject more or less than their limits allow.
+  tap_moved,             // Only for readers of format 2, which get no tap settings: see wire/tap_code.hpp.
 };
 
 struct Finding {

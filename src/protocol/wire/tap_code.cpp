@@ -1,0 +1,153 @@
+#include "wire/tap_code.hpp"
+
+#include <numeric>
+#include <utility>
+
+#include "wire/golomb.hpp"
+#include "wire/layout.hpp"
+
+namespace meridian::wire {
+namespace {
+
+constexpr int tap_step_bits_max = 26;        // So that a move of up to `tap_move_max` has under 2^30 steps.
+constexpr double tap_move_max = 8;           // Only a ratio of two voltages near zero is further off.
+constexpr double flow_share_of_note = 0.02;  // No flow is known better than the default model error.
+
+auto tap_order(int order, const TapLayout& layout) {
+  return [order, bits = layout.step_bits.data()](std::size_t i) {
+    return std::clamp(order + bits[i], 0, golomb_order_max);
+  };
+}
+
+}  // namespace
+
+std::vector<const TapSetting*> Taps::by_branch(std::size_t branch_count) const {
+  std::vector<const TapSetting*> found(branch_count);
+  for (std::size_t row = 0; row < settings.size(); ++row)
+    found.at((*transformers)[row].branch) = &settings[row];
+  return found;
+}
+
+void TapLayout::check(std::size_t row_count) const {
+  const std::size_t count = rows.size();
+  const bool sound =
+      count <= taps_max && ratios.size() == count && shifts_rad.size() == count &&
+      step_bits.size() == count &&
+      std::ranges::all_of(step_bits, [](int bits) { return bits <= tap_step_bits_max; }) &&
+      std::ranges::all_of(rows, [&](std::int32_t row) { return std::cmp_less(row, row_count); });
+  if (!sound) throw Malformed("a layout of taps makes no sense");
+}
+
+CellTaps::CellTaps(const grid::Model& whole, CellId cell) {
+  const grid::Network& network = whole.network;
+  std::vector<Transformer> own;
+  for (const grid::TapChanger& changer : whole.tap_changers) {
+    const grid::Branch& branch = network.branches[changer.branch];
+    if (whole.cells.cell_of_branch(changer.branch) != cell) continue;
+    own.push_back(
+        {changer.branch, network.buses[branch.from].number, network.buses[branch.to].number, branch.circuit});
+  }
+  // By area, so that a subscriber to one area needs few of the sections.
+  std::vector<std::int32_t> rows(own.size());
+  std::iota(rows.begin(), rows.end(), 0);
+  std::ranges::stable_sort(
+      rows, {}, [&](std::int32_t row) { return network.buses[network.branches[own[row].branch].from].area; });
+  for (const std::int32_t row : rows) {
+    if (sections.empty() || sections.back().rows.size() == TapLayout::taps_max) sections.emplace_back();
+    const grid::Branch& branch = network.branches[own[row].branch];
+    TapLayout& layout = sections.back();
+    layout.ratios.push_back(branch.tap);
+    layout.shifts_rad.push_back(branch.shift_rad);
+    // A quarter of the buses' step adds an eighth to what their rounding does to the flow.
+    layout.step_bits.push_back(std::min(-std::ilogb(step_for_pu(network, branch) / 4), tap_step_bits_max));
+    layout.rows.push_back(row);
+  }
+  transformers = std::make_shared<const std::vector<Transformer>>(std::move(own));
+}
+
+Bytes encode_taps(const TapLayout& layout, std::span<const Complex> moves) {
+  const std::size_t count = layout.rows.size();
+  std::array<std::array<std::uint32_t, TapLayout::taps_max>, 2> columns{};
+  for (std::size_t i = 0; i < count; ++i) {
+    const Complex move = moves[layout.rows[i]];
+    if (std::isnan(move.real())) continue;
+    const auto in_steps = [per_step = 1U << layout.step_bits[i]](double value) {
+      return fold_sign(std::lround(value * per_step));
+    };
+    columns[0][i] = in_steps(std::sqrt(std::norm(move)) - 1) + 1;
+    columns[1][i] = in_steps(std::arg(move));
+  }
+  Bytes out;
+  GolombWriter writer;
+  writer.reset(columns.size() * count);
+  for (const auto& column : columns) {
+    const auto numbers = std::span(column).first(count);
+    const int order = usual_order(numbers, layout.step_bits.data());
+    Writer{out}(static_cast<std::int8_t>(order));
+    writer.put(numbers, tap_order(order, layout));
+  }
+  writer.append_to(out);
+  return out;
+}
+
+void decode_taps(const TapLayout& layout, ByteView bytes, std::span<TapSetting> settings) {
+  const std::size_t count = layout.rows.size();
+  std::array<std::array<std::uint32_t, TapLayout::taps_max>, 2> columns{};
+  Reader in(bytes);
+  const std::array orders{in.read<std::int8_t>(), in.read<std::int8_t>()};
+  thread_local GolombReader reader;
+  reader.reset(in);
+  for (std::size_t column = 0; column < columns.size(); ++column)
+    reader.get(std::span(columns[column]).first(count), tap_order(orders[column], layout));
+  for (std::size_t i = 0; i < count; ++i) {
+    if (layout.rows[i] < 0 || columns[0][i] == 0) continue;
+    const auto value_of = [step = 1.0 / (1U << layout.step_bits[i])](std::uint32_t number) {
+      return static_cast<std::int32_t>(unfold_sign(number)) * step;
+    };
+    settings[layout.rows[i]] = {layout.ratios[i] * (1 + value_of(columns[0][i] - 1)),
+                                layout.shifts_rad[i] + value_of(columns[1][i])};
+  }
+}
+
+TapMoves::TapMoves(const grid::Model& whole, CellId cell, const std::vector<Transformer>& transformers)
+    : one_mva_pu_(1 / whole.network.base_mva) {
+  const auto row_of = [buses = whole.cells.buses_of(cell)](grid::BusIndex bus) {
+    return static_cast<std::int32_t>(std::ranges::lower_bound(buses, bus) - buses.begin());
+  };
+  for (const Transformer& transformer : transformers) {
+    const grid::Branch& branch = whole.network.branches[transformer.branch];
+    const grid::BranchAdmittance admittance = grid::admittance_of(branch);
+    changers_.push_back(
+        {transformer.branch, row_of(branch.from), row_of(branch.to), admittance.ff, admittance.ft});
+  }
+}
+
+std::vector<Complex> TapMoves::find(const estimation::State& state,
+                                    std::vector<estimation::Finding>& findings) const {
+  MERIDIAN_CHECK(state.inner_voltages_pu.size() == changers_.size());
+  std::vector<Complex> moves(changers_.size(), no_value);
+  for (std::size_t at = 0; at < changers_.size(); ++at) {
+    const Changer& changer = changers_[at];
+    const estimation::BusState& from = state.buses[changer.from_row];
+    const estimation::BusState& to = state.buses[changer.to_row];
+    if (std::max(from.status, to.status) == estimation::BusStatus::unobservable) continue;
+    const Complex inner_pu = state.inner_voltages_pu[at];
+    const Complex move = from.voltage_pu * std::conj(inner_pu) / std::norm(inner_pu);
+    constexpr double norm_max = tap_move_max * tap_move_max;
+    if (std::norm(move) < norm_max && std::norm(move) > 1 / norm_max) {
+      moves[at] = move;
+      const auto flow_pu = [&](Complex at_tap_pu) {
+        return at_tap_pu * std::conj(changer.ff * at_tap_pu + changer.ft * to.voltage_pu);
+      };
+      const Complex right_pu = flow_pu(inner_pu);
+      if (std::norm(flow_pu(from.voltage_pu) - right_pu) <=
+          std::max(one_mva_pu_ * one_mva_pu_, std::norm(flow_share_of_note * right_pu)))
+        continue;
+    }
+    findings.push_back({estimation::Subject::branch, changer.branch, estimation::Verdict::flagged,
+                        estimation::Reason::tap_moved});
+  }
+  return moves;
+}
+
+}  // namespace meridian::wire

@@ -1,0 +1,98 @@
+#include <gtest/gtest.h>
+
+#include "client/joiner.hpp"
+#include "grid/cell_model.hpp"
+#include "replica/solve/area_frequencies.hpp"
+
+namespace meridian::estimator {
+namespace {
+
+// One area in a ring. Each bus has a station that reads its voltage and the current to the next.
+class IslandFrequencies : public ::testing::Test {
+ protected:
+  static constexpr int size = 40;
+
+  IslandFrequencies() {
+    for (int bus = 0; bus < size; ++bus) {
+      ring.network.buses.push_back({.number = bus + 1});
+      ring.network.branches.push_back({.from = bus, .to = (bus + 1) % size, .impedance_pu = {0, 0.1}});
+      ring.stations.push_back({.id = static_cast<StationId>(bus + 1)});
+      ring.channels.push_back({bus, "V", grid::ChannelKind::voltage, bus});
+      ring.channels.push_back({bus, "I", grid::ChannelKind::current, bus, bus});
+    }
+  }
+
+  void open(int branch) {
+    findings.push_back({estimation::Subject::branch, branch, {}, estimation::Reason::branch_open});
+  }
+  void leave_unread(int branch) { findings.push_back({estimation::Subject::channel, 2 * branch + 1}); }
+
+  // The stations of the first `count` buses read `hz`, and the others 60.
+  wire::Summary measure(int count, float hz, CellId cell = 1) {
+    const grid::ModelPtr model = grid::make_cell_model(grid::seal(ring), cell);
+    SlotInput input = *SlotReadings(model, 6000, {}).snapshot();
+    std::ranges::fill(input.frequencies, StationFrequency{60, 0});
+    std::fill_n(input.frequencies.begin(), count, StationFrequency{hz, 0});
+    auto [areas, islands] = AreaFrequencies(*model).of(
+        input,
+        {std::vector<estimation::BusState>(model->network.buses.size(), {estimation::BusStatus::checked}),
+         findings});
+    return {.frequencies = areas, .islands = islands};
+  }
+
+  static auto at(const wire::Summary& estimate, int bus) {
+    return std::pair(estimate.frequency_at(bus, 1)->hz, to_string(estimate.frequency_at(bus, 1)->status));
+  }
+  static auto checked(float hz) { return std::pair(hz, std::string_view("checked")); }
+
+  grid::Model ring;
+  std::vector<estimation::Finding> findings;
+};
+
+TEST_F(IslandFrequencies, AreTheirOwnAndContestTheAreasOnlyIfTheyDisagree) {
+  open(size - 1);
+  EXPECT_TRUE(measure(0, 60).islands.empty());
+  open(5);
+  for (const float hz : {60.02F, 60.28F}) {
+    const wire::Summary estimate = measure(6, hz);
+    EXPECT_EQ(estimate.islands.at(1).buses, (std::vector{1, 2, 3, 4, 5, 6}));
+    EXPECT_EQ(at(estimate, 6), checked(hz));
+    EXPECT_EQ(at(estimate, 7), checked(60));
+    EXPECT_EQ(to_string(estimate.frequencies.at(0).status), hz > 60.1 ? "contested" : "checked");
+  }
+}
+
+TEST_F(IslandFrequencies, ShowASplitWhoseBranchesNobodyReads) {
+  leave_unread(size - 1);
+  leave_unread(5);
+  EXPECT_TRUE(measure(6, 60.02F).islands.empty());
+  EXPECT_EQ(at(measure(6, 60.28F), 6), checked(60.28F));
+  EXPECT_EQ(at(measure(6, 60.28F), 7), checked(60));
+}
+
+TEST_F(IslandFrequencies, AreNotMadeByOneStationOrAgainstACurrentThatIsRead) {
+  EXPECT_TRUE(measure(6, 61).islands.empty());
+  leave_unread(size - 1);
+  leave_unread(0);
+  EXPECT_EQ(at(measure(1, 61), 1), checked(60));
+}
+
+TEST_F(IslandFrequencies, AreNotMadeByACellWhosePiecesMeetOnlyOutsideIt) {
+  for (int bus = 0; bus < size; ++bus) ring.network.buses[bus].cell = bus % 20 < 2 ? 1 : 2;
+  EXPECT_TRUE(measure(0, 60).islands.empty());
+}
+
+TEST_F(IslandFrequencies, AreNotHiddenByAnotherCellOfTheArea) {
+  client::Estimate calm{{measure(0, 60)}, {}, client::share({}), client::share({})};
+  calm.frequencies.at(0).status = estimation::BusStatus::anchored;
+  open(size - 1);
+  open(5);
+  const client::Estimate joined =
+      client::Joiner().join({calm, {{measure(6, 60.28F)}, {}, calm.bus_numbers, calm.bus_positions}}, {});
+  EXPECT_EQ(joined.frequencies.at(0).status, estimation::BusStatus::contested);
+  EXPECT_EQ(at(joined, 6), checked(60.28F));
+  EXPECT_EQ(at(joined, 7).second, "anchored");
+}
+
+}  // namespace
+}  // namespace meridian::estimator
