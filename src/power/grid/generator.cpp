@@ -8,6 +8,7 @@
 #include "grid/geography.hpp"
 #include "grid/synthetic/blueprint.hpp"
 #include "grid/synthetic/operating_point.hpp"
+#include "grid/synthetic/regulation.hpp"
 
 namespace meridian::grid {
 namespace {
@@ -84,6 +85,13 @@ void name_everything(Network& network) {
 
 }  // namespace
 
+bool is_generated(const Network& network) {
+  const auto has_our_name = [](const Bus& bus) {
+    return bus.name.starts_with(substation_name(bus.substation) + ' ');
+  };
+  return has_our_name(network.buses.front()) && has_our_name(network.buses.back());
+}
+
 Network generate_network(int buses, std::uint64_t seed) {
   if (buses < generated_buses_min || buses > generated_buses_max) {
     throw Error("a generated grid has from {} to {} buses, not {}", generated_buses_min, generated_buses_max,
@@ -107,6 +115,7 @@ Network generate_network(int buses, std::uint64_t seed) {
     west_deg += width_deg;
   }
   name_everything(network);
+  add_regulation(network);
   round_to_file_precision(network);
   return network;
 }

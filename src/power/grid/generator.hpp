@@ -15,4 +15,7 @@ constexpr int generated_buses_max = 250'000;
 // Throws Error for a size outside the limits.
 Network generate_network(int buses, std::uint64_t seed);
 
+// Told by the names of its first and last bus.
+bool is_generated(const Network& network);
+
 }  // namespace meridian::grid
