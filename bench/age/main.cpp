@@ -21,6 +21,7 @@ struct Options {
   AudienceOptions audience;
   bool full_feed = false;
   bool check_archive = false;
+  bool require_usable = false;
   std::vector<std::string> kills, freezes;
   std::filesystem::path timestamps_file;
 };
@@ -117,6 +118,7 @@ Run measure(const Options& options, Subject& subject) {
   run.samples_compared = judge.samples_compared();
   run.samples_differing = judge.samples_differing();
   run.data_was_sound = has_only_link_trouble(*subject.script().world());
+  run.unshown_share_max = simulation::unshown_share_max(subject.script().world()->model().network);
   return run;
 }
 
@@ -148,7 +150,8 @@ int run_benchmark(Options options) {
     run.crashes = subject.trial->crashes();
   }
   if (!options.timestamps_file.empty()) write_timestamps(run, options.timestamps_file);
-  return print_report(run) ? 0 : 1;
+  const bool all_usable = std::isfinite(usable_ages(run.receptions, run.grades, run.from).quantile_ms(1));
+  return print_report(run) && (all_usable || !options.require_usable) ? 0 : 1;
 }
 
 void define_options(CLI::App& app, Options& options) {
@@ -178,6 +181,7 @@ void define_options(CLI::App& app, Options& options) {
   own(app.add_flag("--restart", options.trial.restart, "A killed node starts again a second later"));
   own(app.add_flag("--check-archive", options.check_archive,
                    "Read every acknowledged frame back afterwards"));
+  app.add_flag("--require-usable", options.require_usable, "Fail if any timestamp is skipped or unusable");
   app.add_option("--timestamps", options.timestamps_file, "Write a CSV row for each timestamp to this file");
 }
 

@@ -33,6 +33,11 @@ void print_answers(const Run& run, const Grade& total, Breaches& breaches) {
       total.honest_flagged / slots, total.lost / slots);
   fmt::print("{} estimates were held against the truth, and {} filtered copies against the whole.\n",
              total.slots, run.samples_compared);
+  fmt::print("{}\n{}\n", total.unshown_text(run.unshown_share_max), total.recomputed_text());
+  if (total.unshown_share() > run.unshown_share_max)
+    breaches.emplace_back("too many buses were left aside for the run to count");
+  expect_none(breaches, total.recomputed_differing, "bus values that don't follow from their findings");
+  if (run.data_was_sound) expect_none(breaches, total.wrong_flows, "wrong flows through moving taps");
   expect_none(breaches, total.outside_bound, "bus values outside their bound");
   if (run.data_was_sound) expect_none(breaches, total.beyond_six_sigmas, "bus values more than 6 sigmas off");
   expect_none(breaches, run.samples_differing, "filtered copies that differ from the whole estimate");
@@ -60,6 +65,14 @@ std::size_t print_deliveries(const Run& run, Breaches& breaches) {
   expect_none(breaches, differing, "timestamps whose digest differs between subscribers");
   expect_none(breaches, run.out_of_order, "records out of order");
   return std::ranges::count(run.receptions, false, &Reception::complete);
+}
+
+void print_causes(const Run& run) {
+  const auto count = [&](bool (Grade::*fails)() const) {
+    return std::ranges::count_if(run.grades, [&](const auto& entry) { return (entry.second.*fails)(); });
+  };
+  fmt::print("unusable for want of channels: {}; of buses: {}; for contested buses: {}\n",
+             count(&Grade::lacks_measurements), count(&Grade::lacks_buses), count(&Grade::contests_too_much));
 }
 
 void print_audit(const Ledger::Audit& audit, Breaches& breaches) {
@@ -92,6 +105,7 @@ bool print_report(const Run& run) {
                run.fleet->dropped);
     fmt::print("acknowledgement: {}\nnode cores: {:.2f}\n", run.fleet->acknowledgement_delay.text(), cores);
   }
+  if (total.unusable_slots > 0) print_causes(run);
   fmt::print("timestamps: {}, skipped {}, unusable {}\n", run.receptions.size(), skipped,
              total.unusable_slots);
   fmt::print("promises: {}\n",

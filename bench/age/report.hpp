@@ -13,6 +13,7 @@ struct Run {
   std::vector<Reception> receptions;
   std::map<Slot, Grade> grades;
   bool data_was_sound = true;  // Nothing forged, no bad sensor, and the grid as its model has it.
+  double unshown_share_max = 0;
   std::int64_t out_of_order = 0;
   std::int64_t samples_compared = 0;
   std::int64_t samples_differing = 0;

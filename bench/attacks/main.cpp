@@ -6,6 +6,7 @@
 #include <future>
 #include <random>
 
+#include "cli/grid_options.hpp"
 #include "estimation/largest_residual.hpp"
 #include "outcome.hpp"
 #include "simulation/world/snapshot.hpp"
@@ -45,8 +46,9 @@ class Campaign {
     Outcome outcome{
         .scenario = scenario, .rate = site.settings.rate, .from = std::numeric_limits<Slot>::max()};
     log::info("next: {}", scenario);
-    for (const auto& plot : simulation::disturb(site, simulation::scenario_text(scenario), scenario,
-                                                from_seconds(options_.seconds))) {
+    for (const auto& plot :
+         simulation::disturb(site, options_.trial.world.grid, simulation::scenario_text(scenario), scenario,
+                             from_seconds(options_.seconds))) {
       outcome.events.push_back(plot->event.what);
       outcome.from = std::min(outcome.from, plot->from);
       outcome.until = std::max(outcome.until, plot->until);
@@ -114,7 +116,9 @@ int run_benchmark(Options options) {
     for (std::future<void>& job : jobs) job.get();
   }
   for (const std::string& crash : crashes) fmt::print("{}\n", crash);
-  return print_outcomes(outcomes) && crashes.empty() ? 0 : 1;
+  return print_outcomes(outcomes, simulation::unshown_share_max(world->model().network)) && crashes.empty()
+             ? 0
+             : 1;
 }
 
 }  // namespace
@@ -139,5 +143,6 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(1, 5000))
       ->capture_default_str();
   app.add_flag("!--no-baseline", options.baseline, "Leave out largest-residual removal");
+  cli::add_grid_options(app, options.trial.world.grid);
   return bench::run_main(app, options.trial, argc, argv, [&] { return bench::run_benchmark(options); });
 }

@@ -69,6 +69,8 @@ std::vector<std::string> shortfalls_of(const Outcome& outcome, const Summary& su
   if (!summary.first) return {"no estimate came"};
   expect(total.outside_bound == 0,
          fmt::format("{} bus values were outside their bound", total.outside_bound));
+  expect(total.recomputed_differing == 0,
+         fmt::format("{} bus values didn't follow from their findings", total.recomputed_differing));
   expect(summary.skipped == 0, fmt::format("{} timestamps were skipped", summary.skipped));
   // With a shorter pause between scenarios, a slow recovery can't be told.
   const Slot watched_slots = outcome.grades.rbegin()->first - outcome.until;
@@ -110,7 +112,7 @@ std::vector<std::string> shortfalls_of(const Outcome& outcome, const Summary& su
 
 }  // namespace
 
-bool print_outcomes(const std::vector<Outcome>& outcomes) {
+bool print_outcomes(const std::vector<Outcome>& outcomes, double unshown_share_max) {
   fmt::print(
       "\n| Scenario | Wrong buses: anchored / checked / unchecked / contested | Outside bound | Unobservable "
       "(needlessly) | "
@@ -118,8 +120,10 @@ bool print_outcomes(const std::vector<Outcome>& outcomes) {
       "unusable |\n"
       "|---|---|---|---|---|---|---|---|---|\n");
   std::vector<std::string> shortfalls;
+  Grade total;
   for (const Outcome& outcome : outcomes) {
     const Summary summary = summarise(outcome);
+    total.add(summary.total);
     const Ages ages = delivered_ages(outcome.receptions, &Reception::worst_age);
     fmt::print("| {} | {} | {} | {:.0f}, {:.0f} | {}, {} |\n", outcome.scenario, cells_of(summary.total),
                summary.alarm_s ? fmt::format("{:.0f}", *summary.alarm_s * 1000) : "none",
@@ -132,7 +136,9 @@ bool print_outcomes(const std::vector<Outcome>& outcomes) {
       shortfalls.push_back(fmt::format("{}: {}", outcome.scenario, shortfall));
     }
   }
-  fmt::print("\n");
+  fmt::print("\n{}\n{}\n", total.unshown_text(unshown_share_max), total.recomputed_text());
+  if (total.unshown_share() > unshown_share_max)
+    shortfalls.emplace_back("all: too many buses were left aside for the run to count");
   for (const std::string& shortfall : shortfalls) fmt::print("Missed in {}\n", shortfall);
   fmt::print("{} scenarios, {} targets missed\n", outcomes.size(), shortfalls.size());
   return shortfalls.empty();

@@ -21,6 +21,6 @@ struct Outcome {
 };
 
 // A Markdown table, and then every target that was missed. False if there was one.
-bool print_outcomes(const std::vector<Outcome>& outcomes);
+bool print_outcomes(const std::vector<Outcome>& outcomes, double unshown_share_max);
 
 }  // namespace meridian::bench

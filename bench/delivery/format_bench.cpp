@@ -6,6 +6,7 @@
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
 
+#include "cli/grid_options.hpp"
 #include "estimation/state_estimator.hpp"
 #include "estimation/trial.hpp"
 #include "grid/case_file.hpp"
@@ -47,8 +48,10 @@ std::array<double, 2> flow_errors_mva(const grid::Network& network, const estima
   return worst;
 }
 
-void run(const grid::ModelPtr& model, const simulation::Scenario& scenario, std::uint64_t seed) {
-  const simulation::World world(model, scenario, {.seed = seed, .start = testing::trial_start});
+void run(const grid::ModelPtr& model, const simulation::Scenario& scenario,
+         const simulation::GridChoice& truth, std::uint64_t seed) {
+  const simulation::World world(
+      model, scenario, {.seed = seed, .start = testing::trial_start, .grid = truth.options_for(*model)});
   estimation::StateEstimator estimator(model, {.threads = 1});
   std::vector<estimation::State> states(timestamps);
   for (int index = 0; index < timestamps; ++index)
@@ -94,18 +97,20 @@ int main(int argc, char** argv) {
   CLI::App app("Measures the formats of an estimate, without a cluster");
   std::filesystem::path scenario;
   std::filesystem::path case_file;
+  simulation::GridChoice truth;
   int buses = 11'000;
   std::uint64_t seed = 1;
   app.add_option("scenario", scenario, "None for a quiet grid");
   app.add_option("--grid", case_file, "A case, in place of a generated grid");
   app.add_option("--buses", buses);
   app.add_option("--seed", seed);
+  cli::add_grid_options(app, truth);
   CLI11_PARSE(app, argc, argv);
   try {
     bench::run(
         testing::trial_model(
             case_file.empty() ? grid::generate_network(buses, seed) : grid::read_case(case_file), seed),
-        scenario.empty() ? simulation::Scenario{} : simulation::read_scenario(scenario), seed);
+        scenario.empty() ? simulation::Scenario{} : simulation::read_scenario(scenario), truth, seed);
   } catch (const Error& error) {
     fmt::print(stderr, "{}\n", error.what());
     return 1;

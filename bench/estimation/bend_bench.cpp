@@ -7,6 +7,7 @@
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
 
+#include "cli/grid_options.hpp"
 #include "estimation/analysis.hpp"
 #include "estimation/state_estimator.hpp"
 #include "estimation/trial.hpp"
@@ -25,6 +26,7 @@ struct Options {
   std::vector<std::string> scenarios;
   std::string beneath;
   std::filesystem::path grid;
+  simulation::GridChoice truth;
   int buses = 11'000;
   std::uint64_t seed = 1;
   int seeds = 1;
@@ -114,9 +116,11 @@ void add_seed(const Options& options, const grid::ModelPtr& model, const std::st
   std::string text = simulation::scenario_text(scenario);
   if (!options.beneath.empty()) text += "\n" + simulation::scenario_text(options.beneath);
   const simulation::Scenario parsed = simulation::parse_scenario(text, scenario);
+  const simulation::GridOptions truth = options.truth.options_for(*model);
   std::optional<simulation::World> world;
   try {
-    world.emplace(model, parsed, simulation::WorldOptions{.seed = seed, .start = testing::trial_start});
+    world.emplace(model, parsed,
+                  simulation::WorldOptions{.seed = seed, .start = testing::trial_start, .grid = truth});
   } catch (const Error&) {
     ++tally.refused;
     return;
@@ -132,20 +136,25 @@ void run_all(const Options& options) {
       "channels named (most) | Buses named | Loose bound: median, 90% | Most of one used | Outside a bound "
       "|\n"
       "|---|---|---|---|---|---|---|---|---|---|---|\n");
+  double share_max = 0;
   std::vector<Tally> tallies(options.scenarios.size());
   for (std::uint64_t seed = options.seed; seed < options.seed + options.seeds; ++seed) {
     const grid::ModelPtr model = testing::trial_model(
         options.grid.empty() ? grid::generate_network(options.buses, seed) : grid::read_case(options.grid),
         seed);
+    share_max = simulation::unshown_share_max(model->network);
     const auto shared = estimation::analysis_of(model, estimation::EstimatorOptions{}.model_error);
     for (std::size_t index = 0; index < tallies.size(); ++index) {
       Tally own;
       add_seed(options, model, options.scenarios[index], seed, options.each ? own : tallies[index]);
       if (options.each) print_row(fmt::format("{} {}", seed, options.scenarios[index]), own);
+      tallies[index].grade.add(own.grade);
     }
   }
   for (std::size_t index = 0; !options.each && index < tallies.size(); ++index)
     print_row(std::filesystem::path(options.scenarios[index]).stem(), tallies[index]);
+  for (std::size_t index = 0; index < tallies.size(); ++index)
+    fmt::print("{}: {}\n", options.scenarios[index], tallies[index].grade.unshown_text(share_max));
 }
 
 }  // namespace
@@ -164,6 +173,7 @@ int main(int argc, char** argv) {
       ->delimiter(',')
       ->allow_extra_args(false);
   app.add_flag("--each", options.each, "A row for each seed");
+  meridian::cli::add_grid_options(app, options.truth);
   CLI11_PARSE(app, argc, argv);
   try {
     meridian::bench::run_all(options);

@@ -7,6 +7,7 @@
 #include <CLI/Formatter.hpp>
 
 #include "cells/against_whole.hpp"
+#include "cli/grid_options.hpp"
 #include "grid/case_file.hpp"
 #include "rig/grade.hpp"
 
@@ -16,6 +17,7 @@ namespace {
 struct Options {
   std::vector<std::string> scenarios{"quiet"};
   std::filesystem::path grid;
+  simulation::GridChoice truth;
   int buses = 11'000;
   int cells = 4;
   std::uint64_t seed = 1;
@@ -44,7 +46,8 @@ void describe_cut(const grid::ModelPtr& model) {
 }
 
 void compare(const grid::ModelPtr& model, const std::string& name, const Options& options) {
-  const auto world = testing::world_on_the_border(model, name, options.seed);
+  const auto world =
+      testing::world_on_the_border(model, name, options.seed, options.truth.options_for(*model));
   Grader grader(*model, 20ms, nullptr);
   Grade global;
   Grade cells;
@@ -72,6 +75,7 @@ void compare(const grid::ModelPtr& model, const std::string& name, const Options
       pair(std::mem_fn(&Grade::honest_excluded)),
       fmt::format("{:.2f}/{:.2f}", tie_mva(departure.global_tie_squares_pu),
                   tie_mva(departure.tie_squares_pu)));
+  fmt::print("    {}\n", cells.unshown_text(simulation::unshown_share_max(model->network)));
   std::fflush(stdout);
 }
 
@@ -97,6 +101,7 @@ int main(int argc, char** argv) {
   app.add_option("--seed", options.seed);
   app.add_option("--from", options.from_s, "The second of the scenario at which scoring starts");
   app.add_option("--seconds", options.seconds)->check(CLI::Range(0.1, 600.0));
+  meridian::cli::add_grid_options(app, options.truth);
   CLI11_PARSE(app, argc, argv);
   try {
     meridian::bench::run(options);

@@ -11,11 +11,12 @@
 #include <random>
 #include <thread>
 
+#include "cli/grid_options.hpp"
 #include "estimation/state_estimator.hpp"
 #include "estimation/trial.hpp"
 #include "grid/case_file.hpp"
 #include "largest_residual.hpp"
-#include "rig/grade.hpp"
+#include "rig/recomputation.hpp"
 #include "simulation/script.hpp"
 #include "wire/estimate_record.hpp"
 
@@ -30,6 +31,7 @@ constexpr std::string_view weather =
 struct Options {
   std::vector<std::string> scenarios;
   std::filesystem::path grid;
+  simulation::GridChoice truth;
   int buses = 11'000;
   std::uint64_t seed = 1;
   int seeds = 1;
@@ -39,6 +41,7 @@ struct Options {
   double from_s = 2;
   double seconds = 1;
   double absent = 0;
+  int recompute_every = 12;
   bool weather = false;
   bool baseline = false;
   bool reasons = false;
@@ -127,6 +130,7 @@ Result run(const grid::ModelPtr& model, const simulation::World& world, Estimato
            const Options& options, Slot first, Slot last) {
   const Slot scored_from = testing::trial_start + std::lround(options.from_s * 60);
   Grader grader(world.model(), 20ms, nullptr);
+  const Recomputer recomputer(*model);
   const wire::EstimateEncoder encoder(model);
   std::mt19937_64 random(options.seed);
   Result result;
@@ -148,7 +152,12 @@ Result run(const grid::ModelPtr& model, const simulation::World& world, Estimato
     result.cpu_ms += 1e3 * static_cast<double>(std::clock() - cpu_before) / CLOCKS_PER_SEC;
     result.wall_ms.push_back(took.count());
     result.solves += estimator.solves();
-    result.all.add(grader.grade(world, slot, Answer(state, world.model())));
+    const Answer answer(state, world.model());
+    Grade grade = grader.grade(world, slot, answer);
+    if (std::is_same_v<Estimator, estimation::StateEstimator> &&
+        result.all.slots % options.recompute_every == 0)
+      recomputer.check(world, slot, answer, grade);
+    result.all.add(grade);
     if (result.first.slots == 0) result.first = result.all;
     if (options.reasons) count_reasons(state, result);
   }
@@ -172,8 +181,11 @@ simulation::Scenario scenario_for(const Options& options, const std::string& nam
 
 void run_all(const Options& options) {
   std::map<std::string, Result> totals;
+  double share_max = 0;
   for (std::uint64_t seed = options.seed; seed < options.seed + options.seeds; ++seed) {
     const grid::ModelPtr model = model_for(options, seed);
+    const simulation::GridOptions truth = options.truth.options_for(*model);
+    share_max = simulation::unshown_share_max(model->network);
     if (seed == options.seed) {
       fmt::print("{} buses, {} stations, {} channels; {} threads\n", model->network.buses.size(),
                  model->stations.size(), model->channels.size(), options.threads);
@@ -181,7 +193,7 @@ void run_all(const Options& options) {
     }
     for (const std::string& scenario : options.scenarios) {
       const simulation::World world(model, scenario_for(options, scenario),
-                                    {.seed = seed, .start = testing::trial_start});
+                                    {.seed = seed, .start = testing::trial_start, .grid = truth});
       estimation::StateEstimator estimator(model, {.threads = options.threads});
       Result result =
           run(model, world, estimator, options, -20, std::max(5L, std::lround(options.seconds * 60)));
@@ -195,8 +207,11 @@ void run_all(const Options& options) {
       print_row("  largest residual", result);
     }
   }
-  if (options.seeds == 1) return;
-  for (auto& [name, total] : totals) print_row("all " + name, total);
+  for (auto& [name, total] : totals) {
+    if (options.seeds > 1) print_row("all " + name, total);
+  }
+  for (const auto& [name, total] : totals)
+    fmt::print("{}: {} {}\n", name, total.all.unshown_text(share_max), total.all.recomputed_text());
 }
 
 }  // namespace
@@ -221,10 +236,14 @@ int main(int argc, char** argv) {
                  "Share of stations dropped, afresh at each timestamp. It is for timing: the grade counts "
                  "them as owed")
       ->check(CLI::Range(0.0, 1.0));
+  app.add_option("--recompute-every", options.recompute_every,
+                 "One estimate in so many is worked out again (12)")
+      ->check(CLI::PositiveNumber);
   app.add_flag("--weather", options.weather, "Add a swing, and 14% of the stations silent or late");
   app.add_flag("--baseline", options.baseline, "Also run largest-residual removal on the first timestamp");
   app.add_flag("--reasons", options.reasons, "Count the findings by reason");
   app.add_flag("--digest", options.digest, "Print a hash of the estimates, to see that a change kept them");
+  meridian::cli::add_grid_options(app, options.truth);
   CLI11_PARSE(app, argc, argv);
   if (options.scenarios.empty()) options.scenarios.emplace_back("quiet");
   try {

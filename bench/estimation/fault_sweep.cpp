@@ -7,6 +7,7 @@
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
 
+#include "cli/grid_options.hpp"
 #include "estimation/finding_names.hpp"
 #include "estimation/full/weights.hpp"
 #include "estimation/limits.hpp"
@@ -24,6 +25,7 @@ using simulation::Snapshot;
 
 struct Options {
   std::filesystem::path grid;
+  simulation::GridChoice truth;
   int buses = 1000;
   std::uint64_t seed = 1;
   std::string only;
@@ -38,7 +40,10 @@ class Sweep {
         layout_(model),
         estimator_(model, {}),
         solver_(layout_.rows, {}, team_),
-        quiet_(model, {}, {.seed = options.seed, .start = testing::trial_start}) {}
+        quiet_(model, {},
+               {.seed = options.seed,
+                .start = testing::trial_start,
+                .grid = options.truth.options_for(*model)}) {}
 
   void run() {
     fmt::print(row_format, "fault", "cases", "named", "beside", "no trace", "missed", "anchored", "contested",
@@ -284,6 +289,7 @@ int main(int argc, char** argv) {
   app.add_option("--seed", options.seed);
   app.add_option("--only", options.only, "Part of a fault's name");
   app.add_flag("--verbose", options.verbose, "Describe each case that went wrong");
+  meridian::cli::add_grid_options(app, options.truth);
   CLI11_PARSE(app, argc, argv);
   try {
     grid::Network network = options.grid.empty() ? grid::generate_network(options.buses, options.seed)

@@ -8,6 +8,7 @@
 #include <deque>
 #include <future>
 
+#include "cli/grid_options.hpp"
 #include "estimation/trial.hpp"
 #include "grid/case_file.hpp"
 #include "grid/model_tables.hpp"
@@ -39,11 +40,12 @@ std::string rows_at(const simulation::World& world, Slot slot) {
   return fmt::to_string(rows);
 }
 
-void write_readings(const std::filesystem::path& site, int timestamps) {
-  const simulation::World world(
+void write_readings(const std::filesystem::path& site, const simulation::GridChoice& truth, int timestamps) {
+  const grid::ModelPtr model =
       grid::seal(grid::read_model(grid::read_case(site / "grid.m"),
-                                  {site / "stations.csv", site / "channels.csv", site / "breakers.csv"})),
-      {}, {.start = testing::trial_start});
+                                  {site / "stations.csv", site / "channels.csv", site / "breakers.csv"}));
+  const simulation::World world(model, {},
+                                {.start = testing::trial_start, .grid = truth.options_for(*model)});
   std::puts("time,station,channel,magnitude,angle");
   std::deque<std::future<std::string>> pending;
   for (int next = 0; next < timestamps || !pending.empty(); pending.pop_front()) {
@@ -60,12 +62,14 @@ void write_readings(const std::filesystem::path& site, int timestamps) {
 int main(int argc, char** argv) {
   std::filesystem::path site;
   int timestamps = 3600;
+  meridian::simulation::GridChoice truth;
   CLI::App app("Writes a site's simulated readings, breaker bits included, as CSV");
   app.add_option("site", site, "A folder that `meridian init` made")->required();
   app.add_option("--timestamps", timestamps)->capture_default_str();
+  meridian::cli::add_grid_options(app, truth);
   CLI11_PARSE(app, argc, argv);
   try {
-    meridian::bench::write_readings(site, timestamps);
+    meridian::bench::write_readings(site, truth, timestamps);
   } catch (const meridian::Error& error) {
     fmt::print(stderr, "{}\n", error.what());
     return 1;

@@ -1,5 +1,6 @@
 #include "rig/grade.hpp"
 
+#include "estimation/finding_names.hpp"
 #include "estimation/full/weights.hpp"
 #include "estimation/limits.hpp"
 #include "estimation/state_estimator.hpp"
@@ -44,9 +45,12 @@ bool grade_bus(const estimation::BusState& bus, Complex truth, Grade& grade) {
 
 }  // namespace
 
-Answer::Answer(const wire::Delivery& delivery, const grid::Model& model) : channels(model.channels.size()) {
+Answer::Answer(const wire::Delivery& delivery, const grid::Model& model)
+    : findings(delivery.findings), channels(model.channels.size()) {
   buses.reserve(delivery.buses.size());
   for (std::size_t row = 0; row < delivery.buses.size(); ++row) buses.push_back(delivery.buses.at(row));
+  for (std::size_t row = 0; row < delivery.taps.settings.size(); ++row)
+    taps[(*delivery.taps.transformers)[row].branch] = delivery.taps.settings[row];
   for (const wire::NamedFinding& finding : delivery.findings) {
     if (finding.subject == Subject::concentrator) {
       accused.insert(finding.name);
@@ -65,7 +69,16 @@ Answer::Answer(const wire::Delivery& delivery, const grid::Model& model) : chann
 
 Answer::Answer(const estimation::State& state, const grid::Model& model)
     : buses(state.buses), channels(model.channels.size()) {
+  for (std::size_t row = 0; row < state.inner_voltages_pu.size(); ++row) {
+    const grid::Branch& modelled = model.network.branches[model.tap_changers[row].branch];
+    const grid::Branch moved =
+        with_inner_voltage(modelled, buses[modelled.from].voltage_pu, state.inner_voltages_pu[row]);
+    taps[model.tap_changers[row].branch] = {moved.tap, moved.shift_rad};
+  }
   for (const estimation::Finding& finding : state.findings) {
+    const auto [owner, name] = name_of(model, finding);
+    findings.push_back({finding.subject, finding.verdict, finding.reason,
+                        owner < 0 ? StationId{0} : model.stations[owner].id, name});
     if (finding.subject == Subject::channel) {
       name_channels(channels, finding.index, 1, finding.verdict);
     } else if (finding.subject == Subject::station) {
@@ -97,7 +110,13 @@ void Grade::add(const Grade& other) {
                            &Grade::needlessly_contested,
                            &Grade::wrong_unannounced,
                            &Grade::distant,
-                           &Grade::distant_named}) {
+                           &Grade::distant_named,
+                           &Grade::unshown,
+                           &Grade::unshown_contested,
+                           &Grade::recomputed,
+                           &Grade::recomputed_differing,
+                           &Grade::flows,
+                           &Grade::wrong_flows}) {
     this->*count += other.*count;
   }
   for (std::size_t status = 0; status < status_count; ++status) {
@@ -107,6 +126,22 @@ void Grade::add(const Grade& other) {
   }
   squared_sigmas += other.squared_sigmas;
   worst_sigmas = std::max(worst_sigmas, other.worst_sigmas);
+  worst_gap_pu = std::max(worst_gap_pu, other.worst_gap_pu);
+}
+
+std::string Grade::unshown_text(double share_max) const {
+  return fmt::format(
+      "No honest reading showed {:.2f}% of the buses to be connected ({} {:g}%); {:.0f}% of those were "
+      "contested.",
+      100 * unshown_share(), unshown_share() > share_max ? "VOID: over" : "the limit is", 100 * share_max,
+      100.0 * unshown_contested / std::max<std::int64_t>(unshown, 1));
+}
+
+std::string Grade::recomputed_text() const {
+  return fmt::format(
+      "Of {} values worked out again from their findings, {} differed (widest gap {:.4f} pu). Of {} flows "
+      "through moving taps, {} were wrong.",
+      recomputed, recomputed_differing, worst_gap_pu, flows, wrong_flows);
 }
 
 bool Grade::lacks_measurements() const {
@@ -122,7 +157,8 @@ Grader::Grader(const grid::Model& model, Duration wait, const Ledger* ledger)
       ledger_(ledger),
       layout_(std::make_shared<grid::Model>(model)),
       rows_(layout_.rows),
-      observability_(rows_) {}
+      observability_(rows_),
+      unshown_(model) {}
 
 std::uint8_t Grader::marks_of(const World& world, const Moment& moment, grid::StationIndex station) {
   if (ledger_ != nullptr) return ledger_->marks(station, moment.slot);
@@ -286,6 +322,8 @@ Grade Grader::grade(const World& world, Slot slot, const Answer& answer, const s
         std::ranges::none_of(layout_.currents_on[branch], is_present))
       network_is_known = false;
   }
+  const std::vector<bool> unshown =
+      unshown_.find(moment, {present_.begin(), present_.begin() + layout_.channel_count});
   std::vector<grid::BusIndex> lost;
   std::vector<grid::BusIndex> contested;
   for (grid::BusIndex bus = 0; bus < std::ssize(determined); ++bus) {
@@ -298,7 +336,10 @@ Grade Grader::grade(const World& world, Slot slot, const Answer& answer, const s
     if (determined[bus] == 0 || truth == Complex{}) continue;
     ++grade.determined;
     if (status == estimation::BusStatus::unobservable) lost.push_back(bus);
-    if (status == estimation::BusStatus::contested) contested.push_back(bus);
+    grade.unshown += unshown[bus] ? 1 : 0;
+    if (status != estimation::BusStatus::contested) continue;
+    grade.unshown_contested += unshown[bus] ? 1 : 0;
+    if (!unshown[bus]) contested.push_back(bus);
   }
   // A bus whose sigma is too large to publish even from the honest channels is not owed.
   if (std::ssize(lost) > (1 - usable_bus_share) * grade.determined) {

@@ -5,6 +5,7 @@
 #include "client/record.hpp"
 #include "estimation/layout.hpp"
 #include "rig/ledger.hpp"
+#include "simulation/world/unshown_buses.hpp"
 #include "simulation/world/world.hpp"
 #include "solver/observability.hpp"
 #include "solver/solver.hpp"
@@ -16,6 +17,7 @@ constexpr std::size_t status_count = 5;
 // A bus is wrong if it is further from the truth than both of these.
 constexpr double wrong_pu = 0.01;
 constexpr double wrong_sigmas = 6;
+constexpr double wrong_flow_pu = 0.05;  // In the place of the first, for a flow.
 
 // From best to worst.
 enum class Use : std::uint8_t { used, flagged, excluded, missing };
@@ -23,6 +25,8 @@ enum class Use : std::uint8_t { used, flagged, excluded, missing };
 // An estimate, whether it came from a gateway or from an estimator in this process.
 struct Answer {
   std::vector<estimation::BusState> buses;
+  std::map<grid::BranchIndex, wire::TapSetting> taps;  // Empty if they are taken as modelled.
+  std::vector<wire::NamedFinding> findings;
   std::vector<Use> channels;
   std::set<std::string> accused;  // Concentrators.
   int other_findings = 0;         // Of breakers, branches and zero injections.
@@ -46,9 +50,11 @@ struct Grade {
 
   std::int64_t determined = 0;  // Buses that the honest, punctual channels determine,
   std::int64_t lost = 0;        // those of them that have no value,
-  // and those that are contested far from what bad readings would move. Counted only in a slot with enough
-  // contested buses to be unusable.
+  std::int64_t unshown = 0;     // those that no honest reading shows to be connected,
+  // and the others that are contested far from what bad readings would move. Counted only in a slot with
+  // enough contested buses to be unusable.
   std::int64_t needlessly_contested = 0;
+  std::int64_t unshown_contested = 0;
   std::int64_t wrong_unannounced = 0;  // Unchecked, wrong, and with no channel named within two branches.
 
   std::int64_t frames_due = 0;    // By t + W, if the simulator had kept its schedule,
@@ -65,6 +71,13 @@ struct Grade {
   std::int64_t accusations = 0;    // Findings that name an owned concentrator.
   std::int64_t other_findings = 0;
 
+  // Only of the estimates that a Recomputer has checked.
+  std::int64_t recomputed = 0;            // Bus values,
+  std::int64_t recomputed_differing = 0;  // and those of them that don't follow from the findings.
+  double worst_gap_pu = 0;
+  std::int64_t flows = 0;  // Of transformers whose taps move, under a trusted status.
+  std::int64_t wrong_flows = 0;
+
   void add(const Grade& other);
   // The three ways in which one slot's estimate can be unusable.
   [[nodiscard]] bool lacks_measurements() const;
@@ -75,6 +88,12 @@ struct Grade {
   }
   // An estimate owes nothing to a frame that missed W, so a simulator that lags makes the job easier.
   [[nodiscard]] bool stations_lagged() const { return tardy_share() > 0.05; }
+  [[nodiscard]] double unshown_share() const {
+    return static_cast<double>(unshown) / static_cast<double>(std::max<std::int64_t>(determined, 1));
+  }
+  // A sentence on the buses left aside, which says if their share voids the run; and one on the samples.
+  [[nodiscard]] std::string unshown_text(double share_max) const;
+  [[nodiscard]] std::string recomputed_text() const;
   [[nodiscard]] std::int64_t valued() const { return buses[0] + buses[1] + buses[2] + buses[3]; }
 };
 
@@ -119,6 +138,7 @@ class Grader {
   std::vector<grid::StationIndex> lacked_;
   std::vector<std::uint8_t> marks_;  // By station.
   solver::Observability observability_;
+  simulation::UnshownBuses unshown_;
   solver::Flags present_;
   simulation::Report sent_, sound_;
 };

@@ -83,7 +83,11 @@ void Judge::work(Duration wait, const Ledger* ledger) {
       samples.push_back(std::move(samples_.extract(samples_.begin()).mapped()));
     }
     lock.unlock();
-    const Grade grade = grader.grade(*world, estimate.slot, Answer(estimate, model));
+    const Answer answer(estimate, model);
+    Grade grade = grader.grade(*world, estimate.slot, answer);
+    // The odd slot makes the samples fall to each replica in turn.
+    if (estimate.slot % (world->rate().slots_in(2s) + 1) == 0)
+      recomputer_.check(*world, estimate.slot, answer, grade);
     if (claims_ != nullptr) claims_->write(estimate);
     for (const client::Estimate& sample : samples) {
       if (sample.slot == estimate.slot) compare(sample, estimate, topology);

@@ -7,12 +7,12 @@
 
 #include "grid/topology.hpp"
 #include "rig/claims.hpp"
-#include "rig/grade.hpp"
+#include "rig/recomputation.hpp"
 
 namespace meridian::bench {
 
 // Grades every estimate, on threads of its own and well after its deadline, so that the ledger is complete
-// and no subscriber waits for it.
+// and no subscriber waits for it. One in about two seconds is also worked out again.
 class Judge {
  public:
   // `ledger` may be null. `claims` gets each estimate, for grading again later.
@@ -37,6 +37,7 @@ class Judge {
   std::mutex mutex_;
   std::condition_variable changed_;
   simulation::WorldPtr world_;
+  const Recomputer recomputer_{world_->model()};
   std::deque<client::Estimate> waiting_;
   std::multimap<Slot, client::Estimate> samples_;
   std::set<Slot> in_hand_;

@@ -20,13 +20,17 @@ struct Options {
   AudienceOptions audience;
 };
 
-// Whether it is usable, and how many bus values break a promise. Empty where there is no grade.
-std::string grade_columns(const std::map<Slot, Grade>& grades, Slot slot, bool data_is_sound) {
+// Whether it is usable, how many values break a promise, and the buses left aside. Empty where there is no
+// grade.
+std::string grade_columns(const std::map<Slot, Grade>& grades, Slot slot, const simulation::WorldPtr& world) {
   const auto found = grades.find(slot);
-  if (found == grades.end()) return ",,,";
+  if (found == grades.end()) return ",,,,,,,";
   const Grade& grade = found->second;
-  return fmt::format("{},{},{},{}", 1 - grade.unusable_slots, grade.honest_missing, grade.outside_bound,
-                     data_is_sound ? grade.beyond_six_sigmas : 0);
+  const bool data_is_sound = has_only_link_trouble(*world);
+  return fmt::format("{},{},{},{},{},{},{:.4f},{}", 1 - grade.unusable_slots, grade.honest_missing,
+                     grade.outside_bound, data_is_sound ? grade.beyond_six_sigmas : 0,
+                     grade.recomputed_differing, data_is_sound ? grade.wrong_flows : 0, grade.unshown_share(),
+                     simulation::unshown_share_max(world->model().network));
 }
 
 int run(Options options) {
@@ -39,10 +43,9 @@ int run(Options options) {
   const site::SitePtr site = site::load_site(options.site);
   std::optional<ClaimsWriter> claims;
   std::optional<Judge> judge;
-  bool data_is_sound = true;
+  simulation::WorldPtr world;
   if (options.audience.part == 1) {
-    const simulation::WorldPtr world = options.world.script_for(*site, wall_clock()).world();
-    data_is_sound = has_only_link_trouble(*world);
+    world = options.world.script_for(*site, wall_clock()).world();
     if (!options.claims.empty()) claims.emplace(options.claims);
     judge.emplace(world, site->settings.wait, nullptr, claims ? &*claims : nullptr);
   }
@@ -59,7 +62,7 @@ int run(Options options) {
 
   std::string text =
       "slot,first_ms,last_ms,expected,estimates,skips,digest,usable,missing,outside_bound,beyond_six_"
-      "sigmas,last_of_one_cell_ms\n";
+      "sigmas,unlike_their_findings,wrong_flows,unshown_share,unshown_share_max,last_of_one_cell_ms\n";
   Slot slot = from;
   for (const Reception& reception : receptions) {
     const bool any = reception.estimates > 0;
@@ -69,8 +72,7 @@ int run(Options options) {
                         any ? to_milliseconds(reception.best_age) : no_value,
                         any ? to_milliseconds(reception.worst_age) : no_value, reception.expected,
                         reception.estimates, reception.skips, reception.digests_differ ? "differs" : digests,
-                        grade_columns(grades, slot, data_is_sound),
-                        to_milliseconds(reception.worst_age_in_one_cell));
+                        grade_columns(grades, slot, world), to_milliseconds(reception.worst_age_in_one_cell));
     ++slot;
   }
   write_file(options.file, text);

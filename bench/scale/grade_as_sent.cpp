@@ -69,11 +69,12 @@ Row row_of(const Claims& claims, const simulation::World& world, const Departure
         enough == allowances.end() ? std::numeric_limits<double>::infinity() : to_milliseconds(*enough);
   }
   return {fails.empty(),
-          fmt::format("{},{},{},{},{},{},{},{},{},{},{},{},{},{},{},{},{:.2f}\n", claims.slot,
+          fmt::format("{},{},{},{},{},{},{},{},{},{},{},{},{},{},{},{},{:.2f},{:.4f},{}\n", claims.slot,
                       fmt::join(fails, "+"), needed_ms, grade.frames_due, grade.frames_tardy, grade.honest,
                       grade.honest_missing, grade.honest_excluded, grade.determined, grade.lost,
                       grade.needlessly_contested, lacked, origin.record, origin.record_stations,
-                      origin.machine, origin.machine_stations, to_milliseconds(origin.median))};
+                      origin.machine, origin.machine_stations, to_milliseconds(origin.median),
+                      grade.unshown_share(), simulation::unshown_share_max(world.model().network))};
 }
 
 void run(const Options& options) {
@@ -116,13 +117,13 @@ void run(const Options& options) {
     });
   }
   for (std::future<void>& worker : workers) worker.get();
-  write_file(
-      options.file,
-      fmt::format("basis,slot,fails,transit_needed_ms,frames_due,frames_tardy,honest,missing,excluded,"
-                  "determined,buses_"
-                  "lost,"
-                  "contested,stations_lacked,record,record_stations,machine,machine_stations,median_ms\n{}",
-                  fmt::join(rows, "")));
+  write_file(options.file,
+             fmt::format("basis,slot,fails,transit_needed_ms,frames_due,frames_tardy,honest,missing,excluded,"
+                         "determined,buses_"
+                         "lost,"
+                         "contested,stations_lacked,record,record_stations,machine,machine_stations,median_"
+                         "ms,unshown_share,unshown_share_max\n{}",
+                         fmt::join(rows, "")));
 }
 
 }  // namespace

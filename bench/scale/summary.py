@@ -78,6 +78,22 @@ def print_grades(basis: str, grades: list[Row], ages_ms: dict[str, float], slots
               f"{quantiles(usable + [math.inf] * (slots - len(usable)))} ms")
 
 
+def total(rows: tuple[Row, ...], column: str) -> int:
+    return sum(int(row.get(column) or 0) for row in rows)
+
+
+def print_unshown(rows: list[Row]) -> bool:
+    """False if so many buses were left aside that the run doesn't count."""
+    graded = [row for row in rows if row.get("unshown_share")]
+    if not graded:
+        return True
+    share = sum(float(row["unshown_share"]) for row in graded) / len(graded)
+    limit = float(graded[0]["unshown_share_max"])
+    print(f"No honest reading showed {share:.2%} of the buses to be connected",
+          f"({'VOID: over' if share > limit else 'the limit is'} {limit:.0%})")
+    return share <= limit
+
+
 def print_ages(files: list[Path]) -> bool:
     """False if a promise was broken."""
     tables = [list(csv.DictReader(file.read_text().splitlines())) for file in files]
@@ -97,8 +113,9 @@ def print_ages(files: list[Path]) -> bool:
         breaches["timestamps whose digest differs"] += len(digests) > len(cells) or "differs" in digests
         breaches["timestamps without exactly one record for each subscriber"] += any(
             int(row["estimates"]) + int(row["skips"]) != int(row["expected"]) for row in rows)
-        for column in ("outside_bound", "beyond_six_sigmas"):
-            breaches[f"bus values {column.replace('_', ' ')}"] += sum(int(row[column] or 0) for row in rows)
+        for column in ("outside_bound", "beyond_six_sigmas", "unlike_their_findings"):
+            breaches[f"bus values {column.replace('_', ' ')}"] += total(rows, column)
+        breaches["wrong flows through moving taps"] += total(rows, "wrong_flows")
         delivered = all(row["estimates"] == row["expected"] for row in rows)
         if delivered:
             first.append(min(float(row["first_ms"]) for row in served))
@@ -118,12 +135,13 @@ def print_ages(files: list[Path]) -> bool:
     print(f"{len(parts)} parts, {subscribers} subscribers; "
           f"timestamps: {len(usable)}, skipped {skipped}, "
           f"unusable by schedule {usable.count(math.inf) - skipped}, {ungraded} of them ungraded")
+    counts = print_unshown(grades or [row for part in parts for row in part])
     broken = "; ".join(f"{count} {what}" for what, count in breaches.items() if count)
     print("promises:", f"BROKEN: {broken}" if broken else "kept")
     print(f"usable state age by schedule: {quantiles(usable)} ms")
     for basis in "sent", "arrived":
         print_grades(basis, grades, delivered_ms, len(usable))
-    return not broken
+    return counts and not broken
 
 
 def main() -> None:

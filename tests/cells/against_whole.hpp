@@ -64,7 +64,8 @@ inline simulation::Scenario on_the_border(simulation::Scenario scenario, const g
 
 // Not every island can live by itself, so several are tried.
 inline std::unique_ptr<simulation::World> world_on_the_border(const grid::ModelPtr& model,
-                                                              const std::string& name, std::uint64_t seed) {
+                                                              const std::string& name, std::uint64_t seed,
+                                                              const simulation::GridOptions& truth = {}) {
   const simulation::Scenario scenario =
       name == "quiet" ? simulation::Scenario{}
                       : simulation::parse_scenario(simulation::scenario_text(name), name);
@@ -72,7 +73,7 @@ inline std::unique_ptr<simulation::World> world_on_the_border(const grid::ModelP
     try {
       return std::make_unique<simulation::World>(
           model, on_the_border(scenario, *model, attempt),
-          simulation::WorldOptions{.seed = seed, .start = trial_start});
+          simulation::WorldOptions{.seed = seed, .start = trial_start, .grid = truth});
     } catch (const Error&) {
       if (attempt == 15) throw;
     }

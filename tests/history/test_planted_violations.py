@@ -267,6 +267,15 @@ def test_contested_buses_are_excused_only_near_forgers(forged, expected, with_co
     assert shortfall(record, [], columns, network, frozenset({1}), frozenset(forged)) == expected
 
 
+@pytest.mark.parametrize("unshown, expected", [([2], "contests 1 of 5 buses needlessly"), ([1], "")])
+def test_a_bus_that_no_reading_shows_connected_may_be_contested(unshown, expected):
+    record = Record(0, version=1, counts=(4, 0, 0, 1, 0))
+    status = np.where(np.arange(5) == 0, feed.CONTESTED, feed.ANCHORED)
+    columns = feed.Columns(status, np.ones(5), np.ones(5))
+    network = Network(CASE, CHANNELS)
+    assert shortfall(record, [], columns, network, frozenset({1}), unshown=unshown) == expected
+
+
 @pytest.mark.parametrize(
     "expect, change, ack_s, rule",
     [

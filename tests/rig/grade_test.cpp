@@ -93,10 +93,31 @@ TEST_F(Grading, ContestedBusesAreExcusedOnlyNearWhatBadReadingsWouldMove) {
   EXPECT_EQ(contesting(2).unusable_slots, 0);
   EXPECT_EQ(contesting(3).unusable_slots, 1);
   play("what = 'shift-clock'\nshift_us = 1\nstations = 3");
-  EXPECT_EQ(contesting(400).needlessly_contested, contesting(400).determined);
+  EXPECT_EQ(contesting(400).needlessly_contested, contesting(400).determined - contesting(400).unshown);
   play("what = 'shift-clock'\nshift_us = 139\nstations = 10");
   EXPECT_GT(contesting(400).needlessly_contested, 0);
   EXPECT_LT(contesting(400).needlessly_contested, contesting(400).determined - 10);
+}
+
+TEST_F(Grading, BusesThatNoHonestReadingShowsConnectedMayBeContestedButNeedAValue) {
+  play("what = 'silence'\nstations = '20%'");
+  std::vector<bool> heard;
+  for (const grid::Channel& channel : model->channels) heard.push_back(world.reports(channel.station, slot));
+  const std::vector<bool> unshown = simulation::UnshownBuses(*model).find(world.at(slot), heard);
+  const auto marking = [&](BusStatus status) {
+    Answer answer = perfect_answer();
+    for (std::size_t bus = 0; bus < unshown.size(); ++bus) {
+      if (unshown[bus]) answer.buses[bus].status = status;
+    }
+    return grade(answer);
+  };
+  const Grade contesting = marking(BusStatus::contested);
+  EXPECT_GT(contesting.unshown_share(), 0.01);
+  EXPECT_EQ(contesting.unusable_slots, 0);
+  EXPECT_EQ(contesting.unshown, marking(BusStatus::anchored).unshown);
+  EXPECT_EQ(marking(BusStatus::unobservable).unusable_slots, 1);
+  EXPECT_NE(contesting.unshown_text(0.01).find("VOID"), std::string::npos);
+  EXPECT_EQ(contesting.unshown_text(0.5).find("VOID"), std::string::npos);
 }
 
 TEST_F(Grading, OwesNothingToLateOrForgedFrames) {

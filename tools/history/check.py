@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import subprocess
 from collections import defaultdict
 from dataclasses import dataclass, field
 from functools import partial
@@ -37,6 +38,9 @@ class SpanResult:
     verdict: Verdict
     acks: list[tuple[int, float, float]]  # For each slot, the columns of phases.Acknowledgements.
     grades: dict[tuple[int, int, int], Grade] = field(default_factory=dict)  # By cell, slot and version.
+    determined: int = 0  # Buses, summed over the slots,
+    unshown: int = 0  # and those of them that no honest reading shows to be connected.
+    unshown_share_max: float = 0
 
 
 class Cell:
@@ -99,7 +103,15 @@ class Check:
             self._grade(verdict, subscribers, grades)
             rows += self._phases(verdict, cell, subscribers, acks)
         rows.sort(key=lambda row: row.split()[0])
-        return verdict, "\n".join([f"{phases.HEADING}  pause  phase", *rows])
+        aside = self._left_aside(verdict, results)
+        return verdict, "\n".join([f"{phases.HEADING}  pause  phase", *rows, "", aside])
+
+    @staticmethod
+    def _left_aside(verdict: Verdict, results: list[SpanResult]) -> str:
+        share = sum(each.unshown for each in results) / max(1, sum(each.determined for each in results))
+        limit = results[0].unshown_share_max
+        verdict.require("so few buses are left aside that the run counts", share <= limit, f"{share:.2%}")
+        return f"No honest reading showed {share:.2%} of the buses to be connected (limit {limit:.0%})."
 
     def _compare(
         self, judge: Judge, subscribers: list[feed.Subscriber], history: feed.Subscriber, unknown: list[range]
@@ -148,14 +160,25 @@ class Check:
             p99 = np.sort(waits[live])[live.sum() * 99 // 100] if live.any() else np.nan
             result.acks.append((live.sum(), waits.min(), p99))
         truth = self._truth(range(slots.start - feed.COLUMNS_EVERY, slots.stop))
+        on_time = times[stations.HONEST_REACHED] <= self.site.wait_s - TRANSIT_S
+        result.unshown_share_max, unshown = self._unshown(slots, on_time)
         for row, slot in enumerate(slots):
             for cell in self.cells.values():
-                grades = self._versions(judge, cell, slot, [event[row] for event in times], truth)
+                _, determined = cell.network.reach(self._ids(cell.has_station & on_time[row]))
+                result.determined += determined.sum()
+                result.unshown += (determined & cell.network.among_own(unshown[row])).sum()
+                grades = self._versions(judge, cell, slot, [each[row] for each in times], truth, unshown[row])
                 result.grades |= {(cell.number, slot, version): grade for version, grade in grades.items()}
         return result
 
     def _versions(
-        self, judge: Judge, cell: Cell, slot: int, times: list[frames.Table], truth: dict[int, Voltages]
+        self,
+        judge: Judge,
+        cell: Cell,
+        slot: int,
+        times: list[frames.Table],
+        truth: dict[int, Voltages],
+        unshown: list[int],
     ) -> dict[int, Grade]:
         """Judges one cell's versions of one timestamp. `times` is by event and station."""
         site, network, ours = self.site, cell.network, cell.has_station
@@ -181,7 +204,7 @@ class Check:
                 judge.grows(record, findings, earlier)
             earlier = findings
             _, seen = network.reach(cell.stations - feed.unheard_stations(findings, self.reasons))
-            why = shortfall(record, findings, columns, network, on_time, lying)
+            why = shortfall(record, findings, columns, network, on_time, lying, unshown)
             overdue = len(prompt & feed.missing_stations(findings))
             grades[version] = Grade(record.counts, why, int((~seen).sum()), overdue)
             if columns:
@@ -193,6 +216,16 @@ class Check:
 
     def _ids(self, chosen: feed.Mask) -> frozenset[int]:
         return frozenset(self.stations[chosen].tolist())
+
+    def _unshown(self, slots: range, on_time: feed.Mask) -> tuple[float, list[list[int]]]:
+        """The limit on their share, and for each slot the buses that no honest reading shows connected."""
+        words = self.site.span_command("truth", slots, "--unshown", *self.plan.truth_options)
+        absent = "".join(" ".join(map(str, self.stations[~row])) + "\n" for row in on_time)
+        done = subprocess.run(words, input=absent, capture_output=True, text=True)
+        if done.returncode:
+            raise RuntimeError(done.stderr)
+        limit, *lines = done.stdout.splitlines()
+        return float(limit), [[int(bus) for bus in line.split()] for line in lines]
 
     def _truth(self, slots: range) -> dict[int, Voltages]:
         options = "--binary", "--every", feed.COLUMNS_EVERY, *self.plan.truth_options

@@ -31,6 +31,7 @@ class Network:
         self.buses = [int(row[0]) for row in bus_rows]
         column = {bus: index for index, bus in enumerate(self.buses)}
         self.own = np.isin(self.buses, self.buses if own is None else list(own))
+        self._own_numbers = np.array(self.buses)[self.own]
         injections = {int(row[0]): {int(row[0]): complex(row[4], row[5]) / base_mva} for row in bus_rows}
         currents: dict[tuple[int, int, int], Equation] = {}
         circuits: Counter[frozenset[int]] = Counter()
@@ -69,6 +70,9 @@ class Network:
             [(row, column[bus], y) for row, e in enumerate(equations.values()) for bus, y in e.items() if y],
             [("row", int), ("bus", int), ("y", complex)],
         )
+
+    def among_own(self, buses: Iterable[int]) -> feed.Mask:
+        return np.isin(self._own_numbers, list(buses))
 
     def taken_in(self, findings: Iterable[feed.Finding]) -> feed.Mask:
         """The measurements and zero injections that an estimate doesn't disown."""

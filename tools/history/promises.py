@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import subprocess
 from dataclasses import dataclass, field
-from typing import Callable, Iterable
+from typing import Callable, Collection, Iterable
 
 import numpy as np
 from numpy.typing import NDArray
@@ -27,14 +27,16 @@ def shortfall(
     network: Network,
     on_time: frozenset[int],
     forged: frozenset[int] = frozenset(),
+    unshown: Collection[int] = (),
 ) -> str:
     """Why an estimate is not usable, given the stations whose honest frames came by t + W. Empty if it is.
 
     The record doesn't say how far forged readings would move a bus, so each that they measure counts.
+    `unshown` has the numbers of the buses that no honest reading shows to be connected.
     """
     measurements, determined = network.reach(on_time)
     left_out = (measurements & ~network.taken_in(findings)).sum()
-    clear = determined & ~network.near(forged)
+    clear = determined & ~network.near(forged) & ~network.among_own(unshown)
     if columns:
         dark = (determined & (columns.status == feed.UNOBSERVABLE)).sum()
         contested = (clear & (columns.status == feed.CONTESTED)).sum()

@@ -16,4 +16,5 @@ class Run:
         self.owned: str = fields.get("owned", "")  # The attacker's concentrator.
         scenario = fields.get("scenario")
         self.truth_options = ["--scenario", scenario, "--start", fields["start"]] if scenario else []
+        self.truth_options += fields.get("grid", [])  # As the simulator got them, such as --still.
         self.forging_concentrator = bool(scenario) and owns_concentrator(Path(scenario))

@@ -56,8 +56,12 @@ class Site:
     def command(self, name: str, *arguments: object) -> list[str]:
         return [str(self.program), *name.split(), str(self.folder), *map(str, arguments)]
 
-    def read(self, name: str, slots: range, *arguments: object) -> subprocess.Popen[bytes]:
-        """Starts a command that reads a span. The ends lie between slots, so rounding can't move them."""
+    def span_command(self, name: str, slots: range, *arguments: object) -> list[str]:
+        """The ends lie between slots, so rounding can't move them."""
         first, last = (iso((slot - 0.25) / self.rate) for slot in (slots.start, slots.stop))
-        words = self.command(name, "--from", first, "--to", last, *arguments)
+        return self.command(name, "--from", first, "--to", last, *arguments)
+
+    def read(self, name: str, slots: range, *arguments: object) -> subprocess.Popen[bytes]:
+        """Starts a command that reads a span."""
+        words = self.span_command(name, slots, *arguments)
         return subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.PIPE, bufsize=1 << 20)

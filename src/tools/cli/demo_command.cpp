@@ -1,3 +1,4 @@
+#include "cli/grid_options.hpp"
 #include "cli/site_options.hpp"
 #include "operations/demo.hpp"
 
@@ -22,7 +23,10 @@ const Command demo("demo", "Make a trial site, run it, and feed it from simulate
                      app.add_option("--disk-mb", options->disk_mb,
                                     "Cap on all stores together (half the free space, at most 64,000)")
                          ->check(CLI::Range(100.0, 1e9));
-                     return [options, shaping, &app] {
+                     const auto grid = std::make_shared<simulation::GridChoice>();
+                     add_grid_options(app, *grid);
+                     return [options, grid, shaping, &app] {
+                       options->grid_arguments = grid->arguments();
                        options->sized = app.count("--buses") + app.count("--grid") > 0;
                        options->shaped = std::ranges::any_of(
                            shaping, [](const CLI::Option* option) { return option->count() > 0; });

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "cli/command.hpp"
+#include "cli/grid_options.hpp"
 #include "simulation/script.hpp"
 #include "site/folder.hpp"
 
@@ -11,12 +12,14 @@ struct Options {
   std::filesystem::path folder;
   std::string scenario;
   double seconds = 30;
+  simulation::GridChoice grid;
 };
 
 int run(const Options& options) {
   const site::SitePtr site = site::open_site(options.folder);
   const std::string text = simulation::scenario_text(options.scenario);
-  const auto plots = simulation::disturb(*site, text, options.scenario, from_seconds(options.seconds));
+  const auto plots =
+      simulation::disturb(*site, options.grid, text, options.scenario, from_seconds(options.seconds));
   fmt::print("{}\n", simulation::parse_scenario(text, options.scenario).about);
   for (const auto& plot : plots) {
     const Instant from = site->settings.rate.time_of(plot->from);
@@ -37,6 +40,7 @@ const Command disturb(
       app.add_option("--for", options->seconds, "Whatever lasts longer ends after this many seconds")
           ->check(CLI::Range(0.1, 86'400.0))
           ->capture_default_str();
+      add_grid_options(app, options->grid);
       return [options] { return run(*options); };
     });
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cli/command.hpp"
+#include "cli/grid_options.hpp"
 #include "simulation/simulation.hpp"
 
 namespace meridian::cli {
@@ -25,6 +26,7 @@ inline void add_world_options(CLI::App& app, simulation::WorldChoice& world) {
                                        "Link delays: lab (up to 20 ms) or field (80 ms)")
       ->check(CLI::IsMember({"lab", "field"}));
   add_time_option(app, "--start", world.start, "When the scenario's times count from");
+  add_grid_options(app, world.grid);
 }
 
 }  // namespace meridian::cli

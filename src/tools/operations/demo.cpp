@@ -122,12 +122,14 @@ std::string address_for_operator(const site::SitePtr& site, const nlohmann::json
   return address;
 }
 
-void announce(const site::SitePtr& site, const nlohmann::json& status) {
+void announce(const site::SitePtr& site, const DemoOptions& options, const nlohmann::json& status) {
+  std::string grid;
+  for (const std::string& word : options.grid_arguments) grid += ' ' + word;
   fmt::print(
       "\nEstimates flow. Ctrl-C stops everything.\n  Console:  {0}\n  Records:  meridian watch {1}\n"
-      "  Trouble:  meridian disturb {1} line-trip|lost-links|replay|bent-concentrator\n"
+      "  Trouble:  meridian disturb {1} line-trip|lost-links|replay|bent-concentrator{2}\n"
       "  Nodes:    meridian status {1}\n  Logs:     {1}/logs\n\n",
-      address_for_operator(site, status), site->folder.string());
+      address_for_operator(site, status), site->folder.string(), grid);
 }
 
 void report_progress(Clock::duration elapsed, const nlohmann::json& status) {
@@ -155,6 +157,7 @@ int run_demo(DemoOptions options) {
   std::vector<std::string> simulate{"simulate", site->folder};
   if (!options.scenario.empty()) simulate.insert(simulate.end(), {"--scenario", options.scenario});
   if (!options.record.empty()) simulate.insert(simulate.end(), {"--record", options.record});
+  std::ranges::copy(options.grid_arguments, std::back_inserter(simulate));
   children.start("simulator", simulate);
 
   node::StatusLinks links(std::make_shared<net::Tls>(site::user_credential(*site)));
@@ -175,7 +178,7 @@ int run_demo(DemoOptions options) {
     if (flowing_since && !report_due) continue;
     const nlohmann::json status = gather_status(nodes.site(), links);
     if (!flowing_since && status["ready"]) {
-      announce(site, status);
+      announce(site, options, status);
       flowing_since = Clock::now();
     }
     if (!flowing_since && Clock::now() - started > demo_patience) {

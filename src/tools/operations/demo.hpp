@@ -9,7 +9,8 @@ struct DemoOptions {
   bool sized = false;   // The user chose the grid.
   bool shaped = false;  // The user gave an option that only a new site can follow.
   std::filesystem::path scenario;
-  std::filesystem::path record;  // For the simulator.
+  std::filesystem::path record;             // For the simulator.
+  std::vector<std::string> grid_arguments;  // For the simulator, and for `disturb`.
   std::optional<double> seconds;
   std::optional<double> disk_mb;
 };

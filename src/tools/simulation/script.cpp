@@ -42,14 +42,15 @@ Duration notice_for(const std::vector<Event>& events, Duration preparation) {
 
 }  // namespace
 
-Script::Script(const site::Site& site, Scenario scenario, Links links, Instant since)
+Script::Script(const site::Site& site, const GridChoice& grid, Scenario scenario, Links links, Instant since)
     : folder_(site.folder / disturbances_name),
       scenario_(std::move(scenario)),
       since_(site.settings.rate.nearest(since)) {
-  world_ = std::make_shared<World>(
-      site.model_at(since_), Scenario{},
-      WorldOptions{
-          .seed = site.settings.seed, .rate = site.settings.rate, .links = scenario_.links.value_or(links)});
+  world_ = std::make_shared<World>(site.model_at(since_), Scenario{},
+                                   WorldOptions{.seed = site.settings.seed,
+                                                .rate = site.settings.rate,
+                                                .links = scenario_.links.value_or(links),
+                                                .grid = grid.options_for(*site.model_at(since_))});
   const Duration before = net::steady_clock();
   World(*world_).add(scenario_.events, since_);
   preparation_ = net::steady_clock() - before;
@@ -90,12 +91,13 @@ bool Script::read_disturbances() {
   return world_ != before;
 }
 
-std::vector<std::shared_ptr<const Plot>> disturb(const site::Site& site, const std::string& scenario_text,
-                                                 const std::string& name, Duration span) {
+std::vector<std::shared_ptr<const Plot>> disturb(const site::Site& site, const GridChoice& grid,
+                                                 const std::string& scenario_text, const std::string& name,
+                                                 Duration span) {
   const Scenario scenario = parse_scenario(scenario_text, name);
   if (scenario.events.empty()) throw Error("{}: it has no events", name);
   const SlotRate rate = site.settings.rate;
-  const Script script(site, scenario, Links::lab, wall_clock());
+  const Script script(site, grid, scenario, Links::lab, wall_clock());
   const Slot start = script.earliest_start();
   const double first_s = std::ranges::min(scenario.events, {}, &Event::at_s).at_s;
   const Slot end = start + rate.slots_in(from_seconds(first_s) + span);

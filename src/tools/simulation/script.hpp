@@ -7,6 +7,7 @@
 
 #include <set>
 
+#include "simulation/grid_choice.hpp"
 #include "simulation/world/world.hpp"
 #include "site/site.hpp"
 
@@ -16,7 +17,7 @@ class Script {
  public:
   // The world is quiet until begin(). Disturbances that were over well before `since` are left out.
   // Throws Error if the scenario doesn't fit the site, so that a mistake shows before anything runs.
-  Script(const site::Site& site, Scenario scenario, Links links, Instant since);
+  Script(const site::Site& site, const GridChoice& grid, Scenario scenario, Links links, Instant since);
 
   [[nodiscard]] const WorldPtr& world() const { return world_; }
   [[nodiscard]] std::optional<Slot> start() const { return start_; }
@@ -39,8 +40,9 @@ class Script {
 
 // Checks a scenario against the site and leaves it for the running simulator. Whatever is still going on
 // `span` after its first event ends then. Returns its events, with their choices made. Throws Error.
-std::vector<std::shared_ptr<const Plot>> disturb(const site::Site& site, const std::string& scenario_text,
-                                                 const std::string& name, Duration span);
+std::vector<std::shared_ptr<const Plot>> disturb(const site::Site& site, const GridChoice& grid,
+                                                 const std::string& scenario_text, const std::string& name,
+                                                 Duration span);
 
 // "replay at 71 stations of concentrator-3's region", "line-trip of 1204-1377 circuit 1"
 std::string describe(const Plot& plot, const grid::Model& model);

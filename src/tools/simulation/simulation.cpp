@@ -20,7 +20,7 @@ Scenario WorldChoice::read_scenario() const {
 }
 
 Script WorldChoice::script_for(const site::Site& site, Instant since) const {
-  Script script(site, read_scenario(), links, since);
+  Script script(site, grid, read_scenario(), links, since);
   if (start) script.begin(site.settings.rate.nearest(*start));
   script.read_disturbances();
   return script;
@@ -46,6 +46,7 @@ std::vector<Takeover> Simulation::tend() {
   if (script_.read_disturbances()) fleet_.set_world(script_.world());
   std::vector<Takeover> takeovers;
   const World& world = *script_.world();
+  world.prepare(world.rate().nearest(wall_clock()));
   for (; plots_announced_ < world.plots().size(); ++plots_announced_) {
     const Plot& plot = *world.plots()[plots_announced_];
     log::info("from {}: {}", format_time(world.rate().time_of(plot.from)), describe(plot, world.model()));
@@ -62,6 +63,7 @@ Takeover Simulation::takeover_of(const std::string& concentrator) const {
     takeover.arguments.insert(takeover.arguments.end(),
                               {"--scenario", choice_.scenario, "--start", format_time(*choice_.start)});
   }
+  std::ranges::copy(choice_.grid.arguments(), std::back_inserter(takeover.arguments));
   return takeover;
 }
 

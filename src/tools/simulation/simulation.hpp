@@ -11,6 +11,7 @@ struct WorldChoice {
   std::string scenario;  // A shipped one's name, or a file; empty for none.
   Links links = Links::lab;
   std::optional<Instant> start;
+  GridChoice grid;
 
   [[nodiscard]] Scenario read_scenario() const;  // Throws Error.
   // With the scenario begun if `start` is given, and with the disturbances so far. Throws Error.

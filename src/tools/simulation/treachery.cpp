@@ -32,6 +32,7 @@ class LiveScript {
  private:
   void poll() {
     script_.read_disturbances();
+    script_.world()->prepare(script_.world()->rate().nearest(wall_clock()));
     timer_.start_in(200ms);
     const std::scoped_lock lock(mutex_);
     world_ = script_.world();

@@ -112,7 +112,6 @@ void Crew::tell_sent(Instant now, Instant due, Sighting sighting) {
   tell(sighting);
 }
 
-// All batches are done before the next slot begins, so no Moment outlives `world_`.
 void Crew::begin_slot(Instant now, Slot slot) {
   world_ = next_world_;
   const SlotRate rate = world_->rate();

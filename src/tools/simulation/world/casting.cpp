@@ -26,13 +26,14 @@ std::span<const grid::Channel> channels_of(const grid::Model& model, StationInde
 
 class Caster {
  public:
-  Caster(Plot& plot, const grid::Model& model, std::span<const Complex> voltages_pu)
+  Caster(Plot& plot, const grid::Model& model, const grid::Network& network,
+         std::span<const Complex> voltages_pu)
       : plot_(plot),
         event_(plot.event),
         model_(model),
-        network_(model.network),
+        network_(network),
         voltages_pu_(voltages_pu),
-        topology_(model.network) {}
+        topology_(network) {}
 
   void cast() {
     if (changes_grid(event_.what)) {
@@ -262,8 +263,9 @@ class Caster {
 
 }  // namespace
 
-void cast(Plot& plot, const grid::Model& model, std::span<const Complex> voltages_pu) {
-  Caster(plot, model, voltages_pu).cast();
+void cast(Plot& plot, const grid::Model& model, const grid::Network& network,
+          std::span<const Complex> voltages_pu) {
+  Caster(plot, model, network, voltages_pu).cast();
 }
 
 void design_bend(Plot& plot, const grid::Model& model, const grid::Network& network,

@@ -8,9 +8,10 @@
 
 namespace meridian::simulation {
 
-// `voltages_pu` is the undisturbed power flow. Throws Error if the event names something that the model
-// lacks, or if the model has nothing that would suit it.
-void cast(Plot& plot, const grid::Model& model, std::span<const Complex> voltages_pu);
+// `network` and `voltages_pu` are the undisturbed grid. Throws Error if the event names something that the
+// model lacks, or if the model has nothing that would suit it.
+void cast(Plot& plot, const grid::Model& model, const grid::Network& network,
+          std::span<const Complex> voltages_pu);
 
 // Works out Plot::bend_pu on the grid as it stands when the event begins, and lets go of the stations that
 // the bend would not move.

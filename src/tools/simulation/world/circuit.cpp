@@ -128,12 +128,10 @@ struct Limited {
   }
 };
 
-}  // namespace
-
-std::vector<Complex> fault_response(const grid::Network& network, std::span<const Complex> voltages_pu,
-                                    grid::BusIndex bus, double depth) {
+// Adds to a network's admittances how its loads and machines answer a sudden change. Dead buses stay so.
+std::vector<Row> with_loads_and_machines(std::vector<Row> rows, const grid::Network& network,
+                                         std::span<const Complex> voltages_pu) {
   constexpr double subtransient_reactance = 0.25;  // On the machine's own rating.
-  std::vector<Row> rows = admittance_rows(network);
   for (int i = 0; i < std::ssize(rows); ++i) {
     rows[i][i] += std::conj(network.buses[i].load_pu);
     if (voltages_pu[i] == Complex{}) rows[i] = {{i, 1}};
@@ -143,6 +141,28 @@ std::vector<Complex> fault_response(const grid::Network& network, std::span<cons
     if (generator.in_service)
       rows[generator.bus][generator.bus] += Complex{0, -rating_pu / subtransient_reactance};
   }
+  return rows;
+}
+
+}  // namespace
+
+void follow_controls(const grid::Network& before, const grid::Network& after,
+                     std::span<std::vector<Complex>> voltage_sets_pu) {
+  const std::vector<Row> old_rows = admittance_rows(before);
+  const std::vector<Row> new_rows = admittance_rows(after);
+  LinearSystem system(with_loads_and_machines(new_rows, after, voltage_sets_pu.front()));
+  std::vector<Complex> change(new_rows.size());
+  for (std::vector<Complex>& voltages_pu : voltage_sets_pu) {
+    for (std::size_t bus = 0; bus < change.size(); ++bus)
+      change[bus] = product(old_rows[bus], voltages_pu) - product(new_rows[bus], voltages_pu);
+    system.solve(change);
+    std::ranges::transform(voltages_pu, change, voltages_pu.begin(), std::plus<>());
+  }
+}
+
+std::vector<Complex> fault_response(const grid::Network& network, std::span<const Complex> voltages_pu,
+                                    grid::BusIndex bus, double depth) {
+  std::vector<Row> rows = with_loads_and_machines(admittance_rows(network), network, voltages_pu);
   rows[bus] = {{bus, 1}};
   std::vector<Complex> change(rows.size());
   change[bus] = -depth * voltages_pu[bus];

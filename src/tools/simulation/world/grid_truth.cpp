@@ -14,6 +14,7 @@ namespace {
 constexpr double two_pi = 2 * std::numbers::pi;
 constexpr std::size_t transfer_mode = Flow::mode_count - 1;
 constexpr Slot dawn = std::numeric_limits<Slot>::min();
+constexpr Duration step_period = 2s;
 
 // Every mode is scaled so that an amount of 1 moves its most affected bus by this much: about 1°.
 constexpr double mode_size_pu = 0.0175;
@@ -86,6 +87,18 @@ Flow::Signal signal_of(const grid::Channel& channel, const Flow& flow) {
   return current;
 }
 
+void derive_channels(const grid::Model& model, Flow& flow) {
+  flow.channels.clear();
+  for (const grid::Channel& channel : model.channels) {
+    Flow::Signal& signal = flow.channels.emplace_back(signal_of(channel, flow));
+    signal.variance = static_cast<float>(channel.sigma_pu * channel.sigma_pu);
+    // The default is an allowance for fixed errors. As noise it would put one frame in 50 past the standard.
+    const double noise =
+        channel.sigma_rel == grid::Channel{}.sigma_rel ? grid::calibrated_sigma_rel : channel.sigma_rel;
+    signal.relative_variance = static_cast<float>(noise * noise);
+  }
+}
+
 // Each load keeps its power factor. The generators of each island are dispatched up or down together, as far
 // as their ratings go, and the power flow shares out the rest.
 void scale_loads(const Plot& plot, grid::Network& network) {
@@ -141,16 +154,22 @@ std::vector<Complex> Moment::voltages_pu() const {
   return voltages;
 }
 
-GridTruth::GridTruth(grid::ModelPtr model, SlotRate rate, Dice dice)
+GridTruth::GridTruth(grid::ModelPtr model, const GridOptions& options, SlotRate rate, Dice dice)
     : model_(std::move(model)), rate_(rate), dice_(dice) {
+  grid::Network network = options.second_case.value_or(model_->network);
+  keep_solved_voltages(network);
+  if (options.ordinary) {
+    controls_ = std::make_shared<Controls>(*model_, dice_(3));
+    if (!options.second_case) network = at_another_hour(network, *controls_, dice_(4));
+  }
+  network_ = std::make_shared<grid::Network>(std::move(network));
   flows_[dawn] = solve(dawn);
 }
 
 void GridTruth::add(const std::shared_ptr<const Plot>& plot) {
   plots_.push_back(plot);
   if (plot->event.what == What::swing) return;
-  const auto flow_at = [&](Slot slot) { return std::prev(flows_.upper_bound(slot))->second; };
-  flows_.emplace(plot->until, flow_at(plot->until));
+  flows_.emplace(plot->until, std::prev(flows_.upper_bound(plot->until))->second);
   flows_.emplace(plot->from, nullptr);
   for (auto flow = flows_.find(plot->from); flow->first < plot->until; ++flow) {
     try {
@@ -161,18 +180,17 @@ void GridTruth::add(const std::shared_ptr<const Plot>& plot) {
   }
 }
 
-std::shared_ptr<const Flow> GridTruth::solve(Slot slot) const {
+FlowPtr GridTruth::solve(Slot slot) const {
   std::vector<const Plot*> active;
   for (const auto& plot : plots_) {
     if (plot->active(slot)) active.push_back(plot.get());
   }
-  auto flow = std::make_shared<Flow>(Flow{.network = model_->network});
+  auto flow = std::make_shared<Flow>(Flow{.network = *network_});
   const std::vector<std::int32_t> islands = find_islands(flow->network);
   for (std::int32_t island = 0, last = std::ranges::max(islands); island <= last; ++island)
     flow->groups.push_back({island});
   for (const std::int32_t island : islands) flow->buses.push_back({.group = island});
 
-  keep_solved_voltages(flow->network);
   for (const Plot* plot : active) apply(*plot, flow->network);
   grid::PowerFlow power_flow;
   grid::PowerFlowResult result = power_flow.solve(
@@ -195,19 +213,37 @@ std::shared_ptr<const Flow> GridTruth::solve(Slot slot) const {
     }
   }
   for (std::size_t bus = 0; bus < islands.size(); ++bus) flow->buses[bus].solved_pu = flow->voltages_pu[bus];
-  for (const grid::Channel& channel : model_->channels) {
-    Flow::Signal& signal = flow->channels.emplace_back(signal_of(channel, *flow));
-    signal.variance = static_cast<float>(channel.sigma_pu * channel.sigma_pu);
-    // The default is an allowance for fixed errors. As noise it would put one frame in 50 past the standard.
-    const double noise =
-        channel.sigma_rel == grid::Channel{}.sigma_rel ? grid::calibrated_sigma_rel : channel.sigma_rel;
-    signal.relative_variance = static_cast<float>(noise * noise);
-  }
+  derive_channels(*model_, *flow);
   for (const grid::Breaker& breaker : model_->breakers) {
     flow->breakers_closed.push_back(flow->network.branches[breaker.branch].in_service ||
                                     unreported.contains(breaker.branch));
   }
   return flow;
+}
+
+FlowPtr GridTruth::stepped(const Flow& origin, Slot slot) const {
+  auto flow = std::make_shared<Flow>(origin);
+  controls_->step(flow->network, static_cast<double>(slot) / rate_.per_second);
+  std::array<std::vector<Complex>, 1 + Flow::mode_count> sets_pu{origin.voltages_pu};
+  for (const Flow::Signal& bus : origin.buses) {
+    for (std::size_t mode = 0; mode < Flow::mode_count; ++mode)
+      sets_pu[1 + mode].push_back(bus.modes_pu[mode]);
+  }
+  follow_controls(origin.network, flow->network, sets_pu);
+  for (std::size_t bus = 0; bus < flow->buses.size(); ++bus) {
+    flow->buses[bus].solved_pu = flow->voltages_pu[bus] = sets_pu.front()[bus];
+    for (std::size_t mode = 0; mode < Flow::mode_count; ++mode)
+      flow->buses[bus].modes_pu[mode] = sets_pu[1 + mode][bus];
+  }
+  derive_channels(*model_, *flow);
+  return flow;
+}
+
+FlowPtr GridTruth::flow_at(Slot slot) const {
+  const FlowPtr& origin = std::prev(flows_.upper_bound(slot))->second;
+  if (!controls_) return origin;
+  const Slot first = slot - slot % rate_.slots_in(step_period);
+  return stepped_flows_->get(origin, first, [&] { return stepped(*origin, first); });
 }
 
 // The frequency stands 10 to 25 mHz off nominal and wanders by 6 mHz. The angle is its integral.
@@ -226,7 +262,7 @@ Moment::Spin GridTruth::spin_of(const Flow::Group& group, Slot slot) const {
 }
 
 Moment GridTruth::at(Slot slot) const {
-  Moment moment{.slot = slot, .flow = std::prev(flows_.upper_bound(slot))->second.get()};
+  Moment moment{.slot = slot, .flow = flow_at(slot)};
   const double time_s = static_cast<double>(slot) / rate_.per_second;
   for (std::size_t mode = 0; mode < Flow::mode_count; ++mode) {
     moment.amounts[mode] = ambient_amounts[mode] *

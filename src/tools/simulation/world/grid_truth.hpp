@@ -5,12 +5,18 @@
 // Between two events the network is fixed. Its voltages are one solved flow, plus moving amounts of the
 // differences to a few nearby solved flows, all turned by the island's off-nominal frequency. Each of those
 // obeys Kirchhoff's laws, which are linear, so the mixture keeps every zero injection exact.
+//
+// On an ordinary grid some taps and shunts also take a step every two seconds. One linear solve then carries
+// the flow and each difference over to the new network, which keeps Kirchhoff's laws exact there too.
 
 #include <array>
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 
+#include "simulation/world/flow_cache.hpp"
+#include "simulation/world/operation.hpp"
 #include "simulation/world/plot.hpp"
 
 namespace meridian::simulation {
@@ -21,7 +27,14 @@ constexpr Duration ringing_span = 30s;
 // Makes a grid event's lasting change to a network.
 void apply(const Plot& plot, grid::Network& network);
 
-// The network between two events, solved.
+// How the simulated grid differs from its model. By default it doesn't.
+struct GridOptions {
+  // Taps step and shunts switch. Without a second case they also start elsewhere, under other loads.
+  bool ordinary = false;
+  std::optional<grid::Network> second_case;  // From match_case().
+};
+
+// The network between two events or steps, solved.
 struct Flow {
   static constexpr std::size_t mode_count = 4;  // Three patterns of load, and one transfer between areas.
   using Modes = std::array<Complex, mode_count>;
@@ -51,7 +64,7 @@ struct Flow {
   std::vector<Group> groups;
 };
 
-// The grid at one slot. Valid as long as the GridTruth that made it.
+// The grid at one slot.
 struct Moment {
   struct Spin {
     Complex rotation;
@@ -60,7 +73,7 @@ struct Moment {
   };
 
   Slot slot = 0;
-  const Flow* flow = nullptr;
+  FlowPtr flow;
   std::array<double, Flow::mode_count> amounts{};
   std::vector<Spin> spins;  // By group.
 
@@ -82,23 +95,29 @@ struct Moment {
 class GridTruth {
  public:
   // Throws Error if the power flow has no solution.
-  GridTruth(grid::ModelPtr model, SlotRate rate, Dice dice);
+  GridTruth(grid::ModelPtr model, const GridOptions& options, SlotRate rate, Dice dice);
 
   // Leaves all earlier slots as they were. Throws Error if the power flow has no solution.
   void add(const std::shared_ptr<const Plot>& plot);
 
   [[nodiscard]] const Flow& undisturbed() const { return *flows_.begin()->second; }
+  // The first call after each step of the taps takes about 2 ms for 1,000 buses, here or in at().
+  [[nodiscard]] FlowPtr flow_at(Slot slot) const;
   [[nodiscard]] Moment at(Slot slot) const;
 
  private:
-  [[nodiscard]] std::shared_ptr<const Flow> solve(Slot slot) const;
+  [[nodiscard]] FlowPtr solve(Slot slot) const;
+  [[nodiscard]] FlowPtr stepped(const Flow& origin, Slot slot) const;
   [[nodiscard]] Moment::Spin spin_of(const Flow::Group& group, Slot slot) const;
 
   grid::ModelPtr model_;
   SlotRate rate_;
   Dice dice_;
+  std::shared_ptr<const grid::Network> network_;  // Before any event or step.
+  std::shared_ptr<const Controls> controls_;      // Null on a still grid.
+  std::shared_ptr<FlowCache> stepped_flows_ = std::make_shared<FlowCache>();
   std::vector<std::shared_ptr<const Plot>> plots_;
-  std::map<Slot, std::shared_ptr<const Flow>> flows_;  // From each slot on.
+  std::map<Slot, FlowPtr> flows_;  // From each slot on, before any step.
 };
 
 }  // namespace meridian::simulation

@@ -40,7 +40,7 @@ World::World(grid::ModelPtr model, const Scenario& scenario, const WorldOptions&
       rate_(options.rate),
       links_(scenario.links.value_or(options.links)),
       dice_(options.seed),
-      grid_(model_, rate_, dice_(Dice::grid)),
+      grid_(model_, options.grid, rate_, dice_(Dice::grid)),
       plots_of_(model_->stations.size()),
       breakers_(model_->stations.size()) {
   for (grid::BreakerIndex i = 0; i < std::ssize(model_->breakers); ++i) {
@@ -56,17 +56,31 @@ void World::add(const std::vector<Event>& events, Slot start) {
     const Slot until = from + std::max(1LL, std::llround(event.for_s * rate_.per_second));
     const auto& plot =
         added.emplace_back(std::make_shared<Plot>(Plot{event, dice_(Dice::events, event.salt), from, until}));
-    cast(*plot, *model_, grid_.undisturbed().voltages_pu);
+    cast(*plot, *model_, grid_.undisturbed().network, grid_.undisturbed().voltages_pu);
     if (changes_grid(event.what)) grid_.add(plot);
   }
   for (const auto& plot : added) {
     if (needs_bend(plot->event.what)) {
-      const Flow& flow = *grid_.at(plot->from).flow;
-      design_bend(*plot, *model_, flow.network, flow.voltages_pu);
+      const FlowPtr flow = grid_.flow_at(plot->from);
+      design_bend(*plot, *model_, flow->network, flow->voltages_pu);
     }
     for (const StationIndex station : plot->stations) plots_of_[station].push_back(plot.get());
     plots_.push_back(plot);
   }
+}
+
+void World::prepare(Slot slot) const {
+  for (const Slot end = slot + rate_.slots_in(2s); slot < end; ++slot) {
+    std::ignore = grid_.flow_at(slot);
+    for (const auto& plot : plots_) {
+      if (plot->event.what == What::replay && plot->active(slot))
+        std::ignore = grid_.flow_at(replayed_slot(*plot, slot));
+    }
+  }
+}
+
+Slot World::replayed_slot(const Plot& plot, Slot slot) const {
+  return slot - std::max(1LL, std::llround(plot.event.age_s * rate_.per_second));
 }
 
 const Plot* World::find(What what, StationIndex station, Slot slot) const {
@@ -166,7 +180,7 @@ void World::distort(const Plot& plot, const Moment& moment, StationIndex station
       break;
     }
     case What::replay:
-      sense(at(moment.slot - std::max(1LL, std::llround(event.age_s * rate_.per_second))), station, report);
+      sense(at(replayed_slot(plot, moment.slot)), station, report);
       if (event.fresh_stamps) report.stamp = moment.slot;
       break;
     case What::scramble:

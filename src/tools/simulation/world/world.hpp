@@ -12,6 +12,7 @@ struct WorldOptions {
   SlotRate rate;
   Slot start = 0;            // The scenario's times count from here.
   Links links = Links::lab;  // Unless the scenario says.
+  GridOptions grid;
 };
 
 // What a station puts into one frame.
@@ -50,6 +51,8 @@ class World {
   [[nodiscard]] const Plot* find(What what, grid::StationIndex station, Slot slot) const;
 
   [[nodiscard]] Moment at(Slot slot) const { return grid_.at(slot); }
+  // Works out the steps that taps take in the two seconds from `slot`, so that no frame has to wait for that.
+  void prepare(Slot slot) const;
 
   // Whether the station makes a frame for this slot: it is due, and not silent.
   [[nodiscard]] bool reports(grid::StationIndex station, Slot slot) const;
@@ -68,6 +71,7 @@ class World {
  private:
   void sense(const Moment& moment, grid::StationIndex station, Report& report) const;
   void distort(const Plot& plot, const Moment& moment, grid::StationIndex station, Report& report) const;
+  [[nodiscard]] Slot replayed_slot(const Plot& plot, Slot slot) const;
   [[nodiscard]] double seconds_into(const Plot& plot, Slot slot) const;
 
   grid::ModelPtr model_;

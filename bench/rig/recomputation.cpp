@@ -1,0 +1,248 @@
+#include "rig/recomputation.hpp"
+
+#include <unordered_map>
+
+#include "base/log.hpp"
+#include "grid/cell_model.hpp"
+#include "grid/controls.hpp"
+#include "grid/power_flow.hpp"
+#include "rig/least_squares.hpp"
+
+namespace meridian::bench {
+namespace {
+
+using estimation::BusStatus;
+using estimation::Reason;
+using estimation::Subject;
+using estimation::Verdict;
+
+// What one cell's findings say that its values rest on: see "What a value rests on" in docs/estimation.md.
+struct Grounds {
+  Basis full, signed_only;
+  std::vector<bool> disputed;    // By bus: at a signed channel that its neighbours contradict.
+  std::vector<bool> unfinished;  // By bus: within three branches of a row whose checks didn't finish.
+  std::vector<bool> named;       // By branch.
+  std::vector<bool> lone_copy;   // By station: its frame came only through an accused concentrator.
+};
+
+class GroundsReader {
+ public:
+  explicit GroundsReader(const grid::Model& model) : model_(model), topology_(model.network) {
+    const grid::Network& network = model.network;
+    grounds_.full.channels.assign(model.channels.size(), true);
+    for (const grid::Bus& bus : network.buses) grounds_.full.zero_injections.push_back(bus.zero_injection);
+    for (const grid::Branch& branch : network.branches) {
+      branches_[fmt::format("{}-{}/{}", network.buses[branch.from].number, network.buses[branch.to].number,
+                            branch.circuit)] = std::ssize(grounds_.full.closed);
+      grounds_.full.closed.push_back(branch.in_service);
+    }
+    grounds_.signed_only = grounds_.full;
+    for (std::size_t channel = 0; channel < model.channels.size(); ++channel)
+      grounds_.signed_only.channels[channel] = model.stations[model.channels[channel].station].is_signed();
+    grounds_.disputed = grounds_.unfinished = std::vector<bool>(network.buses.size());
+    grounds_.named.resize(network.branches.size());
+    grounds_.lone_copy.resize(model.stations.size());
+  }
+
+  Grounds read(const Answer& answer) && {
+    grounds_.full.controls_move = grounds_.signed_only.controls_move = !answer.taps.empty();
+    for (const wire::NamedFinding& finding : answer.findings) {
+      if (finding.cell != 0 && finding.cell != cell_of(model_)) continue;
+      if (finding.subject == Subject::station || finding.subject == Subject::channel) read_channels(finding);
+      if (finding.subject == Subject::zero_injection && finding.name.starts_with("ZI"))
+        read_zero_injection(finding);
+      if (finding.subject == Subject::branch) read_branch(finding);
+    }
+    for (int hop = 0; hop < 3; ++hop) {
+      const std::vector<bool> before = grounds_.unfinished;
+      for (const grid::Branch& branch : model_.network.branches) {
+        if (before[branch.from] || before[branch.to]) mark_ends(grounds_.unfinished, branch);
+      }
+    }
+    return std::move(grounds_);
+  }
+
+ private:
+  static void mark_ends(std::vector<bool>& buses, const grid::Branch& branch) {
+    buses[branch.from] = buses[branch.to] = true;
+  }
+
+  void read_channels(const wire::NamedFinding& finding) {
+    const grid::StationIndex place = model_.find_station(finding.station);
+    const grid::Station& station = model_.stations.at(place);
+    if (finding.reason == Reason::concentrator_disagrees) grounds_.lone_copy[place] = true;
+    for (auto index = station.first_channel; index < station.first_channel + station.channel_count; ++index) {
+      const grid::Channel& channel = model_.channels[index];
+      if (!finding.name.empty() && finding.name != channel.name) continue;
+      const auto mark = [&](std::vector<bool>& buses) {
+        buses[channel.bus] = true;
+        if (channel.branch >= 0) mark_ends(buses, model_.network.branches[channel.branch]);
+      };
+      if (finding.verdict != Verdict::flagged) {
+        grounds_.full.channels[index] = grounds_.signed_only.channels[index] = false;
+      } else if (station.is_signed() && finding.reason == Reason::contradicts_neighbours) {
+        grounds_.full.channels[index] = false;
+        mark(grounds_.disputed);
+      } else if (finding.reason == Reason::checks_unfinished) {
+        mark(grounds_.unfinished);
+      }
+    }
+  }
+
+  void read_zero_injection(const wire::NamedFinding& finding) {
+    const grid::BusIndex bus = topology_.find_bus(std::stoi(finding.name.substr(2)));
+    if (finding.verdict != Verdict::flagged) {
+      grounds_.full.zero_injections.at(bus) = false;
+      grounds_.signed_only.zero_injections[bus] = finding.reason == Reason::contradicts_neighbours;
+    } else if (finding.reason == Reason::checks_unfinished) {
+      for (const grid::BranchEnd& end : topology_.ends_at(bus))
+        mark_ends(grounds_.unfinished, model_.network.branches[end.branch]);
+    }
+  }
+
+  void read_branch(const wire::NamedFinding& finding) {
+    const grid::BranchIndex branch = branches_.at(finding.name);
+    grounds_.named[branch] = true;
+    if (finding.reason == Reason::branch_closed)
+      grounds_.full.closed[branch] = grounds_.signed_only.closed[branch] = true;
+    if (finding.reason == Reason::branch_open || finding.reason == Reason::branch_in_doubt)
+      grounds_.full.closed[branch] = false;
+  }
+
+  const grid::Model& model_;
+  grid::Topology topology_;
+  std::unordered_map<std::string, grid::BranchIndex> branches_;
+  Grounds grounds_;
+};
+
+// One cell's share of one estimate.
+class CellCheck {
+ public:
+  CellCheck(const grid::Model& model, const simulation::World& world, const simulation::Moment& moment,
+            const Answer& answer)
+      : model_(model),
+        world_(world),
+        moment_(moment),
+        answer_(answer),
+        grounds_(GroundsReader(model).read(answer)),
+        values_pu_(readings_pu()),
+        full_(model, grounds_.full, values_pu_) {}
+
+  void check_buses(Grade& grade) {
+    for (grid::BusIndex bus = 0; bus < std::ssize(model_.network.buses); ++bus) {
+      const grid::BusIndex row = in_whole(&grid::CellPart::buses, bus);
+      const estimation::BusState& state = answer_.buses[row];
+      if (state.status == BusStatus::unobservable || world_.model().cells.cell_of_bus(row) != cell_of(model_))
+        continue;
+      ++grade.recomputed;
+      const double gap_pu = gap_at(bus, state);
+      grade.worst_gap_pu = std::max(grade.worst_gap_pu, gap_pu);
+      if (agrees(gap_pu, state)) continue;
+      if (grade.recomputed_differing++ < told_max) {
+        log::warn("{}: bus {} ({}, sigma {:.4f}) is {:.4f} pu from what its findings give", time(),
+                  model_.network.buses[bus].number, to_string(state.status), state.sigma_pu, gap_pu);
+      }
+    }
+  }
+
+  // A flow has no published sigma, so it gets this solve's.
+  void check_flows(Grade& grade) const {
+    const grid::Model& whole = world_.model();
+    const std::vector<Complex> truth_pu = moment_.voltages_pu();
+    for (const grid::TapChanger& changer : whole.tap_changers) {
+      const grid::BranchIndex row = changer.branch;
+      if (whole.cells.cell_of_branch(row) != cell_of(model_)) continue;
+      const grid::BranchIndex index = model_.part ? grid::position_in(model_.part->branches, row) : row;
+      const grid::Branch& branch = whole.network.branches[row];
+      const wire::TapSetting setting =
+          answer_.taps.empty() ? wire::TapSetting{branch.tap, branch.shift_rad} : answer_.taps.at(row);
+      if (!grounds_.full.closed[index] || grounds_.named[index] || std::isnan(setting.ratio) ||
+          whole.cells.cell_of_bus(branch.to) != cell_of(model_) ||
+          std::max(answer_.buses[branch.from].status, answer_.buses[branch.to].status) >=
+              BusStatus::contested)
+        continue;
+      ++grade.flows;
+      const grid::BranchAdmittance y = admittance_at(branch, setting);
+      const double error_pu =
+          std::abs(y.ff * answer_.buses[branch.from].voltage_pu + y.ft * answer_.buses[branch.to].voltage_pu -
+                   current_into(moment_.flow->network.branches[row], grid::End::from, truth_pu));
+      if (error_pu <= wrong_flow_pu || error_pu <= wrong_sigmas * full_.current_sigma_pu(index)) continue;
+      if (grade.wrong_flows++ < told_max && has_only_link_trouble(world_)) {
+        log::warn("{}: the flow of transformer {}-{}/{} is {:.3f} pu off", time(),
+                  whole.network.buses[branch.from].number, whole.network.buses[branch.to].number,
+                  branch.circuit, error_pu);
+      }
+    }
+  }
+
+ private:
+  static constexpr int told_max = 3;  // For one estimate.
+
+  // The record rounds its values, and this solver guesses some weights.
+  static bool agrees(double gap_pu, const estimation::BusState& state) {
+    return gap_pu <= 1e-4 + state.sigma_pu / 2;
+  }
+
+  [[nodiscard]] std::string time() const { return format_time(world_.rate().time_of(moment_.slot)); }
+
+  [[nodiscard]] std::int32_t in_whole(std::vector<std::int32_t> grid::CellPart::* rows,
+                                      std::int32_t index) const {
+    return model_.part ? (*model_.part.*rows)[index] : index;
+  }
+
+  // Of two copies that differ, a sound estimate has used the one that no attacker's concentrator touched.
+  [[nodiscard]] std::vector<Complex> readings_pu() const {
+    std::vector<Complex> values_pu;
+    simulation::Report report;
+    for (grid::StationIndex index = 0; index < std::ssize(model_.stations); ++index) {
+      const grid::StationIndex station = in_whole(&grid::CellPart::stations, index);
+      world_.report(moment_, station, report);
+      const simulation::Plot* owned = world_.find(simulation::What::own_concentrator, station, moment_.slot);
+      if (owned != nullptr && owned->event.treachery.bend &&
+          (model_.stations[index].paths == 1 || grounds_.lone_copy[index]))
+        world_.bend(*owned, moment_, station, 1, report);
+      std::ranges::copy(report.values_pu, std::back_inserter(values_pu));
+    }
+    return values_pu;
+  }
+
+  double gap_at(grid::BusIndex bus, const estimation::BusState& state) {
+    constexpr double observable_sigma_pu = 0.04;  // 0.05, less some for the weights that are guessed.
+    const double gap_pu = std::abs(state.voltage_pu - full_.voltage_pu(bus));
+    if (agrees(gap_pu, state) || std::isnan(state.bound_pu)) return gap_pu;
+    const bool has_signed_value = grounds_.unfinished[bus] ||
+                                  (state.status == BusStatus::contested && grounds_.disputed[bus]) ||
+                                  full_.voltage_sigma_pu(bus) > observable_sigma_pu;
+    if (!has_signed_value) return gap_pu;
+    if (!signed_only_) signed_only_.emplace(model_, grounds_.signed_only, values_pu_);
+    return std::abs(state.voltage_pu - signed_only_->voltage_pu(bus));
+  }
+
+  const grid::Model& model_;
+  const simulation::World& world_;
+  const simulation::Moment& moment_;
+  const Answer& answer_;
+  Grounds grounds_;
+  std::vector<Complex> values_pu_;
+  LeastSquares full_;
+  std::optional<LeastSquares> signed_only_;
+};
+
+}  // namespace
+
+Recomputer::Recomputer(const grid::Model& model) {
+  const auto whole = std::make_shared<const grid::Model>(model);
+  for (CellId cell = 1; cell <= model.cells.count(); ++cell)
+    cells_.push_back(grid::make_cell_model(whole, cell));
+}
+
+void Recomputer::check(const simulation::World& world, Slot slot, const Answer& answer, Grade& grade) const {
+  const simulation::Moment moment = world.at(slot);
+  for (const grid::ModelPtr& cell : cells_) {
+    CellCheck check(*cell, world, moment, answer);
+    check.check_buses(grade);
+    check.check_flows(grade);
+  }
+}
+
+}  // namespace meridian::bench

@@ -1,0 +1,20 @@
+#pragma once
+
+// Works an estimate out again as an outsider could, from the readings and its findings.
+
+#include "rig/grade.hpp"
+
+namespace meridian::bench {
+
+class Recomputer {
+ public:
+  explicit Recomputer(const grid::Model& model);
+
+  // Fills in the counts of `grade` that need it. Too slow for every timestamp. From any thread.
+  void check(const simulation::World& world, Slot slot, const Answer& answer, Grade& grade) const;
+
+ private:
+  std::vector<grid::ModelPtr> cells_;
+};
+
+}  // namespace meridian::bench
