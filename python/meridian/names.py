@@ -22,16 +22,15 @@ class _Question:
         try:
             self.address = socket.gethostbyname(host)
         except (OSError, UnicodeError) as error:
+            # The known address stays: "no such name" may be all that the resolver tells of an outage.
             self.failure = OSError(f"can't look up {host}: {error}")
-            if getattr(error, "errno", None) != socket.EAI_AGAIN:
-                self.address = None
 
 
 _latest: dict[str, _Question] = {}
 
 
 class Lookup:
-    """If the name server is slow or silent, the name's last known address is used."""
+    """If the look-up is slow or fails, the name's last known address is used."""
 
     def __init__(self, host: str) -> None:
         self._host = host

@@ -14,13 +14,14 @@ from test_devices import make_device, make_site, valued  # noqa: F401
 sys.path.insert(0, str(ROOT / "python"))
 
 from meridian import Archive, Estimate, Site, Subscription  # noqa: E402
+from meridian.names import Lookup  # noqa: E402
 
 INSIDE = "MERIDIAN_TEST_HAS_OWN_NAMES"
 inside = pytest.mark.skipif(INSIDE not in os.environ, reason="another test runs it, in namespaces of its own")
 
 
 @pytest.mark.skipif(INSIDE in os.environ, reason="it starts the others")
-@pytest.mark.parametrize("case", ["concentrator", "agent", "watch", "python", "archive"])
+@pytest.mark.parametrize("case", ["concentrator", "agent", "watch", "python", "archive", "outage"])
 def test_a_silent_name_server(case, tmp_path):
     unshare = ["unshare", "--net", "--mount", "--pid", "--kill-child", "--mount-proc"]
     if subprocess.run([*unshare, "ip", "link", "set", "lo", "up"], capture_output=True).returncode != 0:
@@ -87,6 +88,27 @@ def test_inside_concentrator(hosts, make_site, make_device):  # noqa: F811
     wait_for(lambda: "looked up in time" in str(cluster.report("concentrator-1")), "the cause")
     end(up)
     assert up.returncode == 0
+
+
+@inside
+def test_inside_outage(hosts, make_site, make_device):  # noqa: F811
+    """With the hosts file as the last source, the resolver says "no such name" of any that has gone."""
+    hosts.with_name("nsswitch.conf").write_text("hosts: files\n")
+    hosts.write_text("127.0.0.1 localhost listed.test\n")
+    device = make_device(1, [1], clients_max=2)
+    cluster = make_site({1: {"address": device.address.replace("127.0.0.1", "listed.test")}})
+    cluster.up()
+    cluster.watch("--buses", "all").next(lambda record: valued(record) == {1})
+    wait_for(lambda: cluster.report("concentrator-2")["stations"] == 1, "the second path")
+    assert Lookup("listed.test").wait(PATIENCE_S) == "127.0.0.1"
+
+    hosts.write_text("127.0.0.1 localhost\n")
+    before = device.connections
+    device.hang_up()
+    wait_for(lambda: device.connections > before, "the device to be dialled again")
+    assert Lookup("listed.test").wait(PATIENCE_S) == "127.0.0.1"
+    hosts.write_text("127.0.0.1 localhost\n127.0.0.2 listed.test\n")
+    wait_for(lambda: Lookup("listed.test").wait(PATIENCE_S) == "127.0.0.2", "the name to move")
 
 
 @inside

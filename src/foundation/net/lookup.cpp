@@ -56,16 +56,15 @@ class Lookup::Names {
     set_precedence(Precedence::connecting);
     std::optional<in_addr> found;
     std::string failure;
-    bool unanswered = false;
     try {
       found = resolve({host}).sin_addr;
     } catch (const Error& error) {
       failure = error.what();
-      unanswered = dynamic_cast<const NoAnswer*>(&error) != nullptr;
     }
     const std::scoped_lock lock(mutex_);
     Name& name = names_[host];
-    if (!unanswered) name.known = found;
+    // The resolver reports only the last of its sources, so "no such name" may be a name server's outage.
+    if (found) name.known = found;
     answer(name, failure);
   }
 

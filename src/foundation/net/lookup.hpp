@@ -8,7 +8,7 @@
 namespace meridian::net {
 
 // Finds a host's address with the system's resolver, and holds up nothing else: not its loop, another name,
-// or the end of the process. If the name server is slow or silent, the name's last known address is used.
+// or the end of the process. If the look-up is slow or fails, the name's last known address is used.
 //
 // It calls back once, on `loop` and never from the constructor, and may be destroyed from its callback.
 class Lookup {

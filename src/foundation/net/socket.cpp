@@ -42,10 +42,8 @@ std::string describe_errno(int number) { return std::generic_category().message(
 Endpoint resolve(const Address& address) {
   const addrinfo hints{.ai_family = AF_INET};
   addrinfo* found = nullptr;
-  if (const int code = getaddrinfo(address.host.c_str(), nullptr, &hints, &found); code != 0) {
-    if (code == EAI_AGAIN) throw NoAnswer("can't look up {}: {}", address.host, gai_strerror(code));
+  if (const int code = getaddrinfo(address.host.c_str(), nullptr, &hints, &found); code != 0)
     throw Error("can't look up {}: {}", address.host, gai_strerror(code));
-  }
   Endpoint endpoint = *reinterpret_cast<const Endpoint*>(found->ai_addr);
   freeaddrinfo(found);
   endpoint.sin_port = htons(address.port);

@@ -19,12 +19,6 @@ struct Address {
 
 using Endpoint = sockaddr_in;
 
-// The name server didn't answer, so the name may well exist.
-class NoAnswer : public Error {
- public:
-  using Error::Error;
-};
-
 // May block on a name server, so a running loop uses a Lookup. Throws Error.
 Endpoint resolve(const Address& address);
 Address address_of(const Endpoint& endpoint);
