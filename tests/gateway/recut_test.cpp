@@ -86,8 +86,9 @@ class Recut : public ::testing::Test {
     EXPECT_EQ(told[0].model, before->hash);
     EXPECT_EQ(*told[0].bus_numbers, select_buses({}, *before, std::vector<CellId>{1}).numbers);
     EXPECT_EQ(told[0].cells.at(1).skip_reason, "its cells changed their model");
-    EXPECT_EQ(std::tuple(told[1].mark, told[1].model, told[1].first_cell()),
-              std::tuple(wire::Mark::late, after->hash, 2));
+    EXPECT_EQ(
+        std::tuple(told[1].mark, told[1].model, told[1].cells.back().cell, told[1].cells.back().version),
+        std::tuple(wire::Mark::late, after->hash, 2, 1));
   }
 
   grid::ModelPtr before = make_model(false), after = make_model(true);
@@ -130,6 +131,7 @@ TEST_F(Recut, TheArchiveTellsEachPartUnderItsOwnModel) {
               retelling.add(record_of(before, 1, recut_start)));
   retelling.finish();
   expect_one_model_each(told);
+  EXPECT_EQ(told.back().cells.at(0).skip_reason, "its cells changed their model");
 }
 
 TEST_F(Recut, ProtocolOneHasOneRecordForEachTimestampInOrder) {

@@ -39,6 +39,17 @@ CellId Retelling::cells_at(Slot slot) {
   return count->second;
 }
 
+// A record of first versions accounts for every cell.
+client::Estimate Retelling::join(std::vector<client::Estimate> parts, const grid::ModelPtr& model,
+                                 const char* why_absent) {
+  std::vector<client::CellOutcome> absent;
+  for (CellId cell = 1; cell <= model->cells.count(); ++cell) {
+    if (wants(cell, model) && std::ranges::count(parts, cell, &client::Estimate::first_cell) == 0)
+      absent.push_back({.cell = cell, .by = "archive", .skip_reason = why_absent});
+  }
+  return joiner_.join(std::move(parts), std::move(absent));
+}
+
 void Retelling::finish() {
   auto held = std::exchange(held_, {});
   std::ranges::sort(held, {},
@@ -52,16 +63,15 @@ void Retelling::finish() {
   }
   if (!firsts.empty()) {
     const grid::ModelPtr& model = held.front().second;
-    std::vector<client::CellOutcome> absent;
-    for (CellId cell = 1; cell <= model->cells.count(); ++cell) {
-      if (wants(cell, model) && std::ranges::count(firsts, cell, &client::Estimate::first_cell) == 0)
-        absent.push_back({.cell = cell, .by = "archive", .skip_reason = "the archive has no estimate"});
-    }
-    visit_(joiner_.join(std::move(firsts), std::move(absent)), model);
+    visit_(join(std::move(firsts), model, "the archive has no estimate"), model);
   }
   for (auto* one : later) {
-    if (one->first.version == 1) one->first.mark = wire::Mark::late;
-    visit_(one->first, one->second);
+    auto& [estimate, model] = *one;
+    if (estimate.version == 1) {
+      estimate.mark = wire::Mark::late;
+      estimate = join({std::move(estimate)}, model, client::model_changed);
+    }
+    visit_(estimate, model);
   }
 }
 

@@ -24,6 +24,8 @@ class Retelling {
  private:
   CellId cells_at(Slot slot);
   bool wants(CellId cell, const grid::ModelPtr& model);
+  client::Estimate join(std::vector<client::Estimate> parts, const grid::ModelPtr& model,
+                        const char* why_absent);
 
   const site::Site& site_;
   CellsUnder cells_under_;
