@@ -1,4 +1,4 @@
-"""What each release stored opens whole: today's nodes run on its site, and reads give what it printed."""
+"""What each release stored opens whole: its stopped site is upgraded, and reads give what it printed."""
 
 import csv
 import json
@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
-from harness import wait_for
+from harness import end, wait_for
 
 FIXTURES = sorted((Path(__file__).parent / "released").glob("*.tar.xz"))
 PORT = re.compile(r"(?m)^(\w*port) = \d+")
@@ -45,24 +45,7 @@ def includes(new, old):
     return new == old
 
 
-@pytest.mark.parametrize("fixture", FIXTURES, ids=lambda path: path.name.split(".")[0])
-def test_a_released_site_opens_and_reads_as_it_did(make_cluster, tmp_path, fixture):
-    old = tmp_path / "old"
-    with tarfile.open(fixture) as archive:
-        archive.extractall(old)
-    for kind in "*.segment", "*.log", "expired", "ledger", "change-*":
-        assert list((old / "site" / "data").glob(f"*/{kind}")), kind
-
-    # A new site lends its free ports.
-    cluster = make_cluster("--grid", old / "ring.m")
-    ports = iter(match[0] for match in PORT.finditer((cluster.folder / "meridian.toml").read_text()))
-    cluster.folder.rename(tmp_path / "unused")
-    (old / "site").rename(cluster.folder)
-    config = cluster.folder / "meridian.toml"
-    config.write_text(PORT.sub(lambda _: next(ports), config.read_text()))
-    extend_certificates(cluster.folder / "credentials")
-
-    cluster.up()
+def expect_the_old_reads(cluster, old):
     stores = cluster.names("store")
     wait_for(lambda: all(cluster.report(name)["caught_up"] for name in stores), "the catch-up")
     plan = json.loads((old / "reads.json").read_text())
@@ -82,5 +65,34 @@ def test_a_released_site_opens_and_reads_as_it_did(make_cluster, tmp_path, fixtu
 
     deleted = cluster.run("export", *plan["deleted"], check=False)
     assert deleted.returncode == 3 and "retention" in deleted.stderr
-    cluster.simulate()
+
+
+@pytest.mark.parametrize("fixture", FIXTURES, ids=lambda path: path.name.split(".")[0])
+def test_a_released_site_opens_and_reads_as_it_did(make_cluster, tmp_path, fixture):
+    old = tmp_path / "old"
+    with tarfile.open(fixture) as archive:
+        archive.extractall(old)
+    for kind in "*.segment", "*.log", "expired", "ledger", "change-*":
+        assert list((old / "site" / "data").glob(f"*/{kind}")), kind
+
+    # A new site lends its free ports.
+    cluster = make_cluster("--grid", old / "ring.m")
+    ports = iter(match[0] for match in PORT.finditer((cluster.folder / "meridian.toml").read_text()))
+    cluster.folder.rename(tmp_path / "unused")
+    (old / "site").rename(cluster.folder)
+    config = cluster.folder / "meridian.toml"
+    config.write_text(PORT.sub(lambda _: next(ports), config.read_text()))
+    extend_certificates(cluster.folder / "credentials")
+
+    up = cluster.up()
+    expect_the_old_reads(cluster, old)
+    simulator = cluster.simulate()
     cluster.wait_ready()
+
+    cluster.run("upgrade")
+    cluster.watch().next(lambda record: record["type"] == "estimate")
+    expect_the_old_reads(cluster, old)
+    end(simulator)
+    end(up)
+    cluster.up()
+    expect_the_old_reads(cluster, old)

@@ -1,4 +1,4 @@
-"""Upgrades under load. `make released` builds the programs that they start from."""
+"""Upgrades under load. `make released` builds the program that they start from."""
 
 import json
 import math
@@ -100,8 +100,8 @@ def test_a_node_that_has_not_heard_of_the_upgrade_learns_of_it(make_cluster, tmp
         cluster.wait_ready()
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
-def test_a_released_site_is_upgraded_under_load(make_cluster, tmp_path, monkeypatch, release):
+def test_a_released_site_is_upgraded_under_load(make_cluster, tmp_path, monkeypatch):
+    release = "0.3.0"
     released = Path(BINARY).parent / "released" / release / "build" / "meridian"
     if not released.exists():
         pytest.skip(f"release {release} isn't built: run `make released`")
@@ -147,11 +147,8 @@ def test_a_released_site_is_upgraded_under_load(make_cluster, tmp_path, monkeypa
     new_watch = cluster.watch("--buses", "all", "--every", 6)
     new_watch.next()
     before = [node["detail"]["started"] for node in cluster.status()["nodes"]]
-    advice = cluster.run("upgrade").stdout
-    if release == "0.1.0":
-        assert "`meridian up`" in advice
-    else:
-        wait_for(lambda: runs(up.pid, program), "`up` to hand itself over to the new program")
+    cluster.run("upgrade")
+    wait_for(lambda: runs(up.pid, program), "`up` to hand itself over to the new program")
     time.sleep(3)
     assert [node["detail"]["started"] for node in cluster.status()["nodes"]] == before
     last = watch.next()["time"]

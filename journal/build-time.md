@@ -1,0 +1,38 @@
+# The time that a build takes
+
+## The problem
+
+Release 0.3's program has 432 sources, and its build time was spread evenly over them. A command of 20 lines took 16 s, all of it in the
+headers of CLI11, fmt and the JSON library. CI compiled the product four times, and every change to a common header cost most of a whole build.
+
+## What was tried
+
+A review's first trials, one run each:
+
+| | Before | After |
+|---|---|---|
+| Ten sources of the store as one unit | 89 s | 30 s |
+| Ten commands as one unit | 149 s | 22 s |
+| Five sources with precompiled standard headers | 38 s | 33 s |
+
+Precompiled headers save only the parsing, and the time goes into instantiating and optimising the same templates again. So they were dropped.
+
+Then the whole program, `meridian`, on 32 cores with GCC 12, one run each. Processor time is user and system together.
+
+| | Processor time | Wall time |
+|---|---|---|
+| 2178655a | 42.6 min | 104 s |
+| Batches of ten, with an empty cache | 17.8 min | 89 s |
+| The same commit in a second checkout, from the cache | 0.6 min | 14 s |
+
+The tests and benchmarks take another 16 minutes of processor time. The wall time fell little, as the longest batches take 35 s and the
+console's bundle makes the last two folders wait for the others.
+
+## The choice
+
+Batches of ten, and ccache with the checkout's path left out of the objects. The solver keeps its separate units, as its kernels were tuned that way.
+
+- A change to one source now recompiles its batch, which takes up to 37 s where the source alone took up to 16 s.
+- About 60 file-local names collided. CMake batches by position, so a new file can bring two old ones together; hence the names were made
+  unique within each whole target, and not only within today's batches. Each command has a namespace of its own.
+- clang-tidy still reads each source alone, from a second build folder that is configured and never built. So a missing include is still found.
