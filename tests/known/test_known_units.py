@@ -88,14 +88,6 @@ def test_a_power_cut_just_after_a_disk_has_caught_up_is_no_loss(lab):
     unit(lab, "store", "AreNotSeenAfterAPowerCutJustAsAnEstimatorTellsOfAnOldDisk")
 
 
-def test_history_tells_of_an_unheard_vote_whose_other_voters_stop(lab):
-    unit(lab, "replica", "OutlivesAnUnheardThirdVoterThoughTheOtherTwoStop")
-
-
-def test_history_tells_of_an_unheard_vote_whose_gateways_are_cut_off(lab):
-    unit(lab, "replica", "OutlivesAnUnheardThirdVoterThoughTheGatewaysAreCutOff")
-
-
 def test_lost_disks_are_told_while_the_estimators_are_away(lab):
     unit(lab, "store", "OfAllFiveDisksAreKnownWhileTheEstimatorsAreAway")
 

@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "base/log.hpp"
-#include "support/known.hpp"
 #include "world/cluster/cluster.hpp"
 
 namespace meridian::world {
@@ -166,7 +165,7 @@ TEST_F(History, OutlivesTheRestartOfAThirdVoterThatOnlyTheGatewaysHeard) {
   }
 }
 
-TEST_F(History, DISABLED_OutlivesAnUnheardThirdVoterThoughTheOtherTwoStop) {
+TEST_F(History, OutlivesAnUnheardThirdVoterThoughTheOtherTwoStop) {
   for (std::uint64_t seed = 1; seed <= 4 && !HasFailure(); ++seed) {
     start(seed);
     const Slot until = lose_a_third_voter_unheard(seed);
@@ -175,12 +174,11 @@ TEST_F(History, DISABLED_OutlivesAnUnheardThirdVoterThoughTheOtherTwoStop) {
     run_for(500ms);
     for (SimulatedHost* voter : {replicas[3], replicas[4]}) voter->cut_power();
     recover(20s);
-    PROMISE();
     expect_each_loss_told(until);
   }
 }
 
-TEST_F(History, DISABLED_OutlivesAnUnheardThirdVoterThoughTheGatewaysAreCutOff) {
+TEST_F(History, OutlivesAnUnheardThirdVoterThoughTheGatewaysAreCutOff) {
   for (std::uint64_t seed = 1; seed <= 4 && !HasFailure(); ++seed) {
     start(seed);
     const Slot until = lose_a_third_voter_unheard(seed);
@@ -191,7 +189,6 @@ TEST_F(History, DISABLED_OutlivesAnUnheardThirdVoterThoughTheGatewaysAreCutOff) 
     run_for(20s);
     cluster_->world.mend_all();
     recover(10s);
-    PROMISE();
     expect_each_loss_told(until);
   }
 }
@@ -412,6 +409,39 @@ TEST_F(History, TakesAStopInGoodOrderOnlyForTheNextStart) {
   for (SimulatedHost* host : cluster_->nodes()) host->cut_power();
   recover();
   EXPECT_FALSE(read(until - 30, until - 29).doubts.empty());
+}
+
+// The cut outlasts the voting, so the two never learn what became of their last proposals.
+TEST_F(History, IsWholeAfterALongCutOfTwoReplicas) {
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    start(seed);
+    cluster_->with(Role::station)[2]->lag = 700ms;
+    run_for(3s);
+    const std::vector<SimulatedHost*> replicas = cluster_->with(Role::estimator);
+    World& world = cluster_->world;
+    const auto usual = world.on_send;
+    bool is_cut = false;
+    world.on_send = [&](const SimulatedHost& from, node::Peer to, ByteView message) {
+      usual(from, to, message);
+      if (is_cut || &from != replicas[0] || kind_of(message) != agreement::Propose::kind ||
+          decode<agreement::Propose>(message).key.version == 1)
+        return;
+      is_cut = true;
+      for (SimulatedHost* apart : std::span(replicas).first(2)) {
+        for (SimulatedHost* other : std::span(replicas).last(3)) {
+          world.cut(*apart, *other);
+          world.cut(*other, *apart);
+        }
+      }
+    };
+    ASSERT_TRUE(world.run_until([&] { return is_cut; }, 2s));
+    world.on_send = usual;
+    const Slot until = cluster_->present() + 60;
+    run_for(24s);
+    world.mend_all();
+    recover();
+    expect_whole(from_, until);
+  }
 }
 
 TEST_F(History, MarksAVersionWhoseVotersNeverLearnItsFate) {

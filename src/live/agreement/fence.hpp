@@ -43,6 +43,10 @@ class Fence {
   [[nodiscard]] Slot floor() const { return floor_; }
   [[nodiscard]] Slot horizon() const { return horizon_; }
   [[nodiscard]] bool covers(Slot slot) const { return slot >= floor_ && slot < horizon_; }
+  // The slot was this life's alone, and voting on it is over.
+  [[nodiscard]] bool has_closed(Slot slot) const {
+    return settled_ && slot >= first_floor_ && slot < std::min(floor_, horizon_);
+  }
   [[nodiscard]] bool takes_new_values(Slot slot) const { return slot >= first_proposable_; }
   [[nodiscard]] Slot claimed_horizon() const { return claim_.horizon; }
   [[nodiscard]] Slot stored_horizon() const { return stored_horizon_; }  // Once settled.

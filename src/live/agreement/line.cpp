@@ -60,6 +60,16 @@ std::bitset<replica_count> Line::fit_of(const BySeat<Standing>& standings) {
   return fit;
 }
 
+int Line::awaited_ahead(Slot slot) const {
+  const BySeat<int> all = places(slot);
+  const int ours = all[peers_.self()];
+  if (ours == no_place || !peers_.hears_majority_promptly()) return ours;
+  int awaited = 0;
+  for (Seat seat = 0; seat < replica_count; ++seat)
+    awaited += all[seat] < ours && peers_.silence_of(seat) <= silence_suspect;
+  return awaited;
+}
+
 BySeat<int> Line::places(Slot slot) const {
   const BySeat<Standing> standing = standings(slot);
   BySeat<int> places;

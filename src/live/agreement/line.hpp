@@ -23,6 +23,9 @@ class Line {
 
   // Ours: 0 for the proposer, 1 for the twin, and no_place if we can't propose this slot.
   [[nodiscard]] int place(Slot slot) const { return places(slot)[peers_.self()]; }
+  // How many proposals a value of ours waits for: those of the replicas ahead, but for any that has fallen
+  // silent while most others are prompt.
+  [[nodiscard]] int awaited_ahead(Slot slot) const;
   [[nodiscard]] int length(Slot slot) const {
     return replica_count - static_cast<int>(std::ranges::count(standings(slot), Standing::out));
   }

@@ -110,12 +110,6 @@ void Member::note_win(Slot slot) {
   }
 }
 
-bool Member::may_have_majority(Slot slot) const {
-  int sitting_out = 0;
-  for (Seat seat = 0; seat < replica_count; ++seat) sitting_out += peers_.health(seat).floor > slot ? 1 : 0;
-  return sitting_out < majority;
-}
-
 void Member::update_health() {
   health_.floor = fence_.floor();
   health_.horizon = fence_.horizon();

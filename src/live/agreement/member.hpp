@@ -37,9 +37,6 @@ class Member {
   [[nodiscard]] Slot slot_at(Duration from_now) const { return rate_.at_or_before(now() + from_now); }
   void wake_by(Instant time) const { host_.wake_by(time); }
 
-  // After a start, two replicas may vote for seconds while the other three sit out.
-  [[nodiscard]] bool may_have_majority(Slot slot) const;
-
   [[nodiscard]] Voter& voter() { return voter_; }
   [[nodiscard]] const Voter& voter() const { return voter_; }
   [[nodiscard]] const Peers& peers() const { return peers_; }

@@ -126,6 +126,20 @@ struct AskReleased {
   MERIDIAN_FIELDS(before)
 };
 
+// From a replica that never learnt what became of these votes of its own. Only from release 0.4.
+struct AskVotes {
+  static constexpr std::uint8_t kind = 0x6E;
+  std::vector<Key> keys;
+  MERIDIAN_FIELDS(keys)
+};
+
+struct DeniedVotes {
+  static constexpr std::uint8_t kind = 0x6F;
+  std::vector<Key> denied;      // No life of this replica has voted for them, or ever will.
+  std::vector<Key> not_denied;  // It voted, or can't know.
+  MERIDIAN_FIELDS(denied, not_denied)
+};
+
 // What a replica knows of itself for a fact. Whether it is quick enough is for the others to say.
 struct Health {
   Slot floor = 0;                   // It votes on slots from here

@@ -34,6 +34,11 @@ class Peers {
     return count_heard_within(silence_suspect) >= majority;
   }
   [[nodiscard]] const Health& health(Seat seat) const { return others_[seat].health; }
+  // False if three replicas sit the slot out, as after they have started.
+  [[nodiscard]] bool may_have_majority(Slot slot) const {
+    return std::ranges::count_if(others_, [&](const Other& one) { return one.health.floor > slot; }) <
+           majority;
+  }
   [[nodiscard]] bool can_propose(Seat seat, Slot slot, SlotRate rate) const;
   // Since it last said that it couldn't vote, or heard no concentrator.
   [[nodiscard]] Duration ready_for(Seat seat) const { return watch_.since(others_[seat].unready_at); }

@@ -88,6 +88,12 @@ void Voter::offer(Key key, const Value& value, int rank) {
   }
 }
 
+void Voter::accept(Key key, Instance& instance, Round round, const Value& value) {
+  instance.promised = instance.accepted_round = round;
+  instance.accepted = value;
+  past_votes_.add(key);
+}
+
 void Voter::begin_round(Key key, Instance& instance) {
   Round round = std::max(instance.promised, instance.highest_refusal) + 1;
   while (seat_of(key.slot, round) != peers_.self()) ++round;
@@ -113,12 +119,13 @@ void Voter::propose_if_ready(Key key, Instance& instance) {
   Attempt& attempt = instance.attempt;
   if (attempt.proposed || attempt.promises.count() < majority || attempt.round != instance.promised) return;
   const Value value = attempt.best.record ? attempt.best : instance.candidate;
-  if (!value.record || (!attempt.best.record && !fence_.takes_new_values(key.slot))) return;
+  // A vote that can't be decided would only leave that version unknown in history.
+  const bool takes_new_value = fence_.takes_new_values(key.slot) && peers_.may_have_majority(key.slot);
+  if (!value.record || (!attempt.best.record && !takes_new_value)) return;
 
   attempt.proposed = true;
   attempt.sent_at = watch_.steady();
-  instance.accepted_round = attempt.round;
-  instance.accepted = value;
+  accept(key, instance, attempt.round, value);
   attempt.unsent.set().reset(peers_.self());
   send_proposal(key, instance);
   hold(key, instance, value, peers_.self());
@@ -217,8 +224,7 @@ void Voter::on_propose(Seat from, const Propose& propose) {
   const bool overtaken = instance->tally.decision() == propose.digest && !instance->reported &&
                          propose.round >= instance->promised;
   if (overtaken || !turn_away(from, key, propose.round, *instance)) {
-    instance->promised = instance->accepted_round = propose.round;
-    instance->accepted = {propose.digest, instance->tally.record_of(propose.digest)};
+    accept(key, *instance, propose.round, {propose.digest, instance->tally.record_of(propose.digest)});
     const Bytes vote = encode(Vote{key, propose.round, propose.digest});
     tell_gateways(vote);
     tell_replicas(vote);

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "agreement/fence.hpp"
+#include "agreement/past_votes.hpp"
 #include "agreement/relays.hpp"
 #include "agreement/tally.hpp"
 
@@ -50,6 +51,9 @@ class Voter {
   [[nodiscard]] Bygones bygones() const;
   // A gateway may have counted these, and released the estimate.
   [[nodiscard]] std::vector<Key> undecided_votes() const;
+  [[nodiscard]] bool never_votes_for(Key key) const {
+    return fence_.has_closed(key.slot) && !past_votes_.may_include(key);
+  }
 
  private:
   // Our latest round for an instance.
@@ -85,6 +89,7 @@ class Voter {
   void on_propose(Seat from, const Propose& propose);
   bool turn_away(Seat from, Key key, Round round, const Instance& instance);
 
+  void accept(Key key, Instance& instance, Round round, const Value& value);
   void begin_round(Key key, Instance& instance);
   void propose_if_ready(Key key, Instance& instance);
   void schedule(Key key, Instance& instance, Duration delay);
@@ -109,6 +114,7 @@ class Voter {
   std::map<Key, Instance> instances_;              // Bounded by the fence and version_max.
   std::set<Key> unfinished_;                       // Undecided, and we have a value to propose.
   std::deque<std::pair<Duration, Key>> retained_;  // Decided values, oldest first.
+  PastVotes past_votes_;
 
   Duration majority_missed_at_{};
   std::size_t value_bytes_ = 0;  // Of the latest.

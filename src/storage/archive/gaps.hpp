@@ -21,6 +21,9 @@ struct Gap {
   std::uint32_t version = 0;  // If not 0, only this version of the first slot. It is void once that is saved.
   MERIDIAN_FIELDS(range.from, range.until, version)
   bool operator==(const Gap& other) const { return fields() == other.fields(); }
+
+  // From release 0.4, an empty gap says that its version was never decided, and so voids that version's gap.
+  [[nodiscard]] bool is_withdrawal() const { return version != 0 && range.until == range.from; }
 };
 
 // As an item it lies in one window. Its slot is the first, its tag the version, and its body the end.

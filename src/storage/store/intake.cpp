@@ -95,7 +95,8 @@ void Intake::take_estimate(Instant now, node::Peer from, const archive::Parcel& 
     throw Malformed("an estimate makes no sense");
   }
   const bool is_gap = parcel.content == archive::Content::gap;
-  if (is_gap && archive::gap_in(item).range.until <= item.slot) throw Malformed("a gap makes no sense");
+  if (is_gap && archive::gap_in(item).range.until <= item.slot && !archive::gap_in(item).is_withdrawal())
+    throw Malformed("a gap makes no sense");
   if (keeper_.is_restoring(item.slot) ||
       (!open_.is_live(now, archive::window_of(item.slot)) && !open_.has_room_for_late()))
     return answer_now(from, parcel.id, Answer::busy);

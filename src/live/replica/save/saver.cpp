@@ -31,6 +31,10 @@ std::size_t cost_of(const Subject& subject, const Bytes& record) {
 
 Subject subject_of(Key key) { return {false, key.slot, key.version, key.slot + 1}; }
 
+bool is_gap_of_a_vote(const Subject& subject) {
+  return subject.is_gap && subject.version != 0 && !subject.as_gap().is_withdrawal();
+}
+
 }  // namespace
 
 Saver::Saver(node::Host& host, site::SitePtr site, agreement::Member& member)
@@ -39,6 +43,7 @@ Saver::Saver(node::Host& host, site::SitePtr site, agreement::Member& member)
       member_(member),
       replicator_(host, site_, [this](Instant, auto receipts) { on_receipts(receipts); }),
       spool_(host, [this](const auto& sheet, const auto& entries) { on_loaded(sheet, entries); }),
+      inquiry_(host, member),
       saved_(host.metric(node::MetricType::counter, "meridian_estimator_saved_total",
                          "Decided estimates that this replica had saved on three stores")),
       abandoned_(host.metric(node::MetricType::counter, "meridian_estimator_unsaved_total",
@@ -48,8 +53,7 @@ void Saver::stop() {
   look_back();
   for (const Key key : member_.voter().undecided_votes()) {
     const auto known = undecided_.find(key);
-    if (known != undecided_.end() ? !known->second : member_.may_have_majority(key.slot))
-      add_gap(subject_of(key).as_gap());
+    if (known == undecided_.end() || !known->second) add_gap(subject_of(key).as_gap());
   }
   std::vector<Spool::Entry> entries;
   for (const auto& [subject, waiting] : waiting_)
@@ -81,9 +85,17 @@ void Saver::on_link_down(Instant now, node::Peer peer) {
 }
 
 bool Saver::on_message(Instant now, node::Peer from, ByteView message) {
-  if (from.role != Role::gateway || kind_of(message) != agreement::Fetched::kind)
+  const std::uint8_t kind = kind_of(message);
+  if (from.role == Role::gateway && kind == agreement::Fetched::kind) {
+    on_released(decode<agreement::Fetched>(message));
+  } else if (kind == agreement::AskVotes::kind) {
+    inquiry_.answer(from, decode<agreement::AskVotes>(message));
+  } else if (kind == agreement::DeniedVotes::kind) {
+    for (const Key key : inquiry_.on_answer(from, decode<agreement::DeniedVotes>(message)))
+      keep_gap({.is_gap = true, .slot = key.slot, .version = key.version, .until = key.slot});
+  } else {
     return replicator_.on_message(now, from, message);
-  on_released(decode<agreement::Fetched>(message));
+  }
   return true;
 }
 
@@ -94,6 +106,7 @@ Duration Saver::turn_to_step_in(Slot slot) const {
 }
 
 void Saver::on_decided(Key key, const SharedBytes& record, bool ours) {
+  inquiry_.on_decided(key);
   const Subject subject = subject_of(key);
   if (waiting_.contains(subject)) return;
   const double model_error = site_->settings.model_error;
@@ -116,10 +129,15 @@ void Saver::add_gap(const archive::Gap& gap) {
   if (!site_->allows(site::Release::v0_3)) return;
   for (Slot from = gap.range.from, until = 0; from < gap.range.until; from = until) {
     until = std::min(gap.range.until, archive::first_slot_of(archive::window_of(from) + 1));
-    const Spool::Entry entry{{true, from, gap.version, until}, std::make_shared<const Bytes>()};
-    if (!waiting_.contains(entry.subject))
-      waiting_[entry.subject] = {entry.record, 0, spool_.add(entry, member_.slot_at(0s))};
+    keep_gap({true, from, gap.version, until});
   }
+}
+
+void Saver::keep_gap(const Subject& subject) {
+  const Spool::Entry entry{subject, std::make_shared<const Bytes>()};
+  if (!waiting_.contains(subject))
+    waiting_[subject] = {entry.record, 0, spool_.add(entry, member_.slot_at(0s))};
+  if (is_gap_of_a_vote(subject)) inquiry_.add({subject.slot, subject.version});
 }
 
 void Saver::on_loaded(const Spool::SheetPtr& sheet, const std::vector<Spool::Entry>& entries) {
@@ -128,6 +146,7 @@ void Saver::on_loaded(const Spool::SheetPtr& sheet, const std::vector<Spool::Ent
     waiting_[subject] = {record, model_error, sheet, archive::Offer::backlog, turn_to_step_in(subject.slot)};
     waiting_bytes_ += cost_of(subject, *record);
     ++sheet->needed;
+    if (is_gap_of_a_vote(subject)) inquiry_.add({subject.slot, subject.version});
   }
   load_if_room();
 }
@@ -194,6 +213,7 @@ void Saver::on_tick() {
   if (member_.watch().steady() < next_review_at_) return;
   next_review_at_ = member_.watch().steady() + between_reviews;
   note_undecided_votes();
+  if (site_->allows(site::Release::v0_4)) inquiry_.ask();
   note_unkept();
   give_account();
 }
@@ -247,18 +267,18 @@ void Saver::on_released(const agreement::Fetched& released) {
 
 void Saver::note_undecided_votes() {
   const std::map<Key, bool> before = std::exchange(undecided_, {});
-  Slot unmarked_until = 0;
+  Slot sat_out_until = 0;
   for (const Key key : member_.voter().undecided_votes()) {
     const auto found = before.find(key);
-    undecided_[key] = found != before.end() || !member_.may_have_majority(key.slot);
+    undecided_[key] = found != before.end();
     if (found != before.end() && !found->second) add_gap(subject_of(key).as_gap());
-    if (!member_.may_have_majority(key.slot)) unmarked_until = std::max(unmarked_until, key.slot + 1);
+    if (!member_.peers().may_have_majority(key.slot)) sat_out_until = std::max(sat_out_until, key.slot + 1);
   }
   // One of those that sit out may have cast the third vote in its earlier life. Only a gateway would know.
-  if (unmarked_until == 0 || host_.steady_time() < next_inquiry_at_ || !site_->allows(site::Release::v0_3))
+  if (sat_out_until == 0 || host_.steady_time() < next_inquiry_at_ || !site_->allows(site::Release::v0_3))
     return;
   next_inquiry_at_ = host_.steady_time() + between_inquiries;
-  for (const node::Peer gateway : gateways_) host_.send(gateway, agreement::AskReleased{unmarked_until});
+  for (const node::Peer gateway : gateways_) host_.send(gateway, agreement::AskReleased{sat_out_until});
 }
 
 // What isn't overdue yet is left to the replicas that live on, or to the mark of a start together.

@@ -5,6 +5,7 @@
 #include "agreement/member.hpp"
 #include "archive/writer/replicator.hpp"
 #include "replica/save/spool.hpp"
+#include "replica/save/vote_inquiry.hpp"
 
 namespace meridian::estimator {
 
@@ -12,9 +13,9 @@ namespace meridian::estimator {
 // word doesn't come, the others step in one after another. Until then each keeps it in its spool.
 //
 // A published estimate had three votes. A voter that lives on either learns the decision, or records that
-// version as a gap. If all three stop first, most replicas start together afterwards, and one of the three is
-// among those that do. It records its last seconds as a gap, unless it stopped in good order, and asks the
-// gateways for what they released.
+// version as a gap, which it withdraws if three others deny having voted. If all three stop first, most
+// replicas start together afterwards, and one of the three is among those that do. It records its last
+// seconds as a gap, unless it stopped in good order, and asks the gateways for what they released.
 class Saver {
  public:
   Saver(node::Host& host, site::SitePtr site, agreement::Member& member);
@@ -47,6 +48,7 @@ class Saver {
   using Queue = std::map<Subject, Waiting>;
 
   void add_gap(const archive::Gap& gap);
+  void keep_gap(const Subject& subject);
   void on_loaded(const Spool::SheetPtr& sheet, const std::vector<Spool::Entry>& entries);
   Queue::iterator forget(Queue::iterator waiting);
   void make_room();
@@ -67,6 +69,7 @@ class Saver {
   agreement::Member& member_;
   archive::Replicator replicator_;
   Spool spool_;
+  VoteInquiry inquiry_;
   Queue waiting_;
   std::size_t waiting_bytes_ = 0;
   std::map<archive::Ticket, Subject> handed_over_;
@@ -77,7 +80,7 @@ class Saver {
   archive::SlotRange earlier_doubt_;  // That start's span in doubt, until the stores have answered.
   Duration hears_gateways_until_{};
   std::set<node::Peer> gateways_;
-  std::map<agreement::Key, bool> undecided_;  // At the last review, and whether it has been dealt with.
+  std::map<agreement::Key, bool> undecided_;  // At the last review, and whether it has its gap.
   Duration next_review_at_{}, next_inquiry_at_{};
   std::optional<std::vector<archive::Gap>> account_;
   std::set<node::Peer> stores_;

@@ -46,7 +46,7 @@ StoreInquiry::StoreInquiry(node::Host& host, const site::SitePtr& site, Recollec
 void StoreInquiry::decide_whether_to_ask(const agreement::Member& member) {
   const agreement::Fence& fence = member.fence();
   if (!fence.settled()) return;
-  if (!member.may_have_majority(present_) ||
+  if (!member.peers().may_have_majority(present_) ||
       fence.stored_horizon() < present_ - site_->settings.rate.slots_in(restart_time_max)) {
     may_go_without_ = false;
     recollection_.note_as_lost();

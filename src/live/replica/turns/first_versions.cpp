@@ -172,7 +172,8 @@ void FirstVersions::advance() {
   if (chosen == slots_.end() || lane_.busy()) return;
   solve_began_at_ = member_.watch().steady();
   // Nobody is ahead, or they have had their time, so any promises still needed are gathered during the solve.
-  if (chosen_duty != Duty::twin) member_.voter().take_over({chosen->first, 1});
+  if (chosen_duty != Duty::twin || member_.line().awaited_ahead(chosen->first) == 0)
+    member_.voter().take_over({chosen->first, 1});
   const auto input = chosen->second.begin_solve(1);
   lane_.solve({chosen->first, 1}, input);
   bases_.announce({chosen->first, 1}, *input);
@@ -194,7 +195,7 @@ void FirstVersions::solve_ahead(Slot slot, OpenSlot& open) {
 void FirstVersions::on_solved(Instant now, agreement::Key key, const agreement::Value& value) {
   member_.advance(now);
   if (const auto found = slots_.find(key.slot); found != slots_.end() && found->second.solved_version == 1) {
-    member_.voter().offer(key, value, place(key.slot));
+    member_.voter().offer(key, value, member_.line().awaited_ahead(key.slot));
     found->second.solved_at = member_.now();
   }
   const Duration took = member_.watch().since(solve_began_at_);

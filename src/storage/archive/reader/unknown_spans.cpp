@@ -10,6 +10,7 @@ constexpr std::size_t doubts_max = 20;  // For each cause. The last takes in all
 }  // namespace
 
 void UnknownSpans::add(Cause cause, CellId cell, const Gap& gap) {
+  if (gap.is_withdrawal()) return void(withdrawn_.emplace(gap.range.from, cell, gap.version));
   const SlotRange range{std::max(gap.range.from, range_.from), std::min(gap.range.until, range_.until)};
   if (range.from >= range.until || (!cells_.empty() && !cells_.contains(cell))) return;
   if (gap.version == 0) {
@@ -55,8 +56,9 @@ void UnknownSpans::on_estimate(CellId cell, Slot slot, std::uint32_t version) {
 
 std::set<std::string> UnknownSpans::doubts() const {
   auto spans = spans_;
-  for (const auto& [version, cause] : awaited_)
-    spans.emplace(cause, std::get<0>(version), std::get<0>(version) + 1);
+  for (const auto& [version, cause] : awaited_) {
+    if (!withdrawn_.contains(version)) spans.emplace(cause, std::get<0>(version), std::get<0>(version) + 1);
+  }
   std::map<Cause, std::vector<SlotRange>> joined;
   for (const auto& [cause, from, until] : spans) {
     std::vector<SlotRange>& ranges = joined[cause];

@@ -32,6 +32,7 @@ class UnknownSpans {
   std::set<CellId> cells_;
   std::set<std::tuple<Cause, Slot, Slot>> spans_;
   std::map<std::tuple<Slot, CellId, std::uint32_t>, Cause> awaited_;  // Single versions.
+  std::set<std::tuple<Slot, CellId, std::uint32_t>> withdrawn_;
   // A window may be listed again, so these say which of its versions have come already.
   std::set<std::tuple<Slot, CellId, std::uint32_t>> seen_;
   Window seen_in_ = 0;
