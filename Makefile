@@ -8,7 +8,7 @@ CLUSTERS ?= $(shell echo $$(( ($(JOBS) + 7) / 8 )))
 TINY_CLUSTERS ?= $(shell echo $$(( ($(JOBS) + 1) / 2 )))
 PYTEST = /usr/bin/python3 -m pytest -rfEs
 
-.PHONY: build demo released test test-sanitized bench lint package clean
+.PHONY: build demo released programs programs-sanitized test test-sanitized bench lint package clean
 
 build:
 	tools/install-packages build
@@ -22,16 +22,22 @@ released:
 	tools/install-packages build
 	tools/build-released $(BUILD)
 
-test:
-	tools/install-packages build test
+# With every test and benchmark.
+programs:
+	tools/install-packages build
 	$(call compile,$(BUILD),,all)
+
+programs-sanitized:
+	tools/install-packages build
+	$(call compile,$(BUILD)-sanitized,-DMERIDIAN_SANITIZE=ON -DMERIDIAN_BENCHMARKS=OFF,all)
+
+test: programs
+	tools/install-packages test
 	ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure
 	MERIDIAN_BINARY=$(abspath $(BUILD))/meridian $(PYTEST) --numprocesses $(CLUSTERS) --dist loadfile --ignore tests/known tests
 	MERIDIAN_BINARY=$(abspath $(BUILD))/meridian $(PYTEST) --numprocesses $(TINY_CLUSTERS) tests/known
 
-test-sanitized:
-	tools/install-packages build
-	$(call compile,$(BUILD)-sanitized,-DMERIDIAN_SANITIZE=ON -DMERIDIAN_BENCHMARKS=OFF,all)
+test-sanitized: programs-sanitized
 	ctest --test-dir $(BUILD)-sanitized --parallel $(JOBS) --output-on-failure
 
 bench:
