@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "grid/case_report.hpp"
+#include "grid/model.hpp"
 #include "grid/power_flow.hpp"
 #include "support/files.hpp"
 #include "tables/refusal.hpp"
@@ -167,6 +168,83 @@ TEST(PublicCases, Ieee14HasOneStateFromRawAndMatpower) {
       EXPECT_LT(std::abs(voltages[bus] - network.buses[bus].voltage_pu), 2e-5);  // The file's own solution.
     }
   }
+}
+
+TEST(Raw, RangesComeFromControlModesAndBlocksInEveryUnit) {
+  for (const std::string unit : {"1,2,0,'1',1\n0,0.1\n1,0,0,0,0,0,-1,2,1.1,0.9\n1.25",
+                                 "1,2,0,'1',2\n0,0.1\n400,0,0,0,0,0,2,2,440,360\n137.5",
+                                 "1,2,0,'1',3\n0,0.1\n0.8,500,0,0,0,0,1,2,0.88,0.72\n1.25"}) {
+    const Range range = raw(33, {{"transformer", unit}}).branches.at(0).tap_range.value();
+    expect_near({range.least, range.most}, {0.72, 0.88});
+  }
+  // With no mode, and with per-unit limits among kilovolts.
+  for (const std::string unit :
+       {"1,2,0\n0,0.1\n1,0,0,0,0,0,0,0,1.1,0.9\n1", "1,2,0,'1',2\n0,0.1\n400,0,0,0,0,0,1,2,1.1,0.9\n110"})
+    EXPECT_FALSE(raw(33, {{"transformer", unit}}).branches.at(0).tap_range);
+  Network network = raw(35, {{"transformer",
+                              "1,2,0,'A'\n0,0.1\n1,0,0,,,,,,,,,,,,,3,0,0,25,-20\n1\n"
+                              "1,3,0\n0,0.1\n1,0,0,,,,,,,,,,,,,1,0,0,1.1,0.9\n1"},
+                             {"shunt", "2,'1',1,0,10"},
+                             {"switched", "2,'1',1,0,1,1.1,0.9,0,0,100,'',25,1,2,-15,1,3,25"}});
+  EXPECT_EQ(network.branches.at(0).shift_range_rad, (Range{to_radians(-20), to_radians(25)}));
+  EXPECT_EQ(network.buses[1].shunt_range_pu, (Range{-0.3, 0.95}));
+  network.buses[2].zero_injection_confirmed = true;
+  EXPECT_EQ(seal({parse_case(format_case(network), "x.m").network})->hash, seal({network})->hash);
+}
+
+TEST(Raw, DeadEquipmentAtADeletedBusIsLeftOutAndKeepsItsRow) {
+  const Network network =
+      raw(33, {{"load", "77,'1',0"},
+               {"shunt", "77,'1',0"},
+               {"switched", "77,1,0,0"},
+               {"generator", "77,'1',,,,,,,,,,,,,0"},
+               {"dc", "'D',0\n77\n1"},
+               {"facts", "'F',77,0,0"},
+               {"branch", "77,1,'1',0,0.1,,,,,,,,,0\n1,2,'1',0,0.1"},
+               {"transformer",
+                "1,77,0,'1',,,,,,,,0\n0,0.1\n1\n1\n1,2,77,'1',,,,,,,,3\n0,0.1,,0,0.1,,0,0.1\n1\n1\n1"}});
+  EXPECT_EQ(network.branches.size(), 3);
+  EXPECT_EQ(network.loops_before, (std::vector{0, 1, 3}));
+  EXPECT_THROW(raw(33, {{"branch", "77,1,'1',0,0.1"}}), Error);
+}
+
+TEST(Raw, ATerminalBehindATieTakesWhatItsGroupLacks) {
+  std::string text = raw_text(
+      33, {{"load", "2,'1',1,1,1,10"}, {"facts", "'F',3"}, {"branch", "1,2,'1',0,0.1\n2,3,'1',0,0.0001"}});
+  text.replace(text.find("'C' 20"), 6, "'C' 110 1 1 1 1 0.99 -2");
+  const Network network = parse_case(text, "x.raw").network;
+  EXPECT_NEAR(network.buses[2].load_pu.real(), 9.9 * std::sin(to_radians(2)) - 0.1, 1e-9);
+  EXPECT_EQ(network.buses[1].load_pu.real(), 0.1);
+}
+
+// Bus 2 has two bars, nodes 1 and 2, with a line and a load on each.
+Network with_open_switch(int open) {
+  std::string text =
+      raw_text(35, {{"load", "2,'1',1,1,1,10\n2,'2',1,1,1,20"}, {"branch", "1,2,'1',0,0.1\n2,3,'1',0,0.1"}}) +
+      "0\n0\n1,'S'\n";
+  for (int node = 1; node <= 6; ++node) text += fmt::format("{},'N',2,1\n", node);
+  text += "0\n";
+  for (int node = 2; node <= 6; ++node)
+    text += fmt::format("{},{},'1','',2,{}\n", node < 5 ? 1 : 2, node, node == open ? 0 : 1);
+  return parse_case(text + "0\n2,3,'B',1,'1'\n2,4,'L','1'\n2,5,'B',3,'1'\n2,6,'L','2'\n0\n0\nQ\n", "x.raw")
+      .network;
+}
+
+TEST(Raw, OpenSwitchesInASubstationTakeEquipmentOutOrAreRefused) {
+  const auto state = [](const Network& network) {
+    return std::tuple(network.branches[0].in_service, network.branches[1].in_service,
+                      network.buses[1].load_pu.real());
+  };
+  EXPECT_EQ(state(with_open_switch(0)), std::tuple(true, true, 0.3));
+  EXPECT_EQ(state(with_open_switch(3)), std::tuple(false, true, 0.3));
+  EXPECT_EQ(state(with_open_switch(5)), std::tuple(true, false, 0.3));
+  EXPECT_EQ(state(with_open_switch(6)), std::tuple(true, true, 0.1));
+  EXPECT_NE(testing::refusal_of([] { with_open_switch(2); }).find("split bus 2"), std::string::npos);
+}
+
+TEST(Raw, IsWhatACimFileIsToldToBecome) {
+  EXPECT_REFUSED(parse_case("<?xml version=\"1.0\"?>\n<rdf:RDF>", "EQ.xml"), "EQ.xml:1: this is XML. CGMES");
+  EXPECT_REFUSED(parse_case("PK\3\4", "grid.zip"), "grid.zip:1: this is a zip archive. CGMES");
 }
 
 }  // namespace

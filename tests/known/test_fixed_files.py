@@ -71,3 +71,9 @@ def test_an_export_in_volts_and_amperes_can_be_estimated(lab):
     done = meridian("estimate", *chain(3).write(site.logs), "--readings", site.logs / "readings.csv",
                     "--out", site.logs / "out", check=False)
     promise(done.returncode == 0, done.stderr)
+
+
+def test_a_sum_of_two_currents_is_refused_unless_it_is_a_label(lab):
+    rows = "station,channel,kind,bus,to_bus\n1,VA + VB + VC,V,1,\n1,CB1 + CB2{},I,1,2\n"
+    assert "adds up 2 phasors" in init(lab, channels=rows.format("")).stderr
+    assert init(lab, channels=rows.format("#1")).returncode == 0

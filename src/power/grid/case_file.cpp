@@ -28,6 +28,12 @@ std::string with_plain_blanks(std::string_view text) {
 }  // namespace
 
 ImportedCase parse_case(std::string_view text, const std::string& name) {
+  const auto refuse_cim = [&](std::string_view form) {
+    throw Error(
+        "{}:1: this is {}. CGMES and other CIM files aren't read; export the case as PSS/E RAW or MATPOWER",
+        name, form);
+  };
+  if (text.starts_with("PK\3\4")) refuse_cim("a zip archive");
   if (text.find('\0') != std::string_view::npos) {
     throw Error("{}:1: this isn't UTF-8 text; a case should be a MATPOWER .m file or a PSS/E .raw file",
                 name);
@@ -37,6 +43,7 @@ ImportedCase parse_case(std::string_view text, const std::string& name) {
   const std::string_view start = tables::trim(plain);
   if (start.empty()) throw Error("{}:1: the file is empty", name);
   if (start.starts_with('{')) throw Error("{}:1: JSON cases such as RAWX aren't read; save it as RAW", name);
+  if (start.starts_with('<')) refuse_cim("XML");
   const bool raw = std::string_view("0123456789,@").find(start.front()) != std::string_view::npos;
   return raw ? parse_raw(plain, name) : parse_matpower(plain, name);
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "grid/base_values.hpp"
+#include "grid/controls.hpp"
 #include "grid/disjoint_sets.hpp"
 #include "grid/power_flow.hpp"
 #include "grid/topology.hpp"
@@ -12,6 +13,7 @@ namespace {
 
 constexpr double tie_impedance_max_pu = 1e-4;
 constexpr double mismatch_of_note_mva = 1;
+constexpr double mismatch_of_concern_mva = 20;  // Rounded voltages alone seldom leave so much.
 constexpr std::size_t mismatches_shown = 5;
 
 std::string describe_contents(const Network& network) {
@@ -25,6 +27,12 @@ std::string describe_contents(const Network& network) {
       network.branches.size(), count(network.branches, &Branch::transformer),
       std::ssize(network.branches) - count(network.branches, &Branch::in_service), network.generators.size(),
       count(network.generators, &Generator::in_service));
+  const std::vector<TapChanger> changers = find_tap_changers(network);
+  text +=
+      fmt::format("Taken to move: {} taps, {} phase shifters and {} shunts\n",
+                  count(changers, [](const TapChanger& one) { return !one.tap.is_fixed(); }),
+                  count(changers, [](const TapChanger& one) { return !one.shift_rad.is_fixed(); }),
+                  count(network.buses, [](const Bus& bus) { return !susceptance_range_pu(bus).is_fixed(); }));
   if (const auto unstated = count(network.buses, [](const Bus& bus) { return bus.base_kv == 0; });
       unstated > 0) {
     text += fmt::format(
@@ -34,9 +42,12 @@ std::string describe_contents(const Network& network) {
   return text;
 }
 
+bool holds_a_solution(const Network& network) {
+  return std::ranges::any_of(network.buses, [](const Bus& bus) { return bus.voltage_pu.imag() != 0; });
+}
+
 std::string describe_mismatch(const Network& network) {
-  const auto at_zero_angle = [](const Bus& bus) { return bus.voltage_pu.imag() == 0; };
-  if (std::ranges::all_of(network.buses, at_zero_angle)) {
+  if (!holds_a_solution(network)) {
     return "Mismatch: the file holds no solution (every angle is 0), so there is nothing to check against\n";
   }
   const std::vector<Mismatch> ranked = ranked_mismatches(network);
@@ -72,14 +83,27 @@ std::string describe_power_flow(const Network& network) {
 
 }  // namespace
 
-std::vector<Mismatch> ranked_mismatches(const Network& network) {
+std::vector<std::int32_t> tied_groups(const Network& network) {
   DisjointSets tied(network.buses.size());
   for (const Branch& branch : network.branches) {
     if (branch.in_service && std::abs(branch.impedance_pu) <= tie_impedance_max_pu)
       tied.join(branch.from, branch.to);
   }
+  return tied.labels();
+}
+
+std::optional<std::string> note_on_mismatch(const Network& network) {
+  if (!holds_a_solution(network)) return std::nullopt;
+  const Mismatch worst = ranked_mismatches(network).front();
+  if (std::abs(worst.power_mva) < mismatch_of_concern_mva) return std::nullopt;
+  return fmt::format(
+      "bus {} is {:.0f} MVA out of balance at the case's own voltages; `meridian import` says more",
+      network.buses[worst.bus].number, std::abs(worst.power_mva));
+}
+
+std::vector<Mismatch> ranked_mismatches(const Network& network) {
   const std::vector<Complex> by_bus = mismatches_at_stored_voltages(network);
-  const std::vector<std::int32_t> groups = tied.labels();
+  const std::vector<std::int32_t> groups = tied_groups(network);
   std::vector<Mismatch> ranked;
   for (BusIndex bus = 0; bus < std::ssize(groups); ++bus) {
     if (groups[bus] == std::ssize(ranked)) ranked.push_back({bus});

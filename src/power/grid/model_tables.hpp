@@ -13,6 +13,7 @@ struct TableFiles {
   std::filesystem::path channels;
   std::filesystem::path breakers;  // Empty if there is no such table.
   std::filesystem::path limits;    // The same.
+  std::filesystem::path ranges;    // The same. It is only read: what it says becomes part of the network.
 };
 
 // Stations come out by increasing id, and each one's channels in the order of their rows. The model is
@@ -30,6 +31,9 @@ Model parse_model(Network network, const TableTexts& texts);
 
 // limits.csv alone, for a model whose stations come from elsewhere.
 std::vector<InjectionLimit> read_limits(const Network& network, const std::filesystem::path& file);
+
+// ranges.csv alone. Its rows replace the ranges that the network has.
+void read_ranges(Network& network, const std::filesystem::path& file);
 
 // Branches are named by bus, to_bus and circuit. Reading these back gives the same model.
 TableTexts format_tables(const Model& model);

@@ -4,8 +4,10 @@
 
 #include "grid/bus_column.hpp"
 #include "grid/file_precision.hpp"
+#include "grid/formats/case_builder.hpp"
 #include "grid/injection_ranges.hpp"
 #include "grid/model_tables.hpp"
+#include "grid/star.hpp"
 #include "grid/topology.hpp"
 #include "tables/text.hpp"
 
@@ -100,15 +102,14 @@ class PlaceColumns {
     const std::int64_t row = table_.integer(branch_, 1, std::ssize(branches) + std::ssize(loops));
     auto index = static_cast<BranchIndex>(row - 1);
     for (const BranchIndex next : loops) {
-      if (index == next) table_.fail("branch {} joins a bus to itself", row);
+      if (index == next) table_.fail("branch {} joins a bus to itself, or to one that the case lacks", row);
       if (index < next) break;
       --index;
     }
     const Branch& branch = branches[index];
     const End end = branch.from == bus() ? End::from : End::to;
     const BusIndex far_bus = bus_at(branch, opposite(end));
-    if (bus_at(branch, end) != bus() ||
-        (table_.has(to_bus_) && bus_in(table_, to_bus_, topology_) != far_bus) ||
+    if (bus_at(branch, end) != bus() || (table_.has(to_bus_) && to_bus() != far_bus) ||
         (table_.has(to_bus_) && table_.has(circuit_) && end_by_far_bus().branch != index)) {
       table_.fail("branch {} is circuit {} from bus {} to bus {}, which doesn't fit the rest of this row",
                   row, branch.circuit, model_.network.buses[branch.from].number,
@@ -118,9 +119,22 @@ class PlaceColumns {
   }
 
  private:
+  // A star's name outlasts edits of the case, which its number doesn't.
+  [[nodiscard]] BusIndex to_bus() const {
+    if (!table_.keyword(to_bus_).starts_with("star ")) return bus_in(table_, to_bus_, topology_);
+    const std::string name =
+        std::string(star_name_prefix) + table_.keyword(to_bus_).substr(star_name_prefix.size());
+    const std::string unit = tables::lower_case(unit_of({.number = first_star_number, .name = name}));
+    for (const BranchEnd& end : topology_.ends_at(bus())) {
+      if (tables::lower_case(unit_of(model_.network.buses[end.far_bus])) == unit) return end.far_bus;
+    }
+    table_.fail_cell(
+        to_bus_, fmt::format("a bus number, or a star beside bus {} as in Star 1-2-3 1", table_.text(bus_)));
+  }
+
   [[nodiscard]] BranchEnd end_by_far_bus() const {
     if (!table_.has(to_bus_)) table_.fail("name the branch, by to_bus and circuit or by its row in branch");
-    const BusIndex far_bus = bus_in(table_, to_bus_, topology_);
+    const BusIndex far_bus = to_bus();
     std::string_view circuit = table_.text(circuit_);
     if (circuit.ends_with(".0")) circuit.remove_suffix(2);
     if (const auto end = topology_.find_end(bus(), far_bus, circuit)) return *end;
@@ -233,6 +247,77 @@ std::vector<InjectionLimit> limits_in(CsvReader table, const Network& network) {
   return limits;
 }
 
+// Two columns, for the least and the most of one setting.
+class RangeColumns {
+ public:
+  RangeColumns(const CsvReader& table, const std::string& setting, double unit)
+      : table_(table),
+        least_(table.column(setting + "_min")),
+        most_(table.column(setting + "_max")),
+        unit_(unit) {}
+
+  [[nodiscard]] bool is_given() const { return table_.has(least_) || table_.has(most_); }
+
+  // `sane` is in the table's unit, and `words` say it.
+  [[nodiscard]] Range around(double modelled, Range sane, std::string_view words) const {
+    if (table_.keyword(least_) == "fixed" && (!table_.has(most_) || table_.keyword(most_) == "fixed"))
+      return {modelled, modelled};
+    const auto value_in = [&](Column column) {
+      const double value = sane.most > 1000 ? table_.quantity(column) : table_.number(column);
+      if (value < sane.least || value > sane.most) table_.fail_cell(column, words);
+      return value * unit_;
+    };
+    const Range range{value_in(least_), value_in(most_)};
+    if (range.least > range.most) table_.fail_cell(most_, fmt::format("at least {}", table_.text(least_)));
+    if (range.is_fixed() && std::abs(range.least - modelled) > 1e-4)
+      table_.fail_cell(least_,
+                       fmt::format("the case's {:g}, as this setting doesn't move", modelled / unit_));
+    return range;
+  }
+
+ private:
+  const CsvReader& table_;
+  Column least_, most_;
+  double unit_;
+};
+
+void read_range_rows(CsvReader table, Model& model) {
+  Network& network = model.network;
+  const Topology topology(network);
+  const PlaceColumns place(table, model, topology);
+  const RangeColumns tap(table, "tap", 1), shift(table, "shift", to_radians(1)),
+      shunt(table, "shunt", 1 / network.base_mva);
+  name_unread_columns(table);
+  std::map<const void*, std::int64_t> lines;
+  const auto set = [&](std::optional<Range>& setting, Range range) {
+    if (const auto [first, fresh] = lines.emplace(&setting, table.line()); !fresh)
+      table.fail("this range is already on line {}", first->second);
+    setting = range;
+  };
+  while (table.next()) {
+    if (shunt.is_given()) {
+      Bus& bus = network.buses[place.bus()];
+      set(bus.shunt_range_pu, shunt.around(bus.shunt_pu.imag(), {-1e5, 1e5}, "in Mvar"));
+    }
+    if (!tap.is_given() && !shift.is_given()) {
+      if (shunt.is_given()) continue;
+      table.fail("this row needs tap_min and tap_max, shift_min and shift_max, or shunt_min and shunt_max");
+    }
+    const BranchEnd end = place.branch_end();
+    Branch& branch = network.branches[end.branch];
+    if (end.end != End::from)
+      table.fail("the case has this branch's tap at bus {}, so give that as bus",
+                 network.buses[branch.from].number);
+    if (tap.is_given()) {
+      set(branch.tap_range, tap.around(branch.tap, {branch.tap / 2, branch.tap * 2},
+                                       fmt::format("a ratio like the case's {:g}, or fixed", branch.tap)));
+    }
+    if (shift.is_given())
+      set(branch.shift_range_rad, shift.around(branch.shift_rad, {-360, 360}, "in degrees"));
+  }
+  round_ranges_to_file_precision(network);
+}
+
 // `Sources` is TableFiles or TableTexts.
 template <class Sources, class Open>
 Model assemble_model(Network network, const Sources& sources, Open open) {
@@ -255,7 +340,14 @@ std::vector<InjectionLimit> read_limits(const Network& network, const std::files
   return limits_in(CsvReader(file, {"bus"}), network);
 }
 
+void read_ranges(Network& network, const std::filesystem::path& file) {
+  Model bare{.network = std::move(network)};
+  read_range_rows(CsvReader(file, {"bus"}), bare);
+  network = std::move(bare.network);
+}
+
 Model read_model(Network network, const TableFiles& files) {
+  if (!files.ranges.empty()) read_ranges(network, files.ranges);
   return assemble_model(
       std::move(network), files,
       [](const std::filesystem::path& path, const char* /*name*/,

@@ -55,7 +55,9 @@ int SignalNames::find(std::string_view name) const {
     if (std::ranges::count_if(names_, matches) == 1)
       return static_cast<int>(std::ranges::find_if(names_, matches) - names_.begin());
   }
-  return -1;
+  return name.ends_with("#1") && name.find(phase_separator) != std::string_view::npos
+             ? find(name.substr(0, name.size() - 2))
+             : -1;
 }
 
 std::optional<std::array<int, 3>> SignalNames::find_phases(std::string_view name) const {

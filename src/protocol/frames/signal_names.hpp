@@ -18,7 +18,8 @@ class SignalNames {
   static SignalNames of_bits(const c37118::Pmu& pmu);  // Across the digital words.
 
   const std::string& operator[](std::size_t index) const { return names_[index]; }
-  // -1 unless exactly one matches. The exact spelling wins over another letter case.
+  // -1 unless exactly one matches. The exact spelling wins over another letter case. A label that looks like
+  // a sum may have #1 after it, to say that it is none.
   [[nodiscard]] int find(std::string_view name) const;
   // Nothing unless the name is of three different signals with phase_separator between them.
   [[nodiscard]] std::optional<std::array<int, 3>> find_phases(std::string_view name) const;

@@ -159,8 +159,9 @@ grid::Model read_model_files(const fs::path& folder) {
   };
   grid::Network network = grid::read_case(folder / case_name);
   if (fs::exists(folder / cells_name)) grid::read_cells(network, folder / cells_name);
-  return grid::read_model(std::move(network), {folder / stations_name, folder / channels_name,
-                                               if_present(breakers_name), if_present(limits_name)});
+  return grid::read_model(std::move(network),
+                          {folder / stations_name, folder / channels_name, if_present(breakers_name),
+                           if_present(limits_name), if_present("ranges.csv")});
 }
 
 void write_model_files(const fs::path& folder, const grid::Model& model) {

@@ -1,6 +1,7 @@
 #include "cli/command.hpp"
 #include "grid/case_report.hpp"
 #include "grid/generator.hpp"
+#include "grid/model_tables.hpp"
 
 namespace meridian::cli::import_command {
 namespace {
@@ -8,6 +9,7 @@ namespace {
 struct Options {
   std::filesystem::path file;
   std::filesystem::path out;
+  std::filesystem::path ranges;
   int buses = 0;
   std::uint64_t seed = 1;
 };
@@ -18,10 +20,11 @@ int run(const Options& options) {
     throw Error("{}: --out names the case itself, and would lose what Meridian doesn't read",
                 options.out.string());
   }
-  const grid::ImportedCase imported =
+  grid::ImportedCase imported =
       options.file.empty()
           ? grid::ImportedCase{grid::generate_network(options.buses, options.seed), "Generated"}
           : grid::import_case(options.file);
+  if (!options.ranges.empty()) grid::read_ranges(imported.network, options.ranges);
   fmt::print("{}", grid::describe_case(imported));
   if (!options.out.empty()) grid::write_case(options.out, imported.network);
   return 0;
@@ -34,6 +37,8 @@ const Command command("import", "Check a MATPOWER or PSS/E RAW case, and convert
                         source->add_option("case", options->file, "A MATPOWER .m or PSS/E .raw file");
                         source->add_option("--buses", options->buses, "Generate a grid of this size instead");
                         app.add_option("--seed", options->seed, "Of the generated grid");
+                        app.add_option("--ranges", options->ranges,
+                                       "ranges.csv: how far taps, phase shifters and shunts move");
                         app.add_option("--out", options->out, "Write the model here, as a MATPOWER case");
                         return [options] { return run(*options); };
                       });

@@ -41,6 +41,7 @@ grid::Model existing_model(const Options& options) {
   grid::Network network = options.grid.empty() ? grid::generate_network(options.buses, options.seed)
                                                : grid::read_case(options.grid);
   if (!options.tables.stations.empty()) return grid::read_model(std::move(network), options.tables);
+  if (!options.tables.ranges.empty()) grid::read_ranges(network, options.tables.ranges);
   grid::Model bare{.network = std::move(network)};
   if (!options.tables.limits.empty()) bare.limits = grid::read_limits(bare.network, options.tables.limits);
   return bare;
@@ -101,6 +102,9 @@ const Command command(
           app.add_option("--channels", options->tables.channels, "Their channels")->needs(stations));
       app.add_option("--breakers", options->tables.breakers, "Their breaker bits")->needs(stations);
       app.add_option("--limits", options->tables.limits, "limits.csv: what buses can inject")->excludes(site);
+      app.add_option("--ranges", options->tables.ranges,
+                     "ranges.csv: how far taps, phase shifters and shunts move")
+          ->excludes(site);
       app.add_flag("--per-bus", options->plan.station_per_bus,
                    "A new station measures one bus, not a substation");
       app.add_flag("--no-zero-injections", options->no_zero_injections, "Count on measurements alone");

@@ -21,6 +21,7 @@ struct ReadingsOptions {
     app.add_option("--channels", tables.channels, "channels.csv")->required();
     app.add_option("--breakers", tables.breakers, "breakers.csv, if the readings have breaker bits");
     app.add_option("--limits", tables.limits, "limits.csv: what buses can inject, where the case misleads");
+    app.add_option("--ranges", tables.ranges, "ranges.csv: how far taps, phase shifters and shunts move");
     app.add_option("--readings", readings, "readings.csv, in any order")->required();
     app.add_option("--units", unit_name, "Of the magnitudes; si is phase-to-neutral volts and amperes")
         ->check(CLI::IsMember({"detect", "pu", "si"}))

@@ -94,6 +94,7 @@ Command::Run define(CLI::App& app) {
   grid->needs(app.add_option("--stations", options->tables.stations, "Its stations.csv")->needs(grid));
   grid->needs(app.add_option("--channels", options->tables.channels, "Its channels.csv")->needs(grid));
   app.add_option("--limits", options->tables.limits, "Its limits.csv")->needs(grid);
+  app.add_option("--ranges", options->tables.ranges, "Its ranges.csv")->needs(grid);
   app.add_option("--model-error", options->model_error, "In place of the site's")
       ->check(CLI::Range(0.0, 1.0));
   return [options] { return options->out.empty() ? confirm(*options) : estimate_afresh(*options); };

@@ -4,12 +4,13 @@
 
 #include "base/disk.hpp"
 #include "cells/cut.hpp"
-#include "grid/case_file.hpp"
+#include "grid/case_report.hpp"
 #include "grid/generator.hpp"
 #include "grid/model_tables.hpp"
 #include "grid/placement.hpp"
 #include "operations/base_voltages.hpp"
 #include "operations/bundles.hpp"
+#include "operations/channel_checks.hpp"
 #include "operations/credentials.hpp"
 #include "operations/free_ports.hpp"
 #include "operations/machines.hpp"
@@ -57,7 +58,9 @@ grid::Model make_model(const InitOptions& options, std::vector<std::string>& not
     grid::ImportedCase imported = grid::import_case(options.grid);
     network = std::move(imported.network);
     notes = std::move(imported.notes);
+    if (const auto note = grid::note_on_mismatch(network)) notes.push_back(*note);
   }
+  if (!options.ranges.empty()) grid::read_ranges(network, options.ranges);
   grid::Model model =
       options.stations.empty()
           ? grid::place_stations(std::move(network), {.stations = options.station_count,
@@ -65,6 +68,7 @@ grid::Model make_model(const InitOptions& options, std::vector<std::string>& not
                                                       .seed = options.settings.seed})
           : grid::read_model(std::move(network), {options.stations, options.channels, options.breakers});
   if (!options.limits.empty()) model.limits = grid::read_limits(model.network, options.limits);
+  require_no_sums(model);
   cells::cut_into_cells(model.network, cell_count(options, model));
   const bool has_agents = !options.machines.empty() && !options.stations.empty();
   require_base_voltages(model,

@@ -14,6 +14,7 @@ struct InitOptions {
   std::filesystem::path channels;
   std::filesystem::path breakers;
   std::filesystem::path limits;
+  std::filesystem::path ranges;
   std::filesystem::path machines;
   std::filesystem::path data_root;
   site::Settings settings;

@@ -8,6 +8,7 @@
 #include "operations/access.hpp"
 #include "operations/base_voltages.hpp"
 #include "operations/bundles.hpp"
+#include "operations/channel_checks.hpp"
 #include "operations/cluster_watch.hpp"
 #include "operations/machines.hpp"
 #include "operations/plain_devices.hpp"
@@ -268,6 +269,9 @@ void require_stageable(const site::Site& site, const grid::Model& model) {
         "injections; finish the upgrade first");
   }
   const Slot present = soon(site);
+  const grid::ModelPtr active = active_model(site);
+  require_no_sums(model, *active);
+  require_same_stars(model, *active);
   require_base_voltages(model, [&](const grid::Station& station) {
     return site.models.station_from(station.id, present) == nullptr &&
            (!site.trial || !station.address.empty());

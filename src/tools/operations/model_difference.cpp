@@ -14,6 +14,11 @@ using Things = std::map<std::tuple<int, std::int64_t, std::string>, Fields>;
 
 std::string text(double number) { return fmt::format("{:.12g}", number); }
 std::string text(Complex number) { return fmt::format("{:.12g}{:+.12g}j", number.real(), number.imag()); }
+std::string text(const std::optional<grid::Range>& range, double unit) {
+  return !range              ? "default"
+         : range->is_fixed() ? "fixed"
+                             : text(range->least * unit) + " to " + text(range->most * unit);
+}
 std::string yes_no(bool flag) { return flag ? "yes" : "no"; }
 
 std::string branch_name(const grid::Network& network, grid::BranchIndex index) {
@@ -38,6 +43,7 @@ Things things_of(const grid::Model& model) {
         {"type", text(static_cast<int>(bus.type))},
         {"load MVA", text(bus.load_pu * network.base_mva)},
         {"shunt", text(bus.shunt_pu)},
+        {"shunt range", text(bus.shunt_range_pu, network.base_mva)},
         // Rounded, since a file's polar form doesn't come back to the last bit.
         {"voltage", text(std::round(std::abs(bus.voltage_pu) * 1e9) / 1e9)},
         {"angle", text(std::round(to_degrees(std::arg(bus.voltage_pu)) * 1e9) / 1e9 + 0.0)},
@@ -66,6 +72,8 @@ Things things_of(const grid::Model& model) {
         {"to shunt", text(branch.to_shunt_pu)},
         {"tap", text(branch.tap)},
         {"shift", text(to_degrees(branch.shift_rad))},
+        {"tap range", text(branch.tap_range, 1)},
+        {"shift range", text(branch.shift_range_rad, to_degrees(1))},
         {"transformer", yes_no(branch.transformer)},
         {"in service", yes_no(branch.in_service)},
         {"rating", text(branch.rating_mva)}};

@@ -86,10 +86,14 @@ void CaseBuilder::number_circuits() {
   }
 }
 
+void CaseBuilder::pass_over_branch() {
+  network().loops_before.push_back(static_cast<BranchIndex>(network().branches.size()));
+}
+
 void CaseBuilder::add_loop(const Branch& branch) {
   const BranchAdmittance y = admittance_of(branch);
   if (branch.in_service) network().buses[branch.from].shunt_pu += (y.ff + y.ft) + (y.tf + y.tt);
-  network().loops_before.push_back(static_cast<BranchIndex>(network().branches.size()));
+  pass_over_branch();
   note("a branch from a bus to itself became a shunt there");
 }
 

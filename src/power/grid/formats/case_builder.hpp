@@ -32,6 +32,7 @@ class CaseBuilder {
   // An empty circuit becomes the branch's count among those in parallel, or the next number that the
   // whole case leaves free. So does one that repeats a name.
   void add_branch(Branch branch);
+  void pass_over_branch();  // It keeps its row number.
 
   // One note stands for all that share its text, with their count and the first one's line.
   void note(const std::string& text);

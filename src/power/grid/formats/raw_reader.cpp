@@ -2,6 +2,8 @@
 #include <cmath>
 #include <set>
 
+#include "grid/case_report.hpp"
+#include "grid/controls.hpp"
 #include "grid/file_precision.hpp"
 #include "grid/formats/raw.hpp"
 #include "grid/formats/raw_transformers.hpp"
@@ -12,12 +14,15 @@ namespace {
 
 class RawReader {
  public:
-  RawReader(std::string_view text, const std::string& name) : builder_(name), lines_(text, builder_) {}
+  RawReader(std::string_view text, const std::string& name, std::set<RawSubstations::Terminal> cut_off)
+      : builder_(name), lines_(text, builder_), substations_(builder_, std::move(cut_off)) {}
+
+  [[nodiscard]] const auto& cut_off() const { return substations_.cut_off(); }
 
   // Sections go by their order; the words after the 0 that ends each are only a comment.
   ImportedCase read() {
     read_heading();
-    RawTransformers transformers(builder_, version_);
+    RawTransformers transformers(builder_, substations_, version_);
     section("bus", &RawReader::read_bus);
     section("load", &RawReader::read_load);
     section("fixed shunt", &RawReader::read_fixed_shunt);
@@ -36,15 +41,19 @@ class RawReader {
     section("switched shunt", &RawReader::read_switched_shunt);
     if (!lines_.at_end()) section("GNE", &RawReader::read_user_device);
     if (!lines_.at_end()) section("induction machine", &RawReader::read_induction_machine);
-    if (!lines_.at_end() && lines_.next_in("substation")) {
-      builder_.note("the nodes and switches inside substations are left out; each bus stays whole");
-    }
     transformers.build();
+    if (!lines_.at_end()) substations_.read(lines_);
+    add_switched_shunts();
     balance_terminals();
     return builder_.finish(fmt::format("PSS/E RAW v{}", version_));
   }
 
  private:
+  struct SwitchedShunts {
+    double initial_pu = 0;
+    Range range_pu;
+  };
+
   void section(std::string_view name, void (RawReader::*read_record)(const RawRecord&)) {
     while (const auto record = lines_.next_in(name)) {
       (this->*read_record)(*record);
@@ -61,6 +70,12 @@ class RawReader {
 
   Bus& bus_at(BusIndex bus) { return builder_.network().buses[bus]; }
   Complex per_unit(Complex power_mva) { return power_mva / builder_.network().base_mva; }
+
+  // Of equipment whose bus and id are its first fields.
+  bool is_connected(const RawRecord& record, char type, std::size_t status_field) {
+    return substations_.connects({type, record.number(1), record.text(2, "1")},
+                                 record.in_service(status_field));
+  }
 
   void read_heading() {
     const RawRecord heading = lines_.next("heading");
@@ -103,6 +118,7 @@ class RawReader {
 
   // The constant-admittance part stays load, not shunt: it changes from hour to hour like the rest.
   void read_load(const RawRecord& record) {
+    if (!record.in_service(3) && record.is_stray({1})) return;
     const BusIndex bus = record.bus(1);
     const double magnitude = std::abs(bus_at(bus).voltage_pu);
     Complex power =
@@ -111,23 +127,51 @@ class RawReader {
     if (record.pair(8) != Complex{} || record.pair(10) != Complex{}) {
       builder_.note("a load that depends on voltage became constant power, as at the file's voltage");
     }
-    builder_.add_load(bus, record.in_service(3) ? per_unit(power) : Complex{});
+    builder_.add_load(bus, is_connected(record, 'L', 3) ? per_unit(power) : Complex{});
   }
 
   void read_fixed_shunt(const RawRecord& record) {
+    if (!record.in_service(3) && record.is_stray({1})) return;
     Bus& bus = bus_at(record.bus(1));
-    if (record.in_service(3)) bus.shunt_pu += per_unit(record.pair(4));
+    if (is_connected(record, 'F', 3)) bus.shunt_pu += per_unit(record.pair(4));
   }
 
+  // An operator can switch a block whatever its mode and status, so all of them count towards the range.
   void read_switched_shunt(const RawRecord& record) {
-    Bus& bus = bus_at(record.bus(1));
-    if (record.in_service(version_ == 35 ? 5 : 4))
-      bus.shunt_pu += per_unit({0, record.number(version_ == 35 ? 12 : 10)});
-    builder_.note("a switched shunt counts at its initial setting");
+    constexpr std::size_t blocks_max = 8;
+    const bool in_service = record.in_service(version_ == 35 ? 5 : 4);
+    if (!in_service && record.is_stray({1})) return;
+    const std::size_t initial = version_ == 35 ? 12 : 10;
+    const std::size_t stride = version_ == 35 ? 3 : 2;
+    const double base_mva = builder_.network().base_mva;
+    const double initial_pu = record.number(initial) / base_mva;
+    Range blocks_pu;
+    for (std::size_t block = 1; block <= blocks_max; ++block) {
+      const std::size_t last = initial + block * stride;
+      const double block_pu = record.number(last - 1) * record.number(last) / base_mva;
+      (block_pu < 0 ? blocks_pu.least : blocks_pu.most) += block_pu;
+    }
+    if (blocks_pu.is_fixed()) blocks_pu = susceptance_range_pu({.shunt_pu = {0, initial_pu}});
+    SwitchedShunts& shunts = switched_[record.bus(1)];
+    shunts.range_pu.least += std::min(blocks_pu.least, initial_pu);
+    shunts.range_pu.most += std::max(blocks_pu.most, initial_pu);
+    if (substations_.connects({'S', record.number(1), version_ == 35 ? record.text(2, "1") : "1"},
+                              in_service))
+      shunts.initial_pu += initial_pu;
+  }
+
+  void add_switched_shunts() {
+    for (const auto& [index, shunts] : switched_) {
+      Bus& bus = bus_at(index);
+      const Range fixed_pu = susceptance_range_pu(bus);
+      bus.shunt_range_pu = {fixed_pu.least + shunts.range_pu.least, fixed_pu.most + shunts.range_pu.most};
+      bus.shunt_pu += Complex{0, shunts.initial_pu};
+    }
   }
 
   void read_generator(const RawRecord& record) {
     const std::size_t shift = version_ == 35 ? 1 : 0;
+    if (!record.in_service(15 + shift) && record.is_stray({1})) return;
     const BusIndex bus = record.bus(1);
     const bool regulates_elsewhere = record.number(8) != 0 && record.number(8) != bus_at(bus).number;
     builder_.add_generator(
@@ -135,40 +179,45 @@ class RawReader {
          .power_pu = per_unit(record.pair(3)),
          .power_max_pu = per_unit(record.number(17 + shift)).real(),
          .voltage_setpoint_pu = regulates_elsewhere ? std::abs(bus_at(bus).voltage_pu) : record.number(7, 1),
-         .in_service = record.in_service(15 + shift)});
+         .in_service = is_connected(record, 'M', 15 + shift)});
+  }
+
+  // Fills in its ends and circuit.
+  void add_line(const RawRecord& record, Branch branch) {
+    if (!branch.in_service && record.is_stray({1, 2})) return builder_.pass_over_branch();
+    branch.from = record.bus(1);
+    branch.to = record.bus(2);
+    branch.circuit = record.text(3, "1");
+    branch.in_service = substations_.connects_both_ends('B', record, branch.circuit, branch.in_service);
+    builder_.add_branch(std::move(branch));
   }
 
   void read_branch(const RawRecord& record) {
     const std::size_t shunts = version_ >= 34 ? 20 : 10;
-    builder_.add_branch({.from = record.bus(1),
-                         .to = record.bus(2),
-                         .circuit = record.text(3, "1"),
-                         .impedance_pu = {record.number(4), record.number(5, std::nullopt)},
-                         .charging_pu = record.number(6),
-                         .from_shunt_pu = record.pair(shunts),
-                         .to_shunt_pu = record.pair(shunts + 2),
-                         .in_service = record.in_service(shunts + 4),
-                         .rating_mva = record.number(version_ >= 34 ? 8 : 7)});
+    add_line(record, {.impedance_pu = {record.number(4), record.number(5, std::nullopt)},
+                      .charging_pu = record.number(6),
+                      .from_shunt_pu = record.pair(shunts),
+                      .to_shunt_pu = record.pair(shunts + 2),
+                      .in_service = record.in_service(shunts + 4),
+                      .rating_mva = record.number(version_ >= 34 ? 8 : 7)});
   }
 
   void read_switch(const RawRecord& record) {
-    builder_.add_branch({.from = record.bus(1),
-                         .to = record.bus(2),
-                         .circuit = record.text(3, "1"),
-                         .impedance_pu = {0, record.number(4)},
-                         .in_service = record.code(17, "the status", 0, 2, 1) != 0,  // 2 is stuck closed.
-                         .rating_mva = record.number(5)});
+    add_line(record, {.impedance_pu = {0, record.number(4)},
+                      .in_service = record.code(17, "the status", 0, 2, 1) != 0,  // 2 is stuck closed.
+                      .rating_mva = record.number(5)});
   }
 
   // Current enters the network here from something that the model has no equation for.
-  void add_terminal(BusIndex bus) {
-    terminals_.insert(bus);
+  void add_terminal(const RawRecord& record, std::size_t field, bool in_service) {
+    if (!in_service && record.is_stray({field})) return;
+    terminals_[record.bus(field)] |= in_service;
     builder_.note(
         "a terminal of a DC line or other device became a load, of the size that the file's voltages imply");
   }
 
-  void read_dc_line(const RawRecord& /*heading*/) {
-    for (int end = 0; end < 2; ++end) add_terminal(lines_.next("DC line").bus(1));
+  void read_dc_line(const RawRecord& heading) {
+    for (int end = 0; end < 2; ++end) add_terminal(lines_.next("DC line"), 1, heading.number(2, 1) != 0);
   }
 
   void read_dc_network(const RawRecord& heading) {
@@ -176,44 +225,58 @@ class RawReader {
     const int others = heading.code(3, "NDCBS", 0, 1000, 0) + heading.code(4, "NDCLN", 0, 1000, 0);
     for (int i = 0; i < converters + others; ++i) {
       const RawRecord record = lines_.next("multi-terminal DC");
-      if (i < converters) add_terminal(record.bus(1));
+      if (i < converters) add_terminal(record, 1, heading.number(5) != 0);
     }
   }
 
   void read_facts_device(const RawRecord& record) {
-    add_terminal(record.bus(2));
-    if (record.number(3) != 0) add_terminal(record.bus(3));
+    add_terminal(record, 2, record.number(4, 1) != 0);
+    if (record.number(3) != 0) add_terminal(record, 3, record.number(4, 1) != 0);
   }
 
   // Its terminals and three counts, a line of status, then that many values of each kind, ten to a line.
   void read_user_device(const RawRecord& record) {
     const std::size_t terminals = record.code(3, "NTERM", 1, 100, 1);
-    for (std::size_t i = 0; i < terminals; ++i) add_terminal(record.bus(4 + i));
-    int more_lines = 1;
+    const bool in_service = lines_.next("GNE").number(1, 1) != 0;
+    for (std::size_t i = 0; i < terminals; ++i) add_terminal(record, 4 + i, in_service);
+    int more_lines = 0;
     for (std::size_t kind = 0; kind < 3; ++kind)
       more_lines += (record.code(4 + terminals + kind, "a count", 0, 10'000, 0) + 9) / 10;
     while (more_lines-- > 0) lines_.next("GNE");
   }
 
-  void read_induction_machine(const RawRecord& record) { add_terminal(record.bus(1)); }
+  void read_induction_machine(const RawRecord& record) { add_terminal(record, 1, record.number(3, 1) != 0); }
 
+  // The file's voltages tell only what a group of tied buses takes as a whole. Its terminals share that.
   void balance_terminals() {
-    Network& network = builder_.network();
     if (terminals_.empty()) return;
-    const std::vector<Complex> mismatches = mismatches_at_stored_voltages(network);
-    for (const BusIndex bus : terminals_) builder_.add_load(bus, mismatches[bus]);
+    const std::vector<Complex> mismatches = mismatches_at_stored_voltages(builder_.network());
+    const std::vector<std::int32_t> groups = tied_groups(builder_.network());
+    std::vector<Complex> of_group(groups.size());
+    for (std::size_t bus = 0; bus < groups.size(); ++bus) of_group[groups[bus]] += mismatches[bus];
+    std::vector<double> sharers(groups.size());
+    for (const auto& [bus, in_service] : terminals_) sharers[groups[bus]] += in_service ? 1 : 0;
+    for (const auto& [bus, in_service] : terminals_) {
+      builder_.add_load(bus, in_service ? of_group[groups[bus]] / sharers[groups[bus]] : Complex{});
+      if (sharers[groups[bus]] > 1)
+        builder_.note("terminals that ties without impedance join share their load equally");
+    }
   }
 
   CaseBuilder builder_;
   RawLines lines_;
   int version_ = 0;
-  std::set<BusIndex> terminals_;
+  RawSubstations substations_;
+  std::map<BusIndex, bool> terminals_;  // And whether any device there is in service.
+  std::map<BusIndex, SwitchedShunts> switched_;
 };
 
 }  // namespace
 
 ImportedCase parse_raw(std::string_view text, const std::string& name) {
-  return RawReader(text, name).read();
+  RawReader first(text, name, {});
+  ImportedCase imported = first.read();
+  return first.cut_off().empty() ? std::move(imported) : RawReader(text, name, first.cut_off()).read();
 }
 
 }  // namespace meridian::grid

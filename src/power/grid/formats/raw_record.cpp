@@ -79,6 +79,16 @@ BusIndex RawRecord::bus(std::size_t field) const {
   return builder_->bus_numbered(std::abs(number(field, std::nullopt)));
 }
 
+bool RawRecord::is_stray(std::initializer_list<std::size_t> bus_fields) const {
+  const auto is_listed = [&](std::size_t field) {
+    return builder_->has_bus(
+        builder_->whole_number(std::abs(number(field, std::nullopt)), "a bus number", 0));
+  };
+  if (std::ranges::all_of(bus_fields, is_listed)) return false;
+  builder_->note("equipment that is out of service names a bus that the case lacks, and is left out");
+  return true;
+}
+
 std::string_view RawLines::take_line() {
   const std::string_view line = rest_.substr(0, rest_.find('\n'));
   rest_.remove_prefix(std::min(rest_.size(), line.size() + 1));

@@ -24,6 +24,9 @@ class RawRecord {
   [[nodiscard]] bool in_service(std::size_t field) const { return code(field, "the status", 0, 1, 1) == 1; }
   [[nodiscard]] BusIndex bus(
       std::size_t field) const;  // A minus sign, which marks the metered end, is dropped.
+  // For equipment that is out of service: whether a bus in these fields has been deleted. If so, a note says
+  // that it is left out.
+  [[nodiscard]] bool is_stray(std::initializer_list<std::size_t> bus_fields) const;
 
  private:
   std::vector<std::string_view> fields_;

@@ -3,6 +3,7 @@
 #include <array>
 #include <cmath>
 
+#include "grid/controls.hpp"
 #include "grid/file_precision.hpp"
 
 namespace meridian::grid {
@@ -65,9 +66,9 @@ double RawTransformers::rating_over_base(const Unit& unit, std::size_t pair) con
 }
 
 // In per unit of the bus's base voltage.
-double RawTransformers::ratio_of(const Unit& unit, std::size_t winding) const {
+double RawTransformers::ratio_of(const Unit& unit, std::size_t winding, std::size_t field) const {
   const int units = unit[heading].code(5, "CW", 1, 3, 1);
-  const double written = unit[first_winding + winding].number(1);
+  const double written = unit[first_winding + winding].number(field);
   if (written < 0) builder_.fail("a winding's ratio is {}; it should be positive", written);
   // Some writers put 0 where others leave the field empty.
   if (written == 0) return units == 3 ? nominal_over_base(unit, winding) : 1;
@@ -127,25 +128,61 @@ Complex RawTransformers::correction_of(const Unit& unit, std::size_t winding) co
          (above->second - below->second) * (at - below->first) / (above->first - below->first);
 }
 
+// A winding with no control mode keeps the default range, since dispatchers move such taps by hand.
+void RawTransformers::add_range(const Unit& unit, std::size_t winding, Branch& branch) const {
+  const RawRecord& record = unit[first_winding + winding];
+  const std::size_t mode = version_ >= 34 ? 16 : 7;
+  const std::size_t most = mode + (version_ == 35 ? 3 : 2);
+  const double control = std::abs(record.number(mode));
+  if (control == 0) return;
+  const Range written{record.number(most + 1), record.number(most)};
+  // Writers leave 0.9 to 1.1 where they know no range, whatever the unit.
+  if (control == 3 || control == 5) {
+    const bool is_stated = written.most - written.least > 1;
+    branch.shift_range_rad = is_stated ? Range{to_radians(written.least), to_radians(written.most)}
+                                       : Range::around(branch.shift_rad, default_shift_reach_rad);
+    if (is_stated) return;
+  } else if (written.least > 0 && written.least < written.most) {
+    const Range ratios{ratio_of(unit, winding, most + 1), ratio_of(unit, winding, most)};
+    if (ratios.least > branch.tap / table_ratio_max && ratios.most < branch.tap * table_ratio_max) {
+      branch.tap_range = ratios;
+      return;
+    }
+  }
+  builder_.note("a regulating transformer's RMA and RMI give no usable range, so it has the default one");
+}
+
 Branch RawTransformers::branch_from(const Unit& unit, std::size_t winding, BusIndex to,
                                     Complex impedance_pu) const {
   const RawRecord& record = unit[first_winding + winding];
-  return {.from = unit[heading].bus(winding + 1),
-          .to = to,
-          .circuit = unit[heading].text(4, "1"),
-          .impedance_pu = impedance_pu * correction_of(unit, winding),
-          .from_shunt_pu = winding == 0 ? magnetising_of(unit) : Complex{},
-          .tap = ratio_of(unit, winding),
-          .shift_rad = to_radians(record.number(3)),
-          .transformer = true,
-          .rating_mva = record.number(4)};
+  Branch branch{.from = unit[heading].bus(winding + 1),
+                .to = to,
+                .circuit = unit[heading].text(4, "1"),
+                .impedance_pu = impedance_pu * correction_of(unit, winding),
+                .from_shunt_pu = winding == 0 ? magnetising_of(unit) : Complex{},
+                .tap = ratio_of(unit, winding),
+                .shift_rad = to_radians(record.number(3)),
+                .transformer = true,
+                .rating_mva = record.number(4)};
+  add_range(unit, winding, branch);
+  return branch;
 }
 
 void RawTransformers::build_star(const Unit& unit) {
   const int status = unit[heading].code(12, "the status", 0, 4, 1);
   const auto number_of = [&](std::size_t field) {
-    return builder_.network().buses[unit[heading].bus(field)].number;
+    return builder_.whole_number(std::abs(unit[heading].number(field)), "a bus number", 0);
   };
+  constexpr std::array status_that_opens{4, 2, 3};
+  const auto in_service = [&](std::size_t winding) {
+    return status != 0 && status != status_that_opens.at(winding);
+  };
+  std::array<bool, 3> stray{};
+  std::int32_t area = 1;
+  for (std::size_t winding = stray.size(); winding-- > 0;) {
+    stray.at(winding) = !in_service(winding) && unit[heading].is_stray({winding + 1});
+    if (!stray.at(winding)) area = builder_.network().buses[unit[heading].bus(winding + 1)].area;
+  }
   while (builder_.has_bus(next_star_number_)) ++next_star_number_;
   const BusIndex star = builder_.add_bus(
       {.number = next_star_number_,
@@ -154,13 +191,19 @@ void RawTransformers::build_star(const Unit& unit) {
        .type = status == 0 ? BusType::isolated : BusType::load,
        .base_kv = 1,
        .voltage_pu = PolarDegrees{unit[impedances].number(10, 1), unit[impedances].number(11)}.value(),
-       .area = builder_.network().buses[unit[heading].bus(1)].area});
+       .area = area});
   const std::array pairs{impedance_of(unit, 0), impedance_of(unit, 1), impedance_of(unit, 2)};
-  constexpr std::array status_that_opens{4, 2, 3};
   for (std::size_t winding = 0; winding < 3; ++winding) {
+    if (stray.at(winding)) {
+      builder_.pass_over_branch();
+      continue;
+    }
     const Complex leg = (pairs.at(winding) + pairs.at((winding + 2) % 3) - pairs.at((winding + 1) % 3)) / 2.0;
     Branch branch = branch_from(unit, winding, star, leg);
-    branch.in_service = status != status_that_opens.at(winding);
+    branch.in_service = substations_.connects(
+        {'3', unit[heading].number(winding + 1), branch.circuit, unit[heading].number((winding + 1) % 3 + 1),
+         unit[heading].number((winding + 2) % 3 + 1)},
+        in_service(winding));
     builder_.add_branch(std::move(branch));
   }
   builder_.note("a three-winding transformer became three branches to a star bus, numbered from 1000001");
@@ -172,12 +215,18 @@ void RawTransformers::build() {
       build_star(unit);
       continue;
     }
+    if (!unit[heading].in_service(12) && unit[heading].is_stray({1, 2})) {
+      builder_.pass_over_branch();
+      continue;
+    }
     // Moving the second winding's ratio to the first side scales the impedance by its square.
     const double second_ratio = ratio_of(unit, 1);
     Branch branch =
         branch_from(unit, 0, unit[heading].bus(2), impedance_of(unit, 0) * second_ratio * second_ratio);
     branch.tap /= second_ratio;
-    branch.in_service = unit[heading].in_service(12);
+    if (auto& range = branch.tap_range) range = {range->least / second_ratio, range->most / second_ratio};
+    branch.in_service =
+        substations_.connects_both_ends('2', unit[heading], branch.circuit, unit[heading].in_service(12));
     builder_.add_branch(std::move(branch));
   }
 }

@@ -3,7 +3,7 @@
 #include <map>
 #include <vector>
 
-#include "grid/formats/raw_record.hpp"
+#include "grid/formats/raw_substations.hpp"
 #include "grid/star.hpp"
 
 namespace meridian::grid {
@@ -11,7 +11,8 @@ namespace meridian::grid {
 // Transformers can be built only once the tables that correct their impedances, later in the file, are read.
 class RawTransformers {
  public:
-  RawTransformers(CaseBuilder& builder, int version) : builder_(builder), version_(version) {}
+  RawTransformers(CaseBuilder& builder, RawSubstations& substations, int version)
+      : builder_(builder), substations_(substations), version_(version) {}
 
   void read_units(RawLines& lines);
   void read_correction_tables(RawLines& lines);
@@ -21,7 +22,7 @@ class RawTransformers {
   // The heading, the impedances, then one for each winding.
   using Unit = std::vector<RawRecord>;
 
-  [[nodiscard]] double ratio_of(const Unit& unit, std::size_t winding) const;
+  [[nodiscard]] double ratio_of(const Unit& unit, std::size_t winding, std::size_t field = 1) const;
   [[nodiscard]] Complex impedance_of(const Unit& unit, std::size_t pair) const;
   [[nodiscard]] Complex magnetising_of(const Unit& unit) const;
   [[nodiscard]] Complex correction_of(const Unit& unit, std::size_t winding) const;
@@ -30,9 +31,11 @@ class RawTransformers {
   [[nodiscard]] double rating_over_base(const Unit& unit, std::size_t pair) const;
   [[nodiscard]] Branch branch_from(const Unit& unit, std::size_t winding, BusIndex to,
                                    Complex impedance_pu) const;
+  void add_range(const Unit& unit, std::size_t winding, Branch& branch) const;
   void build_star(const Unit& unit);
 
   CaseBuilder& builder_;
+  RawSubstations& substations_;
   int version_;
   std::vector<Unit> units_;
   std::map<int, std::map<double, Complex>> corrections_;  // Factors, by table and then by ratio or angle.
