@@ -78,6 +78,17 @@ TEST(CsvReader, PassesOverCommentsThatHoldSeparators) {
   EXPECT_NE(said.find("t.csv:4: \"#2\" is taken for text"), std::string::npos);
 }
 
+TEST(CsvReader, TakesNoSpreadsheetsErrorForACommentInSilence) {
+  for (const std::string error : {"#N/A", "#VALUE!", "#NAME?", "#Н/Д", "#¡VALOR!", "#DIV/0!"})
+    EXPECT_REFUSED(read("to_bus,value\n" + error + ",3\n"), "t.csv:2: ");
+  for (const std::string error : {"#NV", "#YOK", "#NENÍ_K_DISPOZICI", "#######"}) {
+    ::testing::internal::CaptureStderr();
+    EXPECT_EQ(read("to_bus,value\n" + error + ",3\n#Rewired in May, see the drawing\n#7,1\n"), Rows{});
+    const std::string said = ::testing::internal::GetCapturedStderr();
+    EXPECT_TRUE(said.starts_with("meridian: t.csv:2: ") && said.find('\n') == said.size() - 1) << said;
+  }
+}
+
 TEST(CsvReader, CountsLinesAcrossItsBuffer) {
   std::string text = "to_bus,value\r\n";
   for (int row = 1; row <= 99'999; ++row) text += fmt::format("{},1\r\n", row);

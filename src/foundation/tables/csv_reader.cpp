@@ -45,6 +45,21 @@ bool may_mark_thousands(std::string_view text, char mark) {
          text.find_first_of("eE") == std::string_view::npos;
 }
 
+// What a failed formula leaves, in any language: #N/A, #VALUE!, #NV, #Н/Д. A row that is commented out starts
+// with a number or a kind, and prose has blanks and small letters.
+bool may_be_formula_error(std::string_view cell) {
+  const auto is_letter = [](unsigned char c) { return std::isalpha(c) != 0 || c >= 0x80; };
+  return cell.size() > 2 && is_letter(cell[1]) &&
+         (cell.find(' ') == std::string_view::npos ||
+          std::ranges::none_of(cell, [](unsigned char c) { return std::islower(c) != 0; }));
+}
+
+bool is_formula_error(std::string_view cell) {
+  return may_be_formula_error(cell) && cell.find(' ') == std::string_view::npos &&
+         (cell.ends_with('!') || cell.ends_with('?') ||
+          (cell.size() <= 6 && cell.find('/') != std::string_view::npos));
+}
+
 }  // namespace
 
 struct CsvReader::State {
@@ -53,6 +68,7 @@ struct CsvReader::State {
   void find_header(const std::vector<std::string_view>& required);
   bool is_filler(const std::vector<std::string_view>& cells);
   bool is_comment(const std::vector<std::string_view>& cells);
+  void say_taken_for(std::string_view cell, std::string_view what);
 
   RowScanner scanner;
   char separator = ',';
@@ -94,20 +110,33 @@ void CsvReader::State::find_header(const std::vector<std::string_view>& required
               fmt::join(fewest_missing, " or "), fmt::join(required, ", "));
 }
 
-// For a row that starts with #. A name may do that too, as in "#2 unit".
+void CsvReader::State::say_taken_for(std::string_view cell, std::string_view what) {
+  if (++warnings > warnings_max) return;
+  fmt::print(stderr, "meridian: {}:{}: {} is taken for {}{}\n", scanner.name(), scanner.row_line(),
+             excerpt(cell), what, warnings == warnings_max ? " (no more such rows are named)" : "");
+}
+
+// For a row that starts with #. A name may do that too, as in "#2 unit", and so does a spreadsheet's error.
 bool CsvReader::State::is_comment(const std::vector<std::string_view>& cells) {
-  if (std::all_of(cells.begin() + 1, cells.end(), [](std::string_view cell) { return cell.empty(); }) ||
-      std::ranges::count(columns_without_text, key_of(header.front())) > 0)
+  constexpr std::string_view left_out = "a comment, and its row is left out";
+  const std::string_view first = cells.front();
+  const bool is_alone =
+      std::all_of(cells.begin() + 1, cells.end(), [](std::string_view cell) { return cell.empty(); });
+  if (is_alone || std::ranges::count(columns_without_text, key_of(header.front())) > 0) {
+    if (cells.size() == 1 && header.size() > 1) return true;
+    if (is_formula_error(first)) {
+      throw Error(
+          "{}:{}: {} is a spreadsheet's error; mend its formula, or put a blank after the # to leave the row "
+          "out",
+          scanner.name(), scanner.row_line(), excerpt(first));
+    }
+    const bool overflows =
+        !is_alone && first.size() > 2 && first.find_first_not_of('#') == std::string_view::npos;
+    if (overflows || may_be_formula_error(first)) say_taken_for(first, left_out);
     return true;
-  const bool comment =
-      cells.front() == "#" || cells.front().starts_with("# ") || cells.front().starts_with("##");
-  if (++warnings <= warnings_max) {
-    fmt::print(
-        stderr, "meridian: {}:{}: {} is taken for {}{}\n", scanner.name(), scanner.row_line(),
-        excerpt(cells.front()),
-        comment ? "a comment, and its row is left out" : "text; for a comment, put a blank after the #",
-        warnings == warnings_max ? " (no more such rows are named)" : "");
   }
+  const bool comment = first == "#" || first.starts_with("# ") || first.starts_with("##");
+  say_taken_for(first, comment ? left_out : "text; for a comment, put a blank after the #");
   return comment;
 }
 
