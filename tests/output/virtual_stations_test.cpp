@@ -45,5 +45,11 @@ TEST_F(OneVirtualStation, HasNoFrequencyBelowTheChosenStatus) {
   EXPECT_EQ(sent(model, BusStatus::unchecked).frequency_hz, 59.5);
 }
 
+TEST_F(OneVirtualStation, HasItsIslandsFrequency) {
+  estimate.islands = {{{bus.area, BusStatus::anchored, 60, 0}},
+                      {{bus.area, BusStatus::anchored, 61, 0}, {bus.number}}};
+  EXPECT_EQ(sent(model).frequency_hz, 61);
+}
+
 }  // namespace
 }  // namespace meridian::output

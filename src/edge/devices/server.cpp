@@ -60,7 +60,8 @@ void DeviceServer::accept_client() {
   const int descriptor = accept4(socket_.descriptor(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
   if (descriptor < 0) return;
   const auto connection = std::make_shared<net::Connection>(net::Connection{net::Socket(descriptor)});
-  if (clients_.size() >= clients_max_) return;
+  if (clients_.size() >= clients_max_ || (allowed_ && !allowed_->contains(connection->socket.remote())))
+    return;
   connection->socket.set_option(IPPROTO_TCP, TCP_NODELAY, 1);
   // One that vanishes while it gets no data would keep its place for ever. This frees it in 15 s.
   connection->socket.set_option(SOL_SOCKET, SO_KEEPALIVE, 1);

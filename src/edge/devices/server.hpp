@@ -4,6 +4,7 @@
 
 #include "c37118/configuration.hpp"
 #include "c37118/splitter.hpp"
+#include "net/allowed_peers.hpp"
 #include "net/stream.hpp"
 
 namespace meridian::devices {
@@ -20,6 +21,8 @@ class DeviceServer {
   [[nodiscard]] const c37118::Configuration& configuration() const { return configuration_; }
   void set_configuration(c37118::Configuration configuration) { configuration_ = std::move(configuration); }
 
+  void allow_only(net::AllowedPeers peers) { allowed_ = std::move(peers); }
+
   void send(ByteView frame);
 
  private:
@@ -34,6 +37,7 @@ class DeviceServer {
   net::Loop& loop_;
   c37118::Configuration configuration_;
   std::size_t clients_max_;
+  std::optional<net::AllowedPeers> allowed_;
   net::Socket socket_;
   net::Event readable_;
   std::list<Client> clients_;

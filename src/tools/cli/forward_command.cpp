@@ -30,6 +30,7 @@ class Forwarder {
   Forwarder(net::Loop& loop, const site::SitePtr& site, const ForwardOptions& options)
       : loop_(loop),
         address_(options.address),
+        peers_(options.peers()),
         aligner_(site, options.stations,
                  site->settings.rate.per_second / options.frames_per_second(site->settings.rate.per_second),
                  options.wait_ms > 0 ? options.wait_ms * 1ms : site->settings.wait + hop_allowance),
@@ -85,6 +86,7 @@ class Forwarder {
     }
     stream_.end_announcements();
     server_.emplace(loop_, address_, configuration);
+    server_->allow_only(peers_);
     fmt::print("Stream {} with {} stations is at {}:{}\n", configuration.stream_id, configuration.pmus.size(),
                address_.host, server_->port());
     std::fflush(stdout);
@@ -114,6 +116,7 @@ class Forwarder {
 
   net::Loop& loop_;
   net::Address address_;
+  net::AllowedPeers peers_;
   output::Aligner aligner_;
   output::JoinedStream stream_;
   output::SiteFollower follower_;

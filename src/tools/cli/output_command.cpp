@@ -44,6 +44,7 @@ void require_base_voltages(const site::Site& site, const grid::Model& model,
 }
 
 int serve(const OutputArguments& arguments) {
+  const net::AllowedPeers peers = arguments.peers();
   const site::SitePtr site = changes::open_current_site(arguments.site);
   const int site_rate = site->settings.rate.per_second;
   const int rate = arguments.frames_per_second(site_rate);
@@ -67,6 +68,7 @@ int serve(const OutputArguments& arguments) {
     net::Address address = arguments.address;
     if (address.port != 0) address.port += streams.size();
     streams.emplace_back(loop, address, output::VirtualStations(*model, part, first + 1, rate, least_status));
+    streams.back().server.allow_only(peers);
     fmt::print("Stream {} with {} buses is at {}:{}\n", first + 1, part.size(), address.host,
                streams.back().server.port());
   }
