@@ -47,11 +47,12 @@ declare module "d3-interpolate" {
 }
 
 declare module "d3-shape" {
-  export interface Line<Point> {
+  export interface Area<Point> {
     (points: Point[]): string | null;
-    x(accessor: (point: Point) => number): Line<Point>;
-    y(accessor: (point: Point) => number): Line<Point>;
-    defined(accessor: (point: Point) => boolean): Line<Point>;
+    x(accessor: (point: Point) => number): Area<Point>;
+    y0(accessor: (point: Point) => number): Area<Point>;
+    y1(accessor: (point: Point) => number): Area<Point>;
+    defined(accessor: (point: Point) => boolean): Area<Point>;
   }
-  export function line<Point>(): Line<Point>;
+  export function area<Point>(): Area<Point>;
 }

@@ -9,11 +9,12 @@ import math
 import os
 import re
 import socket
+import ssl
 import time
 from contextlib import ExitStack, suppress
 from datetime import datetime, timedelta
 from pathlib import Path
-from urllib.parse import urlsplit
+from urllib.parse import urlencode, urlsplit
 
 import jsonschema
 import pytest
@@ -260,3 +261,24 @@ def test_a_slow_reader_is_told_what_it_missed(cluster):
     slots = [round(60 * datetime.fromisoformat(record["time"]).timestamp()) for record in records]
     assert slots == list(range(slots[0], slots[0] + len(slots)))
     assert any(record.get("reason") == "the subscriber read too slowly" for record in records)
+
+
+def test_a_whole_answer_to_http_1_0_over_tls_has_a_length_or_the_closure_alert(make_cluster):
+    cluster = start_real_site(make_cluster)
+    api = Api(cluster, holder="viewer")
+    tls = ssl.create_default_context(cafile=cluster.folder / "credentials" / "authority.crt")
+    tls.load_cert_chain(cluster.folder / "credentials" / "viewer.pem")
+    tls.options &= ~ssl.OP_IGNORE_UNEXPECTED_EOF
+    address = urlsplit(api.address)
+
+    def is_streamed():
+        query = urlencode(span_before(api.whole_estimate(), 60) | {"allow_incomplete": "true"})
+        with tls.wrap_socket(socket.create_connection((address.hostname, address.port)),
+                             server_hostname=address.hostname, suppress_ragged_eofs=False) as link:
+            link.sendall(f"GET /api/v1/readings?{query} HTTP/1.0\r\n\r\n".encode())
+            with http.client.HTTPResponse(link) as answer:
+                answer.begin()
+                answer.read()
+                return answer.status == 200 and "Content-Length" not in answer.headers
+
+    wait_for(is_streamed, "an answer that is too long to be sent at once")

@@ -1,8 +1,11 @@
 """The console and its incidents say what is so, and lose nothing of the operator's."""
 
+import json
+import math
 import re
 import time
 
+import pytest
 from browser import Browser
 from circuit import chain, iso
 from harness import read_rows, wait_for, write_rows
@@ -233,3 +236,57 @@ def test_an_acknowledgement_from_before_an_incident_spread_does_not_cover_it(lab
         return soon(lambda: "acknowledged" in links(4)[0], 5)
 
     wait_for(is_acknowledged_as_it_is, "its present id to acknowledge it")
+
+
+@pytest.mark.parametrize("spoilt", ["V", "VI"], ids=["sensors", "forgers"])
+def test_two_forgers_and_two_bad_sensors_get_one_kind_that_names_both(lab, spoilt):
+    site = lab.wired(chain(16)).begin()
+    site.meters[1].forge = lambda station, readings: {
+        label: value * (1.1 if station in (4, 12) and label[0] in spoilt else 1)
+        for label, value in readings.items()}
+    wait_for(lambda: [one["kind"] for one in going_on(Api(site))] == ["sensor or forgery"], "the incident")
+
+
+def test_a_note_outlasts_a_colleagues_acknowledgement_and_enter_sends_one(lab):
+    site = lab.wired(apart=[1]).begin()
+    token = operator_token(site)
+    mine, theirs = (open_console(lab, site, token) for _ in range(2))
+    wait_for(lambda: not going_on(Api(site)), "a quiet site")
+    site.meters[1].silent = True
+    mine.type(".urgency-6 input", "crew is on its way")
+    theirs.type(".urgency-6 input", "seen\n")
+    mine.wait_text("#incidents .acknowledged", "seen")
+    promise("crew is on its way" in mine.text("#incidents"), "the note is gone from the page")
+
+
+def test_the_console_says_what_is_wrong_with_a_pair_or_a_token(lab):
+    browser = open_console(lab, lab.wired().begin())
+    for typed, said in ("1.2", "two bus numbers"), ("3 3", "two different"), ("1, 3", "1 less 3"):
+        browser.type("#angles input", typed + "\n")
+        browser.wait_text("#angles", said)
+    browser.click("Sign in")
+    browser.type(".sign-in input", "guess\n")
+    browser.wait_text(".sign-in", "token is wrong")
+
+
+def test_a_chart_shows_a_fast_swing_as_its_range(lab):
+    site = lab.wired().begin()
+    # At one sample a second it would look like no swing at all.
+    site.meters[1].turn = lambda seconds: 1 + 0.02 * math.sin(2 * math.pi * seconds)
+    browser = open_console(lab, site)
+    browser.run("""window.said = "";
+        new MutationObserver(() => said += document.body.innerText)
+            .observe(document.body, {childList: true, subtree: true})""")
+    time.sleep(3)
+    browser.type(".search input", "bus 2\n")
+    height = """const path = document.querySelector(".chart path"), box = path?.getBBox();
+        return path && [...Array(100).keys()]
+            .filter((y) => path.isPointInFill(new DOMPoint(box.x + box.width - 8, y))).length"""
+    wait_for(lambda: (browser.run(height) or 0) > 30, "a wide band")
+    promise("no values" not in browser.run("return said"), "it said so while the archive was being read")
+
+    now = time_of(site.feed.next())
+    span = {"from": iso(now - 5), "to": iso(now)}
+    with Api(site).open("estimates", **span, every=2, scatter="true") as answer:
+        slots = sorted({round(10 * time_of(json.loads(line))) for line in answer})
+    assert {slot % 2 for slot in slots} == {0, 1} and len({slot // 2 for slot in slots}) == len(slots)

@@ -33,7 +33,7 @@ std::set<std::string> kinds_in(const std::string& scenario) {
 }
 
 TEST(IncidentKinds, FailingEquipmentIsNoAttack) {
-  EXPECT_TRUE(kinds_in("bad-sensors").contains("sensor"));
+  EXPECT_TRUE(kinds_in("bad-sensors").contains("sensor or forgery"));
   for (const char* scenario : {"bad-sensors", "bad-clocks", "tap-moves"})
     EXPECT_FALSE(kinds_in(scenario).contains("likely attack")) << scenario;
 }

@@ -165,7 +165,7 @@ TEST_F(IncidentsTest, AnOpenIncidentGivesOnlyItsPresentEvidence) {
 
 TEST_F(IncidentsTest, AFewBadSensorsAreNoAttackButOneFalseSignatureIs) {
   play(1s, stations_with(Reason::residual, {1, 2, 3}) + stations_with(Reason::contradicts_neighbours, {4}));
-  EXPECT_EQ(list()[0]["kind"], "sensor");
+  EXPECT_EQ(list()[0]["kind"], "sensor or forgery");
   play(1s, stations_with(Reason::frozen_value, {1, 2}));
   EXPECT_EQ(list()[0]["reasons"], Json({"residual", "frozen value", "contradicts neighbours"}));
   play(1s, stations_with(Reason::bad_signature, {1}));
@@ -554,6 +554,16 @@ TEST(Outages, ALookIntoOneTakesTheEstimateBeforeIt) {
   EXPECT_EQ(outages.last_estimated(9501, is_estimated), 9500);
   EXPECT_EQ(outages.last_estimated(8000, is_estimated), 8000);
   EXPECT_EQ(reads, 0);
+}
+
+TEST_F(IncidentsTest, AnAcknowledgementCoversNoSubjectThatJoinedJustAfterItsId) {
+  play(300ms, stations_with(Reason::no_frame, {1, 2}));
+  const Json seen = list()[0];
+  play(300ms, stations_with(Reason::no_frame, {1, 2, 3}));
+  acknowledge(seen);
+  EXPECT_FALSE(list()[0].contains("acknowledged"));
+  acknowledge(list()[0]);
+  EXPECT_TRUE(list()[0].contains("acknowledged"));
 }
 
 }  // namespace

@@ -1,8 +1,9 @@
-"""Reads estimates of format 2 by docs/estimate-format.md alone, sharing no code with the clients."""
+"""Reads estimates of formats 2 and 3 by docs/estimate-format.md alone, sharing no code with the clients."""
 
 from __future__ import annotations
 
 import hashlib
+import itertools
 import struct
 from dataclasses import dataclass, field
 from typing import Any
@@ -84,9 +85,13 @@ class Estimate:
         whole = len(self._record) > self.findings_end
         return [fields.take(f"{size}s")[0] for size, _ in self._listed[: None if whole else 1]]
 
+    def chunks(self) -> list[bytes]:
+        return list(itertools.takewhile(len, self.sections()[1:]))
+
     def matches(self, digest: bytes) -> bool:
-        hashes = [hashlib.sha256(section).digest()[:8] for section in self.sections()]
-        return hashlib.sha256(self._record).digest() == digest and hashes == [h for _, h in self._listed]
+        hashes = [hashlib.sha256(section).digest()[:8] for section in self.sections() if section]
+        listed = [start for size, start in self._listed if size]
+        return hashlib.sha256(self._record).digest() == digest and hashes == listed
 
 
 def _codes(fields: Fields) -> tuple[Array, Array]:

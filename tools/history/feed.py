@@ -95,7 +95,8 @@ class Record:
         return self._unpack_piece(self.plan) if self.plan else self._unpack_delivery()
 
     def _unpack_piece(self, plan: compact.Plan) -> tuple[list[Finding], Columns | None]:
-        first, *chunks = compact.Estimate(self.body).sections()
+        estimate = compact.Estimate(self.body)
+        first, chunks = estimate.sections()[0], estimate.chunks()
         findings = [
             Finding(subject, verdict, *plan.names[subject, index], reason)
             for subject, verdict, reason, index in compact.findings(first)

@@ -37,6 +37,7 @@ export interface ModelTables {
     to: number[];
     circuit: string[];
     transformer: boolean[];
+    ratio?: number[];
     in_service: boolean[];
     rating_mva: number[];
   };
@@ -89,7 +90,7 @@ export interface ArchivedEstimate {
   version: number;
   cells?: unknown[];
   buses: { bus: number; vm?: number }[];
-  flows?: { bus: number; to_bus: number; circuit: string; mw?: number; mvar?: number }[];
+  flows?: { bus: number; to_bus: number; circuit: string; mw?: number; mvar?: number; ratio?: number }[];
   angles?: { degrees?: number }[];
 }
 
@@ -97,7 +98,7 @@ export interface ReadingTrend {
   from: string;
   step_s: number;
   doubts: string[];
-  series: { channel: string; quantity: string; mean: (number | null)[] }[];
+  series: { channel: string; quantity: string; minimum: (number | null)[]; maximum: (number | null)[] }[];
 }
 
 export interface Completeness {

@@ -1,6 +1,6 @@
 // On a site of several cells each has estimates of its own.
 
-import { type Estimate, Status, statusOf } from "./feed";
+import { type Estimate, type Frequency, Status, statusOf } from "./feed";
 import type { Picture } from "./grid";
 import { statuses } from "./words";
 
@@ -16,8 +16,6 @@ export const lostCells = ({ grid, estimate }: Picture) =>
 /** The cell of the bus in that row, if it has no estimate at this timestamp. */
 export const lostCellAt = ({ grid, estimate }: Picture, row: number) =>
   estimate.cells.find(({ cell, version }) => cell === grid.cellOf(row) && version === 0);
-
-type Frequency = Estimate["frequencies"][number];
 
 /** As `disagree` in wire/estimate_record.cpp. */
 const disagree = (one: Frequency, other: Frequency) =>
@@ -56,6 +54,10 @@ export function withCorrection({ grid, estimate: before }: Picture, correction: 
     const isInDoubt = joined && (joined.status === Status.contested || disagree(own, joined));
     return isInDoubt && own.status < Status.contested ? { ...own, status: Status.contested } : own;
   };
+  const islandsElsewhere = before.islands.filter(
+    ({ buses: [key] }) => key !== undefined && !inCell(grid.rowOf({ kind: "bus", key })!),
+  );
+  const isIn = (area: number) => (part: Frequency) => part.area === area;
   const cells = before.cells.map((one) => (one.cell === corrected.cell ? corrected : one));
   const estimated = new Set(cells.flatMap(({ cell, version }) => (version > 0 ? cell : [])));
   const count = (status: Status) =>
@@ -66,6 +68,15 @@ export function withCorrection({ grid, estimate: before }: Picture, correction: 
       ...correction,
       ...{ buses, flows, cells, busNumbers: before.busNumbers, counts: statuses.map(count) },
       findings: [...correction.findings, ...elsewhere],
+      taps: new Map([...before.taps, ...correction.taps]),
+      islands: [
+        ...islandsElsewhere,
+        ...before.islands.filter(
+          ({ area, buses }) =>
+            buses.length === 0 && islandsElsewhere.some(isIn(area)) && !correction.islands.some(isIn(area)),
+        ),
+        ...correction.islands,
+      ],
       frequencies: [
         ...before.frequencies.filter(({ area }) => !areas.has(area)),
         ...correction.frequencies.map(heldAgainstOthers),

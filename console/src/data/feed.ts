@@ -28,6 +28,13 @@ export interface CellOutcome {
   skipReason: string;
 }
 
+export interface Frequency {
+  area: number;
+  status: Status;
+  hz: number;
+  hzPerS: number;
+}
+
 /** One version of one timestamp's estimate, by row of the model's tables. NaN means no value. */
 export interface Estimate {
   timeMs: number;
@@ -36,7 +43,11 @@ export interface Estimate {
   estimator: string;
   model: string;
   counts: number[];
-  frequencies: { area: number; status: Status; hz: number; hzPerS: number }[];
+  frequencies: Frequency[];
+  /** The parts of areas that are split. One with no buses is the rest of its area. */
+  islands: (Frequency & { buses: Int32Array })[];
+  /** By branch. */
+  taps: Map<number, { ratio: number; shiftDeg: number }>;
   findings: Finding[];
   /** Only on a site of several cells. A correction is then of one cell, and has only that one's rows. */
   cells: CellOutcome[];
@@ -58,7 +69,16 @@ export const isOut = (byte: number) => byte >= 0x80;
 /** NaN for a row that the column lacks. */
 export const widen = (topBits = 0x7fc0) => new Float32Array(Uint32Array.of(topBits << 16).buffer)[0];
 
-const kinds = { welcome: 0x80, busList: 0x84, delivery: 0x85, flows: 0x90, cells: 0x95, looseBounds: 0x96 };
+const kinds = {
+  welcome: 0x80,
+  busList: 0x84,
+  delivery: 0x85,
+  flows: 0x90,
+  cells: 0x95,
+  looseBounds: 0x96,
+  islands: 0x9c,
+  taps: 0x9d,
+};
 const utf8 = new TextDecoder();
 
 class Reader {
@@ -84,6 +104,7 @@ class Reader {
   text = () => utf8.decode(this.copy(this.u32()));
   digest = () => Array.from(this.copy(32), (byte) => byte.toString(16).padStart(2, "0")).join("");
   list = <Item>(read: () => Item) => Array.from({ length: this.u32() }, read);
+  frequency = (): Frequency => ({ area: this.i32(), status: this.u8(), hz: this.f32(), hzPerS: this.f32() });
   u8s = () => this.copy(this.u32());
   u16s = () => new Uint16Array(this.copy(2 * this.u32()).buffer);
   i32s = () => new Int32Array(this.copy(4 * this.u32()).buffer);
@@ -98,6 +119,8 @@ export class FeedDecoder {
   private busNumbers = new Int32Array();
   private cells: CellOutcome[] = [];
   private looseBound = new Uint16Array();
+  private islands: Estimate["islands"] = [];
+  private taps: Estimate["taps"] = new Map();
   private awaitingFlows?: Omit<Estimate, "flows">;
 
   /** Returns the estimates that these bytes complete. */
@@ -143,9 +166,14 @@ export class FeedDecoder {
       }));
     } else if (kind === kinds.looseBounds) {
       this.looseBound = read.u16s();
+    } else if (kind === kinds.islands) {
+      this.islands = read.list(() => ({ ...read.frequency(), buses: read.i32s() }));
+    } else if (kind === kinds.taps) {
+      const [branches, ratios, shifts] = [read.i32s(), read.f32s(), read.f32s()];
+      branches.forEach((branch, row) => this.taps.set(branch, { ratio: ratios[row], shiftDeg: shifts[row] }));
     } else if (kind === kinds.delivery) {
       this.awaitingFlows = this.delivery(read);
-      [this.cells, this.looseBound] = [[], new Uint16Array()];
+      [this.cells, this.looseBound, this.islands, this.taps] = [[], new Uint16Array(), [], new Map()];
     } else if (kind === kinds.flows && this.awaitingFlows) {
       estimates.push({
         ...this.awaitingFlows,
@@ -169,12 +197,9 @@ export class FeedDecoder {
       estimator: read.text(),
       model: read.digest(),
       counts: Array.from({ length: 5 }, read.u32),
-      frequencies: read.list(() => ({
-        area: read.i32(),
-        status: read.u8(),
-        hz: read.f32(),
-        hzPerS: read.f32(),
-      })),
+      frequencies: read.list(read.frequency),
+      islands: this.islands,
+      taps: this.taps,
       findings: this.distinct(
         read.list(() => ({
           subject: subjects[read.u8()],

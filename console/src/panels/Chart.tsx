@@ -1,16 +1,19 @@
 import { scaleLinear } from "d3-scale";
-import { line } from "d3-shape";
+import { area } from "d3-shape";
 import { clockTime } from "../data/words";
 import { extentOf } from "../map/layout";
 
-/** A value of NaN leaves a gap. */
-export type Point = [timeMs: number, value: number];
+/**
+ * One interval's range. A single value for each would show a swing that is faster than the intervals as a
+ * slower one. NaN leaves a gap.
+ */
+export type Point = [timeMs: number, least: number, most: number];
 
 const [width, height, left, top, bottom] = [400, 104, 52, 6, 86];
 
 export function Chart(props: { title: string; points: Point[]; fromMs: number; toMs: number }) {
   const { title, points, fromMs, toMs } = props;
-  const values = points.map(([, value]) => value).filter(Number.isFinite);
+  const values = points.flatMap(([, ...range]) => range).filter(Number.isFinite);
   if (values.length === 0) return <p className="quiet">{title}: no values in this span.</p>;
   const { middle, size } = extentOf(values);
   const reach = Math.max(size / 2, 0.002);
@@ -19,10 +22,11 @@ export function Chart(props: { title: string; points: Point[]; fromMs: number; t
     .domain([middle - reach, middle + reach])
     .nice(3)
     .range([bottom, top]);
-  const trace = line<Point>()
-    .defined(([, value]) => Number.isFinite(value))
+  const band = area<Point>()
+    .defined(([, least]) => Number.isFinite(least))
     .x(([timeMs]) => x(timeMs))
-    .y(([, value]) => y(value));
+    .y0(([, least]) => y(least))
+    .y1(([, , most]) => y(most));
   return (
     <figure className="chart">
       <figcaption>{title}</figcaption>
@@ -35,7 +39,7 @@ export function Chart(props: { title: string; points: Point[]; fromMs: number; t
             </text>
           </g>
         ))}
-        <path d={trace(points) ?? ""} />
+        <path d={band(points) ?? ""} />
         <text x={left} y={height - 2}>
           {clockTime(fromMs)}
         </text>

@@ -1,14 +1,15 @@
-import { type FormEvent, useState, useSyncExternalStore } from "react";
+import { type FormEvent, useContext, useState, useSyncExternalStore } from "react";
 import { angleBetween } from "../data/derived";
-import { Status } from "../data/feed";
+import { type Frequency, Status } from "../data/feed";
 import type { Picture } from "../data/grid";
-import { amount } from "../data/words";
-import { StatusBadge } from "./common";
+import { amount, counted } from "../data/words";
+import { Navigation, StatusBadge } from "./common";
 
 const pairsKey = "meridian-angle-pairs-1";
 const areasAtFirst = 6;
 
 export function Frequencies({ picture: { grid, estimate } }: { picture: Picture }) {
+  const { attend } = useContext(Navigation);
   const [showAll, setShowAll] = useState(false);
   const known = new Set(estimate.frequencies.map(({ area }) => area));
   const dark = grid.measuredAreas
@@ -21,11 +22,13 @@ export function Frequencies({ picture: { grid, estimate } }: { picture: Picture 
   const middleHz = estimate.frequencies.map(({ hz }) => hz).sort((one, other) => one - other)[
     estimate.frequencies.length >> 1
   ];
-  const measured = [...estimate.frequencies].sort(
-    (one, other) => deviation(other) - deviation(one) || doubt(other) - doubt(one),
+  const split = (one: Frequency) => Number(estimate.islands.some(({ area }) => area === one.area));
+  const measured = [...estimate.islands, ...estimate.frequencies.filter((one) => !split(one))].sort(
+    (one, other) =>
+      deviation(other) - deviation(one) || split(other) - split(one) || doubt(other) - doubt(one),
   );
   // However many areas are dark, the furthest off of the others stay in sight.
-  const areas = showAll
+  const areas: (Frequency & { buses?: Int32Array })[] = showAll
     ? [...dark, ...measured]
     : [...dark.slice(0, Math.max(areasAtFirst / 2, areasAtFirst - measured.length)), ...measured].slice(
         0,
@@ -42,9 +45,22 @@ export function Frequencies({ picture: { grid, estimate } }: { picture: Picture 
       </h2>
       <table>
         <tbody>
-          {areas.map(({ area, hz, hzPerS, status }) => (
-            <tr key={area}>
-              <td>Area {area}</td>
+          {areas.map(({ area, hz, hzPerS, status, buses }) => (
+            <tr key={`${area} ${buses?.[0]}`}>
+              <td>
+                {buses?.length ? (
+                  <button
+                    className="link warning"
+                    onClick={() =>
+                      attend({ subjects: Array.from(buses, (key) => ({ kind: "bus", key })), closeUp: true })
+                    }
+                  >
+                    Island of {counted(buses.length, "bus", "buses")} in area {area}
+                  </button>
+                ) : (
+                  `${buses ? "Rest of area" : "Area"} ${area}`
+                )}
+              </td>
               <td className="number">{amount(hz, 3, " Hz")}</td>
               <td className="number">{amount(hzPerS, 3, " Hz/s")}</td>
               <td>
@@ -83,9 +99,10 @@ export function AnglePairs({ picture }: { picture: Picture }) {
   const [failure, setFailure] = useState("");
   const add = (event: FormEvent) => {
     event.preventDefault();
-    const pair = (text.match(/\d+/g) ?? []).map(Number);
+    const pair = /^[^\d.-]*(\d+)[^\d.]+(\d+)\s*$/.exec(text)?.slice(1).map(Number) ?? [];
     const unknown = pair.find((key) => picture.grid.rowOf({ kind: "bus", key }) === undefined);
     if (pair.length !== 2) return setFailure("Give two bus numbers.");
+    if (pair[0] === pair[1]) return setFailure("Give two different buses.");
     if (unknown !== undefined) return setFailure(`The model has no bus ${unknown}.`);
     editPairs(pair, [pair]);
     setText("");

@@ -125,6 +125,7 @@ function NamedNearby({ picture: { grid, estimate }, row }: Part) {
 function Line({ picture, row }: Part) {
   const { grid, estimate } = picture;
   const { status, mw, mvar } = estimate.flows;
+  const tap = estimate.taps.get(row);
   const named = estimate.findings.filter(
     ({ subject, name }) => subject === "branch" && name === grid.branchNames[row],
   );
@@ -144,6 +145,11 @@ function Line({ picture, row }: Part) {
           Rating: grid.branches.rating_mva[row]
             ? amount(grid.branches.rating_mva[row], 0, " MVA")
             : "unknown",
+          ...(tap && {
+            "Ratio, estimated": amount(tap.ratio, 3),
+            "Ratio in the model": amount(grid.branches.ratio?.[row], 3),
+            "Shift, estimated": amount(tap.shiftDeg, 1, "°"),
+          }),
         }}
       />
       <Findings grid={grid} findings={named} />

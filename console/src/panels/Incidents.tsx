@@ -235,6 +235,9 @@ function Card({
               maxLength={200}
               value={note}
               onChange={(event) => setNote(event.target.value)}
+              onKeyDown={({ key, nativeEvent }) =>
+                key === "Enter" && !nativeEvent.isComposing && !sent && acknowledge()
+              }
             />
             <button disabled={sent} onClick={({ detail: clicks }) => clicks < 2 && acknowledge()}>
               Acknowledge
@@ -245,6 +248,15 @@ function Card({
       {acknowledged && (
         <p className="acknowledged">
           Acknowledged by {acknowledged.by} at {clockTime(acknowledged.time)}. {acknowledged.note}
+        </p>
+      )}
+      {acknowledged && note && note !== acknowledged.note && (
+        <p className="warning">
+          {acknowledged.by} acknowledged it first. Your note
+          {attempt && !attempt.failure ? "" : " was not sent"}: “{note}”{" "}
+          <button className="link" onClick={() => setNote("")}>
+            Dismiss
+          </button>
         </p>
       )}
       {failure && <p className="warning">{failure}</p>}

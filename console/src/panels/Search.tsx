@@ -10,7 +10,10 @@ function indexOf(grid: Grid) {
     ...grid.stations.id.map((_, row) => grid.station(row)),
     ...grid.branchNames.map((_, row) => grid.line(row)),
   ];
-  return subjects.map((subject) => ({ subject, title: grid.title(subject).toLowerCase() }));
+  return subjects.map((subject) => {
+    const turned = subject.kind === "line" ? subject.key.replace(/^(\d+)-(\d+)/, " $2-$1") : "";
+    return { subject, title: (grid.title(subject) + turned).toLowerCase() };
+  });
 }
 
 /** Titles with every word of the query in them; those with an exact number or name first. */

@@ -1,7 +1,6 @@
-import { useEffect, useState } from "react";
+import { useEffect, useRef, useState } from "react";
 import type { ArchivedEstimate, Completeness, ReadingTrend } from "../data/answers";
 import { readEstimates } from "../data/archive";
-import { angleBetween } from "../data/derived";
 import { gateways, type Parameters } from "../data/gateways";
 import type { Picture, Subject } from "../data/grid";
 import { useAnswer } from "../data/useAnswer";
@@ -11,6 +10,9 @@ import { Choice, Facts } from "./common";
 
 const spansMs = { "1 min": 60_000, "10 min": 600_000, "1 h": 3_600_000 };
 const pointCount = 60;
+/** Each is a whole estimate that the gateway must read. */
+const samplesMax = 900;
+const estimatesRefreshMs = 2000;
 const readingsRefreshMs = 10_000;
 
 interface Props {
@@ -35,21 +37,15 @@ export function Trends(props: Props) {
 
 type Values = (number | undefined)[];
 
-interface Sample {
-  timeMs: number;
-  values: Values;
-}
-
 /** It says nothing of what needs another cell. */
 const isOneCellsCorrection = ({ version, cells }: ArchivedEstimate) => version > 1 && cells !== undefined;
 
-/** The quantities of a bus or line, and how to read them from the archive and from a picture. */
+/** The quantities of a bus or line, and how to read them from the archive. */
 interface Quantities {
   titles: string[];
   parameters: Parameters;
   /** `earlier` are those of the same timestamp's earlier versions. */
   archived(record: ArchivedEstimate, earlier: Values): Values;
-  current(): number[];
 }
 
 function busQuantities({ picture, row }: Props): Quantities {
@@ -66,73 +62,90 @@ function busQuantities({ picture, row }: Props): Quantities {
       const lacksNeighbour = isOneCellsCorrection(record) && crossesCells;
       return [record.buses[0]?.vm, lacksNeighbour ? earlier[1] : record.angles?.[0].degrees];
     },
-    current: () => [picture.estimate.buses.vm[row], angleBetween(picture, bus, neighbour).degrees],
   };
 }
 
 function lineQuantities({ picture: { grid, estimate }, subject, row }: Props): Quantities {
   return {
-    titles: ["MW", "Mvar"],
+    titles: ["MW", "Mvar", ...(estimate.taps.has(row) ? ["Ratio"] : [])],
     parameters: { buses: grid.buses.number[grid.branches.from[row]], flows: true },
     archived: (record, earlier) => {
       if (isOneCellsCorrection(record) && record.buses.length === 0) return earlier;
       const flow = record.flows?.find(
         ({ bus, to_bus, circuit }) => `${bus}-${to_bus}/${circuit}` === subject.key,
       );
-      return [flow?.mw, flow?.mvar];
+      return [flow?.mw, flow?.mvar, flow?.ratio];
     },
-    current: () => [estimate.flows.mw[row], estimate.flows.mvar[row]],
   };
 }
 
-/** From the archive up to when it opened, and from the pictures that pass after that. */
+/**
+ * Reads the span from the archive, and then what is added to it. Where it takes only some timestamps, they are
+ * unevenly spaced: even ones would show a swing near their own rate as a slow one.
+ */
 function EstimateCharts(props: Props & { spanMs: number }) {
   const { picture, subject, spanMs, framesPerSecond } = props;
   const quantities = (subject.kind === "bus" ? busQuantities : lineQuantities)(props);
-  const toMs = picture.estimate.timeMs;
   const stepMs = spanMs / pointCount;
-  const stepOf = (timeMs: number) => Math.round(timeMs / stepMs);
+  const every = Math.ceil(((spanMs / 1000) * framesPerSecond) / samplesMax);
+  const held = useRef({
+    samples: new Map<number, Values>(),
+    readToMs: 0,
+    toMs: 0,
+    doubt: "",
+    doubtMs: 0,
+  }).current;
+  held.toMs = picture.estimate.timeMs;
 
-  const { answer, failure } = useAnswer("", async (signal) => {
-    const span = {
-      from: isoTime(toMs - spanMs),
-      to: isoTime(toMs),
-      every: (stepMs / 1000) * framesPerSecond,
-    };
+  const readMore = async (signal: AbortSignal) => {
+    const { toMs, readToMs, samples } = held;
+    if (toMs === readToMs) return true;
+    // The newest estimates may not have reached the stores at the last reading.
+    const overlapMs = 1000 + (1000 * every) / framesPerSecond;
+    const fromMs = Math.max(toMs - spanMs, readToMs < toMs ? readToMs - overlapMs : 0);
+    const span = { from: isoTime(fromMs), to: isoTime(toMs + 1), every, scatter: true };
     const parameters = { ...span, ...quantities.parameters, measurements: false };
-    const { body: text, doubt } = await readEstimates(parameters, signal, (response) => response.text());
-    const samples = new Map<number, Sample>();
-    for (const line of text.split("\n").filter(Boolean)) {
+    const { body, doubt } = await readEstimates(parameters, signal, (response) => response.text());
+    for (const line of body.split("\n").filter(Boolean)) {
       const record: ArchivedEstimate = JSON.parse(line);
       const timeMs = Date.parse(record.time);
-      const values = quantities.archived(record, samples.get(stepOf(timeMs))?.values ?? []);
-      samples.set(stepOf(timeMs), { timeMs, values });
+      samples.set(timeMs, quantities.archived(record, samples.get(timeMs) ?? []));
     }
-    return { samples, doubt };
-  });
-  const [passed, setPassed] = useState(new Map<number, Sample>());
-  useEffect(() => {
-    const sample = { timeMs: toMs, values: quantities.current() };
-    setPassed((before) => new Map([...before].slice(-pointCount)).set(stepOf(toMs), sample));
-  }, [picture]);
+    for (const timeMs of samples.keys()) if (timeMs < toMs - spanMs || timeMs > toMs) samples.delete(timeMs);
+    if (doubt || held.doubtMs < toMs - spanMs) Object.assign(held, { doubt, doubtMs: toMs });
+    held.readToMs = toMs;
+    return true;
+  };
+  const { failure } = useAnswer("", readMore, estimatesRefreshMs);
 
-  const steps = Array.from({ length: pointCount + 1 }, (_, position) => stepOf(toMs) - pointCount + position);
-  const problem = failure ?? answer?.doubt;
+  const { toMs } = held;
+  const firstStep = Math.ceil((toMs - spanMs) / stepMs);
+  const rangesOf = (column: number) => {
+    const intervals = Array.from({ length: pointCount }, (): number[] => []);
+    for (const [timeMs, values] of held.samples) {
+      const value = values[column];
+      if (value !== undefined) intervals[Math.floor(timeMs / stepMs) - firstStep]?.push(value);
+    }
+    return intervals.map((values, step): Point => [
+      (firstStep + step) * stepMs,
+      Math.min(...values),
+      Math.max(...values),
+    ]);
+  };
+  const problem = failure ?? held.doubt;
+  const warning = problem && <p className="warning">The archive: {problem}</p>;
+  if (Math.abs(toMs - held.readToMs) > spanMs)
+    return warning || <p className="quiet">Reading the archive…</p>;
   return (
     <>
-      {problem && <p className="warning">The archive: {problem}</p>}
+      {warning}
       {quantities.titles.map((title, column) => (
-        <Chart
-          key={title}
-          title={title}
-          points={steps.map((step): Point => {
-            const sample = passed.get(step) ?? answer?.samples.get(step);
-            return [sample?.timeMs ?? step * stepMs, sample?.values[column] ?? NaN];
-          })}
-          fromMs={steps[0] * stepMs}
-          toMs={toMs}
-        />
+        <Chart key={title} title={title} points={rangesOf(column)} fromMs={toMs - spanMs} toMs={toMs} />
       ))}
+      <p className="quiet">
+        The range of each {stepMs / 1000} s
+        {every > 1 && `, from one timestamp in ${every}: a brief event can be missed`}.
+      </p>
     </>
   );
 }
@@ -174,13 +187,14 @@ function ReadingCharts({ picture, subject, spanMs }: Props & { spanMs: number })
       )}
       {trend.series
         .filter(({ quantity }) => quantity !== "angle")
-        .map(({ channel, mean }) => (
+        .map(({ channel, minimum, maximum }) => (
           <Chart
             key={channel}
             title={channel ? `${channel} as measured, pu` : "Frequency as measured, Hz"}
-            points={mean.map((value, position): Point => [
+            points={minimum.map((least, position): Point => [
               fromMs + 1000 * position * trend.step_s,
-              value ?? NaN,
+              least ?? NaN,
+              maximum[position] ?? NaN,
             ])}
             fromMs={fromMs}
             toMs={fromMs + spanMs}

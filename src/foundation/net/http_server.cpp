@@ -8,6 +8,7 @@
 #include <event2/http_struct.h>
 #include <event2/keyvalq_struct.h>
 #include <netinet/tcp.h>
+#include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <poll.h>
 
@@ -62,6 +63,11 @@ void reset(evhttp_connection* connection, void* /*unused*/ = nullptr) {
 void reset_on_close(evhttp_request* request, bool resets) {
   const linger option{resets ? 1 : 0, 0};
   ::setsockopt(bufferevent_getfd(socket_of(request)), SOL_SOCKET, SO_LINGER, &option, sizeof option);
+}
+
+// 0 is no limit.
+void limit_unsent(evhttp_request* request, int bytes) {
+  ::setsockopt(bufferevent_getfd(socket_of(request)), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &bytes, sizeof bytes);
 }
 
 }  // namespace
@@ -139,6 +145,10 @@ void HttpExchange::respond(int status, const HttpFields& reply_headers, std::str
 void HttpExchange::respond(int status, const HttpFields& reply_headers, const SharedText& content) {
   if (!is_open()) return;
   add_headers(reply_headers);
+  // libevent states none to a client of HTTP/1.0.
+  if (status != HTTP_NOCONTENT)
+    evhttp_add_header(evhttp_request_get_output_headers(request_), "Content-Length",
+                      std::to_string(content->size()).c_str());
   add_reference(evhttp_request_get_output_buffer(request_), content);
   evhttp_send_reply(release(), status, nullptr, nullptr);
 }
@@ -158,8 +168,13 @@ void HttpExchange::begin(int status, const HttpFields& reply_headers) {
     while (evhttp_remove_header(evhttp_request_get_input_headers(request_), "Connection") == 0) {
     }
     reset_on_close(request_, true);
+    limit_unsent(request_, 16 << 10);  // So that the socket has room for the alert.
     const auto on_complete = [](evhttp_request* whole, void*) {
       reset_on_close(whole, false);
+      // Without TLS's closure alert the client must take the answer as cut off, and libevent sends none.
+      limit_unsent(whole, 0);
+      if (SSL* session = bufferevent_openssl_get_ssl(socket_of(whole))) SSL_shutdown(session);
+      ERR_clear_error();
       evhttp_connection_set_closecb(evhttp_request_get_connection(whole), nullptr, nullptr);
     };
     evhttp_request_set_on_complete_cb(request_, on_complete, nullptr);

@@ -14,6 +14,7 @@ constexpr Slot timestamps_max = 3600;
 archive::SlotRange range_of(const Request& request) {
   const SlotRate rate = request.site->settings.rate;
   if (request.has("time")) {
+    if (request.has("from") || request.has("to")) throw Error("give either time, or from and to");
     const Slot slot = rate.nearest(request.time("time"));
     return {slot, slot + 1};
   }
@@ -34,8 +35,15 @@ archive::Query query_of(const Request& request) {
   return query;
 }
 
-void require_complete(const Request& request, const archive::Completeness& completeness) {
-  if (completeness.complete() || request.flag("allow_incomplete")) return;
+// The same for every request, and in step with no oscillation.
+Slot scattered_offset(Slot slot, Slot every) {
+  Bytes seed;
+  Writer{seed}(slot);
+  return Reader(sha256(seed)).read<std::uint32_t>() % every;
+}
+
+void require_complete(bool may_lack, const archive::Completeness& completeness) {
+  if (completeness.complete() || may_lack) return;
   throw HttpError(503, "this may be incomplete: " + *completeness.doubts.begin());
 }
 
@@ -43,7 +51,9 @@ void require_complete(const Request& request, const archive::Completeness& compl
 
 void get_estimates(const Request& request, Answer& answer) {
   request.allow_only({"time", "from", "to", "buses", "areas", "cells", "every", "measurements", "flows",
-                      "angles", "format", "allow_incomplete"});
+                      "angles", "format", "allow_incomplete", "scatter"});
+  const bool may_lack = request.flag("allow_incomplete");
+  const bool scatter = request.flag("scatter");
   const site::Site& site = *request.site;
   Rendering rendering(request);
   const auto [from, until] = range_of(request);
@@ -65,13 +75,16 @@ void get_estimates(const Request& request, Answer& answer) {
   };
   const Slot span = every == 1 ? until - from : 1;
   for (Slot slot = (from + every - 1) / every * every; slot < until; slot += std::max(span, every)) {
-    require_complete(request, answer.archive().read_estimates({slot, slot + span}, visit));
+    const Slot first = slot + (scatter ? scattered_offset(slot, every) : 0);
+    if (first >= until) break;
+    require_complete(may_lack, answer.archive().read_estimates({first, first + span}, visit));
     retelling.finish();
   }
 }
 
 void get_readings(const Request& request, Answer& answer) {
   request.allow_only({"from", "to", "stations", "channels", "units", "format", "allow_incomplete"});
+  const bool may_lack = request.flag("allow_incomplete");
   archive::Query query = query_of(request);
   query.exactly = {request.time("from"), request.time("to")};
   const std::map<std::string, std::pair<decltype(&archive::export_readings), std::string>> formats{
@@ -82,9 +95,16 @@ void get_readings(const Request& request, Answer& answer) {
       {"binary", {archive::export_binary, "application/octet-stream"}}};
   const auto format = formats.find(request.text("format", "csv"));
   if (format == formats.end()) throw Error("format takes csv, signals, frames, c37118 or binary");
+  const bool is_whole_frames = format->first != "csv" && format->first != "signals";
+  for (const char* name : {"channels", "units"}) {
+    if (is_whole_frames && request.has(name))
+      throw Error("format={} gives whole frames, and takes no {}", format->first, name);
+  }
+  if (format->first == "signals" && request.text("units") == "pu")
+    throw Error("format=signals gives only volts and amperes");
   const archive::Sink sink = [&](std::string_view bytes) { answer.write(format->second.second, bytes); };
   sink("");
-  require_complete(request, format->second.first(answer.archive(), query, sink).completeness);
+  require_complete(may_lack, format->second.first(answer.archive(), query, sink).completeness);
 }
 
 void get_trend(const Request& request, Answer& answer) {

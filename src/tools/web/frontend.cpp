@@ -186,6 +186,8 @@ class Frontend final : public node::Frontend {
     Request request{site_, *user, exchange->query, exchange->body};
     if (monitor_) request.asked_at = monitor_->now();
     const std::string call = exchange->method + " " + exchange->path;
+    if (call == "GET /api/v1/session" || call == "GET /api/v1/incidents" || call == "GET /api/v1/timeliness")
+      request.allow_only({});
     if (call == "GET /api/v1/session") return respond(*exchange, describe_session(*user));
     if (call == "GET /api/v1/live") return open_stream(exchange, request);
     if (call == "GET /api/v1/incidents") return respond_with_incidents(*exchange);

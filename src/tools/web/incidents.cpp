@@ -1,5 +1,6 @@
 #include "web/incidents.hpp"
 
+#include <numeric>
 #include <ranges>
 #include <regex>
 
@@ -18,7 +19,11 @@ constexpr std::size_t neighbours_in_an_attack = 4;
 constexpr std::size_t scattered_in_an_attack_min = 3;
 constexpr double scattered_share_in_an_attack = 0.03;
 constexpr std::uint64_t missed_samples_max = 2;  // While trouble has yet to count.
-constexpr std::array kind_names{"sensor", "clock", "link", "model", "concentrator"};
+constexpr std::array kind_names{"sensor", "clock", "link", "model", "concentrator"};  // As stored in ids.
+constexpr std::size_t marked_max = 32;
+constexpr std::size_t id_bytes_max = 1000;
+
+std::string mark_of(std::string_view keys) { return "#" + to_hex(sha256(as_bytes(keys))).substr(0, 6); }
 
 bool is_contradiction(Reason reason) {
   return reason == Reason::contradicts_neighbours || reason == Reason::contradicts_signed ||
@@ -307,28 +312,49 @@ Incidents::Incident& Incidents::incident_for(const Trouble& trouble, Instant sta
   return *found;
 }
 
+// Short hashes of all its subjects together, and of each of the newest. Gateways date a trouble a little
+// differently, so near the last growth only these tell whether an id covers it.
+std::string Incidents::marks_of(const Incident& incident) {
+  std::string all;
+  std::set<std::pair<Instant, std::string>, std::greater<>> newest_first;
+  for (const auto& [trouble, member] : incident.troubles) {
+    all += trouble.key();
+    newest_first.emplace(member.began.value_or(incident.start), trouble.key());
+    if (newest_first.size() > marked_max) newest_first.erase(std::prev(newest_first.end()));
+  }
+  std::set<std::string> marks;
+  for (const auto& [began, key] : newest_first) marks.insert(mark_of(key));
+  marks.erase(mark_of(all));
+  return std::accumulate(marks.begin(), marks.end(), mark_of(all));
+}
+
 void Incidents::read_acknowledgements(const site::Site& site) const {
   if (std::exchange(history_, site.history) == site.history) return;
   acknowledgements_.clear();
-  static const std::regex form(R"((.*:)(\d{4}-\S+)(?: since (\S+))?( attack)?)");
+  static const std::regex form(
+      R"((.*?:)(?:(#[#0-9a-f]+):)?(\d{4}-\d\d-\d\dT\S+)(?: since (\S+))?( attack)?)");
   for (const auto& [id, change] : history_->acknowledged_incidents) {
     std::smatch parts;
-    if (!std::regex_match(id, parts, form)) continue;
-    if (const auto grown = parse_time(parts.str(2)))
-      acknowledgements_.emplace(
-          *grown, Acknowledgement{parts[1], parse_time(parts.str(3)), parts[4].matched, &change->by});
+    if (id.size() > id_bytes_max || !std::regex_match(id, parts, form)) continue;
+    if (const auto grown = parse_time(parts.str(3)))
+      acknowledgements_.emplace(*grown, Acknowledgement{parts[1], parts[2], parse_time(parts.str(4)),
+                                                        parts[5].matched, &change->by});
   }
 }
 
-const Incidents::Acknowledgement* Incidents::acknowledgement_of(const Incident& incident) const {
+const Incidents::Acknowledgement* Incidents::acknowledgement_of(const Incident& incident,
+                                                                std::string_view marks) const {
   const std::string kind = fmt::format("{}:", kind_names.at(static_cast<std::size_t>(incident.kind)));
   for (auto entry = acknowledgements_.lower_bound(incident.start - joining_span);
        entry != acknowledgements_.end() && entry->first <= incident.last_seen; ++entry) {
     const Acknowledgement& one = entry->second;
     if (one.by->issued < incident.last_grown || (incident.attack && !one.attack)) continue;
-    // It covers what its id showed, however late it was sent. Gateways date a trouble a little differently.
+    // It covers what its id showed, however late it was sent.
+    const bool names_all = one.marks.empty() || one.marks.starts_with(marks.substr(0, marks.find('#', 1)));
     const auto is_newer = [&, grown = entry->first](const auto& item) {
-      return item.second.began.value_or(incident.last_grown) > grown + joining_span;
+      const Instant began = item.second.began.value_or(incident.last_grown);
+      return began > grown + joining_span || (began > grown - debounce && !names_all &&
+                                              one.marks.find(mark_of(item.first.key())) == std::string::npos);
     };
     if (std::ranges::any_of(incident.troubles, is_newer)) continue;
     // Troubles of a kind that begin so close together are one incident.
@@ -345,7 +371,7 @@ const Incidents::Acknowledgement* Incidents::acknowledgement_of(const Incident& 
   return nullptr;
 }
 
-Json Incidents::describe(const Incident& incident) const {
+Json Incidents::describe(const Incident& incident, std::string_view marks) const {
   std::set<std::int32_t> areas;
   std::set<StationId> stations;
   std::vector<std::string> others;
@@ -372,26 +398,28 @@ Json Incidents::describe(const Incident& incident) const {
                      track != tracks_.end() && track->second.incident == &incident);
   };
   const Trouble& named = std::ranges::max_element(incident.troubles, {}, fitness)->first;
-  return {
-      {"id", fmt::format("{}{} since {}{}", named.key(), format_time(incident.last_grown),
-                         format_time(incident.start), incident.attack ? " attack" : "")},
-      {"kind", incident.attack ? "likely attack" : kind_names.at(static_cast<std::size_t>(incident.kind))},
-      {"open", incident.open},
-      {"start", format_time(incident.start)},
-      {"last_seen", format_time(incident.last_seen)},
-      {"areas", areas},
-      {"stations", stations},
-      {"others", others},
-      {"recovered", ever.size() - stations.size() - others.size()},
-      {"reasons", reasons}};
+  return {{"id", fmt::format("{}{}:{} since {}{}", named.key(), marks, format_time(incident.last_grown),
+                             format_time(incident.start), incident.attack ? " attack" : "")},
+          {"kind", incident.attack                  ? "likely attack"
+                   : incident.kind == Kind::suspect ? "sensor or forgery"
+                                                    : kind_names.at(static_cast<std::size_t>(incident.kind))},
+          {"open", incident.open},
+          {"start", format_time(incident.start)},
+          {"last_seen", format_time(incident.last_seen)},
+          {"areas", areas},
+          {"stations", stations},
+          {"others", others},
+          {"recovered", ever.size() - stations.size() - others.size()},
+          {"reasons", reasons}};
 }
 
 Json Incidents::describe(const site::Site& site) const {
   read_acknowledgements(site);
   Json list = Json::array();
   for (const Incident& incident : incidents_) {
-    Json& entry = list.emplace_back(describe(incident));
-    const Acknowledgement* one = acknowledgement_of(incident);
+    const std::string marks = marks_of(incident);
+    Json& entry = list.emplace_back(describe(incident, marks));
+    const Acknowledgement* one = acknowledgement_of(incident, marks);
     if (one == nullptr) continue;
     entry["acknowledged"] = {
         {"by", one->by->user}, {"time", format_time(one->by->issued)}, {"note", one->by->note}};

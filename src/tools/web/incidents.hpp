@@ -67,9 +67,10 @@ class Incidents {
   [[nodiscard]] Json describe(const site::Site& site) const;
 
  private:
-  // What an incident's id says: "sensor:12:GROWN since START attack".
+  // What an incident's id says: "sensor:12:#MARKS:GROWN since START attack".
   struct Acknowledgement {
     std::string key;
+    std::string marks;             // See marks_of(). Release 0.3 left them out.
     std::optional<Instant> start;  // Release 0.1 left it out.
     bool attack = false;
     const site::Authorship* by = nullptr;
@@ -113,9 +114,11 @@ class Incidents {
 
   static std::optional<Kind> kind_of(const wire::NamedFinding& finding);
   [[nodiscard]] bool looks_like_attack(const Incident& incident) const;
+  static std::string marks_of(const Incident& incident);
   void read_acknowledgements(const site::Site& site) const;
-  [[nodiscard]] const Acknowledgement* acknowledgement_of(const Incident& incident) const;
-  [[nodiscard]] Json describe(const Incident& incident) const;
+  [[nodiscard]] const Acknowledgement* acknowledgement_of(const Incident& incident,
+                                                          std::string_view marks) const;
+  [[nodiscard]] Json describe(const Incident& incident, std::string_view marks) const;
   void learn_areas(const grid::ModelPtr& model);
   [[nodiscard]] std::optional<std::int32_t> area_of(const Trouble& trouble) const;
   [[nodiscard]] bool explains(const Incident& incident, const Trouble& trouble) const;

@@ -13,6 +13,7 @@ void Request::allow_only(std::initializer_list<std::string_view> names) const {
     if (std::ranges::find(names, name) == names.end())
       throw Error("unknown parameter {}", tables::excerpt(name));
     if (query.count(name) > 1) throw Error("{} is given twice", name);
+    if (value.empty()) throw Error("{} is given with no value", name);
   }
 }
 
