@@ -10,8 +10,8 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/world_options.hpp"
-#include "concentrator/feed.hpp"
-#include "concentrator/pacer.hpp"
+#include "concentrator/forward/feed.hpp"
+#include "concentrator/forward/pacer.hpp"
 #include "frames/proof.hpp"
 #include "node/process.hpp"
 #include "simulation/stations/framer.hpp"

@@ -326,6 +326,7 @@ TEST_F(Queries, ABadClockShowsInEveryForm) {
   EXPECT_EQ(split(files["station-4.cfg"]).back(), (std::vector<std::string>{"B", "0"}));
 }
 
+// Plain delays, here and in the next tests, are as releases before 0.4 stored them.
 TEST_F(Queries, AClockThatIsWholeSecondsBehindIsToldFromASlowLinkAndABacklog) {
   const archive::SlotRange range{first - 300, first - 100};
   for (Slot slot = range.from; slot < range.until; ++slot) {
@@ -390,30 +391,52 @@ TEST_F(Queries, ABacklogThatDrainsOverAWindowsEdgeIsToldFromAWrongClockOnAnUneve
   EXPECT_EQ(remarked, (std::map<std::string, int>{{"4 stamp far from now", 120}}));
 }
 
-TEST_F(Queries, DISABLED_AStallJustBeforeAWindowsEdgeIsNotTakenForAWrongClock) {
+TEST_F(Queries, EachFrameHasItsOwnStoredVerdictWhateverItsNeighboursAndItsWindow) {
+  using enum wire::TimeQuality;
+  const std::vector<std::tuple<wire::FrameTiming, std::string, std::string>> kinds{
+      {{good, 10}, "", "10"},
+      {{good, 1100}, "", "1100"},
+      {{good, 50'000}, "", "50000"},
+      {{late, 2010}, "late", "2010"},
+      {{late, 8000}, "late", "8000"},
+      {{unconfirmed}, "time unconfirmed", "65532"},
+      {{wrong}, "stamp far from now", "65534"}};
   const Slot edge = archive::first_slot_of(archive::window_of(first) - 1);
-  for (Slot slot = edge - 80; slot < edge + 80; ++slot) {
+  // Each kind alone on both sides of the edge, and then for over a second.
+  std::vector<std::size_t> order{0, 1, 2, 4, 5, 6, 3, 1, 3, 0, 2, 4, 5, 6};
+  for (std::size_t kind = 0; kind < kinds.size(); ++kind) order.insert(order.end(), 65, kind);
+  const archive::SlotRange range{edge - 8, edge - 8 + std::ssize(order)};
+  for (Slot slot = range.from; slot < range.until; ++slot) {
     SampleFrame frame = rig.station(3).frame(slot);
-    frame.delay_ms = static_cast<std::uint16_t>(slot < edge - 5 ? 10 : 1100 - 6 * (slot - edge));
+    frame.delay_ms = wire::code_of(std::get<0>(kinds[order[slot - range.from]]), true);
     rig.offer(0, frame);
   }
   ASSERT_TRUE(rig.wait_all_saved());
-  const Rows rows = split(run(archive::export_readings, {{edge - 5, edge}, {3}, {"V1"}}));
-  PROMISE();
-  EXPECT_EQ(std::ranges::count(rows, "stamp far from now", [](const auto& row) { return row[5]; }), 0);
+  const Rows rows = split(run(archive::export_frame_list, {range, {3}}));
+  for (std::size_t index = 0; index < order.size(); ++index) {
+    const auto& [timing, remark, delay] = kinds[order[index]];
+    ASSERT_EQ(std::tie(rows.at(index + 1)[3], rows[index + 1][5]), std::tie(remark, delay)) << index;
+  }
+  const archive::TrendPoint point = archive::read_trend(reader, {range, {3}}, 1).series.at(0).points[0];
+  EXPECT_EQ(std::tuple(point.count, point.late, point.left_out), std::tuple(5 * 67, 2 * 67, 2 * 67));
 }
 
-TEST_F(Queries, DISABLED_OneFrameOfAWrongClockPastAWindowsEdgeIsMarked) {
-  const Slot edge = archive::first_slot_of(archive::window_of(first) - 1);
-  for (Slot slot = edge - 80; slot < edge + 80; ++slot) {
-    SampleFrame frame = rig.station(3).frame(slot);
-    frame.delay_ms = slot <= edge ? 2010 : 10;
-    rig.offer(0, frame);
-  }
-  ASSERT_TRUE(rig.wait_all_saved());
-  const Rows rows = split(run(archive::export_readings, {{edge - 1, edge + 1}, {3}, {"V1"}}));
-  PROMISE();
-  EXPECT_EQ(std::ranges::count(rows, "stamp far from now", [](const auto& row) { return row[5]; }), 2);
+TEST(StoredTiming, BeforeTheUpgradeDelaysAreOnlyDelaysAndNoWaitIsStoredToLookLikeAClock) {
+  site::Site site = sample_site(3);
+  site.release = site::Release::v0_3;
+  const auto remark_on_a_run_of = [&](std::uint16_t code) {
+    archive::Block block({0, 3});
+    for (Slot slot = 0; slot < 100; ++slot) block.insert({.slot = slot, .delay_ms = code});
+    return archive::StoredTiming(site).of(block, 50).text();
+  };
+  EXPECT_EQ(remark_on_a_run_of(1500), "steadily late");
+  EXPECT_EQ(remark_on_a_run_of(60'010), "stamp far from now");
+  EXPECT_EQ(remark_on_a_run_of(60'500), "");
+  EXPECT_EQ(remark_on_a_run_of(wire::delay_of_unconfirmed_time), "");
+  for (std::uint16_t delay_ms = 0; delay_ms < 65'000; delay_ms += 100)
+    ASSERT_EQ(remark_on_a_run_of(wire::code_of({wire::TimeQuality::good, delay_ms}, false)), "");
+  EXPECT_EQ(remark_on_a_run_of(wire::code_of({wire::TimeQuality::late, 500}, false)), "steadily late");
+  EXPECT_EQ(remark_on_a_run_of(wire::code_of({wire::TimeQuality::unconfirmed}, false)), "stamp far from now");
 }
 
 TEST_F(Queries, ALateStationIsRemarkedOnFromItsBlocksFirstFrame) {

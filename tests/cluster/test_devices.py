@@ -81,7 +81,7 @@ def expect_archived(cluster: Cluster, station: int, rate: int, numbers: list[int
     wait_for(lambda: archived(cluster, station, rate, numbers) == numbers, f"station {station}'s frames")
 
 
-def expect_marked(cluster: Cluster, first: int, count: int) -> None:
+def expect_marked(cluster: Cluster, first: int, count: int, remark: str = "stamp far from now") -> None:
     """These frames, at 60 a second, are archived as those of a wrong clock."""
     start, stop = (datetime.fromtimestamp((number - 0.5) / 60, timezone.utc).isoformat()
                    for number in (first, first + count))
@@ -90,7 +90,7 @@ def expect_marked(cluster: Cluster, first: int, count: int) -> None:
         rows = cluster.run("export", "--from", start, "--to", stop, check=False).stdout.splitlines()[1:]
         return rows if len(rows) == count else None
 
-    assert all(row.endswith(",stamp far from now") for row in wait_for(exported, "the frames"))
+    assert all(row.endswith(f",{remark}") for row in wait_for(exported, "the frames"))
 
 
 def test_a_mixed_fleet_loses_nothing_to_a_change_or_a_dead_concentrator(make_site: MakeSite,
@@ -234,7 +234,7 @@ def test_a_lone_devices_wrong_clock_is_marked_though_it_is_read_before_any_estim
     wait_for(lambda: len(device.delivered) > 60, "a second of frames")
     first = device.delivered[0] - 600 * 60
     cluster.start(*(name for name in nodes if name.startswith("estimator")))
-    expect_marked(cluster, first, 60)
+    expect_marked(cluster, first, 60, "time unconfirmed")  # No station bears the site's own clocks out.
 
 
 def test_a_new_stations_first_frames_are_not_taken_for_forged(make_site: MakeSite, make_device: MakeDevice,

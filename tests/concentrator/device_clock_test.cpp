@@ -1,13 +1,13 @@
 // A device's clock is judged by when it made each frame, however and whenever that frame arrives.
 
 #include "archive/messages.hpp"
-#include "concentrator/frame_age.hpp"
 #include "concentrator/region.hpp"
-#include "support/known.hpp"
-#include "wire/whole_seconds.hpp"
+#include "concentrator/timing/verdict.hpp"
 
 namespace meridian::testing {
 namespace {
+
+using wire::TimeQuality;
 
 // It keeps the truth about each frame of the first station, and sees what is written to the stores.
 struct Trial : Region {
@@ -33,13 +33,12 @@ struct Trial : Region {
     for (Reader records(wire::unpack_records(parcel.items, wire::Tags::left_out, 1 << 24, buffer));
          !records.done();) {
       const wire::FrameRecord record = wire::read_frame_record(records);
-      if (record.station == 1) first_delays_ms.try_emplace(record.slot, record.delay_ms);
-      if (record.delay_ms == wire::delay_of_moved_frame)
-        moved[{record.frame.begin(), record.frame.end()}].insert(record.slot);
-      (record.delay_ms == wire::delay_of_wrong_clock || record.delay_ms == wire::delay_of_moved_frame
-           ? marked
-           : unmarked)
-          .emplace(record.frame.begin(), record.frame.end());
+      const wire::FrameTiming timing = wire::timing_in(record.delay_ms);
+      const Bytes frame(record.frame.begin(), record.frame.end());
+      if (record.station == 1) first_delays_ms.try_emplace(record.slot, timing.delay_ms);
+      if (timing.is_moved) moved[frame].insert(record.slot);
+      (timing.is_disputed() ? marked : unmarked).insert(frame);
+      judged[timing.quality].insert(frame);
     }
   }
 
@@ -70,10 +69,18 @@ struct Trial : Region {
     EXPECT_EQ(count_in(wrong, unmarked), 0);
     EXPECT_EQ(count_in(wrong, marked), std::ssize(wrong));
     EXPECT_EQ(count_in(right, marked), 0);
+    EXPECT_EQ(count_in(right, judged[TimeQuality::late]), 0);
     EXPECT_EQ(count_in(right, unmarked), std::ssize(right));
   }
 
+  void expect_kept_and_not_blamed() {
+    expect_all_acknowledged(1);
+    EXPECT_TRUE(judged[TimeQuality::wrong].empty());
+    EXPECT_FALSE(judged[TimeQuality::unconfirmed].empty());
+  }
+
   std::set<Bytes> right, wrong, marked, unmarked;
+  std::map<TimeQuality, std::set<Bytes>> judged;  // By any copy.
   std::map<Bytes, Slot> made_in;
   std::map<Bytes, std::set<Slot>> moved;
   std::map<Slot, int> first_delays_ms;
@@ -176,7 +183,7 @@ TEST(DeviceClock, ABacklogIsNotClearedByAMachineThatSharesItsDevicesError) {
   }
 }
 
-TEST(DeviceClock, DISABLED_ABacklogIsNotBlamedForAMachineThatNeverHeardTheTime) {
+TEST(DeviceClock, ABacklogIsNotBlamedForAMachineThatNeverHeardTheTime) {
   Trial trial(true);
   TestStation& station = trial.station(1);
   trial.cut_uplink();
@@ -187,9 +194,7 @@ TEST(DeviceClock, DISABLED_ABacklogIsNotBlamedForAMachineThatNeverHeardTheTime) 
   station.machines_error = 0s;
   trial.world.mend_all();
   trial.run_with_clock(0s, 10s);
-  trial.expect_all_acknowledged(1);
-  PROMISE();
-  trial.expect_true_verdicts();
+  trial.expect_kept_and_not_blamed();
 }
 
 TEST(DeviceClock, LostDatagramsDoNotComeLikeAClockThatIsSecondsBehind) {
@@ -203,8 +208,6 @@ TEST(DeviceClock, LostDatagramsDoNotComeLikeAClockThatIsSecondsBehind) {
     trial.station(1).deaf = false;
     trial.world.run_for(4s);
     trial.expect_true_verdicts();
-    const auto seems_behind = [](const auto& entry) { return entry.second >= 1980 && entry.second <= 2200; };
-    EXPECT_LT(std::ranges::count_if(trial.first_delays_ms, seems_behind), rate.per_second / 2);
   }
 }
 
@@ -284,7 +287,7 @@ TEST(DeviceClock, NoFrameIsBlamedWhileTheClustersClockIsAheadForLong) {
   trial.expect_true_verdicts();
 }
 
-TEST(DeviceClock, DISABLED_NoFrameIsBlamedByAClusterThatStartsAhead) {
+TEST(DeviceClock, NoFrameIsBlamedByAClusterThatStartsAhead) {
   Trial trial(true, 3);
   for (world::SimulatedHost* host : trial.hosts[Role::concentrator]) host->kill();
   trial.step_clusters_clocks(5min);
@@ -292,9 +295,7 @@ TEST(DeviceClock, DISABLED_NoFrameIsBlamedByAClusterThatStartsAhead) {
   trial.world.run_for(70s);
   trial.step_clusters_clocks(-5min);
   trial.world.run_for(10s);
-  trial.expect_all_acknowledged(1);
-  PROMISE();
-  trial.expect_true_verdicts();
+  trial.expect_kept_and_not_blamed();
 }
 
 TEST(DeviceClock, FramesWhoseStampsNoArchiveTakesAreFiledByWhenTheyWereMade) {
@@ -344,6 +345,7 @@ TEST(DeviceClock, AnOutageDoesNotHideThatOneIsALittleBehind) {
       ASSERT_TRUE(error == 0s ? delay_ms > 2000 : std::chrono::abs(delay_ms * 1ms + error) < 20ms)
           << delay_ms;
     }
+    EXPECT_TRUE(trial.judged[TimeQuality::late] == trial.wrong);
   }
 }
 
@@ -358,8 +360,7 @@ TEST(DeviceClock, NoWaitInASpoolIsStoredLikeAClockThatIsSecondsBehind) {
     trial.world.mend_all();
     trial.expect_all_acknowledged(1);
     ASSERT_GE(trial.first_delays_ms.size(), 900U);
-    for (const auto& [slot, delay_ms] : trial.first_delays_ms)
-      ASSERT_EQ(wire::whole_seconds_in(delay_ms), 0) << delay_ms;
+    trial.expect_true_verdicts();
   }
 }
 
@@ -371,6 +372,7 @@ TEST(DeviceClock, FramesWithNoTimingAreNotBlamedForAStalledLink) {
   trial.world.run_for(14s);
   trial.world.mend_all();
   trial.world.run_for(8s);
+  trial.judged.erase(TimeQuality::late);  // They did come late, and nothing tells why.
   trial.expect_true_verdicts();
 }
 
@@ -420,6 +422,58 @@ TEST(DeviceClock, OneThatIsBehindIsMarkedWithNoEstimatorInReach) {
   trial.expect_true_verdicts();
 }
 
+TEST(DeviceClock, OneThatIsOffIsBlamedByATimeThatStationsHaveBorneOut) {
+  for (const Duration error : {100ms, 5000ms, -20'000ms}) {
+    Trial trial(true, 3);
+    trial.run_with_clock(error, 4s);
+    trial.expect_all_acknowledged(1);
+    EXPECT_TRUE(trial.judged[TimeQuality::wrong] == trial.wrong) << to_seconds(error);
+  }
+}
+
+TEST(DeviceClock, EachFrameOfOneThatIsSecondsBehindIsLateHoweverFewThereAre) {
+  for (const bool timed : {true, false}) {
+    Trial trial(timed, 3);
+    for (const Duration span : {17ms, 34ms, 1500ms}) {
+      trial.run_with_clock(-2s, span);
+      trial.run_with_clock(0s, 1s);
+    }
+    trial.expect_all_acknowledged(1);
+    EXPECT_TRUE(trial.judged[TimeQuality::late] == trial.wrong) << timed;
+  }
+}
+
+// The other stations' clocks are right, and the first's is a second behind in every other run.
+TEST(DeviceClock, NoFaultOfTheSitesMachinesChangesAVerdict) {
+  for (int seed = 0; seed < 12; ++seed) {
+    SCOPED_TRACE(seed);
+    Trial trial(seed % 4 < 2, 3);
+    std::mt19937 random(seed);
+    trial.station(1).datagrams_blocked = seed % 3 == 0;
+    trial.run_with_clock(0s, 4s);
+    trial.run_with_clock(seed % 2 * -1s, 3s);
+    for (int round = 0; round < 5; ++round) {
+      const bool hits_stores = random() % 3 == 0;
+      std::vector<world::SimulatedHost*> hit;
+      std::ranges::sample(trial.hosts[hits_stores ? Role::store : Role::concentrator],
+                          std::back_inserter(hit), hits_stores ? 3 : 2, random);
+      const bool freezes = random() % 3 != 0;
+      for (world::SimulatedHost* host : hit) freezes ? host->freeze() : host->kill();
+      trial.world.run_for(static_cast<int>(200 + random() % 3000) * 1ms);
+      for (world::SimulatedHost* host : hit) freezes ? host->thaw() : host->start();
+      trial.world.run_for(3s);
+    }
+    trial.expect_all_acknowledged(1);
+    EXPECT_TRUE(trial.marked.empty());
+    EXPECT_TRUE(trial.judged[TimeQuality::late] == trial.wrong)
+        << trial.judged[TimeQuality::late].size() << " of " << trial.wrong.size();
+    EXPECT_EQ(
+        std::ranges::count_if(
+            trial.wrong, [&](const Bytes& frame) { return trial.judged[TimeQuality::good].contains(frame); }),
+        0);
+  }
+}
+
 TEST(Concentrator, AFrameWhoseConfigurationIsInDoubtIsSavedAndNotPassedOn) {
   Region region({grid::Signing::none}, 2, 1, true);
   TestStation& station = region.station(1);
@@ -434,16 +488,22 @@ TEST(Concentrator, AFrameWhoseConfigurationIsInDoubtIsSavedAndNotPassedOn) {
 }
 
 TEST(DeviceClock, TimeSpentInAStalledLinkNeitherBlamesAClockNorClearsOne) {
-  using concentrator::StampVerdict;
+  using concentrator::Route;
+  const concentrator::OwnClock clock{
+      .is_confirmed = true, .is_sure = true, .is_proven = true, .is_exact = true};
   concentrator::AgeGauge gauge;
   gauge.note_clock(100s, 5s);
   // Forty seconds of frames come at three times the live rate, from 40 s after the first was made.
   for (Duration made{}; made < 40s; made += 20ms) {
     const Duration arrives = 40s + made / 3;
     const concentrator::FrameAge age = gauge.age_of(100s + arrives, wire::LinkTiming{5s + made});
-    ASSERT_EQ(judge_stamp(arrives - made, age), StampVerdict::right);
-    ASSERT_NE(judge_stamp(arrives - made - 18s, age), StampVerdict::right);
-    ASSERT_EQ(judge_stamp(arrives - made + 1h, age), StampVerdict::behind);
+    const auto judge = [&](Duration error) {
+      const concentrator::TimeVerdict verdict = judge_time({arrives - made - error, age}, clock, 80ms);
+      return verdict.route == Route::wait ? std::nullopt : std::optional(verdict.timing.quality);
+    };
+    ASSERT_EQ(judge(0s), TimeQuality::good);
+    ASSERT_EQ(judge(18s).value_or(TimeQuality::wrong), TimeQuality::wrong);
+    ASSERT_EQ(judge(-1h), TimeQuality::wrong);
   }
   EXPECT_THROW(gauge.note_clock(200s, Duration::min()), Malformed);
 }

@@ -1,4 +1,4 @@
-#include "concentrator/feed.hpp"
+#include "concentrator/forward/feed.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,5 @@
-#include "concentrator/range_set.hpp"
 #include "concentrator/region.hpp"
+#include "concentrator/sources/range_set.hpp"
 #include "support/known.hpp"
 
 namespace meridian::testing {
@@ -90,12 +90,9 @@ TEST(Concentrator, ASlowerStationIsAwaitedOnlyWhenItIsDue) {
   }
 }
 
-TEST(Concentrator, AFasterStationsFramesBetweenSlotsAreSavedOrElseRefused) {
-  for (const auto& [data_rate, upgraded] : {std::pair(240, true), {240, false}, {480, true}}) {
+TEST(Concentrator, AFasterStationsFramesBetweenSlotsAreSaved) {
+  for (const int data_rate : {240, 480}) {
     Region region({Signing::none, Signing::none});
-    auto site = std::make_shared<site::Site>(*region.site);
-    site->release = upgraded ? site::Release::v0_2 : site::Release::v0_1;
-    for (const int index : {0, 1}) region.concentrator(index).node().on_site(region.world.now(), site);
     TestStation& fast = region.station(2);
     fast.measuring = false;
     region.world.run_for(1s);
@@ -112,9 +109,7 @@ TEST(Concentrator, AFasterStationsFramesBetweenSlotsAreSavedOrElseRefused) {
     }
     region.world.run_for(200ms);
     const std::vector<Slot> slots = region.run(2500ms);
-    const std::size_t kept = data_rate == 240 && upgraded ? count : 180;
-    EXPECT_EQ(fast.outcomes[Outcome::acknowledged].size(), kept);
-    EXPECT_EQ(fast.outcomes[Outcome::refused].size(), count - kept);
+    EXPECT_EQ(std::ssize(fast.outcomes[Outcome::acknowledged]), count);
     for (const Slot slot : slots) {
       EXPECT_EQ((region.estimator().copies[{2, slot}].size()), 2U) << "one frame, by two paths";
     }

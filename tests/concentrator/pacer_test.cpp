@@ -1,4 +1,4 @@
-#include "concentrator/pacer.hpp"
+#include "concentrator/forward/pacer.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,9 +1,10 @@
 // A plain device can't resend, so its concentrator's intake must keep each frame until it is saved.
 
+#include <xxhash.h>
+
 #include "archive/messages.hpp"
 #include "concentrator/intake.hpp"
 #include "concentrator/region.hpp"
-#include "support/known.hpp"
 
 namespace meridian::testing {
 namespace {
@@ -19,10 +20,10 @@ struct PlainReader : QuietNode {
             [this](StationId id) -> concentrator::Station& { return *stations[id - 1]; }) {
     for (const grid::Station& station : site->models.front().model->stations)
       stations.push_back(std::make_unique<concentrator::Station>(station.id, rate));
-    intake.open_log(boot);
+    intake.open_spool(boot);
   }
 
-  void on_stop() override { intake.on_stop(); }
+  void on_stop() override { intake.saver().on_stop(); }
   void on_link_up(Instant now, node::Peer peer) override {
     if (peer.role == Role::estimator) feed.on_link_up(peer.id);
     intake.replicator().on_link_up(now, peer);
@@ -32,6 +33,7 @@ struct PlainReader : QuietNode {
     intake.replicator().on_link_down(now, peer);
   }
   void on_message(Instant now, node::Peer from, ByteView message) override {
+    if (from.role == Role::estimator) intake.note_heard();
     if (from.role == Role::estimator) feed.on_wanted(now, from.id, decode<wire::FeedWanted>(message));
     if (from.role == Role::store) intake.replicator().on_message(now, from, message);
   }
@@ -39,7 +41,7 @@ struct PlainReader : QuietNode {
     intake.note_sockets_read(now);
     feed.send_due(now, rate.at_or_before(now), true);
     intake.replicator().send_due(now);
-    intake.see_to_waiting(now, true);
+    intake.saver().tick(now, 1000);
     intake.review_clock(now, stations);
     for (const auto& station : stations) station->top_up(0);
     host.wake_by(now + 25ms);
@@ -81,7 +83,18 @@ struct PlainSite {
 
   world::SimulatedHost& host() { return region.concentrator(0); }
   concentrator::Intake& intake() { return dynamic_cast<PlainReader&>(host().node()).intake; }
-  concentrator::Station& first_station() { return *dynamic_cast<PlainReader&>(host().node()).stations[0]; }
+  concentrator::Saver& saver() { return intake().saver(); }
+  void stop_stores() {
+    for (world::SimulatedHost* store : region.hosts[Role::store]) store->kill();
+  }
+  void start_stores() {
+    for (world::SimulatedHost* store : region.hosts[Role::store]) store->start();
+  }
+  bool drain(Duration patience = 60s) {
+    region.world.run_for(1s);
+    return region.world.run_until(
+        [&] { return saver().backlog_bytes() == 0 && !saver().has_spooled_frames(); }, patience);
+  }
   double count(const char* outcome) {
     return host().metric_value("meridian_concentrator_outcomes_total",
                                fmt::format(R"(outcome="{}")", outcome));
@@ -113,22 +126,94 @@ struct PlainSite {
   std::map<Slot, std::uint16_t> last_offered;  // The first station's delays.
 };
 
-TEST(PlainFrames, NoneIsLostWhenAReleaseOverfillsTheBacklog) {
+TEST(PlainFrames, ALargeReleaseOutlivesItsConcentrator) {
   constexpr StationId stations = 20;
+  constexpr int slots = 5000;
   PlainSite site(stations);
-  for (world::SimulatedHost* store : site.region.hosts[Role::store]) store->kill();
+  site.stop_stores();
   site.region.world.run_for(100ms);
   const Instant now = site.region.world.now();
-  int given = 0;
-  const auto release = [&] {
-    const Instant stamp = rate.time_of(rate.at_or_before(now - 5min) + given / stations);
-    for (StationId id = 1; id <= stations; ++id, ++given) site.give(id, stamp, now - stamp);
-  };
-  while (site.intake().has_room_to_spare()) release();
-  release();
-  for (world::SimulatedHost* store : site.region.hosts[Role::store]) store->start();
-  site.region.world.run_until([&] { return site.intake().backlog_bytes() == 0; }, 60s);
-  EXPECT_EQ(site.count("saved"), given);
+  for (int index = 0; index < slots; ++index) {
+    const Instant stamp = rate.time_of(rate.at_or_before(now - 5min) + index);
+    for (StationId id = 1; id <= stations; ++id) site.give(id, stamp, now - stamp);
+  }
+  site.region.world.run_for(1s);
+  site.host().cut_power();
+  site.host().start();
+  site.start_stores();
+  EXPECT_TRUE(site.drain());
+  EXPECT_EQ(site.count("saved"), stations * slots);
+}
+
+TEST(PlainFrames, FiveMinutesWithoutStoresAndAPowerCutLoseNoneAndMarkNone) {
+  PlainSite site(3);
+  site.stop_stores();
+  const std::vector<Slot> slots = site.stream(0s, 5min);
+  EXPECT_LT(site.saver().backlog_bytes(), 1U << 20);
+  site.region.world.run_for(1s);
+  site.host().cut_power();
+  ++site.boot;
+  site.host().start();
+  site.start_stores();
+  EXPECT_TRUE(site.drain());
+  EXPECT_EQ(site.count("saved"), 3 * slots.size());
+  for (const Slot slot : slots)
+    ASSERT_EQ(wire::timing_in(site.last_offered.at(slot)).quality, wire::TimeQuality::good);
+  site.region.world.run_for(2s);
+  EXPECT_TRUE(site.host().disk().list("").empty());
+}
+
+TEST(PlainFrames, ThoseThatFrozenStoresLeaveUnansweredOutliveTheirConcentrator) {
+  for (const bool stops : {true, false}) {
+    PlainSite site(1);
+    for (world::SimulatedHost* store : site.region.hosts[Role::store])
+      site.region.world.cut(site.host(), *store);
+    const std::vector<Slot> slots = site.stream(0s, 200ms);
+    if (!stops) site.region.world.run_for(1s);
+    stops ? site.host().shut_down() : site.host().cut_power();
+    site.region.world.mend_all();
+    site.host().start();
+    EXPECT_TRUE(site.drain());
+    EXPECT_EQ(site.count("saved"), slots.size());
+  }
+}
+
+TEST(PlainFrames, NoneTouchesTheDiskInCalm) {
+  PlainSite site(3);
+  site.stream(0s, 3s);
+  EXPECT_TRUE(site.host().disk().list("").empty());
+}
+
+TEST(PlainFrames, ADamagedFileCostsOnlyItsDamagedFrames) {
+  PlainSite site(1);
+  site.stop_stores();
+  site.region.world.run_for(100ms);
+  const std::vector<Slot> slots = site.stream(0s, 2s);
+  site.host().shut_down();
+  Disk& disk = site.host().disk();
+  const auto file = disk.open(disk.list().at(0));
+  file->write_at(file->size() / 2, Bytes{0xA5});
+  file->truncate(file->size() - 1);
+  site.host().start();
+  site.start_stores();
+  EXPECT_TRUE(site.drain());
+  EXPECT_EQ(site.count("saved"), slots.size() - 2);
+}
+
+TEST(PlainFrames, ThoseThatRelease03LeftWaitingAreSaved) {
+  PlainSite site(1);
+  const frames::StationConfiguration& configuration = *site.configurations[0];
+  const Slot slot = rate.at_or_before(site.region.world.now());
+  Bytes body, content;
+  Writer{body}(configuration.station, configuration.tag, configuration.frame,
+               sample_frame(configuration.parsed, rate.time_of(slot)), site.boot, site.host().steady_time(),
+               site.region.world.now(), Duration{}, false);
+  Writer{content}(std::uint64_t{XXH3_64bits(body.data(), body.size())}, body);
+  site.host().kill();
+  site.host().disk().create("waiting-1-00000000000000aa")->write_at(0, content);
+  site.host().start();
+  EXPECT_TRUE(site.drain());
+  EXPECT_EQ(wire::timing_in(site.last_offered.at(slot)).quality, wire::TimeQuality::good);
 }
 
 TEST(PlainFrames, NoneIsLostWhenTheStoresSayToTryLater) {
@@ -141,20 +226,21 @@ TEST(PlainFrames, NoneIsLostWhenTheStoresSayToTryLater) {
     const Instant stamp = rate.time_of(rate.at_or_before(now - 1min - index * 10s));
     site.give(1, stamp, now - stamp);
   }
-  site.region.world.run_until([&] { return !site.intake().has_plain_backlog(); }, 120s);
+  EXPECT_TRUE(site.drain(120s));
   EXPECT_EQ(site.count("saved"), frames);
 }
 
-TEST(PlainFrames, ABacklogShowsUntilItIsSaved) {
+TEST(PlainFrames, OnAFullDiskTheyWaitInMemoryAndThatShows) {
   PlainSite site(1);
+  site.host().disk().full = true;
   std::size_t frames = site.stream(0s, 3s).size();
-  EXPECT_FALSE(site.intake().has_plain_backlog());
-  for (world::SimulatedHost* store : site.region.hosts[Role::store]) store->kill();
+  EXPECT_FALSE(site.saver().is_spool_behind());
+  site.stop_stores();
   frames += site.stream(0s, 3s).size();
-  EXPECT_TRUE(site.intake().has_plain_backlog());
-  for (world::SimulatedHost* store : site.region.hosts[Role::store]) store->start();
-  site.region.world.run_for(1s);
-  EXPECT_TRUE(site.region.world.run_until([&] { return !site.intake().has_plain_backlog(); }, 60s));
+  EXPECT_TRUE(site.saver().is_spool_behind());
+  site.start_stores();
+  EXPECT_TRUE(site.drain());
+  EXPECT_FALSE(site.saver().is_spool_behind());
   EXPECT_EQ(site.count("saved"), frames);
 }
 
@@ -165,8 +251,8 @@ TEST(PlainFrames, ThoseThatNoStoreWillEverTakeAreGivenUpAndCounted) {
   for (world::SimulatedHost* store : site.region.hosts[Role::store])
     store->node().on_site(site.region.world.now(), without);
   site.stream(0s, 100ms);
-  EXPECT_TRUE(site.region.world.run_until([&] { return site.intake().backlog_bytes() == 0; }, 16min));
-  EXPECT_EQ(site.first_station().frames_lost, 6);
+  EXPECT_TRUE(site.drain(16min));
+  EXPECT_EQ(site.saver().take_losses()[1], 6);
 }
 
 TEST(PlainFrames, ThoseThatAreBehindByMoreThanTheRetentionTimeAreFiledByWhenTheyWereMade) {
@@ -197,14 +283,15 @@ TEST(PlainFrames, ThoseThatWaitForAClockOutliveTheirConcentrator) {
       site.host().start();
       site.region.world.run_for(span);
     }
-    EXPECT_EQ(site.count("saved"), slots.size());
+    // A stop also keeps the other two stations' last frames, which were still on their way.
+    EXPECT_NEAR(site.count("saved"), slots.size() + 2, 2);
     for (const Slot slot : slots)
       ASSERT_EQ(site.last_offered[slot + rate.slots_in(30s)], wire::delay_of_wrong_clock);
     EXPECT_TRUE(site.host().disk().list("").empty());
   }
 }
 
-TEST(PlainFrames, DISABLED_ThoseThatWaitedForAWrongClockAreNotBlamedAfterAReboot) {
+TEST(PlainFrames, ThoseThatWaitedForAWrongClockAreNotBlamedAfterAReboot) {
   PlainSite site(3);
   for (world::SimulatedHost* estimator : site.region.hosts[Role::estimator]) estimator->kill();
   site.host().kill();
@@ -220,8 +307,7 @@ TEST(PlainFrames, DISABLED_ThoseThatWaitedForAWrongClockAreNotBlamedAfterAReboot
   site.host().start();
   site.region.world.run_for(15s);
   ASSERT_EQ(site.count("saved"), 3 * slots.size());
-  PROMISE();
-  EXPECT_NE(site.last_offered.at(slots[0]), wire::delay_of_wrong_clock);
+  for (const Slot slot : slots) ASSERT_EQ(site.last_offered.at(slot), wire::delay_of_unconfirmed_time);
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-#include "concentrator/taps.hpp"
+#include "concentrator/forward/taps.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "concentrator/tempo.hpp"
+#include "concentrator/save/tempo.hpp"
 
 #include "concentrator/region.hpp"
 

@@ -170,7 +170,8 @@ def test_a_concentrator_whose_disk_hangs_is_restarted(lab):
     promise(soon(lambda: restart.poll() == 0, 30), "it waits for its disk")
 
 
-def test_restart_waits_for_held_frames_that_the_stores_have_yet_to_take(lab):
+@pytest.mark.parametrize("how", ["restart", "kill"])
+def test_held_frames_that_the_stores_have_yet_to_take_outlast_their_concentrator(lab, how):
     site = lab.wired(pushing=[1])
     meter = site.meters[1]
     meter.push_to = meter.push_to[:1]
@@ -183,9 +184,17 @@ def test_restart_waits_for_held_frames_that_the_stores_have_yet_to_take(lab):
     time.sleep(2)
     meter.describes = always
     wait_for(lambda: rows_of(site.query("export", end - 3900, end, "--stations", 1)), "the release")
-    site.run("restart", "concentrator-1", "--pause", 0)
-    rows = rows_of(site.query("export", end - 3900, end, "--stations", 1, "--channels", "V"))
-    promise(len(rows) == 65, f"{len(rows)} of 65 frames are in the archive")
+    if how == "restart":
+        site.run("restart", "concentrator-1", "--pause", 0)
+    else:
+        time.sleep(1)
+        site.kill("concentrator-1")
+        site.start("concentrator-1")
+
+    def kept():
+        return len(rows_of(site.query("export", end - 3900, end, "--stations", 1, "--channels", "V")))
+
+    promise(soon(lambda: kept() == 65, 20), f"{kept()} of 65 frames are in the archive")
 
 
 def test_held_frames_outlast_a_model_that_gives_their_station_another_device(lab):

@@ -31,7 +31,7 @@ def test_frames_of_clocks_that_are_far_off_or_a_little_behind_are_archived_with_
     for station in 1, 2:
         promise_archived(site, station, *span, patience_s=20)
     assert set(remarks(site, 1, span)) == {"stamp far from now"}
-    assert set(remarks(site, 2, span)) == {"steadily late"}
+    assert set(remarks(site, 2, span)) == {"late"}
 
 
 def test_respelling_the_address_of_a_device_with_one_client_loses_no_frame(lab):

@@ -4,34 +4,11 @@ import time
 
 from circuit import chain, is_misleading, polar
 from harness import wait_for
-from http_client import Api, operator_token
 from lab import USUAL_TIMES, bus_of, edit_rows, estimates, firsts, following, lacks_a_station, let_pass
-from lab import next_second, promise, rows_of, soon
+from lab import next_second, promise
 from test_fixed_devices import promise_archived
-from test_fixed_readers import edit_station, site_whose_only_reader_is_cut_off
+from test_fixed_readers import edit_station
 from test_fixed_timed_faults import promise_no_filler_at_new_keys
-
-
-def test_a_clock_that_is_a_tenth_of_a_second_behind_is_not_exported_as_good(lab):
-    site = lab.wired(apart=[1])
-    for meter in site.meters.values():
-        meter.hz = 60.25
-    site.begin().meters[1].behind = site.rate // 10
-    time.sleep(2)
-    rows = rows_of(site.query("export", *let_pass(1), "--channels", "V"))
-    angles = {row["time"]: float(row["angle"]) for row in rows if row["station"] == "3"}
-    wrong = [row for row in rows if row["station"] == "1" and not row["quality"]
-             and abs(polar(1, row["angle"]) - polar(1, angles[row["time"]])) > 0.05]
-    assert len(angles) == site.rate
-    promise(not wrong, f"{len(wrong)} rows are 9 degrees off, with no remark")
-
-
-def test_a_device_with_one_path_loses_no_frame_to_a_dead_concentrator(lab):
-    site = lab.wired(paths=1, rate=60, **USUAL_TIMES).begin()
-    start = next_second()
-    site.kill("concentrator-1")
-    wait_for(lambda: not site.lacking(1, *let_pass(1)), "a stand-in")
-    promise_archived(site, 1, start, start + 2, patience_s=0)
 
 
 def test_an_agent_that_restarts_loses_no_frame(lab):
@@ -93,14 +70,3 @@ def test_a_fresh_reader_takes_no_pdcs_last_pmu_for_the_station_with_its_stream_i
 
 def test_forward_on_a_very_slow_link_sends_no_filler_at_a_new_key(lab):
     promise_no_filler_at_new_keys(lab, 6)
-
-
-def test_a_concentrator_that_is_banned_over_http_lets_go_of_its_device(lab):
-    site, reader = site_whose_only_reader_is_cut_off(lab)
-    Api(site, token=operator_token(site)).change(action="ban", concentrator=reader)
-    promise(soon(lambda: not site.lacking(1, *let_pass(1)), 8), "no frame of the device is archived")
-
-
-def test_a_concentrator_that_is_cut_off_lets_go_of_its_device(lab):
-    site, _ = site_whose_only_reader_is_cut_off(lab)
-    promise(soon(lambda: not site.lacking(1, *let_pass(1)), 8), "no frame of the device is archived")

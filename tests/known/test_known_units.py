@@ -28,10 +28,6 @@ def test_a_pdcs_change_before_its_first_configuration_is_marked(lab):
     unit(lab, "devices", "APdcsUnannouncedChangeBeforeItsFirstConfigurationIsMarked")
 
 
-def test_one_frame_of_a_wrong_clock_past_a_windows_edge_is_marked(lab):
-    unit(lab, "archive", "OneFrameOfAWrongClockPastAWindowsEdgeIsMarked")
-
-
 def test_frames_held_since_an_earlier_edit_are_marked_at_a_small_one(lab):
     unit(lab, "devices", "FramesHeldSinceAnEarlierEditAreMarkedAtASmallOne")
 
@@ -42,22 +38,6 @@ def test_an_event_before_a_devices_restart_is_not_marked(lab):
 
 def test_an_event_among_a_resized_devices_held_frames_is_not_marked(lab):
     unit(lab, "devices", "AnEventAmongAResizedDevicesHeldFramesMarksNone")
-
-
-def test_a_stall_just_before_a_windows_edge_is_not_taken_for_a_wrong_clock(lab):
-    unit(lab, "archive", "AStallJustBeforeAWindowsEdgeIsNotTakenForAWrongClock")
-
-
-def test_a_spool_is_not_marked_for_a_machine_that_never_heard_the_time(lab):
-    unit(lab, "concentrator", "ABacklogIsNotBlamedForAMachineThatNeverHeardTheTime")
-
-
-def test_frames_that_waited_for_a_wrong_clock_are_not_marked_after_a_reboot(lab):
-    unit(lab, "concentrator", "ThoseThatWaitedForAWrongClockAreNotBlamedAfterAReboot")
-
-
-def test_a_cluster_that_starts_with_its_clock_ahead_marks_no_frame(lab):
-    unit(lab, "concentrator", "NoFrameIsBlamedByAClusterThatStartsAhead")
 
 
 def test_a_concentrators_secret_keeps_no_mac_frame_out(lab):

@@ -12,23 +12,31 @@ namespace meridian::devices {
 // then says little of when they were made, so it mustn't blame the device's clock, nor clear it.
 class PauseWatch {
  public:
-  static constexpr Duration pause_least = 750ms;
+  // Less than it takes to make a prompt frame late.
+  static constexpr Duration pause_least = 130ms;
 
-  explicit PauseWatch(Duration now) : ran_at_(now) {}
+  explicit PauseWatch(Duration now, Duration least = pause_least) : least_(least), ran_at_(now) {}
 
-  // More often than `pause_least`, and before each `date`.
+  // More often than the least pause, and before each `date`.
   void note_running(Duration now) {
     const Duration before = std::exchange(ran_at_, now);
-    if (now - before < pause_least) return;
-    if (before > ended_ + backlog_time) began_ = before;
-    ended_ = now;
+    if (now - before < least_) return;
+    if (before > backlog_until_) began_ = before;
+    if (now - before >= long_pause) long_one_ended_ = now;
+    // A sender that TCP has made wait tries again within as long once more.
+    backlog_until_ = std::max(backlog_until_, now + std::min(2 * (now - before), backlog_time_max));
   }
 
-  [[nodiscard]] bool has_just_ended(Duration now) const { return now - ended_ < pause_least; }
+  // Whether a pause has just ended that is long enough to be taken for the device's silence.
+  [[nodiscard]] bool has_just_ended(Duration now) const { return now - long_one_ended_ < long_pause; }
+  // How long a frame that was read then may have waited for its reader.
+  [[nodiscard]] Duration wait_at(Duration read) const {
+    return read > began_ && read < backlog_until_ ? read - began_ : 0us;
+  }
 
   // Gives a frame that may have waited the span in which it was made.
   Arrival date(Arrival arrival, Instant stamp) {
-    if (arrival.at > began_ && arrival.at < ended_ + backlog_time) {
+    if (wait_at(arrival.at) > 0us) {
       // No later than its stamp's distance from the frame before, unless the clock has stepped back.
       if (last_ && stamp > last_->stamp)
         arrival.at = std::min(arrival.at, last_->at + (stamp - last_->stamp));
@@ -40,15 +48,18 @@ class PauseWatch {
   void on_hang_up() { last_.reset(); }
 
  private:
-  static constexpr Duration backlog_time = 5s;  // To read all that has waited.
+  static constexpr Duration long_pause = 750ms;
+  static constexpr Duration backlog_time_max = 5s;  // To read all that has waited.
 
   struct Frame {
     Instant stamp;
     Duration at{};
   };
 
+  Duration least_;
   Duration ran_at_;
-  Duration began_{}, ended_ = -backlog_time;  // The last pause.
+  Duration began_{}, backlog_until_{};  // Of the last pause.
+  Duration long_one_ended_ = -long_pause;
   std::optional<Frame> last_;
 };
 

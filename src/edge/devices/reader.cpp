@@ -6,10 +6,12 @@ namespace meridian::devices {
 namespace {
 
 constexpr Duration tick_interval = 500ms;
-static_assert(tick_interval < PauseWatch::pause_least);
+constexpr Duration pulse_interval = 80ms;
+static_assert(pulse_interval < PauseWatch::pause_least);
 constexpr Duration connect_timeout = 5s;
 constexpr Duration redial_min = 100ms;
 constexpr int redial_doublings_max = 4;
+constexpr int frequent_redial_doublings_max = 2;
 constexpr Duration trouble_remembered = 2s;
 // A rival reader that was getting data dials again at once. One that wasn't, or whose look-ups are slow,
 // takes longer, but so does a device that restarts a few times. So it takes many of those for one eviction.
@@ -28,8 +30,10 @@ DeviceReader::DeviceReader(net::Loop& loop, DataPorts& ports, DeviceAddress addr
       inherited_(std::move(inherited)),
       timer_(loop, [this] { tick(); }),
       command_timer_(loop, [this] { send_due_command(); }),
+      pulse_(loop, [this] { pulse(); }),
       session_(address_.stream_id.value(), address_.configuration, session_handlers()) {
   timer_.start_in(0ms);
+  pulse();
 }
 
 DeviceReader::~DeviceReader() {
@@ -39,6 +43,18 @@ DeviceReader::~DeviceReader() {
       datagrams_ && address_.group.empty() && !datagrams_->is_shared() && !(stream_ && stream_->is_shared());
   session_.leave(net::steady_clock(),
                  is_ours_alone && (stops_any_stream_ || address_.transport == Transport::udp));
+}
+
+// All of a process's readers beat together, so that it wakes once for them.
+void DeviceReader::pulse() {
+  const Duration now = net::steady_clock();
+  pauses_.note_running(now);
+  pulse_.start_in(pulse_interval - now % pulse_interval);
+}
+
+void DeviceReader::stay_away(Duration span) {
+  hang_up();
+  timer_.start_in(span);
 }
 
 void DeviceReader::tick() {
@@ -136,12 +152,9 @@ void DeviceReader::on_hang_up(const std::string& cause) {
   if (!in_session_ || evictions_ == 0 || lasted >= eviction_time_max) {
     evictions_ = in_session_ ? 1 : 0;
     slow_hang_ups_ = 0;
-    has_met_a_prompt_rival_ = false;
   } else if (lasted < eviction_time_usual || ++slow_hang_ups_ % slow_hang_ups_an_eviction == 0) {
     ++evictions_;
   }
-  // The rival's wait, with as much to spare, and two round trips each for its link and for this one.
-  has_met_a_prompt_rival_ |= in_session_ && lasted < 2 * redial_min + 4 * dial_took_;
   disconnect(evictions_ > 1 ? "it keeps hanging up; it may serve only its newest client" : cause);
 }
 
@@ -163,7 +176,6 @@ Session::Handlers DeviceReader::session_handlers() {
 
 void DeviceReader::start_session() {
   in_session_ = true;
-  dial_took_ = net::steady_clock() - attempt_began_;
   session_.start(net::steady_clock());
   send_due_command();
 }
@@ -212,7 +224,7 @@ void DeviceReader::disconnect(const std::string& cause) {
   hang_up();
   if (net::steady_clock() < eager_until_) failures_ = 0;
   timer_.start_in(redial_min * (1 << failures_));
-  failures_ = std::min(failures_ + 1, redial_doublings_max);
+  failures_ = std::min(failures_ + 1, dials_often_ ? frequent_redial_doublings_max : redial_doublings_max);
 }
 
 void DeviceReader::report(const std::string& cause) {

@@ -37,6 +37,10 @@ class DeviceReader {
   // For a device that takes few clients, one of which may be about to let go: it is dialled without
   // backing off for so long.
   void keep_trying_for(Duration span) { eager_until_ = net::steady_clock() + span; }
+  // For one whose only client lets go for a moment now and then: it is dialled every 0.4 s at least.
+  void dial_often(bool often) { dials_often_ = often; }
+  // Hangs up, so that another reader can have the device, and dials again after that span.
+  void stay_away(Duration span);
 
   // As it goes. Otherwise a stream is left on if the device itself is set where to send it: it may have more
   // receivers than this one, and one switch for all.
@@ -46,8 +50,6 @@ class DeviceReader {
   // How many connections in a row the device has served and then soon closed, as one does that drops its
   // client for a newer one.
   [[nodiscard]] int evictions() const { return evictions_; }
-  // Whether one of them ended as soon as a reader that it had evicted would dial again.
-  [[nodiscard]] bool has_met_a_prompt_rival() const { return has_met_a_prompt_rival_; }
   // Why no data comes, as far as it can tell. Empty while all is well.
   [[nodiscard]] std::string trouble() const;
 
@@ -83,6 +85,7 @@ class DeviceReader {
   void on_bytes(c37118::Splitter& splitter, ByteView bytes);
   void on_hang_up(const std::string& cause);
   void tick();
+  void pulse();
   void hang_up();
   void disconnect(const std::string& cause);
   void report(const std::string& cause);
@@ -94,6 +97,7 @@ class DeviceReader {
   Handlers handlers_;
   DeviceSockets inherited_;  // For the first connection.
   net::Timer timer_, command_timer_;
+  net::Timer pulse_;  // Shows `pauses_` that the process runs.
 
   std::optional<net::Lookup> attempt_;  // Nothing between connections.
   std::optional<SharedStream> stream_;
@@ -104,12 +108,12 @@ class DeviceReader {
   bool in_session_ = false;
   bool stops_any_stream_ = false;
   c37118::Splitter stream_splitter_, datagram_splitter_;
-  Duration attempt_began_{}, dial_took_{}, eager_until_{};
+  Duration attempt_began_{}, eager_until_{};
   PauseWatch pauses_{net::steady_clock()};
   int failures_ = 0;  // In a row.
   int evictions_ = 0;
   int slow_hang_ups_ = 0;
-  bool has_met_a_prompt_rival_ = false;
+  bool dials_often_ = false;
   std::string trouble_;
   Duration trouble_at_{};
 };

@@ -53,8 +53,12 @@ wire::LinkTiming timing_of(const Birth& birth, Instant now, ClockReading clock) 
                        : birth.disputed ? now - *birth.disputed
                                         : 0us;
   const bool bounded = (same_boot || birth.disputed) && age / 1ms < ms_max;
-  return {clock.time, static_cast<std::uint32_t>(std::clamp<std::int64_t>(age / 1ms, 0, ms_max)),
-          bounded ? birth.doubt_ms : static_cast<std::uint32_t>(ms_max), birth.archive_only};
+  const std::uint32_t doubt_ms = !bounded     ? ms_max
+                                 : !same_boot ? wire::link_age_by_time_of_day
+                                 : birth.doubt_ms == wire::link_age_by_time_of_day ? 0
+                                                                                   : birth.doubt_ms;
+  return {clock.time, static_cast<std::uint32_t>(std::clamp<std::int64_t>(age / 1ms, 0, ms_max)), doubt_ms,
+          birth.archive_only};
 }
 
 }  // namespace

@@ -5,11 +5,11 @@
 #include "agent/boot_clock.hpp"
 #include "base/log.hpp"
 #include "base/prefetch.hpp"
+#include "concentrator/forward/pacer.hpp"
+#include "concentrator/forward/watermark.hpp"
 #include "concentrator/intake.hpp"
-#include "concentrator/pacer.hpp"
 #include "concentrator/plain_devices.hpp"
-#include "concentrator/resend_budget.hpp"
-#include "concentrator/watermark.hpp"
+#include "concentrator/save/resend_budget.hpp"
 #include "site/history.hpp"
 
 namespace meridian::concentrator {
@@ -41,6 +41,8 @@ class Concentrator final : public node::Node {
                                     "Stations that stream to this concentrator")),
         backlog_bytes_(host.metric(node::MetricType::gauge, "meridian_concentrator_backlog_bytes",
                                    "Frames on their way to the stores")),
+        spool_bytes_(host.metric(node::MetricType::gauge, "meridian_concentrator_spool_bytes",
+                                 "Plain devices' frames that wait on its disk")),
         shedding_(host.metric(node::MetricType::gauge, "meridian_concentrator_shedding",
                               "1 while it is short of processor time, and sends fewer receipts")) {}
 
@@ -51,8 +53,8 @@ class Concentrator final : public node::Node {
           host_,
           [this](const frames::ConfigurationPtr& configuration, ByteView frame,
                  const devices::Arrival& arrival) { on_device_frame(configuration, frame, arrival); },
-          [this] { return intake_.has_room_to_spare(); });
-      intake_.open_log(agent::read_boot_clock().boot);
+          [this] { return intake_.saver().has_room_to_spare(); });
+      intake_.open_spool(agent::read_boot_clock().boot);
     }
     read_roster(now);
     on_wake(now);
@@ -60,7 +62,7 @@ class Concentrator final : public node::Node {
 
   void on_stop() override {
     if (devices_) devices_->on_stop();
-    intake_.on_stop();
+    intake_.saver().on_stop();
   }
 
   void on_link_up(Instant now, node::Peer peer) override {
@@ -83,6 +85,7 @@ class Concentrator final : public node::Node {
   }
 
   void on_message(Instant now, node::Peer from, ByteView message) override {
+    if (from.role == Role::estimator) intake_.note_heard();
     if (from.role == Role::station) {
       on_station_message(now, from.id, message);
     } else if (from.role == Role::estimator && kind_of(message) == wire::FeedWanted::kind) {
@@ -156,8 +159,10 @@ class Concentrator final : public node::Node {
             {"troubled_stations", troubles},
             {"troubled_devices", devices_ ? devices_->troubles() : nlohmann::json::array()},
             {"estimators", feed_.replicas_reached(now)},
-            {"releasing", intake_.has_plain_backlog() || (devices_ && devices_->frames_released() > 0)},
-            {"backlog_bytes", intake_.backlog_bytes()}};
+            {"releasing", intake_.saver().is_spool_behind() || (devices_ && devices_->frames_released() > 0)},
+            {"spooling", intake_.saver().has_spooled_frames()},
+            {"spool_bytes", intake_.saver().spool_bytes()},
+            {"backlog_bytes", intake_.saver().backlog_bytes()}};
   }
 
  private:
@@ -307,17 +312,17 @@ class Concentrator final : public node::Node {
   }
 
   void do_chores(Instant now) {
-    intake_.see_to_waiting(now, relinking_.passed(now));
+    intake_.saver().see_to_waiting(now, relinking_.passed(now));
     const auto interval = now.time_since_epoch() / wire::link_receipt_interval;
     const bool ticks = std::exchange(interval_, interval) != interval;
     if (ticks) tick(now);
-    if (!intake_.take_news() && !ticks && now < next_report_) return;
+    if (!intake_.saver().take_news() && !ticks && now < next_report_) return;
     next_report_ = Instant::max();
     const int batch = std::max(static_cast<int>(rate().slots_in(wire::link_receipt_interval)), 1);
     for (const auto& station : stations_) {
       if (!station->link) continue;
       const bool has_credit = station->link->resends.wished && station->link->resends.credit > 0;
-      if (!has_credit && !intake_.tempo().answers(station->id, interval)) continue;
+      if (!has_credit && !intake_.saver().tempo().answers(station->id, interval)) continue;
       if (station->link->owes_receipt(now, batch)) station->link->send_receipt();
       next_report_ = std::min(next_report_, station->link->report_by());
     }
@@ -327,20 +332,24 @@ class Concentrator final : public node::Node {
     const Slot current = rate().at_or_before(now);
     if (is_roster_stale(current) || doubts_clock() != doubted_clock_) read_roster(now);
     for (const auto& station : stations_) prefetch_object(*station);
-    if (devices_) devices_->tick(now, feed_.replicas_reached(now) == 0 && !intake_.replicator().can_save());
+    if (devices_)
+      devices_->tick(now, feed_.reaches_a_cell(now),
+                     feed_.replicas_reached(now) == 0 && !intake_.replicator().can_save());
     if (interval_ % intervals_a_loss_report == 0) report_losses();
     intake_.taps().tick();
     intake_.review_clock(now, stations_);
     archive::Replicator& replicator = intake_.replicator();
-    Tempo& tempo = intake_.tempo();
+    Tempo& tempo = intake_.saver().tempo();
     const ResendBudget::Load load{intake_.take_late_majority(), tempo.slowest_save(),
-                                  std::exchange(latest_wake_, {}), replicator.backfill_waiting()};
+                                  std::exchange(latest_wake_, {}), replicator.backfill_waiting(),
+                                  intake_.saver().wants_credit()};
     tempo.end_interval(load.latest_wake, load.live_frames_late);
     replicator.set_pace(tempo.stores_tick(), tempo.stores_patience());
     shedding_ = tempo.sheds() ? 1 : 0;
     resend_budget_.begin_interval(load, stations_, replicator.can_save());
     // With some to spare, for repeats and for what has waited here.
     replicator.pace_backfill(1.5 * resend_budget_.frames_per_second());
+    intake_.saver().tick(now, resend_budget_.spool_credit());
     std::vector<wire::FeedStation> heard;
     heard.reserve(stations_.size());
     std::vector<Duration> leads;
@@ -350,20 +359,19 @@ class Concentrator final : public node::Node {
       station->publish_metrics(host_);
       if (!station->is_heard(current)) continue;
       heard.push_back(station->describe(current));
-      if (station->clock) leads.push_back(station->clock->stamp - station->clock->read_at - steady_zero);
+      if (station->clock) leads.push_back(-station->clock->last_lateness(steady_zero));
     }
     stations_heard_ = static_cast<double>(heard.size());
-    backlog_bytes_ = static_cast<double>(intake_.backlog_bytes());
+    backlog_bytes_ = static_cast<double>(intake_.saver().backlog_bytes());
+    spool_bytes_ = static_cast<double>(intake_.saver().spool_bytes());
     feed_.set_stations(heard);
     feed_.tell_lead(std::move(leads));
   }
 
   void report_losses() {
-    for (const auto& station : stations_) {
-      if (const int lost = std::exchange(station->frames_lost, 0); lost > 0)
-        log::warn("station {}: {} frames could not be saved from here, and a plain device can't resend",
-                  station->id, lost);
-    }
+    for (const auto& [station, lost] : intake_.saver().take_losses())
+      log::warn("station {}: {} frames could not be saved from here, and a plain device can't resend",
+                station, lost);
   }
 
   void begin_interval(Station& station, Instant now) const {
@@ -408,7 +416,7 @@ class Concentrator final : public node::Node {
   Instant wake_asked_;
   Duration latest_wake_{};  // In this receipt interval.
 
-  node::Metric &stations_heard_, &backlog_bytes_, &shedding_;
+  node::Metric &stations_heard_, &backlog_bytes_, &spool_bytes_, &shedding_;
 };
 
 }  // namespace

@@ -1,14 +1,11 @@
 #pragma once
 
-#include "archive/writer/replicator.hpp"
-#include "concentrator/cell_feeds.hpp"
-#include "concentrator/clock_trust.hpp"
-#include "concentrator/rival_checker.hpp"
-#include "concentrator/second_tries.hpp"
-#include "concentrator/station.hpp"
-#include "concentrator/taps.hpp"
-#include "concentrator/tempo.hpp"
-#include "concentrator/waiting_room.hpp"
+#include "concentrator/forward/cell_feeds.hpp"
+#include "concentrator/forward/rival_checker.hpp"
+#include "concentrator/forward/taps.hpp"
+#include "concentrator/save/saver.hpp"
+#include "concentrator/timing/clock_trust.hpp"
+#include "devices/pause_watch.hpp"
 
 namespace meridian::concentrator {
 
@@ -20,15 +17,15 @@ class Intake {
   Intake(node::Host& host, const site::SitePtr& site, CellFeeds& feed,
          std::function<Station*(StationId)> find, std::function<Station&(StationId)> find_plain);
 
-  // From now on plain devices' frames that wait are on disk too. It takes up those that an earlier process
-  // left, and blocks.
-  void open_log(std::uint32_t boot);
-  void on_stop();
+  // Before any plain device's frame. `boot` tells whose steady clock the host has. It blocks.
+  void open_spool(std::uint32_t boot);
 
   void take(Instant now, Station& station, const frames::ConfigurationPtr& configuration, ByteView frame,
             ByteView proof, bool live, FrameAge age, Origin origin);
   // Sockets are read in turns, so a frame may have waited in one since the last.
   void note_sockets_read(Instant now);
+  // For each message from an estimator.
+  void note_heard() { silences_.note_running(host_.steady_time()); }
   // Every 50 ms or so.
   void review_clock(Instant now, std::span<const std::unique_ptr<Station>> stations);
   // Rivals have come lately, and a genuine one has no time to wait in a socket.
@@ -36,62 +33,42 @@ class Intake {
     return std::chrono::abs(now - last_rival_at_) < 1s;
   }
   void on_site(Instant now, const site::SitePtr& site);
-  // Every 20 ms or so. Frames that waited for their stores go to them, or are left to be resent.
-  void see_to_waiting(Instant now, bool may_offer);
-  [[nodiscard]] std::size_t backlog_bytes() const {
-    return replicator_.backlog_bytes() + waiting_.bytes() + second_tries_.bytes();
-  }
-
-  // Whether a plain device's frame has been only in memory for over a second, and so would end with it.
-  [[nodiscard]] bool has_plain_backlog() const;
-  [[nodiscard]] bool has_room_to_spare() const;  // Beyond what live frames may need.
-
-  // Whether the stores have answered for any frame since the last call.
-  bool take_news() { return std::exchange(has_news_, false); }
 
   // Whether most live frames since the last call came after t + W.
   bool take_late_majority() { return std::exchange(late_balance_, 0) > 0; }
 
   [[nodiscard]] const ClockTrust& clock() const { return clock_; }
-  Tempo& tempo() { return tempo_; }
   Taps& taps() { return taps_; }
-  archive::Replicator& replicator() { return replicator_; }
-  [[nodiscard]] const archive::Replicator& replicator() const { return replicator_; }
+  Saver& saver() { return saver_; }
+  [[nodiscard]] const Saver& saver() const { return saver_; }
+  archive::Replicator& replicator() { return saver_.replicator(); }
+  [[nodiscard]] const archive::Replicator& replicator() const { return saver_.replicator(); }
 
  private:
+  // A sound frame whose time has yet to be judged.
   struct Arrival {
     Station& station;
     const frames::ConfigurationPtr& configuration;
-    wire::FrameRecord record;
+    ByteView frame, proof;
+    frames::Placement placement;
+    FrameAge age;
     Origin origin;
-    std::optional<Duration> lead;  // These two as in Held.
-    std::optional<Duration> read_at;
+    bool live = false;
   };
 
-  // A plain device's frame whose stamp is far from a clock that may itself be wrong, or is so far ahead that
-  // the stores won't have it yet. It can't be resent.
-  using Unjudged = WaitingLog::Frame;
-
-  // False if it can't be. `lead` is how far its stamp was ahead when it was made.
-  bool file_by_birth(Instant now, wire::FrameRecord& record, Duration lead) const;
-  Unjudged keep(Instant now, std::size_t& bytes, const frames::ConfigurationPtr& configuration,
-                ByteView frame, const FrameAge& age);
-  void take_again(Instant now, std::size_t& bytes, Unjudged kept);
-  void take_recent(Instant now, const Arrival& arrival, SlotCopies& copies);
-  void check_rival(Instant now, const Arrival& arrival, const SlotCopies& copies);
-  void sift_mac_rival(Instant now, const Arrival& arrival, SlotCopies& copies);
+  [[nodiscard]] Instant stamp_of(const frames::Placement& placement) const {
+    return settings_.rate.time_of(placement.slot) + placement.past_slot;
+  }
+  [[nodiscard]] Duration own_wait(Instant now, Duration steady) const;
+  [[nodiscard]] TimeVerdict judge(Instant now, Duration steady, const Arrival& arrival) const;
+  bool take_again(Instant now, const SpoolRecord& kept);
+  void send_on(Instant now, const Arrival& arrival, const TimeVerdict& verdict);
+  void take_recent(Instant now, const Judged& arrival, SlotCopies& copies);
+  void check_rival(Instant now, const Judged& arrival, const SlotCopies& copies);
+  void sift_mac_rival(Instant now, const Judged& arrival, SlotCopies& copies);
   void on_verdict(Instant now, const RivalChecker::Rival& rival, bool genuine);
-  void use_configuration(const Arrival& arrival);
-  void pass_on(Instant now, const Arrival& arrival, SlotCopies& copies);
-  void save(Instant now, const Arrival& arrival);
-  void save_extra(Instant now, const Arrival& arrival);
-  bool replicate(Instant now, const wire::FrameRecord& record, const SharedBytes& configuration,
-                 archive::Urgency urgency, const Held& held);
-  bool try_again(Instant now, const archive::Receipt& receipt, Held held);
-  Station* let_go(Origin origin);
-  static void pass_over(node::Metric& outcome, Station& station, Origin origin);
-  void refuse(Station& station, Origin origin);
-  void on_receipts(Instant now, std::span<const archive::Receipt> receipts);
+  void pass_on(Instant now, const Judged& arrival, SlotCopies& copies);
+  void pass_to_taps(const Judged& arrival);
   [[nodiscard]] bool may_be_on_time(Slot slot) const {
     return sockets_read_at_ < settings_.rate.time_of(slot) + settings_.wait;
   }
@@ -100,35 +77,23 @@ class Intake {
 
   node::Host& host_;
   site::Settings settings_;
-  bool upgraded_;
-  bool keeps_doubts_;  // And moved frames.
+  Slot upgraded_from_;  // To release 0.4.
+  std::uint32_t boot_ = 0;
   CellFeeds& feed_;
   std::function<Station*(StationId)> find_;
   std::function<Station&(StationId)> find_plain_;
-  archive::Replicator replicator_;
-  WaitingRoom waiting_;
-  SecondTries second_tries_;
+  Saver saver_;
   RivalChecker rivals_;
   Taps taps_{host_};
   Instant last_rival_at_;
   Instant sockets_read_at_;
+  // Of this process, and of all that it hears, as when its machine is cut off.
+  devices::PauseWatch pauses_, silences_;
   ClockTrust clock_;
-  std::deque<Unjudged> unjudged_;
-  std::multimap<Instant, Unjudged> early_;  // By stamp.
-  std::size_t unjudged_bytes_ = 0, early_bytes_ = 0;
-  std::map<Duration, std::size_t> unsaved_;  // How many frames, by Held::read_at.
-  std::optional<WaitingLog> log_;
-  WaitingLog::Page page_;  // That of the frame that is being taken again, or null.
-  Tempo tempo_;
-  bool has_news_ = false;
   int late_balance_ = 0;
   std::array<std::uint64_t, 2> fingerprint_key_;
 
-  std::vector<Held> tickets_;  // The frames that the replicator holds; it bounds their number.
-  std::vector<archive::Ticket> free_tickets_;
-  std::vector<const Station*> answered_;  // Reused.
-
-  node::Metric &on_time_, &late_, &resent_, &saved_, &refused_, &over_limit_, &turned_away_;
+  node::Metric &on_time_, &late_, &resent_;
 };
 
 }  // namespace meridian::concentrator

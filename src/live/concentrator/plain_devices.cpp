@@ -16,17 +16,9 @@ constexpr std::ptrdiff_t old_bindings_max = 8;
 constexpr Duration device_stamp_age_max = wire::feed_late_max + 1s;
 // Twice as long as the other nodes wait before they give this one up.
 constexpr Duration freeze_max = 2s;
-// Then it tries again, in case the device has been changed or was misjudged.
-constexpr Duration give_way_time = std::chrono::hours{24};
-// Each try costs a device with one client some frames. So only one that may have hung up by itself is tried
-// sooner, and ever more rarely while each try ends within a minute.
-constexpr Duration give_way_time_in_doubt = 4s;
-constexpr int give_way_growth = 8;
-constexpr Duration try_time = 60s;
+constexpr Duration configuration_wait_max = 130s;  // A device that pushes may send one only once a minute.
 constexpr std::size_t released_bytes_max = 256 << 20;
-constexpr int released_in_tick_max = 2000;  // So that live frames wait a millisecond or two at most.
-// More than it takes those further down the list to give way, so that not all do when all are cut off.
-constexpr int evictions_to_yield = 5;
+constexpr int released_in_turn_max = 2000;  // So that live frames wait a millisecond or two at most.
 
 bool is_over_tcp(const devices::DeviceAddress& address) {
   return address.transport == devices::Transport::tcp || address.transport == devices::Transport::tcp_udp;
@@ -54,9 +46,11 @@ void PlainDevices::set_roster(const site::Site& site, Slot earliest, Slot latest
     }
   }
   for (auto& [name, stream] : streams_) {
-    if (stream.stations.empty()) stop_reading(name, stream);
+    if (stream.stations.empty() == stream.dropped.has_value()) continue;
+    stream.is_read_out = false;
+    stream.dropped.reset();
+    if (stream.stations.empty()) stream.dropped = {net::steady_clock(), rate_.time_of(earliest) - linger};
   }
-  std::erase_if(streams_, [](const auto& entry) { return entry.second.stations.empty(); });
   if (self != nullptr) bind_streams(site, *self, earliest, latest);
 }
 
@@ -152,10 +146,10 @@ bool PlainDevices::is_asked_for(const Stream& stream) const {
     const auto has_it = [&](const Binding& binding) {
       return !binding.is_past && binding.split->has(wanted.station);
     };
-    if (stream.gives_way_until && stream.configuration && std::ranges::none_of(stream.bindings, has_it))
+    if (stream.tenure.gives_way() && stream.configuration && std::ranges::none_of(stream.bindings, has_it))
       continue;
     const std::optional<bool> asked =
-        votes_.asks_for(wanted.station, cells_.at(wanted.station), stream.gives_way_until.has_value());
+        votes_.asks_for(wanted.station, cells_.at(wanted.station), stream.tenure.gives_way());
     if (asked.value_or(false)) return true;
     known |= asked.has_value();
   }
@@ -163,27 +157,39 @@ bool PlainDevices::is_asked_for(const Stream& stream) const {
   return !known && stream.reader.has_value();
 }
 
-void PlainDevices::tick(Instant now, bool cut_off) {
-  if (is_stopping_) return;
-  ticked_at_ = now;
-  for (released_in_tick_ = 0; !released_.empty() && may_release(); released_.pop_front()) {
+void PlainDevices::release() {
+  for (released_in_turn_ = 0; !released_.empty() && may_release(); released_.pop_front()) {
     const auto& [split, header, frame, arrival] = released_.front();
     hand_on(*split, header, frame, arrival);
     released_bytes_ -= sizeof(Released) + frame.size();
   }
+  if (!released_.empty()) release_timer_.start_in(1ms);
+}
+
+// Of a stream that no model has any more. Frames of the last one may be on their way, or await a
+// configuration. Its device may be wanted elsewhere, so only one that pushes is awaited for long.
+bool PlainDevices::may_owe_frames(const Stream& stream) {
+  if (!stream.reader) return false;
+  const bool holds_frames = stream.reader->frames_held() > 0;
+  const bool pushes = stream.address.transport == devices::Transport::push;
+  const Duration patience = holds_frames && pushes ? configuration_wait_max : device_stamp_age_max - linger;
+  return (holds_frames || (stream.reader->is_connected() && !stream.is_read_out)) &&
+         net::steady_clock() - stream.dropped->first < patience;
+}
+
+void PlainDevices::tick(Instant now, bool reaches_estimators, bool cut_off) {
+  if (is_stopping_) return;
+  ticked_at_ = now;
+  release();
   for (auto& [name, stream] : streams_) {
-    // It may have been replaced, and would never be told. Whoever can deliver the frames should have them.
-    if (cut_off && stream.reader && stream.reader->evictions() >= evictions_to_yield) {
-      log::warn(
-          "device {}: another reader keeps taking it, and is left to it until this one reaches the site",
-          name);
-      stop_reading(name, stream);
-      stream.has_yielded = true;
-    }
-    stream.has_yielded &= cut_off;
-    if (stream.has_yielded) continue;
-    give_way_if_evicted(now, name, stream);
-    const int place = stream.gives_way_until ? stream.rank : stream.place;
+    if (stream.dropped && !may_owe_frames(stream)) stop_reading(name, stream);
+  }
+  std::erase_if(streams_, [](const auto& entry) { return entry.second.dropped && !entry.second.reader; });
+  for (auto& [name, stream] : streams_) {
+    if (stream.dropped) continue;
+    review_tenure(name, stream, reaches_estimators, cut_off);
+    if (stream.tenure.yields()) continue;
+    const int place = stream.tenure.gives_way() ? stream.rank : stream.place;
     const bool wanted = !stream.hands_over && (place == 0 || is_asked_for(stream));
     if (wanted == stream.reader.has_value()) {
       stream.wish_changed_at.reset();
@@ -213,6 +219,7 @@ void PlainDevices::on_stop() {
   // A slow disk mustn't keep stand-ins from the devices.
   watchdog_.reset();
   streams_.clear();
+  release();
   memories_.finish(confirmed);
 }
 
@@ -238,25 +245,37 @@ std::vector<std::string> PlainDevices::confirm_all() {
   return confirmed;
 }
 
-// Two readers of such a device would evict each other for ever, and lose frames each time. The first on the
-// list never gives way, so one always reads it.
-void PlainDevices::give_way_if_evicted(Instant now, const std::string& name, Stream& stream) {
-  if (!stream.reader) {
-    if (stream.gives_way_until && now > *stream.gives_way_until) {
-      stream.gives_way_until.reset();
-      stream.tried_again_at = now;
-    }
-    return;
+void PlainDevices::review_tenure(const std::string& name, Stream& stream, bool reaches_estimators,
+                                 bool cut_off) {
+  const Duration steady = net::steady_clock();
+  std::optional<devices::DeviceReader>& reader = stream.reader;
+  const Tenure::Step step =
+      stream.tenure.review(steady, {.is_read = reader.has_value(),
+                                    .is_connected = reader && reader->is_connected(),
+                                    .evictions = reader ? reader->evictions() : 0,
+                                    .is_first = stream.rank == 0,
+                                    .is_only_path = stream.may_shut_others_out,
+                                    .is_redirected = stream.address.transport == devices::Transport::udp,
+                                    .reaches_estimators = reaches_estimators,
+                                    .is_cut_off = cut_off});
+  if (step == Tenure::Step::yield || step == Tenure::Step::give_way) {
+    log::warn("device {}: {}", name,
+              step == Tenure::Step::yield
+                  ? "another reader keeps taking it, and is left to it while this one doesn't reach the site"
+                  : "it seems to serve only its newest client, and is left to one concentrator");
+    stop_reading(name, stream);
   }
-  if (stream.rank == 0 || stream.reader->evictions() < (stream.gives_way_until ? 1 : 2)) return;
-  log::warn("device {}: it seems to serve only its newest client, and is left to one concentrator", name);
-  if (!stream.gives_way_until && now > stream.tried_again_at + try_time) stream.gave_way_for = {};
-  stream.gave_way_for =
-      stream.reader->has_met_a_prompt_rival()
-          ? give_way_time
-          : std::clamp(give_way_growth * stream.gave_way_for, give_way_time_in_doubt, give_way_time);
-  stream.gives_way_until = now + stream.gave_way_for;
-  stop_reading(name, stream);
+  if (!reader || reaches_estimators) stream.steps_aside_by.reset();
+  if (!reader) return;
+  reader->dial_often(stream.may_shut_others_out);
+  if (step == Tenure::Step::step_aside) {
+    reader->confirm();
+    stream.steps_aside_by = steady + last_answer_patience;
+  }
+  if (!stream.steps_aside_by || (reader->awaits_an_answer() && steady < *stream.steps_aside_by)) return;
+  log::warn("device {}: hanging up for a moment, in case another concentrator reaches the estimators", name);
+  stream.steps_aside_by.reset();
+  reader->stay_away(Tenure::aside_time);
 }
 
 // A frozen process's kernel keeps its connections open, and the device would turn every stand-in away.
@@ -304,8 +323,10 @@ void PlainDevices::stop_reading(const std::string& name, Stream& stream) {
 void PlainDevices::on_data(Stream& stream, const c37118::Header& header, ByteView frame,
                            const devices::Arrival& arrival) {
   auto binding = stream.bindings.begin();
-  if (stream.bindings.size() > 1) {
+  stream.tenure.note_frame();
+  if (stream.bindings.size() > 1 || stream.dropped) {
     const Instant stamp = c37118::time_of(header.stamp, stream.configuration->time_base);
+    stream.is_read_out |= stream.dropped && stamp > stream.dropped->second;
     // An older stamp is a wrong clock's, and will be marked so. It mustn't hide the frame from its station.
     const Instant oldest = earliest_.value_or(ticked_at_) - (net::steady_clock() - arrival.at) -
                            arrival.doubt - device_stamp_age_max;
@@ -319,12 +340,14 @@ void PlainDevices::on_data(Stream& stream, const c37118::Header& header, ByteVie
   released_bytes_ += sizeof(Released) + frame.size();
 }
 
-bool PlainDevices::may_release() const { return released_in_tick_ < released_in_tick_max && has_room_(); }
+bool PlainDevices::may_release() const {
+  return is_stopping_ || (released_in_turn_ < released_in_turn_max && has_room_());
+}
 
 void PlainDevices::hand_on(devices::StationSplit& split, const c37118::Header& header, ByteView frame,
                            const devices::Arrival& arrival) {
   split.split(header, frame, arrival, [&](const frames::ConfigurationPtr& configuration, ByteView own) {
-    released_in_tick_ += arrival.live ? 0 : 1;
+    released_in_turn_ += arrival.live ? 0 : 1;
     on_frame_(configuration, own, arrival);
   });
 }

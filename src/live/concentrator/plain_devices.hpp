@@ -3,7 +3,8 @@
 #include <map>
 
 #include "concentrator/device_memories.hpp"
-#include "concentrator/stand_in_votes.hpp"
+#include "concentrator/sources/stand_in_votes.hpp"
+#include "concentrator/sources/tenure.hpp"
 #include "devices/reader.hpp"
 #include "devices/station_split.hpp"
 #include "devices/watchdog.hpp"
@@ -18,7 +19,7 @@ class PlainDevices {
   using OnFrame =
       std::function<void(const frames::ConfigurationPtr&, ByteView frame, const devices::Arrival&)>;
 
-  // The host has a loop. `has_room` says whether frames that aren't live can be saved now.
+  // The host has a loop. `has_room` says whether frames that aren't live can be taken now.
   PlainDevices(node::Host& host, OnFrame on_frame, std::function<bool()> has_room)
       : loop_(*host.loop()),
         self_(host.self()),
@@ -28,15 +29,15 @@ class PlainDevices {
         memories_(host) {}
 
   // A model's devices are read from `lead` before it holds, so that no frame is missed while they are
-  // dialled, until `linger` after, for the frames on their way. Each frame goes by the model of its own
-  // stamp.
+  // dialled, until `linger` after or the frames on their way have come. Each frame goes by the model of
+  // its own stamp.
   static constexpr Duration lead = 5s;
   static constexpr Duration linger = 2s;
   // The present lies between these two, which differ only while the clock is in doubt.
   void set_roster(const site::Site& site, Slot earliest, Slot latest);
   StandInVotes& votes() { return votes_; }
   // Every 50 ms or so. `cut_off` if it reaches no estimator, and too few stores.
-  void tick(Instant now, bool cut_off);
+  void tick(Instant now, bool reaches_estimators, bool cut_off);
   void on_stop();  // As in Node. It runs the loop for a moment more.
 
   [[nodiscard]] std::size_t frames_released() const { return released_.size(); }  // And waiting for room.
@@ -59,11 +60,11 @@ class PlainDevices {
     std::vector<Binding> bindings;                 // By slot. The first also serves for earlier ones.
     int place = 0;  // How far past the first `paths` this concentrator is on their lists: 0 if among them.
     int rank = 0;   // How many come before it on those lists.
-    // The device seems to serve only its newest client, so it is read as if it had one path.
-    std::optional<Instant> gives_way_until;
-    Duration gave_way_for{};  // The last time.
-    Instant tried_again_at;
-    bool has_yielded = false;  // To another reader, for as long as this concentrator is cut off.
+    Tenure tenure;
+    std::optional<Duration> steps_aside_by;  // It waits for a last configuration first.
+    // No model has it any more: since when by the steady clock, and the last stamp that one had.
+    std::optional<std::pair<Duration, Instant>> dropped;
+    bool is_read_out = false;  // A later stamp than that has come.
     bool hands_over = false;
     bool may_shut_others_out = false;  // Over TCP with one path, as a device that takes one client is set.
     std::optional<Instant> wish_changed_at;
@@ -75,8 +76,8 @@ class PlainDevices {
     std::optional<devices::DeviceReader> reader;
   };
 
-  // A stream's frame that was held, or goes on again. A minute of those come at once, and split by station
-  // they would take ten times the room.
+  // A stream's frame that was held, or goes on again. A minute of those come at once, and are split
+  // a few at a time, between live frames.
   struct Released {
     std::shared_ptr<devices::StationSplit> split;
     c37118::Header header;
@@ -96,7 +97,9 @@ class PlainDevices {
   void start_reading(const std::string& name, Stream& stream);
   void stop_reading(const std::string& name, Stream& stream);
   static void bind_stations(const std::string& name, Stream& stream);
-  void give_way_if_evicted(Instant now, const std::string& name, Stream& stream);
+  void release();
+  void review_tenure(const std::string& name, Stream& stream, bool reaches_estimators, bool cut_off);
+  [[nodiscard]] static bool may_owe_frames(const Stream& stream);
   void arm_watchdog();
   // The streams whose frames so far a last answer confirms.
   std::vector<std::string> confirm_all();
@@ -112,7 +115,8 @@ class PlainDevices {
   std::function<bool()> has_room_;
   std::deque<Released> released_;
   std::size_t released_bytes_ = 0;
-  int released_in_tick_ = 0;  // Stations' frames.
+  int released_in_turn_ = 0;  // Stations' frames.
+  net::Timer release_timer_{loop_, [this] { release(); }};
   devices::DataPorts ports_;
   DeviceMemories memories_;
   std::map<std::string, Stream> streams_;

@@ -2,11 +2,21 @@
 
 #include <optional>
 
-#include "concentrator/station_link.hpp"
+#include "concentrator/sources/station_link.hpp"
 #include "concentrator/station_metrics.hpp"
+#include "concentrator/timing/station_clock.hpp"
 #include "wire/frame_feed.hpp"
 
 namespace meridian::concentrator {
+
+// A frame's name on the connection that brought it. `link` is 0 for a plain device.
+struct Origin {
+  StationId station = 0;
+  std::uint64_t link = 0;
+  wire::Sequence sequence = 0;
+
+  [[nodiscard]] bool is_plain() const { return link == 0; }
+};
 
 // The copies that have come for one station and one recent slot.
 struct SlotCopies {
@@ -52,30 +62,36 @@ class Station {
   // A slot's first frame is always taken: time itself limits those, so no flood can use up their share. Every
   // other frame is paid for from an allowance that each receipt tops up, counted in slots' worth.
   [[nodiscard]] bool pay_for_extra_frame(int frames_a_slot);
+  [[nodiscard]] bool pay_for_extra_frame(const frames::StationConfiguration& configuration) {
+    return pay_for_extra_frame(frames::frames_a_slot(configuration.shape.data_rate, rate_));
+  }
   void top_up(int resend_credit);
   [[nodiscard]] bool pay_for_configuration();
+
+  // Null if the connection that brought the frame has ended.
+  StationLink* link_of(Origin origin) { return link && link->number() == origin.link ? &*link : nullptr; }
+  // The configuration's frame. The next frame nearly always has the same, so it is kept at hand.
+  const SharedBytes& frame_of(const frames::ConfigurationPtr& configuration) {
+    if (configuration_frame_.get() != &configuration->frame)
+      configuration_frame_ = {configuration, &configuration->frame};
+    return configuration_frame_;
+  }
 
   StationId id;
   grid::Signing signing = grid::Signing::none;
   std::optional<StationLink> link;
-  // Of its last frame, which the next nearly always shares.
-  wire::ConfigTag announced = 0;
-  SharedBytes configuration_frame;
-  int frames_held = 0;  // By the replicator.
+  std::optional<wire::ConfigTag> announced;  // To the estimators, last.
+  int frames_held = 0;                       // From its links, on their way to the stores.
+  bool is_plain = false;                     // It has been read as a plain device.
   bool warned_of_rate = false;
-  int frames_lost = 0;  // Of a plain device, which can't resend them. Since they were last logged.
   StationMetrics metrics;
-  // Its last live frame's stamp, and when that frame was made, on the steady clock.
-  struct Clock {
-    Instant stamp;
-    Duration read_at{};
-  };
-  std::optional<Clock> clock;
+  std::optional<StationClock> clock;
 
  private:
   [[nodiscard]] bool is_troubled(Slot current) const;
 
   SlotRate rate_;
+  SharedBytes configuration_frame_;
   std::vector<SlotCopies> recent_;
   Slot latest_ = 0;  // Of those in recent_.
   int data_rate_ = 0;

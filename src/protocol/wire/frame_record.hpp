@@ -6,6 +6,7 @@
 #include "base/codec.hpp"
 #include "base/identity.hpp"
 #include "grid/model.hpp"
+#include "wire/frame_timing.hpp"
 
 namespace meridian::wire {
 
@@ -13,22 +14,13 @@ namespace meridian::wire {
 // configuration: a proof covers the whole hash.
 using ConfigTag = std::uint64_t;
 
-// In place of a delay: the frame was made so far from its stamp that its clock must be wrong.
-constexpr std::uint16_t delay_of_wrong_clock = 0xFFFE;
-// The same, and so far that no archive could take its stamp. Its slot is that of about when it was made. Only
-// since release 0.3 can a frame's slot differ from its stamp's.
-constexpr std::uint16_t delay_of_moved_frame = 0xFFFD;
-
-// A frame that comes so long after the site's wait may be from a clock that is behind.
-constexpr Duration suspect_past_wait = std::chrono::milliseconds{150};
-
 // One station's untouched data frame as it travels to estimators and stores. The views point into the
 // buffer that it was read from. Its identity is everything but `delay_ms`.
 struct FrameRecord {
   StationId station = 0;
   Slot slot = 0;  // The concentrator's word: whoever uses the frame checks it against the frame's own stamp.
   ConfigTag config = 0;
-  std::uint16_t delay_ms = 0;  // From the slot's time to its arrival at the concentrator; saturates.
+  std::uint16_t delay_ms = 0;  // With the verdict on its time, as frame_timing.hpp codes them.
   ByteView frame;
   ByteView proof;  // Empty, or at most 255 bytes: a signature or MAC with the id of its key.
 };

@@ -1,7 +1,7 @@
 #pragma once
 
-// Between a user and a concentrator: copies of chosen stations' frames, as they come. Nothing is checked or
-// saved yet, and the concentrator may lie.
+// Between a user and a concentrator: copies of chosen stations' frames, as they come. Nothing is saved
+// yet, and the concentrator may lie. It has checked only its own tag in a MAC.
 
 #include "wire/frame_record.hpp"
 

@@ -59,6 +59,10 @@ struct LinkFrame {
   MERIDIAN_FIELDS(sequence, way, config, frame, proof)
 };
 
+// In place of a doubt: the frame is from before its machine booted, so its age goes by a time of day that may
+// have been wrong. Concentrators of release 0.3 take it for an ordinary doubt.
+constexpr std::uint32_t link_age_by_time_of_day = 1;
+
 // When a frame was made, on a clock of the station's that never steps.
 struct LinkTiming {
   Duration sent{};

@@ -46,6 +46,7 @@ class ClusterClock {
     return role_ == Role::estimator ? own(machine_clock, steady) : now(machine_clock, steady);
   }
   [[nodiscard]] Standing standing() const;
+  [[nodiscard]] bool is_proven() const { return standing() == Standing::proven; }
   [[nodiscard]] bool is_tentative() const { return standing() <= Standing::tentative; }
   // As in Host. A gateway's is if it has only its own clock, while the estimators are still trying theirs, or
   // have the same and find the stations against it.

@@ -104,6 +104,8 @@ class Host {
   // After a start, while the time rests on clocks that nothing has borne out. A node then does nothing by it
   // that can't be taken back.
   [[nodiscard]] virtual bool time_is_in_doubt() const { return false; }
+  // Whether most stations have borne the cluster's time out. Only then can it prove a stamp wrong.
+  [[nodiscard]] virtual bool time_is_proven() const { return false; }
 
   // For sockets of a Node's own, such as those to plain devices. Null in the seeded simulation.
   virtual net::Loop* loop() { return nullptr; }

@@ -234,6 +234,19 @@ std::optional<Slot> scheduled_before_commands(const Site& site, Instant now) {
   return std::nullopt;
 }
 
+Slot first_slot_under(const Site& site, Release release) {
+  if (!site.allows(release)) return std::numeric_limits<Slot>::max();
+  if (!site.history || site.history->origin->allows(release)) return 0;
+  const auto is_upgrade = [&](const Action& action) {
+    const auto* upgrade = std::get_if<FinishUpgrade>(&action);
+    return upgrade != nullptr && release_of(upgrade->version) >= release;
+  };
+  for (const ChangePtr& change : site.history->changes) {
+    if (std::ranges::any_of(change->actions, is_upgrade)) return site.slot_at(change->by.issued);
+  }
+  return 0;
+}
+
 std::string name_of_node(const Site& site, NodeId id) {
   if (const NodeSpec* node = site.find_node(id)) return node->name;
   if (site.history && site.history->removed_nodes.contains(id)) return site.history->removed_nodes.at(id);

@@ -33,6 +33,10 @@ SitePtr apply_changes(const SitePtr& site, const std::vector<ChangePtr>& more, I
 // The site must have a history, as every result of load_site and apply_changes does.
 SitePtr admit_change(const SitePtr& site, const ChangePtr& change, Instant now);
 
+// When the site's upgrade to that release was finished: 0 if it never ran an earlier one, and the last slot
+// that there is if the upgrade is still to come.
+Slot first_slot_under(const Site& site, Release release);
+
 // A node that has been removed keeps its name, since the archive knows it by its id.
 std::string name_of_node(const Site& site, NodeId id);
 

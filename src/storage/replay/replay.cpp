@@ -89,7 +89,7 @@ void add_station(Job& job, grid::StationIndex station, const Block& block, archi
                                             : Reason::bad_signature);
     }
   }
-  std::ranges::stable_sort(copies, {}, [](const CheckedFrame* frame) { return frame->item.delay_ms; });
+  std::ranges::stable_sort(copies, {}, [](const CheckedFrame* frame) { return frame->timing.delay_ms; });
   if (copies.size() > 1) job.conflicting.push_back(id);
   if (copies.size() == 1 && had == Had::rival_frames && !job.had.empty()) job.rival_not_saved.push_back(id);
   if (copies.size() > 1 && had == Had::one_frame) {

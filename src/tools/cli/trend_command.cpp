@@ -21,15 +21,15 @@ Command::Run define(CLI::App& app) {
   return [options] {
     const archive::Trend trend = archive::read_trend(options->reader(), options->query(), options->points);
     const SlotRate rate = options->reader().site()->settings.rate;
-    tables::CsvWriter table(
-        tables::CsvWriter::standard_output(),
-        {"time", "station", "channel", "quantity", "minimum", "mean", "maximum", "count", "left_out"});
+    tables::CsvWriter table(tables::CsvWriter::standard_output(),
+                            {"time", "station", "channel", "quantity", "minimum", "mean", "maximum", "count",
+                             "left_out", "late"});
     for (const archive::TrendSeries& series : trend.series) {
       Slot slot = trend.from_slot;
       for (const archive::TrendPoint& point : series.points) {
         table.row(rate.time_of(slot), series.station, series.channel, to_string(series.quantity),
                   tables::Fixed{point.minimum}, tables::Fixed{point.mean}, tables::Fixed{point.maximum},
-                  point.count, point.left_out);
+                  point.count, point.left_out, point.late);
         slot += trend.slots_per_point;
       }
     }

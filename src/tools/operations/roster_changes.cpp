@@ -112,13 +112,14 @@ bool is_drained_for_restart(const site::Site& site, const std::string& name) {
   return false;
 }
 
-// They are only in its memory, and its devices' other concentrators are next.
-void wait_for_released_frames(changes::Desk& desk, const site::NodeSpec& node) {
+// Until the status no longer says `state` of its plain devices' frames: "releasing" for those that are only
+// in its memory, or "spooling" for those on its disk.
+void wait_for_plain_frames(changes::Desk& desk, const site::NodeSpec& node, const char* state) {
   constexpr Duration release_time_max = 5min;
   if (node.banned) return;  // No store takes them.
   wait_until_no(
       [&]() -> site::Fault {
-        if (!ask(desk, node).value("releasing", false)) return {};
+        if (!ask(desk, node).value(state, false)) return {};
         return fmt::format("{} has frames of plain devices that the stores have yet to take", node.name);
       },
       release_time_max);
@@ -199,7 +200,7 @@ void remove_node(changes::Desk& desk, const std::string& name, const std::string
   const site::NodeSpec node = node_named(*before, name);
   if (node.role == Role::concentrator) {
     take_off_paths(desk, node, note, progress);
-    wait_for_released_frames(desk, node);
+    for (const char* state : {"releasing", "spooling"}) wait_for_plain_frames(desk, node, state);
   }
   if (node.role == Role::store) relieve_store(desk, node, note, progress);
   changes::Draft draft{revocations_for(*desk.site(), name), note};
@@ -275,7 +276,7 @@ void restart_nodes(changes::Desk& desk, const std::vector<std::string>& names, D
       desk.commit({{site::NoteRestart{node.name}, site::SetDraining{node.name, node.draining = true}}, note});
       std::this_thread::sleep_for(pause);
     }
-    if (node.role == Role::concentrator) wait_for_released_frames(desk, node);
+    if (node.role == Role::concentrator) wait_for_plain_frames(desk, node, "releasing");
     restart_one(desk, node, at_work.contains({node.role, node.cell}));
     if (drain) desk.refresh();
     if (is_drained_for_restart(*desk.site(), node.name))

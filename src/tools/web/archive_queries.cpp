@@ -120,6 +120,7 @@ void get_trend(const Request& request, Answer& answer) {
       entry["minimum"].push_back(point.minimum);
       entry["mean"].push_back(point.mean);
       entry["maximum"].push_back(point.maximum);
+      entry["late"].push_back(point.late);
     }
   }
   answer.write({{"from", format_time(rate.time_of(trend.from_slot))},

@@ -147,7 +147,7 @@ class Samples final : public Part {
     fmt::format_to(out, ",{:d},{:d},{:d}", frame.copies > 1, frame.judgement == Judgement::unverified,
                    frame.objection().has_value());
     for (int bit = 0; bit < 16; ++bit) fmt::format_to(out, ",{}", frame.decoded.status >> bit & 1);
-    fmt::format_to(out, ",{:d}\r\n", frame.is_steadily_late);
+    fmt::format_to(out, ",{:d}\r\n", frame.timing.is_late());
   }
 
   const Query& query_;

@@ -24,7 +24,7 @@ class OriginalFrames final : public Part {
   void add(const StationSlot& slot) override {
     for (const CheckedFrame& frame : slot.frames) {
       // A frame's own status speaks for itself.
-      const bool has_remark = frame.copies > 1 || frame.has_wrong_clock || frame.is_steadily_late ||
+      const bool has_remark = frame.copies > 1 || frame.timing.quality != wire::TimeQuality::good ||
                               frame.doubt != frames::Doubt::none;
       if (frame.is_reading())
         frames_.emplace_back(&slot.block, frame.item, has_remark ? frame.quality() : "");
@@ -67,7 +67,7 @@ struct BinaryTable {
       values;  // For each row: real and imaginary part of each channel, frequency, its rate of change.
   MERIDIAN_FIELDS(station, channels, times, statuses, qualities, values)
 
-  static constexpr std::uint8_t conflict = 1, unverified = 2, unusable = 4, steadily_late = 8;
+  static constexpr std::uint8_t conflict = 1, unverified = 2, unusable = 4, late = 8;
 };
 
 class BinaryTables final : public Part {
@@ -84,7 +84,7 @@ class BinaryTables final : public Part {
       table.qualities.push_back((frame.copies > 1 ? BinaryTable::conflict : 0) |
                                 (frame.judgement == Judgement::unverified ? BinaryTable::unverified : 0) |
                                 (frame.objection() ? BinaryTable::unusable : 0) |
-                                (frame.is_steadily_late ? BinaryTable::steadily_late : 0));
+                                (frame.timing.is_late() ? BinaryTable::late : 0));
       for (const std::size_t channel : chosen_) {
         table.values.push_back(static_cast<float>(frame.values_pu[channel].real()));
         table.values.push_back(static_cast<float>(frame.values_pu[channel].imag()));
@@ -172,8 +172,9 @@ QueryResult export_frame_list(ArchiveReader& reader, const Query& query, const S
                           const Item& item = frame.item;
                           table.row(slot.time(), slot.station(), to_string(frame.judgement),
                                     frame.is_reading() ? frame.quality() : "",
-                                    item.via != 0 ? site::name_of_node(site, item.via) : "", item.delay_ms,
-                                    to_hex(encode(item.tag)), to_hex(item.body), to_hex(item.proof));
+                                    item.via != 0 ? site::name_of_node(site, item.via) : "",
+                                    frame.timing.delay_ms, to_hex(encode(item.tag)), to_hex(item.body),
+                                    to_hex(item.proof));
                         }
                       });
 }

@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "site/history.hpp"
-#include "wire/whole_seconds.hpp"
 
 namespace meridian::archive {
 namespace {
@@ -37,93 +36,6 @@ frames::ConfigurationPtr parse_stored(const Block& block, wire::ConfigTag tag) {
   }
 }
 
-// Whether these frames may be the end of a longer run in the next or previous window, which isn't at hand. A
-// burst isn't: its delays fall as fast as its stamps rise. Nor is a stretch of a backlog that drains slowly:
-// its delay falls into or out of the run by no more than the time between two frames, where a clock's would
-// jump.
-bool is_cut_by_window(const Block& block, std::size_t first, std::size_t last, SlotRate rate) {
-  if (last - first < 2 || last - first + 1 == block.size()) return false;
-  const Slot span = block.slot_at(last) - block.slot_at(first);
-  const Slot spacing = span / static_cast<Slot>(last - first);
-  const Window window = block.key().window;
-  const bool is_at_edge = block.slot_at(first) - spacing < first_slot_of(window) ||
-                          block.slot_at(last) + spacing >= first_slot_of(window + 1);
-  const auto drains_after = [&](std::size_t at) {
-    const int fall_ms = block[at].delay_ms - block[at + 1].delay_ms;
-    return fall_ms > 0 && (fall_ms - 1) * Slot{rate.per_second} <= 1000 * spacing;  // Delays are rounded.
-  };
-  if ((first > 0 && drains_after(first - 1)) || (last + 1 < block.size() && drains_after(last))) return false;
-  return is_at_edge &&
-         2 * std::abs(block[last].delay_ms - block[first].delay_ms) * rate.per_second < 1000 * span;
-}
-
-// The first and last of a second's frames on end that all pass the test, with the one at `index` among them.
-// At a window's edge fewer may do.
-template <class Test>
-std::optional<std::pair<std::size_t, std::size_t>> second_around(const Block& block, std::size_t index,
-                                                                 SlotRate rate, const Test& passes) {
-  if (!passes(index)) return std::nullopt;
-  std::size_t first = index, last = index;
-  while (block.slot_at(last) - block.slot_at(first) < rate.per_second) {
-    if (first > 0 && passes(first - 1)) {
-      --first;
-    } else if (last + 1 < block.size() && passes(last + 1)) {
-      ++last;
-    } else if (is_cut_by_window(block, first, last, rate)) {
-      break;
-    } else {
-      return std::nullopt;
-    }
-  }
-  return std::pair{first, last};
-}
-
-// The same whole number of seconds shows in frame after frame. A backlog's delays mostly fall as it drains,
-// and a concentrator that knows of the wait stores none that look so.
-bool is_whole_seconds_late(const Block& block, std::size_t index, SlotRate rate) {
-  const auto seconds_late = [&](std::size_t at) { return wire::whole_seconds_in(block[at].delay_ms); };
-  const int seconds = seconds_late(index);
-  return seconds > 0 &&
-         second_around(block, index, rate, [&](std::size_t at) { return seconds_late(at) == seconds; });
-}
-
-// Later than the site is made for, and neither a backlog that drains nor a queue that fills.
-bool is_steadily_late(const Block& block, std::size_t index, SlotRate rate, Duration wait) {
-  constexpr Duration delay_max = 10s;
-  constexpr int change_max_ms = 100;
-  const auto is_late = [&](std::size_t at) {
-    return block[at].delay_ms * 1ms > wait + wire::suspect_past_wait && block[at].delay_ms * 1ms <= delay_max;
-  };
-  if (!is_late(index)) return false;
-  auto second = second_around(block, index, rate, is_late);
-  // A block that has only just begun has less than a second to go by.
-  if (block.slot_at(block.size() - 1) - block.slot_at(0) < rate.per_second &&
-      std::ranges::all_of(std::views::iota(std::size_t{0}, block.size()), is_late))
-    second = {0, block.size() - 1};
-  if (!second) return false;
-  const auto [first, last] = *second;
-  // A link's jitter only adds to a delay.
-  int early_ms = block[first].delay_ms, late_ms = block[last].delay_ms;
-  for (std::size_t step = 1; step <= (last - first) / 4; ++step) {
-    early_ms = std::min<int>(early_ms, block[first + step].delay_ms);
-    late_ms = std::min<int>(late_ms, block[last - step].delay_ms);
-  }
-  return std::abs(late_ms - early_ms) <= change_max_ms;
-}
-
-// Until when the site ran release 0.1; 0 if it never did.
-Slot end_of_first_release(const site::Site& site) {
-  if (!site.allows(site::Release::v0_2)) return std::numeric_limits<Slot>::max();
-  if (!site.history || site.history->origin->allows(site::Release::v0_2)) return 0;
-  const auto is_upgrade = [](const site::Action& action) {
-    return std::holds_alternative<site::FinishUpgrade>(action);
-  };
-  for (const site::ChangePtr& change : site.history->changes) {
-    if (std::ranges::any_of(change->actions, is_upgrade)) return site.slot_at(change->by.issued);
-  }
-  return 0;
-}
-
 }  // namespace
 
 std::string_view to_string(Judgement judgement) {
@@ -137,15 +49,18 @@ std::string CheckedFrame::quality() const {
   const auto add = [&](std::string_view remark) { text.append(text.empty() ? "" : "; ").append(remark); };
   if (copies > 1) add(fmt::format("conflict {} of {}", copy, copies));
   if (judgement == Judgement::unverified) add(to_string(judgement));
-  if (const auto reason = objection()) add(estimation::to_string(*reason));
-  if (is_steadily_late) add("steadily late");
+  if (const auto reason = objection())
+    add(*reason == estimation::Reason::stamp_far_from_now && timing.is_disputed()
+            ? timing.text()
+            : estimation::to_string(*reason));
+  if (timing.is_late()) add(timing.text());
   return text;
 }
 
 FrameChecker::FrameChecker(const site::SitePtr& site, Proofs proofs, frames::Units units)
     : rate_(site->settings.rate),
-      wait_(site->settings.wait),
-      first_release_until_(end_of_first_release(*site)),
+      timing_(*site),
+      first_release_until_(site::first_slot_under(*site, site::Release::v0_2)),
       proofs_(proofs),
       units_(units),
       verifier_(site, site::estimators_secret(*site)) {}
@@ -193,7 +108,7 @@ Duration FrameChecker::past_slot_of(const wire::FrameRecord& record, const frame
 }
 
 Slot FrameChecker::stamped_slot_of(const wire::FrameRecord& record, const frames::Decoder& decoder) const {
-  if (record.delay_ms != wire::delay_of_moved_frame) return record.slot;
+  if (!timing_.is_moved(record.slot, record.delay_ms)) return record.slot;
   const auto placement = frames::place(decoder.configuration(), record.frame, rate_);
   return placement ? placement->slot : record.slot;
 }
@@ -220,6 +135,7 @@ std::span<const CheckedFrame> FrameChecker::check_slot(const Block& block, std::
     if (past > past_slot) later_in_slot_ = std::min(later_in_slot_.value_or(past), past);
     if (past != past_slot) continue;
     CheckedFrame& frame = frames_.emplace_back(CheckedFrame{block[first + at], time, Judgement::undecodable});
+    frame.timing = timing_.of(block, first + at);
     if (decoder == nullptr) continue;
     const std::span values = std::span(values_).subspan(at * channels, channels);
     wire::FrameRecord stamped = record;
@@ -227,15 +143,12 @@ std::span<const CheckedFrame> FrameChecker::check_slot(const Block& block, std::
     const bool is_moved = stamped.slot != record.slot;
     // Any concentrator can move a copy of a signed frame, so it mustn't put the slot's own in conflict.
     if (is_moved && std::ranges::any_of(std::views::iota(first, index), [&](std::size_t other) {
-          return block[other].delay_ms != wire::delay_of_moved_frame;
+          return !timing_.is_moved(record.slot, block[other].delay_ms);
         }))
       continue;
     frame.decoded = decoder->decode(stamped, values);
     if (past > 0us && frame.decoded.unusable == estimation::Reason::stamp_off_grid)
       frame.decoded.unusable.reset();
-    frame.has_wrong_clock = is_moved || record.delay_ms == wire::delay_of_wrong_clock ||
-                            is_whole_seconds_late(block, first + at, rate_);
-    frame.is_steadily_late = !frame.has_wrong_clock && is_steadily_late(block, first + at, rate_, wait_);
     frame.values_pu = values;
     frame.decoder = decoder;
     frame.doubt = decoder->configuration().doubt;

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "archive/block.hpp"
+#include "archive/reader/stored_timing.hpp"
 #include "frames/decoder.hpp"
 #include "frames/proof.hpp"
 
@@ -32,15 +32,14 @@ struct CheckedFrame {
   // Among that time's readings, from 1. More than one is a conflict: the archive can't tell which is true.
   int copy = 0;
   int copies = 0;
-  bool has_wrong_clock = false;   // By when it reached its concentrator.
-  bool is_steadily_late = false;  // Its link is slow, or its clock is behind: nothing tells which.
-  frames::Doubt doubt{};          // Of its configuration, by all the copies that say the same.
+  TimeRemark timing;
+  frames::Doubt doubt{};  // Of its configuration, by all the copies that say the same.
 
   [[nodiscard]] bool is_reading() const { return judgement < Judgement::bad_signature; }
   // Why its values shouldn't be used: the frame's own word, or that of the concentrator that saw it come.
   [[nodiscard]] std::optional<estimation::Reason> objection() const {
     if (decoded.unusable) return decoded.unusable;
-    if (has_wrong_clock) return estimation::Reason::stamp_far_from_now;
+    if (timing.is_disputed()) return estimation::Reason::stamp_far_from_now;
     if (doubt != frames::Doubt::none) return estimation::Reason::unknown_configuration;
     return std::nullopt;
   }
@@ -86,7 +85,7 @@ class FrameChecker {
   [[nodiscard]] Slot stamped_slot_of(const wire::FrameRecord& record, const frames::Decoder& decoder) const;
 
   SlotRate rate_;
-  Duration wait_;
+  StoredTiming timing_;
   Slot first_release_until_;
   Proofs proofs_;
   frames::Units units_;

@@ -87,7 +87,7 @@ class BlockArrivals final : public Part {
       if (!frame.is_reading()) continue;
       arrival.usable |= !frame.objection();
       arrival.data_rate = frame.decoder->configuration().shape.data_rate;
-      arrival.delay_ms = std::min(arrival.delay_ms, frame.item.delay_ms);
+      arrival.delay_ms = std::min(arrival.delay_ms, frame.timing.delay_ms);
     }
   }
 
@@ -152,12 +152,13 @@ std::vector<SlotRange> spans_of_models(const site::Site& site, SlotRange range) 
 // range's end. Backfill doesn't count, as it can be older than the site.
 Slot first_live_slot(ArchiveReader& reader, SlotRange range) {
   struct Found {};
+  const StoredTiming timing(*reader.site());
   Slot first = range.until;
   try {
     reader.read_frames(range, {}, [&](std::span<const Block> blocks) {
       for (const Block& block : blocks) {
         for (std::size_t index = 0; index < block.size() && block.slot_at(index) < first; ++index) {
-          if (block[index].delay_ms <= live_delay_max_ms) first = block.slot_at(index);
+          if (timing.of(block, index).delay_ms <= live_delay_max_ms) first = block.slot_at(index);
         }
       }
       if (first < range.until) throw Found{};

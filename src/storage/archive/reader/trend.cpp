@@ -29,6 +29,7 @@ struct Sums {
   Complex directions;
   Direction lowest{{-1, 0.0}};
   Direction highest{{-1, -0.0}};
+  std::uint32_t late = 0;
 
   void add(Complex value) {
     const double size = std::sqrt(std::norm(value));
@@ -43,6 +44,7 @@ struct Sums {
   [[gnu::always_inline]] void merge(const Sums& other) {
     count += other.count;
     left_out += other.left_out;
+    late += other.late;
     magnitudes += other.magnitudes;
     magnitude.widen(other.magnitude);
     directions += other.directions;
@@ -53,9 +55,13 @@ struct Sums {
   [[nodiscard]] TrendPoint point(Quantity quantity) const {
     if (count == 0) return {0, left_out};
     if (quantity != Quantity::angle)
-      return {count, left_out, magnitude.low, magnitudes / count, magnitude.high};
-    return {count, left_out, to_degrees(std::arg(lowest.unit)), to_degrees(std::arg(directions)),
-            to_degrees(std::arg(highest.unit))};
+      return {count, left_out, magnitude.low, magnitudes / count, magnitude.high, late};
+    return {count,
+            left_out,
+            to_degrees(std::arg(lowest.unit)),
+            to_degrees(std::arg(directions)),
+            to_degrees(std::arg(highest.unit)),
+            late};
   }
 };
 
@@ -84,6 +90,7 @@ class BlockSums final : public Part {
     for (const CheckedFrame& frame : slot.frames) {
       if (frame.copy != 1) continue;
       for (const auto& [channel, sums] : chosen_) {
+        const std::uint32_t before = sums[point].count;
         if (frame.copies > 1 || frame.objection()) {
           ++sums[point].left_out;
         } else if (channel < 0) {
@@ -91,6 +98,7 @@ class BlockSums final : public Part {
         } else {
           sums[point].add(frame.values_pu[channel]);
         }
+        if (frame.timing.is_late()) sums[point].late += sums[point].count - before;
       }
     }
   }

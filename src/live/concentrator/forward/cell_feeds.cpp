@@ -1,4 +1,4 @@
-#include "concentrator/cell_feeds.hpp"
+#include "concentrator/forward/cell_feeds.hpp"
 
 #include <algorithm>
 

@@ -2,9 +2,9 @@
 
 #include <array>
 
-#include "concentrator/frame_age.hpp"
-#include "concentrator/link_pace.hpp"
-#include "concentrator/range_set.hpp"
+#include "concentrator/sources/link_pace.hpp"
+#include "concentrator/sources/range_set.hpp"
+#include "concentrator/timing/frame_age.hpp"
 #include "frames/station_configuration.hpp"
 #include "node/node.hpp"
 

@@ -1,4 +1,4 @@
-#include "concentrator/station_link.hpp"
+#include "concentrator/sources/station_link.hpp"
 
 #include "base/prefetch.hpp"
 

@@ -3,18 +3,11 @@
 #include <deque>
 #include <map>
 
+#include "concentrator/station.hpp"
 #include "frames/proof.hpp"
 #include "node/node.hpp"
-#include "wire/station_link.hpp"
 
 namespace meridian::concentrator {
-
-// A frame's name on the connection that brought it. `link` is 0 for a plain device.
-struct Origin {
-  StationId station = 0;
-  std::uint64_t link = 0;
-  wire::Sequence sequence = 0;
-};
 
 // Finds the genuine frame among the copies that come for a signed station's slot after the first. Forgeries
 // must not use up the places for a slot's copies, so only a genuine one is passed on. This only spares the

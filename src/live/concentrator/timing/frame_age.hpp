@@ -9,6 +9,8 @@
 
 namespace meridian::concentrator {
 
+constexpr Duration jitter_max = 250ms;  // By which a working link's delay varies.
+
 // How long before its arrival a frame was made, by clocks that never step.
 struct FrameAge {
   Duration least{};
@@ -18,24 +20,9 @@ struct FrameAge {
   Duration in_link{};
   bool told = false;          // By its station, which will tell the same if it resends the frame.
   bool archive_only = false;  // It may have been made before its configuration held, or after.
+  // Only if the age goes by the time of day at which it was read: whether stations had borne that out.
+  std::optional<bool> by_proven_time;
 };
-
-enum class StampVerdict : std::uint8_t {
-  right,
-  slightly_ahead,  // By no more than wire::feed_early_max.
-  ahead,
-  behind,
-  in_doubt,  // Wrong only if it did wait in the link. A resend will show.
-};
-
-// `delay` is from the frame's stamp until now, on the cluster's clock. Only ages are ever remembered, so a
-// frame that came while that clock was wrong is judged afresh when it is resent.
-StampVerdict judge_stamp(Duration delay, const FrameAge& age);
-
-// The delay to archive. Readers tell a clock that is a little behind by its steady delay, and a frame's wait
-// in a spool or a hold would hide that. So one that was already late when it was made keeps only that
-// lateness. Any other's wait is rounded up if it would look like a clock that is whole seconds behind.
-Duration telling_delay(Duration delay, const FrameAge& age, Duration wait);
 
 // Finds the ages of one connection's frames. `steady` is this machine's steady clock.
 class AgeGauge {

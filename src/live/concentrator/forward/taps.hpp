@@ -19,6 +19,7 @@ class Taps {
 
   void on_request(node::Peer user, const wire::TapRequest& request);
   void on_link_down(node::Peer peer) { users_.erase(peer); }
+  [[nodiscard]] bool wants(StationId station) const;
   void add(const frames::StationConfiguration& configuration, const wire::FrameRecord& record);
   void tick();
 

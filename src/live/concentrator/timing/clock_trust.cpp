@@ -1,6 +1,4 @@
-#include "concentrator/clock_trust.hpp"
-
-#include "concentrator/frame_age.hpp"
+#include "concentrator/timing/clock_trust.hpp"
 
 namespace meridian::concentrator {
 namespace {
@@ -18,36 +16,41 @@ bool ClockTrust::has_stepped(Instant now, Duration steady) const {
   return std::chrono::abs(now - steady - zero_) > wire::feed_early_max;
 }
 
-void ClockTrust::review(Instant now, Duration steady, bool in_touch,
+void ClockTrust::review(Instant now, Duration steady, bool in_touch, bool is_proven,
                         std::span<const std::unique_ptr<Station>> stations) {
   const bool stepped = has_stepped(now, steady);
   zero_ = now - steady;
   int near = 0, ahead = 0, behind = 0, slightly_ahead = 0, near_confirmed = 0;
   const Duration lead = zero_ - confirmed_zero_.value_or(zero_);
   for (const auto& station : stations) {
-    const std::optional<Station::Clock>& clock = station->clock;
-    if (!clock || steady - clock->read_at > witness_span) continue;
-    const Duration delay = now - (clock->stamp + (steady - clock->read_at));
+    const std::optional<StationClock>& clock = station->clock;
+    if (!clock || steady - clock->read_at() > witness_span) continue;
+    const Duration delay = clock->last_lateness(zero_);
     ++(delay < -wire::feed_early_max ? ahead : delay > wire::feed_late_max ? behind : near);
     near_confirmed += delay - lead >= -wire::feed_early_max && delay - lead <= wire::feed_late_max ? 1 : 0;
-    slightly_ahead += judge_stamp(delay, {}) == StampVerdict::slightly_ahead ? 1 : 0;
+    slightly_ahead += delay >= -wire::feed_early_max && delay < -stamp_lead_max ? 1 : 0;
   }
   const int against = std::max(ahead, behind);
   const bool outvoted = against > 1 && 2 * against > near + ahead + behind;
   if (stepped) seemed_slow_at_ = steady;
   if (stepped || !in_touch) compared_since_ = steady;
-  confirmed_ = near > ahead + behind;
+  clock_.is_confirmed = near > ahead + behind;
   // The steady clock is a third witness. If it sides with the stations, no length of time makes them wrong.
-  const bool has_strayed = !confirmed_ && 2 * near_confirmed > near + ahead + behind;
-  lead_ = has_strayed && outvoted ? std::max(lead, 0us) : 0us;
-  if (confirmed_) confirmed_zero_ = zero_;
+  const bool has_strayed = !clock_.is_confirmed && 2 * near_confirmed > near + ahead + behind;
+  clock_.lead = has_strayed && outvoted ? std::max(lead, 0us) : 0us;
+  if (clock_.is_confirmed) confirmed_zero_ = zero_;
   if (stepped || !in_touch || !outvoted || has_strayed) outvoted_since_ = steady;
   const bool compared = steady - compared_since_ >= comparison_time;
-  sure_ = confirmed_ || (compared && (!outvoted || steady - outvoted_since_ >= outvoted_max));
-  has_been_sure_ |= sure_;
+  clock_.is_sure =
+      clock_.is_confirmed || (compared && (!outvoted || steady - outvoted_since_ >= outvoted_max));
+  has_been_sure_ |= clock_.is_sure;
   if (2 * slightly_ahead >= near) seemed_slow_at_ = steady;
-  exact_ = steady - std::min(compared_since_, seemed_slow_at_) >= settling_time;
-  slow_ = !compared && slightly_ahead > 1 && 2 * slightly_ahead > near;
+  clock_.is_exact = steady - std::min(compared_since_, seemed_slow_at_) >= settling_time;
+  const bool most_are_ahead = slightly_ahead > 1 && 2 * slightly_ahead > near;
+  clock_.is_slow = !compared && most_are_ahead;
+  const bool keeps_confirmed_time =
+      confirmed_zero_ && std::chrono::abs(zero_ - *confirmed_zero_) <= wire::feed_early_max;
+  clock_.is_proven = is_proven || (keeps_confirmed_time && !most_are_ahead);
 }
 
 }  // namespace meridian::concentrator

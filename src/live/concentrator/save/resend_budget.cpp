@@ -1,4 +1,4 @@
-#include "concentrator/resend_budget.hpp"
+#include "concentrator/save/resend_budget.hpp"
 
 #include <algorithm>
 
@@ -29,8 +29,7 @@ void ResendBudget::begin_interval(const Load& load, const Stations& stations, bo
   waiting_.clear();
   int streaming = 0;
   for (const auto& station : stations) {
-    // A plain device has backfill too, when its held frames are released.
-    streaming += station->link || station->frames_held > 0 ? 1 : 0;
+    streaming += station->link || station->is_plain ? 1 : 0;
     if (!station->link) continue;
     station->link->pace.begin_interval(wait_, load.latest_wake <= wake_lateness_max);
     StationLink::Resends& resends = station->link->resends;
@@ -47,7 +46,7 @@ void ResendBudget::begin_interval(const Load& load, const Stations& stations, bo
     usual_save_ += (std::min<Duration>(load.slowest_live_save, 1s) - usual_save_) / 64;
   const bool lagging = load.live_frames_late || load.latest_wake > wake_lateness_max ||
                        load.slowest_live_save > std::max(save_patience_least, 2 * usual_save_);
-  const bool used = !waiting_.empty() || load.backfill_waiting > 0;
+  const bool used = !waiting_.empty() || load.backfill_waiting > 0 || load.spool_wants_credit;
   const auto share = [&](double part) {
     return static_cast<int>(part * std::max(streaming * frames_per_interval_, live_frames_least));
   };
@@ -57,10 +56,12 @@ void ResendBudget::begin_interval(const Load& load, const Stations& stations, bo
   budget_ = !saving   ? std::max(budget_ / 2, budget_min)
             : lagging ? std::min(grown, std::max(budget_ * 3 / 4, share(budget_lagging_share)))
                       : grown;
+  spool_credit_ = 0;
   if (!saving || std::cmp_greater(load.backfill_waiting, budget_)) return;
+  if (load.spool_wants_credit) spool_credit_ = waiting_.empty() ? budget_ : budget_ / 2;
 
   std::ranges::stable_sort(waiting_, {}, [](const Station* station) { return station->link->resends.place; });
-  int left = budget_;
+  int left = budget_ - spool_credit_;
   for (Station* station : waiting_) {
     StationLink::Resends& resends = station->link->resends;
     // What it was last allowed may still be on its way.

@@ -1,4 +1,4 @@
-#include "concentrator/rival_checker.hpp"
+#include "concentrator/forward/rival_checker.hpp"
 
 namespace meridian::concentrator {
 namespace {

@@ -1,4 +1,4 @@
-#include "concentrator/link_pace.hpp"
+#include "concentrator/sources/link_pace.hpp"
 
 #include <algorithm>
 #include <utility>

@@ -1,17 +1,12 @@
-#include "concentrator/frame_age.hpp"
+#include "concentrator/timing/frame_age.hpp"
 
 #include <algorithm>
 
 #include "wire/frame_feed.hpp"
-#include "wire/whole_seconds.hpp"
 
 namespace meridian::concentrator {
 namespace {
 
-// No device stamps a frame before it has measured it. This allows for our own clock's error.
-constexpr Duration early_max = 20ms;
-constexpr int drift_divisor = 10'000;  // A free-running crystal errs by up to 100 ppm.
-constexpr Duration jitter_max = 250ms;
 // In a second. A link that drains or fills changes faster, and a clock that is being slewed slower.
 constexpr Duration steady_change_max = 100ms;
 constexpr Duration clock_max = std::chrono::years{1000};  // Keeps the arithmetic inside 64 bits.
@@ -19,37 +14,7 @@ constexpr Duration age_settling_time = 2s;
 constexpr Duration sighting_span = 100ms;
 constexpr std::size_t sightings_max = 2048;
 
-StampVerdict judge(Duration delay, const FrameAge& age, Duration in_link) {
-  const Duration drift = age.least / drift_divisor;
-  const Duration lead = age.least + in_link - drift - delay;
-  if (lead > wire::feed_early_max) return StampVerdict::ahead;
-  if (lead > early_max) return StampVerdict::slightly_ahead;
-  const bool behind = age.most && delay - (*age.most + in_link + drift) > wire::feed_late_max;
-  return behind ? StampVerdict::behind : StampVerdict::right;
-}
-
 }  // namespace
-
-StampVerdict judge_stamp(Duration delay, const FrameAge& age) {
-  const StampVerdict verdict = judge(delay, age, age.in_link);
-  const bool rests_on_link = verdict != StampVerdict::right && judge(delay, age, 0us) == StampVerdict::right;
-  return rests_on_link ? StampVerdict::in_doubt : verdict;
-}
-
-Duration telling_delay(Duration delay, const FrameAge& age, Duration wait) {
-  constexpr Duration whole_second_least = 900ms;
-  constexpr Duration doubt_max = 24h;  // More is that of a frame from before a boot.
-  constexpr Duration stored_delay_max = 0xFFFF * 1ms;
-  const Duration own = delay - age.least - age.in_link;
-  const bool was_late =
-      own - age.least / drift_divisor > std::min(wait + wire::suspect_past_wait, whole_second_least);
-  const bool has_age = age.most && *age.most - age.least < doubt_max;
-  if (has_age && was_late) return own;
-  // With no age, a lost frame that is resent at once may still show its clock.
-  if (delay > stored_delay_max || (!has_age && delay < wire::feed_late_max + 500ms)) return delay;
-  return std::max<Duration>(delay,
-                            wire::past_whole_seconds(static_cast<int>(std::max(delay, 0us) / 1ms)) * 1ms);
-}
 
 void AgeGauge::note_clock(Duration steady, Duration stations_clock) {
   if (stations_clock < -clock_max || stations_clock > clock_max)
@@ -73,7 +38,14 @@ FrameAge AgeGauge::age_of(Duration steady, const wire::LinkTiming& timing) {
   note_clock(steady, timing.sent);
   const Duration in_link = steady - timing.sent - *usual_gap_;
   const Duration age = timing.age_ms * 1ms;
-  return {age, age + timing.doubt_ms * 1ms, in_link > jitter_max ? in_link : 0us, true, timing.archive_only};
+  const bool has_stalled = in_link > jitter_max;
+  return {.least = age,
+          .most = age + timing.doubt_ms * 1ms + (has_stalled ? 0us : std::max(in_link, 0us)),
+          .in_link = has_stalled ? in_link : 0us,
+          .told = true,
+          .archive_only = timing.archive_only,
+          .by_proven_time =
+              timing.doubt_ms == wire::link_age_by_time_of_day ? std::optional(false) : std::nullopt};
 }
 
 FrameAge AgeGauge::age_of(Duration steady, const wire::LinkFrame& frame) const {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "concentrator/watermark.hpp"
+#include "concentrator/forward/watermark.hpp"
 
 namespace meridian::concentrator {
 
@@ -19,6 +19,7 @@ class ResendBudget {
     Duration slowest_live_save{};
     Duration latest_wake{};
     std::size_t backfill_waiting = 0;  // Frames that are here, and not yet sent to the stores.
+    bool spool_wants_credit = false;
   };
 
   ResendBudget(SlotRate rate, Duration wait)
@@ -29,6 +30,8 @@ class ResendBudget {
   // Sets the `credit` of each link for its next receipt.
   void begin_interval(const Load& load, const Stations& stations, bool saving);
 
+  // The share of this interval that goes to plain devices.
+  [[nodiscard]] int spool_credit() const { return spool_credit_; }
   [[nodiscard]] double frames_per_second() const { return budget_ / to_seconds(wire::link_receipt_interval); }
 
  private:
@@ -37,6 +40,7 @@ class ResendBudget {
   Duration wait_;
   int frames_per_interval_;  // Of one station.
   int budget_ = budget_min;
+  int spool_credit_ = 0;
   Duration usual_save_{};
   double served_ =
       0;  // Frames that a station would have had by now, had it always waited and shared equally.

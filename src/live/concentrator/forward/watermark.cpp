@@ -1,4 +1,4 @@
-#include "concentrator/watermark.hpp"
+#include "concentrator/forward/watermark.hpp"
 
 namespace meridian::concentrator {
 

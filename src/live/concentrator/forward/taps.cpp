@@ -1,4 +1,4 @@
-#include "concentrator/taps.hpp"
+#include "concentrator/forward/taps.hpp"
 
 #include <algorithm>
 
@@ -30,6 +30,10 @@ void Taps::on_request(node::Peer user, const wire::TapRequest& request) {
   if (!has_place_for(user)) return void(host_.send(user, wire::TapAlive{false}));
   auto& stations = users_[user];
   for (const StationId station : request.stations) stations.try_emplace(station);
+}
+
+bool Taps::wants(StationId station) const {
+  return std::ranges::any_of(users_, [&](const auto& user) { return user.second.contains(station); });
 }
 
 void Taps::add(const frames::StationConfiguration& configuration, const wire::FrameRecord& record) {

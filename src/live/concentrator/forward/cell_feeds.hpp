@@ -1,6 +1,6 @@
 #pragma once
 
-#include "concentrator/feed.hpp"
+#include "concentrator/forward/feed.hpp"
 
 namespace meridian::concentrator {
 

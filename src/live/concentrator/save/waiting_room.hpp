@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "archive/deadline.hpp"
-#include "concentrator/rival_checker.hpp"
+#include "concentrator/station.hpp"
 
 namespace meridian::concentrator {
 

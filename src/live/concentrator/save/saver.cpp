@@ -1,0 +1,272 @@
+#include "concentrator/save/saver.hpp"
+
+#include "base/prefetch.hpp"
+#include "concentrator/timing/verdict.hpp"
+
+namespace meridian::concentrator {
+namespace {
+
+using archive::Outcome;
+using archive::Urgency;
+
+constexpr Duration report_within = 70ms;  // Of a frame's arrival.
+constexpr Duration report_gathering = wire::link_receipt_interval / 2;
+// Past this nothing is gained by hurrying, and more receipts would add to the overload.
+constexpr Duration report_overdue = 200ms;
+// About 15 s of a full region. Buffers and tickets can double it, and a concentrator must stay under 100 MB.
+constexpr std::size_t backlog_bytes_max = 32 << 20;
+constexpr std::size_t waiting_bytes_max = 8 << 20;
+// With a larger backlog, a plain device's live frames or its backfill go by the spool.
+constexpr std::size_t plain_live_bytes_max = 8 << 20;
+constexpr std::size_t plain_backfill_bytes_max = 1 << 20;
+// Several times as long as stores usually take, and it leaves half a second to write and sync.
+constexpr Duration spool_after = 400ms;
+
+node::Metric& outcomes(node::Host& host, const char* outcome) {
+  return host.metric(node::MetricType::counter, "meridian_concentrator_outcomes_total",
+                     "What became of frames on their way to the stores",
+                     fmt::format(R"(outcome="{}")", outcome));
+}
+
+}  // namespace
+
+Saver::Saver(node::Host& host, const site::SitePtr& site, std::function<Station*(StationId)> find)
+    : host_(host),
+      rate_(site->settings.rate),
+      find_(std::move(find)),
+      replicator_(
+          host, site,
+          [this](Instant now, std::span<const archive::Receipt> receipts) { on_receipts(now, receipts); },
+          Tempo{}.stores_tick()),
+      saved_(outcomes(host, "saved")),
+      refused_(outcomes(host, "refused")),
+      over_limit_(outcomes(host, "over_station_limit")),
+      turned_away_(outcomes(host, "backlog_full")) {}
+
+void Saver::open_spool(Judge judge) {
+  spool_.emplace(host_);
+  judge_ = std::move(judge);
+}
+
+void Saver::on_stop() {
+  if (!spool_) return;
+  spool_copies(Duration::max());
+  spool_->finish();
+}
+
+void Saver::save_extra(Instant now, const Judged& frame) {
+  Station& station = frame.station;
+  if (station.frames_held < Station::extra_held_max && station.pay_for_extra_frame(*frame.configuration))
+    return save(now, frame);
+  frame.origin.is_plain() ? lose(over_limit_, station.id) : count(over_limit_);
+}
+
+// A frame that isn't taken goes unmentioned in receipts, and so its station resends it.
+void Saver::save(Instant now, const Judged& frame) {
+  Station& station = frame.station;
+  const bool fresh = now - rate_.time_of(frame.record.slot) <= wire::feed_resend_span_least &&
+                     !wire::timing_in(frame.record.delay_ms).is_disputed();
+  const Urgency urgency = fresh ? Urgency::live : Urgency::backfill;
+  if (frame.origin.is_plain()) return save_plain(now, frame, urgency);
+  if (station.frames_held >= Station::held_max || backlog_bytes() >= backlog_bytes_max)
+    return count(turned_away_);
+  const SharedBytes& configuration = station.frame_of(frame.configuration);
+  if (replicator_.can_save(station.id)) {
+    const Held held{frame.origin, fresh ? std::optional(now) : std::nullopt, frame.lead};
+    if (!replicate(now, frame.record, configuration, urgency, held)) return count(turned_away_);
+  } else if (fresh && waiting_.bytes() < waiting_bytes_max) {
+    waiting_.add(now, frame.origin, configuration, frame.record);
+  } else {
+    return count(turned_away_);
+  }
+  ++station.frames_held;
+  if (StationLink* link = station.link_of(frame.origin)) link->hold(frame.origin.sequence);
+}
+
+void Saver::save_plain(Instant now, const Judged& frame, Urgency urgency) {
+  const wire::FrameRecord& record = frame.record;
+  const Filing filing{record.slot, record.delay_ms, frame.lead};
+  const bool live = urgency == Urgency::live;
+  frame.station.is_plain = true;
+  const bool goes_straight = replicator_.can_save(record.station) &&
+                             backlog_bytes() < (live ? plain_live_bytes_max : plain_backfill_bytes_max);
+  const std::optional<archive::Ticket> ticket =
+      goes_straight ? replicate(now, record, frame.station.frame_of(frame.configuration), urgency,
+                                {frame.origin, live ? std::optional(now) : std::nullopt, frame.lead})
+                    : std::nullopt;
+  if (ticket) {
+    tickets_[*ticket].copy = &copies_.emplace_back(Copy{ticket,
+                                                        host_.steady_time(),
+                                                        frame.configuration,
+                                                        {record.frame.begin(), record.frame.end()},
+                                                        filing});
+  } else if (spool_->is_full()) {
+    lose(turned_away_, record.station);
+  } else {
+    spool_->add({frame.configuration, record.frame, filing});
+  }
+}
+
+void Saver::keep(Station& station, const SpoolRecord& record) {
+  station.is_plain = true;
+  if (!station.pay_for_extra_frame(*record.configuration)) return lose(over_limit_, station.id);
+  spool_->is_full() ? lose(turned_away_, station.id) : spool_->add(record);
+}
+
+std::optional<archive::Ticket> Saver::replicate(Instant now, const wire::FrameRecord& record,
+                                                const SharedBytes& configuration, Urgency urgency,
+                                                const Held& held) {
+  if (free_tickets_.empty()) {
+    free_tickets_.push_back(tickets_.size());
+    tickets_.emplace_back();
+  }
+  const archive::Ticket ticket = free_tickets_.back();
+  if (!replicator_.add_frame(now, record, configuration, urgency, ticket)) return std::nullopt;
+  free_tickets_.pop_back();
+  tickets_[ticket] = held;
+  return ticket;
+}
+
+void Saver::see_to_waiting(Instant now, bool may_offer) {
+  while (const auto frame = waiting_.take_due(now)) {
+    const Origin origin = frame->origin;
+    Reader record(frame->record);
+    if (may_offer && replicator_.can_save(origin.station) &&
+        replicate(now, wire::read_frame_record(record), frame->configuration, Urgency::live, {origin, now})) {
+      continue;
+    }
+    count(turned_away_);
+    Station* station = let_go(origin);
+    if (StationLink* link = station != nullptr ? station->link_of(origin) : nullptr)
+      link->release(origin.sequence);
+  }
+}
+
+void Saver::tick(Instant now, int credit) {
+  if (!spool_) return;
+  spool_copies(host_.steady_time() - spool_after);
+  spool_->offer({[this](StationId station) { return replicator_.can_save(station); },
+                 [&](const SpoolRecord& record, Spool::Place place) {
+                   return take_from_spool(now, record, place, credit);
+                 }});
+  spool_->tick();
+}
+
+void Saver::spool_copies(Duration before) {
+  for (; !copies_.empty() && (!copies_.front().ticket || copies_.front().since < before);
+       copies_.pop_front()) {
+    if (copies_.front().ticket) spool_copy(tickets_[*copies_.front().ticket]);
+  }
+}
+
+// Even a full spool takes it, as it is in memory either way.
+void Saver::spool_copy(Held& held) {
+  const Copy& copy = *std::exchange(held.copy, nullptr);
+  held.place = spool_->add_taken({copy.configuration, copy.frame, copy.filing});
+}
+
+Spool::Answer Saver::take_from_spool(Instant now, const SpoolRecord& record, Spool::Place place,
+                                     int& credit) {
+  using enum Spool::Answer;
+  const frames::StationConfiguration& configuration = *record.configuration;
+  if (!replicator_.can_save(configuration.station)) return not_yet;
+  if (!record.filing) {
+    if (spool_->is_full() && backlog_bytes() >= plain_backfill_bytes_max) return not_yet;
+    if (!judge_(now, record)) return not_yet;
+    spool_->settle(place);
+    return taken;
+  }
+  credit_wanted_until_ = host_.steady_time() + 1s;  // Which outlasts the reading of the next page.
+  const auto& [slot, delay_ms, lead] = *record.filing;
+  const bool is_sent =
+      credit-- > 0 && replicate(now, {configuration.station, slot, configuration.tag, delay_ms, record.frame},
+                                SharedBytes(record.configuration, &configuration.frame), Urgency::backfill,
+                                {.origin = {configuration.station}, .lead = lead, .place = place});
+  return is_sent ? taken : no_room;
+}
+
+void Saver::on_receipts(Instant now, std::span<const archive::Receipt> receipts) {
+  has_news_ = true;
+  answered_.clear();
+  for (const archive::Receipt& receipt : receipts) {
+    if (const Station* station = find_(tickets_[receipt.ticket].origin.station)) {
+      prefetch_object(*answered_.emplace_back(station));
+    }
+  }
+  for (const Station* station : answered_) {
+    if (station->link) station->link->prefetch_for_answer();
+  }
+  for (const archive::Receipt& receipt : receipts) {
+    const Held held = tickets_[receipt.ticket];
+    free_tickets_.push_back(receipt.ticket);
+    if (held.copy != nullptr) held.copy->ticket.reset();
+    if (held.live_since) tempo_.note_save(std::max(now - *held.live_since, 0us));
+    const std::optional<Outcome> outcome = receipt.outcome == Outcome::too_old && held.lead
+                                               ? file_by_birth(now, receipt, held)
+                                               : receipt.outcome;
+    if (outcome) held.origin.is_plain() ? answer_plain(*outcome, held) : answer_linked(now, *outcome, held);
+  }
+}
+
+// A wrong stamp can make a frame seem too old at once, and only the stores know how far back they keep
+// frames.
+std::optional<Outcome> Saver::file_by_birth(Instant now, const archive::Receipt& receipt, Held held) {
+  Reader reader(receipt.record);
+  wire::FrameRecord record = wire::read_frame_record(reader);
+  const std::optional<Slot> slot = slot_of_birth(now, rate_, record.slot, *std::exchange(held.lead, {}));
+  if (!slot) return Outcome::too_old;
+  record.slot = *slot;
+  record.delay_ms = record.delay_ms == wire::delay_of_wrong_clock ? wire::delay_of_moved_frame
+                                                                  : wire::delay_of_unconfirmed_move;
+  const std::optional<archive::Ticket> ticket =
+      replicate(now, record, receipt.configuration, Urgency::backfill, held);
+  if (held.copy != nullptr) held.copy->ticket = ticket;
+  return ticket ? std::nullopt : std::optional(Outcome::try_later);
+}
+
+void Saver::answer_plain(Outcome outcome, Held held) {
+  if (outcome == Outcome::try_later) {
+    if (held.copy != nullptr && !spool_->is_full()) spool_copy(held);
+    if (held.copy != nullptr || !spool_->put_back(held.place)) lose(over_limit_, held.origin.station);
+    return;
+  }
+  if (held.copy == nullptr) spool_->settle(held.place);
+  outcome == Outcome::saved ? count(saved_) : lose(refused_, held.origin.station);
+}
+
+// The only place that acknowledges a frame.
+void Saver::answer_linked(Instant now, Outcome outcome, const Held& held) {
+  Station* station = let_go(held.origin);
+  if (station == nullptr) return;
+  StationLink* link = station->link_of(held.origin);
+  if (outcome == Outcome::saved) {
+    count(saved_);
+    const Duration took = std::max(now - held.live_since.value_or(now), 0us);
+    const bool in_time = held.live_since && took < report_overdue;
+    if (link != nullptr)
+      link->acknowledge(held.origin.sequence, now + (in_time ? report_within - took : report_gathering));
+  } else if (outcome == Outcome::try_later) {
+    count(over_limit_);
+    if (link != nullptr) link->release(held.origin.sequence);
+  } else {
+    refuse(*station, held.origin);
+  }
+}
+
+Station* Saver::let_go(Origin origin) {
+  Station* station = find_(origin.station);
+  if (station != nullptr) station->frames_held = std::max(station->frames_held - 1, 0);
+  return station;
+}
+
+void Saver::refuse(Station& station, Origin origin) {
+  origin.is_plain() ? lose(refused_, station.id) : count(refused_);
+  if (StationLink* link = station.link_of(origin)) link->refuse(origin.sequence);
+}
+
+void Saver::lose(node::Metric& outcome, StationId station) {
+  count(outcome);
+  ++frames_lost_[station];
+}
+
+}  // namespace meridian::concentrator

@@ -1,0 +1,350 @@
+#include "concentrator/save/spool.hpp"
+
+#include "base/log.hpp"
+
+namespace meridian::concentrator {
+namespace {
+
+constexpr std::size_t page_bytes_max = 1 << 20;
+constexpr Duration page_span = 5s;
+constexpr Duration pass_interval = 500ms;
+constexpr Duration sync_interval = 250ms;
+constexpr Duration disk_retry_interval = 1s;
+constexpr Duration read_retry_interval = 10s;
+constexpr int records_an_offer_max = 5000;  // So that live frames wait a millisecond or two at most.
+constexpr std::size_t bytes_a_write_max = 8 << 20;
+
+constexpr std::size_t cached_bytes_max = 8 << 20;
+constexpr std::size_t memory_bytes_max = 48 << 20;  // About a minute of a full region.
+constexpr std::size_t disk_bytes_max = std::size_t{4} << 30;
+
+// Several times as long as a store takes to earn its allowances anew, or to learn of a new station. The
+// passes count too, as a page of a long backlog has few turns.
+constexpr Duration refused_for_max = 15min;
+constexpr int refused_passes_max = 100;
+
+std::string prefix_of(int format) { return fmt::format("waiting-{}-", format); }
+
+// The cause of its failure, or nothing.
+template <class Work>
+std::string try_on_disk(const Work& work) {
+  try {
+    work();
+    return {};
+  } catch (const DiskError& error) {
+    return error.what();
+  }
+}
+
+void sync_files(Disk& disk, const std::set<std::string>& names) {
+  for (const std::string& name : names) {
+    if (const auto file = disk.open(name)) file->sync();
+  }
+  if (!names.empty()) disk.sync_names();
+}
+
+std::vector<StationId> stations_in(const SpoolConfigurations& configurations) {
+  std::vector<StationId> stations;
+  for (const auto& [key, configuration] : configurations) stations.push_back(key.first);
+  return stations;
+}
+
+}  // namespace
+
+struct Spool::Chunk {
+  Page* page = nullptr;  // Only for the node's thread.
+  std::string name;
+  std::size_t offset = 0;
+  Bytes bytes;
+  std::size_t spool_bytes = 0;  // On disk, with this chunk.
+  bool is_written = false;
+
+  // A store may share the disk, so the spool leaves as much free as it takes.
+  void write(Disk& disk) {
+    if (spool_bytes > std::min<std::uint64_t>(disk_bytes_max, disk.free_bytes()))
+      throw DiskFull("the spool has taken its {} MB", spool_bytes >> 20);
+    const auto file = disk.open(name);
+    (file ? file : disk.create(name))->write_at(offset, bytes);
+    is_written = true;
+  }
+};
+
+Spool::Spool(node::Host& host)
+    : host_(host),
+      writing_(host.make_worker("spool", 1, node::Priority::normal)),
+      syncing_(host.make_worker("spool-sync", 1, node::Priority::normal)),
+      reading_(host.make_worker("spool-read", 1, node::Priority::normal)),
+      written_through_(host.steady_time()) {
+  const std::string failure = try_on_disk([&] {
+    for (const std::string& name : host_.disk().list()) {
+      for (int format = 1; format <= spool_format; ++format) {
+        if (name.starts_with(prefix_of(format)))
+          pages_.push_back({.name = name, .format = format, .is_counted = false});
+      }
+    }
+  });
+  if (!failure.empty()) log::warn("the spool's files can't be looked for: {}", failure);
+}
+
+bool Spool::is_full() const { return memory_bytes_ >= memory_bytes_max; }
+bool Spool::has_room_to_spare() const { return memory_bytes_ < memory_bytes_max / 2; }
+bool Spool::has_frames() const { return !std::ranges::all_of(pages_, &Page::is_settled); }
+
+bool Spool::is_behind() const {
+  return host_.steady_time() - written_through_ > 1s && std::ranges::any_of(pages_, &Page::is_unwritten);
+}
+
+bool Spool::is_in_use(const Page& page) const { return &page == open_ || (pass_ && &*pass_->page == &page); }
+
+Spool::Place Spool::add_taken(const SpoolRecord& record) {
+  if (open_ != nullptr && open_->content->size() >= page_bytes_max) close_page();
+  if (open_ == nullptr) {
+    const Duration steady = host_.steady_time();
+    open_ =
+        &pages_.emplace_back(Page{.name = fmt::format("{}{:016x}", prefix_of(spool_format), host_.random()),
+                                  .content = Bytes{},
+                                  .due = steady + pass_interval,
+                                  .changed_at = steady});
+  }
+  memory_bytes_ -= open_->content->size();
+  write_spool_record(*open_->content, record, open_->configurations);
+  memory_bytes_ += open_->content->size();
+  open_->waits.push_back(false);
+  ++open_->taken;
+  return {open_, open_->waits.size() - 1};
+}
+
+void Spool::add(const SpoolRecord& record) {
+  add_taken(record);
+  open_->waits.back() = true;
+  --open_->taken;
+  ++open_->waiting;
+}
+
+void Spool::settle(Place place) {
+  Page& page = *place.page;
+  --page.taken;
+  page.refused_since.reset();
+  page.passes = 0;
+  if (page.is_settled() && &page != open_) page.changed_at = host_.steady_time();
+}
+
+bool Spool::put_back(Place place) {
+  Page& page = *place.page;
+  const Duration steady = host_.steady_time();
+  --page.taken;
+  page.refused_since = page.refused_since.value_or(steady);
+  if (steady - *page.refused_since >= refused_for_max && page.passes >= refused_passes_max) return false;
+  page.waits[place.index] = true;
+  ++page.waiting;
+  return true;
+}
+
+void Spool::close_page() {
+  Page& page = *std::exchange(open_, nullptr);
+  page.stations = stations_in(page.configurations);
+  page.content->shrink_to_fit();
+  spare_memory(page);
+}
+
+void Spool::forget_content(Page& page) {
+  if (page.content) memory_bytes_ -= page.content->size();
+  page.content.reset();
+  page.configurations.clear();
+}
+
+void Spool::spare_memory(Page& page) {
+  if (memory_bytes_ > cached_bytes_max && !page.is_unwritten() && !is_in_use(page)) forget_content(page);
+}
+
+void Spool::offer(const Taker& taker) {
+  for (int count = 0; count < records_an_offer_max && (pass_ || begin_pass(taker)); ++count) {
+    Page& page = *pass_->page;
+    Reader reader(ByteView(*page.content).subspan(pass_->offset));
+    const std::optional<SpoolRecord> record =
+        pass_->index < page.readable ? read_spool_record(reader, page.format, page.configurations)
+                                     : std::nullopt;
+    if (page.waits[pass_->index]) {
+      const Place place{&page, pass_->index};
+      ++page.taken;
+      const Answer answer = record ? taker.take(*record, place) : Answer::taken;
+      if (answer == Answer::taken) {
+        page.waits[place.index] = false;
+        --page.waiting;
+      } else {
+        --page.taken;
+      }
+      if (answer == Answer::no_room) return;
+      if (!record) {
+        settle(place);
+        ++pass_->damaged;
+      }
+    }
+    pass_->offset = page.content->size() - reader.rest().size();
+    if (++pass_->index == page.waits.size()) end_pass();
+  }
+}
+
+// Pages take turns, so frames that must go on waiting hold up no others.
+bool Spool::begin_pass(const Taker& taker) {
+  const Duration steady = host_.steady_time();
+  for (auto page = pages_.begin(); page != pages_.end(); ++page) {
+    if (steady < page->due || (page->is_counted && page->waiting == 0) || (!page->content && is_loading_))
+      continue;
+    if (&*page == open_) page->stations = stations_in(page->configurations);
+    if (!page->stations.empty() && std::ranges::none_of(page->stations, taker.wants)) {
+      page->due = steady + pass_interval;
+    } else if (!page->content) {
+      load(*page);
+    } else {
+      pass_ = {page};
+      if (&*page == open_) close_page();
+      return true;
+    }
+  }
+  return false;
+}
+
+void Spool::end_pass() {
+  const Pass pass = *std::exchange(pass_, std::nullopt);
+  Page& page = *pass.page;
+  if (pass.damaged > 0)
+    log::warn("the file '{}' is damaged, and {} frames are lost", page.name, pass.damaged);
+  page.changed_at = host_.steady_time();
+  page.due = page.changed_at + pass_interval;
+  ++page.passes;
+  page.stations = stations_in(page.configurations);
+  pages_.splice(pages_.end(), pages_, pass.page);
+  spare_memory(page);
+}
+
+void Spool::load(Page& page) {
+  const auto read = std::make_shared<std::pair<Bytes, std::string>>();
+  is_loading_ = true;
+  reading_.submit(
+      [&disk = host_.disk(), name = page.name, read] {
+        read->second = try_on_disk([&] { read->first = disk.read_whole(name).value_or(Bytes{}); });
+      },
+      [this, &page, read](Instant) {
+        auto& [content, failure] = *read;
+        is_loading_ = false;
+        if (!failure.empty()) {
+          page.due = host_.steady_time() + read_retry_interval;
+          return log::warn("the file '{}' can't be read: {}", page.name, failure);
+        }
+        const std::size_t records = count_spool_records(content);
+        if (!std::exchange(page.is_counted, true)) {
+          page.waits.assign(page.waiting = records, true);
+          disk_bytes_ += page.written_bytes = content.size();
+        }
+        page.readable = records;
+        memory_bytes_ += content.size();
+        page.content = std::move(content);
+      });
+}
+
+void Spool::tick() {
+  const Duration steady = host_.steady_time();
+  if (open_ != nullptr && steady - open_->changed_at >= page_span) close_page();
+  for (Page& page : pages_) {
+    if (page.is_settled() && !is_in_use(page)) forget_content(page);
+  }
+  if (!is_syncing_ && steady >= next_sync_) sync_and_remove();
+  if (!is_writing_ && steady >= next_write_) write();
+}
+
+std::vector<Spool::Chunk> Spool::unwritten_chunks(std::size_t bytes_max) {
+  std::vector<Chunk> chunks;
+  std::size_t bytes = 0;
+  for (Page& page : pages_) {
+    if (!page.is_unwritten() || bytes >= bytes_max) continue;
+    const ByteView rest = ByteView(*page.content).subspan(page.written_bytes);
+    bytes += rest.size();
+    chunks.push_back({&page, page.name, page.written_bytes, {rest.begin(), rest.end()}, disk_bytes_ + bytes});
+  }
+  return chunks;
+}
+
+void Spool::write() {
+  struct Job {
+    std::vector<Chunk> chunks;
+    std::string failure;
+  };
+  const Duration began = host_.steady_time();
+  std::vector<Chunk> chunks = unwritten_chunks(bytes_a_write_max);
+  if (chunks.empty()) return void(written_through_ = began);
+  const bool is_all = std::ssize(chunks) == std::ranges::count_if(pages_, &Page::is_unwritten);
+  const auto job = std::make_shared<Job>(Job{std::move(chunks)});
+  is_writing_ = true;
+  writing_.submit(
+      [&disk = host_.disk(), job] {
+        job->failure = try_on_disk([&] {
+          for (Chunk& chunk : job->chunks) chunk.write(disk);
+        });
+      },
+      [this, job, began, is_all](Instant) {
+        is_writing_ = false;
+        for (const Chunk& chunk : job->chunks) {
+          if (!chunk.is_written) break;
+          chunk.page->written_bytes += chunk.bytes.size();
+          disk_bytes_ += chunk.bytes.size();
+          unsynced_.insert(chunk.name);
+          spare_memory(*chunk.page);
+        }
+        const bool had_failed = std::exchange(has_failed_, !job->failure.empty());
+        if (has_failed_ && !had_failed)
+          log::warn("the spool can't be written, so an outage or a restart may lose frames: {}",
+                    job->failure);
+        if (has_failed_) next_write_ = began + disk_retry_interval;
+        if (!has_failed_ && is_all) written_through_ = began;
+      });
+}
+
+// A settled frame may only have been judged, and be on its way into a later page. So its page stays until all
+// that was added up to a second later has been written, and goes after the next sync. On a disk that fails,
+// the room matters more.
+void Spool::sync_and_remove() {
+  std::vector<std::string> settled;
+  for (auto page = pages_.begin(); page != pages_.end();) {
+    const bool is_over = page->is_settled() && !is_in_use(*page);
+    if (is_over && !is_writing_ && (has_failed_ || page->changed_at + 1s < written_through_)) {
+      settled.push_back(page->name);
+      disk_bytes_ -= page->written_bytes;
+      page = pages_.erase(page);
+    } else {
+      ++page;
+    }
+  }
+  if (settled.empty() && unsynced_.empty()) return;
+  is_syncing_ = true;
+  next_sync_ = host_.steady_time() + sync_interval;
+  syncing_.submit(
+      [&disk = host_.disk(), names = std::exchange(unsynced_, {}), settled = std::move(settled)] {
+        std::string failure = try_on_disk([&] { sync_files(disk, names); });
+        for (const std::string& name : settled) {
+          failure += try_on_disk([&] {
+            if (disk.open(name)) disk.remove(name);
+          });
+        }
+        if (!failure.empty())
+          log::warn("the spool's disk fails, so a power cut may lose frames: {}", failure);
+      },
+      [this](Instant) { is_syncing_ = false; });
+}
+
+void Spool::finish() {
+  const std::string failure = try_on_disk([&] {
+    for (Chunk& chunk : unwritten_chunks(disk_bytes_max)) {
+      chunk.write(host_.disk());
+      unsynced_.insert(chunk.name);
+    }
+    // A sync that was queued has not run.
+    for (const Page& page : pages_) {
+      if (is_syncing_ && !page.is_settled()) unsynced_.insert(page.name);
+    }
+    sync_files(host_.disk(), unsynced_);
+  });
+  if (!failure.empty()) log::warn("frames are lost, as the spool can't be written: {}", failure);
+}
+
+}  // namespace meridian::concentrator

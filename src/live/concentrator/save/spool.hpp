@@ -1,0 +1,108 @@
+#pragma once
+
+#include <list>
+#include <set>
+
+#include "concentrator/save/spool_record.hpp"
+#include "node/node.hpp"
+
+namespace meridian::concentrator {
+
+// Keeps plain devices' frames on disk until they are saved, and offers each again and again. Those devices
+// can't resend. What the disk won't take stays in memory, and is offered from there.
+//
+// Frames are in *pages*, each one file that only grows. A page goes when all its frames are settled, so a
+// restart offers some again that were saved. The stores keep one copy.
+class Spool {
+  struct Page;
+
+ public:
+  // A frame that has been taken out. It must be settled.
+  struct Place {
+    Page* page = nullptr;
+    std::size_t index = 0;
+  };
+  enum class Answer : std::uint8_t { taken, not_yet, no_room };
+  struct Taker {
+    std::function<bool(StationId)> wants;
+    // It may add and settle frames. The record lasts only for the call.
+    std::function<Answer(const SpoolRecord&, Place)> take;
+  };
+
+  // It finds what earlier processes left, and blocks for that.
+  explicit Spool(node::Host& host);
+
+  [[nodiscard]] bool is_full() const;
+  [[nodiscard]] bool has_room_to_spare() const;  // Beyond what live frames may need.
+  void add(const SpoolRecord& record);
+  Place add_taken(const SpoolRecord& record);
+  void settle(Place place);
+  // The stores refused it for now. False if they have for so long that it is given up.
+  [[nodiscard]] bool put_back(Place place);
+
+  // Both every 50 ms or so.
+  void offer(const Taker& taker);
+  void tick();
+  // When the host's workers have stopped. It blocks.
+  void finish();
+
+  [[nodiscard]] bool has_frames() const;
+  // Whether a frame that waits has been kept from the disk for over a second.
+  [[nodiscard]] bool is_behind() const;
+  [[nodiscard]] std::size_t disk_bytes() const { return disk_bytes_; }
+
+ private:
+  struct Page {
+    std::string name;
+    int format = spool_format;
+    std::optional<Bytes> content;  // Nothing while it is only on disk.
+    std::size_t written_bytes = 0;
+    SpoolConfigurations configurations;  // While it has content.
+    std::vector<StationId> stations;     // Empty until it has been written or read through.
+    bool is_counted = true;              // Not if an earlier process left it, and it hasn't been read.
+    std::vector<bool> waits;             // By record: neither taken nor settled.
+    std::size_t waiting = 0, taken = 0;
+    std::size_t readable = SIZE_MAX;  // Records, as its file was last read. It may have been cut short.
+    Duration due{};                   // For its next pass.
+    Duration changed_at{};            // When it began, and then when its last frame was settled.
+    // Since one of its frames was last settled.
+    std::optional<Duration> refused_since;
+    int passes = 0;
+
+    [[nodiscard]] bool is_settled() const { return is_counted && waiting + taken == 0; }
+    [[nodiscard]] bool is_unwritten() const {
+      return content && written_bytes < content->size() && !is_settled();
+    }
+  };
+  using Pages = std::list<Page>;
+  struct Chunk;
+  struct Pass {
+    Pages::iterator page;
+    std::size_t index = 0, offset = 0, damaged = 0;
+  };
+
+  void close_page();
+  bool begin_pass(const Taker& taker);
+  void end_pass();
+  void load(Page& page);
+  void forget_content(Page& page);
+  void spare_memory(Page& page);
+  std::vector<Chunk> unwritten_chunks(std::size_t bytes_max);
+  void write();
+  void sync_and_remove();
+  [[nodiscard]] bool is_in_use(const Page& page) const;
+
+  node::Host& host_;
+  node::Worker &writing_, &syncing_, &reading_;  // Neither a write nor a read may wait for a sync.
+  Pages pages_;                                  // In the order of their turns.
+  Page* open_ = nullptr;
+  std::optional<Pass> pass_;
+  std::set<std::string> unsynced_;
+  std::size_t memory_bytes_ = 0, disk_bytes_ = 0;
+  bool is_writing_ = false, is_syncing_ = false, is_loading_ = false;
+  bool has_failed_ = false;  // The last write.
+  Duration next_write_{}, next_sync_{};
+  Duration written_through_{};  // All that was added before then is in files.
+};
+
+}  // namespace meridian::concentrator

@@ -1,0 +1,50 @@
+#pragma once
+
+// The format of a spool's files. Each record is its hash and then its bytes.
+
+#include <map>
+
+#include "frames/station_configuration.hpp"
+
+namespace meridian::concentrator {
+
+// When a frame was read from its device.
+struct Reading {
+  std::uint32_t boot = 0;
+  Duration steady{};  // By that boot's clock,
+  Instant time;       // and by the cluster's.
+  Duration doubt{};   // It may have been made so much earlier.
+  bool archive_only = false;
+  MERIDIAN_FIELDS(boot, steady, time, doubt, archive_only)
+};
+
+// Where a frame goes in the archive, and with what verdict.
+struct Filing {
+  Slot slot = 0;
+  std::uint16_t delay_ms = 0;
+  // How far ahead its stamp was when it was made, if that is disputed and it is still filed by its stamp.
+  std::optional<Duration> lead;
+  MERIDIAN_FIELDS(slot, delay_ms, lead)
+};
+
+// It has a filing, or else the reading by which its time is still to be judged.
+struct SpoolRecord {
+  frames::ConfigurationPtr configuration;
+  ByteView frame;
+  std::optional<Filing> filing;
+  Reading reading;
+  bool time_was_proven = false;  // That of the reading.
+};
+
+// Those of one file. Each is written with its first frame there.
+using SpoolConfigurations = std::map<std::pair<StationId, wire::ConfigTag>, frames::ConfigurationPtr>;
+
+constexpr int spool_format = 2;
+
+void write_spool_record(Bytes& out, const SpoolRecord& record, SpoolConfigurations& configurations);
+// Nothing if it is damaged. The reader must be at one of those that `count_spool_records` counts.
+std::optional<SpoolRecord> read_spool_record(Reader& reader, int format, SpoolConfigurations& configurations);
+// Up to one that is torn.
+std::size_t count_spool_records(ByteView content);
+
+}  // namespace meridian::concentrator

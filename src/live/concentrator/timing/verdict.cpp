@@ -1,0 +1,89 @@
+#include "concentrator/timing/verdict.hpp"
+
+#include "wire/frame_feed.hpp"
+
+namespace meridian::concentrator {
+namespace {
+
+using wire::TimeQuality;
+
+constexpr Duration early_resent_max = 60s;  // A frame further ahead would clog its station's spool.
+constexpr int drift_divisor = 10'000;       // A free-running crystal errs by up to 100 ppm.
+// More doubt is that of a frame from before its agent's machine booted, whose stamp was near that one's
+// clock.
+constexpr Duration doubt_in_a_boot_max = 24h;
+
+bool is_off(Duration lateness) { return lateness < -stamp_lead_max || lateness > wire::feed_late_max; }
+
+// Its age leaves a range of lateness open, mostly a narrow one. Within that, its device's clock is taken to
+// have been as it is now, or else to have been right.
+Duration lateness_of(Duration delay, const FrameAge& age, Duration usual) {
+  const Duration drift = age.least / drift_divisor;
+  const Duration most = delay - age.in_link - age.least + drift;
+  const Duration least = age.most ? delay - age.in_link - *age.most - drift : Duration::min();
+  // A frame with an age shows for itself whether it was ahead.
+  if (age.most && (usual < 0us || (is_off(usual) && *age.most - age.least > doubt_in_a_boot_max)))
+    usual = 0us;
+  const Duration nearest = std::clamp(usual, least, most);
+  return std::chrono::abs(nearest - usual) <= jitter_max ? nearest : std::clamp(0us, least, most);
+}
+
+std::uint16_t in_milliseconds(Duration delay) {
+  return static_cast<std::uint16_t>(std::clamp<std::int64_t>(delay / 1ms, 0, wire::delay_past_measure));
+}
+
+}  // namespace
+
+TimeVerdict judge_time(const TimeEvidence& frame, const OwnClock& clock, Duration wait) {
+  const FrameAge& age = frame.age;
+  Duration delay = frame.delay;
+  Duration lateness = lateness_of(delay, age, frame.usual_lateness);
+  TimeVerdict verdict{.seems_behind = lateness > wire::feed_late_max};
+  const bool is_early = delay < -wire::feed_early_max;  // The stores may not have it yet.
+
+  // The station's steady clock may only have stood still. A resend will show.
+  if (is_off(lateness) && !is_off(lateness_of(delay + age.in_link, age, frame.usual_lateness)))
+    return {.route = Route::wait};
+  verdict.seems_far = is_early || verdict.seems_behind || lateness < -wire::feed_early_max;
+  if (verdict.seems_behind && clock.lead > 0us && !is_off(lateness - clock.lead)) {
+    delay -= clock.lead;
+    lateness -= clock.lead;
+  }
+  if (!verdict.seems_far && clock.is_slow) lateness = std::max(lateness, 0us);
+  verdict.seems_ahead = lateness < -stamp_lead_max;
+  // The estimators keep our clock's time, so they have no use for a frame that is far from it.
+  verdict.route = verdict.seems_far ? Route::archive : Route::estimates;
+
+  if (!is_off(lateness)) {
+    const bool is_late = lateness > wait + wire::late_past_wait;
+    verdict.timing = {is_late ? TimeQuality::late : TimeQuality::good,
+                      in_milliseconds(is_late ? lateness : delay)};
+    return verdict;
+  }
+
+  verdict.timing.quality =
+      age.by_proven_time.value_or(clock.is_proven) ? TimeQuality::wrong : TimeQuality::unconfirmed;
+  verdict.lead = age.most ? age.least + age.in_link - delay : -lateness;
+  const bool is_out_of_reach = delay < -early_resent_max || delay > stamp_age_max;
+  // Stores keep the first copy's verdict, so a concentrator whose clock may be wrong must not be first.
+  const bool may_judge = clock.is_sure && (verdict.seems_far || clock.is_exact);
+  verdict.timing.is_moved = may_judge && is_out_of_reach && (clock.is_confirmed || !frame.can_be_resent);
+  if (verdict.timing.is_moved) {
+    verdict.route = Route::by_birth;
+  } else if (!may_judge || is_early || is_out_of_reach) {
+    verdict.route = Route::wait;
+  }
+  return verdict;
+}
+
+// By whole seconds, so that frames keep their spacing and both paths choose the same slot. A locked clock is
+// wrong by whole seconds, and its frames so get their true time.
+std::optional<Slot> slot_of_birth(Instant now, SlotRate rate, Slot stamped, Duration lead) {
+  constexpr Duration lead_of_own_clock_max = 100ms;
+  const Slot slot = stamped - std::chrono::ceil<std::chrono::seconds>(lead - lead_of_own_clock_max).count() *
+                                  rate.per_second;
+  const Duration delay = now - rate.time_of(slot);
+  return delay >= -wire::feed_early_max && delay <= stamp_age_max ? std::optional(slot) : std::nullopt;
+}
+
+}  // namespace meridian::concentrator

@@ -1,0 +1,93 @@
+#pragma once
+
+// A concentrator judges each frame's time once. Its verdict and the frame's delay share the 16 bits of
+// FrameRecord::delay_ms, in which they reach the archive:
+//
+//   up to 0xBFFF      A delay in milliseconds, with no verdict. That says "good" up to `prompt_delay_max`.
+//   0xC000 to 0xDFFF  Good, with a delay.
+//   0xE000 to 0xFFFA  Late, with a delay.
+//   0xFFFB to 0xFFFE  The four codes below.
+//   0xFFFF            A delay of 65.5 s or more, with nothing against the frame.
+//
+// Before release 0.4 every value up to 0xFFFC was a plain delay. So the newer codes are written and read only
+// for the slots from the site's upgrade on.
+
+#include <algorithm>
+#include <optional>
+
+#include "base/time.hpp"
+
+namespace meridian::wire {
+
+enum class TimeQuality : std::uint8_t {
+  good,
+  late,         // Its link is slow or its clock is behind. Nothing tells which, and it counts as usable.
+  unconfirmed,  // Its stamp disagrees with a clock that nothing has borne out.
+  wrong,        // Its stamp disagrees with a clock that stations have borne out.
+};
+
+struct FrameTiming {
+  TimeQuality quality{};
+  std::uint16_t delay_ms = 0;  // A frame whose stamp is disputed has its code here.
+  bool is_moved = false;       // No archive takes its stamp, so its slot is that of about when it was made.
+
+  [[nodiscard]] constexpr bool is_disputed() const { return quality >= TimeQuality::unconfirmed; }
+};
+
+constexpr std::uint16_t delay_of_wrong_clock = 0xFFFE;
+constexpr std::uint16_t delay_of_moved_frame = 0xFFFD;
+constexpr std::uint16_t delay_of_unconfirmed_time = 0xFFFC;
+constexpr std::uint16_t delay_of_unconfirmed_move = 0xFFFB;
+constexpr std::uint16_t delay_past_measure = 0xFFFF;
+
+// A frame is late if it was read this long after the site's wait.
+constexpr Duration late_past_wait = std::chrono::milliseconds{150};
+
+namespace timing_code {
+
+constexpr std::uint16_t prompt_delay_max = late_past_wait / std::chrono::milliseconds{1};
+constexpr int first_good = 0xC000, first_late = 0xE000;
+constexpr int exact_ms = 4096, step_ms = 16;  // Longer delays are rounded down to steps.
+
+constexpr std::uint16_t with_delay(int first, int delay_ms) {
+  return first + (delay_ms < exact_ms ? delay_ms : exact_ms + (delay_ms - exact_ms) / step_ms);
+}
+constexpr std::uint16_t delay_in(int steps) {
+  return std::min<int>(steps < exact_ms ? steps : exact_ms + (steps - exact_ms) * step_ms,
+                       delay_past_measure);
+}
+
+}  // namespace timing_code
+
+// `is_upgraded` if the frame's slot is from the site's upgrade on. Readers guess an earlier slot's verdict
+// from its delay, so a good frame's wait must not show there.
+constexpr std::uint16_t code_of(FrameTiming timing, bool is_upgraded) {
+  using namespace timing_code;
+  if (timing.quality == TimeQuality::unconfirmed && is_upgraded)
+    return timing.is_moved ? delay_of_unconfirmed_move : delay_of_unconfirmed_time;
+  if (timing.is_disputed()) return timing.is_moved ? delay_of_moved_frame : delay_of_wrong_clock;
+  if (timing.quality == TimeQuality::late)
+    return is_upgraded ? with_delay(first_late, timing.delay_ms) : timing.delay_ms;
+  if (timing.delay_ms <= prompt_delay_max || timing.delay_ms == delay_past_measure) return timing.delay_ms;
+  if (is_upgraded) return with_delay(first_good, timing.delay_ms);
+  return timing.delay_ms < exact_ms ? prompt_delay_max : delay_past_measure;
+}
+
+// Nothing for a plain delay that isn't prompt, as releases before 0.4 stored.
+constexpr std::optional<FrameTiming> verdict_in(std::uint16_t code, bool is_upgraded) {
+  using namespace timing_code;
+  if (code <= prompt_delay_max || code == delay_past_measure) return {{TimeQuality::good, code}};
+  if (code >= delay_of_moved_frame) return {{TimeQuality::wrong, code, code == delay_of_moved_frame}};
+  if (code < first_good || !is_upgraded) return std::nullopt;
+  if (code >= delay_of_unconfirmed_move)
+    return {{TimeQuality::unconfirmed, code, code == delay_of_unconfirmed_move}};
+  if (code >= first_late) return {{TimeQuality::late, delay_in(code - first_late)}};
+  return {{TimeQuality::good, delay_in(code - first_good)}};
+}
+
+// For a frame that is on its way, and so was judged by this release.
+constexpr FrameTiming timing_in(std::uint16_t code) {
+  return verdict_in(code, true).value_or(FrameTiming{TimeQuality::good, code});
+}
+
+}  // namespace meridian::wire
