@@ -25,6 +25,7 @@ paths:
                 properties:
                   user: {type: string}
                   role: {type: string, enum: [viewer, operator, administrator]}
+                  token_expires: {type: string, nullable: true, description: When the caller's token does. Null for a certificate.}
                   gateway: {type: string}
                   retention_s: {type: number, description: 0 if nothing is deleted.}
                   gateways: {type: array, items: {type: string, format: uri}}
@@ -311,7 +312,7 @@ components:
             oneOf: [{$ref: "#/components/schemas/estimate"}, {$ref: "#/components/schemas/skip"}]
         application/octet-stream: {schema: {type: string, format: binary}}
     error:
-      description: 400 for a wrong request, 401 without a valid credential, and 503 when busy or short of stores.
+      description: 400 for a wrong request, 401 without a valid credential, and 503 when busy, cut off or short of stores.
       content:
         application/json:
           schema: {type: object, required: [error], properties: {error: {type: string}}}

@@ -51,6 +51,10 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "Some node lacks a change to the site. Run `meridian doctor`."}
+      - alert: TokenExpiring
+        expr: min(meridian_token_expiry_timestamp_seconds > 0) - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "A token has expired, or will within 14 days. Run `meridian user list`."}
 
   - name: meridian-archive
     rules:

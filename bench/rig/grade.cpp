@@ -52,7 +52,7 @@ Answer::Answer(const wire::Delivery& delivery, const grid::Model& model)
   for (std::size_t row = 0; row < delivery.taps.settings.size(); ++row)
     taps[(*delivery.taps.transformers)[row].branch] = delivery.taps.settings[row];
   for (const wire::NamedFinding& finding : delivery.findings) {
-    if (finding.subject == Subject::concentrator) {
+    if (finding.subject == Subject::concentrator && !finding.name.empty()) {
       accused.insert(finding.name);
     } else if (finding.subject != Subject::station && finding.subject != Subject::channel) {
       ++other_findings;

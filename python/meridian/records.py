@@ -30,7 +30,7 @@ class Finding(NamedTuple):
     verdict: str  # excluded, flagged or missing.
     reason: str
     station: int | None
-    name: str  # Empty for a whole station.
+    name: str  # Empty for a whole station, and for "model unconfirmed", which is about the whole estimate.
 
 
 class Frequency(NamedTuple):

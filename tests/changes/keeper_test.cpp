@@ -9,7 +9,6 @@
 #include "changes/messages.hpp"
 #include "site/rivals.hpp"
 #include "site/small_site.hpp"
-#include "support/known.hpp"
 #include "world/machines/world.hpp"
 
 namespace meridian::changes {
@@ -497,8 +496,7 @@ TEST(Keeper, IssuesNoCertificateOverARevocationThatItsAuthorDidntSee) {
   EXPECT_EQ(issue("ana", {revocation->id}), Result::saved);
 }
 
-// `user remove` looks again once its change is saved, and revokes any new certificate that it then sees.
-TEST(Keeper, DISABLED_ARenewalAtAnotherNodeIsRefusedOrSeenByTheRemoval) {
+TEST(Keeper, ARenewalAtAnotherNodeUndoesNoRemoval) {
   for (Duration lead{0}; lead < 400ms && !HasFailure(); lead += 20ms) {
     Cluster cluster;
     cluster["user"].dial(cluster["store-2"].peer());
@@ -507,20 +505,36 @@ TEST(Keeper, DISABLED_ARenewalAtAnotherNodeIsRefusedOrSeenByTheRemoval) {
     cluster.world.run_for(1s);
     const auto renewal = cluster.next_change(
         Role::administrator, site::NoteCertificate{{Role::viewer, "ana", "NEW"}, cluster.world.now() + 1h});
-    const auto removal =
-        cluster.next_change(Role::administrator, site::RevokeCertificate{{Role::viewer, "ana", "OLD"}});
+    const auto removal = cluster.next_change(Role::administrator, site::RemoveHolder{"ana"});
     cluster.send("user", "store-2", encode(SubmitInFull{renewal->record, "", {}}));
     cluster.world.run_for(lead);
     ASSERT_EQ(cluster.submit("store-1", removal), Result::saved);
-    cluster.world.run_for(10ms);
-    const bool is_seen = has(cluster.seen["store-1"].site, renewal);
     cluster.world.run_for(5s);
     ASSERT_TRUE(cluster.seen["user"].outcomes.contains(renewal->id));
     const site::SitePtr after = cluster.seen["store-1"].site;
-    PROMISE();
-    EXPECT_TRUE(is_seen || cluster.seen["user"].outcomes[renewal->id].result != Result::saved ||
-                after->revoked_serials.contains("NEW"))
+    EXPECT_TRUE(!has(after, renewal) || after->revoked_serials.contains("NEW"))
         << "the renewal began " << to_seconds(lead) << " s earlier";
+  }
+}
+
+TEST(Keeper, ANodeThatHasLostAllOthersGivesUsersNoData) {
+  for (const char* name : {"concentrator-1", "store-1"}) {
+    Cluster cluster;
+    const auto is_served = [&] {
+      if (!cluster.seen["user"].links.contains(cluster[name].peer()))
+        cluster["user"].dial(cluster[name].peer());
+      cluster.world.run_for(20ms);
+      cluster.send("user", name, {0x33});
+      cluster.world.run_for(20ms);
+      return !std::exchange(cluster.seen[name].messages, {}).empty();
+    };
+    EXPECT_TRUE(is_served());
+    cluster.isolate(name);
+    EXPECT_TRUE(cluster.world.run_until([&] { return cluster.seen["user"].links.empty(); }, 2500ms));
+    EXPECT_FALSE(is_served());
+    cluster.world.mend_all();
+    cluster.world.run_for(2s);
+    EXPECT_TRUE(is_served());
   }
 }
 

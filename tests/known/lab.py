@@ -192,6 +192,11 @@ class Site(Cluster):
         self.run(command, *arguments)
         return self.feed.next(lambda one: is_whole(one) and one["model"] != before and one["version"] == 1)
 
+    def activate_without_notice(self, name):
+        """A command gives two seconds' notice by its own clock, so that is put back by as much."""
+        subprocess.run([BINARY, "model", "activate", self.folder, name, "--at", "now"], check=True,
+                       capture_output=True, env=os.environ | fake_time() | {"FAKETIME": "-2"})
+
     def become(self, circuit):
         for meter in self.meters.values():
             meter.circuit = circuit

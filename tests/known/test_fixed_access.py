@@ -1,4 +1,4 @@
-"""What one caller can cost the others."""
+"""Who is served, and what one caller can cost the others."""
 
 import http.client
 import os
@@ -11,13 +11,15 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
+import pytest
 from circuit import chain, iso
 from harness import wait_for, write_rows
 from http_client import Api, operator_token
-from lab import let_pass, promise, shell, soon
+from lab import let_pass, promise, shell, soon, time_of
 from link import Link
 
 STATUS_REQUEST = 0x04
+DAY_S = 86_400
 
 
 def test_a_flood_of_requests_costs_only_its_link(lab):
@@ -139,3 +141,47 @@ def test_a_gateway_gives_back_the_memory_of_its_queries(lab):
                            ["readings", "trend", "estimates", "completeness"] * 8)
     assert sum(answers) > 10e6
     promise(soon(lambda: megabytes() < before + 210, 20), f"it keeps {megabytes() - before:.0f} MB")
+
+
+@pytest.mark.parametrize("beside", [[], ["store-1", "estimator-1"]])
+def test_a_gateway_that_is_cut_off_serves_no_removed_user(lab, beside):
+    site = lab.wired().begin()
+    token = operator_token(site)
+    api, other = (Api(site, gateway, token) for gateway in site.role("gateway"))
+    assert api.open("model").status == other.open("model").status == 200
+    records = site.stream(api.open("live"))
+    site.cut(["gateway-1", *beside], site.nodes.keys() - {"gateway-1", *beside})
+    cut = time.time()
+    time.sleep(3)
+    site.spawn("user remove", "tester")
+    assert api.open("model").status == api.open("incidents").status == 503
+    wait_for(lambda: other.open("session").status == 401, "the other gateway to know of the removal")
+    assert api.open("timeliness").status == 200
+    later = wait_for(lambda: [one for one in records[:] if time_of(one) > cut + 3], "skips")
+    assert {one["type"] for one in later} == {"skipped"}
+
+
+def test_a_token_expires_unless_it_is_renewed(lab, monkeypatch):
+    site = lab.wired()
+    set_ahead = site.give_clocks(*site.nodes)
+    for name, value in site.environments["gateway-1"].items():
+        monkeypatch.setenv(name, value)  # For the commands.
+    site.start(*site.role("store", "estimator", "gateway"))
+    api = Api(site, "gateway-1", operator_token(site))
+    expires = time_of({"time": api.get("session")["token_expires"]})
+    assert expires == pytest.approx(time.time() + 90 * DAY_S, abs=60)
+
+    def restart_on_day(day):
+        names = site.role("store", "estimator", "gateway")
+        site.kill(*names)
+        set_ahead(day * DAY_S)
+        site.start(*names)
+
+    assert "the token of tester" not in site.run("doctor", check=False).stdout
+    restart_on_day(80)
+    assert api.open("session").status == 200
+    assert "the token of tester" in site.run("doctor", check=False).stdout
+    restart_on_day(91)
+    assert (refusal := api.open("session")).status == 401 and b"expired" in refusal.read()
+    wait_for(lambda: site.run("user renew", "tester", check=False).returncode == 0, "the renewal")
+    assert api.open("session").status == 200

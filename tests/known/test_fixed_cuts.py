@@ -17,7 +17,7 @@ def site_with_swapped_cells(lab):
 def test_parts_of_different_models_are_not_joined(lab):
     site = site_with_swapped_cells(lab)
     for name in ["swapped", "initial"] * 6:
-        site.run("model activate", name, "--at", "now")
+        site.activate_without_notice(name)
         time.sleep(1.2)
         for record in site.feed.records():
             if is_whole(record) and record["version"] == 1 and not record.get("late"):

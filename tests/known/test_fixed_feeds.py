@@ -178,7 +178,7 @@ def test_an_http_stream_follows_its_bus_out_of_a_lost_cell(lab):
     records = gateway_feed(site, "gateway-1", buses=1)
     (cell,) = wait_for(lambda: estimates(records), "an estimate")[0]["cells"]
     site.kill(*site.role("estimator", cell=cell["cell"])[:3])
-    site.run("model activate", "swapped", "--at", "now")
+    site.activate_without_notice("swapped")
     moved = time.time()
     wait_for(lambda: estimates(records, moved), "estimates from the other cell")
     times = list(map(time_of, records[:]))
@@ -195,7 +195,7 @@ def test_both_clients_follow_a_bus_into_a_lost_cell(lab):
     with client.Subscription(client.Site.load(site.folder), client.Filter(buses=[1])) as feed:
         wait_for(lambda: isinstance(next(feed), client.Estimate), "an estimate in Python")
         site.kill(*site.role("estimator", cell=3 - cell["cell"])[:3])
-        site.run("model activate", "swapped", "--at", "now")
+        site.activate_without_notice("swapped")
         wait_for(lambda: lost in [getattr(next(feed), "reason", "") for _ in range(10)], "the true reason")
     wait_for(lambda: lost in [one.get("reason") for one in watch.records()], "the true reason in C++")
 
@@ -211,7 +211,7 @@ def test_an_http_stream_gets_the_corrections_of_the_cell_that_its_bus_has_left(l
         return [one for one in estimates(records, *span) if one["version"] > 1]
 
     model = wait_for(corrected, "a correction")[0]["model"]
-    site.run("model activate", "swapped", "--at", "now")
+    site.activate_without_notice("swapped")
     moved = wait_for(lambda: [time_of(one) for one in estimates(records) if one["model"] != model], "the cut")
     wait_for(lambda: told_of(records) or corrected(moved[0] - 1, moved[0] - 0.2), "a correction from before")
 

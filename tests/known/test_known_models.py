@@ -1,35 +1,10 @@
-"""Open bugs in what outlasts a change of model, and in what changes cost."""
+"""Open bugs in what changes cost."""
 
 import resource
-import shutil
-import time
 from pathlib import Path
 
 from harness import wait_for
-from lab import edit_rows, is_whole, promise, time_of
-
-
-def test_two_old_disks_hide_no_saved_change(lab):
-    site = lab.wired().begin()
-
-    def machines(*numbers):
-        return [f"{role}-{number}" for role in ("store", "estimator") for number in numbers]
-
-    site.kill(*machines(1, 2, 4, 5), *site.role("gateway", "concentrator"))
-    for name in machines(1, 2):
-        shutil.copytree(site.data_folder(name), site.logs / name)
-    older = next(one["model"] for one in site.feed.records() if is_whole(one))
-    site.start(*machines(1, 2))
-    wait_for(lambda: site.run("switch", 2, 3, "open", check=False).returncode == 0, "the change to be saved")
-    site.wipe(*machines(1, 2))
-    site.kill(*machines(3))
-    for name in machines(1, 2):
-        (site.logs / name).rename(site.data_folder(name))
-    shutil.rmtree(site.folder / "changes")  # Machines don't share the folder in which the command ran.
-    start = time.time() + 3
-    site.launch(*site.nodes.keys() - machines(3))
-    used = site.feed.next(lambda one: is_whole(one) and time_of(one) > start)["model"]
-    promise(used != older, "estimates use the model from before the switch")
+from lab import edit_rows, promise
 
 
 def test_a_nodes_memory_does_not_grow_with_models_that_it_never_uses(lab):

@@ -96,10 +96,6 @@ def test_a_change_with_a_sign_hides_no_earlier_one(lab):
     unit(lab, "devices", "AChangeWithASignHidesNoEarlierOneWithNone")
 
 
-def test_a_renewal_at_another_node_undoes_no_removal(lab):
-    unit(lab, "changes", "ARenewalAtAnotherNodeIsRefusedOrSeenByTheRemoval")
-
-
 def test_a_store_on_a_full_disk_catches_up(lab):
     unit(lab, "store", "WhoseDiskOtherFilesHaveFilledCatchesUpAfterARestart")
 
@@ -126,10 +122,6 @@ def test_a_restart_of_all_stores_compares_no_frames_again(lab):
 
 def test_forgeries_take_little_room_in_the_stores(lab):
     unit(lab, "store", "ForgeriesTakeLittleMoreRoomThanGenuineFrames")
-
-
-def test_no_estimate_uses_the_older_model_past_a_changes_time(lab):
-    unit(lab, "replica", "NoneUsesTheOlderModelPastAChangesTime")
 
 
 def test_a_cut_between_two_sites_costs_no_skip(lab):

@@ -392,28 +392,6 @@ TEST_F(Estimators, DISABLED_FramesThatComeJustInTimeAreInAVersionByTheDeadline) 
   EXPECT_EQ(late, 0);
 }
 
-TEST_F(Estimators, DISABLED_NoneUsesTheOlderModelPastAChangesTime) {
-  start();
-  for (const SimulatedHost* replica : cluster_->with(Role::estimator)) {
-    for (const Role role : {Role::store, Role::gateway}) {
-      for (const SimulatedHost* other : cluster_->with(role)) cluster_->world.cut(*other, *replica);
-    }
-  }
-  run_for(2s);
-  const Slot first = cluster_->present() + 30;
-  cluster_->change_site(host(Role::store, 0), site::SetTap{first, {1, 2}, 1.0001});
-  run_for(2s);
-  cluster_->world.mend_all();
-  run_for(4s);
-  const Digest older = cluster_->site->model_at(0)->hash;
-  ASSERT_NE(version(cluster_->present() - 20, 1).model, older);
-  int stale = 0;
-  for (const auto& [key, estimate] : cluster_->audit.estimates)
-    stale += key.slot >= first && estimate.model == older;
-  PROMISE();
-  EXPECT_EQ(stale, 0);
-}
-
 TEST_F(Estimators, TurnsGoToTheOneReplicaThatHearsEveryConcentrator) {
   for (const int concentrators : {3, 6}) {
     start({.wait = 80ms, .between_zones = 8ms, .stations = 6, .paths = 1, .concentrators = concentrators});

@@ -306,6 +306,25 @@ TEST_F(Changes, ATokenWorksUntilItIsRevoked) {
   EXPECT_FALSE(authenticate_token(*site, "secret"));
 }
 
+TEST_F(Changes, AReleaseLeavesAHoldOfThatNameThatItDidntKnowOf) {
+  admit({SetHold{{"event", 1, 2}}});
+  const Digest known = site->holds.at(0).change;
+  admit({SetHold{{"event", 3, 4}}});
+  admit({ReleaseSpan{"event", known}});
+  ASSERT_EQ(site->holds.size(), 1);
+  EXPECT_EQ(site->holds[0].from_slot, 3);
+}
+
+TEST(ChangeRecord, NewKindsAreStoredAsOneThatOlderProgramsRead) {
+  const Bytes longest = encode_action(ReleaseSpan{std::string(64, 'a'), {}});
+  EXPECT_LE(decode<AcknowledgeIncident>(longest).incident.size(), 256);
+  EXPECT_EQ(std::get<ReleaseSpan>(decode_action(longest)).name.size(), 64);
+  for (const char* name : {"action ", "action 1", "action 1c", "action zz", "action ff", "action 1501"})
+    EXPECT_EQ(std::get<AcknowledgeIncident>(decode_action(encode(AcknowledgeIncident{name}))).incident, name);
+  const auto disguised = decode<AcknowledgeIncident>(encode_action(SetRetention{1s}));
+  EXPECT_TRUE(fault_in_permission(*change_by(Role::operator_, 1, {disguised})));
+}
+
 TEST(ChangeRecord, IsAuthenticOnlyUnderTheIdentityThatItsCertificateHas) {
   const trust::Holder authority(trust::make_authority_pem(test_time), "authority");
   const trust::Verifier verifier(authority.certificate_pem(), "authority");

@@ -35,6 +35,7 @@ const reasonMeanings: Record<string, string> = {
   "sudden change": "it jumped, and its neighbours didn't",
   "unexplained drift": "it crept away from signed stations, which didn't move",
   "impossible injection": "it implies loads or generation beyond the buses' limits",
+  "model unconfirmed": "this estimate may lack a recent switching or change of the model",
   "looks reversed": "it flows against the model's case, and nothing else checks it",
   "frozen value": "its value has stopped changing",
   "clock error": "all its angles are turned, as by a wrong clock",

@@ -41,7 +41,7 @@ wire::Welcome make_welcome(const site::Settings& settings, Instant now) {
 wire::NamedFinding name_finding(const estimation::Finding& finding, const grid::Model& model,
                                 const site::Site& site) {
   auto [station, name] = estimation::name_of(model, finding);
-  if (finding.subject == estimation::Subject::concentrator)
+  if (finding.subject == estimation::Subject::concentrator && finding != estimation::unconfirmed_model)
     name = site::name_of_node(site, static_cast<NodeId>(finding.index));
   const StationId id = station < 0 ? 0 : model.stations[station].id;
   return {finding.subject, finding.verdict, finding.reason, id, std::move(name)};

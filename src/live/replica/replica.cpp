@@ -66,7 +66,8 @@ class Estimator final : public node::Node {
                settings_.model_error,
                recollection_,
                steps_,
-               format_for(*site_)},
+               format_for(*site_),
+               [this](Slot slot, const grid::Model& model) { return is_confirmed(slot, model); }},
         bases_(host, member_, slots_),
         first_versions_(host, settings_, member_, feeds_, intake_, slots_, bases_, setup_,
                         solver_threads(*site_)),
@@ -140,6 +141,8 @@ class Estimator final : public node::Node {
     keep_models();
   }
 
+  void on_models_confirmed(Slot last) override { last_confirmed_ = last; }
+
   [[nodiscard]] nlohmann::json status(Instant now) const override;
 
  private:
@@ -168,6 +171,11 @@ class Estimator final : public node::Node {
       if (ready_.contains(version.model->hash)) return version.model;
     }
     return in_use_;
+  }
+
+  [[nodiscard]] bool is_confirmed(Slot slot, const grid::Model& model) const {
+    return slot <= last_confirmed_ &&
+           (site_->model_at(slot)->hash == model.hash || !site_->allows(site::Release::v0_4));
   }
 
   void keep_models() {
@@ -264,6 +272,7 @@ class Estimator final : public node::Node {
   Duration next_tick_at_{};
   std::vector<Slot> finished_;  // To be dropped at the next tick, away from any loop over the slots.
   Slot latest_decided_ = 0;
+  Slot last_confirmed_ = 0;
   std::map<Digest, Slot> last_uses_;  // By model, so that `status` can tell of a late changeover.
 
   node::Metric& firsts_decided_ = decided_counter("first");

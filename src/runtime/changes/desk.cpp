@@ -1,5 +1,7 @@
 #include "changes/desk.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <nlohmann/json.hpp>
 #include <thread>
@@ -101,18 +103,24 @@ bool Desk::refresh_from(const site::NodeSpec& node, Duration timeout) {
 
 void Desk::refresh() {
   std::string first_cause;
+  std::set<std::string> out_of_touch, silent;
   for (const Duration timeout : {short_timeout, long_timeout}) {
     std::vector<site::NodeSpec> nodes = nodes_to_try();
     if (timeout == long_timeout) nodes.resize(std::min(nodes.size(), patient_tries));
     for (const site::NodeSpec& node : nodes) {
       try {
-        if (!refresh_from(node, timeout)) throw Error("{}: it is in touch with too few nodes", node.name);
-        last_helpful_ = node.id;
-        return;
+        if (refresh_from(node, timeout)) return void(last_helpful_ = node.id);
+        out_of_touch.insert(node.name);
       } catch (const Error& error) {
         if (first_cause.empty()) first_cause = error.what();
+        silent.insert(node.name);
       }
     }
+  }
+  if (!out_of_touch.empty()) {
+    throw Error(
+        "each node that answers is in touch with too few nodes. These answer: {}. These don't: {} ({})",
+        fmt::join(out_of_touch, " "), fmt::join(silent, " "), silent.empty() ? "none" : first_cause);
   }
   throw Error("the cluster is down or out of reach, or it refuses the credential of {} ({})", identity_.name,
               first_cause);
@@ -156,7 +164,7 @@ site::ChangePtr Desk::sign(const Draft& draft) const {
   const Identity& user = draft.on_behalf_of ? *draft.on_behalf_of : signer;
   return site::make_change(
       {site_->history->next_sequence(), wall_clock(), signer, user.name, user.role, draft.note},
-      draft.actions, &holder);
+      site::with_removals_noted(*site_, draft.actions), &holder);
 }
 
 Outcome Desk::submit(const Draft& draft) {

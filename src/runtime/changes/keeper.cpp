@@ -7,6 +7,8 @@
 
 #include "base/log.hpp"
 #include "base/version.hpp"
+#include "changes/confirmation.hpp"
+#include "changes/cut_off.hpp"
 #include "changes/disk_probe.hpp"
 #include "changes/exchange.hpp"
 #include "changes/floor.hpp"
@@ -37,17 +39,18 @@ bool is_at(const site::NodeSpec* node, const site::NodeSpec& place) {
          node->machine == place.machine;
 }
 
-bool sets_a_hold(const site::Change& change) {
-  return std::ranges::any_of(change.actions, [](const site::Action& action) {
-    return std::holds_alternative<site::SetHold>(action);
-  });
-}
-
 bool only_revokes(const site::Change& change) {
   return std::ranges::all_of(change.actions, [](const site::Action& action) {
     return std::holds_alternative<site::RevokeCertificate>(action) ||
-           std::holds_alternative<site::RevokeToken>(action);
+           std::holds_alternative<site::RevokeToken>(action) ||
+           std::holds_alternative<site::RemoveHolder>(action);
   });
+}
+
+Instant first_expiry_of_tokens(const site::Site& site) {
+  Instant first = Instant::max();
+  for (const auto& [name, token] : site.history->tokens) first = std::min(first, token.expires);
+  return first == Instant::max() ? Instant{} : first;
 }
 
 struct Built {
@@ -72,8 +75,13 @@ class Keeper final : public node::Node {
         builder_(host.make_worker("site", 1, node::Priority::normal)),
         disk_worker_(host.make_worker("site-disk", 1, node::Priority::normal)),
         count_metric_(host.metric(node::MetricType::gauge, "meridian_site_changes", "Site changes in force")),
+        token_metric_(host.metric(node::MetricType::gauge, "meridian_token_expiry_timestamp_seconds",
+                                  "When the first token expires; 0 if none will")),
         role_(host),
-        leave_(host),
+        cut_off_(host),
+        recall_(host, self_),
+        leave_(host, recall_),
+        confirmation_(host),
         roll_(host),
         intents_(
             host, disk_worker_,
@@ -93,6 +101,7 @@ class Keeper final : public node::Node {
     if (self_.role == Role::store) intents_.load();
     const auto bundled = site_->history ? site_->history->changes : std::vector<site::ChangePtr>{};
     site::SitePtr current = site::apply_changes(site_, exchange_.load(bundled), now);
+    if (exchange_.is_blank()) recall_.note_blank_start();
     for (const site::ChangePtr& change : current->history->changes) exchange_.add(change);
     adopt(now, with_view(std::move(current), self_, nullptr));
     advance(now);
@@ -101,6 +110,7 @@ class Keeper final : public node::Node {
   void on_link_up(Instant now, Peer peer) override {
     if (const Identity* station = peer.role == Role::station ? host_.identity_of(peer) : nullptr)
       station_serials_[peer.id] = station->serial;
+    recall_.forget(peer);
     leave_.forget(peer);
     roll_.forget(peer);
     exchange_.on_link_up(peer);
@@ -109,15 +119,20 @@ class Keeper final : public node::Node {
 
   void on_link_down(Instant now, Peer peer) override {
     if (peer.role == Role::station) station_serials_.erase(peer.id);
+    recall_.forget(peer);
     leave_.forget(peer);
     roll_.forget(peer);
     exchange_.on_link_down(peer);
     role_.on_link_down(now, peer);
-    if (is_source(peer.role)) advance(now);
+    cut_off_.forget(peer);
+    if (!is_source(peer.role)) return;
+    note_links();
+    advance(now);
   }
 
   void on_message(Instant now, Peer from, ByteView message) override {
     const std::uint8_t kind = kind_of(message);
+    if (is_user(from.role) && is_for_readers(kind) && !cut_off_.admits(from)) return;
     if (!is_change_message(kind)) return role_.on_message(now, from, message);
     if (kind == Submit::kind) {
       on_submit(now, from, decode<Submit>(message).record, "", {});
@@ -135,6 +150,13 @@ class Keeper final : public node::Node {
       if (leave_.grants(request, *site_)) host_.send(from, LeaveGrant{request.asked_at});
     } else if (kind == LeaveGrant::kind && from.role == Role::store && self_.role == Role::store) {
       leave_.on_grant(from, decode<LeaveGrant>(message));
+      recall_.on_notice(from, {.is_sure = true});  // Stores of release 0.3 say it only this way.
+    } else if (kind == RecallNotice::kind && is_source(from.role)) {
+      recall_.on_notice(from, decode<RecallNotice>(message));
+    } else if (kind == ModelCheck::kind && from.role == Role::estimator && self_.role == Role::store) {
+      if (can_confirm(decode<ModelCheck>(message))) host_.send(from, message);
+    } else if (kind == ModelCheck::kind && from.role == Role::store && self_.role == Role::estimator) {
+      confirmation_.on_agreement(*site_, from, decode<ModelCheck>(message));
     } else if (kind == DiskProbe::kind && from.role >= Role::operator_) {
       probe_disk(from);
     } else if (kind == RestartRequest::kind && from.role == Role::administrator) {
@@ -145,6 +167,7 @@ class Keeper final : public node::Node {
     } else if (!exchange_.on_message(now, from, message)) {
       throw Malformed("its role may not send a message of kind {:#x}", kind);
     }
+    if (kind == Summary::kind || kind == Holdings::kind) note_links();
     // A summary doesn't say what its sender saved while the link was down.
     if (kind == Summary::kind && !submissions_.empty()) host_.send(from, ListRequest{});
     advance(now);
@@ -190,6 +213,7 @@ class Keeper final : public node::Node {
         {"unsaved", exchange_.unsaved_count()},
         {"upgraded", site_->allows(site::Release::current)},
         {"current", is_in_touch()},
+        {"sure", recall_.is_sure()},
         {"digest", site::abbreviate(exchange_.digest())},
         {"settings", site::abbreviate(site::digest_of(origin.settings))},
         {"first_model", site::abbreviate(origin.models.front().model->hash)},
@@ -228,6 +252,20 @@ class Keeper final : public node::Node {
            includes_a_holder(*site_, self_, exchange_.compared());
   }
 
+  // A gateway may be cut off along with its machine or its zone. Any link will do for the others, so that the
+  // archive can be read from two stores that are left.
+  void note_links() {
+    cut_off_.note_in_touch(self_.role == Role::gateway
+                               ? includes_a_holder(*site_, self_, exchange_.compared())
+                               : !exchange_.compared().empty() || !exchange_.blank_peers().empty());
+  }
+
+  // Whether a user's request is for data. A gateway's subscribers must still get their skips.
+  [[nodiscard]] bool is_for_readers(std::uint8_t kind) const {
+    return kind == PieceRequest::kind ||
+           (!is_change_message(kind) && (self_.role == Role::concentrator || self_.role == Role::store));
+  }
+
   void vouch_if_able() {
     if ((!exchange_.is_blank() && exchange_.blank_peers().empty()) || exchange_.is_fetching()) return;
     std::set<Peer> blank = exchange_.blank_peers();
@@ -235,7 +273,9 @@ class Keeper final : public node::Node {
     std::set<Peer> heard = founders_among(*site_, blank);
     heard.erase({self_.role, self_.id});
     heard.insert(exchange_.compared().begin(), exchange_.compared().end());
-    if (includes_a_holder(*site_, self_, heard)) exchange_.vouch();
+    if (!includes_a_holder(*site_, self_, heard)) return;
+    exchange_.vouch();
+    note_links();
   }
 
   // A site keeps at hand only the models from about the time that it was built at, and a clock that had been
@@ -247,8 +287,11 @@ class Keeper final : public node::Node {
   void advance(Instant now) {
     if (retired_) return;
     vouch_if_able();
+    cut_off_.advance(now);
     if (!building_ && (!unapplied_.empty() || lacks_present_model(now))) rebuild(now);
+    if (has_applied_all()) recall_.advance(*site_, exchange_.compared());
     if (self_.role == Role::store && role_.started() != nullptr) seek_leave(now);
+    if (self_.role == Role::estimator) seek_confirmation(now);
     const bool has_work = role_.started() == nullptr || !submissions_.empty();
     if (!has_work) return;
     const bool current = !building_ && unapplied_.empty() && is_in_touch();
@@ -262,11 +305,33 @@ class Keeper final : public node::Node {
     answer_submissions(now);
   }
 
+  // Whether site_ has every change that any linked node has told of.
+  [[nodiscard]] bool has_applied_all() const { return unapplied_.empty() && !exchange_.is_fetching(); }
+
+  // The first slot at which a change that this node holds, but has yet to apply, alters the model.
+  [[nodiscard]] Slot first_unapplied_slot() const {
+    Slot first = std::numeric_limits<Slot>::max();
+    for (const site::ChangePtr& change : unapplied_) {
+      for (const site::Action& action : change->actions)
+        first = std::min(first, site::effective_slot(action).value_or(first));
+    }
+    return first;
+  }
+
+  [[nodiscard]] bool can_confirm(const ModelCheck& check) const {
+    return recall_.is_sure() && check.slot < first_unapplied_slot() && agrees_with(*site_, check);
+  }
+
+  void seek_confirmation(Instant now) {
+    confirmation_.ask(now, *site_, exchange_.compared());
+    if (role_.started() != nullptr)
+      role_.started()->on_models_confirmed(std::min(confirmation_.last_slot(), first_unapplied_slot() - 1));
+  }
+
   void seek_leave(Instant now) {
     leave_.ask(now, *site_, exchange_.compared());
-    if (building_ || !unapplied_.empty() || exchange_.is_fetching()) return;
-    if (const auto until = leave_.take(*site_, exchange_.compared()))
-      role_.started()->on_leave_to_delete(*until);
+    if (building_ || !has_applied_all()) return;
+    if (const auto until = leave_.take(*site_)) role_.started()->on_leave_to_delete(*until);
   }
 
   void consider_starting(Instant now, bool current) {
@@ -279,7 +344,9 @@ class Keeper final : public node::Node {
       if (!heard_all && now >= started_ && now < started_ + wait_for_all)
         return host_.wake_by(started_ + wait_for_all);
     }
-    role_.start(now, make_role_(host_, view_));
+    std::unique_ptr<node::Node> role = make_role_(host_, view_);
+    if (self_.role == Role::estimator) role->on_models_confirmed(confirmation_.last_slot());
+    role_.start(now, std::move(role));
   }
 
   // Building a model takes milliseconds, so every new site is made on the worker.
@@ -305,13 +372,14 @@ class Keeper final : public node::Node {
   void rebuild(Instant now) {
     if (build_again_at_ && now < *build_again_at_) return host_.wake_by(*build_again_at_);
     built_at_ = now;
-    const auto more = std::exchange(unapplied_, {});
-    build([site = site_, more, now] { return site::apply_changes(site, more, now); },
-          [this, more](Instant then, Built next, const std::string& failure) {
-            if (next.site) return adopt(then, std::move(next));
+    build([site = site_, more = unapplied_, now] { return site::apply_changes(site, more, now); },
+          [this, count = std::ssize(unapplied_)](Instant then, Built next, const std::string& failure) {
+            if (next.site) {
+              unapplied_.erase(unapplied_.begin(), unapplied_.begin() + count);
+              return adopt(then, std::move(next));
+            }
             log::warn("can't apply the site's changes, perhaps because a newer Meridian made them: {}",
                       failure);
-            unapplied_.insert(unapplied_.end(), more.begin(), more.end());
             build_again_at_ = then + pause_after_failed_build;
           });
   }
@@ -329,7 +397,9 @@ class Keeper final : public node::Node {
     }
     Built old{std::exchange(site_, std::move(next.site)), std::exchange(view_, std::move(next.view))};
     count_metric_ = static_cast<double>(site_->history->changes.size());
+    token_metric_ = to_seconds(first_expiry_of_tokens(*site_).time_since_epoch());
     host_.adopt_site(site_);
+    note_links();
     if (role_.started() != nullptr && !view_->models.empty()) role_.started()->on_site(now, view_);
     // Freeing a model takes milliseconds too.
     if (old.view) builder_.submit([old = std::move(old)]() mutable { old = {}; }, {});
@@ -434,7 +504,7 @@ class Keeper final : public node::Node {
       submission.judged_on = site_;
       return build(
           [site = site_, change = submission.change, serial = submission.user_serial, now] {
-            if (!site::is_in_force(*site, {change->by.user_role, change->by.user, serial}))
+            if (!site::is_in_force(*site, {change->by.user_role, change->by.user, serial}, now))
               throw Error("the credential of {} is revoked", change->by.user);
             return site::admit_change(site, change, now);
           },
@@ -490,7 +560,7 @@ class Keeper final : public node::Node {
 
   // Whether it would know of an overruling. A store that the change adds may not be running yet.
   [[nodiscard]] bool knows_every_intent(const Submission& submission) const {
-    return !building_ && unapplied_.empty() && !exchange_.is_fetching() &&
+    return !building_ && has_applied_all() &&
            (floor_.is_held(*site_) || (submission.judged_on && floor_.is_held(*submission.judged_on)));
   }
 
@@ -508,13 +578,13 @@ class Keeper final : public node::Node {
   std::optional<Outcome> outcome_of(Submission& submission, Instant now) {
     const Digest& id = submission.change->id;
     if (submission.refusal) return submission.refusal;
-    const bool is_hold = sets_a_hold(*submission.change);
+    const bool keeps_data = submission.change->has_any<site::SetHold, site::SetRetention>();
     site::Fault shortfall = shortfall_of(*site_, submission.holders, exchange_.compared());
-    if (!shortfall && is_hold) shortfall = store_that_may_overlook(*site_, submission.holders);
+    if (!shortfall && keeps_data) shortfall = store_that_may_overlook(*site_, submission.holders);
     if (!shortfall && needs_floor(submission) && !knows_every_intent(submission))
       shortfall = "too few stores confirm that it stands";
     if (submission.stage == Submission::spreading && !shortfall && !submission.saved_at)
-      submission.saved_at = host_.steady_time() + (is_hold ? leave_wait : 0s);
+      submission.saved_at = host_.steady_time() + (keeps_data ? leave_wait : 0s);
     if (submission.saved_at) {
       const Duration left = *submission.saved_at - host_.steady_time();
       if (left <= 0s) return final_outcome_of(submission);
@@ -564,9 +634,13 @@ class Keeper final : public node::Node {
   node::Worker& builder_;
   node::Worker& disk_worker_;
   node::Metric& count_metric_;
+  node::Metric& token_metric_;
   std::optional<trust::Verifier> authority_;
   WaitingRole role_;
+  CutOff cut_off_;
+  Recall recall_;
   LeaveSeeker leave_;
+  Confirmation confirmation_;
   Roll roll_;
   Intents intents_;
   Floor floor_;

@@ -13,7 +13,7 @@ constexpr Duration between_requests = leave_life / 4;
 
 bool LeaveSeeker::grants(const LeaveRequest& request, const site::Site& site) const {
   const Duration own = site.settings.retention;
-  return is_sure_ && own > Duration{0} && own <= request.retention;
+  return recall_.is_sure() && own > Duration{0} && own <= request.retention;
 }
 
 void LeaveSeeker::ask(Instant now, const site::Site& site, const std::set<node::Peer>& compared) {
@@ -34,19 +34,16 @@ void LeaveSeeker::on_grant(node::Peer from, const LeaveGrant& grant) {
   granted_[from] = grant.asked_at;
 }
 
-std::optional<Duration> LeaveSeeker::take(const site::Site& site, const std::set<node::Peer>& compared) {
+std::optional<Duration> LeaveSeeker::take(const site::Site& site) {
   std::erase_if(granted_, [&](const auto& grant) { return grant.second <= taken_; });
-  if (is_sure_ && granted_.empty()) return std::nullopt;
-  const std::ptrdiff_t stores = std::ssize(site.nodes_with(Role::store));
-  is_sure_ |= std::ranges::count(compared, Role::store, &node::Peer::role) >= stores - 1;
+  if (granted_.empty()) return std::nullopt;
   std::multimap<Duration, node::Peer, std::greater<>> newest_first;
   for (const auto& [peer, asked_at] : granted_) newest_first.emplace(asked_at, peer);
   std::set<node::Peer> heard;
-  if (is_sure_) heard.insert({Role::store, host_.self()});
+  if (recall_.is_sure()) heard.insert({Role::store, host_.self()});
   for (const auto& [asked_at, peer] : newest_first) {
     heard.insert(peer);
     if (!stores_include_a_holder(site, heard)) continue;
-    is_sure_ = true;
     taken_ = asked_at;
     return taken_ + leave_life;
   }

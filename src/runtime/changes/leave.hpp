@@ -8,17 +8,14 @@
 // out, and one that was asked for later came with the hold. Both times are steady, so no step of a clock
 // matters.
 //
-// A store that has just started may have an old or empty disk. It neither answers nor counts itself until it
-// is sure to have all that was saved before: from its first leave, or from hearing every store, as at most
-// two machines are lost at a time.
+// A store neither answers nor counts itself until it is sure to have forgotten no change: see recall.hpp.
 //
-// Those stores must also agree to the retention time. One that comes back with old settings
-// then deletes nothing that the others count on.
+// A new retention time is called saved as late as a hold. Those stores must also agree to the time, so one
+// that comes back with old settings deletes nothing that the others count on.
 
 #include <map>
 
-#include "changes/messages.hpp"
-#include "node/node.hpp"
+#include "changes/recall.hpp"
 
 namespace meridian::changes {
 
@@ -27,7 +24,7 @@ constexpr Duration leave_wait = leave_life * 11 / 10;  // Two machines' steady t
 
 class LeaveSeeker {
  public:
-  explicit LeaveSeeker(node::Host& host) : host_(host) {}
+  LeaveSeeker(node::Host& host, const Recall& recall) : host_(host), recall_(recall) {}
 
   // Asks those peers, if that is due.
   void ask(Instant now, const site::Site& site, const std::set<node::Peer>& compared);
@@ -38,11 +35,11 @@ class LeaveSeeker {
 
   // The end of a longer leave than it has yet returned. Call it only when `site` has every change that any
   // linked node has told of.
-  std::optional<Duration> take(const site::Site& site, const std::set<node::Peer>& compared);
+  std::optional<Duration> take(const site::Site& site);
 
  private:
   node::Host& host_;
-  bool is_sure_ = false;
+  const Recall& recall_;
   Duration next_request_{};
   std::map<node::Peer, Duration> granted_;  // When the latest request that each has granted was made.
   Duration taken_{};                        // The same for the last leave.

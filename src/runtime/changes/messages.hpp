@@ -4,7 +4,7 @@
 
 namespace meridian::changes {
 
-constexpr bool is_change_message(std::uint8_t kind) { return kind >= 0x10 && kind <= 0x1F; }
+constexpr bool is_change_message(std::uint8_t kind) { return kind >> 4 == 0x1 || kind >> 4 == 0xA; }
 
 constexpr std::size_t piece_bytes_max = 64 << 10;  // Small, since estimates share the link.
 
@@ -112,6 +112,24 @@ struct LeaveGrant {
   static constexpr std::uint8_t kind = 0x1C;
   Duration asked_at{};  // As in the request.
   MERIDIAN_FIELDS(asked_at)
+};
+
+// Between stores and estimators, once the site allows release 0.4: see recall.hpp. The sender has by then
+// told of all that it holds, on the same link.
+struct RecallNotice {
+  static constexpr std::uint8_t kind = 0xA0;
+  bool is_sure = false;
+  bool began_blank = false;
+  MERIDIAN_FIELDS(is_sure, began_blank)
+};
+
+// An estimator sends it to the stores, once the site allows release 0.4, and one that agrees sends it back:
+// see confirmation.hpp.
+struct ModelCheck {
+  static constexpr std::uint8_t kind = 0xA1;
+  Slot slot = 0;
+  Digest lineage{};  // Of the model at that slot.
+  MERIDIAN_FIELDS(slot, lineage)
 };
 
 // What a RollCall wants of a store: see floor.hpp.

@@ -48,7 +48,7 @@ PendingSecrets::PendingSecrets(const fs::path& folder, const Digest& change,
 }
 
 bool PendingSecrets::try_lock() {
-  lock_.reset(std::fopen(file_.c_str(), "re"));
+  lock_.reset(std::fopen(file_.c_str(), "r+e"));  // NFS locks a file exclusively only if it is open to write.
   return lock_ && flock(fileno(lock_.get()), LOCK_EX | LOCK_NB) == 0 && fs::exists(file_);
 }
 

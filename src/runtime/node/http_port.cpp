@@ -29,6 +29,12 @@ void HttpPort::adopt_site(site::SitePtr site) {
   });
 }
 
+void HttpPort::note_cut_off(bool is_cut_off) {
+  thread_.loop().post([this, is_cut_off] {
+    if (frontend_) frontend_->on_cut_off(is_cut_off);
+  });
+}
+
 void HttpPort::serve(const std::shared_ptr<net::HttpExchange>& exchange) {
   const auto& peer = exchange->peer;
   const bool allowed = site_->trial

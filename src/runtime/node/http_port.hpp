@@ -12,6 +12,7 @@ class Frontend {
   // Every request except one for /metrics that the port has already allowed.
   virtual void on_request(const std::shared_ptr<net::HttpExchange>& exchange) = 0;
   virtual void on_site(site::SitePtr site) = 0;
+  virtual void on_cut_off(bool /*is_cut_off*/) {}  // See Host::note_cut_off.
 };
 
 using MakeFrontend =
@@ -27,6 +28,7 @@ class HttpPort {
   ~HttpPort();
 
   void adopt_site(site::SitePtr site);
+  void note_cut_off(bool is_cut_off);
 
  private:
   void serve(const std::shared_ptr<net::HttpExchange>& exchange);

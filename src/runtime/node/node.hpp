@@ -6,7 +6,7 @@
 // The first byte of a message is its kind:
 //   0x00-0x0F the link itself      0x10-0x1F site changes      0x20-0x2F station and concentrator
 //   0x30-0x3F frames passed on     0x40-0x5F stores            0x60-0x7F agreement
-//   0x80-0x8F subscriptions
+//   0x80-0x8F subscriptions        0xA0-0xAF site changes
 
 #include <atomic>
 #include <compare>
@@ -90,6 +90,8 @@ class Host {
   // Tells the host of a new roster and revocations, so that it makes and drops links to match.
   // NOLINTNEXTLINE(performance-unnecessary-value-param): overrides keep it.
   virtual void adopt_site(site::SitePtr /*site*/) {}
+  // A node that is cut off can't know who has been removed, so its HTTP port then tells users little.
+  virtual void note_cut_off(bool /*is_cut_off*/) {}
 
   // Asks for on_wake no later than `time`. It may come sooner. Only the earliest request is kept, and
   // a wake uses it up.
@@ -155,6 +157,8 @@ class Node {
   // For a store: the site that it was last given has every hold that will be called saved before this
   // Host::steady_time. It may delete nothing later.
   virtual void on_leave_to_delete(Duration /*until*/) {}
+  // For an estimator: the site that it was last given lacks no saved change of the model up to this slot.
+  virtual void on_models_confirmed(Slot /*last*/) {}
   // A JSON object for `meridian status` and the console, with at least "ready".
   [[nodiscard]] virtual nlohmann::json status(Instant now) const = 0;
 };

@@ -105,6 +105,8 @@ class ProcessHost final : public Host {
     http_.adopt_site(std::move(site));
   }
 
+  void note_cut_off(bool is_cut_off) override { http_.note_cut_off(is_cut_off); }
+
   void wake_by(Instant time) override {
     if (wake_time_ && *wake_time_ <= time) return;
     wake_time_ = time;

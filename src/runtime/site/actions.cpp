@@ -6,9 +6,12 @@
 
 #include "base/time_limits.hpp"
 #include "site/rivals.hpp"
+#include "trust/hex.hpp"
 
 namespace meridian::site {
 namespace {
+
+constexpr std::string_view wrapping_prefix = "action ";
 
 template <class T, class... Choices>
 constexpr bool is_one_of = (std::is_same_v<T, Choices> || ...);
@@ -21,6 +24,18 @@ Action decode_by_kind(ByteView bytes) {
     using Candidate = std::variant_alternative_t<Index, Action>;
     if (kind_of(bytes) == Candidate::kind) return decode<Candidate>(bytes);
     return decode_by_kind<Index + 1>(bytes);
+  }
+}
+
+// An incident's name is a user's text, so whatever isn't such an action stays an acknowledgement.
+Action unwrap(Action action) {
+  const auto* wrapper = std::get_if<AcknowledgeIncident>(&action);
+  if (wrapper == nullptr || !wrapper->incident.starts_with(wrapping_prefix)) return action;
+  const auto bytes = trust::parse_hex(std::string_view(wrapper->incident).substr(wrapping_prefix.size()));
+  try {
+    return bytes && kind_of(*bytes) >= first_wrapped_kind ? decode_by_kind(*bytes) : action;
+  } catch (const Malformed&) {
+    return action;
   }
 }
 
@@ -109,6 +124,23 @@ struct Describer {
     return (action.version.ends_with('x') ? "need at least the release " : "finish the upgrade to ") +
            action.version;
   }
+  std::string operator()(const EndModelChange& action) const {
+    return fmt::format("undo the change {} from {}", abbreviate(action.change), time(action.from_slot));
+  }
+  std::string operator()(const RemoveHolder& action) const {
+    return "end every credential of " + action.holder;
+  }
+  std::string operator()(const NoteRemovals& action) const {
+    return fmt::format("let {} in again after removal {}", action.holder, action.count);
+  }
+  std::string operator()(const ReleaseSpan& action) const {
+    return fmt::format("release the hold {} with the id {}", action.name, abbreviate(action.change));
+  }
+  std::string operator()(const SetRetention& action) const {
+    return action.retention == 0s
+               ? "delete nothing from the archive"
+               : fmt::format("delete what is older than {} s", to_seconds(action.retention));
+  }
   std::string operator()(const NoteRestart& action) const { return "restart " + action.node; }
   std::string operator()(const NoteAuthority& action) const {
     return action.is_new ? "make a new authority" : "retire the older authorities";
@@ -121,11 +153,13 @@ struct Describer {
 }  // namespace
 
 Bytes encode_action(const Action& action) {
-  return std::visit([](const auto& chosen) { return encode(chosen); }, action);
+  Bytes bytes = std::visit([](const auto& chosen) { return encode(chosen); }, action);
+  if (kind_of(bytes) < first_wrapped_kind) return bytes;
+  return encode(AcknowledgeIncident{std::string(wrapping_prefix) + to_hex(bytes)});
 }
 
 Action decode_action(ByteView bytes) {
-  Action action = decode_by_kind(bytes);
+  Action action = unwrap(decode_by_kind(bytes));
   if (!std::visit([](const auto& chosen) { return in_range(chosen); }, action)) {
     throw Malformed("a change has a time, role or name out of range");
   }
@@ -136,8 +170,16 @@ Role role_needed(const Action& action) {
   return std::visit(
       []<class T>(const T&) {
         constexpr bool routine = is_one_of<T, SetSwitch, SetTap, ActivateModel, SetDraining, SetBanned,
-                                           AcknowledgeIncident, SetHold>;
+                                           AcknowledgeIncident, SetHold, EndModelChange>;
         return routine ? Role::operator_ : Role::administrator;
+      },
+      action);
+}
+
+Release release_needed(const Action& action) {
+  return std::visit(
+      []<class T>(const T&) {
+        return is_one_of<T, RemoveHolder, ReleaseSpan, SetRetention> ? Release::v0_4 : Release::v0_1;
       },
       action);
 }

@@ -117,7 +117,8 @@ struct RevokeCertificate {
   MERIDIAN_FIELDS(holder.role, holder.name, holder.serial)
 };
 
-// A token stands in for a viewer's or operator's certificate at a gateway's HTTP port.
+// A token stands in for a viewer's or operator's certificate at a gateway's HTTP port. To grant the same one
+// again renews it.
 struct GrantToken {
   static constexpr std::uint8_t kind = 14;
   std::string name;
@@ -144,6 +145,7 @@ struct SetHold {
   MERIDIAN_FIELDS(hold.name, hold.from_slot, hold.until_slot)
 };
 
+// Every span of that name, even one that its author didn't know of. ReleaseSpan has taken its place.
 struct ReleaseHold {
   static constexpr std::uint8_t kind = 18;
   std::string name;
@@ -186,16 +188,69 @@ struct FinishUpgrade {
   MERIDIAN_FIELDS(version)
 };
 
+// The kinds from here on came with release 0.4. Subscribers and tools of earlier releases read a site's
+// changes too, and can fetch none once one has a kind that they don't know. So these are stored inside the
+// acknowledgement of an incident that can't exist, and must fit in 124 bytes.
+constexpr std::uint8_t first_wrapped_kind = 24;
+
+// Undoes the activation or the edit of the model that a change made. Only commands read it: the
+// ActivateModel steps beside it tell the nodes what follows.
+struct EndModelChange {
+  static constexpr std::uint8_t kind = 24;
+  Digest change{};
+  Slot from_slot = 0;
+  MERIDIAN_FIELDS(change, from_slot)
+};
+
+// Voids every certificate and token of a holder, but for those whose change knew of this removal.
+struct RemoveHolder {
+  static constexpr std::uint8_t kind = 25;
+  std::string holder;  // As holder_name gives it.
+  MERIDIAN_FIELDS(holder)
+};
+
+// Beside a new certificate or token: how many RemoveHolder of that name its author knew of.
+struct NoteRemovals {
+  static constexpr std::uint8_t kind = 26;
+  std::string holder;
+  std::uint32_t count = 0;
+  MERIDIAN_FIELDS(holder, count)
+};
+
+struct ReleaseSpan {
+  static constexpr std::uint8_t kind = 27;
+  std::string name;
+  Digest change{};  // That set the hold.
+  MERIDIAN_FIELDS(name, change)
+};
+
+// See retention.hpp.
+struct SetRetention {
+  static constexpr std::uint8_t kind = 28;
+  Duration retention{};  // 0: nothing is ever deleted.
+  Duration in_file{};    // The `retention_s` of meridian.toml that it overrules.
+  MERIDIAN_FIELDS(retention, in_file)
+};
+
 using Action = std::variant<SetSwitch, SetTap, StageModel, ActivateModel, PutNode, RemoveNode, SetShard,
                             SetDraining, SetBanned, AddStationKey, EndStationKey, NoteCertificate,
                             RevokeCertificate, GrantToken, RevokeToken, AcknowledgeIncident, SetHold,
-                            ReleaseHold, NoteRestart, NoteMacSecret, NoteAuthority, JoinCell, FinishUpgrade>;
+                            ReleaseHold, NoteRestart, NoteMacSecret, NoteAuthority, JoinCell, FinishUpgrade,
+                            EndModelChange, RemoveHolder, NoteRemovals, ReleaseSpan, SetRetention>;
+
+// The name of a holder's file, as Site::credential_of takes it.
+inline std::string holder_name(const Identity& identity) {
+  return identity.role == Role::station ? "station-" + identity.name : identity.name;
+}
 
 Bytes encode_action(const Action& action);
 Action decode_action(ByteView bytes);  // Throws Malformed.
 
 // Operator or administrator.
 Role role_needed(const Action& action);
+
+// Nodes of an earlier one would take the action, and ignore it.
+Release release_needed(const Action& action);
 
 // Nothing unless the action changes the model.
 std::optional<Slot> effective_slot(const Action& action);

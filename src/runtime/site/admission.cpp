@@ -6,12 +6,12 @@
 
 #include "grid/topology.hpp"
 #include "site/history.hpp"
+#include "site/retention.hpp"
 
 namespace meridian::site {
 namespace {
 
 constexpr Duration clock_difference_max = 5min;
-constexpr Duration lateness_max = 1s;  // Of a model change, past the time that it names.
 constexpr std::uint64_t sequence_gap_max = 1'000;
 constexpr std::ptrdiff_t pending_models_max = 16;
 constexpr Duration imminent = 10s;
@@ -69,7 +69,13 @@ class Judge {
     require(action.holder.serial != change_.by.signer.serial,
             "a credential can't revoke itself, lest no administrator be left: use another administrator's");
   }
+  void operator()(const RemoveHolder& action) const {
+    require(action.holder != change_.by.signer.name,
+            "a credential can't revoke itself, lest no administrator be left: use another administrator's");
+  }
+  void operator()(const NoteCertificate& action) const { require_removals_seen(holder_name(action.holder)); }
   void operator()(const GrantToken& action) const {
+    require_removals_seen(action.name);
     require_none(fault_in_name("token name", action.name));
     require(action.role == Role::viewer || action.role == Role::operator_,
             "a token is a viewer's or an operator's");
@@ -85,9 +91,27 @@ class Judge {
     require(std::ranges::count(site_.holds, action.name, &Hold::name) > 0, "no hold is named {}",
             action.name);
   }
+  void operator()(const ReleaseSpan& action) const {
+    require(std::ranges::count(site_.holds, action.change, &Hold::change) > 0, "no hold has the id {}",
+            abbreviate(action.change));
+  }
+  void operator()(const SetRetention& action) const {
+    require(action.retention >= 0s && action.retention <= retention_max, "a retention time is from 0 to {} s",
+            to_seconds(retention_max));
+  }
   void operator()(const auto& /*other*/) const {}
 
  private:
+  void require_removals_seen(const std::string& holder) const {
+    const auto removals = site_.history->removals.find(holder);
+    const auto has_seen_them = [&](const Action& action) {
+      const auto* seen = std::get_if<NoteRemovals>(&action);
+      return seen != nullptr && seen->holder == holder && seen->count >= removals->second;
+    };
+    require(removals == site_.history->removals.end() || std::ranges::any_of(change_.actions, has_seen_them),
+            "{} has been removed, and this command didn't know: run it again, with release 0.4 or later",
+            holder);
+  }
   grid::Branch find_branch(const BranchName& name, Slot slot) const {
     const grid::ModelPtr model = site_.model_at(slot);
     const grid::Topology topology(model->network);
@@ -175,12 +199,13 @@ SitePtr admit_change(const SitePtr& site, const ChangePtr& change, Instant now) 
   require(by.sequence <= site->history->next_sequence() + sequence_gap_max,
           "the change is numbered far past the last one");
   const bool revokes = std::ranges::all_of(change->actions, [](const Action& action) {
-    return std::holds_alternative<RevokeCertificate>(action);
+    return std::holds_alternative<RevokeCertificate>(action) || std::holds_alternative<RemoveHolder>(action);
   });
   require(revokes || site->history->changes.size() < changes_max, "a site holds at most {} changes",
           changes_max);
   const SlotRate rate = site->settings.rate;
   for (const Action& action : change->actions) {
+    require(site->allows(release_needed(action)), "this takes `meridian upgrade` first");
     const auto slot = effective_slot(action);
     require(!slot || rate.time_of(*slot) >= now - lateness_max,
             "{} has passed, and published estimates are never rebuilt on another model",

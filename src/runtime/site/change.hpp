@@ -31,6 +31,20 @@ class Change {
   Change(const Change&) = delete;
   Change& operator=(const Change&) = delete;
 
+  template <class... Kinds>
+  [[nodiscard]] bool has_any() const {
+    return std::ranges::any_of(
+        actions, [](const Action& action) { return (std::holds_alternative<Kinds>(action) || ...); });
+  }
+  template <class Kind>
+  [[nodiscard]] std::vector<Kind> all() const {
+    std::vector<Kind> found;
+    for (const Action& action : actions) {
+      if (const auto* one = std::get_if<Kind>(&action)) found.push_back(*one);
+    }
+    return found;
+  }
+
   Bytes record;
   Digest id{};  // Of everything but the certificate and signature.
   Authorship by;

@@ -8,6 +8,7 @@
 #include <variant>
 
 #include "base/error.hpp"
+#include "site/retention.hpp"
 #include "site/rules.hpp"
 
 namespace meridian::site {
@@ -40,7 +41,8 @@ std::vector<SettingKey> keys_of(Settings& settings) {
       {"model_error", &settings.model_error, 0, 0.5, 1,
        "Share of each branch flow that the model may be off."},
       {"solver_threads", &settings.solver_threads, 0, 64, 1, "For each estimator. 0: chosen from its cores."},
-      {"retention_s", &settings.retention, 0, 4e9, 1e6, "Stores delete what is older. 0: never."},
+      {"retention_s", &settings.retention, 0, to_seconds(retention_max), 1e6,
+       "Stores delete what is older. 0: never. Once the site runs, `meridian retention` sets it."},
       {"disk_cap_mb", &settings.disk_cap_bytes, 0, 1e10, 1e6, "For each store. 0: the whole disk."},
       {"seed", &settings.seed, 0, 9e15, 1, "Of the simulated world; no node reads it."},
   };

@@ -12,7 +12,7 @@
 #include "site/config_file.hpp"
 #include "site/exact_phasors.hpp"
 #include "site/history.hpp"
-#include "site/retention_date.hpp"
+#include "site/retention.hpp"
 #include "tables/csv_writer.hpp"
 #include "trust/hex.hpp"
 
@@ -128,7 +128,7 @@ SitePtr load(const fs::path& folder, const std::string& for_node) {
   }
   const auto changes = read_changes(folder / changes_name);
   const NodeSpec* self = find_spec(for_node, site, changes);
-  if (self != nullptr && self->role == Role::store) site.settings.retention = retention_for(site, *self);
+  if (self != nullptr && self->role == Role::store) site.longest_retention = record_retention(site, *self);
   const bool is_concentrator = self != nullptr && self->role == Role::concentrator;
   site.models = {{0, is_concentrator ? read_only_stations(site) : read_first_model(folder)}};
   if (const auto fault = fault_in(*site.models.front().model, site)) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "site/cell_view.hpp"
+#include "site/retention.hpp"
 #include "site/rivals.hpp"
 #include "site/roster.hpp"
 
@@ -35,7 +36,11 @@ class Fold {
     entries.push_back({change.get(), true, site_.allows(Release::v0_3)});
     changes_models |= std::ranges::any_of(
         change->actions, [](const Action& action) { return effective_slot(action).has_value(); });
+    change_ = change.get();
+    removals_seen_.clear();
+    for (const NoteRemovals& seen : change->all<NoteRemovals>()) removals_seen_[seen.holder] = seen.count;
     for (const Action& action : change->actions) {
+      if (!site_.allows(release_needed(action))) continue;
       std::visit([&](const auto& chosen) { apply(chosen); }, action);
       if (const auto* acknowledgement = std::get_if<AcknowledgeIncident>(&action)) {
         history_.acknowledged_incidents.emplace(acknowledgement->incident, change);
@@ -138,7 +143,23 @@ class Fold {
       key.until_slot = std::min(key.until_slot, action.until_slot);
     }
   }
-  void apply(const NoteCertificate& action) { history_.certificates.push_back(action); }
+  // A change sorts after all that its author knew of. So a removal voids every credential before it, and
+  // those after it must show that they knew.
+  void apply(const RemoveHolder& action) {
+    ++history_.removals[action.holder];
+    site_.revoked_serials.merge(serials_by_holder_[action.holder]);
+    history_.tokens.erase(action.holder);
+  }
+  [[nodiscard]] bool overlooks_a_removal(const std::string& holder) {
+    const auto removals = history_.removals.find(holder);
+    return removals != history_.removals.end() && removals_seen_[holder] < removals->second;
+  }
+  void apply(const NoteCertificate& action) {
+    history_.certificates.push_back(action);
+    const std::string holder = holder_name(action.holder);
+    (overlooks_a_removal(holder) ? site_.revoked_serials : serials_by_holder_[holder])
+        .insert(action.holder.serial);
+  }
   void apply(const RevokeCertificate& action) {
     site_.revoked_serials.insert(action.holder.serial);
     if (action.holder.role == Role::gateway) history_.revoked_gateway_serials.push_back(action.holder.serial);
@@ -147,12 +168,26 @@ class Fold {
     history_.certificates_before_new_authority =
         action.is_new ? std::optional{history_.certificates.size()} : std::nullopt;
   }
+  [[nodiscard]] Instant expiry_of_a_new_token() const {
+    return site_.allows(Release::v0_4) ? change_->by.issued + token_life : Instant::max();
+  }
   void apply(const FinishUpgrade& action) {
     site_.release = std::max(site_.release, release_of(action.version));
+    for (auto& [name, token] : history_.tokens)
+      token.expires = std::min(token.expires, expiry_of_a_new_token());
   }
-  void apply(const GrantToken& action) { history_.tokens[action.name] = action; }
+  void apply(const GrantToken& action) {
+    if (!overlooks_a_removal(action.name)) history_.tokens[action.name] = {action, expiry_of_a_new_token()};
+  }
   void apply(const RevokeToken& action) { history_.tokens.erase(action.name); }
-  void apply(const SetHold& action) { site_.holds.push_back(action.hold); }
+  void apply(const SetRetention& action) {
+    site_.settings.retention = retention_after(action, history_.origin->settings.retention);
+  }
+  void apply(const SetHold& action) { site_.holds.emplace_back(action.hold).change = change_->id; }
+  void apply(const ReleaseSpan& action) {
+    std::erase_if(site_.holds,
+                  [&](const Hold& hold) { return hold.name == action.name && hold.change == action.change; });
+  }
   void apply(const ReleaseHold& action) {
     std::erase_if(site_.holds, [&](const Hold& hold) { return hold.name == action.name; });
   }
@@ -160,19 +195,24 @@ class Fold {
 
   Site& site_;
   History& history_;
-  NodeId last_id_before_ = 0;  // The change at hand.
+  std::map<std::string, std::set<std::string>> serials_by_holder_;
+  // Of the change at hand.
+  const Change* change_ = nullptr;
+  NodeId last_id_before_ = 0;
+  std::map<std::string, std::uint32_t> removals_seen_;
 };
 
-// Nothing unless the change activates a model at a time that its command chose. One that stages the model too
-// has edited today's, and its further activations are of waiting ones.
+// Nothing unless the change activates a model at a time that its command chose, which is further off if it
+// stages the model too. Its other activations are of waiting ones.
 std::optional<Slot> slot_by_own_notice(const Site& site, const Change& change) {
   bool stages = false;
   for (const Action& action : change.actions) {
     stages = stages || std::holds_alternative<StageModel>(action);
     const auto* activation = std::get_if<ActivateModel>(&action);
     if (activation == nullptr) continue;
-    if (stages || activation->from_slot <= default_effective_slot(site, change.by.issued))
-      return activation->from_slot;
+    const Slot latest = stages ? site.settings.rate.at_or_after(change.by.issued + own_notice_max)
+                               : default_effective_slot(site, change.by.issued);
+    if (activation->from_slot <= latest) return activation->from_slot;
     break;
   }
   return std::nullopt;
@@ -194,6 +234,7 @@ SitePtr apply_changes(const SitePtr& site, const std::vector<ChangePtr>& more, I
 
   const auto next = std::make_shared<Site>(*history->origin);
   for (const NodeSpec& node : next->nodes) history->last_node_id = std::max(history->last_node_id, node.id);
+  if (next->longest_retention) next->settings.retention = *next->longest_retention;
   history->overruled = find_overruled(*next, changes);
   Fold fold(*next, *history);
   for (const ChangePtr& change : changes) fold.add(change);
@@ -263,10 +304,28 @@ std::optional<Identity> authenticate_token(const Site& site, std::string_view to
   return std::nullopt;
 }
 
-bool is_in_force(const Site& site, const Identity& user) {
+std::optional<Instant> token_expiry(const Site& site, const Identity& user) {
+  if (!user.serial.starts_with(token_prefix)) return std::nullopt;
+  const auto token = site.history->tokens.find(user.name);
+  if (token == site.history->tokens.end() || serial_of(token->second) != user.serial) return std::nullopt;
+  return token->second.expires;
+}
+
+bool is_in_force(const Site& site, const Identity& user, Instant now) {
   if (!user.serial.starts_with(token_prefix)) return !site.revoked_serials.contains(user.serial);
-  const auto grant = site.history->tokens.find(user.name);
-  return grant != site.history->tokens.end() && serial_of(grant->second) == user.serial;
+  return now < token_expiry(site, user).value_or(now);
+}
+
+std::vector<Action> with_removals_noted(const Site& site, std::vector<Action> actions) {
+  std::set<std::string> holders;
+  for (const Action& action : actions) {
+    if (const auto* noted = std::get_if<NoteCertificate>(&action)) holders.insert(holder_name(noted->holder));
+    if (const auto* grant = std::get_if<GrantToken>(&action)) holders.insert(grant->name);
+  }
+  for (const auto& [holder, count] : site.history->removals) {
+    if (holders.contains(holder)) actions.emplace_back(NoteRemovals{holder, count});
+  }
+  return actions;
 }
 
 }  // namespace meridian::site

@@ -7,13 +7,7 @@ namespace {
 
 constexpr std::string_view overruling_prefix = "overrule ";
 
-template <class... Kinds>
-bool has_any(const Change& change) {
-  return std::ranges::any_of(
-      change.actions, [](const Action& action) { return (std::holds_alternative<Kinds>(action) || ...); });
-}
-
-bool changes_model(const Change& change) { return has_any<ActivateModel>(change); }
+bool changes_model(const Change& change) { return change.has_any<ActivateModel>(); }
 
 std::vector<ChangePtr> possible_rivals(const Site& site, const Change& change) {
   const bool model = changes_model(change), roster = changes_roster(change);
@@ -47,10 +41,12 @@ ChangePtr find_rival_up_to(std::uint64_t sequence, const Site& site, const Chang
 
 }  // namespace
 
-bool changes_roster(const Change& change) { return has_any<PutNode, RemoveNode, SetShard, JoinCell>(change); }
+bool changes_roster(const Change& change) {
+  return change.has_any<PutNode, RemoveNode, SetShard, JoinCell>();
+}
 
 bool must_be_judged_in_turn(const Change& change) {
-  return changes_roster(change) || has_any<ActivateModel, StageModel, AddStationKey>(change) ||
+  return changes_roster(change) || change.has_any<ActivateModel, StageModel, AddStationKey>() ||
          overruled_by(change);
 }
 

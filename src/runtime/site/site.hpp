@@ -83,6 +83,7 @@ struct Hold {
   std::string name;
   Slot from_slot = 0;
   Slot until_slot = 0;
+  Digest change{};  // That set it.
 };
 
 struct Settings {
@@ -116,6 +117,7 @@ struct Site {
   std::vector<StationKey> station_keys;  // By station, then key id.
   std::set<std::string> revoked_serials;
   std::vector<Hold> holds;
+  std::optional<Duration> longest_retention;  // At a store: see retention.hpp.
   // By station id. A large site keeps each region in one shard, so that a concentrator writes to only a few.
   std::vector<std::uint16_t> station_shards;
   std::map<NodeId, Outlets> outlets;       // By concentrator. Empty if each has every cell and shard.

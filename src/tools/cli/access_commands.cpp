@@ -24,12 +24,18 @@ struct Options : ChangeOptions {
   }
 };
 
+std::string expiry_date(const site::Token& token) {
+  return token.expires == Instant::max() ? fmt::format("{} days after the upgrade", site::token_life.count())
+                                         : format_time(token.expires).substr(0, 10);
+}
+
 void add_user(const Options& options) {
   changes::Desk desk = changes::open_desk(options.folder);
   const Role role = *parse_role(options.role);
   if (options.token) {
     operations::grant_token(desk, options.name, role, options.note, print_line);
-    fmt::print(stderr, "This is the only time that the token is shown.\n");
+    fmt::print(stderr, "This is the only time that the token is shown. It expires: {}.\n",
+               expiry_date(desk.site()->history->tokens.at(options.name)));
   } else {
     fmt::print("Hand {} to {}.\n", operations::add_user(desk, options.name, role, options.note).string(),
                options.name);
@@ -46,7 +52,7 @@ void list_credentials(const Options& options, bool users_only) {
                format_time(expires).substr(0, 10));
   }
   for (const auto& [name, grant] : site->history->tokens)
-    fmt::print(row, name, to_string(grant.role), "(token)", "never");
+    fmt::print(row, name, to_string(grant.role), "(token)", expiry_date(grant));
 }
 
 void add_revoking(Verbs& verbs, const std::shared_ptr<Options>& options, const char* verb,
@@ -75,6 +81,15 @@ const Command user("user", "Add, list and remove users", [](CLI::App& app) {
                   "Print a token for the gateways' HTTP ports, in place of a certificate");
   options->add_site(
       verbs.add("list", "Users and tokens in force", [options] { list_credentials(*options, true); }));
+  CLI::App& renewing = verbs.add("renew", "Make tokens last for 90 days from now", [options] {
+    changes::Desk desk = changes::open_desk(options->folder);
+    operations::renew_tokens(desk, options->holders, options->note);
+    for (const std::string& name : options->holders)
+      fmt::print("Saved. The token of {} expires: {}.\n", name,
+                 expiry_date(desk.site()->history->tokens.at(name)));
+  });
+  options->add_site_and_note(renewing);
+  renewing.add_option("NAMES", options->holders, "The tokens' names")->required();
   add_revoking(verbs, options, "remove", "Users' names", operations::remove_users);
   return verbs.chosen();
 });

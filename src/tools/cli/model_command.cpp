@@ -33,10 +33,13 @@ void print_difference(const site::Site& site, const grid::Model& model, std::siz
              site::abbreviate(model.hash), lines.size());
 }
 
+void print_aside(const std::string& line) { fmt::print(stderr, "{}\n", line); }
+
 void print_effect(const changes::Desk& desk, Slot from_slot) {
   const site::Site& site = *desk.site();
   fmt::print("Saved: estimates use the model {} from {}.\n", site::abbreviate(site.model_at(from_slot)->hash),
              format_time(site.settings.rate.time_of(from_slot)));
+  std::ranges::for_each(operations::describe_waiting_models(site, from_slot), print_aside);
 }
 
 void export_model(const Options& options) {
@@ -99,9 +102,7 @@ void shadow(const Options& options) {
   print_line("The frames fit the candidate at least as well as the active model.");
 }
 
-void activate(const Options& options) {
-  changes::Desk desk = changes::open_desk(options.folder);
-  const site::Site& site = *desk.site();
+std::optional<Instant> time_of_model(const site::Site& site, const Options& options) {
   const std::optional<Instant> at = optional_time(options.at);
   if (const auto due = at ? std::nullopt : site::scheduled_before_commands(site, wall_clock())) {
     throw Error(
@@ -109,9 +110,22 @@ void activate(const Options& options) {
         "give --at",
         format_time(site.settings.rate.time_of(*due)));
   }
-  const Digest hash = options.model.empty() ? operations::previous_model(site, at)
-                                            : operations::find_staged(site, options.model).hash;
-  print_effect(desk, operations::activate_model(desk, hash, at, options.note, options.model.empty()));
+  return at;
+}
+
+void activate(const Options& options) {
+  changes::Desk desk = changes::open_desk(options.folder);
+  const Digest hash = operations::find_staged(*desk.site(), options.model).hash;
+  print_effect(desk,
+               operations::activate_model(desk, hash, time_of_model(*desk.site(), options), options.note));
+}
+
+void roll_back(const Options& options) {
+  changes::Desk desk = changes::open_desk(options.folder);
+  std::optional<Digest> hash;
+  if (!options.model.empty()) hash = operations::find_staged(*desk.site(), options.model).hash;
+  print_effect(desk, operations::roll_back(desk, hash, time_of_model(*desk.site(), options), options.note,
+                                           print_aside));
 }
 
 const Command model("model", "Check, compare, stage, try, activate and roll back models", [](CLI::App& app) {
@@ -158,13 +172,14 @@ const Command model("model", "Check, compare, stage, try, activate and roll back
 
   CLI::App& activating =
       verbs.add("activate", "Use a staged model from a timestamp on", [options] { activate(*options); });
-  CLI::App& rollback =
-      verbs.add("rollback", "Go back to the model before the active one", [options] { activate(*options); });
+  CLI::App& rollback = verbs.add("rollback", "Undo the last activation, change of stations or recut",
+                                 [options] { roll_back(*options); });
   for (CLI::App* verb : {&activating, &rollback}) {
     options->add_site_and_note(*verb);
     verb->add_option("--at", options->at, "The time from which it holds (three seconds from now)");
   }
   activating.add_option("NAME", options->model, "Its name or hash")->required();
+  rollback.add_option("NAME", options->model, "The model to undo or call off, if it isn't the last");
   return verbs.chosen();
 });
 

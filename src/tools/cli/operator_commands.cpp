@@ -8,6 +8,7 @@
 #include "operations/bundles.hpp"
 #include "operations/holds.hpp"
 #include "site/folder.hpp"
+#include "site/retention.hpp"
 
 namespace meridian::cli::operator_commands {
 namespace {
@@ -19,6 +20,7 @@ struct Options : ChangeOptions {
   std::optional<double> ratio;
   std::optional<double> shift_deg;
   std::string name;
+  std::string id;
   std::string from;
   std::string to;
   bool undo = false;
@@ -34,7 +36,8 @@ struct Options : ChangeOptions {
   }
   [[nodiscard]] Slot effective_slot(const site::Site& site) const {
     const auto time = optional_time(at);
-    return time ? site.settings.rate.at_or_after(*time) : site::default_effective_slot(site, wall_clock());
+    return time ? site::slot_with_notice(site, *time, wall_clock())
+                : site::default_effective_slot(site, wall_clock());
   }
 };
 
@@ -98,37 +101,53 @@ const Command drain("drain", "Have a concentrator send its stations elsewhere",
 const Command ban("ban", "Stop every node from listening to a concentrator",
                   define_flagging<site::SetBanned>);
 
-const Command hold("hold", "Keep a span of the archive past the retention time",
-                   [](CLI::App& app) -> Command::Run {
-                     const auto options = std::make_shared<Options>();
-                     options->add_site_and_note(app);
-                     app.add_option("NAME", options->name, "What the span is known by")->required();
-                     auto* from = app.add_option("--from", options->from, "Its start");
-                     app.add_option("--to", options->to, "Its end, which it doesn't include");
-                     auto* release =
-                         app.add_flag("--release", options->undo, "Let it be deleted")->excludes(from);
-                     const auto all = std::make_shared<bool>();
-                     app.add_flag("--all", *all, "Even if several spans have that name")->needs(release);
-                     return [options, all] {
-                       changes::Desk desk = changes::open_desk(options->folder);
-                       const SlotRate rate = desk.site()->settings.rate;
-                       site::Action action = site::ReleaseHold{options->name};
-                       if (options->undo) {
-                         operations::release_hold(desk, options->name, *all, options->note);
-                       } else {
-                         if (options->from.empty() || options->to.empty())
-                           throw Error("give --from and --to, or --release");
-                         // A device faster than the site has its frames kept with the slot before them.
-                         const site::Hold span{options->name,
-                                               rate.at_or_before(*optional_time(options->from)),
-                                               rate.at_or_after(*optional_time(options->to))};
-                         operations::set_hold(desk, span, options->note);
-                         action = site::SetHold{span};
-                       }
-                       fmt::print("Saved: {}.\n", site::describe(action, rate));
-                       return 0;
-                     };
-                   });
+const Command hold(
+    "hold", "Keep a span of the archive past the retention time", [](CLI::App& app) -> Command::Run {
+      const auto options = std::make_shared<Options>();
+      options->add_site_and_note(app);
+      app.add_option("NAME", options->name, "What the span is known by")->required();
+      auto* from = app.add_option("--from", options->from, "Its start");
+      app.add_option("--to", options->to, "Its end, which it doesn't include");
+      auto* release = app.add_flag("--release", options->undo, "Let it be deleted")->excludes(from);
+      const auto all = std::make_shared<bool>();
+      app.add_flag("--all", *all, "Even if several spans have that name")->needs(release);
+      app.add_option("--id", options->id, "Which of several spans of that name")->needs(release);
+      return [options, all] {
+        changes::Desk desk = changes::open_desk(options->folder);
+        const SlotRate rate = desk.site()->settings.rate;
+        site::Action action = site::ReleaseHold{options->name};
+        if (options->undo) {
+          operations::release_hold(desk, options->name, options->id, *all, options->note);
+        } else {
+          if (options->from.empty() || options->to.empty()) throw Error("give --from and --to, or --release");
+          // A device faster than the site has its frames kept with the slot before them.
+          const site::Hold span{options->name, rate.at_or_before(*optional_time(options->from)),
+                                rate.at_or_after(*optional_time(options->to))};
+          operations::set_hold(desk, span, options->note);
+          action = site::SetHold{span};
+        }
+        fmt::print("Saved: {}.\n", site::describe(action, rate));
+        return 0;
+      };
+    });
+
+const Command retention("retention", "Show or set how long the stores keep data",
+                        [](CLI::App& app) -> Command::Run {
+                          const auto options = std::make_shared<Options>();
+                          const auto seconds = std::make_shared<std::optional<std::uint32_t>>();
+                          options->add_site_and_note(app);
+                          app.add_option("SECONDS", *seconds,
+                                         "Stores delete what is older. With 0 they delete nothing.")
+                              ->check(CLI::Range(0.0, to_seconds(site::retention_max)));
+                          return [options, seconds] {
+                            changes::Desk desk = changes::open_desk(options->folder);
+                            if (*seconds) operations::set_retention(desk, 1s * **seconds, options->note);
+                            const site::Settings& settings = desk.site()->settings;
+                            fmt::print("{} stores {}.\n", *seconds ? "Saved: the" : "The",
+                                       site::describe(site::SetRetention{settings.retention}, settings.rate));
+                            return 0;
+                          };
+                        });
 
 // JSON's escapes keep a user's text from moving the cursor, or passing for a line of the record.
 std::string harmless(const std::string& text) {

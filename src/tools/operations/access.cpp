@@ -206,21 +206,31 @@ void grant_token(changes::Desk& desk, const std::string& name, Role role, const 
   wait_or_warn_until_spread(desk);
 }
 
+void renew_tokens(changes::Desk& desk, const std::vector<std::string>& names, const std::string& note) {
+  changes::Draft draft{.note = note};
+  for (const std::string& name : names) {
+    const auto& tokens = desk.site()->history->tokens;
+    if (!tokens.contains(name))
+      throw Error("no token is named {}; `meridian credential renew` renews a certificate", name);
+    draft.actions.emplace_back(static_cast<const site::GrantToken&>(tokens.at(name)));
+  }
+  desk.commit(draft);
+  wait_or_warn_until_spread(desk);
+}
+
 void revoke(changes::Desk& desk, const std::vector<std::string>& holders, const std::string& note) {
   changes::Draft draft{.note = note};
   for (const std::string& holder : holders) {
     std::vector<site::Action> actions = revocations_for(*desk.site(), holder);
     if (desk.site()->history->tokens.contains(holder)) actions.emplace_back(site::RevokeToken{holder});
     if (actions.empty()) throw Error("{} has no credential in force", holder);
+    const auto* revocation = std::get_if<site::RevokeCertificate>(actions.data());
+    const bool is_by_name = revocation == nullptr || revocation->holder.serial != holder;
+    if (is_by_name && desk.site()->allows(site::Release::v0_4))
+      actions.emplace_back(site::RemoveHolder{holder});
     std::ranges::move(actions, std::back_inserter(draft.actions));
   }
   desk.commit(draft);
-  // A renewal may have come first. Any later one is refused.
-  std::ignore = desk.try_refresh();
-  draft.actions.clear();
-  for (const std::string& holder : holders)
-    std::ranges::move(revocations_for(*desk.site(), holder), std::back_inserter(draft.actions));
-  if (!draft.actions.empty()) desk.commit(draft);
   wait_until_spread(desk);
 }
 

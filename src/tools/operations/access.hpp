@@ -28,6 +28,9 @@ std::filesystem::path add_user(changes::Desk& desk, const std::string& name, Rol
 void grant_token(changes::Desk& desk, const std::string& name, Role role, const std::string& note,
                  const Progress& show);
 
+// The same tokens then last for site::token_life from now, even if they had expired.
+void renew_tokens(changes::Desk& desk, const std::vector<std::string>& names, const std::string& note);
+
 // Every certificate of these holders, and any token under their names.
 void revoke(changes::Desk& desk, const std::vector<std::string>& holders, const std::string& note);
 

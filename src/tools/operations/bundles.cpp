@@ -8,11 +8,13 @@
 #include "operations/access.hpp"
 #include "operations/agents_site.hpp"
 #include "operations/lost_secrets.hpp"
+#include "operations/station_lives.hpp"
 #include "site/folder.hpp"
 #include "site/history.hpp"
-#include "site/retention_date.hpp"
+#include "site/retention.hpp"
 #include "site/rules.hpp"
 #include "site/secrets.hpp"
+#include "tables/csv_reader.hpp"
 
 namespace meridian::operations {
 namespace {
@@ -48,8 +50,7 @@ bool is_revoked_newcomer(const site::Site& site, const fs::path& secret) {
 }
 
 // A bundle that exists is updated in place, since a node may be running from it.
-fs::path bundle_credentials(const site::Site& site, const fs::path& name, std::set<fs::path> secrets,
-                            bool keeps_holders = false) {
+fs::path bundle_credentials(const site::Site& site, const fs::path& name, std::set<fs::path> secrets) {
   std::erase_if(secrets, [&](const fs::path& secret) {
     return !fs::exists(secret) && is_revoked_newcomer(site, secret);
   });
@@ -61,10 +62,7 @@ fs::path bundle_credentials(const site::Site& site, const fs::path& name, std::s
   fs::permissions(bundle / site::credentials_name, fs::perms::owner_all);
   for (const auto& old : fs::directory_iterator(bundle / site::credentials_name)) {
     if (secrets.contains(site.folder / site::credentials_name / old.path().filename())) continue;
-    const bool is_certificate = old.path().extension() == ".pem";
-    // A removed station's number may go to another, whose secrets aren't for this bundle.
-    if (is_certificate && keeps_holders && !revocations_for(site, old.path().stem()).empty()) continue;
-    if (is_certificate || old.path().extension() == ".key") fs::remove(old);
+    if (old.path().extension() == ".pem" || old.path().extension() == ".key") fs::remove(old);
   }
   site::SecretFiles replacements;
   for (const fs::path& secret : secrets) {
@@ -86,7 +84,7 @@ fs::path bundle_credentials(const site::Site& site, const fs::path& name, std::s
 fs::path make_bundle(const site::Site& site, const fs::path& name, const std::set<fs::path>& secrets) {
   const auto lock = lock_bundles(site);
   fs::path bundle = bundle_credentials(site, name, secrets);
-  for (const char* file : {site::config_name, site::gateways_name}) {
+  for (const char* file : {site::config_name, site::gateways_name, site::retention_record_name}) {
     if (fs::exists(site.folder / file)) update_file(site.folder / file, bundle / file);
   }
   // These never change, and as links a thousand bundles take the room of one.
@@ -124,10 +122,25 @@ std::set<fs::path> secrets_of(const site::Site& site, const std::vector<StationI
   return secrets;
 }
 
-fs::path bundle_agents(const site::Site& site, const fs::path& name, const std::vector<StationId>& stations,
-                       bool keeps_holders = false) {
+// An agents' bundle knows each of its stations by the serial number of some certificate that was issued to
+// it. A member that the model lacks for now stays on the list, and has no secrets there.
+constexpr const char* members_name = "credentials/members.csv";
+
+// Takes the certificates that it has now for its list.
+void list_members(const fs::path& bundle) {
+  std::string text = "station,serial\n";
+  for (const fs::path& file : entries_of(bundle / site::credentials_name)) {
+    if (file.extension() != ".pem") continue;
+    const Identity holder = load_holder(file).facts().identity;
+    if (holder.role == Role::station) text += fmt::format("{},{}\n", holder.name, holder.serial);
+  }
+  site::replace_file(bundle / members_name, text);
+}
+
+fs::path bundle_agents(const site::Site& site, const fs::path& name, const std::vector<StationId>& stations) {
   const auto lock = lock_bundles(site);
-  fs::path bundle = bundle_credentials(site, "agents" / name, secrets_of(site, stations), keeps_holders);
+  if (stations.empty()) return bundle_credentials(site, "agents" / name, {});
+  fs::path bundle = bundle_credentials(site, "agents" / name, secrets_of(site, stations));
   const fs::path draft = bundle.string() + ".draft";
   fs::remove_all(draft);
   write_agents_site(site, stations, draft);
@@ -145,6 +158,24 @@ fs::path bundle_agents(const site::Site& site, const fs::path& name, const std::
   return bundle;
 }
 
+void refresh_agents(const site::Site& site) {
+  const std::vector<fs::path> bundles = entries_of(site.folder / "bundles" / "agents");
+  if (bundles.empty()) return;
+  const Slot present = site::slot_for_commands(site, wall_clock());
+  const std::set<std::string> current = serials_of_current_stations(site);
+  for (const fs::path& bundle : bundles) {
+    if (!fs::exists(bundle / site::authority_name)) continue;      // Another command's draft.
+    if (!fs::exists(bundle / members_name)) list_members(bundle);  // It is from before release 0.4.
+    std::vector<StationId> stations;
+    for (tables::CsvReader members(bundle / members_name, {"station", "serial"}); members.next();) {
+      if (!current.contains(std::string(members.text(members.column("serial"))))) continue;
+      const auto id = static_cast<StationId>(members.integer(members.column("station"), 1, 65534));
+      if (site.models.station_from(id, present) != nullptr) stations.push_back(id);
+    }
+    bundle_agents(site, bundle.filename(), stations);
+  }
+}
+
 }  // namespace
 
 fs::path bundle_machine(const site::Site& site, const std::string& machine) {
@@ -156,9 +187,8 @@ fs::path bundle_machine(const site::Site& site, const std::string& machine) {
       secrets.insert(file);
   }
   if (secrets.empty()) throw Error("no node is on a machine named {}", machine);
-  site::date_retention(site, site.folder / "bundles" / "machines" / machine, wall_clock());
+  site::record_retention(site);
   fs::path bundle = make_bundle(site, fs::path("machines") / machine, secrets);
-  update_file(site.folder / site::retention_date_name, bundle / site::retention_date_name);
   write_file(bundle / site::machine_name, machine + "\n");
   return bundle;
 }
@@ -175,8 +205,10 @@ bool has_user_bundle(const site::Site& site, const std::string& user) {
 }
 
 fs::path bundle_stations(const site::Site& site, const std::vector<StationId>& stations) {
-  return stations.empty() ? make_bundle(site, "stations", secrets_of(site, stations))
-                          : bundle_agents(site, fmt::format("station-{}", stations.front()), stations);
+  if (stations.empty()) return make_bundle(site, "stations", secrets_of(site, stations));
+  fs::path bundle = bundle_agents(site, fmt::format("station-{}", stations.front()), stations);
+  list_members(bundle);
+  return bundle;
 }
 
 void refresh_bundles(const site::Site& site) {
@@ -200,16 +232,7 @@ void refresh_bundles(const site::Site& site) {
   }
   for (const fs::path& bundle : entries_of(site.folder / "bundles" / "users"))
     bundle_user(site, bundle.filename());
-  const auto all_stations = site.models.stations_from(site::slot_for_commands(site, wall_clock()));
-  for (const fs::path& bundle : entries_of(site.folder / "bundles" / "agents")) {
-    std::vector<StationId> stations;
-    for (const grid::Station* station : all_stations) {
-      if (fs::exists(bundle / site::credentials_name / fmt::format("station-{}.pem", station->id)))
-        stations.push_back(station->id);
-    }
-    // Its certificates say whose it is, so that of a station which the model lacks for now stays.
-    if (!stations.empty()) bundle_agents(site, bundle.filename(), stations, true);
-  }
+  refresh_agents(site);
 }
 
 }  // namespace meridian::operations

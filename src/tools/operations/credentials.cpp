@@ -12,10 +12,6 @@ namespace meridian::operations {
 
 namespace fs = std::filesystem;
 
-std::string holder_name(const Identity& identity) {
-  return identity.role == Role::station ? "station-" + identity.name : identity.name;
-}
-
 trust::Holder load_holder(const fs::path& file) { return {read_file(file), file.string()}; }
 
 void create_authority(const fs::path& folder) {

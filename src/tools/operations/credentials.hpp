@@ -2,7 +2,7 @@
 
 // Issuing, on the machine that holds the authority's key.
 
-#include "site/site.hpp"
+#include "site/actions.hpp"
 #include "trust/certificates.hpp"
 
 namespace meridian::operations {
@@ -16,8 +16,7 @@ struct Applicant {
 inline Applicant applicant_for(const site::NodeSpec& node) { return {node.role, node.name, node.host}; }
 inline Applicant applicant_for(StationId station) { return {Role::station, std::to_string(station), ""}; }
 
-// The name of its file, as Site::credential_of takes it.
-std::string holder_name(const Identity& identity);
+using site::holder_name;
 
 void create_authority(const std::filesystem::path& folder);
 

@@ -27,6 +27,7 @@ constexpr Duration clock_warning = 5ms;
 constexpr Duration clock_failure = 100ms;
 constexpr Duration own_clock_warning = 1s;
 constexpr std::chrono::days expiry_warning{30};
+constexpr std::chrono::days token_warning{14};
 constexpr Duration sync_warning = 20ms;
 constexpr Duration sync_failure = 100ms;  // Acknowledgements are due within this.
 constexpr std::uint64_t room_failure = 100'000'000;
@@ -167,6 +168,13 @@ class Doctor {
       note(facts.expires < examination_.ended ? Severity::failure : Severity::warning,
            "the certificate of {} is valid only until {}", holder, format_time(facts.expires));
     }
+    for (const auto& [name, token] : site_.history->tokens) {
+      first = std::min(first, token.expires);
+      if (token.expires > examination_.ended + token_warning) continue;
+      note(Severity::warning,
+           "the token of {} is valid only until {}: `meridian user renew` it, or `user remove` it", name,
+           format_time(token.expires));
+    }
     return fmt::format("the first to expire lasts until {}", format_time(first).substr(0, 10));
   }
 
@@ -183,12 +191,12 @@ class Doctor {
              "{} started from other model files than this folder's; change models with `meridian model`",
              node.name);
       }
-      const double retention_s = to_seconds(origin.settings.retention);
+      const double retention_s = to_seconds(site_.settings.retention);
       if (answer.value("retention_s", retention_s) != retention_s) {
         note(Severity::warning,
-             "{} runs with other settings than this folder's: retention_s = {}, not {}. A folder that is "
-             "from a "
-             "backup must be given the store's",
+             "{} runs with other settings than this folder's: retention_s = {}, not {}. Only `meridian "
+             "retention` "
+             "shortens it",
              node.name, answer.value("retention_s", 0.0), retention_s);
       } else if (held.value("settings", "") != site::abbreviate(site::digest_of(origin.settings))) {
         note(Severity::warning, "{} runs with other settings than this folder's", node.name);

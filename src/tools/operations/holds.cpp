@@ -49,19 +49,42 @@ void set_hold(changes::Desk& desk, const site::Hold& hold, const std::string& no
   }
 }
 
-void release_hold(changes::Desk& desk, const std::string& name, bool all, const std::string& note) {
+void release_hold(changes::Desk& desk, const std::string& name, const std::string& id, bool all,
+                  const std::string& note) {
   const site::Site& site = *desk.site();
-  std::set<std::string> spans;
+  changes::Draft draft{.note = note};
+  std::map<std::string, std::string> ids_by_span;
   for (const site::Hold& hold : site.holds) {
-    if (hold.name == name) spans.insert(site::describe(site::SetHold{hold}, site.settings.rate));
+    if (hold.name != name || !to_hex(hold.change).starts_with(id)) continue;
+    ids_by_span[site::describe(site::SetHold{hold}, site.settings.rate)] +=
+        site::abbreviate(hold.change) + " ";
+    draft.actions.emplace_back(site::ReleaseSpan{name, hold.change});
   }
-  if (spans.size() > 1 && !all) {
-    throw Error(
-        "nothing was changed: {} spans have that name, and --all releases them together. To keep one, "
-        "first hold it under another name.\n  {}",
-        spans.size(), fmt::join(spans, "\n  "));
+  if (draft.actions.empty())
+    throw Error("nothing was changed: no hold is named {}{}", name, id.empty() ? "" : " with that id");
+  if (ids_by_span.size() > 1 && !all) {
+    std::string lines;
+    for (const auto& [span, ids] : ids_by_span) lines += fmt::format("\n  {} {}", ids, span);
+    throw Error("nothing was changed: {} spans have that name. Give the --id of one, or --all:{}",
+                ids_by_span.size(), lines);
   }
-  desk.commit({{site::ReleaseHold{name}}, note});
+  if (id.empty() && !site.allows(site::Release::v0_4)) draft.actions = {site::ReleaseHold{name}};
+  desk.commit(draft);
+}
+
+void set_retention(changes::Desk& desk, Duration retention, const std::string& note) {
+  desk.commit({{site::SetRetention{retention, desk.site()->history->origin->settings.retention}}, note});
+  const site::Site& site = *desk.site();
+  for (const NodeId id : site.nodes_with(Role::store)) {
+    const site::NodeSpec& store = *site.find_node(id);
+    const double kept_s = ask(desk, store).value("retention_s", to_seconds(retention));
+    if (kept_s == to_seconds(retention)) continue;
+    fmt::print(
+        stderr,
+        "Note: {} goes by retention_s = {}. If its meridian.toml differs from this folder's, copy its bundle "
+        "over and restart it.\n",
+        store.name, kept_s);
+  }
 }
 
 }  // namespace meridian::operations

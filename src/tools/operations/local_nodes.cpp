@@ -37,7 +37,8 @@ LocalNodes::LocalNodes(site::SitePtr site, UpOptions options, Children& children
         "this site spans several machines: run a machine's bundle, or say which this is with --machine");
   }
   if (options_.machine.empty()) {
-    lock_ = open((site_->folder / site::config_name).c_str(), O_RDONLY | O_CLOEXEC);
+    // A folder, since NFS locks a file exclusively only if it is open to write.
+    lock_ = open((site_->folder / site::credentials_name).c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
     if (flock(lock_, LOCK_EX | LOCK_NB) != 0) throw Error("{} is already up", site_->folder.string());
   }
   if (options_.log_to_files) fs::create_directories(site_->folder / "logs");

@@ -1,6 +1,7 @@
 #include "operations/model_changes.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "cells/cut.hpp"
 #include "grid/cell_table.hpp"
@@ -11,8 +12,11 @@
 #include "operations/channel_checks.hpp"
 #include "operations/cluster_watch.hpp"
 #include "operations/machines.hpp"
+#include "operations/model_edits.hpp"
+#include "operations/model_plan.hpp"
 #include "operations/plain_devices.hpp"
 #include "operations/station_keys.hpp"
+#include "operations/station_lives.hpp"
 #include "site/folder.hpp"
 
 namespace meridian::operations {
@@ -25,40 +29,15 @@ Slot soon(const site::Site& site, Duration notice = 0s) {
   return std::max(site::slot_for_commands(site, now), site.settings.rate.at_or_after(now + notice));
 }
 
+Slot slot_for(const site::Site& site, std::optional<Instant> at) {
+  return at ? site::slot_with_notice(site, *at, wall_clock()) : soon(site);
+}
+
 // An Ed25519 key fits any model, so that only `key rotate` takes a station to the MAC.
 bool has_fitting_key(const site::Site& site, const grid::Station& station) {
   const auto keys = std::ranges::equal_range(site.station_keys, station.id, {}, &site::StationKey::station);
   return !keys.empty() && keys.back().until_slot == site::StationKey{}.until_slot &&
          (!keys.back().public_key.empty() || kind_of_key(site, station) == grid::Signing::mac);
-}
-
-// The chosen stations of several models on the network of `base`, as one model.
-grid::Model gather_stations(const grid::Model& base,
-                            const std::vector<std::pair<const grid::Model*, grid::StationIndex>>& chosen) {
-  std::map<StationId, std::pair<const grid::Model*, grid::StationIndex>> by_id;
-  for (const auto& source : chosen) {
-    const StationId id = source.first->stations[source.second].id;
-    if (!by_id.emplace(id, source).second) throw Error("the model already has a station {}", id);
-  }
-  grid::Model gathered{.network = base.network, .limits = base.limits};
-  std::map<const grid::Model*, std::map<grid::StationIndex, grid::StationIndex>> new_index;
-  for (const auto& [id, source] : by_id) {
-    new_index[source.first][source.second] = static_cast<grid::StationIndex>(gathered.stations.size());
-    gathered.stations.push_back(source.first->stations[source.second]);
-  }
-  const auto carry = [&]<class Row>(std::vector<Row> grid::Model::* table) {
-    for (const auto& [model, indices] : new_index) {
-      for (Row row : model->*table) {
-        if (!indices.contains(row.station)) continue;
-        row.station = indices.at(row.station);
-        (gathered.*table).push_back(std::move(row));
-      }
-    }
-    std::ranges::stable_sort(gathered.*table, {}, &Row::station);
-  };
-  carry(&grid::Model::channels);
-  carry(&grid::Model::breakers);
-  return gathered;
 }
 
 grid::ModelPtr finish_candidate(const site::Site& site, grid::Model model) {
@@ -80,19 +59,22 @@ struct Need {
   const grid::Station* station = nullptr;
   bool certificate = false;
   bool key = false;
+  bool takes_over = false;  // Any credentials that its number has are another station's.
 };
 
-std::vector<Need> needs_of(const site::Site& site, const StationsById& stations) {
+std::vector<Need> needs_of(const site::Site& site, const StationsById& stations,
+                           const std::set<StationId>& taking_over = {}) {
   const Slot present = soon(site);
   std::set<std::string> certified;
   for (const auto& facts : live_certificates(site)) certified.insert(holder_name(facts.identity));
   std::vector<Need> needs;
   for (const auto& [id, station] : stations) {
+    const bool takes_over = taking_over.contains(id);
     // A station of the site's that has no certificate had it revoked, and must not get one in passing.
     const Need need{station,
-                    site.models.station_from(id, present) == nullptr &&
-                        !certified.contains(fmt::format("station-{}", id)),
-                    station->is_signed() && !has_fitting_key(site, *station)};
+                    takes_over || (site.models.station_from(id, present) == nullptr &&
+                                   !certified.contains(fmt::format("station-{}", id))),
+                    station->is_signed() && (takes_over || !has_fitting_key(site, *station)), takes_over};
     if (need.certificate || need.key) needs.push_back(need);
   }
   return needs;
@@ -100,156 +82,45 @@ std::vector<Need> needs_of(const site::Site& site, const StationsById& stations)
 
 // Since a model was staged, its stations may have been removed, or have been given MAC keys. Those that the
 // site already has in the same way are left alone, so that their state never keeps out a rollback.
-std::vector<Need> needs_at_activation(const site::Site& site, const grid::Model& model) {
+std::vector<Need> needs_at_activation(const site::Site& site, const std::vector<grid::ModelPtr>& models,
+                                      std::set<StationId> returning) {
   const grid::ModelPtr active = active_model(site);
-  std::vector<Need> needs = needs_of(site, stations_of(model));
-  std::erase_if(needs, [&](const Need& need) {
-    const grid::StationIndex index = active->find_station(need.station->id);
-    return index >= 0 && active->stations[index].signing == need.station->signing;
-  });
-  return needs;
-}
-
-// Commands that follow an edit within its notice share its slot. Each still counts as a step of its own,
-// unlike a waiting model that was replaced before its time.
-std::vector<site::ActivateModel> activations_in_turn(const site::Site& site) {
-  std::map<Slot, std::vector<site::ActivateModel>> at_edits;
-  for (const site::ChangePtr& change : site.history->changes) {
-    if (site.history->void_changes.contains(change->id)) continue;
-    bool stages = false;
-    std::optional<site::ActivateModel> own;
-    for (const site::Action& action : change->actions) {
-      stages |= std::holds_alternative<site::StageModel>(action);
-      const auto* activation = std::get_if<site::ActivateModel>(&action);
-      if (activation != nullptr && (!own || activation->from_slot == own->from_slot)) own = *activation;
-    }
-    if (own && (stages || at_edits.contains(own->from_slot))) at_edits[own->from_slot].push_back(*own);
-  }
-  std::vector<site::ActivateModel> activations;
-  for (const site::ActivateModel& last : site.history->models->activations_from(0)) {
-    std::ranges::copy(at_edits[last.from_slot], std::back_inserter(activations));
-    activations.push_back(last);
-  }
-  return activations;
-}
-
-// Such a device may have been pointed at them, and can neither be told nor resend. Others are dialled, or
-// go on to the next on their list.
-void require_no_listeners_undone(const grid::Model& then, const grid::Model& now, const grid::Model& model) {
-  const auto lists = [](const grid::Model& one, StationId id, const std::string& name) {
-    const grid::StationIndex index = one.find_station(id);
-    return index >= 0 && std::ranges::count(one.stations[index].concentrators, name) > 0;
-  };
-  for (const grid::Station& station : model.stations) {
-    const grid::StationIndex index = now.find_station(station.id);
-    if (index < 0 || !station.address.starts_with("push://")) continue;
-    for (const std::string& name : now.stations[index].concentrators) {
-      if (lists(then, station.id, name) || lists(model, station.id, name)) continue;
-      throw Error(
-          "nothing was changed: {} was put on the list of station {} since that model was staged, and it "
-          "would undo that. Export the active model, make the edits there, and stage that",
-          name, station.id);
+  std::erase_if(returning, [&](StationId id) { return active->find_station(id) >= 0; });
+  StationsById stations;
+  for (const grid::ModelPtr& model : models) {
+    for (const grid::Station& station : model->stations) {
+      const grid::StationIndex index = active->find_station(station.id);
+      if (index >= 0 && active->stations[index].signing == station.signing) continue;
+      const grid::Station*& chosen = stations[station.id];
+      if (chosen == nullptr || !chosen->is_signed() || station.signing == grid::Signing::ed25519)
+        chosen = &station;
     }
   }
+  return needs_of(site, stations, returning);
 }
 
-// A waiting model is cancelled by activating the one before it for the same time. Returns those times, from
-// the slot until the next real change of model.
-std::vector<Slot> cancellations_after(const site::Site& site, Slot slot) {
-  std::set<Slot> taken;
-  std::map<Slot, bool> is_cancelled;
-  std::map<Slot, Digest> timetable{{0, site.history->models->staged().front().hash}};  // As it then stood.
-  for (const site::ChangePtr& change : site.history->changes) {
-    if (site.history->void_changes.contains(change->id)) continue;
-    bool stages = false;
-    for (const site::Action& action : change->actions) {
-      stages |= std::holds_alternative<site::StageModel>(action);
-      const auto* activation = std::get_if<site::ActivateModel>(&action);
-      if (activation == nullptr) continue;
-      const auto entry = timetable.insert_or_assign(activation->from_slot, activation->hash).first;
-      if (!stages && !taken.insert(entry->first).second && entry != timetable.begin())
-        is_cancelled[entry->first] = std::prev(entry)->second == entry->second;
-    }
+void end_credentials_into(changes::Draft& draft, const site::Site& site, const std::set<StationId>& stations,
+                          Slot slot) {
+  for (const site::StationKey& key : site.station_keys) {
+    if (stations.contains(key.station) && key.until_slot > slot)
+      draft.actions.emplace_back(site::EndStationKey{key.station, key.key_id, slot});
   }
-  const std::vector<site::ActivateModel> activations = site.history->models->activations_from(slot);
-  std::vector<Slot> slots;
-  for (const site::ActivateModel& waiting : std::span(activations).subspan(1)) {
-    if (waiting.hash != activations.front().hash || !is_cancelled[waiting.from_slot]) break;
-    slots.push_back(waiting.from_slot);
+  for (const auto& [identity, expires] : live_certificates(site)) {
+    if (identity.role == Role::station && stations.contains(std::stoi(identity.name)))
+      draft.actions.emplace_back(site::RevokeCertificate{identity});
   }
-  return slots;
-}
-
-bool has_been_active(const site::Site& site, const Digest& hash) {
-  return std::ranges::any_of(activations_in_turn(site), [&](const auto& activation) {
-    return activation.hash == hash && activation.from_slot <= soon(site);
-  });
-}
-
-// A model that is neither active nor waiting isn't edited along with the others, so it would undo a later
-// `station add` or `remove`, or a change of the concentrators.
-void require_no_stations_undone(const site::Site& site, const grid::Model& model, Slot from_slot) {
-  const site::ModelHistory& models = *site.history->models;
-  site::ActivateModel latest{0, models.staged().front().hash};
-  Digest staged_against = latest.hash;
-  bool is_edited_since = false;
-  std::set<std::string> removed_since;
-  std::map<Slot, Digest> whole_since;
-  const auto count_from = [&](const Digest& hash) {
-    whole_since.clear();
-    staged_against = hash;
-    is_edited_since = false;
-    removed_since.clear();
-  };
-  for (const site::ChangePtr& change : site.history->changes) {
-    if (site.history->void_changes.contains(change->id)) continue;
-    const bool stages = std::ranges::any_of(
-        change->actions, [](const auto& action) { return std::holds_alternative<site::StageModel>(action); });
-    for (const site::Action& action : change->actions) {
-      if (const auto* stage = std::get_if<site::StageModel>(&action);
-          stage != nullptr && stage->hash == model.hash) {
-        count_from(latest.hash);
-      } else if (const auto* activation = std::get_if<site::ActivateModel>(&action)) {
-        // What whole models changed before the first edit is no edit.
-        if (stages && !std::exchange(is_edited_since, true)) {
-          const auto later = whole_since.upper_bound(activation->from_slot);
-          if (later != whole_since.begin()) staged_against = std::prev(later)->second;
-        }
-        if (!stages) whole_since[activation->from_slot] = activation->hash;
-        if (activation->from_slot >= latest.from_slot && activation->from_slot <= from_slot)
-          latest = *activation;
-        if (activation->hash == model.hash && activation->from_slot <= soon(site)) count_from(model.hash);
-      } else if (const auto* revocation = std::get_if<site::RevokeCertificate>(&action);
-                 revocation != nullptr && stages) {
-        removed_since.insert(holder_name(revocation->holder));
-      }
-    }
-  }
-  if (!is_edited_since) return;
-  const grid::ModelPtr then = models.staged_model(staged_against), now = models.staged_model(latest.hash);
-  for (const grid::Model* either : {then.get(), now.get()}) {
-    for (const grid::Station& station : either->stations) {
-      const auto is_in = [&](const grid::Model& one) { return one.find_station(station.id) >= 0; };
-      const bool is_exchanged =
-          is_in(*then) && is_in(*now) && removed_since.contains(fmt::format("station-{}", station.id));
-      if (!is_exchanged && (is_in(*then) == is_in(*now) || is_in(model) == is_in(*now))) continue;
-      throw Error(
-          "nothing was changed: station {} was {} since that model was staged, and it would undo that. "
-          "Export the "
-          "active model, make the edits there, and stage that",
-          station.id, is_in(*now) ? "added" : "removed");
-    }
-  }
-  require_no_listeners_undone(*then, *now, model);
 }
 
 void commit_with_credentials(changes::Desk& desk, changes::Draft draft, const std::vector<Need>& needs) {
   const site::SitePtr site = desk.site();
   std::vector<Applicant> applicants;
-  for (const auto& [station, certificate, key] : needs) {
+  std::set<StationId> taken_over;
+  for (const auto& [station, certificate, key, takes_over] : needs) {
+    if (takes_over) taken_over.insert(station->id);
     if (certificate) applicants.push_back(applicant_for(station->id));
     if (key) next_key_into(draft, *site, *station);
   }
+  end_credentials_into(draft, *site, taken_over, soon(*site));
   issue_into(draft, *site, applicants);
   require_newest_secret_at_nodes(desk, draft);
   desk.commit(draft);
@@ -288,6 +159,70 @@ void require_stageable(const site::Site& site, const grid::Model& model) {
 void hide_from_first_release(changes::Draft& draft, const grid::Model& model) {
   if (!needs_second_release(model)) return;
   draft.actions.emplace_back(site::FinishUpgrade{"0.2.x"});
+}
+
+// "add-stations-17" for a change's first model, and "add-stations-17-2" for its second.
+std::string name_of_model(const site::Site& site, std::string_view purpose, std::size_t index) {
+  return fmt::format("{}-{}{}", purpose, site.history->next_sequence(),
+                     index == 0 ? "" : fmt::format("-{}", index + 1));
+}
+
+// It may be from before a concentrator was removed.
+grid::ModelPtr fit_to_roster(const site::Site& site, grid::Model model) {
+  std::size_t gone = 0;
+  for (grid::Station& station : model.stations)
+    gone += std::erase_if(station.concentrators,
+                          [&](const auto& name) { return site.find_node(name) == nullptr; });
+  if (gone > 0) assign_paths(model, site, true);
+  return finish_candidate(site, std::move(model));
+}
+
+// Tells the nodes these steps of a plan. The `returning` stations' removal is undone by them.
+void commit_steps(changes::Desk& desk, changes::Draft draft, std::vector<ModelPlan::Step> steps,
+                  const std::set<StationId>& returning) {
+  const site::SitePtr site = desk.site();
+  const site::ModelHistory& history = *site->history->models;
+  const bool is_administrator = desk.identity().role == Role::administrator;
+  std::vector<grid::ModelPtr> models;
+  std::map<Digest, Bytes> packed;
+  for (auto& [from_slot, source] : steps) {
+    const grid::Model& model =
+        *models.emplace_back(std::holds_alternative<Digest>(source)
+                                 ? history.staged_model(std::get<Digest>(source))
+                                 : fit_to_roster(*site, std::get<grid::Model>(std::move(source))));
+    if (std::ranges::count(history.staged(), model.hash, &site::StageModel::hash) == 0 &&
+        !packed.contains(model.hash)) {
+      if (!is_administrator) {
+        throw Error(
+            "nothing was changed: the model for {} must be staged anew, with the stations and concentrators "
+            "that the site will have. An administrator must run this",
+            format_time(site->settings.rate.time_of(from_slot)));
+      }
+      require_stageable(*site, model);
+      const std::string name = name_of_model(*site, "rollback", packed.size());
+      draft.actions.emplace_back(
+          site::StageModel{name, model.hash, packed[model.hash] = site::pack_model(model)});
+      hide_from_first_release(draft, model);
+    }
+    draft.actions.emplace_back(site::ActivateModel{from_slot, model.hash});
+  }
+  std::vector<Need> needs = needs_at_activation(*site, models, returning);
+  if (!is_administrator || !std::filesystem::exists(site->folder / site::authority_key_name)) {
+    // A plain device shows no credential.
+    std::erase_if(needs, [](const Need& need) { return !need.key && !need.station->address.empty(); });
+    if (!needs.empty()) {
+      throw Error(
+          "nothing was changed: {} of that model's stations, {} among them, need new credentials, as after a "
+          "removal or a `key rotate`. An administrator must run this in the folder that `meridian init` made",
+          needs.size(), needs.front().station->id);
+    }
+  }
+  commit_with_credentials(desk, std::move(draft), needs);
+  if (!needs.empty()) {
+    fmt::print(stderr, "Note: {} stations, {} among them, have new credentials: copy their bundles over.{}\n",
+               needs.size(), needs.front().station->id,
+               returning.empty() ? " For a removed one, first run `meridian bundle --stations` again." : "");
+  }
 }
 
 }  // namespace
@@ -352,9 +287,8 @@ Slot edit_models(changes::Desk& desk, const ModelEdit& edit, changes::Draft draf
   // Only now, as the edits may have taken a while.
   const Slot from_slot = std::max(present, site->settings.rate.at_or_after(wall_clock() + edit.notice));
   for (std::size_t i = 0; i < models.size(); ++i) {
-    const std::string name = fmt::format("{}-{}{}", edit.purpose, site->history->next_sequence(),
-                                         i == 0 ? "" : fmt::format("-{}", i + 1));
-    draft.actions.emplace_back(site::StageModel{name, models[i]->hash, packed[i]});
+    draft.actions.emplace_back(
+        site::StageModel{name_of_model(*site, edit.purpose, i), models[i]->hash, packed[i]});
     draft.actions.emplace_back(
         site::ActivateModel{std::max(activations[i].from_slot, from_slot), models[i]->hash});
     hide_from_first_release(draft, *models[i]);
@@ -362,53 +296,64 @@ Slot edit_models(changes::Desk& desk, const ModelEdit& edit, changes::Draft draf
       if (site->models.station_from(station.id, present) == nullptr) newcomers.emplace(station.id, &station);
     }
   }
-  commit_with_credentials(desk, std::move(draft), needs_of(*site, newcomers));
+  const auto ids = std::views::keys(newcomers);
+  commit_with_credentials(desk, std::move(draft), needs_of(*site, newcomers, {ids.begin(), ids.end()}));
   return from_slot;
 }
 
 Slot activate_model(changes::Desk& desk, const Digest& hash, std::optional<Instant> at,
-                    const std::string& note, bool is_rollback) {
+                    const std::string& note) {
   const site::SitePtr site = desk.site();
-  const grid::ModelPtr model = site->history->models->staged_model(hash);
-  // To undo the last change is just what a rollback asks for.
-  if (!is_rollback || !has_been_active(*site, hash))
-    require_no_stations_undone(*site, *model, at ? site->settings.rate.at_or_after(*at) : soon(*site));
-  std::vector<Need> needs = needs_at_activation(*site, *model);
-  if (desk.identity().role != Role::administrator ||
-      !std::filesystem::exists(site->folder / site::authority_key_name)) {
-    // A plain device shows no credential.
-    std::erase_if(needs, [](const Need& need) { return !need.key && !need.station->address.empty(); });
-    if (!needs.empty()) {
-      throw Error(
-          "nothing was changed: {} of that model's stations, {} among them, need new credentials, as after a "
-          "removal or a `key rotate`. An administrator must run this in the folder that `meridian init` made",
-          needs.size(), needs.front().station->id);
-    }
-  }
-  const Slot from_slot = at ? site->settings.rate.at_or_after(*at) : soon(*site);
-  changes::Draft draft{{site::ActivateModel{from_slot, hash}}, note};
-  for (const Slot slot : cancellations_after(*site, from_slot))
-    draft.actions.emplace_back(site::ActivateModel{slot, hash});
-  commit_with_credentials(desk, std::move(draft), needs);
-  if (!needs.empty()) {
-    fmt::print(
-        stderr,
-        "Note: {} stations, {} among them, have new credentials: copy their bundles over. A removed one has "
-        "left any bundle that it shared, so make that again with `meridian bundle --stations`.\n",
-        needs.size(), needs.front().station->id);
-  }
+  ModelPlan plan(*site);
+  plan.require_no_edit_undone(*site->history->models->staged_model(hash), slot_for(*site, at), soon(*site));
+  const Slot from_slot = slot_for(*site, at);  // Anew, as that may have taken a while.
+  plan.activate({from_slot, hash});
+  commit_steps(desk, {.note = note}, plan.steps_from(from_slot), {});
   return from_slot;
 }
 
-Digest previous_model(const site::Site& site, std::optional<Instant> at) {
-  const Slot slot = at ? site.settings.rate.at_or_after(*at) : soon(site);
-  const site::ModelHistory& history = *site.history->models;
-  const Digest in_force = history.activations_from(slot).front().hash;
-  const std::vector<site::ActivateModel> activations = activations_in_turn(site);
-  for (auto earlier = activations.rbegin(); earlier != activations.rend(); ++earlier) {
-    if (earlier->from_slot <= slot && earlier->hash != in_force) return earlier->hash;
+Slot roll_back(changes::Desk& desk, const std::optional<Digest>& model, std::optional<Instant> at,
+               const std::string& note, const Progress& tell) {
+  const site::SitePtr site = desk.site();
+  const Slot asked_for = slot_for(*site, at);
+  const ModelPlan before(*site);
+  if (at && !model && before.has_undoing_at(asked_for))
+    throw Error(
+        "nothing was changed, as a rollback is set for that time already. To undo more, name the model");
+  std::vector<ModelPlan::Undoing> undoings;
+  const auto steps_for = [&](Slot slot) {
+    ModelPlan plan = before;
+    undoings = model ? std::vector{plan.undo(*model, slot)} : plan.undo_latest(slot, asked_for);
+    return plan.steps_from(undoings.front().from_slot);
+  };
+  std::vector<ModelPlan::Step> steps = steps_for(asked_for);
+  if (!at && !std::holds_alternative<Digest>(steps.front().model))
+    steps = steps_for(soon(*site, staging_notice));
+  changes::Draft draft{.note = note};
+  std::set<StationId> returning;
+  for (const site::EndModelChange& undoing : undoings) {
+    draft.actions.emplace_back(undoing);
+    for (const Identity& station : stations_removed_by(*site, undoing.change))
+      returning.insert(std::stoi(station.name));
   }
-  throw Error("the site has had only one model");
+  commit_steps(desk, std::move(draft), std::move(steps), returning);
+  for (const ModelPlan::Undoing& undoing : undoings) {
+    tell(fmt::format("This undoes the change {}, which brought the model {}.",
+                     site::abbreviate(undoing.change), find_staged(*site, to_hex(undoing.model)).name));
+  }
+  return undoings.front().from_slot;
+}
+
+std::vector<std::string> describe_waiting_models(const site::Site& site, Slot after) {
+  const std::vector<site::ActivateModel> steps = site.history->models->activations_from(after);
+  std::vector<std::string> lines;
+  for (std::size_t i = 1; i < steps.size(); ++i) {
+    if (steps[i].hash == steps[i - 1].hash) continue;
+    lines.push_back(fmt::format("The model {} is set to come at {}.",
+                                find_staged(site, to_hex(steps[i].hash)).name,
+                                format_time(site.settings.rate.time_of(steps[i].from_slot))));
+  }
+  return lines;
 }
 
 Slot recut(changes::Desk& desk, const std::string& note) {
@@ -434,14 +379,11 @@ Slot add_stations(changes::Desk& desk, const grid::TableFiles& tables, const std
   bool is_active = true;
   const auto apply = [&](grid::Model& model) {
     const grid::Model added = grid::read_model(model.network, tables);
-    std::vector<std::pair<const grid::Model*, grid::StationIndex>> chosen;
-    chosen.reserve(model.stations.size() + added.stations.size());
-    for (grid::StationIndex i = 0; i < std::ssize(model.stations); ++i) chosen.emplace_back(&model, i);
-    for (grid::StationIndex i = 0; i < std::ssize(added.stations); ++i) {
-      // A waiting model that has the station already keeps its own rows.
-      if (is_active || model.find_station(added.stations[i].id) < 0) chosen.emplace_back(&added, i);
+    for (const grid::Station& station : added.stations) {
+      if (is_active && model.find_station(station.id) >= 0)
+        throw Error("the model already has a station {}", station.id);
     }
-    model = gather_stations(model, chosen);
+    copy_stations(model, added, stations_only_in(added, model));
     is_active = false;
   };
   return edit_models(desk, {"add-stations", apply}, {.note = note});
@@ -450,23 +392,14 @@ Slot add_stations(changes::Desk& desk, const grid::TableFiles& tables, const std
 Slot remove_stations(changes::Desk& desk, const std::vector<StationId>& stations, const std::string& note) {
   const site::SitePtr site = desk.site();
   const std::set<StationId> leaving(stations.begin(), stations.end());
-  const ModelEdit edit{"remove-stations", [&](grid::Model& model) {
-                         std::vector<std::pair<const grid::Model*, grid::StationIndex>> chosen;
-                         for (grid::StationIndex i = 0; i < std::ssize(model.stations); ++i) {
-                           if (!leaving.contains(model.stations[i].id)) chosen.emplace_back(&model, i);
-                         }
-                         model = gather_stations(model, chosen);
-                       }};
+  const ModelEdit edit{"remove-stations", [&](grid::Model& model) { drop_stations(model, leaving); }};
   changes::Draft draft{.note = note};
   for (const StationId id : leaving) {
     if (site->models.station_from(id, soon(*site)) == nullptr) throw Error("the model has no station {}", id);
-    for (const site::StationKey& key :
-         std::ranges::equal_range(site->station_keys, id, {}, &site::StationKey::station)) {
-      draft.actions.emplace_back(site::EndStationKey{id, key.key_id, soon(*site, edit.notice)});
-    }
-    std::ranges::move(revocations_for(*site, fmt::format("station-{}", id)),
-                      std::back_inserter(draft.actions));
+    if (site->allows(site::Release::v0_4))
+      draft.actions.emplace_back(site::RemoveHolder{fmt::format("station-{}", id)});
   }
+  end_credentials_into(draft, *site, leaving, soon(*site, edit.notice));
   return edit_models(desk, edit, std::move(draft));
 }
 

@@ -23,11 +23,14 @@ grid::ModelPtr read_candidate(const site::Site& site, const std::filesystem::pat
 void stage_model(changes::Desk& desk, const grid::Model& model, const std::string& name,
                  const std::string& note);
 
+// A model is megabytes, and has to reach every estimator before that can prepare.
+constexpr Duration staging_notice = 5s;
+
 struct ModelEdit {
   std::string purpose;  // The new models are named for it: "add-stations-17".
   std::function<void(grid::Model&)> apply;
   const site::Site* roster = nullptr;  // That the results must fit, if not the desk's.
-  Duration notice = 5s;  // A model is megabytes, and has to reach every estimator before that can prepare.
+  Duration notice = staging_notice;
 };
 
 // Edits the active model and each that waits for its time, all in one change, so that nothing scheduled comes
@@ -38,14 +41,20 @@ Slot edit_models(changes::Desk& desk, const ModelEdit& edit, changes::Draft draf
 // Without a time, in a few seconds. Models that wait for a later time still follow. Stations that come back
 // with it, or lack the kind of key that it asks for, get new credentials.
 Slot activate_model(changes::Desk& desk, const Digest& hash, std::optional<Instant> at,
-                    const std::string& note, bool is_rollback);
+                    const std::string& note);
 
-// The model that was displaced by the one in force at that time, or at present.
-Digest previous_model(const site::Site& site, std::optional<Instant> at);
+// Undoes the activation or edit that brought `model`, or else the latest by that time, also in the models
+// that wait. It tells what it has undone.
+Slot roll_back(changes::Desk& desk, const std::optional<Digest>& model, std::optional<Instant> at,
+               const std::string& note, const Progress& tell);
+
+// A line for each change of model after that slot.
+std::vector<std::string> describe_waiting_models(const site::Site& site, Slot after);
 
 // Cuts the grid anew, into as many cells as the site has estimators for.
 Slot recut(changes::Desk& desk, const std::string& note);
 
+// They get new credentials, even if their numbers have had some.
 Slot add_stations(changes::Desk& desk, const grid::TableFiles& tables, const std::string& note);
 
 // Their certificates are revoked and their keys ended.

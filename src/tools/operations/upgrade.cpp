@@ -5,6 +5,7 @@
 #include "base/version.hpp"
 #include "node/status_links.hpp"
 #include "operations/bundles.hpp"
+#include "operations/model_changes.hpp"
 #include "site/exact_phasors.hpp"
 #include "site/folder.hpp"
 
@@ -79,6 +80,9 @@ void finish_upgrade(changes::Desk& desk, const std::string& note, const Progress
     require_no_old_node(desk);
     desk.commit({{site::FinishUpgrade{version()}}, note});
     refresh_bundles(*desk.site());
+    // An older release may have left a rollback waiting that would undo a later model.
+    std::ranges::for_each(describe_waiting_models(*desk.site(), desk.site()->slot_at(wall_clock())),
+                          progress);
   }
   const site::Site& site = *desk.site();
   std::vector<json> answers;

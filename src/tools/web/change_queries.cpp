@@ -47,7 +47,7 @@ site::Action action_of(const Json& body, const site::Site& site) {
     if (!body.contains("time")) return site::default_effective_slot(site, wall_clock());
     const auto time = parse_time(body.at("time").get<std::string>());
     if (!time) throw Error("time takes a time like 2027-01-05T12:00:00Z");
-    return site.settings.rate.at_or_after(*time);
+    return site::slot_with_notice(site, *time, wall_clock());
   };
   const std::string action = body.at("action");
   if (action == "acknowledge") {

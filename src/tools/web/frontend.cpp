@@ -77,10 +77,10 @@ class Frontend final : public node::Frontend {
     hand_over_streams();
     if (monitor_) monitor_->set_site(site_);
     for (Feed& feed : feeds_) feed.subscription.set_site(site_);
-    for (Feed& feed : feeds_)
-      feed.streams.close_if(
-          [this](const net::HttpExchange& exchange) { return !authenticate(exchange, *site_); });
+    close_streams_of_former_users();
   }
+
+  void on_cut_off(bool is_cut_off) override { is_cut_off_ = is_cut_off; }
 
  private:
   // All buses of some cells, and the streams that need just those.
@@ -136,7 +136,17 @@ class Frontend final : public node::Frontend {
     monitor();
   }
 
+  void close_streams_of_former_users() {
+    for (Feed& feed : feeds_) {
+      feed.streams.close_if([this, now = wall_clock()](const net::HttpExchange& exchange) {
+        const std::optional<Identity> user = authenticate(exchange, *site_);
+        return !user || !site::is_in_force(*site_, *user, now);
+      });
+    }
+  }
+
   void drop_idle_feeds() {
+    close_streams_of_former_users();  // A token expires with no change of the site.
     std::erase_if(feeds_, [](const Feed& feed) {
       return feed.streams.size() == 0 && net::steady_clock() >= feed.streams.needed_until();
     });
@@ -182,6 +192,9 @@ class Frontend final : public node::Frontend {
     }
     const std::optional<Identity> user = authenticate(*exchange, *site_);
     if (!user) throw HttpError(401, "this needs a user's certificate or token");
+    if (!site::is_in_force(*site_, *user, wall_clock()))
+      throw HttpError(401,
+                      "this token has expired: an administrator can renew it with `meridian user renew`");
     exchange->admit();
     Request request{site_, *user, exchange->query, exchange->body};
     if (monitor_) request.asked_at = monitor_->now();
@@ -190,13 +203,16 @@ class Frontend final : public node::Frontend {
       request.allow_only({});
     if (call == "GET /api/v1/session") return respond(*exchange, describe_session(*user));
     if (call == "GET /api/v1/live") return open_stream(exchange, request);
-    if (call == "GET /api/v1/incidents") return respond_with_incidents(*exchange);
     if (call == "GET /api/v1/timeliness") return respond(*exchange, timeliness_.describe(monitor().now()));
+    if (call == "GET /api/v1/status") return statuses_.submit(exchange, std::move(request), get_status);
+    // A stream needs no such check: any estimator that feeds this gateway passes on the site's changes too.
+    if (is_cut_off_)
+      throw HttpError(503, "this gateway is in touch with too few nodes to know who may read this");
+    if (call == "GET /api/v1/incidents") return respond_with_incidents(*exchange);
     if (call == "GET /api/v1/model") {
       QueryPool& pool = may_search_for_model(request) ? queries_ : models_;
       return pool.submit(exchange, std::move(request), get_model);
     }
-    if (call == "GET /api/v1/status") return statuses_.submit(exchange, std::move(request), get_status);
     if (call == "GET /api/v1/readings") return exports_.submit(exchange, std::move(request), get_readings);
     static const std::map<std::string, Query> queries{{"GET /api/v1/estimates", get_estimates},
                                                       {"GET /api/v1/trend", get_trend},
@@ -226,8 +242,10 @@ class Frontend final : public node::Frontend {
     for (const site::NodeSpec& node : site_->nodes) {
       if (node.role == Role::gateway) gateways.push_back(operations::http_address(*site_, node));
     }
+    const Instant expires = site::token_expiry(*site_, user).value_or(Instant::max());
     return {{"user", user.name},
             {"role", to_string(user.role)},
+            {"token_expires", expires == Instant::max() ? Json() : Json(format_time(expires))},
             {"gateway", name_},
             {"gateways", std::move(gateways)},
             {"trial", site_->trial},
@@ -290,6 +308,7 @@ class Frontend final : public node::Frontend {
   site::SitePtr site_;
   Origins origins_{*site_};
   std::string name_;
+  bool is_cut_off_ = false;
   net::TlsPtr tls_;
   std::shared_ptr<net::LocalDoor> door_;
   SlowStations slow_stations_;

@@ -107,7 +107,7 @@ class QueryPool::Reply final : public Answer {
     } catch (const Error& error) {
       throw HttpError(503, error.what());
     }
-    if (!site::is_in_force(*desk->site(), job_.request.user)) throw revoked();
+    if (!site::is_in_force(*desk->site(), job_.request.user, wall_clock())) throw revoked();
     knows_latest_ = true;
     return *desk;
   }
@@ -254,7 +254,7 @@ void QueryPool::drop_abandoned() {
 void QueryPool::drop_revoked(const site::Site& site) {
   std::erase_if(shared_->exchanges, [&](const auto& entry) {
     const Shared::Caller& caller = entry.second;
-    if (site::is_in_force(site, caller.user)) return false;
+    if (site::is_in_force(site, caller.user, wall_clock())) return false;
     *caller.dropped = true;
     if (!caller.begun) respond_with_error(*caller.exchange, std::make_exception_ptr(revoked()));
     return true;

@@ -20,6 +20,7 @@ class Audit {
     std::string estimator;
     Duration age{};  // When a subscriber first had it.
     bool names_a_branch = false;
+    bool is_model_unconfirmed = false;
   };
   using FrameKey = std::pair<StationId, Slot>;
 

@@ -13,6 +13,11 @@ bool have_same_stations(const estimation::Readings& one, const estimation::Readi
          std::ranges::equal(one.stations, other.stations, {}, why_unusable, why_unusable);
 }
 
+estimation::StatePtr with_unconfirmed_model(estimation::State state) {
+  state.findings.push_back(estimation::unconfirmed_model);
+  return std::make_shared<const estimation::State>(std::move(state));
+}
+
 }  // namespace
 
 // Used only on the lane's worker, but for the head start of the signed solve.
@@ -132,12 +137,14 @@ void SolverLane::solve(agreement::Key key, std::shared_ptr<const SlotInput> inpu
   EnginePtr engine = engines_[input->model->hash];
   auto job = std::make_shared<Job>(Job{std::move(input), std::move(engine), {}, {}});
   worker_.submit_with_epilogue(
-      [this, job, key, remembered = recall_for(*job->input)] {
+      [this, job, key, remembered = recall_for(*job->input),
+       is_confirmed = setup_.is_confirmed(key.slot, *job->input->model)] {
         const SlotInput& slot = *job->input;
         if (!job->engine) job->engine = std::make_shared<Engine>(slot.model, options_);
         job->engine->catch_up(setup_.steps, slot.readings.time);
         job->state = job->engine->estimator.conclude(slot.readings, &remembered);
-        job->value = job->engine->pack(key, label(), job->state, slot);
+        job->value = job->engine->pack(key, label(),
+                                       is_confirmed ? job->state : with_unconfirmed_model(*job->state), slot);
       },
       [this, job, key](Instant now) {
         busy_ = false;

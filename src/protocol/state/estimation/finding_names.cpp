@@ -10,6 +10,7 @@ FindingName name_of(const grid::Model& model, const Finding& finding) {
       throw Malformed("a finding is not in its model");
     return table[finding.index];
   };
+  if (finding == unconfirmed_model) return {};
   const auto& buses = model.network.buses;
   switch (finding.subject) {
     case Subject::station:

@@ -56,6 +56,7 @@ constexpr auto reason_names = std::to_array<std::string_view>({
     "unexplained drift",
     "impossible injection",
     "tap moved",
+    "model unconfirmed",
 });
 
 }  // namespace

@@ -66,6 +66,7 @@ enum class Reason : std::uint8_t {
   unexplained_drift,
   impossible_injection,  // It implies that buses inject more or less than their limits allow.
   tap_moved,             // Only for readers of format 2, which get no tap settings: see wire/tap_code.hpp.
+  model_unconfirmed,     // The estimate may lack a change of the model that was due.
 };
 
 struct Finding {
@@ -76,6 +77,10 @@ struct Finding {
 
   bool operator==(const Finding&) const = default;
 };
+
+// It is about the whole estimate. Released clients fail at a subject that they don't know, so it takes the
+// place of a concentrator that can't exist, and has no name.
+constexpr Finding unconfirmed_model{Subject::concentrator, 0, Verdict::flagged, Reason::model_unconfirmed};
 
 // One timestamp's checked state.
 struct State {

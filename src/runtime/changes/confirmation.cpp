@@ -1,0 +1,42 @@
+#include "changes/confirmation.hpp"
+
+#include "changes/quorum.hpp"
+#include "site/history.hpp"
+
+namespace meridian::changes {
+namespace {
+
+constexpr Duration between_checks = 200ms;
+
+}  // namespace
+
+void Confirmation::ask(Instant now, const site::Site& site, const std::set<node::Peer>& compared) {
+  // Stores of an earlier release can't answer, and its gateways have no words for the finding.
+  if (!site.allows(site::Release::v0_4)) return void(last_slot_ = std::numeric_limits<Slot>::max());
+  const Duration steady = host_.steady_time();
+  if (steady >= next_check_) {
+    next_check_ = steady + between_checks;
+    const Slot slot = site.slot_at(now + site::confirmation_life);
+    last_slot_ =
+        std::min(last_slot_, slot);  // The upgrade may be just finished, or the time have stepped back.
+    for (auto& [store, agreed] : agreed_) agreed = std::min(agreed, slot);
+    for (const node::Peer peer : compared) {
+      if (peer.role == Role::store) host_.send(peer, ModelCheck{slot, site.ready_model_at(slot)->lineage});
+    }
+  }
+  host_.wake_by(now + (next_check_ - steady));
+}
+
+void Confirmation::on_agreement(const site::Site& site, node::Peer store, const ModelCheck& check) {
+  agreed_[store] = check.slot;
+  for (const auto& [any, candidate] : agreed_) {
+    if (candidate <= last_slot_ || candidate > check.slot) continue;
+    std::set<node::Peer> agreeing;
+    for (const auto& [peer, slot] : agreed_) {
+      if (slot >= candidate) agreeing.insert(peer);
+    }
+    if (stores_include_a_holder(site, agreeing)) last_slot_ = candidate;
+  }
+}
+
+}  // namespace meridian::changes

@@ -1,0 +1,24 @@
+#pragma once
+
+// The retention time is the one setting that destroys what can't be put back, and a file can be an old copy.
+// So meridian.toml can set a site's first time, and can lengthen the one in force. Only a change shortens it.
+
+#include "site/actions.hpp"
+
+namespace meridian::site {
+
+constexpr Duration retention_max = 4'000'000'000s;
+
+// In a site's folder, a bundle and a store's folder: the longest time that meridian.toml has had since it
+// first had one. That tells a 0 which ended retention from one that was never set.
+constexpr const char* retention_record_name = "retention_date";
+
+// For the folder that makes bundles.
+void record_retention(const Site& site);
+// The same for a store, which goes by the result until a change sets another time. It blocks.
+Duration record_retention(const Site& site, const NodeSpec& store);
+
+// A file that has been edited since the change still lengthens it.
+Duration retention_after(const SetRetention& change, Duration in_file);
+
+}  // namespace meridian::site
